@@ -1,0 +1,40 @@
+cmake_minimum_required(VERSION 3.25)
+if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
+  set(CMAKE_CXX_COMPILER clang++-19)
+endif()
+project(firn VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/toolchain_options.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+add_subdirectory(proto)
+
+# A module includes only the modules that it lists here, so dependencies point one way.
+firn_add_module(common firn_proto spdlog::spdlog absl::flat_hash_map absl::flat_hash_set absl::btree
+                PkgConfig::isal PkgConfig::xxhash)
+firn_add_module(io firn_common)
+firn_add_module(rpc firn_io)
+firn_add_module(cluster firn_rpc PkgConfig::tomlplusplus)
+firn_add_module(runtime firn_cluster Boost::headers OpenSSL::SSL PkgConfig::rocksdb Threads::Threads)
+firn_add_module(raft firn_cluster)
+firn_add_module(data firn_cluster)
+firn_add_module(archive firn_cluster)
+firn_add_module(meta firn_raft firn_archive)
+firn_add_module(mover firn_data firn_archive)
+firn_add_module(client firn_data)
+firn_add_module(admin firn_data firn_archive)
+firn_add_module(fuse firn_client firn_admin firn_runtime PkgConfig::fuse3)
+
+file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
+if(EXISTS ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
+  add_executable(firn ${cli_sources})
+  target_link_libraries(firn firn_fuse firn_meta firn_mover CLI11::CLI11 nlohmann_json::nlohmann_json)
+  target_compile_definitions(firn PRIVATE FIRN_VERSION="${PROJECT_VERSION}")
+endif()
+
+if(EXISTS ${PROJECT_SOURCE_DIR}/bench/CMakeLists.txt)
+  add_subdirectory(bench)
+endif()
+enable_testing()
+add_subdirectory(tests)

@@ -1,0 +1,13 @@
+# Builds src/NAME as the static library firn_NAME. Further arguments are its dependencies.
+function(firn_add_module name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${name}/*.cc)
+  if(sources)
+    add_library(firn_${name} STATIC ${sources})
+    set(visibility PUBLIC)
+  else()
+    add_library(firn_${name} INTERFACE)
+    set(visibility INTERFACE)
+  endif()
+  target_include_directories(firn_${name} ${visibility} ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(firn_${name} ${visibility} ${ARGN})
+endfunction()

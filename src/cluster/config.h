@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/limits.h"
+#include "common/time.h"
+#include "rpc/network.h"
+
+namespace firn {
+
+struct NodeConfig {
+  NodeId id = 0;
+  std::string name;
+  Role role = kMetaRole;
+  std::string address;  // HOST:PORT
+};
+
+// What all processes of a cluster agree on.
+struct ClusterConfig {
+  std::string cluster_id;         // A UUID, carried by every data directory and handshake.
+  std::vector<NodeConfig> nodes;  // Servers and movers. Clients are not listed.
+  uint32_t shard_count = 8;
+  uint32_t meta_thread_count = 0;  // 0 selects a count from the machine's cores.
+
+  Duration lease_duration = 3s;
+  Duration purge_delay = 7 * 24h;
+  Duration restore_timeout = 0s;  // 0 waits without limit.
+  bool restore_on_open = false;
+
+  uint32_t archive_drive_count = 8;  // Over all archive nodes.
+  Duration archive_mount_latency = 2s;
+  uint64_t archive_bandwidth = 400 * kMiB;  // Bytes per second and drive.
+  Duration archive_full_seek_time = 1s;     // From one end of a volume to the other.
+  uint64_t archive_volume_size = 1 * kGiB;  // A volume that has reached this size takes no further object.
+};
+
+}  // namespace firn

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/config.h"
+#include "io/disk.h"
+#include "io/event_loop.h"
+#include "rpc/network.h"
+
+namespace firn {
+
+// An event loop with its network endpoint.
+struct Lane {
+  EventLoop* loop = nullptr;
+  Network* network = nullptr;
+};
+
+// Everything outside a server that it may touch. The real runtime and the simulator each provide one, and it
+// outlives the service. Only metadata servers have more than one lane.
+struct Environment {
+  ClusterConfig config;
+  NodeId node = 0;
+  std::vector<Lane> lanes;
+  Disk* disk = nullptr;
+};
+
+// A running server role. There is no shutdown protocol: a real process exits, and recovery handles the rest. The
+// simulator destroys the service to model a crash, so its destructor must cancel its tasks and timers.
+class Service {
+ public:
+  virtual ~Service() = default;
+};
+
+// Each role has a function of this type. It runs on the first lane.
+using ServiceFactory = Task<Result<std::unique_ptr<Service>>> (*)(Environment& environment);
+
+}  // namespace firn

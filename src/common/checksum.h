@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+struct XXH3_state_s;
+
+namespace firn {
+
+// CRC32C (Castagnoli) of `data`. Pass the previous result as `previous` to continue over several buffers.
+uint32_t ComputeCrc32c(std::string_view data, uint32_t previous = 0);
+
+// XXH3-64 of `data`. Stable across versions and machines.
+uint64_t ComputeHash(std::string_view data, uint64_t seed = 0);
+
+// Streaming XXH3-64: the checksum of a whole file in an archive copy. Equals ComputeHash of all the bytes.
+class FileChecksum {
+ public:
+  FileChecksum();
+
+  void Update(std::string_view data);
+  uint64_t GetDigest() const;
+
+ private:
+  struct StateDeleter {
+    void operator()(XXH3_state_s* state) const;
+  };
+  std::unique_ptr<XXH3_state_s, StateDeleter> state_;
+};
+
+}  // namespace firn

@@ -1,0 +1,34 @@
+#include "common/mutation_routing.h"
+
+#include <algorithm>
+
+namespace firn {
+
+ShardId GetHomeShard(const pb::Mutation& mutation) {
+  switch (mutation.operation_case()) {
+    case pb::Mutation::kCreate:
+      return GetShard(mutation.create().parent());
+    case pb::Mutation::kLink:
+      return GetShard(std::max(mutation.link().parent(), mutation.link().fid()));
+    case pb::Mutation::kRemove:
+      return GetShard(std::max(mutation.remove().parent(), mutation.remove().entry().fid()));
+    case pb::Mutation::kRemoveBatch:
+      return GetShard(mutation.remove_batch().parent());
+    case pb::Mutation::kRename: {
+      const pb::Rename& rename = mutation.rename();
+      return GetShard(
+          std::max({rename.source_parent(), rename.source().fid(), rename.target_parent(), rename.target().fid()}));
+    }
+    case pb::Mutation::kSetAttributes:
+      return GetShard(mutation.set_attributes().fid());
+    case pb::Mutation::kCommitWrite:
+      return GetShard(mutation.commit_write().fid());
+    case pb::Mutation::kHsm:
+      return mutation.hsm().files().empty() ? 0 : GetShard(mutation.hsm().files(0).fid());
+    case pb::Mutation::OPERATION_NOT_SET:
+      break;
+  }
+  return 0;
+}
+
+}  // namespace firn

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+
+#include "proto/common.pb.h"
+
+namespace firn {
+
+// Bits for HasAccess, with the values of R_OK, W_OK and X_OK.
+inline constexpr uint32_t kReadAccess = 4;
+inline constexpr uint32_t kWriteAccess = 2;
+inline constexpr uint32_t kExecuteAccess = 1;
+
+inline bool IsSuperuser(const pb::Credentials& caller) { return caller.uid() == 0; }
+bool IsGroupMember(const pb::Credentials& caller, uint32_t gid);
+bool IsOwnerOrSuperuser(const pb::Credentials& caller, const pb::Attributes& attributes);
+
+// The POSIX permission check. Servers enforce it, and clients repeat it for answers from their caches.
+bool HasAccess(const pb::Credentials& caller, const pb::Attributes& attributes, uint32_t access_bits);
+
+}  // namespace firn

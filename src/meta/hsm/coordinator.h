@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "meta/leader_dispatcher.h"
+
+namespace firn::meta::hsm {
+
+// The leader's side of the coordinator: queue indexes, claim timers, waiting readers and purging.
+class Coordinator {
+ public:
+  // Builds the soft state from context.GetState().
+  static std::unique_ptr<Coordinator> Create(LeaderContext& context);
+
+  virtual ~Coordinator() = default;
+
+  // Called after each applied entry with changed_actions, and before that entry's Execute returns.
+  virtual void HandleEffects(const Effects& effects) = 0;
+
+  // Asks the archive nodes about the copies of the files in a release request. One check for each file.
+  virtual Task<std::vector<pb::ReleaseCheck>> ConfirmArchiveCopies(const pb::Hsm& request) = 0;
+};
+
+// Registers the movers' methods, and WaitActions, ListObjects, CheckObjects, RelocateObjects and ReportLostChunks.
+// `dispatcher` is needed only during the call.
+void RegisterMethods(LeaderDispatcher<Coordinator>& dispatcher);
+
+}  // namespace firn::meta::hsm

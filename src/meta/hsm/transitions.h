@@ -1,0 +1,28 @@
+#pragma once
+
+#include "meta/state/shard_state.h"
+
+// The coordinator's part of the replicated state machine. Deterministic; runs on every replica.
+namespace firn::meta::hsm {
+
+// Applies command.mutation().hsm(), and adds one item for each file to `response`.
+void ApplyRequest(ShardState& state, const pb::MutateCommand& command, pb::MutateResponse& response);
+
+// Applies a command that the Coordinator proposed.
+void ApplyCommand(ShardState& state, const pb::HsmCommand& command, pb::HsmResult& result);
+
+// A write or a truncate has changed `inode`: data_version has increased, and is_released may have become false. The
+// caller stores the inode.
+void HandleContentChange(ShardState& state, pb::Inode& inode);
+
+// The link count of the regular file `inode` has reached 0. Cancels its action, frees its temporary file and writes
+// its purge record. The caller stores the inode, which keeps is_released and released_length.
+void HandleLastUnlink(ShardState& state, pb::Inode& inode);
+
+// For fsck: disagreements between `inode` and the coordinator's tables.
+std::vector<std::string> FindInconsistencies(const ShardState& state, const pb::Inode& inode);
+
+// For fsck: the temporary files that no running attempt owns.
+uint64_t CountLeakedTemporaryFiles(const ShardState& state);
+
+}  // namespace firn::meta::hsm

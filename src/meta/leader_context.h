@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cluster/config.h"
+#include "cluster/shard_router.h"
+#include "meta/state/shard_state.h"
+
+namespace firn::meta {
+
+// What the components of a shard's leader share. A leader object lives for one Raft term. When the term ends it is
+// destroyed with its components and all their tasks, so a task that resumes is still in its term.
+class LeaderContext {
+ public:
+  virtual ~LeaderContext() = default;
+
+  virtual const ClusterConfig& GetConfig() const = 0;
+  virtual Network& GetNetwork() = 0;
+  virtual ShardRouter& GetRouter() = 0;
+  virtual uint64_t GetTerm() const = 0;
+  virtual const ShardState& GetState() const = 0;
+
+  // On success the state is current until the task next suspends. Call it before answering from GetState.
+  virtual Task<Status> ConfirmLeadership() = 0;
+
+  // Proposes `command` at once, and returns its result as soon as it is applied. An error means that it was not
+  // proposed. Leases that it invalidates are revoked in the background, and reads of those keys wait for that.
+  virtual Task<Result<pb::CommandResult>> Execute(pb::Command command) = 0;
+
+  // Waits until no client can still answer from a lease on `lease` that an applied entry has invalidated.
+  virtual Task<> WaitForRevocations(pb::Lease lease) = 0;
+};
+
+}  // namespace firn::meta

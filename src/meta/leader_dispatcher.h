@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "io/future.h"
+#include "meta/leader_context.h"
+#include "rpc/server.h"
+
+namespace firn::meta {
+
+// Routes one lane's requests to the `Target` of the shard that each names, while this node leads that shard.
+template <typename Target>
+class LeaderDispatcher {
+ public:
+  // A leading shard's component, and the scope that ends with its term.
+  struct Route {
+    Target* target;
+    TaskScope* term_tasks;
+  };
+  // Fails with NOT_LEADER if this node does not lead `shard`.
+  using RouteFinder = std::function<Result<Route>(ShardId shard)>;
+
+  LeaderDispatcher(RpcServer& server, RouteFinder find_route) : server_(server), find_route_(std::move(find_route)) {}
+
+  // `handler` is callable as Task<Result<Response>>(Target&, const CallContext&, Request&), for example a member
+  // function. If the term ends first, the handler is cancelled and the caller gets TIMED_OUT.
+  template <typename Request, typename Response, typename Handler>
+  void Register(Method<Request, Response> method, Handler handler) {
+    server_.Register(method, [find_route = find_route_, handler](const CallContext& context, Request& request) {
+      return Dispatch<Response>(find_route(context.lane_key), handler, context, request);
+    });
+  }
+
+ private:
+  template <typename Response, typename Handler, typename Request>
+  static Task<Result<Response>> Dispatch(Result<Route> route, Handler handler, CallContext context, Request& request) {
+    if (!route.ok()) co_return route.status();
+    Future<Result<Response>> future;
+    route->term_tasks->Spawn(RunInTerm(*route->target, handler, context, std::move(request), future));
+    co_return co_await future.Take();
+  }
+
+  template <typename Response, typename Handler, typename Request>
+  static Task<> RunInTerm(Target& target, Handler handler, CallContext context, Request request,
+                          Future<Result<Response>> future) {
+    const absl::Cleanup report_cancellation = [&future] {
+      if (!future.IsReady()) future.Set(Status(pb::TIMED_OUT, "the leader's term ended during the request"));
+    };
+    future.Set(co_await std::invoke(handler, target, context, request));
+  }
+
+  RpcServer& server_;
+  RouteFinder find_route_;
+};
+
+}  // namespace firn::meta

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <concepts>
+#include <string>
+#include <string_view>
+
+#include "common/coding.h"
+#include "common/ids.h"
+
+namespace firn::meta {
+
+// The first byte of each key in a shard's store. Integers in keys are big-endian. Part of the stored format.
+enum class Table : char {
+  kHeader = 'H',      // -> ShardHeader
+  kInode = 'i',       // fid -> Inode
+  kEntry = 'e',       // parent, name -> fid, type
+  kExtent = 'x',      // fid, end offset -> Extent
+  kChunk = 'c',       // chunk id -> number of extents that reference it
+  kChunkEvent = 'C',  // sequence -> ChunkEvent
+  kOrphan = 'O',      // fid -> empty
+  kSession = 'S',     // session id -> SessionRecord
+  kReply = 'R',       // session id, request id -> CommandResult
+  kIntent = 'I',      // log index -> PrepareRequest
+  kDecision = 'D',    // term, sequence -> Decision
+
+  // The coordinator's tables; see meta/hsm.
+  kAction = 'A',
+  kTemporaryFile = 'T',
+  kPurge = 'P',
+  kPurgeByObject = 'Q',
+};
+
+inline void AppendKeyPart(std::string& key, std::unsigned_integral auto part) { AppendBigEndian(key, part); }
+inline void AppendKeyPart(std::string& key, std::string_view part) { key.append(part); }
+inline void AppendKeyPart(std::string& key, const ChunkId& part) {
+  for (uint64_t field : {part.fid, part.epoch, part.nonce}) AppendBigEndian(key, field);
+}
+
+template <typename... Parts>
+std::string MakeKey(Table table, const Parts&... parts) {
+  std::string key(1, static_cast<char>(table));
+  (AppendKeyPart(key, parts), ...);
+  return key;
+}
+
+// The lowest key above all keys that start with `prefix`, which starts with a Table.
+inline std::string GetPrefixEnd(std::string prefix) {
+  while (prefix.back() == '\xff') prefix.pop_back();
+  prefix.back() = static_cast<char>(static_cast<unsigned char>(prefix.back()) + 1);
+  return prefix;
+}
+
+// The uint64_t at `position` (0 for the first) after the table byte of `key`.
+inline uint64_t GetKeyInteger(std::string_view key, size_t position) {
+  key.remove_prefix(1 + position * sizeof(uint64_t));
+  return ConsumeBigEndian<uint64_t>(key);
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+#include "meta/state/shard_state.h"
+
+// A file's extents. Functions that change them increase layout_generation in `inode`; the caller stores the inode.
+namespace firn::meta {
+
+// The layout from `offset`, with at most `max_extent_count` extents.
+pb::Layout ReadLayout(const ShardState& state, const pb::Inode& inode, uint64_t offset, int max_extent_count);
+
+// Puts `extent` on top of the layout. Does not change the size.
+void OverwriteRange(ShardState& state, pb::Inode& inode, const pb::Extent& extent);
+
+// Adds the parts of `extent` that are below released_length and that no extent covers: the restore's half of the
+// layout swap. The caller then clears released_length and is_released.
+void FillReleasedRange(ShardState& state, pb::Inode& inode, const pb::Extent& extent);
+
+// Removes all extents, or parts of them, from `offset` on. Changes neither the size nor released_length.
+void RemoveExtentsFrom(ShardState& state, pb::Inode& inode, uint64_t offset);
+
+}  // namespace firn::meta

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/time.h"
+#include "io/key_value_store.h"
+#include "meta/state/keys.h"
+#include "proto/meta_state.pb.h"
+
+namespace firn::meta {
+
+// What one log entry changed, for the leader's soft state.
+struct Effects {
+  std::vector<pb::Lease> changed_leases;  // Derived from the records that the entry wrote.
+  std::vector<Fid> changed_actions;       // Inodes whose action was added, changed or ended.
+  std::vector<Fid> new_orphans;
+  bool has_chunk_events = false;
+};
+
+// A shard's records. Between BeginEntry and FinishEntry it buffers one log entry's writes, and reads see them. All of
+// it is deterministic: time comes from the entry, and nothing here does network I/O or waits.
+class ShardState {
+ public:
+  ShardState(ShardId shard, KeyValueStore& store);
+
+  // Reads the header again after the store's content was replaced.
+  void Reload();
+
+  void BeginEntry(uint64_t index, WallTime time);
+  // Adds the entry's changes to `batch` and writes it.
+  Effects FinishEntry(WriteBatch& batch);
+
+  ShardId shard() const { return shard_; }
+  // Of the entry being applied. The index is unique, so it serves as an id and as an epoch.
+  uint64_t entry_index() const { return entry_index_; }
+  WallTime entry_time() const { return entry_time_; }
+
+  const pb::ShardHeader& header() const { return header_; }
+  pb::ShardHeader& mutable_header();
+  pb::ShardCounters& mutable_counters() { return *mutable_header().mutable_counters(); }
+  Effects& effects() { return effects_; }
+
+  std::optional<std::string> Get(std::string_view key) const;
+  // Visits [begin, end) in order. The visitor must not write.
+  void Scan(std::string_view begin, std::string_view end, KeyValueReader::Visitor visitor) const;
+  void ScanPrefix(const std::string& prefix, KeyValueReader::Visitor visitor) const;
+  void Put(std::string key, std::string value);
+  void Delete(std::string key);
+
+  template <typename Message>
+  std::optional<Message> GetRecord(std::string_view key) const {
+    const std::optional<std::string> value = Get(key);
+    return value ? std::optional(ParseStored<Message>(*value)) : std::nullopt;
+  }
+
+  std::optional<pb::Inode> GetInode(Fid fid) const;
+  // Derives is_archived and is_dirty, and the leases that the change invalidates.
+  void PutInode(pb::Inode& inode);
+  void DeleteInode(Fid fid);
+  Fid AllocateFid();
+
+  std::optional<pb::DirectoryEntry> GetEntry(Fid parent, std::string_view name) const;
+  // Visits the entries with names above `after_name` until the visitor returns false.
+  void ScanEntries(Fid parent, std::string_view after_name, FunctionRef<bool(pb::DirectoryEntry&)> visitor) const;
+  void PutEntry(Fid parent, const pb::DirectoryEntry& entry);
+  void DeleteEntry(Fid parent, std::string_view name);
+  static pb::DirectoryEntry DecodeEntry(std::string_view key, std::string_view value);
+
+  // Counts an extent that starts (+1) or stops (-1) referencing `chunk`. FinishEntry turns the net change into chunk
+  // records and events.
+  void AddChunkReferences(const ChunkId& chunk, int delta) { chunk_reference_deltas_[chunk] += delta; }
+
+ private:
+  void FinishChunkReferences();
+  void RecordChange(Fid fid, uint32_t lease_bits, std::string_view name = {});
+
+  const ShardId shard_;
+  KeyValueStore& store_;
+  pb::ShardHeader header_;
+
+  uint64_t entry_index_ = 0;
+  WallTime entry_time_ = 0;
+  bool is_header_changed_ = false;
+  std::map<std::string, std::optional<std::string>, std::less<>> writes_;  // No value: deleted.
+  std::map<ChunkId, int64_t> chunk_reference_deltas_;
+  Effects effects_;
+};
+
+}  // namespace firn::meta

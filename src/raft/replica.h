@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/service.h"
+#include "proto/meta_admin.pb.h"
+
+namespace firn::raft {
+
+using GroupId = uint32_t;
+
+// What a replica drives. All calls come from the replica's event loop, and never from inside a call to the replica.
+// Keys that start with a zero byte belong to the replica; a checkpoint is the store's whole content.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies a committed command, in log order. `batch` holds the replica's record of the applied index: add the
+  // command's changes and write it to the store before returning. After a crash, entries are applied again from the
+  // index that the store holds.
+  virtual void Apply(uint64_t index, std::string_view command, WriteBatch& batch) = 0;
+
+  // The store's content has been replaced by a checkpoint. Never called while leading.
+  virtual void Reload() = 0;
+
+  // This replica leads in `term` and has applied every entry of earlier terms.
+  virtual void StartLeading(uint64_t term) = 0;
+
+  // Comes before any entry of a later term is applied. Proposals that are not yet applied have an unknown outcome.
+  virtual void StopLeading() = 0;
+};
+
+// One member of a Raft group, on one event loop.
+class Replica {
+ public:
+  virtual ~Replica() = default;
+
+  // Appends `command` and returns its log index. Unless StopLeading comes first, Apply at that index is this command.
+  // Fails without effect: NOT_LEADER (also during a leadership transfer), or UNAVAILABLE if too much is uncommitted.
+  virtual Result<uint64_t> Propose(std::string command) = 0;
+
+  // True while no other replica can have been elected, judged by the clock at this call. The store then reflects every
+  // entry that any leader has applied, so a read is linearizable.
+  virtual bool HasReadLease() = 0;
+
+  // Waits until HasReadLease. Fails with NOT_LEADER, or with UNAVAILABLE at `deadline`.
+  virtual Task<Status> WaitForReadLease(TimePoint deadline) = 0;
+
+  virtual uint64_t GetAppliedIndex() const = 0;
+  virtual NodeId GetLeaderHint() const = 0;
+  virtual pb::ReplicaStatus GetStatus() const = 0;
+};
+
+struct ReplicaOptions {
+  GroupId group = 0;                   // Also the lane key of the group's messages.
+  std::vector<NodeId> initial_voters;  // The first one is preferred at the first election.
+  KeyValueStore* store = nullptr;      // Opened without its own log. Outlives the replica.
+  StateMachine* state_machine = nullptr;
+};
+
+// A process's write-ahead log and Raft endpoints, shared by its replicas. Outlives them.
+class Host {
+ public:
+  // Recovers the write-ahead log in the directory "wal". Runs on the first lane.
+  static Task<Result<std::unique_ptr<Host>>> Open(Environment& environment);
+
+  virtual ~Host() = default;
+
+  // Runs on lane `options.group % lane_count`, to which the replica then belongs. The state machine gets no call
+  // before this task has returned.
+  virtual Task<Result<std::unique_ptr<Replica>>> StartReplica(ReplicaOptions options) = 0;
+};
+
+}  // namespace firn::raft

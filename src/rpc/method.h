@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string_view>
+#include <type_traits>
+
+#include "io/future.h"
+#include "rpc/network.h"
+
+namespace firn {
+
+// A remote method. Ids are part of the wire format, in ranges: 1xx Raft, 2xx metadata, 3xx coordinator, 4xx data
+// nodes, 5xx archive nodes, 6xx movers.
+template <typename RequestType, typename ResponseType>
+struct Method {
+  using Request = RequestType;
+  using Response = ResponseType;
+
+  MethodId id;
+  std::string_view name;
+  uint32_t allowed_roles;  // Bits of Role.
+};
+
+// Sends one request and waits for its response. Does not retry; see Network::Call for the errors.
+template <typename Request, typename Response>
+Task<Result<Response>> CallNode(Network& network, Destination destination, Method<Request, Response> method,
+                                const std::type_identity_t<Request>& request, Duration timeout) {
+  Future<Result<Response>> future;
+  network.Call(destination, method.id, request, timeout,
+               [future, name = method.name](Result<std::string_view> payload) {
+                 Response response;
+                 if (!payload.ok()) {
+                   future.Set(payload.status());
+                 } else if (response.ParseFromArray(payload->data(), static_cast<int>(payload->size()))) {
+                   future.Set(std::move(response));
+                 } else {
+                   future.Set(Status(pb::CORRUPTED, fmt::format("malformed response to {}", name)));
+                 }
+               });
+  co_return co_await future.Take();
+}
+
+}  // namespace firn

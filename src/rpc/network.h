@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include <google/protobuf/message_lite.h>
+
+#include "common/function.h"
+#include "common/ids.h"
+#include "common/result.h"
+#include "common/time.h"
+
+namespace firn {
+
+// The role in a process's certificate. The values are bits, so that a method can allow several.
+enum Role : uint32_t {
+  kMetaRole = 1,
+  kDataRole = 2,
+  kArchiveRole = 4,
+  kMoverRole = 8,
+  kClientRole = 16,
+};
+
+using MethodId = uint16_t;
+
+// Where a request goes. The node handles it on event loop number `lane_key % loop_count`, with no handoff between
+// threads. For a metadata server the lane key is the shard id.
+struct Destination {
+  NodeId node = 0;
+  uint32_t lane_key = 0;
+};
+
+// The authenticated sender of a request.
+struct CallContext {
+  Role role = kClientRole;
+  NodeId node = 0;  // 0 for a client.
+  uint32_t lane_key = 0;
+};
+
+// One event loop's endpoint for messages. A message may be lost, delayed, reordered or duplicated, never altered.
+// Use it through rpc/method.h and rpc/server.h.
+class Network {
+ public:
+  using ResponseCallback = Function<void(Result<std::string_view> payload)>;
+  // Call at most once, on the loop that received the request. `response` is null exactly when `status` is an error.
+  using Responder = Function<void(const Status& status, const google::protobuf::MessageLite* response)>;
+  using RequestHandler = Function<void(const CallContext& context, std::string_view payload, Responder responder)>;
+
+  virtual ~Network() = default;
+
+  // Serializes `request` before it returns. Later, never inside this call, runs `callback` once with the response,
+  // the handler's error, or:
+  //   UNREACHABLE  the request was certainly not delivered;
+  //   TIMED_OUT    it may have been delivered, and `timeout` passed or the connection broke.
+  virtual void Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request,
+                    Duration timeout, ResponseCallback callback) = 0;
+
+  // Sends without a response. Drops the message if the destination is unreachable or its send queue is full.
+  virtual void Send(Destination destination, MethodId method, const google::protobuf::MessageLite& message) = 0;
+
+  // An empty `handler` unregisters. A method without a handler answers UNAVAILABLE, as while the process starts.
+  virtual void SetHandler(MethodId method, RequestHandler handler) = 0;
+};
+
+}  // namespace firn
