@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cluster/config.h"
+#include "common/result.h"
+
+namespace firn {
+
+// The TOML form of ClusterConfig; see docs/configuration.md. Errors name the key and its value.
+
+// Parses and validates. Refuses unknown keys. `source_name` starts each error message.
+Result<ClusterConfig> ParseConfig(std::string_view text, std::string_view source_name);
+Result<ClusterConfig> LoadConfig(const std::filesystem::path& path);
+
+std::string FormatConfig(const ClusterConfig& config);
+// Validates `config`, then replaces `path` atomically and durably.
+Status SaveConfig(const ClusterConfig& config, const std::filesystem::path& path);
+
+Status ValidateConfig(const ClusterConfig& config);
+
+// "meta", "data", "archive", "mover" or "client".
+std::string_view GetRoleName(Role role);
+std::optional<Role> ParseRole(std::string_view name);
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+// Parses HOST:PORT or [IPV6_ADDRESS]:PORT.
+Result<HostAndPort> ParseAddress(std::string_view address);
+
+}  // namespace firn

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace firn {
+
+// Blocking access to small local files, for startup and tools. Protocol code uses io/disk.h instead.
+
+Result<std::string> ReadLocalFile(const std::filesystem::path& path);
+
+// Replaces `path` atomically and durably. The file never has other permissions than `mode`.
+Status ReplaceLocalFile(const std::filesystem::path& path, std::string_view content, mode_t mode = 0644);
+
+// Creates `path` and its missing parents durably.
+Status CreateLocalDirectory(const std::filesystem::path& path);
+Status SyncLocalDirectory(const std::filesystem::path& path);
+
+// Writes all of `data` at `offset`. `path` is for the error message.
+Status WriteFully(int descriptor, uint64_t offset, std::string_view data, std::string_view path);
+
+// Owns a file descriptor.
+class UniqueDescriptor {
+ public:
+  explicit UniqueDescriptor(int descriptor = -1) : descriptor_(descriptor) {}
+  UniqueDescriptor(UniqueDescriptor&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  UniqueDescriptor& operator=(UniqueDescriptor other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~UniqueDescriptor();
+
+  int Get() const { return descriptor_; }
+  bool IsOpen() const { return descriptor_ >= 0; }
+
+ private:
+  int descriptor_;
+};
+
+// open(2) with O_CLOEXEC.
+Result<UniqueDescriptor> OpenLocalFile(const std::filesystem::path& path, int flags, mode_t mode = 0600);
+
+}  // namespace firn

@@ -1,0 +1,57 @@
+#pragma once
+
+// The entry points of real processes. The headers included here provide event loops on the calling thread (SystemLoop)
+// or another (LoopThread), file descriptor events (DescriptorWatch) and blocking calls (RunBlocking).
+
+#include <filesystem>
+#include <memory>
+
+#include "cluster/service.h"
+#include "runtime/certificates.h"
+#include "runtime/loop_thread.h"
+#include "runtime/system_loop.h"
+#include "runtime/worker_pool.h"
+
+namespace firn {
+
+struct ServerOptions {
+  ClusterConfig config;
+  NodeId node = 0;
+  std::filesystem::path data_directory;
+  CredentialPaths credentials;
+  // 0 selects 1 or, for a metadata server, meta_thread_count or a count from the machine's cores.
+  uint32_t lane_count = 0;
+  // For the caches and memory tables of all key-value stores of the process.
+  uint64_t store_memory_limit = 512 * kMiB;
+  // Runs on the first lane once the service has started and accepts requests.
+  Function<void()> on_ready;
+};
+
+// Runs a server process: calls PrepareProcess, creates and locks the data directory, checks its stamp, listens on the
+// node's address and runs `factory` on the first lane. Returns only if that fails. SIGTERM and SIGINT end the process
+// at once with exit status 0.
+Status RunService(ServerOptions options, ServiceFactory factory);
+
+// Ignores SIGPIPE and raises RLIMIT_NOFILE to its hard limit.
+void PrepareProcess();
+
+struct NetworkContext;
+
+// Creates the networks of a process that only calls, such as a mount or a tool. Copies share the loaded credentials,
+// and any thread may use them.
+class ClientNetworkFactory {
+ public:
+  // Calls PrepareProcess and loads `credentials`. Connects to nothing.
+  static Result<ClientNetworkFactory> Create(const ClusterConfig& config, const CredentialPaths& credentials);
+
+  // A network with connections of its own, made on first use. Call this on the loop that is to use and destroy it. It
+  // may outlive the factory. Destroying it drops the callbacks of calls in progress.
+  std::unique_ptr<Network> CreateNetwork() const;
+
+ private:
+  explicit ClientNetworkFactory(std::shared_ptr<const NetworkContext> context) : context_(std::move(context)) {}
+
+  std::shared_ptr<const NetworkContext> context_;
+};
+
+}  // namespace firn

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "io/future.h"
+#include "runtime/system_loop.h"
+
+namespace firn {
+
+// Threads for blocking calls, started on demand. The most recently used thread gets the next job, because it may still
+// be polling and so need no wakeup. Destruction waits for all submitted jobs.
+class WorkerPool {
+ public:
+  WorkerPool(std::string name, size_t max_thread_count, Duration poll_duration = Duration::zero());
+  ~WorkerPool();
+
+  // Any thread may call.
+  void Submit(Function<void()> job);
+
+  // Runs `function` on a worker and resumes on the calling loop with its result, which must not be void. If the task is
+  // cancelled, `function` still runs, so it must own all that it uses.
+  template <typename Callable>
+  Task<std::invoke_result_t<Callable>> Run(Callable function) {
+    Future<std::invoke_result_t<Callable>> future;
+    Submit([future, inbox = SystemLoop::GetCurrent().GetInbox(), function = std::move(function)]() mutable {
+      inbox->Post([future = std::move(future), result = function()]() mutable { future.Set(std::move(result)); });
+    });
+    co_return co_await future.Take();
+  }
+
+ private:
+  struct Worker;
+
+  void RunWorker(Worker& worker);
+  bool WaitForJob(Worker& worker);
+
+  const std::string name_;
+  const size_t max_thread_count_;
+  const Duration poll_duration_;
+  std::mutex mutex_;
+  std::deque<Function<void()>> queued_jobs_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<Worker*> idle_workers_;
+  bool is_stopping_ = false;
+};
+
+// The process's pool for occasional blocking calls. It has up to 256 threads and is never destroyed.
+WorkerPool& GetSharedWorkerPool();
+
+// See WorkerPool::Run.
+template <typename Callable>
+Task<std::invoke_result_t<Callable>> RunBlocking(Callable function) {
+  return GetSharedWorkerPool().Run(std::move(function));
+}
+
+}  // namespace firn
