@@ -1,0 +1,34 @@
+#pragma once
+
+#include "proto/archive.pb.h"
+#include "rpc/method.h"
+
+namespace firn {
+
+// A drive lease lapses this long after its holder's last request.
+inline constexpr Duration kDriveLeaseDuration = 3s;
+
+// Methods of an archive node, on lane key 0. Call them through an ArchiveClient.
+namespace methods {
+
+// An archive node reads from the other one to rebuild its copies.
+inline constexpr uint32_t kDriveRoles = kMoverRole | kArchiveRole;
+inline constexpr uint32_t kCatalogRoles = kMetaRole | kClientRole | kDriveRoles;
+
+inline constexpr Method<pb::AcquireDriveRequest, pb::Empty> kAcquireDrive{500, "AcquireDrive", kDriveRoles};
+inline constexpr Method<pb::DriveLeaseRequest, pb::Empty> kRenewDrive{501, "RenewDrive", kDriveRoles};
+inline constexpr Method<pb::DriveLeaseRequest, pb::Empty> kReleaseDrive{502, "ReleaseDrive", kDriveRoles};  // One-way.
+inline constexpr Method<pb::ReadCopiesRequest, pb::ReadCopiesResponse> kReadCopies{503, "ReadCopies", kDriveRoles};
+inline constexpr Method<pb::AppendCopiesRequest, pb::Empty> kAppendCopies{504, "AppendCopies", kMoverRole};
+inline constexpr Method<pb::FlushCopiesRequest, pb::CopyResults> kFlushCopies{505, "FlushCopies", kMoverRole};
+// One-way. The node checks these copies itself, and rebuilds the bad ones.
+inline constexpr Method<pb::ObjectIds, pb::Empty> kReportBadCopies{506, "ReportBadCopies", kDriveRoles};
+
+inline constexpr Method<pb::ConfirmCopiesRequest, pb::CopyResults> kConfirmCopies{510, "ConfirmCopies", kCatalogRoles};
+inline constexpr Method<pb::ObjectIds, pb::Empty> kPurgeObjects{511, "PurgeObjects", kMetaRole};
+inline constexpr Method<pb::Empty, pb::ArchiveNodeStatus> kGetArchiveNodeStatus{512, "GetArchiveNodeStatus",
+                                                                                kCatalogRoles};
+inline constexpr Method<pb::ListCopiesRequest, pb::ListCopiesResponse> kListCopies{513, "ListCopies", kClientRole};
+
+}  // namespace methods
+}  // namespace firn
