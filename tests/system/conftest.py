@@ -1,0 +1,118 @@
+"""Options and fixtures of the system tests. docs/testing.md describes them."""
+
+import contextlib
+import shutil
+import tempfile
+import threading
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("support")
+
+from support.cluster import Cluster  # noqa: E402
+
+DEFAULT_OPTIONS = {"archive_mount_latency": "100ms", "purge_delay": "1s", "meta_threads": 2}
+LOG_LINE_COUNT = 30
+WATCHDOG_DELAY = 5
+LIVE_CLUSTERS = []
+
+
+def pytest_addoption(parser):
+    default_build_directory = Path(__file__).parents[2] / "build"
+    parser.addoption("--build-directory", type=Path, default=default_build_directory, help="holds bin/firn")
+    parser.addoption("--full-size", action="store_true", help="run the fault tests at their full size")
+    parser.addoption("--keep-failed", action="store_true", help="keep the cluster directory of a failed test")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_protocol(item):
+    """Backs up pytest-timeout, whose signal cannot interrupt a call that a hung mount has accepted."""
+    marker = item.get_closest_marker("timeout")
+    timeout = marker.args[0] if marker else float(item.config.getini("timeout"))
+
+    def abort_clusters():
+        for cluster in LIVE_CLUSTERS:
+            cluster.kill_remaining_processes()
+            cluster.abort_mounts()
+
+    watchdog = threading.Timer(timeout + WATCHDOG_DELAY, abort_clusters)
+    watchdog.daemon = True
+    watchdog.start()
+    yield
+    watchdog.cancel()
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport():
+    report = (yield).get_result()
+    if report.failed:
+        for cluster in LIVE_CLUSTERS:
+            report.sections.append((f"logs of {cluster.directory}", format_logs(cluster)))
+
+
+def format_logs(cluster):
+    logs = cluster.read_logs().items()
+    return "\n".join(f"{name}: {line}" for name, log in logs for line in log.splitlines()[-LOG_LINE_COUNT:])
+
+
+@contextlib.contextmanager
+def manage_cluster(request, options):
+    """Yields a cluster that is not started yet, and afterwards destroys it and fails on any crash."""
+    # Not tmp_path: other users must reach the mounts, and pytest's own cleanup would descend into them.
+    scratch_directory = Path(tempfile.mkdtemp(prefix="firn-test-")).resolve()
+    scratch_directory.chmod(0o755)
+    binary_directory = request.config.getoption("build_directory").resolve() / "bin"
+    cluster = Cluster(binary_directory, scratch_directory, DEFAULT_OPTIONS | options)
+    failure_count = request.session.testsfailed
+    LIVE_CLUSTERS.append(cluster)
+    try:
+        yield cluster
+    finally:
+        problems = cluster.destroy()
+        LIVE_CLUSTERS.remove(cluster)
+        logs = format_logs(cluster)
+        has_failed = problems or request.session.testsfailed > failure_count
+        if not (has_failed and request.config.getoption("keep_failed")):
+            shutil.rmtree(scratch_directory, ignore_errors=True)
+    if problems:
+        pytest.fail("\n".join([*problems[:20], f"logs of {cluster.directory}:", logs]), pytrace=False)
+
+
+@pytest.fixture
+def stopped_cluster(request):
+    """A private cluster that the test starts itself. Options come from `cluster_options` marks."""
+    options = {}
+    for marker in reversed(list(request.node.iter_markers("cluster_options"))):
+        options |= marker.kwargs
+    with manage_cluster(request, options) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def cluster(stopped_cluster):
+    """A private running cluster."""
+    stopped_cluster.start_all()
+    return stopped_cluster
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(request):
+    """One running cluster for all tests of a module that inject no fault. It must pass fsck at the end."""
+    with manage_cluster(request, {}) as cluster:
+        cluster.start_all()
+        yield cluster
+        cluster.assert_fsck_passes()
+
+
+@pytest.fixture
+def directories(shared_cluster):
+    """One new directory of the shared cluster, as seen through each mount."""
+    name = Path(tempfile.mkdtemp(dir=shared_cluster.mounts[0])).name
+    (shared_cluster.mounts[0] / name).chmod(0o755)
+    return [mount / name for mount in shared_cluster.mounts]
+
+
+@pytest.fixture
+def is_full_size(request):
+    return request.config.getoption("full_size")
