@@ -1,0 +1,27 @@
+#include "client/caller.h"
+
+#include "common/permissions.h"
+
+namespace firn {
+
+Caller::Caller(uint32_t uid, uint32_t gid, GroupLoader load_groups) {
+  credentials_.set_uid(uid);
+  credentials_.set_gid(gid);
+  if (!IsSuperuser(credentials_)) load_groups_ = std::move(load_groups);
+}
+
+const pb::Credentials& Caller::GetCredentials() const {
+  if (load_groups_) {
+    for (const uint32_t group : std::exchange(load_groups_, {})()) credentials_.add_groups(group);
+  }
+  return credentials_;
+}
+
+bool Caller::HasAccess(const pb::Attributes& attributes, uint32_t access_bits) const {
+  const bool is_group_as_others = ((attributes.mode() >> 3) & access_bits) == (attributes.mode() & access_bits);
+  const bool is_decided =
+      is_group_as_others || credentials_.uid() == attributes.uid() || credentials_.gid() == attributes.gid();
+  return firn::HasAccess(is_decided ? credentials_ : GetCredentials(), attributes, access_bits);
+}
+
+}  // namespace firn

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "common/limits.h"
+#include "proto/common.pb.h"
+
+namespace firn {
+
+// On whose behalf a call is made. The default is the superuser.
+class Caller {
+ public:
+  using GroupLoader = std::function<std::vector<uint32_t>()>;
+
+  Caller() = default;
+  Caller(pb::Credentials credentials) : credentials_(std::move(credentials)) {}
+  // `load_groups` runs at most once, and only if the supplementary groups can change a decision.
+  Caller(uint32_t uid, uint32_t gid, GroupLoader load_groups = {});
+
+  // With the supplementary groups.
+  const pb::Credentials& GetCredentials() const;
+
+  // Without the supplementary groups, unless they have been loaded already.
+  const pb::Credentials& GetLoadedCredentials() const { return credentials_; }
+  bool HasLoadedGroups() const { return !load_groups_; }
+
+  // The POSIX permission check. Loads the groups only if they decide it.
+  bool HasAccess(const pb::Attributes& attributes, uint32_t access_bits) const;
+
+  // Bounds the metadata requests of one call together.
+  Duration timeout = kRequestTimeout;
+
+  // True for a system call that the kernel forwarded. The kernel updates its own caches for such a call, and holds
+  // the locks that an invalidation would need.
+  bool is_kernel_call = false;
+
+ private:
+  mutable pb::Credentials credentials_;
+  mutable GroupLoader load_groups_;
+};
+
+}  // namespace firn

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/caller.h"
+#include "client/types.h"
+#include "cluster/config.h"
+#include "common/result.h"
+#include "rpc/network.h"
+
+namespace firn {
+
+class ShardRouter;
+
+// The file system as coroutines over FIDs. An instance belongs to one event loop and starts no thread; it opens a
+// session with a shard on first use. Calls may run concurrently. Destroying a call's task cancels it; a mutation is
+// then applied once or not at all. All calls must have ended or been cancelled before the client is destroyed, which
+// servers see as a crash unless Shutdown has run. Reference parameters must outlive the task.
+//
+// Failovers are retried inside each call. When a shard stays out of reach for Caller::timeout, a call fails with
+// UNAVAILABLE (not applied) or TIMED_OUT (a mutation, applied once or not at all). A FID that no longer exists gives
+// STALE. Metadata calls are linearizable across clients, and file data is close-to-open consistent.
+class Client {
+ public:
+  Client(Network& network, const ClusterConfig& config, ClientOptions options = {});
+  ~Client();
+
+  // Commits buffered writes and closes the sessions, as far as that is possible in a few seconds.
+  Task<> Shutdown();
+
+  // ---- Reads of the namespace. Attributes include this client's uncommitted writes.
+
+  // Fails with NOT_FOUND for an absent name. `name` is not "." or "..".
+  Task<Result<InodeInfo>> Lookup(const Caller& caller, Fid parent, std::string_view name);
+
+  // As Lookup, but of a directory only fid, mode, uid and gid are current. This avoids a lease that each change in
+  // that directory would have to revoke.
+  Task<Result<InodeInfo>> LookupForTraversal(const Caller& caller, Fid parent, std::string_view name);
+
+  // The result of Lookup if leases cover it. Sends no request.
+  std::optional<InodeInfo> FindCachedEntry(const Caller& caller, Fid parent, std::string_view name);
+
+  // Resolves `path` from the directory `start`. Follows no symbolic link.
+  Task<Result<InodeInfo>> LookupPath(const Caller& caller, std::string_view path, Fid start = kRootFid);
+
+  Task<Result<InodeInfo>> GetAttributes(const Caller& caller, Fid fid);
+  Task<Status> CheckAccess(const Caller& caller, Fid fid, uint32_t access_bits);
+  Task<Result<std::string>> ReadSymlink(const Caller& caller, Fid fid);
+
+  enum class Listing {
+    kNames,
+    kAttributes,  // With the attributes of every entry. Takes no lease on them: for a single pass over a tree.
+    kPrefetch,    // With the attributes that the directory's shard has, cached for the lookups that follow.
+  };
+  // Up to `limit` entries after `after_name`, which is empty for the first page.
+  Task<Result<DirectoryPage>> ReadDirectory(const Caller& caller, Fid fid, std::string_view after_name,
+                                            Listing listing = Listing::kNames, uint32_t limit = 1024);
+
+  Task<Result<FileSystemStatistics>> GetStatistics();
+
+  // ---- Mutations. `mode` has the umask applied.
+
+  // Creates a regular file, device, FIFO or socket without opening it. `mode` includes the file type.
+  Task<Result<pb::Attributes>> CreateNode(const Caller& caller, Fid parent, std::string_view name, uint32_t mode,
+                                          uint64_t device = 0);
+  // The client chooses the shard if `shard` is 0.
+  Task<Result<pb::Attributes>> CreateDirectory(const Caller& caller, Fid parent, std::string_view name, uint32_t mode,
+                                               ShardId shard = 0);
+  Task<Result<pb::Attributes>> CreateSymlink(const Caller& caller, Fid parent, std::string_view name,
+                                             std::string_view target);
+  Task<Result<pb::Attributes>> Link(const Caller& caller, Fid fid, Fid parent, std::string_view name);
+  Task<Status> Unlink(const Caller& caller, Fid parent, std::string_view name);
+  Task<Status> RemoveDirectory(const Caller& caller, Fid parent, std::string_view name);
+  Task<Status> Rename(const Caller& caller, Fid source_parent, std::string_view source_name, Fid target_parent,
+                      std::string_view target_name, bool no_replace = false);
+  // Commits this client's buffered writes to the file first.
+  Task<Result<pb::Attributes>> SetAttributes(const Caller& caller, pb::SetAttributes change);
+
+  // Removes any number of entries of `parent` (files, or empty directories) with few log entries. Returns one status
+  // for each. A name that now has another FID gives ENTRY_CHANGED.
+  Task<std::vector<Status>> RemoveBatch(const Caller& caller, Fid parent, std::vector<pb::DirectoryEntry> entries);
+
+  // ---- File data
+
+  // Creates a regular file and opens it for reading and writing. Fails with ALREADY_EXISTS.
+  Task<Result<OpenedFile>> CreateFile(const Caller& caller, Fid parent, std::string_view name, uint32_t mode);
+
+  // `access_bits` are those of common/permissions.h. Never starts a restore or waits for one.
+  Task<Result<OpenedFile>> Open(const Caller& caller, Fid fid, uint32_t access_bits);
+
+  // Returns fewer than `length` bytes only at the end of the file. Waiting for a restore can fail with TIMED_OUT
+  // (after ClusterConfig::restore_timeout), CANCELED, STALE (the last link was removed) or IO_ERROR.
+  Task<Result<std::string>> Read(FileHandle handle, uint64_t offset, uint64_t length,
+                                 RestoreMode restore_mode = RestoreMode::kWait);
+
+  // Waits until no part of the file is released. Errors are those of Read.
+  Task<Status> WaitUntilResident(FileHandle handle);
+
+  // Buffers `data`, which is committed within a few seconds. Waits only for buffer space, never for a restore. An
+  // error may belong to an earlier write. `data` is not used after the task's first suspension.
+  Task<Status> Write(FileHandle handle, uint64_t offset, std::string_view data);
+
+  // As Write, at the end of the file as of the commit. No other client's data lands inside `data` or, if
+  // `is_incomplete`, between it and the next append.
+  Task<Status> Append(FileHandle handle, std::string_view data, bool is_incomplete = false);
+
+  // Returns once all earlier writes to the file through this client are durable and visible to other clients.
+  Task<Status> Flush(FileHandle handle);
+
+  // Flushes if the handle was written to. The handle is invalid afterwards, whatever the result.
+  Task<Status> Close(FileHandle handle);
+
+  // ---- Hierarchical storage management
+
+  // Applies `verb` to any number of files of any shards. Returns one result for each.
+  Task<std::vector<pb::ItemResult>> RequestHsm(const Caller& caller, pb::HsmVerb verb, std::vector<pb::HsmFile> files);
+
+  // Waits without a timeout, across failovers, until the action has ended; the code is that of ActionOutcome.
+  // Concurrent calls share batched requests, so one call for each of many actions is cheap.
+  Task<Status> WaitForAction(Fid fid, uint64_t action_id);
+
+  // For requests that need no session, such as GetShardStatus.
+  ShardRouter& GetRouter();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace firn

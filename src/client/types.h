@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/ids.h"
+#include "common/limits.h"
+#include "io/task.h"
+#include "proto/meta.pb.h"
+
+// Parameters and results of client/client.h.
+namespace firn {
+
+// A cache above the client, such as the kernel's, that holds metadata under the client's leases. The client has
+// dropped its own copy when it calls a method, and acknowledges once the task has ended. The task must end in bounded
+// time without any request to a server (invariant I7).
+class CacheObserver {
+ public:
+  virtual ~CacheObserver() = default;
+
+  // `is_own_kernel_call` is true if a running call with Caller::is_kernel_call caused the revocation.
+  virtual Task<> InvalidateLease(pb::Lease lease, bool is_own_kernel_call) = 0;
+  virtual Task<> InvalidateShard(ShardId shard) = 0;
+};
+
+struct ClientOptions {
+  std::string name;                         // See OpenSessionRequest.client_name.
+  size_t cache_capacity = 32768;            // Names, and inodes, for each shard.
+  uint64_t write_buffer_size = 256 * kMiB;  // Uncommitted bytes of all files.
+  uint64_t read_ahead_size = 256 * kMiB;    // Prefetched bytes of all files.
+  Duration idle_session_timeout = 60s;
+  CacheObserver* observer = nullptr;  // Must outlive the client.
+};
+
+// The client treats a lease as expired this long before the server does. The margin covers clock drift, and the
+// delay until a cache above the client starts its own timer.
+inline constexpr Duration kLeaseMargin = 100ms;
+
+// An inode as a read found it. The times say until when a CacheObserver may keep a part; they are in the past if no
+// lease covers that part.
+struct InodeInfo {
+  pb::Attributes attributes;
+  TimePoint attributes_expiry;
+  TimePoint name_expiry;  // Set by lookups, and only if every user may search the parent.
+};
+
+struct DirectoryPage {
+  struct Entry {
+    std::string name;
+    Fid fid = 0;
+    uint32_t type = 0;          // The S_IFMT bits of the mode.
+    pb::Attributes attributes;  // fid() is 0 if they were not requested, or if the inode is gone.
+  };
+  std::vector<Entry> entries;  // In byte order of the names, without "." and "..".
+  bool is_last_page = false;
+  Fid parent = 0;
+};
+
+struct FileSystemStatistics {
+  uint64_t total_bytes = 0;
+  uint64_t available_bytes = 0;
+  uint64_t inode_count = 0;
+};
+
+// An open file of one Client. Never 0.
+using FileHandle = uint64_t;
+
+struct OpenedFile {
+  FileHandle handle = 0;
+  pb::Attributes attributes;
+};
+
+// What a read does when it meets released data. It requests the restore in both cases.
+enum class RestoreMode {
+  kWait,  // Waits for the restore.
+  kFail,  // Fails with NOT_RESIDENT.
+};
+
+}  // namespace firn

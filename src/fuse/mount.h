@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "client/client.h"
+#include "cluster/config.h"
+#include "fuse/ioctl_handler.h"
+#include "runtime/certificates.h"
+
+namespace firn {
+
+struct MountOptions {
+  ClusterConfig config;
+  CredentialPaths credentials;
+  std::filesystem::path mount_point;
+  ClientOptions client;
+
+  // Lets the kernel cache the names of files as it does those of directories. A repeated stat then needs no request,
+  // but an unlink or rename on another mount waits for this mount's directory lock, for up to a second. Turn it on for
+  // mounts whose files rarely change; see journal/kernel-caching.md.
+  bool cache_file_names = false;
+
+  // Optional. Runs on the mount's event loop. The arguments outlive the handler.
+  Function<std::unique_ptr<IoctlHandler>(Client& client, Network& network, const ClusterConfig& config)>
+      create_ioctl_handler;
+
+  // Optional. Runs once the kernel accepts calls on the mount point.
+  Function<void()> on_ready;
+};
+
+// Mounts the file system and serves it on the calling thread, until it is unmounted or the process receives SIGTERM,
+// SIGINT or SIGHUP. It then commits buffered writes and unmounts. The cluster need not be up yet.
+Status RunMount(MountOptions options);
+
+}  // namespace firn
