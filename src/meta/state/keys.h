@@ -19,7 +19,7 @@ enum class Table : char {
   kChunkEvent = 'C',  // sequence -> ChunkEvent
   kOrphan = 'O',      // fid -> empty
   kSession = 'S',     // session id -> SessionRecord
-  kReply = 'R',       // session id, request id -> CommandResult
+  kReply = 'R',       // session id, request id -> StoredReply
   kIntent = 'I',      // log index -> PrepareRequest
   kDecision = 'D',    // term, sequence -> Decision
 

@@ -6,14 +6,14 @@
 #include <string_view>
 #include <vector>
 
-#include <absl/container/flat_hash_map.h>
-
 #include "common/time.h"
 #include "io/key_value_store.h"
 #include "meta/state/keys.h"
 #include "proto/meta_state.pb.h"
 
 namespace firn::meta {
+
+inline constexpr uint32_t kShardFormatVersion = 1;
 
 // What one log entry changed, for the leader's soft state.
 struct Effects {
@@ -78,7 +78,7 @@ class ShardState {
 
  private:
   void FinishChunkReferences();
-  void RecordChange(Fid fid, uint32_t lease_bits, std::string_view name = {});
+  void RecordEntryChange(Fid parent, std::string_view name);
 
   const ShardId shard_;
   KeyValueStore& store_;

@@ -1,0 +1,104 @@
+#include "meta/state/layout.h"
+
+#include <algorithm>
+#include <limits>
+#include <vector>
+
+namespace firn::meta {
+namespace {
+
+constexpr uint64_t kMaxOffset = std::numeric_limits<uint64_t>::max();
+
+uint64_t GetEnd(const pb::Extent& extent) { return extent.offset() + extent.length(); }
+
+// Extents are keyed by their end, so a forward scan starts with the one that contains `offset`.
+void ScanExtents(const ShardState& state, const pb::Inode& inode, uint64_t offset,
+                 FunctionRef<bool(pb::Extent&)> visitor) {
+  if (inode.extent_count() == 0 || offset == kMaxOffset) return;
+  const Fid fid = inode.attributes().fid();
+  state.Scan(MakeKey(Table::kExtent, fid, offset + 1), GetPrefixEnd(MakeKey(Table::kExtent, fid)),
+             [visitor](std::string_view /*key*/, std::string_view value) {
+               auto extent = ParseStored<pb::Extent>(value);
+               return visitor(extent);
+             });
+}
+
+std::vector<pb::Extent> FindOverlappingExtents(const ShardState& state, const pb::Inode& inode, uint64_t begin,
+                                               uint64_t end) {
+  std::vector<pb::Extent> extents;
+  ScanExtents(state, inode, begin, [&](pb::Extent& extent) {
+    if (extent.offset() >= end) return false;
+    extents.push_back(std::move(extent));
+    return true;
+  });
+  return extents;
+}
+
+// Stores the part of `extent` that lies in [begin, end), if there is one.
+void InsertPart(ShardState& state, pb::Inode& inode, pb::Extent extent, uint64_t begin, uint64_t end) {
+  begin = std::max(begin, extent.offset());
+  end = std::min(end, GetEnd(extent));
+  if (begin >= end) return;
+  extent.set_chunk_offset(extent.chunk_offset() + begin - extent.offset());
+  extent.set_offset(begin);
+  extent.set_length(end - begin);
+  state.Put(MakeKey(Table::kExtent, inode.attributes().fid(), end), extent.SerializeAsString());
+  state.AddChunkReferences(ChunkId::FromProto(extent.chunk()), 1);
+  inode.set_extent_count(inode.extent_count() + 1);
+}
+
+void RemoveRange(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t end) {
+  for (const pb::Extent& extent : FindOverlappingExtents(state, inode, begin, end)) {
+    state.Delete(MakeKey(Table::kExtent, inode.attributes().fid(), GetEnd(extent)));
+    state.AddChunkReferences(ChunkId::FromProto(extent.chunk()), -1);
+    inode.set_extent_count(inode.extent_count() - 1);
+    InsertPart(state, inode, extent, 0, begin);
+    InsertPart(state, inode, extent, end, kMaxOffset);
+  }
+}
+
+void IncreaseGeneration(pb::Inode& inode) {
+  inode.mutable_attributes()->set_layout_generation(inode.attributes().layout_generation() + 1);
+}
+
+}  // namespace
+
+pb::Layout ReadLayout(const ShardState& state, const pb::Inode& inode, uint64_t offset, int max_extent_count) {
+  pb::Layout layout;
+  layout.set_begin(offset);
+  layout.set_end(kMaxOffset);
+  layout.set_released_length(inode.released_length());
+  ScanExtents(state, inode, offset, [&](pb::Extent& extent) {
+    if (layout.extents_size() == max_extent_count) {
+      layout.set_end(extent.offset());
+      return false;
+    }
+    *layout.add_extents() = std::move(extent);
+    return true;
+  });
+  return layout;
+}
+
+void OverwriteRange(ShardState& state, pb::Inode& inode, const pb::Extent& extent) {
+  RemoveRange(state, inode, extent.offset(), GetEnd(extent));
+  InsertPart(state, inode, extent, 0, kMaxOffset);
+  IncreaseGeneration(inode);
+}
+
+void FillReleasedRange(ShardState& state, pb::Inode& inode, const pb::Extent& extent) {
+  const uint64_t end = std::min(GetEnd(extent), inode.released_length());
+  uint64_t gap_begin = extent.offset();
+  for (const pb::Extent& written : FindOverlappingExtents(state, inode, extent.offset(), end)) {
+    InsertPart(state, inode, extent, gap_begin, written.offset());
+    gap_begin = GetEnd(written);
+  }
+  InsertPart(state, inode, extent, gap_begin, end);
+  IncreaseGeneration(inode);
+}
+
+void RemoveExtentsFrom(ShardState& state, pb::Inode& inode, uint64_t offset) {
+  RemoveRange(state, inode, offset, kMaxOffset);
+  IncreaseGeneration(inode);
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,205 @@
+#include "meta/state/shard_state.h"
+
+#include <sys/stat.h>
+
+#include <tuple>
+
+#include "meta/state/lease_keys.h"
+
+namespace firn::meta {
+namespace {
+
+// The S_IFMT bits fit in one byte after this shift.
+constexpr int kTypeShift = 12;
+
+uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
+  if (before.attributes().link_count() != 0 && after.attributes().link_count() == 0) return kAllInodeBits;
+  const auto get_permissions = [](const pb::Inode& inode) {
+    const pb::Attributes& attributes = inode.attributes();
+    return std::tuple(attributes.mode(), attributes.uid(), attributes.gid());
+  };
+  const auto get_layout = [](const pb::Inode& inode) {
+    const pb::Attributes& attributes = inode.attributes();
+    return std::tuple(attributes.size(), attributes.data_version(), attributes.layout_generation(),
+                      attributes.is_released(), inode.released_length());
+  };
+  const auto get_others = [](const pb::Inode& inode) {
+    const pb::Attributes& attributes = inode.attributes();
+    return std::tuple(attributes.link_count(), attributes.atime(), attributes.mtime(), attributes.ctime(),
+                      attributes.parent(), attributes.is_archived(), attributes.is_dirty(), attributes.action());
+  };
+  uint32_t bits = 0;
+  if (get_permissions(before) != get_permissions(after)) bits |= pb::LEASE_PERM;
+  if (get_layout(before) != get_layout(after)) bits |= pb::LEASE_LAYOUT | pb::LEASE_ATTR;
+  if (get_others(before) != get_others(after)) bits |= pb::LEASE_ATTR;
+  return bits;
+}
+
+}  // namespace
+
+ShardState::ShardState(ShardId shard, KeyValueStore& store) : shard_(shard), store_(store) { Reload(); }
+
+void ShardState::Reload() {
+  pb::ShardHeader initial_header;
+  initial_header.set_format_version(kShardFormatVersion);
+  header_ = GetRecord<pb::ShardHeader>(MakeKey(Table::kHeader)).value_or(initial_header);
+}
+
+void ShardState::BeginEntry(uint64_t index, WallTime time) {
+  entry_index_ = index;
+  entry_time_ = time;
+}
+
+Effects ShardState::FinishEntry(WriteBatch& batch) {
+  FinishChunkReferences();
+  if (std::exchange(is_header_changed_, false)) batch.Put(MakeKey(Table::kHeader), header_.SerializeAsString());
+  while (!writes_.empty()) {
+    auto write = writes_.extract(writes_.begin());
+    if (write.mapped()) {
+      batch.Put(std::move(write.key()), std::move(*write.mapped()));
+    } else {
+      batch.Delete(std::move(write.key()));
+    }
+  }
+  store_.Write(batch);
+  return std::exchange(effects_, {});
+}
+
+pb::ShardHeader& ShardState::mutable_header() {
+  is_header_changed_ = true;
+  return header_;
+}
+
+std::optional<std::string> ShardState::Get(std::string_view key) const {
+  const auto write = writes_.find(key);
+  return write == writes_.end() ? store_.Get(key) : write->second;
+}
+
+void ShardState::Scan(std::string_view begin, std::string_view end, KeyValueReader::Visitor visitor) const {
+  auto write = writes_.lower_bound(begin);
+  bool should_continue = true;
+  const auto visit_writes_below = [&](std::string_view limit) {
+    for (; should_continue && write != writes_.end() && (limit.empty() || write->first < limit); ++write) {
+      if (write->second) should_continue = visitor(write->first, *write->second);
+    }
+  };
+  store_.Scan(begin, end, [&](std::string_view key, std::string_view value) {
+    visit_writes_below(key);
+    const bool is_overwritten = write != writes_.end() && write->first == key;
+    if (should_continue && !is_overwritten) should_continue = visitor(key, value);
+    return should_continue;
+  });
+  visit_writes_below(end);
+}
+
+void ShardState::ScanPrefix(const std::string& prefix, KeyValueReader::Visitor visitor) const {
+  Scan(prefix, GetPrefixEnd(prefix), visitor);
+}
+
+void ShardState::Put(std::string key, std::string value) { writes_.insert_or_assign(std::move(key), std::move(value)); }
+
+void ShardState::Delete(std::string key) { writes_.insert_or_assign(std::move(key), std::nullopt); }
+
+std::optional<pb::Inode> ShardState::GetInode(Fid fid) const {
+  std::optional<pb::Inode> inode = GetRecord<pb::Inode>(MakeKey(Table::kInode, fid));
+  if (inode) inode->mutable_attributes()->set_fid(fid);
+  return inode;
+}
+
+void ShardState::PutInode(pb::Inode& inode) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  const Fid fid = attributes.fid();
+  FIRN_CHECK(GetShard(fid) == shard_);
+  attributes.set_is_archived(inode.hsm().has_object());
+  attributes.set_is_dirty(attributes.is_archived() && inode.hsm().archived_data_version() != attributes.data_version());
+  if (const std::optional<pb::Inode> previous = GetInode(fid)) {
+    const uint32_t bits = GetChangedBits(*previous, inode);
+    if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
+  }
+  attributes.clear_fid();  // The key has it.
+  Put(MakeKey(Table::kInode, fid), inode.SerializeAsString());
+  attributes.set_fid(fid);
+}
+
+void ShardState::DeleteInode(Fid fid) {
+  Delete(MakeKey(Table::kInode, fid));
+  effects_.changed_leases.push_back(MakeInodeLease(fid, kAllInodeBits));
+}
+
+Fid ShardState::AllocateFid() {
+  mutable_header().set_last_fid_sequence(header_.last_fid_sequence() + 1);
+  return MakeFid(shard_, header_.last_fid_sequence());
+}
+
+pb::DirectoryEntry ShardState::DecodeEntry(std::string_view key, std::string_view value) {
+  pb::DirectoryEntry entry;
+  key.remove_prefix(1 + sizeof(Fid));
+  entry.set_name(key.data(), key.size());
+  entry.set_type(uint32_t{ConsumeBigEndian<uint8_t>(value)} << kTypeShift);
+  entry.set_fid(ConsumeBigEndian<Fid>(value));
+  return entry;
+}
+
+std::optional<pb::DirectoryEntry> ShardState::GetEntry(Fid parent, std::string_view name) const {
+  const std::string key = MakeKey(Table::kEntry, parent, name);
+  const std::optional<std::string> value = Get(key);
+  return value ? std::optional(DecodeEntry(key, *value)) : std::nullopt;
+}
+
+void ShardState::ScanEntries(Fid parent, std::string_view after_name,
+                             FunctionRef<bool(pb::DirectoryEntry&)> visitor) const {
+  Scan(MakeKey(Table::kEntry, parent, after_name, uint8_t{0}), GetPrefixEnd(MakeKey(Table::kEntry, parent)),
+       [visitor](std::string_view key, std::string_view value) {
+         pb::DirectoryEntry entry = DecodeEntry(key, value);
+         return visitor(entry);
+       });
+}
+
+void ShardState::PutEntry(Fid parent, const pb::DirectoryEntry& entry) {
+  std::string value;
+  AppendBigEndian(value, static_cast<uint8_t>(entry.type() >> kTypeShift));
+  AppendBigEndian(value, entry.fid());
+  Put(MakeKey(Table::kEntry, parent, entry.name()), std::move(value));
+  RecordEntryChange(parent, entry.name());
+}
+
+void ShardState::DeleteEntry(Fid parent, std::string_view name) {
+  Delete(MakeKey(Table::kEntry, parent, name));
+  RecordEntryChange(parent, name);
+}
+
+void ShardState::RecordEntryChange(Fid parent, std::string_view name) {
+  effects_.changed_leases.push_back(MakeNameLease(parent, name));
+  effects_.changed_leases.push_back(MakeInodeLease(parent, pb::LEASE_LIST));
+}
+
+void ShardState::FinishChunkReferences() {
+  for (const auto& [chunk, delta] : std::exchange(chunk_reference_deltas_, {})) {
+    if (delta == 0) continue;
+    std::string key = MakeKey(Table::kChunk, chunk);
+    const std::optional<std::string> stored_count = Get(key);
+    int64_t count = delta;
+    if (stored_count) {
+      std::string_view bytes = *stored_count;
+      count += ConsumeBigEndian<uint32_t>(bytes);
+    }
+    FIRN_CHECK(count >= 0);
+    if (count == 0) {
+      Delete(std::move(key));
+    } else {
+      std::string value;
+      AppendBigEndian(value, static_cast<uint32_t>(count));
+      Put(std::move(key), std::move(value));
+    }
+    if (stored_count && count != 0) continue;
+
+    pb::ChunkEvent event;
+    *event.mutable_chunk() = chunk.ToProto();
+    event.set_is_removed(count == 0);
+    Put(MakeKey(Table::kChunkEvent, header_.next_chunk_event()), event.SerializeAsString());
+    mutable_header().set_next_chunk_event(header_.next_chunk_event() + 1);
+    effects_.has_chunk_events = true;
+  }
+}
+
+}  // namespace firn::meta
