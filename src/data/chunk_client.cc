@@ -1,0 +1,95 @@
+#include "data/chunk_client.h"
+
+#include <algorithm>
+
+#include "cluster/placement.h"
+#include "data/replica_reader.h"
+#include "data/replica_writer.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kMaxConcurrentExtentReads = 32;
+constexpr Duration kStatusTimeout = 500ms;
+
+class ReplicatedChunkClient final : public ChunkClient {
+ public:
+  ReplicatedChunkClient(Network& network, const ClusterConfig& config)
+      : network_(network), config_(config), reader_(network, suspects_), writer_(network, suspects_) {}
+
+  Task<Status> WriteChunk(ChunkId id, std::string data, TimePoint deadline) override {
+    FIRN_CHECK(!data.empty() && data.size() <= kMaxChunkSize, "chunk of {} bytes", data.size());
+    return writer_.Write(id, GetChunkReplicas(config_, id), std::move(data), deadline);
+  }
+
+  Task<Result<std::string>> ReadChunk(ChunkId id, uint64_t offset, uint64_t length, TimePoint deadline) override {
+    if (length == 0) co_return std::string();
+    co_return co_await reader_.Read(id, GetChunkReplicas(config_, id), offset, length, deadline);
+  }
+
+  Task<Result<std::string>> ReadExtents(std::vector<pb::Extent> extents, uint64_t offset, uint64_t length,
+                                        TimePoint deadline) override {
+    std::string output;
+    Status status;
+    TaskScope scope;
+    for (const pb::Extent& extent : extents) {
+      const uint64_t begin = std::max(offset, extent.offset());
+      const uint64_t end = std::min(offset + length, extent.offset() + extent.length());
+      if (begin >= end) continue;
+      Task<Result<std::string>> read = ReadChunk(
+          ChunkId::FromProto(extent.chunk()), extent.chunk_offset() + begin - extent.offset(), end - begin, deadline);
+      if (end - begin == length) co_return co_await read;
+      output.resize(length);
+      co_await scope.WaitUntilAtMost(kMaxConcurrentExtentReads - 1);
+      FIRN_CO_RETURN_IF_ERROR(status);
+      scope.Spawn(CopyInto(std::move(read), output, begin - offset, status));
+    }
+    co_await scope.WaitUntilAtMost(0);
+    FIRN_CO_RETURN_IF_ERROR(status);
+    output.resize(length);
+    co_return output;
+  }
+
+  Task<Result<Capacity>> GetCapacity(TimePoint deadline) override {
+    const std::vector<NodeId> nodes = GetNodesWithRole(config_, kDataRole);
+    const pb::Empty request;
+    std::vector<Task<Result<pb::DataNodeStatus>>> calls;
+    calls.reserve(nodes.size());
+    for (NodeId node : nodes) {
+      calls.push_back(CallNode(network_, {node}, methods::kGetDataNodeStatus, request,
+                               std::min(kStatusTimeout, deadline - GetNow())));
+    }
+    Capacity capacity;
+    for (const Result<pb::DataNodeStatus>& status : co_await WhenAll(std::move(calls))) {
+      if (!status.ok()) continue;
+      capacity.total_bytes += status->total_bytes() / std::min(nodes.size(), kReplicaCount);
+      capacity.available_bytes += status->available_bytes() / std::min(nodes.size(), kReplicaCount);
+    }
+    if (capacity.total_bytes == 0) co_return Status(pb::UNAVAILABLE, "no data node answered");
+    co_return capacity;
+  }
+
+ private:
+  static Task<> CopyInto(Task<Result<std::string>> read, std::string& output, uint64_t position, Status& status) {
+    const Result<std::string> data = co_await read;
+    if (data.ok()) {
+      output.replace(position, data->size(), *data);
+    } else if (status.code() != pb::NOT_FOUND) {  // A stale layout explains any other error.
+      status = data.status();
+    }
+  }
+
+  Network& network_;
+  const ClusterConfig config_;
+  SuspectList suspects_;
+  ReplicaReader reader_;
+  ReplicaWriter writer_;
+};
+
+}  // namespace
+
+std::unique_ptr<ChunkClient> ChunkClient::Create(Network& network, const ClusterConfig& config) {
+  return std::make_unique<ReplicatedChunkClient>(network, config);
+}
+
+}  // namespace firn

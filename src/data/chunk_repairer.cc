@@ -1,0 +1,107 @@
+#include "data/chunk_repairer.h"
+
+#include <algorithm>
+#include <map>
+
+#include "cluster/placement.h"
+#include "storage/shard_calls.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kMaxConcurrentRepairs = 32;
+constexpr size_t kMaxQueuedRepairs = 65536;
+constexpr Duration kFetchTimeout = 5s;
+constexpr Duration kRepairRetryDelay = 5s;
+constexpr Duration kCapacityPollInterval = 100ms;
+
+}  // namespace
+
+ChunkRepairer::ChunkRepairer(Network& network, const ClusterConfig& config, NodeId node, ChunkStore& store,
+                             ShardRouter& router, StoreFunction store_chunks)
+    : config_(config),
+      node_(node),
+      store_(store),
+      router_(router),
+      store_chunks_(std::move(store_chunks)),
+      reader_(network, suspects_) {
+  tasks_.Spawn(RunRepairs());
+  tasks_.Spawn(RunLossReports());
+}
+
+void ChunkRepairer::Schedule(const ChunkId& id, Duration delay) {
+  if (queue_.Contains(id) || std::ranges::count(GetChunkReplicas(config_, id), node_) == 0) return;
+  if (!store_.HasIntactChunk(id)) queue_.Schedule(id, GetNow() + delay);
+}
+
+bool ChunkRepairer::IsFull() const { return queue_.GetSize() + lost_chunks_.GetSize() >= kMaxQueuedRepairs; }
+
+// Waits for half of the limit, so that an inventory comparison leaves room for the repairs that events ask for.
+Task<> ChunkRepairer::WaitForCapacity() {
+  while (queue_.GetSize() + lost_chunks_.GetSize() >= kMaxQueuedRepairs / 2) co_await Sleep(kCapacityPollInterval);
+}
+
+Task<> ChunkRepairer::RunRepairs() {
+  while (true) {
+    co_await repairs_.WaitUntilAtMost(kMaxConcurrentRepairs - 1);
+    for (const ChunkId& id : co_await queue_.TakeDue(kMaxConcurrentRepairs - repairs_.GetTaskCount())) {
+      if (!store_.HasIntactChunk(id)) repairs_.Spawn(RepairChunk(id));
+    }
+  }
+}
+
+Task<> ChunkRepairer::RepairChunk(ChunkId id) {
+  std::vector<NodeId> peers = GetChunkReplicas(config_, id);
+  std::erase(peers, node_);
+  Result<std::string> data = co_await reader_.Read(id, std::move(peers), 0, 0, GetNow() + kFetchTimeout);
+  Status status = data.status();
+  if (data.ok()) {
+    std::vector<ChunkWrite> writes;
+    writes.push_back({.id = id, .data = *std::move(data)});
+    status = co_await store_chunks_(std::move(writes));
+  }
+  if (status.ok()) {
+    ++repaired_count_;
+  } else if (!data.ok() && status.detail() == kAllReplicasAnswered) {
+    lost_chunks_.Schedule(id, GetNow());
+  } else {
+    // Without a pause, a node with a full disk would fetch its whole backlog again and again.
+    if (data.ok()) co_await Sleep(kRepairRetryDelay);
+    Schedule(id, kRepairRetryDelay);
+  }
+}
+
+Task<> ChunkRepairer::RunLossReports() {
+  while (true) {
+    std::map<ShardId, std::vector<ChunkId>> shard_chunks;
+    for (const ChunkId& id : co_await lost_chunks_.TakeDue(kMaxBatchSize)) shard_chunks[GetShard(id.fid)].push_back(id);
+    for (const auto& [shard, ids] : shard_chunks) {
+      if ((co_await ReportLostChunks(shard, ids)).ok()) continue;
+      // The replicas are asked again, since their answers are out of date by now.
+      for (const ChunkId& id : ids) Schedule(id, kRepairRetryDelay);
+    }
+  }
+}
+
+// Most chunks that no replica has were removed after their repair was scheduled, so the shard is asked first.
+Task<Status> ChunkRepairer::ReportLostChunks(ShardId shard, const std::vector<ChunkId>& ids) {
+  const TimePoint deadline = GetNow() + kRequestTimeout;
+  pb::CheckChunksRequest check;
+  for (const ChunkId& id : ids) *check.add_chunks() = id.ToProto();
+  const Result<pb::CheckChunksResponse> verdicts = co_await router_.Call(shard, methods::kCheckChunks, check, deadline);
+  FIRN_CO_RETURN_IF_ERROR(verdicts);
+  pb::ReportLostChunksRequest report;
+  for (size_t index = 0; index < ids.size(); ++index) {
+    if (GetVerdict(*verdicts, index) != pb::VERDICT_LIVE || store_.HasIntactChunk(ids[index])) continue;
+    // A copy that an I/O error marked as bad may be readable again.
+    if ((co_await store_.Read(ids[index], 0, 0)).ok()) continue;
+    Cancel(ids[index]);  // That read has scheduled it again.
+    *report.add_chunks() = ids[index].ToProto();
+  }
+  if (report.chunks().empty()) co_return Status();
+  spdlog::error("no replica has an intact copy of {} chunks, among them one of FID {:#x}", report.chunks_size(),
+                report.chunks(0).fid());
+  co_return (co_await router_.Call(shard, methods::kReportLostChunks, report, deadline)).status();
+}
+
+}  // namespace firn

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/shard_router.h"
+#include "data/chunk_store.h"
+#include "data/replica_reader.h"
+#include "storage/due_queue.h"
+
+namespace firn {
+
+// Fetches the chunks that this node lacks, or has only a bad copy of, from their other replicas.
+class ChunkRepairer {
+ public:
+  // Stores fetched chunks the way a client's write does.
+  using StoreFunction = Function<Task<Status>(std::vector<ChunkWrite>)>;
+
+  ChunkRepairer(Network& network, const ClusterConfig& config, NodeId node, ChunkStore& store, ShardRouter& router,
+                StoreFunction store_chunks);
+
+  // Repairs `id` after `delay`, if it belongs on this node and is not intact by then.
+  void Schedule(const ChunkId& id, Duration delay);
+  void Cancel(const ChunkId& id) { queue_.Cancel(id); }
+
+  // Backpressure for callers that schedule many chunks.
+  bool IsFull() const;
+  Task<> WaitForCapacity();
+
+  uint64_t GetPendingCount() const { return queue_.GetSize() + repairs_.GetTaskCount(); }
+  uint64_t GetRepairedCount() const { return repaired_count_; }
+
+ private:
+  Task<> RunRepairs();
+  Task<> RepairChunk(ChunkId id);
+  Task<> RunLossReports();
+  Task<Status> ReportLostChunks(ShardId shard, const std::vector<ChunkId>& ids);
+
+  const ClusterConfig& config_;
+  const NodeId node_;
+  ChunkStore& store_;
+  ShardRouter& router_;
+  StoreFunction store_chunks_;
+  SuspectList suspects_;
+  ReplicaReader reader_;
+  DueQueue<ChunkId> queue_;
+  DueQueue<ChunkId> lost_chunks_;
+  uint64_t repaired_count_ = 0;
+  TaskScope repairs_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

@@ -1,0 +1,251 @@
+#include "data/chunk_store.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace firn {
+namespace {
+
+// Removals come in bursts, and a segment that empties within this delay needs no compaction.
+constexpr Duration kMaintenanceDelay = 2s;
+constexpr size_t kReclaimBatchSize = 256;
+constexpr uint64_t kMaxVerifiedPageBytes = 16 * kMiB;
+
+std::string FormatChunkId(const ChunkId& id) { return fmt::format("{:x}:{}:{:x}", id.fid, id.epoch, id.nonce); }
+
+}  // namespace
+
+Task<Result<std::unique_ptr<ChunkStore>>> ChunkStore::Open(Disk& disk) {
+  Result<std::unique_ptr<ChunkIndex>> index = co_await ChunkIndex::Open(disk);
+  FIRN_CO_RETURN_IF_ERROR(index);
+  auto store = std::make_unique<ChunkStore>(disk, *std::move(index));
+  FIRN_CO_RETURN_IF_ERROR(co_await store->Recover());
+  store->tasks_.Spawn(store->RunMaintenance());
+  co_return store;
+}
+
+ChunkStore::ChunkStore(Disk& disk, std::unique_ptr<ChunkIndex> index)
+    : index_(std::move(index)), files_(disk, "segments"), space_guard_(disk), writer_(files_, *index_) {}
+
+Task<Status> ChunkStore::Recover() {
+  const pb::ChunkStoreRecord summary = index_->GetSummary();
+  std::vector<SegmentId> segments(summary.open_segments().begin(), summary.open_segments().end());
+  const Result<std::vector<uint64_t>> unknown_segments = co_await files_.List(summary.next_segment());
+  FIRN_CO_RETURN_IF_ERROR(unknown_segments);
+  segments.insert(segments.end(), unknown_segments->begin(), unknown_segments->end());
+  for (SegmentId segment : segments) {
+    index_->ReopenSegment(segment);
+    FIRN_CO_RETURN_IF_ERROR(co_await ReplaySegment(segment));
+    index_->SealSegment(segment);
+  }
+  co_return Status();
+}
+
+Task<Status> ChunkStore::ReplaySegment(SegmentId segment) {
+  const uint64_t start = index_->FindSegment(segment).value_or(pb::SegmentRecord()).size();
+  std::string bytes;
+  Result<std::vector<SegmentEntry>> entries = co_await ReadSegment(segment, start, bytes);
+  FIRN_CO_RETURN_IF_ERROR(entries);
+  std::erase_if(*entries, [](const SegmentEntry& entry) { return entry.record.is_bad(); });
+  if (entries->empty()) co_return Status();
+
+  // After a crash of only the process, these records may still be in the page cache alone.
+  const Result<std::shared_ptr<File>> file = co_await files_.Open(segment);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  FIRN_CO_RETURN_IF_ERROR(co_await (*file)->Sync());
+  FIRN_CO_RETURN_IF_ERROR(co_await files_.SyncName(segment));
+  index_->PutChunks(*entries);
+  co_return Status();
+}
+
+// Leaves the file's content from `offset` in `bytes`.
+Task<Result<std::vector<SegmentEntry>>> ChunkStore::ReadSegment(SegmentId segment, uint64_t offset,
+                                                                std::string& bytes) {
+  const Result<uint64_t> size = co_await files_.GetSize(segment);
+  FIRN_CO_RETURN_IF_ERROR(size);
+  if (*size <= offset) co_return std::vector<SegmentEntry>();
+  Result<std::string> content = co_await files_.Read(segment, offset, *size - offset);
+  FIRN_CO_RETURN_IF_ERROR(content);
+  bytes = *std::move(content);
+  Result<std::vector<SegmentEntry>> entries = ParseSegment(bytes);
+  FIRN_CO_RETURN_IF_ERROR(entries);
+  for (SegmentEntry& entry : *entries) {
+    entry.record.set_segment(segment);
+    entry.record.set_offset(offset + entry.record.offset());
+  }
+  co_return entries;
+}
+
+Task<Status> ChunkStore::Write(std::vector<ChunkWrite> writes) {
+  uint64_t size = 0;
+  for (const ChunkWrite& write : writes) size += GetChunkHeaderSize(write.data.size()) + write.data.size();
+  FIRN_CO_RETURN_IF_ERROR(co_await space_guard_.Admit(size));
+  const Status status = co_await writer_.Write(std::move(writes));
+  if (!status.ok()) spdlog::error("cannot store {} bytes of chunks: {}", size, status.ToString());
+  ScheduleMaintenance();
+  co_return status;
+}
+
+Task<Result<std::string>> ChunkStore::Read(ChunkId id, uint64_t offset, uint64_t length) {
+  while (true) {
+    const std::optional<pb::ChunkRecord> record = index_->FindChunk(id);
+    if (!record) co_return Status(pb::NOT_FOUND, fmt::format("chunk {} is not on this node", FormatChunkId(id)));
+    if (offset >= record->length() || length > record->length() - offset) {
+      co_return Status(pb::INVALID_ARGUMENT, fmt::format("offset {} and length {} exceed the {} bytes of chunk {}",
+                                                         offset, length, record->length(), FormatChunkId(id)));
+    }
+    Result<std::string> data = co_await ReadRecord(*record, offset, length == 0 ? record->length() - offset : length);
+    if (data.ok() || MarkBad(id, record->segment(), data.status())) co_return data;
+  }
+}
+
+Task<Result<std::string>> ChunkStore::ReadRecord(const pb::ChunkRecord& record, uint64_t offset, uint64_t length) {
+  const uint64_t first_block = offset / kChunkBlockSize;
+  const uint64_t begin = first_block * kChunkBlockSize;
+  const uint64_t end =
+      std::min<uint64_t>(record.length(), ((offset + length - 1) / kChunkBlockSize + 1) * kChunkBlockSize);
+  Result<std::string> data = co_await files_.Read(record.segment(), record.offset() + begin, end - begin);
+  FIRN_CO_RETURN_IF_ERROR(data);
+  if (!VerifyBlocks(record, first_block, *data)) {
+    co_return Status(pb::CORRUPTED,
+                     fmt::format("checksum mismatch in {} between offsets {} and {}", files_.GetPath(record.segment()),
+                                 record.offset() + begin, record.offset() + end));
+  }
+  data->resize(offset - begin + length);
+  data->erase(0, offset - begin);
+  co_return data;
+}
+
+bool ChunkStore::MarkBad(const ChunkId& id, SegmentId segment, const Status& cause) {
+  std::optional<pb::ChunkRecord> record = index_->FindChunk(id);
+  if (!record || record->segment() != segment) return false;
+  if (!record->is_bad()) {
+    spdlog::warn("the copy of chunk {} is bad: {}", FormatChunkId(id), cause.ToString());
+    ++bad_chunk_count_;
+    record->set_is_bad(true);
+    index_->PutChunks({{id, *record}});
+  }
+  if (bad_chunk_handler_) bad_chunk_handler_(id);
+  return true;
+}
+
+void ChunkStore::Remove(const std::vector<ChunkId>& ids) {
+  const size_t count = index_->RemoveChunks(ids);
+  removed_chunk_count_ += count;
+  if (count > 0) ScheduleMaintenance();
+}
+
+bool ChunkStore::HasIntactChunk(const ChunkId& id) const {
+  const std::optional<pb::ChunkRecord> record = index_->FindChunk(id);
+  return record && !record->is_bad();
+}
+
+Task<Result<pb::ListStoredChunksResponse>> ChunkStore::List(ChunkId after, size_t limit, bool verify_content) {
+  pb::ListStoredChunksResponse page;
+  std::map<SegmentId, uint64_t> file_sizes;
+  uint64_t verified_bytes = 0;
+  for (const auto& [id, record] : index_->ListChunks(after, limit)) {
+    if (verified_bytes >= kMaxVerifiedPageBytes) break;
+    if (!file_sizes.contains(record.segment())) {
+      const Result<uint64_t> size = co_await files_.GetSize(record.segment());
+      FIRN_CO_RETURN_IF_ERROR(size);
+      file_sizes[record.segment()] = *size;
+    }
+    Status status;
+    if (file_sizes[record.segment()] < record.offset() + record.length()) {
+      status = Status(pb::CORRUPTED, fmt::format("{} is missing or truncated", files_.GetPath(record.segment())));
+    } else if (verify_content) {
+      status = (co_await ReadRecord(record, 0, record.length())).status();
+      verified_bytes += record.length();
+    }
+    pb::ListStoredChunksResponse::Chunk& chunk = *page.add_chunks();
+    *chunk.mutable_id() = id.ToProto();
+    chunk.set_length(record.length());
+    chunk.set_is_bad(status.ok() ? record.is_bad() : MarkBad(id, record.segment(), status));
+  }
+  co_return page;
+}
+
+Task<Result<pb::DataNodeStatus>> ChunkStore::GetStatus() {
+  const Result<DiskSpace> space = co_await space_guard_.GetUsableSpace();
+  if (!space.ok()) co_return space.status();
+  pb::DataNodeStatus status;
+  status.set_chunk_count(index_->GetSummary().chunk_count());
+  status.set_bytes_used(index_->GetSummary().bytes_used());
+  status.set_total_bytes(space->total_bytes);
+  status.set_available_bytes(space->available_bytes);
+  status.set_chunks_collected(removed_chunk_count_);
+  status.set_bad_chunks_found(bad_chunk_count_);
+  co_return status;
+}
+
+void ChunkStore::ScheduleMaintenance() {
+  needs_maintenance_ = true;
+  maintenance_scheduled_.NotifyAll();
+}
+
+Task<> ChunkStore::RunMaintenance() {
+  while (true) {
+    while (!needs_maintenance_) co_await maintenance_scheduled_.Wait();
+    co_await Sleep(kMaintenanceDelay);
+    needs_maintenance_ = false;
+    if (const Status status = co_await ReclaimSegments(); !status.ok()) {
+      spdlog::error("cannot reclaim segments: {}", status.ToString());
+      needs_maintenance_ = true;
+    }
+  }
+}
+
+// Removes the empty segments and compacts the sparse ones, which the next pass removes. Every pass syncs the index,
+// which also bounds the replay after a power loss.
+Task<Status> ChunkStore::ReclaimSegments() {
+  Status compaction_status;
+  SegmentId cursor = 0;
+  do {
+    const std::vector<SegmentId> candidates = index_->ListSparseSegments(cursor, kReclaimBatchSize);
+    cursor = candidates.size() < kReclaimBatchSize ? 0 : candidates.back();
+    std::vector<SegmentId> empty_segments;
+    std::vector<SegmentId> sparse_segments;
+    for (SegmentId segment : candidates) {
+      const pb::SegmentRecord record = *index_->FindSegment(segment);
+      if (record.live_bytes() * 2 > record.size()) {
+        index_->PostponeSegment(segment);
+      } else if (writer_.TrySeal(segment)) {
+        (record.live_bytes() == 0 ? empty_segments : sparse_segments).push_back(segment);
+      }
+    }
+    // The index must not name a removed file after a crash.
+    FIRN_CO_RETURN_IF_ERROR(co_await index_->Sync());
+    FIRN_CO_RETURN_IF_ERROR(co_await files_.Remove(empty_segments));
+    for (SegmentId segment : empty_segments) index_->RemoveSegment(segment);
+    for (SegmentId segment : sparse_segments) {
+      if (Status status = co_await CompactSegment(segment); !status.ok()) compaction_status = std::move(status);
+    }
+  } while (cursor != 0);
+  co_return compaction_status;
+}
+
+// May use the disk's reserve, since it frees at least what it writes.
+Task<Status> ChunkStore::CompactSegment(SegmentId segment) {
+  std::string bytes;
+  const Result<std::vector<SegmentEntry>> entries = co_await ReadSegment(segment, 0, bytes);
+  FIRN_CO_RETURN_IF_ERROR(entries);
+  std::vector<ChunkWrite> writes;
+  for (const auto& [id, record] : *entries) {
+    const std::optional<pb::ChunkRecord> current = index_->FindChunk(id);
+    if (!current || current->segment() != segment || current->offset() != record.offset()) continue;
+    if (record.is_bad()) {
+      MarkBad(id, segment, Status(pb::CORRUPTED, fmt::format("checksum mismatch in {}", files_.GetPath(segment))));
+    } else {
+      writes.push_back({id, bytes.substr(record.offset(), record.length()), segment});
+    }
+  }
+  FIRN_CO_RETURN_IF_ERROR(co_await writer_.Write(std::move(writes)));
+  // What is left is bad or follows a bad header. It stays until repair or removal empties the segment.
+  if (index_->FindSegment(segment)->live_bytes() > 0) index_->PostponeSegment(segment);
+  needs_maintenance_ = true;
+  co_return Status();
+}
+
+}  // namespace firn

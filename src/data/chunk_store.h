@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "data/chunk_index.h"
+#include "data/segment_writer.h"
+#include "storage/space_guard.h"
+
+namespace firn {
+
+// One data node's chunks on its disk.
+class ChunkStore {
+ public:
+  // Replays the segments that the index may not cover; with no index, all of them.
+  static Task<Result<std::unique_ptr<ChunkStore>>> Open(Disk& disk);
+  ChunkStore(Disk& disk, std::unique_ptr<ChunkIndex> index);
+
+  // `handler` is called whenever a read or a check finds a bad copy.
+  void SetBadChunkHandler(Function<void(const ChunkId&)> handler) { bad_chunk_handler_ = std::move(handler); }
+
+  // Succeeds once all of `writes` are durable. Fails with NO_SPACE if they would use the disk's reserve.
+  Task<Status> Write(std::vector<ChunkWrite> writes);
+
+  // Verified bytes; a `length` of 0 reads to the end. Fails with NOT_FOUND or CORRUPTED.
+  Task<Result<std::string>> Read(ChunkId id, uint64_t offset, uint64_t length);
+
+  // Not durable at once: a crash may bring the chunks back. Their space returns within seconds.
+  void Remove(const std::vector<ChunkId>& ids);
+
+  // Present and not known to be bad.
+  bool HasIntactChunk(const ChunkId& id) const;
+
+  // Up to `limit` chunks above `after`, each checked against the size of its file or, with `verify_content`, read.
+  // A page with `verify_content` ends early after some MiB.
+  Task<Result<pb::ListStoredChunksResponse>> List(ChunkId after, size_t limit, bool verify_content);
+
+  ChunkId GetScrubCursor() const { return ChunkId::FromProto(index_->GetSummary().scrub_cursor()); }
+  void SetScrubCursor(const ChunkId& id) { index_->SetScrubCursor(id); }
+
+  // Only the fields that concern the store.
+  Task<Result<pb::DataNodeStatus>> GetStatus();
+
+ private:
+  Task<Status> Recover();
+  Task<Status> ReplaySegment(SegmentId segment);
+  Task<Result<std::vector<SegmentEntry>>> ReadSegment(SegmentId segment, uint64_t offset, std::string& bytes);
+
+  Task<Result<std::string>> ReadRecord(const pb::ChunkRecord& record, uint64_t offset, uint64_t length);
+  // Does nothing and returns false if the chunk has left `segment` meanwhile.
+  bool MarkBad(const ChunkId& id, SegmentId segment, const Status& cause);
+
+  void ScheduleMaintenance();
+  Task<> RunMaintenance();
+  Task<Status> ReclaimSegments();
+  Task<Status> CompactSegment(SegmentId segment);
+
+  std::unique_ptr<ChunkIndex> index_;
+  NumberedFiles files_;
+  SpaceGuard space_guard_;
+  SegmentWriter writer_;
+  Function<void(const ChunkId&)> bad_chunk_handler_;
+  uint64_t bad_chunk_count_ = 0;
+  uint64_t removed_chunk_count_ = 0;
+  bool needs_maintenance_ = true;
+  Notifier maintenance_scheduled_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

@@ -1,0 +1,151 @@
+#include "data/data_server.h"
+
+#include <algorithm>
+#include <deque>
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "data/data_methods.h"
+#include "data/shard_follower.h"
+#include "rpc/server.h"
+
+namespace firn {
+namespace {
+
+// Bounds the memory behind a slow disk. Clients retry.
+constexpr uint64_t kMaxPendingWriteBytes = 512 * kMiB;
+constexpr size_t kListPageSize = 1024;
+
+// A scrubbing pass reads at most kScrubBandwidth, and is followed by a pause of kScrubPauseFactor times its duration.
+constexpr uint64_t kScrubBandwidth = 32 * kMiB;
+constexpr uint64_t kMinScrubCost = 32 * kKiB;  // Of a small chunk, which takes a disk operation too.
+constexpr size_t kScrubPageSize = 128;
+constexpr int kScrubPauseFactor = 4;
+constexpr Duration kMinScrubPause = 20s;
+
+class DataServer final : public Service {
+ public:
+  DataServer(Environment& environment, std::unique_ptr<ChunkStore> store)
+      : store_(std::move(store)),
+        router_(*environment.lanes.front().network, environment.config),
+        repairer_(*environment.lanes.front().network, environment.config, environment.node, *store_, router_,
+                  [this](std::vector<ChunkWrite> writes) { return StoreChunks(std::move(writes)); }),
+        server_(*environment.lanes.front().network) {
+    store_->SetBadChunkHandler([this](const ChunkId& id) { repairer_.Schedule(id, 0s); });
+    for (uint32_t index = 0; index < environment.config.shard_count; ++index) {
+      followers_.emplace_back(kFirstShard + index, router_, *store_, repairer_);
+    }
+    server_.Register(methods::kWriteChunks, [this](const CallContext&, auto& request) { return WriteChunks(request); });
+    server_.Register(methods::kReadChunk, [this](const CallContext&, auto& request) { return ReadChunk(request); });
+    server_.Register(methods::kGetDataNodeStatus, [this](const CallContext&, auto&) { return GetNodeStatus(); });
+    server_.Register(methods::kListStoredChunks, [this](const CallContext&, auto& request) {
+      return store_->List(ChunkId::FromProto(request.after()), kListPageSize, request.verify_content());
+    });
+    tasks_.Spawn(RunScrubber());
+  }
+
+ private:
+  Task<Result<pb::Empty>> WriteChunks(pb::WriteChunksRequest& request) {
+    std::vector<ChunkWrite> writes;
+    uint64_t size = 0;
+    for (pb::WriteChunksRequest::Chunk& chunk : *request.mutable_chunks()) {
+      if (chunk.data().empty() || chunk.data().size() > kMaxChunkSize) {
+        co_return Status(pb::INVALID_ARGUMENT,
+                         fmt::format("chunk length {} is not between 1 and {}", chunk.data().size(), kMaxChunkSize));
+      }
+      if (!router_.HasShard(GetShard(chunk.id().fid()))) {
+        co_return Status(pb::INVALID_ARGUMENT, fmt::format("FID {:#x} belongs to no shard", chunk.id().fid()));
+      }
+      size += chunk.data().size();
+      writes.push_back({.id = ChunkId::FromProto(chunk.id()), .data = std::move(*chunk.mutable_data())});
+    }
+    if (pending_write_bytes_ > kMaxPendingWriteBytes) {
+      co_return Status(pb::UNAVAILABLE, fmt::format("{} bytes are waiting for the disk", pending_write_bytes_));
+    }
+    pending_write_bytes_ += size;
+    const absl::Cleanup subtract = [this, size] { pending_write_bytes_ -= size; };
+    FIRN_CO_RETURN_IF_ERROR(co_await StoreChunks(std::move(writes)));
+    co_return pb::Empty();
+  }
+
+  Task<Status> StoreChunks(std::vector<ChunkWrite> writes) {
+    std::vector<ChunkId> ids(writes.size());
+    std::ranges::transform(writes, ids.begin(), &ChunkWrite::id);
+    const Status status = co_await store_->Write(std::move(writes));
+    for (const ChunkId& id : ids) followers_[GetShard(id.fid) - kFirstShard].TrackChunk(id);
+    co_return status;
+  }
+
+  Task<Result<pb::ReadChunkResponse>> ReadChunk(const pb::ReadChunkRequest& request) {
+    Result<std::string> data =
+        co_await store_->Read(ChunkId::FromProto(request.id()), request.offset(), request.length());
+    FIRN_CO_RETURN_IF_ERROR(data);
+    pb::ReadChunkResponse response;
+    response.set_data(*std::move(data));
+    co_return response;
+  }
+
+  Task<Result<pb::DataNodeStatus>> GetNodeStatus() {
+    Result<pb::DataNodeStatus> status = co_await store_->GetStatus();
+    FIRN_CO_RETURN_IF_ERROR(status);
+    status->set_pending_repairs(repairer_.GetPendingCount());
+    status->set_chunks_repaired(repairer_.GetRepairedCount());
+    status->set_bytes_scrubbed(scrubbed_bytes_);
+    for (const ShardFollower& follower : followers_) {
+      status->set_unconfirmed_chunks(status->unconfirmed_chunks() + follower.GetUnconfirmedCount());
+      if (follower.IsReconciling()) status->set_is_reconciling(true);
+    }
+    co_return status;
+  }
+
+  Task<> RunScrubber() {
+    Duration pass_duration = 0s;
+    while (true) {
+      co_await Sleep(std::max(kMinScrubPause, kScrubPauseFactor * pass_duration));
+      const TimePoint start = GetNow();
+      if (const Status status = co_await ScrubChunks(); !status.ok()) {
+        spdlog::error("cannot scrub chunks: {}", status.ToString());
+      }
+      pass_duration = GetNow() - start;
+    }
+  }
+
+  // Continues from the stored cursor, so that frequent restarts do not keep the last chunks from being read.
+  Task<Status> ScrubChunks() {
+    while (true) {
+      const Result<pb::ListStoredChunksResponse> page =
+          co_await store_->List(store_->GetScrubCursor(), kScrubPageSize, /*verify_content=*/true);
+      FIRN_CO_RETURN_IF_ERROR(page);
+      if (page->chunks().empty()) break;
+      uint64_t cost = 0;
+      for (const pb::ListStoredChunksResponse::Chunk& chunk : page->chunks()) {
+        scrubbed_bytes_ += chunk.length();
+        cost += std::max(chunk.length(), kMinScrubCost);
+      }
+      store_->SetScrubCursor(ChunkId::FromProto(page->chunks().rbegin()->id()));
+      co_await Sleep(Duration(1s) * cost / kScrubBandwidth);
+    }
+    store_->SetScrubCursor({});
+    co_return Status();
+  }
+
+  std::unique_ptr<ChunkStore> store_;
+  ShardRouter router_;
+  ChunkRepairer repairer_;
+  std::deque<ShardFollower> followers_;
+  uint64_t pending_write_bytes_ = 0;
+  uint64_t scrubbed_bytes_ = 0;
+  TaskScope tasks_;
+  RpcServer server_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Service>>> StartDataServer(Environment& environment) {
+  Result<std::unique_ptr<ChunkStore>> store = co_await ChunkStore::Open(*environment.disk);
+  FIRN_CO_RETURN_IF_ERROR(store);
+  co_return std::unique_ptr<Service>(std::make_unique<DataServer>(environment, *std::move(store)));
+}
+
+}  // namespace firn

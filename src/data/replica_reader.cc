@@ -1,0 +1,102 @@
+#include "data/replica_reader.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "cluster/placement.h"
+#include "io/task_scope.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kFirstAttemptTimeout = 2s;  // Doubles with each round.
+constexpr Duration kMaxAttemptTimeout = 16s;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kMinHedgeDelay = 30ms;
+constexpr Duration kMaxHedgeDelay = 500ms;
+constexpr Duration kHedgeDelayPerByte = 10ns;
+// How long the last replica is awaited once a majority lacks the chunk, which usually means a stale layout.
+constexpr Duration kMinorityTimeout = 500ms;
+
+}  // namespace
+
+// One request to each replica at most.
+struct ReplicaReader::Round {
+  size_t CountAnswers(ErrorCode code) const {
+    return std::ranges::count_if(errors, [code](const auto& error) { return error && error->code() == code; });
+  }
+  size_t CountErrors() const { return errors.size() - std::ranges::count_if(errors, std::logical_not{}); }
+  bool IsAbsentFromMajority() const { return CountAnswers(pb::NOT_FOUND) > kReplicaCount / 2; }
+
+  Status GetError() const {
+    std::string message = "cannot read the chunk";
+    for (size_t index = 0; index < errors.size(); ++index) {
+      message += fmt::format("; node {}: {}", replicas[index], errors[index] ? errors[index]->ToString() : "no answer");
+    }
+    if (CountAnswers(pb::INVALID_ARGUMENT) > 0) return {pb::INVALID_ARGUMENT, message};
+    if (CountAnswers(pb::NOT_FOUND) + CountAnswers(pb::CORRUPTED) == errors.size()) {
+      return {CountAnswers(pb::CORRUPTED) > 0 ? pb::CORRUPTED : pb::NOT_FOUND, message, kAllReplicasAnswered};
+    }
+    return {IsAbsentFromMajority() ? pb::NOT_FOUND : pb::UNAVAILABLE, message};
+  }
+
+  const std::vector<NodeId>& replicas;
+  std::vector<std::optional<Status>> errors;
+  std::optional<std::string> data;
+  Notifier answered;
+};
+
+Task<Result<std::string>> ReplicaReader::Read(ChunkId id, std::vector<NodeId> replicas, uint64_t offset,
+                                              uint64_t length, TimePoint deadline) {
+  pb::ReadChunkRequest request;
+  *request.mutable_id() = id.ToProto();
+  request.set_offset(offset);
+  request.set_length(length);
+  for (Duration timeout = kFirstAttemptTimeout;; timeout = std::min(2 * timeout, kMaxAttemptTimeout)) {
+    std::ranges::partition(replicas, [this](NodeId node) { return !suspects_.Contains(node); });
+    Result<std::string> data = co_await RunRound(request, replicas, std::min(timeout, deadline - GetNow()));
+    if (data.code() != pb::UNAVAILABLE || GetNow() + kRetryDelay >= deadline) co_return data;
+    co_await Sleep(kRetryDelay);
+  }
+}
+
+Task<Result<std::string>> ReplicaReader::RunRound(const pb::ReadChunkRequest& request,
+                                                  const std::vector<NodeId>& replicas, Duration timeout) {
+  Round round{.replicas = replicas, .errors = std::vector<std::optional<Status>>(replicas.size())};
+  TaskScope scope;
+  const TimePoint deadline = GetNow() + timeout;
+  for (size_t index = 0; index < replicas.size() && !round.data && GetNow() < deadline; ++index) {
+    scope.Spawn(AskReplica(round, index, request, deadline - GetNow()));
+    const TimePoint hedge_time = GetNow() + GetHedgeDelay(request.length());
+    while (!round.data && !round.errors[index] && GetNow() < hedge_time) co_await round.answered.Wait(hedge_time);
+    if (!round.data && !round.errors[index]) suspects_.Add(replicas[index]);
+  }
+  while (!round.data && round.CountErrors() < replicas.size() && GetNow() < deadline) {
+    const TimePoint limit = round.IsAbsentFromMajority() ? std::min(deadline, GetNow() + kMinorityTimeout) : deadline;
+    if (!co_await round.answered.Wait(limit)) break;
+  }
+  if (round.data) co_return std::move(*round.data);
+  co_return round.GetError();
+}
+
+Task<> ReplicaReader::AskReplica(Round& round, size_t index, const pb::ReadChunkRequest& request, Duration timeout) {
+  const NodeId node = round.replicas[index];
+  const TimePoint start = GetNow();
+  Result<pb::ReadChunkResponse> response = co_await CallNode(network_, {node}, methods::kReadChunk, request, timeout);
+  if (response.ok()) {
+    average_latency_ += (GetNow() - start - average_latency_) / 8;
+    round.data = std::move(*response->mutable_data());
+  } else {
+    if (response.code() == pb::TIMED_OUT || response.code() == pb::UNREACHABLE) suspects_.Add(node);
+    round.errors[index] = response.status();
+  }
+  round.answered.NotifyAll();
+}
+
+// Follows the observed latency, so that an overloaded cluster does not get every read three times.
+Duration ReplicaReader::GetHedgeDelay(uint64_t length) const {
+  const Duration transfer_time = kHedgeDelayPerByte * static_cast<int64_t>(length);
+  return std::clamp(4 * average_latency_ + transfer_time, kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+}  // namespace firn

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "data/data_methods.h"
+
+namespace firn {
+
+// Remembers which data nodes have recently failed or been slow, so that only the first request pays for it.
+class SuspectList {
+ public:
+  static constexpr Duration kSuspicionDuration = 3s;
+
+  void Add(NodeId node) { expiries_[node] = GetNow() + kSuspicionDuration; }
+  bool Contains(NodeId node) const {
+    const auto entry = expiries_.find(node);
+    return entry != expiries_.end() && GetNow() < entry->second;
+  }
+
+ private:
+  std::map<NodeId, TimePoint> expiries_;
+};
+
+// The detail of a NOT_FOUND or CORRUPTED error if every replica has answered that it has no intact copy.
+inline constexpr uint64_t kAllReplicasAnswered = 1;
+
+// Reads a chunk from whichever replica delivers it, and asks the next one when a replica is slower than usual.
+class ReplicaReader {
+ public:
+  ReplicaReader(Network& network, SuspectList& suspects) : network_(network), suspects_(suspects) {}
+
+  // Errors are those of ChunkClient::ReadChunk. A `length` of 0 reads to the end of the chunk.
+  Task<Result<std::string>> Read(ChunkId id, std::vector<NodeId> replicas, uint64_t offset, uint64_t length,
+                                 TimePoint deadline);
+
+ private:
+  struct Round;
+
+  Task<Result<std::string>> RunRound(const pb::ReadChunkRequest& request, const std::vector<NodeId>& replicas,
+                                     Duration timeout);
+  Task<> AskReplica(Round& round, size_t index, const pb::ReadChunkRequest& request, Duration timeout);
+  Duration GetHedgeDelay(uint64_t length) const;
+
+  Network& network_;
+  SuspectList& suspects_;
+  Duration average_latency_ = 0s;
+};
+
+}  // namespace firn

@@ -1,0 +1,172 @@
+#include "data/replica_writer.h"
+
+#include <algorithm>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/limits.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kMaxRequestsPerNode = 6;
+constexpr uint64_t kMaxRequestBytes = 1 * kMiB;  // A larger chunk travels alone.
+// Beyond this, queued chunks whose writers have returned are dropped. Repair delivers them later.
+constexpr uint64_t kMaxBacklogBytes = 32 * kMiB;
+constexpr uint64_t kOverheadPerChunk = 512;
+constexpr Duration kFirstAttemptTimeout = 3s;
+constexpr int kMaxTimeoutDoublings = 2;
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kMinStragglerDelay = 50ms;
+constexpr Duration kStallDuration = 1s;
+
+}  // namespace
+
+struct ReplicaWriter::PendingWrite {
+  enum class State { kIdle, kQueued, kStored };
+  struct Replica {
+    NodeId node;
+    State state = State::kIdle;
+    TimePoint retry_time;
+    Status error;
+  };
+
+  uint64_t GetSize() const { return request.chunks(0).data().size() + kOverheadPerChunk; }
+  size_t CountErrors(ErrorCode code) const {
+    return std::ranges::count(replicas, code, [](const Replica& replica) { return replica.error.code(); });
+  }
+  Status MakeError(ErrorCode code) const {
+    std::string message = "cannot store the chunk on a majority of its replicas";
+    for (const Replica& replica : replicas) {
+      if (replica.state == State::kStored) continue;
+      message +=
+          fmt::format("; node {}: {}", replica.node, replica.error.ok() ? "no answer" : replica.error.ToString());
+    }
+    return {code, message};
+  }
+
+  pb::WriteChunksRequest request;  // Of this chunk alone, so that a large one is sent without a further copy.
+  std::vector<Replica> replicas;
+  bool has_writer = true;
+  Notifier changed;
+};
+
+Task<Status> ReplicaWriter::Write(ChunkId id, std::vector<NodeId> replicas, std::string data, TimePoint deadline) {
+  const auto write = std::make_shared<PendingWrite>();
+  pb::WriteChunksRequest::Chunk& chunk = *write->request.add_chunks();
+  *chunk.mutable_id() = id.ToProto();
+  chunk.set_data(std::move(data));
+  for (NodeId node : replicas) write->replicas.push_back({.node = node});
+  const absl::Cleanup detach = [&write] { write->has_writer = false; };
+
+  const TimePoint start = GetNow();
+  FIRN_CO_RETURN_IF_ERROR(co_await WaitForMajority(write, deadline));
+  const Duration straggler_delay = std::max(kMinStragglerDelay, 2 * (GetNow() - start));
+  co_await WaitForRemainingReplicas(*write, std::min(deadline, GetNow() + straggler_delay));
+  co_return Status();
+}
+
+Task<Status> ReplicaWriter::WaitForMajority(const std::shared_ptr<PendingWrite>& write, TimePoint deadline) {
+  using State = PendingWrite::State;
+  const size_t majority = write->replicas.size() / 2 + 1;
+  while (true) {
+    const size_t stored_count = std::ranges::count(write->replicas, State::kStored, &PendingWrite::Replica::state);
+    if (stored_count >= majority) co_return Status();
+    for (ErrorCode code : {pb::NO_SPACE, pb::INVALID_ARGUMENT, pb::NOT_PERMITTED}) {
+      if (write->CountErrors(code) + majority > write->replicas.size()) co_return write->MakeError(code);
+    }
+    if (GetNow() >= deadline) co_return write->MakeError(pb::UNAVAILABLE);
+
+    TimePoint wake_time = deadline;
+    for (size_t index = 0; index < write->replicas.size(); ++index) {
+      PendingWrite::Replica& replica = write->replicas[index];
+      if (replica.state != State::kIdle) continue;
+      if (GetNow() < replica.retry_time) {
+        wake_time = std::min(wake_time, replica.retry_time);
+      } else {
+        replica.state = State::kQueued;
+        Enqueue(replica.node, {write, index});
+      }
+    }
+    co_await write->changed.Wait(wake_time);
+  }
+}
+
+// Waiting for a healthy third replica keeps it from falling behind, which repair would have to make up for.
+Task<> ReplicaWriter::WaitForRemainingReplicas(PendingWrite& write, TimePoint deadline) {
+  for (const PendingWrite::Replica& replica : write.replicas) {
+    while (replica.state == PendingWrite::State::kQueued && !IsSuspect(replica.node)) {
+      if (!co_await write.changed.Wait(deadline)) suspects_.Add(replica.node);
+    }
+  }
+}
+
+bool ReplicaWriter::IsSuspect(NodeId node) const {
+  const Channel& channel = channels_.at(node);
+  return suspects_.Contains(node) || (channel.request_count > 0 && GetNow() - channel.last_progress > kStallDuration);
+}
+
+uint64_t ReplicaWriter::GetHeldBytes(NodeId node) const {
+  const auto entry = channels_.find(node);
+  return entry == channels_.end() ? 0 : entry->second.queued_bytes + entry->second.sent_bytes;
+}
+
+void ReplicaWriter::Enqueue(NodeId node, Delivery delivery) {
+  const auto [entry, is_new] = channels_.try_emplace(node);
+  Channel& channel = entry->second;
+  if (is_new) tasks_.Spawn(RunChannel(node, channel));
+  channel.queued_bytes += delivery.write->GetSize();
+  channel.queue.push_back(std::move(delivery));
+  while (channel.queued_bytes > kMaxBacklogBytes && !channel.queue.front().write->has_writer) {
+    channel.queued_bytes -= channel.queue.front().write->GetSize();
+    channel.queue.pop_front();
+  }
+  channel.changed.NotifyAll();
+}
+
+Task<> ReplicaWriter::RunChannel(NodeId node, Channel& channel) {
+  while (true) {
+    co_await channel.changed.Wait();
+    while (!channel.queue.empty() && channel.request_count < kMaxRequestsPerNode) {
+      tasks_.Spawn(SendBatch(node, channel));
+    }
+  }
+}
+
+Task<> ReplicaWriter::SendBatch(NodeId node, Channel& channel) {
+  std::vector<Delivery> batch;
+  uint64_t size = 0;
+  while (!channel.queue.empty() &&
+         (batch.empty() || size + channel.queue.front().write->GetSize() <= kMaxRequestBytes)) {
+    size += channel.queue.front().write->GetSize();
+    batch.push_back(std::move(channel.queue.front()));
+    channel.queue.pop_front();
+  }
+  pb::WriteChunksRequest merged;
+  if (batch.size() > 1) {
+    for (const Delivery& delivery : batch) merged.MergeFrom(delivery.write->request);
+  }
+  channel.queued_bytes -= size;
+  channel.sent_bytes += size;
+  if (channel.request_count++ == 0 && channel.timeout_count == 0) channel.last_progress = GetNow();
+
+  const Duration timeout = kFirstAttemptTimeout * (1 << std::min(channel.timeout_count, kMaxTimeoutDoublings));
+  const pb::WriteChunksRequest& request = batch.size() > 1 ? merged : batch.front().write->request;
+  const Result<pb::Empty> result = co_await CallNode(network_, {node}, methods::kWriteChunks, request, timeout);
+
+  channel.sent_bytes -= size;
+  --channel.request_count;
+  channel.timeout_count = result.code() == pb::TIMED_OUT ? channel.timeout_count + 1 : 0;
+  if (channel.timeout_count == 0) channel.last_progress = GetNow();
+  if (!result.ok()) suspects_.Add(node);
+  channel.changed.NotifyAll();
+  for (const auto& [write, replica_index] : batch) {
+    PendingWrite::Replica& replica = write->replicas[replica_index];
+    replica.state = result.ok() ? PendingWrite::State::kStored : PendingWrite::State::kIdle;
+    replica.error = result.status();
+    replica.retry_time = GetNow() + kRetryDelay;
+    write->changed.NotifyAll();
+  }
+}
+
+}  // namespace firn

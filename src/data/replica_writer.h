@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "data/replica_reader.h"
+#include "io/task_scope.h"
+
+namespace firn {
+
+// Writes chunks to their replicas. Each node has a queue and a window of requests, so concurrent small chunks travel
+// together, and the memory held for a node that does not answer is bounded.
+class ReplicaWriter {
+ public:
+  ReplicaWriter(Network& network, SuspectList& suspects) : network_(network), suspects_(suspects) {}
+
+  // The contract is that of ChunkClient::WriteChunk.
+  Task<Status> Write(ChunkId id, std::vector<NodeId> replicas, std::string data, TimePoint deadline);
+
+  // Chunk bytes that wait in queues or for a response.
+  uint64_t GetHeldBytes(NodeId node) const;
+
+ private:
+  struct PendingWrite;
+  struct Delivery {
+    std::shared_ptr<PendingWrite> write;
+    size_t replica_index;
+  };
+  struct Channel {
+    std::deque<Delivery> queue;
+    uint64_t queued_bytes = 0;
+    uint64_t sent_bytes = 0;
+    size_t request_count = 0;
+    TimePoint last_progress;  // The last response, or the request that ended an idle period.
+    int timeout_count = 0;    // Consecutive.
+    Notifier changed;
+  };
+
+  Task<Status> WaitForMajority(const std::shared_ptr<PendingWrite>& write, TimePoint deadline);
+  Task<> WaitForRemainingReplicas(PendingWrite& write, TimePoint deadline);
+  bool IsSuspect(NodeId node) const;
+  void Enqueue(NodeId node, Delivery delivery);
+  Task<> RunChannel(NodeId node, Channel& channel);
+  Task<> SendBatch(NodeId node, Channel& channel);
+
+  Network& network_;
+  SuspectList& suspects_;
+  std::map<NodeId, Channel> channels_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

@@ -1,0 +1,125 @@
+#include "data/segment_writer.h"
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+constexpr uint64_t kLargeChunkSize = 1 * kMiB;
+constexpr uint64_t kMaxGroupSize = 4 * kMiB;
+constexpr uint64_t kSharedSegmentSize = 16 * kMiB;
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(NumberedFiles& files, ChunkIndex& index) : files_(files), index_(index) {
+  tasks_.Spawn(RunGroupCommit());
+}
+
+Task<Status> SegmentWriter::Write(std::vector<ChunkWrite> writes) {
+  std::vector<Task<Status>> tasks;
+  std::vector<ChunkWrite> small_writes;
+  for (ChunkWrite& write : writes) {
+    if (write.data.size() >= kLargeChunkSize && !write.source_segment) {
+      tasks.push_back(WriteLargeChunk(std::move(write)));
+    } else {
+      small_writes.push_back(std::move(write));
+    }
+  }
+  if (!small_writes.empty()) tasks.push_back(WriteSmallChunks(std::move(small_writes)));
+  if (tasks.size() == 1) co_return co_await tasks.front();
+  for (const Status& status : co_await WhenAll(std::move(tasks))) FIRN_CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
+
+bool SegmentWriter::TrySeal(SegmentId segment) {
+  if (segment == shared_segment_ && !is_committing_) SealSharedSegment();
+  return !index_.IsSegmentOpen(segment);
+}
+
+Task<Status> SegmentWriter::WriteSmallChunks(std::vector<ChunkWrite> writes) {
+  if (groups_.empty() || groups_.back().bytes.size() >= kMaxGroupSize) groups_.emplace_back();
+  Group& group = groups_.back();
+  for (const ChunkWrite& write : writes) {
+    pb::ChunkRecord record = MakeChunkRecord(write.data);
+    AppendChunkHeader(group.bytes, write.id, record);
+    record.set_offset(group.bytes.size());
+    group.bytes.append(write.data);
+    group.entries.push_back({write.id, std::move(record)});
+    group.source_segments.push_back(write.source_segment);
+  }
+  writes.clear();
+  group_added_.NotifyAll();
+  co_return co_await group.waiters.emplace_back().Take();
+}
+
+Task<Status> SegmentWriter::WriteLargeChunk(ChunkWrite write) {
+  pb::ChunkRecord record = MakeChunkRecord(write.data);
+  std::string header;
+  AppendChunkHeader(header, write.id, record);
+  record.set_segment(index_.AllocateSegment());
+  record.set_offset(header.size());
+  const Status status = co_await WriteOwnSegment(record.segment(), std::move(header), std::move(write.data));
+  if (status.ok()) index_.PutChunks({{write.id, record}});
+  index_.SealSegment(record.segment());
+  co_return status;
+}
+
+Task<Status> SegmentWriter::WriteOwnSegment(SegmentId segment, std::string header, std::string data) {
+  const Result<std::shared_ptr<File>> file = co_await files_.Create(segment);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  const uint64_t header_size = header.size();
+  FIRN_CO_RETURN_IF_ERROR(co_await (*file)->Write(0, std::move(header)));
+  FIRN_CO_RETURN_IF_ERROR(co_await (*file)->WriteAndSync(header_size, std::move(data)));
+  co_return co_await files_.SyncName(segment);
+}
+
+Task<> SegmentWriter::RunGroupCommit() {
+  while (true) {
+    while (groups_.empty()) co_await group_added_.Wait();
+    Group group = std::move(groups_.front());
+    groups_.pop_front();
+    is_committing_ = true;
+    const Status status = co_await CommitGroup(group);
+    is_committing_ = false;
+    // After a failed sync the file's state is unknown, so nothing more goes into it.
+    if (!status.ok() || shared_size_ >= kSharedSegmentSize) SealSharedSegment();
+    for (const Future<Status>& waiter : group.waiters) waiter.Set(status);
+  }
+}
+
+Task<Status> SegmentWriter::CommitGroup(Group& group) {
+  if (shared_segment_ == 0) FIRN_CO_RETURN_IF_ERROR(co_await OpenSharedSegment());
+  const uint64_t start = shared_size_;
+  shared_size_ += group.bytes.size();
+  FIRN_CO_RETURN_IF_ERROR(co_await shared_file_->WriteAndSync(start, std::move(group.bytes)));
+
+  std::vector<SegmentEntry> entries;
+  for (size_t index = 0; index < group.entries.size(); ++index) {
+    SegmentEntry& entry = group.entries[index];
+    if (const std::optional<SegmentId>& source = group.source_segments[index]) {
+      const std::optional<pb::ChunkRecord> current = index_.FindChunk(entry.id);
+      if (!current || current->segment() != *source) continue;
+    }
+    entry.record.set_segment(shared_segment_);
+    entry.record.set_offset(start + entry.record.offset());
+    entries.push_back(std::move(entry));
+  }
+  index_.PutChunks(entries);
+  co_return Status();
+}
+
+Task<Status> SegmentWriter::OpenSharedSegment() {
+  shared_segment_ = index_.AllocateSegment();
+  const Result<std::shared_ptr<File>> file = co_await files_.Create(shared_segment_);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  shared_file_ = *file;
+  co_return co_await files_.SyncName(shared_segment_);
+}
+
+void SegmentWriter::SealSharedSegment() {
+  index_.SealSegment(std::exchange(shared_segment_, 0));
+  shared_file_.reset();
+  shared_size_ = 0;
+}
+
+}  // namespace firn

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "io/disk.h"
+
+namespace firn {
+
+// Files that are named by a number: ROOT/HHHHHHHHHHHHH/HHHHHHHHHHHHHHHH in hexadecimal, 4,096 to a directory.
+// Keeps a bounded number of them open.
+class NumberedFiles {
+ public:
+  NumberedFiles(Disk& disk, std::string root) : disk_(disk), root_(std::move(root)) {}
+
+  std::string GetPath(uint64_t number) const;
+
+  // The numbers from `first` on, ascending. Reads only the directories that can hold them.
+  Task<Result<std::vector<uint64_t>>> List(uint64_t first);
+
+  // The name is durable only after SyncName.
+  Task<Result<std::shared_ptr<File>>> Create(uint64_t number);
+  Task<Status> SyncName(uint64_t number);
+
+  Task<Result<std::shared_ptr<File>>> Open(uint64_t number);
+
+  // Exactly `length` bytes. Fails with CORRUPTED if the file is absent or too short.
+  Task<Result<std::string>> Read(uint64_t number, uint64_t offset, uint64_t length);
+
+  // The size of what the name refers to now, bypassing the open files; 0 if it is absent.
+  Task<Result<uint64_t>> GetSize(uint64_t number);
+
+  // Durable. Succeeds for absent files.
+  Task<Status> Remove(std::vector<uint64_t> numbers);
+
+ private:
+  std::string GetDirectory(uint64_t number) const;
+  Task<Status> RemoveName(uint64_t number);
+
+  Disk& disk_;
+  const std::string root_;
+  std::string created_directory_;
+  std::map<uint64_t, std::shared_ptr<File>> open_files_;
+  uint64_t removal_count_ = 0;
+};
+
+}  // namespace firn

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+
+#include "io/disk.h"
+#include "io/event_loop.h"
+
+namespace firn {
+
+// Keeps a reserve free on a disk, because deleting data needs space too: for the index and for compaction.
+class SpaceGuard {
+ public:
+  explicit SpaceGuard(Disk& disk) : disk_(disk) {}
+
+  // Accounts for `bytes` that are about to be written, or fails with NO_SPACE. Usually does not suspend.
+  Task<Status> Admit(uint64_t bytes);
+
+  // The disk's size, and its free space less the reserve.
+  Task<Result<DiskSpace>> GetUsableSpace();
+
+ private:
+  Disk& disk_;
+  uint64_t estimated_bytes_ = 0;  // Usable at the last measurement, less what has been admitted since.
+  TimePoint estimate_expiry_;
+};
+
+}  // namespace firn
