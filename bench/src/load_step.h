@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "workload.h"
+
+namespace firn::campaign {
+
+struct LatencySummary {
+  uint64_t count = 0;
+  double p50_ms = 0;
+  double p99_ms = 0;
+  double p999_ms = 0;
+  double max_ms = 0;
+};
+
+// Latencies run from the scheduled arrival to the return of the call, so they include any wait for a free thread.
+struct StepResult {
+  double offered_rate = 0;
+  double achieved_rate = 0;
+  double duration_seconds = 0;
+  std::array<LatencySummary, kOperationNames.size()> operations;
+  LatencySummary all;
+  LatencySummary start_delay;      // From the scheduled arrival to the start of the call: the generator's own share.
+  double slowest_call_ms = 0;      // Without the start delay.
+  uint64_t dropped_count = 0;      // Arrivals that never ran: every mount was dead, or the step ended in a backlog.
+  bool is_held = false;            // Nothing was dropped and p99 is under the limit.
+  bool is_during_restore = false;  // The restore was still running at the end of the step.
+};
+
+// Offers Poisson arrivals at `rate` for `duration`, or until `is_stop_requested`, and waits for the calls in flight.
+StepResult RunLoadStep(const Options& options, Workload& workload, double rate, Seconds duration,
+                       const std::atomic<bool>& is_stop_requested);
+
+}  // namespace firn::campaign

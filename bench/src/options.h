@@ -1,0 +1,52 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/limits.h"
+
+namespace firn::campaign {
+
+using Clock = std::chrono::steady_clock;
+using Seconds = std::chrono::duration<double>;
+
+// The defaults are the standard size. docs/benchmarks.md describes each field as a command-line option.
+struct Options {
+  std::vector<std::string> mounts;
+  std::string cluster_directory;  // If set, the benchmark starts and stops a cluster there.
+  std::vector<std::string> cluster_options;
+  size_t mount_count = 4;
+  std::string firn_executable;
+
+  size_t directory_count = 1000;
+  size_t file_count = 20000;
+  uint64_t total_bytes = 4 * kGiB;
+  double zipf_exponent = 0.99;
+  double cross_directory_share = 0.25;
+  uint64_t max_create_size = 0;
+  uint64_t seed = 0;
+
+  std::vector<double> rates;  // Empty selects the search.
+  double initial_rate = 2000;
+  double duration_seconds = 60;
+  double step_seconds = 5;
+  double p99_limit_seconds = 0.010;
+  size_t thread_count = 512;
+
+  bool restore = false;
+  uint32_t drive_count = 8;
+  double mount_latency_seconds = 2;
+  uint64_t drive_bandwidth = 0;
+
+  bool allow_stale = false;
+  bool tolerate_faults = false;
+  std::string json_path;
+};
+
+// Returns the exit status if the program must end, after printing the help or a usage error.
+std::optional<int> ParseOptions(int argument_count, char** arguments, Options& options);
+
+}  // namespace firn::campaign

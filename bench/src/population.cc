@@ -1,0 +1,73 @@
+#include "population.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <set>
+
+#include "file_io.h"
+#include "parallel.h"
+
+namespace firn::campaign {
+namespace {
+
+constexpr size_t kEvenScratchFilesPerDirectory = 6;
+constexpr size_t kSkewedScratchFilesPerDirectory = 4;
+
+Status CreateFiles(std::vector<File> files, Model& model, const MountSet& mounts) {
+  return RunInParallel(files.size(), [&](size_t index) -> Status {
+    File& file = files[index];
+    const Mount mount = mounts.GetMount(index);
+    const std::string path = model.GetPath(file);
+    if (const int error_number = CreateFile(mount, path, file)) return MakeErrnoStatus(error_number, "create " + path);
+    struct stat attributes{};
+    if (fstatat(mount.descriptor, path.c_str(), &attributes, 0) != 0) return MakeErrnoStatus(errno, "stat " + path);
+    file.inode_number = attributes.st_ino;
+    model.PutFile(std::move(file));
+    return {};
+  });
+}
+
+}  // namespace
+
+Status CreateDirectories(const Model& model, const MountSet& mounts) {
+  std::map<size_t, std::set<std::string>> paths_by_depth;
+  for (size_t index = 0; index < model.directory_count(); ++index) {
+    for (std::filesystem::path path = model.GetDirectoryPath(index); path != model.root(); path = path.parent_path()) {
+      paths_by_depth[std::ranges::count(path.native(), '/')].insert(path);
+    }
+  }
+  for (const auto& [depth, path_set] : paths_by_depth) {
+    const std::vector<std::string> paths(path_set.begin(), path_set.end());
+    FIRN_RETURN_IF_ERROR(RunInParallel(paths.size(), [&](size_t index) -> Status {
+      if (mkdirat(mounts.GetMount(index).descriptor, paths[index].c_str(), 0755) == 0) return {};
+      return MakeErrnoStatus(errno, "mkdir " + paths[index]);
+    }));
+  }
+  return {};
+}
+
+Status CreateDatasetFiles(const Options& options, Model& model, const MountSet& mounts) {
+  Random random(options.seed + 1);
+  std::vector<File> files;
+  for (const uint64_t size : MakeFileSizes(options.file_count, options.total_bytes, random)) {
+    files.push_back(model.MakeFile(files.size() % model.directory_count(), kDatasetFile, size, random));
+  }
+  return CreateFiles(std::move(files), model, mounts);
+}
+
+Status CreateScratchFiles(const Options& options, Model& model, const MountSet& mounts) {
+  Random random(options.seed + 2);
+  std::vector<File> files;
+  for (size_t index = 0; index < model.directory_count() * kEvenScratchFilesPerDirectory; ++index) {
+    files.push_back(model.MakeFile(index % model.directory_count(), kScratchFile, 0, random));
+  }
+  for (size_t index = 0; index < model.directory_count() * kSkewedScratchFilesPerDirectory; ++index) {
+    files.push_back(model.MakeFile(model.PickDirectory(random), kScratchFile, 0, random));
+  }
+  return CreateFiles(std::move(files), model, mounts);
+}
+
+}  // namespace firn::campaign
