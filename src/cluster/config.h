@@ -25,6 +25,10 @@ struct ClusterConfig {
   uint32_t shard_count = 8;
   uint32_t meta_thread_count = 0;  // 0 selects a count from the machine's cores.
 
+  uint64_t wal_segment_size = 4 * kMiB;
+  uint32_t wal_segment_limit = 16;           // With this many segments in use, the shards flush their stores.
+  uint64_t raft_retained_bytes = 16 * kMiB;  // Log that a shard keeps in memory for a replica that is down.
+
   Duration lease_duration = 3s;
   Duration purge_delay = 7 * 24h;
   Duration restore_timeout = 0s;  // 0 waits without limit.

@@ -8,10 +8,9 @@
 
 #include "cluster/service.h"
 #include "proto/meta_admin.pb.h"
+#include "raft/types.h"
 
 namespace firn::raft {
-
-using GroupId = uint32_t;
 
 // What a replica drives. All calls come from the replica's event loop, and never from inside a call to the replica.
 // Keys that start with a zero byte belong to the replica; a checkpoint is the store's whole content.
@@ -49,6 +48,17 @@ class Replica {
 
   // Waits until HasReadLease. Fails with NOT_LEADER, or with UNAVAILABLE at `deadline`.
   virtual Task<Status> WaitForReadLease(TimePoint deadline) = 0;
+
+  // Starts to hand leadership to `target`, a current voter. StopLeading follows, unless `target` fails to catch up
+  // within a second. Fails with NOT_LEADER, INVALID_ARGUMENT, or UNAVAILABLE if `target` is not current.
+  virtual Status TransferLeadership(NodeId target) = 0;
+
+  // Proposes to give `node` the role `role`, and returns the entry's index: the change is final once GetAppliedIndex
+  // reaches it in the same term. A new node starts its replica with the group's original `initial_voters`, joins as a
+  // learner, and can become a voter once it is current. The leader cannot change its own role. Fails with NOT_LEADER,
+  // INVALID_ARGUMENT, or UNAVAILABLE while another change is uncommitted or a new voter is not current.
+  virtual Result<uint64_t> ChangeMembership(NodeId node, MemberRole role) = 0;
+  virtual pb::Membership GetMembership() const = 0;
 
   virtual uint64_t GetAppliedIndex() const = 0;
   virtual NodeId GetLeaderHint() const = 0;

@@ -1,0 +1,92 @@
+#include "raft/checkpoint.h"
+
+#include <string>
+#include <utility>
+
+#include "raft/applied_state.h"
+#include "raft/methods.h"
+
+namespace firn::raft {
+namespace {
+
+constexpr Duration kPageTimeout = 1s;
+constexpr Duration kPageRetryInterval = 20ms;
+constexpr Duration kSyncRetryInterval = 1s;
+
+// Replaces the pairs of `page` with those that follow them in `snapshot`.
+void ReadNextPairs(const KeyValueReader& snapshot, uint64_t page_size, pb::CheckpointPage& page) {
+  const std::string begin =
+      page.pairs().empty() ? std::string(kFirstStateMachineKey) : page.pairs().rbegin()->key() + '\0';
+  page.clear_pairs();
+  uint64_t byte_count = 0;
+  snapshot.Scan(begin, "", [&](std::string_view key, std::string_view value) {
+    pb::CheckpointPage::Pair& pair = *page.add_pairs();
+    pair.set_key(key.data(), key.size());
+    pair.set_value(value.data(), value.size());
+    byte_count += key.size() + value.size();
+    return byte_count < page_size;
+  });
+}
+
+}  // namespace
+
+Task<> SendCheckpoint(Network& network, Destination destination, const Core& core, const pb::CheckpointHeader& header,
+                      const KeyValueReader& snapshot, uint64_t page_size) {
+  pb::CheckpointPage page;
+  page.set_group(destination.lane_key);
+  *page.mutable_header() = header;
+  ReadNextPairs(snapshot, page_size, page);
+  while (core.IsCheckpointActive(destination.node, header, GetNow())) {
+    const Result<pb::CheckpointPageResponse> response =
+        co_await CallNode(network, destination, methods::kInstallCheckpointPage, page, kPageTimeout);
+    if (response.ok() && response->is_finished()) break;
+    if (response.ok() && !page.pairs().empty()) {
+      page.set_page_number(page.page_number() + 1);
+      ReadNextPairs(snapshot, page_size, page);
+    } else {
+      co_await Sleep(kPageRetryInterval);
+    }
+  }
+}
+
+pb::CheckpointPageResponse CheckpointReceiver::ReceivePage(pb::CheckpointPage& page) {
+  pb::CheckpointPageResponse response;
+  const Core::CheckpointAction action = core_.ReceiveCheckpoint(page.header());
+  if (action == Core::CheckpointAction::kBegin) {
+    tasks_.CancelAll();
+    ClearForCheckpoint(store_);
+    next_page_number_ = 0;
+  }
+  response.set_is_finished(action == Core::CheckpointAction::kIgnore || page.page_number() > next_page_number_);
+  if (response.is_finished() || page.page_number() < next_page_number_) return response;
+
+  ++next_page_number_;
+  WriteBatch batch;
+  for (pb::CheckpointPage::Pair& pair : *page.mutable_pairs()) {
+    batch.Put(std::move(*pair.mutable_key()), std::move(*pair.mutable_value()));
+  }
+  if (page.pairs().empty()) {
+    PutMembership(batch, page.header().membership());
+    PutAppliedPosition(batch, {page.header().last_term(), page.header().last_index()});
+  }
+  store_.Write(batch);
+  if (page.pairs().empty()) tasks_.Spawn(CompleteInstallation(page.header()));
+  return response;
+}
+
+Task<> CheckpointReceiver::CompleteInstallation(pb::CheckpointHeader header) {
+  co_await SyncStore(store_);
+  core_.CompleteInstallation(header);
+  on_installed_();
+}
+
+Task<> SyncStore(KeyValueStore& store) {
+  while (true) {
+    const Status status = co_await store.Sync();
+    if (status.ok()) co_return;
+    if (status.code() != pb::NO_SPACE) AbortProcess(fmt::format("cannot sync a shard's store: {}", status.ToString()));
+    co_await Sleep(kSyncRetryInterval);
+  }
+}
+
+}  // namespace firn::raft

@@ -1,0 +1,170 @@
+// The parts of Core that all states share: message dispatch, terms, and the log's way to disk.
+#include "raft/core.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace firn::raft {
+
+Core::Core(CoreOptions options, DurableState durable, AppliedState applied, TimePoint now)
+    : options_(options),
+      random_(options.incarnation),
+      // An entry can be applied, and the store flushed, before the write-ahead log has it.
+      term_(std::max(durable.term, applied.position.term)),
+      is_installing_(applied.needs_checkpoint),
+      log_(std::move(durable.log)),
+      commit_index_(applied.position.index),
+      written_term_(term_),
+      durable_term_(term_) {
+  if (!log_.Contains(applied.position)) {
+    log_.Reset(applied.position);
+    rewrite_index_ = applied.position.index;
+  }
+  written_index_ = durable_index_ = log_.GetLastIndex();
+  memberships_[commit_index_] = std::move(applied.membership);
+  for (uint64_t index = commit_index_ + 1; index <= log_.GetLastIndex(); ++index) {
+    if (log_.GetEntry(index).has_membership()) memberships_[index] = log_.GetEntry(index).membership();
+  }
+  ResetElectionTimer(now);
+  if (GetMembership().voters(0) == options_.node) election_deadline_ = now;
+}
+
+void Core::Receive(NodeId sender, pb::RaftMessage& message, TimePoint now) {
+  if (message.has_vote_request()) {
+    return message.vote_request().is_pre_vote() ? ReceivePreVoteRequest(sender, message, now)
+                                                : ReceiveVoteRequest(sender, message, now);
+  }
+  if (message.vote_response().is_pre_vote()) return ReceiveVoteResponse(sender, message, now);
+
+  if (message.term() > term_) AdvanceTerm(message.term(), now);
+  if (message.term() < term_) {
+    // No body, so that the sender cannot take it for an acknowledgement in its present term.
+    if (message.has_append_request()) AddMessage(sender);
+  } else if (message.has_append_request()) {
+    if (!IsLeader()) ReceiveAppendRequest(sender, *message.mutable_append_request(), now);
+  } else if (message.has_append_response()) {
+    if (IsLeader()) ReceiveAppendResponse(sender, message, now);
+  } else if (message.has_vote_response()) {
+    ReceiveVoteResponse(sender, message, now);
+  } else if (message.has_timeout_now() && !IsLeader() && CanCampaign()) {
+    StartElection(term_ + 1, /*is_transfer=*/true, now);
+  }
+}
+
+void Core::HandleTimer(TimePoint now) {
+  if (now < GetTimerDeadline()) return;
+  IsLeader() ? HandleHeartbeatTimer(now) : HandleElectionTimer(now);
+}
+
+std::optional<pb::WalRecord> Core::TakeRecord(TimePoint now) {
+  if (!rewrite_index_ && written_term_ == term_ && written_index_ == log_.GetLastIndex()) return std::nullopt;
+  const LogPosition previous = log_.GetPosition(rewrite_index_.value_or(written_index_));
+  pb::WalRecord record;
+  record.set_group(options_.group);
+  record.set_term(term_);
+  record.set_is_full_state(rewrite_index_.has_value());
+  record.set_previous_index(previous.index);
+  record.set_previous_term(previous.term);
+  log_.CopyEntriesAfter(previous.index, UINT64_MAX, *record.mutable_entries());
+
+  rewrite_index_.reset();
+  written_term_ = term_;
+  written_index_ = log_.GetLastIndex();
+  pending_records_.push_back({written_term_, written_index_, now});
+  return record;
+}
+
+void Core::HandleDurableRecords(size_t record_count, TimePoint now) {
+  FIRN_CHECK(record_count <= pending_records_.size());
+  const bool was_term_durable = IsTermDurable();
+  for (; record_count > 0; --record_count) {
+    durable_term_ = pending_records_.front().term;
+    durable_index_ = std::max(durable_index_, pending_records_.front().last_index);
+    pending_records_.pop_front();
+  }
+  if (IsLeader()) {
+    AdvanceCommitIndex();
+  } else if (!was_term_durable && IsTermDurable()) {
+    HandleDurableTerm(now);
+  }
+}
+
+std::vector<OutgoingMessage> Core::TakeMessages(TimePoint now) {
+  if (IsLeader()) {
+    for (auto& [node, peer] : peers_) SendAppendRequests(node, peer, now);
+    AdvanceTransfer(now);
+  } else if (leader_ != 0) {
+    SendAppendResponse();
+  }
+  return std::exchange(messages_, {});
+}
+
+void Core::DiscardEntries(uint64_t index, TimePoint now) {
+  uint64_t first_needed = log_.FindSuffixStart(options_.retained_bytes);
+  // A follower that is catching up gets more, or under load each checkpoint would be followed by another.
+  const bool has_lagging_peer = std::ranges::any_of(peers_, [&](const auto& item) {
+    return item.second.durable_index < first_needed && item.second.contact_time + kQuorumTimeout > now;
+  });
+  if (has_lagging_peer) first_needed = log_.FindSuffixStart(4 * options_.retained_bytes);
+  log_.DiscardThrough(std::min({index, commit_index_, durable_index_, rewrite_index_.value_or(index),
+                                std::max(replicated_index_, first_needed)}));
+  while (memberships_.size() > 1 && std::next(memberships_.begin())->first <= log_.GetBase().index) {
+    memberships_.erase(memberships_.begin());
+  }
+}
+
+void Core::RewriteLog(uint64_t index) { rewrite_index_ = index; }
+
+std::string Core::GetWaitReason(TimePoint now) const {
+  if (IsLeader()) {
+    if (commit_index_ < term_start_index_) return "the new leader waits for a majority to store its log";
+    return HasReadLease(now) ? "" : "the leader waits for answers from a majority of current replicas";
+  }
+  return leader_ != 0 ? "" : DescribeElection(now);
+}
+
+pb::RaftMessage& Core::AddMessage(NodeId destination) {
+  pb::RaftMessage& message = messages_.emplace_back(destination).message;
+  message.set_group(options_.group);
+  message.set_term(term_);
+  message.set_incarnation(options_.incarnation);
+  message.set_is_current(is_current_);
+  return message;
+}
+
+void Core::AdvanceTerm(uint64_t term, TimePoint now) {
+  term_ = term;
+  can_vote_ = true;
+  granted_vote_.reset();
+  session_ = {};
+  BecomeFollower(now);
+}
+
+void Core::BecomeFollower(TimePoint now) {
+  if (IsLeader()) ResetElectionTimer(now);
+  state_ = State::kFollower;
+  leader_ = 0;
+  first_pre_vote_round_ = 0;
+  votes_.clear();
+  peers_.clear();
+}
+
+void Core::AppendEntry(pb::LogEntry entry) {
+  if (entry.has_membership()) memberships_[log_.GetLastIndex() + 1] = entry.membership();
+  log_.Append(std::move(entry));
+}
+
+void Core::TruncateAfter(uint64_t index) {
+  FIRN_CHECK(index >= commit_index_);
+  log_.TruncateAfter(index);
+  memberships_.erase(memberships_.upper_bound(index), memberships_.end());
+  written_index_ = std::min(written_index_, index);
+  durable_index_ = std::min(durable_index_, index);
+  for (PendingRecord& record : pending_records_) record.last_index = std::min(record.last_index, index);
+}
+
+Duration Core::GetRandomDuration(Duration minimum, Duration maximum) {
+  return minimum + Duration(random_() % (maximum - minimum).count());
+}
+
+}  // namespace firn::raft

@@ -1,0 +1,111 @@
+#include "raft/lane_driver.h"
+
+#include <utility>
+
+#include "raft/methods.h"
+#include "raft/replica_driver.h"
+
+namespace firn::raft {
+namespace {
+
+constexpr uint64_t kMaxBatchBytes = 1 * kMiB;
+
+}  // namespace
+
+LaneDriver::LaneDriver(Environment& environment, WriteAheadLog& wal,
+                       const std::vector<std::unique_ptr<LaneDriver>>& lanes, size_t index)
+    : lane_(environment.lanes[index]), wal_(wal), lanes_(lanes), index_(index) {}
+
+void LaneDriver::AddReplica(GroupId group, ReplicaDriver& replica) {
+  FIRN_CHECK(&EventLoop::GetCurrent() == lane_.loop, "group {} belongs to lane {}", group, index_);
+  replicas_[group] = &replica;
+  StartServing();
+}
+
+void LaneDriver::StartServing() {
+  if (server_) return;
+  server_.emplace(GetNetwork());
+  server_->RegisterOneWay(methods::kDeliverRaftMessages,
+                          [this](const CallContext& context, pb::RaftMessageBatch& batch) {
+                            for (pb::RaftMessage& message : *batch.mutable_messages())
+                              DeliverMessage(context.node, message);
+                          });
+  server_->Register(methods::kInstallCheckpointPage,
+                    [this](const CallContext&, pb::CheckpointPage& page) { return InstallCheckpointPage(page); });
+  server_->Register(methods::kForceElection,
+                    [this](const CallContext&, pb::ForceElectionRequest& request) { return ForceElection(request); });
+}
+
+void LaneDriver::Post(Function<void()> callback) {
+  lane_.loop->Post([lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)]() mutable {
+    if (!lifetime.expired()) callback();
+  });
+}
+
+void LaneDriver::ScheduleFlush(GroupId group) {
+  scheduled_groups_.push_back(group);
+  if (scheduled_groups_.size() > 1) return;
+  lane_.loop->PostWhenIdle([this, lifetime = std::weak_ptr(lifetime_)] {
+    if (!lifetime.expired()) Flush();
+  });
+}
+
+void LaneDriver::Flush() {
+  const std::vector<GroupId> groups = std::exchange(scheduled_groups_, {});
+  const auto call_replicas = [&](void (ReplicaDriver::*method)()) {
+    for (GroupId group : groups) {
+      if (const auto found = replicas_.find(group); found != replicas_.end()) (found->second->*method)();
+    }
+  };
+  call_replicas(&ReplicaDriver::QueueOutput);
+  for (auto& [destination, outbox] : outboxes_) SendBatch(destination, outbox);
+  wal_.StartWriting(index_);
+  call_replicas(&ReplicaDriver::ApplyCommittedEntries);
+}
+
+void LaneDriver::QueueMessage(OutgoingMessage outgoing) {
+  Outbox& outbox = outboxes_[outgoing.destination];
+  for (const pb::LogEntry& entry : outgoing.message.append_request().entries()) {
+    outbox.byte_count += entry.command().size();
+  }
+  *outbox.batch.add_messages() = std::move(outgoing.message);
+  if (outbox.byte_count >= kMaxBatchBytes) SendBatch(outgoing.destination, outbox);
+}
+
+void LaneDriver::SendBatch(NodeId destination, Outbox& outbox) {
+  if (outbox.batch.messages().empty()) return;
+  GetNetwork().Send({destination, static_cast<uint32_t>(index_)}, methods::kDeliverRaftMessages.id, outbox.batch);
+  outbox.batch.Clear();
+  outbox.byte_count = 0;
+}
+
+void LaneDriver::DeliverMessage(NodeId sender, pb::RaftMessage& message) {
+  LaneDriver& owner = *lanes_[message.group() % lanes_.size()];
+  if (&owner != this) {
+    // The sender has a different number of lanes.
+    owner.Post([&owner, sender, message = std::move(message)]() mutable { owner.DeliverMessage(sender, message); });
+  } else if (const auto found = replicas_.find(message.group()); found != replicas_.end()) {
+    found->second->Receive(sender, message);
+  }
+}
+
+Result<ReplicaDriver*> LaneDriver::FindReplica(GroupId group) {
+  const auto found = replicas_.find(group);
+  if (found == replicas_.end()) return Status(pb::UNAVAILABLE, fmt::format("no replica of shard {} runs here", group));
+  return found->second;
+}
+
+Task<Result<pb::CheckpointPageResponse>> LaneDriver::InstallCheckpointPage(pb::CheckpointPage& page) {
+  const Result<ReplicaDriver*> replica = FindReplica(page.group());
+  FIRN_CO_RETURN_IF_ERROR(replica);
+  co_return (*replica)->ReceiveCheckpointPage(page);
+}
+
+Task<Result<pb::Empty>> LaneDriver::ForceElection(const pb::ForceElectionRequest& request) {
+  const Result<ReplicaDriver*> replica = FindReplica(request.group());
+  FIRN_CO_RETURN_IF_ERROR(replica);
+  FIRN_CO_RETURN_IF_ERROR((*replica)->ForceElection({request.lost_voters().begin(), request.lost_voters().end()}));
+  co_return pb::Empty();
+}
+
+}  // namespace firn::raft

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "raft/core.h"
+#include "raft/wal.h"
+#include "rpc/server.h"
+
+namespace firn::raft {
+
+class ReplicaDriver;
+
+// The replicas of one lane. When the loop is idle it flushes them together: one write, and one message per peer.
+class LaneDriver {
+ public:
+  // `lanes` are all drivers of the process. May be constructed on any lane; everything else runs on lane `index`.
+  LaneDriver(Environment& environment, WriteAheadLog& wal, const std::vector<std::unique_ptr<LaneDriver>>& lanes,
+             size_t index);
+
+  void AddReplica(GroupId group, ReplicaDriver& replica);
+  void RemoveReplica(GroupId group) { replicas_.erase(group); }
+
+  // Registers the methods. Messages for a group that has not started are dropped.
+  void StartServing();
+
+  void ScheduleFlush(GroupId group);
+  void QueueMessage(OutgoingMessage outgoing);
+  Network& GetNetwork() { return *lane_.network; }
+
+  // Runs `callback` on this lane, unless the driver has been destroyed. Any lane may call.
+  void Post(Function<void()> callback);
+
+ private:
+  struct Outbox {
+    pb::RaftMessageBatch batch;
+    uint64_t byte_count = 0;
+  };
+
+  void Flush();
+  void SendBatch(NodeId destination, Outbox& outbox);
+  void DeliverMessage(NodeId sender, pb::RaftMessage& message);
+  Result<ReplicaDriver*> FindReplica(GroupId group);
+  Task<Result<pb::CheckpointPageResponse>> InstallCheckpointPage(pb::CheckpointPage& page);
+  Task<Result<pb::Empty>> ForceElection(const pb::ForceElectionRequest& request);
+
+  const Lane lane_;
+  WriteAheadLog& wal_;
+  const std::vector<std::unique_ptr<LaneDriver>>& lanes_;
+  const size_t index_;
+  std::map<GroupId, ReplicaDriver*> replicas_;
+  std::vector<GroupId> scheduled_groups_;
+  std::map<NodeId, Outbox> outboxes_;
+  std::shared_ptr<int> lifetime_ = std::make_shared<int>();
+  std::optional<RpcServer> server_;
+};
+
+}  // namespace firn::raft

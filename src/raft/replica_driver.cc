@@ -1,0 +1,219 @@
+#include "raft/replica_driver.h"
+
+#include <utility>
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "raft/applied_state.h"
+#include "raft/lane_driver.h"
+
+namespace firn::raft {
+namespace {
+
+// Bounds how long a backlog keeps the lane from its heartbeats.
+constexpr int kMaxEntriesPerFlush = 512;
+
+// As a fraction of ClusterConfig::raft_retained_bytes.
+constexpr uint64_t kPageDivisor = 64;
+
+}  // namespace
+
+ReplicaDriver::ReplicaDriver(Environment& environment, WriteAheadLog& wal, LaneDriver& lane, ReplicaOptions options)
+    : environment_(environment), wal_(wal), lane_(lane), options_(std::move(options)) {}
+
+Task<Result<std::unique_ptr<Replica>>> ReplicaDriver::Start(Environment& environment, WriteAheadLog& wal,
+                                                            LaneDriver& lane, ReplicaOptions options) {
+  FIRN_CHECK(!options.initial_voters.empty());
+  KeyValueStore& store = *options.store;
+  Result<AppliedState> applied = LoadAppliedState(store);
+  FIRN_CO_RETURN_IF_ERROR(applied);
+  if (applied->membership.voters().empty()) {
+    applied->membership.mutable_voters()->Assign(options.initial_voters.begin(), options.initial_voters.end());
+  }
+  if (applied->needs_checkpoint) ClearForCheckpoint(store);
+  // The core acknowledges what the store holds, even if the write-ahead log lacks it.
+  if (applied->position.index > 0) co_await SyncStore(store);
+
+  const CoreOptions core_options{options.group, environment.node, GetRandom() | 1,
+                                 environment.config.raft_retained_bytes};
+  std::unique_ptr<ReplicaDriver> replica(new ReplicaDriver(environment, wal, lane, std::move(options)));
+  Result<DurableState> durable = wal.Attach(core_options.group, *replica);
+  FIRN_CO_RETURN_IF_ERROR(durable);
+  replica->applied_index_ = replica->synced_index_ = applied->position.index;
+  replica->core_.emplace(core_options, std::move(*durable), std::move(*applied), GetNow());
+  replica->receiver_.emplace(*replica->core_, store, [driver = replica.get()] { driver->HandleInstalledCheckpoint(); });
+  lane.AddReplica(core_options.group, *replica);
+  replica->ScheduleFlush();
+  co_return std::unique_ptr<Replica>(std::move(replica));
+}
+
+ReplicaDriver::~ReplicaDriver() {
+  if (!core_) return;
+  if (timer_ != 0) loop_.CancelTimer(timer_);
+  lane_.RemoveReplica(options_.group);
+  wal_.Detach(options_.group);
+}
+
+Status ReplicaDriver::MakeNotLeaderError() const { return {pb::NOT_LEADER, "", core_->GetLeader()}; }
+
+Result<uint64_t> ReplicaDriver::Propose(std::string command) {
+  if (!IsLeading()) return MakeNotLeaderError();
+  ScheduleFlush();
+  core_->SetDiskFull(wal_.IsFull());
+  return core_->Propose(std::move(command));
+}
+
+Task<Status> ReplicaDriver::WaitForReadLease(TimePoint deadline) {
+  while (!HasReadLease()) {
+    if (!core_->IsLeader()) co_return MakeNotLeaderError();
+    if (!co_await lease_changed_.Wait(deadline)) co_return Status(pb::UNAVAILABLE, core_->GetWaitReason(GetNow()));
+  }
+  co_return Status();
+}
+
+Status ReplicaDriver::TransferLeadership(NodeId target) {
+  ScheduleFlush();
+  return core_->TransferLeadership(target, GetNow());
+}
+
+Result<uint64_t> ReplicaDriver::ChangeMembership(NodeId node, MemberRole role) {
+  if (!IsLeading()) return MakeNotLeaderError();
+  ScheduleFlush();
+  return core_->ChangeMembership(node, role);
+}
+
+Status ReplicaDriver::ForceElection(std::vector<NodeId> lost_voters) {
+  spdlog::warn("shard {}: the operator requests an election without node {}", options_.group,
+               fmt::join(lost_voters, ", "));
+  return core_->ForceElection(std::move(lost_voters), GetNow());
+}
+
+pb::ReplicaStatus ReplicaDriver::GetStatus() const {
+  pb::ReplicaStatus status;
+  status.set_shard(options_.group);
+  status.set_is_leader(IsLeading());
+  status.set_leader(core_->GetLeader());
+  status.set_term(core_->GetTerm());
+  status.set_applied_index(applied_index_);
+  status.set_is_current(core_->IsCurrent());
+  status.set_wait_reason(core_->GetWaitReason(loop_.GetNow()));
+  return status;
+}
+
+void ReplicaDriver::Receive(NodeId sender, pb::RaftMessage& message) {
+  core_->SetDiskFull(wal_.IsFull());
+  core_->Receive(sender, message, GetNow());
+  ScheduleFlush();
+}
+
+pb::CheckpointPageResponse ReplicaDriver::ReceiveCheckpointPage(pb::CheckpointPage& page) {
+  // Until StopLeading, the state machine may read the store. The leader starts the transfer again.
+  if (leading_term_ != 0) {
+    pb::CheckpointPageResponse response;
+    response.set_is_finished(true);
+    return response;
+  }
+  return receiver_->ReceivePage(page);
+}
+
+void ReplicaDriver::HandleDurableRecords(size_t record_count) {
+  core_->HandleDurableRecords(record_count, GetNow());
+  ScheduleFlush();
+}
+
+void ReplicaDriver::ScheduleFlush() {
+  if (!std::exchange(is_flush_scheduled_, true)) lane_.ScheduleFlush(options_.group);
+}
+
+void ReplicaDriver::QueueOutput() {
+  is_flush_scheduled_ = false;
+  const TimePoint now = GetNow();
+  if (std::optional<pb::WalRecord> record = core_->TakeRecord(now)) wal_.Append(std::move(*record));
+  for (OutgoingMessage& outgoing : core_->TakeMessages(now)) lane_.QueueMessage(std::move(outgoing));
+  ArmTimer();
+}
+
+// A deadline that moves later, as it does with each heartbeat, costs nothing until the timer fires.
+void ReplicaDriver::ArmTimer() {
+  if (core_->GetTimerDeadline() >= timer_deadline_) return;
+  if (timer_ != 0) loop_.CancelTimer(timer_);
+  timer_deadline_ = core_->GetTimerDeadline();
+  timer_ = loop_.StartTimer(timer_deadline_, [this] {
+    timer_ = 0;
+    timer_deadline_ = kNoDeadline;
+    core_->HandleTimer(GetNow());
+    ScheduleFlush();
+  });
+}
+
+void ReplicaDriver::ApplyCommittedEntries() {
+  // Entries of the ended term come first, so that a transfer leaves no proposal with an unknown outcome.
+  for (int count = 0; applied_index_ < core_->GetApplicableIndex(); ++count) {
+    if (count == kMaxEntriesPerFlush) return ScheduleFlush();
+    if (leading_term_ != 0 && core_->GetLog().GetEntry(applied_index_ + 1).term() != leading_term_) break;
+    ApplyNextEntry();
+  }
+  if (leading_term_ != 0 && !IsLeading()) {
+    spdlog::info("shard {}: stopped leading term {}", options_.group, leading_term_);
+    leading_term_ = 0;
+    options_.state_machine->StopLeading();
+    ScheduleFlush();
+  }
+  if (leading_term_ == 0 && core_->IsLeader() && applied_index_ >= core_->GetTermStartIndex()) {
+    leading_term_ = core_->GetTerm();
+    spdlog::info("shard {}: leading term {} from index {}", options_.group, leading_term_, applied_index_);
+    options_.state_machine->StartLeading(leading_term_);
+  }
+  if (!was_current_ && core_->IsCurrent()) {
+    was_current_ = true;
+    spdlog::info("shard {}: current at index {}", options_.group, core_->GetLog().GetLastIndex());
+  }
+  const TimePoint now = GetNow();
+  for (auto& [follower, header] : core_->StartCheckpoints(applied_index_, now)) {
+    tasks_.Spawn(RunCheckpointTransfer(follower, std::move(header)));
+  }
+  core_->DiscardEntries(syncing_index_.value_or(applied_index_), now);
+  lease_changed_.NotifyAll();
+}
+
+void ReplicaDriver::ApplyNextEntry() {
+  const pb::LogEntry& entry = core_->GetLog().GetEntry(++applied_index_);
+  batch_.operations.clear();
+  PutAppliedPosition(batch_, {entry.term(), applied_index_});
+  if (entry.has_command()) return options_.state_machine->Apply(applied_index_, entry.command(), batch_);
+  if (entry.has_membership()) PutMembership(batch_, entry.membership());
+  options_.store->Write(batch_);
+}
+
+void ReplicaDriver::HandleRewriteRequest() {
+  if (!syncing_index_) tasks_.Spawn(RewriteLog());
+}
+
+Task<> ReplicaDriver::RewriteLog() {
+  syncing_index_ = applied_index_;
+  if (applied_index_ > synced_index_) co_await SyncStore(*options_.store);
+  // A checkpoint that was installed meanwhile has moved both indexes.
+  synced_index_ = *std::exchange(syncing_index_, std::nullopt);
+  core_->RewriteLog(synced_index_);
+  ScheduleFlush();
+}
+
+Task<> ReplicaDriver::RunCheckpointTransfer(NodeId follower, pb::CheckpointHeader header) {
+  spdlog::info("shard {}: sending a checkpoint at index {} to node {}", options_.group, header.last_index(), follower);
+  const std::unique_ptr<KeyValueReader> snapshot = options_.store->CreateSnapshot();
+  co_await SendCheckpoint(lane_.GetNetwork(), {follower, options_.group}, *core_, header, *snapshot,
+                          environment_.config.raft_retained_bytes / kPageDivisor);
+  core_->EndCheckpoint(follower, header);
+  ScheduleFlush();
+}
+
+void ReplicaDriver::HandleInstalledCheckpoint() {
+  applied_index_ = synced_index_ = core_->GetLog().GetBase().index;
+  if (syncing_index_) syncing_index_ = applied_index_;
+  spdlog::info("shard {}: installed a checkpoint at index {}", options_.group, applied_index_);
+  options_.state_machine->Reload();
+  ScheduleFlush();
+}
+
+}  // namespace firn::raft

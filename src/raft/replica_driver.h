@@ -1,0 +1,78 @@
+#pragma once
+
+#include <optional>
+
+#include "raft/checkpoint.h"
+#include "raft/core.h"
+#include "raft/replica.h"
+#include "raft/wal.h"
+
+namespace firn::raft {
+
+class LaneDriver;
+
+// Connects a Core to its lane's timers and messages, the write-ahead log, the store and the state machine.
+class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
+ public:
+  static Task<Result<std::unique_ptr<Replica>>> Start(Environment& environment, WriteAheadLog& wal, LaneDriver& lane,
+                                                      ReplicaOptions options);
+  ~ReplicaDriver() override;
+
+  Result<uint64_t> Propose(std::string command) override;
+  bool HasReadLease() override { return IsLeading() && core_->HasReadLease(GetNow()); }
+  Task<Status> WaitForReadLease(TimePoint deadline) override;
+  Status TransferLeadership(NodeId target) override;
+  Result<uint64_t> ChangeMembership(NodeId node, MemberRole role) override;
+  pb::Membership GetMembership() const override { return core_->GetMembership(); }
+  uint64_t GetAppliedIndex() const override { return applied_index_; }
+  NodeId GetLeaderHint() const override { return core_->GetLeader(); }
+  pb::ReplicaStatus GetStatus() const override;
+
+  // Inputs from the lane.
+  void Receive(NodeId sender, pb::RaftMessage& message);
+  pb::CheckpointPageResponse ReceiveCheckpointPage(pb::CheckpointPage& page);
+  Status ForceElection(std::vector<NodeId> lost_voters);
+
+  // The two halves of a flush. Between them the lane starts the write and sends the messages.
+  void QueueOutput();
+  void ApplyCommittedEntries();
+
+ private:
+  ReplicaDriver(Environment& environment, WriteAheadLog& wal, LaneDriver& lane, ReplicaOptions options);
+
+  void HandleDurableRecords(size_t record_count) override;
+  void HandleRewriteRequest() override;
+
+  // True between StartLeading and the loss of leadership, which precedes StopLeading.
+  bool IsLeading() const { return core_->IsLeader() && leading_term_ == core_->GetTerm(); }
+  Status MakeNotLeaderError() const;
+  void ScheduleFlush();
+  void ArmTimer();
+  void ApplyNextEntry();
+  void HandleInstalledCheckpoint();
+  Task<> RewriteLog();
+  Task<> RunCheckpointTransfer(NodeId follower, pb::CheckpointHeader header);
+
+  Environment& environment_;
+  WriteAheadLog& wal_;
+  LaneDriver& lane_;
+  const ReplicaOptions options_;
+  EventLoop& loop_ = EventLoop::GetCurrent();
+
+  std::optional<Core> core_;  // Both are set once the write-ahead log is attached.
+  std::optional<CheckpointReceiver> receiver_;
+  uint64_t applied_index_ = 0;
+  uint64_t synced_index_ = 0;
+  std::optional<uint64_t> syncing_index_;
+  uint64_t leading_term_ = 0;  // Between StartLeading and StopLeading; otherwise 0.
+  bool was_current_ = false;
+  bool is_flush_scheduled_ = false;
+  WriteBatch batch_;
+
+  EventLoop::TimerId timer_ = 0;
+  TimePoint timer_deadline_ = kNoDeadline;
+  Notifier lease_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::raft

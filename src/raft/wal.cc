@@ -1,0 +1,160 @@
+// The write path of the write-ahead log.
+#include "raft/wal.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace firn::raft {
+
+WriteAheadLog::WriteAheadLog(Environment& environment)
+    : environment_(environment), lane_tasks_(environment.lanes.size()) {}
+
+Result<DurableState> WriteAheadLog::Attach(GroupId group_id, Listener& listener) {
+  const std::lock_guard lock(mutex_);
+  Group& group = groups_[group_id];
+  if (std::exchange(group.was_attached, true)) {
+    return Status(pb::ALREADY_EXISTS, fmt::format("group {} was already started in this process", group_id));
+  }
+  group.listener = &listener;
+  ReclaimSegments();
+  return std::exchange(group.recovered_state, {});
+}
+
+void WriteAheadLog::Detach(GroupId group) {
+  const std::lock_guard lock(mutex_);
+  groups_[group].listener = nullptr;
+}
+
+void WriteAheadLog::Append(pb::WalRecord record) {
+  QueuedRecord queued{record.group(), record.is_full_state()};
+  queued.bytes = EncodeRecord(std::move(record));
+  const std::lock_guard lock(mutex_);
+  queue_.push_back(std::move(queued));
+}
+
+void WriteAheadLog::StartWriting(size_t lane_index) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (queue_.empty() || std::exchange(is_writing_, true)) return;
+  }
+  lane_tasks_[lane_index].Spawn(WriteQueuedRecords(lane_index));
+}
+
+Task<> WriteAheadLog::WriteQueuedRecords(size_t lane_index) {
+  while (std::optional<Write> write = PrepareWrite()) {
+    const Segment& segment = write->segment;
+    const Status status = co_await segment.file->WriteAndSync(segment.end_offset, std::move(write->bytes));
+    // A retry could succeed although the kernel has dropped the dirty pages.
+    if (!status.ok()) AbortProcess(fmt::format("cannot write {}: {}", segment.path, status.ToString()));
+    CompleteWrite(*write, lane_index);
+  }
+}
+
+// Takes the queued records that fit into one segment. Without any, gives up the writer's role.
+std::optional<WriteAheadLog::Write> WriteAheadLog::PrepareWrite() {
+  const auto fits = [&](uint64_t payload_size) {
+    return std::max(used_segments_.back().end_offset, kSegmentHeaderSize) + kFrameHeaderSize + payload_size <=
+           environment_.config.wal_segment_size;
+  };
+  std::unique_lock lock(mutex_);
+  if (queue_.empty() || ((used_segments_.empty() || !fits(queue_.front().bytes.size())) && !StartSegment())) {
+    is_writing_ = false;
+    return std::nullopt;
+  }
+  Write write{.segment = used_segments_.back()};
+  uint64_t payload_size = 0;
+  // A record that is larger than a segment extends the file.
+  do {
+    payload_size += queue_.front().bytes.size();
+    write.records.push_back(std::move(queue_.front()));
+    queue_.pop_front();
+  } while (!queue_.empty() && fits(payload_size + queue_.front().bytes.size()));
+  used_segments_.back().end_offset =
+      std::max(write.segment.end_offset, kSegmentHeaderSize) + kFrameHeaderSize + payload_size;
+  lock.unlock();
+
+  std::string payload;
+  payload.reserve(payload_size);
+  for (const QueuedRecord& record : write.records) payload += record.bytes;
+  if (write.segment.end_offset == 0) write.bytes = EncodeSegmentHeader(write.segment.header);
+  AppendFrame(write.bytes, write.segment.end_offset, write.segment.header.salt, payload);
+  return write;
+}
+
+bool WriteAheadLog::StartSegment() {
+  if (spare_segments_.empty()) return false;
+  Segment segment = std::move(spare_segments_.front());
+  spare_segments_.pop_front();
+  segment.header = {used_segments_.empty() ? 1 : used_segments_.back().header.sequence + 1, GetRandom()};
+  segment.end_offset = 0;
+  used_segments_.push_back(std::move(segment));
+  PostToLane(0, [this] { segment_started_.NotifyAll(); });
+  return true;
+}
+
+void WriteAheadLog::CompleteWrite(const Write& write, size_t lane_index) {
+  std::map<size_t, std::map<GroupId, size_t>> record_counts_by_lane;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const QueuedRecord& record : write.records) {
+      NoteRecord(record.group, record.is_full_state, write.segment.header.sequence);
+      ++record_counts_by_lane[GetLaneIndex(record.group)][record.group];
+    }
+    if (write.segment.end_offset == 0 || std::ranges::any_of(write.records, &QueuedRecord::is_full_state)) {
+      ReclaimSegments();
+    }
+  }
+  for (auto& [lane, record_counts] : record_counts_by_lane) {
+    auto notify = [this, counts = std::move(record_counts)] {
+      for (const auto& [group, record_count] : counts) {
+        if (Listener* listener = FindListener(group)) listener->HandleDurableRecords(record_count);
+      }
+    };
+    lane == lane_index ? notify() : PostToLane(lane, std::move(notify));
+  }
+}
+
+void WriteAheadLog::NoteRecord(GroupId group_id, bool is_full_state, uint64_t sequence) {
+  Group& group = groups_[group_id];
+  if (is_full_state || group.first_sequence == 0) group.first_sequence = sequence;
+  if (is_full_state) group.is_rewrite_requested = false;
+}
+
+void WriteAheadLog::ReclaimSegments() {
+  if (used_segments_.empty()) return;
+  const uint64_t last_sequence = used_segments_.back().header.sequence;
+  uint64_t first_sequence = last_sequence;
+  for (const auto& [id, group] : groups_) {
+    if (group.first_sequence != 0) first_sequence = std::min(first_sequence, group.first_sequence);
+  }
+  while (used_segments_.front().header.sequence < first_sequence) {
+    spare_segments_.push_back(std::move(used_segments_.front()));
+    used_segments_.pop_front();
+  }
+  is_full_ = is_out_of_space_ && spare_segments_.empty();
+
+  const uint64_t segment_limit = is_out_of_space_ ? 2 : std::max(2U, environment_.config.wal_segment_limit);
+  if (used_segments_.size() < segment_limit) return;
+  for (auto& [id, group] : groups_) {
+    // A group whose full state is recent would only flush a small memory table.
+    if (group.first_sequence == 0 || group.first_sequence + segment_limit / 2 > last_sequence) continue;
+    if (group.listener == nullptr || std::exchange(group.is_rewrite_requested, true)) continue;
+    PostToLane(GetLaneIndex(id), [this, id] {
+      if (Listener* listener = FindListener(id)) listener->HandleRewriteRequest();
+    });
+  }
+}
+
+WriteAheadLog::Listener* WriteAheadLog::FindListener(GroupId group) {
+  const std::lock_guard lock(mutex_);
+  return groups_[group].listener;
+}
+
+void WriteAheadLog::PostToLane(size_t lane_index, Function<void()> callback) {
+  environment_.lanes[lane_index].loop->Post(
+      [lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)]() mutable {
+        if (!lifetime.expired()) callback();
+      });
+}
+
+}  // namespace firn::raft

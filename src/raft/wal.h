@@ -1,0 +1,113 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "cluster/service.h"
+#include "io/task_scope.h"
+#include "raft/log.h"
+#include "raft/wal_format.h"
+
+namespace firn::raft {
+
+// A process's write-ahead log, shared by the groups of all lanes. It has no thread: the lane that finds no write in
+// progress writes everything that is pending, and continues until nothing is.
+//
+// A segment is recycled once every group has written a full state to a later one.
+class WriteAheadLog {
+ public:
+  // Called on the group's lane, never from inside a call to the log.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    // The group's oldest `record_count` unreported records are on disk.
+    virtual void HandleDurableRecords(size_t record_count) = 0;
+    // The group should append a full state soon.
+    virtual void HandleRewriteRequest() = 0;
+  };
+
+  // Runs on the first lane.
+  static Task<Result<std::unique_ptr<WriteAheadLog>>> Open(Environment& environment);
+
+  // The methods below run on the lane of the group, `group % lane_count`.
+
+  // Returns the group's recovered state. A group can be attached once.
+  Result<DurableState> Attach(GroupId group, Listener& listener);
+  void Detach(GroupId group);
+
+  // Queues `record` for the next StartWriting.
+  void Append(pb::WalRecord record);
+  void StartWriting(size_t lane_index);
+
+  // True while the last segment is in use and no other can be created. Its space is needed for full states.
+  bool IsFull() const { return is_full_.load(std::memory_order_relaxed); }
+
+ private:
+  struct Segment {
+    std::string path;
+    std::shared_ptr<File> file;
+    SegmentHeader header;
+    uint64_t end_offset = 0;
+  };
+  struct Group {
+    DurableState recovered_state;
+    Listener* listener = nullptr;
+    bool was_attached = false;
+    bool is_rewrite_requested = false;
+    uint64_t first_sequence = 0;  // Of the oldest segment that the group needs, or 0.
+  };
+  struct QueuedRecord {
+    GroupId group;
+    bool is_full_state;
+    std::string bytes;
+  };
+  struct Write {
+    Segment segment;  // Its end_offset is where `bytes` go.
+    std::string bytes;
+    std::vector<QueuedRecord> records;
+  };
+
+  explicit WriteAheadLog(Environment& environment);
+
+  // wal_segments.cc
+  Task<Status> Recover();
+  Task<Status> CreateSegment();
+  Task<> MaintainSpareSegments();
+
+  // wal.cc
+  Task<> WriteQueuedRecords(size_t lane_index);
+  std::optional<Write> PrepareWrite();
+  void CompleteWrite(const Write& write, size_t lane_index);
+  Listener* FindListener(GroupId group);
+  void PostToLane(size_t lane_index, Function<void()> callback);
+  size_t GetLaneIndex(GroupId group) const { return group % environment_.lanes.size(); }
+
+  // These need the mutex.
+  bool StartSegment();
+  void NoteRecord(GroupId group, bool is_full_state, uint64_t sequence);
+  void ReclaimSegments();
+
+  Environment& environment_;
+  std::atomic<bool> is_full_ = false;
+
+  std::mutex mutex_;  // Guards the members of this paragraph. Never held across a suspension or a listener's call.
+  std::map<GroupId, Group> groups_;
+  std::deque<QueuedRecord> queue_;
+  std::deque<Segment> used_segments_;  // Oldest first.
+  std::deque<Segment> spare_segments_;
+  bool is_writing_ = false;
+  bool is_out_of_space_ = false;
+
+  uint64_t next_file_number_ = 1;  // First lane only, as is the notifier.
+  Notifier segment_started_;
+  std::shared_ptr<int> lifetime_ = std::make_shared<int>();
+  std::vector<TaskScope> lane_tasks_;
+};
+
+}  // namespace firn::raft

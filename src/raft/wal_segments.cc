@@ -1,0 +1,131 @@
+// The files of the write-ahead log: recovery, and the supply of pre-written segments. All on the first lane.
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "raft/wal.h"
+
+namespace firn::raft {
+namespace {
+
+constexpr const char* kDirectory = "wal";
+constexpr std::string_view kSuffix = ".segment";
+
+// Enough to keep writing while the stores flush, if the disk fills up.
+constexpr size_t kSpareSegmentCount = 3;
+constexpr Duration kCreationRetryInterval = 1s;
+
+// Returns 0 if `name` is not a segment's.
+uint64_t ParseFileNumber(std::string_view name) {
+  uint64_t number = 0;
+  const char* end = std::from_chars(name.begin(), name.end(), number).ptr;
+  return std::string_view(end, name.end()) == kSuffix ? number : 0;
+}
+
+Task<Result<std::string>> ReadWholeFile(File& file) {
+  const Result<uint64_t> size = co_await file.GetSize();
+  FIRN_CO_RETURN_IF_ERROR(size);
+  co_return co_await file.Read(0, *size);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<WriteAheadLog>>> WriteAheadLog::Open(Environment& environment) {
+  std::unique_ptr<WriteAheadLog> log(new WriteAheadLog(environment));
+  FIRN_CO_RETURN_IF_ERROR(co_await log->Recover());
+  if (log->used_segments_.empty() && log->spare_segments_.empty())
+    FIRN_CO_RETURN_IF_ERROR(co_await log->CreateSegment());
+  log->lane_tasks_[0].Spawn(log->MaintainSpareSegments());
+  co_return log;
+}
+
+Task<Status> WriteAheadLog::Recover() {
+  Disk& disk = *environment_.disk;
+  FIRN_CO_RETURN_IF_ERROR(co_await disk.CreateDirectory(kDirectory));
+  const Result<std::vector<std::string>> names = co_await disk.ListDirectory(kDirectory);
+  FIRN_CO_RETURN_IF_ERROR(names);
+
+  std::multimap<uint64_t, std::pair<Segment, std::vector<pb::WalRecord>>> segments_by_sequence;
+  for (const std::string& name : *names) {
+    if (ParseFileNumber(name) == 0) continue;
+    next_file_number_ = std::max(next_file_number_, ParseFileNumber(name) + 1);
+    const std::string path = fmt::format("{}/{}", kDirectory, name);
+    const Result<std::shared_ptr<File>> file = co_await disk.OpenFile(path, Disk::OpenMode::kExisting);
+    FIRN_CO_RETURN_IF_ERROR(file);
+    const Result<std::string> content = co_await ReadWholeFile(**file);
+    FIRN_CO_RETURN_IF_ERROR(content);
+    Result<DecodedSegment> decoded = DecodeSegment(*content);
+    if (!decoded.ok()) co_return Status(decoded.code(), fmt::format("{}: {}", path, decoded.status().message()));
+    if (decoded->corrupt_bytes > 0) {
+      spdlog::warn("{} has {} corrupt bytes; the replicas will fetch what is missing", path, decoded->corrupt_bytes);
+    }
+    Segment segment{path, *file, decoded->header, decoded->end_offset};
+    if (segment.header.sequence != 0) {
+      segments_by_sequence.emplace(decoded->header.sequence, std::pair(segment, std::move(decoded->records)));
+    } else if (content->size() >= environment_.config.wal_segment_size) {
+      spare_segments_.push_back(std::move(segment));
+    } else {
+      FIRN_CO_RETURN_IF_ERROR(co_await disk.RemoveFile(path));  // Its creation was interrupted.
+    }
+  }
+
+  for (auto& [sequence, content] : segments_by_sequence) {
+    used_segments_.push_back(std::move(content.first));
+    for (pb::WalRecord& record : std::exchange(content.second, {})) {
+      NoteRecord(record.group(), record.is_full_state(), sequence);
+      DurableState& state = groups_[record.group()].recovered_state;
+      state.Replay(std::move(record));
+    }
+  }
+  // After a crash of only the process, the last frame and the newest name may be in the page cache and not on disk.
+  if (!used_segments_.empty()) FIRN_CO_RETURN_IF_ERROR(co_await used_segments_.back().file->Sync());
+  if (!names->empty()) FIRN_CO_RETURN_IF_ERROR(co_await disk.SyncDirectory(kDirectory));
+  ReclaimSegments();
+  co_return Status();
+}
+
+// Writing the zeros now spares each later sync the file system's allocation and journal commit.
+Task<Status> WriteAheadLog::CreateSegment() {
+  Disk& disk = *environment_.disk;
+  const std::string path = fmt::format("{}/{:06}{}", kDirectory, next_file_number_++, kSuffix);
+  const Result<std::shared_ptr<File>> file = co_await disk.OpenFile(path, Disk::OpenMode::kCreate);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  Status status = co_await (*file)->WriteAndSync(0, std::string(environment_.config.wal_segment_size, '\0'));
+  if (status.ok()) status = co_await disk.SyncDirectory(kDirectory);
+  if (!status.ok()) {
+    std::ignore = co_await disk.RemoveFile(path);  // Otherwise the next recovery removes or uses it.
+    co_return status;
+  }
+  const std::lock_guard lock(mutex_);
+  spare_segments_.push_back({path, *file});
+  co_return Status();
+}
+
+Task<> WriteAheadLog::MaintainSpareSegments() {
+  const auto needs_segment = [this] {
+    const std::lock_guard lock(mutex_);
+    return spare_segments_.size() < kSpareSegmentCount;
+  };
+  while (true) {
+    const Status status = needs_segment() ? co_await CreateSegment() : Status();
+    if (!status.ok() && status.code() != pb::NO_SPACE) {
+      AbortProcess(fmt::format("cannot create a write-ahead log segment: {}", status.ToString()));
+    }
+    {
+      const std::lock_guard lock(mutex_);
+      if (!status.ok() && !is_out_of_space_) spdlog::warn("the disk is full; the write-ahead log stops growing");
+      is_out_of_space_ = !status.ok();
+      ReclaimSegments();
+    }
+    StartWriting(0);
+    if (!status.ok()) {
+      co_await Sleep(kCreationRetryInterval);
+    } else if (!needs_segment()) {
+      co_await segment_started_.Wait();
+    }
+  }
+}
+
+}  // namespace firn::raft
