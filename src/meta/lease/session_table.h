@@ -1,0 +1,116 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "common/result.h"
+#include "meta/lease/change_barrier.h"
+#include "meta/lease/handle_table.h"
+#include "meta/lease/lease_table.h"
+#include "meta/state/session_store.h"
+
+namespace firn::meta {
+
+// The leader's soft state about its clients, for one term: which sessions are alive, their leases and handles, and
+// the revocations that they have yet to acknowledge. proto/meta.proto describes the protocol.
+class SessionTable {
+ public:
+  // The request behind a log entry.
+  struct Requester {
+    pb::Origin origin;
+    uint64_t session_id = 0;  // Set if the entry's reply goes to this session and can carry its revocations.
+  };
+
+  // The sessions in `store` may hold leases and handles from earlier terms until they attach.
+  SessionTable(uint64_t term, Duration lease_duration, const SessionStore& store);
+
+  void AddSession(uint64_t session_id, const pb::SessionRecord& record);
+  void RemoveSession(uint64_t session_id);
+
+  // Notes that the session is alive and takes its acknowledgements. Returns false if it has ended.
+  bool Touch(const pb::SessionHeader& header);
+
+  Task<Result<pb::PollResponse>> Poll(const pb::PollRequest& request);
+
+  // Grants those of `offered` that the session has requested and that no pending change covers.
+  void Grant(const pb::SessionHeader& header, std::span<pb::Lease> offered, pb::LeaseGrant& grant);
+
+  // Revokes the leases on `changed` for an entry that has just been applied. Returns null if no cache can contradict
+  // the entry or what it has `read`.
+  std::shared_ptr<PendingChange> Revoke(std::span<const pb::Lease> changed, std::span<const pb::Lease> read,
+                                        const Requester& requester);
+
+  // Adds the revocations that Revoke left to the reply of this request.
+  void AddOwnRevocations(uint64_t session_id, uint64_t request_id, pb::MutateResponse& response);
+
+  // Asks the sessions with a handle for `fid` to report its close at once.
+  void QueryHandles(Fid fid);
+
+  // Expires leases and revocations. Returns the sessions that have timed out; the caller closes them in the log.
+  std::vector<uint64_t> Expire();
+
+  // False until no lease of an earlier term can still be in use.
+  bool IsGracePeriodOver() const { return detached_count_ == 0 || GetNow() >= grace_period_end_; }
+  Task<> WaitForGracePeriod();
+
+  // False until every session has reasserted its handles or has ended.
+  bool AreHandlesKnown() const { return detached_count_ == 0; }
+  Task<bool> WaitUntilHandlesAreKnown(TimePoint deadline);
+
+  bool HasSession(uint64_t session_id) const { return sessions_.contains(session_id); }
+  const ChangeBarrier& GetBarrier() const { return barrier_; }
+  HandleTable& GetHandles() { return handles_; }
+  void ReportStatus(pb::ShardStatus& status) const;
+
+ private:
+  struct PendingRevocation {
+    pb::Revocation message;
+    TimePoint issue_time;
+    TimePoint next_delivery_time;
+    TimePoint lease_expiry;
+    bool is_in_reply = false;
+    std::shared_ptr<PendingChange> change;
+  };
+
+  struct Session {
+    pb::SessionRecord record;
+    TimePoint last_contact;
+    bool is_attached = false;
+    bool is_probably_dead = false;  // Never used, or another client has taken its name.
+    bool is_expired = false;
+    uint64_t last_sequence = 0;
+    uint64_t poll_count = 0;
+    bool has_news = false;
+    absl::btree_map<uint64_t, PendingRevocation> revocations;
+    absl::btree_set<Fid> queried_handles;
+    Notifier poll_wakeup;
+
+    void AnnounceNews();
+  };
+
+  Session* FindSession(uint64_t session_id);
+  void Attach(Session& session);
+  void AddRevocation(Session& session, PendingRevocation revocation, const Requester& requester);
+  void ExpediteRevocations(uint64_t session_id, uint64_t first_sequence, uint64_t last_sequence);
+  void FinishRevocation(Session& session, uint64_t sequence);
+  static void TakeNews(Session& session, pb::PollResponse& response);
+  Duration GetServerLeaseDuration() const;
+
+  const uint64_t term_;
+  const Duration lease_duration_;
+  const TimePoint grace_period_end_;
+  std::map<uint64_t, Session> sessions_;
+  size_t detached_count_ = 0;
+  Notifier all_attached_;
+  uint64_t revocation_count_ = 0;
+  LeaseTable leases_;
+  HandleTable handles_;
+  ChangeBarrier barrier_;
+};
+
+}  // namespace firn::meta

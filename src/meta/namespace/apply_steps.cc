@@ -1,0 +1,93 @@
+#include <sys/stat.h>
+
+#include "meta/hsm/transitions.h"
+#include "meta/namespace/steps.h"
+
+namespace firn::meta {
+namespace {
+
+pb::Inode GetCheckedInode(const ShardState& state, Fid fid) {
+  std::optional<pb::Inode> inode = state.GetInode(fid);
+  FIRN_CHECK(inode.has_value(), "inode {:#x} vanished after its check", fid);
+  return std::move(*inode);
+}
+
+int CountDirectory(const pb::DirectoryEntry& entry) { return entry.type() == S_IFDIR ? 1 : 0; }
+
+void TouchDirectory(ShardState& state, Fid fid, int subdirectory_delta) {
+  pb::Inode inode = GetCheckedInode(state, fid);
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_mtime(state.entry_time());
+  attributes.set_ctime(state.entry_time());
+  attributes.set_link_count(attributes.link_count() + subdirectory_delta);
+  state.PutInode(inode);
+}
+
+void CountInodes(ShardState& state, uint32_t mode, int delta) {
+  pb::ShardCounters& counters = state.mutable_counters();
+  if (S_ISDIR(mode)) {
+    counters.set_directories(counters.directories() + delta);
+  } else {
+    counters.set_files(counters.files() + delta);
+  }
+}
+
+void RemoveEntry(ShardState& state, const pb::Step::RemoveEntry& step) {
+  if (step.is_check_only()) return;
+  state.DeleteEntry(step.parent(), step.entry().name());
+  TouchDirectory(state, step.parent(), -CountDirectory(step.entry()));
+}
+
+void AddEntry(ShardState& state, const pb::Step::AddEntry& step, Fid created_fid) {
+  pb::DirectoryEntry entry = step.entry();
+  if (entry.fid() == 0) entry.set_fid(created_fid);
+  state.PutEntry(step.parent(), entry);
+  TouchDirectory(state, step.parent(), CountDirectory(entry) - CountDirectory(step.replaced()));
+}
+
+void CreateInode(ShardState& state, pb::Inode inode) {
+  state.PutInode(inode);
+  CountInodes(state, inode.attributes().mode(), 1);
+}
+
+// A regular file may be open somewhere, so it stays as an orphan until the leader collects it.
+void MakeOrphan(ShardState& state, pb::Inode& inode) {
+  const Fid fid = inode.attributes().fid();
+  hsm::HandleLastUnlink(state, inode);
+  state.PutInode(inode);
+  state.Put(MakeKey(Table::kOrphan, fid), {});
+  state.mutable_counters().set_orphans(state.header().counters().orphans() + 1);
+  state.effects().new_orphans.push_back(fid);
+}
+
+void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step) {
+  pb::Inode inode = GetCheckedInode(state, step.fid());
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  const bool is_removed_directory = step.delta() < 0 && S_ISDIR(attributes.mode());
+  attributes.set_link_count(is_removed_directory ? 0 : attributes.link_count() + step.delta());
+  attributes.set_ctime(state.entry_time());
+  if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
+  if (attributes.link_count() != 0) {
+    state.PutInode(inode);
+    return;
+  }
+  CountInodes(state, attributes.mode(), -1);
+  if (S_ISREG(attributes.mode())) {
+    MakeOrphan(state, inode);
+  } else {
+    state.DeleteInode(step.fid());
+  }
+}
+
+}  // namespace
+
+void ApplySteps(ShardState& state, const Steps& steps, const pb::TransactionFacts& facts) {
+  for (const pb::Step& step : steps) {
+    if (step.has_remove_entry()) RemoveEntry(state, step.remove_entry());
+    if (step.has_add_entry()) AddEntry(state, step.add_entry(), facts.created_fid());
+    if (step.has_create_inode()) CreateInode(state, step.create_inode().inode());
+    if (step.has_change_links()) ChangeLinks(state, step.change_links());
+  }
+}
+
+}  // namespace firn::meta

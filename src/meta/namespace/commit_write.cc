@@ -1,0 +1,75 @@
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "common/permissions.h"
+#include "meta/hsm/transitions.h"
+#include "meta/namespace/inode_operations.h"
+#include "meta/state/layout.h"
+
+namespace firn::meta {
+namespace {
+
+ErrorCode CheckExtent(const ShardState& state, const pb::Inode& inode, const pb::Extent& extent, uint64_t base_offset) {
+  if (extent.length() == 0 || extent.length() > kMaxChunkSize ||
+      extent.chunk_offset() > kMaxChunkSize - extent.length() || extent.chunk().fid() != inode.attributes().fid() ||
+      extent.chunk().epoch() >= state.entry_index()) {
+    return pb::INVALID_ARGUMENT;
+  }
+  if (extent.offset() > kMaxFileSize || base_offset + extent.offset() + extent.length() > kMaxFileSize) {
+    return pb::FILE_TOO_LARGE;
+  }
+  return extent.chunk().epoch() < inode.min_write_epoch() ? pb::EPOCH_FENCED : pb::OK;
+}
+
+// Lowers released_length past the extents that cover its end, so that a file that is overwritten completely no longer
+// counts as released.
+void ShortenReleasedRange(const ShardState& state, pb::Inode& inode) {
+  while (inode.released_length() != 0) {
+    const uint64_t last_offset = inode.released_length() - 1;
+    const pb::Layout layout = ReadLayout(state, inode, last_offset, 1);
+    if (layout.extents().empty() || layout.extents(0).offset() > last_offset) return;
+    inode.set_released_length(layout.extents(0).offset());
+  }
+  inode.mutable_attributes()->set_is_released(false);
+}
+
+}  // namespace
+
+void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_data_version(attributes.data_version() + 1);
+  attributes.set_mtime(state.entry_time());
+  attributes.set_ctime(state.entry_time());
+  if (!IsSuperuser(caller)) attributes.set_mode(RemovePrivilegeBits(attributes.mode()));
+  ShortenReleasedRange(state, inode);
+  hsm::HandleContentChange(state, inode);
+}
+
+ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb::CommitWrite& request,
+                      pb::Inode& inode) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  if (!S_ISREG(attributes.mode())) return pb::INVALID_ARGUMENT;
+  const bool is_compaction = request.has_compacted_layout_generation();
+  if (is_compaction && request.compacted_layout_generation() != attributes.layout_generation()) {
+    return pb::LAYOUT_CHANGED;
+  }
+  const uint64_t base_offset = request.is_append() ? attributes.size() : 0;
+  for (const pb::Extent& extent : request.extents()) {
+    if (const ErrorCode error = CheckExtent(state, inode, extent, base_offset); error != pb::OK) return error;
+    if (is_compaction && base_offset + extent.offset() + extent.length() > attributes.size()) {
+      return pb::INVALID_ARGUMENT;
+    }
+  }
+
+  for (pb::Extent extent : request.extents()) {
+    extent.set_offset(base_offset + extent.offset());
+    OverwriteRange(state, inode, extent);
+    attributes.set_size(std::max(attributes.size(), extent.offset() + extent.length()));
+  }
+  if (!is_compaction && !request.extents().empty()) RecordContentChange(state, caller, inode);
+  return pb::OK;
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,88 @@
+#include <sys/stat.h>
+
+#include "common/limits.h"
+#include "common/permissions.h"
+#include "meta/namespace/plan.h"
+
+namespace firn::meta {
+namespace {
+
+Status ValidateCreate(const pb::Credentials& caller, const pb::Create& create) {
+  FIRN_RETURN_IF_ERROR(ValidateName(create.name()));
+  switch (create.mode() & S_IFMT) {
+    case S_IFREG:
+    case S_IFDIR:
+    case S_IFIFO:
+    case S_IFSOCK:
+      return {};
+    case S_IFCHR:
+    case S_IFBLK:
+      return IsSuperuser(caller) ? Status() : Status(pb::NOT_PERMITTED, "only the superuser may create a device");
+    case S_IFLNK:
+      if (create.symlink_target().empty()) return {pb::NOT_FOUND, "symlink_target is empty"};
+      if (create.symlink_target().size() > kMaxSymlinkLength) return {pb::NAME_TOO_LONG, "symlink_target is too long"};
+      return {};
+    default:
+      return {pb::INVALID_ARGUMENT, fmt::format("mode {:#o} has no valid file type", create.mode())};
+  }
+}
+
+pb::Inode MakeInode(uint32_t mode, Fid parent, WallTime now) {
+  pb::Inode inode;
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_mode(mode & (S_IFMT | ALLPERMS));
+  attributes.set_link_count(S_ISDIR(mode) ? 2 : 1);
+  if (S_ISDIR(mode)) attributes.set_parent(parent);
+  attributes.set_atime(now);
+  attributes.set_mtime(now);
+  attributes.set_ctime(now);
+  return inode;
+}
+
+void SetOwner(const pb::Credentials& caller, const pb::Attributes& parent, pb::Attributes& attributes) {
+  const bool inherits_group = (parent.mode() & S_ISGID) != 0;
+  attributes.set_uid(caller.uid());
+  attributes.set_gid(inherits_group ? parent.gid() : caller.gid());
+  if (S_ISDIR(attributes.mode())) {
+    if (inherits_group) attributes.set_mode(attributes.mode() | S_ISGID);
+  } else if (!IsSuperuser(caller) && !IsGroupMember(caller, attributes.gid())) {
+    attributes.set_mode(attributes.mode() & ~S_ISGID);
+  }
+}
+
+}  // namespace
+
+Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, const pb::Create& create,
+                        WallTime now) {
+  FIRN_RETURN_IF_ERROR(ValidateCreate(caller, create));
+  pb::Inode inode = MakeInode(create.mode(), create.parent(), now);
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  // A missing parent is reported when the AddEntry step is checked.
+  SetOwner(caller, state.GetInode(create.parent()).value_or(pb::Inode()).attributes(), attributes);
+  if (S_ISCHR(create.mode()) || S_ISBLK(create.mode())) attributes.set_device(create.device());
+  if (S_ISLNK(create.mode())) {
+    inode.set_symlink_target(create.symlink_target());
+    attributes.set_size(create.symlink_target().size());
+  }
+
+  Plan plan;
+  pb::Step::CreateInode& step = *plan.steps.Add()->mutable_create_inode();
+  const bool is_placed = S_ISDIR(create.mode()) && create.directory_shard() != 0;
+  step.set_shard(is_placed ? create.directory_shard() : state.shard());
+  *step.mutable_inode() = std::move(inode);
+  plan.AddEntry(create.parent(), create.name(), 0, create.mode() & S_IFMT).set_is_exclusive(true);
+  return plan;
+}
+
+void CreateRootDirectory(ShardState& state) {
+  if (state.shard() != kFirstShard || state.header().last_fid_sequence() != 0) return;
+  Steps steps;
+  *steps.Add()->mutable_create_inode()->mutable_inode() =
+      MakeInode(S_IFDIR | S_ISVTX | ACCESSPERMS, kRootFid, state.entry_time());
+  pb::TransactionFacts facts;
+  CheckSteps(state, pb::Credentials(), steps, facts);
+  FIRN_CHECK(facts.created_fid() == kRootFid);
+  ApplySteps(state, steps, facts);
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "meta/state/shard_state.h"
+
+// Operations on one inode. Each changes `inode` and its extents, or fails and changes nothing. The caller stores it.
+namespace firn::meta {
+
+ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const pb::SetAttributes& request,
+                        pb::Inode& inode);
+
+ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb::CommitWrite& request,
+                      pb::Inode& inode);
+
+// What follows a write or a truncate: a new data_version, times and HSM state.
+void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode);
+
+// `mode` without the setuid bit, and without a setgid bit that applies to execution.
+uint32_t RemovePrivilegeBits(uint32_t mode);
+
+}  // namespace firn::meta

@@ -1,0 +1,41 @@
+#include "meta/namespace/plan.h"
+
+#include "common/limits.h"
+
+namespace firn::meta {
+
+void Plan::RemoveEntry(Fid parent, const pb::DirectoryEntry& entry, bool is_check_only) {
+  pb::Step::RemoveEntry& step = *steps.Add()->mutable_remove_entry();
+  step.set_parent(parent);
+  *step.mutable_entry() = entry;
+  step.set_is_check_only(is_check_only);
+}
+
+pb::Step::AddEntry& Plan::AddEntry(Fid parent, const std::string& name, Fid fid, uint32_t type) {
+  pb::Step::AddEntry& step = *steps.Add()->mutable_add_entry();
+  step.set_parent(parent);
+  step.mutable_entry()->set_name(name);
+  step.mutable_entry()->set_fid(fid);
+  step.mutable_entry()->set_type(type);
+  return step;
+}
+
+pb::Step::ChangeLinks& Plan::ChangeLinks(Fid fid, uint32_t type, int delta) {
+  pb::Step::ChangeLinks& step = *steps.Add()->mutable_change_links();
+  step.set_fid(fid);
+  step.set_type(type);
+  step.set_delta(delta);
+  return step;
+}
+
+Status ValidateName(std::string_view name) {
+  if (name.size() > kMaxNameLength) {
+    return {pb::NAME_TOO_LONG, fmt::format("the name has {} bytes; the limit is {}", name.size(), kMaxNameLength)};
+  }
+  if (name.empty() || name == "." || name == ".." || name.find_first_of({"/\0", 2}) != std::string_view::npos) {
+    return {pb::INVALID_ARGUMENT, "the name is empty, is '.' or '..', or contains '/' or NUL"};
+  }
+  return {};
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "meta/namespace/steps.h"
+
+// Turns an operation on names into steps. A request names the FIDs that it expects, so the plan knows every shard in
+// advance, and a transaction never discovers a key on a lower shard.
+namespace firn::meta {
+
+struct Plan {
+  Steps steps;
+  pb::TransactionFacts facts;  // Holds an error that applies only if the names turn out to be as expected.
+
+  // Set if a directory changes its parent: it must not be an ancestor of new_parent.
+  Fid moved_directory = 0;
+  Fid new_parent = 0;
+
+  void RemoveEntry(Fid parent, const pb::DirectoryEntry& entry, bool is_check_only = false);
+  pb::Step::AddEntry& AddEntry(Fid parent, const std::string& name, Fid fid, uint32_t type);
+  pb::Step::ChangeLinks& ChangeLinks(Fid fid, uint32_t type, int delta);
+};
+
+// Fails for a name that no directory can hold.
+Status ValidateName(std::string_view name);
+
+// `state` is the parent's shard; it supplies the group that a setgid directory passes on.
+Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, const pb::Create& create, WallTime now);
+Result<Plan> PlanLink(const pb::Link& link);
+Result<Plan> PlanRemove(Fid parent, const pb::DirectoryEntry& entry);
+Result<Plan> PlanRename(const pb::Rename& rename);
+
+// Creates the root directory unless it exists. Like that of a new tmpfs, it belongs to root and has mode 1777.
+void CreateRootDirectory(ShardState& state);
+
+}  // namespace firn::meta

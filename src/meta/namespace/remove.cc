@@ -1,0 +1,13 @@
+#include "meta/namespace/plan.h"
+
+namespace firn::meta {
+
+Result<Plan> PlanRemove(Fid parent, const pb::DirectoryEntry& entry) {
+  FIRN_RETURN_IF_ERROR(ValidateName(entry.name()));
+  Plan plan;
+  plan.RemoveEntry(parent, entry);
+  plan.ChangeLinks(entry.fid(), entry.type(), -1);
+  return plan;
+}
+
+}  // namespace firn::meta

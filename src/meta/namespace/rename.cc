@@ -1,0 +1,53 @@
+#include <sys/stat.h>
+
+#include "meta/namespace/plan.h"
+
+namespace firn::meta {
+namespace {
+
+// A rename that only verifies both names: between two links of one inode, or onto a target that must not be replaced.
+Plan PlanVerification(const pb::Rename& rename) {
+  Plan plan;
+  plan.RemoveEntry(rename.source_parent(), rename.source(), /*is_check_only=*/true);
+  plan.RemoveEntry(rename.target_parent(), rename.target(), /*is_check_only=*/true);
+  if (rename.no_replace()) RecordError(plan.facts, pb::ALREADY_EXISTS, ErrorPrecedence::kTargetName);
+  return plan;
+}
+
+void PlanTargetRemoval(const pb::Rename& rename, Plan& plan) {
+  const bool is_directory = rename.source().type() == S_IFDIR;
+  if (is_directory != (rename.target().type() == S_IFDIR)) {
+    RecordError(plan.facts, is_directory ? pb::NOT_DIRECTORY : pb::IS_DIRECTORY, ErrorPrecedence::kInode);
+  }
+  plan.ChangeLinks(rename.target().fid(), rename.target().type(), -1);
+}
+
+}  // namespace
+
+Result<Plan> PlanRename(const pb::Rename& rename) {
+  const pb::DirectoryEntry& source = rename.source();
+  const pb::DirectoryEntry& target = rename.target();
+  FIRN_RETURN_IF_ERROR(ValidateName(source.name()));
+  FIRN_RETURN_IF_ERROR(ValidateName(target.name()));
+  const bool has_target = target.fid() != 0;
+  if (has_target && (target.fid() == source.fid() || rename.no_replace())) return PlanVerification(rename);
+
+  Plan plan;
+  plan.RemoveEntry(rename.source_parent(), source);
+  pb::Step::AddEntry& addition = plan.AddEntry(rename.target_parent(), target.name(), source.fid(), source.type());
+  addition.set_is_exclusive(rename.no_replace());
+  if (has_target) {
+    *addition.mutable_replaced() = target;
+    PlanTargetRemoval(rename, plan);
+  }
+
+  pb::Step::ChangeLinks& move = plan.ChangeLinks(source.fid(), source.type(), 0);
+  if (source.type() == S_IFDIR && rename.source_parent() != rename.target_parent()) {
+    move.set_new_parent(rename.target_parent());
+    plan.moved_directory = source.fid();
+    plan.new_parent = rename.target_parent();
+  }
+  return plan;
+}
+
+}  // namespace firn::meta

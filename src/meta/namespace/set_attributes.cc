@@ -1,0 +1,85 @@
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "common/permissions.h"
+#include "meta/namespace/inode_operations.h"
+#include "meta/state/layout.h"
+
+namespace firn::meta {
+namespace {
+
+ErrorCode CheckTruncate(const pb::Credentials& caller, const pb::SetAttributes& request,
+                        const pb::Attributes& attributes) {
+  if (!request.has_size()) return pb::OK;
+  if (!S_ISREG(attributes.mode())) return S_ISDIR(attributes.mode()) ? pb::IS_DIRECTORY : pb::INVALID_ARGUMENT;
+  if (!request.is_open_for_writing() && !HasAccess(caller, attributes, kWriteAccess)) return pb::ACCESS_DENIED;
+  return request.size() > kMaxFileSize ? pb::FILE_TOO_LARGE : pb::OK;
+}
+
+ErrorCode CheckOwnership(const pb::Credentials& caller, const pb::SetAttributes& request,
+                         const pb::Attributes& attributes) {
+  if (IsSuperuser(caller)) return pb::OK;
+  if (request.has_uid() && request.uid() != attributes.uid()) return pb::NOT_PERMITTED;
+  if (request.has_gid() && request.gid() != attributes.gid() && !IsGroupMember(caller, request.gid())) {
+    return pb::NOT_PERMITTED;
+  }
+  if (caller.uid() == attributes.uid()) return pb::OK;
+
+  const bool can_write = request.is_open_for_writing() || HasAccess(caller, attributes, kWriteAccess);
+  if (request.has_uid() || request.has_gid() || request.has_atime() || request.has_mtime()) return pb::NOT_PERMITTED;
+  if (request.has_mode()) {
+    // Before a write, the kernel removes the privilege bits with the writer's credentials.
+    const uint32_t unprivileged_mode = RemovePrivilegeBits(attributes.mode());
+    const bool only_removes_privileges =
+        unprivileged_mode != attributes.mode() && (request.mode() & ALLPERMS) == (unprivileged_mode & ALLPERMS);
+    if (!can_write || !only_removes_privileges) return pb::NOT_PERMITTED;
+  }
+  return (request.set_atime_to_now() || request.set_mtime_to_now()) && !can_write ? pb::ACCESS_DENIED : pb::OK;
+}
+
+void SetOwnerAndMode(const pb::Credentials& caller, const pb::SetAttributes& request, pb::Attributes& attributes) {
+  if (request.has_uid()) attributes.set_uid(request.uid());
+  if (request.has_gid()) attributes.set_gid(request.gid());
+  if (request.has_mode()) {
+    uint32_t permissions = request.mode() & ALLPERMS;
+    if (!IsSuperuser(caller) && !IsGroupMember(caller, attributes.gid())) permissions &= ~S_ISGID;
+    attributes.set_mode((attributes.mode() & S_IFMT) | permissions);
+  } else if ((request.has_uid() || request.has_gid()) && !S_ISDIR(attributes.mode())) {
+    attributes.set_mode(RemovePrivilegeBits(attributes.mode()));
+  }
+}
+
+void Truncate(ShardState& state, const pb::Credentials& caller, uint64_t size, pb::Inode& inode) {
+  if (size == inode.attributes().size()) {
+    inode.mutable_attributes()->set_mtime(state.entry_time());
+    return;
+  }
+  RemoveExtentsFrom(state, inode, size);
+  inode.set_released_length(std::min(inode.released_length(), size));
+  inode.mutable_attributes()->set_size(size);
+  RecordContentChange(state, caller, inode);
+}
+
+}  // namespace
+
+uint32_t RemovePrivilegeBits(uint32_t mode) { return mode & ~(S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0)); }
+
+ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const pb::SetAttributes& request,
+                        pb::Inode& inode) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  if (const ErrorCode error = CheckTruncate(caller, request, attributes); error != pb::OK) return error;
+  if (const ErrorCode error = CheckOwnership(caller, request, attributes); error != pb::OK) return error;
+
+  SetOwnerAndMode(caller, request, attributes);
+  if (request.has_size()) Truncate(state, caller, request.size(), inode);
+  if (request.has_atime()) attributes.set_atime(request.atime());
+  if (request.has_mtime()) attributes.set_mtime(request.mtime());
+  if (request.set_atime_to_now()) attributes.set_atime(state.entry_time());
+  if (request.set_mtime_to_now()) attributes.set_mtime(state.entry_time());
+  attributes.set_ctime(state.entry_time());
+  return pb::OK;
+}
+
+}  // namespace firn::meta

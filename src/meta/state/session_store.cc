@@ -1,0 +1,74 @@
+#include "meta/state/session_store.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace firn::meta {
+
+void SessionStore::Reload() {
+  sessions_.clear();
+  state_.ScanPrefix(MakeKey(Table::kSession), [this](std::string_view key, std::string_view value) {
+    sessions_[GetKeyInteger(key, 0)].record = ParseStored<pb::SessionRecord>(value);
+    return true;
+  });
+  state_.ScanPrefix(MakeKey(Table::kReply), [this](std::string_view key, std::string_view value) {
+    Session& session = sessions_.at(GetKeyInteger(key, 0));
+    session.replies.emplace(GetKeyInteger(key, 1), value);
+    session.lowest_live_request_id =
+        std::max(session.lowest_live_request_id, ParseStored<pb::StoredReply>(value).lowest_live_request_id());
+    return true;
+  });
+}
+
+void SessionStore::Open(const pb::OpenSessionRequest& request) {
+  pb::SessionRecord& record = sessions_[state_.entry_index()].record;
+  record.set_client_id(request.client_id());
+  record.set_client_name(request.client_name());
+  state_.Put(MakeKey(Table::kSession, state_.entry_index()), record.SerializeAsString());
+}
+
+void SessionStore::Close(uint64_t session_id) {
+  const auto session = sessions_.find(session_id);
+  if (session == sessions_.end()) return;
+  DropRepliesBelow(session_id, session->second, std::numeric_limits<uint64_t>::max());
+  state_.Delete(MakeKey(Table::kSession, session_id));
+  sessions_.erase(session);
+}
+
+std::optional<pb::CommandResult> SessionStore::FindEarlierResult(uint64_t session_id, uint64_t request_id) const {
+  pb::CommandResult result;
+  const auto session = sessions_.find(session_id);
+  if (session == sessions_.end()) {
+    result.set_error(pb::SESSION_EXPIRED);
+  } else if (request_id < session->second.lowest_live_request_id) {
+    result.set_error(pb::TIMED_OUT);
+  } else if (const auto reply = session->second.replies.find(request_id); reply != session->second.replies.end()) {
+    result = ParseStored<pb::StoredReply>(reply->second).result();
+  } else {
+    return std::nullopt;
+  }
+  result.set_is_replay(true);
+  return result;
+}
+
+void SessionStore::StoreResult(const pb::MutateCommand& command, const pb::CommandResult& result) {
+  Session& session = sessions_.at(command.session_id());
+  session.lowest_live_request_id = std::max(session.lowest_live_request_id, command.lowest_live_request_id());
+  DropRepliesBelow(command.session_id(), session, session.lowest_live_request_id);
+
+  pb::StoredReply reply;
+  reply.set_lowest_live_request_id(session.lowest_live_request_id);
+  *reply.mutable_result() = result;
+  const std::string& bytes = session.replies[command.request_id()] = reply.SerializeAsString();
+  state_.Put(MakeKey(Table::kReply, command.session_id(), command.request_id()), bytes);
+}
+
+void SessionStore::DropRepliesBelow(uint64_t session_id, Session& session, uint64_t request_id) {
+  const auto end = session.replies.lower_bound(request_id);
+  for (auto reply = session.replies.begin(); reply != end; ++reply) {
+    state_.Delete(MakeKey(Table::kReply, session_id, reply->first));
+  }
+  session.replies.erase(session.replies.begin(), end);
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include <absl/container/btree_map.h>
+
+#include "meta/state/shard_state.h"
+
+namespace firn::meta {
+
+// The durable sessions of a shard and their stored replies (exactly-once execution). Every replica mirrors them in
+// memory, so that dropping old replies needs no scan over deleted keys.
+class SessionStore {
+ public:
+  struct Session {
+    pb::SessionRecord record;
+    uint64_t lowest_live_request_id = 0;
+    absl::btree_map<uint64_t, std::string> replies;  // Request id to serialized StoredReply.
+  };
+
+  explicit SessionStore(ShardState& state) : state_(state) { Reload(); }
+
+  void Reload();
+
+  // The session's id is the index of the entry.
+  void Open(const pb::OpenSessionRequest& request);
+  void Close(uint64_t session_id);
+
+  const std::map<uint64_t, Session>& GetSessions() const { return sessions_; }
+
+  // The answer to a request that must not be executed: its stored reply, or a rejection if the session has ended or
+  // has abandoned it.
+  std::optional<pb::CommandResult> FindEarlierResult(uint64_t session_id, uint64_t request_id) const;
+
+  // Requires that FindEarlierResult found nothing.
+  void StoreResult(const pb::MutateCommand& command, const pb::CommandResult& result);
+
+ private:
+  void DropRepliesBelow(uint64_t session_id, Session& session, uint64_t request_id);
+
+  ShardState& state_;
+  std::map<uint64_t, Session> sessions_;
+};
+
+}  // namespace firn::meta

@@ -1,0 +1,172 @@
+#include "meta/state_machine.h"
+
+#include "meta/hsm/transitions.h"
+#include "meta/namespace/inode_operations.h"
+#include "meta/namespace/plan.h"
+#include "meta/state/garbage.h"
+#include "meta/state/lease_keys.h"
+
+namespace firn::meta {
+
+void ShardStateMachine::Reload() {
+  state_.Reload();
+  sessions_.Reload();
+  intents_.Reload();
+}
+
+ShardStateMachine::Outcome ShardStateMachine::Apply(uint64_t index, pb::Command& command, WriteBatch& batch) {
+  state_.BeginEntry(index, command.time());
+  pb::CommandResult result = ApplyCommand(command);
+  return {std::move(result), state_.FinishEntry(batch)};
+}
+
+pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
+  pb::CommandResult result;
+  switch (command.kind_case()) {
+    case pb::Command::kMutate:
+      return ApplyMutation(*command.mutable_mutate());
+    case pb::Command::kPrepare:
+      return ApplyPrepare(*command.mutable_prepare());
+    case pb::Command::kFinishIntent:
+      intents_.Finish(command.finish_intent().index(), command.finish_intent().commit());
+      break;
+    case pb::Command::kForgetDecisions:
+      for (const pb::TransactionId& id : command.forget_decisions().transactions()) state_.Delete(MakeDecisionKey(id));
+      break;
+    case pb::Command::kCreateRoot:
+      CreateRootDirectory(state_);
+      break;
+    case pb::Command::kOpenSession:
+      sessions_.Open(command.open_session());
+      break;
+    case pb::Command::kCloseSession:
+      sessions_.Close(command.close_session());
+      break;
+    case pb::Command::kCollectOrphans:
+      CollectOrphans(state_, command.collect_orphans());
+      break;
+    case pb::Command::kFenceChunks:
+      FenceChunks(state_, command.fence_chunks());
+      break;
+    case pb::Command::kTrimChunkEvents:
+      TrimChunkEvents(state_, command.trim_chunk_events());
+      break;
+    case pb::Command::kHsm:
+      hsm::ApplyCommand(state_, command.hsm(), *result.mutable_hsm());
+      break;
+    case pb::Command::KIND_NOT_SET:
+      AbortProcess(fmt::format("entry {} of shard {} has a command that this version does not know",
+                               state_.entry_index(), state_.shard()));
+  }
+  return result;
+}
+
+pb::CommandResult ShardStateMachine::ApplyMutation(pb::MutateCommand& command) {
+  if (std::optional<pb::CommandResult> earlier =
+          sessions_.FindEarlierResult(command.session_id(), command.request_id())) {
+    return std::move(*earlier);
+  }
+  pb::CommandResult result;
+  ApplyNewMutation(command, result);
+  if (result.blocking_intent() != 0) return result;
+  if (result.error() == pb::OK && command.has_decision()) {
+    state_.Put(MakeDecisionKey(command.decision().transaction()), command.decision().SerializeAsString());
+  }
+  sessions_.StoreResult(command, result);
+  return result;
+}
+
+void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::CommandResult& result) {
+  const pb::Credentials& caller = command.caller();
+  const pb::Mutation& mutation = command.mutation();
+  if (command.error() != pb::OK) {
+    result.set_error(command.error());
+  } else if (mutation.has_set_attributes()) {
+    // An intent has checked the permissions, and its commit would overwrite the times.
+    const pb::SetAttributes& request = mutation.set_attributes();
+    result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.fid(), kAllInodeBits)));
+    if (result.blocking_intent() != 0) return;
+    ChangeInode(request.fid(), [&](pb::Inode& inode) { return SetAttributes(state_, caller, request, inode); }, result);
+  } else if (mutation.has_commit_write()) {
+    const pb::CommitWrite& request = mutation.commit_write();
+    ChangeInode(request.fid(), [&](pb::Inode& inode) { return CommitWrite(state_, caller, request, inode); }, result);
+  } else if (mutation.has_remove_batch()) {
+    ApplyRemoveBatch(caller, mutation.remove_batch(), *result.mutable_mutate());
+  } else if (mutation.has_hsm()) {
+    hsm::ApplyRequest(state_, command, *result.mutable_mutate());
+  } else {
+    ApplyLocalSteps(caller, *command.mutable_steps(), *command.mutable_facts(), result);
+  }
+}
+
+void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::TransactionFacts& facts,
+                                        pb::CommandResult& result) {
+  result.set_blocking_intent(intents_.FindConflict(steps));
+  if (result.blocking_intent() != 0) return;
+  CheckSteps(state_, caller, steps, facts);
+  result.set_error(GetFinalError(facts));
+  if (result.error() != pb::OK) return;
+  ApplySteps(state_, steps, facts);
+  if (facts.has_attributes()) result.mutable_mutate()->set_allocated_attributes(facts.release_attributes());
+}
+
+void ShardStateMachine::ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch,
+                                         pb::MutateResponse& response) {
+  for (const pb::DirectoryEntry& entry : batch.entries()) {
+    Result<Plan> plan = PlanRemove(batch.parent(), entry);
+    pb::CommandResult result;
+    if (!plan.ok()) {
+      result.set_error(plan.code());
+    } else if (GetShard(entry.fid()) != state_.shard()) {
+      result.set_error(pb::UNAVAILABLE);
+    } else {
+      ApplyLocalSteps(caller, plan->steps, plan->facts, result);
+    }
+    response.add_items()->set_error(result.blocking_intent() != 0 ? pb::UNAVAILABLE : result.error());
+  }
+}
+
+void ShardStateMachine::ChangeInode(Fid fid, FunctionRef<ErrorCode(pb::Inode&)> change, pb::CommandResult& result) {
+  std::optional<pb::Inode> inode = state_.GetInode(fid);
+  result.set_error(inode ? change(*inode) : pb::STALE);
+  if (result.error() != pb::OK) return;
+  state_.PutInode(*inode);
+  *result.mutable_mutate()->mutable_attributes() = inode->attributes();
+}
+
+pb::CommandResult ShardStateMachine::ApplyPrepare(pb::PrepareRequest& prepare) {
+  pb::CommandResult result;
+  uint64_t index = intents_.FindDuplicate(prepare);
+  if (index == 0) {
+    result.set_blocking_intent(intents_.FindConflict(prepare.steps()));
+    if (result.blocking_intent() != 0) return result;
+    CheckSteps(state_, prepare.caller(), *prepare.mutable_steps(), *prepare.mutable_facts());
+    intents_.Add(prepare);
+    index = state_.entry_index();
+  }
+  pb::PrepareResponse& response = *result.mutable_prepare();
+  response.mutable_intent()->set_shard(state_.shard());
+  response.mutable_intent()->set_index(index);
+  *response.mutable_facts() = intents_.GetIntents().at(index).facts();
+  return result;
+}
+
+std::vector<pb::Lease> GetReadLeases(const pb::Command& command) {
+  std::vector<pb::Lease> leases;
+  for (const pb::Step& step : command.has_prepare() ? command.prepare().steps() : command.mutate().steps()) {
+    AppendReadLeases(step, leases);
+  }
+  const pb::Mutation& mutation = command.mutate().mutation();
+  const auto add_inode = [&leases](Fid fid) { leases.push_back(MakeInodeLease(fid, kAllInodeBits)); };
+  if (mutation.has_set_attributes()) add_inode(mutation.set_attributes().fid());
+  if (mutation.has_commit_write()) add_inode(mutation.commit_write().fid());
+  if (mutation.has_remove_batch()) add_inode(mutation.remove_batch().parent());
+  for (const pb::HsmFile& file : mutation.hsm().files()) add_inode(file.fid());
+  return leases;
+}
+
+std::string MakeDecisionKey(const pb::TransactionId& transaction) {
+  return MakeKey(Table::kDecision, transaction.term(), transaction.sequence());
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "meta/state/session_store.h"
+#include "meta/txn/intent_table.h"
+
+namespace firn::meta {
+
+// A shard's deterministic state machine. It does no network I/O, reads no clock and never waits: a command that meets
+// an intent changes nothing and reports it.
+class ShardStateMachine {
+ public:
+  struct Outcome {
+    pb::CommandResult result;
+    Effects effects;
+  };
+
+  ShardStateMachine(ShardId shard, KeyValueStore& store) : state_(shard, store), sessions_(state_), intents_(state_) {}
+
+  void Reload();
+
+  // Applies `command` as log entry `index`, and writes its changes with `batch`. Fills in the command's facts.
+  Outcome Apply(uint64_t index, pb::Command& command, WriteBatch& batch);
+
+  const ShardState& GetState() const { return state_; }
+  const SessionStore& GetSessions() const { return sessions_; }
+  const IntentTable& GetIntents() const { return intents_; }
+
+ private:
+  pb::CommandResult ApplyCommand(pb::Command& command);
+  pb::CommandResult ApplyMutation(pb::MutateCommand& command);
+  void ApplyNewMutation(pb::MutateCommand& command, pb::CommandResult& result);
+  void ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::TransactionFacts& facts,
+                       pb::CommandResult& result);
+  void ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch, pb::MutateResponse& response);
+  void ChangeInode(Fid fid, FunctionRef<ErrorCode(pb::Inode&)> change, pb::CommandResult& result);
+  pb::CommandResult ApplyPrepare(pb::PrepareRequest& prepare);
+
+  ShardState state_;
+  SessionStore sessions_;
+  IntentTable intents_;
+};
+
+// Everything that the result of `command` depends on or reports. A repeat of a command that has changed something has
+// a key in common with that change.
+std::vector<pb::Lease> GetReadLeases(const pb::Command& command);
+
+std::string MakeDecisionKey(const pb::TransactionId& transaction);
+
+}  // namespace firn::meta

@@ -1,0 +1,107 @@
+#include "meta/txn/intent_table.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "meta/state/lease_keys.h"
+
+namespace firn::meta {
+
+void IntentTable::Reload() {
+  holders_.clear();
+  intents_.clear();
+  state_.ScanPrefix(MakeKey(Table::kIntent), [this](std::string_view key, std::string_view value) {
+    Insert(GetKeyInteger(key, 0), ParseStored<pb::PrepareRequest>(value));
+    return true;
+  });
+}
+
+void IntentTable::Add(const pb::PrepareRequest& prepared) {
+  state_.Put(MakeKey(Table::kIntent, state_.entry_index()), prepared.SerializeAsString());
+  Insert(state_.entry_index(), prepared);
+  // Leases are revoked now and not at the commit, or a client could see both names of a rename, or neither.
+  for (const pb::Step& step : prepared.steps()) AppendChangedLeases(step, state_.effects().changed_leases);
+}
+
+void IntentTable::Finish(uint64_t index, bool commit) {
+  const auto intent = intents_.find(index);
+  if (intent == intents_.end()) return;
+  if (commit) ApplySteps(state_, intent->second.steps(), intent->second.facts());
+  for (const Fid fid : GetLockedFids(intent->second.steps())) {
+    const auto [begin, end] = holders_.equal_range(fid);
+    holders_.erase(std::find_if(begin, end, [index](const auto& holder) { return holder.second.index == index; }));
+  }
+  intents_.erase(intent);
+  state_.Delete(MakeKey(Table::kIntent, index));
+}
+
+uint64_t IntentTable::FindDuplicate(const pb::PrepareRequest& request) const {
+  const auto get_identity = [](const pb::PrepareRequest& prepare) {
+    const pb::TransactionId& id = prepare.transaction();
+    return std::tuple(id.shard(), id.term(), id.sequence(), prepare.part());
+  };
+  for (const auto& [index, intent] : intents_) {
+    if (get_identity(intent) == get_identity(request)) return index;
+  }
+  return 0;
+}
+
+uint64_t IntentTable::FindConflict(const Steps& steps) const {
+  for (const pb::Step& step : steps) {
+    const std::optional<Lock> lock = GetLock(step);
+    if (!lock) continue;
+    for (auto [holder, end] = holders_.equal_range(lock->fid); holder != end; ++holder) {
+      const std::string_view held_name = GetLock(*holder->second.step)->name;
+      if (lock->name.empty() || held_name.empty() || lock->name == held_name) return holder->second.index;
+    }
+  }
+  return 0;
+}
+
+uint64_t IntentTable::FindOverlap(const pb::Lease& lease) const {
+  for (auto [holder, end] = holders_.equal_range(lease.fid()); holder != end; ++holder) {
+    std::vector<pb::Lease> changed_leases;
+    AppendChangedLeases(*holder->second.step, changed_leases);
+    for (const pb::Lease& changed : changed_leases) {
+      if (GetCommonBits(changed, lease) != 0) return holder->second.index;
+    }
+  }
+  return 0;
+}
+
+std::vector<Fid> IntentTable::GetLockedFids(const Steps& steps) {
+  std::vector<Fid> fids;
+  for (const pb::Step& step : steps) {
+    if (const std::optional<Lock> lock = GetLock(step)) fids.push_back(lock->fid);
+  }
+  return fids;
+}
+
+std::optional<IntentTable::Lock> IntentTable::GetLock(const pb::Step& step) {
+  switch (step.kind_case()) {
+    case pb::Step::kRemoveEntry:
+      return Lock{step.remove_entry().parent(), step.remove_entry().entry().name()};
+    case pb::Step::kAddEntry:
+      return Lock{step.add_entry().parent(), step.add_entry().entry().name()};
+    case pb::Step::kChangeLinks:
+      return Lock{step.change_links().fid(), {}};
+    case pb::Step::kCreateInode: {
+      // The FID is known once the step has been checked. It can be named from the decision on the parent's shard on.
+      const Fid fid = step.create_inode().inode().attributes().fid();
+      return fid == 0 ? std::nullopt : std::optional(Lock{fid, {}});
+    }
+    case pb::Step::kLockDirectoryMoves:
+      return Lock{};
+    default:
+      return std::nullopt;
+  }
+}
+
+void IntentTable::Insert(uint64_t index, pb::PrepareRequest prepared) {
+  const pb::PrepareRequest& intent = intents_[index] = std::move(prepared);
+  for (const pb::Step& step : intent.steps()) {
+    if (const std::optional<Lock> lock = GetLock(step)) holders_.emplace(lock->fid, Holder{index, &step});
+  }
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+
+#include "meta/namespace/steps.h"
+
+namespace firn::meta {
+
+// The prepared parts of cross-shard transactions: the only locks in a shard. Durable, and mirrored in memory on every
+// replica. An intent is identified by the log index of its prepare; 0 means none.
+//
+// An intent locks the names that it adds or removes, the inodes whose links it changes, or the one directory-move
+// lock. Locking an inode conflicts with locking any name in it.
+class IntentTable {
+ public:
+  explicit IntentTable(ShardState& state) : state_(state) { Reload(); }
+
+  void Reload();
+
+  // Records `prepared`, whose facts are those after its checks, under the index of the entry.
+  void Add(const pb::PrepareRequest& prepared);
+  // Applies the intent's steps if `commit` is set, and removes it. Does nothing if it has already ended.
+  void Finish(uint64_t index, bool commit);
+
+  const std::map<uint64_t, pb::PrepareRequest>& GetIntents() const { return intents_; }
+
+  // The intent that an earlier delivery of `request` made.
+  uint64_t FindDuplicate(const pb::PrepareRequest& request) const;
+
+  // An intent that holds a lock that `steps` need.
+  uint64_t FindConflict(const Steps& steps) const;
+
+  // An intent that may change something that `lease` covers. Its transaction may already have been acknowledged, so
+  // a read must wait for it.
+  uint64_t FindOverlap(const pb::Lease& lease) const;
+
+  // The inodes and directories that `steps` lock.
+  static std::vector<Fid> GetLockedFids(const Steps& steps);
+
+ private:
+  struct Lock {
+    Fid fid = 0;            // 0 for the directory-move lock.
+    std::string_view name;  // Empty for an inode.
+  };
+  struct Holder {
+    uint64_t index;
+    const pb::Step* step;  // Points into intents_.
+  };
+
+  static std::optional<Lock> GetLock(const pb::Step& step);
+  void Insert(uint64_t index, pb::PrepareRequest prepared);
+
+  ShardState& state_;
+  std::map<uint64_t, pb::PrepareRequest> intents_;
+  absl::btree_multimap<Fid, Holder> holders_;
+};
+
+}  // namespace firn::meta
