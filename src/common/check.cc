@@ -5,8 +5,16 @@
 #include <spdlog/spdlog.h>
 
 namespace firn {
+namespace {
+
+thread_local AbortHook abort_hook = nullptr;
+
+}  // namespace
+
+void SetAbortHook(AbortHook hook) { abort_hook = hook; }
 
 void AbortProcess(std::string_view message, std::source_location location) {
+  if (abort_hook != nullptr) abort_hook(message);
   spdlog::critical("{}:{}: {}", location.file_name(), location.line(), message);
   spdlog::default_logger()->flush();
   std::abort();

@@ -11,6 +11,10 @@ namespace firn {
 [[noreturn]] void AbortProcess(std::string_view message,
                                std::source_location location = std::source_location::current());
 
+// AbortProcess first calls `hook` on the calling thread. The simulator's hook ends one simulated process instead.
+using AbortHook = void (*)(std::string_view message);
+void SetAbortHook(AbortHook hook);
+
 }  // namespace firn
 
 // Asserts an invariant in every build type. Optional further arguments are a format string and its values.

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "rpc/network.h"
+#include "sim/runtime/scheduler.h"
+
+namespace firn::sim {
+
+class Process;
+
+// By default, the messages between two processes arrive once each and in order.
+struct NetworkConditions {
+  Duration min_latency = 50us;
+  Duration max_latency = 200us;
+  double loss_probability = 0;
+  double duplication_probability = 0;
+  // A delayed message takes up to `max_delay` longer, and later messages overtake it.
+  double delay_probability = 0;
+  Duration max_delay = 100ms;
+};
+
+// A request, one-way message or response at the time when it is sent.
+struct Message {
+  const Process& source;
+  const Process& target;
+  MethodId method;
+  uint32_t lane_key;
+  const google::protobuf::MessageLite* body;  // Null for an error response.
+  const Status* response_status;              // Null for a request.
+  std::string_view request_payload;           // For a response, the serialized request.
+};
+
+// The links between all processes of a world.
+class Fabric {
+ public:
+  explicit Fabric(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  NetworkConditions& GetConditions() { return conditions_; }
+
+  // `filter` sees every message, and drops it by returning false.
+  void SetFilter(Function<bool(const Message&)> filter) { filter_ = std::move(filter); }
+
+  // Blocks one direction.
+  void Block(const Process& source, const Process& target) { blocked_links_.emplace(&source, &target); }
+  // Blocks both directions between the two sides.
+  void Partition(const std::vector<Process*>& first_side, const std::vector<Process*>& second_side);
+  // Blocks both directions between `process` and all others, also those added later.
+  void Isolate(const Process& process) { isolated_processes_.insert(&process); }
+  void Heal();
+
+  uint64_t GetMessageCount() const { return message_count_; }
+
+ private:
+  friend class SimNetwork;
+  friend class World;
+  using Link = std::pair<const Process*, const Process*>;
+
+  bool IsBlocked(const Process& source, const Process& target) const;
+
+  // Runs `deliver` on `loop` when the message arrives, unless it is lost.
+  void Transmit(const Message& message, size_t payload_size, SimLoop& loop, Function<void()> deliver);
+
+  Scheduler& scheduler_;
+  NetworkConditions conditions_;
+  Function<bool(const Message&)> filter_;
+  absl::flat_hash_map<NodeId, Process*> nodes_;
+  std::set<Link> blocked_links_;
+  std::set<const Process*> isolated_processes_;
+  absl::flat_hash_map<Link, TimePoint> last_arrivals_;
+  uint64_t message_count_ = 0;
+};
+
+// The endpoint of one lane.
+class SimNetwork final : public Network {
+ public:
+  SimNetwork(Fabric& fabric, Process& process, SimLoop& loop) : fabric_(fabric), process_(process), loop_(loop) {}
+
+  void Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request, Duration timeout,
+            ResponseCallback callback) override;
+  void Send(Destination destination, MethodId method, const google::protobuf::MessageLite& message) override;
+  void SetHandler(MethodId method, RequestHandler handler) override;
+
+  // Fails the calls in flight to `node`, as a connection reset does.
+  void BreakConnections(NodeId node);
+
+  // Drops the handlers and the calls in flight.
+  void Reset();
+
+ private:
+  struct PendingCall {
+    ResponseCallback callback;
+    EventLoop::TimerId timer;
+    NodeId node;
+  };
+  struct Request {
+    SimNetwork* caller;
+    uint64_t call_id;  // 0 for a one-way message.
+    MethodId method;
+    uint32_t lane_key;
+    std::string payload;
+    bool is_duplicated;
+  };
+
+  Process* FindRunningNode(NodeId node) const;
+  void SendRequest(Process& target, uint32_t lane_key, MethodId method, const google::protobuf::MessageLite& body,
+                   uint64_t call_id);
+  void HandleRequest(std::shared_ptr<const Request> request);
+  void SendResponse(const Request& request, const Status& status, const google::protobuf::MessageLite* body);
+  void FailCallLater(uint64_t call_id, Status status);
+  void FinishCall(uint64_t call_id, Result<std::string_view> result);
+
+  Fabric& fabric_;
+  Process& process_;
+  SimLoop& loop_;
+  absl::btree_map<MethodId, std::shared_ptr<RequestHandler>> handlers_;
+  std::map<uint64_t, PendingCall> pending_calls_;
+  uint64_t last_call_id_ = 0;
+};
+
+}  // namespace firn::sim
