@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "common/result.h"
 
@@ -14,7 +15,7 @@ namespace firn {
 
 Result<std::string> ReadLocalFile(const std::filesystem::path& path);
 
-// Replaces `path` atomically and durably. The file never has other permissions than `mode`.
+// Replaces `path` atomically and durably. Until it is complete, only its owner can read it.
 Status ReplaceLocalFile(const std::filesystem::path& path, std::string_view content, mode_t mode = 0644);
 
 // Creates `path` and its missing parents durably.

@@ -6,13 +6,17 @@
 #include <mutex>
 #include <optional>
 #include <random>
+#include <span>
 #include <type_traits>
 #include <vector>
 
 #include "cluster/local_file.h"
 #include "io/event_loop.h"
 #include "io/task_scope.h"
+#include "runtime/adaptive_poller.h"
 #include "runtime/timer_queue.h"
+
+struct epoll_event;
 
 namespace firn {
 
@@ -45,7 +49,7 @@ class LoopInbox {
 };
 
 // The EventLoop of a real process. It belongs to the thread that constructs it, and is that thread's current loop
-// until it is destroyed. LoopThread runs one on a thread of its own.
+// until it is destroyed; a thread has at most one. LoopThread runs one on a thread of its own.
 class SystemLoop final : public EventLoop {
  public:
   explicit SystemLoop(LoopOptions options = {});
@@ -78,17 +82,18 @@ class SystemLoop final : public EventLoop {
   friend class DescriptorWatch;
   using Callbacks = std::vector<Function<void()>>;
 
-  bool RunQueuedCallbacks();
-  bool RunCallbacks(Callbacks& queue);
+  void RunQueuedCallbacks();
+  void RunCallbacks(Callbacks& queue);
   void CollectInbox();
-  bool RunExpiredTimers(TimePoint now);
-  bool DispatchEvents(int timeout_milliseconds);
-  void WaitForWork();
-  bool Poll(TimePoint deadline);
-  void Sleep();
+  void RunExpiredTimers();
+  bool HasQueuedCallbacks() const;
+  // Both return the number of entries of `events` that they have filled.
+  int WaitForWork(std::span<epoll_event> events);
+  int SleepUntilWoken(std::span<epoll_event> events);
+  int ReadEvents(std::span<epoll_event> events, int timeout_milliseconds);
+  void ControlEpoll(int operation, int descriptor, uint32_t events);
 
-  const LoopOptions options_;
-  EventLoop* previous_loop_;
+  AdaptivePoller poller_;
   UniqueDescriptor epoll_;
   UniqueDescriptor alarm_;
   TimePoint alarm_deadline_ = kNoDeadline;
@@ -99,7 +104,6 @@ class SystemLoop final : public EventLoop {
   Callbacks running_;
   TimerQueue timers_;
   std::mt19937_64 random_;
-  Duration poll_duration_{0};
   bool is_stopping_ = false;
 };
 

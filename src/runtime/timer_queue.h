@@ -14,7 +14,7 @@ class TimerQueue {
   EventLoop::TimerId Start(TimePoint deadline, Function<void()> callback);
   void Cancel(EventLoop::TimerId id);
 
-  bool IsEmpty() const { return heap_.empty(); }
+  size_t GetSize() const { return heap_.size(); }
   TimePoint GetNextDeadline() const { return heap_.empty() ? kNoDeadline : heap_.front().deadline; }
 
   // Removes the earliest timer and returns its callback. The queue must not be empty.

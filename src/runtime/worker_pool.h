@@ -1,6 +1,5 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <string>
@@ -37,7 +36,8 @@ class WorkerPool {
   struct Worker;
 
   void RunWorker(Worker& worker);
-  bool WaitForJob(Worker& worker);
+  // Returns an empty function once the pool stops.
+  Function<void()> TakeJob(Worker& worker);
 
   const std::string name_;
   const size_t max_thread_count_;

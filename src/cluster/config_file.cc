@@ -1,0 +1,276 @@
+#include "cluster/config_file.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <limits>
+#include <set>
+#include <sstream>
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "cluster/local_file.h"
+#include "cluster/placement.h"
+#include "cluster/units.h"
+
+namespace firn {
+namespace {
+
+constexpr uint32_t kConfigVersion = 1;
+constexpr std::string_view kVersionKey = "format_version";
+constexpr std::string_view kNodesKey = "nodes";
+constexpr uint32_t kMaxShardCount = (1 << (64 - kFidSequenceBits)) - 1;
+constexpr size_t kMaxIdentifierLength = 64;  // Of an X.509 name attribute.
+
+using RoleName = std::pair<Role, std::string_view>;
+constexpr auto kRoleNames = std::to_array<RoleName>({{kMetaRole, "meta"},
+                                                     {kDataRole, "data"},
+                                                     {kArchiveRole, "archive"},
+                                                     {kMoverRole, "mover"},
+                                                     {kClientRole, "client"}});
+
+// The keys of the file. A new ClusterConfig field needs one line here. A uint64_t is a size in bytes.
+void VisitFields(auto& config, auto visit) {
+  visit("cluster_id", config.cluster_id);
+  visit("shard_count", config.shard_count);
+  visit("meta_thread_count", config.meta_thread_count);
+  visit("wal_segment_size", config.wal_segment_size);
+  visit("wal_segment_limit", config.wal_segment_limit);
+  visit("raft_retained_bytes", config.raft_retained_bytes);
+  visit("lease_duration", config.lease_duration);
+  visit("purge_delay", config.purge_delay);
+  visit("restore_timeout", config.restore_timeout);
+  visit("restore_on_open", config.restore_on_open);
+  visit("archive_drive_count", config.archive_drive_count);
+  visit("archive_mount_latency", config.archive_mount_latency);
+  visit("archive_bandwidth", config.archive_bandwidth);
+  visit("archive_full_seek_time", config.archive_full_seek_time);
+  visit("archive_volume_size", config.archive_volume_size);
+}
+
+void VisitNodeFields(auto& node, auto visit) {
+  visit("id", node.id);
+  visit("name", node.name);
+  visit("role", node.role);
+  visit("address", node.address);
+}
+
+Status MakeError(std::string message) { return {pb::INVALID_ARGUMENT, std::move(message)}; }
+
+std::string FormatNode(const toml::node& node) {
+  std::ostringstream text;
+  node.visit([&](const auto& value) { text << toml::toml_formatter(value, toml::format_flags::none); });
+  return text.str();
+}
+
+std::string FormatValue(const std::string& value) { return FormatNode(toml::value(value)); }
+std::string FormatValue(bool value) { return fmt::to_string(value); }
+std::string FormatValue(uint32_t value) { return fmt::to_string(value); }
+std::string FormatValue(uint64_t value) { return FormatValue(FormatSize(value)); }
+std::string FormatValue(Duration value) { return FormatValue(FormatDuration(value)); }
+std::string FormatValue(Role value) { return FormatValue(std::string(GetRoleName(value))); }
+
+template <typename T>
+Status Assign(Result<T> result, T& field) {
+  if (result.ok()) field = *result;
+  return result.status();
+}
+
+std::string GetText(const toml::node& node) { return node.is_string() ? node.as_string()->get() : FormatNode(node); }
+
+Status ReadValue(const toml::node& node, std::string& field) {
+  field = GetText(node);
+  return node.is_string() ? Status() : MakeError("expected a string");
+}
+
+Status ReadValue(const toml::node& node, bool& field) {
+  field = node.value_or(false);
+  return node.is_boolean() ? Status() : MakeError("expected true or false");
+}
+
+Status ReadValue(const toml::node& node, uint32_t& field) {
+  const int64_t value = node.value_exact<int64_t>().value_or(-1);
+  field = static_cast<uint32_t>(value);
+  return field == value ? Status() : MakeError("expected an integer from 0 to 4294967295");
+}
+
+Status ReadValue(const toml::node& node, uint64_t& field) { return Assign(ParseSize(GetText(node)), field); }
+Status ReadValue(const toml::node& node, Duration& field) { return Assign(ParseDuration(GetText(node)), field); }
+
+Status ReadValue(const toml::node& node, Role& field) {
+  const std::optional<Role> role = ParseRole(GetText(node));
+  field = role.value_or(kClientRole);
+  return role ? Status() : MakeError("expected meta, data, archive or mover");
+}
+
+// `visit_fields` passes each known key and its field to its argument.
+Status ReadTable(const toml::table& table, auto visit_fields) {
+  for (const auto& [key, node] : table) {
+    Status status = MakeError("unknown key");
+    visit_fields([&](std::string_view name, auto& field) {
+      if (name == key.str()) status = ReadValue(node, field);
+    });
+    if (status.ok()) continue;
+    return MakeError(
+        fmt::format("line {}: {} = {}: {}", key.source().begin.line, key.str(), FormatNode(node), status.message()));
+  }
+  return {};
+}
+
+Result<NodeConfig> ReadNode(const toml::table& table) {
+  NodeConfig node;
+  FIRN_RETURN_IF_ERROR(ReadTable(table, [&](auto visit) { VisitNodeFields(node, visit); }));
+  std::string_view missing_key;
+  VisitNodeFields(node, [&](std::string_view key, auto& /*field*/) {
+    if (!table.contains(key)) missing_key = key;
+  });
+  if (missing_key.empty()) return node;
+  return MakeError(fmt::format("line {}: [[nodes]] lacks the key {}", table.source().begin.line, missing_key));
+}
+
+Result<ClusterConfig> ReadConfig(toml::table table) {
+  if (const toml::node* version = table.get(kVersionKey); version && version->value<uint32_t>() != kConfigVersion) {
+    return MakeError(
+        fmt::format("{} = {}: this program reads only version {}", kVersionKey, FormatNode(*version), kConfigVersion));
+  }
+  ClusterConfig config;
+  if (const toml::node* nodes = table.get(kNodesKey)) {
+    if (!nodes->is_array_of_tables()) return MakeError("nodes: expected one [[nodes]] table for each node");
+    for (const toml::node& entry : *nodes->as_array()) {
+      Result<NodeConfig> node = ReadNode(*entry.as_table());
+      FIRN_RETURN_IF_ERROR(node);
+      config.nodes.push_back(*std::move(node));
+    }
+  }
+  table.erase(kVersionKey);
+  table.erase(kNodesKey);
+  FIRN_RETURN_IF_ERROR(ReadTable(table, [&](auto visit) { VisitFields(config, visit); }));
+  FIRN_RETURN_IF_ERROR(ValidateConfig(config));
+  return config;
+}
+
+template <typename T>
+Status Require(bool condition, std::string_view key, const T& value, std::string_view requirement) {
+  return condition ? Status() : MakeError(fmt::format("{} = {}: {}", key, FormatValue(value), requirement));
+}
+
+template <typename T>
+Status RequireRange(std::string_view key, T value, std::type_identity_t<T> minimum,
+                    std::type_identity_t<T> maximum = std::numeric_limits<T>::max()) {
+  FIRN_RETURN_IF_ERROR(Require(value >= minimum, key, value, "must be at least " + FormatValue(minimum)));
+  return Require(value <= maximum, key, value, "must be at most " + FormatValue(maximum));
+}
+
+// Identifiers become file names and certificate attributes.
+Status RequireIdentifier(std::string_view key, const std::string& value) {
+  const auto is_allowed = [](unsigned char byte) {
+    return std::isalnum(byte) || byte == '-' || byte == '_' || byte == '.';
+  };
+  const bool is_valid = !value.empty() && value.size() <= kMaxIdentifierLength && value.front() != '.' &&
+                        std::ranges::all_of(value, is_allowed);
+  return Require(is_valid, key, value, "must be 1 to 64 letters, digits, '-', '_' or '.', and not start with '.'");
+}
+
+Status ValidateNodes(const std::vector<NodeConfig>& nodes) {
+  std::set<NodeId> ids;
+  std::set<std::string> names;
+  std::set<std::string> addresses;
+  for (const NodeConfig& node : nodes) {
+    FIRN_RETURN_IF_ERROR(RequireRange("nodes.id", node.id, 1));
+    FIRN_RETURN_IF_ERROR(Require(ids.insert(node.id).second, "nodes.id", node.id, "must be unique"));
+    FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.name", node.name));
+    FIRN_RETURN_IF_ERROR(Require(names.insert(node.name).second, "nodes.name", node.name, "must be unique"));
+    FIRN_RETURN_IF_ERROR(Require(node.role != kClientRole, "nodes.role", node.role, "clients are not listed"));
+    const Result<HostAndPort> address = ParseAddress(node.address);
+    FIRN_RETURN_IF_ERROR(Require(address.ok(), "nodes.address", node.address, address.status().message()));
+    FIRN_RETURN_IF_ERROR(
+        Require(addresses.insert(node.address).second, "nodes.address", node.address, "must be unique"));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status ValidateConfig(const ClusterConfig& config) {
+  FIRN_RETURN_IF_ERROR(RequireIdentifier("cluster_id", config.cluster_id));
+  FIRN_RETURN_IF_ERROR(ValidateNodes(config.nodes));
+  if (GetNodesWithRole(config, kMetaRole).empty()) return MakeError("nodes: at least one needs role = \"meta\"");
+  FIRN_RETURN_IF_ERROR(RequireRange("shard_count", config.shard_count, 1, kMaxShardCount));
+  FIRN_RETURN_IF_ERROR(RequireRange("meta_thread_count", config.meta_thread_count, 0, 1024));
+  FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_size", config.wal_segment_size, 4 * kKiB, kGiB));
+  FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_limit", config.wal_segment_limit, 2));
+  FIRN_RETURN_IF_ERROR(RequireRange("lease_duration", config.lease_duration, 1ms, 24h));
+  const auto archive_node_count = static_cast<uint32_t>(GetNodesWithRole(config, kArchiveRole).size());
+  FIRN_RETURN_IF_ERROR(Require(config.archive_drive_count >= archive_node_count, "archive_drive_count",
+                               config.archive_drive_count,
+                               fmt::format("each of the {} archive nodes needs a drive", archive_node_count)));
+  FIRN_RETURN_IF_ERROR(RequireRange("archive_drive_count", config.archive_drive_count, 0, 65536));
+  FIRN_RETURN_IF_ERROR(RequireRange("archive_bandwidth", config.archive_bandwidth, 1));
+  return RequireRange("archive_volume_size", config.archive_volume_size, 1);
+}
+
+Result<ClusterConfig> ParseConfig(std::string_view text, std::string_view source_name) {
+  try {
+    Result<ClusterConfig> config = ReadConfig(toml::parse(text));
+    return config.ok() ? config : MakeError(fmt::format("{}: {}", source_name, config.status().message()));
+  } catch (const toml::parse_error& error) {
+    return MakeError(fmt::format("{}: line {}: {}", source_name, error.source().begin.line, error.description()));
+  }
+}
+
+Result<ClusterConfig> LoadConfig(const std::filesystem::path& path) {
+  const Result<std::string> text = ReadLocalFile(path);
+  FIRN_RETURN_IF_ERROR(text);
+  return ParseConfig(*text, path.native());
+}
+
+std::string FormatConfig(const ClusterConfig& config) {
+  std::string text;
+  const auto append = [&](std::string_view key, const auto& value) {
+    text += fmt::format("{} = {}\n", key, FormatValue(value));
+  };
+  append(kVersionKey, kConfigVersion);
+  VisitFields(config, append);
+  for (const NodeConfig& node : config.nodes) {
+    text += fmt::format("\n[[{}]]\n", kNodesKey);
+    VisitNodeFields(node, append);
+  }
+  return text;
+}
+
+Status SaveConfig(const ClusterConfig& config, const std::filesystem::path& path) {
+  FIRN_RETURN_IF_ERROR(ValidateConfig(config));
+  return ReplaceLocalFile(path, FormatConfig(config));
+}
+
+std::string_view GetRoleName(Role role) {
+  const auto* entry = std::ranges::find(kRoleNames, role, &RoleName::first);
+  return entry == kRoleNames.end() ? "unknown" : entry->second;
+}
+
+std::optional<Role> ParseRole(std::string_view name) {
+  for (const auto& [role, role_name] : kRoleNames) {
+    if (boost::iequals(name, role_name)) return role;
+  }
+  return std::nullopt;
+}
+
+Result<HostAndPort> ParseAddress(std::string_view address) {
+  const size_t separator = std::min(address.rfind(':'), address.size());
+  std::string_view host = address.substr(0, separator);
+  const std::string_view port_text = address.substr(std::min(separator + 1, address.size()));
+  const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+  if (has_brackets) host = host.substr(1, host.size() - 2);
+
+  uint16_t port = 0;
+  const char* parsed_end = std::from_chars(port_text.begin(), port_text.end(), port).ptr;
+  const bool is_host_valid = !host.empty() && host.find_first_of(has_brackets ? " []" : " []:") == host.npos;
+  if (!is_host_valid || port == 0 || parsed_end != port_text.end()) {
+    return MakeError("expected HOST:PORT or [IPV6_ADDRESS]:PORT with a port from 1 to 65535");
+  }
+  return HostAndPort{std::string(host), port};
+}
+
+}  // namespace firn

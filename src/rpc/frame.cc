@@ -1,0 +1,103 @@
+#include "rpc/frame.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/coding.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kMaxErrorMessageSize = 64 * kKiB;
+
+template <typename T>
+char* StoreBigEndian(char* output, T value) {
+  boost::endian::native_to_big_inplace(value);
+  std::memcpy(output, &value, sizeof(value));
+  return output + sizeof(value);
+}
+
+// The size of the frame at the start of `bytes`, or kFrameHeaderSize while its header is incomplete.
+Result<size_t> GetFrameSize(std::string_view bytes) {
+  if (bytes.size() < kFrameHeaderSize) return kFrameHeaderSize;
+  const auto payload_size = ConsumeBigEndian<uint32_t>(bytes);
+  const auto kind = static_cast<FrameKind>(ConsumeBigEndian<uint8_t>(bytes));
+  if (kind < FrameKind::kHello || kind > FrameKind::kKeepalive) {
+    return Status(pb::CORRUPTED, fmt::format("unknown frame kind {}", static_cast<int>(kind)));
+  }
+  if (payload_size > kMaxMessageSize) {
+    return Status(pb::CORRUPTED, fmt::format("payload size {} exceeds the limit {}", payload_size, kMaxMessageSize));
+  }
+  return kFrameHeaderSize + payload_size;
+}
+
+Status VisitFrame(std::string_view frame, FrameDecoder::Visitor visitor) {
+  frame.remove_prefix(sizeof(uint32_t));
+  const FrameHeader header{.kind = static_cast<FrameKind>(ConsumeBigEndian<uint8_t>(frame)),
+                           .method = ConsumeBigEndian<MethodId>(frame),
+                           .lane_key = ConsumeBigEndian<uint32_t>(frame),
+                           .call_id = ConsumeBigEndian<uint64_t>(frame)};
+  return visitor(header, frame);
+}
+
+}  // namespace
+
+void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_size, char* output) {
+  output = StoreBigEndian(output, payload_size);
+  output = StoreBigEndian(output, static_cast<uint8_t>(header.kind));
+  output = StoreBigEndian(output, header.method);
+  output = StoreBigEndian(output, header.lane_key);
+  StoreBigEndian(output, header.call_id);
+}
+
+Status FrameDecoder::Decode(std::string_view bytes, Visitor visitor) {
+  while (true) {
+    const Result<size_t> frame_size = GetFrameSize(partial_frame_.empty() ? bytes : partial_frame_);
+    FIRN_RETURN_IF_ERROR(frame_size);
+    if (partial_frame_.size() == *frame_size) {
+      FIRN_RETURN_IF_ERROR(VisitFrame(std::exchange(partial_frame_, {}), visitor));
+    } else if (bytes.empty()) {
+      return {};
+    } else if (partial_frame_.empty() && bytes.size() >= *frame_size) {
+      FIRN_RETURN_IF_ERROR(VisitFrame(bytes.substr(0, *frame_size), visitor));
+      bytes.remove_prefix(*frame_size);
+    } else {
+      const std::string_view part = bytes.substr(0, *frame_size - partial_frame_.size());
+      partial_frame_.reserve(*frame_size);
+      partial_frame_.append(part);
+      bytes.remove_prefix(part.size());
+    }
+  }
+}
+
+std::string EncodeHello(const Hello& hello) {
+  std::string payload;
+  AppendBigEndian(payload, hello.version);
+  AppendBigEndian(payload, hello.lane_count);
+  return payload + hello.cluster_id;
+}
+
+Result<Hello> DecodeHello(std::string_view payload) {
+  if (payload.size() < 2 * sizeof(uint32_t)) return Status(pb::CORRUPTED, "truncated hello frame");
+  Hello hello{ConsumeBigEndian<uint32_t>(payload), ConsumeBigEndian<uint32_t>(payload), std::string(payload)};
+  if (hello.version == kWireVersion) return hello;
+  return Status(pb::NOT_SUPPORTED,
+                fmt::format("wire version {} is not the supported version {}", hello.version, kWireVersion));
+}
+
+std::string EncodeError(const Status& error) {
+  std::string payload;
+  AppendBigEndian(payload, static_cast<uint32_t>(error.code()));
+  AppendBigEndian(payload, error.detail());
+  return payload.append(error.message(), 0, kMaxErrorMessageSize);
+}
+
+Status DecodeError(std::string_view payload) {
+  if (payload.size() < sizeof(uint32_t) + sizeof(uint64_t)) return {pb::CORRUPTED, "truncated error frame"};
+  const auto code = static_cast<int>(ConsumeBigEndian<uint32_t>(payload));
+  const auto detail = ConsumeBigEndian<uint64_t>(payload);
+  const bool is_known_error = code != pb::OK && pb::ErrorCode_IsValid(code);
+  return {is_known_error ? static_cast<ErrorCode>(code) : pb::IO_ERROR, std::string(payload), detail};
+}
+
+}  // namespace firn

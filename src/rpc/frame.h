@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/function.h"
+#include "common/limits.h"
+#include "common/result.h"
+#include "rpc/network.h"
+
+// The messages inside a TLS connection; see docs/formats/wire.md.
+namespace firn {
+
+inline constexpr uint32_t kWireVersion = 1;
+inline constexpr size_t kFrameHeaderSize = 19;
+
+enum class FrameKind : uint8_t { kHello = 1, kRequest, kOneWay, kResponse, kError, kKeepalive };
+
+struct FrameHeader {
+  FrameKind kind = FrameKind::kKeepalive;
+  MethodId method = 0;
+  uint32_t lane_key = 0;
+  uint64_t call_id = 0;
+
+  bool operator==(const FrameHeader&) const = default;
+};
+
+// Writes kFrameHeaderSize bytes to `output`.
+void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_size, char* output);
+
+// Splits a byte stream into frames. Copies only a frame that spans several calls of Decode.
+class FrameDecoder {
+ public:
+  // `payload` is valid only during the call. An error stops the decoding.
+  using Visitor = FunctionRef<Status(const FrameHeader& header, std::string_view payload)>;
+
+  // Visits each frame that `bytes` completes. Returns the visitor's error, or CORRUPTED for an unknown kind or a
+  // payload above kMaxMessageSize. After an error the decoder is unusable.
+  Status Decode(std::string_view bytes, Visitor visitor);
+
+ private:
+  std::string partial_frame_;
+};
+
+// The payload of the first frame in each direction.
+struct Hello {
+  uint32_t version = kWireVersion;
+  uint32_t lane_count = 0;  // Of the accepting node. The caller sends 0.
+  std::string cluster_id;
+};
+
+std::string EncodeHello(const Hello& hello);
+// Fails with NOT_SUPPORTED for any version but kWireVersion.
+Result<Hello> DecodeHello(std::string_view payload);
+
+// The payload of a kError frame. DecodeError never returns success.
+std::string EncodeError(const Status& error);
+Status DecodeError(std::string_view payload);
+
+}  // namespace firn

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "common/function.h"
+#include "common/time.h"
+
+namespace firn {
+
+// CLOCK_BOOTTIME, which counts suspension. Reading it needs no system call.
+TimePoint ReadMonotonicClock();
+
+// Lets a thread poll briefly for work before it sleeps, which saves the wakeup. It polls only while the thread's
+// waits are short on average and no other thread needs its core. See journal/event-loop.md.
+class AdaptivePoller {
+ public:
+  explicit AdaptivePoller(Duration max_poll_duration) : max_poll_duration_(max_poll_duration) {}
+
+  // Returns once `is_ready` has returned true or `sleep` has returned.
+  void Wait(FunctionRef<bool()> is_ready, FunctionRef<void()> sleep);
+
+ private:
+  bool Poll(TimePoint start, FunctionRef<bool()> is_ready);
+
+  const Duration max_poll_duration_;
+  Duration average_wait_ = 10ms;
+  TimePoint suspended_until_;
+};
+
+}  // namespace firn

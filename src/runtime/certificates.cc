@@ -1,0 +1,208 @@
+#include "runtime/certificates.h"
+
+#include <algorithm>
+#include <charconv>
+#include <vector>
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+#include <openssl/rand.h>
+#include <openssl/x509v3.h>
+#include <boost/uuid/random_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
+
+#include "cluster/config_file.h"
+#include "cluster/local_file.h"
+#include "runtime/openssl.h"
+
+namespace firn {
+namespace {
+
+constexpr std::string_view kAuthorityName = "ca";
+constexpr int kValidityDays = 20 * 365;
+constexpr int kBackdatingDays = 365;  // A machine whose clock is behind must still accept a new certificate.
+
+// The attributes of a certificate's subject.
+constexpr int kClusterAttribute = NID_organizationName;
+constexpr int kRoleAttribute = NID_organizationalUnitName;
+constexpr int kNodeAttribute = NID_commonName;
+
+// Subject attributes or extensions: an OpenSSL object id and its value.
+using Fields = std::vector<std::pair<int, std::string>>;
+
+struct KeyAndCertificate {
+  OpenSslPointer<EVP_PKEY> key;
+  OpenSslPointer<X509> certificate;
+};
+
+template <typename T>
+using PemReader = T* (*)(BIO*, T**, pem_password_cb*, void*);
+
+template <typename T>
+Result<OpenSslPointer<T>> LoadPem(const std::filesystem::path& path, PemReader<T> read) {
+  const Result<std::string> text = ReadLocalFile(path);
+  FIRN_RETURN_IF_ERROR(text);
+  const OpenSslPointer<BIO> input(BIO_new_mem_buf(text->data(), static_cast<int>(text->size())));
+  char empty_password = '\0';  // Prevents a prompt on the terminal.
+  OpenSslPointer<T> object(read(input.get(), nullptr, nullptr, &empty_password));
+  if (!object) return TakeOpenSslError(pb::INVALID_ARGUMENT, "cannot parse the PEM file " + path.native());
+  return object;
+}
+
+Status SavePem(const std::filesystem::path& path, mode_t mode, FunctionRef<int(BIO*)> write) {
+  const OpenSslPointer<BIO> output(BIO_new(BIO_s_mem()));
+  if (write(output.get()) != 1) return TakeOpenSslError(pb::IO_ERROR, "cannot encode " + path.native());
+  char* text = nullptr;
+  const size_t length = BIO_get_mem_data(output.get(), &text);
+  return ReplaceLocalFile(path, {text, length}, mode);
+}
+
+Result<KeyAndCertificate> LoadKeyAndCertificate(const CredentialPaths& paths) {
+  Result<OpenSslPointer<X509>> certificate = LoadPem<X509>(paths.certificate, PEM_read_bio_X509);
+  FIRN_RETURN_IF_ERROR(certificate);
+  Result<OpenSslPointer<EVP_PKEY>> key = LoadPem<EVP_PKEY>(paths.private_key, PEM_read_bio_PrivateKey);
+  FIRN_RETURN_IF_ERROR(key);
+  if (X509_check_private_key(certificate->get(), key->get()) != 1) {
+    return TakeOpenSslError(pb::INVALID_ARGUMENT, fmt::format("{} is not the key of {}", paths.private_key.native(),
+                                                              paths.certificate.native()));
+  }
+  return KeyAndCertificate{*std::move(key), *std::move(certificate)};
+}
+
+bool SetSubject(X509* certificate, const Fields& subject) {
+  return std::ranges::all_of(subject, [&](const auto& field) {
+    const auto* value = reinterpret_cast<const unsigned char*>(field.second.c_str());
+    return X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), field.first, MBSTRING_UTF8, value, -1, -1, 0);
+  });
+}
+
+bool AddExtensions(X509* certificate, X509* issuer, const Fields& extensions) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  return std::ranges::all_of(extensions, [&](const auto& field) {
+    const OpenSslPointer<X509_EXTENSION> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, field.first, field.second.c_str()));
+    return extension && X509_add_ext(certificate, extension.get(), -1);
+  });
+}
+
+// Generates a key and its certificate, and writes both. A null `authority` makes the certificate self-signed.
+Status CreateCredentials(const CredentialPaths& paths, const Fields& subject, const Fields& extensions,
+                         const KeyAndCertificate* authority) {
+  const KeyAndCertificate created{OpenSslPointer<EVP_PKEY>(EVP_EC_gen("P-256")), OpenSslPointer<X509>(X509_new())};
+  const KeyAndCertificate& issuer = authority != nullptr ? *authority : created;
+  X509* certificate = created.certificate.get();
+  uint64_t serial_number = 0;
+  const bool is_signed = created.key && certificate != nullptr && X509_set_version(certificate, X509_VERSION_3) &&
+                         RAND_bytes(reinterpret_cast<unsigned char*>(&serial_number), sizeof(serial_number)) == 1 &&
+                         ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number) &&
+                         X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatingDays, 0, nullptr) &&
+                         X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
+                         X509_set_pubkey(certificate, created.key.get()) && SetSubject(certificate, subject) &&
+                         X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) &&
+                         AddExtensions(certificate, issuer.certificate.get(), extensions) &&
+                         X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0;
+  if (!is_signed) return TakeOpenSslError(pb::INVALID_ARGUMENT, "cannot create " + paths.certificate.native());
+  FIRN_RETURN_IF_ERROR(SavePem(paths.private_key, 0600, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, created.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  }));
+  return SavePem(paths.certificate, 0644, [&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
+}
+
+std::string GetSubjectAttribute(const X509* certificate, int attribute) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, attribute, -1);
+  if (index < 0) return {};
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)), static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
+}  // namespace
+
+CredentialPaths GetCredentialPaths(const std::filesystem::path& directory, std::string_view name) {
+  return {directory / fmt::format("{}.crt", kAuthorityName), directory / fmt::format("{}.crt", name),
+          directory / fmt::format("{}.key", name)};
+}
+
+Status CreateAuthority(const std::filesystem::path& directory, std::string_view cluster_id) {
+  const CredentialPaths paths = GetCredentialPaths(directory, kAuthorityName);
+  if (std::error_code error; std::filesystem::exists(paths.certificate, error)) {
+    return {pb::ALREADY_EXISTS, fmt::format("the certificate authority {} already exists", paths.certificate.native())};
+  }
+  FIRN_RETURN_IF_ERROR(CreateLocalDirectory(directory));
+  return CreateCredentials(paths, {{kClusterAttribute, std::string(cluster_id)}, {NID_commonName, "Firn authority"}},
+                           {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+                            {NID_key_usage, "critical,keyCertSign,cRLSign"},
+                            {NID_subject_key_identifier, "hash"}},
+                           nullptr);
+}
+
+Result<CredentialPaths> IssueCertificate(const std::filesystem::path& directory, std::string_view name,
+                                         const Identity& identity) {
+  if (name.empty() || name == kAuthorityName || name.find('/') != name.npos) {
+    return Status(
+        pb::INVALID_ARGUMENT,
+        fmt::format("the certificate name \"{}\" must not be empty, be \"{}\" or contain '/'", name, kAuthorityName));
+  }
+  const Result<KeyAndCertificate> authority = LoadKeyAndCertificate(GetCredentialPaths(directory, kAuthorityName));
+  FIRN_RETURN_IF_ERROR(authority);
+  const CredentialPaths paths = GetCredentialPaths(directory, name);
+  const Fields subject = {{kClusterAttribute, identity.cluster_id},
+                          {kRoleAttribute, std::string(GetRoleName(identity.role))},
+                          {kNodeAttribute, std::to_string(identity.node)}};
+  const Fields extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
+                             {NID_key_usage, "critical,digitalSignature"},
+                             {NID_ext_key_usage, identity.role == kClientRole ? "clientAuth" : "clientAuth,serverAuth"},
+                             {NID_authority_key_identifier, "keyid"}};
+  FIRN_RETURN_IF_ERROR(CreateCredentials(paths, subject, extensions, &*authority));
+  return paths;
+}
+
+std::string GenerateClusterId() { return boost::uuids::to_string(boost::uuids::random_generator()()); }
+
+Status TakeOpenSslError(ErrorCode code, std::string_view context) {
+  const char* reason = ERR_reason_error_string(ERR_peek_error());
+  ERR_clear_error();
+  return {code, reason == nullptr ? std::string(context) : fmt::format("{}: {}", context, reason)};
+}
+
+Result<Identity> ReadIdentity(const X509* certificate) {
+  if (certificate == nullptr) return Status(pb::NOT_PERMITTED, "there is no certificate");
+  Identity identity{.cluster_id = GetSubjectAttribute(certificate, kClusterAttribute)};
+  const std::optional<Role> role = ParseRole(GetSubjectAttribute(certificate, kRoleAttribute));
+  const std::string node = GetSubjectAttribute(certificate, kNodeAttribute);
+  const auto [parsed_end, error] = std::from_chars(node.data(), node.data() + node.size(), identity.node);
+  if (!role || error != std::errc() || parsed_end != node.data() + node.size()) {
+    return Status(pb::NOT_PERMITTED, "the certificate's subject is not O=CLUSTER_ID, OU=ROLE, CN=NODE_ID");
+  }
+  identity.role = *role;
+  return identity;
+}
+
+Result<OpenSslPointer<SSL_CTX>> CreateTlsContext(const CredentialPaths& paths) {
+  const Result<OpenSslPointer<X509>> authority = LoadPem<X509>(paths.authority_certificate, PEM_read_bio_X509);
+  FIRN_RETURN_IF_ERROR(authority);
+  const Result<KeyAndCertificate> own = LoadKeyAndCertificate(paths);
+  FIRN_RETURN_IF_ERROR(own);
+  if (X509_verify(own->certificate.get(), X509_get0_pubkey(authority->get())) != 1) {
+    ERR_clear_error();
+    return Status(pb::INVALID_ARGUMENT, fmt::format("{} was not issued by the authority {}", paths.certificate.native(),
+                                                    paths.authority_certificate.native()));
+  }
+
+  OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
+  SSL_CTX* context = owner.get();
+  const bool is_configured =
+      context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") &&
+      SSL_CTX_set_num_tickets(context, 0) && X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority->get()) &&
+      SSL_CTX_use_certificate(context, own->certificate.get()) && SSL_CTX_use_PrivateKey(context, own->key.get());
+  if (!is_configured) return TakeOpenSslError(pb::INVALID_ARGUMENT, "cannot use " + paths.certificate.native());
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // An idle connection holds no record buffers. The peer already has the authority's certificate.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  return owner;
+}
+
+}  // namespace firn

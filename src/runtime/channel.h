@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "io/task_scope.h"
+#include "runtime/connection.h"
+#include "runtime/network_context.h"
+
+namespace firn {
+
+// The name and address of `node`, for messages.
+std::string DescribeNode(const NetworkContext& context, NodeId node);
+
+// The calling end of successive connections to one lane of a node: connects on demand, verifies the peer, backs off
+// after failures and closes a connection whose peer is silent.
+class Channel final : private Connection::Owner {
+ public:
+  // Its methods run only from the loop, never inside a method of the channel.
+  class Owner {
+   public:
+    virtual void HandleEstablished(Channel& channel, uint32_t lane_count) = 0;
+    // May destroy the channel.
+    virtual void HandleResponse(uint64_t call_id, Result<std::string_view> result) = 0;
+    // An attempt to connect has failed, or the connection is closed.
+    virtual void HandleFailure(Channel& channel) = 0;
+    virtual bool HasPendingCalls(const Channel& channel) const = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  Channel(const NetworkContext& context, NodeId node, Owner& owner) : context_(context), node_(node), owner_(owner) {}
+  ~Channel() { Disconnect(); }
+
+  // Starts to connect to the lane of `lane_key` if there is no connection. Fails with UNREACHABLE if a message should
+  // not wait for one, because the node is known to be down.
+  Status EnsureConnecting(uint32_t lane_key);
+
+  // Null until the handshake has finished.
+  Connection* GetEstablishedConnection() { return state_ == State::kEstablished ? connection_.get() : nullptr; }
+
+  // Call after queueing a frame. Starts the detection of silence.
+  void ExpectResponse();
+
+  uint32_t GetLaneKey() const { return lane_key_; }
+  const std::string& GetLastError() const { return last_error_; }
+
+ private:
+  enum class State { kDisconnected, kConnecting, kEstablished };
+
+  Task<> Connect();
+  Task<Status> OpenConnection();
+  Status FinishHandshake(const FrameHeader& header, std::string_view payload);
+  void CheckLiveness();
+  void Disconnect();
+
+  Status HandleFrame(const FrameHeader& header, std::string_view payload) override;
+  void HandleClose(const Status& reason) override;
+
+  const NetworkContext& context_;
+  const NodeId node_;
+  Owner& owner_;
+  EventLoop& loop_ = EventLoop::GetCurrent();
+  State state_ = State::kDisconnected;
+  uint32_t lane_key_ = 0;
+  std::shared_ptr<Connection> connection_;
+
+  std::string last_error_;
+  Duration backoff_{0};     // Zero unless the latest attempt to connect has failed.
+  TimePoint connect_time_;  // The start of the current attempt, or the earliest start of the next.
+
+  EventLoop::TimerId liveness_timer_ = 0;
+  uint64_t checked_received_size_ = 0;
+  int silent_interval_count_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

@@ -1,0 +1,119 @@
+#include "runtime/connection.h"
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+constexpr size_t kMinBufferSize = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr size_t kMaxTransmitSize = 256 * kKiB;
+
+// An acceptor reads no further requests while this many bytes of responses are queued.
+constexpr size_t kMaxQueuedResponseSize = 64 * kMiB;
+
+// An acceptor that receives bytes and has sent none for this long sends a keepalive. So a caller hears from it also
+// while it sends only one-way messages, or one large message over a slow link.
+constexpr Duration kMaxAcceptorSilence = 500ms;
+
+}  // namespace
+
+void Connection::Attach(Owner& owner) {
+  owner_ = &owner;
+  watch_.emplace(stream_.GetDescriptor(), [this] { HandleEvent(); });
+  watch_->SetInterest(true, stream_.GetUnsentSize() > 0);
+}
+
+void Connection::Detach() {
+  owner_ = nullptr;
+  watch_.reset();
+}
+
+void Connection::QueueFrame(const FrameHeader& header, std::string_view payload) {
+  std::ranges::copy(payload, AppendFrame(header, payload.size()));
+}
+
+void Connection::QueueMessage(const FrameHeader& header, const google::protobuf::MessageLite& message, size_t size) {
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(AppendFrame(header, size)));
+}
+
+char* Connection::AppendFrame(const FrameHeader& header, size_t payload_size) {
+  const size_t frame_size = kFrameHeaderSize + payload_size;
+  if (queue_.empty() || queue_.back().capacity - queue_.back().end < frame_size) {
+    const size_t capacity = std::max(frame_size, kMinBufferSize);
+    queue_.push_back({std::make_unique_for_overwrite<char[]>(capacity), capacity});
+  }
+  char* frame = queue_.back().data.get() + queue_.back().end;
+  queue_.back().end += frame_size;
+  queued_size_ += frame_size;
+  EncodeFrameHeader(header, payload_size, frame);
+
+  if (!std::exchange(is_flush_posted_, true)) {
+    EventLoop::GetCurrent().PostWhenIdle([self = shared_from_this()] {
+      self->is_flush_posted_ = false;
+      self->Flush();
+    });
+  }
+  return frame + kFrameHeaderSize;
+}
+
+void Connection::HandleEvent() {
+  const std::shared_ptr<Connection> self = shared_from_this();  // The owner may release its reference.
+  if (const Status status = ShouldReceive() ? Receive() : Status(); !status.ok()) {
+    Close(status);
+  } else if (!is_flush_posted_) {
+    Flush();
+  }
+}
+
+Status Connection::Receive() {
+  const Result<size_t> size = stream_.Receive([this](std::string_view plaintext) {
+    return decoder_.Decode(plaintext, [this](const FrameHeader& header, std::string_view payload) {
+      return owner_ == nullptr || header.kind == FrameKind::kKeepalive ? Status()
+                                                                       : owner_->HandleFrame(header, payload);
+    });
+  });
+  FIRN_RETURN_IF_ERROR(size);
+  received_size_ += *size;
+  if (side_ == TlsStream::Side::kAcceptor && owner_ != nullptr && queue_.empty() && stream_.IsHandshakeDone() &&
+      GetNow() - last_transmit_time_ >= kMaxAcceptorSilence) {
+    QueueFrame({.kind = FrameKind::kKeepalive});
+  }
+  return {};
+}
+
+void Connection::Flush() {
+  if (owner_ == nullptr) return;
+  if (const Status status = Transmit(); !status.ok()) return Close(status);
+  watch_->SetInterest(ShouldReceive(), stream_.GetUnsentSize() > 0 || (!queue_.empty() && stream_.IsHandshakeDone()));
+}
+
+Status Connection::Transmit() {
+  size_t budget = stream_.GetUnsentSize() == 0 && stream_.IsHandshakeDone() ? kMaxTransmitSize : 0;
+  while (budget > 0 && !queue_.empty()) {
+    Buffer& buffer = queue_.front();
+    const size_t size = std::min(budget, buffer.end - buffer.begin);
+    FIRN_RETURN_IF_ERROR(stream_.Encrypt({buffer.data.get() + buffer.begin, size}));
+    buffer.begin += size;
+    queued_size_ -= size;
+    budget -= size;
+    if (buffer.begin == buffer.end) queue_.pop_front();
+  }
+  if (stream_.GetUnsentSize() > 0) last_transmit_time_ = GetNow();
+  return stream_.Transmit();
+}
+
+// A caller always reads. If both sides could stop, they could wait for each other.
+bool Connection::ShouldReceive() const {
+  return side_ == TlsStream::Side::kCaller || queued_size_ < kMaxQueuedResponseSize;
+}
+
+void Connection::Close(const Status& reason) {
+  if (owner_ == nullptr) return;
+  // A queued error frame or TLS alert tells the peer why it is refused.
+  if (side_ == TlsStream::Side::kAcceptor) std::ignore = Transmit();
+  Owner& owner = *owner_;
+  Detach();
+  owner.HandleClose(reason);
+}
+
+}  // namespace firn

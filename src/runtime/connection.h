@@ -1,0 +1,76 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "rpc/frame.h"
+#include "runtime/system_loop.h"
+#include "runtime/tls_stream.h"
+
+namespace firn {
+
+// Frames over a TlsStream, driven by one event loop at a time. All frames queued in one iteration of the loop leave
+// together.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  // Its methods run only from the loop, never inside a method of the connection. They may call Detach.
+  class Owner {
+   public:
+    // An error closes the connection.
+    virtual Status HandleFrame(const FrameHeader& header, std::string_view payload) = 0;
+    // The connection is already detached.
+    virtual void HandleClose(const Status& reason) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  // Create it with std::make_shared. The socket may still be connecting.
+  Connection(UniqueDescriptor socket, SSL_CTX* context, TlsStream::Side side)
+      : stream_(std::move(socket), context, side), side_(side) {}
+
+  // Starts I/O on the current loop. `owner` must call Detach before it is destroyed.
+  void Attach(Owner& owner);
+  // Stops I/O. Another loop may attach the connection once this loop has run its idle callbacks.
+  void Detach();
+
+  void QueueFrame(const FrameHeader& header, std::string_view payload = {});
+  // `size` is the result of the latest call of message.ByteSizeLong().
+  void QueueMessage(const FrameHeader& header, const google::protobuf::MessageLite& message, size_t size);
+
+  size_t GetQueuedSize() const { return queued_size_; }
+  uint64_t GetReceivedSize() const { return received_size_; }
+  Result<Identity> GetPeerIdentity() const { return stream_.GetPeerIdentity(); }
+
+ private:
+  // Plaintext in [begin, end) awaits encryption.
+  struct Buffer {
+    std::unique_ptr<char[]> data;
+    size_t capacity = 0;
+    size_t begin = 0;
+    size_t end = 0;
+  };
+
+  // Queues `header` and returns the space for its payload.
+  char* AppendFrame(const FrameHeader& header, size_t payload_size);
+  void HandleEvent();
+  Status Receive();
+  void Flush();
+  Status Transmit();
+  bool ShouldReceive() const;
+  void Close(const Status& reason);
+
+  TlsStream stream_;
+  const TlsStream::Side side_;
+  FrameDecoder decoder_;
+  Owner* owner_ = nullptr;
+  std::optional<DescriptorWatch> watch_;
+  std::list<Buffer> queue_;
+  size_t queued_size_ = 0;
+  uint64_t received_size_ = 0;
+  TimePoint last_transmit_time_ = ReadMonotonicClock();
+  bool is_flush_posted_ = false;
+};
+
+}  // namespace firn

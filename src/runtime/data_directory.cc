@@ -1,0 +1,79 @@
+#include "runtime/data_directory.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <cerrno>
+#include <thread>
+
+#include <toml++/toml.h>
+
+#include "cluster/config_file.h"
+#include "runtime/adaptive_poller.h"
+
+namespace firn {
+namespace {
+
+constexpr int kDirectoryVersion = 1;
+constexpr std::string_view kStampName = "identity.toml";
+
+// A killed process holds its lock until the kernel has finished its I/O.
+constexpr Duration kLockTimeout = 2s;
+constexpr Duration kLockRetryInterval = 10ms;
+
+Status AcquireLock(int descriptor, const std::filesystem::path& path) {
+  const TimePoint deadline = ReadMonotonicClock() + kLockTimeout;
+  while (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return MakeErrnoStatus(errno, "cannot lock " + path.native());
+    if (ReadMonotonicClock() >= deadline) {
+      return {pb::BUSY, fmt::format("the data directory {} is in use by another process", path.native())};
+    }
+    std::this_thread::sleep_for(kLockRetryInterval);
+  }
+  return {};
+}
+
+// In the order in which a mismatch is reported.
+std::vector<std::pair<std::string_view, std::string>> GetStampFields(const Identity& owner) {
+  return {{"format_version", std::to_string(kDirectoryVersion)},
+          {"cluster_id", owner.cluster_id},
+          {"node", std::to_string(owner.node)},
+          {"role", std::string(GetRoleName(owner.role))}};
+}
+
+Status CheckStamp(const std::filesystem::path& path, std::string_view text, const Identity& owner) {
+  try {
+    const toml::table stamp = toml::parse(text);
+    for (const auto& [key, expected] : GetStampFields(owner)) {
+      const std::string actual = stamp[key].value_or("");
+      if (actual == expected) continue;
+      return {pb::INVALID_ARGUMENT, fmt::format("{}: the data directory has {} \"{}\", but this process needs \"{}\"",
+                                                path.native(), key, actual, expected)};
+    }
+    return {};
+  } catch (const toml::parse_error& error) {
+    return {pb::CORRUPTED, fmt::format("{}: {}", path.native(), error.description())};
+  }
+}
+
+Status CheckOrWriteStamp(const std::filesystem::path& path, const Identity& owner) {
+  const Result<std::string> stored = ReadLocalFile(path);
+  if (stored.ok()) return CheckStamp(path, *stored, owner);
+  if (stored.code() != pb::NOT_FOUND) return stored.status();
+  std::string text;
+  for (const auto& [key, value] : GetStampFields(owner)) text += fmt::format("{} = \"{}\"\n", key, value);
+  return ReplaceLocalFile(path, text);
+}
+
+}  // namespace
+
+Result<UniqueDescriptor> LockDataDirectory(const std::filesystem::path& path, const Identity& owner) {
+  FIRN_RETURN_IF_ERROR(CreateLocalDirectory(path));
+  Result<UniqueDescriptor> directory = OpenLocalFile(path, O_RDONLY | O_DIRECTORY);
+  FIRN_RETURN_IF_ERROR(directory);
+  FIRN_RETURN_IF_ERROR(AcquireLock(directory->Get(), path));
+  FIRN_RETURN_IF_ERROR(CheckOrWriteStamp(path / kStampName, owner));
+  return directory;
+}
+
+}  // namespace firn

@@ -1,0 +1,114 @@
+#include "runtime/listener.h"
+
+#include <sys/resource.h>
+
+#include <cerrno>
+
+#include <spdlog/spdlog.h>
+
+#include "io/future.h"
+#include "runtime/socket.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 5s;
+constexpr size_t kMaxHandshakeCount = 1024;
+constexpr Duration kAcceptPause = 20ms;
+constexpr Duration kWarningInterval = 1s;
+
+// Connections leave an eighth of the descriptors to the disk and to outgoing connections. The kernel assigns the
+// lowest free number.
+bool IsReservedDescriptor(int descriptor) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 &&
+         static_cast<rlim_t>(descriptor) >= limit.rlim_cur - limit.rlim_cur / 8;
+}
+
+// Owns a connection until its hello has arrived.
+class Handshake final : private Connection::Owner {
+ public:
+  Handshake(const NetworkContext& context, Connection& connection) : context_(context), connection_(connection) {
+    connection_.Attach(*this);
+  }
+  ~Handshake() { connection_.Detach(); }
+
+  const Future<Result<CallContext>>& GetCaller() const { return caller_; }
+
+ private:
+  Status HandleFrame(const FrameHeader& header, std::string_view payload) override {
+    const Result<Identity> peer = connection_.GetPeerIdentity();
+    Status status = context_.CheckIdentity(peer);
+    if (status.ok()) status = context_.CheckHello(header, payload).status();
+    if (status.ok()) {
+      connection_.Detach();
+      caller_.Set(CallContext{peer->role, peer->node, header.lane_key});
+    } else {
+      connection_.QueueFrame({.kind = FrameKind::kError}, EncodeError(status));
+    }
+    return status;
+  }
+
+  void HandleClose(const Status& reason) override { caller_.Set(reason); }
+
+  const NetworkContext& context_;
+  Connection& connection_;
+  Future<Result<CallContext>> caller_;
+};
+
+// Resumes after the idle callbacks posted so far, among them any flush of a connection.
+Task<bool> WaitUntilIdle() {
+  const Future<bool> is_idle;
+  EventLoop::GetCurrent().PostWhenIdle([is_idle] { is_idle.Set(true); });
+  return is_idle.Take();
+}
+
+}  // namespace
+
+Listener::Listener(const NetworkContext& context, int socket, Consumer consumer)
+    : context_(context),
+      socket_(socket),
+      consumer_(std::move(consumer)),
+      watch_(socket, [this] { AcceptConnection(); }) {}
+
+void Listener::AcceptConnection() {
+  if (tasks_.GetTaskCount() >= kMaxHandshakeCount) return tasks_.Spawn(PauseAccepting());
+  UniqueDescriptor socket(accept4(socket_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  const int error_number = socket.IsOpen() ? (IsReservedDescriptor(socket.Get()) ? EMFILE : 0) : errno;
+  if (error_number == 0) {
+    tasks_.Spawn(Authenticate(std::move(socket)));
+  } else if (error_number != EAGAIN && error_number != ECONNABORTED) {
+    LogWarning(MakeErrnoStatus(error_number, "cannot accept a connection").message());
+    tasks_.Spawn(PauseAccepting());
+  }
+}
+
+Task<> Listener::PauseAccepting() {
+  watch_.SetInterest(false, false);
+  co_await Sleep(kAcceptPause);
+  watch_.SetInterest(true, false);
+}
+
+Task<> Listener::Authenticate(UniqueDescriptor socket) {
+  const std::string address = GetPeerAddress(socket.Get());
+  auto connection = std::make_shared<Connection>(std::move(socket), context_.tls.get(), TlsStream::Side::kAcceptor);
+  std::optional<Result<CallContext>> caller;
+  {
+    const Handshake handshake(context_, *connection);
+    caller = co_await handshake.GetCaller().TakeUntil(GetNow() + kHandshakeTimeout);
+  }
+  if (caller && caller->ok()) {
+    co_await WaitUntilIdle();
+    consumer_(std::move(connection), **caller);
+  } else if (!caller || caller->code() != pb::IO_ERROR) {  // A peer that only disconnects is not reported.
+    LogWarning(fmt::format("handshake with {} failed: {}", address, caller ? caller->status().message() : "timeout"));
+  }
+}
+
+void Listener::LogWarning(std::string_view message) {
+  if (GetNow() < next_warning_time_) return;
+  next_warning_time_ = GetNow() + kWarningInterval;
+  spdlog::warn("{}", message);
+}
+
+}  // namespace firn

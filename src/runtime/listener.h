@@ -1,0 +1,33 @@
+#pragma once
+
+#include "io/task_scope.h"
+#include "runtime/connection.h"
+#include "runtime/network_context.h"
+
+namespace firn {
+
+// Accepts connections on the current loop and authenticates them. A handshake costs as much as hundreds of requests,
+// so that loop should not be a lane. Several listeners, each on its own loop, may share a socket.
+class Listener {
+ public:
+  // Receives a detached connection whose caller awaits the answer to its hello.
+  using Consumer = Function<void(std::shared_ptr<Connection> connection, const CallContext& caller)>;
+
+  // `context` and `socket` must outlive the listener.
+  Listener(const NetworkContext& context, int socket, Consumer consumer);
+
+ private:
+  void AcceptConnection();
+  Task<> PauseAccepting();
+  Task<> Authenticate(UniqueDescriptor socket);
+  void LogWarning(std::string_view message);
+
+  const NetworkContext& context_;
+  const int socket_;
+  Consumer consumer_;
+  DescriptorWatch watch_;
+  TimePoint next_warning_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

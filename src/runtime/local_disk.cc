@@ -1,0 +1,190 @@
+#include "runtime/local_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "cluster/local_file.h"
+#include "common/limits.h"
+#include "runtime/rocksdb_store.h"
+#include "runtime/worker_pool.h"
+
+namespace firn {
+namespace {
+
+// A WriteAndSync up to this size is a log commit, and has threads of its own so that it never queues behind bulk I/O.
+constexpr size_t kMaxLogWriteSize = 256 * kKiB;
+constexpr size_t kLogThreadCount = 16;
+constexpr size_t kBulkThreadCount = 64;
+
+struct DiskPools {
+  WorkerPool log{"firn-disk-log", kLogThreadCount, LoopOptions::GetDefaultPollDuration()};
+  WorkerPool bulk{"firn-disk", kBulkThreadCount, LoopOptions::GetDefaultPollDuration() / 4};
+};
+
+Status CheckCall(int result, std::string_view action, const std::string& path) {
+  const int error_number = errno == EDQUOT ? ENOSPC : errno;
+  return result == 0 ? Status() : MakeErrnoStatus(error_number, fmt::format("cannot {} {}", action, path));
+}
+
+// The blocking operations on an open file. Jobs share it, so it stays open until the last has finished.
+struct BlockingFile {
+  Result<std::string> Read(uint64_t offset, uint64_t length) const {
+    // A length far beyond the end of the file must not be allocated.
+    const Result<uint64_t> size = GetSize();
+    FIRN_RETURN_IF_ERROR(size);
+    std::string data(std::min(length, *size - std::min(offset, *size)), '\0');
+    for (size_t read_size = 0; read_size < data.size();) {
+      const ssize_t count =
+          pread(descriptor.Get(), &data[read_size], data.size() - read_size, static_cast<off_t>(offset + read_size));
+      if (count < 0) return CheckCall(-1, "read", path);
+      if (count == 0) data.resize(read_size);
+      read_size += count;
+    }
+    return data;
+  }
+
+  Status Write(uint64_t offset, std::string_view data) const {
+    return WriteFully(descriptor.Get(), offset, data, path);
+  }
+  Status Sync() const { return CheckCall(fdatasync(descriptor.Get()), "sync", path); }
+  Status Truncate(uint64_t size) const {
+    return CheckCall(ftruncate(descriptor.Get(), static_cast<off_t>(size)), "truncate", path);
+  }
+
+  Result<uint64_t> GetSize() const {
+    struct stat attributes{};
+    FIRN_RETURN_IF_ERROR(CheckCall(fstat(descriptor.Get(), &attributes), "stat", path));
+    return static_cast<uint64_t>(attributes.st_size);
+  }
+
+  UniqueDescriptor descriptor;
+  std::string path;
+};
+
+class LocalFile final : public File {
+ public:
+  LocalFile(DiskPools& pools, BlockingFile file)
+      : pools_(pools), file_(std::make_shared<const BlockingFile>(std::move(file))) {}
+
+  Task<Result<std::string>> Read(uint64_t offset, uint64_t length) override {
+    return pools_.bulk.Run([file = file_, offset, length] { return file->Read(offset, length); });
+  }
+
+  Task<Status> Write(uint64_t offset, std::string data) override {
+    return pools_.bulk.Run([file = file_, offset, data = std::move(data)] { return file->Write(offset, data); });
+  }
+
+  Task<Status> Sync() override {
+    return pools_.bulk.Run([file = file_] { return file->Sync(); });
+  }
+
+  Task<Status> WriteAndSync(uint64_t offset, std::string data) override {
+    WorkerPool& pool = data.size() <= kMaxLogWriteSize ? pools_.log : pools_.bulk;
+    return pool.Run([file = file_, offset, data = std::move(data)] {
+      FIRN_RETURN_IF_ERROR(file->Write(offset, data));
+      return file->Sync();
+    });
+  }
+
+  Task<Status> Truncate(uint64_t size) override {
+    return pools_.bulk.Run([file = file_, size] { return file->Truncate(size); });
+  }
+
+  Task<Result<uint64_t>> GetSize() override {
+    return pools_.bulk.Run([file = file_] { return file->GetSize(); });
+  }
+
+ private:
+  DiskPools& pools_;
+  const std::shared_ptr<const BlockingFile> file_;
+};
+
+Result<std::vector<std::string>> ListLocalDirectory(const std::filesystem::path& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return MakeErrnoStatus(error.value(), "cannot list " + path.native());
+  std::ranges::sort(names);
+  return names;
+}
+
+// Syncs every level, because a directory that exists may be the unsynced work of a crashed process or another job.
+Status CreateDirectoryBelow(std::filesystem::path parent, const std::filesystem::path& relative_path) {
+  FIRN_RETURN_IF_ERROR(CreateLocalDirectory(parent / relative_path));
+  for (const std::filesystem::path& name : relative_path) {
+    FIRN_RETURN_IF_ERROR(SyncLocalDirectory(parent));
+    parent /= name;
+  }
+  return {};
+}
+
+class LocalDisk final : public Disk {
+ public:
+  LocalDisk(std::filesystem::path root, uint64_t store_memory_limit)
+      : root_(std::move(root)), store_factory_(store_memory_limit) {}
+
+  Task<Result<std::shared_ptr<File>>> OpenFile(std::string path, OpenMode mode) override {
+    return pools_.bulk.Run([this, path = root_ / path, mode]() -> Result<std::shared_ptr<File>> {
+      Result<UniqueDescriptor> descriptor = OpenLocalFile(path, O_RDWR | (mode == OpenMode::kCreate ? O_CREAT : 0));
+      FIRN_RETURN_IF_ERROR(descriptor);
+      return std::shared_ptr<File>(std::make_shared<LocalFile>(pools_, BlockingFile{*std::move(descriptor), path}));
+    });
+  }
+
+  Task<Status> RemoveFile(std::string path) override {
+    return pools_.bulk.Run([path = root_ / path] { return CheckCall(unlink(path.c_str()), "remove", path.native()); });
+  }
+
+  Task<Status> RenameFile(std::string source_path, std::string target_path) override {
+    return pools_.bulk.Run([source = root_ / source_path, target = root_ / target_path] {
+      return CheckCall(rename(source.c_str(), target.c_str()), "rename", source.native());
+    });
+  }
+
+  Task<Status> CreateDirectory(std::string path) override {
+    return pools_.bulk.Run([this, path] { return CreateDirectoryBelow(root_, path); });
+  }
+
+  Task<Result<std::vector<std::string>>> ListDirectory(std::string path) override {
+    return pools_.bulk.Run([path = root_ / path] { return ListLocalDirectory(path); });
+  }
+
+  Task<Status> SyncDirectory(std::string path) override {
+    return pools_.bulk.Run([path = root_ / path] { return SyncLocalDirectory(path); });
+  }
+
+  Task<Result<DiskSpace>> GetSpace() override {
+    return pools_.bulk.Run([this]() -> Result<DiskSpace> {
+      struct statvfs space{};
+      FIRN_RETURN_IF_ERROR(CheckCall(statvfs(root_.c_str(), &space), "get the free space of", root_.native()));
+      return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
+    });
+  }
+
+  Task<Result<std::unique_ptr<KeyValueStore>>> OpenStore(std::string path, StoreOptions options) override {
+    return pools_.bulk.Run([this, path, options]() -> Result<std::unique_ptr<KeyValueStore>> {
+      FIRN_RETURN_IF_ERROR(CreateDirectoryBelow(root_, path));
+      return store_factory_.OpenStore(root_ / path, options);
+    });
+  }
+
+ private:
+  const std::filesystem::path root_;
+  const RocksDbFactory store_factory_;
+  DiskPools pools_;  // Last, because its destructor waits for jobs that use the other members.
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> CreateLocalDisk(std::filesystem::path root, uint64_t store_memory_limit) {
+  return std::make_unique<LocalDisk>(std::move(root), store_memory_limit);
+}
+
+}  // namespace firn

@@ -1,0 +1,44 @@
+#include "runtime/network_context.h"
+
+#include <fmt/format.h>
+
+#include "cluster/config_file.h"
+#include "cluster/placement.h"
+
+namespace firn {
+
+Result<std::shared_ptr<const NetworkContext>> NetworkContext::Create(const ClusterConfig& config,
+                                                                     const CredentialPaths& credentials) {
+  Result<OpenSslPointer<SSL_CTX>> tls = CreateTlsContext(credentials);
+  FIRN_RETURN_IF_ERROR(tls);
+  NetworkContext context{.config = config, .tls = *std::move(tls)};
+  const Result<Identity> identity = ReadIdentity(SSL_CTX_get0_certificate(context.tls.get()));
+  if (const Status status = context.CheckIdentity(identity); !status.ok()) {
+    return Status(status.code(), fmt::format("{}: {}", credentials.certificate.native(), status.message()));
+  }
+  context.identity = *identity;
+  return std::make_shared<const NetworkContext>(std::move(context));
+}
+
+Status NetworkContext::CheckIdentity(const Result<Identity>& holder) const {
+  FIRN_RETURN_IF_ERROR(holder);
+  if (holder->cluster_id != config.cluster_id) {
+    return {pb::NOT_PERMITTED,
+            fmt::format("the certificate is for cluster {:?}, not {:?}", holder->cluster_id, config.cluster_id)};
+  }
+  const NodeConfig* node = FindNode(config, holder->node);
+  if (holder->role == kClientRole ? holder->node == 0 : node != nullptr && node->role == holder->role) return {};
+  return {pb::NOT_PERMITTED, fmt::format("the certificate is for {} node {}, which is not in the configuration",
+                                         GetRoleName(holder->role), holder->node)};
+}
+
+Result<Hello> NetworkContext::CheckHello(const FrameHeader& header, std::string_view payload) const {
+  if (header.kind == FrameKind::kError) return DecodeError(payload);
+  if (header.kind != FrameKind::kHello) return Status(pb::CORRUPTED, "the first frame is not a hello");
+  Result<Hello> hello = DecodeHello(payload);
+  if (!hello.ok() || hello->cluster_id == config.cluster_id) return hello;
+  return Status(pb::NOT_PERMITTED,
+                fmt::format("the hello is for cluster {:?}, not {:?}", hello->cluster_id, config.cluster_id));
+}
+
+}  // namespace firn

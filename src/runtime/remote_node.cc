@@ -1,0 +1,150 @@
+#include "runtime/remote_node.h"
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+// A message is refused while this many bytes wait for its connection.
+constexpr size_t kMaxQueuedRequestSize = 256 * kMiB;
+constexpr size_t kMaxQueuedOneWaySize = 64 * kMiB;
+
+}  // namespace
+
+RemoteNode::RemoteNode(const NetworkContext& context, NodeId node) : context_(context), node_(node), channels_(1) {}
+
+RemoteNode::~RemoteNode() {
+  for (const auto& [call_id, call] : calls_) loop_.CancelTimer(call.timer);
+}
+
+void RemoteNode::Call(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& request,
+                      Duration timeout, Network::ResponseCallback callback) {
+  const uint64_t call_id = next_call_id_++;
+  const TimePoint now = loop_.GetNow();
+  const TimePoint deadline = now + std::min(timeout, kNoDeadline - now);
+  calls_[call_id] = {std::move(callback), loop_.StartTimer(deadline, [this, call_id] { ExpireCall(call_id); })};
+  const Status status = Submit({FrameKind::kRequest, method, lane_key, call_id}, request, kMaxQueuedRequestSize);
+  if (!status.ok()) FailCall(call_id, status.code(), status.message());
+}
+
+void RemoteNode::Send(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& message) {
+  std::ignore = Submit({FrameKind::kOneWay, method, lane_key}, message, kMaxQueuedOneWaySize);
+}
+
+Status RemoteNode::Submit(const FrameHeader& header, const google::protobuf::MessageLite& message,
+                          size_t max_queued_size) {
+  const size_t size = message.ByteSizeLong();
+  if (size > kMaxMessageSize) {
+    return {pb::INVALID_ARGUMENT, fmt::format("request size {} exceeds the limit {}", size, kMaxMessageSize)};
+  }
+  Channel& channel = GetChannel(header.lane_key);
+  FIRN_RETURN_IF_ERROR(channel.EnsureConnecting(header.lane_key));
+  Connection* connection = channel.GetEstablishedConnection();
+  if ((connection != nullptr ? connection->GetQueuedSize() : waiting_size_) >= max_queued_size) {
+    return {pb::UNREACHABLE, "the send queue is full"};
+  }
+  if (connection != nullptr) {
+    connection->QueueMessage(header, message, size);
+    RecordTransmission(header, channel);
+  } else {
+    waiting_frames_.push_back({header, message.SerializeAsString()});
+    waiting_size_ += sizeof(WaitingFrame) + size;
+  }
+  return {};
+}
+
+Channel& RemoteNode::GetChannel(uint32_t lane_key) {
+  std::unique_ptr<Channel>& channel = channels_[lane_key % channels_.size()];
+  if (!channel) channel = std::make_unique<Channel>(context_, node_, static_cast<Channel::Owner&>(*this));
+  return *channel;
+}
+
+void RemoteNode::RecordTransmission(const FrameHeader& header, Channel& channel) {
+  if (header.kind == FrameKind::kRequest) calls_.at(header.call_id).channel = &channel;
+  channel.ExpectResponse();
+}
+
+// Sends, fails or keeps each waiting frame, by the state of its channel.
+void RemoteNode::DispatchWaitingFrames() {
+  std::erase_if(waiting_frames_, [this](const WaitingFrame& frame) {
+    if (!IsAbandoned(frame)) {
+      Channel& channel = GetChannel(frame.header.lane_key);
+      if (const Status status = channel.EnsureConnecting(frame.header.lane_key); !status.ok()) {
+        FailCall(frame.header.call_id, status.code(), status.message());
+      } else if (Connection* connection = channel.GetEstablishedConnection()) {
+        connection->QueueFrame(frame.header, frame.payload);
+        RecordTransmission(frame.header, channel);
+      } else {
+        return false;
+      }
+    }
+    waiting_size_ -= sizeof(WaitingFrame) + frame.payload.size();
+    return true;
+  });
+  waiting_frames_.shrink_to_fit();
+}
+
+// A request must never be sent once its call has reported UNREACHABLE.
+bool RemoteNode::IsAbandoned(const WaitingFrame& frame) const {
+  return frame.header.kind == FrameKind::kRequest && !calls_.contains(frame.header.call_id);
+}
+
+void RemoteNode::ExpireCall(uint64_t call_id) {
+  const bool may_be_sent = calls_.at(call_id).channel != nullptr;
+  CompleteCall(call_id, may_be_sent
+                            ? Status(pb::TIMED_OUT, DescribeNode(context_, node_) + ": no response in time")
+                            : Status(pb::UNREACHABLE, DescribeNode(context_, node_) + ": not connected in time"));
+}
+
+// The callback runs from a timer, because it must not run inside Call and may destroy this object.
+void RemoteNode::FailCall(uint64_t call_id, ErrorCode code, std::string_view reason) {
+  const auto call = calls_.find(call_id);
+  if (call == calls_.end()) return;
+  call->second.channel = nullptr;
+  loop_.CancelTimer(call->second.timer);
+  Status error(code, fmt::format("{}: {}", DescribeNode(context_, node_), reason));
+  call->second.timer =
+      loop_.StartTimer(loop_.GetNow(), [this, call_id, error = std::move(error)] { CompleteCall(call_id, error); });
+}
+
+void RemoteNode::FailSentCalls(const Channel& channel, std::string_view reason) {
+  for (const auto& [call_id, call] : calls_) {
+    if (call.channel == &channel) FailCall(call_id, pb::TIMED_OUT, reason);
+  }
+}
+
+void RemoteNode::CompleteCall(uint64_t call_id, Result<std::string_view> result) {
+  auto call = calls_.extract(call_id);
+  if (call.empty()) return;
+  loop_.CancelTimer(call.mapped().timer);
+  call.mapped().callback(std::move(result));
+}
+
+void RemoteNode::HandleEstablished(Channel& channel, uint32_t lane_count) {
+  if (lane_count != channels_.size()) {
+    // Any other connection leads to an earlier process of the node, or was chosen by the wrong lane count.
+    for (std::unique_ptr<Channel>& previous : std::exchange(channels_, decltype(channels_)(lane_count))) {
+      if (previous.get() == &channel) {
+        channels_[channel.GetLaneKey() % lane_count] = std::move(previous);
+      } else if (previous) {
+        FailSentCalls(*previous, "the node has restarted");
+      }
+    }
+  }
+  DispatchWaitingFrames();
+}
+
+void RemoteNode::HandleResponse(uint64_t call_id, Result<std::string_view> result) {
+  CompleteCall(call_id, std::move(result));
+}
+
+void RemoteNode::HandleFailure(Channel& channel) {
+  FailSentCalls(channel, channel.GetLastError());
+  DispatchWaitingFrames();
+}
+
+bool RemoteNode::HasPendingCalls(const Channel& channel) const {
+  return std::ranges::any_of(calls_, [&](const auto& entry) { return entry.second.channel == &channel; });
+}
+
+}  // namespace firn

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/channel.h"
+
+namespace firn {
+
+// One network's calls to one node, over a Channel for each of that node's lanes.
+class RemoteNode final : private Channel::Owner {
+ public:
+  RemoteNode(const NetworkContext& context, NodeId node);
+  ~RemoteNode();
+
+  void Call(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& request, Duration timeout,
+            Network::ResponseCallback callback);
+  void Send(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& message);
+
+ private:
+  struct PendingCall {
+    Network::ResponseCallback callback;
+    EventLoop::TimerId timer = 0;
+    const Channel* channel = nullptr;  // Null unless the request may have been sent.
+  };
+  // A request or one-way message whose channel is not established yet.
+  struct WaitingFrame {
+    FrameHeader header;
+    std::string payload;
+  };
+
+  Status Submit(const FrameHeader& header, const google::protobuf::MessageLite& message, size_t max_queued_size);
+  Channel& GetChannel(uint32_t lane_key);
+  void RecordTransmission(const FrameHeader& header, Channel& channel);
+  void DispatchWaitingFrames();
+  bool IsAbandoned(const WaitingFrame& frame) const;
+  void ExpireCall(uint64_t call_id);
+  void FailCall(uint64_t call_id, ErrorCode code, std::string_view reason);
+  void FailSentCalls(const Channel& channel, std::string_view reason);
+  void CompleteCall(uint64_t call_id, Result<std::string_view> result);
+
+  void HandleEstablished(Channel& channel, uint32_t lane_count) override;
+  void HandleResponse(uint64_t call_id, Result<std::string_view> result) override;
+  void HandleFailure(Channel& channel) override;
+  bool HasPendingCalls(const Channel& channel) const override;
+
+  const NetworkContext& context_;
+  const NodeId node_;
+  EventLoop& loop_ = EventLoop::GetCurrent();
+  // Indexed by lane, and created on first use. Until a handshake tells the node's lane count, it is taken to be 1.
+  std::vector<std::unique_ptr<Channel>> channels_;
+  std::vector<WaitingFrame> waiting_frames_;
+  size_t waiting_size_ = 0;
+  absl::flat_hash_map<uint64_t, PendingCall> calls_;
+  uint64_t next_call_id_ = 1;
+};
+
+}  // namespace firn

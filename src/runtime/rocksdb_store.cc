@@ -1,0 +1,260 @@
+#include "runtime/rocksdb_store.h"
+
+#include <algorithm>
+#include <thread>
+
+#include <absl/container/btree_set.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/perf_context.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
+#include <rocksdb/write_buffer_manager.h>
+#include <spdlog/spdlog.h>
+
+#include "common/limits.h"
+#include "runtime/worker_pool.h"
+
+namespace firn {
+namespace {
+
+// Each range tombstone slows down all reads until it is flushed, so a range with fewer keys is deleted key by key.
+constexpr size_t kMinRangeTombstoneKeyCount = 1024;
+
+// Scans that skip more than kCheapSkipCount deleted keys count toward a flush, which lets compaction drop them.
+constexpr uint64_t kCheapSkipCount = 256;
+constexpr uint64_t kSkipCountPerFlush = 500'000;
+
+// How long Write blocks on a full disk before it aborts. To its peers the node looks paused meanwhile.
+constexpr Duration kFullDiskTimeout = 10min;
+constexpr Duration kFullDiskRetryInterval = 200ms;
+
+Status ConvertStatus(const rocksdb::Status& status, const std::string& path) {
+  if (status.ok()) return {};
+  const ErrorCode code = status.IsNoSpace() ? pb::NO_SPACE : (status.IsCorruption() ? pb::CORRUPTED : pb::IO_ERROR);
+  return {code, fmt::format("store {}: {}", path, status.ToString())};
+}
+
+// An open database. Snapshots and jobs share it with the store.
+class Database {
+ public:
+  explicit Database(rocksdb::DB* db) : db_(db) {}
+
+  rocksdb::DB& GetDb() { return *db_; }
+
+  void Check(const rocksdb::Status& status) const {
+    if (!status.ok()) AbortProcess(ConvertStatus(status, db_->GetName()).ToString());
+  }
+
+  std::optional<std::string> Get(const rocksdb::Snapshot* snapshot, std::string_view key) {
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot;
+    std::string value;
+    const rocksdb::Status status = db_->Get(options, key, &value);
+    if (status.IsNotFound()) return std::nullopt;
+    Check(status);
+    return value;
+  }
+
+  void Scan(const rocksdb::Snapshot* snapshot, std::string_view begin, std::string_view end,
+            KeyValueReader::Visitor visitor) {
+    const rocksdb::Slice upper_bound(end);
+    rocksdb::ReadOptions options;
+    options.snapshot = snapshot;
+    options.fill_cache = snapshot == nullptr;  // A snapshot is read once, for a checkpoint.
+    if (!end.empty()) options.iterate_upper_bound = &upper_bound;
+    const uint64_t previous_skip_count = rocksdb::get_perf_context()->internal_delete_skipped_count;
+    const std::unique_ptr<rocksdb::Iterator> iterator(db_->NewIterator(options));
+    iterator->Seek(begin);
+    while (iterator->Valid() && visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
+      iterator->Next();
+    }
+    Check(iterator->status());
+    if (snapshot == nullptr) {
+      RecordSkippedKeys(rocksdb::get_perf_context()->internal_delete_skipped_count - previous_skip_count);
+    }
+  }
+
+ private:
+  // The head of a queue collects tombstones in the memory table, where no compaction reaches them.
+  void RecordSkippedKeys(uint64_t count) {
+    if (count > kCheapSkipCount) skip_count_ += count;
+    if (skip_count_ < kSkipCountPerFlush) return;
+    skip_count_ = 0;
+    uint64_t flushing_table_count = 0;
+    db_->GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &flushing_table_count);
+    if (flushing_table_count > 0) return;
+    rocksdb::FlushOptions options;
+    options.wait = false;
+    options.allow_write_stall = true;  // Otherwise the call itself may wait for a compaction.
+    db_->Flush(options).PermitUncheckedError();
+  }
+
+  const std::unique_ptr<rocksdb::DB> db_;
+  uint64_t skip_count_ = 0;
+};
+
+class RocksDbSnapshot final : public KeyValueReader {
+ public:
+  explicit RocksDbSnapshot(std::shared_ptr<Database> database)
+      : database_(std::move(database)), snapshot_(database_->GetDb().GetSnapshot()) {}
+  ~RocksDbSnapshot() override { database_->GetDb().ReleaseSnapshot(snapshot_); }
+
+  std::optional<std::string> Get(std::string_view key) const override { return database_->Get(snapshot_, key); }
+  void Scan(std::string_view begin, std::string_view end, Visitor visitor) const override {
+    database_->Scan(snapshot_, begin, end, visitor);
+  }
+
+ private:
+  const std::shared_ptr<Database> database_;
+  const rocksdb::Snapshot* const snapshot_;
+};
+
+class RocksDbStore final : public KeyValueStore {
+ public:
+  RocksDbStore(rocksdb::DB* db, StoreOptions options) : database_(std::make_shared<Database>(db)), options_(options) {}
+
+  std::optional<std::string> Get(std::string_view key) const override { return database_->Get(nullptr, key); }
+  void Scan(std::string_view begin, std::string_view end, Visitor visitor) const override {
+    database_->Scan(nullptr, begin, end, visitor);
+  }
+
+  void Write(const WriteBatch& batch) override {
+    if (batch.operations.empty()) return;
+    rocksdb::WriteBatch converted = ConvertBatch(batch);
+    rocksdb::WriteOptions options;
+    options.disableWAL = !options_.has_own_log;
+    rocksdb::Status status = database_->GetDb().Write(options, &converted);
+    if (status.IsNoSpace()) {
+      // A refused batch has not reached the memory table, and RocksDB resumes by itself once there is space.
+      spdlog::error("store {}: the disk is full; waiting for space", database_->GetDb().GetName());
+      const TimePoint deadline = ReadMonotonicClock() + kFullDiskTimeout;
+      while (status.IsNoSpace() && ReadMonotonicClock() < deadline) {
+        std::this_thread::sleep_for(kFullDiskRetryInterval);
+        status = database_->GetDb().Write(options, &converted);
+      }
+    }
+    database_->Check(status);
+  }
+
+  Task<Status> Sync() override {
+    return RunBlocking([database = database_, has_own_log = options_.has_own_log]() mutable {
+      // Released before the task resumes, so that the caller can close the store and open it again.
+      const std::shared_ptr<Database> reference = std::move(database);
+      rocksdb::DB& db = reference->GetDb();
+      return ConvertStatus(has_own_log ? db.SyncWAL() : db.Flush({}), db.GetName());
+    });
+  }
+
+  std::unique_ptr<KeyValueReader> CreateSnapshot() override { return std::make_unique<RocksDbSnapshot>(database_); }
+
+ private:
+  using KeySet = absl::btree_set<std::string_view>;
+
+  rocksdb::WriteBatch ConvertBatch(const WriteBatch& batch) const {
+    const bool has_range =
+        std::ranges::count(batch.operations, WriteBatch::Kind::kDeleteRange, &WriteBatch::Operation::kind) > 0;
+    rocksdb::WriteBatch output;
+    KeySet written_keys;
+    for (const auto& [kind, key, value] : batch.operations) {
+      if (kind == WriteBatch::Kind::kPut) {
+        database_->Check(output.Put(key, value));
+        if (has_range) written_keys.insert(key);
+      } else if (kind == WriteBatch::Kind::kDelete) {
+        database_->Check(output.Delete(key));
+      } else if (key < value) {
+        AppendRangeDeletion(key, value, written_keys, output);
+      }
+    }
+    return output;
+  }
+
+  // `written_keys` are those that `output` puts, which a scan does not see yet.
+  void AppendRangeDeletion(std::string_view begin, std::string_view end, KeySet& written_keys,
+                           rocksdb::WriteBatch& output) const {
+    size_t key_count = 0;
+    Scan(begin, end, [&](std::string_view key, std::string_view /*value*/) {
+      database_->Check(output.Delete(key));
+      return ++key_count < kMinRangeTombstoneKeyCount;
+    });
+    if (key_count == kMinRangeTombstoneKeyCount) database_->Check(output.DeleteRange(begin, end));
+    for (auto key = written_keys.lower_bound(begin); key != written_keys.end() && *key < end;
+         key = written_keys.erase(key)) {
+      database_->Check(output.Delete(*key));
+    }
+  }
+
+  const std::shared_ptr<Database> database_;
+  const StoreOptions options_;
+};
+
+// Indexes and filters are partitioned and live in the cache, so memory does not grow with the number of keys.
+rocksdb::BlockBasedTableOptions GetTableOptions(std::shared_ptr<rocksdb::Cache> block_cache) {
+  rocksdb::BlockBasedTableOptions options;
+  options.block_cache = std::move(block_cache);
+  options.format_version = 5;
+  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  options.optimize_filters_for_memory = true;
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.partition_filters = true;
+  options.cache_index_and_filter_blocks = true;
+  options.pin_l0_filter_and_index_blocks_in_cache = true;
+  return options;
+}
+
+void SetCompactionOptions(rocksdb::Options& options) {
+  options.compression = rocksdb::kLZ4Compression;
+  options.bottommost_compression = rocksdb::kZSTD;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_background_jobs = 8;
+  options.bytes_per_sync = kMiB;  // Spreads the writeback, so that it does not delay the log's syncs.
+  // Compacts a file in which half of any 2,048 consecutive entries are tombstones.
+  options.table_properties_collector_factories.push_back(rocksdb::NewCompactOnDeletionCollectorFactory(2048, 1024));
+  // A write stall blocks an event loop, so it comes only when compaction is far behind.
+  options.max_write_buffer_number = 8;
+  options.level0_slowdown_writes_trigger = 48;
+  options.level0_stop_writes_trigger = 64;
+}
+
+void SetFileOptions(rocksdb::Options& options) {
+  options.create_if_missing = true;
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  options.allow_fallocate = false;
+  options.max_open_files = 2048;  // Bounded, so that opening a store does not open every file.
+  options.avoid_flush_during_shutdown = true;
+  options.avoid_unnecessary_blocking_io = true;  // The end of a scan must not delete files on the loop.
+  options.max_manifest_file_size = 16 * kMiB;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.max_log_file_size = 4 * kMiB;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+}
+
+}  // namespace
+
+RocksDbFactory::RocksDbFactory(uint64_t memory_limit)
+    : memory_limit_(memory_limit),
+      block_cache_(rocksdb::NewLRUCache(memory_limit)),
+      // Memory tables may take up to half of the cache's capacity.
+      write_buffers_(std::make_shared<rocksdb::WriteBufferManager>(memory_limit / 2, block_cache_)) {}
+
+Result<std::unique_ptr<KeyValueStore>> RocksDbFactory::OpenStore(const std::filesystem::path& path,
+                                                                 StoreOptions store_options) const {
+  rocksdb::Options options;
+  SetFileOptions(options);
+  SetCompactionOptions(options);
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(GetTableOptions(block_cache_)));
+  options.write_buffer_manager = write_buffers_;
+  options.write_buffer_size = std::clamp(memory_limit_ / 32, kMiB, 128 * kMiB);
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.allow_concurrent_memtable_write = false;
+
+  rocksdb::DB* db = nullptr;
+  FIRN_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, path, &db), path));
+  return std::unique_ptr<KeyValueStore>(std::make_unique<RocksDbStore>(db, store_options));
+}
+
+}  // namespace firn

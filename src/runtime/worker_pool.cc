@@ -1,0 +1,83 @@
+#include "runtime/worker_pool.h"
+
+#include <atomic>
+#include <condition_variable>
+
+#include "runtime/adaptive_poller.h"
+#include "runtime/loop_thread.h"
+
+namespace firn {
+
+struct WorkerPool::Worker {
+  explicit Worker(Duration poll_duration) : poller(poll_duration) {}
+
+  AdaptivePoller poller;
+  std::atomic<bool> is_signaled = false;  // Set under the pool's mutex, after `job`.
+  Function<void()> job;
+  std::condition_variable wakeup;
+  std::thread thread;
+};
+
+WorkerPool::WorkerPool(std::string name, size_t max_thread_count, Duration poll_duration)
+    : name_(std::move(name)), max_thread_count_(max_thread_count), poll_duration_(poll_duration) {}
+
+WorkerPool::~WorkerPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    for (Worker* worker : idle_workers_) {
+      worker->is_signaled = true;
+      worker->wakeup.notify_one();
+    }
+  }
+  for (const auto& worker : workers_) worker->thread.join();
+}
+
+void WorkerPool::Submit(Function<void()> job) {
+  std::unique_lock lock(mutex_);
+  if (!idle_workers_.empty()) {
+    Worker& worker = *idle_workers_.back();
+    idle_workers_.pop_back();
+    worker.job = std::move(job);
+    worker.is_signaled = true;
+    lock.unlock();
+    worker.wakeup.notify_one();
+    return;
+  }
+  queued_jobs_.push_back(std::move(job));
+  if (workers_.size() < max_thread_count_) {
+    Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(poll_duration_));
+    worker.thread = StartThread(name_, [this, &worker] { RunWorker(worker); });
+  }
+}
+
+void WorkerPool::RunWorker(Worker& worker) {
+  while (Function<void()> job = TakeJob(worker)) job();
+}
+
+Function<void()> WorkerPool::TakeJob(Worker& worker) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!queued_jobs_.empty()) {
+      Function<void()> job = std::move(queued_jobs_.front());
+      queued_jobs_.pop_front();
+      return job;
+    }
+    if (is_stopping_) return nullptr;
+    worker.is_signaled = false;
+    idle_workers_.push_back(&worker);
+  }
+  const auto is_signaled = [&] { return worker.is_signaled.load(); };
+  worker.poller.Wait(is_signaled, [&] {
+    std::unique_lock lock(mutex_);
+    worker.wakeup.wait(lock, is_signaled);
+  });
+  return std::exchange(worker.job, nullptr);
+}
+
+WorkerPool& GetSharedWorkerPool() {
+  static auto* const pool = new WorkerPool("firn-worker", 256);
+  return *pool;
+}
+
+}  // namespace firn
