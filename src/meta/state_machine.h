@@ -16,6 +16,7 @@ class ShardStateMachine {
 
   ShardStateMachine(ShardId shard, KeyValueStore& store) : state_(shard, store), sessions_(state_), intents_(state_) {}
 
+  // Loads what is kept in memory. Call it before the first Apply, and after the store's content was replaced.
   void Reload();
 
   // Applies `command` as log entry `index`, and writes its changes with `batch`. Fills in the command's facts.

@@ -10,10 +10,6 @@ struct Plan {
   Steps steps;
   pb::TransactionFacts facts;  // Holds an error that applies only if the names turn out to be as expected.
 
-  // Set if a directory changes its parent: it must not be an ancestor of new_parent.
-  Fid moved_directory = 0;
-  Fid new_parent = 0;
-
   void RemoveEntry(Fid parent, const pb::DirectoryEntry& entry, bool is_check_only = false);
   pb::Step::AddEntry& AddEntry(Fid parent, const std::string& name, Fid fid, uint32_t type);
   pb::Step::ChangeLinks& ChangeLinks(Fid fid, uint32_t type, int delta);

@@ -44,8 +44,6 @@ Result<Plan> PlanRename(const pb::Rename& rename) {
   pb::Step::ChangeLinks& move = plan.ChangeLinks(source.fid(), source.type(), 0);
   if (source.type() == S_IFDIR && rename.source_parent() != rename.target_parent()) {
     move.set_new_parent(rename.target_parent());
-    plan.moved_directory = source.fid();
-    plan.new_parent = rename.target_parent();
   }
   return plan;
 }

@@ -18,8 +18,9 @@ class SessionStore {
     absl::btree_map<uint64_t, std::string> replies;  // Request id to serialized StoredReply.
   };
 
-  explicit SessionStore(ShardState& state) : state_(state) { Reload(); }
+  explicit SessionStore(ShardState& state) : state_(state) {}
 
+  // Builds the mirror from the store.
   void Reload();
 
   // The session's id is the index of the entry.

@@ -17,8 +17,9 @@ namespace firn::meta {
 // lock. Locking an inode conflicts with locking any name in it.
 class IntentTable {
  public:
-  explicit IntentTable(ShardState& state) : state_(state) { Reload(); }
+  explicit IntentTable(ShardState& state) : state_(state) {}
 
+  // Builds the mirror from the store.
   void Reload();
 
   // Records `prepared`, whose facts are those after its checks, under the index of the entry.

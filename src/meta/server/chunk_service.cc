@@ -1,0 +1,93 @@
+#include "meta/server/chunk_service.h"
+
+#include "meta/state/garbage.h"
+
+namespace firn::meta {
+namespace {
+
+// A data node that falls further behind compares inventories instead.
+constexpr uint64_t kRetainedEventCount = 100'000;
+constexpr uint64_t kEventsPerTrim = 512;
+
+// Lets events accumulate, so that a busy shard answers each data node a few times a second and not once per commit.
+constexpr Duration kEventBatchDelay = 50ms;
+
+}  // namespace
+
+ChunkService::ChunkService(LeaderCore& core) : core_(core) { tasks_.Spawn(TrimEvents()); }
+
+void ChunkService::HandleEffects(const Effects& effects) {
+  if (effects.has_chunk_events) event_added_.NotifyAll();
+}
+
+Task<Result<pb::ListChunksResponse>> ChunkService::ListChunks(const CallContext& /*context*/,
+                                                              const pb::ListChunksRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  pb::ListChunksResponse response;
+  response.set_next_event_sequence(core_.GetState().header().next_chunk_event());
+  core_.GetState().Scan(MakeKey(Table::kChunk, ChunkId::FromProto(request.after()), uint8_t{0}),
+                        GetPrefixEnd(MakeKey(Table::kChunk)), [&](std::string_view key, std::string_view /*value*/) {
+                          *response.add_chunks() =
+                              ChunkId{GetKeyInteger(key, 0), GetKeyInteger(key, 1), GetKeyInteger(key, 2)}.ToProto();
+                          return response.chunks_size() < kMaxBatchSize;
+                        });
+  co_return response;
+}
+
+Task<Result<pb::ReadChunkEventsResponse>> ChunkService::ReadEvents(const CallContext& /*context*/,
+                                                                   const pb::ReadChunkEventsRequest& request) {
+  const ShardState& state = core_.GetState();
+  if (request.sequence() >= state.header().next_chunk_event() &&
+      co_await event_added_.Wait(GetNow() + kLongPollDuration - kEventBatchDelay)) {
+    co_await Sleep(kEventBatchDelay);
+  }
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+
+  pb::ReadChunkEventsResponse response;
+  if (request.sequence() < state.header().first_chunk_event() ||
+      request.sequence() > state.header().next_chunk_event()) {
+    response.set_is_trimmed(true);
+    response.set_next_sequence(state.header().next_chunk_event());
+    co_return response;
+  }
+  state.Scan(MakeKey(Table::kChunkEvent, request.sequence()), GetPrefixEnd(MakeKey(Table::kChunkEvent)),
+             [&](std::string_view /*key*/, std::string_view value) {
+               *response.add_events() = ParseStored<pb::ChunkEvent>(value);
+               return response.events_size() < kMaxBatchSize;
+             });
+  response.set_next_sequence(request.sequence() + response.events_size());
+  co_return response;
+}
+
+Task<Result<pb::CheckChunksResponse>> ChunkService::CheckChunks(const CallContext& context,
+                                                                const pb::CheckChunksRequest& request) {
+  if (request.fence()) {
+    if (context.role != kDataRole) co_return Status(pb::NOT_PERMITTED, "only a data node may fence chunks");
+    pb::Command command;
+    for (const pb::ChunkId& chunk : request.chunks()) {
+      if (CanFenceChunk(core_.GetState(), ChunkId::FromProto(chunk)))
+        *command.mutable_fence_chunks()->add_chunks() = chunk;
+    }
+    if (command.has_fence_chunks()) FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));
+  }
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  pb::CheckChunksResponse response;
+  for (const pb::ChunkId& chunk : request.chunks()) {
+    response.add_verdicts(GetChunkVerdict(core_.GetState(), ChunkId::FromProto(chunk)));
+  }
+  co_return response;
+}
+
+Task<> ChunkService::TrimEvents() {
+  while (true) {
+    const pb::ShardHeader& header = core_.GetState().header();
+    if (header.next_chunk_event() - header.first_chunk_event() >= kRetainedEventCount + kEventsPerTrim) {
+      pb::Command command;
+      command.set_trim_chunk_events(header.first_chunk_event() + kEventsPerTrim);
+      if ((co_await core_.Execute(std::move(command))).ok()) continue;
+    }
+    co_await event_added_.Wait();
+  }
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "meta/server/leader_core.h"
+
+namespace firn::meta {
+
+// Tells data nodes which chunks they must keep and which they may delete.
+class ChunkService {
+ public:
+  explicit ChunkService(LeaderCore& core);
+
+  void HandleEffects(const Effects& effects);
+
+  Task<Result<pb::ListChunksResponse>> ListChunks(const CallContext& context, const pb::ListChunksRequest& request);
+  Task<Result<pb::ReadChunkEventsResponse>> ReadEvents(const CallContext& context,
+                                                       const pb::ReadChunkEventsRequest& request);
+  Task<Result<pb::CheckChunksResponse>> CheckChunks(const CallContext& context, const pb::CheckChunksRequest& request);
+
+ private:
+  Task<> TrimEvents();
+
+  LeaderCore& core_;
+  Notifier event_added_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::meta

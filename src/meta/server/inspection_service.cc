@@ -1,0 +1,88 @@
+#include "meta/server/inspection_service.h"
+
+#include "meta/hsm/transitions.h"
+
+namespace firn::meta {
+namespace {
+
+constexpr int kRecordsPerPage = 1024;
+
+void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vector<std::string>& errors) {
+  const pb::Attributes& attributes = inode.attributes();
+  uint64_t extent_count = 0;
+  uint64_t previous_end = 0;
+  state.ScanPrefix(MakeKey(Table::kExtent, attributes.fid()), [&](std::string_view /*key*/, std::string_view value) {
+    const auto extent = ParseStored<pb::Extent>(value);
+    if (extent.offset() < previous_end || extent.offset() + extent.length() > attributes.size()) {
+      errors.push_back(fmt::format("the extent at offset {} overlaps another or exceeds the size", extent.offset()));
+    }
+    if (!state.Get(MakeKey(Table::kChunk, ChunkId::FromProto(extent.chunk())))) {
+      errors.push_back(fmt::format("the extent at offset {} has no chunk record", extent.offset()));
+    }
+    previous_end = extent.offset() + extent.length();
+    ++extent_count;
+    return true;
+  });
+  if (extent_count != inode.extent_count()) {
+    errors.push_back(fmt::format("extent_count is {}, but {} extents exist", inode.extent_count(), extent_count));
+  }
+  if (inode.released_length() > attributes.size() || (inode.released_length() != 0 && !attributes.is_released())) {
+    errors.push_back(fmt::format("released_length {} contradicts the size or is_released", inode.released_length()));
+  }
+}
+
+void AddInode(const ShardState& state, Fid fid, pb::Inode inode, pb::ScanShardResponse& response) {
+  inode.mutable_attributes()->set_fid(fid);
+  std::vector<std::string> errors = hsm::FindInconsistencies(state, inode);
+  FindLayoutErrors(state, inode, errors);
+  if (inode.attributes().link_count() == 0 && !state.Get(MakeKey(Table::kOrphan, fid))) {
+    errors.emplace_back("the link count is 0, but there is no orphan record");
+  }
+  pb::ScanShardResponse::Inode& record = *response.add_inodes();
+  *record.mutable_attributes() = inode.attributes();
+  record.mutable_errors()->Add(errors.begin(), errors.end());
+}
+
+}  // namespace
+
+Task<Result<pb::ShardStatus>> InspectionService::GetShardStatus(const CallContext& /*context*/,
+                                                                const pb::Empty& /*request*/) {
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  pb::ShardStatus status;
+  *status.mutable_counters() = core_.GetState().header().counters();
+  status.set_leader(core_.GetEnvironment().node);
+  status.set_pending_transactions(core_.GetIntents().GetIntents().size());
+  core_.GetSessions().ReportStatus(status);
+  co_return status;
+}
+
+// The cursor is the first key of the page.
+Task<Result<pb::ScanShardResponse>> InspectionService::ScanShard(const CallContext& /*context*/,
+                                                                 const pb::ScanShardRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  const ShardState& state = core_.GetState();
+  const std::string begin = request.cursor().empty() ? MakeKey(Table::kInode) : request.cursor();
+  const auto table = static_cast<Table>(begin.front());
+  if (table != Table::kInode && table != Table::kEntry) co_return Status(pb::INVALID_ARGUMENT, "the cursor is invalid");
+
+  pb::ScanShardResponse response;
+  if (table == Table::kInode) response.set_cursor(MakeKey(Table::kEntry));
+  state.Scan(begin, GetPrefixEnd(MakeKey(table)), [&](std::string_view key, std::string_view value) {
+    if (response.inodes_size() + response.entries_size() == kRecordsPerPage) {
+      response.set_cursor(key.data(), key.size());
+      return false;
+    }
+    if (table == Table::kInode) {
+      AddInode(state, GetKeyInteger(key, 0), ParseStored<pb::Inode>(value), response);
+    } else {
+      pb::ScanShardResponse::Entry& entry = *response.add_entries();
+      entry.set_parent(GetKeyInteger(key, 0));
+      *entry.mutable_entry() = ShardState::DecodeEntry(key, value);
+    }
+    return true;
+  });
+  if (response.cursor().empty()) response.set_leaked_temporary_files(hsm::CountLeakedTemporaryFiles(state));
+  co_return response;
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,139 @@
+#include "meta/server/leader_core.h"
+
+#include <algorithm>
+
+#include <absl/cleanup/cleanup.h>
+
+namespace firn::meta {
+namespace {
+
+constexpr Duration kExpiryInterval = 100ms;
+constexpr Duration kRetryInterval = 20ms;
+constexpr Duration kReadLeaseTimeout = 500ms;
+
+// Bounded, so that holding back a transaction is never an edge in a cycle of waits.
+constexpr Duration kMaxYieldDuration = 100ms;
+
+}  // namespace
+
+LeaderCore::LeaderCore(const ShardResources& resources, uint64_t term)
+    : resources_(resources), term_(term), sessions_(term, GetConfig().lease_duration, GetStoredSessions()) {
+  tasks_.Spawn(CreateRootDirectory());
+  tasks_.Spawn(ExpireSessions());
+}
+
+bool LeaderCore::HasRootDirectory() const {
+  return GetShardId() != kFirstShard || GetState().header().last_fid_sequence() != 0;
+}
+
+Task<> LeaderCore::CreateRootDirectory() {
+  pb::Command command;
+  command.mutable_create_root();
+  while (!HasRootDirectory()) {
+    if (!(co_await Execute(command)).ok()) co_await Sleep(kRetryInterval);
+  }
+}
+
+Task<Status> LeaderCore::ConfirmLeadership() {
+  const TimePoint deadline = GetNow() + kReadLeaseTimeout;
+  while (!resources_.replica.HasReadLease()) {
+    FIRN_CO_RETURN_IF_ERROR(co_await resources_.replica.WaitForReadLease(deadline));
+  }
+  co_return Status();
+}
+
+bool LeaderCore::CanServeReads() {
+  return sessions_.IsGracePeriodOver() && HasRootDirectory() && resources_.replica.HasReadLease();
+}
+
+Task<Status> LeaderCore::WaitUntilReadsCanBeServed() {
+  co_await sessions_.WaitForGracePeriod();
+  while (!HasRootDirectory()) co_await Sleep(kRetryInterval);
+  co_return co_await ConfirmLeadership();
+}
+
+Task<Result<pb::CommandResult>> LeaderCore::Execute(pb::Command command) {
+  Result<Applied> applied = co_await Propose(command, GetNow() + kRequestTimeout);
+  if (!applied.ok()) co_return applied.status();
+  co_return std::move(applied->result);
+}
+
+Task<> LeaderCore::WaitForRevocations(pb::Lease lease) {
+  std::vector<std::shared_ptr<PendingChange>> changes;
+  sessions_.GetBarrier().FindChanges(lease, changes);
+  co_await sessions_.WaitForGracePeriod();
+  for (const std::shared_ptr<PendingChange>& change : changes) co_await PendingChange::WaitUntilVisible(change);
+}
+
+Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, TimePoint deadline) {
+  while (true) {
+    command.set_time(GetWallTime());
+    const Result<uint64_t> index = resources_.replica.Propose(command.SerializeAsString());
+    if (!index.ok()) co_return index.status();
+    Applied applied = co_await proposals_[*index].Take();
+    if (applied.result.blocking_intent() == 0) co_return applied;
+    FIRN_CO_RETURN_IF_ERROR(co_await WaitForIntent(applied.result.blocking_intent(), deadline));
+  }
+}
+
+Task<Status> LeaderCore::WaitForIntent(uint64_t index, TimePoint deadline) {
+  const auto intent = GetIntents().GetIntents().find(index);
+  if (intent == GetIntents().GetIntents().end()) co_return Status();
+  const ShardId coordinator = intent->second.transaction().shard();
+  const std::vector<Fid> fids = IntentTable::GetLockedFids(intent->second.steps());
+  awaited_fids_.insert(fids.begin(), fids.end());
+  const absl::Cleanup leave = [&] {
+    for (const Fid fid : fids) awaited_fids_.erase(awaited_fids_.find(fid));
+    intent_waiter_left_.NotifyAll();
+  };
+  if (co_await intent_ends_[index].Wait(deadline)) co_return Status();
+  co_return Status(pb::UNAVAILABLE,
+                   fmt::format("a transaction of shard {} holds an intent on shard {}", coordinator, GetShardId()));
+}
+
+Task<> LeaderCore::YieldToIntentWaiters(const Steps& steps) {
+  const std::vector<Fid> fids = IntentTable::GetLockedFids(steps);
+  const TimePoint deadline = GetNow() + kMaxYieldDuration;
+  while (std::ranges::any_of(fids, [this](Fid fid) { return awaited_fids_.contains(fid); })) {
+    if (!co_await intent_waiter_left_.Wait(deadline)) break;
+  }
+}
+
+SessionTable::Requester LeaderCore::GetRequester(const pb::Command& command) const {
+  SessionTable::Requester requester{.origin = command.prepare().origin()};
+  const auto session = GetStoredSessions().GetSessions().find(command.mutate().session_id());
+  if (session != GetStoredSessions().GetSessions().end()) {
+    requester.origin.set_client_id(session->second.record.client_id());
+    requester.origin.set_request_id(command.mutate().request_id());
+    requester.session_id = session->first;
+  }
+  return requester;
+}
+
+void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, ShardStateMachine::Outcome& outcome) {
+  if (command.has_open_session()) sessions_.AddSession(index, GetStoredSessions().GetSessions().at(index).record);
+  if (command.has_close_session()) sessions_.RemoveSession(command.close_session());
+  if (command.has_finish_intent()) intent_ends_.erase(command.finish_intent().index());
+
+  const std::vector<pb::Lease> read =
+      sessions_.GetBarrier().IsEmpty() ? std::vector<pb::Lease>() : GetReadLeases(command);
+  std::shared_ptr<PendingChange> change = sessions_.Revoke(outcome.effects.changed_leases, read, GetRequester(command));
+  if (auto proposal = proposals_.extract(index)) {
+    proposal.mapped().Set({index, std::move(outcome.result), std::move(change)});
+  }
+}
+
+Task<> LeaderCore::ExpireSessions() {
+  while (true) {
+    co_await Sleep(kExpiryInterval);
+    for (const uint64_t session_id : sessions_.Expire()) tasks_.Spawn(CloseSession(session_id));
+  }
+}
+
+Task<> LeaderCore::CloseSession(uint64_t session_id) {
+  pb::Command command;
+  command.set_close_session(session_id);
+  while (!(co_await Execute(command)).ok()) co_await Sleep(kRetryInterval);
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "io/task_scope.h"
+#include "meta/leader_context.h"
+#include "meta/lease/session_table.h"
+#include "meta/state_machine.h"
+#include "raft/replica.h"
+
+namespace firn::meta {
+
+// What a shard lends to its leader for one term.
+struct ShardResources {
+  const Environment& environment;
+  Network& network;
+  ShardRouter& router;
+  raft::Replica& replica;
+  const ShardStateMachine& state_machine;
+};
+
+// Connects the log to the leader's soft state: proposes commands, revokes leases as they are applied, and decides when
+// a reply may be sent.
+class LeaderCore final : public LeaderContext {
+ public:
+  struct Applied {
+    uint64_t index = 0;
+    pb::CommandResult result;
+    std::shared_ptr<PendingChange> change;  // Null if no cache contradicts the result.
+  };
+
+  LeaderCore(const ShardResources& resources, uint64_t term);
+
+  const ClusterConfig& GetConfig() const override { return resources_.environment.config; }
+  Network& GetNetwork() override { return resources_.network; }
+  ShardRouter& GetRouter() override { return resources_.router; }
+  uint64_t GetTerm() const override { return term_; }
+  const ShardState& GetState() const override { return resources_.state_machine.GetState(); }
+  Task<Status> ConfirmLeadership() override;
+  Task<Result<pb::CommandResult>> Execute(pb::Command command) override;
+  Task<> WaitForRevocations(pb::Lease lease) override;
+
+  const Environment& GetEnvironment() const { return resources_.environment; }
+  ShardId GetShardId() const { return GetState().shard(); }
+  const IntentTable& GetIntents() const { return resources_.state_machine.GetIntents(); }
+  const SessionStore& GetStoredSessions() const { return resources_.state_machine.GetSessions(); }
+  SessionTable& GetSessions() { return sessions_; }
+  uint64_t GetAppliedIndex() const { return resources_.replica.GetAppliedIndex(); }
+
+  // Whether a read may be answered now. Unlike ConfirmLeadership, it also requires the end of the grace period.
+  bool CanServeReads();
+  Task<Status> WaitUntilReadsCanBeServed();
+
+  // Proposes `command` and waits until it is applied. If it meets an intent, waits for that intent to end and
+  // proposes it again, until `deadline`. After an error the command has had no effect and will have none.
+  Task<Result<Applied>> Propose(pb::Command& command, TimePoint deadline);
+
+  // Waits until the intent `index` has ended. While anything waits for an intent on `fid`, new transactions on `fid`
+  // are held back, so that a stream of them cannot starve the waiter.
+  Task<Status> WaitForIntent(uint64_t index, TimePoint deadline);
+  Task<> YieldToIntentWaiters(const Steps& steps);
+
+  SessionTable::Requester GetRequester(const pb::Command& command) const;
+  void HandleApplied(uint64_t index, const pb::Command& command, ShardStateMachine::Outcome& outcome);
+
+ private:
+  bool HasRootDirectory() const;
+  Task<> CreateRootDirectory();
+  Task<> ExpireSessions();
+  Task<> CloseSession(uint64_t session_id);
+
+  const ShardResources resources_;
+  const uint64_t term_;
+  SessionTable sessions_;
+  std::map<uint64_t, Future<Applied>> proposals_;  // By log index.
+  std::map<uint64_t, Notifier> intent_ends_;       // By intent.
+  absl::btree_multiset<Fid> awaited_fids_;
+  Notifier intent_waiter_left_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::meta

@@ -1,0 +1,180 @@
+#include "meta/server/mutation_service.h"
+
+#include <algorithm>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/mutation_routing.h"
+
+namespace firn::meta {
+namespace {
+
+// The kernel reports a close some time after close(2) has returned, so a release waits this long for open files.
+constexpr Duration kCloseTimeout = 700ms;
+constexpr Duration kHandleQueryInterval = 250ms;
+
+// With less free space, changes that add records are refused, so that removals and compaction can still be written.
+constexpr uint64_t kMaxDiskReserve = 256 * kMiB;
+constexpr Duration kDiskSpaceInterval = 1s;
+
+bool AddsRecords(const pb::Mutation& mutation) {
+  return mutation.has_create() || mutation.has_link() || mutation.has_commit_write();
+}
+
+}  // namespace
+
+MutationService::MutationService(LeaderCore& core, TransactionCoordinator& transactions, hsm::Coordinator& coordinator)
+    : core_(core), transactions_(transactions), coordinator_(coordinator) {
+  tasks_.Spawn(WatchDiskSpace());
+}
+
+Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*context*/, pb::MutateRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(ValidateRequest(request));
+  SessionTable& sessions = core_.GetSessions();
+  sessions.Touch(request.session());  // Whether the session still exists is decided in the log.
+  const uint64_t session_id = request.session().session_id();
+  const uint64_t handle_sequence = request.mutation().create().handle_sequence();
+
+  pb::Command command;
+  pb::MutateCommand& mutate = *command.mutable_mutate();
+  mutate.set_session_id(session_id);
+  mutate.set_request_id(request.request_id());
+  mutate.set_lowest_live_request_id(request.lowest_live_request_id());
+  mutate.set_allocated_caller(request.release_caller());
+  mutate.set_allocated_mutation(request.release_mutation());
+  Result<LeaderCore::Applied> applied = co_await Execute(command);
+  if (!applied.ok()) co_return applied.status();
+
+  pb::MutateResponse& response = *applied->result.mutable_mutate();
+  if (handle_sequence != 0 && response.has_attributes() && sessions.HasSession(session_id)) {
+    sessions.GetHandles().Open(session_id, response.attributes().fid(), handle_sequence);
+  }
+  if (!sessions.IsGracePeriodOver()) co_await sessions.WaitForGracePeriod();
+  if (applied->change) co_await PendingChange::WaitUntilReplyIsSafe(applied->change);
+  if (applied->result.error() != pb::OK) co_return applied->result.error();
+  if (applied->change) sessions.AddOwnRevocations(session_id, request.request_id(), response);
+  response.set_write_epoch(core_.GetAppliedIndex());
+  response.set_term(core_.GetTerm());
+  co_return std::move(response);
+}
+
+Status MutationService::ValidateRequest(const pb::MutateRequest& request) const {
+  const pb::Mutation& mutation = request.mutation();
+  const auto is_local = [this](const pb::HsmFile& file) { return GetShard(file.fid()) == core_.GetShardId(); };
+  if (GetHomeShard(mutation) != core_.GetShardId() || !std::ranges::all_of(mutation.hsm().files(), is_local)) {
+    return {pb::INVALID_ARGUMENT, fmt::format("the mutation does not belong to shard {}", core_.GetShardId())};
+  }
+  if (request.request_id() == 0 || request.lowest_live_request_id() > request.request_id()) {
+    return {pb::INVALID_ARGUMENT, fmt::format("request_id {} is 0 or below lowest_live_request_id {}",
+                                              request.request_id(), request.lowest_live_request_id())};
+  }
+  if (std::max(mutation.hsm().files_size(), mutation.remove_batch().entries_size()) > kMaxBatchSize) {
+    return {pb::INVALID_ARGUMENT, fmt::format("the batch has more than {} items", kMaxBatchSize)};
+  }
+  return {};
+}
+
+Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command) {
+  pb::MutateCommand& mutate = *command.mutable_mutate();
+  const pb::Mutation& mutation = mutate.mutation();
+  if (mutation.has_hsm() && mutation.hsm().verb() == pb::HSM_RELEASE) {
+    co_return co_await RunOneAttemptAtATime(command, ExecuteRelease(command));
+  }
+
+  // Even an error goes through the log, because an earlier attempt of this request may have succeeded.
+  if (is_disk_nearly_full_ && AddsRecords(mutation)) mutate.set_error(pb::NO_SPACE);
+  if (mutation.has_create() || mutation.has_link() || mutation.has_remove() || mutation.has_rename()) {
+    Result<Plan> plan = MakePlan(mutate);
+    mutate.clear_mutation();
+    if (plan.ok()) {
+      *mutate.mutable_steps() = std::move(plan->steps);
+      if (plan->facts.error() != pb::OK) *mutate.mutable_facts() = std::move(plan->facts);
+    } else {
+      mutate.set_error(plan.code());
+    }
+    if (mutate.error() == pb::OK && transactions_.NeedsTransaction(mutate.steps())) {
+      co_return co_await RunOneAttemptAtATime(command, transactions_.Run(command));
+    }
+  }
+  co_return co_await core_.Propose(command, GetNow() + kRequestTimeout);
+}
+
+Result<Plan> MutationService::MakePlan(const pb::MutateCommand& command) const {
+  const pb::Mutation& mutation = command.mutation();
+  Result<Plan> plan = pb::INVALID_ARGUMENT;
+  if (mutation.has_create()) plan = PlanCreate(core_.GetState(), command.caller(), mutation.create(), GetWallTime());
+  if (mutation.has_link()) plan = PlanLink(mutation.link());
+  if (mutation.has_remove()) plan = PlanRemove(mutation.remove().parent(), mutation.remove().entry());
+  if (mutation.has_rename()) plan = PlanRename(mutation.rename());
+  const auto has_shard = [this](const pb::Step& step) { return core_.GetRouter().HasShard(GetStepShard(step)); };
+  if (plan.ok() && !std::ranges::all_of(plan->steps, has_shard)) return pb::INVALID_ARGUMENT;
+  return plan;
+}
+
+Task<Result<LeaderCore::Applied>> MutationService::RunOneAttemptAtATime(pb::Command& command,
+                                                                        Task<Result<LeaderCore::Applied>> attempt) {
+  const RequestKey key(command.mutate().session_id(), command.mutate().request_id());
+  const TimePoint deadline = GetNow() + kRequestTimeout;
+  while (running_attempts_.contains(key)) {
+    if (!co_await running_attempts_[key].Wait(deadline)) co_return pb::UNAVAILABLE;
+  }
+  if (core_.GetStoredSessions().FindEarlierResult(key.first, key.second)) {
+    // The entry only replays that result, and the error keeps it from ever being executed without its checks.
+    command.mutable_mutate()->set_error(pb::SESSION_EXPIRED);
+    co_return co_await core_.Propose(command, deadline);
+  }
+  running_attempts_.try_emplace(key);
+  const absl::Cleanup end_attempt = [&] { running_attempts_.erase(key); };
+  co_return co_await attempt;
+}
+
+Task<Result<LeaderCore::Applied>> MutationService::ExecuteRelease(pb::Command& command) {
+  pb::MutateCommand& mutate = *command.mutable_mutate();
+  const pb::Hsm& request = mutate.mutation().hsm();
+  const bool are_handles_known = co_await core_.GetSessions().WaitUntilHandlesAreKnown(GetNow() + kRequestTimeout / 2);
+  std::vector<pb::ReleaseCheck> checks = co_await coordinator_.ConfirmArchiveCopies(request);
+  co_await WaitUntilClosed(request, checks);
+
+  HandleTable& handles = core_.GetSessions().GetHandles();
+  for (int index = 0; index < request.files_size(); ++index) {
+    const Fid fid = request.files(index).fid();
+    if (checks[index].error() == pb::OK && handles.IsOpen(fid)) checks[index].set_error(pb::BUSY);
+    if (checks[index].error() == pb::OK && !are_handles_known) checks[index].set_error(pb::UNAVAILABLE);
+    *mutate.add_release_checks() = std::move(checks[index]);
+    handles.Reserve(fid);
+  }
+  const absl::Cleanup unreserve = [&] {
+    for (const pb::HsmFile& file : request.files()) handles.Unreserve(file.fid());
+  };
+  co_return co_await core_.Propose(command, kNoDeadline);
+}
+
+Task<> MutationService::WaitUntilClosed(const pb::Hsm& request, const std::vector<pb::ReleaseCheck>& checks) {
+  SessionTable& sessions = core_.GetSessions();
+  std::vector<Fid> open_fids;
+  for (int index = 0; index < request.files_size(); ++index) {
+    if (checks[index].error() == pb::OK) open_fids.push_back(request.files(index).fid());
+  }
+  const TimePoint deadline = GetNow() + kCloseTimeout;
+  TimePoint next_query_time = GetNow();
+  while (true) {
+    std::erase_if(open_fids, [&sessions](Fid fid) { return !sessions.GetHandles().IsOpen(fid); });
+    if (open_fids.empty() || GetNow() >= deadline) co_return;
+    if (GetNow() >= next_query_time) {
+      for (const Fid fid : open_fids) sessions.QueryHandles(fid);
+      next_query_time = GetNow() + kHandleQueryInterval;
+    }
+    co_await sessions.GetHandles().GetChangeNotifier().Wait(std::min(deadline, next_query_time));
+  }
+}
+
+Task<> MutationService::WatchDiskSpace() {
+  while (true) {
+    if (const Result<DiskSpace> space = co_await core_.GetEnvironment().disk->GetSpace(); space.ok()) {
+      is_disk_nearly_full_ = space->available_bytes < std::min(kMaxDiskReserve, space->total_bytes / 10);
+    }
+    co_await Sleep(kDiskSpaceInterval);
+  }
+}
+
+}  // namespace firn::meta

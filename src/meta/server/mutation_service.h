@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "meta/hsm/coordinator.h"
+#include "meta/namespace/plan.h"
+#include "meta/server/transaction_coordinator.h"
+
+namespace firn::meta {
+
+// Turns a client's mutation into a log entry or a transaction, and answers once no cache contradicts the result.
+class MutationService {
+ public:
+  MutationService(LeaderCore& core, TransactionCoordinator& transactions, hsm::Coordinator& coordinator);
+
+  Task<Result<pb::MutateResponse>> Mutate(const CallContext& context, pb::MutateRequest& request);
+
+ private:
+  using RequestKey = std::pair<uint64_t, uint64_t>;  // Session id and request id.
+
+  Status ValidateRequest(const pb::MutateRequest& request) const;
+  Task<Result<LeaderCore::Applied>> Execute(pb::Command& command);
+  Result<Plan> MakePlan(const pb::MutateCommand& command) const;
+
+  // For work that precedes the log entry: a transaction, or the checks of a release. A client repeats a slow request,
+  // and the repeat should wait for the result instead of doing that work again.
+  Task<Result<LeaderCore::Applied>> RunOneAttemptAtATime(pb::Command& command,
+                                                         Task<Result<LeaderCore::Applied>> attempt);
+  Task<Result<LeaderCore::Applied>> ExecuteRelease(pb::Command& command);
+  Task<> WaitUntilClosed(const pb::Hsm& request, const std::vector<pb::ReleaseCheck>& checks);
+
+  Task<> WatchDiskSpace();
+
+  LeaderCore& core_;
+  TransactionCoordinator& transactions_;
+  hsm::Coordinator& coordinator_;
+  std::map<RequestKey, Notifier> running_attempts_;
+  bool is_disk_nearly_full_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::meta

@@ -1,0 +1,60 @@
+#include "meta/server/orphan_collector.h"
+
+namespace firn::meta {
+namespace {
+
+constexpr Duration kCollectionInterval = 100ms;
+
+// A lost or overtaken close leaves a handle that only a query removes.
+constexpr Duration kHandleQueryInterval = 3s;
+
+// Keeps one entry's apply time near a millisecond.
+constexpr int kOrphansPerEntry = 128;
+
+}  // namespace
+
+OrphanCollector::OrphanCollector(LeaderCore& core) : core_(core) {
+  core_.GetState().ScanPrefix(MakeKey(Table::kOrphan), [this](std::string_view key, std::string_view /*value*/) {
+    orphans_.insert(GetKeyInteger(key, 0));
+    return true;
+  });
+  tasks_.Spawn(Run());
+}
+
+void OrphanCollector::HandleEffects(const Effects& effects) {
+  if (effects.new_orphans.empty()) return;
+  orphans_.insert(effects.new_orphans.begin(), effects.new_orphans.end());
+  orphan_added_.NotifyAll();
+}
+
+Task<> OrphanCollector::Run() {
+  SessionTable& sessions = core_.GetSessions();
+  co_await sessions.WaitUntilHandlesAreKnown(kNoDeadline);
+  TimePoint next_query_time = GetNow() + kHandleQueryInterval;
+  while (true) {
+    if (orphans_.empty()) co_await orphan_added_.Wait();
+    co_await Sleep(kCollectionInterval);
+    co_await CollectClosedOrphans();
+    if (GetNow() < next_query_time) continue;
+    for (const Fid fid : orphans_) sessions.QueryHandles(fid);
+    next_query_time = GetNow() + kHandleQueryInterval;
+  }
+}
+
+// An orphan without a handle cannot be opened again, so the check still holds when the entry is applied.
+Task<> OrphanCollector::CollectClosedOrphans() {
+  for (Fid cursor = 0;;) {
+    pb::Command command;
+    pb::FidList& batch = *command.mutable_collect_orphans();
+    for (auto orphan = orphans_.upper_bound(cursor); orphan != orphans_.end() && batch.fids_size() < kOrphansPerEntry;
+         ++orphan) {
+      cursor = *orphan;
+      if (!core_.GetSessions().GetHandles().IsOpen(cursor)) batch.add_fids(cursor);
+    }
+    if (batch.fids().empty() || !(co_await core_.Propose(command, kNoDeadline)).ok()) co_return;
+    for (const Fid fid : batch.fids()) orphans_.erase(fid);
+    if (batch.fids_size() < kOrphansPerEntry) co_return;
+  }
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,173 @@
+#include "meta/server/read_service.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "common/permissions.h"
+#include "meta/namespace/plan.h"
+#include "meta/state/layout.h"
+#include "meta/state/lease_keys.h"
+
+namespace firn::meta {
+
+template <typename Request, typename Response>
+Task<Result<Response>> ReadService::Serve(const Request& request,
+                                          Status (ReadService::*build)(const Request&, Footprint&, Response&) const) {
+  SessionTable& sessions = core_.GetSessions();
+  const uint64_t session_id = request.session().session_id();
+  const TimePoint deadline = GetNow() + kRequestTimeout;
+  Response response;
+  Footprint footprint;
+  Status status;
+  while (true) {
+    if (!core_.CanServeReads()) FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitUntilReadsCanBeServed());
+    if (session_id != 0 && !sessions.Touch(request.session())) co_return pb::SESSION_EXPIRED;
+    status = (this->*build)(request, footprint, response);
+    if (const uint64_t intent = FindBlockingIntent(footprint); intent != 0) {
+      FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitForIntent(intent, deadline));
+    } else if (sessions.GetHandles().IsReserved(footprint.opened_handle.fid())) {
+      if (!co_await sessions.GetHandles().GetChangeNotifier().Wait(deadline)) co_return pb::UNAVAILABLE;
+    } else {
+      break;
+    }
+    response.Clear();
+    footprint = {};
+  }
+
+  if (status.ok() && session_id != 0) {
+    const pb::Handle& handle = footprint.opened_handle;
+    if (handle.fid() != 0) sessions.GetHandles().Open(session_id, handle.fid(), handle.sequence());
+    GrantLeases(request.session(), footprint, *response.mutable_grant());
+  }
+  std::vector<std::shared_ptr<PendingChange>> changes;
+  for (const pb::Lease& lease : footprint.read) sessions.GetBarrier().FindChanges(lease, changes);
+  for (const std::shared_ptr<PendingChange>& change : changes) co_await PendingChange::WaitUntilVisible(change);
+  if (!status.ok()) co_return status;
+  co_return response;
+}
+
+Task<Result<pb::LookupResponse>> ReadService::Lookup(const CallContext& /*context*/, const pb::LookupRequest& request) {
+  return Serve(request, &ReadService::BuildLookup);
+}
+
+Task<Result<pb::GetInodeResponse>> ReadService::GetInode(const CallContext& /*context*/,
+                                                         const pb::GetInodeRequest& request) {
+  return Serve(request, &ReadService::BuildInode);
+}
+
+Task<Result<pb::ReadDirectoryResponse>> ReadService::ReadDirectory(const CallContext& /*context*/,
+                                                                   const pb::ReadDirectoryRequest& request) {
+  return Serve(request, &ReadService::BuildListing);
+}
+
+uint64_t ReadService::FindBlockingIntent(const Footprint& footprint) const {
+  for (const pb::Lease& lease : footprint.read) {
+    if (const uint64_t intent = core_.GetIntents().FindOverlap(lease); intent != 0) return intent;
+  }
+  return 0;
+}
+
+void ReadService::GrantLeases(const pb::SessionHeader& header, Footprint& footprint, pb::LeaseGrant& grant) {
+  std::erase_if(footprint.offered,
+                [this](const pb::Lease& lease) { return core_.GetIntents().FindOverlap(lease) != 0; });
+  core_.GetSessions().Grant(header, footprint.offered, grant);
+}
+
+Result<pb::Attributes> ReadService::ReadDirectoryInode(Fid fid, const pb::Credentials& caller,
+                                                       uint32_t access_bits) const {
+  std::optional<pb::Inode> inode = core_.GetState().GetInode(fid);
+  if (!inode) return pb::STALE;
+  if (!S_ISDIR(inode->attributes().mode())) return pb::NOT_DIRECTORY;
+  if (!HasAccess(caller, inode->attributes(), access_bits)) return pb::ACCESS_DENIED;
+  return std::move(*inode->mutable_attributes());
+}
+
+Status ReadService::BuildLookup(const pb::LookupRequest& request, Footprint& footprint,
+                                pb::LookupResponse& response) const {
+  footprint.ReadAndOffer(MakeInodeLease(request.parent(), pb::LEASE_PERM));
+  const Result<pb::Attributes> parent = ReadDirectoryInode(request.parent(), request.caller(), kExecuteAccess);
+  FIRN_RETURN_IF_ERROR(parent);
+  FIRN_RETURN_IF_ERROR(ValidateName(request.name()));
+  pb::Attributes& permissions = *response.mutable_parent_permissions();
+  permissions.set_fid(parent->fid());
+  permissions.set_mode(parent->mode());
+  permissions.set_uid(parent->uid());
+  permissions.set_gid(parent->gid());
+
+  const pb::Lease name_lease = MakeNameLease(request.parent(), request.name());
+  std::optional<pb::DirectoryEntry> entry = core_.GetState().GetEntry(request.parent(), request.name());
+  if (!entry) {
+    footprint.read.push_back(name_lease);
+    footprint.offered.push_back(MakeInodeLease(request.parent(), pb::LEASE_LIST));
+    return {};
+  }
+  footprint.ReadAndOffer(name_lease);
+  if (GetShard(entry->fid()) == core_.GetShardId()) {
+    footprint.ReadAndOffer(MakeInodeLease(entry->fid(), kStatBits));
+    if (std::optional<pb::Inode> inode = core_.GetState().GetInode(entry->fid())) {
+      response.set_allocated_attributes(inode->release_attributes());
+    }
+  }
+  *response.mutable_entry() = std::move(*entry);
+  return {};
+}
+
+Status ReadService::BuildInode(const pb::GetInodeRequest& request, Footprint& footprint,
+                               pb::GetInodeResponse& response) const {
+  const uint32_t layout_bit = request.has_layout_offset() ? pb::LEASE_LAYOUT : pb::LEASE_NONE;
+  footprint.ReadAndOffer(MakeInodeLease(request.fid(), kStatBits | layout_bit));
+  std::optional<pb::Inode> inode = core_.GetState().GetInode(request.fid());
+  if (!inode) return pb::STALE;
+
+  if (request.handle_sequence() != 0) {
+    const bool is_orphan = inode->attributes().link_count() == 0;
+    if (is_orphan && !core_.GetSessions().GetHandles().IsOpenBy(request.session().session_id(), request.fid())) {
+      return pb::STALE;
+    }
+    if (!HasAccess(request.caller(), inode->attributes(), request.access_bits())) return pb::ACCESS_DENIED;
+    footprint.opened_handle.set_fid(request.fid());
+    footprint.opened_handle.set_sequence(request.handle_sequence());
+  }
+  if (request.has_layout_offset()) {
+    *response.mutable_layout() = ReadLayout(core_.GetState(), *inode, request.layout_offset(), kMaxBatchSize);
+  }
+  response.set_allocated_attributes(inode->release_attributes());
+  if (!inode->symlink_target().empty()) response.set_symlink_target(inode->symlink_target());
+  response.set_write_epoch(core_.GetAppliedIndex());
+  response.set_term(core_.GetTerm());
+  return {};
+}
+
+Status ReadService::BuildListing(const pb::ReadDirectoryRequest& request, Footprint& footprint,
+                                 pb::ReadDirectoryResponse& response) const {
+  footprint.ReadAndOffer(MakeInodeLease(request.fid(), pb::LEASE_PERM));
+  Result<pb::Attributes> directory = ReadDirectoryInode(request.fid(), request.caller(), kReadAccess);
+  FIRN_RETURN_IF_ERROR(directory);
+  footprint.ReadAndOffer(MakeInodeLease(request.fid(), pb::LEASE_LIST));
+
+  const int limit = request.limit() == 0 ? kMaxBatchSize : std::min<uint32_t>(request.limit(), kMaxBatchSize);
+  response.set_is_last_page(true);
+  core_.GetState().ScanEntries(request.fid(), request.after_name(), [&](pb::DirectoryEntry& entry) {
+    response.set_is_last_page(response.entries_size() < limit);
+    if (response.is_last_page()) *response.add_entries() = std::move(entry);
+    return response.is_last_page();
+  });
+
+  if (request.include_attributes() && HasAccess(request.caller(), *directory, kExecuteAccess)) {
+    for (const pb::DirectoryEntry& entry : response.entries()) {
+      if (GetShard(entry.fid()) != core_.GetShardId()) continue;
+      // A child with an intent is left out, so that a listing does not wait for the transactions in its subdirectories.
+      const pb::Lease inode_lease = MakeInodeLease(entry.fid(), kStatBits);
+      std::optional<pb::Inode> inode = core_.GetState().GetInode(entry.fid());
+      if (!inode || core_.GetIntents().FindOverlap(inode_lease) != 0) continue;
+      footprint.offered.push_back(MakeNameLease(request.fid(), entry.name()));
+      footprint.ReadAndOffer(inode_lease);
+      response.mutable_attributes()->AddAllocated(inode->release_attributes());
+    }
+  }
+  *response.mutable_directory() = std::move(*directory);
+  return {};
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,30 @@
+#include "meta/server/session_service.h"
+
+namespace firn::meta {
+
+Task<Result<pb::OpenSessionResponse>> SessionService::Open(const CallContext& /*context*/,
+                                                           const pb::OpenSessionRequest& request) {
+  pb::Command command;
+  *command.mutable_open_session() = request;
+  const Result<LeaderCore::Applied> applied = co_await core_.Propose(command, kNoDeadline);
+  if (!applied.ok()) co_return applied.status();
+  pb::OpenSessionResponse response;
+  response.set_session_id(applied->index);
+  response.set_term(core_.GetTerm());
+  co_return response;
+}
+
+Task<Result<pb::Empty>> SessionService::Close(const CallContext& /*context*/, const pb::CloseSessionRequest& request) {
+  pb::Command command;
+  command.set_close_session(request.session_id());
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));
+  co_return pb::Empty();
+}
+
+Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& /*context*/, const pb::PollRequest& request) {
+  // A deposed leader must not call a newer session expired, or make its client attach to an older term.
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  co_return co_await core_.GetSessions().Poll(request);
+}
+
+}  // namespace firn::meta

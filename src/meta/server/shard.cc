@@ -1,0 +1,74 @@
+#include "meta/server/shard.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/placement.h"
+
+namespace firn::meta {
+
+Task<Result<std::unique_ptr<Shard>>> Shard::Start(const Environment& environment, Network& network, ShardRouter& router,
+                                                  raft::Host& host, ShardId id) {
+  Result<std::unique_ptr<KeyValueStore>> store =
+      co_await environment.disk->OpenStore(fmt::format("shard-{}", id), {.has_own_log = false});
+  FIRN_CO_RETURN_IF_ERROR(store);
+  auto shard = std::make_unique<Shard>(environment, network, router, id, std::move(*store));
+  FIRN_CO_RETURN_IF_ERROR(shard->CheckFormatVersion());
+
+  Result<std::unique_ptr<raft::Replica>> replica =
+      co_await host.StartReplica({.group = id,
+                                  .initial_voters = GetShardReplicas(environment.config, id),
+                                  .store = shard->store_.get(),
+                                  .state_machine = shard.get()});
+  FIRN_CO_RETURN_IF_ERROR(replica);
+  shard->replica_ = std::move(*replica);
+  // Only now is the store whole: the replica may have discarded a partly installed checkpoint.
+  shard->Reload();
+  co_return shard;
+}
+
+Shard::Shard(const Environment& environment, Network& network, ShardRouter& router, ShardId id,
+             std::unique_ptr<KeyValueStore> store)
+    : environment_(environment),
+      network_(network),
+      router_(router),
+      store_(std::move(store)),
+      state_machine_(id, *store_) {}
+
+Status Shard::CheckFormatVersion() const {
+  const ShardState& state = state_machine_.GetState();
+  if (state.header().format_version() == kShardFormatVersion) return {};
+  return {pb::NOT_SUPPORTED, fmt::format("shard {} has format version {}; this program reads version {}", state.shard(),
+                                         state.header().format_version(), kShardFormatVersion)};
+}
+
+Result<Leader*> Shard::GetLeader() {
+  if (leader_) return leader_.get();
+  return Status(pb::NOT_LEADER, {}, replica_->GetLeaderHint());
+}
+
+void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& batch) {
+  auto command = ParseStored<pb::Command>(command_bytes);
+  ShardStateMachine::Outcome outcome = state_machine_.Apply(index, command, batch);
+  if (!leader_) return;
+  leader_->core.HandleApplied(index, command, outcome);
+  if (!outcome.effects.changed_actions.empty()) leader_->coordinator->HandleEffects(outcome.effects);
+  leader_->orphans.HandleEffects(outcome.effects);
+  leader_->chunks.HandleEffects(outcome.effects);
+}
+
+void Shard::Reload() {
+  state_machine_.Reload();
+  if (const Status status = CheckFormatVersion(); !status.ok()) AbortProcess(status.message());
+}
+
+void Shard::StartLeading(uint64_t term) {
+  spdlog::info("shard {}: leading in term {}", state_machine_.GetState().shard(), term);
+  leader_ = std::make_unique<Leader>(ShardResources{environment_, network_, router_, *replica_, state_machine_}, term);
+}
+
+void Shard::StopLeading() {
+  spdlog::info("shard {}: no longer leading", state_machine_.GetState().shard());
+  leader_.reset();
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+
+#include "meta/server/chunk_service.h"
+#include "meta/server/inspection_service.h"
+#include "meta/server/mutation_service.h"
+#include "meta/server/orphan_collector.h"
+#include "meta/server/read_service.h"
+#include "meta/server/session_service.h"
+#include "meta/server/transaction_participant.h"
+
+namespace firn::meta {
+
+// Everything that exists only while this node leads a shard. Each member uses only the ones above it.
+struct Leader {
+  Leader(const ShardResources& resources, uint64_t term) : core(resources, term) {}
+
+  LeaderCore core;
+  std::unique_ptr<hsm::Coordinator> coordinator = hsm::Coordinator::Create(core);
+  TransactionCoordinator transactions{core};
+  TransactionParticipant participant{core};
+  SessionService sessions{core};
+  ReadService reads{core};
+  MutationService mutations{core, transactions, *coordinator};
+  OrphanCollector orphans{core};
+  ChunkService chunks{core};
+  InspectionService inspection{core};
+  TaskScope request_tasks;
+};
+
+// This node's replica of one shard.
+class Shard final : public raft::StateMachine {
+ public:
+  // Runs on the shard's lane.
+  static Task<Result<std::unique_ptr<Shard>>> Start(const Environment& environment, Network& network,
+                                                    ShardRouter& router, raft::Host& host, ShardId id);
+
+  Shard(const Environment& environment, Network& network, ShardRouter& router, ShardId id,
+        std::unique_ptr<KeyValueStore> store);
+
+  // Fails with NOT_LEADER.
+  Result<Leader*> GetLeader();
+  pb::ReplicaStatus GetStatus() const { return replica_->GetStatus(); }
+
+  void Apply(uint64_t index, std::string_view command_bytes, WriteBatch& batch) override;
+  void Reload() override;
+  void StartLeading(uint64_t term) override;
+  void StopLeading() override;
+
+ private:
+  Status CheckFormatVersion() const;
+
+  const Environment& environment_;
+  Network& network_;
+  ShardRouter& router_;
+  const std::unique_ptr<KeyValueStore> store_;
+  ShardStateMachine state_machine_;
+  std::unique_ptr<raft::Replica> replica_;
+  std::unique_ptr<Leader> leader_;
+};
+
+}  // namespace firn::meta

@@ -1,0 +1,174 @@
+#include "meta/server/transaction_coordinator.h"
+
+#include <algorithm>
+#include <map>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "cluster/meta_methods.h"
+#include "meta/txn/methods.h"
+
+namespace firn::meta {
+namespace {
+
+// Long enough for a participant's failover or a dead client's lease. Short enough that the intents of a transaction
+// that cannot finish do not use up the timeouts of the requests behind them.
+constexpr Duration kTransactionTimeout = kRequestTimeout / 2;
+constexpr Duration kForgetInterval = 100ms;
+
+bool IsDirectoryMove(const pb::Step& step) { return step.change_links().new_parent() != 0; }
+
+}  // namespace
+
+TransactionCoordinator::TransactionCoordinator(LeaderCore& core) : core_(core) {
+  std::vector<pb::Decision> decisions;
+  core_.GetState().ScanPrefix(MakeKey(Table::kDecision), [&](std::string_view /*key*/, std::string_view value) {
+    decisions.push_back(ParseStored<pb::Decision>(value));
+    return true;
+  });
+  for (pb::Decision& decision : decisions) tasks_.Spawn(Commit(std::move(decision), nullptr));
+  tasks_.Spawn(ForgetDecisions());
+}
+
+bool TransactionCoordinator::NeedsTransaction(const Steps& steps) const {
+  return std::ranges::any_of(steps, [this](const pb::Step& step) {
+    return GetStepShard(step) != core_.GetShardId() || IsDirectoryMove(step);
+  });
+}
+
+Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& command) {
+  pb::MutateCommand& mutate = *command.mutable_mutate();
+  Transaction transaction{.deadline = GetNow() + kTransactionTimeout};
+  pb::TransactionId& id = *transaction.decision.mutable_transaction();
+  id.set_shard(core_.GetShardId());
+  id.set_term(core_.GetTerm());
+  id.set_sequence(++last_sequence_);
+  *transaction.prepare.mutable_transaction() = id;
+  *transaction.prepare.mutable_caller() = mutate.caller();
+  *transaction.prepare.mutable_origin() = core_.GetRequester(command).origin;
+  *transaction.prepare.mutable_facts() = mutate.facts();
+  undecided_sequences_.insert(id.sequence());
+  const absl::Cleanup end_undecided = [&] { undecided_sequences_.erase(id.sequence()); };
+
+  const Status prepared = co_await PrepareRemoteSteps(transaction, *mutate.mutable_steps());
+  Result<LeaderCore::Applied> applied = pb::UNAVAILABLE;
+  if (prepared.ok()) {
+    *mutate.mutable_facts() = transaction.prepare.facts();
+    *mutate.mutable_decision() = transaction.decision;
+    applied = co_await core_.Propose(command, transaction.deadline);
+  } else {
+    applied = Status(pb::UNAVAILABLE, prepared.message());
+  }
+
+  if (applied.ok() && applied->result.error() == pb::OK && !applied->result.is_replay()) {
+    tasks_.Spawn(Commit(transaction.decision, applied->change));
+  } else {
+    for (const pb::IntentId& intent : transaction.decision.intents()) tasks_.Spawn(FinishIntent(intent, false));
+  }
+  co_return applied;
+}
+
+Task<Status> TransactionCoordinator::PrepareRemoteSteps(Transaction& transaction, Steps& steps) {
+  if (const auto move = std::ranges::find_if(steps, IsDirectoryMove); move != steps.end()) {
+    Steps lock;
+    lock.Add()->mutable_lock_directory_moves();
+    FIRN_CO_RETURN_IF_ERROR(co_await Prepare(transaction, kFirstShard, std::move(lock)));
+    FIRN_CO_RETURN_IF_ERROR(co_await CheckForLoop(transaction, move->change_links()));
+  }
+  std::map<ShardId, Steps> steps_by_shard;
+  for (pb::Step& step : steps) {
+    Steps& shard_steps = steps_by_shard[GetStepShard(step)];
+    *shard_steps.Add() = std::move(step);
+  }
+  steps = std::move(steps_by_shard[core_.GetShardId()]);
+  steps_by_shard.erase(core_.GetShardId());
+  for (auto& [shard, remote_steps] : steps_by_shard) {
+    FIRN_CO_RETURN_IF_ERROR(co_await Prepare(transaction, shard, std::move(remote_steps)));
+  }
+  co_return Status();
+}
+
+Task<Status> TransactionCoordinator::Prepare(Transaction& transaction, ShardId shard, Steps steps) {
+  *transaction.prepare.mutable_steps() = std::move(steps);
+  transaction.prepare.set_part(transaction.decision.intents_size());
+  Result<pb::PrepareResponse> response =
+      co_await core_.GetRouter().Call(shard, methods::kPrepare, transaction.prepare, transaction.deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  *transaction.decision.add_intents() = response->intent();
+  *transaction.prepare.mutable_facts() = std::move(*response->mutable_facts());
+  co_return Status();
+}
+
+// No directory changes its parent while the move lock is held, so the chain of ancestors is stable.
+Task<Status> TransactionCoordinator::CheckForLoop(Transaction& transaction, const pb::Step::ChangeLinks& move) {
+  pb::TransactionFacts& facts = *transaction.prepare.mutable_facts();
+  pb::GetInodeRequest request;
+  request.set_fid(move.new_parent());
+  while (request.fid() != kRootFid) {
+    if (request.fid() == move.fid()) {
+      RecordError(facts, pb::INVALID_ARGUMENT, ErrorPrecedence::kLoop);
+      break;
+    }
+    const Result<pb::GetInodeResponse> ancestor =
+        co_await core_.GetRouter().Call(GetShard(request.fid()), methods::kGetInode, request, transaction.deadline);
+    if (ancestor.code() == pb::STALE) {  // new_parent is gone or is no directory, and its own check says which.
+      RecordError(facts, pb::NOT_FOUND, ErrorPrecedence::kLoop);
+      break;
+    }
+    FIRN_CO_RETURN_IF_ERROR(ancestor);
+    request.set_fid(ancestor->attributes().parent());
+  }
+  co_return Status();
+}
+
+Task<> TransactionCoordinator::Commit(pb::Decision decision, std::shared_ptr<PendingChange> change) {
+  co_await core_.GetSessions().WaitForGracePeriod();
+  co_await PendingChange::WaitUntilVisible(std::move(change));
+  TaskScope commits;
+  for (const pb::IntentId& intent : decision.intents()) commits.Spawn(FinishIntent(intent, true));
+  co_await commits.WaitUntilAtMost(0);
+  *finished_transactions_.add_transactions() = decision.transaction();
+  transaction_finished_.NotifyAll();
+}
+
+// A commit is repeated until it succeeds. An abort that gets lost is made up for when the participant calls Resolve.
+Task<> TransactionCoordinator::FinishIntent(pb::IntentId intent, bool commit) {
+  pb::FinishIntent request;
+  request.set_index(intent.index());
+  request.set_commit(commit);
+  while (true) {
+    const Result<pb::Empty> response =
+        co_await core_.GetRouter().Call(intent.shard(), methods::kFinishIntent, request, GetNow() + kRequestTimeout);
+    if (response.ok() || !commit) co_return;
+    co_await Sleep(kForgetInterval);
+  }
+}
+
+Task<> TransactionCoordinator::ForgetDecisions() {
+  while (true) {
+    if (finished_transactions_.transactions().empty()) co_await transaction_finished_.Wait();
+    co_await Sleep(kForgetInterval);
+    pb::Command command;
+    command.mutable_forget_decisions()->Swap(&finished_transactions_);
+    if (!(co_await core_.Execute(command)).ok()) finished_transactions_.MergeFrom(command.forget_decisions());
+  }
+}
+
+// Only this term's leader proposes this term's decisions, and all earlier terms have been applied. So a transaction
+// that is neither undecided here nor recorded can never commit, or has been committed everywhere.
+Task<Result<pb::ResolveResponse>> TransactionCoordinator::Resolve(const CallContext& /*context*/,
+                                                                  const pb::ResolveRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  const pb::TransactionId& id = request.transaction();
+  pb::ResolveResponse response;
+  if (const auto decision = core_.GetState().GetRecord<pb::Decision>(MakeDecisionKey(id))) {
+    response.set_is_aborted(std::ranges::none_of(decision->intents(), [&](const pb::IntentId& intent) {
+      return intent.shard() == request.intent().shard() && intent.index() == request.intent().index();
+    }));
+  } else {
+    response.set_is_aborted(id.term() != core_.GetTerm() || !undecided_sequences_.contains(id.sequence()));
+  }
+  co_return response;
+}
+
+}  // namespace firn::meta

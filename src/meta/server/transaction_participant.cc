@@ -1,0 +1,60 @@
+#include "meta/server/transaction_participant.h"
+
+#include "meta/txn/methods.h"
+
+namespace firn::meta {
+namespace {
+
+constexpr Duration kResolveInterval = 200ms;
+
+}  // namespace
+
+TransactionParticipant::TransactionParticipant(LeaderCore& core) : core_(core) { tasks_.Spawn(ResolveOldIntents()); }
+
+Task<Result<pb::PrepareResponse>> TransactionParticipant::Prepare(const CallContext& /*context*/,
+                                                                  pb::PrepareRequest& request) {
+  co_await core_.YieldToIntentWaiters(request.steps());
+  pb::Command command;
+  *command.mutable_prepare() = std::move(request);
+  Result<LeaderCore::Applied> applied = co_await core_.Propose(command, GetNow() + ShardRouter::kDefaultAttemptTimeout);
+  if (!applied.ok()) co_return applied.status();
+  co_await core_.GetSessions().WaitForGracePeriod();
+  co_await PendingChange::WaitUntilVisible(applied->change);
+  co_return std::move(*applied->result.mutable_prepare());
+}
+
+Task<Result<pb::Empty>> TransactionParticipant::Finish(const CallContext& /*context*/,
+                                                       const pb::FinishIntent& request) {
+  pb::Command command;
+  *command.mutable_finish_intent() = request;
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));
+  co_return pb::Empty();
+}
+
+Task<> TransactionParticipant::ResolveOldIntents() {
+  while (true) {
+    const uint64_t last_old_index = core_.GetAppliedIndex();
+    co_await Sleep(kResolveInterval);
+    for (const auto& [index, intent] : core_.GetIntents().GetIntents()) {
+      if (index > last_old_index) break;
+      if (resolving_intents_.insert(index).second) tasks_.Spawn(Resolve(index, intent.transaction()));
+    }
+  }
+}
+
+Task<> TransactionParticipant::Resolve(uint64_t index, pb::TransactionId transaction) {
+  pb::ResolveRequest request;
+  *request.mutable_transaction() = transaction;
+  request.mutable_intent()->set_shard(core_.GetShardId());
+  request.mutable_intent()->set_index(index);
+  const Result<pb::ResolveResponse> response =
+      co_await core_.GetRouter().Call(transaction.shard(), methods::kResolve, request, GetNow() + kRequestTimeout);
+  if (response.ok() && response->is_aborted()) {
+    pb::FinishIntent abort;
+    abort.set_index(index);
+    (void)co_await Finish({}, abort);  // After a failure the next round asks again.
+  }
+  resolving_intents_.erase(index);
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <set>
+
+#include "meta/server/leader_core.h"
+
+namespace firn::meta {
+
+// Takes and ends this shard's intents for transactions that other leaders drive.
+class TransactionParticipant {
+ public:
+  explicit TransactionParticipant(LeaderCore& core);
+
+  // Votes once the intent is durable and no client caches what it covers.
+  Task<Result<pb::PrepareResponse>> Prepare(const CallContext& context, pb::PrepareRequest& request);
+  Task<Result<pb::Empty>> Finish(const CallContext& context, const pb::FinishIntent& request);
+
+ private:
+  // Asks the coordinators of old intents whether they still know them, since a coordinator that fails before its
+  // decision leaves no record.
+  Task<> ResolveOldIntents();
+  Task<> Resolve(uint64_t index, pb::TransactionId transaction);
+
+  LeaderCore& core_;
+  std::set<uint64_t> resolving_intents_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::meta

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "proto/meta_state.pb.h"
+#include "rpc/method.h"
+
+// Two-phase commit between the leaders of shards. All three are idempotent.
+namespace firn::methods {
+
+inline constexpr Method<pb::PrepareRequest, pb::PrepareResponse> kPrepare{250, "Prepare", kMetaRole};
+inline constexpr Method<pb::FinishIntent, pb::Empty> kFinishIntent{251, "FinishIntent", kMetaRole};
+inline constexpr Method<pb::ResolveRequest, pb::ResolveResponse> kResolve{252, "Resolve", kMetaRole};
+
+}  // namespace firn::methods
