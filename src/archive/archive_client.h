@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,7 @@ struct CopyPiece {
   bool is_last = false;
   // NOT_FOUND, CORRUPTED or IO_ERROR, only in a last piece: discard the earlier pieces and use another location.
   Status status;
+  std::optional<pb::CopyDescriptor> descriptor;  // In the first piece, unless the stored one is damaged.
 };
 
 // A drive that holds one volume for reading. It renews its lease in the background and releases the drive when it

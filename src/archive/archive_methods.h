@@ -21,7 +21,7 @@ inline constexpr Method<pb::DriveLeaseRequest, pb::Empty> kReleaseDrive{502, "Re
 inline constexpr Method<pb::ReadCopiesRequest, pb::ReadCopiesResponse> kReadCopies{503, "ReadCopies", kDriveRoles};
 inline constexpr Method<pb::AppendCopiesRequest, pb::Empty> kAppendCopies{504, "AppendCopies", kMoverRole};
 inline constexpr Method<pb::FlushCopiesRequest, pb::CopyResults> kFlushCopies{505, "FlushCopies", kMoverRole};
-// One-way. The node checks these copies itself, and rebuilds the bad ones.
+// One-way. These copies failed their checksums. The node rebuilds them.
 inline constexpr Method<pb::ObjectIds, pb::Empty> kReportBadCopies{506, "ReportBadCopies", kDriveRoles};
 
 inline constexpr Method<pb::ConfirmCopiesRequest, pb::CopyResults> kConfirmCopies{510, "ConfirmCopies", kCatalogRoles};

@@ -10,7 +10,6 @@ namespace {
 constexpr char kChunkPrefix = 'c';
 constexpr char kSparsePrefix = 'r';
 constexpr char kSegmentPrefix = 's';
-constexpr std::string_view kSummaryKey = "v";
 
 std::string MakeChunkKey(const ChunkId& id) { return MakeRecordKey(kChunkPrefix, id.fid, id.epoch, id.nonce); }
 
@@ -21,15 +20,10 @@ uint64_t GetStoredSize(const pb::ChunkRecord& record) { return GetChunkHeaderSiz
 Task<Result<std::unique_ptr<ChunkIndex>>> ChunkIndex::Open(Disk& disk) {
   Result<std::unique_ptr<KeyValueStore>> store = co_await disk.OpenStore("index", {});
   FIRN_CO_RETURN_IF_ERROR(store);
-  pb::ChunkStoreRecord summary;
-  summary.set_format_version(kChunkFormatVersion);
-  summary.set_next_segment(1);
-  summary = FindRecord<pb::ChunkStoreRecord>(**store, kSummaryKey).value_or(summary);
-  if (summary.format_version() != kChunkFormatVersion) {
-    co_return Status(pb::NOT_SUPPORTED, fmt::format("chunk index has format version {}, but this build reads only {}",
-                                                    summary.format_version(), kChunkFormatVersion));
-  }
-  co_return std::make_unique<ChunkIndex>(*std::move(store), std::move(summary));
+  Result<pb::ChunkStoreRecord> summary = LoadSummary<pb::ChunkStoreRecord>(**store, kChunkFormatVersion, "index");
+  FIRN_CO_RETURN_IF_ERROR(summary);
+  if (summary->next_segment() == 0) summary->set_next_segment(1);
+  co_return std::make_unique<ChunkIndex>(*std::move(store), *std::move(summary));
 }
 
 ChunkIndex::ChunkIndex(std::unique_ptr<KeyValueStore> store, pb::ChunkStoreRecord summary)

@@ -33,11 +33,15 @@ class DueQueue {
   bool Contains(const Key& key) const { return due_times_.contains(key); }
   size_t GetSize() const { return order_.size(); }
 
-  // Waits until a key is due, then removes and returns up to `limit` due keys, the earliest first.
-  Task<std::vector<Key>> TakeDue(size_t limit) {
+  Task<> WaitUntilDue() {
     while (order_.empty() || GetNow() < order_.begin()->first) {
       co_await head_changed_.Wait(order_.empty() ? kNoDeadline : order_.begin()->first);
     }
+  }
+
+  // Waits until a key is due, then removes and returns up to `limit` due keys, the earliest first.
+  Task<std::vector<Key>> TakeDue(size_t limit) {
+    co_await WaitUntilDue();
     std::vector<Key> keys;
     while (keys.size() < limit && !order_.empty() && order_.begin()->first <= GetNow()) {
       keys.push_back(order_.begin()->second);

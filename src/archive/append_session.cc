@@ -1,0 +1,202 @@
+#include "archive/append_session.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+namespace firn {
+namespace {
+
+constexpr uint64_t kMaxMergedPieceSize = 256 * kKiB;  // A larger piece is written without being copied.
+
+Status ValidatePiece(const pb::AppendCopiesRequest::Piece& piece) {
+  const uint64_t size = piece.copy().size();
+  if (piece.copy().ByteSizeLong() > kMaxDescriptorSize) {
+    return {pb::INVALID_ARGUMENT, fmt::format("a descriptor of {} bytes exceeds the limit of {}",
+                                              piece.copy().ByteSizeLong(), kMaxDescriptorSize)};
+  }
+  if (size > kMaxFileSize || piece.offset() > size || piece.data().size() > size - piece.offset()) {
+    return {pb::INVALID_ARGUMENT, fmt::format("offset {} and length {} do not fit an object of {} bytes",
+                                              piece.offset(), piece.data().size(), size)};
+  }
+  return {};
+}
+
+}  // namespace
+
+AppendSession::AppendSession(VolumeStore& store, DrivePool& drives, std::shared_ptr<DriveLease> lease)
+    : store_(store), drives_(drives), lease_(std::move(lease)) {
+  SwitchVolume(drives_.GetVolume(*lease_));
+}
+
+// Unflushed copies may have left gaps, beyond which a scan of the volume could not continue.
+AppendSession::~AppendSession() {
+  for (const std::shared_ptr<OpenVolume>& volume : volumes_) {
+    store_.ReturnVolume(volume, failure_.ok() && copies_.empty() && IsAppendable(*volume));
+  }
+}
+
+void AppendSession::SwitchVolume(VolumeId preferred_volume) {
+  volumes_.push_back(store_.BorrowVolume(preferred_volume));
+  drives_.BookMount(*lease_, volumes_.back()->id);
+}
+
+Task<Status> AppendSession::Append(Pieces pieces) {
+  FIRN_CO_RETURN_IF_ERROR(failure_);
+  FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(*lease_));
+  std::vector<FileWrite> writes;
+  for (pb::AppendCopiesRequest::Piece& piece : pieces) FIRN_CO_RETURN_IF_ERROR(RecordFailure(PlanWrite(piece, writes)));
+  const TimePoint completion_time = drives_.GetCompletionTime(*lease_);
+  for (FileWrite& write : writes) FIRN_CO_RETURN_IF_ERROR(RecordFailure(co_await WriteToFile(std::move(write))));
+  co_return co_await DrivePool::WaitUntil(*lease_, completion_time);
+}
+
+Status AppendSession::PlanWrite(pb::AppendCopiesRequest::Piece& piece, std::vector<FileWrite>& writes) {
+  FIRN_RETURN_IF_ERROR(ValidatePiece(piece));
+  const ObjectId id = ObjectId::FromProto(piece.copy().id());
+  if (copies_.size() >= kMaxBatchSize && !copy_indexes_.contains(id)) {
+    return {pb::INVALID_ARGUMENT, fmt::format("a batch may have at most {} copies", kMaxBatchSize)};
+  }
+  std::string header = EncodeCopyHeader(piece.copy());
+  pb::CopyRecord& record = AssignPosition(id, header.size(), piece.copy().size());
+  if (record.header_size() != header.size() || record.size() != piece.copy().size()) {
+    return {pb::INVALID_ARGUMENT, fmt::format("the descriptor of FID {:#x} differs between its pieces", id.fid)};
+  }
+  const std::shared_ptr<OpenVolume> volume = *std::ranges::find(volumes_, record.volume(), &OpenVolume::id);
+  const auto add_write = [&](uint64_t offset, std::string bytes) {
+    // Only a reordered or repeated piece belongs to an earlier volume. It is not worth two mounts.
+    if (volume == volumes_.back()) drives_.BookTransfer(*lease_, offset, bytes.size());
+    FileWrite* last = writes.empty() ? nullptr : &writes.back();
+    if (last != nullptr && last->volume == volume && last->offset + last->bytes.size() == offset &&
+        bytes.size() <= kMaxMergedPieceSize && last->bytes.size() < 4 * kMaxMergedPieceSize) {
+      last->bytes.append(bytes);
+    } else {
+      writes.push_back({volume, offset, std::move(bytes)});
+    }
+  };
+  const bool is_last = piece.offset() + piece.data().size() == record.size();
+  if (piece.offset() == 0) add_write(record.offset(), std::move(header));
+  add_write(GetContentOffset(record) + piece.offset(), std::move(*piece.mutable_data()));
+  if (is_last) {
+    record.set_checksum(piece.checksum());
+    record.set_is_bad(false);
+    add_write(GetContentOffset(record) + record.size(), EncodeCopyTrailer(piece.checksum()));
+  }
+  return {};
+}
+
+// A new copy counts as bad until its last piece arrives.
+pb::CopyRecord& AppendSession::AssignPosition(const ObjectId& id, uint64_t header_size, uint64_t size) {
+  const auto [entry, is_new] = copy_indexes_.try_emplace(id, copies_.size());
+  if (!is_new) return copies_[entry->second].record;
+  if (!IsAppendable(*volumes_.back())) {
+    BookReadBack();  // While the full volume is still mounted.
+    SwitchVolume(0);
+  }
+  OpenVolume& volume = *volumes_.back();
+  pb::CopyRecord& record = copies_.emplace_back(CatalogEntry{.id = id}).record;
+  record.set_volume(volume.id);
+  record.set_offset(volume.size);
+  record.set_header_size(header_size);
+  record.set_size(size);
+  record.set_is_bad(true);
+  volume.size = GetEndOffset(record);
+  return record;
+}
+
+// Covers only what was written, which is less than what was assigned if a copy was abandoned.
+void AppendSession::BookReadBack() {
+  for (const auto& [id, record] : copies_) {
+    if (record.volume() != volumes_.back()->id || record.is_bad()) continue;
+    drives_.BookTransfer(*lease_, record.offset(), GetEndOffset(record) - record.offset());
+  }
+}
+
+Task<Status> AppendSession::WriteToFile(FileWrite write) {
+  FIRN_CO_RETURN_IF_ERROR(co_await store_.GetSpaceGuard().Admit(write.bytes.size()));
+  if (!write.volume->file) {
+    const Result<std::shared_ptr<File>> file = co_await store_.GetFiles().Create(write.volume->id);
+    FIRN_CO_RETURN_IF_ERROR(file);
+    if (!write.volume->file) write.volume->file = *file;
+  }
+  co_return co_await write.volume->file->Write(write.offset, std::move(write.bytes));
+}
+
+Task<Result<pb::CopyResults>> AppendSession::Flush() {
+  FIRN_CO_RETURN_IF_ERROR(failure_);
+  FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(*lease_));
+  BookReadBack();
+  const TimePoint completion_time = drives_.GetCompletionTime(*lease_);
+  std::vector<Status> statuses;
+  FIRN_CO_RETURN_IF_ERROR(RecordFailure(co_await VerifyBatch(statuses)));
+  FIRN_CO_RETURN_IF_ERROR(co_await DrivePool::WaitUntil(*lease_, completion_time));
+
+  pb::CopyResults response;
+  for (size_t index = 0; index < copies_.size(); ++index) {
+    *response.add_results() = CommitCopy(copies_[index], statuses[index]);
+  }
+  FIRN_CO_RETURN_IF_ERROR(RecordFailure(co_await store_.GetCatalog().Sync()));
+  copies_.clear();
+  copy_indexes_.clear();
+  for (size_t index = 0; index + 1 < volumes_.size(); ++index) store_.ReturnVolume(volumes_[index], false);
+  volumes_.erase(volumes_.begin(), volumes_.end() - 1);
+  co_return response;
+}
+
+// Appends one status to `statuses` for each copy of the batch.
+Task<Status> AppendSession::VerifyBatch(std::vector<Status>& statuses) {
+  for (const std::shared_ptr<OpenVolume>& volume : volumes_) {
+    if (statuses.size() == copies_.size() || copies_[statuses.size()].record.volume() != volume->id) continue;
+    if (!volume->file) co_return Status(pb::INVALID_ARGUMENT, "a flush arrived before its appends had ended");
+    FIRN_CO_RETURN_IF_ERROR(co_await volume->file->Sync());
+    if (!volume->is_name_durable) FIRN_CO_RETURN_IF_ERROR(co_await store_.GetFiles().SyncName(volume->id));
+    volume->is_name_durable = true;
+    // By name, so that a file that has been removed or replaced is noticed.
+    const Result<uint64_t> size = co_await store_.GetFiles().GetSize(volume->id);
+    FIRN_CO_RETURN_IF_ERROR(size);
+    VolumeScanner scanner = store_.CreateScanner(volume->id, *size);
+    while (statuses.size() < copies_.size() && copies_[statuses.size()].record.volume() == volume->id) {
+      const CatalogEntry& copy = copies_[statuses.size()];
+      if (copy.record.is_bad()) {
+        statuses.emplace_back(pb::CORRUPTED, "the copy is incomplete");
+        continue;
+      }
+      statuses.push_back(co_await scanner.VerifyCopy(copy.id, copy.record));
+      if (statuses.back().ok()) continue;
+      spdlog::error("the read-back of FID {:#x} failed: {}", copy.id.fid, statuses.back().ToString());
+      volume->is_damaged = true;
+    }
+  }
+  co_return Status();
+}
+
+pb::CopyResult AppendSession::CommitCopy(const CatalogEntry& copy, const Status& read_back_status) {
+  Catalog& catalog = store_.GetCatalog();
+  pb::CopyResult result;
+  *result.mutable_id() = copy.id.ToProto();
+  const std::optional<pb::CopyRecord> existing = catalog.FindCopy(copy.id);
+  if (catalog.IsPurged(copy.id)) {
+    result.set_code(pb::STALE);
+  } else if (!read_back_status.ok()) {
+    result.set_code(pb::CORRUPTED);
+  } else if (!existing || existing->is_bad()) {
+    catalog.PutCopy(copy.id, copy.record);
+    *result.mutable_location() = store_.GetLocation(copy.record);
+  } else if (existing->checksum() == copy.record.checksum() && existing->size() == copy.record.size()) {
+    *result.mutable_location() = store_.GetLocation(*existing);
+  } else {
+    result.set_code(pb::ALREADY_EXISTS);
+  }
+  return result;
+}
+
+bool AppendSession::IsAppendable(const OpenVolume& volume) const {
+  return !volume.is_damaged && volume.size < drives_.GetVolumeSize();
+}
+
+Status AppendSession::RecordFailure(const Status& status) {
+  if (failure_.ok()) failure_ = status;
+  return failure_;
+}
+
+}  // namespace firn

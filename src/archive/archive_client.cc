@@ -1,0 +1,69 @@
+#include "archive/archive_client.h"
+
+#include "archive/remote_drive.h"
+
+namespace firn {
+namespace {
+
+class SimulatedLibraryClient final : public ArchiveClient {
+ public:
+  SimulatedLibraryClient(Network& network, const ClusterConfig& config) : network_(network), config_(config) {}
+
+  Task<Result<std::unique_ptr<VolumeReader>>> OpenReader(NodeId node, uint64_t volume,
+                                                         TimePoint wait_deadline) override {
+    if (volume == 0) co_return Status(pb::NOT_FOUND, "volume 0 does not exist");
+    Result<std::unique_ptr<RemoteDrive>> drive =
+        co_await RemoteDrive::Acquire(network_, config_, node, volume, wait_deadline);
+    FIRN_CO_RETURN_IF_ERROR(drive);
+    co_return CreateVolumeReader(*std::move(drive));
+  }
+
+  Task<Result<std::unique_ptr<VolumeWriter>>> OpenWriter(NodeId node, TimePoint wait_deadline) override {
+    Result<std::unique_ptr<RemoteDrive>> drive =
+        co_await RemoteDrive::Acquire(network_, config_, node, 0, wait_deadline);
+    FIRN_CO_RETURN_IF_ERROR(drive);
+    co_return CreateVolumeWriter(*std::move(drive));
+  }
+
+  Task<Result<std::vector<pb::CopyResult>>> ConfirmCopies(NodeId node, std::vector<pb::ArchiveObject> objects,
+                                                          Duration timeout) override {
+    pb::ConfirmCopiesRequest request;
+    request.mutable_objects()->Add(objects.begin(), objects.end());
+    const Result<pb::CopyResults> response =
+        co_await CallNode(network_, {node}, methods::kConfirmCopies, request, timeout);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    if (response->results_size() != request.objects_size()) {
+      co_return Status(pb::IO_ERROR,
+                       fmt::format("got {} results for {} objects", response->results_size(), objects.size()));
+    }
+    co_return std::vector(response->results().begin(), response->results().end());
+  }
+
+  Task<Status> PurgeObjects(NodeId node, std::vector<ObjectId> ids, Duration timeout) override {
+    pb::ObjectIds request;
+    for (const ObjectId& id : ids) *request.add_ids() = id.ToProto();
+    co_return (co_await CallNode(network_, {node}, methods::kPurgeObjects, request, timeout)).status();
+  }
+
+  Task<Result<pb::ArchiveNodeStatus>> GetNodeStatus(NodeId node, Duration timeout) override {
+    co_return co_await CallNode(network_, {node}, methods::kGetArchiveNodeStatus, {}, timeout);
+  }
+
+  Task<Result<pb::ListCopiesResponse>> ListCopies(NodeId node, ObjectId after, Duration timeout) override {
+    pb::ListCopiesRequest request;
+    *request.mutable_after() = after.ToProto();
+    co_return co_await CallNode(network_, {node}, methods::kListCopies, request, timeout);
+  }
+
+ private:
+  Network& network_;
+  const ClusterConfig config_;
+};
+
+}  // namespace
+
+std::unique_ptr<ArchiveClient> ArchiveClient::Create(Network& network, const ClusterConfig& config) {
+  return std::make_unique<SimulatedLibraryClient>(network, config);
+}
+
+}  // namespace firn

@@ -1,0 +1,169 @@
+#include "archive/archive_server.h"
+
+#include <algorithm>
+
+#include "archive/archive_methods.h"
+#include "archive/copy_repairer.h"
+#include "archive/drive_service.h"
+#include "archive/volume_scrubber.h"
+#include "cluster/placement.h"
+#include "storage/shard_calls.h"
+
+namespace firn {
+namespace {
+
+// The interval between inventory comparisons doubles after a start, because an archive that was running then may
+// still complete with a copy that the disk has lost.
+constexpr Duration kFirstReconciliationInterval = 10s;
+constexpr Duration kMaxReconciliationInterval = 6h;
+// A copy from a mover that is later still is dropped by an inventory comparison.
+constexpr Duration kTombstoneLifetime = 7 * 24h;
+constexpr Duration kTombstonePagePause = 100ms;
+
+class ArchiveServer final : public Service {
+ public:
+  ArchiveServer(Environment& environment, Network& network, std::unique_ptr<VolumeStore> store)
+      : store_(std::move(store)),
+        router_(network, environment.config),
+        drive_service_(network, environment.config, GetDriveCount(environment.config, environment.node), *store_),
+        repairer_(network, environment.config, environment.node, *store_, drive_service_.GetDrives(), router_),
+        scrubber_(environment.node, *store_, drive_service_.GetDrives()),
+        unreconciled_shard_count_(environment.config.shard_count),
+        server_(network) {
+    store_->SetBadCopyHandler([this](const CatalogEntry& copy) { repairer_.RepairBadCopy(copy); });
+    server_.RegisterOneWay(methods::kReportBadCopies, [this](const CallContext&, auto& request) { MarkBad(request); });
+    server_.Register(methods::kConfirmCopies, [this](const CallContext&, auto& request) { return Confirm(request); });
+    server_.Register(methods::kPurgeObjects, [this](const CallContext&, auto& request) { return Purge(request); });
+    server_.Register(methods::kGetArchiveNodeStatus, [this](const CallContext&, auto&) { return GetNodeStatus(); });
+    server_.Register(methods::kListCopies, [this](const CallContext&, auto& request) {
+      return store_->ListCopies(ObjectId::FromProto(request.after()));
+    });
+    for (uint32_t index = 0; index < environment.config.shard_count; ++index) {
+      tasks_.Spawn(RunReconciliation(kFirstShard + index));
+    }
+    tasks_.Spawn(RunTombstoneExpiry());
+  }
+
+ private:
+  void MarkBad(const pb::ObjectIds& request) {
+    for (const pb::ObjectId& proto_id : request.ids()) {
+      const ObjectId id = ObjectId::FromProto(proto_id);
+      if (const std::optional<pb::CopyRecord> record = store_->GetCatalog().FindCopy(id)) {
+        store_->SetCopyStatus({id, *record}, Status(pb::CORRUPTED, "a reader found a checksum mismatch"));
+      }
+    }
+  }
+
+  Task<Result<pb::CopyResults>> Confirm(const pb::ConfirmCopiesRequest& request) {
+    Result<pb::CopyResults> response = co_await store_->ConfirmCopies(request);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    for (int index = 0; index < request.objects_size(); ++index) {
+      if (response->results(index).code() != pb::OK) repairer_.CheckObject(request.objects(index));
+    }
+    co_return response;
+  }
+
+  Task<Result<pb::Empty>> Purge(const pb::ObjectIds& request) {
+    std::vector<ObjectId> ids(request.ids_size());
+    std::ranges::transform(request.ids(), ids.begin(), &ObjectId::FromProto);
+    FIRN_CO_RETURN_IF_ERROR(co_await store_->PurgeObjects(std::move(ids)));
+    co_return pb::Empty();
+  }
+
+  Task<Result<pb::ArchiveNodeStatus>> GetNodeStatus() {
+    pb::ArchiveNodeStatus status;
+    drive_service_.FillStatus(status);
+    const pb::CatalogRecord& summary = store_->GetCatalog().GetSummary();
+    status.set_copy_count(summary.copy_count());
+    status.set_bytes_stored(summary.bytes_stored());
+    status.set_volume_count(summary.volume_count());
+    status.set_pending_repairs(repairer_.GetPendingCount());
+    status.set_is_reconciling(unreconciled_shard_count_ > 0);
+    status.set_copies_repaired(repairer_.GetRepairedCount());
+    status.set_bad_copies_found(store_->GetBadCopyCount());
+    status.set_bytes_scrubbed(scrubber_.GetScrubbedBytes());
+    co_return status;
+  }
+
+  Task<> RunReconciliation(ShardId shard) {
+    for (Duration interval = kFirstReconciliationInterval;;
+         interval = std::min(2 * interval, kMaxReconciliationInterval)) {
+      if (const Status status = co_await DropGarbage(shard); !status.ok()) {
+        spdlog::error("cannot check the stored copies of shard {}: {}", shard, status.ToString());
+      }
+      co_await FindMissingCopies(shard);
+      if (interval == kFirstReconciliationInterval) --unreconciled_shard_count_;
+      co_await Sleep(interval);
+    }
+  }
+
+  // Listing also finds the copies whose volume files are missing or truncated.
+  Task<Status> DropGarbage(ShardId shard) {
+    for (ObjectId cursor{.fid = MakeFid(shard, 0)};;) {
+      const Result<pb::ListCopiesResponse> page = co_await store_->ListCopies(cursor);
+      FIRN_CO_RETURN_IF_ERROR(page);
+      pb::CheckObjectsRequest request;
+      for (const pb::ListCopiesResponse::Copy& copy : page->copies()) {
+        if (GetShard(copy.id().fid()) == shard) *request.add_objects() = copy.id();
+      }
+      if (request.objects().empty()) co_return Status();
+      const pb::CheckObjectsResponse response =
+          co_await CallUntilAnswered(router_, shard, methods::kCheckObjects, request);
+      std::vector<ObjectId> garbage;
+      for (int index = 0; index < request.objects_size(); ++index) {
+        cursor = ObjectId::FromProto(request.objects(index));
+        if (GetVerdict(response, index) == pb::VERDICT_GARBAGE) garbage.push_back(cursor);
+      }
+      if (!garbage.empty()) FIRN_CO_RETURN_IF_ERROR(co_await store_->PurgeObjects(std::move(garbage)));
+    }
+  }
+
+  Task<> FindMissingCopies(ShardId shard) {
+    pb::ListObjectsRequest request;
+    do {
+      co_await repairer_.WaitForCapacity();
+      const pb::ListObjectsResponse page = co_await CallUntilAnswered(router_, shard, methods::kListObjects, request);
+      for (const pb::ArchiveObject& object : page.objects()) repairer_.CheckObject(object);
+      request.set_after_fid(page.last_fid());
+    } while (request.after_fid() != 0);
+  }
+
+  Task<> RunTombstoneExpiry() {
+    while (true) {
+      co_await Sleep(kMaxReconciliationInterval);
+      const WallTime cutoff = GetWallTime() - kTombstoneLifetime.count();
+      for (std::optional<ObjectId> cursor = ObjectId{}; cursor;) {
+        cursor = store_->GetCatalog().ExpireTombstones(*cursor, cutoff, kMaxBatchSize);
+        co_await Sleep(kTombstonePagePause);
+      }
+    }
+  }
+
+  std::unique_ptr<VolumeStore> store_;
+  ShardRouter router_;
+  DriveService drive_service_;
+  CopyRepairer repairer_;
+  VolumeScrubber scrubber_;
+  uint32_t unreconciled_shard_count_;
+  TaskScope tasks_;
+  RpcServer server_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Service>>> StartArchiveServer(Environment& environment) {
+  const ClusterConfig& config = environment.config;
+  if (GetDriveCount(config, environment.node) == 0 || config.archive_bandwidth == 0 ||
+      config.archive_volume_size == 0) {
+    co_return Status(pb::INVALID_ARGUMENT,
+                     fmt::format("each archive node needs a drive (archive_drive_count is {}), and archive_bandwidth "
+                                 "({}) and archive_volume_size ({}) must be positive",
+                                 config.archive_drive_count, config.archive_bandwidth, config.archive_volume_size));
+  }
+  Result<std::unique_ptr<VolumeStore>> store = co_await VolumeStore::Open(*environment.disk, environment.node);
+  FIRN_CO_RETURN_IF_ERROR(store);
+  co_return std::unique_ptr<Service>(
+      std::make_unique<ArchiveServer>(environment, *environment.lanes.front().network, *std::move(store)));
+}
+
+}  // namespace firn

@@ -1,0 +1,170 @@
+#include "archive/catalog.h"
+
+#include <limits>
+
+#include "storage/record_store.h"
+
+namespace firn {
+namespace {
+
+constexpr char kEmptyVolumePrefix = 'e';
+constexpr char kVolumePrefix = 'm';
+constexpr char kCopyPrefix = 'o';
+constexpr char kPositionPrefix = 'p';
+constexpr char kTombstonePrefix = 't';
+
+std::string MakeObjectKey(char prefix, const ObjectId& id) {
+  return MakeRecordKey(prefix, id.fid, id.action_id, id.attempt);
+}
+
+ObjectId ParseObjectKey(std::string_view key) {
+  return {ConsumeBigEndian<uint64_t>(key), ConsumeBigEndian<uint64_t>(key), ConsumeBigEndian<uint32_t>(key)};
+}
+
+std::string MakePositionKey(const pb::CopyRecord& record) {
+  return MakeRecordKey(kPositionPrefix, record.volume(), GetEndOffset(record));
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Catalog>>> Catalog::Open(Disk& disk) {
+  Result<std::unique_ptr<KeyValueStore>> store = co_await disk.OpenStore("catalog", {});
+  FIRN_CO_RETURN_IF_ERROR(store);
+  Result<pb::CatalogRecord> summary = LoadSummary<pb::CatalogRecord>(**store, kVolumeFormatVersion, "catalog");
+  FIRN_CO_RETURN_IF_ERROR(summary);
+  co_return std::make_unique<Catalog>(*std::move(store), *std::move(summary));
+}
+
+std::optional<pb::CopyRecord> Catalog::FindCopy(const ObjectId& id) const {
+  return FindRecord<pb::CopyRecord>(*store_, MakeObjectKey(kCopyPrefix, id));
+}
+
+std::vector<CatalogEntry> Catalog::ListCopies(const ObjectId& after, size_t limit) const {
+  std::vector<CatalogEntry> entries;
+  ScanAfter(*store_, MakeObjectKey(kCopyPrefix, after), limit, [&](std::string_view key, std::string_view value) {
+    entries.push_back({ParseObjectKey(key), ParseStored<pb::CopyRecord>(value)});
+  });
+  return entries;
+}
+
+std::vector<CatalogEntry> Catalog::ListVolumeCopies(VolumeId volume, uint64_t offset, size_t limit) const {
+  std::vector<CatalogEntry> entries;
+  store_->Scan(MakeRecordKey(kPositionPrefix, volume, offset + 1), MakeRecordKey(kPositionPrefix, volume + 1),
+               [&](std::string_view /*key*/, std::string_view copy_key) {
+                 entries.push_back({.id = ParseObjectKey(copy_key.substr(1))});
+                 return entries.size() < limit;
+               });
+  for (CatalogEntry& entry : entries) entry.record = *FindCopy(entry.id);
+  return entries;
+}
+
+void Catalog::PutCopy(const ObjectId& id, const pb::CopyRecord& record) {
+  Update update;
+  RemoveCopy(update, id);
+  pb::VolumeRecord& volume = EditVolume(update, record.volume());
+  volume.set_copy_count(volume.copy_count() + 1);
+  volume.set_size(std::max(volume.size(), GetEndOffset(record)));
+  summary_.set_copy_count(summary_.copy_count() + 1);
+  summary_.set_bytes_stored(summary_.bytes_stored() + record.size());
+  update.batch.Put(MakeObjectKey(kCopyPrefix, id), record.SerializeAsString());
+  update.batch.Put(MakePositionKey(record), MakeObjectKey(kCopyPrefix, id));
+  Commit(std::move(update));
+}
+
+void Catalog::PurgeCopy(const ObjectId& id, WallTime now) {
+  Update update;
+  RemoveCopy(update, id);
+  std::string purge_time;
+  AppendBigEndian(purge_time, static_cast<uint64_t>(now));
+  update.batch.Put(MakeObjectKey(kTombstonePrefix, id), std::move(purge_time));
+  Commit(std::move(update));
+}
+
+bool Catalog::IsPurged(const ObjectId& id) const {
+  return store_->Get(MakeObjectKey(kTombstonePrefix, id)).has_value();
+}
+
+std::optional<ObjectId> Catalog::ExpireTombstones(const ObjectId& cursor, WallTime cutoff, size_t limit) {
+  std::optional<ObjectId> last_id;
+  WriteBatch batch;
+  ScanAfter(*store_, MakeObjectKey(kTombstonePrefix, cursor), limit, [&](std::string_view key, std::string_view value) {
+    last_id = ParseObjectKey(key);
+    if (static_cast<WallTime>(ConsumeBigEndian<uint64_t>(value)) < cutoff) {
+      batch.Delete(MakeObjectKey(kTombstonePrefix, *last_id));
+    }
+  });
+  if (!batch.operations.empty()) store_->Write(batch);
+  return last_id;
+}
+
+std::optional<pb::VolumeRecord> Catalog::FindVolume(VolumeId volume) const {
+  return FindRecord<pb::VolumeRecord>(*store_, MakeRecordKey(kVolumePrefix, volume));
+}
+
+std::optional<VolumeId> Catalog::FindNextVolume(VolumeId after) const {
+  std::optional<VolumeId> volume;
+  ScanAfter(*store_, MakeRecordKey(kVolumePrefix, after), 1,
+            [&](std::string_view key, std::string_view /*value*/) { volume = ConsumeBigEndian<uint64_t>(key); });
+  return volume;
+}
+
+void Catalog::SetVolumeOpen(VolumeId volume, bool is_open) {
+  Update update;
+  EditVolume(update, volume).set_is_open(is_open);
+  Commit(std::move(update));
+}
+
+void Catalog::RemoveVolume(VolumeId volume) {
+  Update update;
+  update.batch.Delete(MakeRecordKey(kVolumePrefix, volume));
+  update.batch.Delete(MakeRecordKey(kEmptyVolumePrefix, volume));
+  summary_.set_volume_count(summary_.volume_count() - 1);
+  Commit(std::move(update));
+}
+
+std::vector<VolumeId> Catalog::ListEmptyVolumes() const {
+  std::vector<VolumeId> volumes;
+  ScanAfter(
+      *store_, MakeRecordKey(kEmptyVolumePrefix), std::numeric_limits<size_t>::max(),
+      [&](std::string_view key, std::string_view /*value*/) { volumes.push_back(ConsumeBigEndian<uint64_t>(key)); });
+  return volumes;
+}
+
+void Catalog::SetScrubCursor(VolumeId volume) {
+  summary_.set_scrub_cursor(volume);
+  Commit({});
+}
+
+pb::VolumeRecord& Catalog::EditVolume(Update& update, VolumeId volume) {
+  const auto [entry, is_new] = update.volumes.try_emplace(volume);
+  if (!is_new) return entry->second;
+  if (std::optional<pb::VolumeRecord> record = FindVolume(volume)) {
+    entry->second = *std::move(record);
+  } else {
+    summary_.set_volume_count(summary_.volume_count() + 1);
+  }
+  if (entry->second.copy_count() == 0) update.batch.Delete(MakeRecordKey(kEmptyVolumePrefix, volume));
+  return entry->second;
+}
+
+void Catalog::RemoveCopy(Update& update, const ObjectId& id) {
+  const std::optional<pb::CopyRecord> record = FindCopy(id);
+  if (!record) return;
+  pb::VolumeRecord& volume = EditVolume(update, record->volume());
+  volume.set_copy_count(volume.copy_count() - 1);
+  summary_.set_copy_count(summary_.copy_count() - 1);
+  summary_.set_bytes_stored(summary_.bytes_stored() - record->size());
+  update.batch.Delete(MakeObjectKey(kCopyPrefix, id));
+  update.batch.Delete(MakePositionKey(*record));
+}
+
+void Catalog::Commit(Update update) {
+  for (const auto& [volume, record] : update.volumes) {
+    update.batch.Put(MakeRecordKey(kVolumePrefix, volume), record.SerializeAsString());
+    if (record.copy_count() == 0) update.batch.Put(MakeRecordKey(kEmptyVolumePrefix, volume), {});
+  }
+  update.batch.Put(std::string(kSummaryKey), summary_.SerializeAsString());
+  store_->Write(update.batch);
+}
+
+}  // namespace firn

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "archive/volume_format.h"
+#include "common/time.h"
+#include "io/disk.h"
+
+namespace firn {
+
+using VolumeId = uint64_t;
+
+struct CatalogEntry {
+  ObjectId id;
+  pb::CopyRecord record;
+};
+
+// An archive node's index of copies, volumes and tombstones. A copy exists once it is in the catalog, which happens
+// only after its read-back. Changes are durable after Sync.
+class Catalog {
+ public:
+  static Task<Result<std::unique_ptr<Catalog>>> Open(Disk& disk);
+  Catalog(std::unique_ptr<KeyValueStore> store, pb::CatalogRecord summary)
+      : store_(std::move(store)), summary_(std::move(summary)) {}
+
+  const pb::CatalogRecord& GetSummary() const { return summary_; }
+  Task<Status> Sync() { return store_->Sync(); }
+
+  std::optional<pb::CopyRecord> FindCopy(const ObjectId& id) const;
+  // At most `limit` copies with ids above `after`, in id order.
+  std::vector<CatalogEntry> ListCopies(const ObjectId& after, size_t limit) const;
+  // At most `limit` copies of `volume` that end after `offset`, in offset order.
+  std::vector<CatalogEntry> ListVolumeCopies(VolumeId volume, uint64_t offset, size_t limit) const;
+  // Adds or replaces the copy.
+  void PutCopy(const ObjectId& id, const pb::CopyRecord& record);
+
+  // Removes the copy, if any, and leaves a tombstone.
+  void PurgeCopy(const ObjectId& id, WallTime now);
+  bool IsPurged(const ObjectId& id) const;
+  // Examines the next `limit` tombstones after `cursor`, and drops those from before `cutoff`. Returns the next
+  // cursor, or nothing at the end.
+  std::optional<ObjectId> ExpireTombstones(const ObjectId& cursor, WallTime cutoff, size_t limit);
+
+  std::optional<pb::VolumeRecord> FindVolume(VolumeId volume) const;
+  std::optional<VolumeId> FindNextVolume(VolumeId after) const;
+  // Adds the volume if it is unknown.
+  void SetVolumeOpen(VolumeId volume, bool is_open);
+  // Forgets a volume without copies whose file is durably gone.
+  void RemoveVolume(VolumeId volume);
+  std::vector<VolumeId> ListEmptyVolumes() const;
+  void SetScrubCursor(VolumeId volume);
+
+ private:
+  struct Update {
+    WriteBatch batch;
+    std::map<VolumeId, pb::VolumeRecord> volumes;
+  };
+
+  pb::VolumeRecord& EditVolume(Update& update, VolumeId volume);
+  void RemoveCopy(Update& update, const ObjectId& id);
+  void Commit(Update update);
+
+  std::unique_ptr<KeyValueStore> store_;
+  pb::CatalogRecord summary_;
+};
+
+}  // namespace firn

@@ -1,0 +1,80 @@
+#include "archive/remote_drive.h"
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+constexpr Duration kRenewalInterval = kDriveLeaseDuration / 8;
+constexpr Duration kRenewalTimeout = kDriveLeaseDuration / 4;
+constexpr uint64_t kMaxBatchBytes = 2 * kMiB;
+constexpr uint64_t kBatchesPerSecond = 20;
+
+// Enough for a mount, two seeks, and a window of requests that is written and read back. A dead node is noticed
+// sooner, by the renewals.
+Duration GetTransferTimeout(const ClusterConfig& config) {
+  const uint64_t window_bytes = RemoteDrive::kWindowSize * (kMaxChunkSize + kMaxBatchBytes);
+  return 2s + config.archive_mount_latency + 2 * config.archive_full_seek_time +
+         std::chrono::seconds(2 * window_bytes / config.archive_bandwidth);
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<RemoteDrive>>> RemoteDrive::Acquire(Network& network, const ClusterConfig& config,
+                                                                NodeId node, uint64_t volume, TimePoint wait_deadline) {
+  auto drive = std::make_unique<RemoteDrive>(network, config, node);
+  pb::AcquireDriveRequest request;
+  request.set_lease(drive->lease_);
+  request.set_volume(volume);
+  while (true) {
+    const Duration wait = std::min(std::max(wait_deadline, GetNow()) - GetNow(), kLongPollDuration);
+    request.set_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
+    const Result<pb::Empty> response =
+        co_await CallNode(network, {node}, methods::kAcquireDrive, request, wait + kControlTimeout);
+    if (response.ok()) break;
+    if (response.code() != pb::BUSY || GetNow() >= wait_deadline) co_return response.status();
+  }
+  drive->last_contact_ = GetNow();
+  drive->tasks_.Spawn(drive->RenewLease());
+  co_return drive;
+}
+
+RemoteDrive::RemoteDrive(Network& network, const ClusterConfig& config, NodeId node)
+    : network_(network),
+      node_(node),
+      batch_bytes_(std::min(kMaxBatchBytes, config.archive_bandwidth / kBatchesPerSecond + 1)),
+      transfer_timeout_(GetTransferTimeout(config)) {}
+
+RemoteDrive::~RemoteDrive() {
+  pb::DriveLeaseRequest request;
+  request.set_lease(lease_);
+  network_.Send({node_}, methods::kReleaseDrive.id, request);
+}
+
+void RemoteDrive::ReportBadCopy(const ObjectId& id) {
+  pb::ObjectIds report;
+  *report.add_ids() = id.ToProto();
+  network_.Send({node_}, methods::kReportBadCopies.id, report);
+}
+
+void RemoteDrive::Fail(Status status) {
+  if (failure_.ok()) failure_ = std::move(status);
+  changed_.NotifyAll();
+}
+
+Task<> RemoteDrive::RenewLease() {
+  pb::DriveLeaseRequest request;
+  request.set_lease(lease_);
+  while (failure_.ok()) {
+    co_await Sleep(kRenewalInterval);
+    const Result<pb::Empty> response =
+        co_await CallNode(network_, {node_}, methods::kRenewDrive, request, kRenewalTimeout);
+    if (response.ok()) {
+      last_contact_ = GetNow();
+    } else if (response.code() != pb::TIMED_OUT || GetNow() - last_contact_ > kDriveLeaseDuration) {
+      Fail(Status(response.code(), fmt::format("lost the drive on node {}: {}", node_, response.status().message())));
+    }
+  }
+}
+
+}  // namespace firn

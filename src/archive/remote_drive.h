@@ -1,0 +1,76 @@
+#pragma once
+
+#include <memory>
+
+#include "archive/archive_client.h"
+#include "archive/archive_methods.h"
+#include "io/task_scope.h"
+
+namespace firn {
+
+// The holder's side of a drive lease. It renews the lease, notices its loss, and releases it when destroyed.
+class RemoteDrive {
+ public:
+  // Requests in flight. They cover the round trip and the holder's pauses, so that the drive keeps streaming.
+  static constexpr size_t kWindowSize = 6;
+
+  // `volume` is 0 for appending. Errors are those of ArchiveClient::OpenReader.
+  static Task<Result<std::unique_ptr<RemoteDrive>>> Acquire(Network& network, const ClusterConfig& config, NodeId node,
+                                                            uint64_t volume, TimePoint wait_deadline);
+  RemoteDrive(Network& network, const ClusterConfig& config, NodeId node);
+  RemoteDrive(const RemoteDrive&) = delete;
+  ~RemoteDrive();
+
+  // Sets the lease in `request` and repeats it while responses are lost or BUSY. Any other error loses the drive.
+  template <typename Request, typename Response>
+  Task<Result<Response>> Call(Method<Request, Response> method, Request request) {
+    request.set_lease(lease_);
+    Duration timeout = method.id == methods::kFlushCopies.id ? kControlTimeout : transfer_timeout_;
+    while (failure_.ok()) {
+      Result<Response> response = co_await CallNode(network_, {node_}, method, request, timeout);
+      if (response.ok()) {
+        last_contact_ = GetNow();
+        co_return response;
+      }
+      if (response.code() == pb::TIMED_OUT) {
+        timeout *= 2;
+        co_await Sleep(kRetryDelay);
+      } else if (response.code() != pb::BUSY) {
+        Fail(response.status());
+      }
+    }
+    co_return failure_;
+  }
+
+  void ReportBadCopy(const ObjectId& id);
+
+  // Small pieces are batched up to this many bytes: less on a slow drive, so that the first does not wait for the last.
+  uint64_t GetBatchBytes() const { return batch_bytes_; }
+
+  // An error once the drive is lost.
+  const Status& GetFailure() const { return failure_; }
+  void Fail(Status status);
+  // Notified when the drive is lost. Users notify it for their own events, to wait for either.
+  Notifier& GetNotifier() { return changed_; }
+
+ private:
+  static constexpr Duration kControlTimeout = 2 * kLongPollDuration;
+  static constexpr Duration kRetryDelay = 20ms;
+
+  Task<> RenewLease();
+
+  Network& network_;
+  const NodeId node_;
+  const uint64_t lease_ = GetRandom();
+  const uint64_t batch_bytes_;
+  const Duration transfer_timeout_;
+  TimePoint last_contact_;
+  Status failure_;
+  Notifier changed_;
+  TaskScope tasks_;
+};
+
+std::unique_ptr<VolumeReader> CreateVolumeReader(std::unique_ptr<RemoteDrive> drive);
+std::unique_ptr<VolumeWriter> CreateVolumeWriter(std::unique_ptr<RemoteDrive> drive);
+
+}  // namespace firn

@@ -1,0 +1,102 @@
+#include "archive/volume_format.h"
+
+#include <algorithm>
+
+#include "common/checksum.h"
+#include "common/coding.h"
+#include "common/limits.h"
+
+namespace firn {
+namespace {
+
+constexpr std::string_view kMagic = "FCPY";
+constexpr uint64_t kFixedHeaderSize = 16;  // Magic, version, the descriptor's size, and a checksum at the end.
+constexpr uint64_t kScanBufferSize = 4 * kMiB;
+
+}  // namespace
+
+std::string EncodeCopyHeader(const pb::CopyDescriptor& descriptor) {
+  std::string header(kMagic);
+  AppendBigEndian(header, kVolumeFormatVersion);
+  AppendBigEndian(header, static_cast<uint32_t>(descriptor.ByteSizeLong()));
+  descriptor.AppendToString(&header);
+  AppendBigEndian(header, ComputeCrc32c(header));
+  return header;
+}
+
+std::string EncodeCopyTrailer(uint64_t checksum) {
+  std::string trailer;
+  AppendBigEndian(trailer, checksum);
+  return trailer;
+}
+
+Result<CopyHeader> DecodeCopyHeader(std::string_view bytes) {
+  const auto make_error = [] { return Status(pb::CORRUPTED, "invalid copy header"); };
+  if (bytes.size() < kFixedHeaderSize || !bytes.starts_with(kMagic)) return make_error();
+  std::string_view input = bytes.substr(kMagic.size());
+  const auto version = ConsumeBigEndian<uint32_t>(input);
+  const auto descriptor_size = ConsumeBigEndian<uint32_t>(input);
+  if (descriptor_size > std::min(kMaxDescriptorSize, bytes.size() - kFixedHeaderSize)) return make_error();
+  CopyHeader header{.size = static_cast<uint32_t>(kFixedHeaderSize + descriptor_size)};
+  std::string_view checksum = input.substr(descriptor_size);
+  if (ConsumeBigEndian<uint32_t>(checksum) != ComputeCrc32c(bytes.substr(0, header.size - 4))) return make_error();
+  if (version != kVolumeFormatVersion) {
+    return Status(pb::NOT_SUPPORTED, fmt::format("archive copy has format version {}, but this build reads only {}",
+                                                 version, kVolumeFormatVersion));
+  }
+  if (!header.descriptor.ParseFromArray(input.data(), static_cast<int>(descriptor_size))) return make_error();
+  if (header.descriptor.size() > kMaxFileSize) return make_error();
+  return header;
+}
+
+Task<Result<VolumeScanner::ScannedCopy>> VolumeScanner::ScanCopy(uint64_t offset) {
+  Result<std::string_view> bytes = co_await ReadBuffered(offset, kFixedHeaderSize + kMaxDescriptorSize);
+  FIRN_CO_RETURN_IF_ERROR(bytes);
+  Result<CopyHeader> header = DecodeCopyHeader(*bytes);
+  FIRN_CO_RETURN_IF_ERROR(header);
+  pb::CopyRecord record;
+  record.set_volume(volume_);
+  record.set_offset(offset);
+  record.set_header_size(header->size);
+  record.set_size(header->descriptor.size());
+  if (GetEndOffset(record) > end_offset_) co_return Status(pb::CORRUPTED, "the volume ends within the copy");
+
+  FileChecksum checksum;
+  const uint64_t content_end = GetContentOffset(record) + record.size();
+  for (uint64_t position = GetContentOffset(record); position < content_end;) {
+    bytes = co_await ReadBuffered(position, 1);
+    FIRN_CO_RETURN_IF_ERROR(bytes);
+    const std::string_view content = bytes->substr(0, content_end - position);
+    checksum.Update(content);
+    position += content.size();
+  }
+  bytes = co_await ReadBuffered(content_end, kCopyTrailerSize);
+  FIRN_CO_RETURN_IF_ERROR(bytes);
+  record.set_checksum(ConsumeBigEndian<uint64_t>(*bytes));
+  record.set_is_bad(record.checksum() != checksum.GetDigest());
+  co_return ScannedCopy{std::move(header->descriptor), std::move(record)};
+}
+
+Task<Status> VolumeScanner::VerifyCopy(const ObjectId& id, const pb::CopyRecord& record) {
+  const Result<ScannedCopy> copy = co_await ScanCopy(record.offset());
+  FIRN_CO_RETURN_IF_ERROR(copy);
+  if (copy->record.is_bad() || ObjectId::FromProto(copy->descriptor.id()) != id ||
+      copy->record.size() != record.size() || copy->record.checksum() != record.checksum()) {
+    co_return Status(pb::CORRUPTED,
+                     fmt::format("checksum mismatch in volume {:#x} at offset {}", volume_, record.offset()));
+  }
+  co_return Status();
+}
+
+Task<Result<std::string_view>> VolumeScanner::ReadBuffered(uint64_t offset, uint64_t minimum_length) {
+  if (offset >= end_offset_) co_return std::string_view();
+  if (offset < buffer_offset_ || std::min(offset + minimum_length, end_offset_) > buffer_offset_ + buffer_.size()) {
+    Result<std::string> bytes = co_await read_(offset, std::min(kScanBufferSize, end_offset_ - offset));
+    FIRN_CO_RETURN_IF_ERROR(bytes);
+    buffer_ = *std::move(bytes);
+    buffer_offset_ = offset;
+  }
+  co_return std::string_view(buffer_).substr(offset - buffer_offset_);
+}
+
+}  // namespace firn

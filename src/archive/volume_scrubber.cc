@@ -1,0 +1,77 @@
+#include "archive/volume_scrubber.h"
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+constexpr Duration kMinPassPause = 60s;
+constexpr int kPauseFactor = 20;  // After each volume, as a multiple of the time that it took.
+constexpr Duration kRequiredIdleTime = 30s;
+// A node that is never idle still scrubs, on whichever drive is free.
+constexpr Duration kMaxIdleWait = 10min;
+constexpr size_t kPageSize = 1024;
+
+}  // namespace
+
+VolumeScrubber::VolumeScrubber(NodeId node, VolumeStore& store, DrivePool& drives)
+    : node_(node), store_(store), drives_(drives) {
+  tasks_.Spawn(RunPasses());
+}
+
+Task<> VolumeScrubber::RunPasses() {
+  Catalog& catalog = store_.GetCatalog();
+  while (true) {
+    co_await Sleep(kMinPassPause);
+    while (const std::optional<VolumeId> volume = catalog.FindNextVolume(catalog.GetSummary().scrub_cursor())) {
+      uint64_t offset = 0;
+      TimePoint start;
+      do {
+        co_await WaitForIdleDrives();
+        start = GetNow();
+      } while (!(co_await ScrubVolume(*volume, offset)).ok());
+      catalog.SetScrubCursor(*volume);
+      co_await Sleep(kPauseFactor * (GetNow() - start));
+    }
+    if (catalog.GetSummary().scrub_cursor() != 0) catalog.SetScrubCursor(0);
+  }
+}
+
+Task<> VolumeScrubber::WaitForIdleDrives() {
+  const TimePoint deadline = GetNow() + kMaxIdleWait;
+  while (GetNow() < std::min(deadline, drives_.GetLastUseTime() + kRequiredIdleTime)) {
+    co_await SleepUntil(std::min(deadline, drives_.GetLastUseTime() + kRequiredIdleTime));
+  }
+}
+
+Task<Status> VolumeScrubber::ScrubVolume(VolumeId volume, uint64_t& offset) {
+  std::vector<CatalogEntry> copies = store_.GetCatalog().ListVolumeCopies(volume, offset, kPageSize);
+  if (copies.empty()) co_return Status();
+  LocalDriveLease holder(drives_, pb::DriveStatus::BACKGROUND, volume, node_);
+  co_await holder.WaitUntilGranted();
+  DriveLease& lease = *holder.Get();
+  while (!copies.empty()) {
+    // Without this bound on the scanner, a truncated file would fail the intact copies before its end too.
+    const Result<uint64_t> size = co_await store_.GetFiles().GetSize(volume);
+    VolumeScanner scanner(volume, std::min(size.ok() ? *size : kMaxFileSize, GetEndOffset(copies.back().record)),
+                          [&](uint64_t begin, uint64_t length) { return ReadThroughDrive(lease, begin, length); });
+    for (const CatalogEntry& copy : copies) {
+      const Status status = co_await scanner.VerifyCopy(copy.id, copy.record);
+      FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(lease));
+      store_.SetCopyStatus(copy, status);
+      scrubbed_bytes_ += copy.record.size();
+      offset = GetEndOffset(copy.record);
+    }
+    copies = store_.GetCatalog().ListVolumeCopies(volume, offset, kPageSize);
+  }
+  co_return Status();
+}
+
+Task<Result<std::string>> VolumeScrubber::ReadThroughDrive(DriveLease& lease, uint64_t offset, uint64_t length) {
+  FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(lease));
+  drives_.BookTransfer(lease, offset, length);
+  FIRN_CO_RETURN_IF_ERROR(co_await DrivePool::WaitUntil(lease, drives_.GetCompletionTime(lease)));
+  co_return co_await store_.GetFiles().Read(lease.volume, offset, length);
+}
+
+}  // namespace firn

@@ -1,0 +1,227 @@
+#include "archive/volume_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/checksum.h"
+#include "common/limits.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kReclamationDelay = 1s;
+
+// Volume ids come in runs that start at a random multiple of kVolumeRunLength. A stored counter would repeat ids
+// after a wipe or a rollback of the disk.
+constexpr uint64_t kVolumeRunLength = 4096;
+constexpr uint64_t kVolumeRunCount = uint64_t{1} << 40;
+
+}  // namespace
+
+Task<Result<std::unique_ptr<VolumeStore>>> VolumeStore::Open(Disk& disk, NodeId node) {
+  Result<std::unique_ptr<Catalog>> catalog = co_await Catalog::Open(disk);
+  FIRN_CO_RETURN_IF_ERROR(catalog);
+  auto store = std::make_unique<VolumeStore>(disk, node, *std::move(catalog));
+  FIRN_CO_RETURN_IF_ERROR(co_await store->Recover());
+  store->tasks_.Spawn(store->RunReclamation());
+  co_return store;
+}
+
+VolumeStore::VolumeStore(Disk& disk, NodeId node, std::unique_ptr<Catalog> catalog)
+    : node_(node), catalog_(std::move(catalog)), files_(disk, "volumes"), space_guard_(disk) {}
+
+Task<Status> VolumeStore::Recover() {
+  const Result<std::vector<uint64_t>> volumes = co_await files_.List(1);
+  FIRN_CO_RETURN_IF_ERROR(volumes);
+  for (VolumeId volume : *volumes) {
+    const std::optional<pb::VolumeRecord> record = catalog_->FindVolume(volume);
+    if (!record || record->is_open()) FIRN_CO_RETURN_IF_ERROR(co_await RecoverVolume(volume));
+  }
+  for (VolumeId volume : catalog_->ListEmptyVolumes()) catalog_->SetVolumeOpen(volume, false);
+  // After a crash of only the process, the catalog may hold copies that it has not synced.
+  co_return co_await catalog_->Sync();
+}
+
+// Catalogues the intact copies that follow the known ones. Those that nothing names are dropped as garbage later.
+Task<Status> VolumeStore::RecoverVolume(VolumeId volume) {
+  const std::optional<pb::VolumeRecord> record = catalog_->FindVolume(volume);
+  const Result<std::shared_ptr<File>> file = co_await files_.Open(volume);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  const Result<uint64_t> size = co_await (*file)->GetSize();
+  FIRN_CO_RETURN_IF_ERROR(size);
+  uint64_t offset = record ? record->size() : 0;
+  if (offset < *size) {
+    FIRN_CO_RETURN_IF_ERROR(co_await (*file)->Sync());
+    FIRN_CO_RETURN_IF_ERROR(co_await files_.SyncName(volume));
+  }
+  catalog_->SetVolumeOpen(volume, true);
+  VolumeScanner scanner = CreateScanner(volume, *size);
+  while (offset < *size) {
+    const Result<VolumeScanner::ScannedCopy> copy = co_await scanner.ScanCopy(offset);
+    if (copy.code() == pb::CORRUPTED) break;
+    FIRN_CO_RETURN_IF_ERROR(copy);
+    const ObjectId id = ObjectId::FromProto(copy->descriptor.id());
+    if (!copy->record.is_bad() && !catalog_->IsPurged(id) && !catalog_->FindCopy(id))
+      catalog_->PutCopy(id, copy->record);
+    offset = GetEndOffset(copy->record);
+  }
+  // In a volume that the catalog lacked, what follows a damaged header may have been acknowledged.
+  if (record && offset < *size) FIRN_CO_RETURN_IF_ERROR(co_await (*file)->Truncate(offset));
+  catalog_->SetVolumeOpen(volume, false);
+  co_return Status();
+}
+
+pb::ArchiveLocation VolumeStore::GetLocation(const pb::CopyRecord& record) const {
+  pb::ArchiveLocation location;
+  location.set_node(node_);
+  location.set_volume(record.volume());
+  location.set_offset(record.offset());
+  return location;
+}
+
+VolumeScanner VolumeStore::CreateScanner(VolumeId volume, uint64_t end_offset) {
+  return {volume, end_offset,
+          [this, volume](uint64_t offset, uint64_t length) { return files_.Read(volume, offset, length); }};
+}
+
+std::vector<VolumeId> VolumeStore::GetIdleVolumes() const {
+  std::vector<VolumeId> volumes;
+  volumes.reserve(idle_volumes_.size());
+  for (const auto& [id, volume] : idle_volumes_) volumes.push_back(id);
+  return volumes;
+}
+
+VolumeId VolumeStore::CreateIdleVolume() {
+  while (next_volume_ % kVolumeRunLength == 0 || catalog_->FindVolume(next_volume_)) {
+    const uint64_t random = ComputeHash(fmt::format("{} {}", node_, GetWallTime()), GetRandom());
+    next_volume_ = random % kVolumeRunCount * kVolumeRunLength + 1;
+  }
+  const VolumeId volume = next_volume_++;
+  catalog_->SetVolumeOpen(volume, true);
+  idle_volumes_[volume] = std::make_shared<OpenVolume>(OpenVolume{.id = volume});
+  return volume;
+}
+
+std::shared_ptr<OpenVolume> VolumeStore::BorrowVolume(VolumeId volume) {
+  return idle_volumes_.extract(idle_volumes_.contains(volume) ? volume : CreateIdleVolume()).mapped();
+}
+
+void VolumeStore::ReturnVolume(std::shared_ptr<OpenVolume> volume, bool is_appendable) {
+  if (is_appendable) {
+    idle_volumes_[volume->id] = volume;
+  } else {
+    catalog_->SetVolumeOpen(volume->id, false);
+  }
+  ScheduleReclamation();
+}
+
+void VolumeStore::SetCopyStatus(const CatalogEntry& copy, const Status& status) {
+  std::optional<pb::CopyRecord> record = catalog_->FindCopy(copy.id);
+  if (!record || record->volume() != copy.record.volume() || record->offset() != copy.record.offset()) return;
+  if (record->is_bad() == !status.ok()) return;
+  record->set_is_bad(!status.ok());
+  catalog_->PutCopy(copy.id, *record);
+  ScheduleReclamation();  // Which syncs the catalog.
+  if (status.ok()) return;
+  spdlog::warn("the copy of FID {:#x} in volume {:#x} at offset {} is bad: {}", copy.id.fid, record->volume(),
+               record->offset(), status.ToString());
+  ++bad_copy_count_;
+  if (bad_copy_handler_) bad_copy_handler_(copy);
+}
+
+Task<Status> VolumeStore::CheckVolumeFiles(std::vector<CatalogEntry>& copies) {
+  std::map<VolumeId, uint64_t> file_sizes;
+  for (CatalogEntry& copy : copies) {
+    const VolumeId volume = copy.record.volume();
+    if (!file_sizes.contains(volume)) {
+      const Result<uint64_t> size = co_await files_.GetSize(volume);
+      FIRN_CO_RETURN_IF_ERROR(size);
+      file_sizes[volume] = *size;
+    }
+    if (file_sizes[volume] >= GetEndOffset(copy.record)) continue;
+    // Later copies must not go into a file that has lost its name or its earlier content.
+    if (idle_volumes_.erase(volume) > 0) catalog_->SetVolumeOpen(volume, false);
+    SetCopyStatus(copy, Status(pb::CORRUPTED, fmt::format("{} is missing or truncated", files_.GetPath(volume))));
+    copy.record.set_is_bad(true);
+  }
+  co_return Status();
+}
+
+Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopiesRequest& request) {
+  std::vector<CatalogEntry> copies;
+  for (const pb::ArchiveObject& object : request.objects()) {
+    const ObjectId id = ObjectId::FromProto(object.id());
+    if (std::optional<pb::CopyRecord> record = catalog_->FindCopy(id)) copies.push_back({id, *std::move(record)});
+  }
+  FIRN_CO_RETURN_IF_ERROR(co_await CheckVolumeFiles(copies));
+  pb::CopyResults response;
+  for (const pb::ArchiveObject& object : request.objects()) {
+    pb::CopyResult& result = *response.add_results();
+    *result.mutable_id() = object.id();
+    const std::optional<pb::CopyRecord> record = catalog_->FindCopy(ObjectId::FromProto(object.id()));
+    if (!record) {
+      result.set_code(pb::NOT_FOUND);
+    } else if (record->is_bad() || record->size() != object.size() || record->checksum() != object.checksum()) {
+      result.set_code(pb::CORRUPTED);
+    } else {
+      *result.mutable_location() = GetLocation(*record);
+    }
+  }
+  co_return response;
+}
+
+Task<Status> VolumeStore::PurgeObjects(std::vector<ObjectId> ids) {
+  for (const ObjectId& id : ids) catalog_->PurgeCopy(id, GetWallTime());
+  ScheduleReclamation();
+  co_return co_await catalog_->Sync();
+}
+
+Task<Result<pb::ListCopiesResponse>> VolumeStore::ListCopies(ObjectId after) {
+  std::vector<CatalogEntry> copies = catalog_->ListCopies(after, kMaxBatchSize);
+  FIRN_CO_RETURN_IF_ERROR(co_await CheckVolumeFiles(copies));
+  pb::ListCopiesResponse page;
+  for (const auto& [id, record] : copies) {
+    pb::ListCopiesResponse::Copy& copy = *page.add_copies();
+    *copy.mutable_id() = id.ToProto();
+    *copy.mutable_location() = GetLocation(record);
+    copy.set_size(record.size());
+    copy.set_checksum(record.checksum());
+    copy.set_is_bad(record.is_bad());
+  }
+  co_return page;
+}
+
+void VolumeStore::ScheduleReclamation() {
+  needs_reclamation_ = true;
+  reclamation_scheduled_.NotifyAll();
+}
+
+Task<> VolumeStore::RunReclamation() {
+  while (true) {
+    while (!needs_reclamation_) co_await reclamation_scheduled_.Wait();
+    co_await Sleep(kReclamationDelay);
+    needs_reclamation_ = false;
+    if (const Status status = co_await ReclaimVolumes(); !status.ok()) {
+      spdlog::error("cannot remove empty volumes: {}", status.ToString());
+      needs_reclamation_ = true;
+    }
+  }
+}
+
+Task<Status> VolumeStore::ReclaimVolumes() {
+  std::vector<VolumeId> volumes;
+  for (VolumeId volume : catalog_->ListEmptyVolumes()) {
+    if (const auto idle = idle_volumes_.find(volume); idle != idle_volumes_.end()) {
+      if (idle->second->size == 0) continue;  // It has no file yet, and may be mounted for a writer.
+      idle_volumes_.erase(idle);
+      catalog_->SetVolumeOpen(volume, false);
+    }
+    if (!catalog_->FindVolume(volume)->is_open()) volumes.push_back(volume);
+  }
+  // The catalog must not name a removed file after a crash.
+  FIRN_CO_RETURN_IF_ERROR(co_await catalog_->Sync());
+  FIRN_CO_RETURN_IF_ERROR(co_await files_.Remove(volumes));
+  for (VolumeId volume : volumes) catalog_->RemoveVolume(volume);
+  co_return Status();
+}
+
+}  // namespace firn

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "archive/catalog.h"
+#include "io/task_scope.h"
+#include "storage/numbered_files.h"
+#include "storage/space_guard.h"
+
+namespace firn {
+
+// A volume that this start of the node has created, and that may take further copies.
+struct OpenVolume {
+  VolumeId id = 0;
+  uint64_t size = 0;           // Includes the space assigned to copies that are still being written.
+  std::shared_ptr<File> file;  // Null before the first write.
+  bool is_name_durable = false;
+  bool is_damaged = false;  // A read-back has failed.
+};
+
+// One archive node's volume files and their catalog. It knows nothing of drives and their delays.
+class VolumeStore {
+ public:
+  // Reads only the tails of the volumes that were open, and volumes that the catalog lacks.
+  static Task<Result<std::unique_ptr<VolumeStore>>> Open(Disk& disk, NodeId node);
+  VolumeStore(Disk& disk, NodeId node, std::unique_ptr<Catalog> catalog);
+
+  Catalog& GetCatalog() { return *catalog_; }
+  NumberedFiles& GetFiles() { return files_; }
+  SpaceGuard& GetSpaceGuard() { return space_guard_; }
+  pb::ArchiveLocation GetLocation(const pb::CopyRecord& record) const;
+  VolumeScanner CreateScanner(VolumeId volume, uint64_t end_offset);
+
+  // An open volume is either idle, or borrowed by one writer. A borrowed one is never reclaimed.
+  std::vector<VolumeId> GetIdleVolumes() const;
+  VolumeId CreateIdleVolume();
+  // Borrows `volume` if it is idle, and otherwise a new one.
+  std::shared_ptr<OpenVolume> BorrowVolume(VolumeId volume);
+  void ReturnVolume(std::shared_ptr<OpenVolume> volume, bool is_appendable);
+
+  // `handler` is called when a copy is first found to be bad.
+  void SetBadCopyHandler(Function<void(const CatalogEntry&)> handler) { bad_copy_handler_ = std::move(handler); }
+  // Records the outcome of a check of `copy`. Does nothing if it has been purged or replaced meanwhile.
+  void SetCopyStatus(const CatalogEntry& copy, const Status& status);
+  uint64_t GetBadCopyCount() const { return bad_copy_count_; }
+
+  // Marks those of `copies` as bad, in the argument too, whose volume file is missing or too short.
+  Task<Status> CheckVolumeFiles(std::vector<CatalogEntry>& copies);
+
+  // The contracts are those of ArchiveClient.
+  Task<Result<pb::CopyResults>> ConfirmCopies(const pb::ConfirmCopiesRequest& request);
+  Task<Status> PurgeObjects(std::vector<ObjectId> ids);
+  Task<Result<pb::ListCopiesResponse>> ListCopies(ObjectId after);
+
+ private:
+  Task<Status> Recover();
+  Task<Status> RecoverVolume(VolumeId volume);
+  void ScheduleReclamation();
+  Task<> RunReclamation();
+  Task<Status> ReclaimVolumes();
+
+  const NodeId node_;
+  std::unique_ptr<Catalog> catalog_;
+  NumberedFiles files_;
+  SpaceGuard space_guard_;
+  std::map<VolumeId, std::shared_ptr<OpenVolume>> idle_volumes_;
+  VolumeId next_volume_ = 0;
+  Function<void(const CatalogEntry&)> bad_copy_handler_;
+  uint64_t bad_copy_count_ = 0;
+  bool needs_reclamation_ = true;
+  Notifier reclamation_scheduled_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn
