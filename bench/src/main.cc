@@ -119,6 +119,7 @@ Status RunCampaign(Options& options, Report& report) {
     FIRN_RETURN_IF_ERROR(StopCluster(options));
     FIRN_RETURN_IF_ERROR(StartCluster(options, DriveSpeed::kConfigured));
   }
+  if (options.stop_before_load) std::raise(SIGSTOP);
   return MeasureAndVerify(model, restore, report);
 }
 

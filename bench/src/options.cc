@@ -85,6 +85,7 @@ std::optional<int> ParseOptions(int argument_count, char** arguments, Options& o
   auto* restore = app.add_flag("--restore,!--no-restore", options.restore, "Default: on with --cluster only");
   app.add_flag("--allow-stale", options.allow_stale, "Count outdated stat answers apart, for caching file systems");
   app.add_flag("--tolerate-faults", options.tolerate_faults, "Accept failed calls and reconnect to restarted mounts");
+  app.add_flag("--stop-before-load", options.stop_before_load, "After the setup, stop until SIGCONT");
   app.add_option("--json", options.json_path, "Also write the report to this file as JSON");
   AddWorkloadOptions(app, options);
   AddLoadOptions(app, options);

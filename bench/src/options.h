@@ -43,6 +43,7 @@ struct Options {
 
   bool allow_stale = false;
   bool tolerate_faults = false;
+  bool stop_before_load = false;
   std::string json_path;
 };
 

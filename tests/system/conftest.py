@@ -12,7 +12,7 @@ pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster  # noqa: E402
 
-DEFAULT_OPTIONS = {"archive_mount_latency": "100ms", "purge_delay": "1s", "meta_threads": 2}
+DEFAULT_OPTIONS = {"archive_mount_latency": "100ms", "purge_delay": "1s"}
 LOG_LINE_COUNT = 30
 WATCHDOG_DELAY = 5
 LIVE_CLUSTERS = []
@@ -25,18 +25,26 @@ def pytest_addoption(parser):
     parser.addoption("--keep-failed", action="store_true", help="keep the cluster directory of a failed test")
 
 
+def get_timeout(item):
+    marker = item.get_closest_marker("timeout")
+    return marker.args[0] if marker else float(item.config.getini("timeout"))
+
+
+def pytest_collection_modifyitems(items):
+    """Starts the longest tests first, so that they overlap with the others."""
+    items.sort(key=get_timeout, reverse=True)
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_protocol(item):
     """Backs up pytest-timeout, whose signal cannot interrupt a call that a hung mount has accepted."""
-    marker = item.get_closest_marker("timeout")
-    timeout = marker.args[0] if marker else float(item.config.getini("timeout"))
 
     def abort_clusters():
         for cluster in LIVE_CLUSTERS:
             cluster.kill_remaining_processes()
             cluster.abort_mounts()
 
-    watchdog = threading.Timer(timeout + WATCHDOG_DELAY, abort_clusters)
+    watchdog = threading.Timer(get_timeout(item) + WATCHDOG_DELAY, abort_clusters)
     watchdog.daemon = True
     watchdog.start()
     yield
@@ -111,6 +119,16 @@ def directories(shared_cluster):
     name = Path(tempfile.mkdtemp(dir=shared_cluster.mounts[0])).name
     (shared_cluster.mounts[0] / name).chmod(0o755)
     return [mount / name for mount in shared_cluster.mounts]
+
+
+@pytest.fixture
+def directory(directories):
+    return directories[0]
+
+
+@pytest.fixture
+def binary_directory(request):
+    return request.config.getoption("build_directory").resolve() / "bin"
 
 
 @pytest.fixture

@@ -10,8 +10,9 @@ import signal
 import subprocess
 from pathlib import Path
 
+from support.files import write_file
 from support.processes import has_exited, is_stopped, send_signal
-from support.waiting import wait_until
+from support.waiting import start_call, wait_until
 
 # The garbage collector's deadline in the documentation.
 COLLECTION_TIMEOUT = 60
@@ -80,6 +81,10 @@ class Cluster:
     def stop_all(self):
         self._is_up = False
         self.run_firn("cluster", "down", "--dir", self.directory, timeout=60)
+
+    def restart_all(self, **changed_options):
+        self.stop_all()
+        self.start_all(**changed_options)
 
     def list_processes(self, role=None):
         fields = [field.name for field in dataclasses.fields(Process)]
@@ -157,6 +162,34 @@ class Cluster:
     def archive_and_release(self, *paths, timeout=200):
         self.run_firn("hsm", "archive", "-r", "--wait", *paths, timeout=timeout)
         self.run_firn("hsm", "release", "-r", *paths, timeout=timeout)
+
+    def create_released_file(self, name, size):
+        """Returns the content."""
+        content = write_file(self.mounts[0] / name, size)
+        self.archive_and_release(self.mounts[0] / name)
+        return content
+
+    def wait_until_restoring(self, *paths):
+        wait_until(lambda: all(state["action"] == "restore" for state in self.list_states(*paths)), "restores")
+
+    def start_blocked_reader(self, path):
+        """Returns a Future of the content, once the read has started a restore."""
+        reader = start_call(path.read_bytes)
+        self.wait_until_restoring(path)
+        assert not reader.done()
+        return reader
+
+    def wait_until_empty(self):
+        """Waits until no file, temporary file, chunk or archive copy is left."""
+
+        def list_counts():
+            status = self.get_status()
+            hsm_counts = [status["hsm"][name] for name in ("queued", "running", "temporary_files", "pending_purges")]
+            return [status["files"], status["data"]["bytes_used"], status["archive"]["objects"], *hsm_counts]
+
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: not any(list_counts()), "an empty cluster", COLLECTION_TIMEOUT, interval=0.5)
+        assert not any(list_counts()), self.get_status()
 
     def wait_until_idle(self, timeout=60):
         """Waits until no archive or restore request is left. Returns the `hsm` part of the status."""

@@ -44,3 +44,17 @@ def create_tree(mounts, name, file_count, file_size, files_per_directory=100):
 
     map_in_parallel(create_directory, range(0, file_count, files_per_directory), thread_count=64)
     return paths
+
+
+def append_bytes(path, content):
+    with path.open("ab") as file:
+        file.write(content)
+
+
+def assert_tree_content(mount, paths, file_size):
+    """Checks files that `create_tree` wrote."""
+
+    def check_file(path):
+        assert_same_bytes((mount / path).read_bytes(), make_content(path, file_size), path)
+
+    map_in_parallel(check_file, paths)

@@ -1,0 +1,55 @@
+"""The benchmark as a checked load."""
+
+import json
+import signal
+import subprocess
+
+from support.cluster import format_options
+from support.files import KIB, MIB
+from support.processes import is_stopped
+from support.waiting import wait_until
+
+DRIVE_COUNT = 8
+SMALL_DATASET = {"files": 1000, "bytes": 32 * MIB, "directories": 100}
+
+
+class Campaign:
+    """A running `campaign` on `mounts`. Keyword arguments are its options."""
+
+    def __init__(self, cluster, mounts, **options):
+        self._cluster = cluster
+        self._options = SMALL_DATASET | options
+        self._report_path = cluster.scratch_directory / "campaign.json"
+        self._log_path = cluster.scratch_directory / "campaign.log"
+        arguments = format_options(self._options | {"json": self._report_path, "stop_before_load": True})
+        with self._log_path.open("w") as log:
+            command = [cluster.binary_directory / "campaign", *arguments, "--mount", *mounts]
+            self._process = cluster.spawn(*command, stdout=log, stderr=subprocess.STDOUT)
+        self._wait_until(lambda: is_stopped(self._process.pid), "the end of the setup")
+
+    def compute_bandwidth(self, restore_seconds):
+        """Returns the --archive-bandwidth at which the restore lasts `restore_seconds`."""
+        return f"{self._options['bytes'] // (DRIVE_COUNT * restore_seconds * KIB)}KiB"
+
+    def start_load(self):
+        self._process.send_signal(signal.SIGCONT)
+        self._wait_until(lambda: "Load started" in self._log_path.read_text(), "the start of the load")
+
+    def stop_load(self):
+        self._process.send_signal(signal.SIGUSR1)
+
+    def wait_for_report(self):
+        """Returns the JSON report of a run without wrong answers."""
+        exit_status = self._process.wait()
+        print(self._log_path.read_text())
+        assert exit_status == 0
+        report = json.loads(self._report_path.read_text())
+        assert report["steps"][0]["all"]["count"] > 0
+        return report
+
+    def _wait_until(self, predicate, description):
+        def check_progress():
+            assert self._process.poll() is None, self._log_path.read_text()
+            return predicate()
+
+        wait_until(check_progress, description, timeout=120)

@@ -1,0 +1,14 @@
+"""Marks that several test modules share."""
+
+import os
+
+import pytest
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
+def parametrize_handler_threads(test):
+    """Runs a test with the default number of handler threads and with one."""
+    one_thread = pytest.param("one_thread", marks=pytest.mark.cluster_options(meta_threads=1))
+    test = pytest.mark.usefixtures("handler_threads")(test)
+    return pytest.mark.parametrize("handler_threads", ["default_threads", one_thread])(test)

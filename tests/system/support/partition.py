@@ -1,0 +1,44 @@
+"""Network partitions between the processes of one cluster."""
+
+import contextlib
+import os
+import subprocess
+
+from support.waiting import start_call, wait_until
+
+# Packet filters cannot match a PID, but they can match the group of the process that opened a socket.
+ISOLATED_GID = 60100
+
+
+def create_network_namespace(cluster):
+    """Makes `cluster`, which must not be running, use a private loopback interface and packet filter."""
+    holder = cluster.spawn("unshare", "--net", "sleep", "infinity")
+    namespace = f"/proc/{holder.pid}/ns/net"
+    wait_until(lambda: os.readlink(namespace) != os.readlink("/proc/self/ns/net"), "a new network namespace")
+    cluster.launcher = ["nsenter", f"--net={namespace}"]
+    subprocess.run([*cluster.launcher, "ip", "link", "set", "lo", "up"], check=True)
+
+
+def start_isolatable(cluster, process):
+    """Starts one process of a stopped cluster so that `cut_off` can isolate it, and then the others."""
+    start = start_call(lambda: cluster.start(process, group=ISOLATED_GID))
+    wait_until(lambda: cluster.get_process(process.name).pid, f"the start of {process.name}")
+    cluster.start_all()
+    start.result()
+
+
+@contextlib.contextmanager
+def cut_off(cluster, process):
+    """Silently drops all that `process` sends, and all that is sent to its address."""
+    assert os.stat(f"/proc/{process.pid}").st_gid == ISOLATED_GID
+    rules = [f"meta skgid {ISOLATED_GID} counter drop"]
+    if process.address:
+        rules.append(f"tcp dport {process.address.rpartition(':')[2]} counter drop")
+    chain = "chain output { type filter hook output priority 0; " + "; ".join(rules) + "; }"
+    assert cluster.launcher, "the packet filter of the machine must stay untouched"
+    nft = [*cluster.launcher, "nft"]
+    subprocess.run([*nft, f"table inet partition {{ {chain}; }}"], check=True)
+    yield
+    counters = subprocess.run([*nft, "list ruleset"], check=True, capture_output=True, text=True).stdout
+    assert "packets 0 " not in counters.partition("skgid")[2].splitlines()[0], "no packet was dropped"
+    subprocess.run([*nft, "delete table inet partition"], check=True)

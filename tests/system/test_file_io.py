@@ -1,0 +1,124 @@
+"""File data: close-to-open consistency, appends, holes and unlinked open files."""
+
+import mmap
+import os
+import random
+
+import pytest
+
+from support.files import KIB, MIB, assert_same_bytes, write_file
+from support.waiting import map_in_parallel
+
+pytestmark = pytest.mark.xdist_group("file_io")
+
+
+def apply_random_operation(generator, descriptors):
+    """Applies one operation to the file and to its reference, and compares what they return."""
+    offset = generator.randrange(10 * MIB)
+    length = generator.choice([1, 400, 4 * KIB, 70 * KIB, MIB, 5 * MIB]) + generator.randrange(100)
+    (kind,) = generator.choices(["write", "read", "truncate", "fsync"], weights=[10, 10, 2, 1])
+    content = generator.randbytes(length) if kind == "write" else None
+    operation = {
+        "write": lambda descriptor: os.pwrite(descriptor, content, offset),
+        "read": lambda descriptor: os.pread(descriptor, length, offset),
+        "truncate": lambda descriptor: os.ftruncate(descriptor, offset),
+        "fsync": os.fsync,
+    }[kind]
+    actual, expected = map(operation, descriptors)
+    if kind == "read":
+        assert_same_bytes(actual, expected, f"read of {length} bytes at offset {offset}")
+    else:
+        assert actual == expected
+    actual_size, expected_size = (os.fstat(descriptor).st_size for descriptor in descriptors)
+    assert actual_size == expected_size, f"after {kind} of {length} bytes at offset {offset}"
+
+
+@pytest.mark.parametrize("releases_file", [False, True], ids=["resident", "released"])
+@pytest.mark.parametrize("seed", range(3))
+def test_random_io_matches_local_file(shared_cluster, directories, tmp_path, seed, releases_file):
+    generator = random.Random(seed)
+    reference_path = tmp_path / "reference"
+    for _ in range(8):
+        path = generator.choice(directories) / "file"
+        descriptors = [os.open(opened_path, os.O_RDWR | os.O_CREAT) for opened_path in (path, reference_path)]
+        try:
+            for _ in range(generator.randrange(1, 40)):
+                apply_random_operation(generator, descriptors)
+        finally:
+            for descriptor in descriptors:
+                os.close(descriptor)
+        if releases_file:
+            shared_cluster.archive_and_release(path)
+    for directory in directories:
+        assert_same_bytes((directory / "file").read_bytes(), reference_path.read_bytes())
+
+
+def test_open_sees_last_close_of_other_mount(directories):
+    for version in range(20):
+        writer, reader = directories if version % 3 else reversed(directories)
+        content = write_file(writer / "file", 64 * KIB, seed=version)
+        assert_same_bytes((reader / "file").read_bytes(), content)
+
+
+@pytest.mark.parametrize("reopens", [False, True], ids=["one_open", "open_per_record"])
+def test_appends_from_two_mounts_never_overwrite_each_other(directories, reopens):
+    records_by_writer = [[f"{writer} {index:04} {'x' * index}\n" for index in range(100)] for writer in range(4)]
+    (directories[0] / "log").touch()
+
+    def append_records(writer):
+        records = records_by_writer[writer]
+        for batch in [[record] for record in records] if reopens else [records]:
+            with (directories[writer % 2] / "log").open("ab", buffering=0) as file:
+                for record in batch:
+                    file.write(record.encode())
+
+    map_in_parallel(append_records, range(4))
+    for directory in directories:
+        lines = (directory / "log").read_text().splitlines(keepends=True)
+        assert len(lines) == 400
+        assert [[line for line in lines if line[0] == str(writer)] for writer in range(4)] == records_by_writer
+
+
+def test_interleaved_writes_from_two_mounts_are_all_kept(directories):
+    record_size, record_count = 400, 2000
+    content = random.Random(0).randbytes(record_size * record_count)
+    (directories[0] / "file").touch()
+
+    def write_stripes(rank):
+        with (directories[rank] / "file").open("r+b", buffering=0) as file:
+            for offset in range(rank * record_size, len(content), 2 * record_size):
+                os.pwrite(file.fileno(), content[offset : offset + record_size], offset)
+
+    map_in_parallel(write_stripes, range(2))
+    for directory in directories:
+        assert_same_bytes((directory / "file").read_bytes(), content)
+
+
+def test_hole_in_large_file_reads_as_zeros(directories):
+    offset = 1 << 40
+    with (directories[0] / "file").open("wb") as file:
+        os.pwrite(file.fileno(), b"end", offset)
+    with (directories[1] / "file").open("rb") as file:
+        assert os.pread(file.fileno(), 100, offset - 10) == bytes(10) + b"end"
+
+
+def test_shared_mapping_is_written_back(directories):
+    expected = bytearray(write_file(directories[0] / "file", MIB))
+    with (directories[0] / "file").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[5000:5005] = expected[5000:5005] = b"patch"
+        mapping.flush()
+    assert_same_bytes((directories[1] / "file").read_bytes(), expected)
+
+
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["same_mount", "other_mount"])
+def test_unlinked_open_file_stays_readable_and_writable(shared_cluster, directories, mount_index):
+    content = write_file(directories[1] / "file", 6 * MIB)
+    with (directories[0] / "file").open("r+b", buffering=0) as file:
+        os.unlink(directories[mount_index] / "file")
+        assert os.listdir(directories[0]) == []
+        assert os.fstat(file.fileno()).st_nlink == 0
+        # Passes only once the garbage collector has done all that it is going to do.
+        shared_cluster.assert_fsck_passes()
+        os.pwrite(file.fileno(), b"more", len(content))
+        os.fsync(file.fileno())
+        assert_same_bytes(file.read(), content + b"more")

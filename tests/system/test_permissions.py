@@ -1,0 +1,145 @@
+"""Permission checks for users other than root."""
+
+import errno
+import os
+import shutil
+import stat
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support.errors import get_errno
+from support.marks import requires_root
+from support.users import GROUP_MEMBER, OTHER_USER, OWNER
+
+pytestmark = [requires_root, pytest.mark.xdist_group("permissions")]
+
+
+@pytest.fixture
+def home(directory):
+    """A directory of OWNER with mode 755 that contains `file` with mode 640."""
+    os.chown(directory, OWNER.uid, OWNER.gid)
+    OWNER.call(Path.write_bytes, directory / "file", b"content")
+    OWNER.call(os.chmod, directory / "file", 0o640)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def run_firn_as(shared_cluster):
+    """Uses a copy of the executable, because the build directory may be private."""
+    copy_directory = shared_cluster.scratch_directory / "bin"
+    copy_directory.mkdir()
+    executable = shutil.copy(shared_cluster.binary_directory / "firn", copy_directory)
+    if (libraries := shared_cluster.binary_directory.with_name("lib")).exists():
+        shutil.copytree(libraries, copy_directory.with_name("lib"))
+
+    def run_firn(user, *arguments):
+        identity = {"user": user.uid, "group": user.gid, "extra_groups": user.groups}
+        return subprocess.run([executable, *arguments], capture_output=True, text=True, cwd="/", **identity)
+
+    return run_firn
+
+
+def get_errno_as(user, function, *arguments):
+    return user.call(get_errno, function, *arguments)
+
+
+def test_new_file_belongs_to_its_creator(home):
+    attributes = (home / "file").stat()
+    assert (attributes.st_uid, attributes.st_gid) == (OWNER.uid, OWNER.gid)
+
+
+def test_file_mode_applies_to_owner_group_and_others(home):
+    users, path = (OWNER, GROUP_MEMBER, OTHER_USER), home / "file"
+    assert [get_errno_as(user, Path.read_bytes, path) for user in users] == [0, 0, errno.EACCES]
+    assert [get_errno_as(user, Path.write_bytes, path, b"") for user in users] == [0, errno.EACCES, errno.EACCES]
+    assert [get_errno_as(user, os.truncate, path, 0) for user in users] == [0, errno.EACCES, errno.EACCES]
+    assert [user.call(os.access, path, os.R_OK) for user in users] == [True, True, False]
+
+
+def test_changing_entries_needs_write_permission_on_directory(home):
+    (home / "subdirectory").mkdir()
+    calls = [
+        (Path.touch, home / "new"),
+        (os.mkdir, home / "new"),
+        (os.symlink, "target", home / "new"),
+        (os.unlink, home / "file"),
+        (os.rmdir, home / "subdirectory"),
+        (os.rename, home / "file", home / "new"),
+    ]
+    assert [get_errno_as(OTHER_USER, *call) for call in calls] == [errno.EACCES] * len(calls)
+
+
+def test_only_owner_changes_attributes(home):
+    path = home / "file"
+    assert get_errno_as(GROUP_MEMBER, os.chmod, path, 0o666) == errno.EPERM
+    assert get_errno_as(GROUP_MEMBER, os.utime, path, (1, 1)) == errno.EPERM
+    assert get_errno_as(OWNER, os.chown, path, OTHER_USER.uid, -1) == errno.EPERM
+    assert get_errno_as(OWNER, os.chown, path, -1, OTHER_USER.gid) == errno.EPERM
+    assert get_errno_as(OWNER, os.utime, path, (1, 1)) == 0
+
+
+def test_cached_names_do_not_bypass_search_permission(home, directories):
+    (home / "private/subdirectory").mkdir(parents=True)
+    path = home / "private/subdirectory/file"
+    path.touch()
+    assert get_errno_as(OTHER_USER, os.stat, path) == 0
+    (directories[1] / "private").chmod(0o700)
+    for checked_path in (path, path.parent):
+        checked_path.stat()
+        assert get_errno_as(OTHER_USER, os.stat, checked_path) == errno.EACCES
+    assert get_errno_as(OTHER_USER, os.listdir, home / "private") == errno.EACCES
+
+
+def test_sticky_directory_protects_files_of_other_users(home):
+    home.chmod(0o1777)
+    OTHER_USER.call(Path.touch, home / "own")
+    assert get_errno_as(OTHER_USER, os.unlink, home / "file") == errno.EPERM
+    assert get_errno_as(OTHER_USER, os.rename, home / "own", home / "file") == errno.EPERM
+    assert get_errno_as(OTHER_USER, os.unlink, home / "own") == 0
+
+
+def test_setgid_directory_passes_on_its_group(home):
+    home.chmod(0o2777)
+    OTHER_USER.call(os.mkdir, home / "subdirectory")
+    OTHER_USER.call(Path.touch, home / "subdirectory/file")
+    assert (home / "subdirectory").stat().st_mode & stat.S_ISGID
+    assert (home / "subdirectory/file").stat().st_gid == OWNER.gid
+
+
+def write_read_only_file(path):
+    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY, 0o444)
+    os.write(descriptor, b"content")
+    os.ftruncate(descriptor, 4)
+    os.close(descriptor)
+
+
+def test_creator_writes_file_without_write_permission(home):
+    OWNER.call(write_read_only_file, home / "read_only")
+    assert (home / "read_only").read_bytes() == b"cont"
+
+
+def test_hsm_commands_obey_file_permissions(shared_cluster, home, run_firn_as):
+    path = home / "file"
+    assert run_firn_as(OTHER_USER, "hsm", "archive", "--wait", path).returncode == 1
+    assert not shared_cluster.get_state(path)["archived"]
+    assert run_firn_as(OWNER, "hsm", "archive", "--wait", path).returncode == 0
+    assert run_firn_as(OTHER_USER, "hsm", "release", path).returncode == 1
+    assert run_firn_as(OWNER, "hsm", "release", path).returncode == 0
+    assert run_firn_as(OTHER_USER, "hsm", "restore", path).returncode == 1
+    with shared_cluster.pause_archive():
+        assert run_firn_as(OWNER, "hsm", "restore", path).returncode == 0
+        assert run_firn_as(OTHER_USER, "hsm", "cancel", path).returncode == 1
+        assert shared_cluster.get_state(path)["action"] == "restore"
+
+
+def test_recursive_commands_do_not_enter_private_directory(home, run_firn_as):
+    (home / "private").mkdir(mode=0o700)
+    (home / "private/secret").touch()
+    listing = run_firn_as(OTHER_USER, "hsm", "state", "-r", "--json", home)
+    assert listing.returncode == 1
+    assert "secret" not in listing.stdout + listing.stderr
+    assert run_firn_as(OTHER_USER, "rm", "-r", home).returncode == 1
+    assert (home / "private/secret").exists()
+    assert (home / "file").exists()
