@@ -12,6 +12,7 @@ Core::Core(CoreOptions options, DurableState durable, AppliedState applied, Time
       // An entry can be applied, and the store flushed, before the write-ahead log has it.
       term_(std::max(durable.term, applied.position.term)),
       is_installing_(applied.needs_checkpoint),
+      next_tick_(now),
       log_(std::move(durable.log)),
       commit_index_(applied.position.index),
       written_term_(term_),
@@ -52,8 +53,15 @@ void Core::Receive(NodeId sender, pb::RaftMessage& message, TimePoint now) {
 }
 
 void Core::HandleTimer(TimePoint now) {
-  if (now < GetTimerDeadline()) return;
-  IsLeader() ? HandleHeartbeatTimer(now) : HandleElectionTimer(now);
+  if (now >= next_tick_) {
+    // A late tick means that this process was not running, so missing messages say nothing about their senders.
+    const Duration lateness = now - next_tick_ > kHeartbeatInterval / 2 ? now - next_tick_ : 0s;
+    // Aligned to the clock, so that the heartbeats of all groups share one wakeup and one message.
+    next_tick_ = now - now.time_since_epoch() % kHeartbeatInterval + kHeartbeatInterval;
+    if (IsLeader()) return HandleLeaderTick(lateness, now);
+    if (lateness > 0s) PostponeElection(now);
+  }
+  if (!IsLeader() && now >= election_deadline_) HandleElectionTimer(now);
 }
 
 std::optional<pb::WalRecord> Core::TakeRecord(TimePoint now) {

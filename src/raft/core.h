@@ -72,7 +72,7 @@ class Core {
   // Outputs.
   std::optional<pb::WalRecord> TakeRecord(TimePoint now);
   std::vector<OutgoingMessage> TakeMessages(TimePoint now);
-  TimePoint GetTimerDeadline() const { return IsLeader() ? heartbeat_deadline_ : election_deadline_; }
+  TimePoint GetTimerDeadline() const { return IsLeader() ? next_tick_ : std::min(next_tick_, election_deadline_); }
   // The entries up to here may be applied.
   uint64_t GetApplicableIndex() const { return is_installing_ ? 0 : commit_index_; }
 
@@ -175,6 +175,7 @@ class Core {
 
   // election.cc
   void ResetElectionTimer(TimePoint now);
+  void PostponeElection(TimePoint now);
   void HandleElectionTimer(TimePoint now);
   void StartPreVote(TimePoint now);
   void StartElection(uint64_t term, bool is_transfer, TimePoint now);
@@ -200,7 +201,7 @@ class Core {
   // leader.cc
   void BecomeLeader(TimePoint now);
   void UpdatePeers(TimePoint now);
-  void HandleHeartbeatTimer(TimePoint now);
+  void HandleLeaderTick(Duration lateness, TimePoint now);
   bool CountsAsLive(const Peer& peer, TimePoint now) const;
   void ConfirmPeers();
   void AdvanceCommitIndex();
@@ -227,6 +228,7 @@ class Core {
   bool is_current_ = false;
   bool is_installing_;
   bool is_disk_full_ = false;
+  TimePoint next_tick_;
   std::vector<OutgoingMessage> messages_;
 
   Log log_;
@@ -247,7 +249,7 @@ class Core {
   TimePoint vote_embargo_end_ = TimePoint::min();  // Upholds the leader's read lease.
   TimePoint pre_vote_embargo_end_ = TimePoint::min();
   TimePoint election_deadline_;
-  bool was_timer_late_ = false;
+  int postponement_count_ = 0;
   uint64_t round_ = 0;
   uint64_t vote_round_ = 0;
   uint64_t first_pre_vote_round_ = 0;  // 0 unless a pre-vote is in progress.
@@ -262,7 +264,6 @@ class Core {
   std::map<NodeId, Peer> peers_;
   uint64_t term_start_index_ = 0;
   TimePoint last_send_time_ = TimePoint::min();
-  TimePoint heartbeat_deadline_;
   TimePoint lease_end_ = TimePoint::min();
   TimePoint start_up_end_ = TimePoint::min();  // Until then, leadership moves to the preferred voter.
   NodeId transfer_target_ = 0;

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kMinRetryInterval = 50ms;
 constexpr Duration kMaxRetryInterval = 150ms;
+constexpr int kMaxPostponementCount = 3;
 constexpr Duration kForcedElectionWindow = 60s;
 
 LogPosition GetLastPosition(const pb::VoteRequest& request) { return {request.last_term(), request.last_index()}; }
@@ -23,15 +24,17 @@ LogPosition GetLastPosition(const pb::VoteRequest& request) { return {request.la
 
 void Core::ResetElectionTimer(TimePoint now) {
   election_deadline_ = now + GetRandomDuration(kMinElectionTimeout, kMaxElectionTimeout);
-  was_timer_late_ = false;
+  postponement_count_ = 0;
+}
+
+// If the whole machine has stalled, the leader's next heartbeat is about to arrive.
+void Core::PostponeElection(TimePoint now) {
+  if (leader_ == 0 || ++postponement_count_ > kMaxPostponementCount) return;
+  election_deadline_ =
+      std::max(election_deadline_, now + GetRandomDuration(kMinElectionTimeout / 2, kMinElectionTimeout));
 }
 
 void Core::HandleElectionTimer(TimePoint now) {
-  // A late timer means that this process was not running, and perhaps neither was the leader: wait for a heartbeat.
-  if (leader_ != 0 && now - election_deadline_ > kHeartbeatInterval / 2 && !std::exchange(was_timer_late_, true)) {
-    election_deadline_ = now + 2 * kHeartbeatInterval;
-    return;
-  }
   leader_ = 0;
   election_deadline_ = now + GetRandomDuration(kMinRetryInterval, kMaxRetryInterval);
   // A candidate keeps its term until a pre-vote succeeds, so an election can outlast the timeout on slow disks.

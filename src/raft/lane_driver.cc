@@ -50,6 +50,20 @@ void LaneDriver::ScheduleFlush(GroupId group) {
   });
 }
 
+void LaneDriver::ScheduleTimer(TimePoint deadline) {
+  if (timer_ != 0 && deadline >= timer_deadline_) return;
+  CancelTimer();
+  timer_deadline_ = deadline;
+  timer_ = lane_.loop->StartTimer(deadline, [this] {
+    timer_ = 0;
+    for (const auto& [group, replica] : replicas_) replica->HandleTimer();
+  });
+}
+
+void LaneDriver::CancelTimer() {
+  if (timer_ != 0) lane_.loop->CancelTimer(std::exchange(timer_, 0));
+}
+
 void LaneDriver::Flush() {
   const std::vector<GroupId> groups = std::exchange(scheduled_groups_, {});
   const auto call_replicas = [&](void (ReplicaDriver::*method)()) {

@@ -19,6 +19,7 @@ class LaneDriver {
   // `lanes` are all drivers of the process. May be constructed on any lane; everything else runs on lane `index`.
   LaneDriver(Environment& environment, WriteAheadLog& wal, const std::vector<std::unique_ptr<LaneDriver>>& lanes,
              size_t index);
+  ~LaneDriver() { CancelTimer(); }
 
   void AddReplica(GroupId group, ReplicaDriver& replica);
   void RemoveReplica(GroupId group) { replicas_.erase(group); }
@@ -27,6 +28,8 @@ class LaneDriver {
   void StartServing();
 
   void ScheduleFlush(GroupId group);
+  // Calls HandleTimer of every replica at `deadline` or earlier.
+  void ScheduleTimer(TimePoint deadline);
   void QueueMessage(OutgoingMessage outgoing);
   Network& GetNetwork() { return *lane_.network; }
 
@@ -39,6 +42,7 @@ class LaneDriver {
     uint64_t byte_count = 0;
   };
 
+  void CancelTimer();
   void Flush();
   void SendBatch(NodeId destination, Outbox& outbox);
   void DeliverMessage(NodeId sender, pb::RaftMessage& message);
@@ -53,6 +57,8 @@ class LaneDriver {
   std::map<GroupId, ReplicaDriver*> replicas_;
   std::vector<GroupId> scheduled_groups_;
   std::map<NodeId, Outbox> outboxes_;
+  EventLoop::TimerId timer_ = 0;
+  TimePoint timer_deadline_;
   std::shared_ptr<int> lifetime_ = std::make_shared<int>();
   std::optional<RpcServer> server_;
 };

@@ -42,7 +42,6 @@ void Core::BecomeLeader(TimePoint now) {
   lost_voters_.clear();
   transfer_target_ = 0;
   start_up_end_ = is_cold_start ? now + kStartUpDuration : TimePoint::min();
-  heartbeat_deadline_ = now + kHeartbeatInterval;
   term_start_index_ = log_.GetLastIndex() + 1;
   UpdatePeers(now);
 
@@ -70,14 +69,10 @@ void Core::UpdatePeers(TimePoint now) {
   }
 }
 
-void Core::HandleHeartbeatTimer(TimePoint now) {
-  // After a stall of this process, the missing answers say nothing about the followers.
-  const Duration lateness = now - heartbeat_deadline_;
-  // Aligned to the clock, so that the heartbeats of all groups share one wakeup and one message.
-  heartbeat_deadline_ = now - now.time_since_epoch() % kHeartbeatInterval + kHeartbeatInterval;
+void Core::HandleLeaderTick(Duration lateness, TimePoint now) {
   size_t live_count = 1;
   for (auto& [node, peer] : peers_) {
-    if (lateness > kHeartbeatInterval) peer.contact_time = std::min(now, peer.contact_time + lateness);
+    peer.contact_time = std::min(now, peer.contact_time + lateness);
     peer.needs_heartbeat = true;
     if (IsVoter(node) && CountsAsLive(peer, now)) ++live_count;
   }

@@ -50,7 +50,6 @@ Task<Result<std::unique_ptr<Replica>>> ReplicaDriver::Start(Environment& environ
 
 ReplicaDriver::~ReplicaDriver() {
   if (!core_) return;
-  if (timer_ != 0) loop_.CancelTimer(timer_);
   lane_.RemoveReplica(options_.group);
   wal_.Detach(options_.group);
 }
@@ -117,6 +116,11 @@ pb::CheckpointPageResponse ReplicaDriver::ReceiveCheckpointPage(pb::CheckpointPa
   return receiver_->ReceivePage(page);
 }
 
+void ReplicaDriver::HandleTimer() {
+  core_->HandleTimer(GetNow());
+  ScheduleFlush();
+}
+
 void ReplicaDriver::HandleDurableRecords(size_t record_count) {
   core_->HandleDurableRecords(record_count, GetNow());
   ScheduleFlush();
@@ -131,20 +135,7 @@ void ReplicaDriver::QueueOutput() {
   const TimePoint now = GetNow();
   if (std::optional<pb::WalRecord> record = core_->TakeRecord(now)) wal_.Append(std::move(*record));
   for (OutgoingMessage& outgoing : core_->TakeMessages(now)) lane_.QueueMessage(std::move(outgoing));
-  ArmTimer();
-}
-
-// A deadline that moves later, as it does with each heartbeat, costs nothing until the timer fires.
-void ReplicaDriver::ArmTimer() {
-  if (core_->GetTimerDeadline() >= timer_deadline_) return;
-  if (timer_ != 0) loop_.CancelTimer(timer_);
-  timer_deadline_ = core_->GetTimerDeadline();
-  timer_ = loop_.StartTimer(timer_deadline_, [this] {
-    timer_ = 0;
-    timer_deadline_ = kNoDeadline;
-    core_->HandleTimer(GetNow());
-    ScheduleFlush();
-  });
+  lane_.ScheduleTimer(core_->GetTimerDeadline());
 }
 
 void ReplicaDriver::ApplyCommittedEntries() {

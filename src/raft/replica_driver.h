@@ -29,6 +29,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   pb::ReplicaStatus GetStatus() const override;
 
   // Inputs from the lane.
+  void HandleTimer();
   void Receive(NodeId sender, pb::RaftMessage& message);
   pb::CheckpointPageResponse ReceiveCheckpointPage(pb::CheckpointPage& page);
   Status ForceElection(std::vector<NodeId> lost_voters);
@@ -47,7 +48,6 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   bool IsLeading() const { return core_->IsLeader() && leading_term_ == core_->GetTerm(); }
   Status MakeNotLeaderError() const;
   void ScheduleFlush();
-  void ArmTimer();
   void ApplyNextEntry();
   void HandleInstalledCheckpoint();
   Task<> RewriteLog();
@@ -69,8 +69,6 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   bool is_flush_scheduled_ = false;
   WriteBatch batch_;
 
-  EventLoop::TimerId timer_ = 0;
-  TimePoint timer_deadline_ = kNoDeadline;
   Notifier lease_changed_;
   TaskScope tasks_;
 };

@@ -30,6 +30,13 @@ Task<Result<std::string>> ReadWholeFile(File& file) {
   co_return co_await file.Read(0, *size);
 }
 
+// A sync alone is not enough: after a failed one, Linux keeps the pages readable and never writes them.
+Task<Status> RewritePrefix(File& file, uint64_t length) {
+  Result<std::string> content = co_await file.Read(0, length);
+  FIRN_CO_RETURN_IF_ERROR(content);
+  co_return co_await file.WriteAndSync(0, std::move(*content));
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<WriteAheadLog>>> WriteAheadLog::Open(Environment& environment) {
@@ -80,7 +87,9 @@ Task<Status> WriteAheadLog::Recover() {
     }
   }
   // After a crash of only the process, the last frame and the newest name may be in the page cache and not on disk.
-  if (!used_segments_.empty()) FIRN_CO_RETURN_IF_ERROR(co_await used_segments_.back().file->Sync());
+  if (!used_segments_.empty()) {
+    FIRN_CO_RETURN_IF_ERROR(co_await RewritePrefix(*used_segments_.back().file, used_segments_.back().end_offset));
+  }
   if (!names->empty()) FIRN_CO_RETURN_IF_ERROR(co_await disk.SyncDirectory(kDirectory));
   ReclaimSegments();
   co_return Status();
