@@ -1,0 +1,214 @@
+#include "meta/hsm/action_index.h"
+
+#include <algorithm>
+
+#include "cluster/hsm_methods.h"
+
+namespace firn::meta::hsm {
+namespace {
+
+constexpr Duration kRetryDelayStep = 250ms;
+constexpr uint32_t kMaxRetryDelaySteps = 8;
+
+}  // namespace
+
+void ActionIndex::Update(Fid fid, const pb::Action* action, TimePoint now) {
+  Entry previous;
+  if (const auto iterator = entries_.find(fid); iterator != entries_.end()) {
+    previous = iterator->second;
+    Detach(fid, iterator->second);
+    if (action == nullptr) entries_.erase(iterator);
+  }
+  if (action == nullptr) return;
+
+  Entry& entry = entries_[fid] = MakeEntry(*action);
+  const bool is_same_attempt = entry.action_id == previous.action_id && entry.attempt == previous.attempt;
+  const auto start_or_keep_timer = [&](State state, Duration duration) {
+    StartTimer(fid, entry, state, is_same_attempt && previous.state == state ? previous.deadline : now + duration);
+  };
+  if (action->mover() != 0) {
+    start_or_keep_timer(State::kRunning, kClaimTimeout);
+  } else if (action->last_error() != pb::OK && !(is_same_attempt && previous.state == State::kQueued)) {
+    start_or_keep_timer(State::kDelayed, kRetryDelayStep * std::min(entry.attempt, kMaxRetryDelaySteps));
+  } else {
+    Enqueue(fid, entry, now);
+  }
+}
+
+void ActionIndex::TakeRestores(const pb::ClaimRestoresRequest& request, pb::ClaimCommand& command) {
+  while (command.items_size() < kMaxClaimsPerEntry) {
+    const std::optional<RestoreKey> key = FindRestore(request.volume(), Priority::kBlockedReader, 0);
+    if (!key) break;
+    Take(std::get<3>(*key), command);
+  }
+  for (uint32_t count = 0; count < request.max_count() && command.items_size() < kMaxClaimsPerEntry; ++count) {
+    const std::optional<RestoreKey> key = FindRestore(request.volume(), Priority::kRestore, request.begin_offset());
+    if (!key || std::get<2>(*key) >= request.end_offset()) break;
+    Take(std::get<3>(*key), command);
+  }
+}
+
+void ActionIndex::TakeArchives(const pb::ClaimArchivesRequest& request, pb::ClaimCommand& command) {
+  const uint32_t uid = request.uid();
+  const auto max_count = std::min<uint32_t>(request.max_count(), kMaxClaimsPerEntry);
+  const auto is_of_user = [&](auto iterator) {
+    return iterator != archive_queue_.end() && std::get<0>(*iterator) == uid;
+  };
+  const ArchiveKey first_key{uid, 0, 0, 0};
+  ArchiveKey& cursor = archive_cursors_.try_emplace(uid, first_key).first->second;
+  uint64_t byte_count = 0;
+  for (uint32_t count = 0; count < max_count && byte_count < request.max_bytes(); ++count) {
+    auto iterator = archive_queue_.lower_bound(cursor);
+    if (!is_of_user(iterator)) iterator = archive_queue_.lower_bound(first_key);
+    if (!is_of_user(iterator)) {
+      archive_cursors_.erase(uid);
+      return;
+    }
+    cursor = *iterator;
+    byte_count += Take(std::get<3>(cursor), command);
+  }
+}
+
+std::optional<uint64_t> ActionIndex::FindNextOffset(uint64_t volume, uint64_t begin_offset) const {
+  const std::optional<RestoreKey> key = FindRestore(volume, Priority::kRestore, begin_offset);
+  return key ? std::optional(std::get<2>(*key)) : std::nullopt;
+}
+
+bool ActionIndex::Renew(const pb::ObjectId& attempt, TimePoint now) {
+  const auto iterator = entries_.find(attempt.fid());
+  if (iterator == entries_.end()) return false;
+  Entry& entry = iterator->second;
+  if (entry.state != State::kRunning || entry.action_id != attempt.action_id() || entry.attempt != attempt.attempt()) {
+    return false;
+  }
+  Detach(attempt.fid(), entry);
+  StartTimer(attempt.fid(), entry, State::kRunning, now + kClaimTimeout);
+  return true;
+}
+
+std::vector<pb::ObjectId> ActionIndex::HandleTimers(TimePoint now, size_t max_count) {
+  std::vector<pb::ObjectId> expired_attempts;
+  while (GetNextTimer() <= now && expired_attempts.size() < max_count) {
+    const Fid fid = timers_.begin()->second;
+    Entry& entry = entries_.at(fid);
+    const bool is_running = entry.state == State::kRunning;
+    Detach(fid, entry);
+    if (is_running) {
+      expired_attempts.push_back(ObjectId{fid, entry.action_id, entry.attempt}.ToProto());
+      StartTimer(fid, entry, State::kRunning, now + kRenewInterval);
+    } else {
+      Enqueue(fid, entry, now);
+    }
+  }
+  return expired_attempts;
+}
+
+bool ActionIndex::IsPending(const pb::ActionReference& action) const {
+  const auto iterator = entries_.find(action.fid());
+  return iterator != entries_.end() &&
+         (iterator->second.action_id == action.action_id() || iterator->second.archive_id == action.action_id());
+}
+
+void ActionIndex::ListDemands(TimePoint now, size_t limit, pb::DemandReport& report) const {
+  auto iterator = demands_by_age_.begin();
+  while (iterator != demands_by_age_.end()) {
+    const Priority priority = std::get<0>(*iterator);
+    const uint32_t uid = std::get<1>(*iterator);
+    const auto end = demands_by_age_.lower_bound({priority, uid, TimePoint::max(), {}});
+    for (size_t count = 0; count < limit && iterator != end; ++count, ++iterator) {
+      const Volumes& volumes = std::get<3>(*iterator);
+      pb::Demand& demand = *report.add_demands();
+      demand.set_uid(uid);
+      demand.set_has_blocked_reader(priority == Priority::kBlockedReader);
+      demand.set_byte_count(demands_.at({priority, uid, volumes}).byte_count);
+      demand.set_age_ms(ToMilliseconds(now - std::get<2>(*iterator)));
+      for (const auto& [node, id] : volumes) {
+        pb::Volume& volume = *demand.add_volumes();
+        volume.set_node(node);
+        volume.set_id(id);
+      }
+    }
+    iterator = end;
+  }
+}
+
+ActionIndex::Entry ActionIndex::MakeEntry(const pb::Action& action) {
+  Entry entry{.action_id = GetCurrentActionId(action),
+              .archive_id = action.archive_id(),
+              .size = action.size(),
+              .parent = action.parent(),
+              .attempt = action.attempt(),
+              .uid = action.archive_uid(),
+              .priority = Priority::kArchive};
+  if (GetCurrentKind(action) == pb::ACTION_ARCHIVE) return entry;
+  entry.uid = action.restore_uid();
+  entry.priority = action.has_blocked_reader() ? Priority::kBlockedReader : Priority::kRestore;
+  for (const pb::ArchiveLocation& location : action.locations()) {
+    entry.locations.push_back({location.node(), location.volume(), location.offset()});
+  }
+  return entry;
+}
+
+ActionIndex::DemandKey ActionIndex::MakeDemandKey(const Entry& entry) {
+  Volumes volumes;
+  for (const Location& location : entry.locations) volumes.emplace_back(location.node, location.volume);
+  return {entry.priority, entry.uid, std::move(volumes)};
+}
+
+void ActionIndex::Enqueue(Fid fid, Entry& entry, TimePoint now) {
+  entry.state = State::kQueued;
+  if (entry.priority == Priority::kArchive) archive_queue_.emplace(entry.uid, entry.parent, entry.action_id, fid);
+  for (const Location& location : entry.locations) {
+    restore_queue_.emplace(location.volume, entry.priority, location.offset, fid);
+  }
+  const auto [iterator, is_new] = demands_.try_emplace(MakeDemandKey(entry), Demand{.start_time = now});
+  if (is_new) demands_by_age_.emplace(entry.priority, entry.uid, now, std::get<2>(iterator->first));
+  ++iterator->second.action_count;
+  iterator->second.byte_count += entry.size;
+  ++demand_version_;
+}
+
+void ActionIndex::StartTimer(Fid fid, Entry& entry, State state, TimePoint deadline) {
+  entry.state = state;
+  entry.deadline = deadline;
+  timers_.emplace(deadline, fid);
+}
+
+// Removes `entry` from the queues or the timers.
+void ActionIndex::Detach(Fid fid, Entry& entry) {
+  const State state = std::exchange(entry.state, State::kTaken);
+  if (state == State::kDelayed || state == State::kRunning) timers_.erase({entry.deadline, fid});
+  if (state != State::kQueued) return;
+
+  if (entry.priority == Priority::kArchive) archive_queue_.erase({entry.uid, entry.parent, entry.action_id, fid});
+  for (const Location& location : entry.locations) {
+    restore_queue_.erase({location.volume, entry.priority, location.offset, fid});
+  }
+  ++demand_version_;
+  const auto iterator = demands_.find(MakeDemandKey(entry));
+  Demand& demand = iterator->second;
+  demand.byte_count -= entry.size;
+  if (--demand.action_count > 0) return;
+  demands_by_age_.erase({entry.priority, entry.uid, demand.start_time, std::get<2>(iterator->first)});
+  demands_.erase(iterator);
+}
+
+// Returns the action's size.
+uint64_t ActionIndex::Take(Fid fid, pb::ClaimCommand& command) {
+  Entry& entry = entries_.at(fid);
+  Detach(fid, entry);
+  pb::ClaimCommand::Item& item = *command.add_items();
+  item.set_fid(fid);
+  item.set_action_id(entry.action_id);
+  return entry.size;
+}
+
+std::optional<ActionIndex::RestoreKey> ActionIndex::FindRestore(uint64_t volume, Priority priority,
+                                                                uint64_t begin_offset) const {
+  const auto iterator = restore_queue_.lower_bound({volume, priority, begin_offset, 0});
+  const bool is_found =
+      iterator != restore_queue_.end() && std::get<0>(*iterator) == volume && std::get<1>(*iterator) == priority;
+  return is_found ? std::optional(*iterator) : std::nullopt;
+}
+
+}  // namespace firn::meta::hsm

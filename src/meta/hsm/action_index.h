@@ -1,0 +1,101 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include "meta/hsm/records.h"
+
+namespace firn::meta::hsm {
+
+// The leader's in-memory view of a shard's action records: queues, totals for the scheduler, and timers. Each operation
+// takes logarithmic time for each action that it touches or returns. Does no I/O.
+class ActionIndex {
+ public:
+  // Records that the action record of `fid` is now `action`, or that there is none if `action` is null.
+  void Update(Fid fid, const pb::Action* action, TimePoint now);
+
+  // Each removes actions from the queues and adds them to `command`. The next Update of their file queues them again
+  // if it finds them unclaimed.
+  void TakeRestores(const pb::ClaimRestoresRequest& request, pb::ClaimCommand& command);
+  void TakeArchives(const pb::ClaimArchivesRequest& request, pb::ClaimCommand& command);
+
+  // The offset of the first queued restore without a blocked reader in `volume`, from `begin_offset` on.
+  std::optional<uint64_t> FindNextOffset(uint64_t volume, uint64_t begin_offset) const;
+
+  // Restarts the timer of `attempt`. Returns false if it is not running.
+  bool Renew(const pb::ObjectId& attempt, TimePoint now);
+
+  // Queues the actions whose retry delay has passed, and returns up to `max_count` attempts whose claim has expired.
+  // An attempt that stays running is returned again later.
+  std::vector<pb::ObjectId> HandleTimers(TimePoint now, size_t max_count);
+  TimePoint GetNextTimer() const { return timers_.empty() ? kNoDeadline : timers_.begin()->first; }
+
+  // True if the action is known to be queued or running.
+  bool IsPending(const pb::ActionReference& action) const;
+
+  // The oldest `limit` demands of each user and priority.
+  void ListDemands(TimePoint now, size_t limit, pb::DemandReport& report) const;
+  // Increases whenever a demand changes.
+  uint64_t GetDemandVersion() const { return demand_version_; }
+
+ private:
+  enum class State : uint8_t { kQueued, kDelayed, kTaken, kRunning };
+  enum class Priority : uint8_t { kBlockedReader, kRestore, kArchive };
+
+  struct Location {
+    NodeId node;
+    uint64_t volume;
+    uint64_t offset;
+  };
+  struct Entry {
+    uint64_t action_id = 0;
+    uint64_t archive_id = 0;
+    uint64_t size = 0;
+    Fid parent = 0;
+    TimePoint deadline;  // While delayed or running.
+    uint32_t attempt = 0;
+    uint32_t uid = 0;
+    State state = State::kTaken;
+    Priority priority = Priority::kRestore;
+    absl::InlinedVector<Location, 2> locations;
+  };
+
+  using Volumes = absl::InlinedVector<std::pair<NodeId, uint64_t>, 2>;
+  using DemandKey = std::tuple<Priority, uint32_t /*uid*/, Volumes>;
+  using DemandAgeKey = std::tuple<Priority, uint32_t /*uid*/, TimePoint, Volumes>;
+  struct Demand {
+    uint64_t action_count = 0;
+    uint64_t byte_count = 0;
+    TimePoint start_time;
+  };
+  using RestoreKey = std::tuple<uint64_t /*volume*/, Priority, uint64_t /*offset*/, Fid>;
+  using ArchiveKey = std::tuple<uint32_t /*uid*/, Fid /*parent*/, uint64_t /*action id*/, Fid>;
+
+  static Entry MakeEntry(const pb::Action& action);
+  static DemandKey MakeDemandKey(const Entry& entry);
+  void Enqueue(Fid fid, Entry& entry, TimePoint now);
+  void StartTimer(Fid fid, Entry& entry, State state, TimePoint deadline);
+  void Detach(Fid fid, Entry& entry);
+  uint64_t Take(Fid fid, pb::ClaimCommand& command);
+  std::optional<RestoreKey> FindRestore(uint64_t volume, Priority priority, uint64_t begin_offset) const;
+
+  // Ordered containers throughout: a hash table of a million entries would stall the shard each time it grows.
+  absl::btree_map<Fid, Entry> entries_;
+  absl::btree_set<RestoreKey> restore_queue_;  // One key for each copy.
+  absl::btree_set<ArchiveKey> archive_queue_;
+  // Each user's archives are taken in a circular sweep, so that new requests cannot starve a directory.
+  std::map<uint32_t, ArchiveKey> archive_cursors_;
+  absl::btree_set<std::pair<TimePoint, Fid>> timers_;
+  std::map<DemandKey, Demand> demands_;
+  std::set<DemandAgeKey> demands_by_age_;
+  uint64_t demand_version_ = 0;
+};
+
+}  // namespace firn::meta::hsm

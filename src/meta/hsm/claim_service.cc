@@ -1,0 +1,158 @@
+#include "meta/hsm/claim_service.h"
+
+#include <algorithm>
+
+#include "cluster/hsm_methods.h"
+#include "meta/hsm/execute.h"
+#include "meta/state/layout.h"
+
+namespace firn::meta::hsm {
+namespace {
+
+constexpr size_t kLoadPageSize = 512;
+constexpr Duration kLoadPageInterval = 100us;
+constexpr int kClaimedExtentCount = 32;  // A mover fetches the rest of a longer layout by range.
+constexpr size_t kMinReportedDemandCount = 32;
+constexpr Duration kMinReportInterval = 10ms;
+constexpr Duration kMaxReportInterval = 1s;
+constexpr Duration kTimerResolution = 100ms;
+
+}  // namespace
+
+ClaimService::ClaimService(LeaderContext& context) : context_(context), waiters_(context, index_) {
+  tasks_.Spawn(LoadActions());
+  tasks_.Spawn(RunTimers());
+  tasks_.Spawn(ReportDemand());
+}
+
+void ClaimService::RefreshAction(Fid fid) {
+  const std::optional<pb::Action> action = GetAction(context_.GetState(), fid);
+  index_.Update(fid, action ? &*action : nullptr, GetNow());
+  waiters_.HandleActionChange(fid);
+  index_changed_.NotifyAll();
+}
+
+Task<Result<pb::ClaimResponse>> ClaimService::ClaimRestores(NodeId mover, const pb::ClaimRestoresRequest& request) {
+  pb::ClaimCommand claim;
+  index_.TakeRestores(request, claim);
+  Result<pb::ClaimResponse> response = co_await ExecuteClaim(mover, std::move(claim));
+  const std::optional<uint64_t> next_offset = index_.FindNextOffset(request.volume(), request.begin_offset());
+  if (response.ok() && next_offset) response->set_next_offset(*next_offset);
+  co_return response;
+}
+
+Task<Result<pb::ClaimResponse>> ClaimService::ClaimArchives(NodeId mover, const pb::ClaimArchivesRequest& request) {
+  pb::ClaimCommand claim;
+  index_.TakeArchives(request, claim);
+  Result<pb::ClaimResponse> response = co_await ExecuteClaim(mover, std::move(claim));
+  FIRN_CO_RETURN_IF_ERROR(response);
+  // If the content has changed since the entry, the attempt has ended and its completion will be ignored.
+  for (pb::Claim& granted : *response->mutable_claims()) {
+    const std::optional<pb::Inode> inode = context_.GetState().GetInode(granted.attempt().fid());
+    if (inode)
+      *granted.mutable_archive()->mutable_layout() = ReadLayout(context_.GetState(), *inode, 0, kClaimedExtentCount);
+  }
+  co_return response;
+}
+
+Task<Result<pb::AttemptList>> ClaimService::Renew(const pb::AttemptList& request) {
+  FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("attempts", request.attempts_size()));
+  FIRN_CO_RETURN_IF_ERROR(co_await context_.ConfirmLeadership());
+  const TimePoint now = GetNow();
+  pb::AttemptList ended;
+  for (const pb::ObjectId& attempt : request.attempts()) {
+    // The index may still be loading.
+    if (!index_.Renew(attempt, now) && !IsAttemptRunning(context_.GetState(), attempt)) *ended.add_attempts() = attempt;
+  }
+  co_return ended;
+}
+
+Task<Result<pb::Empty>> ClaimService::Complete(pb::CompletionList request) {
+  FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("completions", request.completions_size(), kMaxCompletionsPerEntry));
+  pb::HsmCommand command;
+  *command.mutable_complete() = std::move(request);
+  FIRN_CO_RETURN_IF_ERROR(co_await ExecuteCommand(context_, std::move(command)));
+  co_return pb::Empty();
+}
+
+Task<Result<pb::Layout>> ClaimService::GetClaimedLayout(const pb::GetClaimedLayoutRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await context_.ConfirmLeadership());
+  const ShardState& state = context_.GetState();
+  if (!IsAttemptRunning(state, request.attempt())) co_return Status(pb::CANCELED, "the attempt has ended");
+  co_return ReadLayout(state, *state.GetInode(request.attempt().fid()), request.offset(), kMaxBatchSize);
+}
+
+Task<Result<pb::ClaimResponse>> ClaimService::ExecuteClaim(NodeId mover, pb::ClaimCommand claim) {
+  if (claim.items().empty()) co_return pb::ClaimResponse();
+  claim.set_mover(mover);
+  pb::HsmCommand command;
+  *command.mutable_claim() = claim;
+  Result<pb::HsmResult> result = co_await ExecuteCommand(context_, std::move(command));
+  if (!result.ok() || result->claims_size() < claim.items_size()) {
+    for (const pb::ClaimCommand::Item& item : claim.items()) RefreshAction(item.fid());
+  }
+  FIRN_CO_RETURN_IF_ERROR(result);
+  pb::ClaimResponse response;
+  response.mutable_claims()->Swap(result->mutable_claims());
+  co_return response;
+}
+
+// Loads in pages, so that a long queue delays neither the failover nor the requests after it.
+Task<> ClaimService::LoadActions() {
+  std::string cursor = MakeKey(Table::kAction);
+  const std::string end = GetPrefixEnd(cursor);
+  const pb::ShardCounters& counters = context_.GetState().header().counters();
+  size_t loaded_count = counters.actions_queued() + counters.actions_running() > 0 ? kLoadPageSize : 0;
+  while (loaded_count == kLoadPageSize) {
+    co_await Sleep(kLoadPageInterval);
+    loaded_count = 0;
+    const std::string begin = cursor;
+    context_.GetState().Scan(begin, end, [&](std::string_view key, std::string_view value) {
+      const auto action = ParseStored<pb::Action>(value);
+      index_.Update(GetKeyInteger(key, 0), &action, GetNow());
+      cursor.assign(key).push_back('\0');
+      return ++loaded_count < kLoadPageSize;
+    });
+    index_changed_.NotifyAll();
+  }
+}
+
+Task<> ClaimService::RunTimers() {
+  while (true) {
+    while (index_.GetNextTimer() == kNoDeadline) co_await index_changed_.Wait();
+    co_await Sleep(kTimerResolution);
+    while (index_.GetNextTimer() <= GetNow()) {
+      pb::CompletionList expirations;
+      for (pb::ObjectId& attempt : index_.HandleTimers(GetNow(), kMaxCompletionsPerEntry)) {
+        pb::Completion& completion = *expirations.add_completions();
+        *completion.mutable_attempt() = std::move(attempt);
+        completion.set_error(pb::CANCELED);
+      }
+      index_changed_.NotifyAll();
+      // After a failure the timers fire again.
+      if (!expirations.completions().empty()) std::ignore = co_await Complete(std::move(expirations));
+    }
+  }
+}
+
+Task<> ClaimService::ReportDemand() {
+  const size_t limit = std::max<size_t>(kMinReportedDemandCount, 2 * context_.GetConfig().archive_drive_count);
+  uint64_t reported_version = 0;
+  TimePoint next_report_time = kNoDeadline;
+  while (true) {
+    while (index_.GetDemandVersion() == reported_version && GetNow() < next_report_time) {
+      co_await index_changed_.Wait(next_report_time);
+    }
+    reported_version = index_.GetDemandVersion();
+    pb::DemandReport report;
+    report.set_shard(context_.GetState().shard());
+    index_.ListDemands(GetNow(), limit, report);
+    // A report that fails is repeated if it has demands, and otherwise the scheduler's copy expires.
+    next_report_time = report.demands().empty() ? kNoDeadline : GetNow() + kMaxReportInterval;
+    std::ignore = co_await context_.GetRouter().Call(kSchedulerShard, methods::kReportDemand, report,
+                                                     GetNow() + kMaxReportInterval);
+    co_await Sleep(kMinReportInterval);
+  }
+}
+
+}  // namespace firn::meta::hsm

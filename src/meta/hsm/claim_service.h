@@ -1,0 +1,40 @@
+#pragma once
+
+#include "io/task_scope.h"
+#include "meta/hsm/action_index.h"
+#include "meta/hsm/action_waiters.h"
+#include "meta/leader_context.h"
+
+namespace firn::meta::hsm {
+
+// A shard's queues for one term: answers the movers, expires their claims and reports the demand to the scheduler.
+// cluster/hsm_methods.h gives the contracts of the methods.
+class ClaimService {
+ public:
+  explicit ClaimService(LeaderContext& context);
+
+  // Reads the action record of `fid` again.
+  void RefreshAction(Fid fid);
+
+  Task<Result<pb::ClaimResponse>> ClaimRestores(NodeId mover, const pb::ClaimRestoresRequest& request);
+  Task<Result<pb::ClaimResponse>> ClaimArchives(NodeId mover, const pb::ClaimArchivesRequest& request);
+  Task<Result<pb::AttemptList>> Renew(const pb::AttemptList& request);
+  Task<Result<pb::Empty>> Complete(pb::CompletionList request);
+  Task<Result<pb::Layout>> GetClaimedLayout(const pb::GetClaimedLayoutRequest& request);
+
+  ActionWaiters& waiters() { return waiters_; }
+
+ private:
+  Task<Result<pb::ClaimResponse>> ExecuteClaim(NodeId mover, pb::ClaimCommand claim);
+  Task<> LoadActions();
+  Task<> RunTimers();
+  Task<> ReportDemand();
+
+  LeaderContext& context_;
+  ActionIndex index_;
+  ActionWaiters waiters_;
+  Notifier index_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::meta::hsm

@@ -1,0 +1,66 @@
+// The transitions that the coordinator proposes. Each item checks its own precondition, so a late or repeated command
+// changes nothing.
+#include "meta/hsm/file_actions.h"
+#include "meta/hsm/transitions.h"
+
+namespace firn::meta::hsm {
+namespace {
+
+void ApplyClaim(ShardState& state, NodeId mover, const pb::ClaimCommand::Item& item, pb::HsmResult& result) {
+  std::optional<pb::Inode> inode = state.GetInode(item.fid());
+  if (!inode || inode->attributes().action() == pb::ACTION_NONE || mover == 0) return;
+  FileActions actions(state, *inode);
+  if (actions.IsRunning() || GetCurrentActionId(actions.action()) != item.action_id()) return;
+  *result.add_claims() = actions.StartAttempt(mover);
+  actions.Store();
+  state.PutInode(*inode);
+}
+
+void ApplyCompletion(ShardState& state, const pb::Completion& completion) {
+  std::optional<pb::Inode> inode = state.GetInode(completion.attempt().fid());
+  if (!inode) return;
+  FileActions actions(state, *inode);
+  if (!IsCurrentAttempt(actions.action(), completion.attempt())) return;
+  if (completion.has_restored()) {
+    actions.CompleteRestore(completion.restored());
+  } else if (completion.has_archived()) {
+    actions.CompleteArchive(completion.archived());
+  } else if (completion.has_bad_copy()) {
+    actions.RejectCopy(completion.bad_copy());
+  } else {
+    actions.FailAttempt(completion.error());
+  }
+  actions.Store();
+  state.PutInode(*inode);
+}
+
+void ApplyRelocation(ShardState& state, const pb::RelocateObjectsRequest::Relocation& relocation) {
+  std::optional<pb::Inode> inode = state.GetInode(relocation.id().fid());
+  if (!inode || !NamesObject(*inode, relocation.id())) return;
+  FileActions actions(state, *inode);
+  actions.RelocateCopy(relocation.location());
+  actions.Store();
+  state.PutInode(*inode);
+}
+
+void ApplyLostChunk(ShardState& state, const pb::LostChunkList::Item& item) {
+  std::optional<pb::Inode> inode = state.GetInode(item.chunk().fid());
+  if (!inode || !IsArchivedAndClean(*inode) || inode->attributes().is_released()) return;
+  if (!NamesObject(*inode, item.confirmed_object())) return;
+  if (!state.Get(MakeKey(Table::kChunk, ChunkId::FromProto(item.chunk())))) return;
+  ReleaseContent(state, *inode);
+  state.PutInode(*inode);
+}
+
+}  // namespace
+
+void ApplyCommand(ShardState& state, const pb::HsmCommand& command, pb::HsmResult& result) {
+  // The lists of the other kinds are empty.
+  for (const auto& item : command.claim().items()) ApplyClaim(state, command.claim().mover(), item, result);
+  for (const auto& completion : command.complete().completions()) ApplyCompletion(state, completion);
+  for (const auto& object : command.finish_purges().objects()) RemovePurgeRecord(state, object);
+  for (const auto& relocation : command.relocate().relocations()) ApplyRelocation(state, relocation);
+  for (const auto& item : command.release_lost_files().items()) ApplyLostChunk(state, item);
+}
+
+}  // namespace firn::meta::hsm

@@ -1,0 +1,88 @@
+#include "meta/hsm/coordinator.h"
+
+#include "cluster/hsm_methods.h"
+#include "cluster/meta_methods.h"
+#include "cluster/placement.h"
+#include "meta/hsm/claim_service.h"
+#include "meta/hsm/object_service.h"
+#include "meta/hsm/purger.h"
+#include "meta/hsm/scheduler_service.h"
+
+namespace firn::meta::hsm {
+namespace {
+
+// Owns the coordinator's services and passes each request to the one that answers it.
+class ShardCoordinator final : public Coordinator {
+ public:
+  explicit ShardCoordinator(LeaderContext& context)
+      : archive_(ArchiveClient::Create(context.GetNetwork(), context.GetConfig())),
+        claims_(context),
+        objects_(context, *archive_),
+        purger_(context, *archive_) {
+    if (context.GetState().shard() == kSchedulerShard)
+      scheduler_.emplace(context.GetConfig(), *archive_, context.GetTerm());
+  }
+
+  void HandleEffects(const Effects& effects) override {
+    for (Fid fid : effects.changed_actions) claims_.RefreshAction(fid);
+  }
+
+  Task<std::vector<pb::ReleaseCheck>> ConfirmArchiveCopies(const pb::Hsm& request) override {
+    std::vector<Fid> fids;
+    for (const pb::HsmFile& file : request.files()) fids.push_back(file.fid());
+    return objects_.ConfirmCopies(std::move(fids), kArchiveCopyCount);
+  }
+
+  auto Handle(NodeId mover, pb::ClaimRestoresRequest& request) { return claims_.ClaimRestores(mover, request); }
+  auto Handle(NodeId mover, pb::ClaimArchivesRequest& request) { return claims_.ClaimArchives(mover, request); }
+  auto Handle(NodeId, pb::AttemptList& request) { return claims_.Renew(request); }
+  auto Handle(NodeId, pb::CompletionList& request) { return claims_.Complete(std::move(request)); }
+  auto Handle(NodeId, pb::GetClaimedLayoutRequest& request) { return claims_.GetClaimedLayout(request); }
+  auto Handle(NodeId, pb::WaitActionsRequest& request) { return claims_.waiters().Wait(request); }
+  auto Handle(NodeId, pb::ListObjectsRequest& request) { return objects_.ListObjects(request); }
+  auto Handle(NodeId, pb::CheckObjectsRequest& request) { return objects_.CheckObjects(request); }
+  auto Handle(NodeId node, pb::RelocateObjectsRequest& request) { return objects_.RelocateObjects(node, request); }
+  auto Handle(NodeId, pb::ReportLostChunksRequest& request) { return objects_.ReportLostChunks(request); }
+
+  Task<Result<pb::PollAssignmentsResponse>> Handle(NodeId mover, pb::PollAssignmentsRequest& request) {
+    FIRN_CO_RETURN_IF_ERROR(CheckScheduler());
+    co_return co_await scheduler_->PollAssignments(mover, request);
+  }
+
+  Task<Result<pb::Empty>> Handle(NodeId, pb::DemandReport& request) {
+    FIRN_CO_RETURN_IF_ERROR(CheckScheduler());
+    scheduler_->HandleReport(std::move(request));
+    co_return pb::Empty();
+  }
+
+ private:
+  Status CheckScheduler() const {
+    if (scheduler_) return {};
+    return {pb::INVALID_ARGUMENT, fmt::format("only shard {} runs the scheduler", kSchedulerShard)};
+  }
+
+  std::unique_ptr<ArchiveClient> archive_;
+  ClaimService claims_;
+  ObjectService objects_;
+  Purger purger_;
+  std::optional<SchedulerService> scheduler_;
+};
+
+}  // namespace
+
+std::unique_ptr<Coordinator> Coordinator::Create(LeaderContext& context) {
+  return std::make_unique<ShardCoordinator>(context);
+}
+
+void RegisterMethods(LeaderDispatcher<Coordinator>& dispatcher) {
+  const auto handler = [](Coordinator& coordinator, const CallContext& context, auto& request) {
+    return static_cast<ShardCoordinator&>(coordinator).Handle(context.node, request);
+  };
+  const auto register_methods = [&](auto... method) { (dispatcher.Register(method, handler), ...); };
+  register_methods(methods::kClaimRestores, methods::kClaimArchives, methods::kRenew, methods::kComplete,
+                   methods::kGetClaimedLayout, methods::kPollAssignments, methods::kReportDemand, methods::kWaitActions,
+                   methods::kListObjects, methods::kCheckObjects, methods::kRelocateObjects,
+                   methods::kReportLostChunks);
+}
+
+}  // namespace firn::meta::hsm

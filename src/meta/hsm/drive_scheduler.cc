@@ -1,0 +1,304 @@
+#include "meta/hsm/drive_scheduler.h"
+
+#include <algorithm>
+#include <cstdint>
+#include <tuple>
+
+#include "cluster/placement.h"
+
+namespace firn::meta::hsm {
+namespace {
+
+// Policy times are multiples of the mount latency, which is the cost of each change of plan, plus a constant.
+constexpr Duration kMinPolicyTime = 500ms;
+constexpr int kRestoreStarvationFactor = 4;
+constexpr int kArchiveStarvationFactor = 12;
+constexpr int kProtectionFactor = 3;
+constexpr int kMountedVolumeBonusFactor = 10;
+
+// Costs of taking a drive. A free drive costs minus the number of free drives of its node.
+constexpr int kMountedVolumeCost = -1'000'000;
+constexpr int kEndingDriveCost = 1;
+constexpr int kPreemptionCost = 2;
+
+template <typename Map>
+int GetCount(const Map& counts, const typename Map::key_type& key) {
+  const auto iterator = counts.find(key);
+  return iterator == counts.end() ? 0 : iterator->second;
+}
+
+}  // namespace
+
+DriveScheduler::DriveScheduler(const ClusterConfig& config)
+    : mount_latency_(config.archive_mount_latency), bandwidth_(config.archive_bandwidth) {
+  for (NodeId node : GetNodesWithRole(config, kArchiveRole)) {
+    nodes_[node].drive_count = static_cast<int>(GetDriveCount(config, node));
+  }
+}
+
+void DriveScheduler::HandleReport(pb::DemandReport report, TimePoint now) {
+  const ShardId shard = report.shard();
+  if (report.demands().empty()) {
+    reports_.erase(shard);
+  } else {
+    reports_[shard] = {std::move(report), now};
+  }
+}
+
+void DriveScheduler::HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& request, TimePoint now) {
+  Mover& state = movers_[mover];
+  if (state.incarnation == request.incarnation() && state.sequence >= request.sequence()) return;
+  state = {request.incarnation(), request.sequence(), now};
+  std::erase_if(assignments_, [&](const auto& item) {
+    return item.second.mover == mover && item.first <= request.highest_assignment_id() &&
+           std::ranges::count(request.assignments(), item.first, &pb::Assignment::id) == 0;
+  });
+  for (const pb::Assignment& assignment : request.assignments()) {
+    const Rank rank = assignment.has_archive_shard() ? Rank::kArchive : Rank::kRestore;
+    assignments_.try_emplace(assignment.id(), Assignment{assignment, mover, rank});
+  }
+}
+
+void DriveScheduler::HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes) {
+  nodes_[node].is_reachable = is_reachable;
+  nodes_[node].mounted_volumes = std::move(mounted_volumes);
+  if (is_reachable) return;
+  for (auto& [id, assignment] : assignments_) {
+    if (std::ranges::count(assignment.message.nodes(), node) > 0) assignment.message.set_state(pb::ASSIGNMENT_ABORTED);
+  }
+}
+
+void DriveScheduler::Schedule(TimePoint now, uint64_t& next_id) {
+  DropSilentPeers(now);
+  Usage usage = MeasureUsage(now);
+  std::vector<Candidate> candidates = MergeDemands(now);
+  UpdateWaitingFlows(candidates, usage, now);
+  if (movers_.empty()) return;
+
+  // Each choice changes the ranks and shares of the others, so each round searches again.
+  using Order = std::tuple<Rank, int /*drives of the flow*/, int64_t /*negated urgency*/>;
+  while (true) {
+    std::optional<std::pair<Order, pb::Assignment>> best;
+    for (const Candidate& candidate : candidates) {
+      const std::optional<Rank> rank = GetRank(candidate, usage, now);
+      if (!rank) continue;
+      const bool is_mounted =
+          std::ranges::any_of(candidate.demand->volumes(), [this](auto& v) { return IsMounted(v); });
+      const Duration age = candidate.age + (is_mounted ? kMountedVolumeBonusFactor * mount_latency_ : 0s);
+      const int64_t urgency = *rank == Rank::kExtraDrive ? static_cast<int64_t>(candidate.byte_count) : age.count();
+      const Order order{*rank, GetCount(usage.flow_drives, GetFlow(candidate)), -urgency};
+      if (best && best->first <= order) continue;
+      if (auto assignment = ChooseDrives(candidate, *rank, usage, now)) best.emplace(order, std::move(*assignment));
+    }
+    if (!best) return;
+    const Rank rank = std::get<0>(best->first);
+    if (!AcquireDrives(best->second, rank, usage, now)) continue;
+    best->second.set_id(next_id++);
+    Start(std::move(best->second), rank, now);
+  }
+}
+
+pb::PollAssignmentsResponse DriveScheduler::GetAssignments(NodeId mover) const {
+  pb::PollAssignmentsResponse response;
+  for (const auto& [id, assignment] : assignments_) {
+    if (assignment.mover == mover) *response.add_assignments() = assignment.message;
+  }
+  return response;
+}
+
+DriveScheduler::Target DriveScheduler::GetTarget(const pb::Assignment& assignment) {
+  return {assignment.restore_volume(), assignment.archive_shard(),
+          assignment.has_archive_shard() ? assignment.uid() : 0};
+}
+
+DriveScheduler::Flow DriveScheduler::GetFlow(const Candidate& candidate) {
+  return {candidate.demand->uid(), candidate.archive_shard != 0};
+}
+
+// The assignments that already serve `candidate`.
+int DriveScheduler::CountDrives(const Candidate& candidate, const Usage& usage) {
+  int count = GetCount(usage.target_drives, {0, candidate.archive_shard, candidate.demand->uid()});
+  for (const pb::Volume& volume : candidate.demand->volumes())
+    count += GetCount(usage.target_drives, {volume.id(), 0, 0});
+  return count;
+}
+
+DriveScheduler::Rank DriveScheduler::GetRank(const Assignment& assignment, TimePoint now) {
+  return now < assignment.protection_end ? Rank::kStarved : assignment.rank;
+}
+
+void DriveScheduler::Commit(const pb::Assignment& assignment, int delta, Usage& usage) {
+  for (NodeId node : assignment.nodes()) usage.committed_drives[node] += delta;
+  usage.target_drives[GetTarget(assignment)] += delta;
+  usage.flow_drives[{assignment.uid(), assignment.has_archive_shard()}] += delta;
+}
+
+void DriveScheduler::DropSilentPeers(TimePoint now) {
+  std::erase_if(reports_, [now](const auto& item) { return now - item.second.time > kSilenceTimeout; });
+  std::erase_if(movers_, [now](const auto& item) { return now - item.second.poll_time > kSilenceTimeout; });
+  std::erase_if(assignments_, [this](const auto& item) { return !movers_.contains(item.second.mover); });
+}
+
+DriveScheduler::Usage DriveScheduler::MeasureUsage(TimePoint now) const {
+  Usage usage;
+  for (const auto& [id, assignment] : assignments_) {
+    for (NodeId node : assignment.message.nodes()) ++usage.held_drives[node];
+    if (assignment.message.state() == pb::ASSIGNMENT_RUNNING) {
+      Commit(assignment.message, +1, usage);
+    } else {
+      usage.ending_targets.insert(GetTarget(assignment.message));
+    }
+    usage.has_protected_assignment |= GetRank(assignment, now) == Rank::kStarved;
+  }
+  return usage;
+}
+
+std::vector<DriveScheduler::Candidate> DriveScheduler::MergeDemands(TimePoint now) const {
+  std::vector<Candidate> candidates;
+  std::map<std::tuple<uint32_t, bool, ShardId, uint64_t, uint64_t>, size_t> indexes;
+  for (const auto& [shard, report] : reports_) {
+    for (const pb::Demand& demand : report.message.demands()) {
+      const auto& volumes = demand.volumes();
+      const ShardId archive_shard = volumes.empty() ? shard : 0;
+      const auto [iterator, is_new] = indexes.try_emplace(
+          {demand.uid(), demand.has_blocked_reader(), archive_shard, volumes.empty() ? 0 : volumes.begin()->id(),
+           volumes.empty() ? 0 : volumes.rbegin()->id()},
+          candidates.size());
+      if (is_new) candidates.push_back({&demand, archive_shard});
+      Candidate& candidate = candidates[iterator->second];
+      candidate.byte_count += demand.byte_count();
+      candidate.age = std::max(candidate.age, std::chrono::milliseconds(demand.age_ms()) + (now - report.time));
+    }
+  }
+  return candidates;
+}
+
+void DriveScheduler::UpdateWaitingFlows(const std::vector<Candidate>& candidates, const Usage& usage, TimePoint now) {
+  std::map<Flow, TimePoint> waiting_flows;
+  for (const Candidate& candidate : candidates) {
+    const auto previous = waiting_flows_.find(GetFlow(candidate));
+    waiting_flows.emplace(GetFlow(candidate), previous == waiting_flows_.end() ? now : previous->second);
+  }
+  for (const Candidate& candidate : candidates) {
+    if (CountDrives(candidate, usage) > 0) waiting_flows[GetFlow(candidate)] = now;
+  }
+  waiting_flows_ = std::move(waiting_flows);
+}
+
+// No value if `candidate` needs no further drive.
+std::optional<DriveScheduler::Rank> DriveScheduler::GetRank(const Candidate& candidate, const Usage& usage,
+                                                            TimePoint now) const {
+  const Duration policy_time = mount_latency_ + kMinPolicyTime;
+  if (const int drive_count = CountDrives(candidate, usage); drive_count > 0) {
+    const std::chrono::duration<double> remaining_time(static_cast<double>(candidate.byte_count) /
+                                                       static_cast<double>(bandwidth_) / drive_count);
+    const auto& volumes = candidate.demand->volumes();
+    const bool needs_no_mount =
+        !volumes.empty() && std::ranges::all_of(volumes, [this](auto& volume) { return IsMounted(volume); });
+    const bool is_worth_a_drive = remaining_time > (needs_no_mount ? kMinPolicyTime : policy_time);
+    return is_worth_a_drive ? std::optional(Rank::kExtraDrive) : std::nullopt;
+  }
+  if (candidate.demand->has_blocked_reader()) return Rank::kBlockedReader;
+  const bool is_archive = candidate.archive_shard != 0;
+  const Duration starvation_time = policy_time * (is_archive ? kArchiveStarvationFactor : kRestoreStarvationFactor);
+  if (!usage.has_protected_assignment && now - waiting_flows_.at(GetFlow(candidate)) > starvation_time) {
+    return Rank::kStarved;
+  }
+  return is_archive ? Rank::kArchive : Rank::kRestore;
+}
+
+std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& candidate, Rank rank, const Usage& usage,
+                                                           TimePoint now) const {
+  std::vector<std::tuple<int /*cost*/, NodeId, uint64_t /*volume*/>> options;
+  for (const pb::Volume& volume : candidate.demand->volumes()) {
+    const Target target{volume.id(), 0, 0};
+    if (GetCount(usage.target_drives, target) > 0 || usage.ending_targets.contains(target)) continue;
+    const std::optional<int> cost = GetDriveCost(volume.node(), rank, usage, now);
+    if (cost)
+      options.emplace_back(*cost < 0 && IsMounted(volume) ? kMountedVolumeCost + *cost : *cost, volume.node(),
+                           volume.id());
+  }
+  const bool is_archive = candidate.archive_shard != 0;
+  for (const auto& [node, state] : nodes_) {
+    const std::optional<int> cost = is_archive ? GetDriveCost(node, rank, usage, now) : std::nullopt;
+    if (cost) options.emplace_back(*cost, node, 0);
+  }
+  const size_t node_count = is_archive ? std::min(kArchiveCopyCount, nodes_.size()) : 1;
+  if (options.empty() || options.size() < node_count) return std::nullopt;
+  std::ranges::sort(options);
+
+  pb::Assignment assignment;
+  assignment.set_uid(candidate.demand->uid());
+  for (size_t index = 0; index < node_count; ++index) assignment.add_nodes(std::get<1>(options[index]));
+  std::ranges::sort(*assignment.mutable_nodes());
+  if (is_archive) {
+    assignment.set_archive_shard(candidate.archive_shard);
+  } else {
+    assignment.set_restore_volume(std::get<2>(options.front()));
+  }
+  return assignment;
+}
+
+// No value if work of `rank` can get no drive of `node`.
+std::optional<int> DriveScheduler::GetDriveCost(NodeId node, Rank rank, const Usage& usage, TimePoint now) const {
+  const auto state = nodes_.find(node);
+  if (state == nodes_.end() || !state->second.is_reachable) return std::nullopt;
+  const int drive_count = state->second.drive_count;
+  if (GetCount(usage.committed_drives, node) >= drive_count) {
+    return FindPreemptionVictim(node, rank, now) ? std::optional(kPreemptionCost) : std::nullopt;
+  }
+  const int held_count = GetCount(usage.held_drives, node);
+  return held_count < drive_count ? held_count - drive_count : kEndingDriveCost;
+}
+
+// Among those of the highest rank the oldest, whose mount has paid off most.
+std::optional<uint64_t> DriveScheduler::FindPreemptionVictim(NodeId node, Rank rank, TimePoint now) const {
+  std::optional<uint64_t> victim;
+  for (const auto& [id, assignment] : assignments_) {
+    const pb::Assignment& message = assignment.message;
+    if (message.state() != pb::ASSIGNMENT_RUNNING || std::ranges::count(message.nodes(), node) == 0) continue;
+    if (GetRank(assignment, now) <= rank) continue;
+    victim = id;
+    rank = GetRank(assignment, now);
+  }
+  return victim;
+}
+
+bool DriveScheduler::IsMounted(const pb::Volume& volume) const {
+  const auto state = nodes_.find(volume.node());
+  return state != nodes_.end() && state->second.mounted_volumes.contains(volume.id());
+}
+
+// Commits drives to `assignment`, by preemption if necessary. Returns false if it must wait until they are free.
+bool DriveScheduler::AcquireDrives(const pb::Assignment& assignment, Rank rank, Usage& usage, TimePoint now) {
+  bool can_start = true;
+  for (NodeId node : assignment.nodes()) {
+    const int drive_count = nodes_.at(node).drive_count;
+    const bool needs_preemption = usage.committed_drives[node] >= drive_count;
+    if (const auto victim = needs_preemption ? FindPreemptionVictim(node, rank, now) : std::nullopt) {
+      pb::Assignment& message = assignments_.at(*victim).message;
+      message.set_state(pb::ASSIGNMENT_DRAINING);
+      Commit(message, -1, usage);
+      usage.ending_targets.insert(GetTarget(message));
+    }
+    can_start &= usage.held_drives[node]++ < drive_count;
+  }
+  Commit(assignment, +1, usage);
+  usage.has_protected_assignment |= rank == Rank::kStarved;
+  return can_start;
+}
+
+void DriveScheduler::Start(pb::Assignment message, Rank rank, TimePoint now) {
+  std::map<NodeId, int> assignment_counts;
+  for (const auto& [mover, state] : movers_) assignment_counts[mover] = 0;
+  for (const auto& [id, assignment] : assignments_) ++assignment_counts[assignment.mover];
+  const auto least_busy = std::ranges::min_element(assignment_counts, {}, [](const auto& item) { return item.second; });
+
+  // The first claim takes the blocked readers' restores, and what follows on that volume is bulk work.
+  const Rank regular_rank = message.has_archive_shard() ? Rank::kArchive : Rank::kRestore;
+  Assignment& assignment = assignments_[message.id()];
+  assignment = {std::move(message), least_busy->first, std::max(rank, regular_rank)};
+  if (rank == Rank::kStarved) assignment.protection_end = now + kProtectionFactor * (mount_latency_ + kMinPolicyTime);
+}
+
+}  // namespace firn::meta::hsm

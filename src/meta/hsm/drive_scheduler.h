@@ -1,0 +1,107 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/config.h"
+#include "proto/hsm.pb.h"
+
+namespace firn::meta::hsm {
+
+// Decides which mover uses each archive drive, and for what. It sees only totals for each volume, never single
+// actions, and its decisions affect speed but not correctness: movers still claim each action from its shard. All its
+// state is rebuilt from the reports of shards and movers. Does no I/O. docs/hsm.md states the policy.
+class DriveScheduler {
+ public:
+  // A shard or a mover that has been silent for this long is ignored.
+  static constexpr Duration kSilenceTimeout = 3s;
+
+  explicit DriveScheduler(const ClusterConfig& config);
+
+  void HandleReport(pb::DemandReport report, TimePoint now);
+  void HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& request, TimePoint now);
+  void HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes);
+
+  // Starts and preempts assignments. New ones get ids from `next_id` on.
+  void Schedule(TimePoint now, uint64_t& next_id);
+
+  pb::PollAssignmentsResponse GetAssignments(NodeId mover) const;
+  bool HasWork() const { return !reports_.empty() || !assignments_.empty(); }
+  size_t GetMoverCount() const { return movers_.size(); }
+
+ private:
+  // Work may preempt an assignment of a strictly higher rank. kExtraDrive is a further drive for work that has one.
+  enum class Rank : uint8_t { kStarved, kBlockedReader, kRestore, kArchive, kExtraDrive };
+  // The unit of fair sharing.
+  using Flow = std::pair<uint32_t /*uid*/, bool /*is_archive*/>;
+  // What an assignment works on: a volume to read, or a user's archives on a shard.
+  using Target = std::tuple<uint64_t /*volume*/, ShardId, uint32_t /*uid*/>;
+
+  struct Assignment {
+    pb::Assignment message;
+    NodeId mover = 0;
+    Rank rank = Rank::kRestore;
+    TimePoint protection_end;  // Until then it has the rank kStarved.
+  };
+  struct Report {
+    pb::DemandReport message;
+    TimePoint time;
+  };
+  struct Mover {
+    uint64_t incarnation = 0;
+    uint64_t sequence = 0;
+    TimePoint poll_time;
+  };
+  struct Node {
+    int drive_count = 0;
+    bool is_reachable = true;
+    std::set<uint64_t> mounted_volumes;
+  };
+  // The demands of all shards for the same user, priority and volumes.
+  struct Candidate {
+    const pb::Demand* demand = nullptr;
+    ShardId archive_shard = 0;
+    uint64_t byte_count = 0;
+    Duration age = 0s;
+  };
+  // The assignments, and the work that waits for a draining one, during one call of Schedule.
+  struct Usage {
+    std::map<NodeId, int> held_drives;       // By any assignment.
+    std::map<NodeId, int> committed_drives;  // By assignments that are not ending, and by waiting work.
+    std::map<Target, int> target_drives;
+    std::set<Target> ending_targets;
+    std::map<Flow, int> flow_drives;
+    bool has_protected_assignment = false;
+  };
+
+  static Target GetTarget(const pb::Assignment& assignment);
+  static Flow GetFlow(const Candidate& candidate);
+  static int CountDrives(const Candidate& candidate, const Usage& usage);
+  static Rank GetRank(const Assignment& assignment, TimePoint now);
+  static void Commit(const pb::Assignment& assignment, int delta, Usage& usage);
+
+  void DropSilentPeers(TimePoint now);
+  Usage MeasureUsage(TimePoint now) const;
+  std::vector<Candidate> MergeDemands(TimePoint now) const;
+  void UpdateWaitingFlows(const std::vector<Candidate>& candidates, const Usage& usage, TimePoint now);
+  std::optional<Rank> GetRank(const Candidate& candidate, const Usage& usage, TimePoint now) const;
+  std::optional<pb::Assignment> ChooseDrives(const Candidate& candidate, Rank rank, const Usage& usage,
+                                             TimePoint now) const;
+  std::optional<int> GetDriveCost(NodeId node, Rank rank, const Usage& usage, TimePoint now) const;
+  std::optional<uint64_t> FindPreemptionVictim(NodeId node, Rank rank, TimePoint now) const;
+  bool IsMounted(const pb::Volume& volume) const;
+  bool AcquireDrives(const pb::Assignment& assignment, Rank rank, Usage& usage, TimePoint now);
+  void Start(pb::Assignment message, Rank rank, TimePoint now);
+
+  const Duration mount_latency_;
+  const uint64_t bandwidth_;
+  std::map<NodeId, Node> nodes_;
+  std::map<ShardId, Report> reports_;
+  std::map<NodeId, Mover> movers_;
+  std::map<uint64_t, Assignment> assignments_;
+  std::map<Flow, TimePoint> waiting_flows_;  // Since when each has had queued work and no drive.
+};
+
+}  // namespace firn::meta::hsm

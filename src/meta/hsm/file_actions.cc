@@ -1,0 +1,259 @@
+#include "meta/hsm/file_actions.h"
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "meta/state/layout.h"
+
+namespace firn::meta::hsm {
+namespace {
+
+bool IsValidContent(const pb::RestoredContent& content, const pb::Inode& inode) {
+  if (content.chunk_size() == 0 || content.chunk_size() > kMaxChunkSize) return false;
+  if (content.length() < inode.released_length() || content.length() > inode.hsm().object().size()) return false;
+  const uint64_t chunk_count = (content.length() + content.chunk_size() - 1) / content.chunk_size();
+  return std::ranges::all_of(content.runs(), [&](const pb::RestoredContent::ChunkRun& run) {
+    return run.first_index() <= chunk_count && run.count() <= chunk_count - run.first_index();
+  });
+}
+
+void ReplaceLocation(google::protobuf::RepeatedPtrField<pb::ArchiveLocation>& locations,
+                     const pb::ArchiveLocation& location) {
+  const auto existing = std::ranges::find(locations, location.node(), &pb::ArchiveLocation::node);
+  *(existing == locations.end() ? locations.Add() : &*existing) = location;
+}
+
+void IncrementLayoutGeneration(pb::Inode& inode) {
+  inode.mutable_attributes()->set_layout_generation(inode.attributes().layout_generation() + 1);
+}
+
+}  // namespace
+
+FileActions::FileActions(ShardState& state, pb::Inode& inode)
+    : state_(state), inode_(inode), fid_(inode.attributes().fid()) {
+  if (inode.attributes().action() == pb::ACTION_NONE) return;
+  std::optional<pb::Action> action = GetAction(state, fid_);
+  FIRN_CHECK(action.has_value(), "fid {:#x} has no action record", fid_);
+  action_ = std::move(*action);
+  was_running_ = IsRunning();
+  was_queued_ = !was_running_;
+}
+
+uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
+  if (action_.restore_id() == 0) {
+    AbandonAttempt();  // A running archive goes back to the queue, behind the restore.
+    action_.set_restore_id(MakeActionId(state_.entry_index(), pb::ACTION_RESTORE));
+    action_.set_restore_uid(uid);
+    action_.set_size(inode_.hsm().object().size());
+    *action_.mutable_locations() = inode_.hsm().object().locations();
+  }
+  if (has_blocked_reader) action_.set_has_blocked_reader(true);
+  return action_.restore_id();
+}
+
+uint64_t FileActions::QueueArchive(uint32_t uid, const pb::HsmFile& file) {
+  if (action_.archive_id() != 0) return action_.archive_id();
+  action_.set_archive_id(MakeActionId(state_.entry_index(), pb::ACTION_ARCHIVE));
+  action_.set_archive_uid(uid);
+  action_.set_parent(file.parent());
+  action_.set_name(file.name().substr(0, kMaxNameLength));
+  if (inode_.attributes().is_released()) {
+    QueueRestore(uid, false);
+  } else {
+    action_.set_size(inode_.attributes().size());
+  }
+  return action_.archive_id();
+}
+
+pb::Claim FileActions::StartAttempt(NodeId mover) {
+  action_.set_attempt(action_.attempt() + 1);
+  action_.set_mover(mover);
+  pb::Claim claim;
+  *claim.mutable_attempt() = GetAttemptId();
+  if (GetCurrentKind(action_) == pb::ACTION_ARCHIVE) {
+    pb::Claim::Archive& archive = *claim.mutable_archive();
+    *archive.mutable_attributes() = inode_.attributes();
+    archive.set_parent(action_.parent());
+    archive.set_name(action_.name());
+    return claim;
+  }
+
+  inode_.mutable_hsm()->set_temporary_epoch(state_.entry_index());
+  state_.Put(MakeKey(Table::kTemporaryFile, fid_, state_.entry_index()), claim.attempt().SerializeAsString());
+  state_.mutable_counters().set_temporary_files(state_.header().counters().temporary_files() + 1);
+  pb::Claim::Restore& restore = *claim.mutable_restore();
+  *restore.mutable_object() = GetObject(inode_);
+  restore.set_released_length(inode_.released_length());
+  restore.set_temporary_epoch(state_.entry_index());
+  restore.set_has_blocked_reader(action_.has_blocked_reader());
+  return claim;
+}
+
+void FileActions::CompleteRestore(const pb::RestoredContent& content) {
+  if (GetCurrentKind(action_) != pb::ACTION_RESTORE || !IsValidContent(content, inode_)) {
+    FailAttempt(pb::IO_ERROR);
+    return;
+  }
+  SwapLayout(content);
+  FinishRestore(state_, inode_);
+  ClearRestore();
+}
+
+void FileActions::SwapLayout(const pb::RestoredContent& content) {
+  pb::Extent extent;
+  extent.mutable_chunk()->set_fid(fid_);
+  extent.mutable_chunk()->set_epoch(inode_.hsm().temporary_epoch());
+  for (const pb::RestoredContent::ChunkRun& run : content.runs()) {
+    for (uint64_t index = run.first_index(); index < run.first_index() + run.count(); ++index) {
+      extent.set_offset(index * content.chunk_size());
+      extent.set_length(std::min(content.chunk_size(), content.length() - extent.offset()));
+      extent.mutable_chunk()->set_nonce(content.first_nonce() + index);
+      FillReleasedRange(state_, inode_, extent);
+    }
+  }
+}
+
+void FileActions::CompleteArchive(const pb::ArchiveObject& object) {
+  if (GetCurrentKind(action_) != pb::ACTION_ARCHIVE || object.size() != inode_.attributes().size() ||
+      object.locations().empty()) {
+    FailAttempt(pb::IO_ERROR);
+    return;
+  }
+  RetireObject(state_, inode_);
+  // A change of content would have ended this attempt, so the object is of the current data_version.
+  pb::HsmState& hsm = *inode_.mutable_hsm();
+  hsm.set_archived_data_version(inode_.attributes().data_version());
+  *hsm.mutable_object() = object;
+  *hsm.mutable_object()->mutable_id() = GetAttemptId();
+  hsm.mutable_object()->mutable_id()->clear_fid();
+
+  pb::ShardCounters& counters = state_.mutable_counters();
+  counters.set_archives_completed(counters.archives_completed() + 1);
+  counters.set_archive_objects(counters.archive_objects() + 1);
+  hsm.clear_archive_failure();
+  action_.Clear();
+}
+
+void FileActions::RejectCopy(const pb::ArchiveLocation& location) {
+  AbandonAttempt();
+  // A copy that has been rebuilt elsewhere since the claim does not match, and stays.
+  auto& locations = *action_.mutable_locations();
+  const auto rejected = std::ranges::find_if(locations, [&](const pb::ArchiveLocation& candidate) {
+    return candidate.volume() == location.volume() && candidate.offset() == location.offset();
+  });
+  if (rejected == locations.end()) return;
+  locations.erase(rejected);
+  if (locations.empty()) EndAll(pb::IO_ERROR);
+}
+
+void FileActions::FailAttempt(ErrorCode error) {
+  AbandonAttempt();
+  action_.set_last_error(error == pb::CANCELED ? pb::OK : error);
+  if (error == pb::CANCELED || error == pb::UNAVAILABLE) return;
+  action_.set_failure_count(action_.failure_count() + 1);
+  if (action_.failure_count() < kMaxFailureCount) return;
+  EndAll(error == pb::BUSY || error == pb::NO_SPACE ? error : pb::IO_ERROR);
+}
+
+void FileActions::EndUnneededRestore() {
+  if (action_.restore_id() == 0) return;
+  state_.mutable_counters().set_restores_cancelled(state_.header().counters().restores_cancelled() + 1);
+  ClearRestore();
+}
+
+void FileActions::EndAll(ErrorCode error) {
+  if (GetCurrentKind(action_) == pb::ACTION_NONE) return;
+  AbandonAttempt();
+  pb::HsmState& hsm = *inode_.mutable_hsm();
+  pb::ShardCounters& counters = state_.mutable_counters();
+  const int cancelled_count = error == pb::CANCELED || error == pb::STALE ? 1 : 0;
+  if (action_.restore_id() != 0) {
+    hsm.mutable_restore_failure()->set_action_id(action_.restore_id());
+    hsm.mutable_restore_failure()->set_error(error);
+    counters.set_restores_cancelled(counters.restores_cancelled() + cancelled_count);
+    counters.set_restores_failed(counters.restores_failed() + 1 - cancelled_count);
+  }
+  if (action_.archive_id() != 0) {
+    hsm.mutable_archive_failure()->set_action_id(action_.archive_id());
+    hsm.mutable_archive_failure()->set_error(error);
+    counters.set_archives_cancelled(counters.archives_cancelled() + cancelled_count);
+    counters.set_archives_failed(counters.archives_failed() + 1 - cancelled_count);
+  }
+  action_.Clear();
+}
+
+void FileActions::RelocateCopy(const pb::ArchiveLocation& location) {
+  ReplaceLocation(*inode_.mutable_hsm()->mutable_object()->mutable_locations(), location);
+  if (action_.restore_id() != 0) ReplaceLocation(*action_.mutable_locations(), location);
+}
+
+void FileActions::Store() {
+  const pb::ActionKind kind = GetCurrentKind(action_);
+  const bool exists = kind != pb::ACTION_NONE;
+  if (!exists && !was_queued_ && !was_running_) return;
+  inode_.mutable_attributes()->set_action(kind);
+  if (exists) {
+    state_.Put(MakeKey(Table::kAction, fid_), action_.SerializeAsString());
+  } else {
+    state_.Delete(MakeKey(Table::kAction, fid_));
+  }
+  pb::ShardCounters& counters = state_.mutable_counters();
+  counters.set_actions_queued(counters.actions_queued() + int{exists && !IsRunning()} - int{was_queued_});
+  counters.set_actions_running(counters.actions_running() + int{IsRunning()} - int{was_running_});
+  state_.effects().changed_actions.push_back(fid_);
+}
+
+pb::ObjectId FileActions::GetAttemptId() const {
+  return ObjectId{fid_, GetCurrentActionId(action_), action_.attempt()}.ToProto();
+}
+
+// Hands what the attempt may have written to the collectors. Chunks that a layout references by now are not garbage.
+void FileActions::AbandonAttempt() {
+  if (!IsRunning()) return;
+  action_.set_mover(0);
+  if (GetCurrentKind(action_) == pb::ACTION_ARCHIVE) {
+    AddPurgeRecord(state_, PurgeQueue::kImmediate, GetAttemptId());
+    return;
+  }
+  state_.Delete(MakeKey(Table::kTemporaryFile, fid_, inode_.hsm().temporary_epoch()));
+  inode_.mutable_hsm()->clear_temporary_epoch();
+  state_.mutable_counters().set_temporary_files(state_.header().counters().temporary_files() - 1);
+}
+
+// Leaves the archive, if there is one, as the queued action.
+void FileActions::ClearRestore() {
+  AbandonAttempt();
+  action_.clear_restore_id();
+  action_.clear_restore_uid();
+  action_.clear_has_blocked_reader();
+  action_.clear_locations();
+  action_.clear_failure_count();
+  action_.clear_last_error();
+  action_.set_size(inode_.attributes().size());
+}
+
+void ReleaseContent(ShardState& state, pb::Inode& inode) {
+  RemoveExtentsFrom(state, inode, 0);
+  IncrementLayoutGeneration(inode);
+  inode.set_released_length(inode.attributes().size());
+  inode.mutable_attributes()->set_is_released(true);
+  // Otherwise a repeated commit could reference a chunk whose removal this entry announces.
+  inode.set_min_write_epoch(std::max(inode.min_write_epoch(), state.entry_index()));
+}
+
+void FinishRestore(ShardState& state, pb::Inode& inode) {
+  IncrementLayoutGeneration(inode);
+  inode.clear_released_length();
+  inode.mutable_hsm()->clear_restore_failure();
+  inode.mutable_attributes()->set_is_released(false);
+  state.mutable_counters().set_restores_completed(state.header().counters().restores_completed() + 1);
+}
+
+void RetireObject(ShardState& state, pb::Inode& inode) {
+  if (!inode.hsm().has_object()) return;
+  AddPurgeRecord(state, PurgeQueue::kDelayed, GetObject(inode).id());
+  inode.mutable_hsm()->clear_object();
+  inode.mutable_hsm()->clear_archived_data_version();
+}
+
+}  // namespace firn::meta::hsm

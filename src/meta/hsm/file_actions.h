@@ -1,0 +1,67 @@
+#pragma once
+
+#include "meta/hsm/records.h"
+
+namespace firn::meta::hsm {
+
+// The transitions of one inode's actions within one log entry. Only this class writes action and temporary file
+// records, so they, Attributes.action and the counters cannot disagree.
+class FileActions {
+ public:
+  // Attempts that may fail, or be overtaken by a change of content, before their action fails.
+  static constexpr uint32_t kMaxFailureCount = 4;
+
+  FileActions(ShardState& state, pb::Inode& inode);
+
+  const pb::Action& action() const { return action_; }
+  bool IsRunning() const { return action_.mover() != 0; }
+
+  // Each joins the existing action of its kind, if there is one, and returns the action's id.
+  uint64_t QueueRestore(uint32_t uid, bool has_blocked_reader);
+  uint64_t QueueArchive(uint32_t uid, const pb::HsmFile& file);
+
+  // Requires a queued action.
+  pb::Claim StartAttempt(NodeId mover);
+
+  // Each requires a running attempt, and does what proto/hsm.proto says for that outcome of a Completion.
+  void CompleteRestore(const pb::RestoredContent& content);
+  void CompleteArchive(const pb::ArchiveObject& object);
+  void RejectCopy(const pb::ArchiveLocation& location);
+  void FailAttempt(ErrorCode error);
+
+  // Ends the restore because no released data remains. Its waiters see success.
+  void EndUnneededRestore();
+
+  // Ends both actions. CANCELED and STALE count as cancellations, other errors as failures.
+  void EndAll(ErrorCode error);
+
+  // Replaces the location of the copy on location.node().
+  void RelocateCopy(const pb::ArchiveLocation& location);
+
+  // Writes the action record and the counters. Call it once; the caller then stores the inode.
+  void Store();
+
+ private:
+  pb::ObjectId GetAttemptId() const;
+  void AbandonAttempt();
+  void ClearRestore();
+  void SwapLayout(const pb::RestoredContent& content);
+
+  ShardState& state_;
+  pb::Inode& inode_;
+  const Fid fid_;
+  pb::Action action_;
+  bool was_queued_ = false;
+  bool was_running_ = false;
+};
+
+// Replaces the extents of the clean archived file `inode` by its archive copy. The caller stores the inode.
+void ReleaseContent(ShardState& state, pb::Inode& inode);
+
+// Marks `inode`, whose extents now hold all its content, as resident and counts the restore.
+void FinishRestore(ShardState& state, pb::Inode& inode);
+
+// Moves the object that `inode` names, if any, to a delayed purge record.
+void RetireObject(ShardState& state, pb::Inode& inode);
+
+}  // namespace firn::meta::hsm

@@ -1,0 +1,138 @@
+#include "meta/hsm/object_service.h"
+
+#include <algorithm>
+
+#include "cluster/placement.h"
+#include "io/task_scope.h"
+#include "meta/hsm/execute.h"
+#include "meta/hsm/records.h"
+
+namespace firn::meta::hsm {
+namespace {
+
+constexpr Duration kConfirmTimeout = 2s;
+constexpr int kInodesPerPage = 1024;
+constexpr int kMaxRelocationsPerEntry = 128;
+
+using CopyResults = Result<std::vector<pb::CopyResult>>;
+
+// Whether enough nodes have confirmed the object at `index` of the request.
+ErrorCode EvaluateCopies(const std::vector<CopyResults>& node_results, size_t index, size_t required_copy_count) {
+  size_t confirmed_count = 0;
+  size_t unknown_count = 0;
+  for (const CopyResults& results : node_results) {
+    if (!results.ok() || index >= results->size()) {
+      ++unknown_count;
+    } else if ((*results)[index].code() == pb::OK) {
+      ++confirmed_count;
+    }
+  }
+  if (confirmed_count >= required_copy_count) return pb::OK;
+  return confirmed_count + unknown_count >= required_copy_count ? pb::UNAVAILABLE : pb::NOT_ARCHIVED;
+}
+
+}  // namespace
+
+Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid> fids, size_t required_copy_count) {
+  std::vector<pb::ReleaseCheck> checks(fids.size());
+  std::vector<pb::ArchiveObject> objects;
+  std::vector<pb::ReleaseCheck*> object_checks;
+  for (size_t index = 0; index < fids.size(); ++index) {
+    checks[index].set_error(pb::NOT_ARCHIVED);
+    const std::optional<pb::Inode> inode = context_.GetState().GetInode(fids[index]);
+    if (!inode || !IsArchivedAndClean(*inode) || inode->attributes().is_released()) continue;
+    objects.push_back(GetObject(*inode));
+    object_checks.push_back(&checks[index]);
+  }
+  if (objects.empty()) co_return checks;
+
+  std::vector<Task<CopyResults>> calls;
+  for (NodeId node : GetNodesWithRole(context_.GetConfig(), kArchiveRole)) {
+    calls.push_back(archive_.ConfirmCopies(node, objects, kConfirmTimeout));
+  }
+  const std::vector<CopyResults> node_results = co_await WhenAll(std::move(calls));
+  required_copy_count = std::max<size_t>(1, std::min(required_copy_count, node_results.size()));
+  for (size_t index = 0; index < objects.size(); ++index) {
+    object_checks[index]->set_error(EvaluateCopies(node_results, index, required_copy_count));
+    if (object_checks[index]->error() == pb::OK)
+      *object_checks[index]->mutable_confirmed_object() = objects[index].id();
+  }
+  co_return checks;
+}
+
+Task<Result<pb::ListObjectsResponse>> ObjectService::ListObjects(const pb::ListObjectsRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await context_.ConfirmLeadership());
+  pb::ListObjectsResponse response;
+  int inode_count = 0;
+  context_.GetState().Scan(MakeKey(Table::kInode, request.after_fid()) + '\0', GetPrefixEnd(MakeKey(Table::kInode)),
+                           [&](std::string_view key, std::string_view value) {
+                             auto inode = ParseStored<pb::Inode>(value);
+                             inode.mutable_attributes()->set_fid(GetKeyInteger(key, 0));
+                             if (inode.hsm().has_object()) *response.add_objects() = GetObject(inode);
+                             if (++inode_count < kInodesPerPage) return true;
+                             response.set_last_fid(inode.attributes().fid());
+                             return false;
+                           });
+  co_return response;
+}
+
+Task<Result<pb::CheckObjectsResponse>> ObjectService::CheckObjects(const pb::CheckObjectsRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("objects", request.objects_size()));
+  FIRN_CO_RETURN_IF_ERROR(co_await context_.ConfirmLeadership());
+  pb::CheckObjectsResponse response;
+  for (const pb::ObjectId& object : request.objects()) {
+    // A verdict of garbage for another shard's object would destroy it.
+    if (GetShard(object.fid()) != context_.GetState().shard()) {
+      co_return Status(pb::INVALID_ARGUMENT,
+                       fmt::format("fid {:#x} is not on shard {}", object.fid(), context_.GetState().shard()));
+    }
+    response.add_verdicts(GetVerdict(object));
+  }
+  co_return response;
+}
+
+Task<Result<pb::Empty>> ObjectService::RelocateObjects(NodeId caller, const pb::RelocateObjectsRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("relocations", request.relocations_size()));
+  for (const auto& relocation : request.relocations()) {
+    if (relocation.location().node() == caller) continue;
+    co_return Status(pb::NOT_PERMITTED,
+                     fmt::format("node {} cannot relocate a copy on node {}", caller, relocation.location().node()));
+  }
+  for (int begin = 0; begin < request.relocations_size(); begin += kMaxRelocationsPerEntry) {
+    const int end = std::min(request.relocations_size(), begin + kMaxRelocationsPerEntry);
+    pb::HsmCommand command;
+    command.mutable_relocate()->mutable_relocations()->Add(request.relocations().begin() + begin,
+                                                           request.relocations().begin() + end);
+    FIRN_CO_RETURN_IF_ERROR(co_await ExecuteCommand(context_, std::move(command)));
+  }
+  co_return pb::Empty();
+}
+
+Task<Result<pb::Empty>> ObjectService::ReportLostChunks(const pb::ReportLostChunksRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("chunks", request.chunks_size()));
+  std::vector<Fid> fids;
+  for (const pb::ChunkId& chunk : request.chunks()) fids.push_back(chunk.fid());
+  // The release also drops the file's intact chunks, so the archive must still have a copy.
+  const std::vector<pb::ReleaseCheck> checks = co_await ConfirmCopies(std::move(fids), 1);
+  pb::HsmCommand command;
+  for (int index = 0; index < request.chunks_size(); ++index) {
+    if (checks[index].error() != pb::OK) continue;
+    pb::LostChunkList::Item& item = *command.mutable_release_lost_files()->add_items();
+    *item.mutable_chunk() = request.chunks(index);
+    *item.mutable_confirmed_object() = checks[index].confirmed_object();
+  }
+  if (command.has_release_lost_files()) FIRN_CO_RETURN_IF_ERROR(co_await ExecuteCommand(context_, std::move(command)));
+  if (std::ranges::count(checks, pb::UNAVAILABLE, &pb::ReleaseCheck::error) > 0) {
+    co_return Status(pb::UNAVAILABLE, "no archive node has confirmed a copy of the damaged file");
+  }
+  co_return pb::Empty();
+}
+
+pb::Verdict ObjectService::GetVerdict(const pb::ObjectId& object) const {
+  const ShardState& state = context_.GetState();
+  const std::optional<pb::Inode> inode = state.GetInode(object.fid());
+  if (inode && NamesObject(*inode, object)) return pb::VERDICT_LIVE;
+  return IsAttemptRunning(state, object) || HasPurgeRecord(state, object) ? pb::VERDICT_PENDING : pb::VERDICT_GARBAGE;
+}
+
+}  // namespace firn::meta::hsm

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "archive/archive_client.h"
+#include "meta/leader_context.h"
+
+namespace firn::meta::hsm {
+
+// A leader's dealings with the archive objects that its inodes name. proto/meta_admin.proto gives the contracts.
+class ObjectService {
+ public:
+  ObjectService(LeaderContext& context, ArchiveClient& archive) : context_(context), archive_(archive) {}
+
+  // For each of `fids`, whether the file is clean and `required_copy_count` archive nodes confirm its object now.
+  Task<std::vector<pb::ReleaseCheck>> ConfirmCopies(std::vector<Fid> fids, size_t required_copy_count);
+
+  Task<Result<pb::ListObjectsResponse>> ListObjects(const pb::ListObjectsRequest& request);
+  Task<Result<pb::CheckObjectsResponse>> CheckObjects(const pb::CheckObjectsRequest& request);
+  Task<Result<pb::Empty>> RelocateObjects(NodeId caller, const pb::RelocateObjectsRequest& request);
+  Task<Result<pb::Empty>> ReportLostChunks(const pb::ReportLostChunksRequest& request);
+
+ private:
+  pb::Verdict GetVerdict(const pb::ObjectId& object) const;
+
+  LeaderContext& context_;
+  ArchiveClient& archive_;
+};
+
+}  // namespace firn::meta::hsm

@@ -1,0 +1,60 @@
+#include "meta/hsm/purger.h"
+
+#include "cluster/placement.h"
+#include "meta/hsm/execute.h"
+
+namespace firn::meta::hsm {
+namespace {
+
+constexpr int kMaxPurgesPerEntry = 256;
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kPurgeTimeout = 5s;
+
+}  // namespace
+
+Purger::Purger(LeaderContext& context, ArchiveClient& archive) : context_(context), archive_(archive) {
+  tasks_.Spawn(Run(PurgeQueue::kImmediate, Duration::min()));
+  tasks_.Spawn(Run(PurgeQueue::kDelayed, context.GetConfig().purge_delay));
+}
+
+Task<> Purger::Run(PurgeQueue queue, Duration delay) {
+  // New records sort after all existing ones, so the cursor misses none and no scan passes deleted keys twice.
+  std::string cursor = GetPurgeQueuePrefix(queue);
+  while (true) {
+    co_await Sleep(kPollInterval);
+    while (context_.GetState().header().counters().pending_purges() > 0) {
+      Batch batch = ReadDueRecords(queue, cursor, delay);
+      if (!batch.command.has_finish_purges()) break;
+      if (!(co_await Purge(std::move(batch.command))).ok()) break;
+      cursor = std::move(batch.next_cursor);
+    }
+  }
+}
+
+Purger::Batch Purger::ReadDueRecords(PurgeQueue queue, const std::string& cursor, Duration delay) const {
+  const WallTime now = GetWallTime();
+  Batch batch;
+  context_.GetState().Scan(cursor, GetPrefixEnd(GetPurgeQueuePrefix(queue)),
+                           [&](std::string_view key, std::string_view value) {
+                             const auto record = ParseStored<pb::PurgeRecord>(value);
+                             if (Duration(now - record.time()) < delay) return false;
+                             *batch.command.mutable_finish_purges()->add_objects() = record.object();
+                             batch.next_cursor = key;
+                             return batch.command.finish_purges().objects_size() < kMaxPurgesPerEntry;
+                           });
+  return batch;
+}
+
+Task<Status> Purger::Purge(pb::HsmCommand command) {
+  std::vector<ObjectId> ids;
+  for (const pb::ObjectId& object : command.finish_purges().objects()) ids.push_back(ObjectId::FromProto(object));
+  std::vector<Task<Status>> calls;
+  for (NodeId node : GetNodesWithRole(context_.GetConfig(), kArchiveRole)) {
+    calls.push_back(archive_.PurgeObjects(node, ids, kPurgeTimeout));
+  }
+  const std::vector<Status> statuses = co_await WhenAll(std::move(calls));
+  for (const Status& status : statuses) FIRN_CO_RETURN_IF_ERROR(status);
+  co_return (co_await ExecuteCommand(context_, std::move(command))).status();
+}
+
+}  // namespace firn::meta::hsm

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "archive/archive_client.h"
+#include "io/task_scope.h"
+#include "meta/hsm/records.h"
+#include "meta/leader_context.h"
+
+namespace firn::meta::hsm {
+
+// Executes a shard's purge records for one term. It reads them from the applied state, so an object is never purged
+// before the unlink that frees it is durable. A record stays until every archive node has confirmed.
+class Purger {
+ public:
+  Purger(LeaderContext& context, ArchiveClient& archive);
+
+ private:
+  struct Batch {
+    pb::HsmCommand command;
+    std::string next_cursor;
+  };
+
+  Task<> Run(PurgeQueue queue, Duration delay);
+  Batch ReadDueRecords(PurgeQueue queue, const std::string& cursor, Duration delay) const;
+  Task<Status> Purge(pb::HsmCommand command);
+
+  LeaderContext& context_;
+  ArchiveClient& archive_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::meta::hsm

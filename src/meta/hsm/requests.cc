@@ -1,0 +1,120 @@
+// The transitions that clients cause: archive, release, restore and cancel requests, writes and unlinks.
+#include <sys/stat.h>
+
+#include "common/permissions.h"
+#include "meta/hsm/file_actions.h"
+#include "meta/hsm/transitions.h"
+
+namespace firn::meta::hsm {
+namespace {
+
+ErrorCode CheckRequest(const pb::MutateCommand& command, const pb::Attributes& attributes) {
+  if (S_ISDIR(attributes.mode())) return pb::IS_DIRECTORY;
+  if (!S_ISREG(attributes.mode())) return pb::INVALID_ARGUMENT;
+  if (attributes.link_count() == 0) return pb::STALE;
+  const pb::Hsm& request = command.mutation().hsm();
+  const pb::Credentials& caller = command.caller();
+  const bool is_allowed = request.verb() == pb::HSM_RESTORE
+                              ? request.has_blocked_reader() || HasAccess(caller, attributes, kReadAccess)
+                              : IsOwnerOrSuperuser(caller, attributes) || HasAccess(caller, attributes, kWriteAccess);
+  return is_allowed ? pb::OK : pb::ACCESS_DENIED;
+}
+
+uint64_t RequestArchive(ShardState& state, pb::Inode& inode, uint32_t uid, const pb::HsmFile& file) {
+  if (IsArchivedAndClean(inode)) return 0;
+  FileActions actions(state, inode);
+  const uint64_t action_id = actions.QueueArchive(uid, file);
+  actions.Store();
+  state.PutInode(inode);
+  return action_id;
+}
+
+uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, bool has_blocked_reader) {
+  if (!inode.attributes().is_released()) return 0;
+  if (inode.released_length() == 0) {
+    FinishRestore(state, inode);
+    state.PutInode(inode);
+    return 0;
+  }
+  FileActions actions(state, inode);
+  const uint64_t action_id = actions.QueueRestore(uid, has_blocked_reader);
+  actions.Store();
+  state.PutInode(inode);
+  return action_id;
+}
+
+ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCommand& command, int index) {
+  if (!IsArchivedAndClean(inode)) return pb::NOT_ARCHIVED;
+  if (inode.attributes().is_released()) return pb::OK;
+  if (index >= command.release_checks_size()) return pb::NOT_ARCHIVED;
+  const pb::ReleaseCheck& check = command.release_checks(index);
+  if (check.error() != pb::OK) return check.error();
+  if (!NamesObject(inode, check.confirmed_object())) return pb::NOT_ARCHIVED;
+  ReleaseContent(state, inode);
+  state.PutInode(inode);
+  return pb::OK;
+}
+
+void RequestCancel(ShardState& state, pb::Inode& inode) {
+  if (inode.attributes().action() == pb::ACTION_NONE) return;
+  FileActions actions(state, inode);
+  actions.EndAll(pb::CANCELED);
+  actions.Store();
+  state.PutInode(inode);
+}
+
+pb::ItemResult ApplyItem(ShardState& state, const pb::MutateCommand& command, int index) {
+  const pb::Hsm& request = command.mutation().hsm();
+  std::optional<pb::Inode> inode = state.GetInode(request.files(index).fid());
+  pb::ItemResult result;
+  result.set_error(inode ? CheckRequest(command, inode->attributes()) : pb::STALE);
+  if (result.error() != pb::OK) return result;
+  switch (request.verb()) {
+    case pb::HSM_ARCHIVE:
+      result.set_action_id(RequestArchive(state, *inode, command.caller().uid(), request.files(index)));
+      break;
+    case pb::HSM_RESTORE:
+      result.set_action_id(RequestRestore(state, *inode, command.caller().uid(), request.has_blocked_reader()));
+      break;
+    case pb::HSM_RELEASE:
+      result.set_error(RequestRelease(state, *inode, command, index));
+      break;
+    case pb::HSM_CANCEL:
+      RequestCancel(state, *inode);
+      break;
+    default:
+      result.set_error(pb::INVALID_ARGUMENT);
+  }
+  return result;
+}
+
+}  // namespace
+
+void ApplyRequest(ShardState& state, const pb::MutateCommand& command, pb::MutateResponse& response) {
+  for (int index = 0; index < command.mutation().hsm().files_size(); ++index) {
+    *response.add_items() = ApplyItem(state, command, index);
+  }
+}
+
+void HandleContentChange(ShardState& state, pb::Inode& inode) {
+  if (inode.released_length() == 0) inode.mutable_attributes()->set_is_released(false);
+  if (inode.attributes().action() == pb::ACTION_NONE) return;
+  FileActions actions(state, inode);
+  if (inode.attributes().action() == pb::ACTION_RESTORE) {
+    if (inode.attributes().is_released()) return;
+    actions.EndUnneededRestore();
+  } else {
+    if (!actions.IsRunning()) return;
+    actions.FailAttempt(pb::BUSY);
+  }
+  actions.Store();
+}
+
+void HandleLastUnlink(ShardState& state, pb::Inode& inode) {
+  FileActions actions(state, inode);
+  actions.EndAll(pb::STALE);
+  actions.Store();
+  RetireObject(state, inode);
+}
+
+}  // namespace firn::meta::hsm
