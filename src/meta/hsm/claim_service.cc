@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kLoadPageSize = 512;
 constexpr Duration kLoadPageInterval = 100us;
-constexpr int kClaimedExtentCount = 32;  // A mover fetches the rest of a longer layout by range.
+constexpr int kClaimedExtentCount = 128;  // A mover fetches the rest of a longer layout by range.
 constexpr size_t kMinReportedDemandCount = 32;
 constexpr Duration kMinReportInterval = 10ms;
 constexpr Duration kMaxReportInterval = 1s;
@@ -79,7 +79,7 @@ Task<Result<pb::Layout>> ClaimService::GetClaimedLayout(const pb::GetClaimedLayo
   FIRN_CO_RETURN_IF_ERROR(co_await context_.ConfirmLeadership());
   const ShardState& state = context_.GetState();
   if (!IsAttemptRunning(state, request.attempt())) co_return Status(pb::CANCELED, "the attempt has ended");
-  co_return ReadLayout(state, *state.GetInode(request.attempt().fid()), request.offset(), kMaxBatchSize);
+  co_return ReadLayout(state, *state.GetInode(request.attempt().fid()), request.offset(), kClaimedExtentCount);
 }
 
 Task<Result<pb::ClaimResponse>> ClaimService::ExecuteClaim(NodeId mover, pb::ClaimCommand claim) {

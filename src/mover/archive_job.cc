@@ -1,0 +1,145 @@
+#include <algorithm>
+#include <map>
+
+#include <spdlog/spdlog.h>
+
+#include "mover/archive_source.h"
+
+namespace firn::mover {
+namespace {
+
+constexpr Duration kFlushInterval = 500ms;
+constexpr size_t kMaxUnflushedCopies = 1024;
+constexpr Duration kMaxDriveRetryDelay = 50ms;
+
+using FlushResult = Result<std::vector<VolumeWriter::FlushedCopy>>;
+
+pb::CopyDescriptor MakeDescriptor(const pb::Claim& claim) {
+  const pb::Attributes& attributes = claim.archive().attributes();
+  pb::CopyDescriptor descriptor;
+  *descriptor.mutable_id() = claim.attempt();
+  descriptor.set_size(attributes.size());
+  descriptor.set_parent(claim.archive().parent());
+  descriptor.set_name(claim.archive().name());
+  descriptor.set_uid(attributes.uid());
+  descriptor.set_gid(attributes.gid());
+  descriptor.set_mode(attributes.mode());
+  descriptor.set_mtime(attributes.mtime());
+  descriptor.set_data_version(attributes.data_version());
+  return descriptor;
+}
+
+// Appends the same files to one drive of each of the assignment's nodes.
+class ArchiveJob {
+ public:
+  ArchiveJob(JobContext context, JobControl& control)
+      : context_(context), control_(control), source_(context, control) {}
+
+  Task<Status> Run() {
+    const Status status = co_await CopyFiles();
+    // Only a full archive counts as a failure of the files. After any other error they are queued again.
+    if (status.code() == pb::NO_SPACE) {
+      for (auto& [id, copy] : unflushed_copies_) copy.claim->Fail(pb::NO_SPACE);
+    }
+    co_return status;
+  }
+
+ private:
+  struct UnflushedCopy {
+    std::shared_ptr<ActiveClaim> claim;
+    pb::ArchiveObject object;
+  };
+
+  Task<Status> CopyFiles() {
+    const uint64_t flush_size = GetTransferSize(context_.config, kFlushInterval);
+    uint64_t unflushed_bytes = 0;
+    while (std::optional<ArchiveSource::Piece> piece = co_await source_.ReadNext()) {
+      const pb::CopyDescriptor descriptor = MakeDescriptor(piece->claim->message());
+      unflushed_copies_.try_emplace(ObjectId::FromProto(descriptor.id()), UnflushedCopy{piece->claim});
+      unflushed_bytes += piece->data.size();
+      if (writers_.empty()) FIRN_CO_RETURN_IF_ERROR(co_await OpenWriters());
+      for (size_t index = 1; index < writers_.size(); ++index) {
+        FIRN_CO_RETURN_IF_ERROR(co_await writers_[index]->Append(descriptor, piece->data));
+      }
+      FIRN_CO_RETURN_IF_ERROR(co_await writers_.front()->Append(descriptor, std::move(piece->data)));
+      if (piece->is_last && (unflushed_bytes >= flush_size || unflushed_copies_.size() >= kMaxUnflushedCopies)) {
+        FIRN_CO_RETURN_IF_ERROR(co_await FlushCopies());
+        unflushed_bytes = 0;
+      }
+    }
+    co_return unflushed_copies_.empty() ? Status() : co_await FlushCopies();
+  }
+
+  // Waits only for the first drive. If another is busy, gives up those that it holds and waits for that one next.
+  Task<Status> OpenWriters() {
+    std::vector<NodeId> nodes(control_.assignment.nodes().begin(), control_.assignment.nodes().end());
+    const TimePoint deadline = GetNow() + kDriveWaitTimeout;
+    while (writers_.size() < nodes.size()) {
+      const size_t index = writers_.size();
+      Result<std::unique_ptr<VolumeWriter>> writer =
+          co_await context_.archive.OpenWriter(nodes[index], index == 0 ? deadline : GetNow());
+      if (writer.ok()) {
+        writers_.push_back(std::move(*writer));
+        continue;
+      }
+      writers_.clear();
+      if (writer.code() != pb::BUSY || GetNow() >= deadline) co_return writer.status();
+      std::swap(nodes.front(), nodes[index]);
+      co_await Sleep(GetRandomDuration(0ms, kMaxDriveRetryDelay));
+    }
+    co_return Status();
+  }
+
+  Task<Status> FlushCopies() {
+    std::vector<Task<FlushResult>> flushes;
+    flushes.reserve(writers_.size());
+    for (const auto& writer : writers_) flushes.push_back(writer->Flush());
+    const std::vector<FlushResult> results = co_await WhenAll(std::move(flushes));
+    for (const FlushResult& result : results) {
+      FIRN_CO_RETURN_IF_ERROR(result);
+      for (const VolumeWriter::FlushedCopy& copy : *result) RecordCopy(copy);
+    }
+    for (auto& [id, copy] : std::exchange(unflushed_copies_, {})) CompleteArchive(copy);
+    co_return Status();
+  }
+
+  void RecordCopy(const VolumeWriter::FlushedCopy& flushed) {
+    const auto iterator = unflushed_copies_.find(flushed.id);
+    if (iterator == unflushed_copies_.end() || iterator->second.claim->HasEnded()) return;
+    pb::ArchiveObject& object = iterator->second.object;
+    if (flushed.status.ok() && (object.locations().empty() || object.checksum() == flushed.checksum)) {
+      object.set_checksum(flushed.checksum);
+      *object.add_locations() = flushed.location;
+    } else if (flushed.status.code() != pb::STALE) {
+      spdlog::warn("a copy of fid {:#x} failed its verification: {}", flushed.id.fid, flushed.status.ToString());
+    }
+  }
+
+  void CompleteArchive(UnflushedCopy& copy) const {
+    if (static_cast<size_t>(copy.object.locations_size()) != writers_.size()) {
+      copy.claim->Fail(pb::CORRUPTED);
+      return;
+    }
+    // One order for all objects, so that those on the same volumes form one demand.
+    std::ranges::sort(*copy.object.mutable_locations(), {}, &pb::ArchiveLocation::node);
+    copy.object.set_size(copy.claim->message().archive().attributes().size());
+    pb::Completion completion;
+    *completion.mutable_archived() = std::move(copy.object);
+    copy.claim->Complete(std::move(completion));
+  }
+
+  JobContext context_;
+  const JobControl& control_;
+  ArchiveSource source_;
+  std::vector<std::unique_ptr<VolumeWriter>> writers_;
+  std::map<ObjectId, UnflushedCopy> unflushed_copies_;
+};
+
+}  // namespace
+
+Task<Status> RunArchiveJob(JobContext context, JobControl& control) {
+  ArchiveJob job(context, control);
+  co_return co_await job.Run();
+}
+
+}  // namespace firn::mover

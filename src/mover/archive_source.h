@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "mover/job.h"
+
+namespace firn::mover {
+
+// Claims the archives of one assignment and reads their content from the data nodes, a bounded distance ahead.
+class ArchiveSource {
+ public:
+  // Up to kMaxChunkSize bytes of a file. An empty file has one piece.
+  struct Piece {
+    std::shared_ptr<ActiveClaim> claim;
+    std::string data;
+    bool is_last = false;
+  };
+
+  ArchiveSource(JobContext context, const JobControl& control);
+
+  // The next piece, or no value once the queue is empty or the assignment has drained. Omits the remaining pieces of
+  // a claim that has ended, which includes one that cannot be read.
+  Task<std::optional<Piece>> ReadNext();
+
+ private:
+  struct PendingPiece {
+    std::shared_ptr<ActiveClaim> claim;
+    uint64_t size = 0;
+    bool is_last = false;
+    Future<std::string> data;
+  };
+
+  Task<> ClaimFiles();
+  Task<> StartReads(std::shared_ptr<ActiveClaim> claim);
+  Task<> ReadPiece(PendingPiece piece, uint64_t offset);
+  Task<Result<std::string>> ReadRange(const pb::Claim& claim, uint64_t offset, uint64_t size, bool is_layout_stale);
+  bool ShouldSkip(ActiveClaim& claim) const;
+
+  JobContext context_;
+  const JobControl& control_;
+  std::deque<PendingPiece> pieces_;
+  uint64_t pending_bytes_ = 0;
+  bool is_exhausted_ = false;
+  Notifier pieces_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::mover

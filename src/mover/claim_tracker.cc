@@ -1,0 +1,141 @@
+#include "mover/claim_tracker.h"
+
+#include <algorithm>
+
+namespace firn::mover {
+namespace {
+
+// A repeated claim would leave the first one's actions to expire, so one attempt gets the whole time.
+constexpr Duration kClaimCallTimeout = 3s;
+constexpr Duration kCompleteAttemptTimeout = 2s;
+constexpr Duration kCompleteRetryDelay = 100ms;
+constexpr Duration kCompletionBatchingDelay = 1ms;
+constexpr size_t kMaxCompleteCallsInFlight = 4;
+constexpr size_t kMaxQueuedCompletions = 1024;
+
+// From this attempt on, an action keeps its drive. Otherwise frequent readers could starve a large file.
+constexpr uint32_t kFirstUnpreemptableAttempt = 4;
+
+}  // namespace
+
+ActiveClaim::ActiveClaim(ClaimTracker& tracker, pb::Claim message) : tracker_(tracker), message_(std::move(message)) {
+  ClaimTracker::ShardClaims& shard = tracker_.shards_.at(GetShard(message_.attempt().fid()));
+  shard.attempts[ObjectId::FromProto(message_.attempt())] = this;
+  shard.attempt_added.NotifyAll();
+}
+
+void ActiveClaim::Complete(pb::Completion completion) {
+  if (std::exchange(has_ended_, true)) return;
+  ClaimTracker::ShardClaims& shard = tracker_.shards_.at(GetShard(message_.attempt().fid()));
+  shard.attempts[ObjectId::FromProto(message_.attempt())] = nullptr;
+  *completion.mutable_attempt() = message_.attempt();
+  shard.completions.push_back(std::move(completion));
+  shard.completion_added.NotifyAll();
+}
+
+void ActiveClaim::Fail(ErrorCode error) {
+  pb::Completion completion;
+  completion.set_error(error);
+  Complete(std::move(completion));
+}
+
+void ActiveClaim::Preempt() {
+  if (message_.restore().has_blocked_reader() || message_.attempt().attempt() >= kFirstUnpreemptableAttempt) return;
+  Fail(pb::CANCELED);
+}
+
+ClaimTracker::ClaimTracker(ShardRouter& router, uint32_t shard_count) : router_(router) {
+  for (ShardId shard = kFirstShard; shard < kFirstShard + shard_count; ++shard) {
+    shards_.try_emplace(shard);
+    tasks_.Spawn(RenewClaims(shard));
+    tasks_.Spawn(SendCompletions(shard));
+  }
+}
+
+Future<ClaimBatch> ClaimTracker::ClaimRestores(ShardId shard, pb::ClaimRestoresRequest request) {
+  Future<ClaimBatch> result;
+  tasks_.Spawn(RunClaim(shard, methods::kClaimRestores, std::move(request), result));
+  return result;
+}
+
+Future<ClaimBatch> ClaimTracker::ClaimArchives(ShardId shard, pb::ClaimArchivesRequest request) {
+  Future<ClaimBatch> result;
+  tasks_.Spawn(RunClaim(shard, methods::kClaimArchives, std::move(request), result));
+  return result;
+}
+
+template <typename Request>
+Task<> ClaimTracker::RunClaim(ShardId shard, Method<Request, pb::ClaimResponse> method, Request request,
+                              Future<ClaimBatch> result) {
+  ShardClaims& state = shards_.at(shard);
+  const TimePoint backlog_deadline = GetNow() + kClaimCallTimeout;
+  while (state.completions.size() >= kMaxQueuedCompletions) {
+    if (co_await state.completions_sent.Wait(backlog_deadline)) continue;
+    result.Set({});
+    co_return;
+  }
+  Result<pb::ClaimResponse> response =
+      co_await router_.Call(shard, method, request, GetNow() + kClaimCallTimeout, kClaimCallTimeout);
+  ClaimBatch batch;
+  if (response.ok()) {
+    for (pb::Claim& claim : *response->mutable_claims()) {
+      batch.claims.push_back(std::make_unique<ActiveClaim>(*this, std::move(claim)));
+    }
+    if (response->has_next_offset()) batch.next_offset = response->next_offset();
+  }
+  result.Set(std::move(batch));
+}
+
+Task<> ClaimTracker::RenewClaims(ShardId shard) {
+  ShardClaims& state = shards_.at(shard);
+  while (true) {
+    while (state.attempts.empty()) co_await state.attempt_added.Wait();
+    co_await Sleep(kRenewInterval);
+    std::vector<pb::AttemptList> requests;
+    for (const auto& [attempt, claim] : state.attempts) {
+      if (requests.empty() || requests.back().attempts_size() == kMaxBatchSize) requests.emplace_back();
+      *requests.back().add_attempts() = attempt.ToProto();
+    }
+    for (const pb::AttemptList& request : requests) {
+      const Result<pb::AttemptList> ended =
+          co_await router_.Call(shard, methods::kRenew, request, GetNow() + kClaimTimeout);
+      if (!ended.ok()) break;
+      for (const pb::ObjectId& attempt : ended->attempts()) {
+        const auto entry = state.attempts.extract(ObjectId::FromProto(attempt));
+        if (entry && entry.mapped() != nullptr) entry.mapped()->has_ended_ = true;
+      }
+    }
+  }
+}
+
+Task<> ClaimTracker::SendCompletions(ShardId shard) {
+  ShardClaims& state = shards_.at(shard);
+  TaskScope calls;
+  while (true) {
+    while (state.completions.empty()) co_await state.completion_added.Wait();
+    if (state.completions.size() < kMaxCompletionsPerEntry) co_await Sleep(kCompletionBatchingDelay);
+    co_await calls.WaitUntilAtMost(kMaxCompleteCallsInFlight - 1);
+    pb::CompletionList request;
+    while (!state.completions.empty() && request.completions_size() < kMaxCompletionsPerEntry) {
+      *request.add_completions() = std::move(state.completions.front());
+      state.completions.pop_front();
+    }
+    state.completions_sent.NotifyAll();
+    calls.Spawn(DeliverCompletions(shard, std::move(request)));
+  }
+}
+
+Task<> ClaimTracker::DeliverCompletions(ShardId shard, pb::CompletionList request) {
+  while (true) {
+    const Result<pb::Empty> result =
+        co_await router_.Call(shard, methods::kComplete, request, GetNow() + kRequestTimeout, kCompleteAttemptTimeout);
+    // After any other error the claims are left to expire.
+    if (result.code() != pb::UNAVAILABLE && result.code() != pb::TIMED_OUT) break;
+    co_await Sleep(kCompleteRetryDelay);
+  }
+  for (const pb::Completion& completion : request.completions()) {
+    shards_.at(shard).attempts.erase(ObjectId::FromProto(completion.attempt()));
+  }
+}
+
+}  // namespace firn::mover

@@ -1,0 +1,154 @@
+#include <algorithm>
+#include <deque>
+
+#include <spdlog/spdlog.h>
+
+#include "mover/job.h"
+#include "mover/volume_sweep.h"
+
+namespace firn::mover {
+namespace {
+
+// The drive's queue holds one to two windows. That covers a round of claims, and bounds a blocked reader's wait.
+constexpr Duration kWindowDuration = 200ms;
+constexpr size_t kMaxQueuedCopies = 1024;
+constexpr Duration kCancellationCheckInterval = 250ms;
+
+// Sweeps one volume with one drive. Run claims and keeps the drive's queue full, while ReadCopies empties it.
+class RestoreJob {
+ public:
+  RestoreJob(JobContext context, JobControl& control)
+      : context_(context),
+        control_(control),
+        window_size_(GetTransferSize(context.config, kWindowDuration)),
+        sweep_(context.claims, context.config.shard_count, control.assignment.restore_volume(), window_size_) {}
+
+  Task<Status> Run() {
+    // Even a job that is preempted at once takes its volume's blocked readers.
+    FIRN_CO_RETURN_IF_ERROR(co_await ClaimAndEnqueue());
+    while (read_status_.ok()) {
+      const bool has_live_claims = SkipEndedClaims();
+      const bool can_claim = !control_.IsDraining() && !sweep_.IsFinished();
+      if (!can_claim && !has_live_claims) break;
+      if (can_claim && queued_bytes_ < window_size_ && queue_.size() < kMaxQueuedCopies) {
+        FIRN_CO_RETURN_IF_ERROR(co_await ClaimAndEnqueue());
+      } else {
+        co_await control_.changed.Wait(GetNow() + kCancellationCheckInterval);
+      }
+    }
+    co_return read_status_;
+  }
+
+ private:
+  struct QueuedCopy {
+    std::shared_ptr<TemporaryFile> file;
+    uint64_t unread_bytes = 0;
+    bool is_skipped = false;
+  };
+
+  Task<Status> ClaimAndEnqueue() {
+    std::vector<std::unique_ptr<ActiveClaim>> claims = co_await sweep_.ClaimNext();
+    if (claims.empty()) co_return Status();
+    if (!reader_ && !is_volume_missing_) FIRN_CO_RETURN_IF_ERROR(co_await OpenReader());
+    if (is_volume_missing_) {
+      for (const auto& claim : claims) RejectCopy(*claim);
+      co_return Status();
+    }
+    std::vector<CopyToRead> copies;
+    for (std::unique_ptr<ActiveClaim>& claim : claims) {
+      const pb::ArchiveObject& object = claim->message().restore().object();
+      copies.push_back(
+          {ObjectId::FromProto(object.id()), sweep_.FindLocation(*claim)->offset(), object.size(), object.checksum()});
+      queued_bytes_ += object.size();
+      queue_.push_back({std::make_shared<TemporaryFile>(std::move(claim)), copies.back().size});
+    }
+    reader_->Enqueue(std::move(copies));
+    copies_enqueued_.NotifyAll();
+    co_return Status();
+  }
+
+  Task<Status> OpenReader() {
+    Result<std::unique_ptr<VolumeReader>> reader = co_await context_.archive.OpenReader(
+        control_.assignment.nodes(0), control_.assignment.restore_volume(), GetNow() + kDriveWaitTimeout);
+    is_volume_missing_ = reader.code() == pb::NOT_FOUND;
+    if (!reader.ok()) co_return is_volume_missing_ ? Status() : reader.status();
+    reader_ = std::move(*reader);
+    tasks_.Spawn(ReadCopies());
+    co_return Status();
+  }
+
+  // Stops the reading of claims that have ended or are preempted. Returns whether any other remains.
+  bool SkipEndedClaims() {
+    bool has_live_claims = false;
+    for (QueuedCopy& copy : queue_) {
+      ActiveClaim& claim = *copy.file->claim;
+      if (control_.IsDraining()) claim.Preempt();
+      has_live_claims |= !claim.HasEnded();
+      if (!claim.HasEnded() || std::exchange(copy.is_skipped, true)) continue;
+      reader_->Skip(ObjectId::FromProto(claim.message().restore().object().id()));
+    }
+    return has_live_claims;
+  }
+
+  Task<> ReadCopies() {
+    while (read_status_.ok()) {
+      while (queue_.empty()) co_await copies_enqueued_.Wait();
+      co_await context_.temporary_files.WaitForCapacity();
+      Result<std::vector<CopyPiece>> pieces = co_await reader_->ReadNext();
+      read_status_ = pieces.status();
+      if (pieces.ok()) {
+        for (CopyPiece& piece : *pieces) HandlePiece(std::move(piece));
+      }
+      control_.changed.NotifyAll();
+    }
+  }
+
+  void HandlePiece(CopyPiece piece) {
+    FIRN_CHECK(!queue_.empty());
+    const std::shared_ptr<TemporaryFile> file = queue_.front().file;
+    FIRN_CHECK(piece.id == ObjectId::FromProto(file->claim->message().restore().object().id()));
+    uint64_t& unread_bytes = queue_.front().unread_bytes;
+    const uint64_t read_bytes = piece.is_last ? unread_bytes : std::min<uint64_t>(unread_bytes, piece.data.size());
+    unread_bytes -= read_bytes;
+    queued_bytes_ -= read_bytes;
+    if (piece.is_last) queue_.pop_front();
+
+    if (piece.status.ok()) {
+      context_.temporary_files.AddPiece(file, std::move(piece));
+    } else if (piece.status.code() == pb::CANCELED) {
+      file->claim->Fail(pb::CANCELED);
+    } else if (!file->claim->HasEnded()) {
+      spdlog::warn("cannot read the copy of fid {:#x} in volume {}: {}", piece.id.fid,
+                   control_.assignment.restore_volume(), piece.status.ToString());
+      RejectCopy(*file->claim);
+    }
+  }
+
+  // The shard queues the restore again for the other copy's volume, so no job needs two drives.
+  void RejectCopy(ActiveClaim& claim) {
+    pb::Completion completion;
+    *completion.mutable_bad_copy() = *sweep_.FindLocation(claim);
+    claim.Complete(std::move(completion));
+  }
+
+  JobContext context_;
+  JobControl& control_;
+  const uint64_t window_size_;
+  VolumeSweep sweep_;
+  std::unique_ptr<VolumeReader> reader_;
+  bool is_volume_missing_ = false;
+  std::deque<QueuedCopy> queue_;  // Mirrors the reader's queue.
+  uint64_t queued_bytes_ = 0;
+  Status read_status_;
+  Notifier copies_enqueued_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<Status> RunRestoreJob(JobContext context, JobControl& control) {
+  RestoreJob job(context, control);
+  co_return co_await job.Run();
+}
+
+}  // namespace firn::mover

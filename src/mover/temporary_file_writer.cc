@@ -1,0 +1,74 @@
+#include "mover/temporary_file_writer.h"
+
+#include <algorithm>
+
+namespace firn::mover {
+namespace {
+
+constexpr uint64_t kMaxBytesInFlight = 128 * kMiB;
+constexpr size_t kMaxWritesInFlight = 2048;
+constexpr Duration kWriteTimeout = 20s;
+
+bool IsAllZeros(std::string_view data) {
+  return data.empty() || (data.front() == '\0' && data.substr(1) == data.substr(0, data.size() - 1));
+}
+
+void AddChunkIndex(pb::RestoredContent& content, uint64_t index) {
+  auto& runs = *content.mutable_runs();
+  if (runs.empty() || runs.rbegin()->first_index() + runs.rbegin()->count() != index)
+    runs.Add()->set_first_index(index);
+  runs.rbegin()->set_count(runs.rbegin()->count() + 1);
+}
+
+void CompleteIfDurable(TemporaryFile& file) {
+  if (!file.is_verified || file.pending_write_count > 0) return;
+  pb::Completion completion;
+  *completion.mutable_restored() = file.content;
+  file.claim->Complete(std::move(completion));
+}
+
+}  // namespace
+
+TemporaryFile::TemporaryFile(std::unique_ptr<ActiveClaim> restore_claim) : claim(std::move(restore_claim)) {
+  content.set_first_nonce(GetRandom());
+  content.set_chunk_size(kMaxChunkSize);
+  content.set_length(claim->message().restore().released_length());
+}
+
+Task<> TemporaryFileWriter::WaitForCapacity() {
+  while (bytes_in_flight_ >= kMaxBytesInFlight) co_await write_finished_.Wait();
+  co_await writes_.WaitUntilAtMost(kMaxWritesInFlight);
+}
+
+void TemporaryFileWriter::AddPiece(const std::shared_ptr<TemporaryFile>& file, CopyPiece piece) {
+  if (file->claim->HasEnded()) return;
+  // The bytes of a truncated file beyond its length were read only for the checksum.
+  const uint64_t length = file->content.length();
+  piece.data.resize(std::min<uint64_t>(piece.data.size(), length - std::min(length, piece.offset)));
+  if (!IsAllZeros(piece.data)) {
+    const uint64_t index = piece.offset / kMaxChunkSize;
+    const pb::Claim& claim = file->claim->message();
+    const ChunkId id{claim.attempt().fid(), claim.restore().temporary_epoch(), file->content.first_nonce() + index};
+    AddChunkIndex(file->content, index);
+    writes_.Spawn(WriteChunk(file, id, std::move(piece.data)));
+  }
+  file->is_verified = piece.is_last;
+  CompleteIfDurable(*file);
+}
+
+Task<> TemporaryFileWriter::WriteChunk(std::shared_ptr<TemporaryFile> file, ChunkId id, std::string data) {
+  const uint64_t size = data.size();
+  bytes_in_flight_ += size;
+  ++file->pending_write_count;
+  const Status status = co_await chunks_.WriteChunk(id, std::move(data), GetNow() + kWriteTimeout);
+  --file->pending_write_count;
+  bytes_in_flight_ -= size;
+  write_finished_.NotifyAll();
+  if (status.ok()) {
+    CompleteIfDurable(*file);
+  } else {
+    file->claim->Fail(status.code() == pb::NO_SPACE ? pb::NO_SPACE : pb::UNAVAILABLE);
+  }
+}
+
+}  // namespace firn::mover

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+
+#include "archive/archive_client.h"
+#include "data/chunk_client.h"
+#include "mover/claim_tracker.h"
+
+namespace firn::mover {
+
+// A restore attempt's temporary file, as far as the mover has filled it.
+struct TemporaryFile {
+  explicit TemporaryFile(std::unique_ptr<ActiveClaim> restore_claim);
+
+  std::unique_ptr<ActiveClaim> claim;
+  pb::RestoredContent content;
+  int pending_write_count = 0;
+  bool is_verified = false;  // All pieces have been read, and they match the inode's checksum.
+};
+
+// Stores the pieces that a mover's drives read as chunks, within a fixed amount of memory. The writes run in the
+// background, so a drive is free as soon as it has been read.
+class TemporaryFileWriter {
+ public:
+  explicit TemporaryFileWriter(ChunkClient& chunks) : chunks_(chunks) {}
+
+  // Waits until the writes in flight leave room for more.
+  Task<> WaitForCapacity();
+
+  // Takes the next `piece` of `file`, whose status is ok. Completes the claim once the last piece and all before it
+  // are durable.
+  void AddPiece(const std::shared_ptr<TemporaryFile>& file, CopyPiece piece);
+
+ private:
+  Task<> WriteChunk(std::shared_ptr<TemporaryFile> file, ChunkId id, std::string data);
+
+  ChunkClient& chunks_;
+  uint64_t bytes_in_flight_ = 0;
+  Notifier write_finished_;
+  TaskScope writes_;
+};
+
+}  // namespace firn::mover

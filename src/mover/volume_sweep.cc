@@ -1,0 +1,91 @@
+#include "mover/volume_sweep.h"
+
+#include <algorithm>
+
+namespace firn::mover {
+namespace {
+
+// A slower shard is left out of the merge, at the cost of a seek when it answers.
+constexpr Duration kSlowShardTimeout = 250ms;
+// How often a shard with nothing in the window is asked for blocked readers and new requests.
+constexpr Duration kIdleShardInterval = 50ms;
+
+}  // namespace
+
+VolumeSweep::VolumeSweep(ClaimTracker& tracker, uint32_t shard_count, uint64_t volume, uint64_t window_size)
+    : tracker_(tracker), volume_(volume), window_size_(window_size) {
+  for (ShardId shard = kFirstShard; shard < kFirstShard + shard_count; ++shard) cursors_.try_emplace(shard);
+}
+
+Task<std::vector<std::unique_ptr<ActiveClaim>>> VolumeSweep::ClaimNext() {
+  if (GetFrontier() == kEndOfVolume) {
+    co_await Sleep(kIdleShardInterval);  // Only slow shards remain.
+  } else {
+    StartCalls();
+  }
+  for (auto& [shard, cursor] : cursors_) {
+    if (!cursor.pending_call) continue;
+    const TimePoint deadline = cursor.request_time + kSlowShardTimeout;
+    if (!cursor.pending_call->IsReady() && GetNow() >= deadline) continue;
+    std::optional<ClaimBatch> batch = co_await cursor.pending_call->TakeUntil(deadline);
+    if (batch) BufferBatch(cursor, std::move(*batch));
+  }
+
+  const std::pair last_key(true, GetFrontier());
+  std::vector<std::unique_ptr<ActiveClaim>> claims;
+  while (!buffer_.empty() && buffer_.begin()->first <= last_key) {
+    claims.push_back(std::move(buffer_.extract(buffer_.begin()).mapped()));
+    --cursors_.at(GetShard(claims.back()->message().attempt().fid())).buffered_count;
+  }
+  co_return claims;
+}
+
+bool VolumeSweep::IsFinished() const {
+  return std::ranges::all_of(
+      cursors_, [](const auto& item) { return !item.second.pending_call && item.second.next_offset == kEndOfVolume; });
+}
+
+const pb::ArchiveLocation* VolumeSweep::FindLocation(const ActiveClaim& claim) const {
+  const auto& locations = claim.message().restore().object().locations();
+  const auto location = std::ranges::find(locations, volume_, &pb::ArchiveLocation::volume);
+  return location == locations.end() ? nullptr : &*location;
+}
+
+void VolumeSweep::StartCalls() {
+  pb::ClaimRestoresRequest request;
+  request.set_volume(volume_);
+  request.set_begin_offset(GetFrontier());
+  request.set_end_offset(request.begin_offset() + window_size_);
+  const TimePoint now = GetNow();
+  for (auto& [shard, cursor] : cursors_) {
+    const bool has_room = cursor.buffered_count < kMaxClaimsPerEntry;
+    const bool has_work = has_room && cursor.next_offset < request.end_offset();
+    if (cursor.pending_call || (!has_work && now - cursor.request_time < kIdleShardInterval)) continue;
+    request.set_max_count(has_room ? kMaxClaimsPerEntry : 0);
+    cursor.request_time = now;
+    cursor.pending_call = tracker_.ClaimRestores(shard, request);
+  }
+}
+
+void VolumeSweep::BufferBatch(ShardCursor& cursor, ClaimBatch batch) {
+  cursor.pending_call.reset();
+  cursor.next_offset = batch.next_offset.value_or(kEndOfVolume);
+  for (std::unique_ptr<ActiveClaim>& claim : batch.claims) {
+    const pb::ArchiveLocation* location = FindLocation(*claim);
+    if (location == nullptr) continue;
+    ++cursor.buffered_count;
+    const std::pair key(!claim->message().restore().has_blocked_reader(), location->offset());
+    buffer_.emplace(key, std::move(claim));
+  }
+}
+
+// The lowest offset at which a shard that has answered still has an unclaimed restore.
+uint64_t VolumeSweep::GetFrontier() const {
+  uint64_t frontier = kEndOfVolume;
+  for (const auto& [shard, cursor] : cursors_) {
+    if (!cursor.pending_call) frontier = std::min(frontier, cursor.next_offset);
+  }
+  return frontier;
+}
+
+}  // namespace firn::mover

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "mover/claim_tracker.h"
+
+namespace firn::mover {
+
+// One pass over a volume: claims its restores from all shards and merges them into offset order. It claims only one
+// window ahead, so a sweep of the other copy can share the work and little is returned when it is preempted.
+class VolumeSweep {
+ public:
+  VolumeSweep(ClaimTracker& tracker, uint32_t shard_count, uint64_t volume, uint64_t window_size);
+
+  // Runs one round of claims. Returns the restores with a blocked reader, and then those that no shard can precede any
+  // more, each group in offset order. May be empty.
+  Task<std::vector<std::unique_ptr<ActiveClaim>>> ClaimNext();
+
+  bool IsFinished() const;
+
+  // The copy of the claim's object on this volume, or null if it has been rebuilt elsewhere.
+  const pb::ArchiveLocation* FindLocation(const ActiveClaim& claim) const;
+
+ private:
+  static constexpr uint64_t kEndOfVolume = ~uint64_t{0};
+
+  struct ShardCursor {
+    uint64_t next_offset = 0;  // Of the shard's first unclaimed restore.
+    int buffered_count = 0;
+    TimePoint request_time;
+    std::optional<Future<ClaimBatch>> pending_call;
+  };
+
+  void StartCalls();
+  void BufferBatch(ShardCursor& cursor, ClaimBatch batch);
+  uint64_t GetFrontier() const;
+
+  ClaimTracker& tracker_;
+  const uint64_t volume_;
+  const uint64_t window_size_;
+  std::map<ShardId, ShardCursor> cursors_;
+  std::multimap<std::pair<bool /*is_bulk*/, uint64_t /*offset*/>, std::unique_ptr<ActiveClaim>> buffer_;
+};
+
+}  // namespace firn::mover
