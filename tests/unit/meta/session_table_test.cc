@@ -1,0 +1,172 @@
+#include "meta/lease/session_table.h"
+
+#include <gtest/gtest.h>
+
+#include "meta/state/lease_keys.h"
+#include "sim/runtime/memory_store.h"
+#include "sim/runtime/world.h"
+
+namespace firn::meta {
+namespace {
+
+constexpr uint64_t kTerm = 7;
+constexpr Duration kLeaseDuration = 3s;
+constexpr uint64_t kHolder = 1;
+constexpr uint64_t kWriter = 2;
+constexpr Fid kFile = MakeFid(kFirstShard, 2);
+
+class SessionTableTest : public testing::Test {
+ protected:
+  SessionTableTest() {
+    for (const uint64_t session_id : {kHolder, kWriter}) {
+      pb::SessionRecord record;
+      record.set_client_id(session_id);
+      table.AddSession(session_id, record);
+      table.Touch(MakeHeader(session_id));
+    }
+  }
+
+  static pb::SessionHeader MakeHeader(uint64_t session_id) {
+    pb::SessionHeader header;
+    header.set_session_id(session_id);
+    header.set_term(kTerm);
+    header.set_requested_lease_bits(kAllInodeBits | pb::LEASE_LOOKUP);
+    return header;
+  }
+
+  uint32_t Grant(uint64_t session_id, pb::Lease lease) {
+    pb::LeaseGrant grant;
+    table.Grant(MakeHeader(session_id), {&lease, 1}, grant);
+    return grant.leases().empty() ? 0 : grant.leases(0).bits();
+  }
+
+  std::shared_ptr<PendingChange> Change(const std::vector<pb::Lease>& changed,
+                                        const std::vector<pb::Lease>& read = {}) {
+    SessionTable::Requester requester{.session_id = kWriter};
+    requester.origin.set_client_id(kWriter);
+    requester.origin.set_request_id(1);
+    return table.Revoke(changed, read, requester);
+  }
+
+  pb::PollResponse Poll(uint64_t session_id) {
+    pb::PollRequest request;
+    *request.mutable_session() = MakeHeader(session_id);
+    return *world.Run(table.Poll(request));
+  }
+
+  void Acknowledge(uint64_t session_id, uint64_t sequence) {
+    pb::SessionHeader header = MakeHeader(session_id);
+    header.add_acknowledged_sequences(sequence);
+    table.Touch(header);
+    world.RunFor(1ms);
+  }
+
+  uint64_t GetLeaseCount() const {
+    pb::ShardStatus status;
+    table.ReportStatus(status);
+    return status.leases_granted();
+  }
+
+  sim::World world;
+  sim::MemoryStore store;
+  ShardState state{kFirstShard, store};
+  SessionStore stored_sessions{state};
+  SessionTable table{kTerm, kLeaseDuration, stored_sessions};
+};
+
+TEST_F(SessionTableTest, ChangeRevokesOnlyItsBits) {
+  ASSERT_EQ(Grant(kHolder, MakeInodeLease(kFile, kStatBits)), kStatBits);
+  EXPECT_EQ(Change({MakeInodeLease(kFile, pb::LEASE_LAYOUT)}), nullptr);
+  EXPECT_NE(Change({MakeInodeLease(kFile, pb::LEASE_ATTR)}), nullptr);
+  EXPECT_EQ(Poll(kHolder).revocations(0).lease().bits(), pb::LEASE_ATTR);
+  EXPECT_EQ(GetLeaseCount(), 1);
+}
+
+TEST_F(SessionTableTest, BothNamesOfARenameAndWhatFollowsWaitForTheHolderOfOne) {
+  const pb::Lease source = MakeNameLease(kRootFid, "source");
+  const pb::Lease target = MakeNameLease(kRootFid, "target");
+  const pb::Lease later = MakeNameLease(kRootFid, "later");
+  Grant(kHolder, source);
+  Change({source, target});
+  const auto reply = world.Start(PendingChange::WaitUntilReplyIsSafe(Change({later}, {target})));
+  EXPECT_EQ(Grant(kWriter, target), 0);
+  EXPECT_EQ(Grant(kWriter, later), 0);
+  const uint64_t sequence = Poll(kHolder).revocations(0).sequence();
+  world.RunFor(10ms);
+  EXPECT_FALSE(reply->has_value());
+  Acknowledge(kHolder, sequence);
+  EXPECT_TRUE(reply->has_value());
+  EXPECT_TRUE(table.GetBarrier().IsEmpty());
+}
+
+TEST_F(SessionTableTest, DeadHolderDelaysALongChainOfChangesByOneLeaseDuration) {
+  const pb::Lease listing = MakeInodeLease(kRootFid, pb::LEASE_LIST);
+  Grant(kHolder, listing);
+  std::shared_ptr<PendingChange> last_change;
+  for (int count = 0; count < 100'000; ++count) last_change = Change({listing});
+  const auto reply = world.Start(PendingChange::WaitUntilReplyIsSafe(last_change));
+  world.RunFor(kLeaseDuration);
+  table.Expire();
+  world.RunFor(100ms);
+  EXPECT_FALSE(reply->has_value());
+  table.Expire();
+  world.RunFor(1ms);
+  EXPECT_TRUE(reply->has_value());
+}
+
+TEST_F(SessionTableTest, RequestersOwnLeaseDelaysOthersButNotItsReply) {
+  Grant(kWriter, MakeInodeLease(kFile, kStatBits));
+  const std::shared_ptr<PendingChange> change = Change({MakeInodeLease(kFile, kAllInodeBits)});
+  world.Run(PendingChange::WaitUntilReplyIsSafe(change));
+  pb::MutateResponse response;
+  table.AddOwnRevocations(kWriter, 1, response);
+  ASSERT_EQ(response.revocations_size(), 1);
+
+  const auto other_reader = world.Start(PendingChange::WaitUntilVisible(change));
+  const TimePoint start = GetNow();
+  EXPECT_EQ(Poll(kWriter).revocations_size(), 1);
+  EXPECT_LT(GetNow() - start, 10ms);
+  EXPECT_FALSE(other_reader->has_value());
+  Acknowledge(kWriter, response.revocations(0).sequence());
+  EXPECT_TRUE(other_reader->has_value());
+}
+
+TEST_F(SessionTableTest, KeyThatKeepsChangingGetsNoLease) {
+  const pb::Lease attributes = MakeInodeLease(kRootFid, pb::LEASE_ATTR);
+  Grant(kHolder, attributes);
+  Change({attributes});
+  Acknowledge(kHolder, 1);
+  for (int round = 0; round < 5; ++round) {
+    world.RunFor(500ms);
+    EXPECT_EQ(Grant(kHolder, MakeInodeLease(kRootFid, kStatBits)), pb::LEASE_PERM);
+    EXPECT_EQ(Change({attributes}), nullptr);
+  }
+  world.RunFor(2s);
+  EXPECT_EQ(Grant(kHolder, attributes), pb::LEASE_ATTR);
+}
+
+TEST_F(SessionTableTest, LeasesAreCappedAndLapseWithoutAMessage) {
+  for (uint64_t sequence = 1; sequence <= LeaseTable::kMaxLeaseCountPerSession + 10; ++sequence) {
+    Grant(kHolder, MakeInodeLease(MakeFid(kFirstShard, sequence), pb::LEASE_LAYOUT));
+  }
+  EXPECT_EQ(GetLeaseCount(), LeaseTable::kMaxLeaseCountPerSession);
+  world.RunFor(kLeaseDuration + 100ms);
+  table.Expire();
+  EXPECT_EQ(GetLeaseCount(), 0);
+  EXPECT_EQ(Poll(kHolder).revocations_size(), 0);
+}
+
+TEST_F(SessionTableTest, LateCloseDoesNotUndoALaterOpen) {
+  HandleTable& handles = table.GetHandles();
+  handles.Open(kHolder, kFile, 5);
+  pb::Handle close;
+  close.set_fid(kFile);
+  close.set_sequence(4);
+  handles.Close(kHolder, close);
+  EXPECT_TRUE(handles.IsOpen(kFile));
+  table.RemoveSession(kHolder);
+  EXPECT_FALSE(handles.IsOpen(kFile));
+}
+
+}  // namespace
+}  // namespace firn::meta
