@@ -2,3 +2,4 @@
 file(GLOB campaign_sources CONFIGURE_DEPENDS src/*.cc)
 add_executable(campaign ${campaign_sources})
 target_link_libraries(campaign firn_common CLI11::CLI11 nlohmann_json::nlohmann_json Threads::Threads)
+add_subdirectory(runtime)

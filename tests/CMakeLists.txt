@@ -24,7 +24,7 @@ foreach(directory ${unit_directories})
   endif()
 endforeach()
 
-foreach(directory sim fuzz)
+foreach(directory support sim fuzz)
   if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

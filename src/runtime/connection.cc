@@ -1,5 +1,7 @@
 #include "runtime/connection.h"
 
+#include <sys/ioctl.h>
+
 #include <algorithm>
 
 namespace firn {
@@ -54,6 +56,12 @@ char* Connection::AppendFrame(const FrameHeader& header, size_t payload_size) {
     });
   }
   return frame + kFrameHeaderSize;
+}
+
+uint64_t Connection::GetReceivedSize() const {
+  int unread_size = 0;
+  ioctl(stream_.GetDescriptor(), FIONREAD, &unread_size);
+  return received_size_ + unread_size;
 }
 
 void Connection::HandleEvent() {

@@ -40,7 +40,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void QueueMessage(const FrameHeader& header, const google::protobuf::MessageLite& message, size_t size);
 
   size_t GetQueuedSize() const { return queued_size_; }
-  uint64_t GetReceivedSize() const { return received_size_; }
+  // Includes the bytes that wait in the socket, because a busy loop may be seconds behind.
+  uint64_t GetReceivedSize() const;
   Result<Identity> GetPeerIdentity() const { return stream_.GetPeerIdentity(); }
 
  private:

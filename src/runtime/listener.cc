@@ -12,7 +12,6 @@
 namespace firn {
 namespace {
 
-constexpr Duration kHandshakeTimeout = 5s;
 constexpr size_t kMaxHandshakeCount = 1024;
 constexpr Duration kAcceptPause = 20ms;
 constexpr Duration kWarningInterval = 1s;
@@ -95,7 +94,7 @@ Task<> Listener::Authenticate(UniqueDescriptor socket) {
   std::optional<Result<CallContext>> caller;
   {
     const Handshake handshake(context_, *connection);
-    caller = co_await handshake.GetCaller().TakeUntil(GetNow() + kHandshakeTimeout);
+    caller = co_await handshake.GetCaller().TakeUntil(GetNow() + context_.handshake_timeout);
   }
   if (caller && caller->ok()) {
     co_await WaitUntilIdle();

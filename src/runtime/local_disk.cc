@@ -20,6 +20,7 @@ namespace {
 constexpr size_t kMaxLogWriteSize = 256 * kKiB;
 constexpr size_t kLogThreadCount = 16;
 constexpr size_t kBulkThreadCount = 64;
+constexpr size_t kPageSize = 4 * kKiB;
 
 struct DiskPools {
   WorkerPool log{"firn-disk-log", kLogThreadCount, LoopOptions::GetDefaultPollDuration()};
@@ -51,6 +52,18 @@ struct BlockingFile {
   Status Write(uint64_t offset, std::string_view data) const {
     return WriteFully(descriptor.Get(), offset, data, path);
   }
+
+  // The kernel caches one large write in large folios, and a later small write then syncs slower. Zeros from offset 0
+  // prepare a log file for small writes, so they are written page by page. See journal/disk.md.
+  Status WriteAndSync(uint64_t offset, std::string_view data) const {
+    const bool prepares_log = offset == 0 && data.find_first_not_of('\0') == data.npos;
+    const size_t step = prepares_log ? kPageSize : data.size();
+    for (size_t start = 0; start < data.size(); start += step) {
+      FIRN_RETURN_IF_ERROR(Write(offset + start, data.substr(start, step)));
+    }
+    return Sync();
+  }
+
   Status Sync() const { return CheckCall(fdatasync(descriptor.Get()), "sync", path); }
   Status Truncate(uint64_t size) const {
     return CheckCall(ftruncate(descriptor.Get(), static_cast<off_t>(size)), "truncate", path);
@@ -85,10 +98,7 @@ class LocalFile final : public File {
 
   Task<Status> WriteAndSync(uint64_t offset, std::string data) override {
     WorkerPool& pool = data.size() <= kMaxLogWriteSize ? pools_.log : pools_.bulk;
-    return pool.Run([file = file_, offset, data = std::move(data)] {
-      FIRN_RETURN_IF_ERROR(file->Write(offset, data));
-      return file->Sync();
-    });
+    return pool.Run([file = file_, offset, data = std::move(data)] { return file->WriteAndSync(offset, data); });
   }
 
   Task<Status> Truncate(uint64_t size) override {

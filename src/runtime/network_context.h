@@ -23,6 +23,8 @@ struct NetworkContext {
   ClusterConfig config;
   OpenSslPointer<SSL_CTX> tls;
   Identity identity;
+  // For the acceptor. It is long, because one caller may run thousands of handshakes on one thread.
+  Duration handshake_timeout = 30s;
 };
 
 }  // namespace firn

@@ -1,9 +1,8 @@
 #include "runtime/rocksdb_store.h"
 
 #include <algorithm>
-#include <thread>
+#include <mutex>
 
-#include <absl/container/btree_set.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
@@ -11,24 +10,17 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_buffer_manager.h>
-#include <spdlog/spdlog.h>
 
 #include "common/limits.h"
+#include "runtime/rocksdb_file_system.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
 namespace {
 
-// Each range tombstone slows down all reads until it is flushed, so a range with fewer keys is deleted key by key.
-constexpr size_t kMinRangeTombstoneKeyCount = 1024;
-
 // Scans that skip more than kCheapSkipCount deleted keys count toward a flush, which lets compaction drop them.
 constexpr uint64_t kCheapSkipCount = 256;
 constexpr uint64_t kSkipCountPerFlush = 500'000;
-
-// How long Write blocks on a full disk before it aborts. To its peers the node looks paused meanwhile.
-constexpr Duration kFullDiskTimeout = 10min;
-constexpr Duration kFullDiskRetryInterval = 200ms;
 
 Status ConvertStatus(const rocksdb::Status& status, const std::string& path) {
   if (status.ok()) return {};
@@ -76,6 +68,13 @@ class Database {
     }
   }
 
+  // Blocks. A failure is permanent: the kernel may have dropped the pages that it could not write.
+  Status Sync(bool has_own_log) {
+    const std::lock_guard lock(sync_mutex_);
+    if (sync_status_.ok()) sync_status_ = ConvertStatus(has_own_log ? db_->SyncWAL() : db_->Flush({}), db_->GetName());
+    return sync_status_;
+  }
+
  private:
   // The head of a queue collects tombstones in the memory table, where no compaction reaches them.
   void RecordSkippedKeys(uint64_t count) {
@@ -93,6 +92,8 @@ class Database {
 
   const std::unique_ptr<rocksdb::DB> db_;
   uint64_t skip_count_ = 0;
+  std::mutex sync_mutex_;
+  Status sync_status_;
 };
 
 class RocksDbSnapshot final : public KeyValueReader {
@@ -125,64 +126,31 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::WriteBatch converted = ConvertBatch(batch);
     rocksdb::WriteOptions options;
     options.disableWAL = !options_.has_own_log;
-    rocksdb::Status status = database_->GetDb().Write(options, &converted);
-    if (status.IsNoSpace()) {
-      // A refused batch has not reached the memory table, and RocksDB resumes by itself once there is space.
-      spdlog::error("store {}: the disk is full; waiting for space", database_->GetDb().GetName());
-      const TimePoint deadline = ReadMonotonicClock() + kFullDiskTimeout;
-      while (status.IsNoSpace() && ReadMonotonicClock() < deadline) {
-        std::this_thread::sleep_for(kFullDiskRetryInterval);
-        status = database_->GetDb().Write(options, &converted);
-      }
-    }
-    database_->Check(status);
+    database_->Check(database_->GetDb().Write(options, &converted));
   }
 
   Task<Status> Sync() override {
     return RunBlocking([database = database_, has_own_log = options_.has_own_log]() mutable {
       // Released before the task resumes, so that the caller can close the store and open it again.
-      const std::shared_ptr<Database> reference = std::move(database);
-      rocksdb::DB& db = reference->GetDb();
-      return ConvertStatus(has_own_log ? db.SyncWAL() : db.Flush({}), db.GetName());
+      return std::exchange(database, nullptr)->Sync(has_own_log);
     });
   }
 
   std::unique_ptr<KeyValueReader> CreateSnapshot() override { return std::make_unique<RocksDbSnapshot>(database_); }
 
  private:
-  using KeySet = absl::btree_set<std::string_view>;
-
   rocksdb::WriteBatch ConvertBatch(const WriteBatch& batch) const {
-    const bool has_range =
-        std::ranges::count(batch.operations, WriteBatch::Kind::kDeleteRange, &WriteBatch::Operation::kind) > 0;
     rocksdb::WriteBatch output;
-    KeySet written_keys;
     for (const auto& [kind, key, value] : batch.operations) {
       if (kind == WriteBatch::Kind::kPut) {
         database_->Check(output.Put(key, value));
-        if (has_range) written_keys.insert(key);
       } else if (kind == WriteBatch::Kind::kDelete) {
         database_->Check(output.Delete(key));
       } else if (key < value) {
-        AppendRangeDeletion(key, value, written_keys, output);
+        database_->Check(output.DeleteRange(key, value));
       }
     }
     return output;
-  }
-
-  // `written_keys` are those that `output` puts, which a scan does not see yet.
-  void AppendRangeDeletion(std::string_view begin, std::string_view end, KeySet& written_keys,
-                           rocksdb::WriteBatch& output) const {
-    size_t key_count = 0;
-    Scan(begin, end, [&](std::string_view key, std::string_view /*value*/) {
-      database_->Check(output.Delete(key));
-      return ++key_count < kMinRangeTombstoneKeyCount;
-    });
-    if (key_count == kMinRangeTombstoneKeyCount) database_->Check(output.DeleteRange(begin, end));
-    for (auto key = written_keys.lower_bound(begin); key != written_keys.end() && *key < end;
-         key = written_keys.erase(key)) {
-      database_->Check(output.Delete(*key));
-    }
   }
 
   const std::shared_ptr<Database> database_;
@@ -218,7 +186,9 @@ void SetCompactionOptions(rocksdb::Options& options) {
 }
 
 void SetFileOptions(rocksdb::Options& options) {
+  options.env = GetRocksDbEnvironment();
   options.create_if_missing = true;
+  options.max_bgerror_resume_count = 0;  // After an I/O error the process restarts and recovers from the files.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
   options.allow_fallocate = false;
   options.max_open_files = 2048;  // Bounded, so that opening a store does not open every file.

@@ -1,0 +1,2 @@
+add_executable(runtime_bench runtime_bench.cc)
+target_link_libraries(runtime_bench firn_test_support)

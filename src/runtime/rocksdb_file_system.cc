@@ -1,0 +1,101 @@
+#include "runtime/rocksdb_file_system.h"
+
+#include <mutex>
+#include <thread>
+
+#include <rocksdb/file_system.h>
+#include <spdlog/spdlog.h>
+
+#include "common/function.h"
+#include "common/time.h"
+
+namespace firn {
+namespace {
+
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+
+constexpr Duration kFullDiskRetryInterval = 100ms;
+
+IOStatus RetryWhileFull(FunctionRef<IOStatus()> operation) {
+  IOStatus status = operation();
+  if (status.IsNoSpace()) spdlog::error("waiting for disk space: {}", status.ToString());
+  while (status.IsNoSpace()) {
+    std::this_thread::sleep_for(kFullDiskRetryInterval);
+    status = operation();
+  }
+  return status;
+}
+
+// A new file whose appends wait for disk space.
+class RetryingFile : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, IODebugContext* debug) override {
+    // At an explicit offset, because a failed attempt may have written a part.
+    const uint64_t offset = target()->GetFileSize(options, debug);
+    return RetryWhileFull([&] { return target()->PositionedAppend(data, offset, options, debug); });
+  }
+
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
+                  const rocksdb::DataVerificationInfo& /*checksum*/, IODebugContext* debug) override {
+    return Append(data, options, debug);
+  }
+};
+
+// RocksDB syncs its logs from the oldest to the newest, one sync at a time, while another thread appends. It deletes a
+// log once the memory table is flushed, which bounds `unsynced_`.
+class LogFile final : public RetryingFile {
+ public:
+  using RetryingFile::Append;
+  using RetryingFile::RetryingFile;
+
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& /*options*/, IODebugContext* /*debug*/) override {
+    const std::lock_guard lock(mutex_);
+    unsynced_.append(data.ToStringView());
+    return {};
+  }
+
+  IOStatus Sync(const IOOptions& options, IODebugContext* debug) override {
+    const IOStatus status = RetryingFile::Append(TakeUnsynced(), options, debug);
+    return status.ok() ? target()->Sync(options, debug) : status;
+  }
+
+  IOStatus Fsync(const IOOptions& options, IODebugContext* debug) override { return Sync(options, debug); }
+
+ private:
+  std::string TakeUnsynced() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(unsynced_, {});
+  }
+
+  std::mutex mutex_;
+  std::string unsynced_;
+};
+
+class StoreFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  StoreFileSystem() : FileSystemWrapper(Default()) {}
+
+  const char* Name() const override { return "Firn"; }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* debug) override {
+    IOStatus status = RetryWhileFull([&] { return target()->NewWritableFile(path, options, file, debug); });
+    if (!status.ok()) return status;
+    *file = path.ends_with(".log") ? std::make_unique<LogFile>(std::move(*file))
+                                   : std::make_unique<RetryingFile>(std::move(*file));
+    return status;
+  }
+};
+
+}  // namespace
+
+rocksdb::Env* GetRocksDbEnvironment() {
+  static rocksdb::Env* const environment = rocksdb::NewCompositeEnv(std::make_shared<StoreFileSystem>()).release();
+  return environment;
+}
+
+}  // namespace firn

@@ -1,0 +1,146 @@
+#include <fcntl.h>
+
+#include <gmock/gmock.h>
+
+#include "support/echo_cluster.h"
+
+namespace firn {
+namespace {
+
+using testing::HasSubstr;
+
+std::string EncodeFrame(const FrameHeader& header, const std::string& payload) {
+  std::string frame(kFrameHeaderSize, '\0');
+  EncodeFrameHeader(header, payload.size(), frame.data());
+  return frame + payload;
+}
+
+// Its peers skip the checks that a correct process applies to its own credentials, so the server's checks decide.
+class HandshakeTest : public testing::Test {
+ protected:
+  UniqueDescriptor ConnectBlocking(size_t node_index = 0) {
+    UniqueDescriptor socket =
+        *StartConnect(*ResolveAddress(cluster.config.nodes[node_index].address, NameLookup::kForbidden));
+    fcntl(socket.Get(), F_SETFL, 0);
+    const timeval timeout{.tv_sec = 20};
+    setsockopt(socket.Get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
+    return socket;
+  }
+
+  // Sends `frames` one at a time with an ordinary TLS client. Describes the reaction to the last one that is sent.
+  std::string Exchange(SSL_CTX* context, const std::vector<std::string>& frames) {
+    const UniqueDescriptor socket = ConnectBlocking();
+    SSL_CTX_set_verify(context, SSL_VERIFY_NONE, nullptr);
+    const OpenSslPointer<SSL> session(SSL_new(context));
+    SSL_set_fd(session.get(), socket.Get());
+    SSL_set_connect_state(session.get());
+    std::string reaction;
+    for (const std::string& frame : frames) {
+      SSL_write(session.get(), frame.data(), static_cast<int>(frame.size()));
+      for (reaction.clear(); reaction.empty();) {
+        std::string input(4096, '\0');
+        const int size = SSL_read(session.get(), input.data(), static_cast<int>(input.size()));
+        if (size <= 0) return TakeOpenSslError(pb::IO_ERROR, "closed").message();
+        input.resize(size);
+        const Status status = FrameDecoder().Decode(input, [&](const FrameHeader& header, std::string_view payload) {
+          if (header.kind != FrameKind::kKeepalive) reaction = "accepted";
+          return header.kind == FrameKind::kError ? DecodeError(payload) : Status();
+        });
+        if (!status.ok()) return status.ToString();
+      }
+    }
+    return reaction;
+  }
+
+  std::string ExchangeAs(const Identity& identity, const std::vector<std::string>& frames) {
+    return Exchange(CreateTlsContext(cluster.Issue(identity))->get(), frames);
+  }
+
+  Status CallWithConfig(const ClusterConfig& config, const CredentialPaths& credentials, NodeId node) {
+    const std::unique_ptr<Network> network = ClientNetworkFactory::Create(config, credentials)->CreateNetwork();
+    return loop.RunUntilComplete(CallNode(*network, {node, 0}, kEcho, {}, 10s)).status();
+  }
+
+  void SetUp() override { PrepareProcess(); }
+  void TearDown() override { EXPECT_TRUE(CallWithConfig(cluster.config, cluster.Issue(client), 1).ok()); }
+
+  SystemLoop loop;
+  EchoCluster cluster;
+  EchoServer server{cluster.GetServerOptions(1, 2)};
+  const std::string cluster_id = cluster.config.cluster_id;
+  const Identity client{cluster_id};
+  const std::string hello = EncodeFrame({FrameKind::kHello}, EncodeHello({.cluster_id = cluster_id}));
+  const std::string request = EncodeFrame({FrameKind::kRequest, kEcho.id, 0, 1}, "");
+};
+
+TEST_F(HandshakeTest, AcceptsAValidCertificate) { EXPECT_EQ(ExchangeAs(client, {hello, request}), "accepted"); }
+
+TEST_F(HandshakeTest, RefusesAPeerWithoutCertificate) {
+  const OpenSslPointer<SSL_CTX> context(SSL_CTX_new(TLS_method()));
+  EXPECT_THAT(Exchange(context.get(), {hello}), HasSubstr("certificate required"));
+}
+
+TEST_F(HandshakeTest, RefusesTls12) {
+  const OpenSslPointer<SSL_CTX> context = *CreateTlsContext(cluster.Issue(client));
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  SSL_CTX_set_max_proto_version(context.get(), TLS1_2_VERSION);
+  EXPECT_THAT(Exchange(context.get(), {hello}), HasSubstr("protocol version"));
+}
+
+TEST_F(HandshakeTest, RefusesACertificateOfAnotherAuthority) {
+  EXPECT_THAT(Exchange(CreateTlsContext(EchoCluster().Issue(client))->get(), {hello}), HasSubstr("unknown ca"));
+}
+
+TEST_F(HandshakeTest, RefusesAnotherCluster) {
+  EXPECT_THAT(ExchangeAs({"other"}, {hello}), HasSubstr("certificate is for cluster \"other\""));
+  EXPECT_THAT(ExchangeAs(client, {EncodeFrame({FrameKind::kHello}, EncodeHello({.cluster_id = "other"}))}),
+              HasSubstr("hello is for cluster \"other\""));
+}
+
+TEST_F(HandshakeTest, RefusesARoleThatDiffersFromTheConfiguration) {
+  EXPECT_THAT(ExchangeAs({cluster_id, kMoverRole, 2}, {hello}), HasSubstr("mover node 2, which is not in the"));
+  EXPECT_THAT(ExchangeAs({cluster_id, kMetaRole, 9}, {hello}), HasSubstr("meta node 9, which is not in the"));
+  EXPECT_THAT(ExchangeAs({cluster_id, kClientRole, 2}, {hello}), HasSubstr("client node 2, which is not in the"));
+}
+
+TEST_F(HandshakeTest, RefusesAnotherWireVersion) {
+  EXPECT_THAT(ExchangeAs(client, {EncodeFrame({FrameKind::kHello}, EncodeHello({77, 0, cluster_id}))}),
+              HasSubstr("wire version 77"));
+}
+
+TEST_F(HandshakeTest, ClosesOnAProtocolViolation) {
+  EXPECT_THAT(ExchangeAs(client, {request}), HasSubstr("not a hello"));
+  EXPECT_THAT(ExchangeAs(client, {hello, hello}), HasSubstr("closed"));
+  EXPECT_THAT(ExchangeAs(client, {hello, std::string(kFrameHeaderSize, '\xff')}), HasSubstr("closed"));
+  EXPECT_THAT(ExchangeAs(client, {hello, EncodeFrame({FrameKind::kRequest, kEcho.id, 1, 1}, "")}), HasSubstr("closed"));
+}
+
+TEST_F(HandshakeTest, ClosesAConnectionThatNeverStartsItsHandshake) {
+  const NetworkContext context{.tls = *CreateTlsContext(cluster.Issue(client)), .handshake_timeout = 50ms};
+  const UniqueDescriptor listening_socket = *Listen(cluster.config.nodes[1].address);
+  LoopThread thread;
+  auto listener =
+      thread.RunFunction([&] { return std::make_unique<Listener>(context, listening_socket.Get(), nullptr); });
+  const UniqueDescriptor socket = ConnectBlocking(1);
+  char byte = 0;
+  EXPECT_EQ(recv(socket.Get(), &byte, 1, 0), 0);
+  thread.RunFunction([&] { listener.reset(); });
+}
+
+TEST_F(HandshakeTest, CallerRefusesAnotherNodeAtTheAddress) {
+  ClusterConfig config = cluster.config;
+  std::swap(config.nodes[0].address, config.nodes[1].address);
+  const Status status = CallWithConfig(config, cluster.Issue(client), 2);
+  EXPECT_EQ(status.code(), pb::UNREACHABLE);
+  EXPECT_THAT(status.message(), HasSubstr("the certificate is for node 1, not 2"));
+}
+
+TEST_F(HandshakeTest, CallerRefusesAServerOfAnotherAuthority) {
+  EchoCluster other;
+  const Status status = CallWithConfig(cluster.config, other.Issue(client), 1);
+  EXPECT_EQ(status.code(), pb::UNREACHABLE);
+  EXPECT_THAT(status.message(), HasSubstr("invalid peer certificate"));
+}
+
+}  // namespace
+}  // namespace firn

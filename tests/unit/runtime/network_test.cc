@@ -1,0 +1,278 @@
+#include <sys/resource.h>
+
+#include <atomic>
+#include <latch>
+
+#include <gmock/gmock.h>
+
+#include "support/echo_cluster.h"
+
+namespace firn {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Method<Bytes, Bytes> kCustom{3, "Custom", kClientRole};
+constexpr Duration kTimeout = 60s;
+
+Task<Result<Bytes>> EchoAfter(Duration delay, Bytes request) {
+  co_await Sleep(delay);
+  co_return request;
+}
+
+Task<Result<Bytes>> Return(Result<Bytes> result) { co_return result; }
+
+Task<> SleepFor(Duration duration) { co_await Sleep(duration); }
+
+size_t CountDescriptors() { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); }
+
+// Blocks a lane until it is destroyed. To a caller that looks like a partition: the connection is open and silent.
+class LanePause {
+ public:
+  explicit LanePause(EchoServer& server) {
+    server.GetHost().GetLaneThread(0).GetLoop().Post([resumed = resumed_] { resumed->wait(); });
+  }
+  ~LanePause() { resumed_->count_down(); }
+
+ private:
+  std::shared_ptr<std::latch> resumed_ = std::make_shared<std::latch>(1);
+};
+
+class NetworkTest : public testing::Test {
+ protected:
+  void StartServer(uint32_t lane_count = 1) { server.emplace(cluster.GetServerOptions(1, lane_count)); }
+
+  void RegisterCustom(auto handler) {
+    server->RunOnEachLane([&](RpcServer& rpc, size_t /*lane*/) { rpc.Register(kCustom, handler); });
+  }
+
+  // kCustom then answers with the index of the lane that handles it.
+  void RegisterLaneQuery() {
+    server->RunOnEachLane([](RpcServer& rpc, size_t lane) {
+      rpc.Register(kCustom, [lane](const CallContext&, Bytes&) { return Return(MakeBytes(std::to_string(lane))); });
+    });
+  }
+
+  Task<Result<Bytes>> StartCall(Method<Bytes, Bytes> method, std::string value, uint32_t lane_key = 0,
+                                Duration timeout = kTimeout) {
+    co_return co_await CallNode(*network, {1, lane_key}, method, MakeBytes(std::move(value)), timeout);
+  }
+
+  Result<Bytes> Call(Method<Bytes, Bytes> method, std::string value = {}, Duration timeout = kTimeout) {
+    return loop.RunUntilComplete(StartCall(method, std::move(value), 0, timeout));
+  }
+
+  void WaitUntilReachable() {
+    const TimePoint deadline = GetNow() + 10s;
+    while (!Call(kEcho).ok()) {
+      ASSERT_LT(GetNow(), deadline);
+      loop.RunUntilComplete(SleepFor(5ms));
+    }
+  }
+
+  void ExpectRouting(uint32_t lane_count) {
+    std::vector<Task<Result<Bytes>>> calls;
+    for (uint32_t lane_key = 0; lane_key < 24; ++lane_key) calls.push_back(StartCall(kCustom, "", lane_key + 1));
+    uint32_t lane_key = 0;
+    for (const Result<Bytes>& lane : loop.RunUntilComplete(WhenAll(std::move(calls)))) {
+      ASSERT_TRUE(lane.ok()) << lane.status().ToString();
+      EXPECT_EQ(lane->value(), std::to_string(++lane_key % lane_count));
+    }
+  }
+
+  SystemLoop loop;
+  EchoCluster cluster;
+  std::atomic<int> request_count = 0;
+  std::optional<EchoServer> server;
+  std::unique_ptr<Network> network = cluster.CreateClientFactory().CreateNetwork();
+};
+
+TEST_F(NetworkTest, EchoesConcurrentPayloadsOfAllSizes) {
+  StartServer();
+  std::vector<std::string> payloads;
+  std::vector<Task<Result<Bytes>>> calls;
+  for (const size_t size : {0UL, 1UL, 16362UL, 16384UL, 4 * kMiB, 100UL, kMaxMessageSize - 5, 300'000UL, 7UL}) {
+    std::string& payload = payloads.emplace_back(size, '\0');
+    for (size_t index = 0; index < size; index += 61) payload[index] = static_cast<char>(GetRandom());
+    calls.push_back(StartCall(kEcho, payload));
+  }
+  const std::vector<Result<Bytes>> responses = loop.RunUntilComplete(WhenAll(std::move(calls)));
+  for (size_t index = 0; index < payloads.size(); ++index)
+    EXPECT_TRUE(responses[index]->value() == payloads[index]) << index;
+}
+
+TEST_F(NetworkTest, RefusesMessagesAboveTheLimit) {
+  StartServer();
+  RegisterCustom([](const CallContext&, Bytes&) { return Return(MakeBytes(std::string(kMaxMessageSize, 'x'))); });
+  EXPECT_EQ(Call(kEcho, std::string(kMaxMessageSize, 'x')).code(), pb::INVALID_ARGUMENT);
+  EXPECT_THAT(Call(kCustom).status().message(), HasSubstr("exceeds the limit"));
+  EXPECT_TRUE(Call(kEcho).ok());
+}
+
+TEST_F(NetworkTest, ReturnsTheErrorOfTheHandler) {
+  StartServer();
+  EXPECT_EQ(Call(kCustom).code(), pb::UNAVAILABLE);
+  RegisterCustom([](const CallContext&, Bytes&) { return Return(Status(pb::NOT_LEADER, "try 7", 7)); });
+  const Status status = Call(kCustom).status();
+  EXPECT_EQ(status.ToString(), "NOT_LEADER: try 7");
+  EXPECT_EQ(status.detail(), 7);
+}
+
+TEST_F(NetworkTest, UsesOneConnectionPerLane) {
+  StartServer(3);
+  RegisterLaneQuery();
+  const size_t descriptor_count = CountDescriptors();
+  ExpectRouting(3);
+  EXPECT_EQ(CountDescriptors() - descriptor_count, 2 * 3);
+}
+
+TEST_F(NetworkTest, LearnsTheLaneCountAgainAfterARestart) {
+  for (const uint32_t lane_count : {4, 3, 1, 5}) {
+    StartServer(lane_count);
+    RegisterLaneQuery();
+    loop.RunUntilComplete(SleepFor(50ms));  // Lets the network see that its connections are closed.
+    ExpectRouting(lane_count);
+  }
+}
+
+TEST_F(NetworkTest, NodeCallsItselfWithItsIdentity) {
+  StartServer(2);
+  constexpr Method<Bytes, Bytes> kDescribeCaller{4, "DescribeCaller", kMetaRole};
+  server->RunOnEachLane([&](RpcServer& rpc, size_t /*lane*/) {
+    rpc.Register(kDescribeCaller, [](const CallContext& context, Bytes&) {
+      return Return(MakeBytes(fmt::format("{} {}", context.node, context.lane_key)));
+    });
+  });
+  Network& own_network = *server->GetHost().GetEnvironment().lanes[1].network;
+  const Result<Bytes> caller =
+      server->GetHost().GetLaneThread(1).RunTask(CallNode(own_network, {1, 7}, kDescribeCaller, {}, kTimeout));
+  EXPECT_EQ(caller->value(), "1 7");
+  EXPECT_EQ(Call(kDescribeCaller).code(), pb::NOT_PERMITTED);
+}
+
+TEST_F(NetworkTest, ResolvesAHostName) {
+  StartServer();
+  std::string& address = cluster.config.nodes[0].address;
+  address.replace(0, address.find(':'), "localhost");
+  network = cluster.CreateClientFactory().CreateNetwork();
+  EXPECT_TRUE(Call(kEcho).ok());
+}
+
+TEST_F(NetworkTest, DeliversOneWayMessages) {
+  StartServer();
+  server->RunOnEachLane([this](RpcServer& rpc, size_t /*lane*/) {
+    rpc.RegisterOneWay(kCustom, [this](const CallContext&, Bytes&) { ++request_count; });
+  });
+  for (int index = 0; index < 1000; ++index) network->Send({1, 0}, kCustom.id, MakeBytes("message"));
+  ASSERT_TRUE(Call(kEcho).ok());
+  EXPECT_EQ(request_count, 1000);
+}
+
+TEST_F(NetworkTest, RefusedConnectionIsUnreachableAtOnceAndRecovers) {
+  const TimePoint start = GetNow();
+  for (int attempt = 0; attempt < 20; ++attempt) EXPECT_EQ(Call(kEcho).code(), pb::UNREACHABLE);
+  EXPECT_LT(GetNow() - start, 2s);
+  EXPECT_THAT(Call(kEcho).status().message(), HasSubstr("meta-1 at " + cluster.config.nodes[0].address));
+  EXPECT_EQ(loop.RunUntilComplete(CallNode(*network, {99, 0}, kEcho, {}, kTimeout)).code(), pb::UNREACHABLE);
+  StartServer();
+  WaitUntilReachable();
+}
+
+TEST_F(NetworkTest, UnreachableRequestIsNeverDelivered) {
+  StartServer();
+  RegisterCustom([this](const CallContext&, Bytes&) { return ++request_count, Return(Bytes()); });
+  {
+    const LanePause pause(*server);
+    EXPECT_EQ(Call(kCustom, "", 100ms).code(), pb::UNREACHABLE);
+  }
+  WaitUntilReachable();
+  EXPECT_EQ(request_count, 0);
+}
+
+TEST_F(NetworkTest, LateResponseIsIgnored) {
+  StartServer();
+  RegisterCustom([](const CallContext&, Bytes& request) { return EchoAfter(200ms, request); });
+  WaitUntilReachable();
+  EXPECT_EQ(Call(kCustom, "first", 10ms).code(), pb::TIMED_OUT);
+  EXPECT_EQ(Call(kCustom, "second")->value(), "second");
+}
+
+TEST_F(NetworkTest, BrokenConnectionFailsItsCallsAtOnce) {
+  StartServer();
+  RegisterCustom([this](const CallContext&, Bytes& request) {
+    loop.Post([this] { server.reset(); });
+    return EchoAfter(1h, request);
+  });
+  const TimePoint start = GetNow();
+  EXPECT_EQ(Call(kCustom).code(), pb::TIMED_OUT);
+  EXPECT_LT(GetNow() - start, 2s);
+}
+
+TEST_F(NetworkTest, SlowHandlerDoesNotCountAsSilence) {
+  StartServer();
+  RegisterCustom([](const CallContext&, Bytes& request) { return EchoAfter(5500ms, request); });
+  EXPECT_EQ(Call(kCustom, "slow")->value(), "slow");
+}
+
+TEST_F(NetworkTest, SilentConnectionIsReplaced) {
+  StartServer();
+  WaitUntilReachable();
+  {
+    const LanePause pause(*server);
+    const TimePoint start = GetNow();
+    const Status status = Call(kEcho).status();
+    EXPECT_EQ(status.code(), pb::TIMED_OUT);
+    EXPECT_THAT(status.message(), HasSubstr("silent"));
+    EXPECT_LT(GetNow() - start, 6s);
+  }
+  WaitUntilReachable();
+}
+
+TEST_F(NetworkTest, SendQueueIsBoundedAndDrains) {
+  StartServer();
+  WaitUntilReachable();
+  // All 320 MiB are submitted before the loop can send any.
+  std::vector<Task<Result<Bytes>>> calls;
+  const Bytes request = MakeBytes(std::string(4 * kMiB, 'x'));
+  for (int index = 0; index < 80; ++index) calls.push_back(CallNode(*network, {1, 0}, kEcho, request, kTimeout));
+  int index = 0;
+  for (const Result<Bytes>& response : loop.RunUntilComplete(WhenAll(std::move(calls)))) {
+    EXPECT_EQ(response.code(), index++ < 64 ? pb::OK : pb::UNREACHABLE) << response.status().ToString();
+  }
+}
+
+TEST_F(NetworkTest, CallbackMayDestroyTheNetwork) {
+  StartServer();
+  int callback_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    network->Call({1, 0}, kEcho.id, Bytes(), 10s, [&](Result<std::string_view> /*payload*/) {
+      ++callback_count;
+      network.reset();
+      loop.Stop();
+    });
+  }
+  loop.Run();
+  loop.RunUntilComplete(SleepFor(20ms));
+  EXPECT_EQ(callback_count, 1);
+}
+
+TEST_F(NetworkTest, AcceptSurvivesExhaustedDescriptors) {
+  StartServer();
+  const std::unique_ptr<Network> established = cluster.CreateClientFactory().CreateNetwork();
+  ASSERT_TRUE(loop.RunUntilComplete(CallNode(*established, {1, 0}, kEcho, {}, kTimeout)).ok());
+  // Leaves exactly one descriptor, which the caller's socket takes.
+  rlimit original{};
+  getrlimit(RLIMIT_NOFILE, &original);
+  const rlimit lowered{static_cast<rlim_t>(UniqueDescriptor(dup(0)).Get() + 1), original.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &lowered);
+  const ErrorCode new_connection_code = Call(kEcho, "", 200ms).code();
+  const ErrorCode old_connection_code =
+      loop.RunUntilComplete(CallNode(*established, {1, 0}, kEcho, {}, kTimeout)).code();
+  setrlimit(RLIMIT_NOFILE, &original);
+  EXPECT_EQ(new_connection_code, pb::UNREACHABLE);
+  EXPECT_EQ(old_connection_code, pb::OK);
+  WaitUntilReachable();
+}
+
+}  // namespace
+}  // namespace firn

@@ -1,0 +1,161 @@
+#include <sys/eventfd.h>
+
+#include <ctime>
+#include <latch>
+#include <map>
+
+#include <gmock/gmock.h>
+
+#include "runtime/runtime.h"
+
+namespace firn {
+namespace {
+
+using testing::ElementsAre;
+
+Task<> SleepFor(Duration duration) { co_await Sleep(duration); }
+
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+void PostForever(EventLoop& loop) {
+  loop.Post([&loop] { PostForever(loop); });
+}
+
+TEST(TimerQueueTest, MatchesAnOrderedMap) {
+  std::mt19937_64 random(1);
+  TimerQueue queue;
+  std::map<std::pair<TimePoint, int>, EventLoop::TimerId> expected;
+  std::vector<EventLoop::TimerId> ended_ids = {0};
+  int fired_step = -1;
+  for (int step = 0; step < 50'000; ++step) {
+    if (expected.empty() || random() % 100 < (step % 2000 < 1000 ? 70U : 30U)) {
+      const TimePoint deadline(Duration(random() % 50));
+      expected[{deadline, step}] = queue.Start(deadline, [&fired_step, step] { fired_step = step; });
+      continue;
+    }
+    const auto timer = std::next(expected.begin(), random() % 2 == 0 ? 0 : random() % expected.size());
+    if (timer == expected.begin()) {
+      ASSERT_EQ(queue.GetNextDeadline(), timer->first.first);
+      queue.TakeNext()();
+      ASSERT_EQ(fired_step, timer->first.second);
+    } else {
+      queue.Cancel(timer->second);
+    }
+    ended_ids.push_back(expected.extract(timer).mapped());
+    queue.Cancel(ended_ids[random() % ended_ids.size()]);
+    ASSERT_EQ(queue.GetSize(), expected.size());
+  }
+}
+
+TEST(SystemLoopTest, RunsIdleCallbacksAfterPostedOnes) {
+  SystemLoop loop;
+  std::vector<int> order;
+  loop.PostWhenIdle([&] { order.push_back(3); });
+  loop.Post([&] { order.push_back(1); });
+  loop.Post([&] { order.push_back(2); });
+  loop.RunUntilComplete(SleepFor(1ms));
+  EXPECT_THAT(order, ElementsAre(1, 2, 3));
+}
+
+TEST(SystemLoopTest, ConstantPostingStarvesNothing) {
+  SystemLoop loop;
+  PostForever(loop);
+  const UniqueDescriptor readable(eventfd(1, EFD_CLOEXEC));
+  bool has_read = false;
+  bool has_been_idle = false;
+  const DescriptorWatch watch(readable.Get(), [&] { has_read = true; });
+  loop.PostWhenIdle([&] { has_been_idle = true; });
+  loop.RunUntilComplete(SleepFor(1ms));
+  EXPECT_TRUE(has_read);
+  EXPECT_TRUE(has_been_idle);
+}
+
+TEST(SystemLoopTest, TimerFiresNotBeforeItsDeadlineAndNotAfterCancellation) {
+  SystemLoop loop;
+  const EventLoop::TimerId cancelled = loop.StartTimer(GetNow() + 200ms, [] { ADD_FAILURE(); });
+  loop.RunUntilComplete(SleepFor(0ms));
+  loop.CancelTimer(cancelled);
+  const TimePoint start = GetNow();
+  loop.RunUntilComplete(SleepFor(250ms));
+  EXPECT_GE(GetNow() - start, 250ms);
+}
+
+TEST(SystemLoopTest, StopsPollingWhenIdle) {
+  SystemLoop loop;
+  for (int index = 0; index < 200; ++index) loop.RunUntilComplete(SleepFor(20us));
+  const Duration start = GetThreadCpuTime();
+  loop.RunUntilComplete(SleepFor(300ms));
+  EXPECT_LT(GetThreadCpuTime() - start, 30ms);
+}
+
+TEST(SystemLoopTest, DestroyedWatchGetsNoPendingEvent) {
+  SystemLoop loop;
+  const std::array descriptors = {UniqueDescriptor(eventfd(1, EFD_CLOEXEC)), UniqueDescriptor(eventfd(1, EFD_CLOEXEC))};
+  std::list<DescriptorWatch> watches;
+  int callback_count = 0;
+  for (const UniqueDescriptor& descriptor : descriptors) {
+    watches.emplace_back(descriptor.Get(), [&] {
+      ++callback_count;
+      watches.clear();
+    });
+  }
+  loop.RunUntilComplete(SleepFor(1ms));
+  EXPECT_EQ(callback_count, 1);
+}
+
+TEST(LoopThreadTest, LosesNoWakeupAndKeepsEachThreadsOrder) {
+  for (const Duration poll_duration : {0us, 200us}) {
+    LoopThread loop_thread("test", {poll_duration});
+    std::array<int, 4> counts{};
+    std::vector<std::jthread> threads;
+    for (int& count : counts) {
+      threads.emplace_back([&] {
+        for (int index = 0; index < 4000; index += 2) {
+          loop_thread.GetLoop().Post([&] { ++count; });
+          ASSERT_EQ(loop_thread.RunFunction([&] { return count++; }), index + 1);
+        }
+      });
+    }
+  }
+}
+
+Task<bool> ResumesOnItsOwnThread() {
+  const std::thread::id own_thread = std::this_thread::get_id();
+  const std::thread::id worker = co_await RunBlocking([] { return std::this_thread::get_id(); });
+  co_return worker != own_thread&& std::this_thread::get_id() == own_thread;
+}
+
+TEST(WorkerPoolTest, RunsOnAWorkerAndResumesOnTheLoop) { EXPECT_TRUE(LoopThread().RunTask(ResumesOnItsOwnThread())); }
+
+TEST(WorkerPoolTest, RunsJobsConcurrentlyAndQueuesTheRest) {
+  std::latch all_started(4);
+  std::atomic<int> finished_count = 0;
+  {
+    WorkerPool pool("test", 4, 50us);
+    for (int index = 0; index < 4; ++index) pool.Submit([&] { all_started.arrive_and_wait(); });
+    for (int index = 0; index < 10'000; ++index) pool.Submit([&] { ++finished_count; });
+  }
+  EXPECT_EQ(finished_count, 10'000);
+}
+
+Task<> WaitOnWorker(WorkerPool& pool, std::latch& latch, bool& has_resumed) {
+  has_resumed = co_await pool.Run([&latch] { return latch.wait(), true; });
+}
+
+TEST(WorkerPoolTest, JobMayOutliveItsTaskAndLoop) {
+  std::latch loop_destroyed(1);
+  bool has_resumed = false;
+  {
+    WorkerPool pool("test", 1);
+    LoopThread().Spawn(WaitOnWorker(pool, loop_destroyed, has_resumed));
+    loop_destroyed.count_down();
+  }
+  EXPECT_FALSE(has_resumed);
+}
+
+}  // namespace
+}  // namespace firn
