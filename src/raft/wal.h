@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -78,6 +79,7 @@ class WriteAheadLog {
   // wal_segments.cc
   Task<Status> Recover();
   Task<Status> CreateSegment();
+  std::optional<std::string> TakeSurplusSegment();
   Task<> MaintainSpareSegments();
 
   // wal.cc

@@ -98,6 +98,11 @@ Task<Status> WriteAheadLog::Recover() {
 // Writing the zeros now spares each later sync the file system's allocation and journal commit.
 Task<Status> WriteAheadLog::CreateSegment() {
   Disk& disk = *environment_.disk;
+  // A write that is certain to fail would take the last free blocks from the stores.
+  const Result<DiskSpace> space = co_await disk.GetSpace();
+  if (space.ok() && space->available_bytes < environment_.config.wal_segment_size) {
+    co_return Status(pb::NO_SPACE, "the disk has no space for a write-ahead log segment");
+  }
   const std::string path = fmt::format("{}/{:06}{}", kDirectory, next_file_number_++, kSuffix);
   const Result<std::shared_ptr<File>> file = co_await disk.OpenFile(path, Disk::OpenMode::kCreate);
   FIRN_CO_RETURN_IF_ERROR(file);
@@ -112,12 +117,26 @@ Task<Status> WriteAheadLog::CreateSegment() {
   co_return Status();
 }
 
+// The log outgrows its limit while a store is slow to sync.
+std::optional<std::string> WriteAheadLog::TakeSurplusSegment() {
+  const std::lock_guard lock(mutex_);
+  const size_t file_limit = environment_.config.wal_segment_limit + 2 * kSpareSegmentCount;
+  if (spare_segments_.size() <= kSpareSegmentCount || used_segments_.size() + spare_segments_.size() <= file_limit) {
+    return std::nullopt;
+  }
+  std::string path = std::move(spare_segments_.back().path);
+  spare_segments_.pop_back();
+  return path;
+}
+
 Task<> WriteAheadLog::MaintainSpareSegments() {
   const auto needs_segment = [this] {
     const std::lock_guard lock(mutex_);
     return spare_segments_.size() < kSpareSegmentCount;
   };
   while (true) {
+    // A file that survives its removal holds only superseded records.
+    while (const auto path = TakeSurplusSegment()) std::ignore = co_await environment_.disk->RemoveFile(*path);
     const Status status = needs_segment() ? co_await CreateSegment() : Status();
     if (!status.ok() && status.code() != pb::NO_SPACE) {
       AbortProcess(fmt::format("cannot create a write-ahead log segment: {}", status.ToString()));

@@ -70,6 +70,18 @@ TEST(WalTest, DiskUseIsBoundedWithIdleGroupAndDeadFollower) {
   EXPECT_TRUE(cluster.Commit(1) && cluster.Commit(2) && cluster.WaitUntilConverged());
 }
 
+TEST(WalTest, SurplusSegmentsAreRemoved) {
+  SimCluster cluster({.node_count = 1, .voter_count = 1, .group_count = 1, .segment_limit = 20});
+  sim::Process& node = cluster.GetNode(1);
+  ASSERT_TRUE(cluster.Commit(1, 2000));
+  ASSERT_GT(node.GetDisk().ListAllFiles().size(), 15);
+  node.GetEnvironment().config.wal_segment_limit = 2;
+  ASSERT_TRUE(cluster.Commit(1, 500));
+  EXPECT_LE(node.GetDisk().ListAllFiles().size(), 8);
+  node.Restart();
+  EXPECT_TRUE(cluster.Commit(1));
+}
+
 TEST(WalTest, FullDiskKeepsWorkingByRecycling) {
   SimCluster cluster({.segment_limit = 100});
   ASSERT_TRUE(cluster.Commit(2));
