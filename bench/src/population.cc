@@ -52,6 +52,7 @@ Status CreateDirectories(const Model& model, const MountSet& mounts) {
 Status CreateDatasetFiles(const Options& options, Model& model, const MountSet& mounts) {
   Random random(options.seed + 1);
   std::vector<File> files;
+  files.reserve(options.file_count);
   for (const uint64_t size : MakeFileSizes(options.file_count, options.total_bytes, random)) {
     files.push_back(model.MakeFile(files.size() % model.directory_count(), kDatasetFile, size, random));
   }

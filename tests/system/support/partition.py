@@ -4,7 +4,7 @@ import contextlib
 import os
 import subprocess
 
-from support.waiting import start_call, wait_until
+from support.waiting import wait_until
 
 # Packet filters cannot match a PID, but they can match the group of the process that opened a socket.
 ISOLATED_GID = 60100
@@ -21,10 +21,8 @@ def create_network_namespace(cluster):
 
 def start_isolatable(cluster, process):
     """Starts one process of a stopped cluster so that `cut_off` can isolate it, and then the others."""
-    start = start_call(lambda: cluster.start(process, group=ISOLATED_GID))
-    wait_until(lambda: cluster.get_process(process.name).pid, f"the start of {process.name}")
+    cluster.start(process, group=ISOLATED_GID)
     cluster.start_all()
-    start.result()
 
 
 @contextlib.contextmanager
