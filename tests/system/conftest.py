@@ -11,6 +11,7 @@ import pytest
 pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster  # noqa: E402
+from support.disk_faults import DiskFaults  # noqa: E402
 
 DEFAULT_OPTIONS = {"archive_mount_latency": "100ms", "purge_delay": "1s"}
 LOG_LINE_COUNT = 30
@@ -98,10 +99,18 @@ def stopped_cluster(request):
 
 
 @pytest.fixture
-def cluster(stopped_cluster):
+def cluster(request, stopped_cluster):
     """A private running cluster."""
+    if "disk_faults" in request.fixturenames:
+        request.getfixturevalue("disk_faults")
     stopped_cluster.start_all()
     return stopped_cluster
+
+
+@pytest.fixture
+def disk_faults(stopped_cluster):
+    """Injects disk faults into `cluster`. It must be set up before the processes start."""
+    return DiskFaults(stopped_cluster)
 
 
 @pytest.fixture(scope="module")

@@ -1,0 +1,49 @@
+"""Disk faults: at run time through tests/support/disk_faults.cc, and by editing the files of a stopped process."""
+
+import contextlib
+from pathlib import Path
+
+
+class DiskFaults:
+    """Makes `cluster`, which must not be running, preload the fault injection library."""
+
+    def __init__(self, cluster):
+        library = cluster.binary_directory / "libfirn_disk_faults.so"
+        assert library.exists(), f"{library} is missing; run `scripts/build all`"
+        self._control_path = cluster.scratch_directory / "disk_faults"
+        cluster.launcher = [
+            "env",
+            f"LD_PRELOAD={library}",
+            f"FIRN_DISK_FAULT_FILE={self._control_path}",
+            "ASAN_OPTIONS=verify_asan_link_order=0",
+        ]
+
+    @contextlib.contextmanager
+    def inject(self, fault, value, *processes):
+        staging_path = self._control_path.with_suffix(".new")
+        staging_path.write_text("".join(f"{fault} {value} {process.data_dir}\n" for process in processes))
+        staging_path.rename(self._control_path)
+        try:
+            yield
+        finally:
+            self._control_path.unlink()
+
+
+def find_stored_copies(process, content):
+    """Returns the path and offset of the first intact copy of `content` in each file of the data directory."""
+    copies = []
+    for path in Path(process.data_dir).rglob("*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            if (offset := path.read_bytes().find(content)) >= 0:
+                copies.append((path, offset))
+    return copies
+
+
+def corrupt_stored_copies(process, content):
+    copies = find_stored_copies(process, content)
+    assert copies, f"{process.name} does not store the content"
+    middle = len(content) // 2
+    for path, offset in copies:
+        with path.open("r+b") as file:
+            file.seek(offset + middle)
+            file.write(bytes([content[middle] ^ 1]))
