@@ -148,7 +148,8 @@ Task<Status> AppendSession::VerifyBatch(std::vector<Status>& statuses) {
   for (const std::shared_ptr<OpenVolume>& volume : volumes_) {
     if (statuses.size() == copies_.size() || copies_[statuses.size()].record.volume() != volume->id) continue;
     if (!volume->file) co_return Status(pb::INVALID_ARGUMENT, "a flush arrived before its appends had ended");
-    FIRN_CO_RETURN_IF_ERROR(co_await volume->file->Sync());
+    const uint64_t batch_offset = copies_[statuses.size()].record.offset();
+    FIRN_CO_RETURN_IF_ERROR(co_await TruncateOnError(co_await volume->file->Sync(), *volume->file, batch_offset));
     if (!volume->is_name_durable) FIRN_CO_RETURN_IF_ERROR(co_await store_.GetFiles().SyncName(volume->id));
     volume->is_name_durable = true;
     // By name, so that a file that has been removed or replaced is noticed.

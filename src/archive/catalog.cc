@@ -35,6 +35,13 @@ Task<Result<std::unique_ptr<Catalog>>> Catalog::Open(Disk& disk) {
   co_return std::make_unique<Catalog>(*std::move(store), *std::move(summary));
 }
 
+Task<Status> Catalog::Sync() {
+  const uint64_t change_count = change_count_;
+  if (synced_change_count_ < change_count) FIRN_CO_RETURN_IF_ERROR(co_await store_->Sync());
+  synced_change_count_ = std::max(synced_change_count_, change_count);
+  co_return Status();
+}
+
 std::optional<pb::CopyRecord> Catalog::FindCopy(const ObjectId& id) const {
   return FindRecord<pb::CopyRecord>(*store_, MakeObjectKey(kCopyPrefix, id));
 }
@@ -165,6 +172,7 @@ void Catalog::Commit(Update update) {
   }
   update.batch.Put(std::string(kSummaryKey), summary_.SerializeAsString());
   store_->Write(update.batch);
+  ++change_count_;
 }
 
 }  // namespace firn

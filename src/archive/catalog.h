@@ -27,7 +27,8 @@ class Catalog {
       : store_(std::move(store)), summary_(std::move(summary)) {}
 
   const pb::CatalogRecord& GetSummary() const { return summary_; }
-  Task<Status> Sync() { return store_->Sync(); }
+  // Does nothing if all changes are durable.
+  Task<Status> Sync();
 
   std::optional<pb::CopyRecord> FindCopy(const ObjectId& id) const;
   // At most `limit` copies with ids above `after`, in id order.
@@ -65,6 +66,8 @@ class Catalog {
 
   std::unique_ptr<KeyValueStore> store_;
   pb::CatalogRecord summary_;
+  uint64_t change_count_ = 1;  // An earlier process may have left unsynced changes.
+  uint64_t synced_change_count_ = 0;
 };
 
 }  // namespace firn

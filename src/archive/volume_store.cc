@@ -37,7 +37,6 @@ Task<Status> VolumeStore::Recover() {
     if (!record || record->is_open()) FIRN_CO_RETURN_IF_ERROR(co_await RecoverVolume(volume));
   }
   for (VolumeId volume : catalog_->ListEmptyVolumes()) catalog_->SetVolumeOpen(volume, false);
-  // After a crash of only the process, the catalog may hold copies that it has not synced.
   co_return co_await catalog_->Sync();
 }
 
@@ -109,7 +108,7 @@ void VolumeStore::ReturnVolume(std::shared_ptr<OpenVolume> volume, bool is_appen
   if (is_appendable) {
     idle_volumes_[volume->id] = volume;
   } else {
-    catalog_->SetVolumeOpen(volume->id, false);
+    retired_volumes_.push_back(std::move(volume));
   }
   ScheduleReclamation();
 }
@@ -166,6 +165,8 @@ Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopies
       *result.mutable_location() = GetLocation(*record);
     }
   }
+  // A flush that is still in progress may have added one of these copies.
+  FIRN_CO_RETURN_IF_ERROR(co_await catalog_->Sync());
   co_return response;
 }
 
@@ -201,13 +202,27 @@ Task<> VolumeStore::RunReclamation() {
     co_await Sleep(kReclamationDelay);
     needs_reclamation_ = false;
     if (const Status status = co_await ReclaimVolumes(); !status.ok()) {
-      spdlog::error("cannot remove empty volumes: {}", status.ToString());
+      spdlog::error("cannot reclaim volumes: {}", status.ToString());
       needs_reclamation_ = true;
     }
   }
 }
 
+// Cuts off what a failed or abandoned batch has left after the last copy.
+Task<Status> VolumeStore::CloseRetiredVolumes() {
+  Status status;
+  for (const std::shared_ptr<OpenVolume>& volume : std::exchange(retired_volumes_, {})) {
+    const uint64_t size = catalog_->FindVolume(volume->id)->size();
+    if (volume->file && size < volume->size) {
+      if (Status result = co_await volume->file->Truncate(size); !result.ok()) status = std::move(result);
+    }
+    catalog_->SetVolumeOpen(volume->id, false);
+  }
+  co_return status;
+}
+
 Task<Status> VolumeStore::ReclaimVolumes() {
+  FIRN_CO_RETURN_IF_ERROR(co_await CloseRetiredVolumes());
   std::vector<VolumeId> volumes;
   for (VolumeId volume : catalog_->ListEmptyVolumes()) {
     if (const auto idle = idle_volumes_.find(volume); idle != idle_volumes_.end()) {

@@ -59,6 +59,7 @@ class VolumeStore {
   Task<Status> RecoverVolume(VolumeId volume);
   void ScheduleReclamation();
   Task<> RunReclamation();
+  Task<Status> CloseRetiredVolumes();
   Task<Status> ReclaimVolumes();
 
   const NodeId node_;
@@ -66,6 +67,7 @@ class VolumeStore {
   NumberedFiles files_;
   SpaceGuard space_guard_;
   std::map<VolumeId, std::shared_ptr<OpenVolume>> idle_volumes_;
+  std::vector<std::shared_ptr<OpenVolume>> retired_volumes_;  // Returned for good, and not closed yet.
   VolumeId next_volume_ = 0;
   Function<void(const CatalogEntry&)> bad_copy_handler_;
   uint64_t bad_copy_count_ = 0;

@@ -30,7 +30,8 @@ ChunkRepairer::ChunkRepairer(Network& network, const ClusterConfig& config, Node
 }
 
 void ChunkRepairer::Schedule(const ChunkId& id, Duration delay) {
-  if (queue_.Contains(id) || std::ranges::count(GetChunkReplicas(config_, id), node_) == 0) return;
+  if (queue_.Contains(id) || chunks_in_progress_.contains(id)) return;
+  if (std::ranges::count(GetChunkReplicas(config_, id), node_) == 0) return;
   if (!store_.HasIntactChunk(id)) queue_.Schedule(id, GetNow() + delay);
 }
 
@@ -51,6 +52,7 @@ Task<> ChunkRepairer::RunRepairs() {
 }
 
 Task<> ChunkRepairer::RepairChunk(ChunkId id) {
+  chunks_in_progress_.insert(id);
   std::vector<NodeId> peers = GetChunkReplicas(config_, id);
   std::erase(peers, node_);
   Result<std::string> data = co_await reader_.Read(id, std::move(peers), 0, 0, GetNow() + kFetchTimeout);
@@ -59,14 +61,15 @@ Task<> ChunkRepairer::RepairChunk(ChunkId id) {
     std::vector<ChunkWrite> writes;
     writes.push_back({.id = id, .data = *std::move(data)});
     status = co_await store_chunks_(std::move(writes));
+    // Without a pause, a node with a full disk would fetch its whole backlog again and again.
+    if (!status.ok()) co_await Sleep(kRepairRetryDelay);
   }
+  chunks_in_progress_.erase(id);
   if (status.ok()) {
     ++repaired_count_;
   } else if (!data.ok() && status.detail() == kAllReplicasAnswered) {
     lost_chunks_.Schedule(id, GetNow());
   } else {
-    // Without a pause, a node with a full disk would fetch its whole backlog again and again.
-    if (data.ok()) co_await Sleep(kRepairRetryDelay);
     Schedule(id, kRepairRetryDelay);
   }
 }

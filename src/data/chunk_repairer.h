@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "cluster/shard_router.h"
@@ -43,6 +44,7 @@ class ChunkRepairer {
   SuspectList suspects_;
   ReplicaReader reader_;
   DueQueue<ChunkId> queue_;
+  std::set<ChunkId> chunks_in_progress_;
   DueQueue<ChunkId> lost_chunks_;
   uint64_t repaired_count_ = 0;
   TaskScope repairs_;

@@ -26,7 +26,7 @@ Task<Result<std::unique_ptr<ChunkStore>>> ChunkStore::Open(Disk& disk) {
 }
 
 ChunkStore::ChunkStore(Disk& disk, std::unique_ptr<ChunkIndex> index)
-    : index_(std::move(index)), files_(disk, "segments"), space_guard_(disk), writer_(files_, *index_) {}
+    : index_(std::move(index)), files_(disk, "segments"), space_guard_(disk), writer_(files_, *index_, space_guard_) {}
 
 Task<Status> ChunkStore::Recover() {
   const pb::ChunkStoreRecord summary = index_->GetSummary();
@@ -197,7 +197,7 @@ Task<> ChunkStore::RunMaintenance() {
   }
 }
 
-// Removes the empty segments and compacts the sparse ones, which the next pass removes. Every pass syncs the index,
+// Removes the empty segments and compacts the sparse ones. Every pass syncs the index,
 // which also bounds the replay after a power loss.
 Task<Status> ChunkStore::ReclaimSegments() {
   Status compaction_status;
@@ -215,10 +215,7 @@ Task<Status> ChunkStore::ReclaimSegments() {
         (record.live_bytes() == 0 ? empty_segments : sparse_segments).push_back(segment);
       }
     }
-    // The index must not name a removed file after a crash.
-    FIRN_CO_RETURN_IF_ERROR(co_await index_->Sync());
-    FIRN_CO_RETURN_IF_ERROR(co_await files_.Remove(empty_segments));
-    for (SegmentId segment : empty_segments) index_->RemoveSegment(segment);
+    FIRN_CO_RETURN_IF_ERROR(co_await RemoveSegments(std::move(empty_segments)));
     for (SegmentId segment : sparse_segments) {
       if (Status status = co_await CompactSegment(segment); !status.ok()) compaction_status = std::move(status);
     }
@@ -226,7 +223,15 @@ Task<Status> ChunkStore::ReclaimSegments() {
   co_return compaction_status;
 }
 
-// May use the disk's reserve, since it frees at least what it writes.
+Task<Status> ChunkStore::RemoveSegments(std::vector<SegmentId> segments) {
+  // The index must not name a removed file after a crash.
+  FIRN_CO_RETURN_IF_ERROR(co_await index_->Sync());
+  FIRN_CO_RETURN_IF_ERROR(co_await files_.Remove(segments));
+  for (SegmentId segment : segments) index_->RemoveSegment(segment);
+  co_return Status();
+}
+
+// May use the disk's reserve, since it frees at least twice what it writes before it returns.
 Task<Status> ChunkStore::CompactSegment(SegmentId segment) {
   std::string bytes;
   const Result<std::vector<SegmentEntry>> entries = co_await ReadSegment(segment, 0, bytes);
@@ -242,9 +247,10 @@ Task<Status> ChunkStore::CompactSegment(SegmentId segment) {
     }
   }
   FIRN_CO_RETURN_IF_ERROR(co_await writer_.Write(std::move(writes)));
+  needs_maintenance_ = true;  // Chunks that were removed meanwhile may have left the new segment sparse.
+  if (index_->FindSegment(segment)->live_bytes() == 0) co_return co_await RemoveSegments({segment});
   // What is left is bad or follows a bad header. It stays until repair or removal empties the segment.
-  if (index_->FindSegment(segment)->live_bytes() > 0) index_->PostponeSegment(segment);
-  needs_maintenance_ = true;
+  index_->PostponeSegment(segment);
   co_return Status();
 }
 

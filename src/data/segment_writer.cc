@@ -11,7 +11,8 @@ constexpr uint64_t kSharedSegmentSize = 16 * kMiB;
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(NumberedFiles& files, ChunkIndex& index) : files_(files), index_(index) {
+SegmentWriter::SegmentWriter(NumberedFiles& files, ChunkIndex& index, const SpaceGuard& space_guard)
+    : files_(files), index_(index), space_guard_(space_guard) {
   tasks_.Spawn(RunGroupCommit());
 }
 
@@ -69,7 +70,8 @@ Task<Status> SegmentWriter::WriteOwnSegment(SegmentId segment, std::string heade
   FIRN_CO_RETURN_IF_ERROR(file);
   const uint64_t header_size = header.size();
   FIRN_CO_RETURN_IF_ERROR(co_await (*file)->Write(0, std::move(header)));
-  FIRN_CO_RETURN_IF_ERROR(co_await (*file)->WriteAndSync(header_size, std::move(data)));
+  const Status status = co_await (*file)->WriteAndSync(header_size, std::move(data));
+  FIRN_CO_RETURN_IF_ERROR(co_await TruncateOnError(status, **file, 0));
   co_return co_await files_.SyncName(segment);
 }
 
@@ -81,8 +83,10 @@ Task<> SegmentWriter::RunGroupCommit() {
     is_committing_ = true;
     const Status status = co_await CommitGroup(group);
     is_committing_ = false;
+    // Compacting a segment copies up to half of it, which must fit into the reserve of a full disk.
+    const uint64_t size_limit = std::min(kSharedSegmentSize, space_guard_.GetReserve() / 2);
     // After a failed sync the file's state is unknown, so nothing more goes into it.
-    if (!status.ok() || shared_size_ >= kSharedSegmentSize) SealSharedSegment();
+    if (!status.ok() || shared_size_ >= size_limit) SealSharedSegment();
     for (const Future<Status>& waiter : group.waiters) waiter.Set(status);
   }
 }
@@ -91,7 +95,8 @@ Task<Status> SegmentWriter::CommitGroup(Group& group) {
   if (shared_segment_ == 0) FIRN_CO_RETURN_IF_ERROR(co_await OpenSharedSegment());
   const uint64_t start = shared_size_;
   shared_size_ += group.bytes.size();
-  FIRN_CO_RETURN_IF_ERROR(co_await shared_file_->WriteAndSync(start, std::move(group.bytes)));
+  const Status status = co_await shared_file_->WriteAndSync(start, std::move(group.bytes));
+  FIRN_CO_RETURN_IF_ERROR(co_await TruncateOnError(status, *shared_file_, start));
 
   std::vector<SegmentEntry> entries;
   for (size_t index = 0; index < group.entries.size(); ++index) {

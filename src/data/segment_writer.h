@@ -10,6 +10,7 @@
 #include "io/future.h"
 #include "io/task_scope.h"
 #include "storage/numbered_files.h"
+#include "storage/space_guard.h"
 
 namespace firn {
 
@@ -24,7 +25,7 @@ struct ChunkWrite {
 // one gets a segment of its own, so that removing it frees its space without compaction.
 class SegmentWriter {
  public:
-  SegmentWriter(NumberedFiles& files, ChunkIndex& index);
+  SegmentWriter(NumberedFiles& files, ChunkIndex& index, const SpaceGuard& space_guard);
 
   // Always writes, even a chunk that is present: an earlier copy may be bad.
   Task<Status> Write(std::vector<ChunkWrite> writes);
@@ -51,6 +52,7 @@ class SegmentWriter {
 
   NumberedFiles& files_;
   ChunkIndex& index_;
+  const SpaceGuard& space_guard_;
   std::deque<Group> groups_;
   Notifier group_added_;
   bool is_committing_ = false;

@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <optional>
+#include <tuple>
 
 #include "io/event_loop.h"
 
@@ -106,6 +107,11 @@ Task<Status> NumberedFiles::Remove(std::vector<uint64_t> numbers) {
     if (!status.ok() && status.code() != pb::NOT_FOUND) co_return status;
   }
   co_return Status();
+}
+
+Task<Status> TruncateOnError(Status status, File& file, uint64_t durable_size) {
+  if (!status.ok()) std::ignore = co_await file.Truncate(durable_size);
+  co_return status;
 }
 
 }  // namespace firn

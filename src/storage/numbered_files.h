@@ -48,4 +48,8 @@ class NumberedFiles {
   uint64_t removal_count_ = 0;
 };
 
+// Returns `status`, and if it is an error first tries to cut `file` back to `durable_size`. After a failed sync the
+// page cache shows bytes that may never reach the medium, and a recovery must not take them for stored.
+Task<Status> TruncateOnError(Status status, File& file, uint64_t durable_size);
+
 }  // namespace firn

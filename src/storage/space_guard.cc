@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
-#include "common/limits.h"
-
 namespace firn {
 namespace {
 
-constexpr uint64_t kMaxReserve = 1 * kGiB;
 constexpr uint64_t kReserveDivisor = 8;
 constexpr Duration kEstimateLifetime = 200ms;  // Other processes may fill the same disk.
 
@@ -31,7 +28,8 @@ Task<Status> SpaceGuard::Admit(uint64_t bytes) {
 Task<Result<DiskSpace>> SpaceGuard::GetUsableSpace() {
   Result<DiskSpace> space = co_await disk_.GetSpace();
   FIRN_CO_RETURN_IF_ERROR(space);
-  space->available_bytes -= std::min({space->available_bytes, space->total_bytes / kReserveDivisor, kMaxReserve});
+  reserve_ = std::min(space->total_bytes / kReserveDivisor, kMaxReserve);
+  space->available_bytes -= std::min(space->available_bytes, reserve_);
   co_return space;
 }
 

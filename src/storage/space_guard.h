@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "common/limits.h"
 #include "io/disk.h"
 #include "io/event_loop.h"
 
@@ -10,6 +11,8 @@ namespace firn {
 // Keeps a reserve free on a disk, because deleting data needs space too: for the index and for compaction.
 class SpaceGuard {
  public:
+  static constexpr uint64_t kMaxReserve = 1 * kGiB;
+
   explicit SpaceGuard(Disk& disk) : disk_(disk) {}
 
   // Accounts for `bytes` that are about to be written, or fails with NO_SPACE. Usually does not suspend.
@@ -18,8 +21,12 @@ class SpaceGuard {
   // The disk's size, and its free space less the reserve.
   Task<Result<DiskSpace>> GetUsableSpace();
 
+  // As of the last measurement.
+  uint64_t GetReserve() const { return reserve_; }
+
  private:
   Disk& disk_;
+  uint64_t reserve_ = kMaxReserve;
   uint64_t estimated_bytes_ = 0;  // Usable at the last measurement, less what has been admitted since.
   TimePoint estimate_expiry_;
 };

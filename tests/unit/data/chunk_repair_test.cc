@@ -1,0 +1,184 @@
+#include "unit/data/data_cluster.h"
+
+namespace firn {
+namespace {
+
+using ChunkRepairTest = DataTest;
+
+TEST_F(ChunkRepairTest, UncommittedChunkIsFencedOnlyAfterFifteenSeconds) {
+  for (uint64_t number = 1; number <= 3; ++number) ASSERT_TRUE(Write(number, 1000).ok());
+  shard.unfenceable_chunks.insert(MakeId(3));
+  world.RunFor(14s);
+  EXPECT_TRUE(shard.Commit(MakeId(1)));
+  world.RunFor(3s);
+  ExpectAllNodesHold({1, 3});
+  shard.unfenceable_chunks.clear();
+  world.RunFor(17s);
+  ExpectAllNodesHold({1});
+}
+
+TEST_F(ChunkRepairTest, NothingIsDeletedWithoutTheShard) {
+  ASSERT_TRUE(Write(1, 1000).ok());
+  meta.Pause();
+  nodes[0]->Restart();
+  world.RunFor(10min);
+  ExpectAllNodesHold({1});
+}
+
+TEST_F(ChunkRepairTest, WriteThatArrivesAfterTheRemovalIsCollected) {
+  WriteCommitted(1, 1, 1000);
+  shard.Remove(MakeId(1));
+  world.RunFor(1s);
+  ASSERT_TRUE(Write(1, 1000).ok());
+  world.RunFor(17s);
+  ExpectAllNodesHold({});
+}
+
+TEST_F(ChunkRepairTest, NodeFetchesChunksThatItMissed) {
+  world.GetFabric().Block(world.GetMainProcess(), *nodes[0]);
+  WriteCommitted(1, 300, 1000);
+  world.GetFabric().Heal();
+  client.reset();
+  world.RunFor(3s);
+  ExpectAllNodesHold(MakeNumbers(1, 300));
+}
+
+TEST_F(ChunkRepairTest, WipedAndRolledBackNodesCatchUp) {
+  WriteCommitted(1, 300, 1000);
+  world.RunFor(5s);
+  const sim::DiskImage image = nodes[1]->GetDisk().TakeImage();
+  WriteCommitted(301, 3, 2 * kMiB);
+  for (uint64_t number = 1; number <= 100; ++number) shard.Remove(MakeId(number));
+  RestartWithImage(*nodes[0], {});
+  RestartWithImage(*nodes[1], image);
+  world.RunFor(5s);
+  ExpectAllNodesHold(MakeNumbers(101, 203));
+  EXPECT_TRUE(shard.lost_chunks.empty());
+}
+
+TEST_F(ChunkRepairTest, TrimmedEventsCauseInventoryComparison) {
+  WriteCommitted(1, 2, 1000);
+  world.RunFor(1s);
+  world.GetFabric().Isolate(*nodes[0]);
+  WriteCommitted(3, 1, 1000);
+  shard.Remove(MakeId(1));
+  world.RunFor(20s);
+  shard.TrimEvents();
+  world.GetFabric().Heal();
+  world.RunFor(10s);
+  ExpectAllNodesHold({2, 3});
+}
+
+TEST_F(ChunkRepairTest, ReadRepairsBadCopies) {
+  WriteCommitted(1, 1, 200 * kKiB);
+  const std::string bytes = MakeContent(1, 200 * kKiB).substr(150 * kKiB, 16);
+  for (size_t rank = 0; rank < 2; ++rank) ASSERT_EQ(CorruptStoredBytes(GetReplica(1, rank).GetDisk(), bytes), 1);
+  EXPECT_TRUE(IsReadable(1, 200 * kKiB));
+  world.RunFor(1s);
+  for (size_t rank = 0; rank < 2; ++rank) EXPECT_EQ(GetNodeStatus(GetReplica(1, rank)).chunks_repaired(), 1);
+  ExpectAllNodesHold({1});
+}
+
+TEST_F(ChunkRepairTest, ScrubbingRepairsCopyThatNobodyReads) {
+  WriteCommitted(1, 50, 10 * kKiB);
+  ASSERT_EQ(CorruptStoredBytes(nodes[2]->GetDisk(), MakeContent(40, 16)), 1);
+  world.RunFor(30s);
+  EXPECT_EQ(GetNodeStatus(*nodes[2]).chunks_repaired(), 1);
+  ExpectAllNodesHold(MakeNumbers(1, 50));
+}
+
+TEST_F(ChunkRepairTest, ChunkIsReportedLostOnlyWhenEveryReplicaHasAnswered) {
+  WriteCommitted(1, 2, 1000);
+  for (sim::Process* node : nodes) ASSERT_EQ(CorruptStoredBytes(node->GetDisk(), MakeContent(1, 16)), 1);
+  nodes[0]->Pause();
+  EXPECT_EQ(Read(1, 0, 1000).code(), pb::UNAVAILABLE);
+  world.RunFor(60s);
+  EXPECT_TRUE(shard.lost_chunks.empty());
+  nodes[0]->Resume();
+  EXPECT_EQ(Read(1, 0, 1000).code(), pb::CORRUPTED);
+  world.RunFor(10s);
+  EXPECT_EQ(shard.lost_chunks, std::set{MakeId(1)});
+}
+
+// Writes, commits and removes chunks until `end_time`, and checks each read of a committed one.
+Task<> RunWorkload(DataCluster& cluster, uint64_t first_number, TimePoint end_time, std::map<uint64_t, size_t>& sizes) {
+  sim::Random& random = cluster.world.GetRandom();
+  for (uint64_t number = first_number; GetNow() < end_time; ++number) {
+    const size_t size = random.Draw(0.02) ? kMiB : random.GetBetween(1, 70 * kKiB);
+    const bool is_stored = (co_await cluster.StartWrite(number, size)).ok();
+    if (is_stored && random.Draw(0.9) && cluster.shard.Commit(DataCluster::MakeId(number))) sizes[number] = size;
+    co_await Sleep(random.GetDuration(0ms, 600ms));
+    if (sizes.empty()) continue;
+    const auto [chosen, chosen_size] = random.Choose(sizes);
+    const auto data = co_await cluster.client->ReadChunk(DataCluster::MakeId(chosen), 0, chosen_size, GetNow() + 5s);
+    EXPECT_TRUE(!data.ok() || *data == MakeContent(chosen, chosen_size));
+    if (random.Draw(0.6) && sizes.erase(chosen) > 0) cluster.shard.Remove(DataCluster::MakeId(chosen));
+  }
+}
+
+void InjectFault(DataCluster& cluster, const std::vector<sim::DiskImage>& images) {
+  sim::Random& random = cluster.world.GetRandom();
+  const size_t index = random.GetBelow(cluster.nodes.size());
+  sim::Process& node = *cluster.nodes[index];
+  switch (random.GetBelow(5)) {
+    case 0:
+      for (sim::Process* each : cluster.nodes) each->Restart();
+      break;
+    case 1:
+      node.Kill();
+      node.Start();
+      break;
+    case 2:
+      node.Pause();
+      cluster.world.RunFor(random.GetDuration(0s, 5s));
+      node.Resume();
+      break;
+    case 3:
+      node.GetDisk().GetConditions().sync_error_probability = 0.3;
+      cluster.world.RunFor(3s);
+      node.GetDisk().GetConditions().sync_error_probability = 0;
+      if (!node.IsRunning()) node.Start();
+      break;
+    default:
+      // Only one node ever loses acknowledged data, so a majority write always leaves a copy.
+      RestartWithImage(*cluster.nodes[0], random.Choose(images));
+  }
+}
+
+TEST(ChunkFaultTest, ClusterConvergesAfterRandomFaults) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    DataCluster cluster(seed);
+    cluster.world.GetFabric().GetConditions() = {
+        .loss_probability = 0.01, .duplication_probability = 0.02, .delay_probability = 0.05};
+    const TimePoint end_time = GetNow() + 40s;
+    std::map<uint64_t, size_t> sizes;
+    for (uint64_t index = 1; index <= 8; ++index)
+      cluster.world.Start(RunWorkload(cluster, index << 20, end_time, sizes));
+    std::vector<sim::DiskImage> images(1);
+    while (GetNow() < end_time) {
+      cluster.world.RunFor(cluster.world.GetRandom().GetDuration(100ms, 5s));
+      images.push_back(cluster.nodes[0]->GetDisk().TakeImage());
+      InjectFault(cluster, images);
+    }
+    cluster.world.GetFabric().GetConditions() = {};
+    cluster.world.RunFor(35s);
+
+    std::set<uint64_t> expected_numbers;
+    uint64_t expected_bytes = 0;
+    for (const auto& [number, size] : sizes) {
+      expected_numbers.insert(number);
+      expected_bytes += size;
+    }
+    ASSERT_GT(sizes.size(), 20);
+    cluster.ExpectAllNodesHold(expected_numbers);
+    EXPECT_TRUE(cluster.shard.lost_chunks.empty());
+    for (sim::Process* node : cluster.nodes) {
+      EXPECT_EQ(cluster.GetNodeStatus(*node).bytes_used(), expected_bytes);
+      EXPECT_LT(node->GetDisk().GetUsedBytes(), 2 * (expected_bytes + 128 * sizes.size()));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace firn
