@@ -102,6 +102,16 @@ TEST(IncarnationTest, ForgottenVoteDoesNotElect) {
   EXPECT_FALSE(cluster.GetCore(2).IsLeader());
 }
 
+TEST(IncarnationTest, ElectionWaitsUntilVotersHaveStoredTheTerm) {
+  CoreCluster cluster(3);
+  cluster.Stop(1);
+  for (NodeId node : {2, 3}) cluster.SetDiskStalled(node, true);
+  EXPECT_FALSE(cluster.RunUntil([&] { return cluster.FindLeader() != 0; }));
+  for (NodeId node : {2, 3}) cluster.SetDiskStalled(node, false);
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.FindLeader() != 0; }, 10ms));
+  EXPECT_EQ(cluster.GetCore(2).GetTerm(), 2);
+}
+
 TEST(IncarnationTest, RolledBackLeaderDoesNotReuseItsTerm) {
   CoreCluster cluster(3);
   const uint64_t term = cluster.GetCore(1).GetTerm();

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "raft/methods.h"
 #include "sim_cluster.h"
 
 namespace firn::raft {
@@ -28,6 +29,7 @@ class FaultRun {
   void InjectFaultsUnderLoad() {
     world_.GetScheduler().SetPreemptionProbability(random_.ChooseOneOf({0.0, 0.2}));
     const double fault_probability = random_.ChooseOneOf({0.005, 0.02, 0.06});
+    if (random_.Draw(0.3)) InterruptNewLeaders();
     for (int step = 0; step < 2000 && !testing::Test::HasFailure(); ++step) {
       if (random_.Draw(fault_probability)) InjectFault();
       for (NodeId node = 1; node <= options_.node_count; ++node) RepairAtRandom(node);
@@ -41,6 +43,7 @@ class FaultRun {
   void CheckRecovery() {
     world_.GetFabric().Heal();
     world_.GetFabric().GetConditions() = {};
+    world_.GetFabric().SetFilter(nullptr);
     for (NodeId node = 1; node <= options_.node_count; ++node) cluster_.GetNode(node).GetDisk().GetConditions() = {};
     // Operations in flight keep their latency and can still fail.
     for (Duration delay : {3s, 0s}) {
@@ -83,7 +86,7 @@ class FaultRun {
   void InjectFault() {
     const NodeId leader = cluster_.FindLeader(DrawGroup());
     sim::Process& process = cluster_.GetNode(leader != 0 && random_.Draw(0.3) ? leader : DrawNode());
-    switch (random_.GetBelow(14)) {
+    switch (random_.GetBelow(15)) {
       case 0:
         return process.Crash();
       case 1:
@@ -106,9 +109,45 @@ class FaultRun {
       case 9:
       case 10:
         return DamageDisk(process);
+      case 11:
+        return ReviveDeposedLeader(leader);
       default:
         return CallLeader();
     }
+  }
+
+  // Most followers get only a few appends of a term, and its leader is soon cut off, so that logs diverge deeply.
+  void InterruptNewLeaders() {
+    world_.GetFabric().SetFilter([this](const sim::Message& message) {
+      if (message.method != methods::kDeliverRaftMessages.id || message.body == nullptr) return true;
+      const auto is_within_budget = [&](const pb::RaftMessage& item) {
+        if (item.append_request().entries().empty()) return !cut_terms_.contains({item.group(), item.term()});
+        const uint64_t budget = random_.Draw(0.2) ? 1000 : random_.GetBelow(4);
+        const std::tuple link(item.group(), item.term(), message.target.GetNodeId());
+        uint64_t& remaining_count = append_budgets_.try_emplace(link, budget).first->second;
+        if (remaining_count > 0) return remaining_count-- > 0;
+        if (random_.Draw(0.2)) cut_terms_.emplace(item.group(), item.term());
+        return false;
+      };
+      return std::ranges::all_of(static_cast<const pb::RaftMessageBatch*>(message.body)->messages(), is_within_budget);
+    });
+  }
+
+  // A leader is paused during an election, and then reaches only a node that may have forgotten that election.
+  void ReviveDeposedLeader(NodeId leader) {
+    const NodeId follower = DrawNode();
+    if (leader == 0 || follower == leader) return;
+    sim::Process& process = cluster_.GetNode(leader);
+    process.Pause();
+    world_.RunFor(700ms);
+    std::ignore = cluster_.Commit(DrawGroup(), 3, 50ms);
+    DamageDisk(cluster_.GetNode(follower));
+    ResumeOrStart(cluster_.GetNode(follower));
+    for (NodeId node = 1; node <= options_.node_count; ++node) {
+      if (node == leader || node == follower) continue;
+      world_.GetFabric().Partition({&process, &cluster_.GetNode(follower)}, {&cluster_.GetNode(node)});
+    }
+    ResumeOrStart(process);
   }
 
   void ChangeNetworkConditions() {
@@ -171,6 +210,8 @@ class FaultRun {
   sim::Random& random_ = world_.GetRandom();
   std::map<NodeId, std::vector<sim::DiskImage>> images_;
   std::set<NodeId> damaged_nodes_;
+  std::map<std::tuple<GroupId, uint64_t, NodeId>, uint64_t> append_budgets_;
+  std::set<std::pair<GroupId, uint64_t>> cut_terms_;
   uint64_t damage_count_ = 0;
 };
 
