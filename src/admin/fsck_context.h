@@ -1,0 +1,64 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "admin/fsck.h"
+#include "cluster/shard_router.h"
+
+namespace firn {
+
+// What the checks of one fsck run share.
+class FsckContext {
+ public:
+  FsckContext(Network& network, const ClusterConfig& config, FsckOptions options);
+
+  const ClusterConfig& GetConfig() const { return config_; }
+  const FsckOptions& GetOptions() const { return options_; }
+  const std::vector<ShardId>& GetShards() const { return shards_; }
+  std::string GetNodeName(NodeId node) const;
+
+  pb::FsckReport& GetReport() { return report_; }
+  // Both ignore a repeated message, and those past a limit.
+  void AddError(std::string message);
+  void AddDetail(std::string message);
+
+  template <typename Request, typename Response>
+  Task<Result<Response>> CallShard(ShardId shard, Method<Request, Response> method, Request request) {
+    co_return co_await router_.Call(shard, method, request, GetNow() + kRequestTimeout, kAttemptTimeout);
+  }
+
+  // Retries for a few seconds, so that a lost message or a restart does not fail the run.
+  template <typename Request, typename Response>
+  Task<Result<Response>> CallStorageNode(NodeId node, Method<Request, Response> method, Request request) {
+    const TimePoint deadline = GetNow() + kNodeRetryDuration;
+    const Duration timeout = options_.verify_content ? kVerificationTimeout : kAttemptTimeout;
+    while (true) {
+      Result<Response> response = co_await CallNode(network_, {node, 0}, method, request, timeout);
+      if (response.ok() || GetNow() >= deadline) co_return response;
+      co_await Sleep(kNodeRetryDelay);
+    }
+  }
+
+ private:
+  static constexpr Duration kAttemptTimeout = 3s;
+  static constexpr Duration kVerificationTimeout = 120s;
+  static constexpr Duration kNodeRetryDuration = 5s;
+  static constexpr Duration kNodeRetryDelay = 100ms;
+
+  Network& network_;
+  const ClusterConfig& config_;
+  FsckOptions options_;
+  ShardRouter router_;
+  std::vector<ShardId> shards_;
+  pb::FsckReport report_;
+};
+
+// Entries against inodes, link counts, parents, reachability, counters and temporary files.
+Task<> CheckNamespace(FsckContext& context);
+
+// What the shards reference against what the data nodes and archive nodes store.
+Task<> CheckChunks(FsckContext& context);
+Task<> CheckArchiveObjects(FsckContext& context);
+
+}  // namespace firn

@@ -1,0 +1,144 @@
+// The requests behind the two kinds of Inventory.
+#include "admin/storage_check.h"
+#include "archive/archive_methods.h"
+#include "cluster/meta_methods.h"
+#include "cluster/placement.h"
+#include "data/data_methods.h"
+
+namespace firn {
+namespace {
+
+ItemId ToItemId(const pb::ChunkId& id) { return {id.fid(), id.epoch(), id.nonce()}; }
+ItemId ToItemId(const pb::ObjectId& id) { return {id.fid(), id.action_id(), id.attempt()}; }
+pb::ChunkId ToChunkId(const ItemId& id) { return std::make_from_tuple<ChunkId>(id).ToProto(); }
+pb::ObjectId ToObjectId(const ItemId& id) { return std::make_from_tuple<ObjectId>(id).ToProto(); }
+
+// For the listings that end with an empty page.
+ItemPage MakePage(std::vector<StorageItem> items) {
+  if (items.empty()) return {};
+  const ItemId last_id = items.back().id;
+  return {std::move(items), last_id};
+}
+
+template <typename Response>
+Result<std::vector<pb::Verdict>> ExtractVerdicts(const Result<Response>& response) {
+  FIRN_RETURN_IF_ERROR(response);
+  std::vector<pb::Verdict> verdicts;
+  for (int verdict : response->verdicts()) verdicts.push_back(static_cast<pb::Verdict>(verdict));
+  return verdicts;
+}
+
+class ChunkInventory : public Inventory {
+ public:
+  explicit ChunkInventory(FsckContext& context) : context_(context) {}
+
+  Role GetNodeRole() const override { return kDataRole; }
+
+  std::string FormatId(const ItemId& id) const override {
+    const auto& [fid, epoch, nonce] = id;
+    return fmt::format("chunk {:#x} (epoch {}) of inode {:#x}", nonce, epoch, fid);
+  }
+
+  Task<Result<ItemPage>> ListReferenced(ShardId shard, ItemId after) override {
+    pb::ListChunksRequest request;
+    if (after != ItemId()) *request.mutable_after() = ToChunkId(after);
+    const auto response = co_await context_.CallShard(shard, methods::kListChunks, request);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    std::vector<StorageItem> items;
+    for (const pb::ChunkId& chunk : response->chunks()) {
+      items.push_back(
+          {.id = ToItemId(chunk), .nodes = GetChunkReplicas(context_.GetConfig(), ChunkId::FromProto(chunk))});
+    }
+    co_return MakePage(std::move(items));
+  }
+
+  Task<Result<ItemPage>> ListStored(NodeId node, ItemId after) override {
+    pb::ListStoredChunksRequest request;
+    if (after != ItemId()) *request.mutable_after() = ToChunkId(after);
+    request.set_verify_content(context_.GetOptions().verify_content);
+    const auto response = co_await context_.CallStorageNode(node, methods::kListStoredChunks, request);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    std::vector<StorageItem> items;
+    for (const auto& chunk : response->chunks())
+      items.push_back({.id = ToItemId(chunk.id()), .is_bad = chunk.is_bad()});
+    co_return MakePage(std::move(items));
+  }
+
+  Task<Result<std::vector<pb::Verdict>>> GetVerdicts(ShardId shard, std::vector<ItemId> ids) override {
+    pb::CheckChunksRequest request;
+    for (const ItemId& id : ids) *request.add_chunks() = ToChunkId(id);
+    co_return ExtractVerdicts(co_await context_.CallShard(shard, methods::kCheckChunks, std::move(request)));
+  }
+
+ private:
+  FsckContext& context_;
+};
+
+class ObjectInventory : public Inventory {
+ public:
+  explicit ObjectInventory(FsckContext& context) : context_(context) {}
+
+  Role GetNodeRole() const override { return kArchiveRole; }
+
+  std::string FormatId(const ItemId& id) const override {
+    const auto& [fid, action_id, attempt] = id;
+    return fmt::format("archive object {}.{} of inode {:#x}", action_id, attempt, fid);
+  }
+
+  Task<Result<ItemPage>> ListReferenced(ShardId shard, ItemId after) override {
+    pb::ListObjectsRequest request;
+    request.set_after_fid(std::get<0>(after));
+    const auto response = co_await context_.CallShard(shard, methods::kListObjects, request);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    ItemPage page;
+    if (response->last_fid() != 0) page.cursor = ItemId{response->last_fid(), 0, 0};
+    for (const pb::ArchiveObject& object : response->objects()) {
+      StorageItem item{.id = ToItemId(object.id()), .size_and_checksum = {object.size(), object.checksum()}};
+      for (const pb::ArchiveLocation& location : object.locations()) item.nodes.push_back(location.node());
+      page.items.push_back(std::move(item));
+    }
+    co_return page;
+  }
+
+  Task<Result<ItemPage>> ListStored(NodeId node, ItemId after) override {
+    pb::ListCopiesRequest request;
+    if (after != ItemId()) *request.mutable_after() = ToObjectId(after);
+    const auto response = co_await context_.CallStorageNode(node, methods::kListCopies, request);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    std::vector<StorageItem> items;
+    for (const auto& copy : response->copies()) {
+      items.push_back(
+          {.id = ToItemId(copy.id()), .size_and_checksum = {copy.size(), copy.checksum()}, .is_bad = copy.is_bad()});
+    }
+    co_return MakePage(std::move(items));
+  }
+
+  Task<Result<std::vector<pb::Verdict>>> GetVerdicts(ShardId shard, std::vector<ItemId> ids) override {
+    pb::CheckObjectsRequest request;
+    for (const ItemId& id : ids) *request.add_objects() = ToObjectId(id);
+    co_return ExtractVerdicts(co_await context_.CallShard(shard, methods::kCheckObjects, std::move(request)));
+  }
+
+ private:
+  FsckContext& context_;
+};
+
+}  // namespace
+
+Task<> CheckChunks(FsckContext& context) {
+  ChunkInventory inventory(context);
+  const StorageCounts counts = co_await CompareInventories(context, inventory);
+  context.GetReport().set_scanned_chunks(counts.referenced);
+  context.GetReport().set_leaked_chunks(counts.leaked);
+  context.GetReport().set_missing_chunks(counts.missing);
+}
+
+Task<> CheckArchiveObjects(FsckContext& context) {
+  ObjectInventory inventory(context);
+  const StorageCounts counts = co_await CompareInventories(context, inventory);
+  context.GetReport().set_scanned_archive_objects(counts.referenced);
+  context.GetReport().set_leaked_archive_objects(counts.leaked);
+  context.GetReport().set_missing_archive_objects(counts.missing);
+}
+
+}  // namespace firn

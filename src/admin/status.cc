@@ -1,0 +1,146 @@
+#include "admin/status.h"
+
+#include <algorithm>
+
+#include "archive/archive_methods.h"
+#include "cluster/config_file.h"
+#include "cluster/meta_methods.h"
+#include "cluster/placement.h"
+#include "cluster/shard_router.h"
+#include "data/data_methods.h"
+#include "io/task_scope.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kNodeTimeout = 2s;
+constexpr Duration kRetryDelay = 20ms;
+constexpr int kMaxAttemptCount = 2;
+
+// The second attempt covers a cached connection that a restart of the node has broken.
+template <typename Response>
+Task<> QueryNode(Network& network, Method<pb::Empty, Response> method, pb::NodeReport& report,
+                 Response* (pb::NodeReport::*get_field)()) {
+  const TimePoint deadline = GetNow() + kNodeTimeout;
+  for (int attempt = 0; attempt < kMaxAttemptCount && GetNow() < deadline; ++attempt) {
+    Result<Response> response = co_await CallNode(network, {report.id(), 0}, method, {}, deadline - GetNow());
+    if (response.ok()) {
+      *(report.*get_field)() = *std::move(response);
+      co_return;
+    }
+    report.set_error(response.status().ToString());
+    co_await Sleep(kRetryDelay);
+  }
+}
+
+Task<pb::NodeReport> CollectNodeReport(Network& network, NodeConfig node) {
+  pb::NodeReport report;
+  report.set_id(node.id);
+  report.set_name(node.name);
+  report.set_role(std::string(GetRoleName(node.role)));
+  report.set_address(node.address);
+  if (node.role == kMetaRole) {
+    co_await QueryNode(network, methods::kGetMetaNodeStatus, report, &pb::NodeReport::mutable_meta);
+  } else if (node.role == kDataRole) {
+    co_await QueryNode(network, methods::kGetDataNodeStatus, report, &pb::NodeReport::mutable_data);
+  } else {
+    co_await QueryNode(network, methods::kGetArchiveNodeStatus, report, &pb::NodeReport::mutable_archive);
+  }
+  co_return report;
+}
+
+struct ReplicaView {
+  const pb::NodeReport* node;
+  const pb::ReplicaStatus* status;
+};
+
+std::vector<ReplicaView> ListReachableReplicas(const std::vector<pb::NodeReport>& reports, ShardId shard) {
+  std::vector<ReplicaView> replicas;
+  for (const pb::NodeReport& report : reports) {
+    for (const pb::ReplicaStatus& replica : report.meta().replicas()) {
+      if (replica.shard() == shard) replicas.push_back({&report, &replica});
+    }
+  }
+  return replicas;
+}
+
+bool IsMajority(size_t count, const ClusterConfig& config, ShardId shard) {
+  return 2 * count > GetShardReplicas(config, shard).size();
+}
+
+bool IsSafeToRestart(const std::vector<pb::NodeReport>& reports, const ClusterConfig& config, NodeId node) {
+  for (ShardId shard = kFirstShard; shard < kFirstShard + config.shard_count; ++shard) {
+    if (std::ranges::count(GetShardReplicas(config, shard), node) == 0) continue;
+    const auto other_count = std::ranges::count_if(ListReachableReplicas(reports, shard), [node](ReplicaView replica) {
+      return replica.node->id() != node && replica.status->is_current();
+    });
+    if (!IsMajority(other_count, config, shard)) return false;
+  }
+  return true;
+}
+
+Task<pb::ShardReport> CollectShardReport(ShardRouter& router, const ClusterConfig& config,
+                                         const std::vector<pb::NodeReport>& nodes, ShardId shard) {
+  pb::ShardReport report;
+  report.set_shard(shard);
+  for (NodeId replica : GetShardReplicas(config, shard)) report.add_replicas(replica);
+
+  const std::vector<ReplicaView> reachable = ListReachableReplicas(nodes, shard);
+  std::string reason = fmt::format("only {} of {} replicas answer", reachable.size(), report.replicas_size());
+  if (IsMajority(reachable.size(), config, shard)) {
+    Result<pb::ShardStatus> status =
+        co_await router.Call(shard, methods::kGetShardStatus, {}, GetNow() + kRequestTimeout);
+    if (status.ok()) {
+      *report.mutable_status() = *std::move(status);
+      co_return report;
+    }
+    reason = status.status().ToString();
+  }
+  for (const auto& [node, replica] : reachable) {
+    if (!replica->wait_reason().empty()) reason += fmt::format("; {}: {}", node->name(), replica->wait_reason());
+  }
+  report.set_wait_reason(reason);
+  co_return report;
+}
+
+}  // namespace
+
+Task<std::vector<pb::NodeReport>> CollectNodeReports(Network& network, const ClusterConfig& config,
+                                                     std::vector<NodeId> nodes) {
+  std::vector<Task<pb::NodeReport>> tasks;
+  tasks.reserve(nodes.size());
+  for (NodeId node : nodes) tasks.push_back(CollectNodeReport(network, *FindNode(config, node)));
+  co_return co_await WhenAll(std::move(tasks));
+}
+
+NodeId FindShardLeader(const std::vector<pb::NodeReport>& reports, ShardId shard) {
+  const std::vector<ReplicaView> replicas = ListReachableReplicas(reports, shard);
+  const auto newest = std::ranges::max_element(
+      replicas, {}, [](ReplicaView replica) { return std::pair(replica.status->term(), replica.status->is_leader()); });
+  return newest != replicas.end() && newest->status->is_leader() ? newest->node->id() : 0;
+}
+
+Task<pb::StatusReport> CollectStatus(Network& network, const ClusterConfig& config) {
+  std::vector<NodeId> servers;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role != kMoverRole) servers.push_back(node.id);
+  }
+  const std::vector<pb::NodeReport> nodes = co_await CollectNodeReports(network, config, servers);
+
+  ShardRouter router(network, config);
+  std::vector<Task<pb::ShardReport>> shard_tasks;
+  for (ShardId shard = kFirstShard; shard < kFirstShard + config.shard_count; ++shard) {
+    shard_tasks.push_back(CollectShardReport(router, config, nodes, shard));
+  }
+
+  pb::StatusReport report;
+  report.set_cluster_id(config.cluster_id);
+  for (pb::ShardReport& shard : co_await WhenAll(std::move(shard_tasks))) *report.add_shards() = std::move(shard);
+  for (const pb::NodeReport& node : nodes) {
+    pb::NodeReport& added = *report.add_nodes() = node;
+    added.set_is_safe_to_restart(node.has_meta() && IsSafeToRestart(nodes, config, node.id()));
+  }
+  co_return report;
+}
+
+}  // namespace firn

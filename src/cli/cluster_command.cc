@@ -1,0 +1,195 @@
+#include <algorithm>
+#include <iostream>
+#include <map>
+
+#include <absl/strings/str_join.h>
+
+#include "admin/status.h"
+#include "cli/commands.h"
+#include "cli/local_cluster/local_cluster.h"
+#include "cli/local_cluster/mount_point.h"
+#include "cli/local_cluster/up_options.h"
+#include "runtime/system_loop.h"
+
+namespace firn {
+namespace {
+
+struct ClusterArguments {
+  std::string directory;
+  UpOptions up;
+  std::string process_name;
+  bool is_json = false;
+};
+
+Result<LocalCluster> OpenExistingCluster(const std::string& directory) {
+  Result<LocalCluster> cluster = LocalCluster::Open(directory);
+  if (!cluster.ok() || cluster->IsCreated()) return cluster;
+  return Status(pb::NOT_FOUND, fmt::format("--dir {}: no cluster here (no firn.toml)", directory));
+}
+
+uint32_t SelectMountCount(const LocalCluster& cluster, const UpOptions& options) {
+  return options.GetMountCount().value_or(cluster.IsCreated() ? cluster.GetMountCount() : kDefaultMountCount);
+}
+
+Status StartCluster(LocalCluster& cluster, const UpOptions& options) {
+  if (SelectMountCount(cluster, options) > 0) FIRN_RETURN_IF_ERROR(CheckFuseAvailability());
+  FIRN_RETURN_IF_ERROR(cluster.Lock());
+  const Result<ClusterConfig> config = options.BuildConfig(cluster.GetConfig());
+  FIRN_RETURN_IF_ERROR(config);
+  FIRN_RETURN_IF_ERROR(cluster.Configure(*config, SelectMountCount(cluster, options)));
+
+  const std::vector<LocalProcess> processes = cluster.ListProcesses();
+  const bool was_down =
+      std::ranges::none_of(processes, [](const LocalProcess& process) { return process.handle.IsAlive(); });
+  Status status = cluster.StartProcesses(processes);
+  if (status.ok()) status = cluster.WaitUntilServing();
+  if (!status.ok() && was_down) ReportStatus(LocalCluster::StopProcesses(cluster.ListProcesses()));
+  return status;
+}
+
+ExitStatus RunUp(const ClusterArguments& arguments) {
+  Result<LocalCluster> cluster = LocalCluster::Open(arguments.directory);
+  if (!cluster.ok()) return ReportUsageError(cluster.status());
+  // Checked before the lock, which creates the directory.
+  const Result<ClusterConfig> config = arguments.up.BuildConfig(cluster->GetConfig());
+  if (!config.ok()) return ReportUsageError(config.status());
+  if (const Status status = StartCluster(*cluster, arguments.up); !status.ok()) return ReportStatus(status);
+
+  std::cout << fmt::format("The cluster in {} is running.\n", cluster->GetDirectory().string());
+  for (const LocalProcess& process : cluster->ListProcesses()) {
+    if (process.IsMount()) std::cout << "Mounted at " << process.directory.string() << '\n';
+  }
+  return ExitStatus::kSuccess;
+}
+
+Status StartOneProcess(LocalCluster& cluster, size_t index) {
+  FIRN_RETURN_IF_ERROR(cluster.Configure(cluster.GetConfig(), cluster.GetMountCount()));
+  const LocalProcess process = cluster.ListProcesses()[index];
+  const bool was_alive = process.handle.IsAlive();
+  if (process.IsMount()) FIRN_RETURN_IF_ERROR(CheckFuseAvailability());
+  FIRN_RETURN_IF_ERROR(cluster.StartProcesses({process}));
+  std::cout << fmt::format("{} {} (pid {}).\n", process.node.name, was_alive ? "is already running" : "has started",
+                           cluster.ListProcesses()[index].handle.GetPid());
+  return {};
+}
+
+ExitStatus RunStart(const ClusterArguments& arguments) {
+  Result<LocalCluster> cluster = OpenExistingCluster(arguments.directory);
+  if (!cluster.ok()) return ReportUsageError(cluster.status());
+  if (const Status lock = cluster->Lock(); !lock.ok()) return ReportStatus(lock);
+  std::vector<std::string> names;
+  for (const LocalProcess& process : cluster->ListProcesses()) names.push_back(process.node.name);
+  const auto name = std::ranges::find(names, arguments.process_name);
+  if (name == names.end()) {
+    return ReportUsageError(Status(pb::NOT_FOUND, fmt::format("no process is named {}; the cluster has {}",
+                                                              arguments.process_name, absl::StrJoin(names, ", "))));
+  }
+  return ReportStatus(StartOneProcess(*cluster, name - names.begin()));
+}
+
+ExitStatus RunDown(const ClusterArguments& arguments) {
+  Result<LocalCluster> cluster = OpenExistingCluster(arguments.directory);
+  if (!cluster.ok()) return ReportUsageError(cluster.status());
+  if (const Status lock = cluster->Lock(); !lock.ok()) return ReportStatus(lock);
+  return ReportStatus(LocalCluster::StopProcesses(cluster->ListProcesses()));
+}
+
+using ShardsByLeader = std::map<NodeId, std::vector<ShardId>>;
+
+// Paused servers are not asked, because the answer would only be a timeout.
+Result<ShardsByLeader> FindLeaders(const LocalCluster& cluster) {
+  std::vector<NodeId> nodes;
+  for (const LocalProcess& process : cluster.ListProcesses()) {
+    const bool is_running = process.handle.GetState() == ProcessState::kRunning;
+    if (is_running && process.node.role == kMetaRole) nodes.push_back(process.node.id);
+  }
+  ShardsByLeader leaders;
+  if (nodes.empty()) return leaders;
+  SystemLoop loop;
+  const ClusterConfig& config = cluster.GetConfig();
+  const Result<std::unique_ptr<Network>> network = CreateClientNetwork(cluster.GetFiles(), config);
+  FIRN_RETURN_IF_ERROR(network);
+  const std::vector<pb::NodeReport> reports = loop.RunUntilComplete(CollectNodeReports(**network, config, nodes));
+  for (ShardId shard = kFirstShard; shard < kFirstShard + config.shard_count; ++shard) {
+    if (const NodeId leader = FindShardLeader(reports, shard)) leaders[leader].push_back(shard);
+  }
+  return leaders;
+}
+
+const char* GetStateName(const ProcessHandle& handle) {
+  const ProcessState state = handle.GetState();
+  if (state == ProcessState::kPaused) return "paused";
+  return state == ProcessState::kRunning ? "running" : "stopped";
+}
+
+void PrintProcessesAsJson(const LocalCluster& cluster, ShardsByLeader leaders) {
+  Json output = {{"processes", Json::array()}, {"mounts", Json::array()}};
+  for (const LocalProcess& process : cluster.ListProcesses()) {
+    const Json directory = process.directory.string();
+    output["processes"].push_back({{"name", process.node.name},
+                                   {"role", process.GetRoleName()},
+                                   {"pid", process.handle.IsAlive() ? Json(process.handle.GetPid()) : Json()},
+                                   {"address", process.node.address.empty() ? Json() : Json(process.node.address)},
+                                   {"data_dir", process.IsMount() ? Json() : directory},
+                                   {"leader", !leaders[process.node.id].empty()},
+                                   {"led_shards", leaders[process.node.id]},
+                                   {"state", GetStateName(process.handle)},
+                                   {"mount_point", process.IsMount() ? directory : Json()},
+                                   {"log", cluster.GetLogPath(process).string()}});
+    if (process.IsMount()) output["mounts"].push_back(directory);
+  }
+  PrintJson(output);
+}
+
+void PrintProcessesAsTable(const LocalCluster& cluster, ShardsByLeader leaders) {
+  std::vector<std::vector<std::string>> rows = {{"NAME", "STATE", "PID", "ADDRESS", "LEADS SHARDS", "DIRECTORY"}};
+  for (const LocalProcess& process : cluster.ListProcesses()) {
+    rows.push_back({process.node.name, GetStateName(process.handle),
+                    process.handle.IsAlive() ? std::to_string(process.handle.GetPid()) : "", process.node.address,
+                    absl::StrJoin(leaders[process.node.id], ","), process.directory});
+  }
+  PrintTable(rows);
+}
+
+ExitStatus RunStatus(const ClusterArguments& arguments) {
+  const Result<LocalCluster> cluster = OpenExistingCluster(arguments.directory);
+  if (!cluster.ok()) return ReportUsageError(cluster.status());
+  const Result<ShardsByLeader> leaders = FindLeaders(*cluster);
+  if (!leaders.ok()) return ReportStatus(leaders.status());
+  (arguments.is_json ? PrintProcessesAsJson : PrintProcessesAsTable)(*cluster, *leaders);
+  return ExitStatus::kSuccess;
+}
+
+}  // namespace
+
+void AddClusterCommand(CLI::App& app, ExitStatus& exit_status) {
+  auto arguments = std::make_shared<ClusterArguments>();
+  CLI::App& cluster = *app.add_subcommand("cluster", "Run a whole cluster on this machine");
+  const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
+    CLI::App& command = *cluster.add_subcommand(name, description);
+    command.add_option("--dir", arguments->directory, "The cluster's directory")->type_name("DIR")->required();
+    command.callback([arguments, run, &exit_status] { exit_status = run(*arguments); });
+    return command;
+  };
+
+  CLI::App& up = add_command("up", "Create or restart a cluster, and return once its mounts answer", RunUp);
+  arguments->up.AddTo(up);
+  up.footer(R"(Durations take ms, s, m, h and d; sizes take KiB to PiB.
+On an existing DIR, starts the processes that are not running. Options that are not given keep their stored values.
+A changed value restarts all processes. The numbers of nodes, movers and shards cannot change.
+
+Examples:
+  firn cluster up --dir /tmp/firn-demo
+  firn cluster up --dir /tmp/firn-demo --mounts 4 --archive-mount-latency 200ms)");
+
+  add_command("status", "List the processes and mounts", RunStatus)
+      .add_flag("--json", arguments->is_json, "Print one JSON object");
+
+  CLI::App& start = add_command("start", "Start one stopped or killed process again", RunStart);
+  start.add_option("NAME", arguments->process_name, "A name from `firn cluster status`")->required();
+  start.footer("Example:\n  firn cluster start --dir /tmp/firn-demo meta-1");
+
+  add_command("down", "Unmount and stop every process, and keep the data", RunDown);
+}
+
+}  // namespace firn

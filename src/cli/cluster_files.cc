@@ -1,0 +1,44 @@
+#include "cli/cluster_files.h"
+
+#include "runtime/runtime.h"
+
+namespace firn {
+
+std::filesystem::path ClusterFiles::GetCertificateDirectory() const {
+  if (!certificate_directory.empty()) return certificate_directory;
+  return std::filesystem::path(config_path).parent_path() / "certificates";
+}
+
+CredentialPaths ClusterFiles::GetCredentials(std::string_view name) const {
+  return GetCredentialPaths(GetCertificateDirectory(), name);
+}
+
+Result<std::vector<std::string>> CreateMissingCertificates(const ClusterFiles& files, const ClusterConfig& config) {
+  std::vector<NodeConfig> holders = config.nodes;
+  holders.push_back({.name = std::string(kClientCertificateName), .role = kClientRole});
+  for (const NodeConfig& node : config.nodes) {
+    if (node.name == kClientCertificateName) {
+      return Status(pb::INVALID_ARGUMENT, fmt::format("the node name \"{}\" is reserved", node.name));
+    }
+  }
+
+  const Status authority = CreateAuthority(files.GetCertificateDirectory(), config.cluster_id);
+  if (!authority.ok() && authority.code() != pb::ALREADY_EXISTS) return authority;
+  std::vector<std::string> created_names;
+  for (const NodeConfig& holder : holders) {
+    std::error_code error;
+    if (std::filesystem::exists(files.GetCredentials(holder.name).certificate, error)) continue;
+    const Identity identity{.cluster_id = config.cluster_id, .role = holder.role, .node = holder.id};
+    FIRN_RETURN_IF_ERROR(IssueCertificate(files.GetCertificateDirectory(), holder.name, identity));
+    created_names.push_back(holder.name);
+  }
+  return created_names;
+}
+
+Result<std::unique_ptr<Network>> CreateClientNetwork(const ClusterFiles& files, const ClusterConfig& config) {
+  const auto factory = ClientNetworkFactory::Create(config, files.GetCredentials(kClientCertificateName));
+  FIRN_RETURN_IF_ERROR(factory);
+  return factory->CreateNetwork();
+}
+
+}  // namespace firn

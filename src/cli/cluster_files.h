@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/config.h"
+#include "runtime/certificates.h"
+
+namespace firn {
+
+// The certificate that mounts and administrators' commands use.
+inline constexpr std::string_view kClientCertificateName = "client";
+
+// The location of a cluster's configuration and certificates.
+struct ClusterFiles {
+  std::string config_path;
+  std::string certificate_directory;  // Empty for `certificates` next to the configuration.
+
+  std::filesystem::path GetCertificateDirectory() const;
+  CredentialPaths GetCredentials(std::string_view name) const;
+};
+
+// Creates the authority unless it exists, and a certificate for each node and for clients unless it exists. Returns
+// the names of the new certificates.
+Result<std::vector<std::string>> CreateMissingCertificates(const ClusterFiles& files, const ClusterConfig& config);
+
+// A network with the client certificate, on the current event loop.
+Result<std::unique_ptr<Network>> CreateClientNetwork(const ClusterFiles& files, const ClusterConfig& config);
+
+}  // namespace firn

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "cli/output.h"
+
+namespace firn {
+
+// Each function adds subcommands to `app`. The selected one runs at the end of parsing and sets `exit_status`.
+void AddClusterCommand(CLI::App& app, ExitStatus& exit_status);
+void AddServerCommands(CLI::App& app, ExitStatus& exit_status);
+void AddMountCommand(CLI::App& app, ExitStatus& exit_status);
+void AddCertificatesCommand(CLI::App& app, ExitStatus& exit_status);
+void AddHsmCommand(CLI::App& app, ExitStatus& exit_status);
+void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status);
+void AddStatusCommand(CLI::App& app, ExitStatus& exit_status);
+void AddFsckCommand(CLI::App& app, ExitStatus& exit_status);
+void AddForceElectionCommand(CLI::App& app, ExitStatus& exit_status);
+
+}  // namespace firn

@@ -1,0 +1,30 @@
+#include "cli/config_options.h"
+
+#include <unistd.h>
+
+#include <spdlog/spdlog.h>
+
+namespace firn {
+
+CLI::Option* AddConfigOptions(CLI::App& command, ClusterFiles& files) {
+  CLI::Option* config = command.add_option("--config", files.config_path, "The cluster's TOML configuration");
+  command
+      .add_option("--certificates", files.certificate_directory,
+                  "Certificate directory (default: `certificates` next to the configuration)")
+      ->type_name("DIR")
+      ->needs(config);
+  return config->type_name("FILE");
+}
+
+void AddReadyOption(CLI::App& command, int& descriptor) {
+  command.add_option("--ready-fd", descriptor, "Write a newline to this descriptor once the process serves requests")
+      ->type_name("FD");
+}
+
+void NotifyReady(int descriptor) {
+  if (descriptor < 0) return;
+  if (write(descriptor, "\n", 1) != 1) spdlog::warn("cannot write to --ready-fd {}: errno {}", descriptor, errno);
+  close(descriptor);
+}
+
+}  // namespace firn

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "cli/cluster_files.h"
+
+namespace firn {
+
+// Adds --config, which it returns, and --certificates.
+CLI::Option* AddConfigOptions(CLI::App& command, ClusterFiles& files);
+
+// Adds --ready-fd. `descriptor` keeps its value if the option is absent.
+void AddReadyOption(CLI::App& command, int& descriptor);
+
+// Writes one byte to `descriptor` and closes it. Does nothing if it is negative.
+void NotifyReady(int descriptor);
+
+}  // namespace firn

@@ -1,0 +1,133 @@
+#include "cli/control_client.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <map>
+#include <system_error>
+
+#include <absl/strings/str_split.h>
+
+#include "cli/progress_bar.h"
+#include "common/escape.h"
+#include "fuse/control/framing.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kMountOptionsField = 5;
+
+Status MakeForeignDirectoryError() { return {pb::NOT_SUPPORTED, "Not inside a Firn mount"}; }
+
+Status MakeSystemError(int error_number) {
+  if (error_number == ENOTCONN || error_number == ECONNABORTED) {
+    return {pb::UNAVAILABLE, "The process of the mount has ended; start it again"};
+  }
+  return {MakeErrnoStatus(error_number, "").code(), std::generic_category().message(error_number)};
+}
+
+// Whether each FUSE mount is read-only, by mount id. statfs would say the same, but it waits for the data nodes.
+std::map<uint64_t, bool> ReadFuseMounts() {
+  std::map<uint64_t, bool> mounts;
+  std::ifstream table("/proc/self/mountinfo");
+  for (std::string line; std::getline(table, line);) {
+    if (line.find(" - fuse") == std::string::npos) continue;
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    mounts[std::stoull(fields.front())] = fields.at(kMountOptionsField).starts_with("ro");
+  }
+  return mounts;
+}
+
+Result<pb::ControlResponse> CallMount(int descriptor, pb::ControlRequest request) {
+  request.set_version(kControlVersion);
+  std::string buffer;
+  AppendFrame(buffer, request);
+  if (buffer.size() > kControlBufferSize) return MakeSystemError(ENAMETOOLONG);
+  buffer.resize(kControlBufferSize);
+  if (TEMP_FAILURE_RETRY(ioctl(descriptor, kControlCommand, buffer.data())) < 0) {
+    return errno == ENOTTY || errno == ENOSYS ? MakeForeignDirectoryError() : MakeSystemError(errno);
+  }
+  pb::ControlResponse response;
+  std::string_view frame = buffer;
+  if (!ConsumeFrame(frame, response)) return MakeForeignDirectoryError();
+  if (response.error() != pb::OK) return Status(response.error(), response.error_message());
+  return response;
+}
+
+Result<pb::JobEvent> WaitForReport(const std::string& path, const pb::JobOptions& options) {
+  const Result<MountDirectory> directory = OpenMountDirectory(path);
+  FIRN_RETURN_IF_ERROR(directory);
+  Result<ControlJob> job = ControlJob::Start(*directory, options);
+  FIRN_RETURN_IF_ERROR(job);
+  pb::JobEvent report;
+  ProgressBar progress_bar(options.has_fsck());
+  while (!job->IsIdle()) {
+    FIRN_RETURN_IF_ERROR(job->Poll([&report](const pb::JobEvent& event) { report = event; }));
+    progress_bar.Update(job->GetProgress().done_count(), job->GetProgress().total_count());
+  }
+  return report;
+}
+
+}  // namespace
+
+Result<MountDirectory> OpenMountDirectory(const std::string& path) {
+  MountDirectory directory{UniqueDescriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC))};
+  struct statx attributes{};
+  // Without a sync, this sends no request to the mount.
+  if (!directory.descriptor.IsOpen() ||
+      statx(directory.descriptor.Get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &attributes) != 0) {
+    return MakeSystemError(errno);
+  }
+  directory.device = makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
+  static const std::map<uint64_t, bool> fuse_mounts = ReadFuseMounts();
+  const auto mount = fuse_mounts.find(attributes.stx_mnt_id);
+  if (mount == fuse_mounts.end()) return MakeForeignDirectoryError();
+  directory.is_read_only = mount->second;
+  return directory;
+}
+
+Result<ControlJob> ControlJob::Start(const MountDirectory& directory, const pb::JobOptions& options) {
+  pb::ControlRequest request;
+  *request.mutable_start() = options;
+  const Result<pb::ControlResponse> response = CallMount(directory.descriptor.Get(), std::move(request));
+  FIRN_RETURN_IF_ERROR(response);
+  ControlJob job;
+  job.id_ = response->job_id();
+  job.directory_ = UniqueDescriptor(fcntl(directory.descriptor.Get(), F_DUPFD_CLOEXEC, 0));
+  if (!job.directory_.IsOpen()) return MakeSystemError(errno);
+  return job;
+}
+
+Result<bool> ControlJob::OfferTargets(const MountDirectory& directory, const pb::TargetBatch& batch,
+                                      EventHandler handle_event) {
+  pb::ControlRequest request;
+  *request.mutable_batch() = batch;
+  return ContinueJob(directory.descriptor.Get(), std::move(request), handle_event);
+}
+
+Status ControlJob::Poll(EventHandler handle_event) { return ContinueJob(directory_.Get(), {}, handle_event).status(); }
+
+Result<bool> ControlJob::ContinueJob(int descriptor, pb::ControlRequest request, EventHandler handle_event) {
+  request.set_job_id(id_);
+  const Result<pb::ControlResponse> response = CallMount(descriptor, std::move(request));
+  is_idle_ = !response.ok() || response->is_idle();
+  FIRN_RETURN_IF_ERROR(response);
+  progress_ = response->progress();
+  partial_output_ += response->output();
+  std::string_view remaining = partial_output_;
+  for (pb::JobEvent event; ConsumeFrame(remaining, event);) handle_event(event);
+  partial_output_.erase(0, partial_output_.size() - remaining.size());
+  if (is_idle_ && !partial_output_.empty()) return Status(pb::CORRUPTED, "The mount has sent a malformed event");
+  return response->is_batch_accepted();
+}
+
+Result<pb::JobEvent> RunReportJob(const std::string& path, const pb::JobOptions& options) {
+  Result<pb::JobEvent> report = WaitForReport(path, options);
+  if (report.ok()) return report;
+  return Status(report.code(), fmt::format("{}: {}", EscapeName(path), report.status().message()));
+}
+
+}  // namespace firn

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "cluster/local_file.h"
+#include "common/function.h"
+#include "proto/control.pb.h"
+
+namespace firn {
+
+// An open directory of a FUSE mount.
+struct MountDirectory {
+  UniqueDescriptor descriptor;
+  dev_t device = 0;  // Identifies the mount.
+  bool is_read_only = false;
+};
+
+// Fails with NOT_SUPPORTED for a directory of another kind of file system. Error messages do not name `path`.
+Result<MountDirectory> OpenMountDirectory(const std::string& path);
+
+// The command's side of one job of proto/control.proto. The mount cancels the job when this object is destroyed or the
+// process ends.
+class ControlJob {
+ public:
+  using EventHandler = FunctionRef<void(const pb::JobEvent& event)>;
+
+  // `directory` must not have started another job.
+  static Result<ControlJob> Start(const MountDirectory& directory, const pb::JobOptions& options);
+
+  // Offers entries of `directory`, which is on the job's mount. Returns whether the job has accepted them.
+  Result<bool> OfferTargets(const MountDirectory& directory, const pb::TargetBatch& batch, EventHandler handle_event);
+
+  // Waits for output for a fraction of a second.
+  Status Poll(EventHandler handle_event);
+
+  // As of the last call. A job is also idle after an error.
+  bool IsIdle() const { return is_idle_; }
+  const pb::JobProgress& GetProgress() const { return progress_; }
+
+ private:
+  Result<bool> ContinueJob(int descriptor, pb::ControlRequest request, EventHandler handle_event);
+
+  UniqueDescriptor directory_;
+  uint64_t id_ = 0;
+  std::string partial_output_;
+  pb::JobProgress progress_;
+  bool is_idle_ = false;
+};
+
+// Runs a status or fsck job on the mount that holds the directory `path`, and returns its only event.
+Result<pb::JobEvent> RunReportJob(const std::string& path, const pb::JobOptions& options);
+
+}  // namespace firn

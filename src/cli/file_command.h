@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cli/control_client.h"
+#include "cli/output.h"
+#include "cli/progress_bar.h"
+
+namespace firn {
+
+// Runs an operation of `firn hsm` or `firn rm` on paths of any number of mounts, and prints its errors.
+//
+// The kernel resolves each path's directory, and the mount gets the last component as a name. So the file itself is
+// never opened, and the caller's permissions are checked on the way.
+class FileCommand {
+ public:
+  // Receives the events `state` and `would_remove`. Without recursion they come in the order of the paths.
+  using Printer = std::function<void(const std::string& path, const pb::FileEvent& event)>;
+
+  FileCommand(pb::FileJobOptions options, std::vector<std::string> paths, Printer print = {});
+
+  ExitStatus Run();
+
+  // If standard error is a terminal, prints the counts of files, such as "12 OUTCOME, 1 failed".
+  void PrintSummary(std::string_view outcome) const;
+
+ private:
+  using Targets = std::vector<pb::TargetBatch::Target>;
+
+  void QueuePath(size_t index, std::string path);
+  void QueueResolvedPath(size_t index, const Status& error_if_repeated);
+  Status SubmitTargets(const std::string& directory_path, const Targets& targets);
+  void RejectTargets(const Targets& targets, const Status& error);
+  Status SubmitBatch(const MountDirectory& directory, const pb::TargetBatch& batch);
+  void PollJobs();
+  void HandleEvent(const pb::FileEvent& event);
+  std::string GetDisplayPath(const pb::FileEvent& event) const;
+  void ReportFailure(const std::string& path, const Status& error);
+  pb::JobProgress GetProgress() const;
+  void UpdateProgressBar();
+
+  pb::JobOptions options_;
+  std::vector<std::string> paths_;
+  Printer print_;
+  ProgressBar progress_bar_;
+
+  std::map<std::string, Targets> queued_targets_;  // By directory, so that each is opened once.
+  std::vector<bool> is_resolved_;                  // By path: it has been queued under its canonical name.
+  std::map<dev_t, ControlJob> jobs_;
+  std::map<dev_t, size_t> first_path_indexes_;
+  std::multimap<size_t, pb::FileEvent> deferred_events_;
+  uint64_t failure_count_ = 0;
+  bool has_permanent_failure_ = false;
+};
+
+}  // namespace firn

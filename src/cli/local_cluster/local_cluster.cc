@@ -1,0 +1,237 @@
+#include "cli/local_cluster/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <deque>
+#include <fstream>
+
+#include <absl/strings/str_join.h>
+
+#include "admin/status.h"
+#include "cli/local_cluster/mount_point.h"
+#include "cluster/config_file.h"
+#include "runtime/system_loop.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kStartTimeout = 60s;
+constexpr Duration kTerminationTimeout = 3s;
+constexpr Duration kKillTimeout = 20s;
+constexpr Duration kShardPollInterval = 20ms;
+constexpr size_t kLogTailLineCount = 5;
+constexpr std::string_view kMountCountFile = "mount_count";
+
+std::string ReadLogTail(const std::filesystem::path& path) {
+  std::ifstream log(path);
+  std::deque<std::string> lines;
+  for (std::string line; std::getline(log, line);) {
+    lines.push_back("  " + line);
+    if (lines.size() > kLogTailLineCount) lines.pop_front();
+  }
+  return absl::StrJoin(lines, "\n");
+}
+
+std::vector<LocalProcess> SelectProcesses(std::vector<LocalProcess> processes, bool is_mount) {
+  std::erase_if(processes, [is_mount](const LocalProcess& process) { return process.IsMount() != is_mount; });
+  return processes;
+}
+
+Status TerminateProcesses(const std::vector<LocalProcess>& processes) {
+  std::vector<ProcessHandle> handles;
+  for (const LocalProcess& process : processes) {
+    handles.push_back(process.handle);
+    process.handle.SendSignal(SIGTERM);
+  }
+  if (WaitUntilExited(handles, kTerminationTimeout)) return {};
+  for (const ProcessHandle& handle : handles) handle.SendSignal(SIGKILL);
+  for (const LocalProcess& process : processes) {
+    if (WaitUntilExited({process.handle}, kKillTimeout)) continue;
+    return {pb::TIMED_OUT,
+            fmt::format("{} (pid {}) has not exited after SIGKILL", process.node.name, process.handle.GetPid())};
+  }
+  return {};
+}
+
+Task<Status> WaitForLeaders(Network& network, const ClusterConfig& config) {
+  const TimePoint deadline = GetNow() + kStartTimeout;
+  while (true) {
+    const pb::StatusReport report = co_await CollectStatus(network, config);
+    const auto waiting = std::ranges::find_if_not(report.shards(), &pb::ShardReport::has_status);
+    if (waiting == report.shards().end()) co_return Status();
+    if (GetNow() >= deadline) {
+      co_return Status(pb::UNAVAILABLE,
+                       fmt::format("shard {} does not serve: {}", waiting->shard(), waiting->wait_reason()));
+    }
+    co_await Sleep(kShardPollInterval);
+  }
+}
+
+// Data without a configuration belongs to something else, or to a cluster whose configuration was deleted.
+Status CheckUnused(const std::filesystem::path& directory) {
+  for (const char* name : {"certificates", "data", "mnt"}) {
+    std::error_code error;
+    if (!std::filesystem::exists(directory / name, error)) continue;
+    return {pb::ALREADY_EXISTS, fmt::format("--dir {} has `{}` but no firn.toml; remove it or use another directory",
+                                            directory.string(), name)};
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string LocalProcess::GetRoleName() const {
+  return std::string(IsMount() ? "mount" : firn::GetRoleName(node.role));
+}
+
+Result<LocalCluster> LocalCluster::Open(const std::filesystem::path& directory) {
+  LocalCluster cluster;
+  std::error_code error;
+  const std::filesystem::path absolute = std::filesystem::absolute(directory, error);
+  if (!error) cluster.directory_ = std::filesystem::weakly_canonical(absolute, error);
+  if (error) return MakeErrnoStatus(error.value(), fmt::format("--dir \"{}\"", directory.string()));
+  FIRN_RETURN_IF_ERROR(cluster.Load());
+  return cluster;
+}
+
+Status LocalCluster::Load() {
+  if (access(GetFiles().config_path.c_str(), F_OK) != 0 && errno == ENOENT) return {};
+  Result<ClusterConfig> config = LoadConfig(GetFiles().config_path);
+  FIRN_RETURN_IF_ERROR(config);
+  config_ = *std::move(config);
+  std::ifstream(directory_ / kMountCountFile) >> mount_count_;
+  return {};
+}
+
+std::filesystem::path LocalCluster::GetLogPath(const LocalProcess& process) const {
+  return directory_ / "log" / (process.node.name + ".log");
+}
+
+std::filesystem::path LocalCluster::GetPidPath(std::string_view name) const {
+  return directory_ / "run" / fmt::format("{}.pid", name);
+}
+
+std::vector<LocalProcess> LocalCluster::ListProcesses() const {
+  std::vector<LocalProcess> processes;
+  processes.reserve(config_.nodes.size() + mount_count_);
+  for (const NodeConfig& node : config_.nodes) processes.push_back({node, directory_ / "data" / node.name});
+  for (uint32_t index = 0; index < mount_count_; ++index) {
+    processes.push_back(
+        {{.name = fmt::format("mount-{}", index), .role = kClientRole}, directory_ / "mnt" / std::to_string(index)});
+  }
+  for (LocalProcess& process : processes) process.handle = ProcessHandle::Load(GetPidPath(process.node.name));
+  return processes;
+}
+
+Status LocalCluster::Lock() {
+  FIRN_RETURN_IF_ERROR(CreateLocalDirectory(directory_));
+  Result<UniqueDescriptor> lock = OpenLocalFile(directory_, O_RDONLY | O_DIRECTORY);
+  FIRN_RETURN_IF_ERROR(lock);
+  if (flock(lock->Get(), LOCK_EX) != 0) return MakeErrnoStatus(errno, fmt::format("flock {}", directory_.string()));
+  lock_ = *std::move(lock);
+  return Load();
+}
+
+Status LocalCluster::Configure(ClusterConfig config, uint32_t mount_count) {
+  if (!IsCreated()) FIRN_RETURN_IF_ERROR(CheckUnused(directory_));
+  std::vector<LocalProcess> outdated = ListProcesses();
+  if (FormatConfig(config) == FormatConfig(config_)) {
+    outdated.erase(outdated.begin(), outdated.begin() + config_.nodes.size() + std::min(mount_count, mount_count_));
+  }
+  FIRN_RETURN_IF_ERROR(StopProcesses(outdated));
+
+  std::vector<ProcessHandle> exiting;
+  bool is_any_alive = false;
+  for (const LocalProcess& process : ListProcesses()) {
+    if (process.handle.IsAlive()) {
+      is_any_alive = true;
+    } else {
+      exiting.push_back(process.handle);
+    }
+  }
+  if (!WaitUntilExited(exiting, kKillTimeout)) return {pb::TIMED_OUT, "a killed process has not exited yet"};
+  if (!is_any_alive) {
+    Result<PortReservation> ports = ReservePorts(config.nodes);
+    FIRN_RETURN_IF_ERROR(ports);
+    ports_ = *std::move(ports);
+  }
+
+  if (mount_count != mount_count_) {
+    FIRN_RETURN_IF_ERROR(ReplaceLocalFile(directory_ / kMountCountFile, fmt::format("{}\n", mount_count)));
+  }
+  if (FormatConfig(config) != FormatConfig(config_)) FIRN_RETURN_IF_ERROR(SaveConfig(config, GetFiles().config_path));
+  config_ = std::move(config);
+  mount_count_ = mount_count;
+  for (const char* name : {"log", "run"}) FIRN_RETURN_IF_ERROR(CreateLocalDirectory(directory_ / name));
+  return CreateMissingCertificates(GetFiles(), config_).status();
+}
+
+Result<UniqueDescriptor> LocalCluster::SpawnProcess(const LocalProcess& process) const {
+  std::vector<std::string> arguments = {process.GetRoleName(), "--config", GetFiles().config_path, "--ready-fd",
+                                        std::to_string(kReadyDescriptor)};
+  if (process.IsMount()) {
+    FIRN_RETURN_IF_ERROR(DetachMount(process.directory));
+    FIRN_RETURN_IF_ERROR(CreateLocalDirectory(process.directory));
+    arguments.push_back(process.directory);
+  } else {
+    arguments.insert(arguments.end(), {"--name", process.node.name, "--data-dir", process.directory});
+  }
+  return SpawnDetached(std::move(arguments), GetLogPath(process), GetPidPath(process.node.name));
+}
+
+Status LocalCluster::StartConcurrently(const std::vector<LocalProcess>& processes) const {
+  std::vector<std::pair<const LocalProcess*, UniqueDescriptor>> starting;
+  for (const LocalProcess& process : processes) {
+    if (process.handle.IsAlive()) continue;
+    Result<UniqueDescriptor> ready_pipe = SpawnProcess(process);
+    FIRN_RETURN_IF_ERROR(ready_pipe);
+    starting.emplace_back(&process, *std::move(ready_pipe));
+  }
+  for (const auto& [process, ready_pipe] : starting) {
+    const Status ready = WaitUntilReady(ready_pipe, kStartTimeout);
+    if (ready.ok()) continue;
+    const std::filesystem::path log_path = GetLogPath(*process);
+    return {ready.code(), fmt::format("{} {}; {} ends with:\n{}", process->node.name, ready.message(),
+                                      log_path.string(), ReadLogTail(log_path))};
+  }
+  return {};
+}
+
+Status LocalCluster::StartProcesses(const std::vector<LocalProcess>& processes) const {
+  FIRN_RETURN_IF_ERROR(StartConcurrently(SelectProcesses(processes, /*is_mount=*/false)));
+  return StartConcurrently(SelectProcesses(processes, /*is_mount=*/true));
+}
+
+Status LocalCluster::WaitUntilServing() const {
+  SystemLoop loop;
+  const Result<std::unique_ptr<Network>> network = CreateClientNetwork(GetFiles(), config_);
+  FIRN_RETURN_IF_ERROR(network);
+  const Status leaders = loop.RunUntilComplete(WaitForLeaders(**network, config_));
+  for (const LocalProcess& process : ListProcesses()) {
+    if (!process.handle.IsAlive()) {
+      const std::filesystem::path log_path = GetLogPath(process);
+      return {pb::IO_ERROR, fmt::format("{} has exited; {} ends with:\n{}", process.node.name, log_path.string(),
+                                        ReadLogTail(log_path))};
+    }
+    if (leaders.ok() && process.IsMount()) FIRN_RETURN_IF_ERROR(ProbeMount(process.directory, kStartTimeout));
+  }
+  return leaders;
+}
+
+Status LocalCluster::StopProcesses(const std::vector<LocalProcess>& processes) {
+  for (const LocalProcess& process : processes) process.handle.SendSignal(SIGCONT);
+  const std::vector<LocalProcess> mounts = SelectProcesses(processes, /*is_mount=*/true);
+  std::vector<Status> outcomes;
+  outcomes.reserve(mounts.size() + 2);
+  outcomes.push_back(TerminateProcesses(mounts));
+  for (const LocalProcess& mount : mounts) outcomes.push_back(DetachMount(mount.directory));
+  outcomes.push_back(TerminateProcesses(SelectProcesses(processes, /*is_mount=*/false)));
+  const auto failure = std::ranges::find_if_not(outcomes, &Status::ok);
+  return failure == outcomes.end() ? Status() : *failure;
+}
+
+}  // namespace firn

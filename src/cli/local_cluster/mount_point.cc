@@ -1,0 +1,61 @@
+#include "cli/local_cluster/mount_point.h"
+
+#include <fcntl.h>
+#include <mntent.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <future>
+#include <thread>
+
+#include "cli/local_cluster/process.h"
+#include "cluster/local_file.h"
+
+namespace firn {
+namespace {
+
+// Reads the mount table, because any access to a mount whose daemon is paused would block.
+bool IsMounted(const std::filesystem::path& path) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"), endmntent);
+  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
+    if (path.native() == entry->mnt_dir) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Status CheckFuseAvailability() {
+  const Result<UniqueDescriptor> device = OpenLocalFile("/dev/fuse", O_RDWR);
+  if (device.ok()) return {};
+  return {device.code(),
+          fmt::format("FUSE is unavailable: {}. Install the fuse3 package and run `modprobe fuse`; in a container, add "
+                      "`--device /dev/fuse --cap-add SYS_ADMIN`. `firn cluster up --mounts 0` starts only the servers.",
+                      device.status().message())};
+}
+
+Status DetachMount(const std::filesystem::path& path) {
+  while (IsMounted(path)) {
+    if (umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0) continue;
+    const int error_number = errno;
+    if (error_number == EPERM && RunProgram({"fusermount3", "-u", "-z", "-q", "--", path})) continue;
+    // The daemon may have unmounted it meanwhile.
+    if (IsMounted(path)) return MakeErrnoStatus(error_number, fmt::format("cannot unmount {}", path.string()));
+  }
+  return {};
+}
+
+Status ProbeMount(const std::filesystem::path& path, Duration timeout) {
+  if (!IsMounted(path)) return {pb::IO_ERROR, fmt::format("nothing is mounted at {}", path.string())};
+  std::packaged_task<Status()> probe([path] {
+    struct stat attributes{};
+    return stat(path.c_str(), &attributes) == 0 ? Status() : MakeErrnoStatus(errno, path.string());
+  });
+  std::future<Status> result = probe.get_future();
+  std::thread(std::move(probe)).detach();
+  if (result.wait_for(timeout) == std::future_status::ready) return result.get();
+  return {pb::TIMED_OUT, fmt::format("{} does not answer after {} ms", path.string(), ToMilliseconds(timeout))};
+}
+
+}  // namespace firn

@@ -1,0 +1,134 @@
+#include "cli/local_cluster/up_options.h"
+
+#include <array>
+
+#include "cluster/config_file.h"
+#include "cluster/placement.h"
+#include "cluster/units.h"
+#include "runtime/certificates.h"
+
+namespace firn {
+namespace {
+
+constexpr uint32_t kMaxProcessCount = 256;
+constexpr uint32_t kMaxCount = 4096;
+
+struct NodeCountOption {
+  Role role;
+  const char* name;
+  uint32_t default_count;
+  uint32_t min_count;
+  const char* description;
+};
+
+constexpr auto kNodeCountOptions = std::to_array<NodeCountOption>({
+    {kMetaRole, "--meta-nodes", 3, 1, "Metadata servers"},
+    {kDataRole, "--data-nodes", 3, 1, "Data nodes"},
+    {kArchiveRole, "--archive-nodes", 2, 1, "Archive nodes"},
+    {kMoverRole, "--movers", 2, 0, "Movers"},
+});
+
+CLI::Validator MakeRangeValidator(uint32_t minimum, uint32_t maximum) {
+  return CLI::Range(int64_t{minimum}, int64_t{maximum}).description("");
+}
+
+Status RefuseChange(std::string_view option, uint32_t requested, size_t current) {
+  return {pb::INVALID_ARGUMENT, fmt::format("{} {}: the cluster was created with {}, and this value cannot change",
+                                            option, requested, current)};
+}
+
+// ValidateConfig needs addresses, which a new cluster gets only once its options are known to be valid.
+Status ValidateWithoutAddresses(ClusterConfig config) {
+  for (NodeConfig& node : config.nodes) {
+    if (node.address.empty()) node.address = fmt::format("127.0.0.1:{}", node.id);
+  }
+  return ValidateConfig(config);
+}
+
+}  // namespace
+
+template <typename Value>
+void UpOptions::AddQuantity(CLI::App& command, const std::string& name, Value ClusterConfig::* field,
+                            const std::string& description) {
+  constexpr bool kIsDuration = std::is_same_v<Value, Duration>;
+  const auto [parse, format] = [] {
+    if constexpr (kIsDuration) {
+      return std::pair(&ParseDuration, &FormatDuration);
+    } else {
+      return std::pair(&ParseSize, &FormatSize);
+    }
+  }();
+  const auto store = [this, name, field, parse](const std::string& text) {
+    const Result<Value> value = parse(text);
+    if (!value.ok()) throw CLI::ValidationError(name, value.status().message());
+    changes_.emplace_back([field, value = *value](ClusterConfig& config) { config.*field = value; });
+  };
+  command.add_option_function<std::string>(name, store, description)
+      ->type_name(kIsDuration ? "DURATION" : "SIZE")
+      ->default_str(format(ClusterConfig().*field));
+}
+
+void UpOptions::AddCount(CLI::App& command, const std::string& name, uint32_t ClusterConfig::* field,
+                         const std::string& description) {
+  const auto store = [this, field](uint32_t count) {
+    changes_.emplace_back([field, count](ClusterConfig& config) { config.*field = count; });
+  };
+  const uint32_t default_count = ClusterConfig().*field;
+  command.add_option_function<uint32_t>(name, store, description)
+      ->check(MakeRangeValidator(std::min(default_count, 1U), kMaxCount))
+      ->default_str(std::to_string(default_count));
+}
+
+void UpOptions::AddTo(CLI::App& command) {
+  command.add_option("--mounts", mount_count_, "Mounts, at DIR/mnt/0 and following")
+      ->check(MakeRangeValidator(0, kMaxProcessCount))
+      ->default_str(std::to_string(kDefaultMountCount));
+  for (const NodeCountOption& option : kNodeCountOptions) {
+    command.add_option(option.name, node_counts_[option.role], option.description)
+        ->check(MakeRangeValidator(option.min_count, kMaxProcessCount))
+        ->default_str(std::to_string(option.default_count));
+  }
+  AddCount(command, "--shards", &ClusterConfig::shard_count, "Metadata shards");
+  AddCount(command, "--meta-threads", &ClusterConfig::meta_thread_count,
+           "Handler threads of each metadata server; 0 selects by core count");
+  AddCount(command, "--archive-drives", &ClusterConfig::archive_drive_count, "Drives over all archive nodes");
+  AddQuantity(command, "--archive-mount-latency", &ClusterConfig::archive_mount_latency, "Time to mount a volume");
+  AddQuantity(command, "--archive-seek-time", &ClusterConfig::archive_full_seek_time,
+              "Time to seek over a whole volume");
+  AddQuantity(command, "--archive-bandwidth", &ClusterConfig::archive_bandwidth, "Bytes per second of each drive");
+  AddQuantity(command, "--archive-volume-size", &ClusterConfig::archive_volume_size, "Size at which a volume is full");
+  AddQuantity(command, "--restore-timeout", &ClusterConfig::restore_timeout,
+              "A read of released data fails with ETIMEDOUT after this time; 0 waits without limit");
+  AddQuantity(command, "--purge-delay", &ClusterConfig::purge_delay, "Time that the archive keeps a deleted file");
+  AddQuantity(command, "--lease-duration", &ClusterConfig::lease_duration, "Time that a client may cache metadata");
+  command.add_flag_function(
+      "--restore-on-open,!--no-restore-on-open",
+      [this](int64_t count) {
+        changes_.emplace_back([count](ClusterConfig& config) { config.restore_on_open = count > 0; });
+      },
+      "Opening a released file for reading waits for its restore (default: off)");
+}
+
+Result<ClusterConfig> UpOptions::BuildConfig(const ClusterConfig& current) const {
+  const bool is_new = current.cluster_id.empty();
+  ClusterConfig config = current;
+  for (const auto& apply_change : changes_) apply_change(config);
+  if (is_new) config.cluster_id = GenerateClusterId();
+  if (!is_new && config.shard_count != current.shard_count) {
+    return RefuseChange("--shards", config.shard_count, current.shard_count);
+  }
+  for (const NodeCountOption& option : kNodeCountOptions) {
+    const std::optional<uint32_t> count = node_counts_.at(option.role);
+    const size_t current_count = GetNodesWithRole(current, option.role).size();
+    if (!is_new && count && *count != current_count) return RefuseChange(option.name, *count, current_count);
+    for (uint32_t index = 0; is_new && index < count.value_or(option.default_count); ++index) {
+      config.nodes.push_back({.id = static_cast<NodeId>(config.nodes.size() + 1),
+                              .name = fmt::format("{}-{}", GetRoleName(option.role), index),
+                              .role = option.role});
+    }
+  }
+  FIRN_RETURN_IF_ERROR(ValidateWithoutAddresses(config));
+  return config;
+}
+
+}  // namespace firn

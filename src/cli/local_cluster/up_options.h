@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include <CLI/CLI.hpp>
+
+#include "cluster/config.h"
+
+namespace firn {
+
+// The options of `firn cluster up`. Only those on the command line replace the values of an existing cluster.
+class UpOptions {
+ public:
+  // `command` keeps a pointer to this object.
+  void AddTo(CLI::App& command);
+
+  // The configuration of a new cluster if `current` has no cluster_id; its nodes have no address yet. Otherwise
+  // `current` with the given options, or an error for one that cannot change.
+  Result<ClusterConfig> BuildConfig(const ClusterConfig& current) const;
+
+  std::optional<uint32_t> GetMountCount() const { return mount_count_; }
+
+ private:
+  template <typename Value>
+  void AddQuantity(CLI::App& command, const std::string& name, Value ClusterConfig::* field,
+                   const std::string& description);
+  void AddCount(CLI::App& command, const std::string& name, uint32_t ClusterConfig::* field,
+                const std::string& description);
+
+  std::optional<uint32_t> mount_count_;
+  std::map<Role, std::optional<uint32_t>> node_counts_;
+  std::vector<std::function<void(ClusterConfig&)>> changes_;
+};
+
+inline constexpr uint32_t kDefaultMountCount = 2;
+
+}  // namespace firn

@@ -1,0 +1,62 @@
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+
+#include "cli/commands.h"
+#include "cli/config_options.h"
+#include "cluster/config_file.h"
+#include "common/escape.h"
+#include "fuse/control/control_handler.h"
+#include "fuse/mount.h"
+
+namespace firn {
+namespace {
+
+struct MountArguments {
+  ClusterFiles files;
+  std::string mount_point;
+  bool cache_file_names = false;
+  int ready_descriptor = -1;
+};
+
+// Stable across restarts of the mount, and different from the name of every other mount.
+std::string MakeClientName(const std::filesystem::path& mount_point) {
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  gethostname(host_name.data(), host_name.size() - 1);
+  return EscapeName(fmt::format("{}:{}", host_name.data(), mount_point.string()));
+}
+
+ExitStatus RunMountCommand(const MountArguments& arguments) {
+  const Result<ClusterConfig> config = LoadConfig(arguments.files.config_path);
+  if (!config.ok()) return ReportUsageError(config.status());
+  std::error_code error;
+  const std::filesystem::path mount_point = std::filesystem::canonical(arguments.mount_point, error);
+  if (error) return ReportUsageError(MakeErrnoStatus(error.value(), EscapeName(arguments.mount_point)));
+  return ReportStatus(RunMount({.config = *config,
+                                .credentials = arguments.files.GetCredentials(kClientCertificateName),
+                                .mount_point = mount_point,
+                                .client = {.name = MakeClientName(mount_point)},
+                                .cache_file_names = arguments.cache_file_names,
+                                .create_ioctl_handler = CreateControlHandler,
+                                .on_ready = [&arguments] { NotifyReady(arguments.ready_descriptor); }}));
+}
+
+}  // namespace
+
+void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
+  auto arguments = std::make_shared<MountArguments>();
+  CLI::App& command = *app.add_subcommand("mount", "Mount the file system");
+  command.add_option("MOUNT_POINT", arguments->mount_point, "An existing directory")->required();
+  AddConfigOptions(command, arguments->files)->required();
+  command.add_flag("--cache-file-names", arguments->cache_file_names,
+                   "Faster repeated stat; an unlink or rename on another mount may wait up to 1 s");
+  AddReadyOption(command, arguments->ready_descriptor);
+  command.footer(R"(Runs in the foreground until it is unmounted or receives SIGTERM or SIGINT.
+
+Example:
+  firn mount --config /etc/firn/firn.toml /mnt/firn)");
+  command.callback([arguments, &exit_status] { exit_status = RunMountCommand(*arguments); });
+}
+
+}  // namespace firn

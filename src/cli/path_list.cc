@@ -1,0 +1,71 @@
+#include "cli/path_list.h"
+
+#include <climits>
+#include <fstream>
+#include <iostream>
+
+#include "common/escape.h"
+
+namespace firn {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::string_view kBlankCharacters = " \t";
+
+// Normalizes `line`. Returns the reason if it cannot be one path of a list of lines.
+const char* NormalizeLine(std::string& line) {
+  // A mark can start any line of a concatenation of lists.
+  if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
+  if (line.starts_with("\xFF\xFE") || line.starts_with("\xFE\xFF")) {
+    return "the list starts with a UTF-16 byte-order mark; save it as UTF-8";
+  }
+  if (line.find('\0') != std::string::npos) return "a NUL byte; use -0 for a NUL-separated list, or save it as UTF-8";
+  line.erase(line.find_last_not_of('\r') + 1);
+  if (line.find('\r') != std::string::npos) {
+    return "a carriage return inside the line; save the list with LF or CRLF line endings, or use -0";
+  }
+  if (line.find_first_not_of(kBlankCharacters) == std::string::npos) line.clear();
+  return nullptr;
+}
+
+Status ReadPathList(std::istream& input, const PathArguments& arguments, std::vector<std::string>& paths) {
+  const std::string source = "--files-from " + EscapeName(arguments.list_path);
+  size_t number = 1;
+  for (std::string path; std::getline(input, path, arguments.is_nul_separated ? '\0' : '\n'); ++number) {
+    const char* problem = arguments.is_nul_separated ? nullptr : NormalizeLine(path);
+    if (arguments.is_nul_separated && input.eof() && path.ends_with('\n')) {
+      // `echo` adds a newline after the last NUL.
+      if (path == "\n" && number > 1) break;
+      problem = "-0 is given, but the list ends with a newline instead of a NUL byte";
+    }
+    if (problem == nullptr && path.size() >= PATH_MAX) problem = "the path is longer than PATH_MAX";
+    if (problem != nullptr) return {pb::INVALID_ARGUMENT, fmt::format("{}, line {}: {}", source, number, problem)};
+    if (!path.empty()) paths.push_back(std::move(path));
+  }
+  return input.eof() && !input.bad() ? Status() : MakeErrnoStatus(errno, source);
+}
+
+}  // namespace
+
+void AddPathOptions(CLI::App& command, PathArguments& arguments) {
+  command.add_option("PATH", arguments.paths, "Files or directories inside a Firn mount")->allow_extra_args();
+  command.add_flag("-r,-R,--recursive", arguments.is_recursive, "Descend into directories");
+  CLI::Option* list =
+      command.add_option("--files-from", arguments.list_path, "Also read paths from FILE, one a line; - is stdin");
+  command.add_flag("-0,--null", arguments.is_nul_separated, "The paths in FILE end with NUL bytes")
+      ->needs(list->type_name("FILE"));
+}
+
+Result<std::vector<std::string>> CollectPaths(const PathArguments& arguments) {
+  std::vector<std::string> paths = arguments.paths;
+  if (arguments.list_path.empty()) {
+    if (paths.empty()) return Status(pb::INVALID_ARGUMENT, "give at least one PATH, or --files-from; see --help");
+    return paths;
+  }
+  std::ifstream file;
+  if (arguments.list_path != "-") file.open(arguments.list_path, std::ios::binary);
+  FIRN_RETURN_IF_ERROR(ReadPathList(arguments.list_path == "-" ? std::cin : file, arguments, paths));
+  return paths;
+}
+
+}  // namespace firn

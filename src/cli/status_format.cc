@@ -1,0 +1,208 @@
+#include "cli/status_format.h"
+
+#include <algorithm>
+#include <iostream>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+
+#include "cluster/units.h"
+
+namespace firn {
+namespace {
+
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+// The integer and Boolean fields of `message`. Protobuf's own JSON would quote 64-bit integers.
+Json FormatScalars(const Message& message) {
+  const auto& reflection = *message.GetReflection();
+  Json object = Json::object();
+  for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
+    const FieldDescriptor* field = message.GetDescriptor()->field(index);
+    const FieldDescriptor::CppType type = field->cpp_type();
+    if (field->is_repeated()) continue;
+    if (type == FieldDescriptor::CPPTYPE_INT64) object[field->name()] = reflection.GetInt64(message, field);
+    if (type == FieldDescriptor::CPPTYPE_UINT64) object[field->name()] = reflection.GetUInt64(message, field);
+    if (type == FieldDescriptor::CPPTYPE_UINT32) object[field->name()] = reflection.GetUInt32(message, field);
+    if (type == FieldDescriptor::CPPTYPE_BOOL) object[field->name()] = reflection.GetBool(message, field);
+  }
+  return object;
+}
+
+// Sums the integer fields of the message that `get_message` selects in each of `reports`.
+template <typename Report, typename Getter>
+Json SumFields(const google::protobuf::RepeatedPtrField<Report>& reports, Getter get_message) {
+  Json sums = FormatScalars(std::invoke(get_message, Report::default_instance()));
+  for (const Report& report : reports) {
+    const Json values = FormatScalars(std::invoke(get_message, report));
+    for (const auto& [name, value] : values.items()) {
+      Json& sum = sums[name];
+      sum = value.is_boolean() ? Json(sum.get<bool>() || value.get<bool>())
+                               : Json(sum.get<int64_t>() + value.get<int64_t>());
+    }
+  }
+  return sums;
+}
+
+std::string GetNodeName(const pb::StatusReport& report, uint32_t id) {
+  const auto node = std::ranges::find(report.nodes(), id, &pb::NodeReport::id);
+  return node == report.nodes().end() ? fmt::format("node {}", id) : node->name();
+}
+
+Json FormatReplica(const pb::StatusReport& report, uint32_t node_id, uint32_t shard) {
+  Json object = {{"node", GetNodeName(report, node_id)}, {"reachable", false}};
+  for (const pb::NodeReport& node : report.nodes()) {
+    for (const pb::ReplicaStatus& replica : node.meta().replicas()) {
+      if (node.id() != node_id || replica.shard() != shard) continue;
+      object.update({{"reachable", true},
+                     {"current", replica.is_current()},
+                     {"term", replica.term()},
+                     {"applied_index", replica.applied_index()},
+                     {"wait_reason", replica.wait_reason()}});
+    }
+  }
+  return object;
+}
+
+Json FormatShard(const pb::StatusReport& report, const pb::ShardReport& shard) {
+  Json object = {{"id", shard.shard()}, {"leader", nullptr}, {"wait_reason", shard.wait_reason()}};
+  if (shard.has_status()) {
+    object.update(FormatScalars(shard.status()));
+    object.update(FormatScalars(shard.status().counters()));
+    object["leader"] = GetNodeName(report, shard.status().leader());
+  }
+  for (uint32_t node : shard.replicas()) object["replicas"].push_back(FormatReplica(report, node, shard.shard()));
+  return object;
+}
+
+Json FormatNode(const pb::NodeReport& node) {
+  Json object = {{"id", node.id()},
+                 {"name", node.name()},
+                 {"role", node.role()},
+                 {"address", node.address()},
+                 {"reachable", !node.has_error()}};
+  if (node.has_error()) object["error"] = node.error();
+  if (node.has_meta()) object["safe_to_restart"] = node.is_safe_to_restart();
+  if (node.has_data()) object.update(FormatScalars(node.data()));
+  if (node.has_archive()) object.update(FormatScalars(node.archive()));
+  return object;
+}
+
+Json FormatArchive(const pb::StatusReport& report, const Json& counters) {
+  Json archive = {{"objects", counters["archive_objects"]}, {"limits", nullptr}, {"drives", Json::array()}};
+  archive.update(SumFields(report.nodes(), &pb::NodeReport::archive));
+  for (const pb::NodeReport& node : report.nodes()) {
+    if (node.has_archive()) archive["limits"] = FormatScalars(node.archive().limits());
+    for (const pb::DriveStatus& drive : node.archive().drives()) {
+      archive["drives"].push_back({{"node", node.name()},
+                                   {"state", absl::AsciiStrToLower(pb::DriveStatus::State_Name(drive.state()))},
+                                   {"volume", drive.volume()},
+                                   {"position", drive.position()}});
+    }
+  }
+  return archive;
+}
+
+std::string FormatBytes(const Json& value) { return FormatApproximateSize(value.get<uint64_t>()); }
+
+void PrintTotals(const Json& status) {
+  const Json& hsm = status["hsm"];
+  const Json& archive = status["archive"];
+  const auto format_outcomes = [&hsm](const std::string& kind) {
+    return fmt::format("{} completed, {} cancelled, {} failed", hsm[kind + "_completed"].dump(),
+                       hsm[kind + "_cancelled"].dump(), hsm[kind + "_failed"].dump());
+  };
+  const auto busy_count =
+      std::ranges::count_if(archive["drives"], [](const Json& drive) { return drive["state"] != "free"; });
+  std::vector<std::vector<std::string>> rows = {
+      {"Namespace", fmt::format("{} files, {} directories", status["files"].dump(), status["directories"].dump())},
+      {"Requests", fmt::format("{} queued, {} running, {} pending purges", hsm["queued"].dump(), hsm["running"].dump(),
+                               hsm["pending_purges"].dump())},
+      {"Restores", format_outcomes("restores")},
+      {"Archives", format_outcomes("archives")},
+      {"Leases", fmt::format("{} granted, {} revocations sent", status["locks"]["granted"].dump(),
+                             status["locks"]["revocations_sent"].dump())},
+      {"Fast tier", fmt::format("{} used and {} available on all replicas", FormatBytes(status["data"]["bytes_used"]),
+                                FormatBytes(status["data"]["available_bytes"]))},
+      {"Archive", fmt::format("{} objects, {} stored, {} read, {} volume mounts", archive["objects"].dump(),
+                              FormatBytes(archive["bytes_stored"]), FormatBytes(archive["bytes_read"]),
+                              archive["volume_mounts"].dump())}};
+  if (const Json& limits = archive["limits"]; !limits.is_null()) {
+    rows.push_back({"Drives", fmt::format("{} of {} busy; {} a mount, {}/s each", busy_count, archive["drives"].size(),
+                                          FormatDuration(Duration(limits["mount_latency_ns"].get<int64_t>())),
+                                          FormatBytes(limits["bandwidth"]))});
+  }
+  PrintTable(rows);
+}
+
+void PrintShards(const Json& shards) {
+  std::vector<std::vector<std::string>> rows = {{"SHARD", "LEADER", "FILES", "REPLICAS", "STATE"}};
+  for (const Json& shard : shards) {
+    std::vector<std::string> replicas;
+    for (const Json& replica : shard["replicas"]) {
+      const char* note = replica["reachable"] ? "(catching up)" : "(unreachable)";
+      replicas.push_back(replica["node"].get<std::string>() + (replica.value("current", false) ? "" : note));
+    }
+    const bool is_serving = !shard["leader"].is_null();
+    rows.push_back({shard["id"].dump(), is_serving ? shard["leader"] : "", is_serving ? shard["files"].dump() : "",
+                    absl::StrJoin(replicas, " "), is_serving ? "serving" : shard["wait_reason"]});
+  }
+  PrintTable(rows);
+}
+
+std::string DescribeNode(const pb::NodeReport& node) {
+  if (node.has_error()) return "unreachable: " + node.error();
+  if (node.has_meta()) return node.is_safe_to_restart() ? "safe to restart" : "not safe to restart: a shard would stop";
+  if (node.has_data()) {
+    return fmt::format("{} chunks, {} to repair", node.data().chunk_count(), node.data().pending_repairs());
+  }
+  return fmt::format("{} copies, {} to repair", node.archive().copy_count(), node.archive().pending_repairs());
+}
+
+}  // namespace
+
+Json FormatStatusAsJson(const pb::StatusReport& report) {
+  const Json counters =
+      SumFields(report.shards(), [](const pb::ShardReport& shard) -> auto& { return shard.status().counters(); });
+  const Json leaders = SumFields(report.shards(), &pb::ShardReport::status);
+  Json hsm = {{"queued", counters["actions_queued"]}, {"running", counters["actions_running"]}};
+  for (const char* name : {"restores_completed", "restores_cancelled", "restores_failed", "archives_completed",
+                           "archives_cancelled", "archives_failed", "temporary_files", "pending_purges"}) {
+    hsm[name] = counters[name];
+  }
+  Json status = {{"files", counters["files"]},
+                 {"directories", counters["directories"]},
+                 {"orphans", counters["orphans"]},
+                 {"hsm", hsm},
+                 {"locks",
+                  {{"granted", leaders["leases_granted"]},
+                   {"revocations_sent", leaders["revocations_sent"]},
+                   {"open_handles", leaders["open_handles"]},
+                   {"sessions", leaders["sessions"]}}},
+                 {"data", SumFields(report.nodes(), &pb::NodeReport::data)},
+                 {"archive", FormatArchive(report, counters)},
+                 {"cluster_id", report.cluster_id()},
+                 {"unreachable_nodes", Json::array()}};
+  for (const pb::ShardReport& shard : report.shards()) status["shards"].push_back(FormatShard(report, shard));
+  for (const pb::NodeReport& node : report.nodes()) {
+    status["nodes"].push_back(FormatNode(node));
+    if (node.has_error()) status["unreachable_nodes"].push_back(node.name());
+  }
+  return status;
+}
+
+void PrintStatusAsText(const pb::StatusReport& report) {
+  const Json status = FormatStatusAsJson(report);
+  PrintTotals(status);
+  std::cout << '\n';
+  PrintShards(status["shards"]);
+  std::cout << '\n';
+  std::vector<std::vector<std::string>> rows = {{"NODE", "ID", "ADDRESS", "STATE"}};
+  for (const pb::NodeReport& node : report.nodes()) {
+    rows.push_back({node.name(), std::to_string(node.id()), node.address(), DescribeNode(node)});
+  }
+  PrintTable(rows);
+}
+
+}  // namespace firn

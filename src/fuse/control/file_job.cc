@@ -1,0 +1,63 @@
+#include "fuse/control/file_job.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+constexpr size_t kMaxWalkingBatchCount = 32;
+
+// Counts the entries that the job's operation is going to process.
+class CountOperation : public FileOperation {
+ public:
+  explicit CountOperation(JobContext& job) : job_(job) {}
+
+  Task<bool> VisitFiles(Fid /*parent*/, std::vector<WalkEntry> files) override {
+    job_.output.AddTotalCount(std::ranges::count_if(
+        files, [this](const WalkEntry& file) { return job_.options.has_remove() || file.entry.type == S_IFREG; }));
+    co_return true;
+  }
+
+  Task<Status> FinishDirectory(Fid /*parent*/, const WalkEntry& /*directory*/, Status /*listing*/) override {
+    if (job_.options.has_remove()) job_.output.AddTotalCount(1);
+    co_return Status();
+  }
+
+  void RejectTarget(const TargetPath& /*path*/, ErrorCode /*code*/) override {}
+
+ private:
+  JobContext& job_;
+};
+
+std::unique_ptr<FileOperation> CreateOperation(JobContext& context) {
+  if (context.options.has_remove()) return CreateRemoveOperation(context);
+  return context.options.has_hsm() ? CreateHsmOperation(context) : CreateStateOperation(context);
+}
+
+}  // namespace
+
+FileJob::FileJob(JobContext context)
+    : context_(std::move(context)),
+      operation_(CreateOperation(context_)),
+      walk_(context_, *operation_),
+      counter_context_{context_.client, context_.caller, context_.options, counter_output_},
+      counter_(std::make_unique<CountOperation>(context_)),
+      counter_walk_(counter_context_, *counter_) {}
+
+bool FileJob::HasBacklog() const { return walk_tasks_.GetTaskCount() >= kMaxWalkingBatchCount; }
+
+void FileJob::AddTargets(Fid directory, pb::TargetBatch batch) {
+  if (context_.options.count_total() && counter_tasks_.GetTaskCount() < kMaxWalkingBatchCount) {
+    counter_tasks_.Spawn(counter_walk_.VisitTargets(directory, batch));
+  }
+  walk_tasks_.Spawn(WalkTargets(directory, std::move(batch)));
+}
+
+Task<> FileJob::WalkTargets(Fid directory, pb::TargetBatch batch) {
+  co_await walk_.VisitTargets(directory, std::move(batch));
+  context_.output.GetReaderNotifier().NotifyAll();
+}
+
+}  // namespace firn

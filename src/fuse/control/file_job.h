@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+
+#include "fuse/control/tree_walk.h"
+
+namespace firn {
+
+// One run of `firn hsm` or `firn rm` on one mount.
+class FileJob {
+ public:
+  explicit FileJob(JobContext context);
+
+  // The job notifies the output's reader when either of these may have changed.
+  bool HasBacklog() const;
+  bool IsIdle() const { return walk_tasks_.GetTaskCount() == 0 && !operation_->HasBackgroundWork(); }
+
+  void AddTargets(Fid directory, pb::TargetBatch batch);
+
+ private:
+  Task<> WalkTargets(Fid directory, pb::TargetBatch batch);
+
+  JobContext context_;
+  std::unique_ptr<FileOperation> operation_;
+  TreeWalk walk_;
+
+  // The walk for FileJobOptions.count_total. Nobody reads its errors.
+  JobOutput counter_output_;
+  JobContext counter_context_;
+  std::unique_ptr<FileOperation> counter_;
+  TreeWalk counter_walk_;
+
+  TaskScope counter_tasks_;
+  TaskScope walk_tasks_;
+};
+
+}  // namespace firn

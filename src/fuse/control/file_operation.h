@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/client.h"
+#include "fuse/control/job_output.h"
+
+namespace firn {
+
+struct JobContext {
+  Client& client;
+  Caller caller;
+  pb::FileJobOptions options;
+  JobOutput& output;
+};
+
+struct WalkEntry {
+  TargetPath path;
+  DirectoryPage::Entry entry;  // A target always has attributes.
+};
+
+// Whether `code` says that a file was deleted or renamed after it had been listed.
+inline bool HasVanished(ErrorCode code) { return code == pb::NOT_FOUND || code == pb::STALE; }
+
+// What a TreeWalk does with the entries that it finds. Calls run concurrently.
+class FileOperation {
+ public:
+  virtual ~FileOperation() = default;
+
+  virtual Client::Listing GetListing() const { return Client::Listing::kNames; }
+
+  // `files` are entries of `parent` other than directories. Returns false if it has reported an error.
+  virtual Task<bool> VisitFiles(Fid parent, std::vector<WalkEntry> files) = 0;
+
+  // Follows the visits of a directory's entries, unless one of them failed. After NOT_EMPTY the walk visits the
+  // directory again. `listing` is the outcome of reading it. The walk reports the returned error.
+  virtual Task<Status> FinishDirectory(Fid /*parent*/, const WalkEntry& /*directory*/, Status listing) {
+    co_return listing;
+  }
+
+  // Reports `code`, with which a target could not be resolved.
+  virtual void RejectTarget(const TargetPath& path, ErrorCode code) = 0;
+
+  // Whether VisitFiles has left work running. The operation notifies the output's reader when that has ended.
+  virtual bool HasBackgroundWork() const { return false; }
+};
+
+// `context` outlives the operation.
+std::unique_ptr<FileOperation> CreateRemoveOperation(JobContext& context);
+std::unique_ptr<FileOperation> CreateHsmOperation(JobContext& context);
+std::unique_ptr<FileOperation> CreateStateOperation(JobContext& context);
+
+}  // namespace firn

@@ -1,0 +1,145 @@
+#include <sys/stat.h>
+
+#include <deque>
+
+#include "fuse/control/file_operation.h"
+#include "io/task_scope.h"
+
+namespace firn {
+namespace {
+
+// The walk pauses while this many actions of the job have not ended. Each takes about 100 bytes.
+constexpr size_t kMaxUnfinishedActionCount = 1 << 20;
+// The oldest actions are watched, and the rest wait in a queue. This bounds the load of the polls on the shards.
+constexpr size_t kMaxWatchedActionCount = 8192;
+
+// An operation on regular files only.
+class RegularFileOperation : public FileOperation {
+ public:
+  explicit RegularFileOperation(JobContext& context) : context_(context) {}
+
+  void RejectTarget(const TargetPath& path, ErrorCode code) override {
+    context_.output.AddError(path, code == pb::STALE ? pb::NOT_FOUND : code);
+  }
+
+ protected:
+  JobContext& GetContext() { return context_; }
+
+  // Files of other types are skipped silently unless the user has named them.
+  void KeepRegularFiles(std::vector<WalkEntry>& files) {
+    std::erase_if(files, [this](const WalkEntry& file) {
+      if (file.entry.type == S_IFREG) return false;
+      if (file.path.IsTarget() && file.entry.type == S_IFLNK) {
+        pb::FileEvent event;
+        event.mutable_is_symlink();
+        context_.output.AddFileEvent(file.path, std::move(event));
+      } else if (file.path.IsTarget()) {
+        context_.output.AddError(file.path, pb::INVALID_ARGUMENT, "Not a regular file");
+      }
+      return true;
+    });
+  }
+
+ private:
+  JobContext& context_;
+};
+
+class StateOperation : public RegularFileOperation {
+ public:
+  using RegularFileOperation::RegularFileOperation;
+
+  Client::Listing GetListing() const override { return Client::Listing::kAttributes; }
+
+  Task<bool> VisitFiles(Fid /*parent*/, std::vector<WalkEntry> files) override {
+    KeepRegularFiles(files);
+    for (WalkEntry& file : files) {
+      if (file.entry.attributes.fid() == 0) continue;
+      pb::FileEvent event;
+      *event.mutable_state() = std::move(file.entry.attributes);
+      GetContext().output.AddFileEvent(file.path, std::move(event));
+      GetContext().output.AddDoneCount(1);
+    }
+    co_return true;
+  }
+};
+
+class HsmOperation : public RegularFileOperation {
+ public:
+  using RegularFileOperation::RegularFileOperation;
+
+  Task<bool> VisitFiles(Fid parent, std::vector<WalkEntry> files) override {
+    JobContext& context = GetContext();
+    KeepRegularFiles(files);
+    if (files.empty()) co_return true;
+    while (unwatched_actions_.size() >= kMaxUnfinishedActionCount) co_await action_dequeued_.Wait();
+
+    std::vector<pb::HsmFile> requests(files.size());
+    for (size_t index = 0; index < files.size(); ++index) {
+      requests[index].set_fid(files[index].entry.fid);
+      if (context.options.hsm() != pb::HSM_ARCHIVE) continue;
+      requests[index].set_parent(parent);
+      requests[index].set_name(files[index].entry.name);
+    }
+    const std::vector<pb::ItemResult> results =
+        co_await context.client.RequestHsm(context.caller, context.options.hsm(), std::move(requests));
+
+    for (size_t index = 0; index < files.size(); ++index) {
+      const pb::ItemResult& result = results[index];
+      if (result.error() != pb::OK || result.action_id() == 0 || !context.options.wait()) {
+        FinishFile(files[index].path, result.error());
+        continue;
+      }
+      unwatched_actions_.push_back({std::move(files[index].path), files[index].entry.fid, result.action_id()});
+      if (watchers_.GetTaskCount() < kMaxWatchedActionCount) watchers_.Spawn(WatchActions());
+    }
+    co_return true;
+  }
+
+  bool HasBackgroundWork() const override { return watchers_.GetTaskCount() > 0; }
+
+ private:
+  struct Action {
+    TargetPath path;
+    Fid fid;
+    uint64_t id;
+  };
+
+  Task<> WatchActions() {
+    while (!unwatched_actions_.empty()) {
+      const Action action = std::move(unwatched_actions_.front());
+      unwatched_actions_.pop_front();
+      action_dequeued_.NotifyAll();
+      const Status outcome = co_await GetContext().client.WaitForAction(action.fid, action.id);
+      co_await GetContext().output.WaitForSpace();
+      FinishFile(action.path, outcome);
+    }
+    if (watchers_.GetTaskCount() == 1) GetContext().output.GetReaderNotifier().NotifyAll();
+  }
+
+  void FinishFile(const TargetPath& path, const Status& outcome) {
+    JobOutput& output = GetContext().output;
+    if (HasVanished(outcome.code())) {
+      output.GetProgress().set_cancelled_count(output.GetProgress().cancelled_count() + 1);
+    } else if (!outcome.ok()) {
+      output.AddError(path, outcome.code(), outcome.message());
+      return;
+    }
+    output.AddDoneCount(1);
+  }
+
+  std::deque<Action> unwatched_actions_;
+  Notifier action_dequeued_;
+  TaskScope watchers_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileOperation> CreateHsmOperation(JobContext& context) {
+  return std::make_unique<HsmOperation>(context);
+}
+
+std::unique_ptr<FileOperation> CreateStateOperation(JobContext& context) {
+  return std::make_unique<StateOperation>(context);
+}
+
+}  // namespace firn
