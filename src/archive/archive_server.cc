@@ -16,6 +16,8 @@ namespace {
 // still complete with a copy that the disk has lost.
 constexpr Duration kFirstReconciliationInterval = 10s;
 constexpr Duration kMaxReconciliationInterval = 6h;
+// The pause is also at least this multiple of a comparison's duration, which grows with the namespace.
+constexpr int kReconciliationPauseFactor = 10;
 // A copy from a mover that is later still is dropped by an inventory comparison.
 constexpr Duration kTombstoneLifetime = 7 * 24h;
 constexpr Duration kTombstonePagePause = 100ms;
@@ -88,12 +90,14 @@ class ArchiveServer final : public Service {
   Task<> RunReconciliation(ShardId shard) {
     for (Duration interval = kFirstReconciliationInterval;;
          interval = std::min(2 * interval, kMaxReconciliationInterval)) {
+      const TimePoint start = GetNow();
       if (const Status status = co_await DropGarbage(shard); !status.ok()) {
         spdlog::error("cannot check the stored copies of shard {}: {}", shard, status.ToString());
       }
       co_await FindMissingCopies(shard);
+      const Duration busy_time = GetNow() - start;
       if (interval == kFirstReconciliationInterval) --unreconciled_shard_count_;
-      co_await Sleep(interval);
+      co_await Sleep(std::max(interval, kReconciliationPauseFactor * busy_time));
     }
   }
 

@@ -1,0 +1,2 @@
+add_executable(storage_bench storage_bench.cc)
+target_link_libraries(storage_bench firn_data firn_archive firn_test_support)
