@@ -20,6 +20,12 @@ if(FIRN_SANITIZER)
   add_link_options(-fsanitize=${FIRN_SANITIZER})
 endif()
 
+option(FIRN_FUZZ "Instrument all code for libFuzzer and build tests/fuzz" OFF)
+if(FIRN_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+  add_link_options(-fsanitize=fuzzer-no-link)
+endif()
+
 find_program(CCACHE_PROGRAM ccache)
 if(CCACHE_PROGRAM)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})

@@ -50,6 +50,12 @@ void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_size, char* o
   StoreBigEndian(output, header.call_id);
 }
 
+std::string EncodeFrame(const FrameHeader& header, std::string_view payload) {
+  std::string frame(kFrameHeaderSize, '\0');
+  EncodeFrameHeader(header, payload.size(), frame.data());
+  return frame.append(payload);
+}
+
 Status FrameDecoder::Decode(std::string_view bytes, Visitor visitor) {
   while (true) {
     const Result<size_t> frame_size = GetFrameSize(partial_frame_.empty() ? bytes : partial_frame_);

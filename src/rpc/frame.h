@@ -28,6 +28,7 @@ struct FrameHeader {
 
 // Writes kFrameHeaderSize bytes to `output`.
 void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_size, char* output);
+std::string EncodeFrame(const FrameHeader& header, std::string_view payload);
 
 // Splits a byte stream into frames. Copies only a frame that spans several calls of Decode.
 class FrameDecoder {

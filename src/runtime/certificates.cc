@@ -192,11 +192,12 @@ Result<OpenSslPointer<SSL_CTX>> CreateTlsContext(const CredentialPaths& paths) {
 
   OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
-  const bool is_configured =
-      context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
-      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") &&
-      SSL_CTX_set_num_tickets(context, 0) && X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority->get()) &&
-      SSL_CTX_use_certificate(context, own->certificate.get()) && SSL_CTX_use_PrivateKey(context, own->key.get());
+  const bool is_configured = context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
+                             SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384") &&
+                             SSL_CTX_set1_groups_list(context, "X25519") && SSL_CTX_set_num_tickets(context, 0) &&
+                             X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority->get()) &&
+                             SSL_CTX_use_certificate(context, own->certificate.get()) &&
+                             SSL_CTX_use_PrivateKey(context, own->key.get());
   if (!is_configured) return TakeOpenSslError(pb::INVALID_ARGUMENT, "cannot use " + paths.certificate.native());
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);

@@ -9,12 +9,6 @@ namespace {
 
 using testing::HasSubstr;
 
-std::string EncodeFrame(const FrameHeader& header, const std::string& payload) {
-  std::string frame(kFrameHeaderSize, '\0');
-  EncodeFrameHeader(header, payload.size(), frame.data());
-  return frame + payload;
-}
-
 // Its peers skip the checks that a correct process applies to its own credentials, so the server's checks decide.
 class HandshakeTest : public testing::Test {
  protected:

@@ -1,0 +1,88 @@
+#include "cluster/config_file.h"
+
+#include <gmock/gmock.h>
+#include <boost/algorithm/string/replace.hpp>
+
+#include "support/temporary_directory.h"
+
+namespace firn {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view kText = R"(cluster_id = "lab"
+lease_duration = "1.5s"
+
+[[nodes]]
+id = 1
+name = "meta-1"
+role = "meta"
+address = "[::1]:7001"
+
+[[nodes]]
+id = 2
+name = "archive-1"
+role = "Archive"
+address = "tape.example:7002"
+)";
+
+std::string GetErrorWith(std::string_view original, std::string_view replacement) {
+  return ParseConfig(boost::replace_first_copy(std::string(kText), original, replacement), "file").status().message();
+}
+
+std::string GetErrorWithLine(std::string_view line) { return GetErrorWith("lease_duration = \"1.5s\"", line); }
+
+TEST(ConfigFileTest, AbsentKeysKeepTheirDefaults) {
+  const ClusterConfig config = *ParseConfig(kText, "file");
+  EXPECT_EQ(config.lease_duration, 1500ms);
+  EXPECT_EQ(config.purge_delay, ClusterConfig().purge_delay);
+  EXPECT_EQ(config.nodes.at(1).role, kArchiveRole);
+}
+
+TEST(ConfigFileTest, AcceptsCrlfAndAByteOrderMark) {
+  const std::string text = "\xef\xbb\xbf" + boost::replace_all_copy(std::string(kText), "\n", "\r\n");
+  EXPECT_EQ(FormatConfig(*ParseConfig(text, "file")), FormatConfig(*ParseConfig(kText, "file")));
+}
+
+TEST(ConfigFileTest, LoadsWhatItSaved) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.GetPath() / "cluster.toml";
+  EXPECT_THAT(LoadConfig(path).status().message(), HasSubstr(path.native()));
+  ClusterConfig config = *ParseConfig(kText, "file");
+  config.restore_on_open = true;
+  config.archive_bandwidth = 1025;
+  ASSERT_TRUE(SaveConfig(config, path).ok());
+  const std::string saved_text = FormatConfig(config);
+  config.shard_count = 0;
+  EXPECT_FALSE(SaveConfig(config, path).ok());
+  const ClusterConfig loaded = *LoadConfig(path);
+  EXPECT_EQ(FormatConfig(loaded), saved_text);
+  EXPECT_TRUE(loaded.restore_on_open);
+  EXPECT_EQ(loaded.archive_bandwidth, 1025);
+}
+
+TEST(ConfigFileTest, ErrorNamesTheKeyAndValue) {
+  EXPECT_EQ(GetErrorWithLine("shards = 4"), "file: line 2: shards = 4: unknown key");
+  for (const std::string line :
+       {"shard_count = 0", "shard_count = -1", "shard_count = 65536", "shard_count = 4294967297", "shard_count = \"4\"",
+        "restore_on_open = 1", "purge_delay = 5", "purge_delay = \"soon\"", "lease_duration = \"0s\"",
+        "archive_bandwidth = \"0B\"", "archive_drive_count = 0", "format_version = 2"}) {
+    EXPECT_THAT(GetErrorWithLine(line), HasSubstr(line + ": "));
+  }
+  EXPECT_THAT(GetErrorWithLine("shard_count 4"), HasSubstr("file: line 2: "));
+}
+
+TEST(ConfigFileTest, ChecksTheNodes) {
+  EXPECT_THAT(GetErrorWith("id = 2", "id = 1"), HasSubstr("nodes.id = 1: must be unique"));
+  EXPECT_THAT(GetErrorWith("id = 2", "port = 2"), HasSubstr("port = 2: unknown key"));
+  EXPECT_THAT(GetErrorWith("role = \"Archive\"", ""), HasSubstr("line 10: [[nodes]] lacks the key role"));
+  EXPECT_THAT(GetErrorWith("Archive", "client"), HasSubstr("clients are not listed"));
+  EXPECT_THAT(GetErrorWith("archive-1", "../x"), HasSubstr("nodes.name = \"../x\""));
+  EXPECT_THAT(GetErrorWith("\"meta\"", "\"data\""), HasSubstr("at least one needs role = \"meta\""));
+  for (const std::string address : {"host", "host:", ":1", "host:0", "host:65536", "host:1x", "::1:80"}) {
+    EXPECT_THAT(GetErrorWith("[::1]:7001", address), HasSubstr("nodes.address = \"" + address));
+  }
+}
+
+}  // namespace
+}  // namespace firn
