@@ -1,0 +1,46 @@
+#include "client/chunk_store.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace firn {
+namespace {
+
+constexpr Duration kCapacityCheckInterval = 2s;
+constexpr Duration kErrorBackoff = 100ms;
+
+}  // namespace
+
+Task<Result<ChunkId>> ChunkStore::Store(Fid fid, const std::string& data) {
+  const uint64_t ticket = bytes_in_flight_.Charge(data.size());
+  const absl::Cleanup release = [this, size = data.size()] { bytes_in_flight_.Release(size); };
+  co_await bytes_in_flight_.WaitForRoom(ticket, kNoDeadline);
+  const Session& session = sessions_.GetSession(fid);
+  if (session.GetWriteEpoch() == 0) FIRN_CO_RETURN_IF_ERROR(co_await RefreshEpoch(fid));
+  while (true) {
+    const ChunkId id{.fid = fid, .epoch = session.GetWriteEpoch(), .nonce = GetRandom()};
+    const Status status = co_await chunks_.WriteChunk(id, data, GetNow() + kRequestTimeout);
+    has_failed_for_space_ = status.code() == pb::NO_SPACE;
+    if (status.ok()) co_return id;
+    if (status.code() != pb::UNAVAILABLE && status.code() != pb::TIMED_OUT) co_return status;
+    co_await Sleep(kErrorBackoff);
+  }
+}
+
+Task<Status> ChunkStore::RefreshEpoch(Fid fid) {
+  co_return (co_await reader_.FetchInode(fid, pb::LEASE_NONE, std::nullopt, kNoDeadline)).status();
+}
+
+bool ChunkStore::IsNearlyFull() {
+  if (GetNow() >= next_check_time_) {
+    next_check_time_ = GetNow() + kCapacityCheckInterval;
+    tasks_.Spawn(CheckCapacity());
+  }
+  return has_little_space_ || has_failed_for_space_;
+}
+
+Task<> ChunkStore::CheckCapacity() {
+  const auto capacity = co_await chunks_.GetCapacity(next_check_time_);
+  if (capacity.ok()) has_little_space_ = capacity->available_bytes < std::min(write_buffer_size_, capacity->total_bytes / 8);
+}
+
+}  // namespace firn

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/byte_budget.h"
+#include "client/namespace_reader.h"
+#include "data/chunk_client.h"
+
+namespace firn {
+
+// Stores new chunks under current epochs, and tracks whether the data nodes are running out of space.
+class ChunkStore {
+ public:
+  ChunkStore(ChunkClient& chunks, SessionPool& sessions, NamespaceReader& reader, uint64_t write_buffer_size)
+      : chunks_(chunks), sessions_(sessions), reader_(reader), write_buffer_size_(write_buffer_size) {}
+
+  // Retries until the chunk is durable or has failed for good, as with NO_SPACE.
+  Task<Result<ChunkId>> Store(Fid fid, const std::string& data);
+
+  // After EPOCH_FENCED: makes later calls of Store use an epoch that is not fenced.
+  Task<Status> RefreshEpoch(Fid fid);
+
+  // True if buffered data might not fit. Starts a check of the capacity if the last one is old.
+  bool IsNearlyFull();
+
+ private:
+  static constexpr uint64_t kMaxBytesInFlight = 16 * kMaxChunkSize;
+
+  Task<> CheckCapacity();
+
+  ChunkClient& chunks_;
+  SessionPool& sessions_;
+  NamespaceReader& reader_;
+  const uint64_t write_buffer_size_;
+  ByteBudget bytes_in_flight_{kMaxBytesInFlight};
+  bool has_little_space_ = false;
+  bool has_failed_for_space_ = false;
+  TimePoint next_check_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

@@ -1,0 +1,250 @@
+#include "client/client.h"
+
+#include <sys/stat.h>
+
+#include <absl/strings/str_split.h>
+
+#include "client/open_files.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kShutdownFlushTimeout = 5s;
+
+// statfs is frequent (find, rm, MPI-IO), and asks every data node and shard.
+constexpr Duration kStatisticsLifetime = 1s;
+constexpr Duration kInodeCountTimeout = 500ms;
+
+TimePoint GetDeadline(const Caller& caller) { return GetNow() + caller.timeout; }
+
+pb::Create MakeCreate(Fid parent, std::string_view name, uint32_t mode) {
+  pb::Create create;
+  create.set_parent(parent);
+  create.set_name(name.data(), name.size());
+  create.set_mode(mode);
+  return create;
+}
+
+}  // namespace
+
+struct Client::Parts {
+  Parts(Network& network, const ClusterConfig& cluster_config, ClientOptions client_options)
+      : config(cluster_config),
+        options(std::move(client_options)),
+        router(network, config),
+        chunks(ChunkClient::Create(network, config)) {}
+
+  Task<Result<InodeInfo>> AddUncommittedWrites(Task<Result<InodeInfo>> read) {
+    Result<InodeInfo> inode = co_await read;
+    if (inode.ok()) files.ApplyUncommittedWrites(inode->attributes);
+    co_return inode;
+  }
+
+  Task<Result<pb::Attributes>> CreateInode(const Caller& caller, pb::Create create) {
+    Result<pb::MutateResponse> response = co_await writer.Create(caller, std::move(create), GetDeadline(caller));
+    FIRN_CO_RETURN_IF_ERROR(response);
+    co_return std::move(*response->mutable_attributes());
+  }
+
+  const ClusterConfig config;
+  const ClientOptions options;
+  ShardRouter router;
+  const std::unique_ptr<ChunkClient> chunks;
+  SessionPool sessions{router, config, options};
+  DirectoryPlacement placement{config.shard_count};
+  NamespaceReader reader{sessions, placement};
+  NamespaceWriter writer{sessions, reader, placement};
+  ActionWaiter actions{router};
+  FileContext file_context{config, options, sessions, reader, *chunks, actions};
+  OpenFiles files{file_context, writer};
+
+  FileSystemStatistics statistics;
+  TimePoint statistics_expiry;
+};
+
+Client::Client(Network& network, const ClusterConfig& config, ClientOptions options)
+    : parts_(std::make_unique<Parts>(network, config, std::move(options))) {}
+
+Client::~Client() = default;
+
+Task<> Client::Shutdown() {
+  co_await parts_->files.FlushAllFiles(GetNow() + kShutdownFlushTimeout);
+  co_await parts_->sessions.CloseSessions();
+}
+
+Task<Result<InodeInfo>> Client::Lookup(const Caller& caller, Fid parent, std::string_view name) {
+  return parts_->AddUncommittedWrites(parts_->reader.Lookup(caller, parent, name, kAttributeLeases, GetDeadline(caller)));
+}
+
+Task<Result<InodeInfo>> Client::LookupForTraversal(const Caller& caller, Fid parent, std::string_view name) {
+  return parts_->AddUncommittedWrites(parts_->reader.Lookup(caller, parent, name, pb::LEASE_PERM, GetDeadline(caller)));
+}
+
+std::optional<InodeInfo> Client::FindCachedEntry(const Caller& caller, Fid parent, std::string_view name) {
+  std::optional<InodeInfo> inode = parts_->reader.FindCachedEntry(caller, parent, name);
+  if (inode) parts_->files.ApplyUncommittedWrites(inode->attributes);
+  return inode;
+}
+
+Task<Result<InodeInfo>> Client::LookupPath(const Caller& caller, std::string_view path, Fid start) {
+  const TimePoint deadline = GetDeadline(caller);
+  const std::vector<std::string> names = absl::StrSplit(std::string(path), '/', absl::SkipEmpty());
+  if (names.empty()) co_return co_await GetAttributes(caller, start);
+  for (size_t index = 0; index + 1 < names.size(); ++index) {
+    const auto directory = co_await parts_->reader.Lookup(caller, start, names[index], pb::LEASE_PERM, deadline);
+    FIRN_CO_RETURN_IF_ERROR(directory);
+    start = directory->attributes.fid();
+  }
+  co_return co_await parts_->AddUncommittedWrites(
+      parts_->reader.Lookup(caller, start, names.back(), kAttributeLeases, deadline));
+}
+
+Task<Result<InodeInfo>> Client::GetAttributes(const Caller& caller, Fid fid) {
+  return parts_->AddUncommittedWrites(parts_->reader.GetInode(fid, kAttributeLeases, GetDeadline(caller)));
+}
+
+Task<Status> Client::CheckAccess(const Caller& caller, Fid fid, uint32_t access_bits) {
+  const Result<InodeInfo> inode = co_await parts_->reader.GetInode(fid, pb::LEASE_PERM, GetDeadline(caller));
+  FIRN_CO_RETURN_IF_ERROR(inode);
+  co_return caller.HasAccess(inode->attributes, access_bits) ? pb::OK : pb::ACCESS_DENIED;
+}
+
+Task<Result<std::string>> Client::ReadSymlink(const Caller& caller, Fid fid) {
+  return parts_->reader.ReadSymlink(fid, GetDeadline(caller));
+}
+
+Task<Result<DirectoryPage>> Client::ReadDirectory(const Caller& caller, Fid fid, std::string_view after_name,
+                                                  Listing listing, uint32_t limit) {
+  auto page = co_await parts_->reader.ReadDirectory(caller, fid, after_name, listing, limit, GetDeadline(caller));
+  FIRN_CO_RETURN_IF_ERROR(page);
+  for (DirectoryPage::Entry& entry : page->entries) parts_->files.ApplyUncommittedWrites(entry.attributes);
+  co_return page;
+}
+
+Task<Result<FileSystemStatistics>> Client::GetStatistics() {
+  if (GetNow() < parts_->statistics_expiry) co_return parts_->statistics;
+  const auto capacity = co_await parts_->chunks->GetCapacity(GetNow() + kRequestTimeout);
+  FIRN_CO_RETURN_IF_ERROR(capacity);
+  FileSystemStatistics statistics{capacity->total_bytes, capacity->available_bytes};
+
+  const pb::Empty request;
+  std::vector<Task<Result<pb::ShardStatus>>> calls;
+  for (ShardId shard = kFirstShard; parts_->router.HasShard(shard); ++shard) {
+    calls.push_back(parts_->router.Call(shard, methods::kGetShardStatus, request, GetNow() + kInodeCountTimeout));
+  }
+  for (const Result<pb::ShardStatus>& status : co_await WhenAll(std::move(calls))) {
+    if (status.ok()) statistics.inode_count += status->counters().files() + status->counters().directories();
+  }
+  parts_->statistics_expiry = GetNow() + kStatisticsLifetime;
+  co_return parts_->statistics = statistics;
+}
+
+Task<Result<pb::Attributes>> Client::CreateNode(const Caller& caller, Fid parent, std::string_view name, uint32_t mode,
+                                                uint64_t device) {
+  pb::Create create = MakeCreate(parent, name, (mode & S_IFMT) == 0 ? mode | S_IFREG : mode);
+  create.set_device(device);
+  return parts_->CreateInode(caller, std::move(create));
+}
+
+Task<Result<pb::Attributes>> Client::CreateDirectory(const Caller& caller, Fid parent, std::string_view name,
+                                                     uint32_t mode, ShardId shard) {
+  pb::Create create = MakeCreate(parent, name, S_IFDIR | (mode & ALLPERMS));
+  create.set_directory_shard(shard);
+  return parts_->CreateInode(caller, std::move(create));
+}
+
+Task<Result<pb::Attributes>> Client::CreateSymlink(const Caller& caller, Fid parent, std::string_view name,
+                                                   std::string_view target) {
+  pb::Create create = MakeCreate(parent, name, S_IFLNK | ACCESSPERMS);
+  create.set_symlink_target(target.data(), target.size());
+  return parts_->CreateInode(caller, std::move(create));
+}
+
+Task<Result<pb::Attributes>> Client::Link(const Caller& caller, Fid fid, Fid parent, std::string_view name) {
+  Result<pb::Attributes> attributes = co_await parts_->writer.Link(caller, fid, parent, name, GetDeadline(caller));
+  if (attributes.ok()) parts_->files.ApplyUncommittedWrites(*attributes);
+  co_return attributes;
+}
+
+Task<Status> Client::Unlink(const Caller& caller, Fid parent, std::string_view name) {
+  return parts_->writer.Remove(caller, parent, name, /*is_directory=*/false, GetDeadline(caller));
+}
+
+Task<Status> Client::RemoveDirectory(const Caller& caller, Fid parent, std::string_view name) {
+  return parts_->writer.Remove(caller, parent, name, /*is_directory=*/true, GetDeadline(caller));
+}
+
+Task<Status> Client::Rename(const Caller& caller, Fid source_parent, std::string_view source_name, Fid target_parent,
+                            std::string_view target_name, bool no_replace) {
+  pb::Rename rename;
+  rename.set_source_parent(source_parent);
+  rename.mutable_source()->set_name(source_name.data(), source_name.size());
+  rename.set_target_parent(target_parent);
+  rename.mutable_target()->set_name(target_name.data(), target_name.size());
+  rename.set_no_replace(no_replace);
+  return parts_->writer.Rename(caller, std::move(rename), GetDeadline(caller));
+}
+
+Task<Result<pb::Attributes>> Client::SetAttributes(const Caller& caller, pb::SetAttributes change) {
+  const TimePoint deadline = GetDeadline(caller);
+  if (const Status flushed = co_await parts_->files.FlushFile(change.fid(), deadline); !flushed.ok()) {
+    co_return Status(pb::UNAVAILABLE, flushed.message());
+  }
+  caller.GetCredentials();
+  pb::Mutation mutation;
+  *mutation.mutable_set_attributes() = std::move(change);
+  Result<pb::MutateResponse> response = co_await parts_->sessions.Mutate(caller, std::move(mutation), deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  parts_->files.ApplyUncommittedWrites(*response->mutable_attributes());
+  co_return std::move(*response->mutable_attributes());
+}
+
+Task<std::vector<Status>> Client::RemoveBatch(const Caller& caller, Fid parent,
+                                              std::vector<pb::DirectoryEntry> entries) {
+  return parts_->writer.RemoveBatch(caller, parent, std::move(entries));
+}
+
+Task<Result<OpenedFile>> Client::CreateFile(const Caller& caller, Fid parent, std::string_view name, uint32_t mode) {
+  return parts_->files.Create(caller, MakeCreate(parent, name, S_IFREG | (mode & ALLPERMS)), GetDeadline(caller));
+}
+
+Task<Result<OpenedFile>> Client::Open(const Caller& caller, Fid fid, uint32_t access_bits) {
+  return parts_->files.Open(caller, fid, access_bits, GetDeadline(caller));
+}
+
+Task<Result<std::string>> Client::Read(FileHandle handle, uint64_t offset, uint64_t length, RestoreMode restore_mode) {
+  return parts_->files.Read(handle, offset, length, restore_mode);
+}
+
+Task<Status> Client::WaitUntilResident(FileHandle handle) { return parts_->files.WaitUntilResident(handle); }
+
+Task<Status> Client::Write(FileHandle handle, uint64_t offset, std::string_view data) {
+  return parts_->files.Write(handle, offset, data, /*is_incomplete=*/false);
+}
+
+Task<Status> Client::Append(FileHandle handle, std::string_view data, bool is_incomplete) {
+  return parts_->files.Write(handle, std::nullopt, data, is_incomplete);
+}
+
+Task<Status> Client::Flush(FileHandle handle) { return parts_->files.Flush(handle); }
+
+Task<Status> Client::Close(FileHandle handle) { return parts_->files.Close(handle); }
+
+Task<std::vector<pb::ItemResult>> Client::RequestHsm(const Caller& caller, pb::HsmVerb verb,
+                                                     std::vector<pb::HsmFile> files) {
+  if (verb == pb::HSM_ARCHIVE) {
+    // If a flush is late, the file merely becomes dirty after its archive.
+    const TimePoint deadline = GetDeadline(caller);
+    for (const pb::HsmFile& file : files) std::ignore = co_await parts_->files.FlushFile(file.fid(), deadline);
+  }
+  co_return co_await parts_->writer.RequestHsm(caller, verb, std::move(files));
+}
+
+Task<Status> Client::WaitForAction(Fid fid, uint64_t action_id) {
+  if (action_id == 0) co_return Status();
+  co_return co_await parts_->actions.Wait(fid, action_id, kNoDeadline);
+}
+
+ShardRouter& Client::GetRouter() { return parts_->router; }
+
+}  // namespace firn

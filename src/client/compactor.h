@@ -1,0 +1,40 @@
+#pragma once
+
+#include <span>
+
+#include <absl/container/btree_map.h>
+
+#include "client/chunk_store.h"
+
+namespace firn {
+
+// Rewrites the badly fragmented parts of layouts in the background, one file at a time. It holds no handle and gives
+// way to any other change of the layout, so it never delays or fails another call.
+class Compactor {
+ public:
+  // A kMaxChunkSize range of a file is rewritten once it has this many extents.
+  static constexpr size_t kMinExtentCount = 64;
+
+  Compactor(ChunkClient& chunks, ChunkStore& store, SessionPool& sessions, NamespaceReader& reader)
+      : chunks_(chunks), store_(store), sessions_(sessions), reader_(reader) {}
+
+  // Whether `extent` counts toward the fragmentation of its file.
+  static bool IsFragment(const pb::Extent& extent) { return extent.length() < kMaxChunkSize / kMinExtentCount; }
+
+  void Schedule(Fid fid, const pb::Credentials& writer);
+
+ private:
+  Task<> Run();
+  Task<Status> CompactFile(Fid fid, const Caller& caller);
+  // Copies the data of `extents` into one chunk, and adds the extents that replace them to `commit`.
+  Task<Status> Rewrite(std::span<const pb::Extent> extents, pb::CommitWrite& commit);
+
+  ChunkClient& chunks_;
+  ChunkStore& store_;
+  SessionPool& sessions_;
+  NamespaceReader& reader_;
+  absl::btree_map<Fid, pb::Credentials> queue_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "client/action_waiter.h"
+#include "client/byte_budget.h"
+#include "client/chunk_store.h"
+#include "client/compactor.h"
+
+namespace firn {
+
+// How long a read of resident data or a flush keeps trying. It covers two failovers in a row.
+inline constexpr Duration kFileIoTimeout = 2 * kRequestTimeout;
+
+// What the open files of one client share.
+struct FileContext {
+  const ClusterConfig& config;
+  const ClientOptions& options;
+  SessionPool& sessions;
+  NamespaceReader& reader;
+  ChunkClient& chunks;
+  ActionWaiter& actions;
+
+  ByteBudget write_budget{options.write_buffer_size};
+  ByteBudget read_ahead_budget{options.read_ahead_size};
+  ChunkStore store{chunks, sessions, reader, options.write_buffer_size};
+  Compactor compactor{chunks, store, sessions, reader};
+};
+
+}  // namespace firn

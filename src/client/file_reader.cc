@@ -1,0 +1,157 @@
+#include "client/file_reader.h"
+
+#include <spdlog/spdlog.h>
+
+namespace firn {
+namespace {
+
+constexpr Duration kErrorBackoff = 100ms;
+
+// How long a read waits for repair, or for the shard to fall back to the archive copy, after a chunk was lost.
+constexpr Duration kDamageTimeout = 8s;
+
+bool IsTransient(ErrorCode code) { return code == pb::UNAVAILABLE || code == pb::TIMED_OUT; }
+
+}  // namespace
+
+TimePoint RestoreRequester::GetDeadline() const {
+  const Duration timeout = context_.config.restore_timeout;
+  return timeout == 0s ? kNoDeadline : GetNow() + timeout;
+}
+
+Task<Result<uint64_t>> RestoreRequester::SendRequest(Fid fid, const pb::Credentials& reader, TimePoint deadline) {
+  pb::Mutation mutation;
+  pb::Hsm& hsm = *mutation.mutable_hsm();
+  hsm.set_verb(pb::HSM_RESTORE);
+  hsm.set_has_blocked_reader(true);
+  hsm.add_files()->set_fid(fid);
+  const auto response = co_await context_.sessions.Mutate(Caller(reader), std::move(mutation), deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  if (response->items_size() != 1) co_return Status(pb::IO_ERROR, "the response to a restore request has no result");
+  if (response->items(0).error() != pb::OK) co_return response->items(0).error();
+  co_return response->items(0).action_id();
+}
+
+Task<Status> RestoreRequester::Restore(Fid fid, const pb::Credentials& reader, TimePoint deadline) {
+  while (GetNow() < deadline) {
+    const Result<uint64_t> action_id = co_await SendRequest(fid, reader, deadline);
+    if (action_id.ok()) co_return *action_id == 0 ? Status() : co_await context_.actions.Wait(fid, *action_id, deadline);
+    if (!IsTransient(action_id.code())) co_return action_id.status();
+    co_await Sleep(kErrorBackoff);
+  }
+  co_return pb::TIMED_OUT;
+}
+
+void RestoreRequester::StartRestore(Fid fid, const pb::Credentials& reader) {
+  if (requested_fids_.insert(fid).second) tasks_.Spawn(SendBackgroundRequest(fid, reader));
+}
+
+Task<> RestoreRequester::SendBackgroundRequest(Fid fid, pb::Credentials reader) {
+  const Result<uint64_t> action_id = co_await SendRequest(fid, reader, GetNow() + kRequestTimeout);
+  if (!action_id.ok()) spdlog::warn("restore of FID {:#x} was not started: {}", fid, action_id.status().ToString());
+  requested_fids_.erase(fid);
+}
+
+Task<Result<std::string>> FileReader::Read(uint64_t offset, uint64_t length, RestoreMode restore_mode) {
+  std::string data;
+  if (offset >= kMaxFileSize) co_return data;
+  length = std::min(length, kMaxFileSize - offset);
+  Progress progress;
+  if (writer_.HasUncommittedData(offset, length)) {
+    const uint64_t error_count = writer_.GetErrorCount();
+    FIRN_CO_RETURN_IF_ERROR(co_await writer_.Flush(progress.io_deadline, /*may_split_append=*/false));
+    FIRN_CO_RETURN_IF_ERROR(writer_.GetErrorSince(error_count));
+  }
+  while (data.size() < length) {
+    Result<std::string> part = co_await ReadWindow(offset + data.size(), offset + length, restore_mode, progress);
+    FIRN_CO_RETURN_IF_ERROR(part);
+    if (part->empty()) break;
+    data = data.empty() ? std::move(*part) : std::move(data) + *part;
+  }
+  co_return data;
+}
+
+Task<Result<std::string>> FileReader::ReadWindow(uint64_t offset, uint64_t end, RestoreMode restore_mode,
+                                                 Progress& progress) {
+  while (true) {
+    const uint64_t uncommitted_end = writer_.GetUncommittedEnd();
+    const auto fetched = co_await GetLayout(offset, progress);
+    FIRN_CO_RETURN_IF_ERROR(fetched);
+    const LayoutWindow& window = **fetched;
+    const uint64_t window_end = std::min({end, window.layout.end(), std::max(window.size, uncommitted_end)});
+    if (window_end <= offset) co_return std::string();
+
+    if (FindReleasedOffset(window.layout, offset, window_end) == window_end) {
+      Result<std::string> data = co_await read_ahead_.Read(window, offset, window_end, progress.io_deadline);
+      if (data.ok()) co_return data;
+      FIRN_CO_RETURN_IF_ERROR(co_await HandleChunkError(data.status(), progress));
+    } else if (restore_mode == RestoreMode::kWait) {
+      FIRN_CO_RETURN_IF_ERROR(co_await WaitForRestore(progress));
+    } else {
+      restores_.StartRestore(fid_, credentials_);
+      co_return pb::NOT_RESIDENT;
+    }
+    context_.sessions.GetCache(fid_).EraseLayout(fid_);
+  }
+}
+
+Task<Status> FileReader::WaitUntilResident() {
+  Progress progress;
+  for (uint64_t offset = 0;;) {
+    const auto window = co_await GetLayout(offset, progress);
+    FIRN_CO_RETURN_IF_ERROR(window);
+    const pb::Layout& layout = (*window)->layout;
+    if (FindReleasedOffset(layout, offset, layout.end()) != layout.end()) {
+      FIRN_CO_RETURN_IF_ERROR(co_await WaitForRestore(progress));
+      context_.sessions.GetCache(fid_).EraseLayout(fid_);
+    } else if (layout.end() < layout.released_length()) {
+      offset = layout.end();
+    } else {
+      co_return Status();
+    }
+  }
+}
+
+Task<Result<std::shared_ptr<const LayoutWindow>>> FileReader::GetLayout(uint64_t offset, Progress& progress) {
+  // A call that waits for a restore also waits out an outage.
+  const TimePoint deadline = std::max(progress.io_deadline, progress.restore_deadline.value_or(TimePoint()));
+  while (true) {
+    auto window = co_await context_.reader.GetLayout(fid_, offset, deadline);
+    if (window.ok() && progress.restore_deadline) progress.io_deadline = GetNow() + kFileIoTimeout;
+    if (!IsTransient(window.code()) || GetNow() >= deadline) co_return window;
+    co_await Sleep(kErrorBackoff);
+  }
+}
+
+Task<Status> FileReader::WaitForRestore(Progress& progress) {
+  // A failed restore counts only if the data is still released: a truncate may have made it unnecessary.
+  FIRN_CO_RETURN_IF_ERROR(progress.restore_error);
+  if (!progress.restore_deadline) progress.restore_deadline = restores_.GetDeadline();
+  const Status outcome = co_await restores_.Restore(fid_, credentials_, *progress.restore_deadline);
+  progress.io_deadline = GetNow() + kFileIoTimeout;
+  progress.damage_deadline.reset();
+  if (outcome.code() == pb::TIMED_OUT && GetNow() >= *progress.restore_deadline) co_return outcome;
+  if (outcome.ok() || outcome.code() == pb::STALE || outcome.code() == pb::CANCELED) {
+    progress.restore_error = outcome;
+  } else {
+    progress.restore_error = Status(pb::IO_ERROR, "the restore failed: " + outcome.ToString());
+  }
+  co_return Status();
+}
+
+Task<Status> FileReader::HandleChunkError(Status error, Progress& progress) {
+  if (IsTransient(error.code())) {
+    const TimePoint deadline = std::max(progress.io_deadline, progress.restore_deadline.value_or(TimePoint()));
+    if (GetNow() >= deadline) co_return error;
+  } else if (!progress.damage_deadline) {
+    // The usual cause is a layout that has just changed, so the first retry is immediate.
+    progress.damage_deadline = GetNow() + kDamageTimeout;
+    co_return Status();
+  } else if (GetNow() >= std::min(*progress.damage_deadline, progress.io_deadline)) {
+    co_return Status(pb::IO_ERROR, "no replica of a chunk is intact: " + error.ToString());
+  }
+  co_await Sleep(kErrorBackoff);
+  co_return Status();
+}
+
+}  // namespace firn

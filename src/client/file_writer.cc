@@ -1,0 +1,214 @@
+#include "client/file_writer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace firn {
+namespace {
+
+constexpr uint64_t kBatchSize = 4 * kMaxChunkSize;
+constexpr Duration kCommitDelay = 2s;
+
+// A series of incomplete appends stays in one batch up to this size.
+constexpr uint64_t kMaxAtomicAppendSize = 256 * kMiB;
+
+// A write adds two ranges at most for each chunk that it touches.
+constexpr size_t kMaxRangesPerBatch = kMaxBatchSize - 2 * kMaxAtomicAppendSize / kMaxChunkSize;
+
+}  // namespace
+
+FileWriter::~FileWriter() {
+  tasks_.CancelAll();
+  while (!batches_.empty()) PopBatch();
+}
+
+void FileWriter::ObserveLayout(const pb::Layout& layout) {
+  if (fragment_count_ == 0) fragment_count_ = std::ranges::count_if(layout.extents(), Compactor::IsFragment);
+}
+
+Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint64_t> offset, std::string_view data,
+                               bool is_incomplete) {
+  const uint64_t start = offset.value_or(std::max(known_size_, GetUncommittedEnd()));
+  if (start > kMaxFileSize || data.size() > kMaxFileSize - start) co_return pb::FILE_TOO_LARGE;
+  if (data.size() > kMaxAtomicAppendSize) {
+    co_return Status(pb::INVALID_ARGUMENT, fmt::format("write size {} exceeds {}", data.size(), kMaxAtomicAppendSize));
+  }
+  if (data.empty()) co_return Status();
+  uncommitted_end_ = std::max(GetUncommittedEnd(), start + data.size());
+  last_write_time_ = GetWallTime();
+  writer_ = writer;
+
+  const uint64_t file_ticket = file_budget_.Charge(data.size());
+  const uint64_t client_ticket = context_.write_budget.Charge(data.size());
+  Batch& batch = GetOpenBatch(!offset);
+  AddData(batch, offset.value_or(batch.byte_count), data);
+  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(CommitBatches());
+
+  has_incomplete_append_ = is_incomplete && batch.byte_count < kMaxAtomicAppendSize;
+  if (has_incomplete_append_) {
+    batch.seal_time = std::max(batch.seal_time, GetNow() + kCommitDelay / 2);
+    co_return Status();
+  }
+  const bool has_room = file_budget_.HasRoom(file_ticket) && context_.write_budget.HasRoom(client_ticket);
+  if (!has_room || batch.byte_count >= kBatchSize || batch.range_count >= kMaxRangesPerBatch) SealBatch();
+  if (has_room) co_return Status();
+  const TimePoint deadline = GetNow() + kRequestTimeout;
+  if (co_await file_budget_.WaitForRoom(file_ticket, deadline) &&
+      co_await context_.write_budget.WaitForRoom(client_ticket, deadline)) {
+    co_return Status();
+  }
+  co_return Status(pb::TIMED_OUT, "the write buffer is full, and the cluster accepts no data");
+}
+
+Task<Status> FileWriter::Flush(TimePoint deadline, bool may_split_append) {
+  if (IsClean()) co_return Status();
+  if (may_split_append || !has_incomplete_append_) SealBatch();
+  const uint64_t sequence = batches_.back().sequence;
+  while (!IsClean() && batches_.front().sequence <= sequence) {
+    if (!co_await committed_.Wait(deadline)) co_return Status(pb::TIMED_OUT, "buffered writes are not committed yet");
+  }
+  co_return Status();
+}
+
+bool FileWriter::HasUncommittedData(uint64_t offset, uint64_t length) const {
+  const auto is_overlapping = [&](const Range& range) {
+    return range.offset < offset + length && offset < range.offset + range.length;
+  };
+  return std::ranges::any_of(batches_, [&](const Batch& batch) {
+    return batch.is_append || std::ranges::any_of(batch.chunks, [&](const Chunk& chunk) {
+             return std::ranges::any_of(chunk.ranges, is_overlapping);
+           });
+  });
+}
+
+void FileWriter::ApplyUncommittedWrites(pb::Attributes& attributes) {
+  if (attributes.data_version() < last_commit_.data_version()) {  // A commit has overtaken the read.
+    attributes.set_size(last_commit_.size());
+    attributes.set_mtime(last_commit_.mtime());
+    attributes.set_data_version(last_commit_.data_version());
+  }
+  if (IsClean()) {
+    known_size_ = attributes.size();
+    return;
+  }
+  attributes.set_size(std::max(attributes.size(), uncommitted_end_));
+  attributes.set_mtime(last_write_time_);
+  attributes.set_ctime(std::max(attributes.ctime(), last_write_time_));
+  attributes.set_is_dirty(attributes.is_archived());
+}
+
+FileWriter::Batch& FileWriter::GetOpenBatch(bool is_append) {
+  if (!IsClean() && batches_.back().is_append != is_append) SealBatch();
+  if (IsClean() || batches_.back().is_sealed) {
+    Batch& batch = batches_.emplace_back();
+    batch.sequence = ++last_sequence_;
+    batch.is_append = is_append;
+    batch.seal_time = GetNow() + kCommitDelay;
+  }
+  return batches_.back();
+}
+
+void FileWriter::AddData(Batch& batch, uint64_t offset, std::string_view data) {
+  batch.byte_count += data.size();
+  while (!data.empty()) {
+    if (batch.chunks.empty() || batch.chunks.back().is_sealed) batch.chunks.emplace_back();
+    Chunk& chunk = batch.chunks.back();
+    const std::string_view part = data.substr(0, kMaxChunkSize - chunk.data.size());
+    if (chunk.data.size() + part.size() > kMaxChunkSize / 8) chunk.data.reserve(kMaxChunkSize);
+    chunk.data.append(part);
+    if (chunk.ranges.empty() || chunk.ranges.back().offset + chunk.ranges.back().length != offset) {
+      chunk.ranges.push_back({.offset = offset});
+      ++batch.range_count;
+    }
+    chunk.ranges.back().length += part.size();
+    offset += part.size();
+    data.remove_prefix(part.size());
+    if (chunk.data.size() == kMaxChunkSize) SealChunk(batch);
+  }
+}
+
+void FileWriter::SealChunk(Batch& batch) {
+  Chunk& chunk = batch.chunks.back();
+  if (!std::exchange(chunk.is_sealed, true)) batch.stores.Spawn(StoreChunk(chunk));
+}
+
+void FileWriter::SealBatch() {
+  has_incomplete_append_ = false;
+  if (std::exchange(batches_.back().is_sealed, true)) return;
+  SealChunk(batches_.back());
+  sealed_.NotifyAll();
+}
+
+void FileWriter::PopBatch() {
+  file_budget_.Release(batches_.front().byte_count);
+  context_.write_budget.Release(batches_.front().byte_count);
+  batches_.pop_front();
+  committed_.NotifyAll();
+}
+
+Task<> FileWriter::StoreChunk(Chunk& chunk) { chunk.id = co_await context_.store.Store(fid_, chunk.data); }
+
+Task<> FileWriter::CommitBatches() {
+  while (!IsClean()) {
+    Batch& batch = batches_.front();
+    while (!batch.is_sealed && GetNow() < batch.seal_time) co_await sealed_.Wait(batch.seal_time);
+    if (!batch.is_sealed) SealBatch();
+    Status status = co_await CommitBatch(batch);
+    PopBatch();
+    if (status.ok()) continue;
+    // Committing later batches would leave a gap that reads as zeros.
+    spdlog::warn("buffered writes to FID {:#x} were discarded: {}", fid_, status.ToString());
+    while (!IsClean()) PopBatch();
+    last_error_ = std::move(status);
+    ++error_count_;
+  }
+}
+
+Task<Status> FileWriter::CommitBatch(Batch& batch) {
+  while (true) {
+    co_await batch.stores.WaitUntilAtMost(0);
+    Result<pb::Mutation> mutation = BuildCommit(batch);
+    FIRN_CO_RETURN_IF_ERROR(mutation);
+    // Without a deadline the outcome is unknown only if the session expires.
+    const auto response = co_await context_.sessions.Mutate(Caller(writer_), std::move(*mutation), kNoDeadline);
+    if (response.ok()) {
+      RecordCommit(batch, response->attributes());
+      co_return Status();
+    }
+    // Repeating an append that may have been applied could add its data twice.
+    const bool can_repeat = response.code() == pb::EPOCH_FENCED || (response.code() == pb::TIMED_OUT && !batch.is_append);
+    if (!can_repeat) co_return response.status();
+    FIRN_CO_RETURN_IF_ERROR(co_await context_.store.RefreshEpoch(fid_));
+    for (Chunk& chunk : batch.chunks) batch.stores.Spawn(StoreChunk(chunk));
+  }
+}
+
+Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
+  pb::Mutation mutation;
+  pb::CommitWrite& commit = *mutation.mutable_commit_write();
+  commit.set_fid(fid_);
+  commit.set_is_append(batch.is_append);
+  for (const Chunk& chunk : batch.chunks) {
+    FIRN_RETURN_IF_ERROR(*chunk.id);
+    uint64_t chunk_offset = 0;
+    for (const Range& range : chunk.ranges) {
+      pb::Extent& extent = *commit.add_extents();
+      extent.set_offset(range.offset);
+      extent.set_length(range.length);
+      *extent.mutable_chunk() = (*chunk.id)->ToProto();
+      extent.set_chunk_offset(std::exchange(chunk_offset, chunk_offset + range.length));
+    }
+  }
+  return mutation;
+}
+
+void FileWriter::RecordCommit(const Batch& batch, const pb::Attributes& attributes) {
+  last_commit_ = attributes;
+  known_size_ = attributes.size();
+  const bool is_fragmented = batch.byte_count / batch.range_count < kMaxChunkSize / Compactor::kMinExtentCount;
+  if (is_fragmented) fragment_count_ += batch.range_count;
+  if (fragment_count_ < Compactor::kMinExtentCount) return;
+  fragment_count_ = 0;
+  context_.compactor.Schedule(fid_, writer_);
+}
+
+}  // namespace firn

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <list>
+#include <optional>
+
+#include "client/file_context.h"
+
+namespace firn {
+
+// The uncommitted writes of one client to one file. Writes are packed into chunks in arrival order, whatever their
+// offsets. Chunks are stored in parallel, and batches of them are committed in order. Data stays in memory until its
+// commit, because a fenced chunk must be stored again.
+class FileWriter {
+ public:
+  FileWriter(FileContext& context, Fid fid) : context_(context), fid_(fid) {}
+  ~FileWriter();
+
+  // Takes note of how fragmented the layout already is.
+  void ObserveLayout(const pb::Layout& layout);
+
+  // Appends if `offset` is unset. Copies `data` before it first suspends, then waits for buffer space. See
+  // Client::Append for `is_incomplete`.
+  Task<Status> Write(const pb::Credentials& writer, std::optional<uint64_t> offset, std::string_view data,
+                     bool is_incomplete);
+
+  // Waits until all earlier writes are committed or have failed; GetErrorSince tells which. Fails only with TIMED_OUT,
+  // and the commits then go on. Unless `may_split_append`, it first lets an incomplete append finish.
+  Task<Status> Flush(TimePoint deadline, bool may_split_append = true);
+
+  // A failure discards all uncommitted data. Each handle remembers the count up to which it has reported failures.
+  uint64_t GetErrorCount() const { return error_count_; }
+  Status GetErrorSince(uint64_t error_count) const { return error_count < error_count_ ? last_error_ : Status(); }
+
+  bool IsClean() const { return batches_.empty(); }
+  bool HasUncommittedData(uint64_t offset, uint64_t length) const;
+  // The size that the file has at least, once all writes are committed; 0 if there are none.
+  uint64_t GetUncommittedEnd() const { return IsClean() ? 0 : uncommitted_end_; }
+  void ApplyUncommittedWrites(pb::Attributes& attributes);
+
+ private:
+  struct Range {
+    uint64_t offset = 0;  // In an append batch, relative to the file's size at the commit.
+    uint64_t length = 0;
+  };
+  struct Chunk {
+    std::string data;
+    std::vector<Range> ranges;  // The destinations of consecutive parts of `data`.
+    std::optional<Result<ChunkId>> id;
+    bool is_sealed = false;
+  };
+  // The content of one CommitWrite.
+  struct Batch {
+    uint64_t sequence = 0;
+    bool is_append = false;
+    bool is_sealed = false;
+    uint64_t byte_count = 0;
+    size_t range_count = 0;
+    TimePoint seal_time;
+    std::list<Chunk> chunks;
+    TaskScope stores;
+  };
+
+  Batch& GetOpenBatch(bool is_append);
+  void AddData(Batch& batch, uint64_t offset, std::string_view data);
+  void SealChunk(Batch& batch);
+  void SealBatch();
+  void PopBatch();
+
+  Task<> CommitBatches();
+  Task<Status> CommitBatch(Batch& batch);
+  Task<> StoreChunk(Chunk& chunk);
+  Result<pb::Mutation> BuildCommit(const Batch& batch) const;
+  void RecordCommit(const Batch& batch, const pb::Attributes& attributes);
+
+  static constexpr uint64_t kMaxBufferedBytes = 64 * kMiB;
+
+  FileContext& context_;
+  const Fid fid_;
+  pb::Credentials writer_;
+  ByteBudget file_budget_{kMaxBufferedBytes};
+
+  std::list<Batch> batches_;  // Only the last may be open.
+  uint64_t last_sequence_ = 0;
+  bool has_incomplete_append_ = false;
+  uint64_t known_size_ = 0;
+  uint64_t uncommitted_end_ = 0;
+  WallTime last_write_time_ = 0;
+  pb::Attributes last_commit_;
+  size_t fragment_count_ = 0;
+
+  Status last_error_;
+  uint64_t error_count_ = 0;
+  Notifier sealed_;
+  Notifier committed_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

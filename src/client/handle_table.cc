@@ -1,0 +1,74 @@
+#include "client/handle_table.h"
+
+#include "common/limits.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kCloseBatchSize = 512;
+
+}  // namespace
+
+void HandleTable::Acquire(Fid fid) {
+  if (handles_[fid].reference_count++ == 0) closed_fids_.erase(fid);
+}
+
+void HandleTable::Release(Fid fid) {
+  Handle& handle = handles_.at(fid);
+  if (--handle.reference_count > 0) return;
+  if (handle.sequence == 0) {
+    handles_.erase(fid);
+    return;
+  }
+  closed_fids_.insert(fid);
+  has_queried_close_ |= handle.is_queried;
+}
+
+uint64_t HandleTable::BeginRegistration(Fid fid) { return handles_.at(fid).sequence = ++last_sequence_; }
+
+uint64_t HandleTable::BeginCreate() {
+  create_sequences_.insert(++last_sequence_);
+  return last_sequence_;
+}
+
+void HandleTable::Adopt(Fid fid, uint64_t sequence) {
+  Handle& handle = handles_.at(fid);
+  handle.sequence = std::max(handle.sequence, sequence);
+}
+
+void HandleTable::Query(Fid fid) {
+  Handle& handle = handles_[fid];
+  handle.is_queried = true;
+  // An unknown handle may be that of a create whose response is on its way, and the close must not remove that one.
+  if (handle.sequence == 0) handle.sequence = create_sequences_.empty() ? last_sequence_ : *create_sequences_.begin() - 1;
+  if (handle.reference_count > 0) return;
+  closed_fids_.insert(fid);
+  has_queried_close_ = true;
+}
+
+bool HandleTable::HasUrgentCloses() const { return has_queried_close_ || closed_fids_.size() >= kCloseBatchSize; }
+
+void HandleTable::MoveClosesTo(pb::PollRequest& request) {
+  while (!closed_fids_.empty() && request.closed_handles_size() < kMaxBatchSize) {
+    const auto node = handles_.extract(*closed_fids_.begin());
+    closed_fids_.erase(closed_fids_.begin());
+    pb::Handle& closed = *request.add_closed_handles();
+    closed.set_fid(node.key());
+    closed.set_sequence(node.mapped().sequence);
+  }
+  if (closed_fids_.empty()) has_queried_close_ = false;
+}
+
+void HandleTable::ListOpenHandles(pb::PollRequest& request) {
+  for (auto& [fid, handle] : handles_) {
+    if (handle.reference_count == 0) {
+      handle.is_registered = false;
+    } else if (handle.sequence != 0) {
+      pb::Handle& open = *request.add_open_handles();
+      open.set_fid(fid);
+      open.set_sequence(handle.sequence);
+    }
+  }
+}
+
+}  // namespace firn

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "common/ids.h"
+#include "proto/meta.pb.h"
+
+namespace firn {
+
+// The files of one shard that the client has open, and the closes that the shard has yet to hear of. A close waits for
+// the next poll, and a reopen before that needs no new registration.
+class HandleTable {
+ public:
+  // Keeps the handle from being reported as closed. Call it before a request that registers the handle is sent.
+  void Acquire(Fid fid);
+  void Release(Fid fid);
+
+  // The sequence for a request that registers the acquired handle of `fid`.
+  uint64_t BeginRegistration(Fid fid);
+  void ConfirmRegistration(Fid fid) { handles_.at(fid).is_registered = true; }
+  bool IsRegistered(Fid fid) const { return handles_.at(fid).is_registered; }
+
+  // A create registers a handle whose FID the client learns only from the response. Adopt follows Acquire.
+  uint64_t BeginCreate();
+  void Adopt(Fid fid, uint64_t sequence);
+  void EndCreate(uint64_t sequence) { create_sequences_.erase(sequence); }
+
+  // The shard waits for the close of `fid`.
+  void Query(Fid fid);
+
+  bool IsEmpty() const { return handles_.empty(); }
+  bool HasUrgentCloses() const;
+  void MoveClosesTo(pb::PollRequest& request);
+  void ListOpenHandles(pb::PollRequest& request);
+
+ private:
+  struct Handle {
+    uint64_t sequence = 0;
+    uint32_t reference_count = 0;
+    bool is_registered = false;
+    bool is_queried = false;
+  };
+
+  absl::btree_map<Fid, Handle> handles_;
+  absl::btree_set<Fid> closed_fids_;  // Handles without a reference.
+  absl::btree_set<uint64_t> create_sequences_;
+  uint64_t last_sequence_ = 1;
+  bool has_queried_close_ = false;
+};
+
+}  // namespace firn

@@ -1,0 +1,222 @@
+#include "client/lease_cache.h"
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+constexpr Duration kHintRetention = 10s;
+constexpr size_t kMaxRecentRevocations = 256;
+constexpr size_t kMaxCachedLayouts = 2048;
+constexpr size_t kMaxWindowsPerFile = 16;
+constexpr size_t kEvictionBatchSize = 2048;
+
+std::string MakeNameKey(Fid parent, std::string_view name) {
+  std::string key;
+  key.reserve(sizeof parent + name.size());
+  return std::move(key.append(reinterpret_cast<const char*>(&parent), sizeof parent).append(name));
+}
+
+bool IsOverlapping(const pb::Lease& first, const pb::Lease& second) {
+  const uint32_t common_bits = first.bits() & second.bits();
+  return first.fid() == second.fid() && common_bits != 0 &&
+         (common_bits != pb::LEASE_LOOKUP || first.name() == second.name());
+}
+
+uint32_t GetGrantedBits(const pb::LeaseGrant& grant, Fid fid) {
+  uint32_t bits = 0;
+  for (const pb::Lease& lease : grant.leases()) {
+    if (lease.fid() == fid) bits |= lease.bits();
+  }
+  return bits;
+}
+
+void CopyPermissions(const pb::Attributes& source, pb::Attributes& destination) {
+  destination.set_fid(source.fid());
+  destination.set_mode(source.mode());
+  destination.set_uid(source.uid());
+  destination.set_gid(source.gid());
+}
+
+}  // namespace
+
+std::shared_ptr<const LayoutWindow> LayoutWindow::FromResponse(const pb::GetInodeResponse& response) {
+  const pb::Attributes& attributes = response.attributes();
+  return std::make_shared<LayoutWindow>(response.layout(), attributes.size(), attributes.data_version(),
+                                        attributes.layout_generation());
+}
+
+LeaseCache::LeaseCache(size_t capacity, Duration lease_duration)
+    : names_(capacity, lease_duration + kHintRetention),
+      inodes_(capacity, lease_duration),
+      layouts_(std::min(capacity, kMaxCachedLayouts), lease_duration) {}
+
+const LeaseCache::Name* LeaseCache::FindName(Fid parent, std::string_view name) {
+  const Name* entry = FindHint(parent, name);
+  if (entry == nullptr || entry->expiry <= GetNow()) return nullptr;
+  if (entry->fid != 0) return entry;
+  const Inode* directory = inodes_.Find(parent);
+  return directory != nullptr && directory->listing_id == entry->listing_id ? entry : nullptr;
+}
+
+const pb::Attributes* LeaseCache::FindPermissions(Fid fid, TimePoint* expiry) {
+  const Inode* inode = inodes_.Find(fid);
+  if (inode == nullptr || inode->permissions_expiry <= GetNow()) return nullptr;
+  if (expiry != nullptr) *expiry = inode->permissions_expiry;
+  return &inode->attributes;
+}
+
+std::optional<InodeInfo> LeaseCache::FindInode(Fid fid, uint32_t required_bits) {
+  const Inode* inode = inodes_.Find(fid);
+  if (inode == nullptr) return std::nullopt;
+  const TimePoint expiry = std::min(inode->attributes_expiry, inode->permissions_expiry);
+  if (((required_bits & pb::LEASE_ATTR) != 0 ? expiry : inode->permissions_expiry) <= GetNow()) return std::nullopt;
+  return InodeInfo{.attributes = inode->attributes, .attributes_expiry = expiry};
+}
+
+std::shared_ptr<const LayoutWindow> LeaseCache::FindLayout(Fid fid, uint64_t offset) {
+  const Layouts* layouts = layouts_.Find(fid);
+  if (layouts == nullptr || layouts->expiry <= GetNow()) return nullptr;
+  const auto next = layouts->windows.upper_bound(offset);
+  if (next == layouts->windows.begin() || std::prev(next)->second->layout.end() <= offset) return nullptr;
+  return std::prev(next)->second;
+}
+
+const std::string* LeaseCache::FindSymlinkTarget(Fid fid) {
+  const Inode* inode = inodes_.Find(fid);
+  return inode == nullptr || inode->symlink_target.empty() ? nullptr : &inode->symlink_target;
+}
+
+const LeaseCache::Name* LeaseCache::FindHint(Fid parent, std::string_view name) {
+  return names_.Find(MakeNameKey(parent, name));
+}
+
+void LeaseCache::StoreHint(Fid parent, const pb::DirectoryEntry& entry) {
+  if (FindName(parent, entry.name()) == nullptr) StoreName(parent, entry, TimePoint());
+}
+
+void LeaseCache::EraseName(Fid parent, std::string_view name) { names_.Erase(MakeNameKey(parent, name)); }
+
+void LeaseCache::RemoveRevokedLeases(pb::LeaseGrant& grant) const {
+  const uint64_t granted_sequence = grant.revocation_sequence();
+  if (granted_sequence >= highest_sequence_) return;
+  if (granted_sequence < highest_discarded_sequence_) return grant.clear_leases();
+  auto& leases = *grant.mutable_leases();
+  for (const pb::Revocation& revocation : recent_revocations_) {
+    if (revocation.sequence() <= granted_sequence) continue;
+    const auto is_revoked = [&](const pb::Lease& lease) { return IsOverlapping(lease, revocation.lease()); };
+    leases.erase(std::remove_if(leases.begin(), leases.end(), is_revoked), leases.end());
+  }
+}
+
+void LeaseCache::Store(const pb::LookupRequest& request, const pb::LookupResponse& response, TimePoint expiry) {
+  const Fid parent = request.parent();
+  const uint32_t parent_bits = GetGrantedBits(response.grant(), parent);
+  Inode* directory = StoreInode(response.parent_permissions(), parent_bits & pb::LEASE_PERM, expiry);
+  if (!response.has_entry()) {
+    if (FindName(parent, request.name()) != nullptr) return;
+    Name& name = names_.Update(MakeNameKey(parent, request.name()));
+    name = {.miss_count = name.miss_count + 1};
+    if (directory == nullptr || (parent_bits & pb::LEASE_LIST) == 0) return;
+    if (directory->listing_id == 0) directory->listing_id = ++last_listing_id_;
+    name.listing_id = directory->listing_id;
+    name.expiry = expiry;
+    return;
+  }
+  if ((parent_bits & pb::LEASE_LOOKUP) != 0) {
+    StoreName(parent, response.entry(), expiry);
+  } else {
+    StoreHint(parent, response.entry());
+  }
+  if (response.has_attributes()) {
+    StoreInode(response.attributes(), GetGrantedBits(response.grant(), response.entry().fid()), expiry);
+  }
+}
+
+void LeaseCache::Store(const pb::GetInodeRequest& request, const pb::GetInodeResponse& response, TimePoint expiry) {
+  const uint32_t bits = GetGrantedBits(response.grant(), request.fid());
+  if (Inode* inode = StoreInode(response.attributes(), bits, expiry)) inode->symlink_target = response.symlink_target();
+  if ((bits & pb::LEASE_LAYOUT) != 0 && response.has_layout()) StoreLayout(response, expiry);
+}
+
+void LeaseCache::Store(const pb::ReadDirectoryRequest& request, const pb::ReadDirectoryResponse& response,
+                       TimePoint expiry) {
+  absl::flat_hash_map<Fid, uint32_t> granted_bits;
+  const auto& entries = response.entries();
+  for (const pb::Lease& lease : response.grant().leases()) {
+    if (lease.bits() != pb::LEASE_LOOKUP) {
+      granted_bits[lease.fid()] |= lease.bits();
+      continue;
+    }
+    const auto entry = std::partition_point(entries.begin(), entries.end(),
+                                            [&](const pb::DirectoryEntry& each) { return each.name() < lease.name(); });
+    if (entry != entries.end() && entry->name() == lease.name()) StoreName(request.fid(), *entry, expiry);
+  }
+  if (granted_bits.empty()) return;
+  for (const pb::Attributes& child : response.attributes()) StoreInode(child, granted_bits[child.fid()], expiry);
+  StoreInode(response.directory(), granted_bits[request.fid()], expiry);
+}
+
+LeaseCache::Inode* LeaseCache::StoreInode(const pb::Attributes& attributes, uint32_t bits, TimePoint expiry) {
+  // Attributes are only ever used together with the permissions.
+  if ((bits & pb::LEASE_PERM) == 0) return nullptr;
+  Inode& inode = inodes_.Update(attributes.fid());
+  if ((bits & pb::LEASE_ATTR) != 0) {
+    inode.attributes = attributes;
+    inode.attributes_expiry = std::max(inode.attributes_expiry, expiry);
+  } else if (inode.attributes_expiry > GetNow()) {
+    CopyPermissions(attributes, inode.attributes);
+  } else {
+    inode.attributes = attributes;
+  }
+  inode.permissions_expiry = std::max(inode.permissions_expiry, expiry);
+  return &inode;
+}
+
+void LeaseCache::StoreName(Fid parent, const pb::DirectoryEntry& entry, TimePoint expiry) {
+  names_.Update(MakeNameKey(parent, entry.name())) = {.fid = entry.fid(), .type = entry.type(), .expiry = expiry};
+}
+
+void LeaseCache::StoreLayout(const pb::GetInodeResponse& response, TimePoint expiry) {
+  Layouts& layouts = layouts_.Update(response.attributes().fid());
+  auto& windows = layouts.windows;
+  const bool is_same_layout =
+      !windows.empty() && windows.begin()->second->layout_generation == response.attributes().layout_generation() &&
+      windows.begin()->second->data_version == response.attributes().data_version();
+  if (!is_same_layout || windows.size() >= kMaxWindowsPerFile) windows.clear();
+  windows[response.layout().begin()] = LayoutWindow::FromResponse(response);
+  layouts.expiry = expiry;
+}
+
+void LeaseCache::Revoke(const pb::Revocation& revocation) {
+  const pb::Lease& lease = revocation.lease();
+  if ((lease.bits() & pb::LEASE_LOOKUP) != 0) EraseName(lease.fid(), lease.name());
+  if ((lease.bits() & pb::LEASE_LAYOUT) != 0) EraseLayout(lease.fid());
+  if (Inode* inode = inodes_.Find(lease.fid())) {
+    if ((lease.bits() & pb::LEASE_ATTR) != 0) inode->attributes_expiry = {};
+    if ((lease.bits() & pb::LEASE_PERM) != 0) inode->permissions_expiry = {};
+    if ((lease.bits() & pb::LEASE_LIST) != 0) inode->listing_id = 0;
+  }
+
+  highest_sequence_ = std::max(highest_sequence_, revocation.sequence());
+  recent_revocations_.push_back(revocation);
+  if (recent_revocations_.size() <= kMaxRecentRevocations) return;
+  highest_discarded_sequence_ = std::max(highest_discarded_sequence_, recent_revocations_.front().sequence());
+  recent_revocations_.pop_front();
+}
+
+void LeaseCache::EvictExpired() {
+  names_.EvictExpired(kEvictionBatchSize);
+  inodes_.EvictExpired(kEvictionBatchSize);
+  layouts_.EvictExpired(kEvictionBatchSize);
+}
+
+void LeaseCache::Clear() {
+  names_.Clear();
+  inodes_.Clear();
+  layouts_.Clear();
+  recent_revocations_.clear();
+  highest_sequence_ = highest_discarded_sequence_ = 0;
+}
+
+}  // namespace firn

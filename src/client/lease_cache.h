@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "client/expiring_map.h"
+#include "client/types.h"
+
+namespace firn {
+
+inline constexpr uint32_t kAttributeLeases = pb::LEASE_ATTR | pb::LEASE_PERM;
+
+// A part of a file's layout, and the values that LEASE_LAYOUT covers with it.
+struct LayoutWindow {
+  pb::Layout layout;
+  uint64_t size = 0;
+  uint64_t data_version = 0;
+  uint64_t layout_generation = 0;
+
+  static std::shared_ptr<const LayoutWindow> FromResponse(const pb::GetInodeResponse& response);
+};
+
+// What one shard has leased to the client. Eviction needs no message: an unused lease lapses at the server.
+class LeaseCache {
+ public:
+  struct Name {
+    Fid fid = 0;  // 0 if the name is absent.
+    uint32_t type = 0;
+    TimePoint expiry;
+    uint64_t listing_id = 0;  // For an absent name, the LEASE_LIST that covers it.
+    uint32_t miss_count = 0;  // Consecutive lookups that found the name absent.
+  };
+
+  LeaseCache(size_t capacity, Duration lease_duration);
+
+  // Pointers are valid until the cache next changes. All of these return nothing without a current lease.
+  const Name* FindName(Fid parent, std::string_view name);
+  const pb::Attributes* FindPermissions(Fid fid, TimePoint* expiry = nullptr);
+  std::optional<InodeInfo> FindInode(Fid fid, uint32_t required_bits = kAttributeLeases);
+  std::shared_ptr<const LayoutWindow> FindLayout(Fid fid, uint64_t offset);
+  const std::string* FindSymlinkTarget(Fid fid);
+
+  // What the name referred to when last seen, with or without a lease. Good enough for the FID that a mutation
+  // expects, because the shard checks it.
+  const Name* FindHint(Fid parent, std::string_view name);
+  void StoreHint(Fid parent, const pb::DirectoryEntry& entry);
+  void EraseName(Fid parent, std::string_view name);
+  void EraseLayout(Fid fid) { layouts_.Erase(fid); }
+
+  // Removes the leases from `grant` that a revocation has overtaken.
+  void RemoveRevokedLeases(pb::LeaseGrant& grant) const;
+
+  // Each stores what the response's grant covers.
+  void Store(const pb::LookupRequest& request, const pb::LookupResponse& response, TimePoint expiry);
+  void Store(const pb::GetInodeRequest& request, const pb::GetInodeResponse& response, TimePoint expiry);
+  void Store(const pb::ReadDirectoryRequest& request, const pb::ReadDirectoryResponse& response, TimePoint expiry);
+
+  void Revoke(const pb::Revocation& revocation);
+  void EvictExpired();
+
+  // For a new term or session, whose revocation sequences start again.
+  void Clear();
+
+ private:
+  struct Inode {
+    pb::Attributes attributes;
+    std::string symlink_target;
+    TimePoint attributes_expiry;
+    TimePoint permissions_expiry;
+    uint64_t listing_id = 0;  // Identifies an unbroken series of LEASE_LIST grants; 0 after a revocation.
+  };
+  struct Layouts {
+    std::map<uint64_t, std::shared_ptr<const LayoutWindow>> windows;  // By first offset; all of one generation.
+    TimePoint expiry;
+  };
+
+  Inode* StoreInode(const pb::Attributes& attributes, uint32_t bits, TimePoint expiry);
+  void StoreName(Fid parent, const pb::DirectoryEntry& entry, TimePoint expiry);
+  void StoreLayout(const pb::GetInodeResponse& response, TimePoint expiry);
+
+  ExpiringMap<std::string, Name> names_;
+  ExpiringMap<Fid, Inode> inodes_;
+  ExpiringMap<Fid, Layouts> layouts_;
+  uint64_t last_listing_id_ = 0;
+
+  std::deque<pb::Revocation> recent_revocations_;
+  uint64_t highest_sequence_ = 0;
+  uint64_t highest_discarded_sequence_ = 0;  // Of those that no longer fit in recent_revocations_.
+};
+
+}  // namespace firn

@@ -1,0 +1,194 @@
+#include "client/namespace_reader.h"
+
+#include <sys/stat.h>
+
+#include "common/permissions.h"
+
+namespace firn {
+namespace {
+
+// Every create starts with a lookup of an absent name, and would revoke a LEASE_LIST. So only a name that keeps being
+// looked up in vain gets one.
+constexpr uint32_t kMissesBeforeListLease = 2;
+
+constexpr uint32_t kSearchableByAll = S_IXUSR | S_IXGRP | S_IXOTH;
+
+}  // namespace
+
+Task<Result<InodeInfo>> NamespaceReader::Lookup(const Caller& caller, Fid parent, std::string_view name,
+                                                uint32_t directory_bits, TimePoint deadline) {
+  while (true) {
+    Result<ResolvedName> child = co_await ResolveName(caller, parent, name, directory_bits, deadline);
+    FIRN_CO_RETURN_IF_ERROR(child);
+    if (child->fid == 0) co_return pb::NOT_FOUND;
+
+    const uint32_t required_bits = S_ISDIR(child->type) ? directory_bits : kAttributeLeases;
+    std::optional<InodeInfo> inode = sessions_.GetCache(child->fid).FindInode(child->fid, required_bits);
+    if (!inode && child->attributes) inode = InodeInfo{.attributes = std::move(*child->attributes)};
+    if (!inode) {
+      Result<InodeInfo> fetched = co_await GetInode(child->fid, required_bits, deadline);
+      const bool is_removed = fetched.ok() ? fetched->attributes.link_count() == 0 : fetched.code() == pb::STALE;
+      if (is_removed) {
+        sessions_.GetCache(parent).EraseName(parent, name);
+        continue;
+      }
+      FIRN_CO_RETURN_IF_ERROR(fetched);
+      inode = std::move(*fetched);
+    }
+    inode->name_expiry = GetNameExpiry(parent, name, child->fid);
+    co_return std::move(*inode);
+  }
+}
+
+Task<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveName(const Caller& caller, Fid parent,
+                                                                         std::string_view name, uint32_t directory_bits,
+                                                                         TimePoint deadline) {
+  LeaseCache& cache = sessions_.GetCache(parent);
+  if (const pb::Attributes* permissions = cache.FindPermissions(parent)) {
+    if (!S_ISDIR(permissions->mode())) co_return pb::NOT_DIRECTORY;
+    if (!caller.HasAccess(*permissions, kExecuteAccess)) co_return pb::ACCESS_DENIED;
+    if (const LeaseCache::Name* entry = cache.FindName(parent, name)) co_return ResolvedName{entry->fid, entry->type};
+  }
+
+  uint32_t lease_bits = pb::LEASE_LOOKUP | kAttributeLeases;
+  if (const LeaseCache::Name* hint = cache.FindHint(parent, name)) {
+    if (S_ISDIR(hint->type)) lease_bits = pb::LEASE_LOOKUP | directory_bits;
+    if (hint->miss_count >= kMissesBeforeListLease) lease_bits |= pb::LEASE_LIST;
+  }
+  Result<pb::LookupResponse> response = co_await SendLookup(caller, parent, name, lease_bits, deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  ResolvedName child{response->entry().fid(), response->entry().type()};
+  if (response->has_attributes()) child.attributes = std::move(*response->mutable_attributes());
+  if (S_ISDIR(child.type)) placement_.RecordDirectory(parent, child.fid);
+  co_return child;
+}
+
+Task<Result<pb::LookupResponse>> NamespaceReader::SendLookup(const Caller& caller, Fid parent, std::string_view name,
+                                                             uint32_t lease_bits, TimePoint deadline) {
+  if (name.size() > kMaxNameLength) co_return pb::NAME_TOO_LONG;
+  pb::LookupRequest request;
+  request.mutable_session()->set_requested_lease_bits(lease_bits);
+  request.set_parent(parent);
+  request.set_name(name.data(), name.size());
+  sessions_.PrepareCredentials(caller, parent, kExecuteAccess);
+  co_return co_await sessions_.Read(caller, parent, methods::kLookup, request, deadline);
+}
+
+TimePoint NamespaceReader::GetNameExpiry(Fid parent, std::string_view name, Fid fid) {
+  LeaseCache& cache = sessions_.GetCache(parent);
+  TimePoint permissions_expiry;
+  const pb::Attributes* permissions = cache.FindPermissions(parent, &permissions_expiry);
+  if (permissions == nullptr || (permissions->mode() & kSearchableByAll) != kSearchableByAll) return {};
+  const LeaseCache::Name* entry = cache.FindName(parent, name);
+  return entry != nullptr && entry->fid == fid ? std::min(entry->expiry, permissions_expiry) : TimePoint();
+}
+
+std::optional<InodeInfo> NamespaceReader::FindCachedEntry(const Caller& caller, Fid parent, std::string_view name) {
+  LeaseCache& cache = sessions_.GetCache(parent);
+  const pb::Attributes* permissions = cache.FindPermissions(parent);
+  const LeaseCache::Name* entry = cache.FindName(parent, name);
+  if (permissions == nullptr || entry == nullptr || entry->fid == 0) return std::nullopt;
+  if (!caller.HasAccess(*permissions, kExecuteAccess)) return std::nullopt;
+  std::optional<InodeInfo> inode = sessions_.GetCache(entry->fid).FindInode(entry->fid);
+  if (inode) inode->name_expiry = GetNameExpiry(parent, name, entry->fid);
+  return inode;
+}
+
+Task<Result<pb::DirectoryEntry>> NamespaceReader::FetchEntry(const Caller& caller, Fid parent, std::string_view name,
+                                                             TimePoint deadline) {
+  Result<pb::LookupResponse> response = co_await SendLookup(caller, parent, name, pb::LEASE_NONE, deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  response->mutable_entry()->set_name(name.data(), name.size());
+  co_return std::move(*response->mutable_entry());
+}
+
+Task<Result<pb::GetInodeResponse>> NamespaceReader::FetchInode(Fid fid, uint32_t lease_bits,
+                                                               std::optional<uint64_t> layout_offset,
+                                                               TimePoint deadline) {
+  pb::GetInodeRequest request;
+  request.mutable_session()->set_requested_lease_bits(lease_bits);
+  request.set_fid(fid);
+  if (layout_offset) request.set_layout_offset(*layout_offset);
+  co_return co_await sessions_.GetSession(fid).Read(methods::kGetInode, request, deadline);
+}
+
+Task<Result<InodeInfo>> NamespaceReader::GetInode(Fid fid, uint32_t required_bits, TimePoint deadline) {
+  LeaseCache& cache = sessions_.GetCache(fid);
+  if (std::optional<InodeInfo> cached = cache.FindInode(fid, required_bits)) co_return std::move(*cached);
+  Result<pb::GetInodeResponse> response = co_await FetchInode(fid, required_bits, std::nullopt, deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  // An expiry must come with the attributes that its lease covers, which may be from a later response.
+  if (std::optional<InodeInfo> cached = cache.FindInode(fid)) co_return std::move(*cached);
+  co_return InodeInfo{.attributes = std::move(*response->mutable_attributes())};
+}
+
+Task<Result<std::string>> NamespaceReader::ReadSymlink(Fid fid, TimePoint deadline) {
+  if (const std::string* target = sessions_.GetCache(fid).FindSymlinkTarget(fid)) co_return *target;
+  Result<pb::GetInodeResponse> response = co_await FetchInode(fid, pb::LEASE_PERM, std::nullopt, deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  if (!S_ISLNK(response->attributes().mode())) co_return pb::INVALID_ARGUMENT;
+  co_return response->symlink_target();
+}
+
+Task<Result<std::shared_ptr<const LayoutWindow>>> NamespaceReader::GetLayout(Fid fid, uint64_t offset,
+                                                                             TimePoint deadline) {
+  if (auto cached = sessions_.GetCache(fid).FindLayout(fid, offset)) co_return cached;
+  const Result<pb::GetInodeResponse> response = co_await FetchInode(fid, pb::LEASE_LAYOUT, offset, deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  if (response->layout().begin() > offset || response->layout().end() <= offset) {
+    co_return Status(pb::IO_ERROR, fmt::format("the layout of FID {:#x} does not cover offset {}", fid, offset));
+  }
+  co_return LayoutWindow::FromResponse(*response);
+}
+
+Task<Result<DirectoryPage>> NamespaceReader::ReadDirectory(const Caller& caller, Fid fid, std::string_view after_name,
+                                                           Client::Listing listing, uint32_t limit,
+                                                           TimePoint deadline) {
+  pb::ReadDirectoryRequest request;
+  if (listing == Client::Listing::kPrefetch) {
+    request.mutable_session()->set_requested_lease_bits(pb::LEASE_LOOKUP | kAttributeLeases);
+  }
+  request.set_fid(fid);
+  request.set_after_name(after_name.data(), after_name.size());
+  request.set_limit(std::clamp<uint32_t>(limit, 1, kMaxBatchSize));
+  request.set_include_attributes(listing != Client::Listing::kNames);
+  sessions_.PrepareCredentials(caller, fid, kReadAccess | kExecuteAccess);
+  auto response = co_await sessions_.Read(caller, fid, methods::kReadDirectory, request, deadline);
+  if (response.code() == pb::ACCESS_DENIED && listing == Client::Listing::kPrefetch) {
+    // Names need no search permission.
+    co_return co_await ReadDirectory(caller, fid, after_name, Client::Listing::kNames, limit, deadline);
+  }
+  FIRN_CO_RETURN_IF_ERROR(response);
+
+  DirectoryPage page{.is_last_page = response->is_last_page(), .parent = response->directory().parent()};
+  page.entries.reserve(response->entries_size());
+  auto attributes = response->mutable_attributes()->begin();
+  for (pb::DirectoryEntry& entry : *response->mutable_entries()) {
+    if (S_ISDIR(entry.type())) placement_.RecordDirectory(fid, entry.fid());
+    page.entries.push_back({.name = std::move(*entry.mutable_name()), .fid = entry.fid(), .type = entry.type()});
+    if (attributes != response->mutable_attributes()->end() && attributes->fid() == entry.fid()) {
+      page.entries.back().attributes = std::move(*attributes++);
+    }
+  }
+  if (listing == Client::Listing::kAttributes) FIRN_CO_RETURN_IF_ERROR(co_await FetchMissingAttributes(page, deadline));
+  co_return page;
+}
+
+Task<Status> NamespaceReader::FetchMissingAttributes(DirectoryPage& page, TimePoint deadline) {
+  std::vector<DirectoryPage::Entry*> entries;
+  std::vector<Task<Result<pb::GetInodeResponse>>> requests;
+  for (DirectoryPage::Entry& entry : page.entries) {
+    if (entry.attributes.fid() != 0) continue;
+    entries.push_back(&entry);
+    requests.push_back(FetchInode(entry.fid, pb::LEASE_NONE, std::nullopt, deadline));
+  }
+  const auto responses = co_await WhenAll(std::move(requests));
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (responses[index].code() == pb::STALE) continue;
+    FIRN_CO_RETURN_IF_ERROR(responses[index]);
+    entries[index]->attributes = responses[index]->attributes();
+  }
+  co_return Status();
+}
+
+}  // namespace firn

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "client/client.h"
+#include "client/directory_placement.h"
+#include "client/session_pool.h"
+
+namespace firn {
+
+// Reads of the namespace, from the lease caches where possible. The contracts are those of Client, except that
+// attributes do not include uncommitted writes.
+class NamespaceReader {
+ public:
+  NamespaceReader(SessionPool& sessions, DirectoryPlacement& placement) : sessions_(sessions), placement_(placement) {}
+
+  // `directory_bits` are the leases whose fields must be current if the name is a directory.
+  Task<Result<InodeInfo>> Lookup(const Caller& caller, Fid parent, std::string_view name, uint32_t directory_bits,
+                                 TimePoint deadline);
+  std::optional<InodeInfo> FindCachedEntry(const Caller& caller, Fid parent, std::string_view name);
+
+  // Asks the shard and takes no lease. The entry's fid is 0 if the name is absent.
+  Task<Result<pb::DirectoryEntry>> FetchEntry(const Caller& caller, Fid parent, std::string_view name,
+                                              TimePoint deadline);
+
+  Task<Result<InodeInfo>> GetInode(Fid fid, uint32_t required_bits, TimePoint deadline);
+  Task<Result<std::string>> ReadSymlink(Fid fid, TimePoint deadline);
+  Task<Result<std::shared_ptr<const LayoutWindow>>> GetLayout(Fid fid, uint64_t offset, TimePoint deadline);
+
+  // Always asks the shard.
+  Task<Result<pb::GetInodeResponse>> FetchInode(Fid fid, uint32_t lease_bits, std::optional<uint64_t> layout_offset,
+                                                TimePoint deadline);
+
+  Task<Result<DirectoryPage>> ReadDirectory(const Caller& caller, Fid fid, std::string_view after_name,
+                                            Client::Listing listing, uint32_t limit, TimePoint deadline);
+
+ private:
+  struct ResolvedName {
+    Fid fid = 0;  // 0 if the name is absent.
+    uint32_t type = 0;
+    std::optional<pb::Attributes> attributes;  // Set if the lookup request returned them.
+  };
+
+  Task<Result<ResolvedName>> ResolveName(const Caller& caller, Fid parent, std::string_view name,
+                                         uint32_t directory_bits, TimePoint deadline);
+  Task<Result<pb::LookupResponse>> SendLookup(const Caller& caller, Fid parent, std::string_view name,
+                                              uint32_t lease_bits, TimePoint deadline);
+  TimePoint GetNameExpiry(Fid parent, std::string_view name, Fid fid);
+  Task<Status> FetchMissingAttributes(DirectoryPage& page, TimePoint deadline);
+
+  SessionPool& sessions_;
+  DirectoryPlacement& placement_;
+};
+
+}  // namespace firn

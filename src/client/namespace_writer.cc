@@ -1,0 +1,208 @@
+#include "client/namespace_writer.h"
+
+#include <sys/stat.h>
+
+#include "common/permissions.h"
+
+namespace firn {
+namespace {
+
+constexpr uint32_t kModifyAccess = kWriteAccess | kExecuteAccess;
+
+// A shard applies a batch in one step, during which it answers nothing else.
+constexpr size_t kItemsPerMutation = 256;
+constexpr size_t kMaxConcurrentRemovals = 16;
+
+// Whether a fresh lookup may give the mutation another outcome.
+bool IsOutdatedEntry(const Status& status) { return status.code() == pb::ENTRY_CHANGED || status.code() == pb::STALE; }
+
+std::span<const size_t> GetBatch(const std::vector<size_t>& indexes, size_t start) {
+  return std::span(indexes).subspan(start, std::min(kItemsPerMutation, indexes.size() - start));
+}
+
+}  // namespace
+
+Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, pb::Create create, TimePoint deadline) {
+  const Fid parent = create.parent();
+  pb::DirectoryEntry entry;
+  entry.set_name(create.name());
+  entry.set_type(create.mode() & S_IFMT);
+  if (S_ISDIR(entry.type()) && create.directory_shard() == 0) create.set_directory_shard(placement_.ChooseShard(parent));
+  sessions_.PrepareCredentials(caller, parent, kModifyAccess);
+  if ((create.mode() & S_ISGID) != 0) caller.GetCredentials();
+
+  pb::Mutation mutation;
+  *mutation.mutable_create() = std::move(create);
+  Result<pb::MutateResponse> response = co_await sessions_.Mutate(caller, std::move(mutation), deadline);
+  if (!response.ok()) co_return response;
+  entry.set_fid(response->attributes().fid());
+  sessions_.GetCache(parent).StoreHint(parent, entry);
+  if (S_ISDIR(entry.type())) placement_.RecordDirectory(parent, entry.fid());
+  co_return response;
+}
+
+Task<Result<pb::Attributes>> NamespaceWriter::Link(const Caller& caller, Fid fid, Fid parent, std::string_view name,
+                                                   TimePoint deadline) {
+  const Result<InodeInfo> inode = co_await reader_.GetInode(fid, pb::LEASE_PERM, deadline);
+  FIRN_CO_RETURN_IF_ERROR(inode);
+  pb::Mutation mutation;
+  pb::Link& link = *mutation.mutable_link();
+  link.set_parent(parent);
+  link.set_name(name.data(), name.size());
+  link.set_fid(fid);
+  link.set_type(inode->attributes.mode() & S_IFMT);
+  sessions_.PrepareCredentials(caller, parent, kModifyAccess);
+  Result<pb::MutateResponse> response = co_await sessions_.Mutate(caller, std::move(mutation), deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  if (response->has_attributes()) co_return std::move(*response->mutable_attributes());
+  // The home shard of a link across shards may not be the inode's. The link exists whatever this read gives.
+  const Result<InodeInfo> linked = co_await reader_.GetInode(fid, kAttributeLeases, deadline);
+  co_return linked.ok() ? linked->attributes : inode->attributes;
+}
+
+bool NamespaceWriter::FillFromHint(Fid parent, pb::DirectoryEntry& entry) {
+  const LeaseCache::Name* hint = sessions_.GetCache(parent).FindHint(parent, entry.name());
+  if (hint == nullptr || hint->fid == 0) return false;
+  entry.set_fid(hint->fid);
+  entry.set_type(hint->type);
+  return true;
+}
+
+Task<Status> NamespaceWriter::FillFromLookup(const Caller& caller, Fid parent, pb::DirectoryEntry& entry,
+                                             TimePoint deadline) {
+  Result<pb::DirectoryEntry> current = co_await reader_.FetchEntry(caller, parent, entry.name(), deadline);
+  FIRN_CO_RETURN_IF_ERROR(current);
+  entry = std::move(*current);
+  co_return Status();
+}
+
+Task<Status> NamespaceWriter::Remove(const Caller& caller, Fid parent, std::string_view name, bool is_directory,
+                                     TimePoint deadline) {
+  pb::DirectoryEntry entry;
+  entry.set_name(name.data(), name.size());
+  bool has_entry = FillFromHint(parent, entry) && S_ISDIR(entry.type()) == is_directory;
+  for (;; has_entry = false) {
+    if (!has_entry) FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, parent, entry, deadline));
+    if (entry.fid() == 0) co_return pb::NOT_FOUND;
+    if (S_ISDIR(entry.type()) != is_directory) co_return is_directory ? pb::NOT_DIRECTORY : pb::IS_DIRECTORY;
+    const Status status = co_await RemoveEntry(caller, parent, entry, deadline);
+    if (!IsOutdatedEntry(status)) co_return status;
+  }
+}
+
+Task<Status> NamespaceWriter::RemoveEntry(const Caller& caller, Fid parent, const pb::DirectoryEntry& entry,
+                                          TimePoint deadline) {
+  pb::Mutation mutation;
+  mutation.mutable_remove()->set_parent(parent);
+  *mutation.mutable_remove()->mutable_entry() = entry;
+  sessions_.PrepareCredentials(caller, parent, kModifyAccess);
+  FIRN_CO_RETURN_IF_ERROR(co_await sessions_.Mutate(caller, std::move(mutation), deadline));
+  sessions_.GetCache(parent).EraseName(parent, entry.name());
+  co_return Status();
+}
+
+Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, TimePoint deadline) {
+  const Fid source_parent = rename.source_parent();
+  const Fid target_parent = rename.target_parent();
+  pb::DirectoryEntry& source = *rename.mutable_source();
+  pb::DirectoryEntry& target = *rename.mutable_target();
+  if (!FillFromHint(source_parent, source)) {
+    FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
+  }
+  FillFromHint(target_parent, target);  // Without a hint the target is most likely absent.
+  for (bool is_from_hints = true;; is_from_hints = false) {
+    if (source.fid() == 0) co_return pb::NOT_FOUND;
+    sessions_.PrepareCredentials(caller, source_parent, kModifyAccess);
+    sessions_.PrepareCredentials(caller, target_parent, kModifyAccess);
+    if (S_ISDIR(source.type())) sessions_.PrepareCredentials(caller, source.fid(), kWriteAccess);
+    pb::Mutation mutation;
+    *mutation.mutable_rename() = rename;
+    const Status status = (co_await sessions_.Mutate(caller, std::move(mutation), deadline)).status();
+    if (status.ok()) break;
+    // The shard may have judged an expected FID or type before it compared it with the entry.
+    const bool is_final = status.code() == pb::TIMED_OUT || status.code() == pb::UNAVAILABLE;
+    const bool may_be_outdated = is_from_hints ? !is_final : status.code() == pb::NOT_FOUND && target.fid() != 0;
+    if (!may_be_outdated && !IsOutdatedEntry(status)) co_return status;
+    const std::pair expected_fids(source.fid(), target.fid());
+    FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
+    FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, target_parent, target, deadline));
+    const bool is_unchanged = expected_fids == std::pair(source.fid(), target.fid());
+    if (is_unchanged && !IsOutdatedEntry(status) && status.code() != pb::NOT_FOUND) co_return status;
+  }
+  sessions_.GetCache(source_parent).EraseName(source_parent, source.name());
+  source.set_name(target.name());
+  sessions_.GetCache(target_parent).StoreHint(target_parent, source);
+  co_return Status();
+}
+
+Task<std::vector<pb::ItemResult>> NamespaceWriter::MutateItems(const Caller& caller, pb::Mutation mutation,
+                                                               size_t item_count) {
+  caller.GetCredentials();
+  const auto response = co_await sessions_.Mutate(caller, std::move(mutation), GetNow() + caller.timeout);
+  if (response.ok() && std::cmp_equal(response->items_size(), item_count)) {
+    co_return std::vector(response->items().begin(), response->items().end());
+  }
+  pb::ItemResult failure;
+  failure.set_error(response.ok() ? pb::IO_ERROR : response.code());
+  co_return std::vector(item_count, failure);
+}
+
+Task<> NamespaceWriter::RemoveEntryAndStore(const Caller& caller, Fid parent, const pb::DirectoryEntry& entry,
+                                            Status& result) {
+  result = co_await RemoveEntry(caller, parent, entry, GetNow() + caller.timeout);
+}
+
+Task<std::vector<Status>> NamespaceWriter::RemoveBatch(const Caller& caller, Fid parent,
+                                                       std::vector<pb::DirectoryEntry> entries) {
+  std::vector<Status> results(entries.size());
+  std::vector<size_t> batched_indexes;
+  std::vector<size_t> single_indexes;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    (GetShard(entries[index].fid()) == GetShard(parent) ? batched_indexes : single_indexes).push_back(index);
+  }
+  for (size_t start = 0; start < batched_indexes.size(); start += kItemsPerMutation) {
+    const std::span<const size_t> batch = GetBatch(batched_indexes, start);
+    pb::Mutation mutation;
+    mutation.mutable_remove_batch()->set_parent(parent);
+    for (const size_t index : batch) *mutation.mutable_remove_batch()->add_entries() = entries[index];
+    const std::vector<pb::ItemResult> items = co_await MutateItems(caller, std::move(mutation), batch.size());
+    for (size_t position = 0; position < batch.size(); ++position) {
+      results[batch[position]] = items[position].error();
+      if (items[position].error() == pb::UNAVAILABLE) single_indexes.push_back(batch[position]);
+    }
+  }
+  TaskScope removals;
+  for (const size_t index : single_indexes) {
+    co_await removals.WaitUntilAtMost(kMaxConcurrentRemovals - 1);
+    removals.Spawn(RemoveEntryAndStore(caller, parent, entries[index], results[index]));
+  }
+  co_await removals.WaitUntilAtMost(0);
+  co_return results;
+}
+
+Task<std::vector<pb::ItemResult>> NamespaceWriter::RequestHsm(const Caller& caller, pb::HsmVerb verb,
+                                                              std::vector<pb::HsmFile> files) {
+  std::map<ShardId, std::vector<size_t>> indexes_by_shard;
+  for (size_t index = 0; index < files.size(); ++index) indexes_by_shard[GetShard(files[index].fid())].push_back(index);
+  std::vector<pb::ItemResult> results(files.size());
+  TaskScope requests;
+  for (auto& [shard, indexes] : indexes_by_shard) {
+    requests.Spawn(RequestHsmOfShard(caller, verb, std::move(indexes), files, results));
+  }
+  co_await requests.WaitUntilAtMost(0);
+  co_return results;
+}
+
+Task<> NamespaceWriter::RequestHsmOfShard(const Caller& caller, pb::HsmVerb verb, std::vector<size_t> indexes,
+                                          std::span<pb::HsmFile> files, std::span<pb::ItemResult> results) {
+  for (size_t start = 0; start < indexes.size(); start += kItemsPerMutation) {
+    const std::span<const size_t> batch = GetBatch(indexes, start);
+    pb::Mutation mutation;
+    mutation.mutable_hsm()->set_verb(verb);
+    for (const size_t index : batch) *mutation.mutable_hsm()->add_files() = std::move(files[index]);
+    const std::vector<pb::ItemResult> items = co_await MutateItems(caller, std::move(mutation), batch.size());
+    for (size_t position = 0; position < batch.size(); ++position) results[batch[position]] = items[position];
+  }
+}
+
+}  // namespace firn

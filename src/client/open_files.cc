@@ -1,0 +1,177 @@
+#include "client/open_files.h"
+
+#include <sys/stat.h>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "common/permissions.h"
+
+namespace firn {
+
+OpenFiles::File::File(OpenFiles& owner, Fid fid) : owner(owner), fid(fid), writer(owner.context_, fid) {
+  owner.context_.sessions.GetSession(fid).GetHandles().Acquire(fid);
+}
+
+OpenFiles::File::~File() {
+  owner.files_.erase(fid);
+  owner.context_.sessions.GetSession(fid).ReleaseHandle(fid);
+}
+
+OpenFiles::Handle::Handle(OpenFiles& owner, std::shared_ptr<File> open_file, pb::Credentials opener, bool is_writable)
+    : file(std::move(open_file)),
+      credentials(std::move(opener)),
+      is_writable(is_writable),
+      reported_error_count(file->writer.GetErrorCount()),
+      reader(owner.context_, owner.restores_, file->fid, file->writer, credentials) {}
+
+std::shared_ptr<OpenFiles::File> OpenFiles::FindFile(Fid fid) {
+  const auto position = files_.find(fid);
+  return position == files_.end() ? nullptr : position->second.lock();
+}
+
+std::shared_ptr<OpenFiles::File> OpenFiles::GetOrCreateFile(Fid fid) {
+  std::shared_ptr<File> file = FindFile(fid);
+  if (!file) files_[fid] = file = std::make_shared<File>(*this, fid);
+  return file;
+}
+
+Result<std::shared_ptr<OpenFiles::Handle>> OpenFiles::FindHandle(FileHandle handle) {
+  const auto position = handles_.find(handle);
+  if (position == handles_.end()) return Status(pb::INVALID_ARGUMENT, fmt::format("handle {} is not open", handle));
+  return position->second;
+}
+
+OpenedFile OpenFiles::AddHandle(const Caller& caller, std::shared_ptr<File> file, pb::Attributes attributes,
+                                bool is_writable) {
+  file->writer.ApplyUncommittedWrites(attributes);
+  handles_[++last_handle_] = std::make_shared<Handle>(*this, std::move(file), caller.GetLoadedCredentials(), is_writable);
+  return {last_handle_, std::move(attributes)};
+}
+
+Task<Result<OpenedFile>> OpenFiles::Create(const Caller& caller, pb::Create create, TimePoint deadline) {
+  Session& session = context_.sessions.GetSession(create.parent());
+  const uint64_t sequence = session.GetHandles().BeginCreate();
+  const absl::Cleanup end_create = [&] { session.GetHandles().EndCreate(sequence); };
+  create.set_handle_sequence(sequence);
+  Result<pb::MutateResponse> response = co_await namespace_writer_.Create(caller, std::move(create), deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+
+  const Fid fid = response->attributes().fid();
+  std::shared_ptr<File> file = GetOrCreateFile(fid);
+  session.GetHandles().Adopt(fid, sequence);
+  if (session.IsCurrentTerm(response->term())) {
+    session.GetHandles().ConfirmRegistration(fid);
+  } else {
+    // The file exists whatever this gives. If it fails, the next attach registers the handle.
+    std::ignore = co_await RegisterHandle(caller, *file, 0, deadline);
+  }
+  co_return AddHandle(caller, std::move(file), std::move(*response->mutable_attributes()), true);
+}
+
+Task<Result<OpenedFile>> OpenFiles::Open(const Caller& caller, Fid fid, uint32_t access_bits, TimePoint deadline) {
+  std::shared_ptr<File> file = GetOrCreateFile(fid);
+  std::optional<pb::Attributes> cached = FindCachedOpen(caller, *file, access_bits);
+  Result<pb::Attributes> attributes =
+      cached ? std::move(*cached) : co_await RegisterHandle(caller, *file, access_bits, deadline);
+  FIRN_CO_RETURN_IF_ERROR(attributes);
+  if (!S_ISREG(attributes->mode())) co_return S_ISDIR(attributes->mode()) ? pb::IS_DIRECTORY : pb::INVALID_ARGUMENT;
+  co_return AddHandle(caller, std::move(file), std::move(*attributes), (access_bits & kWriteAccess) != 0);
+}
+
+std::optional<pb::Attributes> OpenFiles::FindCachedOpen(const Caller& caller, File& file, uint32_t access_bits) {
+  Session& session = context_.sessions.GetSession(file.fid);
+  if (!session.GetHandles().IsRegistered(file.fid)) return std::nullopt;
+  std::optional<InodeInfo> inode = session.GetCache().FindInode(file.fid);
+  if (!inode || !caller.HasAccess(inode->attributes, access_bits)) return std::nullopt;
+  return std::move(inode->attributes);
+}
+
+Task<Result<pb::Attributes>> OpenFiles::RegisterHandle(const Caller& caller, File& file, uint32_t access_bits,
+                                                       TimePoint deadline) {
+  Session& session = context_.sessions.GetSession(file.fid);
+  pb::GetInodeRequest request;
+  // A writer's first commit would revoke these.
+  const bool is_writer = (access_bits & kWriteAccess) != 0;
+  request.mutable_session()->set_requested_lease_bits(is_writer ? 0 : kAttributeLeases | pb::LEASE_LAYOUT);
+  request.set_fid(file.fid);
+  request.set_layout_offset(0);
+  request.set_access_bits(access_bits);
+  context_.sessions.PrepareCredentials(caller, file.fid, access_bits);
+  while (true) {
+    request.set_handle_sequence(session.GetHandles().BeginRegistration(file.fid));
+    auto response = co_await context_.sessions.Read(caller, file.fid, methods::kGetInode, request, deadline);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    if (!session.IsCurrentTerm(response->term())) continue;
+    session.GetHandles().ConfirmRegistration(file.fid);
+    if (is_writer) file.writer.ObserveLayout(response->layout());
+    co_return std::move(*response->mutable_attributes());
+  }
+}
+
+Task<Result<std::string>> OpenFiles::Read(FileHandle handle, uint64_t offset, uint64_t length,
+                                          RestoreMode restore_mode) {
+  const auto state = FindHandle(handle);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return co_await (*state)->reader.Read(offset, length, restore_mode);
+}
+
+Task<Status> OpenFiles::WaitUntilResident(FileHandle handle) {
+  const auto state = FindHandle(handle);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return co_await (*state)->reader.WaitUntilResident();
+}
+
+Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset, std::string_view data,
+                              bool is_incomplete) {
+  const auto found = FindHandle(handle);
+  FIRN_CO_RETURN_IF_ERROR(found);
+  Handle& state = **found;
+  if (!state.is_writable) co_return Status(pb::ACCESS_DENIED, fmt::format("handle {} is not open for writing", handle));
+  FileWriter& writer = state.file->writer;
+  FIRN_CO_RETURN_IF_ERROR(writer.GetErrorSince(state.reported_error_count));
+  state.has_written = true;
+  FIRN_CO_RETURN_IF_ERROR(co_await writer.Write(state.credentials, offset, data, is_incomplete));
+  // Many programs ignore an error from close, so the write that does not fit must be the one that fails.
+  if (context_.store.IsNearlyFull() && !is_incomplete) co_return co_await FlushHandle(state, GetNow() + kRequestTimeout);
+  co_return writer.GetErrorSince(state.reported_error_count);
+}
+
+Task<Status> OpenFiles::FlushHandle(Handle& handle, TimePoint deadline) {
+  FileWriter& writer = handle.file->writer;
+  FIRN_CO_RETURN_IF_ERROR(co_await writer.Flush(deadline));
+  co_return writer.GetErrorSince(std::exchange(handle.reported_error_count, writer.GetErrorCount()));
+}
+
+Task<Status> OpenFiles::Flush(FileHandle handle) {
+  const auto state = FindHandle(handle);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return co_await FlushHandle(**state, GetNow() + kFileIoTimeout);
+}
+
+Task<Status> OpenFiles::Close(FileHandle handle) {
+  const auto state = FindHandle(handle);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  handles_.erase(handle);
+  if (!(*state)->has_written) co_return Status();
+  if (!(*state)->file->writer.IsClean()) tasks_.Spawn(KeepUntilClean((*state)->file));
+  co_return co_await FlushHandle(**state, GetNow() + kFileIoTimeout);
+}
+
+Task<> OpenFiles::KeepUntilClean(std::shared_ptr<File> file) { std::ignore = co_await file->writer.Flush(kNoDeadline); }
+
+Task<Status> OpenFiles::FlushFile(Fid fid, TimePoint deadline) {
+  const std::shared_ptr<File> file = FindFile(fid);
+  co_return file ? co_await file->writer.Flush(deadline, /*may_split_append=*/false) : Status();
+}
+
+Task<> OpenFiles::FlushAllFiles(TimePoint deadline) {
+  std::vector<Task<Status>> flushes;
+  for (const auto& [fid, file] : files_) flushes.push_back(FlushFile(fid, deadline));
+  co_await WhenAll(std::move(flushes));
+}
+
+void OpenFiles::ApplyUncommittedWrites(pb::Attributes& attributes) {
+  if (const std::shared_ptr<File> file = FindFile(attributes.fid())) file->writer.ApplyUncommittedWrites(attributes);
+}
+
+}  // namespace firn

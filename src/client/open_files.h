@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include <absl/container/btree_map.h>
+
+#include "client/file_reader.h"
+#include "client/namespace_writer.h"
+
+namespace firn {
+
+// The client's file handles. The contracts are those of Client.
+class OpenFiles {
+ public:
+  OpenFiles(FileContext& context, NamespaceWriter& namespace_writer)
+      : context_(context), namespace_writer_(namespace_writer) {}
+
+  Task<Result<OpenedFile>> Create(const Caller& caller, pb::Create create, TimePoint deadline);
+  Task<Result<OpenedFile>> Open(const Caller& caller, Fid fid, uint32_t access_bits, TimePoint deadline);
+  Task<Result<std::string>> Read(FileHandle handle, uint64_t offset, uint64_t length, RestoreMode restore_mode);
+  Task<Status> WaitUntilResident(FileHandle handle);
+  // Appends if `offset` is unset.
+  Task<Status> Write(FileHandle handle, std::optional<uint64_t> offset, std::string_view data, bool is_incomplete);
+  Task<Status> Flush(FileHandle handle);
+  Task<Status> Close(FileHandle handle);
+
+  // These leave the failure of a write to be reported by its handle.
+  Task<Status> FlushFile(Fid fid, TimePoint deadline);
+  Task<> FlushAllFiles(TimePoint deadline);
+
+  void ApplyUncommittedWrites(pb::Attributes& attributes);
+
+ private:
+  // Holds the shard's handle for as long as the file is open or has uncommitted writes.
+  struct File {
+    File(OpenFiles& owner, Fid fid);
+    ~File();
+
+    OpenFiles& owner;
+    const Fid fid;
+    FileWriter writer;
+  };
+  struct Handle {
+    Handle(OpenFiles& owner, std::shared_ptr<File> open_file, pb::Credentials opener, bool is_writable);
+
+    const std::shared_ptr<File> file;
+    const pb::Credentials credentials;
+    const bool is_writable;
+    bool has_written = false;
+    uint64_t reported_error_count;
+    FileReader reader;
+  };
+
+  std::shared_ptr<File> FindFile(Fid fid);
+  std::shared_ptr<File> GetOrCreateFile(Fid fid);
+  Result<std::shared_ptr<Handle>> FindHandle(FileHandle handle);
+  OpenedFile AddHandle(const Caller& caller, std::shared_ptr<File> file, pb::Attributes attributes, bool is_writable);
+
+  // Opens without a request if the handle is still registered and leases cover the inode.
+  std::optional<pb::Attributes> FindCachedOpen(const Caller& caller, File& file, uint32_t access_bits);
+  Task<Result<pb::Attributes>> RegisterHandle(const Caller& caller, File& file, uint32_t access_bits,
+                                              TimePoint deadline);
+  static Task<Status> FlushHandle(Handle& handle, TimePoint deadline);
+  static Task<> KeepUntilClean(std::shared_ptr<File> file);
+
+  FileContext& context_;
+  NamespaceWriter& namespace_writer_;
+  RestoreRequester restores_{context_};
+  absl::btree_map<Fid, std::weak_ptr<File>> files_;
+  std::map<FileHandle, std::shared_ptr<Handle>> handles_;
+  FileHandle last_handle_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

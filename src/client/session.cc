@@ -1,0 +1,246 @@
+#include "client/session.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace firn {
+namespace {
+
+// A paused leader holds a poll until this timeout, and the new leader waits for this session meanwhile.
+constexpr Duration kPollAttemptTimeout = kLongPollDuration + 400ms;
+constexpr Duration kPollTimeout = 2 * kPollAttemptTimeout;
+constexpr Duration kErrorBackoff = 100ms;
+constexpr int kMaxOutstandingPolls = 8;
+
+// A revocation that came with the response to a mutation is normally acknowledged by the next request.
+constexpr Duration kOwnAcknowledgementDelay = 2ms;
+
+constexpr Duration kFailFastDuration = 2s;
+
+}  // namespace
+
+Session::Session(SessionContext& context, ShardId shard)
+    : context_(context), shard_(shard), cache_(context.options.cache_capacity, context.config.lease_duration) {}
+
+Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, bool is_kernel_call, TimePoint deadline) {
+  const uint64_t request_id = ++context_.last_request_id;
+  live_request_ids_.insert(request_id);
+  if (is_kernel_call) context_.kernel_request_ids.insert(request_id);
+  const absl::Cleanup end_request = [&] {
+    live_request_ids_.erase(request_id);
+    context_.kernel_request_ids.erase(request_id);
+  };
+  request.set_request_id(request_id);
+  request.set_lowest_live_request_id(*live_request_ids_.begin());
+
+  Result<pb::MutateResponse> response = co_await Call(methods::kMutate, request, deadline);
+  if (!response.ok()) co_return response;
+  write_epoch_ = std::max(write_epoch_, response->write_epoch());
+  ObserveTerm(response->term());
+  if (response->term() != term_ || request.session().session_id() != id_) co_return response;
+
+  // The invalidations belong to the session, so that they are acknowledged even if this task is cancelled.
+  const size_t unrelated_count = revocations_.GetTaskCount();
+  for (const pb::Revocation& revocation : response->revocations()) {
+    revocations_.Spawn(Revoke(revocation, kOwnAcknowledgementDelay));
+  }
+  if (is_kernel_call || revocations_.GetTaskCount() == unrelated_count) co_return response;
+  for (const pb::Revocation& revocation : response->revocations()) {
+    co_await context_.options.observer->InvalidateLease(revocation.lease(), false);
+  }
+  co_return response;
+}
+
+// Calls that queue on a kernel lock reach the client one at a time. After one has used up its timeout, the others fail
+// at once for a short time if their shard is out of reach, instead of each waiting in turn.
+Task<Status> Session::BeginAttempt(pb::SessionHeader& header, TimePoint deadline) {
+  if (!context_.router.HasShard(shard_)) co_return Status(pb::STALE, fmt::format("shard {} does not exist", shard_));
+  last_use_time_ = GetNow();
+  if (!std::exchange(is_running_, true)) tasks_.Spawn(Run());
+  const bool must_fail_fast = failed_poll_count_ > 0 && last_use_time_ < context_.fail_fast_end && deadline != kNoDeadline;
+  while (id_ == 0 && !must_fail_fast && co_await opened_.Wait(deadline)) {
+  }
+  if (id_ == 0 || must_fail_fast || GetNow() >= deadline) {
+    if (!must_fail_fast && id_ == 0) context_.fail_fast_end = GetNow() + kFailFastDuration;
+    co_return Status(pb::UNAVAILABLE, fmt::format("shard {} is out of reach", shard_));
+  }
+  FillHeader(header);
+  co_return Status();
+}
+
+bool Session::HandleFailure(uint64_t session_id, Status& error, bool is_mutation, TimePoint start_time) {
+  if (error.code() == pb::SESSION_EXPIRED) {
+    MarkExpired(session_id);
+    if (!is_mutation || error.detail() == 0) return true;
+    error = Status(pb::TIMED_OUT, fmt::format("the session with shard {} expired during a request", shard_));
+  } else if (error.code() == pb::TIMED_OUT || error.code() == pb::UNAVAILABLE) {
+    if (GetNow() - start_time >= kFailFastDuration) context_.fail_fast_end = GetNow() + kFailFastDuration;
+    if (!is_mutation) error = Status(pb::UNAVAILABLE, error.message());
+  }
+  return false;
+}
+
+TimePoint Session::AcceptGrant(uint64_t session_id, pb::LeaseGrant& grant, TimePoint send_time) {
+  ObserveTerm(grant.term());
+  if (session_id != id_ || grant.term() != term_ || term_ != announced_term_) grant.clear_leases();
+  cache_.RemoveRevokedLeases(grant);
+  return send_time + std::chrono::milliseconds(grant.duration_ms()) - kLeaseMargin;
+}
+
+void Session::FillHeader(pb::SessionHeader& header) {
+  header.set_session_id(id_);
+  header.set_term(term_);
+  header.mutable_acknowledged_sequences()->Assign(acknowledged_sequences_.begin(), acknowledged_sequences_.end());
+  acknowledged_sequences_.clear();
+}
+
+void Session::ObserveTerm(uint64_t term) {
+  if (term <= announced_term_) return;
+  announced_term_ = term;
+  state_changed_.NotifyAll();
+}
+
+void Session::MarkExpired(uint64_t session_id) {
+  if (session_id != id_) return;
+  id_ = term_ = 0;
+  has_expired_ = true;
+  cache_.Clear();
+  state_changed_.NotifyAll();
+}
+
+void Session::ReleaseHandle(Fid fid) {
+  handles_.Release(fid);
+  if (handles_.HasUrgentCloses()) state_changed_.NotifyAll();
+}
+
+Task<> Session::Run() {
+  while (!IsIdle() || id_ != 0) {
+    if (IsIdle()) {
+      co_await Close();
+    } else if (id_ == 0) {
+      co_await Open();
+    } else if (term_ != announced_term_) {
+      co_await Attach();
+    } else {
+      if (acknowledged_sequences_.empty()) next_poll_time_ = kNoDeadline;
+      const bool can_poll = poll_count_ < kMaxOutstandingPolls;
+      if (poll_count_ == 0 || (can_poll && (next_poll_time_ <= GetNow() || handles_.HasUrgentCloses()))) {
+        pb::PollRequest request;
+        FillHeader(*request.mutable_session());
+        handles_.MoveClosesTo(request);
+        polls_.Spawn(Poll(std::move(request)));
+      } else {
+        co_await state_changed_.Wait(can_poll ? next_poll_time_ : kNoDeadline);
+      }
+    }
+  }
+  is_running_ = false;
+}
+
+bool Session::IsIdle() const {
+  return call_count_ == 0 && handles_.IsEmpty() && GetNow() - last_use_time_ >= context_.options.idle_session_timeout;
+}
+
+Task<> Session::Open() {
+  polls_.CancelAll();
+  pb::OpenSessionRequest request;
+  request.set_client_id(context_.client_id);
+  request.set_client_name(context_.options.name);
+  const auto response = co_await context_.router.Call(shard_, methods::kOpenSession, request, GetNow() + kPollTimeout,
+                                                      kPollAttemptTimeout);
+  if (!response.ok()) {
+    ++failed_poll_count_;
+    co_await Sleep(kErrorBackoff);
+    co_return;
+  }
+  failed_poll_count_ = 0;
+  id_ = response->session_id();
+  announced_term_ = std::max(announced_term_, response->term());
+  acknowledged_sequences_.clear();
+  // The successor of an expired session attaches, to reassert its handles.
+  term_ = std::exchange(has_expired_, false) ? 0 : response->term();
+  opened_.NotifyAll();
+}
+
+Task<> Session::Shutdown() {
+  tasks_.CancelAll();
+  is_running_ = false;
+  has_expired_ = true;
+  return Close();
+}
+
+Task<> Session::Close() {
+  if (id_ == 0) co_return;
+  pb::CloseSessionRequest request;
+  request.set_session_id(std::exchange(id_, 0));
+  co_await DropLeases();
+  // If this fails, the session expires by itself.
+  std::ignore = co_await context_.router.Call(shard_, methods::kCloseSession, request, GetNow() + kPollTimeout);
+}
+
+Task<> Session::DropLeases() {
+  term_ = 0;
+  polls_.CancelAll();
+  cache_.Clear();
+  acknowledged_sequences_.clear();
+  if (context_.options.observer != nullptr) co_await context_.options.observer->InvalidateShard(shard_);
+}
+
+Task<> Session::Attach() {
+  co_await DropLeases();
+  if (id_ == 0) co_return;
+  term_ = announced_term_;
+  pb::PollRequest request;
+  FillHeader(*request.mutable_session());
+  request.set_is_attach(true);
+  handles_.ListOpenHandles(request);
+  co_await Poll(std::move(request));
+}
+
+Task<> Session::Poll(pb::PollRequest request) {
+  ++poll_count_;
+  const absl::Cleanup end_poll = [this] {
+    --poll_count_;
+    state_changed_.NotifyAll();
+  };
+  const auto is_current = [&] { return request.session().session_id() == id_ && term_ == announced_term_; };
+  while (is_current()) {
+    const auto response =
+        co_await context_.router.Call(shard_, methods::kPoll, request, GetNow() + kPollTimeout, kPollAttemptTimeout);
+    if (response.code() == pb::SESSION_EXPIRED) {
+      MarkExpired(request.session().session_id());
+    } else if (!response.ok() || response->term() < term_) {  // A deposed leader may still answer.
+      ++failed_poll_count_;
+      co_await Sleep(kErrorBackoff);
+    } else {
+      failed_poll_count_ = 0;
+      ObserveTerm(response->term());
+      if (!is_current()) break;
+      for (const pb::Revocation& revocation : response->revocations()) revocations_.Spawn(Revoke(revocation, 0s));
+      for (const Fid fid : response->queried_handles()) handles_.Query(fid);
+      if (response->revocations().empty()) cache_.EvictExpired();
+      break;
+    }
+  }
+}
+
+Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay) {
+  const uint64_t session_id = id_;
+  const uint64_t term = term_;
+  cache_.Revoke(revocation);
+  if (CacheObserver* observer = context_.options.observer) {
+    co_await observer->InvalidateLease(std::move(*revocation.mutable_lease()),
+                                       context_.kernel_request_ids.contains(revocation.own_request_id()));
+  }
+  if (session_id != id_ || term != term_) co_return;
+  acknowledged_sequences_.push_back(revocation.sequence());
+  SchedulePoll(acknowledgement_delay);
+}
+
+void Session::SchedulePoll(Duration delay) {
+  const TimePoint poll_time = GetNow() + delay;
+  if (acknowledged_sequences_.size() > 1 && poll_time >= next_poll_time_) return;
+  next_poll_time_ = poll_time;
+  state_changed_.NotifyAll();
+}
+
+}  // namespace firn

@@ -1,0 +1,143 @@
+#pragma once
+
+#include <vector>
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "client/caller.h"
+#include "client/handle_table.h"
+#include "client/lease_cache.h"
+#include "client/types.h"
+#include "cluster/meta_methods.h"
+#include "cluster/shard_router.h"
+#include "io/task_scope.h"
+
+namespace firn {
+
+// What the sessions of one client share.
+struct SessionContext {
+  ShardRouter& router;
+  const ClusterConfig& config;
+  const ClientOptions& options;
+  uint64_t client_id = GetRandom();
+  uint64_t last_request_id = 0;
+  absl::flat_hash_set<uint64_t> kernel_request_ids;  // Of the running mutations with Caller::is_kernel_call.
+  TimePoint fail_fast_end;                           // See Session::BeginAttempt.
+};
+
+// The client's session with one shard: its long poll, leases, handles and request ids. It is opened on first use,
+// reopened after it has expired and closed when idle.
+class Session {
+ public:
+  Session(SessionContext& context, ShardId shard);
+
+  // Sends a Lookup, GetInode or ReadDirectory request and caches what is granted. The request's header must hold the
+  // requested lease bits. Never fails with TIMED_OUT or SESSION_EXPIRED.
+  template <typename Request, typename Response>
+  Task<Result<Response>> Read(Method<Request, Response> method, Request& request, TimePoint deadline);
+
+  // Sets the request's id. Returns once the leases that it revoked have left every cache of this client.
+  Task<Result<pb::MutateResponse>> Mutate(pb::MutateRequest& request, bool is_kernel_call, TimePoint deadline);
+
+  // Ends the session at the shard, if it is open. A later request opens another.
+  Task<> Shutdown();
+
+  void ReleaseHandle(Fid fid);
+
+  LeaseCache& GetCache() { return cache_; }
+  HandleTable& GetHandles() { return handles_; }
+
+  // Whether a handle that the shard registered in `term` is still registered.
+  bool IsCurrentTerm(uint64_t term) const { return term >= announced_term_; }
+
+  // The newest epoch that the shard has sent, or 0.
+  uint64_t GetWriteEpoch() const { return write_epoch_; }
+
+ private:
+  // Keeps the session from being idle.
+  class Usage {
+   public:
+    explicit Usage(Session& session) : session_(session) { ++session_.call_count_; }
+    Usage(const Usage&) = delete;
+    ~Usage() { --session_.call_count_; }
+
+   private:
+    Session& session_;
+  };
+
+  template <typename Request, typename Response>
+  Task<Result<Response>> Call(Method<Request, Response> method, Request& request, TimePoint deadline);
+  Task<Status> BeginAttempt(pb::SessionHeader& header, TimePoint deadline);
+  // Returns true if the request is to be sent again in a new session.
+  bool HandleFailure(uint64_t session_id, Status& error, bool is_mutation, TimePoint start_time);
+  // Removes the leases that may not be used, and returns the expiry of the others.
+  TimePoint AcceptGrant(uint64_t session_id, pb::LeaseGrant& grant, TimePoint send_time);
+  void FillHeader(pb::SessionHeader& header);
+  void ObserveTerm(uint64_t term);
+  void MarkExpired(uint64_t session_id);
+
+  Task<> Run();
+  bool IsIdle() const;
+  Task<> Open();
+  Task<> Close();
+  Task<> Attach();
+  Task<> DropLeases();
+  Task<> Poll(pb::PollRequest request);
+  Task<> Revoke(pb::Revocation revocation, Duration acknowledgement_delay);
+  void SchedulePoll(Duration delay);
+
+  SessionContext& context_;
+  const ShardId shard_;
+  LeaseCache cache_;
+  HandleTable handles_;
+
+  uint64_t id_ = 0;              // 0 while there is no session.
+  uint64_t term_ = 0;            // The term of the cached leases; 0 while they are being dropped.
+  uint64_t announced_term_ = 0;  // The highest term that the shard has sent.
+  uint64_t write_epoch_ = 0;
+  std::vector<uint64_t> acknowledged_sequences_;
+  absl::btree_set<uint64_t> live_request_ids_;
+
+  bool is_running_ = false;
+  bool has_expired_ = false;
+  int failed_poll_count_ = 0;
+  int poll_count_ = 0;
+  int call_count_ = 0;
+  TimePoint last_use_time_;
+  TimePoint next_poll_time_ = kNoDeadline;  // When to poll although a poll is outstanding.
+  Notifier opened_;
+  Notifier state_changed_;
+
+  TaskScope revocations_;
+  TaskScope polls_;
+  TaskScope tasks_;
+};
+
+template <typename Request, typename Response>
+Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& request, TimePoint deadline) {
+  const Usage usage(*this);
+  const TimePoint start_time = GetNow();
+  while (true) {
+    FIRN_CO_RETURN_IF_ERROR(co_await BeginAttempt(*request.mutable_session(), deadline));
+    Result<Response> response = co_await context_.router.Call(shard_, method, request, deadline);
+    if (response.ok()) co_return response;
+    Status error = response.status();
+    constexpr bool kIsMutation = std::is_same_v<Request, pb::MutateRequest>;
+    if (!HandleFailure(request.session().session_id(), error, kIsMutation, start_time)) co_return error;
+  }
+}
+
+template <typename Request, typename Response>
+Task<Result<Response>> Session::Read(Method<Request, Response> method, Request& request, TimePoint deadline) {
+  const TimePoint send_time = GetNow();
+  Result<Response> response = co_await Call(method, request, deadline);
+  if (!response.ok()) co_return response;
+  if constexpr (std::is_same_v<Response, pb::GetInodeResponse>) {
+    write_epoch_ = std::max(write_epoch_, response->write_epoch());
+  }
+  cache_.Store(request, *response, AcceptGrant(request.session().session_id(), *response->mutable_grant(), send_time));
+  co_return response;
+}
+
+}  // namespace firn

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "client/session.h"
+
+namespace firn {
+
+// The sessions of one client, by shard.
+class SessionPool {
+ public:
+  SessionPool(ShardRouter& router, const ClusterConfig& config, const ClientOptions& options)
+      : context_{.router = router, .config = config, .options = options} {}
+
+  // Requests for a FID whose shard does not exist fail with STALE.
+  Session& GetSession(Fid fid) { return GetShardSession(GetShard(fid)); }
+  LeaseCache& GetCache(Fid fid) { return GetSession(fid).GetCache(); }
+
+  // Loads the caller's groups unless cached permissions show that it has `access_bits` on `fid` without them.
+  void PrepareCredentials(const Caller& caller, Fid fid, uint32_t access_bits);
+
+  // Sends `request` with the caller's credentials. See Session::Read.
+  template <typename Request, typename Response>
+  Task<Result<Response>> Read(const Caller& caller, Fid fid, Method<Request, Response> method, Request& request,
+                              TimePoint deadline) {
+    while (true) {
+      *request.mutable_caller() = caller.GetLoadedCredentials();
+      Result<Response> response = co_await GetSession(fid).Read(method, request, deadline);
+      if (!LoadGroupsIfDenied(caller, response.code())) co_return response;
+    }
+  }
+
+  Task<Result<pb::MutateResponse>> Mutate(const Caller& caller, pb::Mutation mutation, TimePoint deadline);
+
+  Task<> CloseSessions();
+
+ private:
+  Session& GetShardSession(ShardId shard) { return sessions_.try_emplace(shard, context_, shard).first->second; }
+
+  // Permissions may have changed since PrepareCredentials.
+  static bool LoadGroupsIfDenied(const Caller& caller, ErrorCode code);
+
+  SessionContext context_;
+  std::map<ShardId, Session> sessions_;
+};
+
+}  // namespace firn
