@@ -10,7 +10,7 @@ namespace {
 constexpr uint32_t kModifyAccess = kWriteAccess | kExecuteAccess;
 
 // A shard applies a batch in one step, during which it answers nothing else.
-constexpr size_t kItemsPerMutation = 256;
+constexpr size_t kItemsPerMutation = 128;
 constexpr size_t kMaxConcurrentRemovals = 16;
 
 // Whether a fresh lookup may give the mutation another outcome.
@@ -27,7 +27,8 @@ Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, p
   pb::DirectoryEntry entry;
   entry.set_name(create.name());
   entry.set_type(create.mode() & S_IFMT);
-  if (S_ISDIR(entry.type()) && create.directory_shard() == 0) create.set_directory_shard(placement_.ChooseShard(parent));
+  if (S_ISDIR(entry.type()) && create.directory_shard() == 0)
+    create.set_directory_shard(placement_.ChooseShard(parent));
   sessions_.PrepareCredentials(caller, parent, kModifyAccess);
   if ((create.mode() & S_ISGID) != 0) caller.GetCredentials();
 
