@@ -41,7 +41,7 @@ class Notifier {
   };
 
   Notifier() = default;
-  Notifier(Notifier&&) = default;
+  Notifier(Notifier&&) noexcept = default;
   ~Notifier() { NotifyAll(); }
 
   Awaiter Wait(TimePoint deadline = kNoDeadline) { return {this, deadline}; }

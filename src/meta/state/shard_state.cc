@@ -12,6 +12,13 @@ namespace {
 // The S_IFMT bits fit in one byte after this shift.
 constexpr int kTypeShift = 12;
 
+// Attributes that follow from the key or from other fields take no space in the store.
+void SetUnstoredAttributes(Fid fid, pb::Inode& inode) {
+  const auto& locations = inode.hsm().object().locations();
+  inode.mutable_attributes()->set_fid(fid);
+  inode.mutable_attributes()->set_archive_volume(locations.empty() ? 0 : locations[0].volume());
+}
+
 uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
   if (before.attributes().link_count() != 0 && after.attributes().link_count() == 0) return kAllInodeBits;
   const auto get_permissions = [](const pb::Inode& inode) {
@@ -26,7 +33,8 @@ uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
   const auto get_others = [](const pb::Inode& inode) {
     const pb::Attributes& attributes = inode.attributes();
     return std::tuple(attributes.link_count(), attributes.atime(), attributes.mtime(), attributes.ctime(),
-                      attributes.parent(), attributes.is_archived(), attributes.is_dirty(), attributes.action());
+                      attributes.parent(), attributes.is_archived(), attributes.is_dirty(), attributes.action(),
+                      attributes.archive_volume());
   };
   uint32_t bits = 0;
   if (get_permissions(before) != get_permissions(after)) bits |= pb::LEASE_PERM;
@@ -102,7 +110,7 @@ void ShardState::Delete(std::string key) { writes_.insert_or_assign(std::move(ke
 
 std::optional<pb::Inode> ShardState::GetInode(Fid fid) const {
   std::optional<pb::Inode> inode = GetRecord<pb::Inode>(MakeKey(Table::kInode, fid));
-  if (inode) inode->mutable_attributes()->set_fid(fid);
+  if (inode) SetUnstoredAttributes(fid, *inode);
   return inode;
 }
 
@@ -112,13 +120,15 @@ void ShardState::PutInode(pb::Inode& inode) {
   FIRN_CHECK(GetShard(fid) == shard_);
   attributes.set_is_archived(inode.hsm().has_object());
   attributes.set_is_dirty(attributes.is_archived() && inode.hsm().archived_data_version() != attributes.data_version());
+  SetUnstoredAttributes(fid, inode);
   if (const std::optional<pb::Inode> previous = GetInode(fid)) {
     const uint32_t bits = GetChangedBits(*previous, inode);
     if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
   }
-  attributes.clear_fid();  // The key has it.
+  attributes.clear_fid();
+  attributes.clear_archive_volume();
   Put(MakeKey(Table::kInode, fid), inode.SerializeAsString());
-  attributes.set_fid(fid);
+  SetUnstoredAttributes(fid, inode);
 }
 
 void ShardState::DeleteInode(Fid fid) {
