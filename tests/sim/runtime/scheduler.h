@@ -14,6 +14,9 @@ namespace firn::sim {
 
 class SimLoop;
 
+// The true time at which a world begins. It is not zero, so that an earlier time can be represented.
+inline constexpr TimePoint kStartTime{1h};
+
 // The clocks of one process, as functions of the world's true time.
 struct ProcessClock {
   static constexpr int kDriftBits = 20;
@@ -79,7 +82,7 @@ class Scheduler {
   Function<void()> ReleaseSlot(uint32_t index);
 
   Random random_;
-  TimePoint now_{1h};
+  TimePoint now_ = kStartTime;
   std::priority_queue<QueueEntry> queue_;
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slots_;

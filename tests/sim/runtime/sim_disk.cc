@@ -100,7 +100,7 @@ class SimDisk::SimFile final : public File {
 
 class SimDisk::SimStore final : public KeyValueStore {
  public:
-  SimStore(SimDisk& disk, MemoryStore& store) : disk_(disk), store_(store) {}
+  SimStore(SimDisk& disk, const std::string& path) : disk_(disk), path_(path), store_(disk.stores_[path]) {}
 
   std::optional<std::string> Get(std::string_view key) const override { return store_.Get(key); }
   void Scan(std::string_view begin, std::string_view end, Visitor visitor) const override {
@@ -112,6 +112,7 @@ class SimDisk::SimStore final : public KeyValueStore {
     const Status status = disk_.DrawError(disk_.conditions_.write_error_probability, "store write");
     if (!status.ok()) AbortProcess(status.ToString());
     store_.Write(batch);
+    if (disk_.store_observer_) disk_.store_observer_(path_, batch);
   }
 
   Task<Status> Sync() override {
@@ -126,6 +127,7 @@ class SimDisk::SimStore final : public KeyValueStore {
 
  private:
   SimDisk& disk_;
+  std::string path_;
   MemoryStore& store_;
 };
 
@@ -209,7 +211,7 @@ Task<Result<std::unique_ptr<KeyValueStore>>> SimDisk::OpenStore(std::string path
   return RunAfter<Result<std::unique_ptr<KeyValueStore>>>(
       conditions_.sync_latency, [this, path = NormalizePath(std::move(path))] {
         AddDirectories(path);
-        return std::unique_ptr<KeyValueStore>(std::make_unique<SimStore>(*this, stores_[path]));
+        return std::unique_ptr<KeyValueStore>(std::make_unique<SimStore>(*this, path));
       });
 }
 

@@ -60,6 +60,10 @@ class SimDisk final : public Disk {
   void FlipBit(const std::string& path, uint64_t offset, int bit = 0);
   DiskImage TakeImage() const;
 
+  // `observer` sees each batch after a store has applied it.
+  using StoreObserver = Function<void(const std::string& path, const WriteBatch& batch)>;
+  void SetStoreObserver(StoreObserver observer) { store_observer_ = std::move(observer); }
+
   // Only while no file or store is open, and no operation in flight. Process calls the first two.
   void DropUnsyncedBatches(UnsyncedFate fate);
   void LosePower(UnsyncedFate fate);
@@ -103,6 +107,7 @@ class SimDisk final : public Disk {
   Names durable_names_;
   std::vector<NameChange> unsynced_name_changes_;
   std::map<std::string, MemoryStore> stores_;
+  StoreObserver store_observer_;
   uint64_t name_change_count_ = 0;
   uint64_t sync_count_ = 0;
   bool has_returned_error_ = false;

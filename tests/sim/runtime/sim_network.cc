@@ -8,6 +8,14 @@
 
 namespace firn::sim {
 
+std::string Message::ToString() const {
+  constexpr size_t kMaxBodyLength = 1500;
+  const std::string content = body == nullptr ? response_status->ToString()
+                                              : static_cast<const google::protobuf::Message*>(body)->ShortDebugString();
+  return fmt::format("{} {} to {} lane {}: {}", response_status == nullptr ? "request" : "response", method,
+                     target.GetName(), lane_key, content.substr(0, kMaxBodyLength));
+}
+
 void Fabric::Partition(const std::vector<Process*>& first_side, const std::vector<Process*>& second_side) {
   for (const Process* first : first_side) {
     for (const Process* second : second_side) {

@@ -37,6 +37,8 @@ struct Message {
   const google::protobuf::MessageLite* body;  // Null for an error response.
   const Status* response_status;              // Null for a request.
   std::string_view request_payload;           // For a response, the serialized request.
+
+  std::string ToString() const;
 };
 
 // The links between all processes of a world.
@@ -51,6 +53,7 @@ class Fabric {
 
   // Blocks one direction.
   void Block(const Process& source, const Process& target) { blocked_links_.emplace(&source, &target); }
+  void Unblock(const Process& source, const Process& target) { blocked_links_.erase({&source, &target}); }
   // Blocks both directions between the two sides.
   void Partition(const std::vector<Process*>& first_side, const std::vector<Process*>& second_side);
   // Blocks both directions between `process` and all others, also those added later.

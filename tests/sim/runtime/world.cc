@@ -15,18 +15,17 @@ namespace {
 // Prefixes each line with the virtual time and the running process.
 class VirtualTimeSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
-  explicit VirtualTimeSink(const Scheduler& scheduler) : scheduler_(scheduler), start_(scheduler.GetNow()) {}
+  explicit VirtualTimeSink(const Scheduler& scheduler) : scheduler_(scheduler) {}
 
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {
     const LoopGroup* group = SimLoop::GetRunningGroup();
-    fmt::print(stderr, "{:11.6f} {:9} {} {}\n", std::chrono::duration<double>(scheduler_.GetNow() - start_).count(),
+    fmt::print(stderr, "{:11.6f} {:9} {} {}\n", std::chrono::duration<double>(scheduler_.GetNow() - kStartTime).count(),
                group == nullptr ? "-" : group->name, spdlog::level::to_short_c_str(message.level), message.payload);
   }
   void flush_() override { std::fflush(stderr); }
 
   const Scheduler& scheduler_;
-  TimePoint start_;
 };
 
 }  // namespace

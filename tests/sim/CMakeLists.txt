@@ -1,0 +1,12 @@
+file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc)
+add_executable(firn_sim ${cluster_sources})
+target_link_libraries(firn_sim firn_sim_runtime firn_meta firn_mover firn_client firn_admin CLI11::CLI11)
+
+add_test(NAME sim_seeds COMMAND firn_sim --seed 1 --count 300 --jobs 8)
+
+# Separate executions have different addresses, and so different iteration orders of hash containers.
+add_test(NAME sim_determinism COMMAND sh -ec [[
+  first=$("$0" --seed 1 --count 40 --jobs 4 | grep '^trace hash')
+  second=$("$0" --seed 1 --count 40 --jobs 4 | grep '^trace hash')
+  test "$first" = "$second"
+]] $<TARGET_FILE:firn_sim>)

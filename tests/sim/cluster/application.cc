@@ -1,0 +1,187 @@
+#include "sim/cluster/application.h"
+
+#include <sys/stat.h>
+
+#include "common/permissions.h"
+#include "sim/cluster/violation.h"
+
+namespace firn::sim {
+namespace {
+
+Status RecordInode(const Result<InodeInfo>& inode, Operation& operation) {
+  if (inode.ok()) {
+    operation.fid = inode->attributes.fid();
+    operation.attributes = inode->attributes;
+  }
+  return inode.status();
+}
+
+Status CheckCreatedFid(Fid fid, const Operation& operation) {
+  if (fid != operation.fid) ReportViolation("returned FID {}: {}", FormatFid(fid), operation.ToString());
+  return {};
+}
+
+Status CheckCreation(const Result<pb::Attributes>& created, const Operation& operation) {
+  return created.ok() ? CheckCreatedFid(created->fid(), operation) : created.status();
+}
+
+ClientOptions MakeClientOptions(const Scenario& scenario, const Process& process) {
+  ClientOptions options = scenario.client_options;
+  options.name = process.GetName();
+  return options;
+}
+
+}  // namespace
+
+Application::Application(RunContext& context, Process& process)
+    : context_(context),
+      process_(process),
+      id_(++context.last_client_id),
+      client_(process.GetNetwork(), context.scenario.config, MakeClientOptions(context.scenario, process)) {}
+
+void Application::SetFaulty(bool is_faulty) {
+  is_faulty_ = is_faulty;
+  ++fault_count_;
+}
+
+Task<const Operation*> Application::Execute(Operation request) {
+  co_await Sleep(1us);  // Calls at the same instant would count as concurrent.
+  Operation& operation = context_.history.emplace_back(std::move(request));
+  operation.id = context_.history.size();
+  operation.client = id_;
+  operation.start = context_.world.GetNow();
+  spdlog::info("call {}", operation.ToString());
+
+  const int earlier_fault_count = fault_count_;
+  const Status status = co_await Call(Caller(0, operation.id), operation);
+  operation.code = status.code();
+  operation.end = context_.world.GetNow();
+  operation.was_client_faulty = is_faulty_ || fault_count_ != earlier_fault_count;
+  spdlog::info("return {} {}", operation.ToString(), status.message());
+  co_return &operation;
+}
+
+Task<Status> Application::Call(const Caller& caller, Operation& operation) {
+  if (IsNamespaceCall(operation.kind)) co_return co_await CallNamespace(caller, operation);
+  if (IsHsmRequest(operation.kind)) co_return co_await RequestHsm(caller, operation);
+  if (operation.kind == OperationKind::kRead) co_return co_await AccessContent(caller, operation);
+
+  // A commit does not name its calls, so a client changes a file's content with one call at a time.
+  if (!changing_files_.insert(operation.fid).second) {
+    operation.kind = OperationKind::kStat;
+    operation.data.clear();
+    co_return co_await CallNamespace(caller, operation);
+  }
+  Status status;
+  if (operation.kind == OperationKind::kTruncate) {
+    pb::SetAttributes change;
+    change.set_fid(operation.fid);
+    change.set_size(operation.offset);
+    status = (co_await client_.SetAttributes(caller, change)).status();
+  } else {
+    context_.monitor.ExpectCommit(process_, operation);
+    status = co_await AccessContent(caller, operation);
+  }
+  changing_files_.erase(operation.fid);
+  co_return status;
+}
+
+Task<Status> Application::CallNamespace(const Caller& caller, Operation& operation) {
+  const Fid parent = operation.parent;
+  const std::string& name = operation.name;
+  switch (operation.kind) {
+    case OperationKind::kCreate:
+      co_return co_await CreateFile(caller, operation);
+    case OperationKind::kMakeDirectory:
+      co_return CheckCreation(co_await client_.CreateDirectory(caller, parent, name, operation.mode, operation.shard),
+                              operation);
+    case OperationKind::kLink:
+      co_return (co_await client_.Link(caller, operation.fid, parent, name)).status();
+    case OperationKind::kUnlink:
+      co_return co_await Unlink(caller, operation);
+    case OperationKind::kRemoveDirectory:
+      co_return co_await client_.RemoveDirectory(caller, parent, name);
+    case OperationKind::kRename:
+      co_return co_await client_.Rename(caller, parent, name, operation.target_parent, operation.target_name,
+                                        operation.no_replace);
+    case OperationKind::kChangeMode: {
+      pb::SetAttributes change;
+      change.set_fid(operation.fid);
+      change.set_mode(operation.mode);
+      co_return (co_await client_.SetAttributes(caller, change)).status();
+    }
+    case OperationKind::kLookup:
+      co_return RecordInode(co_await client_.Lookup(caller, parent, name), operation);
+    case OperationKind::kStat:
+      co_return RecordInode(co_await client_.GetAttributes(caller, operation.fid), operation);
+    default: {
+      using enum Client::Listing;
+      const Client::Listing listing = context_.world.GetRandom().ChooseOneOf({kNames, kAttributes, kPrefetch});
+      Result<DirectoryPage> page = co_await client_.ReadDirectory(caller, parent, name, listing, operation.limit);
+      if (page.ok()) operation.page = std::move(*page);
+      co_return page.status();
+    }
+  }
+}
+
+Task<Status> Application::CreateFile(const Caller& caller, Operation& operation) {
+  if (context_.world.GetRandom().Draw(0.5)) {
+    co_return CheckCreation(
+        co_await client_.CreateNode(caller, operation.parent, operation.name, S_IFREG | operation.mode), operation);
+  }
+  const Result<OpenedFile> file = co_await client_.CreateFile(caller, operation.parent, operation.name, operation.mode);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  std::ignore = co_await client_.Close(file->handle);  // Its error would be that of another call's write.
+  co_return CheckCreatedFid(file->attributes.fid(), operation);
+}
+
+Task<Status> Application::Unlink(const Caller& caller, Operation& operation) {
+  if (operation.fid == 0) co_return co_await client_.Unlink(caller, operation.parent, operation.name);
+  pb::DirectoryEntry entry;
+  entry.set_name(operation.name);
+  entry.set_fid(operation.fid);
+  entry.set_type(S_IFREG);
+  co_return (co_await client_.RemoveBatch(caller, operation.parent, {entry})).front();
+}
+
+Task<Status> Application::AccessContent(const Caller& caller, Operation& operation) {
+  const bool is_read = operation.kind == OperationKind::kRead;
+  const Result<OpenedFile> file = co_await client_.Open(caller, operation.fid, is_read ? kReadAccess : kWriteAccess);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  operation.was_opened = true;
+  co_await KeepFileOpen(operation);
+  const Status transferred = co_await TransferData(file->handle, operation);
+  co_await KeepFileOpen(operation);
+  const Status closed = co_await client_.Close(file->handle);
+  co_return transferred.ok() ? closed : transferred;
+}
+
+Task<Status> Application::TransferData(FileHandle handle, Operation& operation) {
+  if (operation.kind == OperationKind::kWrite)
+    co_return co_await client_.Write(handle, operation.offset, operation.data);
+  if (operation.kind == OperationKind::kAppend) co_return co_await client_.Append(handle, operation.data);
+  Result<std::string> data = co_await client_.Read(handle, operation.offset, operation.limit);
+  if (data.ok()) operation.data = std::move(*data);
+  co_return data.status();
+}
+
+Task<> Application::KeepFileOpen(Operation& operation) {
+  Random& random = context_.world.GetRandom();
+  if (!random.Draw(0.15)) co_return;
+  const TimePoint start = context_.world.GetNow();
+  co_await Sleep(random.GetDuration(0ns, random.ChooseOneOf<Duration>({5ms, 500ms, 5s})));
+  operation.idle_duration += context_.world.GetNow() - start;
+}
+
+// With `limit` set, the call also waits for the action, as `firn hsm --wait` does.
+Task<Status> Application::RequestHsm(const Caller& caller, Operation& operation) {
+  const auto verb =
+      static_cast<pb::HsmVerb>(static_cast<int>(operation.kind) - static_cast<int>(OperationKind::kArchive));
+  pb::HsmFile file;
+  file.set_fid(operation.fid);
+  const pb::ItemResult result = (co_await client_.RequestHsm(caller, verb, {file})).front();
+  if (result.error() != pb::OK || result.action_id() == 0 || operation.limit == 0) co_return Status(result.error());
+  co_return co_await client_.WaitForAction(operation.fid, result.action_id());
+}
+
+}  // namespace firn::sim

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "sim/cluster/history.h"
+
+namespace firn::sim {
+
+// The versions of each file's content, computed from the applications' calls in the order in which they were applied.
+class ContentModel {
+ public:
+  void Apply(const Operation& change);
+  const std::string& GetLatest(Fid fid) const;
+
+  // Reports a violation for a byte or a size that no version had during the call that returned it.
+  void CheckHistory(const History& history, Duration lease_duration) const;
+
+ private:
+  struct Version {
+    const Operation* change;
+    std::string content;
+  };
+
+  std::vector<std::string> GetCandidates(Fid fid, const Operation& reader, const History& history,
+                                         Duration lease_duration) const;
+
+  std::map<Fid, std::vector<Version>> versions_;  // Without the empty first version.
+};
+
+}  // namespace firn::sim

@@ -1,0 +1,347 @@
+#include "sim/cluster/fault_injector.h"
+
+#include <algorithm>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "admin/status.h"
+#include "cluster/placement.h"
+#include "sim/cluster/violation.h"
+
+// Each fault is a task that undoes the fault when it ends or is cancelled.
+namespace firn::sim {
+
+Task<bool> AreAllReplicasCurrent(Network& network, const ClusterConfig& config) {
+  for (const pb::NodeReport& node : co_await CollectNodeReports(network, config, GetNodesWithRole(config, kMetaRole))) {
+    if (!node.has_meta()) co_return false;
+    for (const pb::ReplicaStatus& replica : node.meta().replicas()) {
+      if (!replica.is_current() || replica.leader() == 0) co_return false;
+    }
+  }
+  co_return true;
+}
+
+FaultInjector::FaultInjector(RunContext& context, Workload& workload)
+    : context_(context), workload_(workload), world_(context.world), random_(world_.GetRandom()) {
+  for (const NodeConfig& node : context.scenario.config.nodes) servers_.push_back(&world_.GetNode(node.id));
+  supervisor_.Spawn(SuperviseServers());
+}
+
+void FaultInjector::Start() {
+  const FaultProfile profile = context_.scenario.fault_profile;
+  if (profile == FaultProfile::kNone) return;
+  if (profile == FaultProfile::kFrozenArchive) return faults_.Spawn(FreezeArchive());
+  using Self = FaultInjector;
+  std::vector<Fault> faults = {&Self::CrashServer, &Self::PauseServer, &Self::IsolateServer,
+                               &Self::ReplaceDisk, &Self::FailClient,  &Self::JumpWallClock};
+  if (profile == FaultProfile::kUnlimited) {
+    faults.insert(faults.end(), {&Self::CrashServer, &Self::CrashManyServers, &Self::PartitionNetwork,
+                                 &Self::DegradeNetwork, &Self::DegradeDisk, &Self::CorruptDisk});
+  }
+  enabled_faults_.push_back(random_.Choose(faults));
+  std::ranges::copy_if(faults, std::back_inserter(enabled_faults_), [this](Fault) { return random_.Draw(0.5); });
+  faults_.Spawn(TakeDiskImages());
+  faults_.Spawn(profile == FaultProfile::kSingle ? InjectSequentially() : InjectConcurrently());
+}
+
+void FaultInjector::Stop() {
+  spdlog::warn("all faults end");
+  faults_.CancelAll();
+}
+
+void FaultInjector::RestartAllServers() {
+  spdlog::warn("power loss of all servers");
+  for (Process* server : servers_) server->Restart();
+}
+
+Task<> FaultInjector::InjectSequentially() {
+  while (true) {
+    co_await WaitForNextFault();
+    co_await (this->*random_.Choose(enabled_faults_))();
+    co_await WaitForRecovery();
+    co_await Sleep(context_.scenario.config.lease_duration + 1s);
+  }
+}
+
+Task<> FaultInjector::InjectConcurrently() {
+  while (true) {
+    co_await WaitForNextFault();
+    faults_.Spawn((this->*random_.Choose(enabled_faults_))());
+  }
+}
+
+Task<> FaultInjector::SuperviseServers() {
+  while (true) {
+    co_await Sleep(random_.GetDuration(50ms, 500ms));
+    for (Process* server : servers_) {
+      if (server->IsRunning() || held_down_nodes_.contains(server->GetNodeId())) continue;
+      const bool has_exited = !server->GetStartStatus().ok() || server->GetAbortCount() > 0;
+      // A metadata server may refuse a corrupted log, and its operator then replaces the disk.
+      if (has_exited && corrupted_meta_nodes_.erase(server->GetNodeId()) > 0) server->GetDisk().Wipe();
+      spdlog::warn("starting {}", server->GetName());
+      server->Start();
+    }
+  }
+}
+
+Task<> FaultInjector::TakeDiskImages() {
+  for (Process* server : servers_) images_[server->GetNodeId()] = server->GetDisk().TakeImage();
+  while (true) {
+    co_await WaitForNextFault();
+    Process& server = ChooseServer();
+    images_[server.GetNodeId()] = server.GetDisk().TakeImage();
+  }
+}
+
+// Most faults strike during a burst of calls.
+Task<> FaultInjector::WaitForNextFault() {
+  const Scenario& scenario = context_.scenario;
+  co_await Sleep(random_.GetDuration(0ns, 2 * scenario.mean_fault_interval));
+  if (random_.Draw(0.3)) co_return;
+  const Duration burst_duration = 8 * (scenario.disk.sync_latency + scenario.network.max_latency);
+  co_await SleepUntil(scenario.GetNextBurst(GetNow()) + random_.GetDuration(1ms, burst_duration));
+}
+
+Task<> FaultInjector::WaitForRecovery() {
+  while (!co_await AreAllReplicasCurrent(world_.GetNetwork(), context_.scenario.config)) co_await Sleep(200ms);
+}
+
+Task<> FaultInjector::CrashServer() {
+  Process& server = ChooseServer();
+  const bool loses_power = random_.Draw(0.6);
+  LogFault(loses_power ? "power loss" : "kill", server);
+  loses_power ? server.Crash() : server.Kill();
+  co_await KeepDown(server);
+}
+
+Task<> FaultInjector::CrashManyServers() {
+  const double probability = random_.ChooseOneOf({0.5, 1.0});
+  TaskScope outages;
+  for (Process* server : servers_) {
+    if (!random_.Draw(probability)) continue;
+    LogFault("power loss", *server);
+    server->Crash(random_.ChooseOneOf({UnsyncedFate::kDropped, UnsyncedFate::kRandom}));
+    if (random_.Draw(0.2)) outages.Spawn(KeepDown(*server));
+  }
+  co_await outages.WaitUntilAtMost(0);
+}
+
+Task<> FaultInjector::PauseServer() { co_await KeepPaused(ChooseServer(), DrawDuration()); }
+
+Task<> FaultInjector::IsolateServer() {
+  Process& server = ChooseServer();
+  LogFault("isolation", server);
+  co_await KeepBlocked({&server}, ListProcesses(), /*is_one_way=*/false);
+}
+
+Task<> FaultInjector::PartitionNetwork() {
+  std::vector<Process*> sides[2];  // NOLINT(modernize-avoid-c-arrays)
+  if (random_.Draw(0.5)) {
+    sides[0] = {&ChooseServer()};
+    sides[1] = random_.Draw(0.5) ? ListProcesses() : std::vector{&ChooseServer()};
+    if (random_.Draw(0.5)) std::swap(sides[0], sides[1]);
+  } else {
+    // A process on neither side reaches both.
+    for (Process* process : ListProcesses()) {
+      if (random_.Draw(0.85)) sides[random_.GetBelow(2)].push_back(process);
+    }
+  }
+  const bool is_one_way = random_.Draw(0.4);
+  for (int side = 0; side < 2; ++side) {
+    for (const Process* process : sides[side]) {
+      spdlog::warn("fault: {} is on side {} of a {} partition", process->GetName(), side,
+                   is_one_way ? "one-way" : "two-way");
+    }
+  }
+  ++fault_count_;
+  co_await KeepBlocked(sides[0], sides[1], is_one_way);
+}
+
+Task<> FaultInjector::DegradeNetwork() {
+  NetworkConditions& conditions = world_.GetFabric().GetConditions();
+  const absl::Cleanup undo = [&] { conditions = context_.scenario.network; };
+  conditions.loss_probability = random_.ChooseOneOf({0.0, 0.01, 0.1, 0.3});
+  conditions.duplication_probability = random_.ChooseOneOf({0.0, 0.02, 0.2});
+  conditions.delay_probability = random_.ChooseOneOf({0.0, 0.05, 0.3});
+  conditions.max_delay = random_.ChooseOneOf<Duration>({10ms, 300ms, 3s, 20s});
+  LogFault(fmt::format("loss {}, duplication {}, delay {} up to {} ms", conditions.loss_probability,
+                       conditions.duplication_probability, conditions.delay_probability,
+                       ToMilliseconds(conditions.max_delay)),
+           world_.GetMainProcess());
+  co_await Sleep(DrawDuration());
+}
+
+Task<> FaultInjector::JumpWallClock() {
+  Process& process = ChooseServer();
+  const Duration limit = random_.ChooseOneOf<Duration>({2s, 1h, 30 * 24h});
+  const Duration offset = random_.GetDuration(-limit, limit);
+  LogFault(fmt::format("wall clock jump of {} ms", ToMilliseconds(offset)), process);
+  process.JumpWallClock(offset);
+  // A purge that was stamped by a clock ahead is late by as much, which P5 allows but the final check cannot await.
+  if (offset > 2s) context_.has_future_timestamps = true;
+  const absl::Cleanup undo = [&] { process.JumpWallClock(-offset); };
+  co_await Sleep(DrawDuration());
+}
+
+Task<> FaultInjector::DegradeDisk() {
+  Process& server = ChooseServer();
+  DiskConditions& conditions = server.GetDisk().GetConditions();
+  const absl::Cleanup undo = [&] { conditions = context_.scenario.disk; };
+  switch (random_.GetBelow(4)) {
+    case 0:
+      conditions.sync_latency = random_.ChooseOneOf<Duration>({100ms, 500ms, 3s});
+      conditions.latency = random_.Draw(0.5) ? conditions.sync_latency / 4 : conditions.latency;
+      LogFault("slow disk", server);
+      break;
+    case 1:
+      conditions.capacity_bytes = server.GetDisk().GetUsedBytes() + random_.GetBelow(4 * kKiB);
+      LogFault("full disk", server);
+      break;
+    case 2:
+      conditions.sync_error_probability = random_.ChooseOneOf({0.05, 0.5, 1.0});
+      LogFault("failing syncs", server);
+      break;
+    default:
+      conditions.write_error_probability = random_.ChooseOneOf({0.05, 0.5, 1.0});
+      LogFault("failing writes", server);
+  }
+  co_await Sleep(DrawDuration());
+}
+
+Task<> FaultInjector::ReplaceDisk() {
+  Process* server = ChooseServerToDamage();
+  if (server == nullptr) co_return;
+  const bool is_wiped = random_.Draw(0.4);
+  LogFault(is_wiped ? "wiped disk" : "rolled-back disk", *server);
+  server->Crash();
+  server->GetDisk().RestoreImage(is_wiped ? DiskImage() : images_[server->GetNodeId()]);
+  co_await KeepDown(*server);
+  if (server->GetRole() != kMetaRole) co_return;
+  co_await WaitForRecovery();
+  damaged_roles_ &= ~kMetaRole;
+}
+
+Task<> FaultInjector::CorruptDisk() {
+  Process* server = ChooseServerToDamage();
+  if (server == nullptr) co_return;
+  SimDisk& disk = server->GetDisk();
+  if (server->GetRole() == kMetaRole) corrupted_meta_nodes_.insert(server->GetNodeId());
+  if (random_.Draw(0.3)) {
+    LogFault("failing reads", *server);
+    const absl::Cleanup undo = [&disk] { disk.GetConditions().read_error_probability = 0; };
+    disk.GetConditions().read_error_probability = random_.ChooseOneOf({0.1, 1.0});
+    co_await Sleep(DrawDuration());
+    co_return;
+  }
+  for (const std::string& path : disk.ListAllFiles()) {
+    const uint64_t size = disk.FindFile(path)->GetVisible().GetSize();
+    for (uint64_t count = size == 0 ? 0 : random_.GetBelow(3); count > 0; --count) {
+      const uint64_t offset = random_.GetBelow(size);
+      LogFault(fmt::format("flipped bit at offset {} of {}", offset, path), *server);
+      disk.FlipBit(path, offset, random_.GetBelow(8));
+    }
+  }
+}
+
+Task<> FaultInjector::FailClient() {
+  const size_t index = random_.GetBelow(workload_.GetClientCount());
+  if (!faulty_clients_.insert(index).second) co_return;
+  Process& process = workload_.GetProcess(index);
+  workload_.GetApplication(index).SetFaulty(true);
+  const absl::Cleanup undo = [&] {
+    faulty_clients_.erase(index);
+    process.IsRunning() ? workload_.GetApplication(index).SetFaulty(false) : workload_.StartClient(index);
+  };
+  switch (random_.GetBelow(3)) {
+    case 0:
+      LogFault("power loss", process);
+      process.Crash();
+      co_await Sleep(DrawDuration());
+      break;
+    case 1:
+      co_await KeepPaused(process, DrawDuration());
+      break;
+    default:
+      LogFault("isolation", process);
+      co_await KeepBlocked({&process}, servers_, /*is_one_way=*/false);
+  }
+}
+
+Task<> FaultInjector::FreezeArchive() {
+  co_await Sleep(random_.GetDuration(0s, context_.scenario.duration / 2));
+  const uint32_t roles = random_.ChooseOneOf<uint32_t>({kArchiveRole, kMoverRole, kArchiveRole | kMoverRole});
+  TaskScope pauses;
+  for (Process* server : servers_) {
+    if ((server->GetRole() & roles) != 0) pauses.Spawn(KeepPaused(*server, context_.scenario.duration));
+  }
+  co_await pauses.WaitUntilAtMost(0);
+}
+
+// Metadata servers get half of the faults. A single one is a point of failure, so it is spared where no call may fail.
+Process& FaultInjector::ChooseServer() {
+  const size_t meta_count = GetNodesWithRole(context_.scenario.config, kMetaRole).size();
+  const bool spares_meta = meta_count == 1 && context_.scenario.fault_profile == FaultProfile::kSingle;
+  if (!spares_meta && random_.Draw(0.5)) return *servers_[random_.GetBelow(meta_count)];
+  return *servers_[random_.GetBetween(meta_count, servers_.size() - 1)];
+}
+
+// A data or archive node cannot report that it has repaired a loss that it has not found yet, so those roles get one
+// loss in a run.
+Process* FaultInjector::ChooseServerToDamage() {
+  Process& server = ChooseServer();
+  const Role role = server.GetRole();
+  if ((damaged_roles_ & role) != 0 || GetNodesWithRole(context_.scenario.config, role).size() == 1) return nullptr;
+  damaged_roles_ |= role;
+  if (role == kArchiveRole) context_.monitor.NoteDamagedArchive();
+  return &server;
+}
+
+// Up to less than a heartbeat, an election timeout, a lease, a claim, a request's deadline or a session.
+Duration FaultInjector::DrawDuration() {
+  return random_.GetDuration(1ms, random_.ChooseOneOf<Duration>({50ms, 700ms, 700ms, 4s, 4s, 8s, 15s, 45s}));
+}
+
+Task<> FaultInjector::KeepDown(Process& server) {
+  const auto hold = held_down_nodes_.insert(server.GetNodeId());
+  const absl::Cleanup undo = [&] {
+    held_down_nodes_.erase(hold);
+    spdlog::warn("starting {}", server.GetName());
+    if (!server.IsRunning()) server.Start();
+  };
+  co_await Sleep(DrawDuration());
+}
+
+Task<> FaultInjector::KeepPaused(Process& process, Duration duration) {
+  LogFault(fmt::format("pause for {} ms", ToMilliseconds(duration)), process);
+  process.Pause();
+  const absl::Cleanup undo = [&process] { process.Resume(); };
+  co_await Sleep(duration);
+}
+
+Task<> FaultInjector::KeepBlocked(std::vector<Process*> sources, std::vector<Process*> targets, bool is_one_way) {
+  const auto update_links = [&](void (Fabric::*update)(const Process&, const Process&)) {
+    for (const Process* source : sources) {
+      for (const Process* target : targets) {
+        (world_.GetFabric().*update)(*source, *target);
+        if (!is_one_way) (world_.GetFabric().*update)(*target, *source);
+      }
+    }
+  };
+  update_links(&Fabric::Block);
+  const absl::Cleanup undo = [&] { update_links(&Fabric::Unblock); };
+  co_await Sleep(DrawDuration());
+  spdlog::warn("a partition heals");
+}
+
+std::vector<Process*> FaultInjector::ListProcesses() {
+  std::vector<Process*> processes = servers_;
+  for (size_t index = 0; index < workload_.GetClientCount(); ++index) processes.push_back(&workload_.GetProcess(index));
+  return processes;
+}
+
+void FaultInjector::LogFault(std::string_view fault, const Process& process) {
+  ++fault_count_;
+  spdlog::warn("fault: {}: {}", process.GetName(), fault);
+}
+
+}  // namespace firn::sim

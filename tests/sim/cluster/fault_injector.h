@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "sim/cluster/workload.h"
+
+namespace firn::sim {
+
+// True if every metadata node answers, and each of its replicas is current and knows a leader.
+Task<bool> AreAllReplicasCurrent(Network& network, const ClusterConfig& config);
+
+// Injects the faults of a scenario's profile, and restarts the servers that exit, as an init system would.
+//
+// The fault model: processes, power, clocks and the network fail in any combination, and any disk may be slow or full
+// or refuse writes. Stored data is lost (wiped, rolled back, corrupted or unreadable) on one node of a role at a time.
+class FaultInjector {
+ public:
+  FaultInjector(RunContext& context, Workload& workload);
+
+  void Start();
+  // Ends all faults.
+  void Stop();
+
+  // Cuts the power of every server, and starts them again.
+  void RestartAllServers();
+
+  uint64_t GetFaultCount() const { return fault_count_; }
+
+ private:
+  using Fault = Task<> (FaultInjector::*)();
+
+  Task<> InjectSequentially();
+  Task<> InjectConcurrently();
+  Task<> SuperviseServers();
+  Task<> TakeDiskImages();
+  Task<> WaitForNextFault();
+  Task<> WaitForRecovery();
+
+  Task<> CrashServer();
+  Task<> CrashManyServers();
+  Task<> PauseServer();
+  Task<> IsolateServer();
+  Task<> PartitionNetwork();
+  Task<> DegradeNetwork();
+  Task<> JumpWallClock();
+  Task<> DegradeDisk();
+  Task<> ReplaceDisk();
+  Task<> CorruptDisk();
+  Task<> FailClient();
+  Task<> FreezeArchive();
+
+  Process& ChooseServer();
+  Process* ChooseServerToDamage();
+  Duration DrawDuration();
+  Task<> KeepDown(Process& server);
+  Task<> KeepPaused(Process& process, Duration duration);
+  Task<> KeepBlocked(std::vector<Process*> sources, std::vector<Process*> targets, bool is_one_way);
+  std::vector<Process*> ListProcesses();
+  void LogFault(std::string_view fault, const Process& process);
+
+  RunContext& context_;
+  Workload& workload_;
+  World& world_;
+  Random& random_;
+  std::vector<Process*> servers_;
+  std::vector<Fault> enabled_faults_;
+  std::map<NodeId, DiskImage> images_;
+  std::multiset<NodeId> held_down_nodes_;
+  std::set<NodeId> corrupted_meta_nodes_;
+  std::set<size_t> faulty_clients_;
+  uint32_t damaged_roles_ = 0;
+  uint64_t fault_count_ = 0;
+  TaskScope supervisor_;
+  TaskScope faults_;
+};
+
+}  // namespace firn::sim

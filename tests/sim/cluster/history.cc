@@ -1,0 +1,51 @@
+#include "sim/cluster/history.h"
+
+#include <array>
+
+#include "sim/runtime/scheduler.h"
+
+namespace firn::sim {
+namespace {
+
+constexpr std::array<std::string_view, kOperationKindCount> kKindNames = {
+    "create", "mkdir", "link",   "unlink", "rmdir",    "rename",  "chmod",   "lookup",  "stat",
+    "list",   "write", "append", "read",   "truncate", "archive", "release", "restore", "cancel"};
+
+std::string FormatTime(TimePoint time) {
+  return time == kNoDeadline ? "-" : fmt::format("{:.6f}", std::chrono::duration<double>(time - kStartTime).count());
+}
+
+}  // namespace
+
+bool IsFaultError(ErrorCode code) {
+  return code == pb::UNAVAILABLE || code == pb::TIMED_OUT || code == pb::NO_SPACE || code == pb::IO_ERROR;
+}
+
+std::string FormatFid(Fid fid) { return fmt::format("{}:{}", GetShard(fid), fid - MakeFid(GetShard(fid), 0)); }
+
+// Without an answer, the last lease on the old state still ends one lease duration after the change.
+TimePoint Operation::GetVisibleTime(Duration lease_duration) const {
+  return code == pb::OK ? end : *applied_at + lease_duration + 10ms;
+}
+
+std::string Operation::ToString() const {
+  std::string text = fmt::format("#{} client {} {}", id, client, kKindNames[static_cast<size_t>(kind)]);
+  if (parent != 0) text += fmt::format(" {}/{}", FormatFid(parent), name);
+  if (target_parent != 0) text += fmt::format(" to {}/{}", FormatFid(target_parent), target_name);
+  if (no_replace) text += " no_replace";
+  if (fid != 0) text += " fid " + FormatFid(fid);
+  if (mode != 0) text += fmt::format(" mode {:o}", mode);
+  if (offset != 0 || !data.empty()) text += fmt::format(" offset {} length {}", offset, data.size());
+  text += fmt::format(" [{}, {}]", FormatTime(start), FormatTime(end));
+  if (applied_at) text += " applied at " + FormatTime(*applied_at);
+  if (HasEnded()) text += " " + pb::ErrorCode_Name(code);
+  if (attributes) {
+    text +=
+        fmt::format(" mode {:o} links {} size {}", attributes->mode(), attributes->link_count(), attributes->size());
+  }
+  for (const DirectoryPage::Entry& entry : page.entries)
+    text += fmt::format(" {}={}", entry.name, FormatFid(entry.fid));
+  return text;
+}
+
+}  // namespace firn::sim

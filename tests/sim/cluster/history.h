@@ -1,0 +1,86 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "client/types.h"
+#include "common/result.h"
+
+namespace firn::sim {
+
+enum class OperationKind {
+  kCreate,
+  kMakeDirectory,
+  kLink,
+  kUnlink,
+  kRemoveDirectory,
+  kRename,
+  kChangeMode,
+  kLookup,
+  kStat,
+  kList,
+  kWrite,  // This and the next two open the file, make one call and close it.
+  kAppend,
+  kRead,
+  kTruncate,
+  kArchive,
+  kRelease,
+  kRestore,
+  kCancel,
+};
+inline constexpr size_t kOperationKindCount = static_cast<size_t>(OperationKind::kCancel) + 1;
+
+inline bool IsNamespaceChange(OperationKind kind) { return kind <= OperationKind::kChangeMode; }
+inline bool IsNamespaceCall(OperationKind kind) { return kind <= OperationKind::kList; }
+inline bool IsHsmRequest(OperationKind kind) { return kind >= OperationKind::kArchive; }
+inline bool IsContentChange(OperationKind kind) {
+  return kind == OperationKind::kWrite || kind == OperationKind::kAppend || kind == OperationKind::kTruncate;
+}
+
+// True for an error that comes from a fault and says nothing about the namespace.
+bool IsFaultError(ErrorCode code);
+
+// One call of an application, with its answer. Times are true times.
+struct Operation {
+  OperationKind kind = OperationKind::kLookup;
+  Fid parent = 0;
+  std::string name;  // For kList, the name after which the page starts.
+  Fid target_parent = 0;
+  std::string target_name;
+  bool no_replace = false;
+  Fid fid = 0;  // For kUnlink, the FID that the name must have, or 0. Also the result of a creation or a lookup.
+  uint32_t mode = 0;
+  ShardId shard = 0;
+  uint64_t offset = 0;  // For kTruncate, the size.
+  uint64_t limit = 0;   // Of bytes or entries.
+  std::string data;     // Written or read.
+
+  uint32_t id = 0;  // Sent as the caller's gid, which links a request on the network to its operation.
+  int client = 0;   // Changes when a client process restarts.
+  TimePoint start;
+  TimePoint end = kNoDeadline;
+  ErrorCode code = pb::TIMED_OUT;  // Stays so if the client dies.
+  std::optional<pb::Attributes> attributes;
+  DirectoryPage page;
+  bool was_opened = false;
+  Duration idle_duration{};  // The time that the application itself spent with the file open.
+  bool was_client_faulty = false;
+
+  // When a shard first applied the change. It is known even if no answer arrives.
+  std::optional<TimePoint> applied_at;
+
+  bool HasEnded() const { return end != kNoDeadline; }
+  // The time from which every call must see the applied change.
+  TimePoint GetVisibleTime(Duration lease_duration) const;
+  std::string ToString() const;
+};
+
+// Operation N is at index N - 1.
+using History = std::deque<Operation>;
+
+std::string FormatFid(Fid fid);
+
+}  // namespace firn::sim

@@ -1,0 +1,194 @@
+#include "sim/cluster/monitor.h"
+
+#include <algorithm>
+
+#include "archive/archive_methods.h"
+#include "cluster/hsm_methods.h"
+#include "cluster/meta_methods.h"
+#include "cluster/placement.h"
+#include "common/checksum.h"
+#include "meta/txn/methods.h"
+#include "sim/cluster/violation.h"
+
+namespace firn::sim {
+namespace {
+
+template <typename Request, typename Response>
+const Request* MatchRequest(const Message& message, Method<Request, Response> method) {
+  return message.method == method.id ? static_cast<const Request*>(message.body) : nullptr;
+}
+
+std::optional<ObjectId> GetNamedObject(const std::optional<pb::Inode>& inode) {
+  if (!inode || !inode->hsm().has_object()) return std::nullopt;
+  ObjectId object = ObjectId::FromProto(inode->hsm().object().id());
+  object.fid = inode->attributes().fid();
+  return object;
+}
+
+bool HasDurableBytes(SimDisk& disk, const std::string& bytes) {
+  return std::ranges::any_of(disk.TakeImage().files, [&bytes](const auto& file) {
+    const PagedBytes& durable = file.second.GetDurable();
+    return durable.Read(0, durable.GetSize()).find(bytes) != std::string::npos;
+  });
+}
+
+}  // namespace
+
+Monitor::Monitor(World& world, const ClusterConfig& config, History& history)
+    : world_(world), config_(config), history_(history) {
+  for (ShardId shard = kFirstShard; shard <= config.shard_count; ++shard) mirrors_.emplace_back(shard);
+  for (const NodeId node : GetNodesWithRole(config, kMetaRole)) {
+    world.GetNode(node).GetDisk().SetStoreObserver([this](const std::string& path, const WriteBatch& batch) {
+      ObserveBatch(std::stoi(path.substr(path.rfind('-') + 1)), batch);
+    });
+  }
+  world.GetFabric().SetFilter([this](const Message& message) {
+    if (spdlog::should_log(spdlog::level::trace)) spdlog::trace("{}", message.ToString());
+    if (message.response_status == nullptr) ObserveRequest(message);
+    return true;
+  });
+}
+
+void Monitor::ObserveRequest(const Message& message) {
+  const Role source = message.source.GetRole();
+  const Role target = message.target.GetRole();
+  if (source == kMoverRole && target == kMetaRole && message.method / 100 != methods::kComplete.id / 100) {
+    ReportViolation("a mover called method {}, which is not the coordinator's", message.method);
+  }
+  if (target == kMoverRole || (source == kMetaRole && target == kDataRole)) {
+    ReportViolation("{} waits for {}, which has a lower rank", message.source.GetName(), message.target.GetName());
+  }
+  if (const auto* request = MatchRequest(message, methods::kMutate)) ObserveMutation(message, *request);
+  if (const auto* request = MatchRequest(message, methods::kPrepare)) CheckIntentOrder(message.lane_key, *request);
+  if (const auto* request = MatchRequest(message, methods::kPurgeObjects)) {
+    for (const pb::ObjectId& object : request->ids()) CheckPurge(ObjectId::FromProto(object));
+  }
+}
+
+void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& request) {
+  const pb::Mutation& mutation = request.mutation();
+  uint32_t id = request.caller().gid();
+  if (mutation.has_hsm()) {
+    if (mutation.hsm().verb() == pb::HSM_CANCEL) cancelled_files_.insert(mutation.hsm().files(0).fid());
+    return;
+  }
+  if (mutation.has_commit_write()) {
+    if (mutation.commit_write().has_compacted_layout_generation()) return;
+    id = writers_.at({&message.source, mutation.commit_write().fid()});
+  }
+  operation_ids_.emplace(RequestKey(message.lane_key, request.session().session_id(), request.request_id()), id);
+}
+
+// The directory-move lock comes first, then intents in ascending shard order, and the coordinator's own keys last. A
+// new inode has no key for which anything could wait.
+void Monitor::CheckIntentOrder(ShardId shard, const pb::PrepareRequest& request) {
+  if (std::ranges::all_of(request.steps(), &pb::Step::has_create_inode)) return;
+  const pb::TransactionId& id = request.transaction();
+  const bool is_move_lock = std::ranges::any_of(request.steps(), &pb::Step::has_lock_directory_moves);
+  auto& ranks = prepared_shards_[{id.shard(), id.term(), id.sequence()}];
+  const auto part = ranks.emplace(request.part(), is_move_lock ? 0 : shard).first;
+  if (part->second >= id.shard() || (part != ranks.begin() && std::prev(part)->second >= part->second)) {
+    ReportViolation("a transaction takes shard {} out of order: {}", shard, request.ShortDebugString());
+  }
+}
+
+// The mirror holds only committed entries, so the entry that dropped the object is durable.
+void Monitor::CheckPurge(const ObjectId& object) {
+  if (GetNamedObject(GetMirror(GetShard(object.fid)).FindInode(object.fid)) == object) {
+    ReportViolation("purge of the archive copy that file {} still names", FormatFid(object.fid));
+  }
+  purged_objects_.insert(object);
+}
+
+void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
+  ShardMirror& mirror = mirrors_[shard - kFirstShard];
+  if (!mirror.CheckBatch(batch)) return;
+  std::map<Fid, std::optional<pb::Inode>> earlier_inodes;
+  for (const WriteBatch::Operation& change : batch.operations) {
+    const auto table = static_cast<meta::Table>(change.key.front());
+    if (table == meta::Table::kInode) {
+      const Fid fid = meta::GetKeyInteger(change.key, 0);
+      earlier_inodes.emplace(fid, mirror.FindInode(fid));
+    } else if (table == meta::Table::kReply && change.kind == WriteBatch::Kind::kPut) {
+      ObserveReply({shard, meta::GetKeyInteger(change.key, 0), meta::GetKeyInteger(change.key, 1)},
+                   ParseStored<pb::StoredReply>(change.value).result());
+    }
+  }
+  mirror.Apply(batch);
+  for (const auto& [fid, earlier_inode] : earlier_inodes) CheckInodeChange(fid, earlier_inode, mirror.FindInode(fid));
+}
+
+void Monitor::ObserveReply(const RequestKey& key, const pb::CommandResult& result) {
+  const auto id = operation_ids_.find(key);
+  if (id == operation_ids_.end() || result.error() != pb::OK) return;
+  if (!result.mutate().items().empty() && result.mutate().items(0).error() != pb::OK) return;
+  Operation& operation = history_.at(id->second - 1);
+  if (operation.applied_at) ReportViolation("applied twice: {}", operation.ToString());
+  operation.applied_at = world_.GetNow();
+  if (operation.kind == OperationKind::kCreate || operation.kind == OperationKind::kMakeDirectory) {
+    operation.fid = result.mutate().attributes().fid();
+  }
+  if (IsContentChange(operation.kind)) contents_.Apply(operation);
+}
+
+void Monitor::CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, const std::optional<pb::Inode>& after) {
+  const pb::Attributes old_state = before.value_or(pb::Inode()).attributes();
+  const pb::Attributes new_state = after.value_or(pb::Inode()).attributes();
+  spdlog::debug("inode {}: {}", FormatFid(fid), after ? after->ShortDebugString() : "deleted");
+  if (new_state.link_count() == 0) {
+    deleted_files_.insert(fid);
+    if (new_state.action() != pb::ACTION_NONE) ReportViolation("deleted file {} has an action", FormatFid(fid));
+  } else if (deleted_files_.contains(fid)) {
+    ReportViolation("deleted file {} was resurrected", FormatFid(fid));
+  }
+  if (const auto object = GetNamedObject(after); object && purged_objects_.contains(*object)) {
+    ReportViolation("file {} names an archive copy that was purged", FormatFid(fid));
+  }
+  if (old_state.action() != pb::ACTION_RESTORE && new_state.action() == pb::ACTION_RESTORE) ++begun_restore_count_;
+  if (!before || !after) return;
+  if (!old_state.is_released() && new_state.is_released()) CheckRelease(*after);
+  if (old_state.is_released() && !new_state.is_released() && old_state.data_version() == new_state.data_version()) {
+    CheckSwap(old_state, new_state);
+  }
+}
+
+void Monitor::CheckSwap(const pb::Attributes& before, const pb::Attributes& after) {
+  ++swap_count_;
+  if (before.action() != pb::ACTION_RESTORE || after.link_count() == 0 || before.size() != after.size() ||
+      before.mtime() != after.mtime() || before.ctime() != after.ctime()) {
+    ReportViolation("invalid swap from {} to {}", before.ShortDebugString(), after.ShortDebugString());
+  }
+}
+
+void Monitor::CheckRelease(const pb::Inode& inode) {
+  const Fid fid = inode.attributes().fid();
+  released_files_.insert(fid);
+  const std::string& content = contents_.GetLatest(fid);
+  if (inode.hsm().object().checksum() != ComputeHash(content)) {
+    ReportViolation("file {} was released with the archive copy of other content", FormatFid(fid));
+  }
+  const size_t copy_count = std::ranges::count_if(GetNodesWithRole(config_, kArchiveRole), [&](NodeId node) {
+    return HasDurableBytes(world_.GetNode(node).GetDisk(), content);
+  });
+  if (!content.empty() && copy_count < kArchiveCopyCount - (is_archive_damaged_ ? 1 : 0)) {
+    ReportViolation("file {} was released with {} durable archive copies", FormatFid(fid), copy_count);
+  }
+}
+
+// A truncation or an overwrite can end a restore without a swap.
+void Monitor::CheckRestoreCounters() const {
+  int64_t completed_count = 0;
+  int64_t ended_count = 0;
+  for (const ShardMirror& mirror : mirrors_) {
+    const pb::ShardCounters counters = mirror.GetCounters();
+    if (counters.restores_failed() != 0) ReportViolation("a restore failed although an archive copy was intact");
+    completed_count += counters.restores_completed();
+    ended_count += counters.restores_completed() + counters.restores_cancelled();
+  }
+  if (ended_count != begun_restore_count_ || completed_count < swap_count_) {
+    ReportViolation("{} restores began and {} swapped, but {} are counted as ended and {} as completed",
+                    begun_restore_count_, swap_count_, ended_count, completed_count);
+  }
+}
+
+}  // namespace firn::sim

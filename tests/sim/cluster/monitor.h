@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "sim/cluster/content_model.h"
+#include "sim/cluster/shard_mirror.h"
+#include "sim/runtime/world.h"
+
+namespace firn::sim {
+
+// Watches every message and every applied log entry. It records in the history which changes were applied, and checks
+// the invariants that no client can see: the order of waits (I9, I10), the swap (I11, P3), the release (I12, P2) and
+// the purge (P5).
+class Monitor {
+ public:
+  // All nodes of `config` have been added to `world`.
+  Monitor(World& world, const ClusterConfig& config, History& history);
+
+  // The commits of `process` to the file of `write` belong to that operation from now on.
+  void ExpectCommit(const Process& process, const Operation& write) { writers_[{&process, write.fid}] = write.id; }
+
+  // A release may then find one copy fewer, because the copy can be lost after it was confirmed.
+  void NoteDamagedArchive() { is_archive_damaged_ = true; }
+
+  const ShardMirror& GetMirror(ShardId shard) const { return mirrors_[shard - kFirstShard]; }
+  const ContentModel& GetContents() const { return contents_; }
+  bool WasReleased(Fid fid) const { return released_files_.contains(fid); }
+  bool WasCancelRequested(Fid fid) const { return cancelled_files_.contains(fid); }
+
+  // Once no action remains: each restore that began has been counted as ended exactly once.
+  void CheckRestoreCounters() const;
+
+ private:
+  using RequestKey = std::tuple<ShardId, uint64_t /*session_id*/, uint64_t /*request_id*/>;
+  using TransactionKey = std::tuple<ShardId, uint64_t /*term*/, uint64_t /*sequence*/>;
+
+  void ObserveRequest(const Message& message);
+  void ObserveMutation(const Message& message, const pb::MutateRequest& request);
+  void CheckIntentOrder(ShardId shard, const pb::PrepareRequest& request);
+  void CheckPurge(const ObjectId& object);
+
+  void ObserveBatch(ShardId shard, const WriteBatch& batch);
+  void ObserveReply(const RequestKey& key, const pb::CommandResult& result);
+  void CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, const std::optional<pb::Inode>& after);
+  void CheckSwap(const pb::Attributes& before, const pb::Attributes& after);
+  void CheckRelease(const pb::Inode& inode);
+
+  World& world_;
+  const ClusterConfig& config_;
+  History& history_;
+  std::vector<ShardMirror> mirrors_;
+  ContentModel contents_;
+  std::map<RequestKey, uint32_t> operation_ids_;
+  std::map<std::pair<const Process*, Fid>, uint32_t> writers_;
+  std::map<TransactionKey, std::map<uint32_t /*part*/, ShardId>> prepared_shards_;
+  std::set<ObjectId> purged_objects_;
+  std::set<Fid> deleted_files_;
+  std::set<Fid> released_files_;
+  std::set<Fid> cancelled_files_;
+  int64_t begun_restore_count_ = 0;
+  int64_t swap_count_ = 0;
+  bool is_archive_damaged_ = false;
+};
+
+}  // namespace firn::sim

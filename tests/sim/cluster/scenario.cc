@@ -1,0 +1,83 @@
+#include "sim/cluster/scenario.h"
+
+#include <array>
+
+namespace firn::sim {
+namespace {
+
+// Two clocks differ by at most 0.1%, which is twice what NTP may slew.
+constexpr int64_t kMaxDrift = 500;
+
+ClusterConfig DrawConfig(Random& random) {
+  ClusterConfig config = MakeClusterConfig({.meta_count = random.ChooseOneOf({1U, 3U, 3U, 3U, 3U, 3U, 3U, 4U}),
+                                            .data_count = random.ChooseOneOf({3U, 3U, 4U}),
+                                            .archive_count = 2,
+                                            .mover_count = random.ChooseOneOf({1U, 2U, 2U, 3U}),
+                                            .shard_count = random.ChooseOneOf({1U, 2U, 2U, 3U, 3U, 4U})});
+  config.wal_segment_size = random.ChooseOneOf({16 * kKiB, 64 * kKiB, 256 * kKiB});
+  config.wal_segment_limit = random.ChooseOneOf({4, 16});
+  config.raft_retained_bytes = random.ChooseOneOf({4 * kKiB, 32 * kKiB, 16 * kMiB});
+  config.lease_duration = random.ChooseOneOf<Duration>({500ms, 1s, 3s, 3s});
+  config.purge_delay = random.ChooseOneOf<Duration>({0s, 1s, 5s});
+  config.restore_timeout = random.ChooseOneOf<Duration>({0s, 0s, 0s, 2s});
+  config.archive_drive_count = random.ChooseOneOf({2, 4, 8});
+  config.archive_mount_latency = random.ChooseOneOf<Duration>({1ms, 100ms, 100ms, 2s});
+  config.archive_full_seek_time = random.ChooseOneOf<Duration>({1ms, 300ms});
+  config.archive_bandwidth = random.ChooseOneOf({kMiB, 400 * kMiB});
+  config.archive_volume_size = random.ChooseOneOf({16 * kKiB, kGiB});
+  return config;
+}
+
+std::vector<OperationKind> DrawOperationMix(Random& random) {
+  std::vector<OperationKind> mix = {OperationKind::kCreate, OperationKind::kLookup, OperationKind::kList};
+  for (size_t kind = 0; kind < kOperationKindCount; ++kind) {
+    mix.insert(mix.end(), random.ChooseOneOf({0, 1, 2, 2, 4, 8}), static_cast<OperationKind>(kind));
+  }
+  return mix;
+}
+
+}  // namespace
+
+Scenario DrawScenario(Random& random) {
+  Scenario scenario;
+  scenario.config = DrawConfig(random);
+  scenario.meta_lane_count = random.GetBetween(1, 2);
+  scenario.client_options.cache_capacity = random.ChooseOneOf({4, 32768, 32768});
+  scenario.client_options.idle_session_timeout = random.ChooseOneOf<Duration>({2s, 60s, 60s});
+  scenario.has_clock_skew = random.Draw(0.7);
+  scenario.preemption_probability = random.ChooseOneOf({0.0, 0.05, 0.3});
+  scenario.network.max_latency = random.ChooseOneOf<Duration>({200us, 1ms, 5ms});
+  scenario.disk.sync_latency = random.ChooseOneOf<Duration>({200us, 2ms, 10ms});
+
+  using enum FaultProfile;
+  scenario.fault_profile =
+      random.ChooseOneOf({kNone, kFrozenArchive, kSingle, kSingle, kUnlimited, kUnlimited, kUnlimited, kUnlimited});
+  scenario.duration = random.ChooseOneOf<Duration>({10s, 20s, 45s});
+  scenario.mean_fault_interval = random.ChooseOneOf<Duration>({500ms, 2s, 4s});
+
+  scenario.client_count = random.GetBetween(2, 4);
+  scenario.workers_per_client = random.GetBetween(1, 3);
+  scenario.name_count = random.GetBetween(2, 6);
+  scenario.released_file_count = random.GetBetween(0, 8);
+  scenario.max_write_length = random.ChooseOneOf({100, 100, 5000, 5000, 5000, 70000});
+  scenario.burst_interval = scenario.duration / random.GetBetween(15, 50);
+  scenario.operation_mix = DrawOperationMix(random);
+  return scenario;
+}
+
+ProcessClock DrawClock(const Scenario& scenario, Random& random) {
+  if (!scenario.has_clock_skew) return {};
+  return {.monotonic_offset = random.GetDuration(-59min, 100h),
+          .drift = static_cast<int64_t>(random.GetBetween(0, 2 * kMaxDrift)) - kMaxDrift,
+          .wall_offset = random.GetDuration(-1s, 1s)};
+}
+
+std::string Scenario::ToString() const {
+  constexpr std::array kProfileNames = {"none", "frozen archive", "single", "unlimited"};
+  return fmt::format(
+      "faults: {}; {} nodes, {} shards, {} lanes, {} clients with {} workers, lease {} ms, {} ms of load",
+      kProfileNames[static_cast<size_t>(fault_profile)], config.nodes.size(), config.shard_count, meta_lane_count,
+      client_count, workers_per_client, ToMilliseconds(config.lease_duration), ToMilliseconds(duration));
+}
+
+}  // namespace firn::sim

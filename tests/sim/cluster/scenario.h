@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/types.h"
+#include "sim/cluster/history.h"
+#include "sim/runtime/world.h"
+
+namespace firn::sim {
+
+// Which faults a run has, and so what its calls are promised.
+enum class FaultProfile {
+  kNone,
+  kFrozenArchive,  // Movers and archive nodes stop. No namespace call, write or resident read may notice.
+  kSingle,         // One process at a time fails, and recovers before the next. No namespace call may fail.
+  kUnlimited,      // Any faults of the fault model together. Calls may fail, but within 30 s.
+};
+
+// Everything that a seed decides before its run. Each seed leaves out a random subset of the operations and faults,
+// which reaches states that an even mix would not.
+struct Scenario {
+  ClusterConfig config;
+  size_t meta_lane_count = 1;
+  ClientOptions client_options;
+  bool has_clock_skew = false;
+  double preemption_probability = 0;
+  NetworkConditions network;
+  DiskConditions disk;
+
+  FaultProfile fault_profile = FaultProfile::kNone;
+  Duration duration{};
+  Duration mean_fault_interval{};
+
+  size_t client_count = 0;
+  size_t workers_per_client = 0;
+  size_t name_count = 0;
+  size_t released_file_count = 0;  // Before the workers start.
+  uint64_t max_write_length = 0;
+  Duration burst_interval{};                 // Workers start their calls together, so that the calls race.
+  std::vector<OperationKind> operation_mix;  // Each kind as often as its weight.
+
+  TimePoint GetNextBurst(TimePoint now) const { return now - now.time_since_epoch() % burst_interval + burst_interval; }
+  std::string ToString() const;
+};
+
+Scenario DrawScenario(Random& random);
+ProcessClock DrawClock(const Scenario& scenario, Random& random);
+
+}  // namespace firn::sim

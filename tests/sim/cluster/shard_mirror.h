@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "meta/state/keys.h"
+#include "proto/meta_state.pb.h"
+#include "sim/runtime/memory_store.h"
+
+namespace firn::sim {
+
+// The committed state of one shard, built from the first application of each log entry by any replica. It checks that
+// every other application of that index, on any replica and after any restart, writes the same batch.
+class ShardMirror {
+ public:
+  explicit ShardMirror(ShardId shard) : shard_(shard) {}
+
+  // True if `batch` is the first application of a log entry. The caller then passes it to Apply.
+  bool CheckBatch(const WriteBatch& batch);
+  void Apply(const WriteBatch& batch);
+
+  std::optional<pb::Inode> FindInode(Fid fid) const;
+  pb::ShardCounters GetCounters() const;
+  size_t CountRecords(meta::Table table) const;
+
+ private:
+  ShardId shard_;
+  MemoryStore store_;
+  std::vector<uint64_t> batch_hashes_;  // Of the log entries from index 1.
+};
+
+}  // namespace firn::sim

@@ -1,0 +1,224 @@
+#include "sim/cluster/simulation.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "admin/fsck.h"
+#include "admin/status.h"
+#include "archive/archive_server.h"
+#include "cluster/placement.h"
+#include "data/data_server.h"
+#include "meta/meta_server.h"
+#include "mover/mover.h"
+#include "sim/cluster/fault_injector.h"
+#include "sim/cluster/linearizability.h"
+#include "sim/cluster/promises.h"
+#include "sim/cluster/violation.h"
+
+namespace firn::sim {
+namespace {
+
+using enum OperationKind;
+
+constexpr Duration kRecoveryTimeout = 30s;
+constexpr Duration kBackgroundWorkTimeout = 3min;
+constexpr Duration kRepairTimeout = 15min;  // Covers a pass of the scrubbers.
+
+ServiceFactory GetFactory(Role role) {
+  if (role == kMetaRole) return StartMetaServer;
+  if (role == kDataRole) return StartDataServer;
+  return role == kArchiveRole ? StartArchiveServer : StartMover;
+}
+
+Scenario DrawAndStartServers(World& world) {
+  Scenario scenario = DrawScenario(world.GetRandom());
+  spdlog::warn("{}", scenario.ToString());
+  world.GetScheduler().SetPreemptionProbability(scenario.preemption_probability);
+  world.GetFabric().GetConditions() = scenario.network;
+  for (const NodeConfig& node : scenario.config.nodes) {
+    const size_t lane_count = node.role == kMetaRole ? scenario.meta_lane_count : 1;
+    Process& server = world.AddProcess({node.name, node.role, node.id, lane_count, scenario.config,
+                                        GetFactory(node.role), DrawClock(scenario, world.GetRandom())});
+    server.GetDisk().GetConditions() = scenario.disk;
+  }
+  return scenario;
+}
+
+class Simulation {
+ public:
+  explicit Simulation(uint64_t seed) : world_(seed) {}
+
+  Statistics Run() {
+    WaitForLeaders();
+    RunWithTimeout(workload_.PrepareReleasedFiles(inspector_), "the preparation");
+
+    const TimePoint fault_start = world_.GetNow();
+    workload_.Start();
+    injector_.Start();
+    world_.RunFor(scenario_.duration);
+    workload_.Stop();
+    injector_.Stop();
+    if (scenario_.fault_profile == FaultProfile::kUnlimited && world_.GetRandom().Draw(0.3))
+      injector_.RestartAllServers();
+    WaitForQuiescence();
+    const TimePoint fault_end = world_.GetNow();
+
+    WaitUntil([this] { return DescribeFsckErrors(); }, kRepairTimeout);
+    RunWithTimeout(ReadAndRemoveTree(kRootFid), "reading and removing all files");
+    CheckCallPromises(context_, fault_start, fault_end);
+    CheckLinearizability(history_, config_.lease_duration);
+    monitor_.GetContents().CheckHistory(history_, config_.lease_duration);
+    CheckForLeaks();
+    monitor_.CheckRestoreCounters();
+    return GetStatistics();
+  }
+
+ private:
+  // Polls until `describe_problem` returns an empty string.
+  void WaitUntil(FunctionRef<std::string()> describe_problem, Duration timeout) {
+    const TimePoint start = world_.GetNow();
+    for (std::string problem = describe_problem(); !problem.empty(); problem = describe_problem()) {
+      const Duration waited = world_.GetNow() - start;
+      if (waited > timeout) ReportViolation("{} ms without faults, and still: {}", ToMilliseconds(waited), problem);
+      world_.RunFor(200ms + waited / 4);
+    }
+  }
+
+  void RunWithTimeout(Task<> task, std::string_view description) {
+    const auto result = world_.Start(std::move(task));
+    if (!world_.RunUntil([&result] { return result->has_value(); }, kRepairTimeout)) {
+      ReportViolation("{} hangs in {}", description, history_.back().ToString());
+    }
+  }
+
+  void WaitForLeaders() {
+    WaitUntil(
+        [this] {
+          return world_.Run(AreAllReplicasCurrent(world_.GetNetwork(), config_)) ? "" : "a replica is not current";
+        },
+        kRecoveryTimeout);
+  }
+
+  void WaitForQuiescence() {
+    WaitForLeaders();
+    WaitUntil([this] { return workload_.IsIdle() ? "" : DescribePendingCall(); }, kBackgroundWorkTimeout);
+    using meta::Table;
+    WaitUntil([this] { return DescribeRecords({Table::kAction, Table::kTemporaryFile, Table::kIntent}); },
+              kBackgroundWorkTimeout);
+    world_.RunFor(config_.lease_duration + 1s);  // The leases of dead clients end.
+  }
+
+  std::string DescribePendingCall() const {
+    const auto call = std::ranges::find_if_not(history_.rbegin(), history_.rend(), &Operation::HasEnded);
+    return "a call is pending: " + (call == history_.rend() ? "" : call->ToString());
+  }
+
+  std::string DescribeRecords(std::initializer_list<meta::Table> tables) const {
+    for (ShardId shard = kFirstShard; shard <= config_.shard_count; ++shard) {
+      for (const meta::Table table : tables) {
+        const size_t expected_count = shard == kFirstShard && table == meta::Table::kInode ? 1 : 0;
+        const size_t count = monitor_.GetMirror(shard).CountRecords(table);
+        if (count != expected_count)
+          return fmt::format("shard {} has {} records in table '{}'", shard, count, static_cast<char>(table));
+      }
+    }
+    return {};
+  }
+
+  std::string DescribeFsckErrors() {
+    const pb::FsckReport report = world_.Run(RunFsck(world_.GetNetwork(), config_, {.verify_content = true}));
+    return IsClean(report) ? "" : "fsck reports " + report.ShortDebugString();
+  }
+
+  std::string DescribeLeftovers() {
+    const pb::StatusReport status = world_.Run(CollectStatus(world_.GetNetwork(), config_));
+    for (const pb::NodeReport& node : status.nodes()) {
+      if (node.has_error() || node.data().chunk_count() != 0 || node.archive().copy_count() != 0)
+        return node.ShortDebugString();
+    }
+    for (const pb::ShardReport& shard : status.shards()) {
+      pb::ShardCounters counters = shard.status().counters();
+      const int64_t root_count = shard.shard() == kFirstShard ? 1 : 0;
+      if (!shard.has_status() || shard.status().leases_granted() != 0 || shard.status().open_handles() != 0 ||
+          counters.directories() != root_count || counters.files() != 0 || counters.orphans() != 0 ||
+          counters.actions_queued() != 0 || counters.actions_running() != 0 || counters.temporary_files() != 0 ||
+          counters.pending_purges() != 0 || counters.archive_objects() != 0) {
+        return shard.ShortDebugString();
+      }
+    }
+    return {};
+  }
+
+  // The calls go into the history, so the models judge the final state too.
+  Task<> ReadAndRemoveTree(Fid directory) {
+    const Operation* listing = co_await inspector_.Execute({.kind = kList, .parent = directory, .limit = 1024});
+    for (const DirectoryPage::Entry& entry : listing->page.entries) {
+      co_await inspector_.Execute({.kind = kLookup, .parent = directory, .name = entry.name});
+      if (S_ISDIR(entry.type)) {
+        co_await ReadAndRemoveTree(entry.fid);
+      } else {
+        while ((co_await inspector_.Execute({.kind = kRead, .fid = entry.fid, .limit = 64 * kMiB}))->code ==
+               pb::TIMED_OUT) {
+        }
+      }
+      co_await inspector_.Execute(
+          {.kind = S_ISDIR(entry.type) ? kRemoveDirectory : kUnlink, .parent = directory, .name = entry.name});
+    }
+  }
+
+  void CheckForLeaks() {
+    if (context_.has_future_timestamps) {
+      for (const NodeConfig& node : config_.nodes) world_.GetNode(node.id).JumpWallClock(365 * 24h);
+    }
+    using enum meta::Table;
+    WaitUntil(
+        [this] {
+          return DescribeRecords({kInode, kEntry, kExtent, kChunk, kOrphan, kIntent, kDecision, kAction, kTemporaryFile,
+                                  kPurge, kPurgeByObject});
+        },
+        kBackgroundWorkTimeout);
+    WaitUntil([this] { return DescribeLeftovers(); }, kBackgroundWorkTimeout);
+  }
+
+  Statistics GetStatistics() {
+    const auto sum_calls = [this](auto get_value) {
+      uint64_t sum = 0;
+      for (const Operation& call : history_) sum += get_value(call);
+      return sum;
+    };
+    const auto sum_shards = [this](auto get_counter) {
+      uint64_t sum = 0;
+      for (ShardId shard = kFirstShard; shard <= config_.shard_count; ++shard) {
+        sum += std::invoke(get_counter, monitor_.GetMirror(shard).GetCounters());
+      }
+      return sum;
+    };
+    return {.counts = {world_.GetScheduler().GetEventCount(),
+                       static_cast<uint64_t>((world_.GetNow() - kStartTime) / 1s), injector_.GetFaultCount(),
+                       history_.size(), sum_calls([](const Operation& call) { return call.applied_at.has_value(); }),
+                       sum_calls([](const Operation& call) { return IsFaultError(call.code); }),
+                       sum_calls([](const Operation& call) { return call.applied_at && call.code != pb::OK; }),
+                       sum_calls([](const Operation& call) { return call.kind == kRead ? call.data.size() : 0; }),
+                       sum_shards(&pb::ShardCounters::archives_completed),
+                       sum_shards(&pb::ShardCounters::restores_completed),
+                       sum_shards(&pb::ShardCounters::restores_cancelled)},
+            .trace_hash = world_.GetScheduler().GetTraceHash()};
+  }
+
+  World world_;
+  const Scenario scenario_ = DrawAndStartServers(world_);
+  const ClusterConfig& config_ = scenario_.config;
+  History history_;
+  Monitor monitor_{world_, config_, history_};
+  RunContext context_{world_, scenario_, history_, monitor_};
+  Application inspector_{context_, world_.GetMainProcess()};
+  Workload workload_{context_};
+  FaultInjector injector_{context_, workload_};
+};
+
+}  // namespace
+
+Statistics RunSimulation(uint64_t seed) { return Simulation(seed).Run(); }
+
+}  // namespace firn::sim

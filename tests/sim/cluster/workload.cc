@@ -1,0 +1,203 @@
+#include "sim/cluster/workload.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+namespace firn::sim {
+namespace {
+
+using enum OperationKind;
+
+constexpr size_t kMaxKnownEntryCount = 16;
+constexpr size_t kMaxBackgroundCallCount = 4;
+constexpr uint64_t kMaxBurstLength = 5;
+
+}  // namespace
+
+Workload::Workload(RunContext& context)
+    : context_(context), random_(context.world.GetRandom()), clients_(context.scenario.client_count) {}
+
+Task<> Workload::PrepareReleasedFiles(Application& application) {
+  for (int count = 0; count < 3; ++count) co_await Execute(application, DrawOperation(kMakeDirectory));
+  std::vector<Fid> files;
+  for (size_t count = 0; count < context_.scenario.released_file_count; ++count) {
+    const Operation* creation = co_await application.Execute(DrawOperation(kCreate));
+    Learn(*creation);
+    if (creation->code != pb::OK) continue;
+    files.push_back(creation->fid);
+    Operation append{.kind = kAppend, .fid = creation->fid};
+    DrawContentArguments(append);
+    co_await Execute(application, std::move(append));
+    co_await Execute(application, {.kind = kArchive, .fid = creation->fid});
+  }
+  for (const Fid fid : files) co_await Execute(application, {.kind = kArchive, .fid = fid, .limit = 1});
+  for (const Fid fid : files) co_await Execute(application, {.kind = kRelease, .fid = fid});
+}
+
+void Workload::Start() {
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    clients_[index].process = &context_.world.AddProcess(
+        {.name = fmt::format("client{}", index + 1), .clock = DrawClock(context_.scenario, random_)});
+    StartClient(index);
+  }
+}
+
+void Workload::StartClient(size_t index) {
+  ClientSlot& client = clients_[index];
+  Process& process = *client.process;
+  if (!process.IsRunning()) process.Start();
+  client.application = &process.Own(process.Invoke([&] { return std::make_unique<Application>(context_, process); }));
+  client.task_count = 0;
+  for (size_t count = 0; count < context_.scenario.workers_per_client; ++count) Spawn(client, RunWorker(client));
+}
+
+bool Workload::IsIdle() const {
+  return std::ranges::all_of(clients_, [](const ClientSlot& client) { return client.task_count == 0; });
+}
+
+void Workload::Spawn(ClientSlot& client, Task<> task) {
+  ++client.task_count;
+  client.process->Spawn(RunCounted(client, std::move(task)));
+}
+
+Task<> Workload::RunCounted(ClientSlot& client, Task<> task) {
+  co_await task;
+  --client.task_count;
+}
+
+Task<> Workload::RunWorker(ClientSlot& client) {
+  const Scenario& scenario = context_.scenario;
+  while (!is_stopping_) {
+    const TimePoint now = context_.world.GetNow();
+    co_await Sleep(scenario.GetNextBurst(now) - now + random_.GetDuration(1ms, 1ms + scenario.disk.sync_latency));
+    for (uint64_t count = random_.GetBetween(0, kMaxBurstLength); count > 0 && !is_stopping_; --count) {
+      Operation operation = DrawOperation(random_.Choose(scenario.operation_mix));
+      const bool may_wait = operation.kind == kRead || operation.kind == kArchive || operation.kind == kRestore;
+      if (!may_wait) {
+        co_await Execute(*client.application, std::move(operation));
+      } else if (client.task_count < scenario.workers_per_client + kMaxBackgroundCallCount) {
+        Spawn(client, Execute(*client.application, std::move(operation)));
+      }
+    }
+  }
+}
+
+Task<> Workload::Execute(Application& application, Operation operation) {
+  const Operation* result = co_await application.Execute(std::move(operation));
+  Learn(*result);
+  // A file is seldom still clean when a random release finds it.
+  if (result->kind == kArchive && result->limit != 0 && result->code == pb::OK && random_.Draw(0.7)) {
+    co_await application.Execute({.kind = kRelease, .fid = result->fid});
+  }
+}
+
+Operation Workload::DrawOperation(OperationKind kind) {
+  Operation operation{.kind = kind};
+  const auto set_name = [&operation](const KnownEntry& entry) {
+    operation.parent = entry.parent;
+    operation.name = entry.name;
+  };
+  const auto is_any = [](const KnownEntry& /*entry*/) { return true; };
+  const auto is_file = [](const KnownEntry& entry) { return !entry.is_directory; };
+  const auto draw_name = [&](auto is_eligible) { return random_.Draw(0.2) ? DrawNewName() : DrawEntry(is_eligible); };
+
+  if (kind == kCreate || kind == kMakeDirectory || kind == kChangeMode) operation.mode = random_.GetBetween(1, 0777);
+  if (kind == kCreate || kind == kMakeDirectory || kind == kLink) set_name(DrawNewName());
+  if (kind == kMakeDirectory) operation.shard = random_.GetBetween(0, context_.scenario.config.shard_count);
+  if (kind == kLookup || kind == kRename) set_name(draw_name(is_any));
+  if (kind == kRemoveDirectory) set_name(draw_name(std::mem_fn(&KnownEntry::is_directory)));
+  if (kind == kUnlink) {
+    const KnownEntry entry = draw_name(is_file);
+    set_name(entry);
+    if (random_.Draw(0.2)) operation.fid = entry.fid;
+  } else if (kind == kRename) {
+    const KnownEntry target = DrawNewName();
+    operation.target_parent = target.parent;
+    operation.target_name = target.name;
+    operation.no_replace = random_.Draw(0.3);
+  } else if (kind == kList) {
+    set_name(DrawNewName());
+    if (random_.Draw(0.8)) operation.name.clear();
+    operation.limit = random_.ChooseOneOf({1, 2, 1024, 1024});
+  } else if (kind == kStat || kind == kChangeMode) {
+    operation.fid = random_.Draw(0.4) ? DrawDirectory() : DrawEntry(is_any).fid;
+  } else if (kind == kLink || !IsNamespaceCall(kind)) {
+    operation.fid = DrawEntry(is_file).fid;
+    DrawContentArguments(operation);
+  }
+  const bool needs_fid = kind == kLink || kind == kStat || kind == kChangeMode || !IsNamespaceCall(kind);
+  return needs_fid && operation.fid == 0 ? DrawOperation(kCreate) : operation;
+}
+
+void Workload::DrawContentArguments(Operation& operation) {
+  const uint64_t max_length = context_.scenario.max_write_length;
+  const OperationKind kind = operation.kind;
+  if (kind == kArchive || kind == kRestore) operation.limit = random_.GetBelow(2);
+  if (kind == kRead) operation.limit = random_.Draw(0.7) ? 64 * max_length : random_.GetBetween(1, max_length);
+  if ((kind == kWrite || kind == kTruncate || kind == kRead) && random_.Draw(0.6)) {
+    operation.offset = random_.GetBelow(max_length);
+  }
+  if (kind != kWrite && kind != kAppend) return;
+  const uint64_t length = random_.GetBetween(1, max_length);
+  while (operation.data.size() < length) AppendBigEndian(operation.data, random_.GetNext());
+  operation.data.resize(length);
+}
+
+// Returns a name without a FID if no entry is eligible.
+Workload::KnownEntry Workload::DrawEntry(FunctionRef<bool(const KnownEntry&)> is_eligible) {
+  const size_t first_index = random_.GetBelow(known_entries_.size() + 1);
+  for (size_t count = 0; count < known_entries_.size(); ++count) {
+    const KnownEntry& entry = known_entries_[(first_index + count) % known_entries_.size()];
+    if (is_eligible(entry)) return entry;
+  }
+  return {.name = "a"};
+}
+
+Workload::KnownEntry Workload::DrawNewName() {
+  return {DrawDirectory(), std::string(1, static_cast<char>('a' + random_.GetBelow(context_.scenario.name_count)))};
+}
+
+Fid Workload::DrawDirectory() {
+  const Fid fid = DrawEntry(std::mem_fn(&KnownEntry::is_directory)).fid;
+  return fid == 0 || random_.Draw(0.25) ? kRootFid : fid;
+}
+
+// Some dead entries stay, so that calls also meet names and FIDs that are gone.
+void Workload::Learn(const Operation& operation) {
+  const OperationKind kind = operation.kind;
+  if (operation.code == pb::STALE || operation.code == pb::NOT_FOUND) {
+    std::erase_if(known_entries_, [&](const KnownEntry& entry) {
+      const bool is_gone =
+          entry.fid == (operation.fid != 0 ? operation.fid : operation.parent) && operation.code == pb::STALE;
+      return is_gone || (entry.parent == operation.parent && entry.name == operation.name);
+    });
+  }
+  if (operation.code != pb::OK) return;
+  if (kind == kCreate || kind == kMakeDirectory || kind == kLink || kind == kLookup) {
+    const bool is_directory = kind == kMakeDirectory || (kind == kLookup && S_ISDIR(operation.attributes->mode()));
+    Remember({operation.parent, operation.name, operation.fid, is_directory});
+  }
+  for (const DirectoryPage::Entry& entry : operation.page.entries) {
+    Remember({operation.parent, entry.name, entry.fid, S_ISDIR(entry.type)});
+  }
+  const auto source = std::ranges::find_if(known_entries_, [&operation](const KnownEntry& entry) {
+    return entry.parent == operation.parent && entry.name == operation.name;
+  });
+  if (source == known_entries_.end() || (kind != kRename && kind != kUnlink && kind != kRemoveDirectory)) return;
+  const KnownEntry moved = {operation.target_parent, operation.target_name, source->fid, source->is_directory};
+  if (random_.Draw(0.7)) known_entries_.erase(source);
+  if (kind == kRename) Remember(moved);
+}
+
+void Workload::Remember(KnownEntry entry) {
+  std::erase_if(known_entries_,
+                [&entry](const KnownEntry& other) { return other.parent == entry.parent && other.name == entry.name; });
+  if (known_entries_.size() < kMaxKnownEntryCount) {
+    known_entries_.push_back(std::move(entry));
+  } else {
+    random_.Choose(known_entries_) = std::move(entry);
+  }
+}
+
+}  // namespace firn::sim

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/cluster/application.h"
+
+namespace firn::sim {
+
+// The client processes and the random calls that they make. All draw from one short list of recently seen names.
+class Workload {
+ public:
+  explicit Workload(RunContext& context);
+
+  // Creates files in a few directories, archives them and releases them.
+  Task<> PrepareReleasedFiles(Application& application);
+
+  void Start();
+  void Stop() { is_stopping_ = true; }
+  // After Stop: true once every call of a live client has returned.
+  bool IsIdle() const;
+
+  size_t GetClientCount() const { return clients_.size(); }
+  Process& GetProcess(size_t index) { return *clients_[index].process; }
+  Application& GetApplication(size_t index) { return *clients_[index].application; }
+  // Starts the process if it is down, and a new application in it.
+  void StartClient(size_t index);
+
+ private:
+  struct ClientSlot {
+    Process* process = nullptr;
+    Application* application = nullptr;
+    size_t task_count = 0;
+  };
+  struct KnownEntry {
+    Fid parent = kRootFid;
+    std::string name;
+    Fid fid = 0;
+    bool is_directory = false;
+  };
+
+  void Spawn(ClientSlot& client, Task<> task);
+  static Task<> RunCounted(ClientSlot& client, Task<> task);
+  Task<> RunWorker(ClientSlot& client);
+  Task<> Execute(Application& application, Operation operation);
+
+  Operation DrawOperation(OperationKind kind);
+  void DrawContentArguments(Operation& operation);
+  KnownEntry DrawEntry(FunctionRef<bool(const KnownEntry&)> is_eligible);
+  KnownEntry DrawNewName();
+  Fid DrawDirectory();
+  void Learn(const Operation& operation);
+  void Remember(KnownEntry entry);
+
+  RunContext& context_;
+  Random& random_;
+  std::vector<ClientSlot> clients_;
+  std::vector<KnownEntry> known_entries_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace firn::sim

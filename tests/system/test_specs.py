@@ -1,0 +1,55 @@
+"""Checks the Promela models in specs/ exhaustively with spin. Each defective variant must give its counterexample."""
+
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+SPECS_DIRECTORY = Path(__file__).parents[2] / "specs"
+DEADLOCK = "invalid end state"
+ASSERTION = "assertion violated"
+
+DEFECTIVE_VARIANTS = [
+    ("restore", "LAYOUT_LOCK", DEADLOCK),
+    ("restore", "DEFERRED_PAGE_READ", DEADLOCK),
+    ("restore", "NO_ATTEMPT_CHECK", ASSERTION),
+    ("restore", "NO_CANCEL", ASSERTION),
+    ("leases", "ACK_NEEDS_KERNEL_LOCK", DEADLOCK),
+    ("leases", "NO_SEQUENCE_CHECK", ASSERTION),
+    ("leases", "NO_READ_DELAY", ASSERTION),
+    ("leases", "NO_GRACE_PERIOD", ASSERTION),
+    ("intents", "SOURCE_FIRST", DEADLOCK),
+    ("intents", "REVOKE_AFTER_DECISION", ASSERTION),
+    ("intents", "EARLY_FINISH", ASSERTION),
+    ("intents", "NO_MOVE_LOCK", ASSERTION),
+    ("old_disk", "NO_CATCH_UP", ASSERTION),
+    ("old_disk", "UNCONFIRMED_LEADER", ASSERTION),
+]
+
+
+def verify_model(model, work_directory, *defines):
+    """Generates, compiles and runs the verifier of `model`, and returns its output."""
+    shutil.copy(SPECS_DIRECTORY / f"{model}.pml", work_directory)
+    for command in (
+        ["spin", *(f"-D{define}" for define in defines), "-a", f"{model}.pml"],
+        ["cc", "-O1", "-w", "-DSAFETY", "-o", "pan", "pan.c"],
+        ["./pan", "-m1000000", "-n"],
+    ):
+        result = subprocess.run(command, cwd=work_directory, capture_output=True, text=True)
+        assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+@pytest.mark.parametrize("model", sorted(path.stem for path in SPECS_DIRECTORY.glob("*.pml")))
+def test_model_has_no_counterexample(model, tmp_path):
+    output = verify_model(model, tmp_path)
+    assert "errors: 0" in output, output
+    assert not re.search("Search not completed|max search depth too small|out of memory", output), output
+
+
+@pytest.mark.parametrize(("model", "define", "expected_error"), DEFECTIVE_VARIANTS)
+def test_defective_variant_has_counterexample(model, define, expected_error, tmp_path):
+    output = verify_model(model, tmp_path, define)
+    assert f"pan:1: {expected_error}" in output, output
