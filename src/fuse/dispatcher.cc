@@ -1,0 +1,170 @@
+#include "fuse/dispatcher.h"
+
+#include <sys/stat.h>
+
+#include <spdlog/spdlog.h>
+
+namespace firn {
+namespace {
+
+// Page-fill reads and releases count as background requests, and the kernel's default limit is 12.
+constexpr unsigned kMaxBackgroundRequests = 1000;
+
+void SetCapability(fuse_conn_info& connection, uint32_t capability, bool is_enabled) {
+#if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
+  if (is_enabled) {
+    fuse_set_feature_flag(&connection, capability);
+  } else {
+    fuse_unset_feature_flag(&connection, capability);
+  }
+#else
+  connection.want = is_enabled ? connection.want | (capability & connection.capable) : connection.want & ~capability;
+#endif
+}
+
+// The settings under which no call blocks in the kernel behind a restore; see docs/mount.md.
+void Initialize(void* data, fuse_conn_info* connection) {
+  for (const uint32_t capability : {FUSE_CAP_ASYNC_DIO, FUSE_CAP_AUTO_INVAL_DATA, FUSE_CAP_WRITEBACK_CACHE}) {
+    SetCapability(*connection, capability, false);
+  }
+  for (const uint32_t capability : {FUSE_CAP_ATOMIC_O_TRUNC, FUSE_CAP_EXPLICIT_INVAL_DATA, FUSE_CAP_PARALLEL_DIROPS,
+                                    FUSE_CAP_CACHE_SYMLINKS, FUSE_CAP_IOCTL_DIR, FUSE_CAP_HANDLE_KILLPRIV}) {
+    SetCapability(*connection, capability, true);
+  }
+#if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
+  SetCapability(*connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP, true);
+#else
+  spdlog::warn(
+      "built with libfuse {}.{}: lookups in one directory run one at a time, shared mmap of a released or O_APPEND file "
+      "fails with ENODEV, and a failover takes up to 1 s longer; libfuse 3.17 has none of these limits",
+      FUSE_MAJOR_VERSION, FUSE_MINOR_VERSION);
+#endif
+  connection->max_write = kMaxFuseWriteSize;
+  connection->max_background = kMaxBackgroundRequests;
+  connection->congestion_threshold = kMaxBackgroundRequests * 3 / 4;
+  connection->time_gran = 1;
+  // Posted, so that it runs after libfuse has sent its reply.
+  auto& on_initialized = static_cast<Dispatcher*>(data)->on_initialized;
+  if (on_initialized) EventLoop::GetCurrent().Post(std::move(on_initialized));
+}
+
+// Runs `method` of the handlers `group` as a task.
+template <auto group, auto method, typename... Arguments>
+void Dispatch(fuse_req_t request, Arguments&&... arguments) {
+  auto& handlers = static_cast<Dispatcher*>(fuse_req_userdata(request))->handlers;
+  if (!handlers) {
+    fuse_reply_err(request, ENOTCONN);
+    return;
+  }
+  handlers->tasks.Spawn(((*handlers).*group.*method)(request, std::forward<Arguments>(arguments)...));
+}
+
+constexpr auto kNames = &RequestHandlers::names;
+constexpr auto kFiles = &RequestHandlers::files;
+constexpr auto kDirectories = &RequestHandlers::directories;
+
+KernelCache::EntryKey MakeKey(fuse_ino_t parent, const char* name) { return {ToFid(parent), name}; }
+
+void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
+  using Names = NamespaceHandlers;
+  operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    Dispatch<kNames, &Names::Lookup>(request, ToFid(parent), name);
+  };
+  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* /*info*/) {
+    Dispatch<kNames, &Names::GetAttributes>(request, ToFid(node));
+  };
+  operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int fields, fuse_file_info* info) {
+    Dispatch<kNames, &Names::SetAttributes>(request, ToFid(node), *values, fields, info != nullptr);
+  };
+  operations.access = [](fuse_req_t request, fuse_ino_t node, int access_bits) {
+    Dispatch<kNames, &Names::CheckAccess>(request, ToFid(node), access_bits);
+  };
+  operations.readlink = [](fuse_req_t request, fuse_ino_t node) { Dispatch<kNames, &Names::ReadSymlink>(request, ToFid(node)); };
+  operations.statfs = [](fuse_req_t request, fuse_ino_t /*node*/) { Dispatch<kNames, &Names::GetStatistics>(request); };
+  operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, dev_t device) {
+    Dispatch<kNames, &Names::Create>(request, ToFid(parent), name, mode, device, "");
+  };
+  operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
+    Dispatch<kNames, &Names::Create>(request, ToFid(parent), name, S_IFDIR | mode, 0, "");
+  };
+  operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent, const char* name) {
+    Dispatch<kNames, &Names::Create>(request, ToFid(parent), name, S_IFLNK, 0, target);
+  };
+  operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t parent, const char* name) {
+    Dispatch<kNames, &Names::Link>(request, ToFid(node), ToFid(parent), name);
+  };
+  operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    Dispatch<kNames, &Names::Remove>(request, MakeKey(parent, name), /*is_directory=*/false);
+  };
+  operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
+    Dispatch<kNames, &Names::Remove>(request, MakeKey(parent, name), /*is_directory=*/true);
+  };
+  operations.rename = [](fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
+                         const char* new_name, unsigned flags) {
+    Dispatch<kNames, &Names::Rename>(request, MakeKey(parent, name), MakeKey(new_parent, new_name), flags);
+  };
+}
+
+void AddFileOperations(fuse_lowlevel_ops& operations) {
+  operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, fuse_file_info* info) {
+    Dispatch<kFiles, &FileHandlers::Create>(request, ToFid(parent), name, mode, *info);
+  };
+  operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
+    Dispatch<kFiles, &FileHandlers::Open>(request, ToFid(node), *info);
+  };
+  operations.read = [](fuse_req_t request, fuse_ino_t /*node*/, size_t length, off_t offset, fuse_file_info* info) {
+    Dispatch<kFiles, &FileHandlers::Read>(request, *info, offset, length);
+  };
+  operations.write = [](fuse_req_t request, fuse_ino_t /*node*/, const char* data, size_t length, off_t offset,
+                        fuse_file_info* info) {
+    Dispatch<kFiles, &FileHandlers::Write>(request, *info, offset, std::string_view(data, length));
+  };
+  operations.flush = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* info) {
+    Dispatch<kFiles, &FileHandlers::Flush>(request, info->fh, /*is_fsync=*/false);
+  };
+  operations.fsync = [](fuse_req_t request, fuse_ino_t /*node*/, int /*is_data_only*/, fuse_file_info* info) {
+    Dispatch<kFiles, &FileHandlers::Flush>(request, info->fh, /*is_fsync=*/true);
+  };
+  operations.release = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* info) {
+    Dispatch<kFiles, &FileHandlers::Release>(request, info->fh);
+  };
+  operations.copy_file_range = [](fuse_req_t request, fuse_ino_t, off_t, fuse_file_info* source, fuse_ino_t, off_t,
+                                  fuse_file_info*, size_t, int) {
+    Dispatch<kFiles, &FileHandlers::RefuseCopy>(request, source->fh);
+  };
+}
+
+void AddDirectoryOperations(fuse_lowlevel_ops& operations) {
+  using Directories = DirectoryHandlers;
+  operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
+    Dispatch<kDirectories, &Directories::Open>(request, ToFid(node), *info);
+  };
+  operations.readdir = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset, fuse_file_info* info) {
+    Dispatch<kDirectories, &Directories::Read>(request, info->fh, offset, size, /*include_attributes=*/false);
+  };
+  operations.readdirplus = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset, fuse_file_info* info) {
+    Dispatch<kDirectories, &Directories::Read>(request, info->fh, offset, size, /*include_attributes=*/true);
+  };
+  operations.releasedir = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* info) {
+    Dispatch<kDirectories, &Directories::Release>(request, info->fh);
+  };
+  operations.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, void* /*address*/, fuse_file_info* info,
+                        unsigned flags, const void* input, size_t input_size, size_t output_size) {
+    IoctlRequest ioctl{.fid = ToFid(node), .handle = info->fh, .command = command, .max_output_size = output_size};
+    if (input_size > 0) ioctl.input.assign(static_cast<const char*>(input), input_size);
+    Dispatch<kDirectories, &Directories::ServeIoctl>(request, std::move(ioctl), (flags & FUSE_IOCTL_DIR) != 0);
+  };
+}
+
+}  // namespace
+
+fuse_lowlevel_ops GetOperations() {
+  fuse_lowlevel_ops operations = {};
+  operations.init = Initialize;
+  AddNamespaceOperations(operations);
+  AddFileOperations(operations);
+  AddDirectoryOperations(operations);
+  return operations;
+}
+
+}  // namespace firn

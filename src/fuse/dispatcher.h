@@ -1,0 +1,30 @@
+#pragma once
+
+#include "fuse/directory_handlers.h"
+#include "fuse/file_handlers.h"
+#include "fuse/namespace_handlers.h"
+
+namespace firn {
+
+// The handlers of one mount, and the tasks of its running requests.
+struct RequestHandlers {
+  RequestHandlers(MountContext& context, IoctlHandler* ioctl_handler)
+      : names(context), files(context), directories(context, ioctl_handler) {}
+
+  NamespaceHandlers names;
+  FileHandlers files;
+  DirectoryHandlers directories;
+  TaskScope tasks;
+};
+
+// The user data of a FUSE session that uses GetOperations.
+struct Dispatcher {
+  std::optional<RequestHandlers> handlers;  // While it is empty, requests fail with ENOTCONN.
+  Function<void()> on_initialized;
+};
+
+// An operation that is absent here (extended attributes, locks, fallocate, lseek) gets ENOSYS once, and the kernel
+// then handles it without a request.
+fuse_lowlevel_ops GetOperations();
+
+}  // namespace firn

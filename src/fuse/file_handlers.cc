@@ -1,0 +1,164 @@
+#include "fuse/file_handlers.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <spdlog/spdlog.h>
+
+#include "common/permissions.h"
+
+namespace firn {
+namespace {
+
+// The kernel's __FMODE_EXEC, which it sets in the flags of an open by execve.
+constexpr int kExecuteFlag = 0x20;
+
+constexpr int kMaxCreateAttempts = 100;
+
+uint32_t GetAccessBits(int flags) {
+  if ((flags & kExecuteFlag) != 0) return kExecuteAccess;
+  const int access_mode = flags & O_ACCMODE;
+  return (access_mode != O_WRONLY ? kReadAccess : 0) |
+         (access_mode != O_RDONLY || (flags & O_TRUNC) != 0 ? kWriteAccess : 0);
+}
+
+}  // namespace
+
+Task<Result<OpenedFile>> FileHandlers::OpenExisting(const Caller& caller, Fid fid, int flags) {
+  Result<OpenedFile> file = co_await client_.Open(caller, fid, GetAccessBits(flags));
+  if (!file.ok() || (flags & O_TRUNC) == 0) co_return file;
+  pb::SetAttributes change;
+  change.set_fid(fid);
+  change.set_size(0);
+  change.set_set_mtime_to_now(true);
+  change.set_is_open_for_writing(true);
+  Result<pb::Attributes> attributes = co_await client_.SetAttributes(caller, std::move(change));
+  if (attributes.ok()) co_return OpenedFile{file->handle, std::move(*attributes)};
+  std::ignore = co_await client_.Close(file->handle);
+  co_return attributes.status();
+}
+
+// The kernel has just found the name absent, but another mount may create or remove it at any time.
+Task<Result<OpenedFile>> FileHandlers::CreateOrOpen(const Caller& caller, Fid parent, const std::string& name,
+                                                    mode_t mode, int flags) {
+  for (int attempt = 0; attempt < kMaxCreateAttempts; ++attempt) {
+    Result<OpenedFile> created = co_await client_.CreateFile(caller, parent, name, mode);
+    if (created.code() == pb::STALE) co_return pb::NOT_FOUND;
+    if (created.code() != pb::ALREADY_EXISTS || (flags & O_EXCL) != 0) co_return created;
+    const Result<InodeInfo> existing = co_await client_.LookupForTraversal(caller, parent, name);
+    if (existing.code() == pb::NOT_FOUND) continue;
+    FIRN_CO_RETURN_IF_ERROR(existing);
+    if (!S_ISREG(existing->attributes.mode())) break;
+    Result<OpenedFile> opened = co_await OpenExisting(caller, existing->attributes.fid(), flags);
+    if (opened.code() != pb::STALE) co_return opened;
+  }
+  co_return pb::STALE;  // Makes the kernel repeat its lookup.
+}
+
+void FileHandlers::AddFile(const OpenedFile& file, fuse_file_info& info) {
+  // An append lands at an offset that the kernel does not know, so it must bypass the page cache.
+  const bool is_direct = file.attributes.is_released() || (info.flags & O_APPEND) != 0;
+  files_[file.handle] = {file.attributes.fid(), file.attributes.data_version(), is_direct};
+  info.fh = file.handle;
+  info.direct_io = is_direct;
+  info.keep_cache = context_.page_cache.RecordOpen(file.attributes);
+  info.noflush = (info.flags & O_ACCMODE) == O_RDONLY;
+}
+
+Task<> FileHandlers::CloseFile(FileHandle file) {
+  const OpenFile state = files_.extract(file).mapped();
+  context_.page_cache.RecordClose(state.fid, state.open_version);
+  const Status status = co_await client_.Close(file);
+  if (!status.ok()) spdlog::warn("writes to FID {:#x} failed after its close: {}", state.fid, status.ToString());
+}
+
+Task<> FileHandlers::Create(fuse_req_t handle, Fid parent, std::string name, mode_t mode, fuse_file_info info) {
+  Request request(handle, "create", parent);
+  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  const Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, name, mode, info.flags);
+  if (!file.ok()) co_return request.Reply(file.status());
+  InodeInfo inode{.attributes = file->attributes};
+  co_await context_.PrepareReply(inode);
+  AddFile(*file, info);
+  const fuse_entry_param entry = context_.MakeEntry(parent, name, inode);
+  if (fuse_reply_create(request.TakeHandle(), &entry, &info) != 0) co_await CloseFile(file->handle);
+}
+
+Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
+  Request request(handle, "open", fid);
+  if ((info.flags & O_TRUNC) != 0) request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
+  if (!file.ok()) co_return request.Reply(file.status());
+
+  if (context_.config.restore_on_open && file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY) {
+    const std::optional<Status> restored = co_await request.RunInterruptibly(
+        client_.WaitUntilResident(file->handle), Request::Interruption::kTerminationSignal);
+    if (!restored || !restored->ok()) {
+      std::ignore = co_await client_.Close(file->handle);
+      if (restored) request.ReplyToDataRequest(*restored);
+      co_return;
+    }
+    file->attributes.set_is_released(false);
+  }
+  AddFile(*file, info);
+  if (fuse_reply_open(request.TakeHandle(), &info) != 0) co_await CloseFile(file->handle);
+}
+
+Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length) {
+  const OpenFile state = files_.at(info.fh);
+  Request request(handle, "read", state.fid);
+  // Only a direct read has a lock owner. The others fill the page cache (mmap, sendfile, splice) with pages locked.
+  const bool is_page_fill = info.lock_owner == 0;
+  if (is_page_fill) context_.page_cache.RecordPageFill(state.fid, state.open_version);
+
+  std::optional<Result<std::string>> data;
+  if (state.is_direct && !is_page_fill) {
+    data = co_await request.RunInterruptibly(client_.Read(info.fh, offset, length, RestoreMode::kWait),
+                                             Request::Interruption::kTerminationSignal);
+    if (!data) co_return;
+  } else {
+    data = co_await client_.Read(info.fh, offset, length, RestoreMode::kFail);
+  }
+  if (data->code() == pb::NOT_RESIDENT) {
+    spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", state.fid);
+    co_return request.ReplyErrno(EINVAL);  // Makes copy tools fall back to read(2).
+  }
+  if (!data->ok()) co_return request.ReplyToDataRequest(data->status());
+  fuse_reply_buf(request.TakeHandle(), (*data)->data(), (*data)->size());
+}
+
+Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data) {
+  OpenFile& state = files_.at(info.fh);
+  Request request(handle, "write", state.fid);
+  const bool is_append = (info.flags & O_APPEND) != 0 && info.writepage == 0;
+  // The kernel splits a larger write(2) into requests of the maximum number of pages.
+  const bool may_be_incomplete = data.size() + kPageSize > kMaxFuseWriteSize;
+  if (info.writepage == 0) request.HoldLocks(context_.lock_queues, {state.fid}, /*is_exclusive=*/true);
+  if (request.IsRejected()) co_return request.ReplyToDataRequest(pb::UNAVAILABLE);
+  state.has_written = true;
+  context_.page_cache.RecordWrite(state.fid, is_append ? 0 : offset + data.size());
+  const Status status =
+      co_await (is_append ? client_.Append(info.fh, data, may_be_incomplete) : client_.Write(info.fh, offset, data));
+  if (!status.ok()) co_return request.ReplyToDataRequest(status);
+  fuse_reply_write(request.TakeHandle(), data.size());
+}
+
+Task<> FileHandlers::Flush(fuse_req_t handle, FileHandle file, bool is_fsync) {
+  const OpenFile state = files_.at(file);
+  Request request(handle, is_fsync ? "fsync" : "close", state.fid);
+  request.ReplyToDataRequest(is_fsync || state.has_written ? co_await client_.Flush(file) : Status());
+}
+
+// After EOPNOTSUPP the kernel copies through the page cache, which fails for a released file. After EINVAL cp falls
+// back to read(2). ENOSYS would turn this request off for all files.
+Task<> FileHandlers::RefuseCopy(fuse_req_t handle, FileHandle source) {
+  fuse_reply_err(handle, files_.at(source).is_direct ? EINVAL : EOPNOTSUPP);
+  co_return;
+}
+
+Task<> FileHandlers::Release(fuse_req_t handle, FileHandle file) {
+  fuse_reply_err(handle, 0);
+  return CloseFile(file);
+}
+
+}  // namespace firn

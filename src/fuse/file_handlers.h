@@ -1,0 +1,43 @@
+#pragma once
+
+#include "fuse/mount_context.h"
+
+namespace firn {
+
+// Serves the requests on open files. The parameters are those of fuse_lowlevel_ops.
+//
+// A file that is released when it is opened gets a direct-I/O handle, whose reads hold no kernel lock and so may wait
+// for a restore. Every other read of released data starts the restore and fails at once.
+class FileHandlers {
+ public:
+  explicit FileHandlers(MountContext& context) : context_(context), client_(context.client) {}
+
+  Task<> Create(fuse_req_t handle, Fid parent, std::string name, mode_t mode, fuse_file_info info);
+  Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
+  Task<> Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length);
+  // `data` is valid until the task first suspends.
+  Task<> Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data);
+  Task<> Flush(fuse_req_t handle, FileHandle file, bool is_fsync);
+  Task<> RefuseCopy(fuse_req_t handle, FileHandle source);
+  Task<> Release(fuse_req_t handle, FileHandle file);
+
+ private:
+  struct OpenFile {
+    Fid fid = 0;
+    uint64_t open_version = 0;
+    bool is_direct = false;
+    bool has_written = false;
+  };
+
+  // Checks access, and truncates for O_TRUNC.
+  Task<Result<OpenedFile>> OpenExisting(const Caller& caller, Fid fid, int flags);
+  Task<Result<OpenedFile>> CreateOrOpen(const Caller& caller, Fid parent, const std::string& name, mode_t mode, int flags);
+  void AddFile(const OpenedFile& file, fuse_file_info& info);
+  Task<> CloseFile(FileHandle file);
+
+  MountContext& context_;
+  Client& client_;
+  absl::flat_hash_map<FileHandle, OpenFile> files_;
+};
+
+}  // namespace firn

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "client/client.h"
+#include "fuse/kernel_notifier.h"
+
+namespace firn {
+
+// Tracks the names and attributes that the kernel may cache under the client's leases, and removes them when a lease
+// is revoked. A removal that blocks on a kernel lock is complete once the kernel's timeout has passed (invariant I7).
+// See journal/kernel-caching.md.
+class KernelCache final : public CacheObserver {
+ public:
+  using EntryKey = std::pair<Fid, std::string>;  // The parent and the name.
+
+  KernelCache(KernelNotifier& notifier, bool cache_file_names)
+      : notifier_(notifier), cache_file_names_(cache_file_names) {}
+
+  // Each returns the timeout in seconds for a reply, which must be sent without suspending in between.
+  double GrantAttributes(const InodeInfo& inode);
+  double GrantEntry(Fid parent, std::string_view name, const InodeInfo& inode);
+
+  // The kernel makes the same change to its dentries once it has the reply. A renamed dentry keeps its timeout.
+  void RecordRemoval(const EntryKey& key) { entries_.erase(key); }
+  void RecordRename(const EntryKey& source, const EntryKey& target);
+
+  // Runs before the reply to a mutation in `parent`. The mutation may have cost the kernel's dentries their leases, and
+  // holds the lock that their invalidation needs. This takes new leases for them, or else waits for their timeouts.
+  Task<> RestoreLeases(Client& client, Fid parent);
+
+  Task<> InvalidateLease(pb::Lease lease, bool is_own_kernel_call) override;
+  Task<> InvalidateShard(ShardId shard) override;
+
+ private:
+  struct Grant {
+    TimePoint reply_time;
+    TimePoint expiry;
+
+    // By these times the kernel has processed the reply, and has dropped what it cached.
+    TimePoint GetSettleTime() const { return reply_time + kLeaseMargin; }
+    TimePoint GetEndTime() const { return expiry + kLeaseMargin; }
+  };
+  struct Entry : Grant {
+    Fid fid = 0;
+  };
+
+  double Extend(Grant& grant, TimePoint lease_expiry);
+  void RemoveEndedGrants();
+  // The keys of the cached dentries whose parents are in [first_parent, last_parent].
+  std::vector<EntryKey> ListEntries(Fid first_parent, Fid last_parent) const;
+
+  Task<> InvalidateAttributes(Fid fid);
+  // `may_unhash` allows the faster way, at the price that KernelNotifier::InvalidateEntry names.
+  Task<> InvalidateEntry(EntryKey key, bool may_unhash);
+  Task<> RestoreLease(Client& client, EntryKey key);
+
+  KernelNotifier& notifier_;
+  const bool cache_file_names_;
+  absl::flat_hash_map<Fid, Grant> attributes_;
+  absl::btree_map<EntryKey, Entry> entries_;
+  absl::flat_hash_map<Fid, std::vector<std::string>> unleased_names_;  // By parent; see RestoreLeases.
+  TimePoint next_sweep_time_;
+};
+
+}  // namespace firn

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <span>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/ids.h"
+#include "common/time.h"
+
+namespace firn {
+
+// Bounds how long a system call can queue on a kernel lock, where the mount cannot see it. For each lock, it adds up
+// the time for which slow requests have held it since the call can have started. Once a call may have waited for
+// kMaxWait, all requests under that lock are to fail at once until the queue has drained. See journal/lock-queues.md.
+class LockQueueMonitor {
+ public:
+  // A lock is named by its inode's FID, or is the mount's lock for renames between directories.
+  static constexpr Fid kRenameLock = 0;
+  static constexpr Duration kMaxWait = 9s;
+
+  struct Call {
+    std::span<const Fid> locks;
+    pid_t thread = 0;
+    bool is_exclusive = false;  // A mutation. A lookup holds its lock shared, or not at all.
+    TimePoint start_time;
+  };
+
+  // Returns false if the request is to fail at once.
+  bool Admit(const Call& call);
+  void RecordEnd(const Call& call, TimePoint end_time, bool has_failed);
+
+ private:
+  // Durations are readings of `slow_time`.
+  struct Queue {
+    Duration slow_time{};  // How long slow requests have held the lock.
+    Duration baseline{};   // No waiting call started before this.
+    TimePoint last_slow_end;
+    TimePoint rejection_end;
+    absl::flat_hash_map<pid_t, Duration> call_ends;  // When each thread's last system call ended.
+    pid_t last_thread = 0;
+    int repeat_count = 0;  // Further consecutive mutations of last_thread.
+
+    Duration GetMaxWait(pid_t thread) const;
+    void RecordAcquisition(pid_t thread);
+    void RecordSlowRequest(TimePoint start_time, TimePoint end_time);
+  };
+
+  Queue* FindQueue(Fid lock, TimePoint now);
+
+  absl::flat_hash_map<Fid, Queue> queues_;  // Only locks that a slow request held recently.
+  TimePoint next_sweep_time_;
+};
+
+}  // namespace firn

@@ -1,0 +1,134 @@
+#include "fuse/mount.h"
+
+#include <fcntl.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "fuse/dispatcher.h"
+#include "runtime/runtime.h"
+
+namespace firn {
+namespace {
+
+// Bounds how long responses from the network wait behind requests from the kernel.
+constexpr int kMaxRequestsPerEvent = 16;
+
+using SessionPointer = std::unique_ptr<fuse_session, decltype(&fuse_session_destroy)>;
+
+Result<SessionPointer> MountSession(const std::filesystem::path& mount_point, Dispatcher& dispatcher) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::canonical(mount_point, error);
+  if (error) return MakeErrnoStatus(error.value(), fmt::format("mount point {}", mount_point.string()));
+  if (!is_directory(path, error)) return MakeErrnoStatus(ENOTDIR, fmt::format("mount point {}", path.string()));
+  if (access("/dev/fuse", R_OK | W_OK) != 0) {
+    return MakeErrnoStatus(errno, "FUSE is unavailable (load the fuse module, or pass the device to the container): /dev/fuse");
+  }
+
+  // Without default_permissions, which would double the requests: the client and the shards check permissions.
+  fuse_args arguments = FUSE_ARGS_INIT(0, nullptr);
+  const absl::Cleanup free_arguments = [&] { fuse_opt_free_args(&arguments); };
+  fuse_opt_add_arg(&arguments, "firn");
+  fuse_opt_add_arg(&arguments, "-ofsname=firn,subtype=firn,noatime");
+  if (geteuid() == 0) fuse_opt_add_arg(&arguments, "-oallow_other");
+  const fuse_lowlevel_ops operations = GetOperations();
+  SessionPointer session(fuse_session_new(&arguments, &operations, sizeof operations, &dispatcher), fuse_session_destroy);
+  if (!session || fuse_session_mount(session.get(), path.c_str()) != 0) {
+    return Status(pb::IO_ERROR, fmt::format("cannot mount on {}: that needs root, or fusermount3 on PATH", path.string()));
+  }
+  fcntl(fuse_session_fd(session.get()), F_SETFL, O_NONBLOCK);
+  return session;
+}
+
+// A descriptor that becomes readable at a request to end the process.
+UniqueDescriptor CatchTerminationSignals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return UniqueDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+}
+
+// Serves one mounted session on the current loop.
+class MountServer {
+ public:
+  MountServer(MountOptions& options, Network& network, fuse_session* session, Dispatcher& dispatcher)
+      : session_(session),
+        dispatcher_(dispatcher),
+        notifier_(session),
+        kernel_cache_(notifier_, options.cache_file_names),
+        page_cache_(notifier_),
+        client_(network, options.config, AddObserver(options.client)),
+        context_{options.config, client_, kernel_cache_, page_cache_} {
+    if (options.create_ioctl_handler) ioctl_handler_ = options.create_ioctl_handler(client_, network, options.config);
+  }
+  ~MountServer() { free(buffer_.mem); }
+
+  Task<> Serve(int signal_descriptor) {
+    dispatcher_.handlers.emplace(context_, ioctl_handler_.get());
+    device_watch_.emplace(fuse_session_fd(session_), [this] { ReceiveRequests(); });
+    {
+      const DescriptorWatch signal_watch(signal_descriptor, [this] { stop_requested_.Set(true); });
+      co_await stop_requested_.Take();
+    }
+    dispatcher_.handlers.reset();
+    ioctl_handler_.reset();
+    co_await client_.Shutdown();
+    co_await notifier_.WaitUntilIdle();
+  }
+
+ private:
+  ClientOptions AddObserver(ClientOptions options) {
+    options.observer = &kernel_cache_;
+    return options;
+  }
+
+  void ReceiveRequests() {
+    for (int count = 0; count < kMaxRequestsPerEvent; ++count) {
+      const int result = fuse_session_receive_buf(session_, &buffer_);
+      if (result == -EAGAIN || result == -EINTR) return;
+      if (result <= 0) {
+        if (result < 0) spdlog::error("{}", MakeErrnoStatus(-result, "reading /dev/fuse").message());
+        stop_requested_.Set(true);
+        return device_watch_.reset();
+      }
+      fuse_session_process_buf(session_, &buffer_);
+    }
+  }
+
+  fuse_session* session_;
+  Dispatcher& dispatcher_;
+  KernelNotifier notifier_;
+  KernelCache kernel_cache_;
+  PageCache page_cache_;
+  Client client_;
+  MountContext context_;
+  std::unique_ptr<IoctlHandler> ioctl_handler_;
+  fuse_buf buffer_ = {};
+  Future<bool> stop_requested_;
+  std::optional<DescriptorWatch> device_watch_;
+};
+
+}  // namespace
+
+Status RunMount(MountOptions options) {
+  const Result<ClientNetworkFactory> factory = ClientNetworkFactory::Create(options.config, options.credentials);
+  FIRN_RETURN_IF_ERROR(factory);
+  const UniqueDescriptor signals = CatchTerminationSignals();
+  Dispatcher dispatcher{.on_initialized = std::move(options.on_ready)};
+  const Result<SessionPointer> session = MountSession(options.mount_point, dispatcher);
+  FIRN_RETURN_IF_ERROR(session);
+  const absl::Cleanup unmount = [&] { fuse_session_unmount(session->get()); };
+
+  SystemLoop loop;
+  const std::unique_ptr<Network> network = factory->CreateNetwork();
+  MountServer server(options, *network, session->get(), dispatcher);
+  loop.RunUntilComplete(server.Serve(signals.get()));
+  return {};
+}
+
+}  // namespace firn

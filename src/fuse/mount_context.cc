@@ -1,0 +1,70 @@
+#include "fuse/mount_context.h"
+
+#include <sys/stat.h>
+
+namespace firn {
+namespace {
+
+constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+constexpr uint64_t kStatBlockSize = 512;
+
+// Programs size their buffers by st_blksize, and each write is a request.
+constexpr blksize_t kPreferredIoSize = 128 * kKiB;
+
+timespec ToTimespec(WallTime time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time)).count();
+  return {.tv_sec = seconds, .tv_nsec = (time % kNanosecondsPerSecond + kNanosecondsPerSecond) % kNanosecondsPerSecond};
+}
+
+struct stat ToStat(const pb::Attributes& attributes) {
+  struct stat status = {};
+  status.st_ino = attributes.fid();
+  status.st_mode = attributes.mode();
+  status.st_nlink = attributes.link_count();
+  status.st_uid = attributes.uid();
+  status.st_gid = attributes.gid();
+  status.st_rdev = attributes.device();
+  status.st_size = static_cast<off_t>(attributes.size());
+  status.st_blksize = kPreferredIoSize;
+  // Also for a released file: with fewer blocks, tar and cp would copy it as a hole.
+  status.st_blocks = static_cast<blkcnt_t>((attributes.size() + kStatBlockSize - 1) / kStatBlockSize);
+  status.st_atim = ToTimespec(attributes.atime());
+  status.st_mtim = ToTimespec(attributes.mtime());
+  status.st_ctim = ToTimespec(attributes.ctime());
+  return status;
+}
+
+}  // namespace
+
+Task<> MountContext::PrepareReply(InodeInfo& inode) {
+  if (!page_cache.HasStaleLastPage(inode.attributes)) co_return;
+  inode.attributes_expiry = inode.name_expiry = {};
+  co_await page_cache.DropStaleLastPage(inode.attributes.fid(), inode.attributes.size());
+}
+
+fuse_entry_param MountContext::MakeEntry(Fid parent, std::string_view name, const InodeInfo& inode) {
+  fuse_entry_param entry = {};
+  entry.ino = ToNodeId(inode.attributes.fid());
+  entry.attr = ToStat(inode.attributes);
+  // A directory that was only traversed may lack its link count, and the kernel takes 0 for a removed inode.
+  entry.attr.st_nlink = std::max<nlink_t>(entry.attr.st_nlink, 1);
+  entry.attr_timeout = kernel_cache.GrantAttributes(inode);
+  entry.entry_timeout = kernel_cache.GrantEntry(parent, name, inode);
+  return entry;
+}
+
+Task<> MountContext::ReplyEntry(Request& request, Fid parent, std::string_view name, Result<InodeInfo> inode) {
+  if (!inode.ok()) co_return request.Reply(inode.status());
+  co_await PrepareReply(*inode);
+  const fuse_entry_param entry = MakeEntry(parent, name, *inode);
+  fuse_reply_entry(request.TakeHandle(), &entry);
+}
+
+Task<> MountContext::ReplyAttributes(Request& request, Result<InodeInfo> inode) {
+  if (!inode.ok()) co_return request.Reply(inode.status());
+  co_await PrepareReply(*inode);
+  const struct stat status = ToStat(inode->attributes);
+  fuse_reply_attr(request.TakeHandle(), &status, kernel_cache.GrantAttributes(*inode));
+}
+
+}  // namespace firn

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "client/client.h"
+#include "fuse/kernel_cache.h"
+#include "fuse/page_cache.h"
+#include "fuse/request.h"
+
+namespace firn {
+
+// What the request handlers of one mount share, and the replies that carry attributes.
+struct MountContext {
+  const ClusterConfig& config;
+  Client& client;
+  KernelCache& kernel_cache;
+  PageCache& page_cache;
+  LockQueueMonitor lock_queues;
+
+  // Must precede a reply with `inode`. If it has to wait, the leases may be revoked meanwhile, so it clears them.
+  Task<> PrepareReply(InodeInfo& inode);
+
+  // The reply must be sent without suspending.
+  fuse_entry_param MakeEntry(Fid parent, std::string_view name, const InodeInfo& inode);
+
+  Task<> ReplyEntry(Request& request, Fid parent, std::string_view name, Result<InodeInfo> inode);
+  Task<> ReplyAttributes(Request& request, Result<InodeInfo> inode);
+};
+
+}  // namespace firn

@@ -1,0 +1,143 @@
+#include "fuse/namespace_handlers.h"
+
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <cstdio>
+
+namespace firn {
+namespace {
+
+constexpr uint64_t kFreeInodeCount = uint64_t{1} << 40;
+
+// Times outside the years 1678 to 2261 are clamped, as on other file systems with a limited range.
+WallTime ToWallTime(const timespec& time) {
+  constexpr int64_t kMaxSeconds = std::chrono::floor<std::chrono::seconds>(Duration::max()).count() - 1;
+  return Duration(std::chrono::seconds(std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds))).count() + time.tv_nsec;
+}
+
+pb::SetAttributes ToChange(Fid fid, const struct stat& values, int selected_fields) {
+  const auto is_selected = [&](int field) { return (selected_fields & field) != 0; };
+  pb::SetAttributes change;
+  change.set_fid(fid);
+  if (is_selected(FUSE_SET_ATTR_MODE)) change.set_mode(values.st_mode & ALLPERMS);
+  if (is_selected(FUSE_SET_ATTR_UID)) change.set_uid(values.st_uid);
+  if (is_selected(FUSE_SET_ATTR_GID)) change.set_gid(values.st_gid);
+  if (is_selected(FUSE_SET_ATTR_SIZE)) change.set_size(values.st_size);
+  change.set_set_atime_to_now(is_selected(FUSE_SET_ATTR_ATIME_NOW));
+  change.set_set_mtime_to_now(is_selected(FUSE_SET_ATTR_MTIME_NOW));
+  if (is_selected(FUSE_SET_ATTR_ATIME) && !change.set_atime_to_now()) change.set_atime(ToWallTime(values.st_atim));
+  if (is_selected(FUSE_SET_ATTR_MTIME) && !change.set_mtime_to_now()) change.set_mtime(ToWallTime(values.st_mtim));
+  return change;
+}
+
+Result<InodeInfo> ToUnleasedInode(Result<pb::Attributes> attributes) {
+  FIRN_RETURN_IF_ERROR(attributes);
+  return InodeInfo{.attributes = std::move(*attributes)};
+}
+
+// A directory that was removed on another mount has no entries, as one that was removed on this mount.
+template <typename Outcome>
+Outcome MapRemovedParent(Outcome outcome) {
+  return outcome.code() == pb::STALE ? Outcome(pb::NOT_FOUND) : std::move(outcome);
+}
+
+}  // namespace
+
+Task<> NamespaceHandlers::Lookup(fuse_req_t handle, Fid parent, std::string name) {
+  Request request(handle, "lookup", parent);
+  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/false);
+  Result<InodeInfo> inode = co_await client_.LookupForTraversal(request.GetCaller(), parent, name);
+  co_await context_.ReplyEntry(request, parent, name, MapRemovedParent(std::move(inode)));
+}
+
+Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Fid fid) {
+  Request request(handle, "getattr", fid);
+  co_await context_.ReplyAttributes(request, co_await client_.GetAttributes(request.GetCaller(), fid));
+}
+
+Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Fid fid, struct stat values, int selected_fields,
+                                        bool has_open_file) {
+  Request request(handle, "setattr", fid);
+  request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  pb::SetAttributes change = ToChange(fid, values, selected_fields);
+  change.set_is_open_for_writing(has_open_file && change.has_size());
+  Result<pb::Attributes> attributes = co_await client_.SetAttributes(request.GetCaller(), std::move(change));
+  co_await context_.kernel_cache.RestoreLeases(client_, fid);
+  co_await context_.ReplyAttributes(request, ToUnleasedInode(std::move(attributes)));
+}
+
+Task<> NamespaceHandlers::CheckAccess(fuse_req_t handle, Fid fid, int access_bits) {
+  Request request(handle, "access", fid);
+  request.Reply(co_await client_.CheckAccess(request.GetCaller(), fid, access_bits & (R_OK | W_OK | X_OK)));
+}
+
+Task<> NamespaceHandlers::ReadSymlink(fuse_req_t handle, Fid fid) {
+  Request request(handle, "readlink", fid);
+  const Result<std::string> target = co_await client_.ReadSymlink(request.GetCaller(), fid);
+  if (!target.ok()) co_return request.Reply(target.status());
+  fuse_reply_readlink(request.TakeHandle(), target->c_str());
+}
+
+Task<> NamespaceHandlers::GetStatistics(fuse_req_t handle) {
+  Request request(handle, "statfs", kRootFid);
+  const Result<FileSystemStatistics> statistics = co_await client_.GetStatistics();
+  if (!statistics.ok()) co_return request.Reply(statistics.status());
+  struct statvfs reply = {};
+  reply.f_bsize = reply.f_frsize = kPageSize;
+  reply.f_blocks = statistics->total_bytes / kPageSize;
+  reply.f_bfree = reply.f_bavail = statistics->available_bytes / kPageSize;
+  reply.f_files = statistics->inode_count + kFreeInodeCount;
+  reply.f_ffree = reply.f_favail = kFreeInodeCount;
+  reply.f_namemax = kMaxNameLength;
+  fuse_reply_statfs(request.TakeHandle(), &reply);
+}
+
+Task<> NamespaceHandlers::Create(fuse_req_t handle, Fid parent, std::string name, mode_t mode, dev_t device,
+                                 std::string target) {
+  Request request(handle, S_ISDIR(mode) ? "mkdir" : S_ISLNK(mode) ? "symlink" : "mknod", parent);
+  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  const Caller& caller = request.GetCaller();
+  Task<Result<pb::Attributes>> creation = S_ISDIR(mode)   ? client_.CreateDirectory(caller, parent, name, mode)
+                                          : S_ISLNK(mode) ? client_.CreateSymlink(caller, parent, name, target)
+                                                          : client_.CreateNode(caller, parent, name, mode, device);
+  co_await context_.ReplyEntry(request, parent, name, MapRemovedParent(ToUnleasedInode(co_await creation)));
+}
+
+Task<> NamespaceHandlers::Link(fuse_req_t handle, Fid fid, Fid parent, std::string name) {
+  Request request(handle, "link", parent);
+  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  Result<pb::Attributes> attributes = co_await client_.Link(request.GetCaller(), fid, parent, name);
+  co_await context_.ReplyEntry(request, parent, name, ToUnleasedInode(std::move(attributes)));
+}
+
+Task<> NamespaceHandlers::Remove(fuse_req_t handle, KernelCache::EntryKey key, bool is_directory) {
+  const auto& [parent, name] = key;
+  Request request(handle, is_directory ? "rmdir" : "unlink", parent);
+  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  const Status status = co_await (is_directory ? client_.RemoveDirectory(request.GetCaller(), parent, name)
+                                               : client_.Unlink(request.GetCaller(), parent, name));
+  if (status.ok()) context_.kernel_cache.RecordRemoval(key);
+  co_await context_.kernel_cache.RestoreLeases(client_, parent);
+  request.Reply(MapRemovedParent(status));
+}
+
+Task<> NamespaceHandlers::Rename(fuse_req_t handle, KernelCache::EntryKey source, KernelCache::EntryKey target,
+                                 unsigned flags) {
+  Request request(handle, "rename", source.first);
+  if ((flags & ~RENAME_NOREPLACE) != 0) co_return request.ReplyErrno(EINVAL);
+  if (source.first == target.first) {
+    request.HoldLocks(context_.lock_queues, {source.first}, /*is_exclusive=*/true);
+  } else {
+    request.HoldLocks(context_.lock_queues, {LockQueueMonitor::kRenameLock, source.first, target.first},
+                      /*is_exclusive=*/true);
+  }
+  const Status status = co_await client_.Rename(request.GetCaller(), source.first, source.second, target.first,
+                                                target.second, (flags & RENAME_NOREPLACE) != 0);
+  if (status.ok()) context_.kernel_cache.RecordRename(source, target);
+  co_await context_.kernel_cache.RestoreLeases(client_, source.first);
+  co_await context_.kernel_cache.RestoreLeases(client_, target.first);
+  request.Reply(MapRemovedParent(status));
+}
+
+}  // namespace firn

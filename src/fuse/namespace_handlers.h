@@ -1,0 +1,30 @@
+#pragma once
+
+#include "fuse/mount_context.h"
+
+namespace firn {
+
+// Serves the requests on names and attributes. The parameters are those of fuse_lowlevel_ops.
+class NamespaceHandlers {
+ public:
+  explicit NamespaceHandlers(MountContext& context) : context_(context), client_(context.client) {}
+
+  Task<> Lookup(fuse_req_t handle, Fid parent, std::string name);
+  Task<> GetAttributes(fuse_req_t handle, Fid fid);
+  Task<> SetAttributes(fuse_req_t handle, Fid fid, struct stat values, int selected_fields, bool has_open_file);
+  Task<> CheckAccess(fuse_req_t handle, Fid fid, int access_bits);
+  Task<> ReadSymlink(fuse_req_t handle, Fid fid);
+  Task<> GetStatistics(fuse_req_t handle);
+
+  // Creates an inode of any type. `target` is that of a symbolic link.
+  Task<> Create(fuse_req_t handle, Fid parent, std::string name, mode_t mode, dev_t device, std::string target);
+  Task<> Link(fuse_req_t handle, Fid fid, Fid parent, std::string name);
+  Task<> Remove(fuse_req_t handle, KernelCache::EntryKey key, bool is_directory);
+  Task<> Rename(fuse_req_t handle, KernelCache::EntryKey source, KernelCache::EntryKey target, unsigned flags);
+
+ private:
+  MountContext& context_;
+  Client& client_;
+};
+
+}  // namespace firn

@@ -1,0 +1,62 @@
+#include "fuse/page_cache.h"
+
+namespace firn {
+namespace {
+
+// The invalidation waits for running reads and writes of these pages, and its caller may hold a directory's lock.
+constexpr Duration kInvalidationTimeout = 1s;
+
+}  // namespace
+
+bool PageCache::RecordOpen(const pb::Attributes& attributes) {
+  OpenFile& file = open_files_[attributes.fid()];
+  if (const uint64_t* closed_version = closed_versions_.Find(attributes.fid())) {
+    file.cached_version = *closed_version;
+    file.has_pages = true;
+    closed_versions_.Erase(attributes.fid());
+  }
+  if (file.open_count++ == 0) file.size = attributes.size();
+  if (file.cached_version == attributes.data_version()) return true;
+  file.cached_version = kUnknownVersion;
+  file.pending_version = attributes.data_version();
+  return false;
+}
+
+PageCache::OpenFile& PageCache::ConfirmOpen(Fid fid, uint64_t open_version) {
+  OpenFile& file = open_files_.at(fid);
+  if (file.pending_version == open_version) file.cached_version = open_version;
+  return file;
+}
+
+void PageCache::RecordPageFill(Fid fid, uint64_t open_version) { ConfirmOpen(fid, open_version).has_pages = true; }
+
+void PageCache::RecordClose(Fid fid, uint64_t open_version) {
+  OpenFile& file = ConfirmOpen(fid, open_version);
+  if (--file.open_count > 0) return;
+  if (file.has_pages && file.cached_version != kUnknownVersion) closed_versions_.Update(fid) = file.cached_version;
+  open_files_.erase(fid);
+}
+
+void PageCache::RecordWrite(Fid fid, uint64_t end) {
+  OpenFile& file = open_files_.at(fid);
+  file.cached_version = file.pending_version = kUnknownVersion;
+  file.size = std::max(file.size, end);
+  file.has_pages |= end != 0;
+}
+
+bool PageCache::HasStaleLastPage(const pb::Attributes& attributes) const {
+  const auto file = open_files_.find(attributes.fid());
+  return file != open_files_.end() && file->second.size != attributes.size();
+}
+
+Task<> PageCache::DropStaleLastPage(Fid fid, uint64_t new_size) {
+  const OpenFile file = open_files_.at(fid);
+  if (file.has_pages) {
+    // After a shrink, any page may be from before a truncate and rewrite.
+    const uint64_t offset = new_size > file.size ? file.size / kPageSize * kPageSize : 0;
+    co_await notifier_.InvalidatePages(fid, offset, GetNow() + kInvalidationTimeout);
+  }
+  if (const auto current = open_files_.find(fid); current != open_files_.end()) current->second.size = new_size;
+}
+
+}  // namespace firn

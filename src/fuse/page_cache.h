@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "client/expiring_map.h"
+#include "fuse/kernel_notifier.h"
+
+namespace firn {
+
+// Tracks which version of each file the kernel's page cache holds.
+class PageCache {
+ public:
+  explicit PageCache(KernelNotifier& notifier) : notifier_(notifier) {}
+
+  // Returns whether the kernel may keep its pages. If not, it drops them after it has the reply.
+  bool RecordOpen(const pb::Attributes& attributes);
+  // A page-fill read or a close shows that the kernel has finished the open that saw `open_version`.
+  void RecordPageFill(Fid fid, uint64_t open_version);
+  void RecordClose(Fid fid, uint64_t open_version);
+  // `end` is 0 for an append, whose offset only the shard knows.
+  void RecordWrite(Fid fid, uint64_t end);
+
+  // When another mount extends an open file, the kernel would show the zeros that pad its cached last page as data.
+  // That page must be dropped before a reply reports the new size.
+  bool HasStaleLastPage(const pb::Attributes& attributes) const;
+  Task<> DropStaleLastPage(Fid fid, uint64_t new_size);
+
+ private:
+  static constexpr uint64_t kUnknownVersion = UINT64_MAX;
+  static constexpr size_t kMaxClosedFiles = 65536;
+
+  struct OpenFile {
+    int open_count = 0;
+    uint64_t cached_version = kUnknownVersion;
+    uint64_t pending_version = kUnknownVersion;  // Becomes cached_version once the kernel has dropped its pages.
+    uint64_t size = 0;
+    bool has_pages = false;
+  };
+
+  OpenFile& ConfirmOpen(Fid fid, uint64_t open_version);
+
+  KernelNotifier& notifier_;
+  absl::flat_hash_map<Fid, OpenFile> open_files_;
+  ExpiringMap<Fid, uint64_t> closed_versions_{kMaxClosedFiles, 24h};
+};
+
+}  // namespace firn
