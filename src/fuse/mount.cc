@@ -26,7 +26,8 @@ Result<SessionPointer> MountSession(const std::filesystem::path& mount_point, Di
   if (error) return MakeErrnoStatus(error.value(), fmt::format("mount point {}", mount_point.string()));
   if (!is_directory(path, error)) return MakeErrnoStatus(ENOTDIR, fmt::format("mount point {}", path.string()));
   if (access("/dev/fuse", R_OK | W_OK) != 0) {
-    return MakeErrnoStatus(errno, "FUSE is unavailable (load the fuse module, or pass the device to the container): /dev/fuse");
+    return MakeErrnoStatus(
+        errno, "FUSE is unavailable (load the fuse module, or pass the device to the container): /dev/fuse");
   }
 
   // Without default_permissions, which would double the requests: the client and the shards check permissions.
@@ -36,9 +37,11 @@ Result<SessionPointer> MountSession(const std::filesystem::path& mount_point, Di
   fuse_opt_add_arg(&arguments, "-ofsname=firn,subtype=firn,noatime");
   if (geteuid() == 0) fuse_opt_add_arg(&arguments, "-oallow_other");
   const fuse_lowlevel_ops operations = GetOperations();
-  SessionPointer session(fuse_session_new(&arguments, &operations, sizeof operations, &dispatcher), fuse_session_destroy);
+  SessionPointer session(fuse_session_new(&arguments, &operations, sizeof operations, &dispatcher),
+                         fuse_session_destroy);
   if (!session || fuse_session_mount(session.get(), path.c_str()) != 0) {
-    return Status(pb::IO_ERROR, fmt::format("cannot mount on {}: that needs root, or fusermount3 on PATH", path.string()));
+    return Status(pb::IO_ERROR,
+                  fmt::format("cannot mount on {}: that needs root, or fusermount3 on PATH", path.string()));
   }
   fcntl(fuse_session_fd(session.get()), F_SETFL, O_NONBLOCK);
   return session;
@@ -127,7 +130,7 @@ Status RunMount(MountOptions options) {
   SystemLoop loop;
   const std::unique_ptr<Network> network = factory->CreateNetwork();
   MountServer server(options, *network, session->get(), dispatcher);
-  loop.RunUntilComplete(server.Serve(signals.get()));
+  loop.RunUntilComplete(server.Serve(signals.Get()));
   return {};
 }
 
