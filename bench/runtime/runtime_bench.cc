@@ -150,7 +150,7 @@ void CycleQueue(KeyValueStore& store, int index) {
 void MeasureStore(SystemLoop& loop) {
   constexpr int kFileCount = 2'000'000;
   const TemporaryDirectory directory;
-  const std::unique_ptr<Disk> disk = CreateLocalDisk(directory.GetPath(), ServerOptions().store_memory_limit);
+  const std::unique_ptr<Disk> disk = CreateLocalDisk(directory.GetPath(), ClusterConfig().store_memory_limit);
   const std::unique_ptr<KeyValueStore> store = *loop.RunUntilComplete(disk->OpenStore("store", {.has_own_log = false}));
   PrintMean("write an entry and an inode", kFileCount, [&](int index) { PutFile(*store, 2 * index); });
   FIRN_CHECK(loop.RunUntilComplete(store->Sync()).ok());

@@ -24,6 +24,8 @@ struct ClusterConfig {
   std::vector<NodeConfig> nodes;  // Servers and movers. Clients are not listed.
   uint32_t shard_count = 8;
   uint32_t meta_thread_count = 0;  // 0 selects a count from the machine's cores.
+  // For the caches and memory tables of all key-value stores of one process.
+  uint64_t store_memory_limit = 512 * kMiB;
 
   uint64_t wal_segment_size = 4 * kMiB;
   uint32_t wal_segment_limit = 16;           // With this many segments in use, the shards flush their stores.

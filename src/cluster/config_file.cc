@@ -36,6 +36,7 @@ void VisitFields(auto& config, auto visit) {
   visit("cluster_id", config.cluster_id);
   visit("shard_count", config.shard_count);
   visit("meta_thread_count", config.meta_thread_count);
+  visit("store_memory_limit", config.store_memory_limit);
   visit("wal_segment_size", config.wal_segment_size);
   visit("wal_segment_limit", config.wal_segment_limit);
   visit("raft_retained_bytes", config.raft_retained_bytes);
@@ -199,6 +200,7 @@ Status ValidateConfig(const ClusterConfig& config) {
   if (GetNodesWithRole(config, kMetaRole).empty()) return MakeError("nodes: at least one needs role = \"meta\"");
   FIRN_RETURN_IF_ERROR(RequireRange("shard_count", config.shard_count, 1, kMaxShardCount));
   FIRN_RETURN_IF_ERROR(RequireRange("meta_thread_count", config.meta_thread_count, 0, 1024));
+  FIRN_RETURN_IF_ERROR(RequireRange("store_memory_limit", config.store_memory_limit, 16 * kMiB));
   FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_size", config.wal_segment_size, 4 * kKiB, kGiB));
   FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_limit", config.wal_segment_limit, 2));
   FIRN_RETURN_IF_ERROR(RequireRange("lease_duration", config.lease_duration, 1ms, 24h));

@@ -9,7 +9,7 @@ namespace firn {
 TimePoint ReadMonotonicClock();
 
 // Lets a thread poll briefly for work before it sleeps, which saves the wakeup. It polls only while the thread's
-// waits are short on average and no other thread needs its core. See journal/event-loop.md.
+// waits are short on average and no other thread needs its core. See journal/event_loop.md.
 class AdaptivePoller {
  public:
   explicit AdaptivePoller(Duration max_poll_duration) : max_poll_duration_(max_poll_duration) {}

@@ -6,9 +6,11 @@
 #include <cerrno>
 #include <thread>
 
+#include <fmt/format.h>
 #include <toml++/toml.h>
 
 #include "cluster/config_file.h"
+#include "cluster/placement.h"
 #include "runtime/adaptive_poller.h"
 
 namespace firn {
@@ -33,19 +35,24 @@ Status AcquireLock(int descriptor, const std::filesystem::path& path) {
   return {};
 }
 
-// In the order in which a mismatch is reported.
-std::vector<std::pair<std::string_view, std::string>> GetStampFields(const Identity& owner) {
+// Keys and values, in the order in which a mismatch is reported.
+using Stamp = std::vector<std::pair<std::string_view, std::string>>;
+
+// The shard count and the metadata nodes define the Raft groups, so an edit of either could lose committed changes.
+Stamp MakeStamp(const ClusterConfig& config, const NodeConfig& owner) {
   return {{"format_version", std::to_string(kDirectoryVersion)},
-          {"cluster_id", owner.cluster_id},
-          {"node", std::to_string(owner.node)},
-          {"role", std::string(GetRoleName(owner.role))}};
+          {"cluster_id", config.cluster_id},
+          {"node", std::to_string(owner.id)},
+          {"role", std::string(GetRoleName(owner.role))},
+          {"shard_count", std::to_string(config.shard_count)},
+          {"meta_nodes", fmt::to_string(fmt::join(GetNodesWithRole(config, kMetaRole), ","))}};
 }
 
-Status CheckStamp(const std::filesystem::path& path, std::string_view text, const Identity& owner) {
+Status CheckStamp(const std::filesystem::path& path, std::string_view text, const Stamp& stamp) {
   try {
-    const toml::table stamp = toml::parse(text);
-    for (const auto& [key, expected] : GetStampFields(owner)) {
-      const std::string actual = stamp[key].value_or("");
+    const toml::table stored = toml::parse(text);
+    for (const auto& [key, expected] : stamp) {
+      const std::string actual = stored[key].value_or("");
       if (actual == expected) continue;
       return {pb::INVALID_ARGUMENT, fmt::format("{}: the data directory has {} \"{}\", but this process needs \"{}\"",
                                                 path.native(), key, actual, expected)};
@@ -56,23 +63,24 @@ Status CheckStamp(const std::filesystem::path& path, std::string_view text, cons
   }
 }
 
-Status CheckOrWriteStamp(const std::filesystem::path& path, const Identity& owner) {
+Status CheckOrWriteStamp(const std::filesystem::path& path, const Stamp& stamp) {
   const Result<std::string> stored = ReadLocalFile(path);
-  if (stored.ok()) return CheckStamp(path, *stored, owner);
+  if (stored.ok()) return CheckStamp(path, *stored, stamp);
   if (stored.code() != pb::NOT_FOUND) return stored.status();
   std::string text;
-  for (const auto& [key, value] : GetStampFields(owner)) text += fmt::format("{} = \"{}\"\n", key, value);
+  for (const auto& [key, value] : stamp) text += fmt::format("{} = \"{}\"\n", key, value);
   return ReplaceLocalFile(path, text);
 }
 
 }  // namespace
 
-Result<UniqueDescriptor> LockDataDirectory(const std::filesystem::path& path, const Identity& owner) {
+Result<UniqueDescriptor> LockDataDirectory(const std::filesystem::path& path, const ClusterConfig& config,
+                                           const NodeConfig& owner) {
   FIRN_RETURN_IF_ERROR(CreateLocalDirectory(path));
   Result<UniqueDescriptor> directory = OpenLocalFile(path, O_RDONLY | O_DIRECTORY);
   FIRN_RETURN_IF_ERROR(directory);
   FIRN_RETURN_IF_ERROR(AcquireLock(directory->Get(), path));
-  FIRN_RETURN_IF_ERROR(CheckOrWriteStamp(path / kStampName, owner));
+  FIRN_RETURN_IF_ERROR(CheckOrWriteStamp(path / kStampName, MakeStamp(config, owner)));
   return directory;
 }
 

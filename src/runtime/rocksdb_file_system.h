@@ -4,7 +4,7 @@
 
 namespace firn {
 
-// The environment of all stores. It differs from RocksDB's default in two ways; see journal/key-value-store.md.
+// The environment of all stores. It differs from RocksDB's default in two ways; see journal/key_value_store.md.
 // - A write to a full disk waits for space, because RocksDB 7.8 does not reliably recover from ENOSPC.
 // - A write-ahead log stays in memory until it is synced. So a store's Write makes no system call, and after a power
 //   loss no log can have records that follow the lost end of its predecessor, a gap that recovery would not detect.

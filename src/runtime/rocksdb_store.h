@@ -12,7 +12,7 @@ class WriteBufferManager;
 
 namespace firn {
 
-// Opens stores on RocksDB that share one memory budget. See journal/key-value-store.md.
+// Opens stores on RocksDB that share one memory budget. See journal/key_value_store.md.
 class RocksDbFactory {
  public:
   explicit RocksDbFactory(uint64_t memory_limit);

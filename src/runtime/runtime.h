@@ -21,8 +21,6 @@ struct ServerOptions {
   CredentialPaths credentials;
   // 0 selects 1 or, for a metadata server, meta_thread_count or a count from the machine's cores.
   uint32_t lane_count = 0;
-  // For the caches and memory tables of all key-value stores of the process.
-  uint64_t store_memory_limit = 512 * kMiB;
   // Runs on the first lane once the service has started and accepts requests.
   Function<void()> on_ready;
 };

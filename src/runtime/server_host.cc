@@ -35,7 +35,7 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
     return Status(pb::INVALID_ARGUMENT, fmt::format("{}: the certificate is for node {}, not {}",
                                                     options.credentials.certificate.native(), identity.node, node->id));
   }
-  Result<UniqueDescriptor> lock = LockDataDirectory(options.data_directory, identity);
+  Result<UniqueDescriptor> lock = LockDataDirectory(options.data_directory, options.config, *node);
   FIRN_RETURN_IF_ERROR(lock);
   Result<UniqueDescriptor> socket = Listen(node->address);
   FIRN_RETURN_IF_ERROR(socket);
@@ -44,7 +44,7 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
   host->context_ = *context;
   host->directory_lock_ = *std::move(lock);
   host->socket_ = *std::move(socket);
-  host->disk_ = CreateLocalDisk(options.data_directory, options.store_memory_limit);
+  host->disk_ = CreateLocalDisk(options.data_directory, options.config.store_memory_limit);
   host->environment_ = {.config = options.config, .node = node->id, .disk = host->disk_.get()};
   host->StartLanes(GetLaneCount(options, node->role));
   host->StartListeners();

@@ -22,7 +22,7 @@ namespace firn {
 
 struct LoopOptions {
   // After activity the loop polls for up to this long before it sleeps, which saves the wakeup; 0 never polls. The
-  // default is 200 us, or FIRN_POLL_MICROSECONDS from the environment. See journal/event-loop.md.
+  // default is 200 us, or FIRN_POLL_MICROSECONDS from the environment. See journal/event_loop.md.
   Duration max_poll_duration = GetDefaultPollDuration();
 
   static Duration GetDefaultPollDuration();

@@ -5,6 +5,7 @@
 //   slow_sync MILLISECONDS  fsync and fdatasync take this much longer.
 //   fail_sync ERRNO         fsync and fdatasync fail with this error number.
 //   fail_read ERRNO         pread fails with this error number.
+//   corrupt_write BYTES     pwrite of at least this size succeeds, but stores its middle byte inverted.
 //   available BYTES         statvfs reports this much free space. With 0, writes that extend a file fail with ENOSPC.
 
 #include <dlfcn.h>
@@ -88,7 +89,13 @@ ssize_t write(int descriptor, const void* data, size_t size) {
 }
 
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
-  return InjectWriteFault(descriptor, size, offset) ? -1 : FIRN_GET_NEXT(pwrite)(descriptor, data, size, offset);
+  if (InjectWriteFault(descriptor, size, offset)) return -1;
+  std::string corrupted;
+  if (size > 0 && size >= FindFault("corrupt_write", descriptor).value_or(SIZE_MAX)) {
+    corrupted.assign(static_cast<const char*>(data), size);
+    corrupted[size / 2] = static_cast<char>(~corrupted[size / 2]);
+  }
+  return FIRN_GET_NEXT(pwrite)(descriptor, corrupted.empty() ? data : corrupted.data(), size, offset);
 }
 
 ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {

@@ -53,6 +53,9 @@ TEST_F(LocalDiskTest, ReportsErrorsOfTheDevice) {
   EXPECT_EQ(Await(disk->GetSpace())->available_bytes, 0);
   EXPECT_EQ(Await(file->WriteAndSync(4, "more")).code(), pb::NO_SPACE);
   EXPECT_TRUE(Await(file->WriteAndSync(0, "over")).ok());
+  SetFault("corrupt_write 3");
+  ASSERT_TRUE(Await(file->Write(0, "abc")).ok());
+  EXPECT_NE(*Await(file->Read(0, 3)), "abc");
 }
 
 TEST_F(LocalDiskTest, LogCommitDoesNotQueueBehindBulkWork) {

@@ -54,16 +54,20 @@ TEST_F(StartupTest, RefusesADirectoryOrAddressThatIsInUse) {
 }
 
 TEST_F(StartupTest, RefusesADirectoryWithAnotherStamp) {
-  const auto lock_as = [&](const Identity& owner) {
-    return LockDataDirectory(options.data_directory, owner).status().message();
+  const auto lock_after = [&](FunctionRef<void(ClusterConfig&)> edit) {
+    ClusterConfig config = cluster.config;
+    edit(config);
+    return LockDataDirectory(options.data_directory, config, config.nodes[0]).status().message();
   };
-  EXPECT_EQ(lock_as({"first", kMetaRole, 1}), "");
-  EXPECT_THAT(lock_as({"second", kMetaRole, 1}), HasSubstr("cluster_id \"first\", but this process needs \"second\""));
-  EXPECT_THAT(lock_as({"first", kMetaRole, 2}), HasSubstr("node \"1\""));
-  EXPECT_THAT(lock_as({"first", kDataRole, 1}), HasSubstr("role \"meta\""));
-  EXPECT_EQ(lock_as({"first", kMetaRole, 1}), "");
+  EXPECT_EQ(lock_after([](auto&) {}), "");
+  EXPECT_THAT(lock_after([](auto& config) { config.cluster_id = "other"; }), HasSubstr("process needs \"other\""));
+  EXPECT_THAT(lock_after([](auto& config) { config.nodes[0].id = 9; }), HasSubstr("node \"1\""));
+  EXPECT_THAT(lock_after([](auto& config) { config.nodes[0].role = kDataRole; }), HasSubstr("role \"meta\""));
+  EXPECT_THAT(lock_after([](auto& config) { config.shard_count = 4; }), HasSubstr("shard_count \"8\""));
+  EXPECT_THAT(lock_after([](auto& config) { config.nodes.pop_back(); }), HasSubstr("meta_nodes \"1,2\""));
+  EXPECT_EQ(lock_after([](auto& config) { config.nodes[0].address = "moved:1"; }), "");
   ASSERT_TRUE(ReplaceLocalFile(options.data_directory / "identity.toml", "format_version = \"2\"").ok());
-  EXPECT_THAT(lock_as({"first", kMetaRole, 1}), HasSubstr("format_version \"2\""));
+  EXPECT_THAT(lock_after([](auto&) {}), HasSubstr("format_version \"2\""));
 }
 
 Task<Result<std::unique_ptr<Service>>> FailToStart(Environment& /*environment*/) {
