@@ -41,7 +41,7 @@ uint64_t Log::FindSuffixStart(uint64_t byte_count) const {
 void Log::CopyEntriesAfter(uint64_t index, uint64_t byte_limit, Entries& output) const {
   if (index == GetLastIndex()) return;
   const uint64_t start_offset = GetItem(index + 1).start_offset;
-  while (++index <= GetLastIndex() && GetItem(index).start_offset - start_offset < byte_limit) {
+  for (++index; index <= GetLastIndex() && GetItem(index).start_offset - start_offset < byte_limit; ++index) {
     *output.Add() = GetEntry(index);
   }
 }

@@ -88,7 +88,7 @@ bool CoreCluster::RunUntil(const std::function<bool()>& condition, Duration time
   for (const TimePoint deadline = now_ + timeout; now_ < deadline && !condition();) {
     now_ += 1ms;
     for (auto& [id, node] : nodes_) {
-      if (node.core) node.core->HandleTimer(now_);
+      if (node.core && node.has_timers) node.core->HandleTimer(now_);
     }
     ExchangeMessages();
   }

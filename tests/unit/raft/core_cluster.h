@@ -36,6 +36,7 @@ class CoreCluster {
   // Starts a new incarnation from the node's disk. Records that were not durable are lost.
   void Start(NodeId node);
   void Stop(NodeId node) { nodes_.at(node).core.reset(); }
+  void StopTimers(NodeId node) { nodes_.at(node).has_timers = false; }
   Records& GetDisk(NodeId node) { return nodes_[node].disk; }
   void SetDiskStalled(NodeId node, bool is_stalled) { nodes_.at(node).is_disk_stalled = is_stalled; }
 
@@ -58,6 +59,7 @@ class CoreCluster {
     Records disk;
     Records pending_records;
     bool is_disk_stalled = false;
+    bool has_timers = true;
     uint64_t checked_index = 0;
   };
 

@@ -89,6 +89,7 @@ TEST(IncarnationTest, ForgottenVoteDoesNotElect) {
   ASSERT_EQ(cluster.GetCore(3).GetTerm(), 2);
   const Packet request = *std::ranges::find(cluster.GetHeldPackets(), 4, &Packet::destination);
 
+  cluster.StopTimers(2);
   cluster.GetDisk(3) = old_disk;
   cluster.Start(3);
   cluster.Partition({2});

@@ -138,11 +138,13 @@ class FaultRun {
     const NodeId follower = DrawNode();
     if (leader == 0 || follower == leader) return;
     sim::Process& process = cluster_.GetNode(leader);
+    world_.GetFabric().Isolate(process);
     process.Pause();
     world_.RunFor(700ms);
     std::ignore = cluster_.Commit(DrawGroup(), 3, 50ms);
     DamageDisk(cluster_.GetNode(follower));
     ResumeOrStart(cluster_.GetNode(follower));
+    world_.GetFabric().Heal();
     for (NodeId node = 1; node <= options_.node_count; ++node) {
       if (node == leader || node == follower) continue;
       world_.GetFabric().Partition({&process, &cluster_.GetNode(follower)}, {&cluster_.GetNode(node)});
