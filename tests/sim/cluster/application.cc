@@ -82,7 +82,8 @@ Task<Status> Application::Call(const Caller& caller, Operation& operation) {
     context_.monitor.ExpectCommit(process_, operation);
     status = co_await AccessContent(caller, operation);
   }
-  changing_files_.erase(operation.fid);
+  // After a failed close, the client goes on trying to commit.
+  if (!operation.was_opened || !IsFaultError(status.code())) changing_files_.erase(operation.fid);
   co_return status;
 }
 

@@ -39,7 +39,7 @@ void CheckRead(const Operation& read, const std::vector<std::string>& candidates
 
 void ContentModel::Apply(const Operation& change) {
   std::string content = ApplyChange(GetLatest(change.fid), change);
-  versions_[change.fid].push_back({&change, std::move(content)});
+  versions_[change.fid].push_back({&change, *change.applied_at, std::move(content)});
 }
 
 const std::string& ContentModel::GetLatest(Fid fid) const {
@@ -48,40 +48,42 @@ const std::string& ContentModel::GetLatest(Fid fid) const {
   return versions == versions_.end() ? empty_content : versions->second.back().content;
 }
 
-std::vector<std::string> ContentModel::GetCandidates(Fid fid, const Operation& reader, const History& history,
-                                                     Duration lease_duration) const {
-  std::vector<std::string> candidates;
-  bool is_superseded = false;
+std::vector<std::string> ContentModel::GetVersionsDuring(Fid fid, TimePoint start, TimePoint end) const {
+  std::vector<std::string> contents;
   if (const auto versions = versions_.find(fid); versions != versions_.end()) {
-    for (auto version = versions->second.rbegin(); version != versions->second.rend() && !is_superseded; ++version) {
-      if (*version->change->applied_at <= reader.end) candidates.push_back(version->content);
-      is_superseded = version->change->GetVisibleTime(lease_duration) < reader.start;
+    for (size_t index = versions->second.size(); index > 0; --index) {
+      const Version& version = versions->second[index - 1];
+      if (version.applied_at <= end) contents.push_back(version.content);
+      if (version.change->GetVisibleTime(version.applied_at, lease_duration_) < start) return contents;
     }
   }
-  if (!is_superseded) candidates.emplace_back();
+  contents.emplace_back();
+  return contents;
+}
 
-  // A client also sees its own uncommitted writes.
-  const size_t committed_count = candidates.size();
+// A client also sees its own uncommitted writes, on top of any version since their open. After a failed close they
+// may stay in its buffer.
+std::vector<std::string> ContentModel::GetCandidates(const Operation& reader, const History& history) const {
+  std::vector<std::string> candidates = GetVersionsDuring(reader.fid, reader.start, reader.end);
   for (const Operation& write : history) {
     if (write.start > reader.end) break;
-    if (write.fid != fid || write.client != reader.client || !write.was_opened || !IsContentChange(write.kind) ||
-        write.end < reader.start) {
-      continue;
+    if (write.fid != reader.fid || write.client != reader.client || !write.was_opened) continue;
+    if (!IsContentChange(write.kind) || (write.code == pb::OK && write.end < reader.start)) continue;
+    for (std::string& base : GetVersionsDuring(reader.fid, write.start, reader.end)) {
+      candidates.push_back(ApplyChange(std::move(base), write));
     }
-    for (size_t index = 0; index < committed_count; ++index)
-      candidates.push_back(ApplyChange(candidates[index], write));
   }
   return candidates;
 }
 
-void ContentModel::CheckHistory(const History& history, Duration lease_duration) const {
+void ContentModel::CheckHistory(const History& history) const {
   for (const Operation& operation : history) {
     if (operation.code != pb::OK) continue;
     if (operation.kind == OperationKind::kRead) {
-      CheckRead(operation, GetCandidates(operation.fid, operation, history, lease_duration));
+      CheckRead(operation, GetCandidates(operation, history));
     }
     if (operation.attributes && S_ISREG(operation.attributes->mode())) {
-      const auto candidates = GetCandidates(operation.fid, operation, history, lease_duration);
+      const auto candidates = GetCandidates(operation, history);
       if (std::ranges::count(candidates, operation.attributes->size(), &std::string::size) == 0) {
         ReportViolation("wrong size, expected {}: {}", candidates.front().size(), operation.ToString());
       }

@@ -11,21 +11,25 @@ namespace firn::sim {
 // The versions of each file's content, computed from the applications' calls in the order in which they were applied.
 class ContentModel {
  public:
+  explicit ContentModel(Duration lease_duration) : lease_duration_(lease_duration) {}
+
   void Apply(const Operation& change);
   const std::string& GetLatest(Fid fid) const;
 
   // Reports a violation for a byte or a size that no version had during the call that returned it.
-  void CheckHistory(const History& history, Duration lease_duration) const;
+  void CheckHistory(const History& history) const;
 
  private:
   struct Version {
     const Operation* change;
+    TimePoint applied_at;
     std::string content;
   };
 
-  std::vector<std::string> GetCandidates(Fid fid, const Operation& reader, const History& history,
-                                         Duration lease_duration) const;
+  std::vector<std::string> GetVersionsDuring(Fid fid, TimePoint start, TimePoint end) const;
+  std::vector<std::string> GetCandidates(const Operation& reader, const History& history) const;
 
+  Duration lease_duration_;
   std::map<Fid, std::vector<Version>> versions_;  // Without the empty first version.
 };
 

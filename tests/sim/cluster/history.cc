@@ -24,8 +24,8 @@ bool IsFaultError(ErrorCode code) {
 std::string FormatFid(Fid fid) { return fmt::format("{}:{}", GetShard(fid), fid - MakeFid(GetShard(fid), 0)); }
 
 // Without an answer, the last lease on the old state still ends one lease duration after the change.
-TimePoint Operation::GetVisibleTime(Duration lease_duration) const {
-  return code == pb::OK ? end : *applied_at + lease_duration + 10ms;
+TimePoint Operation::GetVisibleTime(TimePoint apply_time, Duration lease_duration) const {
+  return code == pb::OK ? end : apply_time + lease_duration + 10ms;
 }
 
 std::string Operation::ToString() const {

@@ -69,12 +69,12 @@ struct Operation {
   Duration idle_duration{};  // The time that the application itself spent with the file open.
   bool was_client_faulty = false;
 
-  // When a shard first applied the change. It is known even if no answer arrives.
+  // When a shard applied the change. It is known even if no answer arrives.
   std::optional<TimePoint> applied_at;
 
   bool HasEnded() const { return end != kNoDeadline; }
-  // The time from which every call must see the applied change.
-  TimePoint GetVisibleTime(Duration lease_duration) const;
+  // The time from which every call must see the change that was applied at `apply_time`.
+  TimePoint GetVisibleTime(TimePoint apply_time, Duration lease_duration) const;
   std::string ToString() const;
 };
 

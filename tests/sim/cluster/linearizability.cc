@@ -54,8 +54,8 @@ void AddObservations(const Operation& operation, std::vector<Step>& steps) {
 std::vector<Step> MakeSteps(const History& history, Duration lease_duration) {
   std::vector<Step> steps;
   for (const Operation& operation : history) {
-    if (IsNamespaceChange(operation.kind) && (operation.applied_at || operation.code == pb::OK)) {
-      steps.push_back({&operation, operation.GetVisibleTime(lease_duration), nullptr});
+    if (IsNamespaceChange(operation.kind) && operation.applied_at) {
+      steps.push_back({&operation, operation.GetVisibleTime(*operation.applied_at, lease_duration), nullptr});
     } else if (!IsFaultError(operation.code)) {
       AddObservations(operation, steps);
     }

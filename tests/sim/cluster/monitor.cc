@@ -35,7 +35,7 @@ bool HasDurableBytes(SimDisk& disk, const std::string& bytes) {
 }  // namespace
 
 Monitor::Monitor(World& world, const ClusterConfig& config, History& history)
-    : world_(world), config_(config), history_(history) {
+    : world_(world), config_(config), history_(history), contents_(config.lease_duration) {
   for (ShardId shard = kFirstShard; shard <= config.shard_count; ++shard) mirrors_.emplace_back(shard);
   for (const NodeId node : GetNodesWithRole(config, kMetaRole)) {
     world.GetNode(node).GetDisk().SetStoreObserver([this](const std::string& path, const WriteBatch& batch) {
@@ -123,7 +123,9 @@ void Monitor::ObserveReply(const RequestKey& key, const pb::CommandResult& resul
   if (id == operation_ids_.end() || result.error() != pb::OK) return;
   if (!result.mutate().items().empty() && result.mutate().items(0).error() != pb::OK) return;
   Operation& operation = history_.at(id->second - 1);
-  if (operation.applied_at) ReportViolation("applied twice: {}", operation.ToString());
+  // If a session expires before the answer, the client repeats a write at a fixed offset, but never an append.
+  if (operation.applied_at && operation.kind != OperationKind::kWrite)
+    ReportViolation("applied twice: {}", operation.ToString());
   operation.applied_at = world_.GetNow();
   if (operation.kind == OperationKind::kCreate || operation.kind == OperationKind::kMakeDirectory) {
     operation.fid = result.mutate().attributes().fid();
@@ -154,8 +156,10 @@ void Monitor::CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, 
 
 void Monitor::CheckSwap(const pb::Attributes& before, const pb::Attributes& after) {
   ++swap_count_;
-  if (before.action() != pb::ACTION_RESTORE || after.link_count() == 0 || before.size() != after.size() ||
-      before.mtime() != after.mtime() || before.ctime() != after.ctime()) {
+  const bool is_immediate = before.size() == 0 && before.action() != pb::ACTION_RESTORE;
+  if (is_immediate) ++begun_restore_count_;
+  if ((before.action() != pb::ACTION_RESTORE && !is_immediate) || after.link_count() == 0 ||
+      before.size() != after.size() || before.mtime() != after.mtime() || before.ctime() != after.ctime()) {
     ReportViolation("invalid swap from {} to {}", before.ShortDebugString(), after.ShortDebugString());
   }
 }
@@ -175,7 +179,6 @@ void Monitor::CheckRelease(const pb::Inode& inode) {
   }
 }
 
-// A truncation or an overwrite can end a restore without a swap.
 void Monitor::CheckRestoreCounters() const {
   int64_t completed_count = 0;
   int64_t ended_count = 0;
@@ -185,7 +188,7 @@ void Monitor::CheckRestoreCounters() const {
     completed_count += counters.restores_completed();
     ended_count += counters.restores_completed() + counters.restores_cancelled();
   }
-  if (ended_count != begun_restore_count_ || completed_count < swap_count_) {
+  if (ended_count != begun_restore_count_ || completed_count != swap_count_) {
     ReportViolation("{} restores began and {} swapped, but {} are counted as ended and {} as completed",
                     begun_restore_count_, swap_count_, ended_count, completed_count);
   }

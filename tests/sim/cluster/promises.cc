@@ -47,7 +47,8 @@ bool IsErrorAllowed(const Operation& operation, FaultProfile profile, const RunC
   if (code == pb::STALE) return !operation.was_opened || may_wait || profile == FaultProfile::kUnlimited;
   if (code == pb::NOT_FOUND) return kind == kLookup || kind == kList;
   if (code == pb::CANCELED) return kind == kArchive || (may_wait && context.monitor.WasCancelRequested(operation.fid));
-  return kind == kRelease && (code == pb::NOT_ARCHIVED || code == pb::BUSY);
+  if (code == pb::BUSY) return kind == kRelease || kind == kArchive;  // The file is open, or keeps changing.
+  return kind == kRelease && code == pb::NOT_ARCHIVED;
 }
 
 void CheckOutcome(const Operation& operation) {

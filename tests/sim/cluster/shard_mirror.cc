@@ -48,7 +48,9 @@ void ShardMirror::Apply(const WriteBatch& batch) {
 std::optional<pb::Inode> ShardMirror::FindInode(Fid fid) const {
   const std::optional<std::string> value = store_.Get(meta::MakeKey(meta::Table::kInode, fid));
   if (!value) return std::nullopt;
-  return ParseStored<pb::Inode>(*value);
+  auto inode = ParseStored<pb::Inode>(*value);
+  inode.mutable_attributes()->set_fid(fid);  // Only the key stores it.
+  return inode;
 }
 
 pb::ShardCounters ShardMirror::GetCounters() const {
