@@ -4,7 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "client/chunk_store.h"
+#include "client/chunk_uploader.h"
 
 namespace firn {
 
@@ -15,8 +15,8 @@ class Compactor {
   // A kMaxChunkSize range of a file is rewritten once it has this many extents.
   static constexpr size_t kMinExtentCount = 64;
 
-  Compactor(ChunkClient& chunks, ChunkStore& store, SessionPool& sessions, NamespaceReader& reader)
-      : chunks_(chunks), store_(store), sessions_(sessions), reader_(reader) {}
+  Compactor(ChunkClient& chunks, ChunkUploader& uploader, SessionPool& sessions, NamespaceReader& reader)
+      : chunks_(chunks), uploader_(uploader), sessions_(sessions), reader_(reader) {}
 
   // Whether `extent` counts toward the fragmentation of its file.
   static bool IsFragment(const pb::Extent& extent) { return extent.length() < kMaxChunkSize / kMinExtentCount; }
@@ -30,7 +30,7 @@ class Compactor {
   Task<Status> Rewrite(std::span<const pb::Extent> extents, pb::CommitWrite& commit);
 
   ChunkClient& chunks_;
-  ChunkStore& store_;
+  ChunkUploader& uploader_;
   SessionPool& sessions_;
   NamespaceReader& reader_;
   absl::btree_map<Fid, pb::Credentials> queue_;

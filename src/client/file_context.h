@@ -2,7 +2,7 @@
 
 #include "client/action_waiter.h"
 #include "client/byte_budget.h"
-#include "client/chunk_store.h"
+#include "client/chunk_uploader.h"
 #include "client/compactor.h"
 
 namespace firn {
@@ -21,8 +21,8 @@ struct FileContext {
 
   ByteBudget write_budget{options.write_buffer_size};
   ByteBudget read_ahead_budget{options.read_ahead_size};
-  ChunkStore store{chunks, sessions, reader, options.write_buffer_size};
-  Compactor compactor{chunks, store, sessions, reader};
+  ChunkUploader uploader{chunks, sessions, reader, options.write_buffer_size};
+  Compactor compactor{chunks, uploader, sessions, reader};
 };
 
 }  // namespace firn

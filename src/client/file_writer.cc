@@ -145,7 +145,7 @@ void FileWriter::PopBatch() {
   committed_.NotifyAll();
 }
 
-Task<> FileWriter::StoreChunk(Chunk& chunk) { chunk.id = co_await context_.store.Store(fid_, chunk.data); }
+Task<> FileWriter::StoreChunk(Chunk& chunk) { chunk.id = co_await context_.uploader.Store(fid_, chunk.data); }
 
 Task<> FileWriter::CommitBatches() {
   while (!IsClean()) {
@@ -177,7 +177,7 @@ Task<Status> FileWriter::CommitBatch(Batch& batch) {
     // Repeating an append that may have been applied could add its data twice.
     const bool can_repeat = response.code() == pb::EPOCH_FENCED || (response.code() == pb::TIMED_OUT && !batch.is_append);
     if (!can_repeat) co_return response.status();
-    FIRN_CO_RETURN_IF_ERROR(co_await context_.store.RefreshEpoch(fid_));
+    FIRN_CO_RETURN_IF_ERROR(co_await context_.uploader.RefreshEpoch(fid_));
     for (Chunk& chunk : batch.chunks) batch.stores.Spawn(StoreChunk(chunk));
   }
 }

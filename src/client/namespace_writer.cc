@@ -13,9 +13,6 @@ constexpr uint32_t kModifyAccess = kWriteAccess | kExecuteAccess;
 constexpr size_t kItemsPerMutation = 128;
 constexpr size_t kMaxConcurrentRemovals = 16;
 
-// Whether a fresh lookup may give the mutation another outcome.
-bool IsOutdatedEntry(const Status& status) { return status.code() == pb::ENTRY_CHANGED || status.code() == pb::STALE; }
-
 std::span<const size_t> GetBatch(const std::vector<size_t>& indexes, size_t start) {
   return std::span(indexes).subspan(start, std::min(kItemsPerMutation, indexes.size() - start));
 }
@@ -55,10 +52,7 @@ Task<Result<pb::Attributes>> NamespaceWriter::Link(const Caller& caller, Fid fid
   sessions_.PrepareCredentials(caller, parent, kModifyAccess);
   Result<pb::MutateResponse> response = co_await sessions_.Mutate(caller, std::move(mutation), deadline);
   FIRN_CO_RETURN_IF_ERROR(response);
-  if (response->has_attributes()) co_return std::move(*response->mutable_attributes());
-  // The home shard of a link across shards may not be the inode's. The link exists whatever this read gives.
-  const Result<InodeInfo> linked = co_await reader_.GetInode(fid, kAttributeLeases, deadline);
-  co_return linked.ok() ? linked->attributes : inode->attributes;
+  co_return std::move(*response->mutable_attributes());
 }
 
 bool NamespaceWriter::FillFromHint(Fid parent, pb::DirectoryEntry& entry) {
@@ -87,7 +81,7 @@ Task<Status> NamespaceWriter::Remove(const Caller& caller, Fid parent, std::stri
     if (entry.fid() == 0) co_return pb::NOT_FOUND;
     if (S_ISDIR(entry.type()) != is_directory) co_return is_directory ? pb::NOT_DIRECTORY : pb::IS_DIRECTORY;
     const Status status = co_await RemoveEntry(caller, parent, entry, deadline);
-    if (!IsOutdatedEntry(status)) co_return status;
+    if (status.code() != pb::ENTRY_CHANGED) co_return status;
   }
 }
 
@@ -111,7 +105,7 @@ Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, Ti
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
   }
   FillFromHint(target_parent, target);  // Without a hint the target is most likely absent.
-  for (bool is_from_hints = true;; is_from_hints = false) {
+  while (true) {
     if (source.fid() == 0) co_return pb::NOT_FOUND;
     sessions_.PrepareCredentials(caller, source_parent, kModifyAccess);
     sessions_.PrepareCredentials(caller, target_parent, kModifyAccess);
@@ -120,15 +114,9 @@ Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, Ti
     *mutation.mutable_rename() = rename;
     const Status status = (co_await sessions_.Mutate(caller, std::move(mutation), deadline)).status();
     if (status.ok()) break;
-    // The shard may have judged an expected FID or type before it compared it with the entry.
-    const bool is_final = status.code() == pb::TIMED_OUT || status.code() == pb::UNAVAILABLE;
-    const bool may_be_outdated = is_from_hints ? !is_final : status.code() == pb::NOT_FOUND && target.fid() != 0;
-    if (!may_be_outdated && !IsOutdatedEntry(status)) co_return status;
-    const std::pair expected_fids(source.fid(), target.fid());
+    if (status.code() != pb::ENTRY_CHANGED) co_return status;
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, target_parent, target, deadline));
-    const bool is_unchanged = expected_fids == std::pair(source.fid(), target.fid());
-    if (is_unchanged && !IsOutdatedEntry(status) && status.code() != pb::NOT_FOUND) co_return status;
   }
   sessions_.GetCache(source_parent).EraseName(source_parent, source.name());
   source.set_name(target.name());

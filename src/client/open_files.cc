@@ -132,7 +132,7 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   state.has_written = true;
   FIRN_CO_RETURN_IF_ERROR(co_await writer.Write(state.credentials, offset, data, is_incomplete));
   // Many programs ignore an error from close, so the write that does not fit must be the one that fails.
-  if (context_.store.IsNearlyFull() && !is_incomplete) co_return co_await FlushHandle(state, GetNow() + kRequestTimeout);
+  if (context_.uploader.IsNearlyFull() && !is_incomplete) co_return co_await FlushHandle(state, GetNow() + kRequestTimeout);
   co_return writer.GetErrorSince(state.reported_error_count);
 }
 

@@ -11,8 +11,9 @@ constexpr Duration kPollTimeout = 2 * kPollAttemptTimeout;
 constexpr Duration kErrorBackoff = 100ms;
 constexpr int kMaxOutstandingPolls = 8;
 
-// A revocation that came with the response to a mutation is normally acknowledged by the next request.
-constexpr Duration kOwnAcknowledgementDelay = 2ms;
+// A revocation that came with the response to a mutation is normally acknowledged by the next request. If another
+// client waits for it, the shard delivers it again at once.
+constexpr Duration kOwnAcknowledgementDelay = 200ms;
 
 constexpr Duration kFailFastDuration = 2s;
 

@@ -1,4 +1,4 @@
-#include "client/chunk_store.h"
+#include "client/chunk_uploader.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -10,7 +10,7 @@ constexpr Duration kErrorBackoff = 100ms;
 
 }  // namespace
 
-Task<Result<ChunkId>> ChunkStore::Store(Fid fid, const std::string& data) {
+Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, const std::string& data) {
   const uint64_t ticket = bytes_in_flight_.Charge(data.size());
   const absl::Cleanup release = [this, size = data.size()] { bytes_in_flight_.Release(size); };
   co_await bytes_in_flight_.WaitForRoom(ticket, kNoDeadline);
@@ -26,11 +26,11 @@ Task<Result<ChunkId>> ChunkStore::Store(Fid fid, const std::string& data) {
   }
 }
 
-Task<Status> ChunkStore::RefreshEpoch(Fid fid) {
+Task<Status> ChunkUploader::RefreshEpoch(Fid fid) {
   co_return (co_await reader_.FetchInode(fid, pb::LEASE_NONE, std::nullopt, kNoDeadline)).status();
 }
 
-bool ChunkStore::IsNearlyFull() {
+bool ChunkUploader::IsNearlyFull() {
   if (GetNow() >= next_check_time_) {
     next_check_time_ = GetNow() + kCapacityCheckInterval;
     tasks_.Spawn(CheckCapacity());
@@ -38,7 +38,7 @@ bool ChunkStore::IsNearlyFull() {
   return has_little_space_ || has_failed_for_space_;
 }
 
-Task<> ChunkStore::CheckCapacity() {
+Task<> ChunkUploader::CheckCapacity() {
   const auto capacity = co_await chunks_.GetCapacity(next_check_time_);
   if (capacity.ok()) has_little_space_ = capacity->available_bytes < std::min(write_buffer_size_, capacity->total_bytes / 8);
 }

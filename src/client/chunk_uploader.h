@@ -10,9 +10,9 @@
 namespace firn {
 
 // Stores new chunks under current epochs, and tracks whether the data nodes are running out of space.
-class ChunkStore {
+class ChunkUploader {
  public:
-  ChunkStore(ChunkClient& chunks, SessionPool& sessions, NamespaceReader& reader, uint64_t write_buffer_size)
+  ChunkUploader(ChunkClient& chunks, SessionPool& sessions, NamespaceReader& reader, uint64_t write_buffer_size)
       : chunks_(chunks), sessions_(sessions), reader_(reader), write_buffer_size_(write_buffer_size) {}
 
   // Retries until the chunk is durable or has failed for good, as with NO_SPACE.
