@@ -1,0 +1,41 @@
+#include <iostream>
+
+#include "cli/commands.h"
+
+int main(int argument_count, char** arguments) {
+  using namespace firn;
+  std::ios::sync_with_stdio(false);
+  CLI::App app("Firn: a networked file system whose cold files live in an archive and come back on demand.", "firn");
+  app.set_version_flag("--version", "firn " FIRN_VERSION);
+  app.require_subcommand(0, 1);
+  app.get_formatter()->column_width(38);
+
+  ExitStatus exit_status = ExitStatus::kSuccess;
+  for (const auto add_command : {AddHsmCommand, AddRemoveCommand, AddStatusCommand, AddFsckCommand, AddClusterCommand,
+                                 AddMountCommand, AddServerCommands, AddCertificatesCommand, AddForceElectionCommand}) {
+    add_command(app, exit_status);
+  }
+  app.footer(R"(Example:
+  firn cluster up --dir /tmp/firn-demo
+  cp -r results /tmp/firn-demo/mnt/0/
+  firn hsm archive -r --wait /tmp/firn-demo/mnt/0/results
+  firn hsm release -r /tmp/firn-demo/mnt/0/results
+  firn cluster down --dir /tmp/firn-demo
+
+Exit status: 0 success, 1 failure, 2 usage error, 75 retry later.)");
+
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : static_cast<int>(ExitStatus::kUsageError);
+  }
+  // Checked here instead of by require_subcommand, whose error would not name a misspelled subcommand.
+  const CLI::App* selected = &app;
+  while (!selected->get_subcommands().empty()) selected = selected->get_subcommands().front();
+  if (!selected->get_subcommands({}).empty()) {
+    std::cerr << app.help();
+    exit_status = ExitStatus::kUsageError;
+  }
+  if (!std::cout.flush()) exit_status = ReportStatus(Status(pb::IO_ERROR, "cannot write to standard output"));
+  return static_cast<int>(exit_status);
+}
