@@ -5,3 +5,4 @@ target_link_libraries(campaign firn_common CLI11::CLI11 nlohmann_json::nlohmann_
 add_subdirectory(runtime)
 add_subdirectory(raft)
 add_subdirectory(storage)
+add_subdirectory(hsm)
