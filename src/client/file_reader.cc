@@ -35,7 +35,8 @@ Task<Result<uint64_t>> RestoreRequester::SendRequest(Fid fid, const pb::Credenti
 Task<Status> RestoreRequester::Restore(Fid fid, const pb::Credentials& reader, TimePoint deadline) {
   while (GetNow() < deadline) {
     const Result<uint64_t> action_id = co_await SendRequest(fid, reader, deadline);
-    if (action_id.ok()) co_return *action_id == 0 ? Status() : co_await context_.actions.Wait(fid, *action_id, deadline);
+    if (action_id.ok())
+      co_return *action_id == 0 ? Status() : co_await context_.actions.Wait(fid, *action_id, deadline);
     if (!IsTransient(action_id.code())) co_return action_id.status();
     co_await Sleep(kErrorBackoff);
   }
@@ -57,11 +58,8 @@ Task<Result<std::string>> FileReader::Read(uint64_t offset, uint64_t length, Res
   if (offset >= kMaxFileSize) co_return data;
   length = std::min(length, kMaxFileSize - offset);
   Progress progress;
-  if (writer_.HasUncommittedData(offset, length)) {
-    const uint64_t error_count = writer_.GetErrorCount();
-    FIRN_CO_RETURN_IF_ERROR(co_await writer_.Flush(progress.io_deadline, /*may_split_append=*/false));
-    FIRN_CO_RETURN_IF_ERROR(writer_.GetErrorSince(error_count));
-  }
+  progress.has_uncommitted_tail = writer_.GetUncommittedEnd() > offset;
+  if (writer_.HasUncommittedData(offset, length)) FIRN_CO_RETURN_IF_ERROR(co_await CommitWrites(progress));
   while (data.size() < length) {
     Result<std::string> part = co_await ReadWindow(offset + data.size(), offset + length, restore_mode, progress);
     FIRN_CO_RETURN_IF_ERROR(part);
@@ -74,11 +72,14 @@ Task<Result<std::string>> FileReader::Read(uint64_t offset, uint64_t length, Res
 Task<Result<std::string>> FileReader::ReadWindow(uint64_t offset, uint64_t end, RestoreMode restore_mode,
                                                  Progress& progress) {
   while (true) {
-    const uint64_t uncommitted_end = writer_.GetUncommittedEnd();
     const auto fetched = co_await GetLayout(offset, progress);
     FIRN_CO_RETURN_IF_ERROR(fetched);
     const LayoutWindow& window = **fetched;
-    const uint64_t window_end = std::min({end, window.layout.end(), std::max(window.size, uncommitted_end)});
+    if (window.size < end && progress.has_uncommitted_tail) {
+      FIRN_CO_RETURN_IF_ERROR(co_await CommitWrites(progress));
+      continue;
+    }
+    const uint64_t window_end = std::min({end, window.layout.end(), window.size});
     if (window_end <= offset) co_return std::string();
 
     if (FindReleasedOffset(window.layout, offset, window_end) == window_end) {
@@ -93,6 +94,13 @@ Task<Result<std::string>> FileReader::ReadWindow(uint64_t offset, uint64_t end, 
     }
     context_.sessions.GetCache(fid_).EraseLayout(fid_);
   }
+}
+
+Task<Status> FileReader::CommitWrites(Progress& progress) {
+  progress.has_uncommitted_tail = false;
+  const uint64_t error_count = writer_.GetErrorCount();
+  FIRN_CO_RETURN_IF_ERROR(co_await writer_.Flush(progress.io_deadline, /*may_split_append=*/false));
+  co_return writer_.GetErrorSince(error_count);
 }
 
 Task<Status> FileReader::WaitUntilResident() {

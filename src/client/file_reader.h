@@ -43,6 +43,7 @@ class FileReader {
     TimePoint io_deadline = GetNow() + kFileIoTimeout;
     std::optional<TimePoint> restore_deadline;  // Set once the call has met released data.
     Status restore_error;
+    bool has_uncommitted_tail = false;         // Writes from before the call may extend the file.
     std::optional<TimePoint> damage_deadline;  // Set once a chunk was missing or corrupted.
   };
 
@@ -50,6 +51,7 @@ class FileReader {
   Task<Result<std::string>> ReadWindow(uint64_t offset, uint64_t end, RestoreMode restore_mode, Progress& progress);
   Task<Result<std::shared_ptr<const LayoutWindow>>> GetLayout(uint64_t offset, Progress& progress);
   // Each returns OK if the call is to fetch the layout again.
+  Task<Status> CommitWrites(Progress& progress);
   Task<Status> WaitForRestore(Progress& progress);
   Task<Status> HandleChunkError(Status error, Progress& progress);
 
