@@ -8,6 +8,9 @@
 namespace firn::sim {
 namespace {
 
+// One attempt that was sent before the fault ended may still have to time out.
+constexpr Duration kReconnectionDuration = 2 * kLongPollDuration;
+
 Status RecordInode(const Result<InodeInfo>& inode, Operation& operation) {
   if (inode.ok()) {
     operation.fid = inode->attributes.fid();
@@ -40,8 +43,7 @@ Application::Application(RunContext& context, Process& process)
       client_(process.GetNetwork(), context.scenario.config, MakeClientOptions(context.scenario, process)) {}
 
 void Application::SetFaulty(bool is_faulty) {
-  is_faulty_ = is_faulty;
-  ++fault_count_;
+  faulty_until_ = is_faulty ? kNoDeadline : context_.world.GetNow() + kReconnectionDuration;
 }
 
 Task<const Operation*> Application::Execute(Operation request) {
@@ -52,11 +54,10 @@ Task<const Operation*> Application::Execute(Operation request) {
   operation.start = context_.world.GetNow();
   spdlog::info("call {}", operation.ToString());
 
-  const int earlier_fault_count = fault_count_;
   const Status status = co_await Call(Caller(0, operation.id), operation);
   operation.code = status.code();
   operation.end = context_.world.GetNow();
-  operation.was_client_faulty = is_faulty_ || fault_count_ != earlier_fault_count;
+  operation.was_client_faulty = operation.start < faulty_until_;
   spdlog::info("return {} {}", operation.ToString(), status.message());
   co_return &operation;
 }

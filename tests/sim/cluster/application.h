@@ -27,7 +27,8 @@ class Application {
   // The result stays valid as long as the history.
   Task<const Operation*> Execute(Operation operation);
 
-  // The promises of time and availability do not cover a call during which its own client was paused or cut off.
+  // The promises of time and availability do not cover a call during which its own client was paused, cut off
+  // or still reconnecting.
   void SetFaulty(bool is_faulty);
 
   Client& GetClient() { return client_; }
@@ -47,8 +48,7 @@ class Application {
   int id_;
   Client client_;
   std::set<Fid> changing_files_;
-  bool is_faulty_ = false;
-  int fault_count_ = 0;
+  TimePoint faulty_until_;
 };
 
 }  // namespace firn::sim
