@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import subprocess
 import tempfile
 import threading
 from pathlib import Path
@@ -120,6 +121,22 @@ def shared_cluster(request):
         cluster.start_all()
         yield cluster
         cluster.assert_fsck_passes()
+
+
+@pytest.fixture(scope="module")
+def run_firn_as(shared_cluster):
+    """Uses a copy of the executable, because the build directory may be private."""
+    copy_directory = shared_cluster.scratch_directory / "bin"
+    copy_directory.mkdir()
+    executable = shutil.copy(shared_cluster.binary_directory / "firn", copy_directory)
+    if (libraries := shared_cluster.binary_directory.with_name("lib")).exists():
+        shutil.copytree(libraries, copy_directory.with_name("lib"))
+
+    def run_firn(user, *arguments):
+        identity = {"user": user.uid, "group": user.gid, "extra_groups": user.groups}
+        return subprocess.run([executable, *arguments], capture_output=True, text=True, cwd="/", **identity)
+
+    return run_firn
 
 
 @pytest.fixture

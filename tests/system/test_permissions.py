@@ -2,9 +2,7 @@
 
 import errno
 import os
-import shutil
 import stat
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -23,22 +21,6 @@ def home(directory):
     OWNER.call(Path.write_bytes, directory / "file", b"content")
     OWNER.call(os.chmod, directory / "file", 0o640)
     return directory
-
-
-@pytest.fixture(scope="module")
-def run_firn_as(shared_cluster):
-    """Uses a copy of the executable, because the build directory may be private."""
-    copy_directory = shared_cluster.scratch_directory / "bin"
-    copy_directory.mkdir()
-    executable = shutil.copy(shared_cluster.binary_directory / "firn", copy_directory)
-    if (libraries := shared_cluster.binary_directory.with_name("lib")).exists():
-        shutil.copytree(libraries, copy_directory.with_name("lib"))
-
-    def run_firn(user, *arguments):
-        identity = {"user": user.uid, "group": user.gid, "extra_groups": user.groups}
-        return subprocess.run([executable, *arguments], capture_output=True, text=True, cwd="/", **identity)
-
-    return run_firn
 
 
 def get_errno_as(user, function, *arguments):
