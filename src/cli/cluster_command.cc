@@ -39,8 +39,7 @@ Status StartCluster(LocalCluster& cluster, const UpOptions& options) {
   FIRN_RETURN_IF_ERROR(cluster.Configure(*config, SelectMountCount(cluster, options)));
 
   const std::vector<LocalProcess> processes = cluster.ListProcesses();
-  const bool was_down =
-      std::ranges::none_of(processes, [](const LocalProcess& process) { return process.handle.IsAlive(); });
+  const bool was_down = std::ranges::none_of(processes, &LocalProcess::IsAlive);
   Status status = cluster.StartProcesses(processes);
   if (status.ok()) status = cluster.WaitUntilServing();
   if (!status.ok() && was_down) ReportStatus(LocalCluster::StopProcesses(cluster.ListProcesses()));
@@ -65,7 +64,7 @@ ExitStatus RunUp(const ClusterArguments& arguments) {
 Status StartOneProcess(LocalCluster& cluster, size_t index) {
   FIRN_RETURN_IF_ERROR(cluster.Configure(cluster.GetConfig(), cluster.GetMountCount()));
   const LocalProcess process = cluster.ListProcesses()[index];
-  const bool was_alive = process.handle.IsAlive();
+  const bool was_alive = process.IsAlive();
   if (process.IsMount()) FIRN_RETURN_IF_ERROR(CheckFuseAvailability());
   FIRN_RETURN_IF_ERROR(cluster.StartProcesses({process}));
   std::cout << fmt::format("{} {} (pid {}).\n", process.node.name, was_alive ? "is already running" : "has started",
@@ -128,7 +127,7 @@ void PrintProcessesAsJson(const LocalCluster& cluster, ShardsByLeader leaders) {
     const Json directory = process.directory.string();
     output["processes"].push_back({{"name", process.node.name},
                                    {"role", process.GetRoleName()},
-                                   {"pid", process.handle.IsAlive() ? Json(process.handle.GetPid()) : Json()},
+                                   {"pid", process.IsAlive() ? Json(process.handle.GetPid()) : Json()},
                                    {"address", process.node.address.empty() ? Json() : Json(process.node.address)},
                                    {"data_dir", process.IsMount() ? Json() : directory},
                                    {"leader", !leaders[process.node.id].empty()},
@@ -145,7 +144,7 @@ void PrintProcessesAsTable(const LocalCluster& cluster, ShardsByLeader leaders) 
   std::vector<std::vector<std::string>> rows = {{"NAME", "STATE", "PID", "ADDRESS", "LEADS SHARDS", "DIRECTORY"}};
   for (const LocalProcess& process : cluster.ListProcesses()) {
     rows.push_back({process.node.name, GetStateName(process.handle),
-                    process.handle.IsAlive() ? std::to_string(process.handle.GetPid()) : "", process.node.address,
+                    process.IsAlive() ? std::to_string(process.handle.GetPid()) : "", process.node.address,
                     absl::StrJoin(leaders[process.node.id], ","), process.directory});
   }
   PrintTable(rows);

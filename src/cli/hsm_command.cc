@@ -56,6 +56,7 @@ void PrintStateAsJson(const std::string& path, const pb::FileEvent& event) {
                  {"released", state.is_released()},
                  {"dirty", state.is_dirty()},
                  {"action", GetActionName(state.action())}};
+  if (state.archive_volume() != 0) object["volume"] = state.archive_volume();
   if (!is_text) object["path_base64"] = absl::Base64Escape(path);
   PrintJson(object);
 }

@@ -41,20 +41,29 @@ std::vector<LocalProcess> SelectProcesses(std::vector<LocalProcess> processes, b
   return processes;
 }
 
+// Clears the mount point first: a killed mount may be unable to exit until its connection is aborted.
+Status CleanUpAfterProcess(const LocalProcess& process) {
+  if (process.IsMount()) FIRN_RETURN_IF_ERROR(DetachMount(process.directory));
+  if (WaitUntilExited({process.handle}, kKillTimeout)) return {};
+  return {pb::TIMED_OUT,
+          fmt::format("{} (pid {}) has not exited after SIGKILL", process.node.name, process.handle.GetPid())};
+}
+
+// Continues after an error, and returns the last one.
 Status TerminateProcesses(const std::vector<LocalProcess>& processes) {
   std::vector<ProcessHandle> handles;
   for (const LocalProcess& process : processes) {
     handles.push_back(process.handle);
     process.handle.SendSignal(SIGTERM);
   }
-  if (WaitUntilExited(handles, kTerminationTimeout)) return {};
-  for (const ProcessHandle& handle : handles) handle.SendSignal(SIGKILL);
-  for (const LocalProcess& process : processes) {
-    if (WaitUntilExited({process.handle}, kKillTimeout)) continue;
-    return {pb::TIMED_OUT,
-            fmt::format("{} (pid {}) has not exited after SIGKILL", process.node.name, process.handle.GetPid())};
+  if (!WaitUntilExited(handles, kTerminationTimeout)) {
+    for (const ProcessHandle& handle : handles) handle.SendSignal(SIGKILL);
   }
-  return {};
+  Status last_error;
+  for (const LocalProcess& process : processes) {
+    if (Status status = CleanUpAfterProcess(process); !status.ok()) last_error = std::move(status);
+  }
+  return last_error;
 }
 
 Task<Status> WaitForLeaders(Network& network, const ClusterConfig& config) {
@@ -144,17 +153,9 @@ Status LocalCluster::Configure(ClusterConfig config, uint32_t mount_count) {
   }
   FIRN_RETURN_IF_ERROR(StopProcesses(outdated));
 
-  std::vector<ProcessHandle> exiting;
-  bool is_any_alive = false;
-  for (const LocalProcess& process : ListProcesses()) {
-    if (process.handle.IsAlive()) {
-      is_any_alive = true;
-    } else {
-      exiting.push_back(process.handle);
-    }
-  }
-  if (!WaitUntilExited(exiting, kKillTimeout)) return {pb::TIMED_OUT, "a killed process has not exited yet"};
-  if (!is_any_alive) {
+  const std::vector<LocalProcess> processes = ListProcesses();
+  if (std::ranges::none_of(processes, &LocalProcess::IsAlive)) {
+    for (const LocalProcess& process : processes) FIRN_RETURN_IF_ERROR(CleanUpAfterProcess(process));
     Result<PortReservation> ports = ReservePorts(config.nodes);
     FIRN_RETURN_IF_ERROR(ports);
     ports_ = *std::move(ports);
@@ -173,8 +174,8 @@ Status LocalCluster::Configure(ClusterConfig config, uint32_t mount_count) {
 Result<UniqueDescriptor> LocalCluster::SpawnProcess(const LocalProcess& process) const {
   std::vector<std::string> arguments = {process.GetRoleName(), "--config", GetFiles().config_path, "--ready-fd",
                                         std::to_string(kReadyDescriptor)};
+  FIRN_RETURN_IF_ERROR(CleanUpAfterProcess(process));
   if (process.IsMount()) {
-    FIRN_RETURN_IF_ERROR(DetachMount(process.directory));
     FIRN_RETURN_IF_ERROR(CreateLocalDirectory(process.directory));
     arguments.push_back(process.directory);
   } else {
@@ -186,7 +187,7 @@ Result<UniqueDescriptor> LocalCluster::SpawnProcess(const LocalProcess& process)
 Status LocalCluster::StartConcurrently(const std::vector<LocalProcess>& processes) const {
   std::vector<std::pair<const LocalProcess*, UniqueDescriptor>> starting;
   for (const LocalProcess& process : processes) {
-    if (process.handle.IsAlive()) continue;
+    if (process.IsAlive()) continue;
     Result<UniqueDescriptor> ready_pipe = SpawnProcess(process);
     FIRN_RETURN_IF_ERROR(ready_pipe);
     starting.emplace_back(&process, *std::move(ready_pipe));
@@ -212,7 +213,7 @@ Status LocalCluster::WaitUntilServing() const {
   FIRN_RETURN_IF_ERROR(network);
   const Status leaders = loop.RunUntilComplete(WaitForLeaders(**network, config_));
   for (const LocalProcess& process : ListProcesses()) {
-    if (!process.handle.IsAlive()) {
+    if (!process.IsAlive()) {
       const std::filesystem::path log_path = GetLogPath(process);
       return {pb::IO_ERROR, fmt::format("{} has exited; {} ends with:\n{}", process.node.name, log_path.string(),
                                         ReadLogTail(log_path))};
@@ -224,14 +225,9 @@ Status LocalCluster::WaitUntilServing() const {
 
 Status LocalCluster::StopProcesses(const std::vector<LocalProcess>& processes) {
   for (const LocalProcess& process : processes) process.handle.SendSignal(SIGCONT);
-  const std::vector<LocalProcess> mounts = SelectProcesses(processes, /*is_mount=*/true);
-  std::vector<Status> outcomes;
-  outcomes.reserve(mounts.size() + 2);
-  outcomes.push_back(TerminateProcesses(mounts));
-  for (const LocalProcess& mount : mounts) outcomes.push_back(DetachMount(mount.directory));
-  outcomes.push_back(TerminateProcesses(SelectProcesses(processes, /*is_mount=*/false)));
-  const auto failure = std::ranges::find_if_not(outcomes, &Status::ok);
-  return failure == outcomes.end() ? Status() : *failure;
+  const Status mounts = TerminateProcesses(SelectProcesses(processes, /*is_mount=*/true));
+  const Status nodes = TerminateProcesses(SelectProcesses(processes, /*is_mount=*/false));
+  return mounts.ok() ? nodes : mounts;
 }
 
 }  // namespace firn

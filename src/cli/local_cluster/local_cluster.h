@@ -17,6 +17,7 @@ struct LocalProcess {
   ProcessHandle handle;
 
   bool IsMount() const { return node.role == kClientRole; }
+  bool IsAlive() const { return handle.IsAlive(); }
   std::string GetRoleName() const;
 };
 

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <future>
 #include <thread>
 
@@ -24,6 +25,15 @@ bool IsMounted(const std::filesystem::path& path) {
   return false;
 }
 
+// The abort file of a connection belongs to the user who has mounted it.
+bool DetachAsOrdinaryUser(const std::filesystem::path& path) {
+  struct statx attributes{};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &attributes) == 0) {
+    std::ofstream(fmt::format("/sys/fs/fuse/connections/{}/abort", attributes.stx_dev_minor)) << "1\n";
+  }
+  return RunProgram({"fusermount3", "-u", "-z", "-q", "--", path});
+}
+
 }  // namespace
 
 Status CheckFuseAvailability() {
@@ -37,9 +47,9 @@ Status CheckFuseAvailability() {
 
 Status DetachMount(const std::filesystem::path& path) {
   while (IsMounted(path)) {
-    if (umount2(path.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0) continue;
+    if (umount2(path.c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW) == 0) continue;
     const int error_number = errno;
-    if (error_number == EPERM && RunProgram({"fusermount3", "-u", "-z", "-q", "--", path})) continue;
+    if (error_number == EPERM && DetachAsOrdinaryUser(path)) continue;
     // The daemon may have unmounted it meanwhile.
     if (IsMounted(path)) return MakeErrnoStatus(error_number, fmt::format("cannot unmount {}", path.string()));
   }

@@ -10,7 +10,8 @@ namespace firn {
 // Fails, with advice, if this process could not mount a FUSE file system.
 Status CheckFuseAvailability();
 
-// Detaches whatever is mounted at the canonical `path`, even if it is busy or its daemon is dead or paused.
+// Aborts and detaches the mount at the canonical `path`, if there is one, even if it is busy or its daemon is dead or
+// paused.
 Status DetachMount(const std::filesystem::path& path);
 
 // Fails unless the mount at the canonical `path` answers a stat within `timeout`.

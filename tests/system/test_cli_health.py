@@ -1,0 +1,84 @@
+"""`firn status` and `firn fsck` on real processes."""
+
+import json
+import os
+import threading
+from pathlib import Path
+
+from support.files import KIB, create_tree, write_file
+from support.waiting import call_within, start_call, wait_until
+
+
+def run_fsck(cluster, *options):
+    result = cluster.run_firn("fsck", "--json", *options, cluster.mounts[0], check=False)
+    return result.returncode, json.loads(result.stdout)
+
+
+def test_status_counts_files_bytes_and_restores(cluster):
+    create_tree(cluster.mounts, "tree", file_count=10, file_size=64 * KIB)
+    wait_until(lambda: cluster.get_status()["data"]["bytes_used"] == 3 * 640 * KIB, "three replicas")
+    cluster.archive_and_release(cluster.mounts[0] / "tree")
+    cluster.run_firn("hsm", "restore", "-r", "--wait", cluster.mounts[1] / "tree")
+
+    status = cluster.get_status()
+    assert status["files"] == status["hsm"]["restores_completed"] == status["archive"]["objects"] == 10
+    assert status["archive"]["bytes_stored"] == 2 * status["archive"]["bytes_read"] == 2 * 640 * KIB
+    assert len(status["archive"]["drives"]) == 8
+    assert all(shard["leader"] and len(shard["replicas"]) == 3 for shard in status["shards"])
+    assert "10 files" in cluster.run_firn("status", cluster.mounts[0]).stdout
+
+
+def test_status_names_a_paused_node_and_the_restarts_that_are_unsafe(cluster):
+    def list_safe_nodes():
+        return [node["name"] for node in call_within(10, cluster.get_status)["nodes"] if node.get("safe_to_restart")]
+
+    wait_until(lambda: len(list_safe_nodes()) == 3, "three current replicas")
+    with cluster.pause(cluster.get_process("meta-1")):
+        assert list_safe_nodes() == []
+        assert cluster.get_status()["unreachable_nodes"] == ["meta-1"]
+
+
+def test_fsck_finds_lost_and_corrupted_chunks(cluster):
+    content = write_file(cluster.mounts[0] / "file", 256 * KIB)
+    cluster.assert_fsck_passes()
+    files = [path for node in cluster.list_processes("data") for path in Path(node.data_dir).rglob("*")]
+    for path in filter(Path.is_file, files):
+        if (offset := path.read_bytes().find(content[:64])) >= 0:
+            with path.open("r+b") as file:
+                file.seek(offset)
+                file.write(bytes(64))
+    exit_status, report = run_fsck(cluster, "--verify-content")
+    assert (exit_status, report["missing_chunks"], len(report["details"])) == (1, 3, 3)
+
+
+def test_fsck_fails_with_a_node_down(cluster):
+    cluster.kill(cluster.get_process("archive-1"))
+    exit_status, report = run_fsck(cluster)
+    assert (exit_status, report["errors"]) == (1, ["cannot scan archive-1: UNREACHABLE"])
+
+
+def test_fsck_passes_during_concurrent_changes(cluster):
+    create_tree(cluster.mounts, "tree", file_count=3000, file_size=0)
+    stop = threading.Event()
+
+    def change_namespace(index):
+        base = cluster.mounts[index % 2] / "tree"
+        source, target = (base / f"model{model}/moving{index}" for model in (index, 15 - index))
+        source.mkdir()
+        while not stop.is_set():
+            write_file(source / "file", 8 * KIB)
+            os.link(source / "file", base / f"link{index}")
+            source, target = source.rename(target), source
+            (source / "file").unlink()
+            (base / f"link{index}").unlink()
+
+    writers = [start_call(change_namespace, index) for index in range(6)]
+    try:
+        for _ in range(5):
+            exit_status, report = run_fsck(cluster)
+            assert exit_status == 0, report
+            assert not any(report.values())
+    finally:
+        stop.set()
+    for writer in writers:
+        writer.result(timeout=30)
