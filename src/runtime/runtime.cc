@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -31,6 +32,7 @@ void PrepareProcess() {
 
 Status RunService(ServerOptions options, ServiceFactory factory) {
   PrepareProcess();
+  umask(S_IRWXG | S_IRWXO);  // RocksDB would create world-readable files.
   std::signal(SIGTERM, ExitOnSignal);
   std::signal(SIGINT, ExitOnSignal);
   const Result<std::unique_ptr<ServerHost>> host = ServerHost::Create(options);
