@@ -1,4 +1,4 @@
-"""Options and fixtures of the system tests. docs/testing.md describes them."""
+"""Fixtures of the system tests. docs/testing.md describes them."""
 
 import contextlib
 import shutil
@@ -18,13 +18,6 @@ DEFAULT_OPTIONS = {"archive_mount_latency": "100ms", "purge_delay": "1s"}
 LOG_LINE_COUNT = 30
 WATCHDOG_DELAY = 5
 LIVE_CLUSTERS = []
-
-
-def pytest_addoption(parser):
-    default_build_directory = Path(__file__).parents[2] / "build"
-    parser.addoption("--build-directory", type=Path, default=default_build_directory, help="holds bin/firn")
-    parser.addoption("--full-size", action="store_true", help="run the fault tests at their full size")
-    parser.addoption("--keep-failed", action="store_true", help="keep the cluster directory of a failed test")
 
 
 def get_timeout(item):

@@ -1,0 +1,10 @@
+"""Command-line options. Without a path argument, pytest 7.2 does not look for them any deeper."""
+
+from pathlib import Path
+
+
+def pytest_addoption(parser):
+    default_build_directory = Path(__file__).parents[1] / "build"
+    parser.addoption("--build-directory", type=Path, default=default_build_directory, help="holds bin/firn")
+    parser.addoption("--full-size", action="store_true", help="run the fault tests at their full size")
+    parser.addoption("--keep-failed", action="store_true", help="keep the cluster directory of a failed test")
