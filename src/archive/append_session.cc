@@ -132,9 +132,11 @@ Task<Result<pb::CopyResults>> AppendSession::Flush() {
   FIRN_CO_RETURN_IF_ERROR(co_await DrivePool::WaitUntil(*lease_, completion_time));
 
   pb::CopyResults response;
+  std::vector<CatalogEntry> accepted_copies;
   for (size_t index = 0; index < copies_.size(); ++index) {
-    *response.add_results() = CommitCopy(copies_[index], statuses[index]);
+    *response.add_results() = DecideCopy(copies_[index], statuses[index], accepted_copies);
   }
+  store_.GetCatalog().PutCopies(accepted_copies);
   FIRN_CO_RETURN_IF_ERROR(RecordFailure(co_await store_.GetCatalog().Sync()));
   copies_.clear();
   copy_indexes_.clear();
@@ -171,8 +173,9 @@ Task<Status> AppendSession::VerifyBatch(std::vector<Status>& statuses) {
   co_return Status();
 }
 
-pb::CopyResult AppendSession::CommitCopy(const CatalogEntry& copy, const Status& read_back_status) {
-  Catalog& catalog = store_.GetCatalog();
+pb::CopyResult AppendSession::DecideCopy(const CatalogEntry& copy, const Status& read_back_status,
+                                         std::vector<CatalogEntry>& accepted_copies) {
+  const Catalog& catalog = store_.GetCatalog();
   pb::CopyResult result;
   *result.mutable_id() = copy.id.ToProto();
   const std::optional<pb::CopyRecord> existing = catalog.FindCopy(copy.id);
@@ -181,7 +184,7 @@ pb::CopyResult AppendSession::CommitCopy(const CatalogEntry& copy, const Status&
   } else if (!read_back_status.ok()) {
     result.set_code(pb::CORRUPTED);
   } else if (!existing || existing->is_bad()) {
-    catalog.PutCopy(copy.id, copy.record);
+    accepted_copies.push_back(copy);
     *result.mutable_location() = store_.GetLocation(copy.record);
   } else if (existing->checksum() == copy.record.checksum() && existing->size() == copy.record.size()) {
     *result.mutable_location() = store_.GetLocation(*existing);

@@ -40,7 +40,8 @@ class AppendSession {
   void BookReadBack();
   Task<Status> WriteToFile(FileWrite write);
   Task<Status> VerifyBatch(std::vector<Status>& statuses);
-  pb::CopyResult CommitCopy(const CatalogEntry& copy, const Status& read_back_status);
+  pb::CopyResult DecideCopy(const CatalogEntry& copy, const Status& read_back_status,
+                            std::vector<CatalogEntry>& accepted_copies);
   bool IsAppendable(const OpenVolume& volume) const;
   Status RecordFailure(const Status& status);
 

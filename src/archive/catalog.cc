@@ -65,25 +65,29 @@ std::vector<CatalogEntry> Catalog::ListVolumeCopies(VolumeId volume, uint64_t of
   return entries;
 }
 
-void Catalog::PutCopy(const ObjectId& id, const pb::CopyRecord& record) {
+void Catalog::PutCopies(const std::vector<CatalogEntry>& copies) {
   Update update;
-  RemoveCopy(update, id);
-  pb::VolumeRecord& volume = EditVolume(update, record.volume());
-  volume.set_copy_count(volume.copy_count() + 1);
-  volume.set_size(std::max(volume.size(), GetEndOffset(record)));
-  summary_.set_copy_count(summary_.copy_count() + 1);
-  summary_.set_bytes_stored(summary_.bytes_stored() + record.size());
-  update.batch.Put(MakeObjectKey(kCopyPrefix, id), record.SerializeAsString());
-  update.batch.Put(MakePositionKey(record), MakeObjectKey(kCopyPrefix, id));
+  for (const auto& [id, record] : copies) {
+    RemoveCopy(update, id);
+    pb::VolumeRecord& volume = EditVolume(update, record.volume());
+    volume.set_copy_count(volume.copy_count() + 1);
+    volume.set_size(std::max(volume.size(), GetEndOffset(record)));
+    summary_.set_copy_count(summary_.copy_count() + 1);
+    summary_.set_bytes_stored(summary_.bytes_stored() + record.size());
+    update.batch.Put(MakeObjectKey(kCopyPrefix, id), record.SerializeAsString());
+    update.batch.Put(MakePositionKey(record), MakeObjectKey(kCopyPrefix, id));
+  }
   Commit(std::move(update));
 }
 
-void Catalog::PurgeCopy(const ObjectId& id, WallTime now) {
-  Update update;
-  RemoveCopy(update, id);
+void Catalog::PurgeCopies(const std::set<ObjectId>& ids, WallTime now) {
   std::string purge_time;
   AppendBigEndian(purge_time, static_cast<uint64_t>(now));
-  update.batch.Put(MakeObjectKey(kTombstonePrefix, id), std::move(purge_time));
+  Update update;
+  for (const ObjectId& id : ids) {
+    RemoveCopy(update, id);
+    update.batch.Put(MakeObjectKey(kTombstonePrefix, id), purge_time);
+  }
   Commit(std::move(update));
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "archive/volume_format.h"
@@ -35,11 +36,11 @@ class Catalog {
   std::vector<CatalogEntry> ListCopies(const ObjectId& after, size_t limit) const;
   // At most `limit` copies of `volume` that end after `offset`, in offset order.
   std::vector<CatalogEntry> ListVolumeCopies(VolumeId volume, uint64_t offset, size_t limit) const;
-  // Adds or replaces the copy.
-  void PutCopy(const ObjectId& id, const pb::CopyRecord& record);
+  // Adds or replaces the copies, whose ids must be distinct.
+  void PutCopies(const std::vector<CatalogEntry>& copies);
 
-  // Removes the copy, if any, and leaves a tombstone.
-  void PurgeCopy(const ObjectId& id, WallTime now);
+  // Removes the copies that exist, and leaves a tombstone for each of `ids`.
+  void PurgeCopies(const std::set<ObjectId>& ids, WallTime now);
   bool IsPurged(const ObjectId& id) const;
   // Examines the next `limit` tombstones after `cursor`, and drops those from before `cutoff`. Returns the next
   // cursor, or nothing at the end.

@@ -60,7 +60,7 @@ Task<Status> VolumeStore::RecoverVolume(VolumeId volume) {
     FIRN_CO_RETURN_IF_ERROR(copy);
     const ObjectId id = ObjectId::FromProto(copy->descriptor.id());
     if (!copy->record.is_bad() && !catalog_->IsPurged(id) && !catalog_->FindCopy(id))
-      catalog_->PutCopy(id, copy->record);
+      catalog_->PutCopies({{id, copy->record}});
     offset = GetEndOffset(copy->record);
   }
   // In a volume that the catalog lacked, what follows a damaged header may have been acknowledged.
@@ -118,7 +118,7 @@ void VolumeStore::SetCopyStatus(const CatalogEntry& copy, const Status& status) 
   if (!record || record->volume() != copy.record.volume() || record->offset() != copy.record.offset()) return;
   if (record->is_bad() == !status.ok()) return;
   record->set_is_bad(!status.ok());
-  catalog_->PutCopy(copy.id, *record);
+  catalog_->PutCopies({{copy.id, *record}});
   ScheduleReclamation();  // Which syncs the catalog.
   if (status.ok()) return;
   spdlog::warn("the copy of FID {:#x} in volume {:#x} at offset {} is bad: {}", copy.id.fid, record->volume(),
@@ -171,7 +171,7 @@ Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopies
 }
 
 Task<Status> VolumeStore::PurgeObjects(std::vector<ObjectId> ids) {
-  for (const ObjectId& id : ids) catalog_->PurgeCopy(id, GetWallTime());
+  catalog_->PurgeCopies({ids.begin(), ids.end()}, GetWallTime());
   ScheduleReclamation();
   co_return co_await catalog_->Sync();
 }

@@ -57,6 +57,7 @@ Task<> ChunkRepairer::RepairChunk(ChunkId id) {
   std::erase(peers, node_);
   Result<std::string> data = co_await reader_.Read(id, std::move(peers), 0, 0, GetNow() + kFetchTimeout);
   Status status = data.status();
+  const bool is_lost = status.detail() == kAllReplicasAnswered;
   if (data.ok()) {
     std::vector<ChunkWrite> writes;
     writes.push_back({.id = id, .data = *std::move(data)});
@@ -67,7 +68,7 @@ Task<> ChunkRepairer::RepairChunk(ChunkId id) {
   chunks_in_progress_.erase(id);
   if (status.ok()) {
     ++repaired_count_;
-  } else if (!data.ok() && status.detail() == kAllReplicasAnswered) {
+  } else if (is_lost) {
     lost_chunks_.Schedule(id, GetNow());
   } else {
     Schedule(id, kRepairRetryDelay);
