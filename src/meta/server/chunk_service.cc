@@ -31,6 +31,7 @@ Task<Result<pb::ListChunksResponse>> ChunkService::ListChunks(const CallContext&
                               ChunkId{GetKeyInteger(key, 0), GetKeyInteger(key, 1), GetKeyInteger(key, 2)}.ToProto();
                           return response.chunks_size() < kMaxBatchSize;
                         });
+  response.set_is_last_page(response.chunks_size() < kMaxBatchSize);
   co_return response;
 }
 
