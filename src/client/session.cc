@@ -57,12 +57,13 @@ Task<Status> Session::BeginAttempt(pb::SessionHeader& header, TimePoint deadline
   if (!context_.router.HasShard(shard_)) co_return Status(pb::STALE, fmt::format("shard {} does not exist", shard_));
   last_use_time_ = GetNow();
   if (!std::exchange(is_running_, true)) tasks_.Spawn(Run());
-  const bool must_fail_fast = failed_poll_count_ > 0 && last_use_time_ < context_.fail_fast_end && deadline != kNoDeadline;
+  const bool must_fail_fast =
+      failed_poll_count_ > 0 && last_use_time_ < context_.fail_fast_end && deadline != kNoDeadline;
   while (id_ == 0 && !must_fail_fast && co_await opened_.Wait(deadline)) {
   }
   if (id_ == 0 || must_fail_fast || GetNow() >= deadline) {
     if (!must_fail_fast && id_ == 0) context_.fail_fast_end = GetNow() + kFailFastDuration;
-    co_return Status(pb::UNAVAILABLE, fmt::format("shard {} is out of reach", shard_));
+    co_return Status(pb::UNAVAILABLE, fmt::format("the request was not sent to shard {} in time", shard_));
   }
   FillHeader(header);
   co_return Status();

@@ -35,28 +35,41 @@ void LockQueueMonitor::Queue::RecordAcquisition(pid_t thread) {
 void LockQueueMonitor::Queue::RecordSlowRequest(TimePoint start_time, TimePoint end_time) {
   const Duration gap = std::max(start_time - last_slow_end, Duration::zero());
   baseline = gap > kDrainedAfter ? slow_time : std::min(slow_time, baseline + gap);
-  if (baseline == slow_time) call_ends.clear();
+  absl::erase_if(call_ends, [this](const auto& call_end) { return call_end.second < baseline; });
   slow_time += end_time - std::max(start_time, last_slow_end);
   last_slow_end = end_time;
 }
 
-LockQueueMonitor::Queue* LockQueueMonitor::FindQueue(Fid lock, TimePoint now) {
+LockQueueMonitor::Queue* LockQueueMonitor::FindQueue(Fid lock) {
   const auto position = queues_.find(lock);
-  return position == queues_.end() || now - position->second.last_slow_end > kRetention ? nullptr : &position->second;
+  return position == queues_.end() ? nullptr : &position->second;
+}
+
+TimePoint LockQueueMonitor::GetAcquisitionTime(const Call& call, Fid lock) {
+  if (lock != kRenameLock) return call.start_time;
+  Duration directory_wait{};
+  for (const Fid directory : call.locks) {
+    const Queue* queue = directory == kRenameLock ? nullptr : FindQueue(directory);
+    if (queue == nullptr || call.start_time - queue->last_slow_end > kDrainedAfter) continue;
+    directory_wait = std::max(directory_wait, queue->GetMaxWait(call.thread));
+  }
+  return call.start_time - directory_wait;
 }
 
 bool LockQueueMonitor::Admit(const Call& call) {
   bool is_overdue = false;
   bool is_rejecting = false;
   for (const Fid lock : call.locks) {
-    const auto position = queues_.find(lock);
-    if (position == queues_.end()) continue;
-    Queue& queue = position->second;
-    if (call.is_exclusive) queue.RecordAcquisition(call.thread);
-    // The holder of the rename lock may have waited for a directory since the last slow rename.
-    const bool is_busy = call.start_time - queue.last_slow_end <= (lock == kRenameLock ? kMaxWait : kDrainedAfter);
-    is_overdue |= is_busy && queue.GetMaxWait(call.thread) >= kMaxWait;
-    is_rejecting |= call.start_time < queue.rejection_end;
+    Queue* queue = FindQueue(lock);
+    if (queue == nullptr) continue;
+    is_rejecting |= call.start_time < queue->rejection_end;
+    if (GetAcquisitionTime(call, lock) - queue->last_slow_end > kDrainedAfter) continue;
+    // A series of short-lived processes looks like a queue, but none has waited longer than it has existed.
+    if (queue->GetMaxWait(call.thread) > kDrainedAfter && !queue->call_ends.contains(call.thread)) {
+      queue->call_ends[call.thread] = queue->slow_time - std::min(queue->slow_time, get_thread_age_(call.thread));
+    }
+    if (call.is_exclusive) queue->RecordAcquisition(call.thread);
+    is_overdue |= queue->GetMaxWait(call.thread) >= kMaxWait;
   }
   if (!is_overdue) return !is_rejecting;
   for (const Fid lock : call.locks) queues_[lock].rejection_end = call.start_time + kRejectionDuration;
@@ -66,18 +79,10 @@ bool LockQueueMonitor::Admit(const Call& call) {
 void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_failed) {
   const bool is_slow = end_time - call.start_time >= kSlowRequestDuration;
   if (!is_slow && queues_.empty()) return;
-
-  // A rename holds the rename lock already while it waits for its directories.
-  Duration directory_wait{};
   for (const Fid lock : call.locks) {
-    const Queue* queue = lock == kRenameLock ? nullptr : FindQueue(lock, end_time);
-    if (queue == nullptr || call.start_time - queue->last_slow_end > kDrainedAfter) continue;
-    directory_wait = std::max(directory_wait, queue->GetMaxWait(call.thread));
-  }
-  for (const Fid lock : call.locks) {
-    const TimePoint start_time = lock == kRenameLock ? call.start_time - directory_wait : call.start_time;
-    if (is_slow) queues_[lock].RecordSlowRequest(start_time, end_time);
-    Queue* queue = FindQueue(lock, end_time);
+    const TimePoint acquisition_time = GetAcquisitionTime(call, lock);
+    if (is_slow) queues_[lock].RecordSlowRequest(acquisition_time, end_time);
+    Queue* queue = FindQueue(lock);
     if (queue != nullptr && (call.is_exclusive || has_failed)) queue->call_ends[call.thread] = queue->slow_time;
   }
 

@@ -6,6 +6,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "common/function.h"
 #include "common/ids.h"
 #include "common/time.h"
 
@@ -21,11 +22,14 @@ class LockQueueMonitor {
   static constexpr Duration kMaxWait = 9s;
 
   struct Call {
-    std::span<const Fid> locks;
+    std::span<const Fid> locks;  // kRenameLock is first.
     pid_t thread = 0;
     bool is_exclusive = false;  // A mutation. A lookup holds its lock shared, or not at all.
     TimePoint start_time;
   };
+
+  explicit LockQueueMonitor(Function<Duration(pid_t thread)> get_thread_age)
+      : get_thread_age_(std::move(get_thread_age)) {}
 
   // Returns false if the request is to fail at once.
   bool Admit(const Call& call);
@@ -47,8 +51,11 @@ class LockQueueMonitor {
     void RecordSlowRequest(TimePoint start_time, TimePoint end_time);
   };
 
-  Queue* FindQueue(Fid lock, TimePoint now);
+  Queue* FindQueue(Fid lock);
+  // When the call may have started to hold `lock`. A rename holds the rename lock while it waits for its directories.
+  TimePoint GetAcquisitionTime(const Call& call, Fid lock);
 
+  Function<Duration(pid_t thread)> get_thread_age_;
   absl::flat_hash_map<Fid, Queue> queues_;  // Only locks that a slow request held recently.
   TimePoint next_sweep_time_;
 };

@@ -4,6 +4,7 @@
 #include "fuse/kernel_cache.h"
 #include "fuse/page_cache.h"
 #include "fuse/request.h"
+#include "fuse/thread_status.h"
 
 namespace firn {
 
@@ -13,7 +14,7 @@ struct MountContext {
   Client& client;
   KernelCache& kernel_cache;
   PageCache& page_cache;
-  LockQueueMonitor lock_queues;
+  LockQueueMonitor lock_queues{GetThreadAge};
 
   // Must precede a reply with `inode`. If it has to wait, the leases may be revoked meanwhile, so it clears them.
   Task<> PrepareReply(InodeInfo& inode);

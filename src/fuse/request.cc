@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fuse/process_signals.h"
+#include "fuse/thread_status.h"
 
 namespace firn {
 namespace {

@@ -1,4 +1,6 @@
-#include "fuse/process_signals.h"
+#include "fuse/thread_status.h"
+
+#include <unistd.h>
 
 #include <charconv>
 #include <csignal>
@@ -6,6 +8,8 @@
 #include <fstream>
 #include <optional>
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 namespace firn {
@@ -16,6 +20,16 @@ constexpr uint64_t ToBit(int signal_number) { return uint64_t{1} << (signal_numb
 constexpr uint64_t kTerminationRequests = ToBit(SIGKILL) | ToBit(SIGINT) | ToBit(SIGTERM);
 constexpr uint64_t kNonFatalByDefault = ToBit(SIGCHLD) | ToBit(SIGCONT) | ToBit(SIGURG) | ToBit(SIGWINCH) |
                                         ToBit(SIGSTOP) | ToBit(SIGTSTP) | ToBit(SIGTTIN) | ToBit(SIGTTOU);
+
+constexpr size_t kStartTimeIndex = 19;  // Among the fields of `stat` that follow the command name.
+
+// Empty if the thread is gone, or is in a PID namespace that the mount cannot see.
+std::string ReadProcFile(pid_t thread, std::string_view name) {
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/{1}", thread, name));
+  std::string text;
+  std::getline(file, text, '\0');
+  return text;
+}
 
 std::optional<uint64_t> ParseMask(std::string_view status, std::string_view field) {
   const std::string label = fmt::format("\n{}:\t", field);
@@ -37,11 +51,19 @@ bool HasTerminationSignalInStatus(std::string_view status) {
   return (deliverable & (kTerminationRequests | fatal)) != 0;
 }
 
-bool HasTerminationSignal(pid_t thread) {
-  std::ifstream file(fmt::format("/proc/{}/status", thread));
-  std::string status;
-  std::getline(file, status, '\0');
-  return HasTerminationSignalInStatus(status);
+bool HasTerminationSignal(pid_t thread) { return HasTerminationSignalInStatus(ReadProcFile(thread, "status")); }
+
+Duration GetThreadAge(pid_t thread) {
+  const std::string text = ReadProcFile(thread, "stat");
+  // The command name is in parentheses, and may itself contain spaces and parentheses.
+  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
+  int64_t start_tick = 0;
+  if (fields.size() <= kStartTimeIndex || !absl::SimpleAtoi(fields[kStartTimeIndex], &start_tick))
+    return Duration::max();
+  timespec uptime = {};
+  clock_gettime(CLOCK_BOOTTIME, &uptime);
+  return std::chrono::seconds(uptime.tv_sec) + Duration(uptime.tv_nsec) -
+         Duration(1s) / sysconf(_SC_CLK_TCK) * start_tick;
 }
 
 }  // namespace firn

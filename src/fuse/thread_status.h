@@ -4,6 +4,9 @@
 
 #include <string_view>
 
+#include "common/time.h"
+
+// What /proc tells about the thread behind a request.
 namespace firn {
 
 // Whether a pending signal will kill the thread or asks it to end (SIGINT, SIGTERM). Also true if that is unknown.
@@ -11,5 +14,8 @@ bool HasTerminationSignal(pid_t thread);
 
 // The same from the text of /proc/PID/status.
 bool HasTerminationSignalInStatus(std::string_view status);
+
+// An upper bound; Duration::max() if it is unknown.
+Duration GetThreadAge(pid_t thread);
 
 }  // namespace firn
