@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/epoll.h>
+
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -15,8 +17,6 @@
 #include "io/task_scope.h"
 #include "runtime/adaptive_poller.h"
 #include "runtime/timer_queue.h"
-
-struct epoll_event;
 
 namespace firn {
 

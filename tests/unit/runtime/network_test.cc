@@ -72,6 +72,7 @@ class NetworkTest : public testing::Test {
 
   void ExpectRouting(uint32_t lane_count) {
     std::vector<Task<Result<Bytes>>> calls;
+    calls.reserve(24);
     for (uint32_t lane_key = 0; lane_key < 24; ++lane_key) calls.push_back(StartCall(kCustom, "", lane_key + 1));
     uint32_t lane_key = 0;
     for (const Result<Bytes>& lane : loop.RunUntilComplete(WhenAll(std::move(calls)))) {
@@ -234,6 +235,7 @@ TEST_F(NetworkTest, SendQueueIsBoundedAndDrains) {
   // All 320 MiB are submitted before the loop can send any.
   std::vector<Task<Result<Bytes>>> calls;
   const Bytes request = MakeBytes(std::string(4 * kMiB, 'x'));
+  calls.reserve(80);
   for (int index = 0; index < 80; ++index) calls.push_back(CallNode(*network, {1, 0}, kEcho, request, kTimeout));
   int index = 0;
   for (const Result<Bytes>& response : loop.RunUntilComplete(WhenAll(std::move(calls)))) {

@@ -2,6 +2,7 @@
 
 #include <ctime>
 #include <latch>
+#include <list>
 #include <map>
 
 #include <gmock/gmock.h>
@@ -111,7 +112,7 @@ TEST(LoopThreadTest, LosesNoWakeupAndKeepsEachThreadsOrder) {
   for (const Duration poll_duration : {0us, 200us}) {
     LoopThread loop_thread("test", {poll_duration});
     std::array<int, 4> counts{};
-    std::vector<std::jthread> threads;
+    std::list<std::jthread> threads;
     for (int& count : counts) {
       threads.emplace_back([&] {
         for (int index = 0; index < 4000; index += 2) {
