@@ -11,13 +11,7 @@ namespace {
 // One attempt that was sent before the fault ended may still have to time out.
 constexpr Duration kReconnectionDuration = 2 * kLongPollDuration;
 
-Status RecordInode(const Result<InodeInfo>& inode, Operation& operation) {
-  if (inode.ok()) {
-    operation.fid = inode->attributes.fid();
-    operation.attributes = inode->attributes;
-  }
-  return inode.status();
-}
+constexpr uint32_t kUnprivilegedUid = 1000;
 
 Status CheckCreatedFid(Fid fid, const Operation& operation) {
   if (fid != operation.fid) ReportViolation("returned FID {}: {}", FormatFid(fid), operation.ToString());
@@ -28,9 +22,10 @@ Status CheckCreation(const Result<pb::Attributes>& created, const Operation& ope
   return created.ok() ? CheckCreatedFid(created->fid(), operation) : created.status();
 }
 
-ClientOptions MakeClientOptions(const Scenario& scenario, const Process& process) {
+ClientOptions MakeClientOptions(const Scenario& scenario, const Process& process, KernelCache& kernel_cache) {
   ClientOptions options = scenario.client_options;
   options.name = process.GetName();
+  if (scenario.has_kernel_cache) options.observer = &kernel_cache;
   return options;
 }
 
@@ -40,7 +35,8 @@ Application::Application(RunContext& context, Process& process)
     : context_(context),
       process_(process),
       id_(++context.last_client_id),
-      client_(process.GetNetwork(), context.scenario.config, MakeClientOptions(context.scenario, process)) {}
+      client_(process.GetNetwork(), context.scenario.config,
+              MakeClientOptions(context.scenario, process, kernel_cache_)) {}
 
 void Application::SetFaulty(bool is_faulty) {
   faulty_until_ = is_faulty ? kNoDeadline : context_.world.GetNow() + kReconnectionDuration;
@@ -54,7 +50,8 @@ Task<const Operation*> Application::Execute(Operation request) {
   operation.start = context_.world.GetNow();
   spdlog::info("call {}", operation.ToString());
 
-  const Status status = co_await Call(Caller(0, operation.id), operation);
+  const Status status =
+      co_await Call(Caller(operation.is_unprivileged ? kUnprivilegedUid : 0, operation.id), operation);
   operation.code = status.code();
   operation.end = context_.world.GetNow();
   operation.was_client_faulty = operation.start < faulty_until_;
@@ -83,6 +80,7 @@ Task<Status> Application::Call(const Caller& caller, Operation& operation) {
     context_.monitor.ExpectCommit(process_, operation);
     status = co_await AccessContent(caller, operation);
   }
+  kernel_cache_.EraseInode(operation.fid);  // It may include the write while that was buffered.
   // After a failed close, the client goes on trying to commit.
   if (!operation.was_opened || !IsFaultError(status.code())) changing_files_.erase(operation.fid);
   co_return status;
@@ -113,9 +111,8 @@ Task<Status> Application::CallNamespace(const Caller& caller, Operation& operati
       co_return (co_await client_.SetAttributes(caller, change)).status();
     }
     case OperationKind::kLookup:
-      co_return RecordInode(co_await client_.Lookup(caller, parent, name), operation);
     case OperationKind::kStat:
-      co_return RecordInode(co_await client_.GetAttributes(caller, operation.fid), operation);
+      co_return co_await ReadInode(caller, operation);
     default: {
       using enum Client::Listing;
       const Client::Listing listing = context_.world.GetRandom().ChooseOneOf({kNames, kAttributes, kPrefetch});
@@ -124,6 +121,25 @@ Task<Status> Application::CallNamespace(const Caller& caller, Operation& operati
       co_return page.status();
     }
   }
+}
+
+Task<Status> Application::ReadInode(const Caller& caller, Operation& operation) {
+  const bool is_lookup = operation.kind == OperationKind::kLookup;
+  std::optional<InodeInfo> inode =
+      is_lookup ? kernel_cache_.FindName(operation.parent, operation.name) : kernel_cache_.FindInode(operation.fid);
+  if (!inode) {
+    Result<InodeInfo> answer = co_await (is_lookup ? client_.Lookup(caller, operation.parent, operation.name)
+                                                   : client_.GetAttributes(caller, operation.fid));
+    FIRN_CO_RETURN_IF_ERROR(answer);
+    inode = std::move(*answer);
+    if (context_.scenario.has_kernel_cache) {
+      kernel_cache_.AddInode(*inode);
+      if (is_lookup) kernel_cache_.AddName(operation.parent, operation.name, *inode);
+    }
+  }
+  operation.fid = inode->attributes.fid();
+  operation.attributes = std::move(inode->attributes);
+  co_return Status();
 }
 
 Task<Status> Application::CreateFile(const Caller& caller, Operation& operation) {

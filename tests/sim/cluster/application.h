@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "sim/cluster/kernel_cache.h"
 #include "sim/cluster/monitor.h"
 #include "sim/cluster/scenario.h"
 
@@ -36,6 +37,7 @@ class Application {
  private:
   Task<Status> Call(const Caller& caller, Operation& operation);
   Task<Status> CallNamespace(const Caller& caller, Operation& operation);
+  Task<Status> ReadInode(const Caller& caller, Operation& operation);
   Task<Status> CreateFile(const Caller& caller, Operation& operation);
   Task<Status> Unlink(const Caller& caller, Operation& operation);
   Task<Status> AccessContent(const Caller& caller, Operation& operation);
@@ -46,6 +48,7 @@ class Application {
   RunContext& context_;
   Process& process_;
   int id_;
+  KernelCache kernel_cache_;
   Client client_;
   std::set<Fid> changing_files_;
   TimePoint faulty_until_;

@@ -61,16 +61,12 @@ std::vector<std::string> ContentModel::GetVersionsDuring(Fid fid, TimePoint star
   return contents;
 }
 
-// A client also sees its own uncommitted writes, on top of any version since their open. After a failed close they
-// may stay in its buffer.
+// A client also sees its own uncommitted writes, on top of any version since their open.
 std::vector<std::string> ContentModel::GetCandidates(const Operation& reader, const History& history) const {
   std::vector<std::string> candidates = GetVersionsDuring(reader.fid, reader.start, reader.end);
-  for (const Operation& write : history) {
-    if (write.start > reader.end) break;
-    if (write.fid != reader.fid || write.client != reader.client || !write.was_opened) continue;
-    if (!IsContentChange(write.kind) || (write.code == pb::OK && write.end < reader.start)) continue;
-    for (std::string& base : GetVersionsDuring(reader.fid, write.start, reader.end)) {
-      candidates.push_back(ApplyChange(std::move(base), write));
+  for (const Operation* write : FindOwnUncommittedWrites(reader, history)) {
+    for (std::string& base : GetVersionsDuring(reader.fid, write->start, reader.end)) {
+      candidates.push_back(ApplyChange(std::move(base), *write));
     }
   }
   return candidates;

@@ -25,6 +25,7 @@ FaultInjector::FaultInjector(RunContext& context, Workload& workload)
     : context_(context), workload_(workload), world_(context.world), random_(world_.GetRandom()) {
   for (const NodeConfig& node : context.scenario.config.nodes) servers_.push_back(&world_.GetNode(node.id));
   supervisor_.Spawn(SuperviseServers());
+  context.monitor.SetMessageListener([this](const Message& message) { ObserveMessage(message); });
 }
 
 void FaultInjector::Start() {
@@ -87,19 +88,36 @@ Task<> FaultInjector::SuperviseServers() {
 Task<> FaultInjector::TakeDiskImages() {
   for (Process* server : servers_) images_[server->GetNodeId()] = server->GetDisk().TakeImage();
   while (true) {
-    co_await WaitForNextFault();
-    Process& server = ChooseServer();
+    co_await Sleep(random_.GetDuration(0s, 2s));
+    Process& server = *random_.Choose(servers_);
     images_[server.GetNodeId()] = server.GetDisk().TakeImage();
   }
 }
 
-// Most faults strike during a burst of calls.
+// Most faults strike during a burst of calls, or in the middle of a protocol.
 Task<> FaultInjector::WaitForNextFault() {
   const Scenario& scenario = context_.scenario;
   co_await Sleep(random_.GetDuration(0ns, 2 * scenario.mean_fault_interval));
+  if (random_.Draw(0.5)) co_return co_await WaitForMessage();
   if (random_.Draw(0.3)) co_return;
   const Duration burst_duration = 8 * (scenario.disk.sync_latency + scenario.network.max_latency);
   co_await SleepUntil(scenario.GetNextBurst(GetNow()) + random_.GetDuration(1ms, burst_duration));
+}
+
+// Each method is equally likely, so rare steps such as a vote, a prepare or a swap get as many faults as heartbeats.
+Task<> FaultInjector::WaitForMessage() {
+  awaited_method_ = random_.Choose(seen_methods_);
+  co_await message_sent_.Wait(GetNow() + 2 * context_.scenario.burst_interval);
+  awaited_method_ = 0;
+  if (random_.Draw(0.5)) co_await Sleep(random_.GetDuration(0ns, 2 * context_.scenario.disk.sync_latency));
+}
+
+void FaultInjector::ObserveMessage(const Message& message) {
+  seen_methods_.insert(message.method);
+  if (message.method != awaited_method_ || !random_.Draw(0.5)) return;
+  const NodeId node = (random_.Draw(0.5) ? message.source : message.target).GetNodeId();
+  next_victim_ = node == 0 ? nullptr : &world_.GetNode(node);
+  message_sent_.NotifyAll();
 }
 
 Task<> FaultInjector::WaitForRecovery() {
@@ -277,12 +295,20 @@ Task<> FaultInjector::FreezeArchive() {
   co_await pauses.WaitUntilAtMost(0);
 }
 
-// Metadata servers get half of the faults. A single one is a point of failure, so it is spared where no call may fail.
+// A lone metadata server is a single point of failure.
+bool FaultInjector::IsSpared(const Process& server) const {
+  return context_.scenario.fault_profile == FaultProfile::kSingle && server.GetRole() == kMetaRole &&
+         GetNodesWithRole(context_.scenario.config, kMetaRole).size() == 1;
+}
+
+// Metadata servers get over half of the faults.
 Process& FaultInjector::ChooseServer() {
   const size_t meta_count = GetNodesWithRole(context_.scenario.config, kMetaRole).size();
-  const bool spares_meta = meta_count == 1 && context_.scenario.fault_profile == FaultProfile::kSingle;
-  if (!spares_meta && random_.Draw(0.5)) return *servers_[random_.GetBelow(meta_count)];
-  return *servers_[random_.GetBetween(meta_count, servers_.size() - 1)];
+  Process* server = std::exchange(next_victim_, nullptr);
+  while (server == nullptr || IsSpared(*server)) {
+    server = servers_[random_.GetBelow(random_.Draw(0.4) ? meta_count : servers_.size())];
+  }
+  return *server;
 }
 
 // A data or archive node cannot report that it has repaired a loss that it has not found yet, so those roles get one

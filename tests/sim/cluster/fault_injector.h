@@ -36,6 +36,8 @@ class FaultInjector {
   Task<> SuperviseServers();
   Task<> TakeDiskImages();
   Task<> WaitForNextFault();
+  Task<> WaitForMessage();
+  void ObserveMessage(const Message& message);
   Task<> WaitForRecovery();
 
   Task<> CrashServer();
@@ -51,6 +53,7 @@ class FaultInjector {
   Task<> FailClient();
   Task<> FreezeArchive();
 
+  bool IsSpared(const Process& server) const;
   Process& ChooseServer();
   Process* ChooseServerToDamage();
   Duration DrawDuration();
@@ -70,6 +73,10 @@ class FaultInjector {
   std::multiset<NodeId> held_down_nodes_;
   std::set<NodeId> corrupted_meta_nodes_;
   std::set<size_t> faulty_clients_;
+  std::set<MethodId> seen_methods_;
+  MethodId awaited_method_ = 0;
+  Notifier message_sent_;
+  Process* next_victim_ = nullptr;
   uint32_t damaged_roles_ = 0;
   uint64_t fault_count_ = 0;
   TaskScope supervisor_;

@@ -21,6 +21,16 @@ bool IsFaultError(ErrorCode code) {
   return code == pb::UNAVAILABLE || code == pb::TIMED_OUT || code == pb::NO_SPACE || code == pb::IO_ERROR;
 }
 
+std::vector<const Operation*> FindOwnUncommittedWrites(const Operation& reader, const History& history) {
+  std::vector<const Operation*> writes;
+  for (const Operation& write : history) {
+    if (write.start > reader.end) break;
+    if (write.fid != reader.fid || write.client != reader.client || !write.was_opened) continue;
+    if (IsContentChange(write.kind) && (write.code != pb::OK || write.end >= reader.start)) writes.push_back(&write);
+  }
+  return writes;
+}
+
 std::string FormatFid(Fid fid) { return fmt::format("{}:{}", GetShard(fid), fid - MakeFid(GetShard(fid), 0)); }
 
 // Without an answer, the last lease on the old state still ends one lease duration after the change.
@@ -32,6 +42,7 @@ std::string Operation::ToString() const {
   std::string text = fmt::format("#{} client {} {}", id, client, kKindNames[static_cast<size_t>(kind)]);
   if (parent != 0) text += fmt::format(" {}/{}", FormatFid(parent), name);
   if (target_parent != 0) text += fmt::format(" to {}/{}", FormatFid(target_parent), target_name);
+  if (is_unprivileged) text += " unprivileged";
   if (no_replace) text += " no_replace";
   if (fid != 0) text += " fid " + FormatFid(fid);
   if (mode != 0) text += fmt::format(" mode {:o}", mode);

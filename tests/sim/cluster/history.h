@@ -51,6 +51,7 @@ struct Operation {
   Fid target_parent = 0;
   std::string target_name;
   bool no_replace = false;
+  bool is_unprivileged = false;  // Only for kLookup: the caller is neither the owner nor in the group.
   Fid fid = 0;  // For kUnlink, the FID that the name must have, or 0. Also the result of a creation or a lookup.
   uint32_t mode = 0;
   ShardId shard = 0;
@@ -80,6 +81,10 @@ struct Operation {
 
 // Operation N is at index N - 1.
 using History = std::deque<Operation>;
+
+// The writes of the same client to the same file that `reader` may have seen before their commit. After a failed close
+// they may stay in the client's buffer.
+std::vector<const Operation*> FindOwnUncommittedWrites(const Operation& reader, const History& history);
 
 std::string FormatFid(Fid fid);
 

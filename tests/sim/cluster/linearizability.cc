@@ -38,8 +38,10 @@ void AddObservations(const Operation& operation, std::vector<Step>& steps) {
     });
   } else if (operation.kind == OperationKind::kLookup && (code == pb::OK || code == pb::NOT_FOUND)) {
     add([&operation](const NamespaceModel& model) {
-      return model.FindEntry(operation.parent, operation.name) == operation.fid;
+      return !model.IsSearchDenied(operation) && model.FindEntry(operation.parent, operation.name) == operation.fid;
     });
+  } else if (code == pb::ACCESS_DENIED) {
+    add([&operation](const NamespaceModel& model) { return model.IsSearchDenied(operation); });
   } else if (operation.kind == OperationKind::kList && code == pb::OK) {
     add([&operation](const NamespaceModel& model) { return model.MatchesPage(operation); });
     for (const DirectoryPage::Entry& entry : operation.page.entries) {

@@ -5,7 +5,6 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
-#include <fstream>
 #include <map>
 #include <string>
 #include <thread>
@@ -31,14 +30,15 @@ void PrintStatistics(const Statistics& statistics) {
 class SeedRunner {
  public:
   // Returns the number of seeds that failed.
-  uint64_t Run(uint64_t first_seed, uint64_t seed_count, size_t job_count) {
-    for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  uint64_t Run(uint64_t first_seed, uint64_t seed_count, size_t job_count, uint64_t max_failure_count) {
+    uint64_t seed = first_seed;
+    for (; seed < first_seed + seed_count && failure_count_ < max_failure_count; ++seed) {
       if (children_.size() == job_count) WaitForChild();
       StartChild(seed);
     }
     while (!children_.empty()) WaitForChild();
     PrintStatistics(total_);
-    fmt::print("{} of {} seeds passed\n", seed_count - failure_count_, seed_count);
+    fmt::print("{} of {} seeds passed\n", seed - first_seed - failure_count_, seed - first_seed);
     return failure_count_;
   }
 
@@ -95,16 +95,22 @@ int main(int argument_count, char** arguments) {
   uint64_t seed = 1;
   uint64_t seed_count = 1;
   size_t job_count = std::thread::hardware_concurrency();
+  uint64_t max_failure_count = 1000;
   std::string log_level;
   command.add_option("--seed", seed, "The first seed")->capture_default_str();
   auto* count_option = command.add_option("--count", seed_count, "Seeds to run, each in a process of its own");
   command.add_option("--jobs", job_count, "Seeds to run at a time")->check(CLI::PositiveNumber)->capture_default_str();
+  command.add_option("--max-failures", max_failure_count, "Start no further seed after this many have failed")
+      ->capture_default_str();
   command.add_option("--log", log_level, "Trace one seed: warn shows faults, info calls, debug inodes, trace messages")
       ->check(CLI::IsMember({"warn", "info", "debug", "trace"}))
       ->excludes(count_option);
   CLI11_PARSE(command, argument_count, arguments);
 
-  if (*count_option) return firn::sim::SeedRunner().Run(seed, seed_count, job_count) == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+  if (*count_option) {
+    return firn::sim::SeedRunner().Run(seed, seed_count, job_count, max_failure_count) == 0 ? EXIT_SUCCESS
+                                                                                            : EXIT_FAILURE;
+  }
   if (!log_level.empty()) setenv("FIRN_SIM_LOG", log_level.c_str(), /*replace=*/1);
   firn::sim::PrintStatistics(firn::sim::RunSimulation(seed));
   return EXIT_SUCCESS;

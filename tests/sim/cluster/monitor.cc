@@ -45,6 +45,7 @@ Monitor::Monitor(World& world, const ClusterConfig& config, History& history)
   world.GetFabric().SetFilter([this](const Message& message) {
     if (spdlog::should_log(spdlog::level::trace)) spdlog::trace("{}", message.ToString());
     if (message.response_status == nullptr) ObserveRequest(message);
+    if (message_listener_) message_listener_(message);
     return true;
   });
 }
@@ -104,24 +105,29 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
   ShardMirror& mirror = mirrors_[shard - kFirstShard];
   if (!mirror.CheckBatch(batch)) return;
   std::map<Fid, std::optional<pb::Inode>> earlier_inodes;
+  const Operation* cause = nullptr;
   for (const WriteBatch::Operation& change : batch.operations) {
     const auto table = static_cast<meta::Table>(change.key.front());
     if (table == meta::Table::kInode) {
       const Fid fid = meta::GetKeyInteger(change.key, 0);
       earlier_inodes.emplace(fid, mirror.FindInode(fid));
     } else if (table == meta::Table::kReply && change.kind == WriteBatch::Kind::kPut) {
-      ObserveReply({shard, meta::GetKeyInteger(change.key, 0), meta::GetKeyInteger(change.key, 1)},
-                   ParseStored<pb::StoredReply>(change.value).result());
+      cause = ObserveReply({shard, meta::GetKeyInteger(change.key, 0), meta::GetKeyInteger(change.key, 1)},
+                           ParseStored<pb::StoredReply>(change.value).result());
     }
   }
   mirror.Apply(batch);
-  for (const auto& [fid, earlier_inode] : earlier_inodes) CheckInodeChange(fid, earlier_inode, mirror.FindInode(fid));
+  for (const auto& [fid, earlier_inode] : earlier_inodes) {
+    const std::optional<pb::Inode> inode = mirror.FindInode(fid);
+    CheckInodeChange(fid, earlier_inode, inode);
+    if (inode) attributes_.AddVersion(inode->attributes(), cause);
+  }
 }
 
-void Monitor::ObserveReply(const RequestKey& key, const pb::CommandResult& result) {
+const Operation* Monitor::ObserveReply(const RequestKey& key, const pb::CommandResult& result) {
   const auto id = operation_ids_.find(key);
-  if (id == operation_ids_.end() || result.error() != pb::OK) return;
-  if (!result.mutate().items().empty() && result.mutate().items(0).error() != pb::OK) return;
+  if (id == operation_ids_.end() || result.error() != pb::OK) return nullptr;
+  if (!result.mutate().items().empty() && result.mutate().items(0).error() != pb::OK) return nullptr;
   Operation& operation = history_.at(id->second - 1);
   // If a session expires before the answer, the client repeats a write at a fixed offset, but never an append.
   if (operation.applied_at && operation.kind != OperationKind::kWrite)
@@ -131,6 +137,7 @@ void Monitor::ObserveReply(const RequestKey& key, const pb::CommandResult& resul
     operation.fid = result.mutate().attributes().fid();
   }
   if (IsContentChange(operation.kind)) contents_.Apply(operation);
+  return &operation;
 }
 
 void Monitor::CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, const std::optional<pb::Inode>& after) {

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <tuple>
-#include <vector>
 
+#include "sim/cluster/attribute_model.h"
 #include "sim/cluster/content_model.h"
 #include "sim/cluster/shard_mirror.h"
 #include "sim/runtime/world.h"
@@ -22,10 +23,13 @@ class Monitor {
   // The commits of `process` to the file of `write` belong to that operation from now on.
   void ExpectCommit(const Process& process, const Operation& write) { writers_[{&process, write.fid}] = write.id; }
 
+  void SetMessageListener(Function<void(const Message&)> listener) { message_listener_ = std::move(listener); }
+
   // A release may then find one copy fewer, because the copy can be lost after it was confirmed.
   void NoteDamagedArchive() { is_archive_damaged_ = true; }
 
   const ShardMirror& GetMirror(ShardId shard) const { return mirrors_[shard - kFirstShard]; }
+  const AttributeModel& GetAttributes() const { return attributes_; }
   const ContentModel& GetContents() const { return contents_; }
   bool WasReleased(Fid fid) const { return released_files_.contains(fid); }
   bool WasCancelRequested(Fid fid) const { return cancelled_files_.contains(fid); }
@@ -43,7 +47,8 @@ class Monitor {
   void CheckPurge(const ObjectId& object);
 
   void ObserveBatch(ShardId shard, const WriteBatch& batch);
-  void ObserveReply(const RequestKey& key, const pb::CommandResult& result);
+  // Returns the call whose change was applied, or null.
+  const Operation* ObserveReply(const RequestKey& key, const pb::CommandResult& result);
   void CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, const std::optional<pb::Inode>& after);
   void CheckSwap(const pb::Attributes& before, const pb::Attributes& after);
   void CheckRelease(const pb::Inode& inode);
@@ -51,8 +56,10 @@ class Monitor {
   World& world_;
   const ClusterConfig& config_;
   History& history_;
-  std::vector<ShardMirror> mirrors_;
+  std::deque<ShardMirror> mirrors_;
+  AttributeModel attributes_;
   ContentModel contents_;
+  Function<void(const Message&)> message_listener_;
   std::map<RequestKey, uint32_t> operation_ids_;
   std::map<std::pair<const Process*, Fid>, uint32_t> writers_;
   std::map<TransactionKey, std::map<uint32_t /*part*/, ShardId>> prepared_shards_;

@@ -101,6 +101,10 @@ void NamespaceModel::RemoveEntry(Fid parent, const std::string& name, bool keeps
   if (!keeps_inode && (link_count == 0 || IsDirectory(fid))) inodes_.erase(fid);
 }
 
+bool NamespaceModel::IsSearchDenied(const Operation& lookup) const {
+  return lookup.is_unprivileged && Exists(lookup.parent) && (inodes_.at(lookup.parent).mode & S_IXOTH) == 0;
+}
+
 Fid NamespaceModel::FindEntry(Fid parent, const std::string& name) const {
   const auto entry = entries_.find({parent, name});
   return entry == entries_.end() ? 0 : entry->second;

@@ -20,6 +20,8 @@ class NamespaceModel {
   void Apply(const Operation& operation);
 
   bool Exists(Fid fid) const { return inodes_.contains(fid); }
+  // False if the directory does not exist.
+  bool IsSearchDenied(const Operation& lookup) const;
   // 0 if there is no such name.
   Fid FindEntry(Fid parent, const std::string& name) const;
   bool MatchesAttributes(const pb::Attributes& attributes) const;

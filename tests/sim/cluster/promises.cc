@@ -45,6 +45,7 @@ bool IsErrorAllowed(const Operation& operation, FaultProfile profile, const RunC
   if (code == pb::OK || IsNamespaceChange(kind)) return true;
   // An open file outlives its last link, unless its data is released or its session has expired.
   if (code == pb::STALE) return !operation.was_opened || may_wait || profile == FaultProfile::kUnlimited;
+  if (code == pb::ACCESS_DENIED) return operation.is_unprivileged;
   if (code == pb::NOT_FOUND) return kind == kLookup || kind == kList;
   if (code == pb::CANCELED) return kind == kArchive || (may_wait && context.monitor.WasCancelRequested(operation.fid));
   if (code == pb::BUSY) return kind == kRelease || kind == kArchive;  // The file is open, or keeps changing.

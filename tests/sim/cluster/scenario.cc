@@ -44,6 +44,7 @@ Scenario DrawScenario(Random& random) {
   scenario.meta_lane_count = random.GetBetween(1, 2);
   scenario.client_options.cache_capacity = random.ChooseOneOf({4, 32768, 32768});
   scenario.client_options.idle_session_timeout = random.ChooseOneOf<Duration>({2s, 60s, 60s});
+  scenario.has_kernel_cache = random.Draw(0.5);
   scenario.has_clock_skew = random.Draw(0.7);
   scenario.preemption_probability = random.ChooseOneOf({0.0, 0.05, 0.3});
   scenario.network.max_latency = random.ChooseOneOf<Duration>({200us, 1ms, 5ms});

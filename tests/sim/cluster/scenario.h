@@ -23,6 +23,7 @@ struct Scenario {
   ClusterConfig config;
   size_t meta_lane_count = 1;
   ClientOptions client_options;
+  bool has_kernel_cache = false;
   bool has_clock_skew = false;
   double preemption_probability = 0;
   NetworkConditions network;

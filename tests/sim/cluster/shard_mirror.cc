@@ -45,14 +45,6 @@ void ShardMirror::Apply(const WriteBatch& batch) {
   store_.MarkSynced(store_.GetBatchCount());
 }
 
-std::optional<pb::Inode> ShardMirror::FindInode(Fid fid) const {
-  const std::optional<std::string> value = store_.Get(meta::MakeKey(meta::Table::kInode, fid));
-  if (!value) return std::nullopt;
-  auto inode = ParseStored<pb::Inode>(*value);
-  inode.mutable_attributes()->set_fid(fid);  // Only the key stores it.
-  return inode;
-}
-
 pb::ShardCounters ShardMirror::GetCounters() const {
   return ParseStored<pb::ShardHeader>(store_.Get(meta::MakeKey(meta::Table::kHeader)).value_or("")).counters();
 }

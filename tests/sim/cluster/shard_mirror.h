@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "meta/state/keys.h"
+#include "meta/state/shard_state.h"
 #include "proto/meta_state.pb.h"
 #include "sim/runtime/memory_store.h"
 
@@ -19,13 +19,14 @@ class ShardMirror {
   bool CheckBatch(const WriteBatch& batch);
   void Apply(const WriteBatch& batch);
 
-  std::optional<pb::Inode> FindInode(Fid fid) const;
+  std::optional<pb::Inode> FindInode(Fid fid) const { return state_.GetInode(fid); }
   pb::ShardCounters GetCounters() const;
   size_t CountRecords(meta::Table table) const;
 
  private:
   ShardId shard_;
   MemoryStore store_;
+  meta::ShardState state_{shard_, store_};
   std::vector<uint64_t> batch_hashes_;  // Of the log entries from index 1.
 };
 

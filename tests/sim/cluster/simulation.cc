@@ -68,6 +68,7 @@ class Simulation {
     RunWithTimeout(ReadAndRemoveTree(kRootFid), "reading and removing all files");
     CheckCallPromises(context_, fault_start, fault_end);
     CheckLinearizability(history_, config_.lease_duration);
+    monitor_.GetAttributes().CheckHistory(history_);
     monitor_.GetContents().CheckHistory(history_);
     CheckForLeaks();
     monitor_.CheckRestoreCounters();

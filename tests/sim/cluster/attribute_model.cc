@@ -1,0 +1,42 @@
+#include "sim/cluster/attribute_model.h"
+
+#include <algorithm>
+
+#include "sim/cluster/violation.h"
+
+namespace firn::sim {
+
+void AttributeModel::AddVersion(const pb::Attributes& attributes, const Operation* cause) {
+  versions_[attributes.fid()].push_back({attributes.SerializeAsString(), cause});
+}
+
+void AttributeModel::CheckHistory(const History& history) const {
+  // For each inode, the calls that have shown a version to be visible, with the index of that version.
+  std::map<Fid, std::vector<std::pair<const Operation*, size_t>>> witnesses;
+  for (const auto& [fid, versions] : versions_) {
+    for (size_t index = 0; index < versions.size(); ++index) {
+      const Operation* cause = versions[index].cause;
+      if (cause != nullptr && cause->code == pb::OK) witnesses[fid].emplace_back(cause, index);
+    }
+  }
+  for (const Operation& call : history) {
+    if (!call.attributes || !FindOwnUncommittedWrites(call, history).empty()) continue;
+    const std::vector<Version>& versions = versions_.at(call.fid);
+    const std::string attributes = call.attributes->SerializeAsString();
+    size_t oldest_index = 0;
+    for (const auto& [witness, index] : witnesses[call.fid]) {
+      if (witness->end < call.start) oldest_index = std::max(oldest_index, index);
+    }
+    const auto match =
+        std::ranges::find(versions.begin() + oldest_index, versions.end(), attributes, &Version::attributes);
+    if (match == versions.end()) {
+      pb::Attributes expected;
+      expected.ParseFromString(versions[oldest_index].attributes);
+      ReportViolation("stale attributes: {} returned {}, expected at least {}", call.ToString(),
+                      call.attributes->ShortDebugString(), expected.ShortDebugString());
+    }
+    witnesses[call.fid].emplace_back(&call, match - versions.begin());
+  }
+}
+
+}  // namespace firn::sim
