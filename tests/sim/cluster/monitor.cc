@@ -74,7 +74,10 @@ void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& r
     return;
   }
   if (mutation.has_commit_write()) {
-    if (mutation.commit_write().has_compacted_layout_generation()) return;
+    if (mutation.commit_write().has_compacted_layout_generation()) {
+      ++compaction_count_;
+      return;
+    }
     id = writers_.at({&message.source, mutation.commit_write().fid()});
   }
   operation_ids_.emplace(RequestKey(message.lane_key, request.session().session_id(), request.request_id()), id);

@@ -31,6 +31,7 @@ class Monitor {
   const ShardMirror& GetMirror(ShardId shard) const { return mirrors_[shard - kFirstShard]; }
   const AttributeModel& GetAttributes() const { return attributes_; }
   const ContentModel& GetContents() const { return contents_; }
+  uint64_t GetCompactionCount() const { return compaction_count_; }
   bool WasReleased(Fid fid) const { return released_files_.contains(fid); }
   bool WasCancelRequested(Fid fid) const { return cancelled_files_.contains(fid); }
 
@@ -69,6 +70,7 @@ class Monitor {
   std::set<Fid> cancelled_files_;
   int64_t begun_restore_count_ = 0;
   int64_t swap_count_ = 0;
+  uint64_t compaction_count_ = 0;
   bool is_archive_damaged_ = false;
 };
 

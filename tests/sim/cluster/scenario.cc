@@ -61,6 +61,7 @@ Scenario DrawScenario(Random& random) {
   scenario.name_count = random.GetBetween(2, 6);
   scenario.released_file_count = random.GetBetween(0, 8);
   scenario.max_write_length = random.ChooseOneOf({100, 100, 5000, 5000, 5000, 70000});
+  scenario.has_fragmented_file = scenario.max_write_length < 10000 && random.Draw(0.2);
   scenario.burst_interval = scenario.duration / random.GetBetween(15, 50);
   scenario.operation_mix = DrawOperationMix(random);
   return scenario;

@@ -37,6 +37,7 @@ struct Scenario {
   size_t workers_per_client = 0;
   size_t name_count = 0;
   size_t released_file_count = 0;  // Before the workers start.
+  bool has_fragmented_file = false;
   uint64_t max_write_length = 0;
   Duration burst_interval{};                 // Workers start their calls together, so that the calls race.
   std::vector<OperationKind> operation_mix;  // Each kind as often as its weight.

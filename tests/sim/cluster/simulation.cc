@@ -51,7 +51,7 @@ class Simulation {
 
   Statistics Run() {
     WaitForLeaders();
-    RunWithTimeout(workload_.PrepareReleasedFiles(inspector_), "the preparation");
+    RunWithTimeout(workload_.PrepareFiles(inspector_), "the preparation");
 
     const TimePoint fault_start = world_.GetNow();
     workload_.Start();
@@ -203,7 +203,7 @@ class Simulation {
                        sum_calls([](const Operation& call) { return call.kind == kRead ? call.data.size() : 0; }),
                        sum_shards(&pb::ShardCounters::archives_completed),
                        sum_shards(&pb::ShardCounters::restores_completed),
-                       sum_shards(&pb::ShardCounters::restores_cancelled)},
+                       sum_shards(&pb::ShardCounters::restores_cancelled), monitor_.GetCompactionCount()},
             .trace_hash = world_.GetScheduler().GetTraceHash()};
   }
 

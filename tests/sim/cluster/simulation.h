@@ -8,10 +8,10 @@ namespace firn::sim {
 
 // Sums over runs. They show whether the runs reach the states that the checks are about.
 struct Statistics {
-  static constexpr auto kNames =
-      std::to_array<std::string_view>({"events", "virtual seconds", "faults", "calls", "applied changes",
-                                       "calls failed by faults", "changes applied without an answer", "bytes read",
-                                       "archives completed", "restores completed", "restores cancelled"});
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"events", "virtual seconds", "faults", "calls", "applied changes", "calls failed by faults",
+       "changes applied without an answer", "bytes read", "archives completed", "restores completed",
+       "restores cancelled", "compactions requested"});
 
   std::array<uint64_t, kNames.size()> counts{};
   uint64_t trace_hash = 0;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "client/compactor.h"
+
 namespace firn::sim {
 namespace {
 
@@ -18,21 +20,30 @@ constexpr uint64_t kMaxBurstLength = 5;
 Workload::Workload(RunContext& context)
     : context_(context), random_(context.world.GetRandom()), clients_(context.scenario.client_count) {}
 
-Task<> Workload::PrepareReleasedFiles(Application& application) {
+Task<> Workload::PrepareFiles(Application& application) {
   for (int count = 0; count < 3; ++count) co_await Execute(application, DrawOperation(kMakeDirectory));
   std::vector<Fid> files;
   for (size_t count = 0; count < context_.scenario.released_file_count; ++count) {
-    const Operation* creation = co_await application.Execute(DrawOperation(kCreate));
-    Learn(*creation);
-    if (creation->code != pb::OK) continue;
-    files.push_back(creation->fid);
-    Operation append{.kind = kAppend, .fid = creation->fid};
-    DrawContentArguments(append);
-    co_await Execute(application, std::move(append));
-    co_await Execute(application, {.kind = kArchive, .fid = creation->fid});
+    const Fid fid = co_await CreateFile(application, 1);
+    if (fid == 0) continue;
+    files.push_back(fid);
+    co_await Execute(application, {.kind = kArchive, .fid = fid});
   }
   for (const Fid fid : files) co_await Execute(application, {.kind = kArchive, .fid = fid, .limit = 1});
   for (const Fid fid : files) co_await Execute(application, {.kind = kRelease, .fid = fid});
+  if (context_.scenario.has_fragmented_file) co_await CreateFile(application, Compactor::kMinExtentCount - 2);
+}
+
+// Returns 0 if the name is taken.
+Task<Fid> Workload::CreateFile(Application& application, size_t append_count) {
+  const Operation* creation = co_await application.Execute(DrawOperation(kCreate));
+  Learn(*creation);
+  for (size_t count = 0; count < append_count && creation->code == pb::OK; ++count) {
+    Operation append{.kind = kAppend, .fid = creation->fid};
+    DrawContentArguments(append);
+    co_await Execute(application, std::move(append));
+  }
+  co_return creation->fid;
 }
 
 void Workload::Start() {

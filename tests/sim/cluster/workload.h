@@ -12,8 +12,8 @@ class Workload {
  public:
   explicit Workload(RunContext& context);
 
-  // Creates files in a few directories, archives them and releases them.
-  Task<> PrepareReleasedFiles(Application& application);
+  // Creates a few directories, released files, and perhaps a file that the next writes make worth compacting.
+  Task<> PrepareFiles(Application& application);
 
   void Start();
   void Stop() { is_stopping_ = true; }
@@ -41,6 +41,7 @@ class Workload {
 
   void Spawn(ClientSlot& client, Task<> task);
   static Task<> RunCounted(ClientSlot& client, Task<> task);
+  Task<Fid> CreateFile(Application& application, size_t append_count);
   Task<> RunWorker(ClientSlot& client);
   Task<> Execute(Application& application, Operation operation);
 

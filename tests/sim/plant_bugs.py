@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""Measures the simulator: plants one bug at a time in a copy of the tree, and runs seeds until one fails."""
+
+import argparse
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+REPOSITORY = Path(__file__).parents[2]
+
+# Name: the file under src/, the text to replace, and its replacement.
+BUGS = {
+    "wal_not_synced": ("raft/wal.cc", "segment.file->WriteAndSync(", "segment.file->Write("),
+    "wal_name_not_synced": ("raft/wal_segments.cc", "if (status.ok()) status = co_await disk.SyncDirectory", "// "),
+    "vote_before_catching_up": ("raft/core.h", "bool is_current_ = false;", "bool is_current_ = true;"),
+    "vote_for_shorter_log": (
+        "raft/election.cc",
+        "return {request.last_term(), request.last_index()};",
+        "return {request.last_term() + 9, request.last_index()};",
+    ),
+    "read_lease_never_ends": ("raft/leader.cc", "&& now < lease_end_;", "&& now < kNoDeadline;"),
+    "chunk_not_synced": ("data/segment_writer.cc", "shared_file_->WriteAndSync(", "shared_file_->Write("),
+    "chunk_checksum_skipped": ("data/chunk_store.cc", "if (!VerifyBlocks(record, first_block, *data))", "if (false)"),
+    "archive_not_synced": ("archive/append_session.cc", "co_await volume->file->Sync()", "Status()"),
+    "restore_checksum_skipped": ("archive/volume_reader.cc", "if (!part.IsLast() ||", "if (true ||"),
+    "attempt_check_skipped": ("meta/hsm/records.cc", "action.attempt() == attempt.attempt()", "true"),
+    "unlink_keeps_action": ("meta/hsm/requests.cc", "actions.EndAll(pb::STALE);", ""),
+    "unlink_keeps_archive_copy": ("meta/hsm/requests.cc", "RetireObject(state, inode);", ""),
+    "write_keeps_archive_attempt": ("meta/hsm/requests.cc", "actions.FailAttempt(pb::BUSY);", ""),
+    "epoch_fence_ignored": (
+        "meta/namespace/commit_write.cc",
+        "< inode.min_write_epoch()",
+        "< inode.min_write_epoch() / 100000",
+    ),
+    "permission_lease_not_revoked": ("meta/state/shard_state.cc", "bits |= pb::LEASE_PERM;", "bits |= 0;"),
+    "layout_lease_not_revoked": ("meta/state/shard_state.cc", "pb::LEASE_LAYOUT | pb::LEASE_ATTR;", "pb::LEASE_ATTR;"),
+    "no_grace_period": ("meta/lease/session_table.h", "return detached_count_ == 0 ||", "return true ||"),
+    "read_not_delayed": (
+        "meta/server/read_service.cc",
+        "co_await PendingChange::WaitUntilVisible(change);",
+        "(void)change;",
+    ),
+    "vote_before_revocation": (
+        "meta/server/transaction_participant.cc",
+        "co_await PendingChange::WaitUntilVisible(applied->change);",
+        "",
+    ),
+    "finish_before_revocation": (
+        "meta/server/transaction_coordinator.cc",
+        "co_await PendingChange::WaitUntilVisible(std::move(change));",
+        "(void)change;",
+    ),
+    "loop_check_skipped": ("meta/server/transaction_coordinator.cc", "if (request.fid() == move.fid())", "if (false)"),
+    "retry_applied_again": ("meta/state/session_store.cc", "reply != session->second.replies.end()", "false"),
+    "overtaken_grant_accepted": ("client/lease_cache.cc", "if (granted_sequence >= highest_sequence_)", "if (true)"),
+    "timeout_reported_as_not_applied": ("cluster/shard_router.cc", "call.may_have_applied = true;", ""),
+}
+
+
+def build_simulator(tree):
+    subprocess.run(["ninja", "--quiet", "-C", tree / "build", "firn_sim"], check=True)
+
+
+def find_failure(tree, bug, seed_count, job_count):
+    """Returns the lowest failing seed with its message, or None."""
+    path, original_text, defective_text = BUGS[bug]
+    source_file = tree / "src" / path
+    source = source_file.read_text()
+    if original_text not in source:
+        sys.exit(f"{bug}: {path} no longer contains {original_text!r}")
+    source_file.write_text(source.replace(original_text, defective_text, 1))
+    try:
+        build_simulator(tree)
+    finally:
+        source_file.write_text(source)
+    command = [tree / "build/bin/firn_sim", f"--count={seed_count}", f"--jobs={job_count}", "--max-failures=1"]
+    output = subprocess.run(command, capture_output=True, text=True).stdout
+    failures = re.findall(r"^seed (\d+) failed: +(.*)", output, re.MULTILINE)
+    return min(((int(seed), message) for seed, message in failures), default=None)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("work_directory", type=Path, help="receives the copy and its build")
+    parser.add_argument("--bug", action="append", choices=BUGS, help="plant only this bug; may be repeated")
+    parser.add_argument("--count", type=int, default=5000, help="seeds to try for each bug")
+    parser.add_argument("--jobs", type=int, default=8, help="seeds to run at a time")
+    arguments = parser.parse_args()
+
+    tree = arguments.work_directory
+    subprocess.run(
+        ["git", "-C", REPOSITORY, "checkout-index", "--all", "--force", f"--prefix={tree.resolve()}/"], check=True
+    )
+    subprocess.run(["cmake", "-G", "Ninja", "-S", tree, "-B", tree / "build"], check=True, stdout=subprocess.PIPE)
+    missed_count = 0
+    for bug in arguments.bug or BUGS:
+        failure = find_failure(tree, bug, arguments.count, arguments.jobs)
+        missed_count += failure is None
+        print(f"{bug}: seed {failure[0]}: {failure[1][:160]}" if failure else f"{bug}: MISSED", flush=True)
+    sys.exit(1 if missed_count else 0)
+
+
+if __name__ == "__main__":
+    main()
