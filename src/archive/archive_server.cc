@@ -119,6 +119,7 @@ class ArchiveServer final : public Service {
         if (GetVerdict(response, index) == pb::VERDICT_GARBAGE) garbage.push_back(cursor);
       }
       if (!garbage.empty()) FIRN_CO_RETURN_IF_ERROR(co_await store_->PurgeObjects(std::move(garbage)));
+      if (page->is_last_page() || request.objects_size() < page->copies_size()) co_return Status();
     }
   }
 

@@ -10,14 +10,6 @@ constexpr Duration kRenewalTimeout = kDriveLeaseDuration / 4;
 constexpr uint64_t kMaxBatchBytes = 2 * kMiB;
 constexpr uint64_t kBatchesPerSecond = 20;
 
-// Enough for a mount, two seeks, and a window of requests that is written and read back. A dead node is noticed
-// sooner, by the renewals.
-Duration GetTransferTimeout(const ClusterConfig& config) {
-  const uint64_t window_bytes = RemoteDrive::kWindowSize * (kMaxChunkSize + kMaxBatchBytes);
-  return 2s + config.archive_mount_latency + 2 * config.archive_full_seek_time +
-         std::chrono::seconds(2 * window_bytes / config.archive_bandwidth);
-}
-
 }  // namespace
 
 Task<Result<std::unique_ptr<RemoteDrive>>> RemoteDrive::Acquire(Network& network, const ClusterConfig& config,
@@ -41,9 +33,9 @@ Task<Result<std::unique_ptr<RemoteDrive>>> RemoteDrive::Acquire(Network& network
 
 RemoteDrive::RemoteDrive(Network& network, const ClusterConfig& config, NodeId node)
     : network_(network),
+      config_(config),
       node_(node),
-      batch_bytes_(std::min(kMaxBatchBytes, config.archive_bandwidth / kBatchesPerSecond + 1)),
-      transfer_timeout_(GetTransferTimeout(config)) {}
+      batch_bytes_(std::min(kMaxBatchBytes, config.archive_bandwidth / kBatchesPerSecond + 1)) {}
 
 RemoteDrive::~RemoteDrive() {
   pb::DriveLeaseRequest request;
@@ -60,6 +52,12 @@ void RemoteDrive::ReportBadCopy(const ObjectId& id) {
 void RemoteDrive::Fail(Status status) {
   if (failure_.ok()) failure_ = std::move(status);
   changed_.NotifyAll();
+}
+
+// Enough for a mount, a full seek, and twice the bytes in flight. A dead node is noticed sooner, by the renewals.
+Duration RemoteDrive::GetTransferTimeout() const {
+  return 2s + config_.archive_mount_latency + config_.archive_full_seek_time +
+         std::chrono::seconds(2 * bytes_in_flight_ / config_.archive_bandwidth);
 }
 
 Task<> RemoteDrive::RenewLease() {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
+
+#include <absl/cleanup/cleanup.h>
 
 #include "archive/archive_client.h"
 #include "archive/archive_methods.h"
@@ -22,18 +25,23 @@ class RemoteDrive {
   ~RemoteDrive();
 
   // Sets the lease in `request` and repeats it while responses are lost or BUSY. Any other error loses the drive.
+  // `byte_count` is the content that the drive transfers for it.
   template <typename Request, typename Response>
-  Task<Result<Response>> Call(Method<Request, Response> method, Request request) {
+  Task<Result<Response>> Call(Method<Request, Response> method, Request request, uint64_t byte_count) {
     request.set_lease(lease_);
-    Duration timeout = method.id == methods::kFlushCopies.id ? kControlTimeout : transfer_timeout_;
+    bytes_in_flight_ += byte_count;
+    const absl::Cleanup subtract = [this, byte_count] { bytes_in_flight_ -= byte_count; };
+    int timeout_factor = 1;
     while (failure_.ok()) {
+      const Duration timeout =
+          timeout_factor * (method.id == methods::kFlushCopies.id ? kControlTimeout : GetTransferTimeout());
       Result<Response> response = co_await CallNode(network_, {node_}, method, request, timeout);
       if (response.ok()) {
         last_contact_ = GetNow();
         co_return response;
       }
       if (response.code() == pb::TIMED_OUT) {
-        timeout *= 2;
+        timeout_factor = std::min(2 * timeout_factor, kMaxTimeoutFactor);
         co_await Sleep(kRetryDelay);
       } else if (response.code() != pb::BUSY) {
         Fail(response.status());
@@ -56,14 +64,17 @@ class RemoteDrive {
  private:
   static constexpr Duration kControlTimeout = 2 * kLongPollDuration;
   static constexpr Duration kRetryDelay = 20ms;
+  static constexpr int kMaxTimeoutFactor = 1024;
 
+  Duration GetTransferTimeout() const;
   Task<> RenewLease();
 
   Network& network_;
+  const ClusterConfig& config_;
   const NodeId node_;
   const uint64_t lease_ = GetRandom();
   const uint64_t batch_bytes_;
-  const Duration transfer_timeout_;
+  uint64_t bytes_in_flight_ = 0;
   TimePoint last_contact_;
   Status failure_;
   Notifier changed_;

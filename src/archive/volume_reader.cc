@@ -88,7 +88,10 @@ class RemoteVolumeReader final : public VolumeReader {
 
   Task<> RequestBatch(Batch& batch, pb::ReadCopiesRequest request) {
     const int range_count = request.ranges_size();
-    Result<pb::ReadCopiesResponse> response = co_await drive_->Call(methods::kReadCopies, std::move(request));
+    uint64_t byte_count = 0;
+    for (const pb::ReadCopiesRequest::Range& range : request.ranges()) byte_count += range.length();
+    Result<pb::ReadCopiesResponse> response =
+        co_await drive_->Call(methods::kReadCopies, std::move(request), byte_count);
     if (!response.ok()) co_return;
     if (response->ranges_size() != range_count) {
       drive_->Fail(Status(pb::IO_ERROR, fmt::format("got {} ranges for {}", response->ranges_size(), range_count)));

@@ -180,6 +180,7 @@ Task<Result<pb::ListCopiesResponse>> VolumeStore::ListCopies(ObjectId after) {
   std::vector<CatalogEntry> copies = catalog_->ListCopies(after, kMaxBatchSize);
   FIRN_CO_RETURN_IF_ERROR(co_await CheckVolumeFiles(copies));
   pb::ListCopiesResponse page;
+  page.set_is_last_page(copies.size() < kMaxBatchSize);
   for (const auto& [id, record] : copies) {
     pb::ListCopiesResponse::Copy& copy = *page.add_copies();
     *copy.mutable_id() = id.ToProto();

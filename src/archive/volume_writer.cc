@@ -49,19 +49,18 @@ class RemoteVolumeWriter final : public VolumeWriter {
  private:
   void SendPieces() {
     request_.set_batch(batch_);
-    request_bytes_ = 0;
     ++request_count_;
-    tasks_.Spawn(RequestAppend(std::exchange(request_, {})));
+    tasks_.Spawn(RequestAppend(std::exchange(request_, {}), std::exchange(request_bytes_, 0)));
   }
 
-  Task<> RequestAppend(pb::AppendCopiesRequest request) {
-    if ((co_await drive_->Call(methods::kAppendCopies, std::move(request))).ok()) EndRequest();
+  Task<> RequestAppend(pb::AppendCopiesRequest request, uint64_t byte_count) {
+    if ((co_await drive_->Call(methods::kAppendCopies, std::move(request), byte_count)).ok()) EndRequest();
   }
 
   Task<> RequestFlush() {
     pb::FlushCopiesRequest request;
     request.set_batch(batch_++);
-    const Result<pb::CopyResults> response = co_await drive_->Call(methods::kFlushCopies, request);
+    const Result<pb::CopyResults> response = co_await drive_->Call(methods::kFlushCopies, request, 0);
     if (!response.ok()) co_return;
     std::map<ObjectId, const pb::CopyResult*> results;
     for (const pb::CopyResult& result : response->results()) results[ObjectId::FromProto(result.id())] = &result;

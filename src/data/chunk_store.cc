@@ -1,6 +1,7 @@
 #include "data/chunk_store.h"
 
 #include <algorithm>
+#include <utility>
 
 #include <spdlog/spdlog.h>
 
@@ -145,7 +146,8 @@ Task<Result<pb::ListStoredChunksResponse>> ChunkStore::List(ChunkId after, size_
   pb::ListStoredChunksResponse page;
   std::map<SegmentId, uint64_t> file_sizes;
   uint64_t verified_bytes = 0;
-  for (const auto& [id, record] : index_->ListChunks(after, limit)) {
+  const std::vector<SegmentEntry> entries = index_->ListChunks(after, limit);
+  for (const auto& [id, record] : entries) {
     if (verified_bytes >= kMaxVerifiedPageBytes) break;
     if (!file_sizes.contains(record.segment())) {
       const Result<uint64_t> size = co_await files_.GetSize(record.segment());
@@ -164,6 +166,7 @@ Task<Result<pb::ListStoredChunksResponse>> ChunkStore::List(ChunkId after, size_
     chunk.set_length(record.length());
     chunk.set_is_bad(status.ok() ? record.is_bad() : MarkBad(id, record.segment(), status));
   }
+  page.set_is_last_page(entries.size() < limit && std::cmp_equal(page.chunks_size(), entries.size()));
   co_return page;
 }
 

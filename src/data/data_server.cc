@@ -117,17 +117,15 @@ class DataServer final : public Service {
       const Result<pb::ListStoredChunksResponse> page =
           co_await store_->List(store_->GetScrubCursor(), kScrubPageSize, /*verify_content=*/true);
       FIRN_CO_RETURN_IF_ERROR(page);
-      if (page->chunks().empty()) break;
       uint64_t cost = 0;
       for (const pb::ListStoredChunksResponse::Chunk& chunk : page->chunks()) {
         scrubbed_bytes_ += chunk.length();
         cost += std::max(chunk.length(), kMinScrubCost);
       }
-      store_->SetScrubCursor(ChunkId::FromProto(page->chunks().rbegin()->id()));
+      store_->SetScrubCursor(page->is_last_page() ? ChunkId{} : ChunkId::FromProto(page->chunks().rbegin()->id()));
       co_await Sleep(Duration(1s) * cost / kScrubBandwidth);
+      if (page->is_last_page()) co_return Status();
     }
-    store_->SetScrubCursor({});
-    co_return Status();
   }
 
   std::unique_ptr<ChunkStore> store_;

@@ -111,8 +111,8 @@ Task<> ShardFollower::FindMissingChunks() {
   while (true) {
     co_await repairer_.WaitForCapacity();
     const pb::ListChunksResponse page = co_await CallUntilAnswered(router_, shard_, methods::kListChunks, request);
-    if (page.chunks().empty()) co_return;
     for (const pb::ChunkId& id : page.chunks()) repairer_.Schedule(ChunkId::FromProto(id), 0s);
+    if (page.is_last_page() || page.chunks().empty()) co_return;
     *request.mutable_after() = *page.chunks().rbegin();
   }
 }
@@ -133,6 +133,7 @@ Task<> ShardFollower::CheckStoredChunks() {
     }
     if (ids.empty()) co_return;
     co_await CheckChunks(ids, /*fence=*/false);
+    if (page->is_last_page() || std::cmp_less(ids.size(), page->chunks_size())) co_return;
     cursor = ids.back();
   }
 }

@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "archive/archive_methods.h"
 #include "unit/archive/archive_cluster.h"
 
 namespace firn {
@@ -110,6 +111,22 @@ TEST_F(DriveTest, SkippedCopyEndsWithCanceled) {
   }
   EXPECT_EQ(codes, (std::vector{pb::CANCELED, pb::OK}));
   EXPECT_LT(GetNodeStatus(kFirstNode).bytes_read(), 25 * kMiB);
+}
+
+TEST(SlowDriveTest, LostResponseIsRequestedAgainWithinSeconds) {
+  ClusterConfig config = ArchiveCluster::MakeConfig();
+  config.archive_bandwidth = 256 * kKiB;
+  ArchiveCluster cluster(config);
+  cluster.Archive({{1, 10 * kKiB}});
+  int response_count = 0;
+  cluster.world.GetFabric().SetFilter([&response_count](const sim::Message& message) {
+    return message.method != methods::kReadCopies.id || message.response_status == nullptr || ++response_count > 1;
+  });
+  const TimePoint start = GetNow();
+  EXPECT_EQ(cluster.Read(ArchiveCluster::kFirstNode, {1}), pb::OK);
+  EXPECT_LT(GetNow() - start, 6s);
+  EXPECT_EQ(response_count, 2);
+  cluster.world.GetFabric().SetFilter(nullptr);
 }
 
 TEST(ScrubbingTest, YieldsItsDriveAtOnce) {

@@ -62,6 +62,43 @@ TEST_F(ChunkStoreTest, SpaceReturnsAfterRemoval) {
   EXPECT_EQ(GetNodeStatus(*nodes[0]).bytes_used(), 0);
 }
 
+TEST_F(ChunkStoreTest, ChunkRemovedDuringItsCompactionStaysRemoved) {
+  WriteCommitted(1, 10, 10 * kKiB);
+  sim::SimDisk& disk = nodes[0]->GetDisk();
+  disk.GetConditions().sync_latency = 1s;
+  for (uint64_t number = 3; number <= 10; ++number) shard.Remove(MakeId(number));
+  ASSERT_TRUE(world.RunUntil([&disk] { return disk.ListAllFiles().size() == 2; }, 10s));
+  shard.Remove(MakeId(2));
+  world.RunFor(10s);
+  EXPECT_EQ(ListIntact(*nodes[0]), MakeNumbers(1, 1));
+}
+
+TEST_F(ChunkStoreTest, IndexNamesNoRemovedFileAfterPowerLoss) {
+  WriteCommitted(1, 1, kMiB);
+  nodes[0]->GetDisk().FindStore("index")->MarkSynced(nodes[0]->GetDisk().FindStore("index")->GetBatchCount());
+  shard.Remove(MakeId(1));
+  ASSERT_TRUE(world.RunUntil([this] { return nodes[0]->GetDisk().ListAllFiles().empty(); }, 10s));
+  world.RunFor(10ms);
+  meta.Pause();
+  nodes[0]->Restart(sim::UnsyncedFate::kDropped);
+  world.RunFor(1s);
+  EXPECT_EQ(GetNodeStatus(*nodes[0]).chunk_count(), 0);
+}
+
+TEST_F(ChunkStoreTest, InventoryMarksItsLastPage) {
+  WriteCommitted(1, 1500, 10);
+  pb::ListStoredChunksRequest request;
+  int chunk_count = 0;
+  for (const bool is_last_page : {false, true}) {
+    const auto page =
+        *world.Run(CallNode(world.GetNetwork(), {nodes[0]->GetNodeId()}, methods::kListStoredChunks, request, 1s));
+    EXPECT_EQ(page.is_last_page(), is_last_page);
+    chunk_count += page.chunks_size();
+    *request.mutable_after() = page.chunks().rbegin()->id();
+  }
+  EXPECT_EQ(chunk_count, 1500);
+}
+
 TEST_F(ChunkStoreTest, FullDiskRefusesWritesUntilChunksAreRemoved) {
   for (sim::Process* node : nodes) node->GetDisk().GetConditions().capacity_bytes = 24 * kMiB;
   uint64_t count = 0;
