@@ -146,14 +146,12 @@ void ReplicaDriver::ApplyCommittedEntries() {
     ApplyNextEntry();
   }
   if (leading_term_ != 0 && !IsLeading()) {
-    spdlog::info("shard {}: stopped leading term {}", options_.group, leading_term_);
     leading_term_ = 0;
     options_.state_machine->StopLeading();
     ScheduleFlush();
   }
   if (leading_term_ == 0 && core_->IsLeader() && applied_index_ >= core_->GetTermStartIndex()) {
     leading_term_ = core_->GetTerm();
-    spdlog::info("shard {}: leading term {} from index {}", options_.group, leading_term_, applied_index_);
     options_.state_machine->StartLeading(leading_term_);
   }
   if (!was_current_ && core_->IsCurrent()) {
