@@ -54,3 +54,7 @@ on a 32-core machine with a load average of 7 from other jobs.
 
 At 256 in flight, 79% of the lanes' CPU time is in RocksDB's write, of which the applied position is one of two keys.
 Writing several entries in one batch would save that key; the state machine would then need to read its own batch.
+
+Six later runs of 4 s, with 8 groups and 64 in flight while other builds and tests shared the machine, gave only 42,000 to
+67,000 commits/s at a p99 of 18 to 33 ms. Over their 1.2 million commits the heap of the three nodes, RocksDB included,
+moved between 74 and 224 MiB without a trend.
