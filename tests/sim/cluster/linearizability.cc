@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "common/checksum.h"
+#include "common/coding.h"
 #include "common/function.h"
 #include "sim/cluster/namespace_model.h"
 #include "sim/cluster/violation.h"
@@ -112,10 +113,11 @@ class Search {
   }
 
   bool MarkVisited(const NamespaceModel& model, const Position& position) {
-    const std::string_view pending(reinterpret_cast<const char*>(position.pending.data()),
-                                   position.pending.size() * sizeof(size_t));
-    return visited_.size() <= kMaxSearchStateCount &&
-           visited_.insert(ComputeHash(pending, model.GetHash() + position.next)).second;
+    std::string state;
+    AppendBigEndian(state, model.GetHash());
+    AppendBigEndian(state, position.next);
+    for (const size_t index : position.pending) AppendBigEndian(state, index);
+    return visited_.size() <= kMaxSearchStateCount && visited_.insert(ComputeHash(state)).second;
   }
 
   bool Extend(const NamespaceModel& model, Position position) {
