@@ -30,17 +30,22 @@ Task<Status> ChunkUploader::RefreshEpoch(Fid fid) {
   co_return (co_await reader_.FetchInode(fid, pb::LEASE_NONE, std::nullopt, kNoDeadline)).status();
 }
 
-bool ChunkUploader::IsNearlyFull() {
+bool ChunkUploader::RecordWrite(uint64_t byte_count) {
   if (GetNow() >= next_check_time_) {
     next_check_time_ = GetNow() + kCapacityCheckInterval;
     tasks_.Spawn(CheckCapacity());
   }
-  return has_little_space_ || has_failed_for_space_;
+  written_total_ += byte_count;
+  return written_total_ > safe_total_ || has_failed_for_space_;
 }
 
 Task<> ChunkUploader::CheckCapacity() {
+  const uint64_t start_total = written_total_;
   const auto capacity = co_await chunks_.GetCapacity(next_check_time_);
-  if (capacity.ok()) has_little_space_ = capacity->available_bytes < std::min(write_buffer_size_, capacity->total_bytes / 8);
+  if (!capacity.ok()) co_return;
+  // For data that was buffered before the check, and for other clients.
+  const uint64_t margin = std::min({write_buffer_size_, capacity->total_bytes / 8, capacity->available_bytes});
+  safe_total_ = start_total + capacity->available_bytes - margin;
 }
 
 }  // namespace firn

@@ -21,8 +21,8 @@ class ChunkUploader {
   // After EPOCH_FENCED: makes later calls of Store use an epoch that is not fenced.
   Task<Status> RefreshEpoch(Fid fid);
 
-  // True if buffered data might not fit. Starts a check of the capacity if the last one is old.
-  bool IsNearlyFull();
+  // Counts a buffered write, and returns true if it might not fit. Starts a check of the capacity if the last is old.
+  bool RecordWrite(uint64_t byte_count);
 
  private:
   static constexpr uint64_t kMaxBytesInFlight = 16 * kMaxChunkSize;
@@ -34,7 +34,8 @@ class ChunkUploader {
   NamespaceReader& reader_;
   const uint64_t write_buffer_size_;
   ByteBudget bytes_in_flight_{kMaxBytesInFlight};
-  bool has_little_space_ = false;
+  uint64_t written_total_ = 0;
+  uint64_t safe_total_ = UINT64_MAX;  // Up to this written_total_, the last check found enough space.
   bool has_failed_for_space_ = false;
   TimePoint next_check_time_;
   TaskScope tasks_;

@@ -44,7 +44,8 @@ Result<std::shared_ptr<OpenFiles::Handle>> OpenFiles::FindHandle(FileHandle hand
 OpenedFile OpenFiles::AddHandle(const Caller& caller, std::shared_ptr<File> file, pb::Attributes attributes,
                                 bool is_writable) {
   file->writer.ApplyUncommittedWrites(attributes);
-  handles_[++last_handle_] = std::make_shared<Handle>(*this, std::move(file), caller.GetLoadedCredentials(), is_writable);
+  handles_[++last_handle_] =
+      std::make_shared<Handle>(*this, std::move(file), caller.GetLoadedCredentials(), is_writable);
   return {last_handle_, std::move(attributes)};
 }
 
@@ -130,9 +131,10 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   FileWriter& writer = state.file->writer;
   FIRN_CO_RETURN_IF_ERROR(writer.GetErrorSince(state.reported_error_count));
   state.has_written = true;
+  const bool may_not_fit = context_.uploader.RecordWrite(data.size());
   FIRN_CO_RETURN_IF_ERROR(co_await writer.Write(state.credentials, offset, data, is_incomplete));
   // Many programs ignore an error from close, so the write that does not fit must be the one that fails.
-  if (context_.uploader.IsNearlyFull() && !is_incomplete) co_return co_await FlushHandle(state, GetNow() + kRequestTimeout);
+  if (may_not_fit && !is_incomplete) co_return co_await FlushHandle(state, GetNow() + kRequestTimeout);
   co_return writer.GetErrorSince(state.reported_error_count);
 }
 

@@ -1,0 +1,176 @@
+#include "data/data_methods.h"
+#include "unit/client/client_fixture.h"
+
+namespace firn {
+namespace {
+
+class FileIoTest : public ClientTest {
+ protected:
+  pb::Layout GetLayout(Fid fid) {
+    pb::GetInodeRequest request;
+    request.set_fid(fid);
+    request.set_layout_offset(0);
+    return world_.Run(router_.Call(GetShard(fid), methods::kGetInode, request, GetNow() + 10s))->layout();
+  }
+};
+
+TEST_F(FileIoTest, RandomWritesReadsAndTruncatesMatchAModel) {
+  const Fid fid = CreateFile(first_, "file");
+  const FileHandle handle = Open(first_, fid);
+  std::string expected;
+  for (int step = 0; step < 400; ++step) {
+    const uint64_t offset = GetRandom() % 100'000;
+    const std::string data = MakeContent(1 + GetRandom() % 5000);
+    const uint64_t choice = GetRandom() % 10;
+    if (choice < 5) {
+      EXPECT_OK(Run(first_, first_->Write(handle, offset, data)));
+      expected.resize(std::max(expected.size(), offset + data.size()));
+      expected.replace(offset, data.size(), data);
+    } else if (choice == 5) {
+      EXPECT_OK(Run(first_, first_->Append(handle, data)));
+      expected += data;
+    } else if (choice == 6) {
+      EXPECT_OK(Truncate(first_, fid, offset));
+      expected.resize(offset);
+    } else {
+      ASSERT_EQ(*Run(first_, first_->Read(handle, offset, data.size())),
+                expected.substr(std::min(offset, expected.size()), data.size()));
+    }
+    ASSERT_EQ(Run(first_, first_->GetAttributes(root_, fid))->attributes.size(), expected.size());
+  }
+  EXPECT_OK(Run(first_, first_->Close(handle)));
+  EXPECT_EQ(ReadFile(second_, fid), expected);
+}
+
+TEST_F(FileIoTest, SequentialReaderPrefetchesAndSeesALaterCommit) {
+  std::string content = MakeContent(9 * kMiB);
+  const Fid fid = CreateFile(first_, "file", content);
+  const FileHandle reader = Open(second_, fid, kReadAccess);
+  constexpr uint64_t kReadSize = 8 * kKiB;
+  for (uint64_t offset = 0; offset < content.size(); offset += kReadSize) {
+    if (offset == 8 * kMiB) {
+      const FileHandle writer = Open(first_, fid);
+      EXPECT_OK(Run(first_, first_->Write(writer, offset, "changed")));
+      EXPECT_OK(Run(first_, first_->Close(writer)));
+      content.replace(offset, 7, "changed");
+    }
+    ASSERT_TRUE(*Run(second_, second_->Read(reader, offset, kReadSize)) == content.substr(offset, kReadSize)) << offset;
+  }
+  EXPECT_LT(second_.request_counts[methods::kReadChunk.id], 40);
+}
+
+TEST_F(FileIoTest, BufferedDataIsCommittedWithoutAFlush) {
+  const Fid fid = CreateFile(first_, "file");
+  EXPECT_OK(Run(first_, first_->Write(Open(first_, fid), 0, "content")));
+  world_.RunFor(3s);
+  EXPECT_EQ(ReadFile(second_, fid), "content");
+}
+
+TEST_F(FileIoTest, IncompleteAppendIsNotSplitByAnotherClient) {
+  const Fid fid = CreateFile(first_, "log");
+  const FileHandle first = Open(first_, fid);
+  const FileHandle second = Open(second_, fid);
+  const std::string part(kMiB, 'a');
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_OK(Run(first_, first_->Append(first, part, /*is_incomplete=*/index < 19)));
+    world_.RunFor(200ms);
+    if (index == 19) break;
+    EXPECT_OK(Run(second_, second_->Append(second, "b")));
+    EXPECT_OK(Run(second_, second_->Flush(second)));
+  }
+  EXPECT_OK(Run(first_, first_->Close(first)));
+  EXPECT_TRUE(ReadFile(second_, fid) == std::string(19, 'b') + std::string(20 * kMiB, 'a'));
+}
+
+TEST_F(FileIoTest, StridedWritesShareChunksAndAreCompacted) {
+  constexpr uint64_t kRecordSize = 400;
+  const std::string content = MakeContent(2000 * kRecordSize);
+  const Fid fid = CreateFile(first_, "file");
+  for (Host* host : {&first_, &second_}) {
+    const FileHandle handle = Open(*host, fid);
+    for (uint64_t offset = host == &first_ ? 0 : kRecordSize; offset < content.size(); offset += 2 * kRecordSize) {
+      EXPECT_OK(Run(*host, (*host)->Write(handle, offset, content.substr(offset, kRecordSize))));
+    }
+    EXPECT_OK(Run(*host, (*host)->Close(handle)));
+    EXPECT_EQ(host->request_counts[methods::kWriteChunks.id], 3);
+  }
+  EXPECT_EQ(GetLayout(fid).extents_size(), 2000);
+  world_.RunFor(5s);
+  EXPECT_EQ(GetLayout(fid).extents_size(), 1);
+  EXPECT_TRUE(ReadFile(first_, fid) == content);
+}
+
+TEST_F(FileIoTest, ReadSpansSeveralLayoutWindows) {
+  const Fid fid = CreateFile(first_, "file");
+  const FileHandle handle = Open(first_, fid);
+  std::string expected;
+  for (int index = 0; index < 2 * kMaxBatchSize + 1; ++index) {
+    EXPECT_OK(Run(first_, first_->Write(handle, 2 * index + 1, "x")));
+    expected.append("\0x", 2);
+  }
+  EXPECT_OK(Run(first_, first_->Close(handle)));
+  EXPECT_TRUE(ReadFile(second_, fid) == expected);
+}
+
+TEST_F(FileIoTest, FencedChunkIsStoredAgain) {
+  const Fid fid = CreateFile(first_, "file");
+  const FileHandle handle = Open(first_, fid);
+  EXPECT_OK(Run(first_, first_->Append(handle, "content")));
+  filter_ = [](const sim::Message& message) { return message.method != methods::kMutate.id; };
+  EXPECT_EQ(Run(first_, first_->Flush(handle)).code(), pb::TIMED_OUT);
+  world_.RunFor(60s);
+  filter_ = nullptr;
+  EXPECT_OK(Run(first_, first_->Close(handle)));
+  EXPECT_EQ(first_.request_counts[methods::kWriteChunks.id], 6);
+  EXPECT_EQ(ReadFile(second_, fid), "content");
+}
+
+TEST_F(FileIoTest, LostChunkIsAnErrorAndNeverZeros) {
+  const Fid fid = CreateFile(first_, "file", "content");
+  for (sim::Process* node : data_nodes_) {
+    node->Crash();
+    node->GetDisk().Wipe();
+  }
+  for (sim::Process* node : data_nodes_) node->Start();
+  EXPECT_EQ(Run(second_, second_->Read(Open(second_, fid), 0, 100)).code(), pb::IO_ERROR);
+}
+
+TEST_F(FileIoTest, FullClusterFailsTheWriteItself) {
+  for (sim::Process* node : data_nodes_) node->GetDisk().GetConditions().capacity_bytes = 64 * kMiB;
+  world_.RunFor(3s);
+  const Fid fid = CreateFile(first_, "file");
+  const FileHandle handle = Open(first_, fid);
+  const std::string block = MakeContent(kMiB);
+  uint64_t size = 0;
+  Status status;
+  while ((status = Run(first_, first_->Write(handle, size, block))).ok() && size < 64 * kMiB) {
+    size += block.size();
+    world_.RunFor(10ms);
+  }
+  EXPECT_EQ(status.code(), pb::NO_SPACE);
+  EXPECT_OK(Run(first_, first_->Close(handle)));
+  EXPECT_EQ(Run(second_, second_->GetAttributes(root_, fid))->attributes.size(), size);
+}
+
+class SmallBufferTest : public FileIoTest {
+  void Configure() override { first_options_.write_buffer_size = 2 * kMiB; }
+};
+
+TEST_F(SmallBufferTest, WriterWaitsForBufferSpace) {
+  const Fid fid = CreateFile(first_, "file");
+  const FileHandle handle = Open(first_, fid);
+  const std::string block = MakeContent(kMiB);
+  for (sim::Process* node : data_nodes_) node->Pause();
+  EXPECT_OK(Run(first_, first_->Append(handle, block)));
+  EXPECT_OK(Run(first_, first_->Append(handle, block)));
+  const auto blocked = world_.Start(*first_.process, first_->Append(handle, block));
+  world_.RunFor(5s);
+  EXPECT_FALSE(blocked->has_value());
+  for (sim::Process* node : data_nodes_) node->Resume();
+  EXPECT_OK(Run(first_, first_->Close(handle)));
+  EXPECT_OK(blocked->value());
+  EXPECT_TRUE(ReadFile(second_, fid) == block + block + block);
+}
+
+}  // namespace
+}  // namespace firn

@@ -1,0 +1,116 @@
+#include "unit/client/client_fixture.h"
+
+namespace firn {
+namespace {
+
+constexpr std::string_view kContent = "archived content";
+
+// A released file that first_ has open, and movers that are paused.
+class RestoreTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    fid_ = CreateFile(second_, "file", kContent);
+    ASSERT_EQ(RunHsm(second_, pb::HSM_ARCHIVE, fid_), pb::OK);
+    ASSERT_EQ(RunHsm(second_, pb::HSM_RELEASE, fid_), pb::OK);
+    for (sim::Process* mover : movers_) mover->Pause();
+    handle_ = Open(first_, fid_);
+  }
+
+  void StartBlockedRead() {
+    read_ = world_.Start(*first_.process, first_->Read(handle_, 0, 100));
+    world_.RunFor(1s);
+    ASSERT_FALSE(read_->has_value());
+  }
+
+  Result<std::string> FinishRead(Duration timeout) {
+    if (!world_.RunUntil([this] { return read_->has_value(); }, timeout)) return Status(pb::BUSY, "still waiting");
+    return **read_;
+  }
+
+  void ResumeMovers() {
+    for (sim::Process* mover : movers_) mover->Resume();
+  }
+
+  Fid fid_ = 0;
+  FileHandle handle_ = 0;
+  std::shared_ptr<std::optional<Result<std::string>>> read_;
+};
+
+TEST_F(RestoreTest, ReadOutlastsAFailoverAnOutageAndItsSession) {
+  StartBlockedRead();
+  GetLeader(kFirstShard).Restart();
+  world_.RunFor(20s);
+  world_.GetFabric().Isolate(*first_.process);
+  world_.RunFor(3min);
+  world_.GetFabric().Heal();
+  ResumeMovers();
+  EXPECT_EQ(*FinishRead(60s), kContent);
+}
+
+TEST_F(RestoreTest, UnlinkEndsTheReadWithStale) {
+  StartBlockedRead();
+  EXPECT_OK(Run(second_, second_->Unlink(root_, kRootFid, "file")));
+  EXPECT_EQ(FinishRead(100ms).code(), pb::STALE);
+}
+
+TEST_F(RestoreTest, CancelEndsTheReadAndALaterReadRestores) {
+  StartBlockedRead();
+  EXPECT_EQ(RunHsm(second_, pb::HSM_CANCEL, fid_), pb::OK);
+  EXPECT_EQ(FinishRead(100ms).code(), pb::CANCELED);
+  ResumeMovers();
+  EXPECT_EQ(*Run(first_, first_->Read(handle_, 0, 100)), kContent);
+}
+
+TEST_F(RestoreTest, TruncateToZeroEndsTheReadAtTheEndOfTheFile) {
+  StartBlockedRead();
+  EXPECT_OK(Truncate(second_, fid_, 0));
+  EXPECT_EQ(*FinishRead(100ms), "");
+}
+
+TEST_F(RestoreTest, WritesDoNotWaitAndSurviveTheRestore) {
+  EXPECT_OK(Truncate(first_, fid_, 9));
+  EXPECT_OK(Run(first_, first_->Append(handle_, "tail")));
+  EXPECT_OK(Run(first_, first_->Write(handle_, 0, "A")));
+  EXPECT_EQ(*Run(first_, first_->Read(handle_, 9, 100)), "tail");
+  ResumeMovers();
+  EXPECT_EQ(ReadFile(second_, fid_), "Archived tail");
+}
+
+TEST_F(RestoreTest, ReadThatMayNotWaitStartsTheRestore) {
+  EXPECT_EQ(Run(first_, first_->Read(handle_, 0, 100, RestoreMode::kFail)).code(), pb::NOT_RESIDENT);
+  ResumeMovers();
+  world_.RunFor(10s);
+  EXPECT_EQ(*Run(first_, first_->Read(handle_, 0, 100, RestoreMode::kFail)), kContent);
+}
+
+TEST_F(RestoreTest, ReleaseIsRefusedWhileOpenAndSucceedsRightAfterClose) {
+  ResumeMovers();
+  EXPECT_OK(Run(first_, first_->WaitUntilResident(handle_)));
+  EXPECT_EQ(RunHsm(second_, pb::HSM_RELEASE, fid_), pb::BUSY);
+  EXPECT_OK(Run(first_, first_->Close(handle_)));
+  EXPECT_EQ(RunHsm(second_, pb::HSM_RELEASE, fid_), pb::OK);
+}
+
+TEST_F(RestoreTest, ManyReadersShareWaitRequests) {
+  for (int index = 0; index < 200; ++index) read_ = world_.Start(*first_.process, first_->Read(handle_, 0, 100));
+  world_.RunFor(10s);
+  EXPECT_LT(first_.request_counts[methods::kWaitActions.id], 50);
+  ResumeMovers();
+  EXPECT_EQ(*FinishRead(60s), kContent);
+}
+
+class RestoreTimeoutTest : public RestoreTest {
+  void Configure() override { config_.restore_timeout = 5s; }
+};
+
+TEST_F(RestoreTimeoutTest, ReadTimesOutAndTheRestoreGoesOn) {
+  StartBlockedRead();
+  EXPECT_EQ(FinishRead(4100ms).code(), pb::TIMED_OUT);
+  ResumeMovers();
+  world_.RunFor(10s);
+  EXPECT_EQ(*Run(first_, first_->Read(handle_, 0, 100, RestoreMode::kFail)), kContent);
+}
+
+}  // namespace
+}  // namespace firn

@@ -1,0 +1,142 @@
+#include "client/lease_cache.h"
+#include "unit/client/client_fixture.h"
+
+namespace firn {
+namespace {
+
+// A cache above the client whose invalidations take `delay`.
+class SlowObserver : public CacheObserver {
+ public:
+  Task<> InvalidateLease(pb::Lease /*lease*/, bool is_own_kernel_call) override {
+    if (!is_own_kernel_call) co_await Sleep(delay);
+  }
+  Task<> InvalidateShard(ShardId /*shard*/) override {
+    ++shard_invalidation_count;
+    co_await Sleep(delay);
+  }
+
+  Duration delay{};
+  int shard_invalidation_count = 0;
+};
+
+class SessionTest : public ClientTest {
+ protected:
+  void Configure() override { first_options_.observer = &observer_; }
+
+  // Caches the file "name" on first_, and returns how long its removal by `host` takes.
+  Duration MeasureUnlink(Host& host, const Caller& caller) {
+    CreateFile(second_, "name");
+    EXPECT_OK(Run(first_, first_->Lookup(root_, kRootFid, "name")));
+    const TimePoint start_time = GetNow();
+    EXPECT_OK(Run(host, host->Unlink(caller, kRootFid, "name")));
+    return GetNow() - start_time;
+  }
+
+  SlowObserver observer_;
+};
+
+TEST_F(SessionTest, AcknowledgementWaitsForTheObserver) {
+  EXPECT_LT(MeasureUnlink(second_, root_), 50ms);
+  observer_.delay = 300ms;
+  EXPECT_GE(MeasureUnlink(second_, root_), 300ms);
+}
+
+TEST_F(SessionTest, OwnChangeWaitsForTheObserverUnlessTheKernelMadeIt) {
+  observer_.delay = 300ms;
+  EXPECT_GE(MeasureUnlink(first_, root_), 300ms);
+  Caller kernel_caller;
+  kernel_caller.is_kernel_call = true;
+  EXPECT_LT(MeasureUnlink(first_, kernel_caller), 50ms);
+}
+
+TEST_F(SessionTest, ClientThatIsCutOffStopsUsingItsCache) {
+  CreateFile(second_, "name");
+  EXPECT_OK(Run(first_, first_->Lookup(root_, kRootFid, "name")));
+  world_.GetFabric().Isolate(*first_.process);
+  EXPECT_OK(Run(second_, second_->Unlink(root_, kRootFid, "name")));
+  EXPECT_EQ(Run(first_, first_->Lookup(root_, kRootFid, "name")).code(), pb::UNAVAILABLE);
+}
+
+TEST_F(SessionTest, GrantThatARevocationOvertookIsIgnored) {
+  LeaseCache cache(10, 3s);
+  pb::Revocation revocation;
+  revocation.set_sequence(5);
+  revocation.mutable_lease()->set_fid(kRootFid);
+  revocation.mutable_lease()->set_bits(pb::LEASE_ATTR);
+  cache.Revoke(revocation);
+  for (const auto& [granted_sequence, expected_count] : {std::pair(5, 2), std::pair(4, 1)}) {
+    pb::LeaseGrant grant;
+    grant.set_revocation_sequence(granted_sequence);
+    *grant.add_leases() = revocation.lease();
+    grant.add_leases()->set_fid(kRootFid + 1);
+    cache.RemoveRevokedLeases(grant);
+    EXPECT_EQ(grant.leases_size(), expected_count);
+  }
+}
+
+TEST_F(SessionTest, FailoverDoesNotSurfaceAndKeepsHandles) {
+  const FileHandle handle = Open(first_, CreateFile(first_, "open", "content"));
+  EXPECT_OK(Run(second_, second_->Unlink(root_, kRootFid, "open")));
+  GetLeader(kFirstShard).Crash();
+  const TimePoint start_time = GetNow();
+  CreateFile(first_, "during");
+  EXPECT_LT(GetNow() - start_time, kRequestTimeout / 2);
+  EXPECT_GE(observer_.shard_invalidation_count, 1);
+  world_.RunFor(60s);
+  EXPECT_EQ(*Run(first_, first_->Read(handle, 0, 100)), "content");
+  EXPECT_OK(Run(first_, first_->Close(handle)));
+  world_.RunFor(3s);
+  EXPECT_EQ(GetShardStatus(kFirstShard).counters().orphans(), 0);
+}
+
+TEST_F(SessionTest, MutationWhoseResponseIsLostIsAppliedOnce) {
+  CreateFile(first_, "source");
+  int dropped_count = 0;
+  filter_ = [&](const sim::Message& message) {
+    const bool is_response = message.method == methods::kMutate.id && message.response_status != nullptr;
+    return !is_response || !message.response_status->ok() || dropped_count++ >= 2;
+  };
+  EXPECT_OK(Run(first_, first_->Rename(root_, kRootFid, "source", kRootFid, "target")));
+  EXPECT_EQ(dropped_count, 3);
+  filter_ = nullptr;
+}
+
+TEST_F(SessionTest, ExpiredSessionIsReopenedWithItsHandles) {
+  const Fid fid = CreateFile(first_, "file", "content");
+  const FileHandle handle = Open(first_, fid);
+  first_.process->Pause();
+  world_.RunFor(40s);
+  EXPECT_EQ(GetShardStatus(kFirstShard).sessions(), 0);
+  first_.process->Resume();
+  CreateFile(first_, "later");
+  world_.RunFor(2s);
+  EXPECT_EQ(GetShardStatus(kFirstShard).open_handles(), 1);
+  EXPECT_EQ(*Run(first_, first_->Read(handle, 0, 100)), "content");
+}
+
+TEST_F(SessionTest, IdleSessionIsClosedAndSendsNothing) {
+  CreateFile(first_, "file");
+  world_.RunFor(first_options_.idle_session_timeout + 5s);
+  EXPECT_EQ(GetShardStatus(kFirstShard).sessions(), 0);
+  first_.request_counts.clear();
+  world_.RunFor(60s);
+  EXPECT_TRUE(first_.request_counts.empty());
+  EXPECT_OK(Run(first_, first_->Lookup(root_, kRootFid, "file")));
+  Run(first_, first_->Shutdown());
+  EXPECT_EQ(GetShardStatus(kFirstShard).sessions(), 0);
+}
+
+TEST_F(SessionTest, CallsBehindOneThatTimedOutFailAtOnce) {
+  CreateFile(first_, "file");
+  meta_nodes_[0]->Crash();
+  meta_nodes_[1]->Crash();
+  world_.RunFor(3s);
+  const TimePoint start_time = GetNow();
+  for (int index = 0; index < 200; ++index) {
+    EXPECT_EQ(Run(first_, first_->Lookup(root_, kRootFid, "file")).code(), pb::UNAVAILABLE);
+  }
+  EXPECT_LT(GetNow() - start_time, kRequestTimeout + 1s);
+}
+
+}  // namespace
+}  // namespace firn

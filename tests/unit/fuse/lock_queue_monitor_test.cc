@@ -1,0 +1,93 @@
+#include "fuse/lock_queue_monitor.h"
+
+#include <array>
+#include <deque>
+
+#include <gtest/gtest.h>
+
+namespace firn {
+namespace {
+
+// Models threads that queue on the kernel's lock of one directory.
+class LockQueueMonitorTest : public testing::Test {
+ protected:
+  struct Waiter {
+    pid_t thread;
+    TimePoint call_time;
+    int remaining_call_count;
+    bool has_stolen = false;
+  };
+
+  // With `may_steal`, a thread that calls again gets the lock once before the first waiter.
+  void RunThreads(int thread_count, int call_count, Duration request_duration, bool may_steal) {
+    std::deque<Waiter> queue;
+    for (int index = 0; index < thread_count; ++index) queue.push_back({++last_thread_, now_, call_count});
+    while (!queue.empty()) {
+      Waiter waiter = queue.front();
+      queue.pop_front();
+      const LockQueueMonitor::Call call{locks_, waiter.thread, true, now_};
+      const bool is_admitted = monitor_.Admit(call);
+      now_ += is_admitted ? request_duration : 200us;
+      monitor_.RecordEnd(call, now_, !is_admitted);
+      ++(is_admitted ? admitted_count_ : rejected_count_);
+      longest_call_ = std::max(longest_call_, now_ - std::exchange(waiter.call_time, now_));
+      if (--waiter.remaining_call_count == 0) continue;
+      waiter.has_stolen = may_steal && !waiter.has_stolen;
+      queue.insert(waiter.has_stolen ? queue.begin() : queue.end(), waiter);
+    }
+  }
+
+  Duration thread_age_ = Duration::max();
+  LockQueueMonitor monitor_{[this](pid_t /*thread*/) { return thread_age_; }};
+  std::array<Fid, 1> locks_ = {kRootFid};
+  TimePoint now_{1h};
+  pid_t last_thread_ = 0;
+  int admitted_count_ = 0;
+  int rejected_count_ = 0;
+  Duration longest_call_{};
+};
+
+TEST_F(LockQueueMonitorTest, LongQueueIsBoundedAndMakesProgress) {
+  for (const Duration request_duration : {Duration(100ms), Duration(500ms), Duration(10s)}) {
+    for (const bool may_steal : {false, true}) {
+      admitted_count_ = 0;
+      RunThreads(200, 50, request_duration, may_steal);
+      EXPECT_GT(admitted_count_, 1);
+      now_ += 2s;
+    }
+  }
+  EXPECT_LE(longest_call_, 21s);
+}
+
+TEST_F(LockQueueMonitorTest, ShortQueueIsNeverRejectedHoweverLongItLasts) {
+  for (const int thread_count : {1, 2, 6}) {
+    for (const bool may_steal : {false, true}) {
+      RunThreads(thread_count, 200, 500ms, may_steal);
+      now_ += 2s;
+    }
+  }
+  EXPECT_EQ(rejected_count_, 0);
+}
+
+TEST_F(LockQueueMonitorTest, SeriesOfNewProcessesIsNotAQueue) {
+  thread_age_ = 20ms;
+  for (int index = 0; index < 100; ++index) RunThreads(1, 1, 1s, false);
+  EXPECT_EQ(rejected_count_, 0);
+}
+
+TEST_F(LockQueueMonitorTest, FailoverBeforeFastRequestsRejectsNothing) {
+  RunThreads(1, 1, 6s, false);
+  RunThreads(3000, 10, 1ms, true);
+  EXPECT_EQ(rejected_count_, 0);
+}
+
+TEST_F(LockQueueMonitorTest, DrainedQueueAdmitsAgain) {
+  RunThreads(200, 1, 500ms, false);
+  EXPECT_EQ(admitted_count_, 18);
+  now_ += 1500ms;
+  RunThreads(1, 1, 500ms, false);
+  EXPECT_EQ(admitted_count_, 19);
+}
+
+}  // namespace
+}  // namespace firn
