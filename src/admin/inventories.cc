@@ -13,9 +13,8 @@ ItemId ToItemId(const pb::ObjectId& id) { return {id.fid(), id.action_id(), id.a
 pb::ChunkId ToChunkId(const ItemId& id) { return std::make_from_tuple<ChunkId>(id).ToProto(); }
 pb::ObjectId ToObjectId(const ItemId& id) { return std::make_from_tuple<ObjectId>(id).ToProto(); }
 
-// For the listings that end with an empty page.
-ItemPage MakePage(std::vector<StorageItem> items) {
-  if (items.empty()) return {};
+ItemPage MakePage(std::vector<StorageItem> items, bool is_last_page) {
+  if (is_last_page || items.empty()) return {std::move(items)};
   const ItemId last_id = items.back().id;
   return {std::move(items), last_id};
 }
@@ -49,7 +48,7 @@ class ChunkInventory : public Inventory {
       items.push_back(
           {.id = ToItemId(chunk), .nodes = GetChunkReplicas(context_.GetConfig(), ChunkId::FromProto(chunk))});
     }
-    co_return MakePage(std::move(items));
+    co_return MakePage(std::move(items), response->is_last_page());
   }
 
   Task<Result<ItemPage>> ListStored(NodeId node, ItemId after) override {
@@ -61,7 +60,7 @@ class ChunkInventory : public Inventory {
     std::vector<StorageItem> items;
     for (const auto& chunk : response->chunks())
       items.push_back({.id = ToItemId(chunk.id()), .is_bad = chunk.is_bad()});
-    co_return MakePage(std::move(items));
+    co_return MakePage(std::move(items), response->is_last_page());
   }
 
   Task<Result<std::vector<pb::Verdict>>> GetVerdicts(ShardId shard, std::vector<ItemId> ids) override {
@@ -110,7 +109,7 @@ class ObjectInventory : public Inventory {
       items.push_back(
           {.id = ToItemId(copy.id()), .size_and_checksum = {copy.size(), copy.checksum()}, .is_bad = copy.is_bad()});
     }
-    co_return MakePage(std::move(items));
+    co_return MakePage(std::move(items), response->is_last_page());
   }
 
   Task<Result<std::vector<pb::Verdict>>> GetVerdicts(ShardId shard, std::vector<ItemId> ids) override {

@@ -224,12 +224,17 @@ def test_wait_ignores_a_deleted_file_and_names_a_cancelled_one(cluster):
     assert not cluster.get_state(restored)["released"]
 
 
+def restore_default_interrupt():
+    """A shell's background job, and so each of its descendants, ignores SIGINT."""
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+
+
 def test_wait_shows_progress_on_a_terminal_and_can_be_interrupted(cluster):
     paths = create_files(cluster.mounts[0], "a", "b")
     cluster.archive_and_release(*paths)
     terminal, child_terminal = pty.openpty()
     with cluster.pause_archive():
-        command = start_waiting_restore(cluster, paths, stderr=child_terminal)
+        command = start_waiting_restore(cluster, paths, stderr=child_terminal, preexec_fn=restore_default_interrupt)
         assert b"0/2" in call_within(10, os.read, terminal, 1024)
         command.send_signal(signal.SIGINT)
         assert command.wait(2) == -signal.SIGINT

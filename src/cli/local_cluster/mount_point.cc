@@ -16,6 +16,8 @@
 namespace firn {
 namespace {
 
+constexpr Duration kProbeRetryDelay = 20ms;
+
 // Reads the mount table, because any access to a mount whose daemon is paused would block.
 bool IsMounted(const std::filesystem::path& path) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"), endmntent);
@@ -60,7 +62,12 @@ Status ProbeMount(const std::filesystem::path& path, Duration timeout) {
   if (!IsMounted(path)) return {pb::IO_ERROR, fmt::format("nothing is mounted at {}", path.string())};
   std::packaged_task<Status()> probe([path] {
     struct stat attributes{};
-    return stat(path.c_str(), &attributes) == 0 ? Status() : MakeErrnoStatus(errno, path.string());
+    while (stat(path.c_str(), &attributes) != 0) {
+      // After an outage the mount fails calls at once until it has reconnected.
+      if (errno != EAGAIN && errno != ETIMEDOUT) return MakeErrnoStatus(errno, path.string());
+      std::this_thread::sleep_for(kProbeRetryDelay);
+    }
+    return Status();
   });
   std::future<Status> result = probe.get_future();
   std::thread(std::move(probe)).detach();
