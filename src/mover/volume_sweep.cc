@@ -58,7 +58,8 @@ void VolumeSweep::StartCalls() {
   request.set_end_offset(request.begin_offset() + window_size_);
   const TimePoint now = GetNow();
   for (auto& [shard, cursor] : cursors_) {
-    const bool has_room = cursor.buffered_count < kMaxClaimsPerEntry;
+    // New requests can put a shard's next offset below its buffered claims. They leave only when the frontier moves.
+    const bool has_room = cursor.buffered_count < kMaxClaimsPerEntry || cursor.next_offset == request.begin_offset();
     const bool has_work = has_room && cursor.next_offset < request.end_offset();
     if (cursor.pending_call || (!has_work && now - cursor.request_time < kIdleShardInterval)) continue;
     request.set_max_count(has_room ? kMaxClaimsPerEntry : 0);

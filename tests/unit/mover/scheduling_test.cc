@@ -1,4 +1,7 @@
 // Bounds on mounts and waiting, in virtual time.
+#include <algorithm>
+#include <random>
+
 #include "unit/mover/hsm_cluster.h"
 
 namespace firn::mover {
@@ -33,6 +36,20 @@ TEST_F(SchedulingTest, BulkRestoreMountsEachVolumeAboutOnceAndKeepsTheDrivesBusy
   EXPECT_EQ(SumArchiveStatistic(&pb::ArchiveNodeStatus::bytes_read), kFileCount * kFileSize);
   EXPECT_GE(static_cast<double>(limit.count()) / static_cast<double>(duration.count()), 0.9);
   ExpectOriginalContent(files, kFileSize);
+}
+
+TEST_F(HsmClusterTest, SweepSurvivesRequestsThatArriveBelowItsBufferedClaims) {
+  config.archive_drive_count = 2;
+  config.archive_mount_latency = 0s;
+  config.archive_full_seek_time = 0s;
+  StartCluster();
+  Files files = CreateReleasedFiles(3000, 1);
+  std::ranges::shuffle(files, std::minstd_rand(1));
+  std::vector<Outcome> outcomes;
+  for (auto begin = files.begin(); begin != files.end(); begin += 300) {
+    outcomes.push_back(StartRequest(pb::HSM_RESTORE, Files(begin, begin + 300)));
+  }
+  for (const Outcome& outcome : outcomes) EXPECT_EQ(WaitForOutcome(outcome, 1s), pb::OK);
 }
 
 TEST_F(SchedulingTest, BlockedReaderWaitsForOneVolumeChange) {
