@@ -31,6 +31,12 @@ ClientOptions MakeClientOptions(const Scenario& scenario, const Process& process
 
 }  // namespace
 
+Task<> RunBriefly(Task<> task) {
+  TaskScope scope;
+  scope.Spawn(std::move(task));
+  co_await Sleep(GetRandomDuration(0ns, GetRandom() % 2 == 0 ? 1ms : 20ms));
+}
+
 Application::Application(RunContext& context, Process& process)
     : context_(context),
       process_(process),
@@ -47,13 +53,14 @@ Task<const Operation*> Application::Execute(Operation request) {
   Operation& operation = context_.history.emplace_back(std::move(request));
   operation.id = context_.history.size();
   operation.client = id_;
-  operation.start = context_.world.GetNow();
+  operation.start = operation.call_start = context_.world.GetNow();
   spdlog::info("call {}", operation.ToString());
 
   const Status status =
       co_await Call(Caller(operation.is_unprivileged ? kUnprivilegedUid : 0, operation.id), operation);
   operation.code = status.code();
   operation.end = context_.world.GetNow();
+  operation.EndCall(operation.end);
   operation.was_client_faulty = operation.start < faulty_until_;
   spdlog::info("return {} {}", operation.ToString(), status.message());
   co_return &operation;
@@ -178,17 +185,32 @@ Task<Status> Application::TransferData(FileHandle handle, Operation& operation) 
   if (operation.kind == OperationKind::kWrite)
     co_return co_await client_.Write(handle, operation.offset, operation.data);
   if (operation.kind == OperationKind::kAppend) co_return co_await client_.Append(handle, operation.data);
-  Result<std::string> data = co_await client_.Read(handle, operation.offset, operation.limit);
-  if (data.ok()) operation.data = std::move(*data);
-  co_return data.status();
+  if (context_.world.GetRandom().Draw(context_.scenario.cancellation_probability)) {
+    co_await RunBriefly(ReadAndDiscard(handle, operation));
+  }
+  while (operation.data.size() < operation.limit) {
+    const uint64_t remaining_length = operation.limit - operation.data.size();
+    const uint64_t length =
+        operation.read_size == 0 ? remaining_length : std::min(remaining_length, operation.read_size);
+    const Result<std::string> data = co_await client_.Read(handle, operation.offset + operation.data.size(), length);
+    FIRN_CO_RETURN_IF_ERROR(data);
+    operation.EndCall(context_.world.GetNow());
+    operation.data += *data;
+    if (data->size() < length) break;
+  }
+  co_return Status();
+}
+
+Task<> Application::ReadAndDiscard(FileHandle handle, const Operation& operation) {
+  std::ignore = co_await client_.Read(handle, operation.offset, operation.limit);
 }
 
 Task<> Application::KeepFileOpen(Operation& operation) {
   Random& random = context_.world.GetRandom();
+  operation.EndCall(context_.world.GetNow());
   if (!random.Draw(0.15)) co_return;
-  const TimePoint start = context_.world.GetNow();
   co_await Sleep(random.GetDuration(0ns, random.ChooseOneOf<Duration>({5ms, 500ms, 5s})));
-  operation.idle_duration += context_.world.GetNow() - start;
+  operation.call_start = context_.world.GetNow();
 }
 
 // With `limit` set, the call also waits for the action, as `firn hsm --wait` does.

@@ -19,6 +19,9 @@ struct RunContext {
   bool has_future_timestamps = false;
 };
 
+// Runs `task` for a random short time, and cancels it if it has not finished by then.
+Task<> RunBriefly(Task<> task);
+
 // One start of a client process. It makes calls through a production Client and records them in the history.
 class Application {
  public:
@@ -42,6 +45,7 @@ class Application {
   Task<Status> Unlink(const Caller& caller, Operation& operation);
   Task<Status> AccessContent(const Caller& caller, Operation& operation);
   Task<Status> TransferData(FileHandle handle, Operation& operation);
+  Task<> ReadAndDiscard(FileHandle handle, const Operation& operation);
   Task<Status> RequestHsm(const Caller& caller, Operation& operation);
   Task<> KeepFileOpen(Operation& operation);
 

@@ -20,7 +20,12 @@ void CheckRead(const Operation& read, const std::vector<std::string>& candidates
   const auto get_range = [&read](std::string_view content) {
     return content.substr(std::min(read.offset, content.size()), read.limit);
   };
-  const auto has_length = [&](std::string_view content) { return get_range(content).size() == read.data.size(); };
+  // A truncation between two calls can end the read at any multiple of read_size.
+  const bool ends_between_calls = read.read_size != 0 && read.data.size() % read.read_size == 0;
+  const auto has_length = [&](std::string_view content) {
+    const size_t length = get_range(content).size();
+    return length == read.data.size() || (ends_between_calls && length < read.data.size());
+  };
   if (std::ranges::count(candidates, read.data, get_range) > 0) return;
   if (std::ranges::none_of(candidates, has_length)) {
     ReportViolation("wrong length, expected {}: {}", get_range(candidates.front()).size(), read.ToString());

@@ -32,6 +32,7 @@ void FaultInjector::Start() {
   const FaultProfile profile = context_.scenario.fault_profile;
   if (profile == FaultProfile::kNone) return;
   if (profile == FaultProfile::kFrozenArchive) return faults_.Spawn(FreezeArchive());
+  world_.GetFabric().GetConditions() = context_.scenario.network;
   using Self = FaultInjector;
   std::vector<Fault> faults = {&Self::CrashServer, &Self::PauseServer, &Self::IsolateServer,
                                &Self::ReplaceDisk, &Self::FailClient,  &Self::JumpWallClock};
@@ -48,6 +49,7 @@ void FaultInjector::Start() {
 void FaultInjector::Stop() {
   spdlog::warn("all faults end");
   faults_.CancelAll();
+  world_.GetFabric().GetConditions() = {.max_latency = context_.scenario.network.max_latency};
 }
 
 void FaultInjector::RestartAllServers() {
@@ -322,9 +324,8 @@ Process* FaultInjector::ChooseServerToDamage() {
   return &server;
 }
 
-// Up to less than a heartbeat, an election timeout, a lease, a claim, a request's deadline or a session.
 Duration FaultInjector::DrawDuration() {
-  return random_.GetDuration(1ms, random_.ChooseOneOf<Duration>({50ms, 700ms, 700ms, 4s, 4s, 8s, 15s, 45s}));
+  return random_.GetDuration(1ms, context_.scenario.max_fault_duration / random_.ChooseOneOf({1, 1, 4, 50}));
 }
 
 Task<> FaultInjector::KeepDown(Process& server) {

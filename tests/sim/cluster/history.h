@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "client/types.h"
@@ -22,7 +24,7 @@ enum class OperationKind {
   kLookup,
   kStat,
   kList,
-  kWrite,  // This and the next two open the file, make one call and close it.
+  kWrite,  // This and the next two open the file, transfer the data and close it.
   kAppend,
   kRead,
   kTruncate,
@@ -55,24 +57,27 @@ struct Operation {
   Fid fid = 0;  // For kUnlink, the FID that the name must have, or 0. Also the result of a creation or a lookup.
   uint32_t mode = 0;
   ShardId shard = 0;
-  uint64_t offset = 0;  // For kTruncate, the size.
-  uint64_t limit = 0;   // Of bytes or entries.
-  std::string data;     // Written or read.
+  uint64_t offset = 0;     // For kTruncate, the size.
+  uint64_t limit = 0;      // Of bytes or entries.
+  uint64_t read_size = 0;  // If nonzero, a read makes consecutive calls of this size.
+  std::string data;        // Written or read.
 
   uint32_t id = 0;  // Sent as the caller's gid, which links a request on the network to its operation.
   int client = 0;   // Changes when a client process restarts.
   TimePoint start;
   TimePoint end = kNoDeadline;
-  ErrorCode code = pb::TIMED_OUT;  // Stays so if the client dies.
+  ErrorCode code = pb::TIMED_OUT;  // Stays so if the client dies or the call is cancelled.
   std::optional<pb::Attributes> attributes;
   DirectoryPage page;
   bool was_opened = false;
-  Duration idle_duration{};  // The time that the application itself spent with the file open.
+  TimePoint call_start;  // Of the latest open, transfer or close.
+  Duration longest_call{};
   bool was_client_faulty = false;
 
   // When a shard applied the change. It is known even if no answer arrives.
   std::optional<TimePoint> applied_at;
 
+  void EndCall(TimePoint now) { longest_call = std::max(longest_call, now - std::exchange(call_start, now)); }
   bool HasEnded() const { return end != kNoDeadline; }
   // The time from which every call must see the change that was applied at `apply_time`.
   TimePoint GetVisibleTime(TimePoint apply_time, Duration lease_duration) const;

@@ -1,6 +1,7 @@
 #include "sim/cluster/monitor.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "archive/archive_methods.h"
 #include "cluster/hsm_methods.h"
@@ -28,7 +29,8 @@ std::optional<ObjectId> GetNamedObject(const std::optional<pb::Inode>& inode) {
 bool HasDurableBytes(SimDisk& disk, const std::string& bytes) {
   return std::ranges::any_of(disk.TakeImage().files, [&bytes](const auto& file) {
     const PagedBytes& durable = file.second.GetDurable();
-    return durable.Read(0, durable.GetSize()).find(bytes) != std::string::npos;
+    const std::string content = durable.Read(0, durable.GetSize());
+    return memmem(content.data(), content.size(), bytes.data(), bytes.size()) != nullptr;
   });
 }
 

@@ -28,9 +28,8 @@ FaultProfile GetEffectiveProfile(const Operation& operation, FaultProfile profil
 void CheckDuration(const Operation& operation, FaultProfile profile, const Monitor& monitor) {
   if (operation.was_client_faulty || MayWaitForArchive(operation, monitor)) return;
   Duration bound = profile == FaultProfile::kSingle ? kSingleFaultBound : kSystemCallBound;
-  if (operation.was_opened) bound *= 3;  // open, the transfer, and close.
   if (profile == FaultProfile::kNone) bound = kHealthyBound;
-  if (operation.end - operation.start - operation.idle_duration > bound) {
+  if (operation.longest_call > bound) {
     ReportViolation("took over {} ms: {}", ToMilliseconds(bound), operation.ToString());
   }
 }

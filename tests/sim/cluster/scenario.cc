@@ -1,6 +1,7 @@
 #include "sim/cluster/scenario.h"
 
 #include <array>
+#include <tuple>
 
 namespace firn::sim {
 namespace {
@@ -28,6 +29,13 @@ ClusterConfig DrawConfig(Random& random) {
   return config;
 }
 
+// Overlapping long faults only keep the cluster down, so frequent faults are short and long ones are rare.
+void DrawFaultTiming(Random& random, Scenario& scenario) {
+  using Timing = std::tuple<Duration, Duration, Duration>;
+  std::tie(scenario.duration, scenario.mean_fault_interval, scenario.max_fault_duration) = random.ChooseOneOf<Timing>(
+      {{8s, 100ms, 300ms}, {12s, 300ms, 1s}, {20s, 500ms, 4s}, {20s, 1s, 8s}, {45s, 2s, 15s}, {100s, 6s, 60s}});
+}
+
 std::vector<OperationKind> DrawOperationMix(Random& random) {
   std::vector<OperationKind> mix = {OperationKind::kCreate, OperationKind::kLookup, OperationKind::kList};
   for (size_t kind = 0; kind < kOperationKindCount; ++kind) {
@@ -47,20 +55,28 @@ Scenario DrawScenario(Random& random) {
   scenario.has_kernel_cache = random.Draw(0.5);
   scenario.has_clock_skew = random.Draw(0.7);
   scenario.preemption_probability = random.ChooseOneOf({0.0, 0.05, 0.3});
+  scenario.client_options.read_ahead_size = random.ChooseOneOf({64 * kKiB, 256 * kMiB});
   scenario.network.max_latency = random.ChooseOneOf<Duration>({200us, 1ms, 5ms});
   scenario.disk.sync_latency = random.ChooseOneOf<Duration>({200us, 2ms, 10ms});
 
   using enum FaultProfile;
   scenario.fault_profile =
       random.ChooseOneOf({kNone, kFrozenArchive, kSingle, kSingle, kUnlimited, kUnlimited, kUnlimited, kUnlimited});
-  scenario.duration = random.ChooseOneOf<Duration>({10s, 20s, 45s});
-  scenario.mean_fault_interval = random.ChooseOneOf<Duration>({500ms, 2s, 4s});
+  DrawFaultTiming(random, scenario);
+  if (scenario.fault_profile == kUnlimited && random.Draw(0.3)) {
+    scenario.network.loss_probability = random.ChooseOneOf({0.0, 0.002, 0.02});
+    scenario.network.duplication_probability = random.ChooseOneOf({0.0, 0.02});
+    scenario.network.delay_probability = random.ChooseOneOf({0.02, 0.3});
+    scenario.network.max_delay = random.ChooseOneOf<Duration>({5ms, 50ms, 1500ms});
+  }
+  scenario.cancellation_probability = random.ChooseOneOf({0.0, 0.0, 0.1});
 
   scenario.client_count = random.GetBetween(2, 4);
   scenario.workers_per_client = random.GetBetween(1, 3);
   scenario.name_count = random.GetBetween(2, 6);
   scenario.released_file_count = random.GetBetween(0, 8);
   scenario.max_write_length = random.ChooseOneOf({100, 100, 5000, 5000, 5000, 70000});
+  scenario.max_offset = random.Draw(0.003) ? 2 * kMaxChunkSize + kMiB : scenario.max_write_length;
   scenario.has_fragmented_file = scenario.max_write_length < 10000 && random.Draw(0.2);
   scenario.burst_interval = scenario.duration / random.GetBetween(15, 50);
   scenario.operation_mix = DrawOperationMix(random);

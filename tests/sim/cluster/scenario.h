@@ -32,6 +32,8 @@ struct Scenario {
   FaultProfile fault_profile = FaultProfile::kNone;
   Duration duration{};
   Duration mean_fault_interval{};
+  Duration max_fault_duration{};
+  double cancellation_probability = 0;  // Of a call, as when a signal interrupts it.
 
   size_t client_count = 0;
   size_t workers_per_client = 0;
@@ -39,6 +41,7 @@ struct Scenario {
   size_t released_file_count = 0;  // Before the workers start.
   bool has_fragmented_file = false;
   uint64_t max_write_length = 0;
+  uint64_t max_offset = 0;
   Duration burst_interval{};                 // Workers start their calls together, so that the calls race.
   std::vector<OperationKind> operation_mix;  // Each kind as often as its weight.
 

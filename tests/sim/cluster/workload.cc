@@ -86,12 +86,21 @@ Task<> Workload::RunWorker(ClientSlot& client) {
       Operation operation = DrawOperation(random_.Choose(scenario.operation_mix));
       const bool may_wait = operation.kind == kRead || operation.kind == kArchive || operation.kind == kRestore;
       if (!may_wait) {
-        co_await Execute(*client.application, std::move(operation));
+        co_await ExecuteCancellable(*client.application, std::move(operation));
       } else if (client.task_count < scenario.workers_per_client + kMaxBackgroundCallCount) {
-        Spawn(client, Execute(*client.application, std::move(operation)));
+        Spawn(client, ExecuteCancellable(*client.application, std::move(operation)));
       }
     }
   }
+}
+
+// A cancelled call stays in the history without an answer. The application itself cancels within an open file.
+Task<> Workload::ExecuteCancellable(Application& application, Operation operation) {
+  const bool is_cancellable = IsNamespaceCall(operation.kind) || IsHsmRequest(operation.kind);
+  if (!is_cancellable || !random_.Draw(context_.scenario.cancellation_probability)) {
+    co_return co_await Execute(application, std::move(operation));
+  }
+  co_await RunBriefly(Execute(application, std::move(operation)));
 }
 
 Task<> Workload::Execute(Application& application, Operation operation) {
@@ -146,9 +155,11 @@ void Workload::DrawContentArguments(Operation& operation) {
   const uint64_t max_length = context_.scenario.max_write_length;
   const OperationKind kind = operation.kind;
   if (kind == kArchive || kind == kRestore) operation.limit = random_.GetBelow(2);
-  if (kind == kRead) operation.limit = random_.Draw(0.7) ? 64 * max_length : random_.GetBetween(1, max_length);
+  if (kind == kRead) operation.limit = random_.Draw(0.7) ? 64 * kMiB : random_.GetBetween(1, max_length);
+  if (kind == kRead && random_.Draw(0.3))
+    operation.read_size = random_.GetBetween(1, 3) * context_.scenario.max_offset / 8;
   if ((kind == kWrite || kind == kTruncate || kind == kRead) && random_.Draw(0.6)) {
-    operation.offset = random_.GetBelow(max_length);
+    operation.offset = random_.GetBelow(context_.scenario.max_offset);
   }
   if (kind != kWrite && kind != kAppend) return;
   const uint64_t length = random_.GetBetween(1, max_length);

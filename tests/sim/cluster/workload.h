@@ -43,6 +43,7 @@ class Workload {
   static Task<> RunCounted(ClientSlot& client, Task<> task);
   Task<Fid> CreateFile(Application& application, size_t append_count);
   Task<> RunWorker(ClientSlot& client);
+  Task<> ExecuteCancellable(Application& application, Operation operation);
   Task<> Execute(Application& application, Operation operation);
 
   Operation DrawOperation(OperationKind kind);
