@@ -15,9 +15,21 @@ constexpr int kMaxOutstandingPolls = 8;
 // client waits for it, the shard delivers it again at once.
 constexpr Duration kOwnAcknowledgementDelay = 200ms;
 
-constexpr Duration kFailFastDuration = 2s;
+constexpr Duration kMaxFailFastGap = 100ms;
+constexpr Duration kMaxFailFastDuration = 2s;
 
 }  // namespace
+
+void FailFastWindow::Open() {
+  end_ = GetNow() + kMaxFailFastGap;
+  latest_end_ = GetNow() + kMaxFailFastDuration;
+}
+
+bool FailFastWindow::Extend() {
+  if (GetNow() >= end_) return false;
+  end_ = std::min(latest_end_, GetNow() + kMaxFailFastGap);
+  return true;
+}
 
 Session::Session(SessionContext& context, ShardId shard)
     : context_(context), shard_(shard), cache_(context.options.cache_capacity, context.config.lease_duration) {}
@@ -51,20 +63,15 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, boo
   co_return response;
 }
 
-// Calls that queue on a kernel lock reach the client one at a time. After one has used up its timeout, the others fail
-// at once for a short time if their shard is out of reach, instead of each waiting in turn.
 Task<Status> Session::BeginAttempt(pb::SessionHeader& header, TimePoint deadline) {
   if (!context_.router.HasShard(shard_)) co_return Status(pb::STALE, fmt::format("shard {} does not exist", shard_));
   last_use_time_ = GetNow();
   if (!std::exchange(is_running_, true)) tasks_.Spawn(Run());
-  const bool must_fail_fast =
-      failed_poll_count_ > 0 && last_use_time_ < context_.fail_fast_end && deadline != kNoDeadline;
-  while (id_ == 0 && !must_fail_fast && co_await opened_.Wait(deadline)) {
+  if (!is_reachable_ && deadline != kNoDeadline && context_.fail_fast_window.Extend()) {
+    co_return Status(pb::UNAVAILABLE, fmt::format("shard {} is out of reach", shard_));
   }
-  if (id_ == 0 || must_fail_fast || GetNow() >= deadline) {
-    if (!must_fail_fast && id_ == 0) context_.fail_fast_end = GetNow() + kFailFastDuration;
-    co_return Status(pb::UNAVAILABLE, fmt::format("the request was not sent to shard {} in time", shard_));
-  }
+  while (id_ == 0 && GetNow() < deadline) co_await opened_.Wait(deadline);
+  if (GetNow() >= deadline) co_return Status(pb::UNAVAILABLE, fmt::format("no time left to call shard {}", shard_));
   FillHeader(header);
   co_return Status();
 }
@@ -75,7 +82,7 @@ bool Session::HandleFailure(uint64_t session_id, Status& error, bool is_mutation
     if (!is_mutation || error.detail() == 0) return true;
     error = Status(pb::TIMED_OUT, fmt::format("the session with shard {} expired during a request", shard_));
   } else if (error.code() == pb::TIMED_OUT || error.code() == pb::UNAVAILABLE) {
-    if (GetNow() - start_time >= kFailFastDuration) context_.fail_fast_end = GetNow() + kFailFastDuration;
+    if (GetNow() - start_time >= kMaxFailFastDuration) context_.fail_fast_window.Open();
     if (!is_mutation) error = Status(pb::UNAVAILABLE, error.message());
   }
   return false;
@@ -150,11 +157,11 @@ Task<> Session::Open() {
   const auto response = co_await context_.router.Call(shard_, methods::kOpenSession, request, GetNow() + kPollTimeout,
                                                       kPollAttemptTimeout);
   if (!response.ok()) {
-    ++failed_poll_count_;
+    is_reachable_ = false;
     co_await Sleep(kErrorBackoff);
     co_return;
   }
-  failed_poll_count_ = 0;
+  is_reachable_ = true;
   id_ = response->session_id();
   announced_term_ = std::max(announced_term_, response->term());
   acknowledged_sequences_.clear();
@@ -211,10 +218,10 @@ Task<> Session::Poll(pb::PollRequest request) {
     if (response.code() == pb::SESSION_EXPIRED) {
       MarkExpired(request.session().session_id());
     } else if (!response.ok() || response->term() < term_) {  // A deposed leader may still answer.
-      ++failed_poll_count_;
+      is_reachable_ = false;
       co_await Sleep(kErrorBackoff);
     } else {
-      failed_poll_count_ = 0;
+      is_reachable_ = true;
       ObserveTerm(response->term());
       if (!is_current()) break;
       for (const pb::Revocation& revocation : response->revocations()) revocations_.Spawn(Revoke(revocation, 0s));

@@ -15,6 +15,19 @@
 
 namespace firn {
 
+// Calls that queue on a kernel lock reach the client one at a time. After one has used up its timeout, those that
+// follow back to back fail at once if their shard is out of reach, instead of each waiting in turn.
+class FailFastWindow {
+ public:
+  void Open();
+  // Returns false if the window has closed.
+  bool Extend();
+
+ private:
+  TimePoint end_;
+  TimePoint latest_end_;
+};
+
 // What the sessions of one client share.
 struct SessionContext {
   ShardRouter& router;
@@ -23,7 +36,7 @@ struct SessionContext {
   uint64_t client_id = GetRandom();
   uint64_t last_request_id = 0;
   absl::flat_hash_set<uint64_t> kernel_request_ids;  // Of the running mutations with Caller::is_kernel_call.
-  TimePoint fail_fast_end;                           // See Session::BeginAttempt.
+  FailFastWindow fail_fast_window;
 };
 
 // The client's session with one shard: its long poll, leases, handles and request ids. It is opened on first use,
@@ -101,7 +114,7 @@ class Session {
 
   bool is_running_ = false;
   bool has_expired_ = false;
-  int failed_poll_count_ = 0;
+  bool is_reachable_ = true;  // False from a failed poll until the next response.
   int poll_count_ = 0;
   int call_count_ = 0;
   TimePoint last_use_time_;
@@ -119,10 +132,13 @@ Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& 
   const Usage usage(*this);
   const TimePoint start_time = GetNow();
   while (true) {
-    FIRN_CO_RETURN_IF_ERROR(co_await BeginAttempt(*request.mutable_session(), deadline));
-    Result<Response> response = co_await context_.router.Call(shard_, method, request, deadline);
-    if (response.ok()) co_return response;
-    Status error = response.status();
+    Status error = co_await BeginAttempt(*request.mutable_session(), deadline);
+    if (error.ok()) {
+      Result<Response> response = co_await context_.router.Call(shard_, method, request, deadline);
+      is_reachable_ |= response.ok();
+      if (response.ok()) co_return response;
+      error = response.status();
+    }
     constexpr bool kIsMutation = std::is_same_v<Request, pb::MutateRequest>;
     if (!HandleFailure(request.session().session_id(), error, kIsMutation, start_time)) co_return error;
   }

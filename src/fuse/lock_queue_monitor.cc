@@ -2,23 +2,27 @@
 
 #include <algorithm>
 
-#include "common/limits.h"
-
 namespace firn {
 namespace {
 
 constexpr Duration kSlowRequestDuration = 20ms;
 
-// A queue has drained if no slow request started for this long after the last one ended.
-constexpr Duration kDrainedAfter = 1s;
+// The kernel wakes a waiter at once, so a lock that saw no request for this long has no queue.
+constexpr Duration kDrainedAfter = 100ms;
+
+// Below this estimate of a call's wait, its thread's age is not worth reading.
+constexpr Duration kLongWait = 1s;
 
 // Rejection goes on for this long after the last overdue call, so that no thread can pass the others in between.
-constexpr Duration kRejectionDuration = 250ms;
+constexpr Duration kRejectionDuration = kDrainedAfter;
 
-// A running request is recorded only at its end, so a queue's state must outlast it.
-constexpr Duration kRetention = 3 * kRequestTimeout;
+constexpr Duration kSweepInterval = 10s;
 
 }  // namespace
+
+void LockQueueMonitor::Queue::RecordStart(TimePoint acquisition_time) {
+  if (running_count++ == 0 && acquisition_time - last_end > kDrainedAfter) baseline = slow_time;
+}
 
 Duration LockQueueMonitor::Queue::GetMaxWait(pid_t thread) const {
   const auto call_end = call_ends.find(thread);
@@ -33,8 +37,8 @@ void LockQueueMonitor::Queue::RecordAcquisition(pid_t thread) {
 }
 
 void LockQueueMonitor::Queue::RecordSlowRequest(TimePoint start_time, TimePoint end_time) {
-  const Duration gap = std::max(start_time - last_slow_end, Duration::zero());
-  baseline = gap > kDrainedAfter ? slow_time : std::min(slow_time, baseline + gap);
+  // Time without a slow request is subtracted, so that occasional ones never add up.
+  baseline = std::min(slow_time, baseline + std::max(start_time - last_slow_end, Duration::zero()));
   absl::erase_if(call_ends, [this](const auto& call_end) { return call_end.second < baseline; });
   slow_time += end_time - std::max(start_time, last_slow_end);
   last_slow_end = end_time;
@@ -50,8 +54,7 @@ TimePoint LockQueueMonitor::GetAcquisitionTime(const Call& call, Fid lock) {
   Duration directory_wait{};
   for (const Fid directory : call.locks) {
     const Queue* queue = directory == kRenameLock ? nullptr : FindQueue(directory);
-    if (queue == nullptr || call.start_time - queue->last_slow_end > kDrainedAfter) continue;
-    directory_wait = std::max(directory_wait, queue->GetMaxWait(call.thread));
+    if (queue != nullptr) directory_wait = std::max(directory_wait, queue->GetMaxWait(call.thread));
   }
   return call.start_time - directory_wait;
 }
@@ -63,9 +66,9 @@ bool LockQueueMonitor::Admit(const Call& call) {
     Queue* queue = FindQueue(lock);
     if (queue == nullptr) continue;
     is_rejecting |= call.start_time < queue->rejection_end;
-    if (GetAcquisitionTime(call, lock) - queue->last_slow_end > kDrainedAfter) continue;
+    queue->RecordStart(GetAcquisitionTime(call, lock));
     // A series of short-lived processes looks like a queue, but none has waited longer than it has existed.
-    if (queue->GetMaxWait(call.thread) > kDrainedAfter && !queue->call_ends.contains(call.thread)) {
+    if (queue->GetMaxWait(call.thread) > kLongWait && !queue->call_ends.contains(call.thread)) {
       queue->call_ends[call.thread] = queue->slow_time - std::min(queue->slow_time, get_thread_age_(call.thread));
     }
     if (call.is_exclusive) queue->RecordAcquisition(call.thread);
@@ -79,17 +82,22 @@ bool LockQueueMonitor::Admit(const Call& call) {
 void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_failed) {
   const bool is_slow = end_time - call.start_time >= kSlowRequestDuration;
   if (!is_slow && queues_.empty()) return;
-  for (const Fid lock : call.locks) {
-    const TimePoint acquisition_time = GetAcquisitionTime(call, lock);
-    if (is_slow) queues_[lock].RecordSlowRequest(acquisition_time, end_time);
-    Queue* queue = FindQueue(lock);
-    if (queue != nullptr && (call.is_exclusive || has_failed)) queue->call_ends[call.thread] = queue->slow_time;
+  // In reverse, because the rename lock's acquisition time depends on the directories' state before this request.
+  for (auto lock = call.locks.rbegin(); lock != call.locks.rend(); ++lock) {
+    const TimePoint acquisition_time = GetAcquisitionTime(call, *lock);
+    if (is_slow) queues_[*lock].RecordSlowRequest(acquisition_time, end_time);
+    Queue* queue = FindQueue(*lock);
+    if (queue == nullptr) continue;
+    queue->running_count = std::max(queue->running_count - 1, 0);  // The request may be older than the queue.
+    queue->last_end = end_time;
+    if (call.is_exclusive || has_failed) queue->call_ends[call.thread] = queue->slow_time;
   }
 
   if (end_time < next_sweep_time_) return;
-  next_sweep_time_ = end_time + kRetention;
+  next_sweep_time_ = end_time + kSweepInterval;
   absl::erase_if(queues_, [&](const auto& entry) {
-    return end_time - std::max(entry.second.last_slow_end, entry.second.rejection_end) > kRetention;
+    const Queue& queue = entry.second;
+    return queue.running_count == 0 && end_time - std::max(queue.last_slow_end, queue.rejection_end) > kSweepInterval;
   });
 }
 

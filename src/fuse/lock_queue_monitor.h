@@ -22,7 +22,7 @@ class LockQueueMonitor {
   static constexpr Duration kMaxWait = 9s;
 
   struct Call {
-    std::span<const Fid> locks;  // kRenameLock is first.
+    std::span<const Fid> locks;  // kRenameLock is last.
     pid_t thread = 0;
     bool is_exclusive = false;  // A mutation. A lookup holds its lock shared, or not at all.
     TimePoint start_time;
@@ -31,7 +31,7 @@ class LockQueueMonitor {
   explicit LockQueueMonitor(Function<Duration(pid_t thread)> get_thread_age)
       : get_thread_age_(std::move(get_thread_age)) {}
 
-  // Returns false if the request is to fail at once.
+  // Returns false if the request is to fail at once. RecordEnd follows in either case.
   bool Admit(const Call& call);
   void RecordEnd(const Call& call, TimePoint end_time, bool has_failed);
 
@@ -41,11 +41,14 @@ class LockQueueMonitor {
     Duration slow_time{};  // How long slow requests have held the lock.
     Duration baseline{};   // No waiting call started before this.
     TimePoint last_slow_end;
+    TimePoint last_end;
+    int running_count = 0;
     TimePoint rejection_end;
     absl::flat_hash_map<pid_t, Duration> call_ends;  // When each thread's last system call ended.
     pid_t last_thread = 0;
     int repeat_count = 0;  // Further consecutive mutations of last_thread.
 
+    void RecordStart(TimePoint acquisition_time);
     Duration GetMaxWait(pid_t thread) const;
     void RecordAcquisition(pid_t thread);
     void RecordSlowRequest(TimePoint start_time, TimePoint end_time);

@@ -13,7 +13,8 @@ constexpr uint64_t kFreeInodeCount = uint64_t{1} << 40;
 // Times outside the years 1678 to 2261 are clamped, as on other file systems with a limited range.
 WallTime ToWallTime(const timespec& time) {
   constexpr int64_t kMaxSeconds = std::chrono::floor<std::chrono::seconds>(Duration::max()).count() - 1;
-  return Duration(std::chrono::seconds(std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds))).count() + time.tv_nsec;
+  return Duration(std::chrono::seconds(std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds))).count() +
+         time.tv_nsec;
 }
 
 pb::SetAttributes ToChange(Fid fid, const struct stat& values, int selected_fields) {
@@ -129,7 +130,7 @@ Task<> NamespaceHandlers::Rename(fuse_req_t handle, KernelCache::EntryKey source
   if (source.first == target.first) {
     request.HoldLocks(context_.lock_queues, {source.first}, /*is_exclusive=*/true);
   } else {
-    request.HoldLocks(context_.lock_queues, {LockQueueMonitor::kRenameLock, source.first, target.first},
+    request.HoldLocks(context_.lock_queues, {source.first, target.first, LockQueueMonitor::kRenameLock},
                       /*is_exclusive=*/true);
   }
   const Status status = co_await client_.Rename(request.GetCaller(), source.first, source.second, target.first,
