@@ -170,7 +170,8 @@ Task<bool> LinkCheck::FindSuspects(size_t first_bucket, size_t end_bucket) {
   const auto add_term = [&](Fid fid, uint64_t term) {
     const size_t bucket = GetBucket(fid);
     if (bucket < first_bucket || bucket >= end_bucket || bucket_sums_[bucket] == 0) return;
-    if ((sums[fid] += term) == 0) sums.erase(fid);
+    const uint64_t sum = sums[fid] += term;
+    if (sum == 0) sums.erase(fid);
   };
   if (!co_await ScanNamespace(context_, [&](const pb::ScanShardResponse& page) { ForEachTerm(page, add_term); })) {
     co_return false;

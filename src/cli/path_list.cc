@@ -1,8 +1,11 @@
 #include "cli/path_list.h"
 
 #include <climits>
+#include <filesystem>
 #include <fstream>
 #include <iostream>
+
+#include <absl/strings/ascii.h>
 
 #include "common/escape.h"
 
@@ -10,7 +13,11 @@ namespace firn {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-constexpr std::string_view kBlankCharacters = " \t";
+
+bool PathExists(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::exists(std::filesystem::symlink_status(path, error));
+}
 
 // Normalizes `line`. Returns the reason if it cannot be one path of a list of lines.
 const char* NormalizeLine(std::string& line) {
@@ -24,7 +31,12 @@ const char* NormalizeLine(std::string& line) {
   if (line.find('\r') != std::string::npos) {
     return "a carriage return inside the line; save the list with LF or CRLF line endings, or use -0";
   }
-  if (line.find_first_not_of(kBlankCharacters) == std::string::npos) line.clear();
+  const std::string trimmed(absl::StripAsciiWhitespace(line));
+  if (trimmed.empty()) line.clear();
+  // Otherwise `rm` would take the line for a missing path, and silently do nothing.
+  if (trimmed != line && !PathExists(line) && PathExists(trimmed)) {
+    return "the path exists only without its leading or trailing spaces; remove them";
+  }
   return nullptr;
 }
 

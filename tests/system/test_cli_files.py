@@ -125,6 +125,7 @@ def test_path_list_variants_give_the_same_paths(shared_cluster, directory, conte
     [
         (b"a\nb\0c\0", [], "use -0"),
         ("a\nb\n".encode("utf-16"), [], "UTF-16"),
+        (b"a \n", [], "trailing spaces"),
         (b"a\rb\r", [], "carriage return"),
         (b"a\nb\n", ["-0"], "ends with a newline"),
     ],
@@ -251,3 +252,20 @@ def test_dead_mount_means_retry_later(cluster):
         cluster.kill(cluster.get_process("mount-0"))
         assert command.wait(5) == 75
     assert cluster.run_firn("rm", "-r", *paths, check=False).returncode == 75
+
+
+def test_deepest_allowed_walk_can_be_killed_and_a_deeper_one_is_refused(cluster):
+    max_depth = 8192
+    descriptor = os.open(cluster.mounts[0], os.O_RDONLY)
+    for _ in range(max_depth + 1):
+        os.mkdir("d", dir_fd=descriptor)
+        parent, descriptor = descriptor, os.open("d", os.O_RDONLY, dir_fd=descriptor)
+        os.close(parent)
+    os.close(descriptor)
+    top = cluster.mounts[0] / "d"
+
+    # The first line names the deepest directory, and the full pipe then stops the walk near it.
+    command = cluster.spawn(cluster.binary_directory / "firn", "rm", "-rn", top / "d", stdout=subprocess.PIPE)
+    assert command.stdout.readline() == bytes(top) + b"/d" * max_depth + b"\n"
+    command.kill()
+    assert f"More than {max_depth} levels" in cluster.run_firn("rm", "-r", top, check=False).stderr

@@ -211,7 +211,7 @@ Status LocalCluster::WaitUntilServing() const {
   SystemLoop loop;
   const Result<std::unique_ptr<Network>> network = CreateClientNetwork(GetFiles(), config_);
   FIRN_RETURN_IF_ERROR(network);
-  const Status leaders = loop.RunUntilComplete(WaitForLeaders(**network, config_));
+  Status leaders = loop.RunUntilComplete(WaitForLeaders(**network, config_));
   for (const LocalProcess& process : ListProcesses()) {
     if (!process.IsAlive()) {
       const std::filesystem::path log_path = GetLogPath(process);
