@@ -57,6 +57,25 @@ def test_read_fails_if_all_copies_are_bad(cluster, role):
     cluster.assert_fsck_passes()
 
 
+@pytest.mark.parametrize("is_wiped", [True, False], ids=["wiped", "rolled_back"])
+@pytest.mark.parametrize("role", ["data", "archive"])
+def test_node_with_lost_data_is_rebuilt_and_can_then_serve_alone(cluster, role, is_wiped):
+    node, *other_nodes = cluster.list_processes(role)
+    snapshot = cluster.take_snapshot(node)
+    paths = create_tree(cluster.mounts, "tree", 200, FILE_SIZE, files_per_directory=10)
+    if role == "archive":
+        cluster.archive_and_release(cluster.mounts[0] / "tree")
+    cluster.kill(node)
+    if is_wiped:
+        cluster.wipe(node)
+    else:
+        cluster.roll_back(node, snapshot)
+    cluster.start(node)
+    cluster.assert_fsck_passes()
+    cluster.kill(*other_nodes)
+    assert_tree_content(cluster.mounts[1], paths, FILE_SIZE)
+
+
 def test_archived_file_survives_loss_of_all_its_chunks(cluster):
     content, nodes = create_file_on(cluster, "data")
     path = cluster.mounts[0] / "file"

@@ -8,7 +8,7 @@ import pytest
 
 from support.campaign import Campaign
 from support.marks import parametrize_handler_threads, requires_root
-from support.partition import create_network_namespace, cut_off, start_isolatable
+from support.partition import create_network_namespace, cut_off, restart_isolatable
 from support.waiting import wait_until
 
 pytestmark = [pytest.mark.load, pytest.mark.timeout(360)]
@@ -19,6 +19,7 @@ FAULT_SECONDS = 12
 SETTLE_SECONDS = 3
 RESTORE_SECONDS = 20
 REDUCED_RATE = 500
+FAST_BANDWIDTH = "400MiB"
 LOAD_OPTIONS = {"restore": True, "create_size": "1KiB"}
 
 
@@ -39,17 +40,16 @@ def get_rate(is_full_size, measured_rates):
             campaign.start_load()
             measured_rates.append(0.8 * campaign.wait_for_report()["held_rate"])
             cluster.run_firn("rm", "-r", *cluster.mounts[0].iterdir())
-            cluster.restart_all(archive_bandwidth="400MiB")
+            cluster.restart_all(archive_bandwidth=FAST_BANDWIDTH)
         return max([REDUCED_RATE, *measured_rates])
 
     return get_or_measure_rate
 
 
 def prepare_main_job(cluster, rate, mount_count=2, **options):
-    """Leaves the cluster stopped, with drives so slow that the restore will span the fault."""
+    """Restarts the cluster with drives so slow that the restore will span the fault."""
     campaign = Campaign(cluster, cluster.mounts[:mount_count], rate=rate, duration="120s", **LOAD_OPTIONS, **options)
-    cluster.stop_all()
-    cluster.options["archive_bandwidth"] = campaign.compute_bandwidth(RESTORE_SECONDS)
+    cluster.restart_all(archive_bandwidth=campaign.compute_bandwidth(RESTORE_SECONDS))
     return campaign
 
 
@@ -62,9 +62,7 @@ def run_main_job(cluster, campaign, make_fault, fault_seconds=FAULT_SECONDS):
         time.sleep(fault_seconds)
     time.sleep(SETTLE_SECONDS)
     campaign.stop_load()
-    report = campaign.wait_for_report()
-    cluster.assert_fsck_passes()
-    return report
+    return campaign.wait_for_report()
 
 
 def assert_no_call_failed_or_stalled(report, ignored_mount_index=None):
@@ -113,9 +111,13 @@ FAULTS += [(role, fault) for role in STORAGE_ROLES for fault in (wipe_process, r
 @pytest.mark.parametrize(("role", "fault"), FAULTS)
 def test_no_call_fails_while_one_server_is_faulty(cluster, get_rate, role, fault):
     campaign = prepare_main_job(cluster, get_rate(cluster))
-    cluster.start_all()
     report = run_main_job(cluster, campaign, lambda: fault(cluster, select_process(cluster, role)))
     assert_no_call_failed_or_stalled(report)
+    if (role, fault) == ("archive", wipe_process):
+        # The throttled drives cannot rewrite a whole node within the deadline of fsck. test_disk_faults.py shows that
+        # the rebuild needs no restart.
+        cluster.restart_all(archive_bandwidth=FAST_BANDWIDTH)
+    cluster.assert_fsck_passes()
 
 
 @requires_root
@@ -127,18 +129,18 @@ def test_no_call_fails_while_one_server_is_cut_off(stopped_cluster, get_rate, ro
     rate = get_rate(cluster)
     process = select_process(cluster, role)
     campaign = prepare_main_job(cluster, rate)
-    start_isolatable(cluster, process)
+    restart_isolatable(cluster, process)
     if role == "meta":
         wait_until(lambda: cluster.get_process(process.name).leader, f"{process.name} to lead a shard")
     report = run_main_job(cluster, campaign, lambda: cut_off(cluster, cluster.get_process(process.name)))
     assert_no_call_failed_or_stalled(report)
+    cluster.assert_fsck_passes()
 
 
 @pytest.mark.cluster_options(mounts=3)
 @pytest.mark.parametrize("fault", [kill_process, pause_process])
 def test_no_call_fails_while_client_with_leases_and_open_files_is_dead(cluster, get_rate, fault):
     campaign = prepare_main_job(cluster, get_rate(cluster))
-    cluster.start_all()
 
     @contextlib.contextmanager
     def cache_tree_and_fail():
@@ -160,20 +162,20 @@ def test_no_call_fails_while_client_with_leases_and_open_files_is_dead(cluster, 
         holder.kill()
 
     assert_no_call_failed_or_stalled(run_main_job(cluster, campaign, cache_tree_and_fail))
+    cluster.assert_fsck_passes()
 
 
 def test_killed_mount_loses_nothing_acknowledged(cluster, get_rate):
     campaign = prepare_main_job(cluster, get_rate(cluster), tolerate_faults=True)
-    cluster.start_all()
     report = run_main_job(cluster, campaign, lambda: kill_process(cluster, cluster.list_processes("mount")[1]))
     assert report["failed_calls"] != []
     assert_no_call_failed_or_stalled(report, ignored_mount_index=1)
+    cluster.assert_fsck_passes()
 
 
 @parametrize_handler_threads
 def test_crash_of_all_processes_loses_nothing_acknowledged(cluster, get_rate):
     campaign = prepare_main_job(cluster, get_rate(cluster), tolerate_faults=True)
-    cluster.start_all()
 
     @contextlib.contextmanager
     def crash_twice():
@@ -185,3 +187,4 @@ def test_crash_of_all_processes_loses_nothing_acknowledged(cluster, get_rate):
         cluster.start_all()
 
     assert run_main_job(cluster, campaign, crash_twice, fault_seconds=1)["failed_calls"] != []
+    cluster.assert_fsck_passes()

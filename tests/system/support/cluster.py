@@ -47,7 +47,7 @@ class Cluster:
         self.directory = scratch_directory / "cluster"
         self.options = options
         self.mounts = []
-        # Prepended to the commands that start processes, for example to enter a network namespace.
+        # Prepended to the `firn cluster` commands, for example to enter a network namespace.
         self.launcher = []
         # Names of the processes that the test has killed or expects to abort.
         self.expected_down = set()
@@ -276,4 +276,5 @@ class Cluster:
         ]
 
     def _get_cluster_status(self):
-        return json.loads(self.run_firn("cluster", "status", "--dir", self.directory, "--json", timeout=30).stdout)
+        arguments = ("cluster", "status", "--dir", self.directory, "--json")
+        return json.loads(self.run_firn(*arguments, timeout=30, launcher=self.launcher).stdout)

@@ -19,8 +19,9 @@ def create_network_namespace(cluster):
     subprocess.run([*cluster.launcher, "ip", "link", "set", "lo", "up"], check=True)
 
 
-def start_isolatable(cluster, process):
-    """Starts one process of a stopped cluster so that `cut_off` can isolate it, and then the others."""
+def restart_isolatable(cluster, process):
+    """Restarts the cluster so that `cut_off` can isolate `process`."""
+    cluster.stop_all()
     cluster.start(process, group=ISOLATED_GID)
     cluster.start_all()
 
