@@ -39,6 +39,9 @@ class VolumeReader {
  public:
   virtual ~VolumeReader() = default;
 
+  // Returns once the volume is in the drive. Errors are those of ReadNext.
+  virtual Task<Status> WaitUntilMounted() = 0;
+
   // Appends to the queue of copies to read; ascending offsets avoid seeks. Reading starts at once and runs a bounded
   // distance ahead of ReadNext, so enqueue more before the queue is empty to keep the drive streaming.
   virtual void Enqueue(std::vector<CopyToRead> copies) = 0;

@@ -15,6 +15,10 @@ class RemoteVolumeReader final : public VolumeReader {
  public:
   explicit RemoteVolumeReader(std::unique_ptr<RemoteDrive> drive) : drive_(std::move(drive)) {}
 
+  Task<Status> WaitUntilMounted() override {
+    co_return (co_await drive_->Call(methods::kReadCopies, pb::ReadCopiesRequest(), 0)).status();
+  }
+
   void Enqueue(std::vector<CopyToRead> copies) override {
     for (const CopyToRead& copy : copies) {
       skipped_ids_.erase(copy.id);

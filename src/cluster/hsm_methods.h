@@ -17,6 +17,9 @@ inline constexpr Duration kRenewInterval = 1s;
 inline constexpr int kMaxClaimsPerEntry = 64;
 inline constexpr int kMaxCompletionsPerEntry = 32;
 
+// A larger claim becomes several entries that replicate together. Small files need that many for each round trip.
+inline constexpr int kMaxClaimsPerCall = 4 * kMaxClaimsPerEntry;
+
 }  // namespace firn
 
 // Everything that a mover may ask of the metadata servers. Call them through a ShardRouter; proto/hsm.proto gives the

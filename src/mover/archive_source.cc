@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kClaimDuration = 500ms;
 constexpr uint64_t kMaxPendingBytes = 32 * kMiB;
-constexpr size_t kMaxPendingPieces = 256;
+constexpr size_t kMaxPendingPieces = 2 * kMaxClaimsPerCall;
 constexpr Duration kReadTimeout = 20s;
 
 void AppendOverlappingExtents(const pb::Layout& layout, uint64_t begin, uint64_t end,
@@ -39,7 +39,7 @@ Task<std::optional<ArchiveSource::Piece>> ArchiveSource::ReadNext() {
 Task<> ArchiveSource::ClaimFiles() {
   pb::ClaimArchivesRequest request;
   request.set_uid(control_.assignment.uid());
-  request.set_max_count(kMaxClaimsPerEntry);
+  request.set_max_count(kMaxClaimsPerCall);
   request.set_max_bytes(GetTransferSize(context_.config, kClaimDuration));
   while (!control_.IsDraining()) {
     // Claiming far ahead of the drives would leave nothing for another drive to share.

@@ -10,7 +10,7 @@ constexpr Duration kClaimCallTimeout = 3s;
 constexpr Duration kCompleteAttemptTimeout = 2s;
 constexpr Duration kCompleteRetryDelay = 100ms;
 constexpr Duration kCompletionBatchingDelay = 1ms;
-constexpr size_t kMaxCompleteCallsInFlight = 4;
+constexpr size_t kMaxCompleteCallsInFlight = 8;
 constexpr size_t kMaxQueuedCompletions = 1024;
 
 // From this attempt on, an action keeps its drive. Otherwise frequent readers could starve a large file.

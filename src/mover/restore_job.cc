@@ -25,13 +25,16 @@ class RestoreJob {
 
   Task<Status> Run() {
     // Even a job that is preempted at once takes its volume's blocked readers.
-    FIRN_CO_RETURN_IF_ERROR(co_await ClaimAndEnqueue());
+    std::vector<std::unique_ptr<ActiveClaim>> first_claims = co_await sweep_.ClaimNext();
+    if (first_claims.empty() && sweep_.IsFinished()) co_return Status();
+    FIRN_CO_RETURN_IF_ERROR(co_await OpenReader());
+    EnqueueClaims(std::move(first_claims));
     while (read_status_.ok()) {
       const bool has_live_claims = SkipEndedClaims();
-      const bool can_claim = !control_.IsDraining() && !sweep_.IsFinished();
+      const bool can_claim = !control_.IsDraining() && (!is_mounted_ || !sweep_.IsFinished());
       if (!can_claim && !has_live_claims) break;
-      if (can_claim && queued_bytes_ < window_size_ && queue_.size() < kMaxQueuedCopies) {
-        FIRN_CO_RETURN_IF_ERROR(co_await ClaimAndEnqueue());
+      if (can_claim && is_mounted_ && queued_bytes_ < window_size_ && queue_.size() < kMaxQueuedCopies) {
+        EnqueueClaims(co_await sweep_.ClaimNext());
       } else {
         co_await control_.changed.Wait(GetNow() + kCancellationCheckInterval);
       }
@@ -46,13 +49,10 @@ class RestoreJob {
     bool is_skipped = false;
   };
 
-  Task<Status> ClaimAndEnqueue() {
-    std::vector<std::unique_ptr<ActiveClaim>> claims = co_await sweep_.ClaimNext();
-    if (claims.empty()) co_return Status();
-    if (!reader_ && !is_volume_missing_) FIRN_CO_RETURN_IF_ERROR(co_await OpenReader());
-    if (is_volume_missing_) {
+  void EnqueueClaims(std::vector<std::unique_ptr<ActiveClaim>> claims) {
+    if (!reader_) {
       for (const auto& claim : claims) RejectCopy(*claim);
-      co_return Status();
+      return;
     }
     std::vector<CopyToRead> copies;
     for (std::unique_ptr<ActiveClaim>& claim : claims) {
@@ -64,17 +64,26 @@ class RestoreJob {
     }
     reader_->Enqueue(std::move(copies));
     copies_enqueued_.NotifyAll();
-    co_return Status();
   }
 
   Task<Status> OpenReader() {
     Result<std::unique_ptr<VolumeReader>> reader = co_await context_.archive.OpenReader(
         control_.assignment.nodes(0), control_.assignment.restore_volume(), GetNow() + kDriveWaitTimeout);
-    is_volume_missing_ = reader.code() == pb::NOT_FOUND;
-    if (!reader.ok()) co_return is_volume_missing_ ? Status() : reader.status();
+    if (reader.code() == pb::NOT_FOUND) {
+      HandleMount();
+      co_return Status();
+    }
+    FIRN_CO_RETURN_IF_ERROR(reader);
     reader_ = std::move(*reader);
     tasks_.Spawn(ReadCopies());
     co_return Status();
+  }
+
+  // Bulk claims wait for the mount, so that the sweep includes the requests that arrive during it.
+  void HandleMount() {
+    is_mounted_ = true;
+    sweep_.StartBulkClaims();
+    control_.changed.NotifyAll();
   }
 
   // Stops the reading of claims that have ended or are preempted. Returns whether any other remains.
@@ -91,6 +100,8 @@ class RestoreJob {
   }
 
   Task<> ReadCopies() {
+    read_status_ = co_await reader_->WaitUntilMounted();
+    HandleMount();
     while (read_status_.ok()) {
       while (queue_.empty()) co_await copies_enqueued_.Wait();
       co_await context_.temporary_files.WaitForCapacity();
@@ -135,8 +146,8 @@ class RestoreJob {
   JobControl& control_;
   const uint64_t window_size_;
   VolumeSweep sweep_;
-  std::unique_ptr<VolumeReader> reader_;
-  bool is_volume_missing_ = false;
+  std::unique_ptr<VolumeReader> reader_;  // Stays null if the node has lost the volume.
+  bool is_mounted_ = false;
   std::deque<QueuedCopy> queue_;  // Mirrors the reader's queue.
   uint64_t queued_bytes_ = 0;
   Status read_status_;

@@ -18,11 +18,8 @@ VolumeSweep::VolumeSweep(ClaimTracker& tracker, uint32_t shard_count, uint64_t v
 }
 
 Task<std::vector<std::unique_ptr<ActiveClaim>>> VolumeSweep::ClaimNext() {
-  if (GetFrontier() == kEndOfVolume) {
-    co_await Sleep(kIdleShardInterval);  // Only slow shards remain.
-  } else {
-    StartCalls();
-  }
+  // Each round suspends, also if only slow shards remain, so a caller's loop cannot block the event loop.
+  if (StartCalls() == 0) co_await Sleep(kIdleShardInterval);
   for (auto& [shard, cursor] : cursors_) {
     if (!cursor.pending_call) continue;
     const TimePoint deadline = cursor.request_time + kSlowShardTimeout;
@@ -40,6 +37,11 @@ Task<std::vector<std::unique_ptr<ActiveClaim>>> VolumeSweep::ClaimNext() {
   co_return claims;
 }
 
+void VolumeSweep::StartBulkClaims() {
+  claims_bulk_restores_ = true;
+  for (auto& [shard, cursor] : cursors_) cursor.next_offset = 0;
+}
+
 bool VolumeSweep::IsFinished() const {
   return std::ranges::all_of(
       cursors_, [](const auto& item) { return !item.second.pending_call && item.second.next_offset == kEndOfVolume; });
@@ -51,7 +53,10 @@ const pb::ArchiveLocation* VolumeSweep::FindLocation(const ActiveClaim& claim) c
   return location == locations.end() ? nullptr : &*location;
 }
 
-void VolumeSweep::StartCalls() {
+// Returns the number of calls that it has started.
+int VolumeSweep::StartCalls() {
+  if (GetFrontier() == kEndOfVolume) return 0;
+  int call_count = 0;
   pb::ClaimRestoresRequest request;
   request.set_volume(volume_);
   request.set_begin_offset(GetFrontier());
@@ -59,13 +64,15 @@ void VolumeSweep::StartCalls() {
   const TimePoint now = GetNow();
   for (auto& [shard, cursor] : cursors_) {
     // New requests can put a shard's next offset below its buffered claims. They leave only when the frontier moves.
-    const bool has_room = cursor.buffered_count < kMaxClaimsPerEntry || cursor.next_offset == request.begin_offset();
+    const bool has_room = cursor.buffered_count < kMaxClaimsPerCall || cursor.next_offset == request.begin_offset();
     const bool has_work = has_room && cursor.next_offset < request.end_offset();
     if (cursor.pending_call || (!has_work && now - cursor.request_time < kIdleShardInterval)) continue;
-    request.set_max_count(has_room ? kMaxClaimsPerEntry : 0);
+    request.set_max_count(has_room && claims_bulk_restores_ ? kMaxClaimsPerCall : 0);
     cursor.request_time = now;
     cursor.pending_call = tracker_.ClaimRestores(shard, request);
+    ++call_count;
   }
+  return call_count;
 }
 
 void VolumeSweep::BufferBatch(ShardCursor& cursor, ClaimBatch batch) {

@@ -18,6 +18,9 @@ class VolumeSweep {
   // more, each group in offset order. May be empty.
   Task<std::vector<std::unique_ptr<ActiveClaim>>> ClaimNext();
 
+  // Until this call, a round claims only the restores with a blocked reader. Starts again at offset 0.
+  void StartBulkClaims();
+
   bool IsFinished() const;
 
   // The copy of the claim's object on this volume, or null if it has been rebuilt elsewhere.
@@ -33,13 +36,14 @@ class VolumeSweep {
     std::optional<Future<ClaimBatch>> pending_call;
   };
 
-  void StartCalls();
+  int StartCalls();
   void BufferBatch(ShardCursor& cursor, ClaimBatch batch);
   uint64_t GetFrontier() const;
 
   ClaimTracker& tracker_;
   const uint64_t volume_;
   const uint64_t window_size_;
+  bool claims_bulk_restores_ = false;
   std::map<ShardId, ShardCursor> cursors_;
   std::multimap<std::pair<bool /*is_bulk*/, uint64_t /*offset*/>, std::unique_ptr<ActiveClaim>> buffer_;
 };

@@ -36,12 +36,12 @@ void ActionIndex::Update(Fid fid, const pb::Action* action, TimePoint now) {
 }
 
 void ActionIndex::TakeRestores(const pb::ClaimRestoresRequest& request, pb::ClaimCommand& command) {
-  while (command.items_size() < kMaxClaimsPerEntry) {
+  while (command.items_size() < kMaxClaimsPerCall) {
     const std::optional<RestoreKey> key = FindRestore(request.volume(), Priority::kBlockedReader, 0);
     if (!key) break;
     Take(std::get<3>(*key), command);
   }
-  for (uint32_t count = 0; count < request.max_count() && command.items_size() < kMaxClaimsPerEntry; ++count) {
+  for (uint32_t count = 0; count < request.max_count() && command.items_size() < kMaxClaimsPerCall; ++count) {
     const std::optional<RestoreKey> key = FindRestore(request.volume(), Priority::kRestore, request.begin_offset());
     if (!key || std::get<2>(*key) >= request.end_offset()) break;
     Take(std::get<3>(*key), command);
@@ -50,7 +50,7 @@ void ActionIndex::TakeRestores(const pb::ClaimRestoresRequest& request, pb::Clai
 
 void ActionIndex::TakeArchives(const pb::ClaimArchivesRequest& request, pb::ClaimCommand& command) {
   const uint32_t uid = request.uid();
-  const auto max_count = std::min<uint32_t>(request.max_count(), kMaxClaimsPerEntry);
+  const auto max_count = std::min<uint32_t>(request.max_count(), kMaxClaimsPerCall);
   const auto is_of_user = [&](auto iterator) {
     return iterator != archive_queue_.end() && std::get<0>(*iterator) == uid;
   };

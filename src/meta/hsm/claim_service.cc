@@ -82,18 +82,28 @@ Task<Result<pb::Layout>> ClaimService::GetClaimedLayout(const pb::GetClaimedLayo
   co_return ReadLayout(state, *state.GetInode(request.attempt().fid()), request.offset(), kClaimedExtentCount);
 }
 
-Task<Result<pb::ClaimResponse>> ClaimService::ExecuteClaim(NodeId mover, pb::ClaimCommand claim) {
-  if (claim.items().empty()) co_return pb::ClaimResponse();
-  claim.set_mover(mover);
-  pb::HsmCommand command;
-  *command.mutable_claim() = claim;
-  Result<pb::HsmResult> result = co_await ExecuteCommand(context_, std::move(command));
-  if (!result.ok() || result->claims_size() < claim.items_size()) {
-    for (const pb::ClaimCommand::Item& item : claim.items()) RefreshAction(item.fid());
+Task<Result<pb::ClaimResponse>> ClaimService::ExecuteClaim(NodeId mover, pb::ClaimCommand taken) {
+  std::vector<pb::HsmCommand> commands;
+  for (const pb::ClaimCommand::Item& item : taken.items()) {
+    if (commands.empty() || commands.back().claim().items_size() == kMaxClaimsPerEntry) {
+      commands.emplace_back().mutable_claim()->set_mover(mover);
+    }
+    *commands.back().mutable_claim()->add_items() = item;
   }
-  FIRN_CO_RETURN_IF_ERROR(result);
+  std::vector<Task<Result<pb::HsmResult>>> executions;
+  executions.reserve(commands.size());
+  for (pb::HsmCommand& command : commands) executions.push_back(ExecuteCommand(context_, std::move(command)));
+  std::vector<Result<pb::HsmResult>> results = co_await WhenAll(std::move(executions));
+
   pb::ClaimResponse response;
-  response.mutable_claims()->Swap(result->mutable_claims());
+  for (Result<pb::HsmResult>& result : results) {
+    if (!result.ok()) continue;
+    for (pb::Claim& claim : *result->mutable_claims()) *response.add_claims() = std::move(claim);
+  }
+  if (response.claims_size() < taken.items_size()) {
+    for (const pb::ClaimCommand::Item& item : taken.items()) RefreshAction(item.fid());
+    if (response.claims().empty()) FIRN_CO_RETURN_IF_ERROR(results.front());
+  }
   co_return response;
 }
 

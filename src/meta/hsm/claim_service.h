@@ -25,7 +25,7 @@ class ClaimService {
   ActionWaiters& waiters() { return waiters_; }
 
  private:
-  Task<Result<pb::ClaimResponse>> ExecuteClaim(NodeId mover, pb::ClaimCommand claim);
+  Task<Result<pb::ClaimResponse>> ExecuteClaim(NodeId mover, pb::ClaimCommand taken);
   Task<> LoadActions();
   Task<> RunTimers();
   Task<> ReportDemand();

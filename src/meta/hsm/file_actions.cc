@@ -12,9 +12,13 @@ bool IsValidContent(const pb::RestoredContent& content, const pb::Inode& inode) 
   if (content.chunk_size() == 0 || content.chunk_size() > kMaxChunkSize) return false;
   if (content.length() < inode.released_length() || content.length() > inode.hsm().object().size()) return false;
   const uint64_t chunk_count = (content.length() + content.chunk_size() - 1) / content.chunk_size();
-  return std::ranges::all_of(content.runs(), [&](const pb::RestoredContent::ChunkRun& run) {
-    return run.first_index() <= chunk_count && run.count() <= chunk_count - run.first_index();
-  });
+  uint64_t next_index = 0;
+  for (const pb::RestoredContent::ChunkRun& run : content.runs()) {
+    if (run.first_index() < next_index || run.first_index() > chunk_count) return false;
+    if (run.count() > chunk_count - run.first_index()) return false;
+    next_index = run.first_index() + run.count();
+  }
+  return true;
 }
 
 void ReplaceLocation(google::protobuf::RepeatedPtrField<pb::ArchiveLocation>& locations,
@@ -100,6 +104,7 @@ void FileActions::CompleteRestore(const pb::RestoredContent& content) {
 }
 
 void FileActions::SwapLayout(const pb::RestoredContent& content) {
+  std::vector<pb::Extent> extents;
   pb::Extent extent;
   extent.mutable_chunk()->set_fid(fid_);
   extent.mutable_chunk()->set_epoch(inode_.hsm().temporary_epoch());
@@ -108,9 +113,10 @@ void FileActions::SwapLayout(const pb::RestoredContent& content) {
       extent.set_offset(index * content.chunk_size());
       extent.set_length(std::min(content.chunk_size(), content.length() - extent.offset()));
       extent.mutable_chunk()->set_nonce(content.first_nonce() + index);
-      FillReleasedRange(state_, inode_, extent);
+      extents.push_back(extent);
     }
   }
+  FillReleasedRange(state_, inode_, extents);
 }
 
 void FileActions::CompleteArchive(const pb::ArchiveObject& object) {

@@ -85,14 +85,19 @@ void OverwriteRange(ShardState& state, pb::Inode& inode, const pb::Extent& exten
   IncreaseGeneration(inode);
 }
 
-void FillReleasedRange(ShardState& state, pb::Inode& inode, const pb::Extent& extent) {
-  const uint64_t end = std::min(GetEnd(extent), inode.released_length());
-  uint64_t gap_begin = extent.offset();
-  for (const pb::Extent& written : FindOverlappingExtents(state, inode, extent.offset(), end)) {
-    InsertPart(state, inode, extent, gap_begin, written.offset());
-    gap_begin = GetEnd(written);
+void FillReleasedRange(ShardState& state, pb::Inode& inode, const std::vector<pb::Extent>& extents) {
+  // One scan for all: each scan steps over the deletion markers that the release left for the whole file.
+  const std::vector<pb::Extent> written_extents = FindOverlappingExtents(state, inode, 0, inode.released_length());
+  for (const pb::Extent& extent : extents) {
+    const uint64_t end = std::min(GetEnd(extent), inode.released_length());
+    uint64_t gap_begin = extent.offset();
+    auto written = std::ranges::upper_bound(written_extents, gap_begin, {}, GetEnd);
+    for (; written != written_extents.end() && written->offset() < end; ++written) {
+      InsertPart(state, inode, extent, gap_begin, written->offset());
+      gap_begin = GetEnd(*written);
+    }
+    InsertPart(state, inode, extent, gap_begin, end);
   }
-  InsertPart(state, inode, extent, gap_begin, end);
   IncreaseGeneration(inode);
 }
 

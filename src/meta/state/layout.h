@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "meta/state/shard_state.h"
 
@@ -13,9 +14,9 @@ pb::Layout ReadLayout(const ShardState& state, const pb::Inode& inode, uint64_t 
 // Puts `extent` on top of the layout. Does not change the size.
 void OverwriteRange(ShardState& state, pb::Inode& inode, const pb::Extent& extent);
 
-// Adds the parts of `extent` that are below released_length and that no extent covers: the restore's half of the
-// layout swap. The caller then clears released_length and is_released.
-void FillReleasedRange(ShardState& state, pb::Inode& inode, const pb::Extent& extent);
+// Adds the parts of the disjoint `extents` that are below released_length and that no extent covers: the restore's half
+// of the layout swap. The caller then clears released_length and is_released.
+void FillReleasedRange(ShardState& state, pb::Inode& inode, const std::vector<pb::Extent>& extents);
 
 // Removes all extents, or parts of them, from `offset` on. Changes neither the size nor released_length.
 void RemoveExtentsFrom(ShardState& state, pb::Inode& inode, uint64_t offset);
