@@ -33,9 +33,9 @@ class Caller {
   // Bounds the metadata requests of one call together.
   Duration timeout = kRequestTimeout;
 
-  // True for a system call that the kernel forwarded. The kernel updates its own caches for such a call, and holds
-  // the locks that an invalidation would need.
-  bool is_kernel_call = false;
+  // Nonzero, and unique among the running calls, for a system call that the kernel forwarded. The kernel updates its
+  // own caches for such a call, and holds the locks that an invalidation would need.
+  uint64_t kernel_call_id = 0;
 
  private:
   mutable pb::Credentials credentials_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "client/file_writer.h"
 #include "client/read_ahead.h"
 

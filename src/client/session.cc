@@ -34,13 +34,13 @@ bool FailFastWindow::Extend() {
 Session::Session(SessionContext& context, ShardId shard)
     : context_(context), shard_(shard), cache_(context.options.cache_capacity, context.config.lease_duration) {}
 
-Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, bool is_kernel_call, TimePoint deadline) {
+Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uint64_t kernel_call_id, TimePoint deadline) {
   const uint64_t request_id = ++context_.last_request_id;
   live_request_ids_.insert(request_id);
-  if (is_kernel_call) context_.kernel_request_ids.insert(request_id);
+  context_.kernel_call_ids[request_id] = kernel_call_id;
   const absl::Cleanup end_request = [&] {
     live_request_ids_.erase(request_id);
-    context_.kernel_request_ids.erase(request_id);
+    context_.kernel_call_ids.erase(request_id);
   };
   request.set_request_id(request_id);
   request.set_lowest_live_request_id(*live_request_ids_.begin());
@@ -56,9 +56,9 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, boo
   for (const pb::Revocation& revocation : response->revocations()) {
     revocations_.Spawn(Revoke(revocation, kOwnAcknowledgementDelay));
   }
-  if (is_kernel_call || revocations_.GetTaskCount() == unrelated_count) co_return response;
+  if (kernel_call_id != 0 || revocations_.GetTaskCount() == unrelated_count) co_return response;
   for (const pb::Revocation& revocation : response->revocations()) {
-    co_await context_.options.observer->InvalidateLease(revocation.lease(), false);
+    co_await context_.options.observer->InvalidateLease(revocation.lease(), /*kernel_call_id=*/0);
   }
   co_return response;
 }
@@ -237,8 +237,8 @@ Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay
   const uint64_t term = term_;
   cache_.Revoke(revocation);
   if (CacheObserver* observer = context_.options.observer) {
-    co_await observer->InvalidateLease(std::move(*revocation.mutable_lease()),
-                                       context_.kernel_request_ids.contains(revocation.own_request_id()));
+    const auto call = context_.kernel_call_ids.find(revocation.own_request_id());
+    co_await observer->InvalidateLease(std::move(*revocation.mutable_lease()), call == context_.kernel_call_ids.end() ? 0 : call->second);
   }
   if (session_id != id_ || term != term_) co_return;
   acknowledged_sequences_.push_back(revocation.sequence());

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "client/caller.h"
 #include "client/handle_table.h"
@@ -35,7 +35,7 @@ struct SessionContext {
   const ClientOptions& options;
   uint64_t client_id = GetRandom();
   uint64_t last_request_id = 0;
-  absl::flat_hash_set<uint64_t> kernel_request_ids;  // Of the running mutations with Caller::is_kernel_call.
+  absl::flat_hash_map<uint64_t, uint64_t> kernel_call_ids;  // By the request id of each running mutation.
   FailFastWindow fail_fast_window;
 };
 
@@ -51,7 +51,7 @@ class Session {
   Task<Result<Response>> Read(Method<Request, Response> method, Request& request, TimePoint deadline);
 
   // Sets the request's id. Returns once the leases that it revoked have left every cache of this client.
-  Task<Result<pb::MutateResponse>> Mutate(pb::MutateRequest& request, bool is_kernel_call, TimePoint deadline);
+  Task<Result<pb::MutateResponse>> Mutate(pb::MutateRequest& request, uint64_t kernel_call_id, TimePoint deadline);
 
   // Ends the session at the shard, if it is open. A later request opens another.
   Task<> Shutdown();

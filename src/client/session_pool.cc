@@ -21,7 +21,7 @@ Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::M
   *request.mutable_mutation() = std::move(mutation);
   while (true) {
     *request.mutable_caller() = caller.GetLoadedCredentials();
-    Result<pb::MutateResponse> response = co_await session.Mutate(request, caller.is_kernel_call, deadline);
+    Result<pb::MutateResponse> response = co_await session.Mutate(request, caller.kernel_call_id, deadline);
     if (!LoadGroupsIfDenied(caller, response.code())) co_return response;
   }
 }

@@ -19,8 +19,8 @@ class CacheObserver {
  public:
   virtual ~CacheObserver() = default;
 
-  // `is_own_kernel_call` is true if a running call with Caller::is_kernel_call caused the revocation.
-  virtual Task<> InvalidateLease(pb::Lease lease, bool is_own_kernel_call) = 0;
+  // `kernel_call_id` is that of the Caller whose running call caused the revocation, or 0.
+  virtual Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) = 0;
   virtual Task<> InvalidateShard(ShardId shard) = 0;
 };
 

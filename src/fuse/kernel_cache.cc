@@ -38,7 +38,6 @@ void KernelCache::RemoveEndedGrants() {
   const auto has_ended = [now](const auto& entry) { return entry.second.GetEndTime() <= now; };
   absl::erase_if(attributes_, has_ended);
   absl::erase_if(entries_, has_ended);
-  absl::erase_if(unleased_names_, [&](const auto& names) { return ListEntries(names.first, names.first).empty(); });
 }
 
 std::vector<KernelCache::EntryKey> KernelCache::ListEntries(Fid first_parent, Fid last_parent) const {
@@ -50,19 +49,19 @@ std::vector<KernelCache::EntryKey> KernelCache::ListEntries(Fid first_parent, Fi
   return keys;
 }
 
-void KernelCache::RecordRename(const EntryKey& source, const EntryKey& target) {
+void KernelCache::RecordRename(const Caller& caller, const EntryKey& source, const EntryKey& target) {
   const auto node = entries_.extract(source);
   entries_.erase(target);
   if (!node) return;
   entries_[target] = node.mapped();
-  unleased_names_[target.first].push_back(target.second);
+  unleased_entries_[caller.kernel_call_id].push_back(target);
 }
 
-Task<> KernelCache::RestoreLeases(Client& client, Fid parent) {
-  auto node = unleased_names_.extract(parent);
+Task<> KernelCache::RestoreLeases(Client& client, const Caller& caller) {
+  auto node = unleased_entries_.extract(caller.kernel_call_id);
   if (!node) co_return;
   TaskScope lookups;
-  for (std::string& name : node.mapped()) lookups.Spawn(RestoreLease(client, {parent, std::move(name)}));
+  for (EntryKey& key : node.mapped()) lookups.Spawn(RestoreLease(client, std::move(key)));
   co_await lookups.WaitUntilAtMost(0);
 }
 
@@ -77,7 +76,7 @@ Task<> KernelCache::RestoreLease(Client& client, EntryKey key) {
   if (!is_leased) co_await SleepUntil(entry.GetEndTime());
 }
 
-Task<> KernelCache::InvalidateLease(pb::Lease lease, bool is_own_kernel_call) {
+Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) {
   const bool is_name = (lease.bits() & pb::LEASE_LOOKUP) != 0;
   std::vector<EntryKey> keys;
   if ((lease.bits() & pb::LEASE_PERM) != 0) keys = ListEntries(lease.fid(), lease.fid());
@@ -86,8 +85,8 @@ Task<> KernelCache::InvalidateLease(pb::Lease lease, bool is_own_kernel_call) {
   TaskScope invalidations;
   if ((lease.bits() & (pb::LEASE_ATTR | pb::LEASE_PERM)) != 0) invalidations.Spawn(InvalidateAttributes(lease.fid()));
   for (EntryKey& key : keys) {
-    if (is_own_kernel_call) {
-      unleased_names_[key.first].push_back(std::move(key.second));
+    if (kernel_call_id != 0) {
+ unleased_entries_[kernel_call_id].push_back(std::move(key));
     } else {
       invalidations.Spawn(InvalidateEntry(std::move(key), is_name));
     }

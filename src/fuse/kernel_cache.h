@@ -27,13 +27,13 @@ class KernelCache final : public CacheObserver {
 
   // The kernel makes the same change to its dentries once it has the reply. A renamed dentry keeps its timeout.
   void RecordRemoval(const EntryKey& key) { entries_.erase(key); }
-  void RecordRename(const EntryKey& source, const EntryKey& target);
+  void RecordRename(const Caller& caller, const EntryKey& source, const EntryKey& target);
 
-  // Runs before the reply to a mutation in `parent`. The mutation may have cost the kernel's dentries their leases, and
+  // Runs before the reply to a mutation. The mutation may have cost the kernel's dentries their leases, and
   // holds the lock that their invalidation needs. This takes new leases for them, or else waits for their timeouts.
-  Task<> RestoreLeases(Client& client, Fid parent);
+  Task<> RestoreLeases(Client& client, const Caller& caller);
 
-  Task<> InvalidateLease(pb::Lease lease, bool is_own_kernel_call) override;
+  Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) override;
   Task<> InvalidateShard(ShardId shard) override;
 
  private:
@@ -63,7 +63,7 @@ class KernelCache final : public CacheObserver {
   const bool cache_file_names_;
   absl::flat_hash_map<Fid, Grant> attributes_;
   absl::btree_map<EntryKey, Entry> entries_;
-  absl::flat_hash_map<Fid, std::vector<std::string>> unleased_names_;  // By parent; see RestoreLeases.
+  absl::flat_hash_map<uint64_t, std::vector<EntryKey>> unleased_entries_;  // By kernel call; see RestoreLeases.
   TimePoint next_sweep_time_;
 };
 

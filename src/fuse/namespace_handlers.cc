@@ -64,7 +64,7 @@ Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Fid fid, struct stat 
   pb::SetAttributes change = ToChange(fid, values, selected_fields);
   change.set_is_open_for_writing(has_open_file && change.has_size());
   Result<pb::Attributes> attributes = co_await client_.SetAttributes(request.GetCaller(), std::move(change));
-  co_await context_.kernel_cache.RestoreLeases(client_, fid);
+  co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
   co_await context_.ReplyAttributes(request, ToUnleasedInode(std::move(attributes)));
 }
 
@@ -102,13 +102,16 @@ Task<> NamespaceHandlers::Create(fuse_req_t handle, Fid parent, std::string name
   Task<Result<pb::Attributes>> creation = S_ISDIR(mode)   ? client_.CreateDirectory(caller, parent, name, mode)
                                           : S_ISLNK(mode) ? client_.CreateSymlink(caller, parent, name, target)
                                                           : client_.CreateNode(caller, parent, name, mode, device);
-  co_await context_.ReplyEntry(request, parent, name, MapRemovedParent(ToUnleasedInode(co_await creation)));
+  Result<pb::Attributes> attributes = co_await creation;
+  co_await context_.kernel_cache.RestoreLeases(client_, caller);
+  co_await context_.ReplyEntry(request, parent, name, MapRemovedParent(ToUnleasedInode(std::move(attributes))));
 }
 
 Task<> NamespaceHandlers::Link(fuse_req_t handle, Fid fid, Fid parent, std::string name) {
   Request request(handle, "link", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
   Result<pb::Attributes> attributes = co_await client_.Link(request.GetCaller(), fid, parent, name);
+  co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
   co_await context_.ReplyEntry(request, parent, name, ToUnleasedInode(std::move(attributes)));
 }
 
@@ -119,7 +122,7 @@ Task<> NamespaceHandlers::Remove(fuse_req_t handle, KernelCache::EntryKey key, b
   const Status status = co_await (is_directory ? client_.RemoveDirectory(request.GetCaller(), parent, name)
                                                : client_.Unlink(request.GetCaller(), parent, name));
   if (status.ok()) context_.kernel_cache.RecordRemoval(key);
-  co_await context_.kernel_cache.RestoreLeases(client_, parent);
+  co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
   request.Reply(MapRemovedParent(status));
 }
 
@@ -135,9 +138,8 @@ Task<> NamespaceHandlers::Rename(fuse_req_t handle, KernelCache::EntryKey source
   }
   const Status status = co_await client_.Rename(request.GetCaller(), source.first, source.second, target.first,
                                                 target.second, (flags & RENAME_NOREPLACE) != 0);
-  if (status.ok()) context_.kernel_cache.RecordRename(source, target);
-  co_await context_.kernel_cache.RestoreLeases(client_, source.first);
-  co_await context_.kernel_cache.RestoreLeases(client_, target.first);
+  if (status.ok()) context_.kernel_cache.RecordRename(request.GetCaller(), source, target);
+  co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
   request.Reply(MapRemovedParent(status));
 }
 

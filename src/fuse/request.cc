@@ -32,7 +32,7 @@ Request::Request(fuse_req_t request, const char* operation, Fid fid)
       fid_(fid),
       thread_(fuse_req_ctx(request)->pid),
       caller_(fuse_req_ctx(request)->uid, fuse_req_ctx(request)->gid, [request] { return ReadGroups(request); }) {
-  caller_.is_kernel_call = true;
+  caller_.kernel_call_id = reinterpret_cast<uintptr_t>(request);
 }
 
 Request::~Request() {

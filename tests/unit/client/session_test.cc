@@ -7,8 +7,8 @@ namespace {
 // A cache above the client whose invalidations take `delay`.
 class SlowObserver : public CacheObserver {
  public:
-  Task<> InvalidateLease(pb::Lease /*lease*/, bool is_own_kernel_call) override {
-    if (!is_own_kernel_call) co_await Sleep(delay);
+  Task<> InvalidateLease(pb::Lease /*lease*/, uint64_t kernel_call_id) override {
+    if (kernel_call_id == 0) co_await Sleep(delay);
   }
   Task<> InvalidateShard(ShardId /*shard*/) override {
     ++shard_invalidation_count;
@@ -45,7 +45,7 @@ TEST_F(SessionTest, OwnChangeWaitsForTheObserverUnlessTheKernelMadeIt) {
   observer_.delay = 300ms;
   EXPECT_GE(MeasureUnlink(first_, root_), 300ms);
   Caller kernel_caller;
-  kernel_caller.is_kernel_call = true;
+  kernel_caller.kernel_call_id = 1;
   EXPECT_LT(MeasureUnlink(first_, kernel_caller), 50ms);
 }
 
