@@ -9,7 +9,7 @@ constexpr Duration kMaxInvalidationDelay = 5ms;
 
 }  // namespace
 
-Task<> KernelCache::InvalidateLease(pb::Lease lease, bool /*is_own_kernel_call*/) {
+Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t /*kernel_call_id*/) {
   co_await Sleep(GetRandomDuration(0ns, kMaxInvalidationDelay));
   if (lease.bits() == pb::LEASE_LOOKUP) names_.erase({lease.fid(), lease.name()});
   if ((lease.bits() & (pb::LEASE_ATTR | pb::LEASE_PERM)) != 0) inodes_.erase(lease.fid());

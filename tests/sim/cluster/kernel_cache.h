@@ -13,7 +13,7 @@ namespace firn::sim {
 // allows, and its invalidations take time.
 class KernelCache final : public CacheObserver {
  public:
-  Task<> InvalidateLease(pb::Lease lease, bool is_own_kernel_call) override;
+  Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) override;
   Task<> InvalidateShard(ShardId shard) override;
 
   void AddName(Fid parent, const std::string& name, const InodeInfo& inode);
