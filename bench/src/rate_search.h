@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 
 namespace firn::campaign {
@@ -13,13 +14,14 @@ class RateSearch {
   double rate() const { return rate_; }
 
   void RecordStep(bool is_held) {
+    constexpr double kMinRate = 100;  // Below it, a step has too few calls for a p99.
     constexpr double kResolution = 1.05;
     constexpr double kWideningFactor = 1.4;
     (is_held ? held_rate_ : missed_rate_) = rate_;
     if (missed_rate_ == 0) {
       rate_ *= 2;
     } else if (held_rate_ == 0) {
-      rate_ /= 2;
+      rate_ = std::max(rate_ / 2, std::min(rate_, kMinRate));
     } else {
       if (missed_rate_ < held_rate_ * kResolution) missed_rate_ = held_rate_ * kWideningFactor;
       rate_ = std::round(std::sqrt(held_rate_ * missed_rate_));

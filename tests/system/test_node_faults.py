@@ -11,7 +11,8 @@ from support.marks import parametrize_handler_threads, requires_root
 from support.partition import create_network_namespace, cut_off, restart_isolatable
 from support.waiting import wait_until
 
-pytestmark = [pytest.mark.load, pytest.mark.timeout(360)]
+# Small volumes let all drives share the restore of a small dataset.
+pytestmark = [pytest.mark.load, pytest.mark.timeout(360), pytest.mark.cluster_options(archive_volume_size="2MiB")]
 
 CALL_TIMEOUT_MS = 10_000
 # Longer than a call may take, so a call that waits for the failed process to return fails the test.
