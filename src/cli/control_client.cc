@@ -113,7 +113,8 @@ Status ControlJob::Poll(EventHandler handle_event) { return ContinueJob(director
 Result<bool> ControlJob::ContinueJob(int descriptor, pb::ControlRequest request, EventHandler handle_event) {
   request.set_job_id(id_);
   const Result<pb::ControlResponse> response = CallMount(descriptor, std::move(request));
-  is_idle_ = !response.ok() || response->is_idle();
+  // A failed offer may concern only its own directory, so it says nothing about the earlier targets.
+  is_idle_ = response.ok() ? response->is_idle() : descriptor == directory_.Get();
   FIRN_RETURN_IF_ERROR(response);
   progress_ = response->progress();
   partial_output_ += response->output();

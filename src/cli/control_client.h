@@ -36,7 +36,7 @@ class ControlJob {
   // Waits for output for a fraction of a second.
   Status Poll(EventHandler handle_event);
 
-  // As of the last call. A job is also idle after an error.
+  // As of the last call. A job is also idle after a failed Poll.
   bool IsIdle() const { return is_idle_; }
   const pb::JobProgress& GetProgress() const { return progress_; }
 
