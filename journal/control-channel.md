@@ -61,5 +61,7 @@ transaction of each rmdir. Cancelling a walk 2,000 levels deep took 170 KB of st
 
 - `statfs` looked like the way to recognize a FUSE mount, but on ours it asks the data nodes. The command reads the mount
   table instead.
+- CLI11 does not pass arguments through unchanged: it expands `[a,b]` to two values, so `firn rm '[a,b]'` would have removed
+  `a` and `b`. Arguments that it would interpret now carry a marker through the parser.
 - A path list with trailing spaces made `firn rm` do nothing and succeed, since a missing path is no error. A line that
   exists only without its spaces is now refused.

@@ -1,5 +1,6 @@
 #include <iostream>
 
+#include "cli/arguments.h"
 #include "cli/commands.h"
 
 int main(int argument_count, char** arguments) {
@@ -25,7 +26,7 @@ int main(int argument_count, char** arguments) {
 Exit status: 0 success, 1 failure, 2 usage error, 75 retry later.)");
 
   try {
-    app.parse(argument_count, arguments);
+    ParseArguments(app, std::span(arguments, argument_count).subspan(1));
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : static_cast<int>(ExitStatus::kUsageError);
   }

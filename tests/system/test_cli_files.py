@@ -91,6 +91,17 @@ def test_usage_errors_exit_with_2(shared_cluster, arguments):
     assert result.stderr
 
 
+@pytest.mark.parametrize("name", ["[a,b]", "[]", "++", "%%", "{}", "data", "status", "-r", "--"])
+def test_rm_takes_every_name_literally(shared_cluster, directory, name):
+    create_files(directory, "a", "b", "first", name)
+    separator = ["--"] if name.startswith("-") else []
+    shared_cluster.run_firn("rm", "first", *separator, name, cwd=directory)
+    assert sorted(os.listdir(directory)) == ["a", "b"]
+    create_files(directory, name)
+    shared_cluster.run_firn("rm", *separator, name, cwd=directory)
+    assert sorted(os.listdir(directory)) == ["a", "b"]
+
+
 def test_names_that_are_not_text_stay_distinct(shared_cluster, directory):
     names = [b"a\xff", b"a\\377", b"line\nbreak", "é".encode(), b"\x1b[2J"]
     paths = create_files(directory, *map(os.fsdecode, names))

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <span>
+
+#include <CLI/CLI.hpp>
+
+namespace firn {
+
+// As CLI::App::parse, but any file name can be an argument. CLI11 by itself reads "[a,b]" as the two values a and b,
+// gives a meaning to "++", "%%" and "{}", and ends the subcommand at "--". `arguments` excludes the program's name.
+void ParseArguments(CLI::App& app, std::span<char*> arguments);
+
+}  // namespace firn
