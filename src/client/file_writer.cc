@@ -109,6 +109,7 @@ FileWriter::Batch& FileWriter::GetOpenBatch(bool is_append) {
 
 void FileWriter::AddData(Batch& batch, uint64_t offset, std::string_view data) {
   batch.byte_count += data.size();
+  batch.end = std::max(batch.end, offset + data.size());
   while (!data.empty()) {
     if (batch.chunks.empty() || batch.chunks.back().is_sealed) batch.chunks.emplace_back();
     Chunk& chunk = batch.chunks.back();
@@ -175,7 +176,8 @@ Task<Status> FileWriter::CommitBatch(Batch& batch) {
       co_return Status();
     }
     // Repeating an append that may have been applied could add its data twice.
-    const bool can_repeat = response.code() == pb::EPOCH_FENCED || (response.code() == pb::TIMED_OUT && !batch.is_append);
+    const bool can_repeat =
+        response.code() == pb::EPOCH_FENCED || (response.code() == pb::TIMED_OUT && !batch.is_append);
     if (!can_repeat) co_return response.status();
     FIRN_CO_RETURN_IF_ERROR(co_await context_.uploader.RefreshEpoch(fid_));
     for (Chunk& chunk : batch.chunks) batch.stores.Spawn(StoreChunk(chunk));
@@ -203,7 +205,11 @@ Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
 
 void FileWriter::RecordCommit(const Batch& batch, const pb::Attributes& attributes) {
   last_commit_ = attributes;
-  known_size_ = attributes.size();
+  known_size_ = uncommitted_end_ = attributes.size();  // Other clients may have appended or truncated.
+  for (const Batch& later : batches_) {
+    if (&later == &batch) continue;
+    uncommitted_end_ = later.is_append ? uncommitted_end_ + later.end : std::max(uncommitted_end_, later.end);
+  }
   const bool is_fragmented = batch.byte_count / batch.range_count < kMaxChunkSize / Compactor::kMinExtentCount;
   if (is_fragmented) fragment_count_ += batch.range_count;
   if (fragment_count_ < Compactor::kMinExtentCount) return;

@@ -54,6 +54,7 @@ class FileWriter {
     bool is_append = false;
     bool is_sealed = false;
     uint64_t byte_count = 0;
+    uint64_t end = 0;  // Of its ranges.
     size_t range_count = 0;
     TimePoint seal_time;
     std::list<Chunk> chunks;

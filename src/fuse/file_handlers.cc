@@ -88,11 +88,11 @@ Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   Request request(handle, "open", fid);
   if ((info.flags & O_TRUNC) != 0) request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
-  if (!file.ok()) co_return request.Reply(file.status());
+  if (!file.ok()) co_return context_.stale_retries.Reply(request, file.status());
 
   if (context_.config.restore_on_open && file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY) {
-    const std::optional<Status> restored = co_await request.RunInterruptibly(
-        client_.WaitUntilResident(file->handle), Request::Interruption::kTerminationSignal);
+    const std::optional<Status> restored = co_await request.RunInterruptibly(client_.WaitUntilResident(file->handle),
+                                                                             Request::Interruption::kTerminationSignal);
     if (!restored || !restored->ok()) {
       std::ignore = co_await client_.Close(file->handle);
       if (restored) request.ReplyToDataRequest(*restored);

@@ -61,7 +61,7 @@ Task<> MountContext::ReplyEntry(Request& request, Fid parent, std::string_view n
 }
 
 Task<> MountContext::ReplyAttributes(Request& request, Result<InodeInfo> inode) {
-  if (!inode.ok()) co_return request.Reply(inode.status());
+  if (!inode.ok()) co_return stale_retries.Reply(request, inode.status());
   co_await PrepareReply(*inode);
   const struct stat status = ToStat(inode->attributes);
   fuse_reply_attr(request.TakeHandle(), &status, kernel_cache.GrantAttributes(*inode));

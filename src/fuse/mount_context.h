@@ -4,6 +4,7 @@
 #include "fuse/kernel_cache.h"
 #include "fuse/page_cache.h"
 #include "fuse/request.h"
+#include "fuse/stale_retries.h"
 #include "fuse/thread_status.h"
 
 namespace firn {
@@ -15,6 +16,7 @@ struct MountContext {
   KernelCache& kernel_cache;
   PageCache& page_cache;
   LockQueueMonitor lock_queues{GetThreadAge};
+  StaleRetries stale_retries{client};
 
   // Must precede a reply with `inode`. If it has to wait, the leases may be revoked meanwhile, so it clears them.
   Task<> PrepareReply(InodeInfo& inode);

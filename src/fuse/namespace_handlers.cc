@@ -48,7 +48,7 @@ Outcome MapRemovedParent(Outcome outcome) {
 Task<> NamespaceHandlers::Lookup(fuse_req_t handle, Fid parent, std::string name) {
   Request request(handle, "lookup", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/false);
-  Result<InodeInfo> inode = co_await client_.LookupForTraversal(request.GetCaller(), parent, name);
+  Result<InodeInfo> inode = co_await context_.stale_retries.Lookup(request, parent, name);
   co_await context_.ReplyEntry(request, parent, name, MapRemovedParent(std::move(inode)));
 }
 
@@ -70,7 +70,8 @@ Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Fid fid, struct stat 
 
 Task<> NamespaceHandlers::CheckAccess(fuse_req_t handle, Fid fid, int access_bits) {
   Request request(handle, "access", fid);
-  request.Reply(co_await client_.CheckAccess(request.GetCaller(), fid, access_bits & (R_OK | W_OK | X_OK)));
+  const Status status = co_await client_.CheckAccess(request.GetCaller(), fid, access_bits & (R_OK | W_OK | X_OK));
+  context_.stale_retries.Reply(request, status);
 }
 
 Task<> NamespaceHandlers::ReadSymlink(fuse_req_t handle, Fid fid) {

@@ -25,6 +25,7 @@ class Request {
   ~Request();
 
   const Caller& GetCaller() const { return caller_; }
+  pid_t GetThread() const { return thread_; }
   fuse_req_t GetHandle() const { return request_; }
 
   // Declares the kernel locks that the system call holds. If their queues are overdue, the caller's timeout shrinks:
