@@ -66,11 +66,11 @@ std::vector<std::string> ContentModel::GetVersionsDuring(Fid fid, TimePoint star
   return contents;
 }
 
-// A client also sees its own uncommitted writes, on top of any version since their open.
+// A client also sees its own uncommitted writes, on top of any version since their open or the start of `reader`.
 std::vector<std::string> ContentModel::GetCandidates(const Operation& reader, const History& history) const {
   std::vector<std::string> candidates = GetVersionsDuring(reader.fid, reader.start, reader.end);
   for (const Operation* write : FindOwnUncommittedWrites(reader, history)) {
-    for (std::string& base : GetVersionsDuring(reader.fid, write->start, reader.end)) {
+    for (std::string& base : GetVersionsDuring(reader.fid, std::min(write->start, reader.start), reader.end)) {
       candidates.push_back(ApplyChange(std::move(base), *write));
     }
   }

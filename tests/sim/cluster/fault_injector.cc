@@ -25,6 +25,7 @@ FaultInjector::FaultInjector(RunContext& context, Workload& workload)
     : context_(context), workload_(workload), world_(context.world), random_(world_.GetRandom()) {
   for (const NodeConfig& node : context.scenario.config.nodes) servers_.push_back(&world_.GetNode(node.id));
   supervisor_.Spawn(SuperviseServers());
+  world_.GetFabric().SetDelayFunction([this](const Message& message) { return GetStallDelay(message); });
   context.monitor.SetMessageListener([this](const Message& message) { ObserveMessage(message); });
 }
 
@@ -37,8 +38,9 @@ void FaultInjector::Start() {
   std::vector<Fault> faults = {&Self::CrashServer, &Self::PauseServer, &Self::IsolateServer,
                                &Self::ReplaceDisk, &Self::FailClient,  &Self::JumpWallClock};
   if (profile == FaultProfile::kUnlimited) {
-    faults.insert(faults.end(), {&Self::CrashServer, &Self::CrashManyServers, &Self::PartitionNetwork,
-                                 &Self::DegradeNetwork, &Self::DegradeDisk, &Self::CorruptDisk});
+    faults.insert(faults.end(),
+                  {&Self::CrashServer, &Self::CrashManyServers, &Self::PartitionNetwork, &Self::DegradeNetwork,
+                   &Self::DegradeDisk, &Self::CorruptDisk, &Self::StallMethods, &Self::StallMethods});
   }
   enabled_faults_.push_back(random_.Choose(faults));
   std::ranges::copy_if(faults, std::back_inserter(enabled_faults_), [this](Fault) { return random_.Draw(0.5); });
@@ -191,6 +193,42 @@ Task<> FaultInjector::DegradeNetwork() {
   co_await Sleep(DrawDuration());
 }
 
+// Stops one step of a protocol while the rest goes on, which a fault of a whole link cannot do.
+Task<> FaultInjector::StallMethods() {
+  Stall stall;
+  const MethodId first_method = random_.Choose(seen_methods_);
+  const double probability = random_.ChooseOneOf({0.0, 0.3, 0.7});
+  for (const MethodId method : seen_methods_) {
+    if (method == first_method || (method / 100 == first_method / 100 && random_.Draw(probability)))
+      stall.methods.insert(method);
+  }
+  if (random_.Draw(0.4)) {
+    const std::vector<Process*> processes = ListProcesses();
+    stall.process = random_.Choose(processes);
+  }
+  stall.includes_requests = random_.Draw(0.7);
+  stall.includes_responses = !stall.includes_requests || random_.Draw(0.3);
+  stall.end = GetNow() + DrawDuration();
+  stall.jitter = random_.ChooseOneOf<Duration>({1ms, 100ms, 2s});
+  LogFault(
+      fmt::format("methods {} stall for {} ms", fmt::join(stall.methods, " "), ToMilliseconds(stall.end - GetNow())),
+      stall.process == nullptr ? world_.GetMainProcess() : *stall.process);
+  const auto position = stalls_.insert(stalls_.end(), stall);
+  const absl::Cleanup undo = [&] { stalls_.erase(position); };
+  co_await SleepUntil(stall.end);
+}
+
+Duration FaultInjector::GetStallDelay(const Message& message) {
+  for (const Stall& stall : stalls_) {
+    if (stall.methods.contains(message.method) &&
+        (message.response_status == nullptr ? stall.includes_requests : stall.includes_responses) &&
+        (stall.process == nullptr || stall.process == &message.source || stall.process == &message.target)) {
+      return std::max(stall.end - world_.GetNow(), Duration(0)) + random_.GetDuration(0ns, stall.jitter);
+    }
+  }
+  return 0ns;
+}
+
 Task<> FaultInjector::JumpWallClock() {
   Process& process = ChooseServer();
   const Duration limit = random_.ChooseOneOf<Duration>({2s, 1h, 30 * 24h});
@@ -303,12 +341,11 @@ bool FaultInjector::IsSpared(const Process& server) const {
          GetNodesWithRole(context_.scenario.config, kMetaRole).size() == 1;
 }
 
-// Metadata servers get over half of the faults.
 Process& FaultInjector::ChooseServer() {
-  const size_t meta_count = GetNodesWithRole(context_.scenario.config, kMetaRole).size();
+  const std::vector<NodeId> preferred = GetNodesWithRole(context_.scenario.config, context_.scenario.faultiest_role);
   Process* server = std::exchange(next_victim_, nullptr);
   while (server == nullptr || IsSpared(*server)) {
-    server = servers_[random_.GetBelow(random_.Draw(0.4) ? meta_count : servers_.size())];
+    server = random_.Draw(0.6) ? &world_.GetNode(random_.Choose(preferred)) : random_.Choose(servers_);
   }
   return *server;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <set>
 #include <vector>
@@ -31,6 +32,16 @@ class FaultInjector {
  private:
   using Fault = Task<> (FaultInjector::*)();
 
+  // Holds back the messages of some methods until `end`, and lets them arrive in any order within `jitter` of it.
+  struct Stall {
+    std::set<MethodId> methods;
+    const Process* process = nullptr;  // If set, only its messages.
+    bool includes_requests = true;
+    bool includes_responses = true;
+    TimePoint end;
+    Duration jitter{};
+  };
+
   Task<> InjectSequentially();
   Task<> InjectConcurrently();
   Task<> SuperviseServers();
@@ -38,6 +49,7 @@ class FaultInjector {
   Task<> WaitForNextFault();
   Task<> WaitForMessage();
   void ObserveMessage(const Message& message);
+  Duration GetStallDelay(const Message& message);
   Task<> WaitForRecovery();
 
   Task<> CrashServer();
@@ -46,6 +58,7 @@ class FaultInjector {
   Task<> IsolateServer();
   Task<> PartitionNetwork();
   Task<> DegradeNetwork();
+  Task<> StallMethods();
   Task<> JumpWallClock();
   Task<> DegradeDisk();
   Task<> ReplaceDisk();
@@ -73,6 +86,7 @@ class FaultInjector {
   std::multiset<NodeId> held_down_nodes_;
   std::set<NodeId> corrupted_meta_nodes_;
   std::set<size_t> faulty_clients_;
+  std::list<Stall> stalls_;
   std::set<MethodId> seen_methods_;
   MethodId awaited_method_ = 0;
   Notifier message_sent_;

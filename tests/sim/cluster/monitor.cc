@@ -82,7 +82,8 @@ void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& r
     }
     id = writers_.at({&message.source, mutation.commit_write().fid()});
   }
-  operation_ids_.emplace(RequestKey(message.lane_key, request.session().session_id(), request.request_id()), id);
+  const RequestKey key(message.lane_key, request.session().session_id(), request.request_id());
+  if (operation_ids_.emplace(key, id).second) ++history_.at(id - 1).request_count;
 }
 
 // The directory-move lock comes first, then intents in ascending shard order, and the coordinator's own keys last. A

@@ -41,6 +41,10 @@ std::vector<OperationKind> DrawOperationMix(Random& random) {
   for (size_t kind = 0; kind < kOperationKindCount; ++kind) {
     mix.insert(mix.end(), random.ChooseOneOf({0, 1, 2, 2, 4, 8}), static_cast<OperationKind>(kind));
   }
+  using enum OperationKind;
+  const auto favored_kinds = random.ChooseOneOf<std::vector<OperationKind>>(
+      {{}, {}, {kArchive, kRelease, kRestore, kRead}, {kRename, kRename, kMakeDirectory}, {kAppend, kWrite, kRead}});
+  for (const OperationKind kind : favored_kinds) mix.insert(mix.end(), 20, kind);
   return mix;
 }
 
@@ -62,6 +66,7 @@ Scenario DrawScenario(Random& random) {
   using enum FaultProfile;
   scenario.fault_profile =
       random.ChooseOneOf({kNone, kFrozenArchive, kSingle, kSingle, kUnlimited, kUnlimited, kUnlimited, kUnlimited});
+  scenario.faultiest_role = random.ChooseOneOf({kMetaRole, kMetaRole, kMetaRole, kDataRole, kArchiveRole, kMoverRole});
   DrawFaultTiming(random, scenario);
   if (scenario.fault_profile == kUnlimited && random.Draw(0.3)) {
     scenario.network.loss_probability = random.ChooseOneOf({0.0, 0.002, 0.02});
@@ -73,6 +78,7 @@ Scenario DrawScenario(Random& random) {
 
   scenario.client_count = random.GetBetween(2, 4);
   scenario.workers_per_client = random.GetBetween(1, 3);
+  scenario.watch_probability = random.ChooseOneOf({0.0, 0.0, 0.05, 0.3});
   scenario.name_count = random.GetBetween(2, 6);
   scenario.released_file_count = random.GetBetween(0, 8);
   scenario.max_write_length = random.ChooseOneOf({100, 100, 5000, 5000, 5000, 70000});

@@ -30,6 +30,7 @@ struct Scenario {
   DiskConditions disk;
 
   FaultProfile fault_profile = FaultProfile::kNone;
+  Role faultiest_role = kMetaRole;
   Duration duration{};
   Duration mean_fault_interval{};
   Duration max_fault_duration{};
@@ -37,6 +38,7 @@ struct Scenario {
 
   size_t client_count = 0;
   size_t workers_per_client = 0;
+  double watch_probability = 0;  // That another client keeps reading what a call changes.
   size_t name_count = 0;
   size_t released_file_count = 0;  // Before the workers start.
   bool has_fragmented_file = false;

@@ -14,6 +14,8 @@ using enum OperationKind;
 constexpr size_t kMaxKnownEntryCount = 16;
 constexpr size_t kMaxBackgroundCallCount = 4;
 constexpr uint64_t kMaxBurstLength = 5;
+constexpr int kWatcherCount = 2;
+constexpr int kMaxWatchReadCount = 20;
 
 }  // namespace
 
@@ -85,13 +87,53 @@ Task<> Workload::RunWorker(ClientSlot& client) {
     for (uint64_t count = random_.GetBetween(0, kMaxBurstLength); count > 0 && !is_stopping_; --count) {
       Operation operation = DrawOperation(random_.Choose(scenario.operation_mix));
       const bool may_wait = operation.kind == kRead || operation.kind == kArchive || operation.kind == kRestore;
-      if (!may_wait) {
+      const bool is_change = IsNamespaceChange(operation.kind) || IsContentChange(operation.kind);
+      if (is_change && random_.Draw(scenario.watch_probability)) {
+        co_await ExecuteWatched(*client.application, std::move(operation));
+      } else if (!may_wait) {
         co_await ExecuteCancellable(*client.application, std::move(operation));
       } else if (client.task_count < scenario.workers_per_client + kMaxBackgroundCallCount) {
         Spawn(client, ExecuteCancellable(*client.application, std::move(operation)));
       }
     }
   }
+}
+
+// Random reads seldom hit the short time between a commit and the end of its revocations with a cached answer.
+Task<> Workload::ExecuteWatched(Application& application, Operation change) {
+  std::vector<Operation> reads;
+  for (const auto& [parent, name] :
+       {std::tie(change.parent, change.name), std::tie(change.target_parent, change.target_name)}) {
+    if (parent == 0) continue;
+    reads.push_back({.kind = kLookup, .parent = parent, .name = name});
+    if (random_.Draw(0.3)) reads.push_back({.kind = kList, .parent = parent, .limit = 1024});
+    if (random_.Draw(0.3)) reads.push_back({.kind = kStat, .fid = parent});
+  }
+  if (change.fid != 0) reads.push_back({.kind = kStat, .fid = change.fid});
+  if (IsContentChange(change.kind)) reads.push_back({.kind = kRead, .fid = change.fid, .limit = 64 * kMiB});
+
+  const auto watched_change = std::make_shared<const Operation>(std::move(change));
+  for (int count = 0; count < kWatcherCount; ++count) {
+    ClientSlot& client = random_.Choose(clients_);
+    if (client.process->IsRunning()) Spawn(client, Watch(*client.application, reads, watched_change));
+  }
+  co_await Sleep(6 * context_.scenario.network.max_latency * reads.size());
+  co_await Execute(application, *watched_change);
+}
+
+// Each read runs by itself, so that one that waits for the change does not hold up those that the cache answers.
+Task<> Workload::Watch(Application& application, std::vector<Operation> reads, std::weak_ptr<const Operation> change) {
+  const Scenario& scenario = context_.scenario;
+  TaskScope calls;
+  for (const Operation& read : reads) calls.Spawn(Execute(application, read));
+  co_await Sleep(6 * scenario.network.max_latency * reads.size());
+  const Duration interval = scenario.network.max_latency + scenario.disk.sync_latency / 2;
+  for (int count = 0; count < kMaxWatchReadCount && !change.expired(); ++count) {
+    co_await Sleep(random_.GetDuration(0ns, interval * (1 << std::max(0, count - kMaxWatchReadCount / 2))));
+    calls.Spawn(Execute(application, random_.Choose(reads)));
+  }
+  calls.Spawn(Execute(application, reads.back()));
+  co_await calls.WaitUntilAtMost(0);
 }
 
 // A cancelled call stays in the history without an answer. The application itself cancels within an open file.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,8 @@ class Workload {
   static Task<> RunCounted(ClientSlot& client, Task<> task);
   Task<Fid> CreateFile(Application& application, size_t append_count);
   Task<> RunWorker(ClientSlot& client);
+  Task<> ExecuteWatched(Application& application, Operation change);
+  Task<> Watch(Application& application, std::vector<Operation> reads, std::weak_ptr<const Operation> change);
   Task<> ExecuteCancellable(Application& application, Operation operation);
   Task<> Execute(Application& application, Operation operation);
 

@@ -48,6 +48,7 @@ void Fabric::Transmit(const Message& message, size_t payload_size, SimLoop& loop
     TimePoint& last_arrival = last_arrivals_[Link(&message.source, &message.target)];
     arrival = last_arrival = std::max(arrival, last_arrival);
   }
+  if (get_delay_) arrival += get_delay_(message);
   scheduler_.Schedule(loop, arrival, std::move(deliver));
 }
 

@@ -51,6 +51,9 @@ class Fabric {
   // `filter` sees every message, and drops it by returning false.
   void SetFilter(Function<bool(const Message&)> filter) { filter_ = std::move(filter); }
 
+  // `get_delay` gives each message a further delay, during which later messages overtake it.
+  void SetDelayFunction(Function<Duration(const Message&)> get_delay) { get_delay_ = std::move(get_delay); }
+
   // Blocks one direction.
   void Block(const Process& source, const Process& target) { blocked_links_.emplace(&source, &target); }
   void Unblock(const Process& source, const Process& target) { blocked_links_.erase({&source, &target}); }
@@ -75,6 +78,7 @@ class Fabric {
   Scheduler& scheduler_;
   NetworkConditions conditions_;
   Function<bool(const Message&)> filter_;
+  Function<Duration(const Message&)> get_delay_;
   absl::flat_hash_map<NodeId, Process*> nodes_;
   std::set<Link> blocked_links_;
   std::set<const Process*> isolated_processes_;

@@ -41,6 +41,7 @@ World::World(uint64_t seed) : scheduler_(seed), previous_logger_(spdlog::default
 
 World::~World() {
   fabric_.SetFilter(nullptr);
+  fabric_.SetDelayFunction(nullptr);
   // The main process goes first, because its tasks may refer to the objects of the others.
   for (Process& process : processes_) process.Crash(UnsyncedFate::kDropped);
   EventLoop::SetCurrent(nullptr);
