@@ -232,8 +232,6 @@ class Cluster:
 
     def destroy(self):
         """Ends every process and mount, also after a hang. Returns a description of each unexpected crash."""
-        for child in self._children:
-            child.kill()
         problems = []
         try:
             if self._is_up:
@@ -244,6 +242,7 @@ class Cluster:
             self.kill_remaining_processes()
             self.abort_mounts()
         for child in self._children:
+            child.kill()
             with contextlib.suppress(subprocess.TimeoutExpired):
                 child.communicate(timeout=5)
         return problems + self._find_logged_crashes()
