@@ -9,6 +9,8 @@
 
 #include <fmt/core.h>
 
+#include "common/checksum.h"
+
 namespace firn::campaign {
 namespace {
 
@@ -24,12 +26,6 @@ constexpr std::array kLevels{kActivities, kModels, kExperiments, kMembers, kTabl
 
 // The median file is a seventh of the mean, and the largest of 20,000 is a few hundred times the mean.
 constexpr double kSizeSigma = 2;
-
-uint64_t MixBits(uint64_t value) {
-  value = (value ^ (value >> 32)) * 0x9e3779b97f4a7c15;
-  value = (value ^ (value >> 29)) * 0xbf58476d1ce4e5b9;
-  return value ^ (value >> 32);
-}
 
 }  // namespace
 

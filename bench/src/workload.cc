@@ -15,23 +15,6 @@
 namespace firn::campaign {
 namespace {
 
-// Shares of all operations; the remaining 12% are unlinks. Creates balance unlinks and replacing renames.
-constexpr double kStatShare = 0.60;
-constexpr double kCreateShare = 0.14;
-constexpr double kRenameShare = 0.14;
-
-constexpr double kAbsentStatShare = 0.1;
-constexpr double kReplacingRenameShare = 1.0 / 7;
-constexpr double kDatasetTargetShare = 0.3;
-
-// The share of the dataset that the load removes, evenly over the measurement. Without a limit a fast file system
-// would shorten its own restore.
-constexpr double kDatasetRemovalShare = 0.05;
-
-bool DrawWithProbability(double probability, Random& random) {
-  return std::bernoulli_distribution(probability)(random);
-}
-
 // True for an error that reports a fault instead of the state of the namespace.
 bool IsFailure(int error_number) {
   constexpr std::array kFailures{EAGAIN, ECONNABORTED, EIO, ENOSPC, ENOTCONN, ETIMEDOUT};
@@ -53,11 +36,10 @@ std::optional<Operation> Workload::RunOperation(Random& random) {
   const std::optional<Mount> mount = mounts_.PickMount(random);
   if (!mount) return std::nullopt;
   const Call call{*mount, model_.PickDirectory(random), random};
-  const double point = std::uniform_real_distribution<double>()(random);
-  if (point < kStatShare) return RunStat(call);
-  if (point < kStatShare + kCreateShare) return RunCreate(call);
-  if (point < kStatShare + kCreateShare + kRenameShare) return RunRename(call);
-  return RunUnlink(call);
+  const Operation operation = DrawOperation(random);
+  if (operation == kStat) return RunStat(call);
+  if (operation == kCreate) return RunCreate(call);
+  return operation == kRename ? RunRename(call) : RunUnlink(call);
 }
 
 Operation Workload::RunStat(const Call& call) {

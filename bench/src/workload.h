@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <optional>
 #include <string_view>
@@ -8,12 +7,10 @@
 #include "findings.h"
 #include "model.h"
 #include "mount_set.h"
+#include "operation_mix.h"
 #include "options.h"
 
 namespace firn::campaign {
-
-enum Operation : uint8_t { kStat, kCreate, kRename, kUnlink };
-inline constexpr std::array<std::string_view, 4> kOperationNames{"stat", "create", "rename", "unlink"};
 
 // The operation mix. Runs one random operation at a time and checks its answer against the model. Thread-safe.
 class Workload {

@@ -16,6 +16,8 @@ uint64_t ComputeHash(std::string_view data, uint64_t seed) {
 
 FileChecksum::FileChecksum() : state_(XXH3_createState()) { XXH3_64bits_reset(state_.get()); }
 
+void FileChecksum::CopyFrom(const FileChecksum& other) { XXH3_copyState(state_.get(), other.state_.get()); }
+
 void FileChecksum::Update(std::string_view data) { XXH3_64bits_update(state_.get(), data.data(), data.size()); }
 
 uint64_t FileChecksum::GetDigest() const { return XXH3_64bits_digest(state_.get()); }

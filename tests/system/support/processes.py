@@ -26,3 +26,7 @@ def is_stopped(pid):
 def send_signal(pid, signal_number):
     with contextlib.suppress(ProcessLookupError):
         os.kill(pid, signal_number)
+
+
+def get_resident_bytes(pid):
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")

@@ -1,0 +1,61 @@
+"""Thousands of library clients, each with its own connections and sessions."""
+
+import pytest
+
+from support.client_load import ClientLoad
+from support.processes import get_resident_bytes
+from support.waiting import start_call, wait_until
+
+SHARD_COUNT = 4
+LEASE_LIMIT_PER_SHARD = 200_000
+
+
+@pytest.mark.load
+@pytest.mark.timeout(1800)
+def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_size):
+    """No lease expires during this test, so only the unlinks can end them."""
+    cluster = stopped_cluster
+    client_count, files_per_round, live_count = (3000, 1_000_000, 50_000) if is_full_size else (300, 100_000, 5000)
+    # The stores' caches fill during the first round, at either size.
+    memory_options = {} if is_full_size else {"store_memory_limit": "16MiB"}
+    cluster.start_all(shards=SHARD_COUNT, lease_duration="1h", **memory_options)
+    servers = cluster.list_processes("meta")
+    load = ClientLoad(
+        cluster, "churn", clients=client_count, files_per_round=files_per_round, live_files=live_count, readers=2
+    )
+
+    def count_leases():
+        return cluster.get_status()["locks"]["granted"]
+
+    load.wait_for_phase("connected")
+    assert cluster.get_status()["locks"]["sessions"] >= client_count * SHARD_COUNT
+    lease_counts = [count_leases()]
+    memory_sizes = []
+    for _ in range(2):
+        phase = start_call(load.run_phase, "round")
+        wait_until(lambda: lease_counts.append(count_leases()) or phase.done(), "a round", 800, interval=0.5)  # noqa: B023
+        phase.result()
+        memory_sizes.append([get_resident_bytes(server.pid) for server in servers])
+    cached_count = count_leases()
+    load.run_phase("unlinked")
+    final_count = count_leases()
+    print(f"leases: {lease_counts[0]} at first, at most {max(lease_counts)}, {cached_count}, then {final_count}")
+    print(f"resident bytes after each round: {memory_sizes}")
+
+    assert load.wait_for_report()["verified_file_count"] == 2 * files_per_round
+    assert max(lease_counts) < SHARD_COUNT * LEASE_LIMIT_PER_SHARD
+    assert cached_count >= lease_counts[0] + 1.9 * live_count
+    assert final_count <= lease_counts[0]
+    for first_size, second_size in zip(*memory_sizes, strict=True):
+        assert second_size < 1.1 * first_size
+    cluster.wait_until_empty()
+
+
+@pytest.mark.load
+def test_main_job_from_two_processes(cluster):
+    options = {"clients": 200, "threads": 1, "parts": 2, "rate": 2000, "step_seconds": 3, "directories": 50}
+    for load in [ClientLoad(cluster, "mix", part=part, **options) for part in range(2)]:
+        (step,) = load.wait_for_report()["steps"]
+        assert all(step["summary"][name]["count"] > 0 for name in ("stat", "create", "rename", "unlink"))
+    assert cluster.get_status()["files"] == 0
+    cluster.assert_fsck_passes()
