@@ -14,13 +14,15 @@ constexpr Duration kGatherDelay = 500ms;
 constexpr Duration kRepairRetryDelay = 5s;
 constexpr Duration kPeerTimeout = 5s;
 constexpr Duration kPeerDriveTimeout = 60s;
-// Both drives are given up after this much, so that movers get their turn.
+// Both drives are given up after the smaller of these amounts, so that movers get their turn also on slow drives.
 constexpr uint64_t kMaxRebuildBytes = 256 * kMiB;
+constexpr uint64_t kMaxRebuildTransferSeconds = 4;
 
 // The start of `copies` that one flush covers.
-std::span<const CopyToRead> GetFirstBatch(std::span<const CopyToRead> copies) {
+std::span<const CopyToRead> GetFirstBatch(std::span<const CopyToRead> copies, uint64_t bandwidth) {
+  const uint64_t max_bytes = std::min(kMaxRebuildBytes, bandwidth * kMaxRebuildTransferSeconds);
   size_t count = 0;
-  for (uint64_t bytes = 0; count < copies.size() && count < kMaxBatchSize && bytes < kMaxRebuildBytes; ++count) {
+  for (uint64_t bytes = 0; count < copies.size() && count < kMaxBatchSize && bytes < max_bytes; ++count) {
     bytes += copies[count].size;
   }
   return copies.first(count);
@@ -131,7 +133,7 @@ Task<> CopyRepairer::RebuildVolume(NodeId peer, VolumeId volume, std::vector<Cop
   std::ranges::sort(copies, {}, &CopyToRead::offset);
   Status status;
   for (std::span<const CopyToRead> rest = copies; !rest.empty();) {
-    const std::span<const CopyToRead> batch = GetFirstBatch(rest);
+    const std::span<const CopyToRead> batch = GetFirstBatch(rest, config_.archive_bandwidth);
     rest = rest.subspan(batch.size());
     if (status.ok()) status = co_await RebuildCopies(peer, volume, batch);
     std::vector<ObjectId> ids(batch.size());

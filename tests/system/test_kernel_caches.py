@@ -1,0 +1,96 @@
+"""What the kernel caches for a mount never outlives a change: dentries, attributes and pages."""
+
+import errno
+import os
+import time
+
+import pytest
+
+from support.errors import get_errno, raises_errno
+from support.files import KIB, MIB
+from support.users import OTHER_USER
+from support.waiting import start_call
+
+pytestmark = pytest.mark.xdist_group("kernel_caches")
+
+# Past the time after a reply in which the mount unhashes a dentry instead of expiring it.
+SETTLE_TIME = 0.15
+
+
+@pytest.mark.parametrize("delay", [0, SETTLE_TIME])
+def test_directory_renamed_here_and_then_elsewhere_loses_its_name(directories, delay):
+    """The kernel moves a dentry with its timeout, but the lease was for the old name."""
+    first, second = directories
+    for index in range(5):
+        old_name, middle_name, new_name = (f"{prefix}{index}" for prefix in ("old", "middle", "new"))
+        (first / old_name).mkdir()
+        (first / old_name).stat()
+        os.rename(first / old_name, first / middle_name)
+        time.sleep(delay)
+        os.rename(second / middle_name, second / new_name)
+        assert not (first / middle_name).exists()
+
+
+def test_failed_rmdir_leaves_cached_names_revocable(directories):
+    first, second = directories
+    for index in range(8):  # Some of these are on another shard than their parent.
+        (first / f"{index}/child").mkdir(parents=True)
+        assert OTHER_USER.call(get_errno, os.stat, first / f"{index}/child") == 0
+        with raises_errno(errno.ENOTEMPTY):
+            (first / str(index)).rmdir()
+        (second / str(index)).chmod(0o700)
+        assert OTHER_USER.call(get_errno, os.stat, first / f"{index}/child") == errno.EACCES
+
+
+def test_open_descriptor_sees_new_attributes(directories):
+    first, second = directories
+    (first / "file").touch()
+    with open(second / "file", "rb") as file:
+        for size in range(1, 50):
+            os.truncate(first / "file", size)
+            assert os.fstat(file.fileno()).st_size == size
+
+
+def test_reader_that_follows_growing_file_sees_no_padding(directories):
+    first, second = directories
+    (first / "log").touch()
+    with open(second / "log", "rb", buffering=0) as reader:
+        for index in range(50):
+            line = f"line {index}\n".encode() * index
+            with open(first / "log", "ab") as writer:
+                writer.write(line)
+            assert reader.read() == line
+
+
+def test_large_append_is_not_split_by_another_mount(directories):
+    record_size = 3 * MIB + KIB
+
+    def append_records(path, byte):
+        with open(path, "ab", buffering=0) as file:
+            for _ in range(12):
+                assert file.write(byte * record_size) == record_size
+
+    writers = [
+        start_call(append_records, path / "log", byte) for path, byte in zip(directories, [b"a", b"b"], strict=True)
+    ]
+    for writer in writers:
+        writer.result()
+    content = (directories[0] / "log").read_bytes()
+    records = [content[offset : offset + record_size] for offset in range(0, len(content), record_size)]
+    assert sorted(record.count(b"a") for record in records) == [0] * 12 + [record_size] * 12
+
+
+def test_open_succeeds_while_another_mount_keeps_replacing_the_file(directories):
+    first, second = directories
+    (first / "target").touch()
+    deadline = time.monotonic() + 5
+
+    def replace_target():
+        while time.monotonic() < deadline:
+            (first / "new").touch()
+            os.rename(first / "new", first / "target")
+
+    writer = start_call(replace_target)
+    while not writer.done():
+        (second / "target").read_bytes()
+    writer.result()
