@@ -1,0 +1,200 @@
+"""System calls and `firn` commands on one mount, each recorded with its arguments, outcome and times."""
+
+import contextlib
+import ctypes
+import dataclasses
+import errno
+import json
+import os
+import stat
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, TypeVar
+
+from audit.history import HistoryWriter
+
+# Exists only inside the file system, so that a mount point without a mount is never mistaken for it.
+ROOT_NAME = "audit"
+RENAME_NOREPLACE = 1
+COMMAND_TIMEOUT = 180
+_LIBC = ctypes.CDLL(None, use_errno=True)
+
+T = TypeVar("T")
+
+
+@dataclasses.dataclass(frozen=True)
+class Handle:
+    descriptor: int
+    inode: int
+    is_directory: bool = False
+
+
+def get_cached_identity(descriptor: int) -> tuple[int, bool]:
+    """Returns the inode number, and whether it is a directory, without a request that could fail."""
+    at_empty_path, at_statx_dont_sync, statx_type, statx_ino = 0x1000, 0x4000, 0x1, 0x100
+    buffer = ctypes.create_string_buffer(256)
+    raise_if_failed(_LIBC.statx(descriptor, b"", at_empty_path | at_statx_dont_sync, statx_type | statx_ino, buffer))
+    return int.from_bytes(buffer.raw[32:40], "little"), stat.S_ISDIR(int.from_bytes(buffer.raw[28:30], "little"))
+
+
+def raise_if_failed(return_value: int) -> None:
+    if return_value != 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+class Client:
+    """A method records its call, and raises OSError if the call fails. Handles are valid until `enter_group` ends.
+
+    Every call names one component relative to an open directory, because the kernel does not resolve a path atomically.
+    """
+
+    def __init__(self, mount: Path, executable: Path, writer: HistoryWriter) -> None:
+        self._mount = mount
+        self._executable = executable
+        self._writer = writer
+        self._group = ""
+        self._descriptors: list[int] = []
+        self._root: Handle | None = None
+
+    @contextlib.contextmanager
+    def enter_group(self, group: str) -> Iterator[Handle]:
+        """Yields the root directory. Raises OSError while the mount is down."""
+        self._group = group
+        try:
+            if self._root is None:
+                descriptor = os.open(self._mount / ROOT_NAME, os.O_PATH)
+                self._root = Handle(descriptor, *get_cached_identity(descriptor))
+            yield self._root
+        except OSError as error:
+            if error.errno in (errno.ENOTCONN, errno.ECONNABORTED) and self._root:
+                self._descriptors.append(self._root.descriptor)
+                self._root = None
+            if self._root is None or error.errno in (errno.EAGAIN, errno.ETIMEDOUT):
+                time.sleep(0.2)
+            raise
+        finally:
+            while self._descriptors:
+                with contextlib.suppress(OSError):
+                    os.close(self._descriptors.pop())
+
+    def record_call(self, operation: str, function: Callable[[], T], **arguments: Any) -> T:
+        call_id = self._writer.write_start(operation, arguments, self._group, str(self._mount))
+        try:
+            result = function()
+        except OSError as error:
+            self._writer.write_end(call_id, error=errno.errorcode[error.errno or 0])
+            raise
+        self._writer.write_end(call_id, [result.inode, result.is_directory] if isinstance(result, Handle) else result)
+        return result
+
+    def _open(self, operation: str, parent: Handle, name: str, flags: int) -> Handle:
+        def open_handle() -> Handle:
+            self._descriptors.append(os.open(name, flags, 0o644, dir_fd=parent.descriptor))
+            return Handle(self._descriptors[-1], *get_cached_identity(self._descriptors[-1]))
+
+        return self.record_call(operation, open_handle, parent=parent.inode, name=name)
+
+    def look_up(self, parent: Handle, name: str) -> Handle:
+        return self._open("lookup", parent, name, os.O_PATH)
+
+    def open_file(self, parent: Handle, name: str, flags: int = os.O_RDONLY) -> Handle:
+        return self._open("open", parent, name, flags)
+
+    def create_file(self, parent: Handle, name: str) -> Handle:
+        return self._open("create", parent, name, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+
+    def open_or_create_file(self, parent: Handle, name: str, flags: int) -> Handle:
+        return self._open("open_or_create", parent, name, flags | os.O_CREAT)
+
+    def make_directory(self, parent: Handle, name: str) -> None:
+        self.record_call("mkdir", lambda: os.mkdir(name, dir_fd=parent.descriptor), parent=parent.inode, name=name)
+
+    def open_or_make_directory(self, parent: Handle, name: str) -> Handle:
+        with contextlib.suppress(FileNotFoundError):
+            return self.look_up(parent, name)
+        with contextlib.suppress(FileExistsError):
+            self.make_directory(parent, name)
+        return self.look_up(parent, name)
+
+    def remove_directory(self, parent: Handle, name: str) -> None:
+        self.record_call("rmdir", lambda: os.rmdir(name, dir_fd=parent.descriptor), parent=parent.inode, name=name)
+
+    def unlink_file(self, parent: Handle, name: str) -> None:
+        self.record_call("unlink", lambda: os.unlink(name, dir_fd=parent.descriptor), parent=parent.inode, name=name)
+
+    def link_file(self, file: Handle, parent: Handle, name: str) -> None:
+        def call_link() -> None:
+            os.link(f"/proc/self/fd/{file.descriptor}", name, dst_dir_fd=parent.descriptor, follow_symlinks=True)
+
+        self.record_call("link", call_link, inode=file.inode, parent=parent.inode, name=name)
+
+    def rename_entry(self, parent: Handle, name: str, new_parent: Handle, new_name: str, may_replace: bool) -> None:
+        def call_rename() -> None:
+            flags = 0 if may_replace else RENAME_NOREPLACE
+            raise_if_failed(
+                _LIBC.renameat2(parent.descriptor, name.encode(), new_parent.descriptor, new_name.encode(), flags)
+            )
+
+        target = {"new_parent": new_parent.inode, "new_name": new_name, "may_replace": may_replace}
+        self.record_call("rename", call_rename, parent=parent.inode, name=name, **target)
+
+    def stat_entry(self, parent: Handle, name: str) -> None:
+        def call_stat() -> list[int]:
+            status = os.stat(name, dir_fd=parent.descriptor)
+            return [status.st_ino, stat.S_ISDIR(status.st_mode), status.st_nlink, status.st_size]
+
+        self.record_call("stat", call_stat, parent=parent.inode, name=name)
+
+    def list_directory(self, directory: Handle) -> list[tuple[str, int]]:
+        def call_readdir() -> list[tuple[str, int]]:
+            with os.scandir(f"/proc/self/fd/{directory.descriptor}") as entries:
+                return [(entry.name, entry.inode()) for entry in entries]
+
+        return self.record_call("readdir", call_readdir, parent=directory.inode)
+
+    def write_and_commit(self, operation: str, file: Handle, data: bytes, use_fsync: bool, **arguments: Any) -> None:
+        """Writes at the file position. The call ends with fsync, or else with close."""
+
+        def call_write() -> None:
+            written_size = os.write(file.descriptor, data)
+            while written_size < len(data):
+                written_size += os.write(file.descriptor, data[written_size:])
+            if use_fsync:
+                os.fsync(file.descriptor)
+            else:
+                self._descriptors.remove(file.descriptor)
+                os.close(file.descriptor)
+
+        self.record_call(operation, call_write, inode=file.inode, **arguments)
+
+    def read_file(self, operation: str, parent: Handle, name: str, decode: Callable[[bytes], Any]) -> None:
+        """Close-to-open consistency dates a read from its open, whose time is the argument `open_time`."""
+        open_time = time.time()
+        file = self.open_file(parent, name)
+
+        def call_read() -> Any:
+            return decode(b"".join(iter(lambda: os.read(file.descriptor, 1 << 20), b"")))
+
+        self.record_call(operation, call_read, inode=file.inode, open_time=open_time)
+        self._descriptors.remove(file.descriptor)
+        os.close(file.descriptor)
+
+    def run_firn(self, *command: str) -> dict[str, Any]:
+        """Runs in the root directory. Returns the exit `status`, the `output` as JSON lines, and the `errors`."""
+        assert self._root
+        directory = f"/proc/{os.getpid()}/fd/{self._root.descriptor}"
+
+        def run_command() -> dict[str, Any]:
+            options: dict[str, Any] = {"capture_output": True, "text": True, "timeout": COMMAND_TIMEOUT}
+            try:
+                result = subprocess.run([self._executable, *command], cwd=directory, **options)
+            except subprocess.TimeoutExpired:
+                return {"status": None, "output": [], "errors": [f"no exit within {COMMAND_TIMEOUT} s"]}
+            output = [json.loads(line) for line in result.stdout.splitlines()] if "state" in command else []
+            if command[0] in ("status", "fsck") and result.stdout:
+                output = [json.loads(result.stdout)]
+            return {"status": result.returncode, "output": output, "errors": result.stderr.splitlines()}
+
+        return self.record_call("firn", run_command, command=command)

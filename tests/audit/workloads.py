@@ -1,0 +1,236 @@
+"""What the client processes do. Each function is one step, which may end early with a recorded OSError.
+
+Processes agree without communication on the current group of files: its number is the time divided by EPOCH_DURATION.
+Earlier groups are left as they are, so that the final scan shows whether later faults have changed them.
+"""
+
+import contextlib
+import dataclasses
+import os
+import random
+import time
+from collections.abc import Callable
+
+from audit import content
+from audit.client import Client, Handle
+
+EPOCH_DURATION = 5
+DIRECTORY_NAMES = ("d0", "d1", "d2")
+FILE_NAMES = tuple(f"f{index}" for index in range(8))
+# Most calls race on two names a directory. The others are old enough to be archived and released when they are hit.
+FILE_WEIGHTS = (20, 20, 2, 1, 1, 0.5, 0.2, 0.1)
+SUBDIRECTORY_NAMES = ("a", "b", "c")
+MAX_CELL_COUNT = 160
+RESTORE_BATCH_SIZE = 24
+
+
+def get_group(workload: str, epoch_offset: int = 0) -> str:
+    return f"{workload}-{int(time.time() / EPOCH_DURATION) + epoch_offset}"
+
+
+def choose_file_name(generator: random.Random) -> str:
+    return generator.choices(FILE_NAMES, FILE_WEIGHTS)[0]
+
+
+def create_immutable_file(client: Client, generator: random.Random, parent: Handle, name: str) -> None:
+    size = generator.randint(1, generator.choices((4096, 300_000, 9 << 20), (300, 40, 1))[0])
+    file = client.create_file(parent, name)
+    data = content.generate_bytes(file.inode, size)
+    client.write_and_commit("fill", file, data, generator.random() < 0.3, size=size)
+
+
+def read_immutable_file(client: Client, parent: Handle, name: str) -> None:
+    client.read_file("read_whole", parent, name, lambda data: [len(data), content.compute_digest(data)])
+
+
+def read_mutable_file(client: Client, parent: Handle, name: str) -> None:
+    if name.startswith("log"):
+        client.read_file("read_records", parent, name, content.decode_records)
+    else:
+        client.read_file("read_cells", parent, name, content.decode_cells)
+
+
+def race_on_names(client: Client, generator: random.Random) -> None:
+    group = get_group("names")
+    with client.enter_group(group) as root:
+        top = client.open_or_make_directory(root, group)
+        source, target = (
+            (client.open_or_make_directory(top, generator.choice(DIRECTORY_NAMES)), choose_file_name(generator))
+            for _ in range(2)
+        )
+        steps: list[tuple[float, Callable[[], object]]] = [
+            (4, lambda: create_immutable_file(client, generator, *source)),
+            (3, lambda: client.unlink_file(*source)),
+            (4, lambda: client.rename_entry(*source, *target, may_replace=True)),
+            (1, lambda: client.rename_entry(*source, *target, may_replace=False)),
+            (2, lambda: client.link_file(client.look_up(*source), *target)),
+            (6, lambda: client.stat_entry(*source)),
+            (1, lambda: client.list_directory(source[0])),
+        ]
+        run_random_step(generator, steps)
+
+
+def run_random_step(generator: random.Random, steps: list[tuple[float, Callable[[], object]]]) -> None:
+    generator.choices(steps, [weight for weight, _ in steps])[0][1]()
+
+
+def read_raced_names(client: Client, generator: random.Random) -> None:
+    """Separate from race_on_names, because these reads wait for restores."""
+    group = get_group("names")
+    with client.enter_group(group) as root:
+        directory = client.look_up(client.look_up(root, group), generator.choice(DIRECTORY_NAMES))
+        read_immutable_file(client, directory, generator.choice(FILE_NAMES))
+
+
+def prepare_released_names(client: Client, generator: random.Random) -> None:
+    """Fills the next epoch's group with released files, and restores them once the race on them has begun."""
+    group = get_group("names", 1)
+    with client.enter_group(group) as root:
+        top = client.open_or_make_directory(root, group)
+        for directory_name in DIRECTORY_NAMES:
+            directory = client.open_or_make_directory(top, directory_name)
+            for name in FILE_NAMES:
+                with contextlib.suppress(FileExistsError):
+                    create_immutable_file(client, generator, directory, name)
+        client.run_firn("hsm", "archive", "-r", "--wait", group)
+        client.run_firn("hsm", "release", "-r", group)
+        client.run_firn("hsm", "state", "-r", "--json", group)
+        while get_group("names", 1) == group:
+            time.sleep(0.01)
+        if generator.random() < 0.7:
+            client.run_firn("hsm", "restore", "-r", group)
+
+
+def race_on_directories(client: Client, generator: random.Random) -> None:
+    group = get_group("tree")
+    with client.enter_group(group) as root:
+        top = client.open_or_make_directory(root, group)
+
+        def choose_entry() -> tuple[Handle, str]:
+            parent = top
+            with contextlib.suppress(FileNotFoundError):
+                for _ in range(generator.randint(0, 2)):
+                    parent = client.look_up(parent, generator.choice(SUBDIRECTORY_NAMES))
+            return parent, generator.choice(SUBDIRECTORY_NAMES)
+
+        source = choose_entry()
+        steps: list[tuple[float, Callable[[], object]]] = [
+            (3, lambda: client.make_directory(*source)),
+            (3, lambda: client.remove_directory(*source)),
+            (5, lambda: client.rename_entry(*source, *choose_entry(), may_replace=True)),
+            (0.5, lambda: client.create_file(source[0], "f")),
+            (1.5, lambda: client.unlink_file(source[0], "f")),
+            (2, lambda: client.stat_entry(*source)),
+            (1, lambda: client.list_directory(source[0])),
+        ]
+        run_random_step(generator, steps)
+
+
+def race_on_content(client: Client, generator: random.Random) -> None:
+    group = get_group("data")
+    with client.enter_group(group) as root:
+        top = client.open_or_make_directory(root, group)
+        name = choose_file_name(generator)
+        write_id = generator.getrandbits(48) + 1
+        use_fsync = generator.random() < 0.3
+
+        def write_cells() -> None:
+            first, end = sorted(generator.sample(range(MAX_CELL_COUNT), 2))
+            data = b"".join(content.encode_cell(write_id, index) for index in range(first, end))
+            file = client.open_or_create_file(top, name, os.O_WRONLY)
+            os.lseek(file.descriptor, first * content.CELL_SIZE, os.SEEK_SET)
+            client.write_and_commit("write", file, data, use_fsync, write_id=write_id, first=first, end=end)
+
+        def truncate_cells() -> None:
+            file = client.open_or_create_file(top, name, os.O_WRONLY)
+            end = generator.randrange(MAX_CELL_COUNT)
+            size = end * content.CELL_SIZE
+            client.record_call("truncate", lambda: os.ftruncate(file.descriptor, size), inode=file.inode, end=end)
+
+        def append_record() -> None:
+            file = client.open_or_create_file(top, f"log-{name}", os.O_WRONLY | os.O_APPEND)
+            data = content.encode_record(write_id, generator.randint(1, 6000))
+            client.write_and_commit("append", file, data, use_fsync, write_id=write_id)
+
+        run_random_step(generator, [(3, write_cells), (1, truncate_cells), (3, append_record)])
+
+
+def read_raced_content(client: Client, generator: random.Random) -> None:
+    group = get_group("data", generator.choices((0, -1), (9, 1))[0])
+    with client.enter_group(group) as root:
+        name = generator.choice(("", "log-")) + choose_file_name(generator)
+        read_mutable_file(client, client.look_up(root, group), name)
+
+
+def race_with_hsm_commands(client: Client, generator: random.Random) -> None:
+    group = get_group(generator.choice(("names", "data", "data")), generator.choices((0, -1), (3, 1))[0])
+    with client.enter_group(group) as root:
+        client.look_up(root, group)
+        client.run_firn("hsm", "archive", "-r", group)
+        for verb in ("release", generator.choice(("release", "restore", "restore", "cancel"))):
+            time.sleep(generator.uniform(0, 0.8))
+            client.run_firn("hsm", verb, "-r", group)
+        client.run_firn("hsm", "state", "-r", "--json", group)
+
+
+def run_restore_batch(client: Client, generator: random.Random) -> None:
+    """Requests exactly one restore for each file of a private directory, and deletes half of them meanwhile.
+
+    Each request is repeated until it is acknowledged, and never afterwards, so a lost request shows in the states.
+    """
+    group = f"restores-{generator.getrandbits(48):x}"
+
+    def repeat_until_true(step: Callable[[Handle], object]) -> None:
+        while True:
+            with contextlib.suppress(OSError), client.enter_group(group) as root:
+                if step(root):
+                    return
+            time.sleep(0.1)
+
+    def run_until_success(*command: str) -> None:
+        repeat_until_true(lambda _: client.run_firn(*command)["status"] == 0)
+
+    def create_files(root: Handle) -> bool:
+        top = client.open_or_make_directory(root, group)
+        for directory_name in ("kept", "removed"):
+            directory = client.open_or_make_directory(top, directory_name)
+            for name in map(str, range(RESTORE_BATCH_SIZE // 2)):
+                with contextlib.suppress(FileNotFoundError):
+                    client.unlink_file(directory, name)
+                create_immutable_file(client, generator, directory, name)
+        return True
+
+    def has_no_action(_: Handle) -> bool:
+        result = client.run_firn("hsm", "state", "-r", "--json", group)
+        return result["status"] == 0 and all(state["action"] == "none" for state in result["output"])
+
+    repeat_until_true(create_files)
+    run_until_success("hsm", "archive", "-r", group)
+    repeat_until_true(has_no_action)
+    run_until_success("hsm", "release", "-r", group)
+    run_until_success("hsm", "restore", "-r", group)
+    time.sleep(generator.uniform(0, 0.5))
+    run_until_success("rm", "-r", f"{group}/removed")
+    repeat_until_true(has_no_action)
+
+
+@dataclasses.dataclass(frozen=True)
+class Workload:
+    run_step: Callable[[Client, random.Random], None]
+    processes_per_mount: int
+    mean_pause: float
+
+
+PROFILES = {
+    "races": (
+        Workload(race_on_names, 2, 0.02),
+        Workload(read_raced_names, 1, 0.05),
+        Workload(prepare_released_names, 1, 2),
+        Workload(race_on_directories, 2, 0.03),
+        Workload(race_on_content, 2, 0.06),
+        Workload(read_raced_content, 2, 0.06),
+        Workload(race_with_hsm_commands, 1, 0.2),
+    ),
+    # The restore counters can be predicted only while nothing else runs.
+    "restores": (Workload(run_restore_batch, 3, 0.1),),
+}
