@@ -195,7 +195,9 @@ std::optional<DriveScheduler::Rank> DriveScheduler::GetRank(const Candidate& can
     const auto& volumes = candidate.demand->volumes();
     const bool needs_no_mount =
         !volumes.empty() && std::ranges::all_of(volumes, [this](auto& volume) { return IsMounted(volume); });
-    const bool is_worth_a_drive = remaining_time > (needs_no_mount ? kMinPolicyTime : policy_time);
+    // The rest of a new request may still arrive and need this drive, and a mount cannot be interrupted.
+    const bool is_worth_a_drive = needs_no_mount ? remaining_time > kMinPolicyTime
+                                                 : remaining_time > policy_time && candidate.age >= kMinPolicyTime;
     return is_worth_a_drive ? std::optional(Rank::kExtraDrive) : std::nullopt;
   }
   if (candidate.demand->has_blocked_reader()) return Rank::kBlockedReader;

@@ -82,6 +82,9 @@ TEST_F(DriveSchedulerTest, MountsTheSecondCopyOnlyIfThatSavesTime) {
   AddRestores(1).set_byte_count(kMiB);
   AddRestores(2).set_byte_count(100 * kGiB);
   Schedule();
+  EXPECT_EQ(ListVolumes(), (std::multiset<uint64_t>{1, 2}));
+  for (pb::Demand& demand : *report.mutable_demands()) demand.set_age_ms(1000);
+  Schedule();
   EXPECT_EQ(ListVolumes(), (std::multiset<uint64_t>{1, 2, 2}));
 }
 

@@ -1,0 +1,48 @@
+# Scheduling drives
+
+2027-01-07. The problem: a volume holds files of every shard, each object has two copies, and a mount costs as much as
+800 MiB of transfer. Each volume should be mounted once and read in offset order, with all drives busy.
+
+**Where the scheduler lives.** Movers that choose for themselves would have to agree on who reads which copy, and on
+whom a blocked reader preempts. A replicated scheduler would put a log entry on each assignment. It is soft state on the
+leader of shard 1 instead: shards send their oldest demands as a complete report, and movers send their running
+assignments with each poll, so a new scheduler needs no recovery code. A wrong decision costs only time, because actions
+are claimed from their shards.
+
+**Demand is grouped by the pair of volumes.** Totals for each single volume would make the two copies look like two
+jobs, and both would be mounted. With pairs, a sweep of either copy serves the demand, and the second copy is mounted
+only if enough transfer remains to pay for the mount.
+
+**Claims follow a window, not a count.** Claiming each shard's next N restores takes files at the far end of the volume
+from a shard that has none nearer. They would be held for the whole sweep, out of reach of a blocked reader and of a
+second drive.
+
+## Measurements
+
+`restore_bench` on a local cluster with 8 drives, 2 s mounts and a full seek of 1 s. "Busy" is the share of drive time
+spent mounting or transferring. Other jobs kept the load average at 50 to 150.
+
+| Version | Files | Drive, volume | Restore | Mounts | Seeks | Busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| first | 16,000 of 32 KiB | 4 MiB/s, 16 MiB | 26.0, 26.0 s | 32, 32 | 14.6, 11.9 s | 91% |
+| bulk claims after the mount | the same | 8 MiB/s, 16 MiB | 16.1, 16.2 s | 30, 31 | 2.6, 1.1 s | 95%, 96% |
+| the same | 64 of 8 MiB | 8 MiB/s, 32 MiB | 14.3, 14.3 s | 18, 16 | 1.0, 2.0 s | 87%, 84% |
+| second copy only after 0.5 s | the same | the same | 12.4, 12.4, 12.2 s | 13, 13, 10 | 3, 3, 6 s | 91%, 91%, 86% |
+
+The small files are on 32 volumes and the large ones on 16; from empty drives the limits at 8 MiB/s are 15.8 s and
+12.0 s. Some volumes were still mounted from the previous step, which saves a mount and costs a rewind. The first two
+rows differ in bandwidth, so compare only their seeks.
+
+- **Claiming before the mount was a wrong guess.** It hides one round trip, but the requests of one command arrive over
+  some hundred milliseconds. The sweep began in the middle of the volume and had to return.
+- **Filling idle drives at once was another.** The first shard's report left drives idle, so they began to mount second
+  copies. The next report preempted them 2 ms later, but a mount runs to its end. The simulator showed it as 14.0 s
+  against 12.0 s.
+
+## Bugs that tests found
+
+- A mover spun at 100% CPU in the first run with 100,000 files. New requests put a shard's next offset below its
+  buffered claims; the full buffer stopped the claims, and only a claim could move the frontier. The earlier simulator
+  tests had queued everything at once. Now the shard at the frontier is always asked, and each round suspends.
+- With 1% message loss, 4 of 10 seeds stalled for minutes. The archive client's timeout assumed a full window of large
+  requests on a slow drive. It now follows the bytes in flight.
