@@ -97,6 +97,8 @@ void UpOptions::AddTo(CLI::App& command) {
               "Time to seek over a whole volume");
   AddQuantity(command, "--archive-bandwidth", &ClusterConfig::archive_bandwidth, "Bytes per second of each drive");
   AddQuantity(command, "--archive-volume-size", &ClusterConfig::archive_volume_size, "Size at which a volume is full");
+  AddQuantity(command, "--store-memory-limit", &ClusterConfig::store_memory_limit,
+              "Block cache and memory tables of each server");
   AddQuantity(command, "--restore-timeout", &ClusterConfig::restore_timeout,
               "A read of released data fails with ETIMEDOUT after this time; 0 waits without limit");
   AddQuantity(command, "--purge-delay", &ClusterConfig::purge_delay, "Time that the archive keeps a deleted file");
