@@ -40,7 +40,7 @@ The progress bar of a walk needs a total. On a terminal, a second walk that only
 
 ## Measured
 
-Single runs on a 32-core machine whose load average from other work was 60 to 160, so they are lower bounds.
+Single runs on a 32-core machine whose load average from other work was 45 to 165, so they are lower bounds.
 
 | Command | Files | Time |
 | --- | --- | --- |
@@ -49,6 +49,8 @@ Single runs on a 32-core machine whose load average from other work was 60 to 16
 | `hsm state --files-from`, shuffled over 1,000 directories | 100,000 | 4.2 s |
 | `hsm release -r` | 144,437 | 4.9 s |
 | `hsm archive -r --wait`, 100 bytes a file | 144,437 | 14.6 s |
+| `hsm restore -r --wait`, 100 bytes a file | 74,115 | 7.5 s |
+| `rm -r`, released files, 100 a directory | 74,115 | 5.1 s |
 | `rm -r`, empty files, 100 a directory | 100,000 | 2.0 s |
 | `rm -r`, empty files in one directory | 32,000 | 2.4 s |
 | `rm -r`, empty files, 5 a directory | 40,000 | 6.5 s |
