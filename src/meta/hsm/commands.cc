@@ -52,6 +52,13 @@ void ApplyLostChunk(ShardState& state, const pb::LostChunkList::Item& item) {
   state.PutInode(*inode);
 }
 
+void ForgetObject(ShardState& state, const pb::ObjectId& object) {
+  std::optional<pb::Inode> inode = state.GetInode(object.fid());
+  if (!inode || !NamesObject(*inode, object) || inode->attributes().is_released()) return;
+  RetireObject(state, *inode);
+  state.PutInode(*inode);
+}
+
 }  // namespace
 
 void ApplyCommand(ShardState& state, const pb::HsmCommand& command, pb::HsmResult& result) {
@@ -61,6 +68,7 @@ void ApplyCommand(ShardState& state, const pb::HsmCommand& command, pb::HsmResul
   for (const auto& object : command.finish_purges().objects()) RemovePurgeRecord(state, object);
   for (const auto& relocation : command.relocate().relocations()) ApplyRelocation(state, relocation);
   for (const auto& item : command.release_lost_files().items()) ApplyLostChunk(state, item);
+  for (const auto& object : command.forget_objects().objects()) ForgetObject(state, object);
 }
 
 }  // namespace firn::meta::hsm

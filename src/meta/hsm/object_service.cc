@@ -52,11 +52,18 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
   }
   const std::vector<CopyResults> node_results = co_await WhenAll(std::move(calls));
   required_copy_count = std::max<size_t>(1, std::min(required_copy_count, node_results.size()));
+  pb::HsmCommand command;
   for (size_t index = 0; index < objects.size(); ++index) {
-    object_checks[index]->set_error(EvaluateCopies(node_results, index, required_copy_count));
-    if (object_checks[index]->error() == pb::OK)
-      *object_checks[index]->mutable_confirmed_object() = objects[index].id();
+    pb::ReleaseCheck& check = *object_checks[index];
+    check.set_error(EvaluateCopies(node_results, index, required_copy_count));
+    if (check.error() == pb::OK) {
+      *check.mutable_confirmed_object() = objects[index].id();
+    } else if (EvaluateCopies(node_results, index, 1) == pb::NOT_ARCHIVED) {
+      *command.mutable_forget_objects()->add_objects() = objects[index].id();
+    }
   }
+  // After a failure, the next release finds the same objects.
+  if (command.has_forget_objects()) std::ignore = co_await ExecuteCommand(context_, std::move(command));
   co_return checks;
 }
 

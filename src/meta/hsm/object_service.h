@@ -13,6 +13,7 @@ class ObjectService {
   ObjectService(LeaderContext& context, ArchiveClient& archive) : context_(context), archive_(archive) {}
 
   // For each of `fids`, whether the file is clean and `required_copy_count` archive nodes confirm its object now.
+  // A resident file that has no copy left stops being archived, so that it can be archived again.
   Task<std::vector<pb::ReleaseCheck>> ConfirmCopies(std::vector<Fid> fids, size_t required_copy_count);
 
   Task<Result<pb::ListObjectsResponse>> ListObjects(const pb::ListObjectsRequest& request);

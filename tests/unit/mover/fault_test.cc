@@ -113,6 +113,21 @@ TEST_F(FaultTest, ArchiveAndReleaseNeedBothNodes) {
   EXPECT_EQ(RunRequest(pb::HSM_RELEASE, new_files), pb::UNAVAILABLE);
 }
 
+TEST_F(FaultTest, ResidentFileThatLostBothCopiesCanBeArchivedAgain) {
+  const Files new_files = CreateFiles(1, kFileSize);
+  ASSERT_EQ(RunRequest(pb::HSM_ARCHIVE, new_files), pb::OK);
+  for (sim::Process* node : archive_nodes) node->Crash();
+  for (sim::Process* node : archive_nodes) {
+    node->GetDisk().Wipe();
+    node->Start();
+  }
+  world.RunFor(5s);
+  EXPECT_EQ(RunRequest(pb::HSM_RELEASE, new_files), pb::NOT_ARCHIVED);
+  EXPECT_FALSE(GetAttributes(new_files[0].fid()).is_archived());
+  ArchiveAndRelease(new_files);
+  EXPECT_TRUE(*world.Run(ReadFile(new_files[0].fid())) == MakeContent(new_files[0].fid(), kFileSize));
+}
+
 class RandomFaultTest : public FaultTest, public testing::WithParamInterface<uint64_t> {
  protected:
   RandomFaultTest() : FaultTest(GetParam()) {}
