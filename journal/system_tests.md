@@ -16,3 +16,15 @@ Tests archive on fast drives and restart the cluster with slow ones.
 
 **The tests were tested first.** Before Firn ran, the POSIX tests ran against ext4, where all that need neither shards
 nor the `firn` command passed. The benchmark's checks are tested by tampering with a local directory.
+
+## What the first runs found
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| On a healthy cluster, directory moves from two mounts got `EAGAIN` after 10 s. | Slow calls made one after another looked like a queue on the kernel's rename lock. | The mount rejects calls only while a queue is unbroken. |
+| With a metadata server cut off, the election took 1 s, but a call took 9 s and 48 failed. Killing it cost 0.7 s. | Inferred from the code: each handler thread has its own routes, and paid one 1 s timeout for each shard of the silent node. The kernel's rename lock put those timeouts in series. | One timeout moves all routes off that node. Slowest call, cut off / paused: 4.4 / 5.1 s before, 2.1 / 4.4 s after (one run each on a busy machine, both with the first row's fix). The threads still each pay one. |
+| After an archive node was wiped, one restore made no progress for 120 s. | The rebuild held the source volume for 256 MiB at a time, which is minutes on slow drives. | A rebuild yields after 4 s of transfer. |
+
+One test was wrong. It expected `fsck` to pass within 60 s of wiping an archive node whose drives were throttled to
+200 KiB/s, which cannot write and read back the dataset in that time. It now restores the drives' speed first. A
+separate test wipes or rolls back a node, waits for `fsck` without a restart, kills the other nodes and reads everything.

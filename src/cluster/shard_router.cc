@@ -21,6 +21,12 @@ ShardRouter::ShardRouter(Network& network, const ClusterConfig& config) : networ
   }
 }
 
+void ShardRouter::Route::SkipNode(NodeId node) {
+  if (leader != node) return;
+  const size_t index = std::ranges::find(replicas, node) - replicas.begin();
+  leader = replicas[(index + 1) % replicas.size()];
+}
+
 Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
   switch (error.code()) {
     case pb::TIMED_OUT:
@@ -40,9 +46,12 @@ Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
   if (route.leader == call.node) {  // Otherwise another call has already moved on.
     if (error.code() == pb::NOT_LEADER && error.detail() != 0 && error.detail() != call.node) {
       route.leader = static_cast<NodeId>(error.detail());
+    } else if (error.code() == pb::TIMED_OUT || error.code() == pb::UNREACHABLE) {
+      // A silent node would cost each of its shards a timeout of its own, one after the other if the calls are serial.
+      // If the node is alive after all, this costs them one redirection.
+      for (Route& other_route : routes_) other_route.SkipNode(call.node);
     } else {
-      const size_t index = std::ranges::find(route.replicas, call.node) - route.replicas.begin();
-      route.leader = route.replicas[(index + 1) % route.replicas.size()];
+      route.SkipNode(call.node);
     }
   }
 

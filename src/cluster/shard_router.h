@@ -39,6 +39,9 @@ class ShardRouter {
   struct Route {
     std::vector<NodeId> replicas;
     NodeId leader = 0;  // The node to try next.
+
+    // Moves on to the next replica if `node` is the one to try.
+    void SkipNode(NodeId node);
   };
   struct CallState {
     ShardId shard;
