@@ -33,7 +33,7 @@ bool parent_lock, layout_lock;
 
 bool is_archive_frozen;
 
-inline acquire(lock) { atomic { !lock -> lock = true } }
+#define acquire(lock) atomic { !lock -> lock = true }
 
 inline cancel_if_unlinked() {
 #ifndef NO_CANCEL
@@ -79,7 +79,7 @@ proctype NamespaceCall() {
      acquire(inode_lock);
 #ifdef LAYOUT_LOCK
      acquire(parent_lock);
-     !layout_lock;
+     acquire(layout_lock);
 #endif
      atomic {
        if
@@ -87,7 +87,7 @@ proctype NamespaceCall() {
        :: entry[source] != 0 -> entry[1 - source] = entry[source]; entry[source] = 0  /* rename */
        fi;
        cancel_if_unlinked();
-       parent_lock = false
+       parent_lock = false; layout_lock = false
      }
      inode_lock = false;
      directory_lock = false

@@ -12,7 +12,6 @@ DEADLOCK = "invalid end state"
 ASSERTION = "assertion violated"
 
 DEFECTIVE_VARIANTS = [
-    ("restore", "LAYOUT_LOCK", DEADLOCK),
     ("restore", "DEFERRED_PAGE_READ", DEADLOCK),
     ("restore", "NO_ATTEMPT_CHECK", ASSERTION),
     ("restore", "NO_CANCEL", ASSERTION),
@@ -53,3 +52,14 @@ def test_model_has_no_counterexample(model, tmp_path):
 def test_defective_variant_has_counterexample(model, define, expected_error, tmp_path):
     output = verify_model(model, tmp_path, define)
     assert f"pan:1: {expected_error}" in output, output
+
+
+def test_layout_lock_variant_has_the_lustre_cycle(tmp_path):
+    assert f"pan:1: {DEADLOCK}" in verify_model("restore", tmp_path, "LAYOUT_LOCK")
+    command = ["spin", "-DLAYOUT_LOCK", "-t", "restore.pml"]
+    final_state = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True).stdout
+    lines = (tmp_path / "restore.pml").read_text().splitlines()
+    positions = re.findall(r"\((\w+):1\) restore.pml:(\d+)", final_state)
+    waits = {(process, lines[int(line_number) - 1].strip()) for process, line_number in positions}
+    assert ("NamespaceCall", "acquire(layout_lock);") in waits, final_state
+    assert ("Mover", "acquire(parent_lock);") in waits, final_state

@@ -59,6 +59,13 @@ void FaultInjector::RestartAllServers() {
   for (Process* server : servers_) server->Restart();
 }
 
+void FaultInjector::WipeServer(Process& server) {
+  LogFault("wiped disk", server);
+  server.Crash();
+  server.GetDisk().Wipe();
+  server.Start();
+}
+
 Task<> FaultInjector::InjectSequentially() {
   while (true) {
     co_await WaitForNextFault();
@@ -276,7 +283,7 @@ Task<> FaultInjector::ReplaceDisk() {
   co_await KeepDown(*server);
   if (server->GetRole() != kMetaRole) co_return;
   co_await WaitForRecovery();
-  damaged_roles_ &= ~kMetaRole;
+  damaged_servers_.erase(kMetaRole);
 }
 
 Task<> FaultInjector::CorruptDisk() {
@@ -291,6 +298,7 @@ Task<> FaultInjector::CorruptDisk() {
     co_await Sleep(DrawDuration());
     co_return;
   }
+  if (server->GetRole() == kArchiveRole) has_corrupted_archive_ = true;
   for (const std::string& path : disk.ListAllFiles()) {
     const uint64_t size = disk.FindFile(path)->GetVisible().GetSize();
     for (uint64_t count = size == 0 ? 0 : random_.GetBelow(3); count > 0; --count) {
@@ -350,13 +358,14 @@ Process& FaultInjector::ChooseServer() {
   return *server;
 }
 
-// A data or archive node cannot report that it has repaired a loss that it has not found yet, so those roles get one
-// loss in a run.
+// A data or archive node cannot report that it has repaired a loss that it has not found yet, so under load all
+// losses of those roles are on one node.
 Process* FaultInjector::ChooseServerToDamage() {
   Process& server = ChooseServer();
   const Role role = server.GetRole();
-  if ((damaged_roles_ & role) != 0 || GetNodesWithRole(context_.scenario.config, role).size() == 1) return nullptr;
-  damaged_roles_ |= role;
+  if (GetNodesWithRole(context_.scenario.config, role).size() == 1) return nullptr;
+  const auto [damaged, is_first_loss] = damaged_servers_.emplace(role, &server);
+  if (!is_first_loss && (role == kMetaRole || damaged->second != &server)) return nullptr;
   if (role == kArchiveRole) context_.monitor.NoteDamagedArchive();
   return &server;
 }

@@ -27,6 +27,10 @@ class FaultInjector {
   // Cuts the power of every server, and starts them again.
   void RestartAllServers();
 
+  // Restarts `server` with an empty disk. For a cluster that has repaired all earlier losses.
+  void WipeServer(Process& server);
+
+  bool HasCorruptedArchive() const { return has_corrupted_archive_; }
   uint64_t GetFaultCount() const { return fault_count_; }
 
  private:
@@ -91,7 +95,8 @@ class FaultInjector {
   MethodId awaited_method_ = 0;
   Notifier message_sent_;
   Process* next_victim_ = nullptr;
-  uint32_t damaged_roles_ = 0;
+  std::map<Role, const Process*> damaged_servers_;
+  bool has_corrupted_archive_ = false;
   uint64_t fault_count_ = 0;
   TaskScope supervisor_;
   TaskScope faults_;

@@ -23,7 +23,8 @@ using enum OperationKind;
 
 constexpr Duration kRecoveryTimeout = 30s;
 constexpr Duration kBackgroundWorkTimeout = 3min;
-constexpr Duration kRepairTimeout = 15min;  // Covers a pass of the scrubbers.
+constexpr Duration kScrubDuration = 5min;
+constexpr Duration kRepairTimeout = 15min;
 
 ServiceFactory GetFactory(Role role) {
   if (role == kMetaRole) return StartMetaServer;
@@ -50,6 +51,7 @@ class Simulation {
   explicit Simulation(uint64_t seed) : world_(seed) {}
 
   Statistics Run() {
+    if (scenario_.fault_profile == FaultProfile::kUnlimited) InterruptFirstStart();
     WaitForLeaders();
     RunWithTimeout(workload_.PrepareFiles(inspector_), "the preparation");
 
@@ -64,7 +66,9 @@ class Simulation {
     WaitForQuiescence();
     const TimePoint fault_end = world_.GetNow();
 
-    WaitUntil([this] { return DescribeFsckErrors(); }, kRepairTimeout);
+    WaitForRepairs();
+    if (world_.GetRandom().Draw(0.2)) WipeOneNodeOfEachRole();
+    if (world_.GetRandom().Draw(0.05)) WipeDataNodesOfArchivedFiles();
     RunWithTimeout(ReadAndRemoveTree(kRootFid), "reading and removing all files");
     CheckCallPromises(context_, fault_start, fault_end);
     CheckLinearizability(history_, config_.lease_duration);
@@ -99,6 +103,38 @@ class Simulation {
           return world_.Run(AreAllReplicasCurrent(world_.GetNetwork(), config_)) ? "" : "a replica is not current";
         },
         kRecoveryTimeout);
+  }
+
+  void WaitForRepairs() {
+    WaitForLeaders();
+    WaitUntil([this] { return DescribeFsckErrors(); }, kRepairTimeout);
+  }
+
+  void InterruptFirstStart() {
+    while (world_.GetRandom().Draw(0.3)) {
+      world_.RunFor(world_.GetRandom().GetDuration(0ns, 20 * scenario_.disk.sync_latency));
+      injector_.RestartAllServers();
+    }
+  }
+
+  // Shows that the repairs after the earlier losses were real.
+  void WipeOneNodeOfEachRole() {
+    // fsck does not read the archive, so only the scrubber finds a flipped bit there.
+    if (injector_.HasCorruptedArchive()) world_.RunFor(kScrubDuration);
+    for (const Role role : {kMetaRole, kDataRole, kArchiveRole}) {
+      const std::vector<NodeId> nodes = GetNodesWithRole(config_, role);
+      if (nodes.size() > 1) injector_.WipeServer(world_.GetNode(world_.GetRandom().Choose(nodes)));
+    }
+    WaitForRepairs();
+    world_.RunFor(config_.lease_duration + 1s);
+  }
+
+  // A clean archived file survives the loss of all its replicas.
+  void WipeDataNodesOfArchivedFiles() {
+    RunWithTimeout(ArchiveTree(kRootFid), "archiving all files");
+    WaitUntil([this] { return DescribeRecords({meta::Table::kOrphan}); }, kBackgroundWorkTimeout);
+    for (const NodeId node : GetNodesWithRole(config_, kDataRole)) injector_.WipeServer(world_.GetNode(node));
+    WaitForRepairs();
   }
 
   void WaitForQuiescence() {
@@ -149,6 +185,17 @@ class Simulation {
       }
     }
     return {};
+  }
+
+  Task<> ArchiveTree(Fid directory) {
+    const Operation* listing = co_await inspector_.Execute({.kind = kList, .parent = directory, .limit = 1024});
+    for (const DirectoryPage::Entry& entry : listing->page.entries) {
+      if (S_ISDIR(entry.type)) {
+        co_await ArchiveTree(entry.fid);
+      } else {
+        co_await inspector_.Execute({.kind = kArchive, .fid = entry.fid, .limit = 1});
+      }
+    }
   }
 
   // The calls go into the history, so the models judge the final state too.
