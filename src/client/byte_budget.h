@@ -20,7 +20,7 @@ class ByteBudget {
   }
 
   bool CanCharge(uint64_t byte_count) const { return HasRoom(charged_total_ + byte_count); }
-  bool HasRoom(uint64_t ticket) const { return ticket <= released_total_ + limit_; }
+  bool HasRoom(uint64_t ticket, uint64_t overdraft = 0) const { return ticket <= released_total_ + limit_ + overdraft; }
 
   // Returns false if `deadline` passes first.
   Task<bool> WaitForRoom(uint64_t ticket, TimePoint deadline) {

@@ -8,8 +8,10 @@ namespace {
 constexpr uint64_t kBatchSize = 4 * kMaxChunkSize;
 constexpr Duration kCommitDelay = 2s;
 
-// A series of incomplete appends stays in one batch up to this size.
+// A series of incomplete appends stays in one batch up to this size. It cannot wait for buffer space, which only its
+// own commit may free, so all such series together may exceed the client's limit by kMaxOverdraft.
 constexpr uint64_t kMaxAtomicAppendSize = 256 * kMiB;
+constexpr uint64_t kMaxOverdraft = 3 * kMaxAtomicAppendSize;
 
 // A write adds two ranges at most for each chunk that it touches.
 constexpr size_t kMaxRangesPerBatch = kMaxBatchSize - 2 * kMaxAtomicAppendSize / kMaxChunkSize;
@@ -43,7 +45,8 @@ Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint
   AddData(batch, offset.value_or(batch.byte_count), data);
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(CommitBatches());
 
-  has_incomplete_append_ = is_incomplete && batch.byte_count < kMaxAtomicAppendSize;
+  has_incomplete_append_ = is_incomplete && batch.byte_count < kMaxAtomicAppendSize &&
+                           context_.write_budget.HasRoom(client_ticket, kMaxOverdraft);
   if (has_incomplete_append_) {
     batch.seal_time = std::max(batch.seal_time, GetNow() + kCommitDelay / 2);
     co_return Status();

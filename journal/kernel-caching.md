@@ -1,0 +1,68 @@
+# What the kernel may cache
+
+2027-01-07. Without kernel caching a stat at depth 6 costs 7 FUSE requests, and 14 with `default_permissions`. With it,
+the kernel can answer from a lease that the mount has already given up. All timings below are from a 32-core machine at
+a load average of 50 to 130, so only their ratios mean anything.
+
+## Directories yes, file names no
+
+Both are built; `--cache-file-names` switches. Three alternating runs, from Python. In the unlink test each of two
+mounts creates a file, has the other mount stat it, and unlinks it, all in one directory.
+
+| | Repeated stat of one file, per second | Unlink, p50 | Unlink, maximum |
+| --- | --- | --- | --- |
+| Directories only (default) | 30,400 / 43,900 / 35,700 | 3.8 / 4.1 / 4.8 ms | 25 ms |
+| File names too | 281,000 / 315,000 / 327,000 | 1,103 / 1,105 / 1,101 ms | 1,106 ms |
+
+Invalidating a dentry takes its parent's lock. Each mount holds that lock for its own unlink, which waits for the other
+mount's invalidation, and only the kernel's timeout ends the cycle. The main job is exactly this pattern, so the
+ninefold gain for stat is not worth it. The same cycle exists for directories, which are rarely renamed from two mounts
+at once: a test that does so 40 times takes 45 s.
+
+Attributes are cached for all inodes. Their invalidation never blocks, and without a timeout the kernel follows each
+LOOKUP with a GETATTR.
+
+## Counted requests
+
+From `strace` on the mount, 300 calls each at depth 6:
+
+| | FUSE requests | Writes to sockets |
+| --- | --- | --- |
+| stat, cold / warm | 1.02 / 1.01 | 1.01 / 0.01 |
+| create and close | 4.02 | 2.02 |
+| rename, cold | 3.03 | 3.05 |
+| unlink, cold | 2.02, and a FORGET | 2.04 |
+
+Every remaining round trip but one is the kernel's own LOOKUP before a mutation, which does not say what it is for. A
+cached complete listing could answer it, but each create on any mount would revoke that. FLUSH stays for handles that
+may write, because `FOPEN_NOFLUSH` has to be chosen at open. It costs no round trip to a shard.
+
+## Leases that are not requested
+
+- A path walk takes only `PERM` on a directory that it knows, and reports the other attributes with timeout 0. With
+  `ATTR`, every create in a busy directory would first have to reach all mounts that pass through it.
+- `LIST` is requested at the third miss of the same name. Every create starts with a miss, and `mv` or `mkdir -p` with two.
+- An open for writing takes no lease.
+- A mutation's expected FID comes from the last lookup, leased or not. The shard checks it anyway.
+
+## Traps
+
+- **A renamed dentry keeps its timeout,** but the lease was for the old name. And a call cannot invalidate what its own
+  kernel lock covers. So before the reply the mount takes a new lease for each dentry that the call cost its lease, or
+  else waits out the timeout. I first tracked these by parent directory. That missed a failed cross-shard rmdir, which
+  revokes the permissions of the directory itself and so uncovers the dentries inside it; they are now tracked by call.
+- **`inval_entry` breaks `getcwd`** in that directory until its next lookup, and a failover would do that to every
+  process. `expire_entry` does not, but a reply in flight undoes it. The mount expires once the last reply is 100 ms
+  old. For a younger one it unhashes if the name has changed, and otherwise waits.
+- **The padded last page.** With `EXPLICIT_INVAL_DATA`, the kernel keeps its pages when the size grows, so `tail -f`
+  would read the zeros behind the old end. The mount drops that page before it reports a new size.
+- **ESTALE is retried only once.** While two mounts kept renaming over one name, 7 of 735 opens on a third failed.
+  The lookups of the retry now hold the file open for 500 ms: 0 of 1,565.
+- The mount assumes that the kernel processes a reply within 100 ms. A caller that is not scheduled for longer can
+  extend a dentry past its lease by the excess. FUSE offers no confirmation to wait for.
+
+## Not tried
+
+After a term change the mount attaches only once its dentries have expired, which blocks behind its own waiting calls
+for up to 1.1 s. With a leader killed under 8 busy threads the slowest call took 0.48, 0.66 and 0.02 s, so I left it.
+Granting no timeouts from the moment a connection breaks would overlap that wait with the election.

@@ -1,0 +1,33 @@
+# The 30-second bound behind kernel locks
+
+2027-01-07. Calls in one directory queue on its kernel lock, and the mount sees them one at a time: 64 unlinks of 500 ms
+made the last take 32 s. A timeout for each request cannot bound that.
+
+**A plain timer fails the wrong programs.** "Reject once slow requests have run back to back for 10 s" cannot tell 200
+queued processes from one `rm -rf` on a slow disk. The monitor instead bounds each call's own wait by the slow time
+since the latest of:
+
+- the end of the same thread's previous call;
+- the start of the thread, read from `/proc` only when the estimate exceeds 1 s;
+- the previous call of any thread that has since gone through the queue, which is first-in first-out;
+- a gap of 100 ms without any request under that lock.
+
+At 9 s it rejects, and goes on rejecting everything until no overdue call has come for 100 ms. Without that hold, a
+thread that was just rejected can take the lock again before the woken waiter does, and each of 200 would add its
+500 ms. Mutations are rejected unsent. Lookups get 25 ms, because programs read a failed stat as "no such file".
+
+In the unit test's model (200 threads of 50 calls, requests of 0.1, 0.5 and 10 s, with and without lock stealing) no
+call exceeds 21 s. Up to 6 threads at 500 ms are never rejected, however long they run.
+
+**Wrong guesses, both found by system tests on a healthy cluster.**
+
+1. The first version had no thread age, and took a lock for busy up to 1 s (the rename lock: 9 s) after a slow request.
+   Forty directory moves of 1 s, each from a new thread, looked like one queue, and the tenth got `EAGAIN`. So did an
+   unrelated call seconds later. The thread's age alone did not fix it; that also took the 100 ms gap.
+2. The lookups of a rename run under the mount-wide rename lock, but look like any others. With a majority gone, 200
+   renames in 200 directories would take 10 s each. So after a call has timed out, the client fails calls to unreachable
+   shards at once. I first kept that up for a fixed 2 s, and a stat right after recovery failed. It now lasts only while
+   calls follow each other within 100 ms.
+
+A thread that has been idle for long and arrives during 9 s of unbroken slow requests by others can still be rejected
+without having waited, until one of them has gone through the queue twice. The error is `EAGAIN`, so it is definite.
