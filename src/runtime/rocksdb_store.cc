@@ -12,6 +12,7 @@
 #include <rocksdb/write_buffer_manager.h>
 
 #include "common/limits.h"
+#include "runtime/caching_store.h"
 #include "runtime/rocksdb_file_system.h"
 #include "runtime/worker_pool.h"
 
@@ -21,6 +22,9 @@ namespace {
 // Scans that skip more than kCheapSkipCount deleted keys count toward a flush, which lets compaction drop them.
 constexpr uint64_t kCheapSkipCount = 256;
 constexpr uint64_t kSkipCountPerFlush = 500'000;
+
+// A shard's cache of recent keys, as a fraction of the memory limit and in addition to it.
+constexpr uint64_t kCacheShareDivisor = 128;
 
 Status ConvertStatus(const rocksdb::Status& status, const std::string& path) {
   if (status.ok()) return {};
@@ -224,7 +228,9 @@ Result<std::unique_ptr<KeyValueStore>> RocksDbFactory::OpenStore(const std::file
 
   rocksdb::DB* db = nullptr;
   FIRN_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, path, &db), path));
-  return std::unique_ptr<KeyValueStore>(std::make_unique<RocksDbStore>(db, store_options));
+  std::unique_ptr<KeyValueStore> store = std::make_unique<RocksDbStore>(db, store_options);
+  if (store_options.has_own_log) return store;
+  return AddStoreCache(std::move(store), memory_limit_ / kCacheShareDivisor);
 }
 
 }  // namespace firn

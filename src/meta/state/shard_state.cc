@@ -61,14 +61,8 @@ void ShardState::BeginEntry(uint64_t index, WallTime time) {
 Effects ShardState::FinishEntry(WriteBatch& batch) {
   FinishChunkReferences();
   if (std::exchange(is_header_changed_, false)) batch.Put(MakeKey(Table::kHeader), header_.SerializeAsString());
-  while (!writes_.empty()) {
-    auto write = writes_.extract(writes_.begin());
-    if (write.mapped()) {
-      batch.Put(std::move(write.key()), std::move(*write.mapped()));
-    } else {
-      batch.Delete(std::move(write.key()));
-    }
-  }
+  for (auto& [key, value] : writes_) value ? batch.Put(key, std::move(*value)) : batch.Delete(key);
+  writes_.clear();
   store_.Write(batch);
   return std::exchange(effects_, {});
 }
@@ -79,25 +73,12 @@ pb::ShardHeader& ShardState::mutable_header() {
 }
 
 std::optional<std::string> ShardState::Get(std::string_view key) const {
-  const auto write = writes_.find(key);
+  const auto write = writes_.find(ToOverlayKey(key));
   return write == writes_.end() ? store_.Get(key) : write->second;
 }
 
 void ShardState::Scan(std::string_view begin, std::string_view end, KeyValueReader::Visitor visitor) const {
-  auto write = writes_.lower_bound(begin);
-  bool should_continue = true;
-  const auto visit_writes_below = [&](std::string_view limit) {
-    for (; should_continue && write != writes_.end() && (limit.empty() || write->first < limit); ++write) {
-      if (write->second) should_continue = visitor(write->first, *write->second);
-    }
-  };
-  store_.Scan(begin, end, [&](std::string_view key, std::string_view value) {
-    visit_writes_below(key);
-    const bool is_overwritten = write != writes_.end() && write->first == key;
-    if (should_continue && !is_overwritten) should_continue = visitor(key, value);
-    return should_continue;
-  });
-  visit_writes_below(end);
+  ScanWithOverlay(writes_, begin, end, visitor, [&](KeyValueReader::Visitor stored) { store_.Scan(begin, end, stored); });
 }
 
 void ShardState::ScanPrefix(const std::string& prefix, KeyValueReader::Visitor visitor) const {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/time.h"
-#include "io/key_value_store.h"
+#include "io/overlay.h"
 #include "meta/state/keys.h"
 #include "proto/meta_state.pb.h"
 
@@ -87,7 +87,7 @@ class ShardState {
   uint64_t entry_index_ = 0;
   WallTime entry_time_ = 0;
   bool is_header_changed_ = false;
-  std::map<std::string, std::optional<std::string>, std::less<>> writes_;  // No value: deleted.
+  Overlay writes_;
   std::map<ChunkId, int64_t> chunk_reference_deltas_;
   Effects effects_;
 };
