@@ -62,6 +62,7 @@ Status CreateDatasetFiles(const Options& options, Model& model, const MountSet& 
 Status CreateScratchFiles(const Options& options, Model& model, const MountSet& mounts) {
   Random random(options.seed + 2);
   std::vector<File> files;
+  files.reserve(model.directory_count() * (kEvenScratchFilesPerDirectory + kSkewedScratchFilesPerDirectory));
   for (size_t index = 0; index < model.directory_count() * kEvenScratchFilesPerDirectory; ++index) {
     files.push_back(model.MakeFile(index % model.directory_count(), kScratchFile, 0, random));
   }

@@ -73,7 +73,8 @@ Task<> Client::Shutdown() {
 }
 
 Task<Result<InodeInfo>> Client::Lookup(const Caller& caller, Fid parent, std::string_view name) {
-  return parts_->AddUncommittedWrites(parts_->reader.Lookup(caller, parent, name, kAttributeLeases, GetDeadline(caller)));
+  return parts_->AddUncommittedWrites(
+      parts_->reader.Lookup(caller, parent, name, kAttributeLeases, GetDeadline(caller)));
 }
 
 Task<Result<InodeInfo>> Client::LookupForTraversal(const Caller& caller, Fid parent, std::string_view name) {

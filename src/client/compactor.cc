@@ -20,7 +20,8 @@ std::span<const pb::Extent> GetGroup(std::span<const pb::Extent> extents) {
 // Gaps stay gaps, because they may stand for released data. So only adjacent extents merge.
 bool IsWorthRewriting(std::span<const pb::Extent> group) {
   size_t merged_count = 1;
-  for (size_t index = 1; index < group.size(); ++index) merged_count += group[index].offset() != GetEnd(group[index - 1]);
+  for (size_t index = 1; index < group.size(); ++index)
+    merged_count += group[index].offset() != GetEnd(group[index - 1]);
   return group.size() >= Compactor::kMinExtentCount && merged_count <= group.size() / 2;
 }
 

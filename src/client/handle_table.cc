@@ -40,7 +40,8 @@ void HandleTable::Query(Fid fid) {
   Handle& handle = handles_[fid];
   handle.is_queried = true;
   // An unknown handle may be that of a create whose response is on its way, and the close must not remove that one.
-  if (handle.sequence == 0) handle.sequence = create_sequences_.empty() ? last_sequence_ : *create_sequences_.begin() - 1;
+  if (handle.sequence == 0)
+    handle.sequence = create_sequences_.empty() ? last_sequence_ : *create_sequences_.begin() - 1;
   if (handle.reference_count > 0) return;
   closed_fids_.insert(fid);
   has_queried_close_ = true;

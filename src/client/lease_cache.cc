@@ -180,9 +180,9 @@ void LeaseCache::StoreName(Fid parent, const pb::DirectoryEntry& entry, TimePoin
 void LeaseCache::StoreLayout(const pb::GetInodeResponse& response, TimePoint expiry) {
   Layouts& layouts = layouts_.Update(response.attributes().fid());
   auto& windows = layouts.windows;
-  const bool is_same_layout =
-      !windows.empty() && windows.begin()->second->layout_generation == response.attributes().layout_generation() &&
-      windows.begin()->second->data_version == response.attributes().data_version();
+  const bool is_same_layout = !windows.empty() &&
+                              windows.begin()->second->layout_generation == response.attributes().layout_generation() &&
+                              windows.begin()->second->data_version == response.attributes().data_version();
   if (!is_same_layout || windows.size() >= kMaxWindowsPerFile) windows.clear();
   windows[response.layout().begin()] = LayoutWindow::FromResponse(response);
   layouts.expiry = expiry;

@@ -73,7 +73,8 @@ void ReadAhead::Prefetch(const LayoutWindow& window, uint64_t offset, uint64_t e
     const uint64_t aligned_end = (start / segment_size + 1) * segment_size;
     const uint64_t segment_end = FindReleasedOffset(window.layout, start, std::min(limit, aligned_end));
     if (segment_end == start) break;
-    Segment& segment = *segments_.emplace_back(std::make_shared<Segment>(context_.read_ahead_budget, start, segment_end));
+    Segment& segment =
+        *segments_.emplace_back(std::make_shared<Segment>(context_.read_ahead_budget, start, segment_end));
     segment.fetch.Spawn(FetchSegment(context_.chunks, segment, SelectExtents(window.layout, start, segment_end)));
     start = segment_end;
   }

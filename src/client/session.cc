@@ -34,7 +34,8 @@ bool FailFastWindow::Extend() {
 Session::Session(SessionContext& context, ShardId shard)
     : context_(context), shard_(shard), cache_(context.options.cache_capacity, context.config.lease_duration) {}
 
-Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uint64_t kernel_call_id, TimePoint deadline) {
+Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uint64_t kernel_call_id,
+                                                 TimePoint deadline) {
   const uint64_t request_id = ++context_.last_request_id;
   live_request_ids_.insert(request_id);
   context_.kernel_call_ids[request_id] = kernel_call_id;
@@ -238,7 +239,8 @@ Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay
   cache_.Revoke(revocation);
   if (CacheObserver* observer = context_.options.observer) {
     const auto call = context_.kernel_call_ids.find(revocation.own_request_id());
-    co_await observer->InvalidateLease(std::move(*revocation.mutable_lease()), call == context_.kernel_call_ids.end() ? 0 : call->second);
+    co_await observer->InvalidateLease(std::move(*revocation.mutable_lease()),
+                                       call == context_.kernel_call_ids.end() ? 0 : call->second);
   }
   if (session_id != id_ || term != term_) co_return;
   acknowledged_sequences_.push_back(revocation.sequence());

@@ -9,7 +9,8 @@ Task<> DirectoryHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) 
   const Status status = co_await context_.client.CheckAccess(request.GetCaller(), fid, kReadAccess);
   if (!status.ok()) co_return request.Reply(status);
   info.fh = ++last_handle_;
-  streams_[info.fh] = std::make_shared<DirectoryStream>(context_.client, fid, request.GetCaller().GetLoadedCredentials());
+  streams_[info.fh] =
+      std::make_shared<DirectoryStream>(context_.client, fid, request.GetCaller().GetLoadedCredentials());
   if (fuse_reply_open(request.TakeHandle(), &info) != 0) streams_.erase(info.fh);
 }
 
@@ -47,9 +48,11 @@ size_t DirectoryHandlers::AddEntry(Request& request, Fid parent, const Directory
     if (inode && inode->attributes.fid() == entry.fid && !context_.page_cache.HasStaleLastPage(inode->attributes)) {
       parameters = context_.MakeEntry(parent, entry.name, *inode);
     }
-    size = fuse_add_direntry_plus(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters, offset);
+    size = fuse_add_direntry_plus(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters,
+                                  offset);
   } else {
-    size = fuse_add_direntry(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters.attr, offset);
+    size = fuse_add_direntry(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters.attr,
+                             offset);
   }
   return size <= buffer.size() ? size : 0;
 }
@@ -67,8 +70,8 @@ Task<> DirectoryHandlers::ServeIoctl(fuse_req_t handle, IoctlRequest ioctl, bool
     co_return request.ReplyErrno(ENOTTY);
   }
   ioctl.caller = request.GetCaller().GetCredentials();
-  const auto output =
-      co_await request.RunInterruptibly(ioctl_handler_->HandleIoctl(std::move(ioctl)), Request::Interruption::kAnySignal);
+  const auto output = co_await request.RunInterruptibly(ioctl_handler_->HandleIoctl(std::move(ioctl)),
+                                                        Request::Interruption::kAnySignal);
   if (!output) co_return;
   if (!output->ok()) co_return request.Reply(output->status());
   fuse_reply_ioctl(request.TakeHandle(), 0, (*output)->data(), (*output)->size());

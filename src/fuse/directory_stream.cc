@@ -30,15 +30,15 @@ Task<Result<std::span<const DirectoryPage::Entry>>> DirectoryStream::Read(uint64
 
 Task<Status> DirectoryStream::FetchPage(uint64_t offset, Client::Listing listing) {
   const std::string after_name = page_starts_.at(offset);
-  Result<DirectoryPage> page =
-      co_await client_.ReadDirectory(opener_, fid_, after_name, listing, offset == 0 ? kFirstPageSize : kPageEntryCount);
+  Result<DirectoryPage> page = co_await client_.ReadDirectory(opener_, fid_, after_name, listing,
+                                                              offset == 0 ? kFirstPageSize : kPageEntryCount);
   FIRN_CO_RETURN_IF_ERROR(page);
   page_ = std::move(*page);
   page_offset_ = offset;
   const std::string last_name = page_.entries.empty() ? after_name : page_.entries.back().name;
   if (offset == 0) {
-    page_.entries.insert(page_.entries.begin(),
-                         {{.name = ".", .fid = fid_, .type = S_IFDIR}, {.name = "..", .fid = page_.parent, .type = S_IFDIR}});
+    page_.entries.insert(page_.entries.begin(), {{.name = ".", .fid = fid_, .type = S_IFDIR},
+                                                 {.name = "..", .fid = page_.parent, .type = S_IFDIR}});
   }
   page_starts_[offset + page_.entries.size()] = last_name;
   co_return Status();

@@ -12,7 +12,8 @@ namespace firn {
 // removed meanwhile.
 class DirectoryStream {
  public:
-  DirectoryStream(Client& client, Fid fid, pb::Credentials opener) : client_(client), fid_(fid), opener_(std::move(opener)) {}
+  DirectoryStream(Client& client, Fid fid, pb::Credentials opener)
+      : client_(client), fid_(fid), opener_(std::move(opener)) {}
 
   Fid GetFid() const { return fid_; }
 

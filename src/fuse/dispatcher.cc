@@ -35,7 +35,8 @@ void Initialize(void* data, fuse_conn_info* connection) {
   SetCapability(*connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP, true);
 #else
   spdlog::warn(
-      "built with libfuse {}.{}: lookups in one directory run one at a time, shared mmap of a released or O_APPEND file "
+      "built with libfuse {}.{}: lookups in one directory run one at a time, shared mmap of a released or O_APPEND "
+      "file "
       "fails with ENODEV, and a failover takes up to 1 s longer; libfuse 3.17 has none of these limits",
       FUSE_MAJOR_VERSION, FUSE_MINOR_VERSION);
 #endif
@@ -79,7 +80,9 @@ void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
   operations.access = [](fuse_req_t request, fuse_ino_t node, int access_bits) {
     Dispatch<kNames, &Names::CheckAccess>(request, ToFid(node), access_bits);
   };
-  operations.readlink = [](fuse_req_t request, fuse_ino_t node) { Dispatch<kNames, &Names::ReadSymlink>(request, ToFid(node)); };
+  operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
+    Dispatch<kNames, &Names::ReadSymlink>(request, ToFid(node));
+  };
   operations.statfs = [](fuse_req_t request, fuse_ino_t /*node*/) { Dispatch<kNames, &Names::GetStatistics>(request); };
   operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, dev_t device) {
     Dispatch<kNames, &Names::Create>(request, ToFid(parent), name, mode, device, "");
@@ -129,9 +132,8 @@ void AddFileOperations(fuse_lowlevel_ops& operations) {
     Dispatch<kFiles, &FileHandlers::Release>(request, info->fh);
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t, off_t, fuse_file_info* source, fuse_ino_t, off_t,
-                                  fuse_file_info*, size_t, int) {
-    Dispatch<kFiles, &FileHandlers::RefuseCopy>(request, source->fh);
-  };
+                                  fuse_file_info*, size_t,
+                                  int) { Dispatch<kFiles, &FileHandlers::RefuseCopy>(request, source->fh); };
 }
 
 void AddDirectoryOperations(fuse_lowlevel_ops& operations) {
@@ -142,7 +144,8 @@ void AddDirectoryOperations(fuse_lowlevel_ops& operations) {
   operations.readdir = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset, fuse_file_info* info) {
     Dispatch<kDirectories, &Directories::Read>(request, info->fh, offset, size, /*include_attributes=*/false);
   };
-  operations.readdirplus = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset, fuse_file_info* info) {
+  operations.readdirplus = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset,
+                              fuse_file_info* info) {
     Dispatch<kDirectories, &Directories::Read>(request, info->fh, offset, size, /*include_attributes=*/true);
   };
   operations.releasedir = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* info) {

@@ -31,7 +31,8 @@ class FileHandlers {
 
   // Checks access, and truncates for O_TRUNC.
   Task<Result<OpenedFile>> OpenExisting(const Caller& caller, Fid fid, int flags);
-  Task<Result<OpenedFile>> CreateOrOpen(const Caller& caller, Fid parent, const std::string& name, mode_t mode, int flags);
+  Task<Result<OpenedFile>> CreateOrOpen(const Caller& caller, Fid parent, const std::string& name, mode_t mode,
+                                        int flags);
   void AddFile(const OpenedFile& file, fuse_file_info& info);
   Task<> CloseFile(FileHandle file);
 

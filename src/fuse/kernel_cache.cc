@@ -86,7 +86,7 @@ Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) {
   if ((lease.bits() & (pb::LEASE_ATTR | pb::LEASE_PERM)) != 0) invalidations.Spawn(InvalidateAttributes(lease.fid()));
   for (EntryKey& key : keys) {
     if (kernel_call_id != 0) {
- unleased_entries_[kernel_call_id].push_back(std::move(key));
+      unleased_entries_[kernel_call_id].push_back(std::move(key));
     } else {
       invalidations.Spawn(InvalidateEntry(std::move(key), is_name));
     }
@@ -112,7 +112,8 @@ Task<> KernelCache::InvalidateAttributes(Fid fid) {
   if (position == attributes_.end() || position->second.GetEndTime() <= GetNow()) co_return;
   const Grant grant = position->second;
   // ENOENT can mean that the kernel has yet to create the inode from a reply that is already on its way.
-  while (notifier_.InvalidateAttributes(fid) == ENOENT && GetNow() < grant.GetSettleTime()) co_await Sleep(kRetryInterval);
+  while (notifier_.InvalidateAttributes(fid) == ENOENT && GetNow() < grant.GetSettleTime())
+    co_await Sleep(kRetryInterval);
   const auto current = attributes_.find(fid);
   if (current != attributes_.end() && current->second.reply_time == grant.reply_time) attributes_.erase(current);
 }
@@ -123,7 +124,8 @@ Task<> KernelCache::InvalidateEntry(EntryKey key, bool may_unhash) {
   const auto& [parent, name] = key;
   int error_number = ENOSYS;
   if (!may_unhash && GetNow() < grant.GetSettleTime()) co_await SleepUntil(grant.GetSettleTime());
-  if (GetNow() >= grant.GetSettleTime()) error_number = co_await notifier_.ExpireEntry(parent, name, grant.GetEndTime());
+  if (GetNow() >= grant.GetSettleTime())
+    error_number = co_await notifier_.ExpireEntry(parent, name, grant.GetEndTime());
   if (error_number == ENOSYS && may_unhash) {
     error_number = co_await notifier_.InvalidateEntry(parent, name, grant.GetEndTime());
   }

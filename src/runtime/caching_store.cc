@@ -120,7 +120,8 @@ class LayeredReader : public KeyValueReader {
 
 class CachingStore final : public KeyValueStore {
  public:
-  CachingStore(std::unique_ptr<KeyValueStore> base, uint64_t cache_bytes) : base_(std::move(base)), recent_(cache_bytes) {}
+  CachingStore(std::unique_ptr<KeyValueStore> base, uint64_t cache_bytes)
+      : base_(std::move(base)), recent_(cache_bytes) {}
   ~CachingStore() override { FinishWriteBack(); }
 
   Value Get(std::string_view key) const override {

@@ -78,7 +78,8 @@ std::optional<std::string> ShardState::Get(std::string_view key) const {
 }
 
 void ShardState::Scan(std::string_view begin, std::string_view end, KeyValueReader::Visitor visitor) const {
-  ScanWithOverlay(writes_, begin, end, visitor, [&](KeyValueReader::Visitor stored) { store_.Scan(begin, end, stored); });
+  ScanWithOverlay(writes_, begin, end, visitor,
+                  [&](KeyValueReader::Visitor stored) { store_.Scan(begin, end, stored); });
 }
 
 void ShardState::ScanPrefix(const std::string& prefix, KeyValueReader::Visitor visitor) const {
