@@ -23,7 +23,7 @@ struct Options {
   NamespaceOptions tree;
   MixOptions mix;
   ChurnOptions churn;
-  std::vector<std::string> archive_nodes;
+  ManifestOptions manifest;
   std::vector<std::string> report_paths;
 };
 
@@ -210,7 +210,11 @@ int main(int argument_count, char** arguments) {
   CLI::App& manifest = *app.add_subcommand("manifest", "Print a synthetic namespace for `firn import`");
   AddNamespaceOptions(manifest, options.tree);
   AddPartOptions(manifest, options);
-  manifest.add_option("--archive", options.archive_nodes, "The archive nodes' names")->required()->expected(1, 2);
+  manifest.add_option("--archive", options.manifest.archive_nodes, "The archive nodes' names")
+      ->required()
+      ->expected(1, 2);
+  manifest.add_option("--begin", options.manifest.begin_index, "The index of the first file to print");
+  manifest.add_option("--end", options.manifest.end_index, "The index after the last one");
 
   CLI::App& merge = *app.add_subcommand("merge", "Add up the JSON reports of the parts of a run");
   merge.add_option("REPORT", options.report_paths)->required();
@@ -225,5 +229,5 @@ int main(int argument_count, char** arguments) {
   if (churn) return RunLoad(options, RunChurn);
   if (merge) return MergeReports(options);
   const SyntheticNamespace tree(options.tree);
-  return tree.WriteManifest(options.part_index, options.part_count, options.archive_nodes) ? 0 : 1;
+  return tree.WriteManifest(options.part_index, options.part_count, options.manifest) ? 0 : 1;
 }

@@ -112,8 +112,8 @@ SyntheticCopy SyntheticNamespace::GetFirstCopy(uint64_t file_index) const {
 }
 
 // The state of the checksum after the shared prefix of each size class.
-std::vector<FileChecksum> SyntheticNamespace::ComputeClassChecksums() const {
-  const bool has_large_files = options_.file_count > options_.small_file_count;
+std::vector<FileChecksum> SyntheticNamespace::ComputeClassChecksums(uint64_t end_index) const {
+  const bool has_large_files = end_index > options_.small_file_count;
   std::vector<FileChecksum> checksums(has_large_files ? class_lengths_.size() : kSmallClassCount);
   const SyntheticCopy stream{.size = kMaxFileSize};
   for (size_t index = 0; index < checksums.size(); ++index) {
@@ -130,8 +130,9 @@ std::vector<FileChecksum> SyntheticNamespace::ComputeClassChecksums() const {
 }
 
 bool SyntheticNamespace::WriteManifest(uint64_t part_index, uint64_t part_count,
-                                       const std::vector<std::string>& archive_nodes) const {
-  const std::vector<FileChecksum> class_checksums = ComputeClassChecksums();
+                                       const ManifestOptions& manifest) const {
+  const uint64_t end_index = std::min(options_.file_count, manifest.end_index);
+  const std::vector<FileChecksum> class_checksums = ComputeClassChecksums(end_index);
   FileChecksum checksum;
   fmt::memory_buffer text;
   const auto output = fmt::appender(text);
@@ -142,15 +143,16 @@ bool SyntheticNamespace::WriteManifest(uint64_t part_index, uint64_t part_count,
   };
   // The parts take turns by volume, so the large directory is spread over them.
   constexpr uint64_t kFilesPerVolume = kRunsPerVolume * kFilesPerDirectory;
-  for (uint64_t begin = part_index * kFilesPerVolume; begin < options_.file_count;
+  for (uint64_t begin = manifest.begin_index + part_index * kFilesPerVolume; begin < end_index;
        begin += part_count * kFilesPerVolume) {
     SyntheticCopy copy;
     std::string directory_path;
     uint64_t directory_index = 0;
-    for (uint64_t index = begin; index < std::min(begin + kFilesPerVolume, options_.file_count); ++index) {
+    for (uint64_t index = begin; index < std::min(begin + kFilesPerVolume, end_index); ++index) {
       const SyntheticFile file = GetFile(index);
-      copy = index % kFilesPerDirectory == 0 ? GetFirstCopy(index)
-                                             : SyntheticCopy{copy.volume_number, copy.offset + copy.size, file.size};
+      copy = index == begin || index % kFilesPerDirectory == 0
+                 ? GetFirstCopy(index)
+                 : SyntheticCopy{copy.volume_number, copy.offset + copy.size, file.size};
       if (index == begin || file.directory_index != directory_index) {
         directory_index = file.directory_index;
         directory_path = GetDirectoryPath(directory_index);
@@ -160,10 +162,10 @@ bool SyntheticNamespace::WriteManifest(uint64_t part_index, uint64_t part_count,
       fmt::format_to(output, FMT_COMPILE("{}/{}\t{}\t{}\t{}\t{:o}\t{}.{:09}\t{}\t{:016x}"), directory_path, file.name,
                      file.size, file.uid, file.gid, kFileMode, file.mtime / kSecond, file.mtime % kSecond,
                      file.mtime / kSecond + MixBits(index) % 10'000'000, checksum.GetDigest());
-      for (size_t side = 0; side < archive_nodes.size(); ++side) {
+      for (size_t side = 0; side < manifest.archive_nodes.size(); ++side) {
         const uint64_t number = copy.volume_number + side;
-        fmt::format_to(output, FMT_COMPILE("\t{}\t{}{}\t{}"), archive_nodes[side], kSyntheticVolumePrefix, number,
-                       copy.offset - GetSyntheticOrigin(copy.volume_number) + GetSyntheticOrigin(number));
+        fmt::format_to(output, FMT_COMPILE("\t{}\t{}{}\t{}"), manifest.archive_nodes[side], kSyntheticVolumePrefix,
+                       number, copy.offset - GetSyntheticOrigin(copy.volume_number) + GetSyntheticOrigin(number));
       }
       text.push_back('\n');
       if (text.size() >= 256 * kKiB && !flush()) return false;

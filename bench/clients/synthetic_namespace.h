@@ -18,6 +18,12 @@ struct NamespaceOptions {
   uint64_t mean_file_size = 20'000'000;   // Of the other files.
 };
 
+struct ManifestOptions {
+  std::vector<std::string> archive_nodes;  // One or two names. Each node has a copy of every file.
+  uint64_t begin_index = 0;
+  uint64_t end_index = UINT64_MAX;
+};
+
 struct SyntheticFile {
   uint64_t directory_index = 0;
   std::string name;
@@ -43,16 +49,15 @@ class SyntheticNamespace {
   SyntheticFile GetFile(uint64_t file_index) const;
   SyntheticCopy GetFirstCopy(uint64_t file_index) const;
 
-  // Writes the manifest of part `part_index` of `part_count` to standard output, with a copy of each file on each of
-  // `archive_nodes` (one or two names). Returns false if the output fails.
-  bool WriteManifest(uint64_t part_index, uint64_t part_count, const std::vector<std::string>& archive_nodes) const;
+  // Writes the manifest of part `part_index` of `part_count` to standard output. Returns false if the output fails.
+  bool WriteManifest(uint64_t part_index, uint64_t part_count, const ManifestOptions& manifest) const;
 
  private:
   static constexpr uint64_t kLargeDirectoryIndex = ~uint64_t{0};
 
   size_t GetSizeClass(uint64_t file_index) const;
   uint64_t GetFileSize(uint64_t file_index) const;
-  std::vector<FileChecksum> ComputeClassChecksums() const;
+  std::vector<FileChecksum> ComputeClassChecksums(uint64_t end_index) const;
 
   NamespaceOptions options_;
   // A file's size is the length of its class, plus 1 to SyntheticCopy::kSyntheticBlockSize.

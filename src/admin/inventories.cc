@@ -1,6 +1,7 @@
 // The requests behind the two kinds of Inventory.
 #include "admin/storage_check.h"
 #include "archive/archive_methods.h"
+#include "archive/imported_volume.h"
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"
 #include "data/data_methods.h"
@@ -93,7 +94,9 @@ class ObjectInventory : public Inventory {
     if (response->last_fid() != 0) page.cursor = ItemId{response->last_fid(), 0, 0};
     for (const pb::ArchiveObject& object : response->objects()) {
       StorageItem item{.id = ToItemId(object.id()), .size_and_checksum = {object.size(), object.checksum()}};
-      for (const pb::ArchiveLocation& location : object.locations()) item.nodes.push_back(location.node());
+      for (const pb::ArchiveLocation& location : object.locations()) {
+        if (!IsSyntheticVolume(location.volume())) item.nodes.push_back(location.node());
+      }
       page.items.push_back(std::move(item));
     }
     co_return page;

@@ -49,6 +49,14 @@ class SimulatedLibraryClient final : public ArchiveClient {
     co_return co_await CallNode(network_, {node}, methods::kGetArchiveNodeStatus, {}, timeout);
   }
 
+  Task<Result<uint64_t>> GetVolumeSize(NodeId node, uint64_t volume, Duration timeout) override {
+    pb::VolumeSizeRequest request;
+    request.set_volume(volume);
+    const auto response = co_await CallNode(network_, {node}, methods::kGetVolumeSize, request, timeout);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    co_return response->size();
+  }
+
   Task<Result<pb::ListCopiesResponse>> ListCopies(NodeId node, ObjectId after, Duration timeout) override {
     pb::ListCopiesRequest request;
     *request.mutable_after() = after.ToProto();

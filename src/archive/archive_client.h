@@ -110,6 +110,9 @@ class ArchiveClient {
   // The drives with their mounted volumes, the limits and the statistics.
   virtual Task<Result<pb::ArchiveNodeStatus>> GetNodeStatus(NodeId node, Duration timeout) = 0;
 
+  // The length of the volume in bytes, or 0 if the node does not have it. Needs no drive.
+  virtual Task<Result<uint64_t>> GetVolumeSize(NodeId node, uint64_t volume, Duration timeout) = 0;
+
   // A page of the node's copies with ids above `after`, checked against the volume files. Start with ObjectId{}.
   virtual Task<Result<pb::ListCopiesResponse>> ListCopies(NodeId node, ObjectId after, Duration timeout) = 0;
 };

@@ -29,6 +29,8 @@ inline constexpr Method<pb::ObjectIds, pb::Empty> kPurgeObjects{511, "PurgeObjec
 inline constexpr Method<pb::Empty, pb::ArchiveNodeStatus> kGetArchiveNodeStatus{512, "GetArchiveNodeStatus",
                                                                                 kCatalogRoles};
 inline constexpr Method<pb::ListCopiesRequest, pb::ListCopiesResponse> kListCopies{513, "ListCopies", kClientRole};
+inline constexpr Method<pb::VolumeSizeRequest, pb::VolumeSizeResponse> kGetVolumeSize{519, "GetVolumeSize",
+                                                                                      kClientRole};
 
 }  // namespace methods
 }  // namespace firn

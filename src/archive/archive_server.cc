@@ -37,6 +37,7 @@ class ArchiveServer final : public Service {
     server_.Register(methods::kConfirmCopies, [this](const CallContext&, auto& request) { return Confirm(request); });
     server_.Register(methods::kPurgeObjects, [this](const CallContext&, auto& request) { return Purge(request); });
     server_.Register(methods::kGetArchiveNodeStatus, [this](const CallContext&, auto&) { return GetNodeStatus(); });
+    server_.Register(methods::kGetVolumeSize, [this](const CallContext&, auto& request) { return GetSize(request); });
     server_.Register(methods::kListCopies, [this](const CallContext&, auto& request) {
       return store_->ListCopies(ObjectId::FromProto(request.after()));
     });
@@ -70,6 +71,14 @@ class ArchiveServer final : public Service {
     std::ranges::transform(request.ids(), ids.begin(), &ObjectId::FromProto);
     FIRN_CO_RETURN_IF_ERROR(co_await store_->PurgeObjects(std::move(ids)));
     co_return pb::Empty();
+  }
+
+  Task<Result<pb::VolumeSizeResponse>> GetSize(const pb::VolumeSizeRequest& request) {
+    const Result<uint64_t> size = co_await store_->GetFiles().GetSize(request.volume());
+    FIRN_CO_RETURN_IF_ERROR(size);
+    pb::VolumeSizeResponse response;
+    response.set_size(*size);
+    co_return response;
   }
 
   Task<Result<pb::ArchiveNodeStatus>> GetNodeStatus() {

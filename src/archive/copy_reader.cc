@@ -18,7 +18,7 @@ struct PlannedRange {
 };
 
 void FillResponse(VolumeStore& store, const PlannedRange& range, std::string bytes) {
-  if (range.begin == range.copy.record.offset()) {
+  if (range.begin == range.copy.record.offset() && !IsImportedVolume(range.copy.record.volume())) {
     Result<CopyHeader> header = DecodeCopyHeader(bytes);
     if (header.ok()) {
       *range.response->mutable_copy() = std::move(header->descriptor);
@@ -30,8 +30,18 @@ void FillResponse(VolumeStore& store, const PlannedRange& range, std::string byt
   range.response->set_data(std::move(bytes));
 }
 
+void ComputeRange(const PlannedRange& range) {
+  const pb::CopyRecord& record = range.copy.record;
+  const SyntheticCopy copy{GetVolumeNumber(record.volume()), record.offset(), record.size()};
+  range.response->set_data(copy.ComputeContent(range.begin - record.offset(), range.end - range.begin));
+}
+
 // Reads adjacent `ranges` at once, or one by one if that fails.
 Task<> ReadRanges(VolumeStore& store, std::span<const PlannedRange> ranges) {
+  if (IsSyntheticVolume(ranges.front().copy.record.volume())) {
+    for (const PlannedRange& range : ranges) ComputeRange(range);
+    co_return;
+  }
   const uint64_t begin = ranges.front().begin;
   Result<std::string> bytes =
       co_await store.GetFiles().Read(ranges.front().copy.record.volume(), begin, ranges.back().end - begin);
@@ -51,6 +61,18 @@ Task<> ReadRanges(VolumeStore& store, std::span<const PlannedRange> ranges) {
   }
 }
 
+pb::ArchiveObject DescribeObject(NodeId node, VolumeId volume, const pb::ReadCopiesRequest::Range& range) {
+  pb::ArchiveObject object;
+  *object.mutable_id() = range.id();
+  object.set_size(range.copy_size());
+  object.set_checksum(range.checksum());
+  pb::ArchiveLocation& location = *object.add_locations();
+  location.set_node(node);
+  location.set_volume(volume);
+  location.set_offset(range.copy_offset());
+  return object;
+}
+
 // Looks up the ranges, books their transfers, and adds their entries to `response`.
 Result<std::vector<PlannedRange>> PlanRanges(VolumeStore& store, DrivePool& drives, const DriveLease& lease,
                                              const pb::ReadCopiesRequest& request, pb::ReadCopiesResponse& response) {
@@ -58,6 +80,9 @@ Result<std::vector<PlannedRange>> PlanRanges(VolumeStore& store, DrivePool& driv
   uint64_t total_bytes = 0;
   for (const pb::ReadCopiesRequest::Range& range : request.ranges()) {
     pb::ReadCopiesResponse::Range* result = response.add_ranges();
+    if (IsImportedVolume(drives.GetVolume(lease))) {
+      store.AdoptImportedCopy(DescribeObject(store.GetNode(), drives.GetVolume(lease), range));
+    }
     const ObjectId id = ObjectId::FromProto(range.id());
     const std::optional<pb::CopyRecord> record = store.GetCatalog().FindCopy(id);
     if (!record || record->volume() != drives.GetVolume(lease) || range.offset() > record->size() ||

@@ -44,6 +44,9 @@ CopyRepairer::CopyRepairer(Network& network, const ClusterConfig& config, NodeId
 void CopyRepairer::CheckObject(const pb::ArchiveObject& object) {
   const auto location = std::ranges::find(object.locations(), node_, &pb::ArchiveLocation::node);
   if (location == object.locations().end()) return;
+  // A synthetic copy cannot be lost, and enters the catalog only when it is used.
+  if (IsSyntheticVolume(location->volume())) return;
+  store_.AdoptImportedCopy(object);
   const ObjectId id = ObjectId::FromProto(object.id());
   const std::optional<pb::CopyRecord> record = store_.GetCatalog().FindCopy(id);
   if (!record || record->is_bad() || record->volume() != location->volume() || record->offset() != location->offset()) {

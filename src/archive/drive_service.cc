@@ -58,7 +58,7 @@ Task<Result<pb::Empty>> DriveService::AcquireDrive(const CallContext& context, c
 Task<Status> DriveService::CheckDriveRequest(const pb::AcquireDriveRequest& request) {
   if (request.volume() == 0) co_return co_await store_.GetSpaceGuard().Admit(kMinWriterSpace);
   const std::optional<pb::VolumeRecord> volume = store_.GetCatalog().FindVolume(request.volume());
-  if (volume && volume->copy_count() > 0) co_return Status();
+  if (IsImportedVolume(request.volume()) || (volume && volume->copy_count() > 0)) co_return Status();
   co_return Status(pb::NOT_FOUND, fmt::format("this node has no copy in volume {:#x}", request.volume()));
 }
 

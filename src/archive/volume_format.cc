@@ -61,31 +61,44 @@ Task<Result<VolumeScanner::ScannedCopy>> VolumeScanner::ScanCopy(uint64_t offset
   record.set_size(header->descriptor.size());
   if (GetEndOffset(record) > end_offset_) co_return Status(pb::CORRUPTED, "the volume ends within the copy");
 
+  const Result<uint64_t> checksum = co_await ComputeChecksum(record);
+  FIRN_CO_RETURN_IF_ERROR(checksum);
+  bytes = co_await ReadBuffered(GetContentOffset(record) + record.size(), kCopyTrailerSize);
+  FIRN_CO_RETURN_IF_ERROR(bytes);
+  record.set_checksum(ConsumeBigEndian<uint64_t>(*bytes));
+  record.set_is_bad(record.checksum() != *checksum);
+  co_return ScannedCopy{std::move(header->descriptor), std::move(record)};
+}
+
+Task<Result<uint64_t>> VolumeScanner::ComputeChecksum(const pb::CopyRecord& record) {
   FileChecksum checksum;
   const uint64_t content_end = GetContentOffset(record) + record.size();
   for (uint64_t position = GetContentOffset(record); position < content_end;) {
-    bytes = co_await ReadBuffered(position, 1);
+    const Result<std::string_view> bytes = co_await ReadBuffered(position, 1);
     FIRN_CO_RETURN_IF_ERROR(bytes);
+    if (bytes->empty()) co_return Status(pb::CORRUPTED, "the volume ends within the copy");
     const std::string_view content = bytes->substr(0, content_end - position);
     checksum.Update(content);
     position += content.size();
   }
-  bytes = co_await ReadBuffered(content_end, kCopyTrailerSize);
-  FIRN_CO_RETURN_IF_ERROR(bytes);
-  record.set_checksum(ConsumeBigEndian<uint64_t>(*bytes));
-  record.set_is_bad(record.checksum() != checksum.GetDigest());
-  co_return ScannedCopy{std::move(header->descriptor), std::move(record)};
+  co_return checksum.GetDigest();
 }
 
 Task<Status> VolumeScanner::VerifyCopy(const ObjectId& id, const pb::CopyRecord& record) {
-  const Result<ScannedCopy> copy = co_await ScanCopy(record.offset());
-  FIRN_CO_RETURN_IF_ERROR(copy);
-  if (copy->record.is_bad() || ObjectId::FromProto(copy->descriptor.id()) != id ||
-      copy->record.size() != record.size() || copy->record.checksum() != record.checksum()) {
-    co_return Status(pb::CORRUPTED,
-                     fmt::format("checksum mismatch in volume {:#x} at offset {}", volume_, record.offset()));
+  if (IsImportedVolume(volume_)) {
+    const Result<uint64_t> checksum = co_await ComputeChecksum(record);
+    FIRN_CO_RETURN_IF_ERROR(checksum);
+    if (*checksum == record.checksum()) co_return Status();
+  } else {
+    const Result<ScannedCopy> copy = co_await ScanCopy(record.offset());
+    FIRN_CO_RETURN_IF_ERROR(copy);
+    if (!copy->record.is_bad() && ObjectId::FromProto(copy->descriptor.id()) == id &&
+        copy->record.size() == record.size() && copy->record.checksum() == record.checksum()) {
+      co_return Status();
+    }
   }
-  co_return Status();
+  co_return Status(pb::CORRUPTED,
+                   fmt::format("checksum mismatch in volume {:#x} at offset {}", volume_, record.offset()));
 }
 
 Task<Result<std::string_view>> VolumeScanner::ReadBuffered(uint64_t offset, uint64_t minimum_length) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "archive/imported_volume.h"
 #include "common/function.h"
 #include "common/ids.h"
 #include "common/result.h"
@@ -30,7 +31,7 @@ Result<CopyHeader> DecodeCopyHeader(std::string_view bytes);
 
 inline uint64_t GetContentOffset(const pb::CopyRecord& record) { return record.offset() + record.header_size(); }
 inline uint64_t GetEndOffset(const pb::CopyRecord& record) {
-  return GetContentOffset(record) + record.size() + kCopyTrailerSize;
+  return GetContentOffset(record) + record.size() + (IsImportedVolume(record.volume()) ? 0 : kCopyTrailerSize);
 }
 
 // Reads and verifies the records of one volume, through a buffer that suits ascending offsets.
@@ -55,6 +56,7 @@ class VolumeScanner {
   Task<Status> VerifyCopy(const ObjectId& id, const pb::CopyRecord& record);
 
  private:
+  Task<Result<uint64_t>> ComputeChecksum(const pb::CopyRecord& record);
   // The buffered bytes from `offset`: at least `minimum_length`, or all that precede the end.
   Task<Result<std::string_view>> ReadBuffered(uint64_t offset, uint64_t minimum_length);
 

@@ -74,6 +74,8 @@ class RemoteVolumeReader final : public VolumeReader {
         pb::ReadCopiesRequest::Range& range = *request.add_ranges();
         *range.mutable_id() = part.copy.id.ToProto();
         range.set_copy_offset(part.copy.offset);
+        range.set_copy_size(part.copy.size);
+        range.set_checksum(part.copy.checksum);
         range.set_offset(part.offset);
         range.set_length(part.GetLength());
         bytes += part.GetLength();

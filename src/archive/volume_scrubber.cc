@@ -24,6 +24,7 @@ Task<> VolumeScrubber::RunPasses() {
   while (true) {
     co_await Sleep(kMinPassPause);
     while (const std::optional<VolumeId> volume = catalog.FindNextVolume(catalog.GetSummary().scrub_cursor())) {
+      if (IsSyntheticVolume(*volume)) break;  // These have the highest ids.
       uint64_t offset = 0;
       TimePoint start;
       do {

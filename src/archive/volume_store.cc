@@ -1,5 +1,7 @@
 #include "archive/volume_store.h"
 
+#include <algorithm>
+
 #include <spdlog/spdlog.h>
 
 #include "common/checksum.h"
@@ -27,7 +29,7 @@ Task<Result<std::unique_ptr<VolumeStore>>> VolumeStore::Open(Disk& disk, NodeId 
 }
 
 VolumeStore::VolumeStore(Disk& disk, NodeId node, std::unique_ptr<Catalog> catalog)
-    : node_(node), catalog_(std::move(catalog)), files_(disk, "volumes"), space_guard_(disk) {}
+    : node_(node), catalog_(std::move(catalog)), files_(disk), space_guard_(disk) {}
 
 Task<Status> VolumeStore::Recover() {
   const Result<std::vector<uint64_t>> volumes = co_await files_.List(1);
@@ -113,6 +115,19 @@ void VolumeStore::ReturnVolume(std::shared_ptr<OpenVolume> volume, bool is_appen
   ScheduleReclamation();
 }
 
+void VolumeStore::AdoptImportedCopy(const pb::ArchiveObject& object) {
+  const auto location = std::ranges::find(object.locations(), node_, &pb::ArchiveLocation::node);
+  if (location == object.locations().end() || !IsImportedVolume(location->volume())) return;
+  const ObjectId id = ObjectId::FromProto(object.id());
+  if (catalog_->FindCopy(id) || catalog_->IsPurged(id)) return;
+  pb::CopyRecord record;
+  record.set_volume(location->volume());
+  record.set_offset(location->offset());
+  record.set_size(object.size());
+  record.set_checksum(object.checksum());
+  catalog_->PutCopies({{id, std::move(record)}});
+}
+
 void VolumeStore::SetCopyStatus(const CatalogEntry& copy, const Status& status) {
   std::optional<pb::CopyRecord> record = catalog_->FindCopy(copy.id);
   if (!record || record->volume() != copy.record.volume() || record->offset() != copy.record.offset()) return;
@@ -131,6 +146,7 @@ Task<Status> VolumeStore::CheckVolumeFiles(std::vector<CatalogEntry>& copies) {
   std::map<VolumeId, uint64_t> file_sizes;
   for (CatalogEntry& copy : copies) {
     const VolumeId volume = copy.record.volume();
+    if (IsSyntheticVolume(volume)) continue;
     if (!file_sizes.contains(volume)) {
       const Result<uint64_t> size = co_await files_.GetSize(volume);
       FIRN_CO_RETURN_IF_ERROR(size);
@@ -148,6 +164,7 @@ Task<Status> VolumeStore::CheckVolumeFiles(std::vector<CatalogEntry>& copies) {
 Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopiesRequest& request) {
   std::vector<CatalogEntry> copies;
   for (const pb::ArchiveObject& object : request.objects()) {
+    AdoptImportedCopy(object);
     const ObjectId id = ObjectId::FromProto(object.id());
     if (std::optional<pb::CopyRecord> record = catalog_->FindCopy(id)) copies.push_back({id, *std::move(record)});
   }
@@ -226,6 +243,11 @@ Task<Status> VolumeStore::ReclaimVolumes() {
   FIRN_CO_RETURN_IF_ERROR(co_await CloseRetiredVolumes());
   std::vector<VolumeId> volumes;
   for (VolumeId volume : catalog_->ListEmptyVolumes()) {
+    // Its file stays, because it may hold objects that have not been imported yet.
+    if (IsImportedVolume(volume)) {
+      catalog_->RemoveVolume(volume);
+      continue;
+    }
     if (const auto idle = idle_volumes_.find(volume); idle != idle_volumes_.end()) {
       if (idle->second->size == 0) continue;  // It has no file yet, and may be mounted for a writer.
       idle_volumes_.erase(idle);

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "archive/catalog.h"
+#include "archive/volume_files.h"
 #include "io/task_scope.h"
-#include "storage/numbered_files.h"
 #include "storage/space_guard.h"
 
 namespace firn {
@@ -27,6 +27,7 @@ class VolumeStore {
   static Task<Result<std::unique_ptr<VolumeStore>>> Open(Disk& disk, NodeId node);
   VolumeStore(Disk& disk, NodeId node, std::unique_ptr<Catalog> catalog);
 
+  NodeId GetNode() const { return node_; }
   Catalog& GetCatalog() { return *catalog_; }
   NumberedFiles& GetFiles() { return files_; }
   SpaceGuard& GetSpaceGuard() { return space_guard_; }
@@ -39,6 +40,9 @@ class VolumeStore {
   // Borrows `volume` if it is idle, and otherwise a new one.
   std::shared_ptr<OpenVolume> BorrowVolume(VolumeId volume);
   void ReturnVolume(std::shared_ptr<OpenVolume> volume, bool is_appendable);
+
+  // Catalogues this node's copy of `object` if it is on an imported volume, and is neither known nor purged.
+  void AdoptImportedCopy(const pb::ArchiveObject& object);
 
   // `handler` is called when a copy is first found to be bad.
   void SetBadCopyHandler(Function<void(const CatalogEntry&)> handler) { bad_copy_handler_ = std::move(handler); }
@@ -64,7 +68,7 @@ class VolumeStore {
 
   const NodeId node_;
   std::unique_ptr<Catalog> catalog_;
-  NumberedFiles files_;
+  VolumeFiles files_;
   SpaceGuard space_guard_;
   std::map<VolumeId, std::shared_ptr<OpenVolume>> idle_volumes_;
   std::vector<std::shared_ptr<OpenVolume>> retired_volumes_;  // Returned for good, and not closed yet.

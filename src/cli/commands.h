@@ -13,6 +13,7 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status);
 void AddCertificatesCommand(CLI::App& app, ExitStatus& exit_status);
 void AddHsmCommand(CLI::App& app, ExitStatus& exit_status);
 void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status);
+void AddImportCommand(CLI::App& app, ExitStatus& exit_status);
 void AddStatusCommand(CLI::App& app, ExitStatus& exit_status);
 void AddFsckCommand(CLI::App& app, ExitStatus& exit_status);
 void AddForceElectionCommand(CLI::App& app, ExitStatus& exit_status);

@@ -19,27 +19,6 @@ bool PathExists(const std::string& path) {
   return std::filesystem::exists(std::filesystem::symlink_status(path, error));
 }
 
-// Normalizes `line`. Returns the reason if it cannot be one path of a list of lines.
-const char* NormalizeLine(std::string& line) {
-  // A mark can start any line of a concatenation of lists.
-  if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
-  if (line.starts_with("\xFF\xFE") || line.starts_with("\xFE\xFF")) {
-    return "the list starts with a UTF-16 byte-order mark; save it as UTF-8";
-  }
-  if (line.find('\0') != std::string::npos) return "a NUL byte; use -0 for a NUL-separated list, or save it as UTF-8";
-  line.erase(line.find_last_not_of('\r') + 1);
-  if (line.find('\r') != std::string::npos) {
-    return "a carriage return inside the line; save the list with LF or CRLF line endings, or use -0";
-  }
-  const std::string trimmed(absl::StripAsciiWhitespace(line));
-  if (trimmed.empty()) line.clear();
-  // Otherwise `rm` would take the line for a missing path, and silently do nothing.
-  if (trimmed != line && !PathExists(line) && PathExists(trimmed)) {
-    return "the path exists only without its leading or trailing spaces; remove them";
-  }
-  return nullptr;
-}
-
 Status ReadPathList(std::istream& input, const PathArguments& arguments, std::vector<std::string>& paths) {
   const std::string source = "--files-from " + EscapeName(arguments.list_path);
   size_t number = 1;
@@ -58,6 +37,27 @@ Status ReadPathList(std::istream& input, const PathArguments& arguments, std::ve
 }
 
 }  // namespace
+
+const char* NormalizeLine(std::string& line) {
+  // A mark can start any line of a concatenation of lists.
+  if (line.starts_with(kByteOrderMark)) line.erase(0, kByteOrderMark.size());
+  if (line.starts_with("\xFF\xFE") || line.starts_with("\xFE\xFF")) {
+    return "the list starts with a UTF-16 byte-order mark; save it as UTF-8";
+  }
+  if (line.find('\0') != std::string::npos)
+    return "a NUL byte; save it as UTF-8, or use -0 if it is a NUL-separated list of paths";
+  line.erase(line.find_last_not_of('\r') + 1);
+  if (line.find('\r') != std::string::npos) {
+    return "a carriage return inside the line; save the list with LF or CRLF line endings";
+  }
+  const std::string trimmed(absl::StripAsciiWhitespace(line));
+  if (trimmed.empty()) line.clear();
+  // Otherwise `rm` would take the line for a missing path, and silently do nothing.
+  if (trimmed != line && !PathExists(line) && PathExists(trimmed)) {
+    return "the path exists only without its leading or trailing spaces; remove them";
+  }
+  return nullptr;
+}
 
 void AddPathOptions(CLI::App& command, PathArguments& arguments) {
   command.add_option("PATH", arguments.paths, "Files or directories inside a Firn mount")->allow_extra_args();

@@ -17,6 +17,10 @@ struct PathArguments {
   bool is_recursive = false;
 };
 
+// Removes a UTF-8 byte-order mark and final carriage returns, and empties a blank line. Returns the reason if `line`
+// cannot be one line of a text file, and otherwise null.
+const char* NormalizeLine(std::string& line);
+
 // Adds PATH, -r, --files-from and -0.
 void AddPathOptions(CLI::App& command, PathArguments& arguments);
 

@@ -205,6 +205,15 @@ Task<std::vector<Status>> Client::RemoveBatch(const Caller& caller, Fid parent,
   return parts_->writer.RemoveBatch(caller, parent, std::move(entries));
 }
 
+Task<Result<std::vector<pb::ItemResult>>> Client::ImportFiles(const Caller& caller, const pb::Import& request) {
+  pb::Mutation mutation;
+  *mutation.mutable_import_files() = request;
+  const auto response = co_await parts_->sessions.Mutate(caller, std::move(mutation), GetDeadline(caller));
+  FIRN_CO_RETURN_IF_ERROR(response);
+  if (response->items_size() != request.files_size()) co_return Status(pb::IO_ERROR, "the number of results is wrong");
+  co_return std::vector(response->items().begin(), response->items().end());
+}
+
 Task<Result<OpenedFile>> Client::CreateFile(const Caller& caller, Fid parent, std::string_view name, uint32_t mode) {
   return parts_->files.Create(caller, MakeCreate(parent, name, S_IFREG | (mode & ALLPERMS)), GetDeadline(caller));
 }

@@ -84,6 +84,9 @@ class Client {
   // for each. A name that now has another FID gives ENTRY_CHANGED.
   Task<std::vector<Status>> RemoveBatch(const Caller& caller, Fid parent, std::vector<pb::DirectoryEntry> entries);
 
+  // Creates released stubs with one log entry. Returns one result for each file; see pb::Import.
+  Task<Result<std::vector<pb::ItemResult>>> ImportFiles(const Caller& caller, const pb::Import& request);
+
   // ---- File data
 
   // Creates a regular file and opens it for reading and writing. Fails with ALREADY_EXISTS.

@@ -14,6 +14,8 @@ ShardId GetHomeShard(const pb::Mutation& mutation) {
       return GetShard(std::max(mutation.remove().parent(), mutation.remove().entry().fid()));
     case pb::Mutation::kRemoveBatch:
       return GetShard(mutation.remove_batch().parent());
+    case pb::Mutation::kImportFiles:
+      return GetShard(mutation.import_files().parent());
     case pb::Mutation::kRename: {
       const pb::Rename& rename = mutation.rename();
       return GetShard(

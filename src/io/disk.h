@@ -45,7 +45,7 @@ struct StoreOptions {
 // removed name is durable only after SyncDirectory of its parent. Threading is as for File.
 class Disk {
  public:
-  enum class OpenMode { kExisting, kCreate /* Creates the file if it is absent; does not truncate. */ };
+  enum class OpenMode { kExisting, kReadOnly, kCreate /* Creates the file if it is absent; does not truncate. */ };
 
   virtual ~Disk() = default;
 

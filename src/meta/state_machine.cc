@@ -1,6 +1,7 @@
 #include "meta/state_machine.h"
 
 #include "meta/hsm/transitions.h"
+#include "meta/namespace/import.h"
 #include "meta/namespace/inode_operations.h"
 #include "meta/namespace/plan.h"
 #include "meta/state/garbage.h"
@@ -92,6 +93,10 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
     ChangeInode(request.fid(), [&](pb::Inode& inode) { return CommitWrite(state_, caller, request, inode); }, result);
   } else if (mutation.has_remove_batch()) {
     ApplyRemoveBatch(caller, mutation.remove_batch(), *result.mutable_mutate());
+  } else if (mutation.has_import_files()) {
+    pb::Import& request = *command.mutable_mutation()->mutable_import_files();
+    result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.parent(), kAllInodeBits)));
+    if (result.blocking_intent() == 0) result.set_error(ImportFiles(state_, caller, request, *result.mutable_mutate()));
   } else if (mutation.has_hsm()) {
     hsm::ApplyRequest(state_, command, *result.mutable_mutate());
   } else {
@@ -161,6 +166,7 @@ std::vector<pb::Lease> GetReadLeases(const pb::Command& command) {
   if (mutation.has_set_attributes()) add_inode(mutation.set_attributes().fid());
   if (mutation.has_commit_write()) add_inode(mutation.commit_write().fid());
   if (mutation.has_remove_batch()) add_inode(mutation.remove_batch().parent());
+  if (mutation.has_import_files()) add_inode(mutation.import_files().parent());
   for (const pb::HsmFile& file : mutation.hsm().files()) add_inode(file.fid());
   return leases;
 }

@@ -142,7 +142,8 @@ class LocalDisk final : public Disk {
 
   Task<Result<std::shared_ptr<File>>> OpenFile(std::string path, OpenMode mode) override {
     return pools_.bulk.Run([this, path = root_ / path, mode]() -> Result<std::shared_ptr<File>> {
-      Result<UniqueDescriptor> descriptor = OpenLocalFile(path, O_RDWR | (mode == OpenMode::kCreate ? O_CREAT : 0));
+      const int flags = (mode == OpenMode::kReadOnly ? O_RDONLY : O_RDWR) | (mode == OpenMode::kCreate ? O_CREAT : 0);
+      Result<UniqueDescriptor> descriptor = OpenLocalFile(path, flags);
       FIRN_RETURN_IF_ERROR(descriptor);
       return std::shared_ptr<File>(std::make_shared<LocalFile>(pools_, BlockingFile{*std::move(descriptor), path}));
     });

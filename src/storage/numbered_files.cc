@@ -60,7 +60,7 @@ Task<Status> NumberedFiles::SyncName(uint64_t number) { return disk_.SyncDirecto
 Task<Result<std::shared_ptr<File>>> NumberedFiles::Open(uint64_t number) {
   if (const auto entry = open_files_.find(number); entry != open_files_.end()) co_return entry->second;
   const uint64_t removal_count = removal_count_;
-  Result<std::shared_ptr<File>> file = co_await disk_.OpenFile(GetPath(number), Disk::OpenMode::kExisting);
+  Result<std::shared_ptr<File>> file = co_await disk_.OpenFile(GetPath(number), GetOpenMode(number));
   // A removed file that stayed open would keep its space.
   if (!file.ok() || removal_count != removal_count_) co_return file;
   if (open_files_.size() >= kMaxOpenFiles) {
@@ -80,7 +80,7 @@ Task<Result<std::string>> NumberedFiles::Read(uint64_t number, uint64_t offset, 
 }
 
 Task<Result<uint64_t>> NumberedFiles::GetSize(uint64_t number) {
-  const Result<std::shared_ptr<File>> file = co_await disk_.OpenFile(GetPath(number), Disk::OpenMode::kExisting);
+  const Result<std::shared_ptr<File>> file = co_await disk_.OpenFile(GetPath(number), GetOpenMode(number));
   if (file.code() == pb::NOT_FOUND) co_return uint64_t{0};
   FIRN_CO_RETURN_IF_ERROR(file);
   co_return co_await (*file)->GetSize();

@@ -16,8 +16,9 @@ namespace firn {
 class NumberedFiles {
  public:
   NumberedFiles(Disk& disk, std::string root) : disk_(disk), root_(std::move(root)) {}
+  virtual ~NumberedFiles() = default;
 
-  std::string GetPath(uint64_t number) const;
+  virtual std::string GetPath(uint64_t number) const;
 
   // The numbers from `first` on, ascending. Reads only the directories that can hold them.
   Task<Result<std::vector<uint64_t>>> List(uint64_t first);
@@ -38,6 +39,7 @@ class NumberedFiles {
   Task<Status> Remove(std::vector<uint64_t> numbers);
 
  private:
+  virtual Disk::OpenMode GetOpenMode(uint64_t /*number*/) const { return Disk::OpenMode::kExisting; }
   std::string GetDirectory(uint64_t number) const;
   Task<Status> RemoveName(uint64_t number);
 

@@ -48,6 +48,9 @@ void ApplyLostChunk(ShardState& state, const pb::LostChunkList::Item& item) {
   if (!inode || !IsArchivedAndClean(*inode) || inode->attributes().is_released()) return;
   if (!NamesObject(*inode, item.confirmed_object())) return;
   if (!state.Get(MakeKey(Table::kChunk, ChunkId::FromProto(item.chunk())))) return;
+  FileActions actions(state, *inode);
+  actions.EndAll(pb::IO_ERROR);  // A clean file has an archive only to get its second copy.
+  actions.Store();
   ReleaseContent(state, *inode);
   state.PutInode(*inode);
 }

@@ -100,6 +100,8 @@ void FileActions::CompleteRestore(const pb::RestoredContent& content) {
   }
   SwapLayout(content);
   FinishRestore(state_, inode_);
+  // The restore has verified the imported copy. An archive replaces it by a copy on each node.
+  if (IsArchivedAndClean(inode_) && LacksSecondCopy(inode_)) QueueArchive(action_.restore_uid(), pb::HsmFile());
   ClearRestore();
 }
 

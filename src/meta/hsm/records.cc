@@ -25,6 +25,11 @@ bool IsArchivedAndClean(const pb::Inode& inode) {
   return inode.hsm().has_object() && inode.hsm().archived_data_version() == inode.attributes().data_version();
 }
 
+bool LacksSecondCopy(const pb::Inode& inode) {
+  const pb::ArchiveObject& object = inode.hsm().object();
+  return object.id().action_id() == 0 && object.locations_size() == 1;
+}
+
 std::optional<pb::Action> GetAction(const ShardState& state, Fid fid) {
   return state.GetRecord<pb::Action>(MakeKey(Table::kAction, fid));
 }

@@ -18,6 +18,9 @@ bool NamesObject(const pb::Inode& inode, const pb::ObjectId& object);
 // True if the archive copy is of the current content.
 bool IsArchivedAndClean(const pb::Inode& inode);
 
+// True if the object was imported with one location, and so still needs an archive.
+bool LacksSecondCopy(const pb::Inode& inode);
+
 // ---- Actions
 
 // One entry can queue both actions of a file, so the lowest bit of an id is its kind.

@@ -21,7 +21,7 @@ ErrorCode CheckRequest(const pb::MutateCommand& command, const pb::Attributes& a
 }
 
 uint64_t RequestArchive(ShardState& state, pb::Inode& inode, uint32_t uid, const pb::HsmFile& file) {
-  if (IsArchivedAndClean(inode)) return 0;
+  if (IsArchivedAndClean(inode) && !LacksSecondCopy(inode)) return 0;
   FileActions actions(state, inode);
   const uint64_t action_id = actions.QueueArchive(uid, file);
   actions.Store();
@@ -46,6 +46,7 @@ uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, bool 
 ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCommand& command, int index) {
   if (!IsArchivedAndClean(inode)) return pb::NOT_ARCHIVED;
   if (inode.attributes().is_released()) return pb::OK;
+  if (inode.attributes().action() == pb::ACTION_ARCHIVE) return pb::NOT_ARCHIVED;
   if (index >= command.release_checks_size()) return pb::NOT_ARCHIVED;
   const pb::ReleaseCheck& check = command.release_checks(index);
   if (check.error() != pb::OK) return check.error();

@@ -18,7 +18,7 @@ constexpr uint64_t kMaxDiskReserve = 256 * kMiB;
 constexpr Duration kDiskSpaceInterval = 1s;
 
 bool AddsRecords(const pb::Mutation& mutation) {
-  return mutation.has_create() || mutation.has_link() || mutation.has_commit_write();
+  return mutation.has_create() || mutation.has_link() || mutation.has_commit_write() || mutation.has_import_files();
 }
 
 }  // namespace
@@ -68,7 +68,8 @@ Status MutationService::ValidateRequest(const pb::MutateRequest& request) const 
     return {pb::INVALID_ARGUMENT, fmt::format("request_id {} is 0 or below lowest_live_request_id {}",
                                               request.request_id(), request.lowest_live_request_id())};
   }
-  if (std::max(mutation.hsm().files_size(), mutation.remove_batch().entries_size()) > kMaxBatchSize) {
+  if (std::max({mutation.hsm().files_size(), mutation.remove_batch().entries_size(),
+                mutation.import_files().files_size()}) > kMaxBatchSize) {
     return {pb::INVALID_ARGUMENT, fmt::format("the batch has more than {} items", kMaxBatchSize)};
   }
   return {};

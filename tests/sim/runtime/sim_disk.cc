@@ -136,7 +136,7 @@ Task<Result<std::shared_ptr<File>>> SimDisk::OpenFile(std::string path, OpenMode
   return RunAfter<OpenResult>(conditions_.latency, [this, path = NormalizePath(std::move(path)), mode]() -> OpenResult {
     if (directories_.contains(path)) return Status(pb::IS_DIRECTORY, fmt::format("{} is a directory", path));
     if (!names_.contains(path)) {
-      if (mode == OpenMode::kExisting) return MakeNotFound(path);
+      if (mode != OpenMode::kCreate) return MakeNotFound(path);
       FIRN_RETURN_IF_ERROR(CheckDirectory(GetParent(path)));
       ChangeNames({{path, std::make_shared<FileContent>()}});
     }

@@ -1,0 +1,203 @@
+#include "cli/import/importer.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "archive/imported_volume.h"
+#include "cli/output.h"
+#include "cluster/placement.h"
+#include "common/checksum.h"
+#include "common/escape.h"
+#include "io/future.h"
+#include "runtime/worker_pool.h"
+
+namespace firn {
+namespace {
+
+// Longer than a failover or a compaction stall.
+constexpr Duration kImportTimeout = 120s;
+constexpr size_t kMaxCachedDirectories = 65536;
+constexpr uint32_t kImplicitDirectoryMode = 0755;
+
+using Batches = Result<std::vector<ManifestBatch>>;
+
+Task<> ReadAhead(ManifestReader& reader, Future<Batches> batches) {
+  batches.Set(co_await RunBlocking([&reader] { return reader.ReadBatches(); }));
+}
+
+// The copies on synthetic volumes need no catalog entry.
+bool IsStoredCopy(const pb::ArchiveLocation& location) { return !IsSyntheticVolume(location.volume()); }
+
+pb::ArchiveObject MakeObject(Fid fid, const pb::Import::File& file) {
+  pb::ArchiveObject object;
+  object.mutable_id()->set_fid(fid);
+  object.set_size(file.size());
+  object.set_checksum(file.checksum());
+  *object.mutable_locations() = file.locations();
+  return object;
+}
+
+}  // namespace
+
+Importer::Importer(Network& network, const ClusterConfig& config, size_t job_count)
+    : config_(config),
+      job_count_(job_count),
+      client_(network, config),
+      archive_(ArchiveClient::Create(network, config)) {
+  caller_.timeout = kImportTimeout;
+}
+
+Task<Status> Importer::Check(ManifestReader& reader) { return ReadManifest(reader, false); }
+
+Task<Status> Importer::Import(ManifestReader& reader) {
+  const Status status = co_await ReadManifest(reader, true);
+  co_await client_.Shutdown();
+  co_return status;
+}
+
+ImportProgress Importer::GetProgress() const {
+  ImportProgress progress = progress_;
+  if (!unfinished_lines_.empty()) progress.finished_line_count = *unfinished_lines_.begin() - 1;
+  return progress;
+}
+
+// A worker thread parses the next lines while this task sends the previous ones.
+Task<Status> Importer::ReadManifest(ManifestReader& reader, bool should_import) {
+  TaskScope reads;
+  TaskScope jobs;
+  Status status;
+  Batches batches = std::vector<ManifestBatch>();
+  do {
+    const Future<Batches> next_batches;
+    reads.Spawn(ReadAhead(reader, next_batches));
+    for (ManifestBatch& batch : *batches) {
+      co_await jobs.WaitUntilAtMost(job_count_ - 1);
+      status = co_await CheckVolumes(reader, batch);
+      if (!status.ok() || !failure_.ok()) break;
+      if (should_import) jobs.Spawn(RunBatch(reader, std::move(batch)));
+    }
+    batches = co_await next_batches.Take();
+    if (status.ok()) status = batches.status();
+  } while (status.ok() && failure_.ok() && !batches->empty());
+  co_await jobs.WaitUntilAtMost(0);
+  co_return failure_.ok() ? status : failure_;
+}
+
+Task<Status> Importer::CheckVolumes(const ManifestReader& reader, const ManifestBatch& batch) {
+  for (int index = 0; index < batch.request.files_size(); ++index) {
+    const pb::Import::File& file = batch.request.files(index);
+    for (const pb::ArchiveLocation& location : file.locations()) {
+      if (!IsStoredCopy(location)) continue;
+      const auto make_error = [&](ErrorCode code, std::string_view problem) {
+        return reader.MakeLineError(code, batch.line_numbers[index],
+                                    fmt::format("volume imported/{} on {}: {}", GetVolumeNumber(location.volume()),
+                                                FindNode(config_, location.node())->name, problem));
+      };
+      if (!volume_sizes_.contains(location.volume())) {
+        const Result<uint64_t> size =
+            co_await archive_->GetVolumeSize(location.node(), location.volume(), kRequestTimeout);
+        if (!size.ok()) co_return make_error(size.code(), DescribeError(size.status()));
+        volume_sizes_[location.volume()] = *size;
+      }
+      const uint64_t volume_size = volume_sizes_[location.volume()];
+      if (location.offset() + file.size() <= volume_size) continue;
+      co_return make_error(pb::INVALID_ARGUMENT, volume_size == 0
+                                                     ? "the file is missing or empty"
+                                                     : fmt::format("it has {} bytes, but the copy ends at offset {}",
+                                                                   volume_size, location.offset() + file.size()));
+    }
+  }
+  co_return Status();
+}
+
+Task<> Importer::RunBatch(const ManifestReader& reader, ManifestBatch batch) {
+  unfinished_lines_.insert(batch.first_line_number);
+  progress_.finished_line_count =
+      batch.line_numbers.empty() ? batch.first_line_number : std::ranges::max(batch.line_numbers);
+  const Status status = co_await ImportBatch(reader, batch);
+  if (status.ok()) {
+    unfinished_lines_.erase(batch.first_line_number);
+  } else if (failure_.ok()) {
+    failure_ = reader.MakeLineError(status.code(), batch.first_line_number,
+                                    fmt::format("/{}: {}", EscapeName(batch.directory), DescribeError(status)));
+  }
+}
+
+Task<Status> Importer::ImportBatch(const ManifestReader& reader, ManifestBatch& batch) {
+  const Result<Fid> parent = co_await ResolveDirectory(batch.directory);
+  FIRN_CO_RETURN_IF_ERROR(parent);
+  if (batch.owner) {
+    batch.owner->set_fid(*parent);
+    FIRN_CO_RETURN_IF_ERROR(co_await client_.SetAttributes(caller_, *batch.owner));
+  }
+  if (batch.request.files().empty()) co_return Status();
+  batch.request.set_parent(*parent);
+  const Result<std::vector<pb::ItemResult>> items = co_await client_.ImportFiles(caller_, batch.request);
+  FIRN_CO_RETURN_IF_ERROR(items);
+
+  std::vector<pb::ArchiveObject> stored_objects;
+  for (int index = 0; index < batch.request.files_size(); ++index) {
+    const pb::Import::File& file = batch.request.files(index);
+    const pb::ItemResult& item = (*items)[index];
+    if (item.error() == pb::OK) {
+      ++progress_.created_count;
+      progress_.created_bytes += file.size();
+    } else if (item.fid() != 0) {
+      ++progress_.unchanged_count;
+    } else {
+      ++progress_.conflict_count;
+      const std::string problem =
+          fmt::format("{} exists with other content and is left as it is", EscapeName(file.name()));
+      PrintError(reader.MakeLineError(item.error(), batch.line_numbers[index], problem).message());
+      continue;
+    }
+    if (std::ranges::any_of(file.locations(), IsStoredCopy)) stored_objects.push_back(MakeObject(item.fid(), file));
+  }
+  co_return co_await RegisterCopies(std::move(stored_objects));
+}
+
+// An archive node also finds these copies by itself, at a restore or at its next inventory comparison.
+Task<Status> Importer::RegisterCopies(std::vector<pb::ArchiveObject> objects) {
+  std::map<NodeId, std::vector<pb::ArchiveObject>> objects_by_node;
+  for (const pb::ArchiveObject& object : objects) {
+    for (const pb::ArchiveLocation& location : object.locations()) objects_by_node[location.node()].push_back(object);
+  }
+  for (auto& [node, node_objects] : objects_by_node) {
+    FIRN_CO_RETURN_IF_ERROR(co_await archive_->ConfirmCopies(node, std::move(node_objects), kImportTimeout));
+  }
+  co_return Status();
+}
+
+Task<Result<Fid>> Importer::ResolveDirectory(std::string path) {
+  if (path.empty()) co_return kRootFid;
+  if (directories_.size() >= kMaxCachedDirectories) directories_.clear();
+  const auto [entry, is_new] = directories_.try_emplace(path, std::make_shared<Directory>());
+  const std::shared_ptr<Directory> directory = entry->second;
+  if (is_new) {
+    directory->fid = co_await CreateDirectory(path);
+    directory->resolved.NotifyAll();
+  }
+  while (!directory->fid) co_await directory->resolved.Wait();
+  co_return *directory->fid;
+}
+
+// Every directory is placed by a hash. The client's own policy keeps a deep subtree on one shard, which would then take
+// all the batches in flight.
+Task<Result<Fid>> Importer::CreateDirectory(const std::string& path) {
+  const size_t name_begin = path.rfind('/') + 1;
+  const std::string name = path.substr(name_begin);
+  const Result<Fid> parent = co_await ResolveDirectory(path.substr(0, std::max<size_t>(name_begin, 1) - 1));
+  FIRN_CO_RETURN_IF_ERROR(parent);
+  const ShardId shard = kFirstShard + ComputeHash(path) % config_.shard_count;
+  const Result<pb::Attributes> created =
+      co_await client_.CreateDirectory(caller_, *parent, name, kImplicitDirectoryMode, shard);
+  if (created.ok()) co_return created->fid();
+  if (created.code() != pb::ALREADY_EXISTS) co_return created.status();
+  const Result<InodeInfo> existing = co_await client_.LookupForTraversal(caller_, *parent, name);
+  FIRN_CO_RETURN_IF_ERROR(existing);
+  if (S_ISDIR(existing->attributes.mode())) co_return existing->attributes.fid();
+  co_return Status(pb::NOT_DIRECTORY, fmt::format("/{} exists and is not a directory", EscapeName(path)));
+}
+
+}  // namespace firn

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "archive/archive_client.h"
+#include "cli/import/manifest.h"
+#include "client/client.h"
+#include "io/task_scope.h"
+
+namespace firn {
+
+struct ImportProgress {
+  uint64_t created_count = 0;
+  uint64_t created_bytes = 0;
+  uint64_t unchanged_count = 0;      // Files that an earlier run has imported.
+  uint64_t conflict_count = 0;       // Paths that exist with other content.
+  uint64_t finished_line_count = 0;  // No line up to this one needs to be sent again.
+};
+
+// Sends a manifest's batches to their shards, several at a time. Each batch is one log entry, and repeating it changes
+// nothing, so an interrupted import leaves only whole stubs and can simply run again.
+class Importer {
+ public:
+  Importer(Network& network, const ClusterConfig& config, size_t job_count);
+
+  // Checks every line, against the archive nodes' volumes too. Changes nothing.
+  Task<Status> Check(ManifestReader& reader);
+  // Stops at the first bad line or failed request. Prints each conflict and goes on.
+  Task<Status> Import(ManifestReader& reader);
+
+  ImportProgress GetProgress() const;
+
+ private:
+  struct Directory {
+    std::optional<Result<Fid>> fid;
+    Notifier resolved;
+  };
+
+  Task<Status> ReadManifest(ManifestReader& reader, bool should_import);
+  Task<Status> CheckVolumes(const ManifestReader& reader, const ManifestBatch& batch);
+  Task<> RunBatch(const ManifestReader& reader, ManifestBatch batch);
+  Task<Status> ImportBatch(const ManifestReader& reader, ManifestBatch& batch);
+  Task<Status> RegisterCopies(std::vector<pb::ArchiveObject> objects);
+  Task<Result<Fid>> ResolveDirectory(std::string path);
+  Task<Result<Fid>> CreateDirectory(const std::string& path);
+
+  const ClusterConfig& config_;
+  const size_t job_count_;
+  Caller caller_;
+  Client client_;
+  std::unique_ptr<ArchiveClient> archive_;
+  std::map<uint64_t, uint64_t> volume_sizes_;
+  std::map<std::string, std::shared_ptr<Directory>> directories_;
+  ImportProgress progress_;
+  std::set<uint64_t> unfinished_lines_;  // The first of each batch that is in flight or has failed.
+  Status failure_;
+};
+
+}  // namespace firn

@@ -1,0 +1,305 @@
+#include "cli/import/manifest.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <climits>
+#include <numeric>
+
+#include <absl/strings/escaping.h>
+#include <fmt/ranges.h>
+#include <boost/algorithm/string/predicate.hpp>
+
+#include "archive/imported_volume.h"
+#include "cli/path_list.h"
+#include "common/escape.h"
+
+namespace firn {
+namespace {
+
+enum Column : uint8_t { kPath, kSize, kUid, kGid, kMode, kMtime, kAtime, kChecksum, kFirstLocation };
+constexpr auto kColumnNames =
+    std::to_array<std::string_view>({"path", "size", "uid", "gid", "mode", "mtime", "atime", "checksum", "node",
+                                     "volume", "offset", "node2", "volume2", "offset2"});
+constexpr size_t kLocationColumnCount = 3;
+constexpr size_t kMinColumnCount = kFirstLocation + kLocationColumnCount;
+
+// A batch is one log entry, during which its shard serves nothing else.
+constexpr int kMaxFilesPerBatch = 512;
+constexpr size_t kLinesPerRead = 8192;
+constexpr size_t kMaxLineLength = 32 * kKiB;
+
+constexpr uint32_t kMaxId = UINT32_MAX - 1;
+constexpr uint64_t kMaxOffset = uint64_t{1} << 62;
+constexpr int64_t kSecond = 1'000'000'000;
+
+template <typename Integer>
+std::optional<Integer> ParseDigits(std::string_view text, int base = 10) {
+  Integer value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
+  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
+}
+
+bool ConsumePrefix(std::string_view& text, std::string_view prefix) {
+  const auto matches = [](char letter, char expected) {
+    return std::tolower(static_cast<uint8_t>(letter)) == expected;
+  };
+  if (!std::ranges::equal(text.substr(0, prefix.size()), prefix, matches)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+std::string_view TrimSpaces(std::string_view text) {
+  while (text.starts_with(' ')) text.remove_prefix(1);
+  while (text.ends_with(' ')) text.remove_suffix(1);
+  return text;
+}
+
+// Drops empty fields at the end, and the spaces around every field but the path.
+void SplitFields(std::string_view line, std::vector<std::string_view>& fields) {
+  fields.clear();
+  for (size_t begin = 0, end = 0; begin <= line.size(); begin = end + 1) {
+    end = std::min(line.find('\t', begin), line.size());
+    const std::string_view field = line.substr(begin, end - begin);
+    fields.push_back(fields.empty() ? field : TrimSpaces(field));
+  }
+  while (fields.size() > 1 && fields.back().empty()) fields.pop_back();
+}
+
+void SortByName(ManifestBatch& batch) {
+  auto& files = *batch.request.mutable_files();
+  if (std::ranges::is_sorted(files, {}, &pb::Import::File::name)) return;
+  std::vector<std::pair<pb::Import::File, uint64_t>> lines;
+  lines.reserve(files.size());
+  for (int index = 0; index < files.size(); ++index)
+    lines.emplace_back(std::move(files[index]), batch.line_numbers[index]);
+  std::ranges::sort(lines, {}, [](const auto& line) { return std::tie(line.first.name(), line.second); });
+  for (int index = 0; index < files.size(); ++index) {
+    std::tie(files[index], batch.line_numbers[index]) = std::move(lines[index]);
+  }
+}
+
+}  // namespace
+
+ManifestReader::ManifestReader(std::istream& input, const ClusterConfig& config, Options options)
+    : input_(input), config_(config), options_(std::move(options)), buffer_(kMaxLineLength + 1) {}
+
+Result<std::vector<ManifestBatch>> ManifestReader::ReadBatches() {
+  std::vector<ManifestBatch> batches;
+  for (size_t count = 0; error_.ok() && (count < kLinesPerRead || batches.empty()); ++count) {
+    const Result<bool> has_line = ReadLine();
+    if (has_line.ok() && !*has_line) break;
+    if (!has_line.ok()) {
+      error_ = has_line.status();
+    } else if (line_number_ > options_.skipped_line_count) {
+      error_ = ParseLine(batches);
+    }
+  }
+  if (batches.empty()) FIRN_RETURN_IF_ERROR(error_);
+  std::ranges::for_each(batches, SortByName);
+  return batches;
+}
+
+Result<bool> ManifestReader::ReadLine() {
+  if (input_.eof()) return false;
+  input_.getline(buffer_.data(), std::ssize(buffer_));
+  if (input_.bad()) return MakeErrnoStatus(errno, options_.source_name);
+  if (input_.gcount() == 0) return false;
+  ++line_number_;
+  line_.assign(buffer_.data(), input_.gcount() - (input_.good() ? 1 : 0));
+  if (const char* problem = NormalizeLine(line_)) return MakeError(problem);
+  if (input_.fail()) return MakeError(fmt::format("the line is longer than {} bytes", kMaxLineLength));
+  if (input_.eof() && options_.requires_final_newline && !line_.empty()) {
+    return MakeError("the piped input ends without a newline, so this line may be truncated");
+  }
+  return true;
+}
+
+Status ManifestReader::ParseLine(std::vector<ManifestBatch>& batches) {
+  SplitFields(line_, fields_);
+  if (fields_.size() == 1 && (line_.empty() || line_.starts_with('#'))) return {};
+  if (fields_.size() == 1) {
+    return MakeError(
+        "the fields must be separated by tabs, not by commas, semicolons or spaces; a comment starts with #");
+  }
+  // Concatenated manifests repeat the header.
+  if (std::string_view size = fields_[kSize]; std::ranges::any_of(kColumnNames, [size](std::string_view name) {
+        return size.size() == name.size() && boost::iequals(size, name);
+      })) {
+    return CheckHeader();
+  }
+  FIRN_RETURN_IF_ERROR(ParsePath(fields_[kPath]));
+  if (fields_[kPath].ends_with('/') && fields_.size() > kMode) {
+    pb::Import::File directory;
+    FIRN_RETURN_IF_ERROR(ParseFile(directory));
+    pb::SetAttributes& owner =
+        batches.emplace_back(ManifestBatch{.directory = path_, .first_line_number = line_number_}).owner.emplace();
+    owner.set_uid(directory.uid());
+    owner.set_gid(directory.gid());
+    owner.set_mode(directory.mode());
+    return {};
+  }
+  if (fields_.size() != kMinColumnCount && fields_.size() != kColumnNames.size()) {
+    return MakeError(fmt::format("{} fields, expected the first {} or all of: {}", fields_.size(), kMinColumnCount,
+                                 fmt::join(kColumnNames, ", ")));
+  }
+  if (path_.empty()) return MakeFieldError(kPath, "the path of a file");
+  pb::Import::File file;
+  FIRN_RETURN_IF_ERROR(ParseFile(file));
+  const size_t name_begin = path_.rfind('/') + 1;
+  file.set_name(path_.data() + name_begin, path_.size() - name_begin);
+  const std::string_view directory(path_.data(), std::max<size_t>(name_begin, 1) - 1);
+  if (batches.empty() || batches.back().directory != directory ||
+      batches.back().request.files_size() == kMaxFilesPerBatch) {
+    batches.push_back({.directory = std::string(directory), .first_line_number = line_number_});
+  }
+  batches.back().request.mutable_files()->Add(std::move(file));
+  batches.back().line_numbers.push_back(line_number_);
+  return {};
+}
+
+Status ManifestReader::CheckHeader() const {
+  for (size_t column = 0; column < fields_.size(); ++column) {
+    std::string_view name = fields_[column];
+    ConsumePrefix(name, "#");
+    if (column >= kColumnNames.size() || !boost::iequals(TrimSpaces(name), kColumnNames[column])) {
+      return MakeError(fmt::format("column {} of the header is \"{}\"; the columns must be, in this order: {}",
+                                   column + 1, EscapeName(name), fmt::join(kColumnNames, ", ")));
+    }
+  }
+  return {};
+}
+
+Status ManifestReader::ParsePath(std::string_view field) {
+  if (field.starts_with('"') || field != TrimSpaces(field)) {
+    return MakeFieldError(kPath, R"(no quotes or spaces around it; write \" or \040 if they are part of the name)");
+  }
+  std::string unescaped;
+  if (field.find('\\') != std::string_view::npos) {
+    if (!absl::CUnescape({field.data(), field.size()}, &unescaped) || unescaped.find('\0') != std::string::npos) {
+      return MakeFieldError(kPath, R"(C escapes such as \t, \n, \\ and \303, other than \0)");
+    }
+    field = unescaped;
+  }
+  if (field.size() >= PATH_MAX) return MakeError(fmt::format("the path is longer than {} bytes", PATH_MAX - 1));
+  path_.clear();
+  for (size_t begin = 0, end = 0; begin < field.size(); begin = end + 1) {
+    end = std::min(field.find('/', begin), field.size());
+    const std::string_view name = field.substr(begin, end - begin);
+    if (name.empty() || name == ".") continue;
+    if (name == ".." || name.size() > kMaxNameLength) {
+      return MakeFieldError(kPath, fmt::format("names of at most {} bytes, other than \"..\"", kMaxNameLength));
+    }
+    if (!path_.empty()) path_ += '/';
+    path_ += name;
+  }
+  return {};
+}
+
+// Of a directory, only the owner and the mode count.
+Status ManifestReader::ParseFile(pb::Import::File& file) const {
+  const bool is_directory = fields_[kPath].ends_with('/');
+  const Result<uint32_t> uid = ParseInteger(kUid, kMaxId);
+  const Result<uint32_t> gid = ParseInteger(kGid, kMaxId);
+  const Result<uint32_t> mode = ParseMode(is_directory ? S_IFDIR : S_IFREG);
+  for (const auto* field : {&uid, &gid, &mode}) FIRN_RETURN_IF_ERROR(*field);
+  file.set_uid(*uid);
+  file.set_gid(*gid);
+  file.set_mode(*mode);
+  if (is_directory) {
+    return fields_.size() > kChecksum ? MakeError("the path ends with /, but a directory has no checksum") : Status();
+  }
+
+  const Result<uint64_t> size = ParseInteger(kSize, kMaxFileSize);
+  FIRN_RETURN_IF_ERROR(size);
+  file.set_size(*size);
+  const Result<WallTime> mtime = ParseTime(kMtime);
+  const Result<WallTime> atime = ParseTime(kAtime);
+  for (const auto* field : {&mtime, &atime}) FIRN_RETURN_IF_ERROR(*field);
+  file.set_mtime(*mtime);
+  file.set_atime(*atime);
+  std::string_view digits = fields_[kChecksum];
+  ConsumePrefix(digits, "0x");
+  const std::optional<uint64_t> checksum = ParseDigits<uint64_t>(digits, 16);
+  if (!checksum || digits.size() != 16) return MakeFieldError(kChecksum, "XXH3-64 in 16 hexadecimal digits");
+  file.set_checksum(*checksum);
+  for (size_t column = kFirstLocation; column < fields_.size(); column += kLocationColumnCount) {
+    FIRN_RETURN_IF_ERROR(ParseLocation(column, *size, *file.add_locations()));
+  }
+  if (file.locations_size() == 2 && file.locations(0).node() == file.locations(1).node()) {
+    return MakeFieldError(kMinColumnCount, "another node than that of the first copy");
+  }
+  return {};
+}
+
+Status ManifestReader::ParseLocation(size_t first_column, uint64_t size, pb::ArchiveLocation& location) const {
+  const std::string_view name = fields_[first_column];
+  const auto is_importable = [](const NodeConfig& node) {
+    return node.role == kArchiveRole && node.id <= kMaxImportNode;
+  };
+  auto node = std::ranges::find_if(config_.nodes, [&](auto& node) { return is_importable(node) && node.name == name; });
+  if (node == config_.nodes.end()) {
+    node = std::ranges::find_if(config_.nodes,
+                                [&](auto& node) { return is_importable(node) && boost::iequals(node.name, name); });
+  }
+  if (node == config_.nodes.end()) {
+    return MakeFieldError(first_column, fmt::format("the name of an archive node with an id up to {}", kMaxImportNode));
+  }
+  std::string_view volume = fields_[first_column + 1];
+  const bool is_synthetic = ConsumePrefix(volume, kSyntheticVolumePrefix);
+  const std::optional<uint64_t> number = ParseDigits<uint64_t>(volume);
+  if (!number || *number > kMaxVolumeNumber) {
+    return MakeFieldError(first_column + 1, fmt::format("a number up to {}", kMaxVolumeNumber));
+  }
+  const Result<uint64_t> offset = ParseInteger(first_column + 2, kMaxOffset - size);
+  FIRN_RETURN_IF_ERROR(offset);
+  location.set_node(node->id);
+  location.set_volume(MakeImportedVolumeId(node->id, *number, is_synthetic));
+  location.set_offset(*offset);
+  return {};
+}
+
+template <typename Integer>
+Result<Integer> ManifestReader::ParseInteger(size_t column, Integer maximum) const {
+  const std::optional<Integer> value = ParseDigits<Integer>(fields_[column]);
+  if (value && *value <= maximum) return *value;
+  return MakeFieldError(column, fmt::format("only digits, for a number up to {}", maximum));
+}
+
+Result<uint32_t> ManifestReader::ParseMode(uint32_t type) const {
+  const std::optional<uint32_t> mode = ParseDigits<uint32_t>(fields_[kMode], 8);
+  if (mode && (*mode <= ALLPERMS || (*mode & ~ALLPERMS) == type)) return *mode & ALLPERMS;
+  return MakeFieldError(kMode, "the octal permissions of a regular file, or of a directory whose path ends with /");
+}
+
+Result<WallTime> ManifestReader::ParseTime(size_t column) const {
+  constexpr size_t kFractionDigits = 9;
+  std::string_view text = fields_[column];
+  const int64_t sign = ConsumePrefix(text, "-") ? -1 : 1;
+  const size_t point = std::min(text.find('.'), text.size());
+  const std::optional<uint64_t> seconds = ParseDigits<uint64_t>(text.substr(0, point));
+  // find -printf %T@ writes 10 digits.
+  const std::string_view fraction = text.substr(std::min(point + 1, text.size()));
+  if (!seconds || *seconds >= INT64_MAX / kSecond ||
+      !std::ranges::all_of(fraction, [](char digit) { return digit >= '0' && digit <= '9'; })) {
+    return MakeFieldError(column, "seconds since 1970, such as 1700000000 or 1700000000.25");
+  }
+  int64_t nanoseconds = static_cast<int64_t>(*seconds);
+  for (size_t index = 0; index < kFractionDigits; ++index) {
+    nanoseconds = nanoseconds * 10 + (index < fraction.size() ? fraction[index] - '0' : 0);
+  }
+  return sign * nanoseconds;
+}
+
+Status ManifestReader::MakeFieldError(size_t column, std::string_view expectation) const {
+  return MakeError(
+      fmt::format("{} is \"{}\", expected {}", kColumnNames[column], EscapeName(fields_[column]), expectation));
+}
+
+Status ManifestReader::MakeLineError(ErrorCode code, uint64_t line_number, std::string_view problem) const {
+  return {code, fmt::format("{}, line {}: {}", options_.source_name, line_number, problem)};
+}
+
+}  // namespace firn

@@ -1,0 +1,99 @@
+#include "meta/namespace/import.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "archive/imported_volume.h"
+#include "common/limits.h"
+#include "common/permissions.h"
+#include "meta/namespace/plan.h"
+
+namespace firn::meta {
+namespace {
+
+bool IsValidFile(const pb::Import::File& file) {
+  return ValidateName(file.name()).ok() && file.size() <= kMaxFileSize && file.mode() <= ALLPERMS &&
+         !file.locations().empty() && file.locations_size() <= 2 &&
+         std::ranges::all_of(file.locations(), IsImportedVolume, &pb::ArchiveLocation::volume);
+}
+
+// One seek answers for the whole request if its names ascend and the directory has none between them.
+bool AreAllNamesNew(const ShardState& state, const pb::Import& request) {
+  const auto& files = request.files();
+  if (std::ranges::adjacent_find(files, std::greater_equal(), &pb::Import::File::name) != files.end()) return false;
+  bool is_range_empty = true;
+  state.Scan(MakeKey(Table::kEntry, request.parent(), files.begin()->name()),
+             MakeKey(Table::kEntry, request.parent(), files.rbegin()->name(), uint8_t{0}),
+             [&](std::string_view /*key*/, std::string_view /*value*/) { return is_range_empty = false; });
+  return is_range_empty;
+}
+
+bool IsSameObject(const ShardState& state, Fid fid, const pb::Import::File& file) {
+  const std::optional<pb::Inode> inode = state.GetInode(fid);
+  return inode && inode->hsm().has_object() && inode->hsm().object().size() == file.size() &&
+         inode->hsm().object().checksum() == file.checksum();
+}
+
+// Overwrites every field that differs between stubs, so that one message serves a whole request. The object's id is
+// (fid, 0, 0), which no archive action can have.
+void FillStub(Fid fid, WallTime now, pb::Import::File& file, pb::Inode& inode) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_fid(fid);
+  attributes.set_mode(S_IFREG | file.mode());
+  attributes.set_uid(file.uid());
+  attributes.set_gid(file.gid());
+  attributes.set_link_count(1);
+  attributes.set_size(file.size());
+  attributes.set_atime(file.atime());
+  attributes.set_mtime(file.mtime());
+  attributes.set_ctime(now);
+  attributes.set_is_released(true);
+  inode.set_released_length(file.size());
+  pb::ArchiveObject& object = *inode.mutable_hsm()->mutable_object();
+  object.set_size(file.size());
+  object.set_checksum(file.checksum());
+  object.mutable_locations()->Swap(file.mutable_locations());
+}
+
+}  // namespace
+
+ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, pb::Import& request,
+                      pb::MutateResponse& response) {
+  if (!IsSuperuser(caller)) return pb::NOT_PERMITTED;
+  if (request.files().empty() || !std::ranges::all_of(request.files(), IsValidFile)) return pb::INVALID_ARGUMENT;
+  std::optional<pb::Inode> parent = state.GetInode(request.parent());
+  if (!parent) return pb::NOT_FOUND;
+  if (!S_ISDIR(parent->attributes().mode())) return pb::NOT_DIRECTORY;
+
+  const bool are_all_names_new = AreAllNamesNew(state, request);
+  int64_t created_count = 0;
+  pb::Inode inode;
+  pb::DirectoryEntry entry;
+  entry.set_type(S_IFREG);
+  for (pb::Import::File& file : *request.mutable_files()) {
+    pb::ItemResult& item = *response.add_items();
+    if (const auto existing = are_all_names_new ? std::nullopt : state.GetEntry(request.parent(), file.name())) {
+      item.set_error(pb::ALREADY_EXISTS);
+      if (IsSameObject(state, existing->fid(), file)) item.set_fid(existing->fid());
+      continue;
+    }
+    item.set_fid(state.AllocateFid());
+    FillStub(item.fid(), state.entry_time(), file, inode);
+    state.PutNewInode(inode);
+    entry.set_name(file.name());
+    entry.set_fid(item.fid());
+    state.PutEntry(request.parent(), entry);
+    ++created_count;
+  }
+  if (created_count == 0) return pb::OK;
+  parent->mutable_attributes()->set_mtime(state.entry_time());
+  parent->mutable_attributes()->set_ctime(state.entry_time());
+  state.PutInode(*parent);
+  pb::ShardCounters& counters = state.mutable_counters();
+  counters.set_files(counters.files() + created_count);
+  counters.set_archive_objects(counters.archive_objects() + created_count);
+  return pb::OK;
+}
+
+}  // namespace firn::meta
