@@ -161,6 +161,10 @@ void Monitor::CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, 
   }
   if (old_state.action() != pb::ACTION_RESTORE && new_state.action() == pb::ACTION_RESTORE) ++begun_restore_count_;
   if (!before || !after) return;
+  const ErrorCode failure = after->hsm().restore_failure().error();
+  if (failure != pb::OK && failure != pb::CANCELED && failure != pb::STALE && failure != pb::NO_SPACE) {
+    ReportViolation("the restore of file {} failed although an archive copy was intact", FormatFid(fid));
+  }
   if (!old_state.is_released() && new_state.is_released()) CheckRelease(*after);
   if (old_state.is_released() && !new_state.is_released() && old_state.data_version() == new_state.data_version()) {
     CheckSwap(old_state, new_state);
@@ -197,9 +201,8 @@ void Monitor::CheckRestoreCounters() const {
   int64_t ended_count = 0;
   for (const ShardMirror& mirror : mirrors_) {
     const pb::ShardCounters counters = mirror.GetCounters();
-    if (counters.restores_failed() != 0) ReportViolation("a restore failed although an archive copy was intact");
     completed_count += counters.restores_completed();
-    ended_count += counters.restores_completed() + counters.restores_cancelled();
+    ended_count += counters.restores_completed() + counters.restores_cancelled() + counters.restores_failed();
   }
   if (ended_count != begun_restore_count_ || completed_count != swap_count_) {
     ReportViolation("{} restores began and {} swapped, but {} are counted as ended and {} as completed",

@@ -1,0 +1,83 @@
+# The simulator
+
+2027-01-07. What the checks rest on, what they found, and where they were wrong themselves.
+
+## Decisions
+
+**The checker is told which unanswered calls were applied.** A pure black-box search must try both outcomes of every
+timed-out call at every later point, and one outage leaves a dozen of them open. Instead the caller's gid carries the
+call's number, and the stored reply of that request shows whether and when it was applied. The search still finds the
+order itself: commit order is not a linearization, because a change becomes visible only after its revocations. A wrong
+hint can only cause a false alarm. The same hint checks "any other error means not applied" directly.
+
+**A simulated abort is a `longjmp`, and the process's objects leak.** An exception cannot pass the coroutines, and would
+run destructors that `abort` does not run.
+
+**One process for each seed.** A violation can then simply exit, and a crash or a leak ends with its seed.
+
+**Faults are aimed.** Half of them wait for a message of a uniformly chosen method and strike its sender or receiver, so
+a vote or a swap is hit as often as a heartbeat. Each seed also leaves out a random subset of calls and faults.
+
+A seed costs about 0.15 s of CPU on a loaded machine: 30,000 events, 50 virtual seconds and 850 calls on average.
+
+## Found in the product
+
+- **Zeros in place of data**, in 8% of seeds. A read checked once for the client's own uncommitted writes, but took the
+  file's end from the write buffer after each suspension. An append that began during the read lengthened it, and the
+  gap read as zeros. Found by the byte check; fixed.
+- **A directory move can lose many races.** With 12 workers on two names and a 10 ms disk, one rename met
+  `ENTRY_CHANGED` six times, went to the end of the move lock's queue each time, and took 2.3 s with no fault. The queue is
+  fair, but the retry is optimistic, so only the request's deadline bounds it. Not fixed. The fault-free bound for a
+  rename is now 2 s for each attempt and 10 s in all.
+- **A restore fails after four attempts if a majority of a chunk's disks is full**, and its reader gets `EIO` rather than
+  `ENOSPC`. Nothing is lost. Not changed.
+
+## Planted bugs
+
+`tests/sim/plant_bugs.py`. The number is the first seed that failed. All but the last five rows are from an earlier
+workload, so those seeds no longer reproduce.
+
+| Bug | Seed | Caught by |
+| --- | --- | --- |
+| Log not synced | 2 | Replicas differ at an index |
+| Log segment's name not synced | 62 | Replicas differ at an index |
+| Voting before catching up | 119 | Replicas differ at an index |
+| Voting for a shorter log | 5 | Replicas differ at an index |
+| Read lease never ends | 313 | fsck: a name without an inode |
+| Chunk not synced | 5 | fsck: missing chunks |
+| Chunk checksum skipped | 137 | Wrong byte |
+| Archive volume not synced | 1 | Release without a durable copy |
+| Restore checksum skipped | 132 | Wrong byte |
+| Unlink keeps the action | 2 | A deleted file has an action |
+| Unlink keeps the archive copy | 1 | Leak check |
+| Write keeps a running archive attempt | 13 | Release with a copy of other content |
+| Permission lease not revoked | 9 | Linearizability |
+| No grace period after an election | 89 | Linearizability |
+| Read not delayed behind a revocation | 345 | Stale attributes |
+| Loop check skipped | 2 | fsck: unreachable directory |
+| Retry applied again | 5 | Applied twice |
+| Overtaken lease grant accepted | 326 | Linearizability |
+| Timeout reported as not applied | 12 | Applied although it failed |
+| Layout lease not revoked | 136 | Wrong length |
+| Participant votes before its revocation | 66 | Linearizability |
+| Coordinator finishes before its revocation | 25 | Linearizability |
+| Attempt check skipped | 3 | fsck: missing archive object |
+| Epoch fence ignored | 2588 | fsck: missing chunks |
+
+The last four were **missed** in 1,000 seeds at first, although the product had already passed 7,000. Random reads
+almost never hit the few milliseconds between a commit and its revocation with a warm cache, and a fault of a whole link
+also stops the retry that a late message should race with. Two additions closed the gap: other clients keep reading what
+a call is changing, and a fault stalls single methods while the rest goes on. The epoch fence is still barely reached.
+
+## Where the checks were wrong
+
+- The search hashed its pending set with the position as the seed. XXH3 folds the seed into a short input, so
+  neighbouring states collided, and 3 seeds in 10,000 were reported as not linearizable.
+- A `stat` shows the client's own buffered write on top of the version that the client last knew. The model first allowed
+  only the current version below it, which close-to-open consistency does not promise.
+- A client fails fast for a moment after its own isolation ends. Its calls now count as healthy 2 s later.
+- Wiping an archive node "after the repairs" lost copies in 3 seeds of 1,000: fsck does not read the archive, so a
+  flipped bit on the other node was still unknown. That is two losses at once. The run now waits for the scrubber.
+- The `old_disk` model first required a stale leader to hold entries that a later term committed.
+- The Lustre variant first deadlocked on a layout lock that a cancel had leaked, not on the cycle. Its test now checks
+  who waits for which lock.
