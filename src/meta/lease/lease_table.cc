@@ -16,36 +16,55 @@ uint32_t LeaseTable::Add(uint64_t session_id, const pb::Lease& lease, TimePoint 
   }
   if (bits == 0) return 0;
 
-  Key key(lease.fid(), lease.name(), session_id);
-  auto position = index_.lower_bound(key);
-  if (position == index_.end() || position->first != key) {
+  Key key(lease.fid(), lease.name(), false, session_id);
+  auto position = index_.find(key);
+  if (position == index_.end() && lease.name().empty()) position = index_.find(Key(lease.fid(), {}, true, session_id));
+  auto holder = holders_.end();
+  if (position != index_.end()) {
+    holder = position->second;
+    holders_.splice(holders_.end(), holders_, holder);
+    index_.erase(position);
+  } else {
     if (holders_.size() >= kMaxLeaseCount) return 0;
     size_t& session_lease_count = session_lease_counts_[session_id];
     if (session_lease_count >= kMaxLeaseCountPerSession) return 0;
     ++session_lease_count;
-    const auto holder = holders_.insert(holders_.end(), Holder{.key = key});
-    position = index_.emplace_hint(position, std::move(key), holder);
+    holder = holders_.insert(holders_.end(), Holder{.key = std::move(key)});
   }
-  position->second->bits |= bits;
-  position->second->expiry = expiry;
-  holders_.splice(holders_.end(), holders_, position->second);
+  holder->bits |= bits;
+  holder->expiry = expiry;
+  AddToIndex(holder);
   return bits;
 }
 
+void LeaseTable::AddToIndex(std::list<Holder>::iterator holder) {
+  std::get<bool>(holder->key) = holder->bits == pb::LEASE_PERM;
+  index_.emplace(holder->key, holder);
+}
+
 void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor visitor) {
+  const bool changes_permissions = (changed.bits() & pb::LEASE_PERM) != 0;
   uint32_t revoked_bits = 0;
-  auto position = index_.lower_bound(Key(changed.fid(), changed.name(), 0));
-  while (position != index_.end() && std::get<0>(position->first) == changed.fid() &&
-         std::get<1>(position->first) == changed.name()) {
+  std::vector<std::list<Holder>::iterator> permission_holders;
+  auto position = index_.lower_bound(Key(changed.fid(), changed.name(), false, 0));
+  while (position != index_.end()) {
+    const auto& [fid, name, has_only_permissions, session_id] = position->first;
+    if (fid != changed.fid() || name != changed.name() || (has_only_permissions && !changes_permissions)) break;
     Holder& holder = *position->second;
     const uint32_t bits = holder.bits & changed.bits();
     if (bits != 0 && now < holder.expiry) {
-      visitor(std::get<2>(holder.key), bits, holder.expiry);
+      visitor(session_id, bits, holder.expiry);
       revoked_bits |= bits;
     }
     holder.bits &= ~bits;
-    position = holder.bits == 0 ? Erase(position) : std::next(position);
+    if (holder.bits == pb::LEASE_PERM) {
+      permission_holders.push_back(position->second);
+      position = index_.erase(position);
+    } else {
+      position = holder.bits == 0 ? Erase(position) : std::next(position);
+    }
   }
+  for (const auto holder : permission_holders) AddToIndex(holder);
 
   if (changed.bits() == pb::LEASE_LOOKUP) return;
   Contention& contention = GetContention(changed.fid());
@@ -61,7 +80,7 @@ void LeaseTable::RemoveExpired(TimePoint now) {
 }
 
 LeaseTable::Index::iterator LeaseTable::Erase(Index::iterator position) {
-  const auto count = session_lease_counts_.find(std::get<2>(position->first));
+  const auto count = session_lease_counts_.find(std::get<3>(position->first));
   if (--count->second == 0) session_lease_counts_.erase(count);
   holders_.erase(position->second);
   return index_.erase(position);

@@ -4,6 +4,7 @@
 #include <list>
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
@@ -34,8 +35,9 @@ class LeaseTable {
   size_t GetLeaseCount() const { return holders_.size(); }
 
  private:
-  // FID, name and session id.
-  using Key = std::tuple<Fid, std::string, uint64_t>;
+  // FID, name, whether the holder has only LEASE_PERM, and session id. Every client that works in a directory holds
+  // that bit, so a change of the directory's names must not visit those holders.
+  using Key = std::tuple<Fid, std::string, bool, uint64_t>;
   struct Holder {
     Key key;
     uint32_t bits = 0;
@@ -51,6 +53,8 @@ class LeaseTable {
   };
   Contention& GetContention(Fid fid) { return contention_[fid % contention_.size()]; }
 
+  // Files `holder`, which is not in the index, under the key for its bits.
+  void AddToIndex(std::list<Holder>::iterator holder);
   Index::iterator Erase(Index::iterator position);
 
   std::list<Holder> holders_;  // In order of expiry.

@@ -97,16 +97,19 @@ std::optional<pb::Inode> ShardState::GetInode(Fid fid) const {
 }
 
 void ShardState::PutInode(pb::Inode& inode) {
+  const Fid fid = inode.attributes().fid();
+  const std::optional<pb::Inode> previous = GetInode(fid);
+  PutNewInode(inode);
+  const uint32_t bits = previous ? GetChangedBits(*previous, inode) : 0;
+  if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
+}
+
+void ShardState::PutNewInode(pb::Inode& inode) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   const Fid fid = attributes.fid();
   FIRN_CHECK(GetShard(fid) == shard_);
   attributes.set_is_archived(inode.hsm().has_object());
   attributes.set_is_dirty(attributes.is_archived() && inode.hsm().archived_data_version() != attributes.data_version());
-  SetUnstoredAttributes(fid, inode);
-  if (const std::optional<pb::Inode> previous = GetInode(fid)) {
-    const uint32_t bits = GetChangedBits(*previous, inode);
-    if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
-  }
   attributes.clear_fid();
   attributes.clear_archive_volume();
   Put(MakeKey(Table::kInode, fid), inode.SerializeAsString());

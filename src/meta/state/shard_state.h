@@ -63,7 +63,7 @@ class ShardState {
   // Derives is_archived and is_dirty, and the leases that the change invalidates.
   void PutInode(pb::Inode& inode);
   // As PutInode, for a FID that this entry has allocated.
-  void PutNewInode(pb::Inode& inode) { PutInode(inode); }
+  void PutNewInode(pb::Inode& inode);
   void DeleteInode(Fid fid);
   Fid AllocateFid();
 
