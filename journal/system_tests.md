@@ -28,3 +28,10 @@ nor the `firn` command passed. The benchmark's checks are tested by tampering wi
 One test was wrong. It expected `fsck` to pass within 60 s of wiping an archive node whose drives were throttled to
 200 KiB/s, which cannot write and read back the dataset in that time. It now restores the drives' speed first. A
 separate test wipes or rolls back a node, waits for `fsck` without a restart, kills the other nodes and reads everything.
+
+## Size in CI
+
+At 200,000 files, on a machine with a load average of 50 to 170, the setup took 128 to 184 s, `firn rm -r` 14 s, and
+`rm -rf` under strace with one handler thread 990 s. No call took 2 s. Two such runs do not safely fit a 30-minute CI,
+so CI uses the reduced size and `scripts/test --full-size` the full one. The 5,000 restores with mover faults take 71 s
+and always run in full.
