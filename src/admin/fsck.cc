@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "admin/fsck_context.h"
-#include "cluster/placement.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -19,13 +18,13 @@ void AddMessage(google::protobuf::RepeatedPtrField<std::string>& messages, std::
 }  // namespace
 
 FsckContext::FsckContext(Network& network, const ClusterConfig& config, FsckOptions options)
-    : network_(network), config_(config), options_(std::move(options)), router_(network, config) {
+    : network_(network), options_(std::move(options)), router_(network, config) {
   for (ShardId shard = kFirstShard; router_.HasShard(shard); ++shard) shards_.push_back(shard);
 }
 
 std::string FsckContext::GetNodeName(NodeId node) const {
-  const NodeConfig* found = FindNode(config_, node);
-  return found != nullptr ? found->name : fmt::format("node {}", node);
+  const pb::MapNode* found = FindNode(*map_, node);
+  return found != nullptr ? found->name() : fmt::format("node {}", node);
 }
 
 void FsckContext::AddError(std::string message) { AddMessage(*report_.mutable_errors(), std::move(message)); }
@@ -33,6 +32,7 @@ void FsckContext::AddError(std::string message) { AddMessage(*report_.mutable_er
 void FsckContext::AddDetail(std::string message) { AddMessage(*report_.mutable_details(), std::move(message)); }
 
 Task<pb::FsckReport> RunFsck(Network& network, const ClusterConfig& config, FsckOptions options) {
+  co_await MapClient(network, config).FetchLatestMap();
   FsckContext context(network, config, std::move(options));
   TaskScope checks;
   for (const auto check : {CheckNamespace, CheckChunks, CheckArchiveObjects}) checks.Spawn(check(context));

@@ -13,7 +13,8 @@ class FsckContext {
  public:
   FsckContext(Network& network, const ClusterConfig& config, FsckOptions options);
 
-  const ClusterConfig& GetConfig() const { return config_; }
+  // The map at the start of the run.
+  const pb::ClusterMap& GetMap() const { return *map_; }
   const FsckOptions& GetOptions() const { return options_; }
   const std::vector<ShardId>& GetShards() const { return shards_; }
   std::string GetNodeName(NodeId node) const;
@@ -47,9 +48,9 @@ class FsckContext {
   static constexpr Duration kNodeRetryDelay = 100ms;
 
   Network& network_;
-  const ClusterConfig& config_;
   FsckOptions options_;
   ShardRouter router_;
+  const SharedMap map_ = network_.GetClusterMap();
   std::vector<ShardId> shards_;
   pb::FsckReport report_;
 };

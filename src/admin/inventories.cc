@@ -2,8 +2,8 @@
 #include "admin/storage_check.h"
 #include "archive/archive_methods.h"
 #include "archive/imported_volume.h"
+#include "cluster/cluster_map.h"
 #include "cluster/meta_methods.h"
-#include "cluster/placement.h"
 #include "data/data_methods.h"
 
 namespace firn {
@@ -46,8 +46,7 @@ class ChunkInventory : public Inventory {
     FIRN_CO_RETURN_IF_ERROR(response);
     std::vector<StorageItem> items;
     for (const pb::ChunkId& chunk : response->chunks()) {
-      items.push_back(
-          {.id = ToItemId(chunk), .nodes = GetChunkReplicas(context_.GetConfig(), ChunkId::FromProto(chunk))});
+      items.push_back({.id = ToItemId(chunk), .nodes = GetChunkReplicas(context_.GetMap(), ChunkId::FromProto(chunk))});
     }
     co_return MakePage(std::move(items), response->is_last_page());
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/stop_safety.h"
 #include "archive/archive_methods.h"
 #include "cluster/config_file.h"
 #include "cluster/meta_methods.h"
@@ -64,30 +65,15 @@ std::vector<ReplicaView> ListReachableReplicas(const std::vector<pb::NodeReport>
   return replicas;
 }
 
-bool IsMajority(size_t count, const ClusterConfig& config, ShardId shard) {
-  return 2 * count > GetShardReplicas(config, shard).size();
-}
-
-bool IsSafeToRestart(const std::vector<pb::NodeReport>& reports, const ClusterConfig& config, NodeId node) {
-  for (ShardId shard = kFirstShard; shard < kFirstShard + config.shard_count; ++shard) {
-    if (std::ranges::count(GetShardReplicas(config, shard), node) == 0) continue;
-    const auto other_count = std::ranges::count_if(ListReachableReplicas(reports, shard), [node](ReplicaView replica) {
-      return replica.node->id() != node && replica.status->is_current();
-    });
-    if (!IsMajority(other_count, config, shard)) return false;
-  }
-  return true;
-}
-
-Task<pb::ShardReport> CollectShardReport(ShardRouter& router, const ClusterConfig& config,
+Task<pb::ShardReport> CollectShardReport(ShardRouter& router, const pb::ClusterMap& map,
                                          const std::vector<pb::NodeReport>& nodes, ShardId shard) {
   pb::ShardReport report;
   report.set_shard(shard);
-  for (NodeId replica : GetShardReplicas(config, shard)) report.add_replicas(replica);
+  for (NodeId replica : GetGroupHosts(map, shard)) report.add_replicas(replica);
 
   const std::vector<ReplicaView> reachable = ListReachableReplicas(nodes, shard);
   std::string reason = fmt::format("only {} of {} replicas answer", reachable.size(), report.replicas_size());
-  if (IsMajority(reachable.size(), config, shard)) {
+  if (2 * std::ssize(reachable) > map.groups(static_cast<int>(shard)).voters_size()) {
     Result<pb::ShardStatus> status =
         co_await router.Call(shard, methods::kGetShardStatus, {}, GetNow() + kRequestTimeout);
     if (status.ok()) {
@@ -103,13 +89,31 @@ Task<pb::ShardReport> CollectShardReport(ShardRouter& router, const ClusterConfi
   co_return report;
 }
 
+Task<> FetchMap(MapClient& maps) { co_await maps.FetchLatestMap(); }
+
+// The map is fetched meanwhile, so that a silent node costs one timeout.
+Task<std::vector<pb::NodeReport>> CollectServerReports(Network& network, const ClusterConfig& config, MapClient& maps) {
+  TaskScope fetch;
+  fetch.Spawn(FetchMap(maps));
+  while (true) {
+    const std::vector<NodeId> servers = GetServers(maps.GetMap());
+    std::vector<pb::NodeReport> reports = co_await CollectNodeReports(network, config, servers);
+    co_await fetch.WaitUntilAtMost(0);
+    if (servers == GetServers(maps.GetMap())) co_return reports;
+  }
+}
+
 }  // namespace
 
 Task<std::vector<pb::NodeReport>> CollectNodeReports(Network& network, const ClusterConfig& config,
                                                      std::vector<NodeId> nodes) {
   std::vector<Task<pb::NodeReport>> tasks;
   tasks.reserve(nodes.size());
-  for (NodeId node : nodes) tasks.push_back(CollectNodeReport(network, *FindNode(config, node)));
+  const MapClient maps(network, config);
+  for (NodeId id : nodes) {
+    const NodeConfig* node = FindNode(config, id);
+    tasks.push_back(CollectNodeReport(network, node != nullptr ? *node : ToNodeConfig(*FindNode(maps.GetMap(), id))));
+  }
   co_return co_await WhenAll(std::move(tasks));
 }
 
@@ -121,16 +125,13 @@ NodeId FindShardLeader(const std::vector<pb::NodeReport>& reports, ShardId shard
 }
 
 Task<pb::StatusReport> CollectStatus(Network& network, const ClusterConfig& config) {
-  std::vector<NodeId> servers;
-  for (const NodeConfig& node : config.nodes) {
-    if (node.role != kMoverRole) servers.push_back(node.id);
-  }
-  const std::vector<pb::NodeReport> nodes = co_await CollectNodeReports(network, config, servers);
-
   ShardRouter router(network, config);
+  const std::vector<pb::NodeReport> nodes = co_await CollectServerReports(network, config, router.GetMapClient());
+  const SharedMap map = router.GetMapClient().GetSharedMap();
+
   std::vector<Task<pb::ShardReport>> shard_tasks;
-  for (ShardId shard = kFirstShard; shard < kFirstShard + config.shard_count; ++shard) {
-    shard_tasks.push_back(CollectShardReport(router, config, nodes, shard));
+  for (ShardId shard = kFirstShard; shard <= GetShardCount(*map); ++shard) {
+    shard_tasks.push_back(CollectShardReport(router, *map, nodes, shard));
   }
 
   pb::StatusReport report;
@@ -138,7 +139,7 @@ Task<pb::StatusReport> CollectStatus(Network& network, const ClusterConfig& conf
   for (pb::ShardReport& shard : co_await WhenAll(std::move(shard_tasks))) *report.add_shards() = std::move(shard);
   for (const pb::NodeReport& node : nodes) {
     pb::NodeReport& added = *report.add_nodes() = node;
-    added.set_is_safe_to_restart(node.has_meta() && IsSafeToRestart(nodes, config, node.id()));
+    added.set_is_safe_to_restart(node.has_meta() && CheckSafeToStop(*map, nodes, {node.id()}).ok());
   }
   co_return report;
 }

@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "admin/namespace_scan.h"
-#include "cluster/placement.h"
+#include "cluster/cluster_map.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -69,7 +69,7 @@ class ShardComparison {
  public:
   ShardComparison(FsckContext& context, Inventory& inventory, ShardId shard, StorageCounts& counts)
       : context_(context), inventory_(inventory), shard_(shard), counts_(counts) {
-    for (NodeId node : GetNodesWithRole(context.GetConfig(), inventory.GetNodeRole())) {
+    for (NodeId node : GetNodesWithRole(context.GetMap(), inventory.GetNodeRole())) {
       nodes_.push_back({.id = node, .cursor = StoredCursor(inventory, node)});
     }
   }

@@ -6,6 +6,7 @@
 #include "archive/copy_repairer.h"
 #include "archive/drive_service.h"
 #include "archive/volume_scrubber.h"
+#include "cluster/map_follower.h"
 #include "cluster/placement.h"
 #include "storage/shard_calls.h"
 
@@ -30,7 +31,7 @@ class ArchiveServer final : public Service {
         drive_service_(network, environment.config, GetDriveCount(environment.config, environment.node), *store_),
         repairer_(network, environment.config, environment.node, *store_, drive_service_.GetDrives(), router_),
         scrubber_(environment.node, *store_, drive_service_.GetDrives()),
-        unreconciled_shard_count_(environment.config.shard_count),
+        map_follower_(environment, 0, {}),
         server_(network) {
     store_->SetBadCopyHandler([this](const CatalogEntry& copy) { repairer_.RepairBadCopy(copy); });
     server_.RegisterOneWay(methods::kReportBadCopies, [this](const CallContext&, auto& request) { MarkBad(request); });
@@ -41,9 +42,7 @@ class ArchiveServer final : public Service {
     server_.Register(methods::kListCopies, [this](const CallContext&, auto& request) {
       return store_->ListCopies(ObjectId::FromProto(request.after()));
     });
-    for (uint32_t index = 0; index < environment.config.shard_count; ++index) {
-      tasks_.Spawn(RunReconciliation(kFirstShard + index));
-    }
+    tasks_.Spawn(FollowMap());
     tasks_.Spawn(RunTombstoneExpiry());
   }
 
@@ -94,6 +93,14 @@ class ArchiveServer final : public Service {
     status.set_bad_copies_found(store_->GetBadCopyCount());
     status.set_bytes_scrubbed(scrubber_.GetScrubbedBytes());
     co_return status;
+  }
+
+  Task<> FollowMap() {
+    for (ShardId shard = kFirstShard;; ++shard) {
+      while (!router_.HasShard(shard)) co_await router_.GetMapClient().WaitForNewerMap(router_.GetMap().version());
+      ++unreconciled_shard_count_;
+      tasks_.Spawn(RunReconciliation(shard));
+    }
   }
 
   Task<> RunReconciliation(ShardId shard) {
@@ -158,7 +165,8 @@ class ArchiveServer final : public Service {
   DriveService drive_service_;
   CopyRepairer repairer_;
   VolumeScrubber scrubber_;
-  uint32_t unreconciled_shard_count_;
+  uint32_t unreconciled_shard_count_ = 0;
+  MapFollower map_follower_;
   TaskScope tasks_;
   RpcServer server_;
 };
@@ -174,6 +182,7 @@ Task<Result<std::unique_ptr<Service>>> StartArchiveServer(Environment& environme
                                  "({}) and archive_volume_size ({}) must be positive",
                                  config.archive_drive_count, config.archive_bandwidth, config.archive_volume_size));
   }
+  FIRN_CO_RETURN_IF_ERROR(co_await LoadStoredMap(environment));
   Result<std::unique_ptr<VolumeStore>> store = co_await VolumeStore::Open(*environment.disk, environment.node);
   FIRN_CO_RETURN_IF_ERROR(store);
   co_return std::unique_ptr<Service>(

@@ -5,10 +5,13 @@
 #include <absl/strings/str_join.h>
 
 #include "admin/status.h"
+#include "cli/cluster_operator.h"
 #include "cli/commands.h"
+#include "cli/config_options.h"
 #include "cli/local_cluster/local_cluster.h"
 #include "cli/local_cluster/mount_point.h"
 #include "cli/local_cluster/up_options.h"
+#include "cluster/config_file.h"
 #include "runtime/system_loop.h"
 
 namespace firn {
@@ -18,6 +21,8 @@ struct ClusterArguments {
   std::string directory;
   UpOptions up;
   std::string process_name;
+  std::string role_name;
+  std::string domain;
   bool is_json = false;
 };
 
@@ -86,6 +91,27 @@ ExitStatus RunStart(const ClusterArguments& arguments) {
   return ReportStatus(StartOneProcess(*cluster, name - names.begin()));
 }
 
+Status AddAndStartNode(LocalCluster& cluster, const ClusterArguments& arguments) {
+  const auto cluster_operator = ClusterOperator::Connect(cluster.GetFiles());
+  FIRN_RETURN_IF_ERROR(cluster_operator);
+  std::vector<NodeConfig> nodes = {{.role = *ParseRole(arguments.role_name), .domain = arguments.domain}};
+  for (size_t index = 0; nodes[0].name.empty() || (*cluster_operator)->IsNameUsed(nodes[0].name); ++index) {
+    nodes[0].name = fmt::format("{}-{}", GetRoleName(nodes[0].role), index);
+  }
+  const Result<PortReservation> ports = ReservePorts(nodes);
+  FIRN_RETURN_IF_ERROR(ports);
+  FIRN_RETURN_IF_ERROR((*cluster_operator)->AddNode(nodes[0]));
+  FIRN_RETURN_IF_ERROR(cluster.Load());
+  return StartOneProcess(cluster, cluster.ListProcesses().size() - cluster.GetMountCount() - 1);
+}
+
+ExitStatus RunAdd(const ClusterArguments& arguments) {
+  Result<LocalCluster> cluster = OpenExistingCluster(arguments.directory);
+  if (!cluster.ok()) return ReportUsageError(cluster.status());
+  if (const Status lock = cluster->Lock(); !lock.ok()) return ReportStatus(lock);
+  return ReportOperatorError(AddAndStartNode(*cluster, arguments));
+}
+
 ExitStatus RunDown(const ClusterArguments& arguments) {
   Result<LocalCluster> cluster = OpenExistingCluster(arguments.directory);
   if (!cluster.ok()) return ReportUsageError(cluster.status());
@@ -109,7 +135,12 @@ Result<ShardsByLeader> FindLeaders(const LocalCluster& cluster) {
   const Result<std::unique_ptr<Network>> network = CreateClientNetwork(cluster.GetFiles(), config);
   FIRN_RETURN_IF_ERROR(network);
   const std::vector<pb::NodeReport> reports = loop.RunUntilComplete(CollectNodeReports(**network, config, nodes));
-  for (ShardId shard = kFirstShard; shard < kFirstShard + config.shard_count; ++shard) {
+  ShardId last_shard = 0;
+  for (const pb::NodeReport& report : reports) {
+    for (const pb::ReplicaStatus& replica : report.meta().replicas())
+      last_shard = std::max(last_shard, replica.shard());
+  }
+  for (ShardId shard = kFirstShard; shard <= last_shard; ++shard) {
     if (const NodeId leader = FindShardLeader(reports, shard)) leaders[leader].push_back(shard);
   }
   return leaders;
@@ -175,7 +206,7 @@ void AddClusterCommand(CLI::App& app, ExitStatus& exit_status) {
   arguments->up.AddTo(up);
   up.footer(R"(Durations take ms, s, m, h and d; sizes take KiB to PiB.
 On an existing DIR, starts the processes that are not running. Options that are not given keep their stored values.
-A changed value restarts all processes. The numbers of nodes, movers and shards cannot change.
+A changed value restarts all processes. For more nodes or shards, see `firn cluster add` and `firn shard add`.
 
 Examples:
   firn cluster up --dir /tmp/firn-demo
@@ -187,6 +218,15 @@ Examples:
   CLI::App& start = add_command("start", "Start one stopped or killed process again", RunStart);
   start.add_option("NAME", arguments->process_name, "A name from `firn cluster status`")->required();
   start.footer("Example:\n  firn cluster start --dir /tmp/firn-demo meta-1");
+
+  CLI::App& add = add_command("add", "Add a node to the running cluster, and start it", RunAdd);
+  AddNodeOptions(add, "ROLE", arguments->role_name, arguments->domain);
+  add.footer(
+      R"(The node takes its share of replicas or data by itself. `firn node` and `firn shard` work on this cluster with
+--config DIR/firn.toml.
+
+Example:
+  firn cluster add --dir /tmp/firn-demo meta)");
 
   add_command("down", "Unmount and stop every process, and keep the data", RunDown);
 }

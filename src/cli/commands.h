@@ -16,6 +16,8 @@ void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status);
 void AddImportCommand(CLI::App& app, ExitStatus& exit_status);
 void AddStatusCommand(CLI::App& app, ExitStatus& exit_status);
 void AddFsckCommand(CLI::App& app, ExitStatus& exit_status);
+void AddNodeCommand(CLI::App& app, ExitStatus& exit_status);
+void AddShardCommand(CLI::App& app, ExitStatus& exit_status);
 void AddForceElectionCommand(CLI::App& app, ExitStatus& exit_status);
 
 }  // namespace firn

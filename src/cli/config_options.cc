@@ -16,6 +16,13 @@ CLI::Option* AddConfigOptions(CLI::App& command, ClusterFiles& files) {
   return config->type_name("FILE");
 }
 
+void AddNodeOptions(CLI::App& command, const std::string& role_option, std::string& role_name, std::string& domain) {
+  command.add_option(role_option, role_name, "The node's role")
+      ->check(CLI::IsMember({"meta", "data", "archive", "mover"}, CLI::ignore_case))
+      ->required();
+  command.add_option("--domain", domain, "The failure domain, such as a rack; it cannot change later");
+}
+
 void AddReadyOption(CLI::App& command, int& descriptor) {
   command.add_option("--ready-fd", descriptor, "Write a newline to this descriptor once the process serves requests")
       ->type_name("FD");

@@ -1,12 +1,9 @@
-#include <algorithm>
 #include <iostream>
 
+#include "cli/cluster_operator.h"
 #include "cli/commands.h"
 #include "cli/config_options.h"
-#include "cluster/config_file.h"
-#include "cluster/placement.h"
 #include "raft/methods.h"
-#include "runtime/runtime.h"
 
 namespace firn {
 namespace {
@@ -17,9 +14,9 @@ struct ElectionArguments {
   std::string certificate_name;
 };
 
-Task<Status> ForceElections(Network& network, const ClusterConfig& config, const NodeConfig& lost_node) {
-  for (ShardId shard = kFirstShard; shard < kFirstShard + config.shard_count; ++shard) {
-    std::vector<NodeId> replicas = GetShardReplicas(config, shard);
+Task<Status> ForceElections(Network& network, SharedMap map, NodeConfig lost_node) {
+  for (ShardId shard = kMapGroup; shard <= GetShardCount(*map); ++shard) {
+    std::vector<NodeId> replicas = GetGroupHosts(*map, shard);
     if (std::erase(replicas, lost_node.id) == 0) continue;
     pb::ForceElectionRequest request;
     request.set_group(shard);
@@ -27,29 +24,29 @@ Task<Status> ForceElections(Network& network, const ClusterConfig& config, const
     for (NodeId node : replicas) {
       const Result<pb::Empty> response =
           co_await CallNode(network, {node, shard}, methods::kForceElection, request, kRequestTimeout);
-      if (response.ok()) continue;
-      co_return Status(response.code(), fmt::format("shard {} on {}: {}", shard, FindNode(config, node)->name,
+      // During a move, a host may have no replica yet, or a log in which the lost node is no voter.
+      if (response.ok() || map->groups(static_cast<int>(shard)).is_changing()) continue;
+      co_return Status(response.code(), fmt::format("shard {} on {}: {}", shard, FindNode(*map, node)->name(),
                                                     response.status().ToString()));
     }
-    std::cout << fmt::format("Shard {} may elect a leader without {}.\n", shard, lost_node.name);
+    if (shard != kMapGroup)
+      std::cout << fmt::format("Shard {} may elect a leader without {}.\n", shard, lost_node.name);
   }
   co_return Status();
 }
 
 ExitStatus RunForceElection(const ElectionArguments& arguments) {
-  const Result<ClusterConfig> config = LoadConfig(arguments.files.config_path);
-  if (!config.ok()) return ReportUsageError(config.status());
-  const auto lost_node = std::ranges::find(config->nodes, arguments.lost_name, &NodeConfig::name);
-  if (lost_node == config->nodes.end() || lost_node->role != kMetaRole) {
+  const auto cluster = ClusterOperator::Connect(arguments.files, arguments.certificate_name);
+  if (!cluster.ok()) return ReportOperatorError(cluster.status());
+  const SharedMap map = (*cluster)->GetMap();
+  const pb::MapNode* lost_node = FindNodeByName(*map, arguments.lost_name);
+  if (lost_node == nullptr || lost_node->role() != kMetaRole) {
     return ReportUsageError(
         Status(pb::INVALID_ARGUMENT, fmt::format("--without {}: no metadata node has this name", arguments.lost_name)));
   }
-  const auto factory =
-      ClientNetworkFactory::Create(*config, arguments.files.GetCredentials(arguments.certificate_name));
-  if (!factory.ok()) return ReportStatus(factory.status());
-  SystemLoop loop;
-  const std::unique_ptr<Network> network = factory->CreateNetwork();
-  return ReportStatus(loop.RunUntilComplete(ForceElections(*network, *config, *lost_node)));
+  const Result<Network*> network = (*cluster)->GetPrivilegedNetwork();
+  if (!network.ok()) return ReportStatus(network.status());
+  return ReportStatus((*cluster)->Run(ForceElections(**network, map, ToNodeConfig(*lost_node))));
 }
 
 }  // namespace

@@ -12,9 +12,9 @@ int main(int argument_count, char** arguments) {
   app.get_formatter()->column_width(38);
 
   ExitStatus exit_status = ExitStatus::kSuccess;
-  for (const auto add_command :
-       {AddHsmCommand, AddRemoveCommand, AddImportCommand, AddStatusCommand, AddFsckCommand, AddClusterCommand,
-        AddMountCommand, AddServerCommands, AddCertificatesCommand, AddForceElectionCommand}) {
+  for (const auto add_command : {AddHsmCommand, AddRemoveCommand, AddImportCommand, AddStatusCommand, AddFsckCommand,
+                                 AddClusterCommand, AddMountCommand, AddServerCommands, AddCertificatesCommand,
+                                 AddNodeCommand, AddShardCommand, AddForceElectionCommand}) {
     add_command(app, exit_status);
   }
   app.footer(R"(Example:

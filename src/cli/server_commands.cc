@@ -43,6 +43,9 @@ ExitStatus RunServer(const ServerCommand& server, const ServerArguments& argumen
         Status(pb::INVALID_ARGUMENT, fmt::format("--name {}: {} has no {} node of this name", arguments.name,
                                                  arguments.files.config_path, GetRoleName(server.role))));
   }
+  if (node->is_removed) {
+    return ReportUsageError(Status(pb::INVALID_ARGUMENT, fmt::format("--name {}: this node was removed", node->name)));
+  }
   return ReportStatus(RunService({.config = *config,
                                   .node = node->id,
                                   .data_directory = arguments.data_directory,

@@ -16,7 +16,7 @@ constexpr Duration kErrorBackoff = 100ms;
 }  // namespace
 
 Task<Status> ActionWaiter::Wait(Fid fid, uint64_t action_id, TimePoint deadline) {
-  if (!router_.HasShard(GetShard(fid))) co_return pb::STALE;
+  FIRN_CO_RETURN_IF_ERROR(co_await router_.FindShard(GetShard(fid), deadline));
   const auto subscription = std::make_shared<Subscription>(fid, action_id);
   Enqueue(GetShard(fid), subscription);
   co_await subscription->ended.Wait(deadline);

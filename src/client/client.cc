@@ -32,7 +32,9 @@ struct Client::Parts {
       : config(cluster_config),
         options(std::move(client_options)),
         router(network, config),
-        chunks(ChunkClient::Create(network, config)) {}
+        chunks(ChunkClient::Create(network, config)) {
+    tasks.Spawn(router.GetMapClient().FollowMap());
+  }
 
   Task<Result<InodeInfo>> AddUncommittedWrites(Task<Result<InodeInfo>> read) {
     Result<InodeInfo> inode = co_await read;
@@ -51,7 +53,7 @@ struct Client::Parts {
   ShardRouter router;
   const std::unique_ptr<ChunkClient> chunks;
   SessionPool sessions{router, config, options};
-  DirectoryPlacement placement{config.shard_count};
+  DirectoryPlacement placement{router.GetMapClient()};
   NamespaceReader reader{sessions, placement};
   NamespaceWriter writer{sessions, reader, placement};
   ActionWaiter actions{router};
@@ -60,6 +62,7 @@ struct Client::Parts {
 
   FileSystemStatistics statistics;
   TimePoint statistics_expiry;
+  TaskScope tasks;
 };
 
 Client::Client(Network& network, const ClusterConfig& config, ClientOptions options)

@@ -15,7 +15,7 @@ void DirectoryPlacement::RecordDirectory(Fid parent, Fid directory) {
 
 ShardId DirectoryPlacement::ChooseShard(Fid parent) {
   if (GetDepth(parent) >= kSpreadDepth && GetRandom() % kDeepSpreadInterval != 0) return GetShard(parent);
-  return kFirstShard + next_shard_index_++ % shard_count_;
+  return kFirstShard + next_shard_index_++ % maps_.GetMap().open_shard_count();
 }
 
 }  // namespace firn

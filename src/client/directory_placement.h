@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/expiring_map.h"
-#include "common/ids.h"
+#include "cluster/map_client.h"
 
 namespace firn {
 
@@ -9,7 +9,7 @@ namespace firn {
 // A deeper directory usually stays on its parent's shard, so that mkdir, rmdir and rename need no transaction.
 class DirectoryPlacement {
  public:
-  explicit DirectoryPlacement(uint32_t shard_count) : shard_count_(shard_count) {}
+  explicit DirectoryPlacement(const MapClient& maps) : maps_(maps) {}
 
   // The depth of a directory is known only from the lookups that led to it.
   void RecordDirectory(Fid parent, Fid directory);
@@ -24,8 +24,8 @@ class DirectoryPlacement {
   // The root has depth 0. Returns kSpreadDepth for any deeper or unknown directory.
   int GetDepth(Fid directory);
 
-  uint32_t shard_count_;
-  uint64_t next_shard_index_ = GetRandom() % shard_count_;
+  const MapClient& maps_;
+  uint64_t next_shard_index_ = GetRandom();
   ExpiringMap<Fid, int> depths_{kMaxTopDirectories, 24h};
 };
 

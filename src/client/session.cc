@@ -65,7 +65,7 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uin
 }
 
 Task<Status> Session::BeginAttempt(pb::SessionHeader& header, TimePoint deadline) {
-  if (!context_.router.HasShard(shard_)) co_return Status(pb::STALE, fmt::format("shard {} does not exist", shard_));
+  if (!context_.router.HasShard(shard_)) FIRN_CO_RETURN_IF_ERROR(co_await context_.router.FindShard(shard_, deadline));
   last_use_time_ = GetNow();
   if (!std::exchange(is_running_, true)) tasks_.Spawn(Run());
   if (!is_reachable_ && deadline != kNoDeadline && context_.fail_fast_window.Extend()) {

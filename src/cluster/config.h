@@ -16,9 +16,14 @@ struct NodeConfig {
   std::string name;
   Role role = kMetaRole;
   std::string address;  // HOST:PORT
+  std::string domain;   // Nodes with the same value may fail together. Empty if the node shares no domain.
+  // The node joined a running cluster. It is not part of the initial cluster map; this entry only gives its address.
+  bool is_added = false;
+  bool is_removed = false;  // The node must not start again. An initial node stays part of the initial map.
 };
 
-// What all processes of a cluster agree on.
+// What all processes of a cluster agree on. The nodes and shard_count are those of the initial cluster map; code that
+// needs the present ones reads the map (cluster/map_client.h).
 struct ClusterConfig {
   std::string cluster_id;         // A UUID, carried by every data directory and handshake.
   std::vector<NodeConfig> nodes;  // Servers and movers. Clients are not listed.
@@ -30,6 +35,9 @@ struct ClusterConfig {
   uint64_t wal_segment_size = 4 * kMiB;
   uint32_t wal_segment_limit = 16;           // With this many segments in use, the shards flush their stores.
   uint64_t raft_retained_bytes = 16 * kMiB;  // Log that a shard keeps in memory for a replica that is down.
+
+  Duration replacement_delay = 10min;     // A node that is silent for this long is replaced by a spare. 0 never does.
+  Duration leader_balancing_delay = 30s;  // A shard that is healthy for this long returns to its preferred leader.
 
   Duration lease_duration = 3s;
   Duration purge_delay = 7 * 24h;

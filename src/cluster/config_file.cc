@@ -40,6 +40,8 @@ void VisitFields(auto& config, auto visit) {
   visit("wal_segment_size", config.wal_segment_size);
   visit("wal_segment_limit", config.wal_segment_limit);
   visit("raft_retained_bytes", config.raft_retained_bytes);
+  visit("replacement_delay", config.replacement_delay);
+  visit("leader_balancing_delay", config.leader_balancing_delay);
   visit("lease_duration", config.lease_duration);
   visit("purge_delay", config.purge_delay);
   visit("restore_timeout", config.restore_timeout);
@@ -58,6 +60,12 @@ void VisitNodeFields(auto& node, auto visit) {
   visit("address", node.address);
 }
 
+void VisitOptionalNodeFields(auto& node, auto visit) {
+  visit("domain", node.domain);
+  visit("is_added", node.is_added);
+  visit("is_removed", node.is_removed);
+}
+
 Status MakeError(std::string message) { return {pb::INVALID_ARGUMENT, std::move(message)}; }
 
 std::string FormatNode(const toml::node& node) {
@@ -72,6 +80,10 @@ std::string FormatValue(uint32_t value) { return fmt::to_string(value); }
 std::string FormatValue(uint64_t value) { return FormatValue(FormatSize(value)); }
 std::string FormatValue(Duration value) { return FormatValue(FormatDuration(value)); }
 std::string FormatValue(Role value) { return FormatValue(std::string(GetRoleName(value))); }
+
+std::string FormatLine(std::string_view key, const auto& value) {
+  return fmt::format("{} = {}\n", key, FormatValue(value));
+}
 
 template <typename T>
 Status Assign(Result<T> result, T& field) {
@@ -122,7 +134,10 @@ Status ReadTable(const toml::table& table, auto visit_fields) {
 
 Result<NodeConfig> ReadNode(const toml::table& table) {
   NodeConfig node;
-  FIRN_RETURN_IF_ERROR(ReadTable(table, [&](auto visit) { VisitNodeFields(node, visit); }));
+  FIRN_RETURN_IF_ERROR(ReadTable(table, [&](auto visit) {
+    VisitNodeFields(node, visit);
+    VisitOptionalNodeFields(node, visit);
+  }));
   std::string_view missing_key;
   VisitNodeFields(node, [&](std::string_view key, auto& /*field*/) {
     if (!table.contains(key)) missing_key = key;
@@ -179,20 +194,26 @@ Status ValidateNodes(const std::vector<NodeConfig>& nodes) {
   std::set<std::string> names;
   std::set<std::string> addresses;
   for (const NodeConfig& node : nodes) {
-    FIRN_RETURN_IF_ERROR(RequireRange("nodes.id", node.id, 1));
+    FIRN_RETURN_IF_ERROR(ValidateNode(node));
     FIRN_RETURN_IF_ERROR(Require(ids.insert(node.id).second, "nodes.id", node.id, "must be unique"));
-    FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.name", node.name));
     FIRN_RETURN_IF_ERROR(Require(names.insert(node.name).second, "nodes.name", node.name, "must be unique"));
-    FIRN_RETURN_IF_ERROR(Require(node.role != kClientRole, "nodes.role", node.role, "clients are not listed"));
-    const Result<HostAndPort> address = ParseAddress(node.address);
-    FIRN_RETURN_IF_ERROR(Require(address.ok(), "nodes.address", node.address, address.status().message()));
-    FIRN_RETURN_IF_ERROR(
-        Require(addresses.insert(node.address).second, "nodes.address", node.address, "must be unique"));
+    FIRN_RETURN_IF_ERROR(Require(node.is_removed || addresses.insert(node.address).second, "nodes.address",
+                                 node.address, "must be unique"));
   }
   return {};
 }
 
 }  // namespace
+
+Status ValidateNode(const NodeConfig& node) {
+  FIRN_RETURN_IF_ERROR(RequireRange("nodes.id", node.id, 1));
+  FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.name", node.name));
+  const bool is_node_role = node.role != kClientRole && ParseRole(GetRoleName(node.role));
+  FIRN_RETURN_IF_ERROR(Require(is_node_role, "nodes.role", node.role, "clients are not listed"));
+  if (!node.domain.empty()) FIRN_RETURN_IF_ERROR(RequireIdentifier("nodes.domain", node.domain));
+  const Result<HostAndPort> address = ParseAddress(node.address);
+  return Require(address.ok(), "nodes.address", node.address, address.status().message());
+}
 
 Status ValidateConfig(const ClusterConfig& config) {
   FIRN_RETURN_IF_ERROR(RequireIdentifier("cluster_id", config.cluster_id));
@@ -230,14 +251,32 @@ Result<ClusterConfig> LoadConfig(const std::filesystem::path& path) {
 
 std::string FormatConfig(const ClusterConfig& config) {
   std::string text;
-  const auto append = [&](std::string_view key, const auto& value) {
-    text += fmt::format("{} = {}\n", key, FormatValue(value));
-  };
+  const auto append = [&](std::string_view key, const auto& value) { text += FormatLine(key, value); };
   append(kVersionKey, kConfigVersion);
   VisitFields(config, append);
-  for (const NodeConfig& node : config.nodes) {
-    text += fmt::format("\n[[{}]]\n", kNodesKey);
-    VisitNodeFields(node, append);
+  for (const NodeConfig& node : config.nodes) text += FormatNodeTable(node);
+  return text;
+}
+
+std::string FormatNodeTable(const NodeConfig& node) {
+  std::string text = fmt::format("\n[[{}]]\n", kNodesKey);
+  const auto append = [&](std::string_view key, const auto& value) { text += FormatLine(key, value); };
+  VisitNodeFields(node, append);
+  VisitOptionalNodeFields(node, [&]<typename T>(std::string_view key, const T& value) {
+    if (value != T()) append(key, value);
+  });
+  return text;
+}
+
+Result<std::string> MarkNodeRemoved(std::string text, NodeId id) {
+  FIRN_RETURN_IF_ERROR(ParseConfig(text, "the configuration"));
+  const toml::table table = toml::parse(text);
+  for (const toml::node& entry : *table[kNodesKey].as_array()) {
+    const toml::table& node = *entry.as_table();
+    if (node["id"] != int64_t{id} || node["is_removed"] == true) continue;
+    size_t offset = 0;
+    for (uint32_t line = 0; line < node.source().begin.line; ++line) offset = text.find('\n', offset) + 1;
+    text.insert(offset, FormatLine("is_removed", true));
   }
   return text;
 }

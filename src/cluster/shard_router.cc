@@ -2,29 +2,45 @@
 
 #include <algorithm>
 
-#include "cluster/placement.h"
-
 namespace firn {
 namespace {
 
 constexpr int kImmediateRetryCount = 2;
 constexpr Duration kBackoffStep = 5ms;
 constexpr Duration kMaxBackoff = 100ms;
+// Longer than an election, which is no reason to doubt the map.
+constexpr Duration kMapRefreshDelay = 700ms;
 
 }  // namespace
 
-ShardRouter::ShardRouter(Network& network, const ClusterConfig& config) : network_(network) {
-  for (ShardId shard = kFirstShard; shard < kFirstShard + config.shard_count; ++shard) {
-    std::vector<NodeId> replicas = GetShardReplicas(config, shard);
-    const NodeId preferred_leader = replicas.front();
-    routes_.push_back({std::move(replicas), preferred_leader});
+NodeId& ShardRouter::GetLeader(ShardId shard) {
+  while (leaders_.size() <= shard) {
+    const std::vector<NodeId> hosts = GetGroupHosts(GetMap(), leaders_.size());
+    leaders_.push_back(hosts.empty() ? 0 : hosts.front());
   }
+  return leaders_[shard];
 }
 
-void ShardRouter::Route::SkipNode(NodeId node) {
-  if (leader != node) return;
-  const size_t index = std::ranges::find(replicas, node) - replicas.begin();
-  leader = replicas[(index + 1) % replicas.size()];
+void ShardRouter::SkipNode(ShardId shard, NodeId node) {
+  if (GetLeader(shard) != node) return;
+  const std::vector<NodeId> hosts = GetGroupHosts(GetMap(), shard);
+  const auto host = std::ranges::find(hosts, node);
+  if (!hosts.empty()) GetLeader(shard) = hosts.end() - host > 1 ? host[1] : hosts.front();
+}
+
+Task<Status> ShardRouter::FindShard(ShardId shard, TimePoint deadline) {
+  bool is_latest = shard < kFirstShard;
+  while (!HasShard(shard)) {
+    if (is_latest) co_return Status(pb::STALE, fmt::format("shard {} does not exist", shard));
+    if (GetNow() >= deadline) {
+      co_return Status(pb::UNAVAILABLE, fmt::format("found no cluster map that has shard {}", shard));
+    }
+    // Nearly any server has a new shard in its map. Only the proof that there is none needs the leader.
+    maps_.StartRefresh();
+    if (co_await maps_.WaitForNewerMap(GetMap().version(), GetNow() + kMaxBackoff)) continue;
+    is_latest = co_await maps_.FetchLatestMap();
+  }
+  co_return Status();
 }
 
 Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
@@ -42,18 +58,21 @@ Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
       co_return error;
   }
 
-  Route& route = GetRoute(call.shard);
-  if (route.leader == call.node) {  // Otherwise another call has already moved on.
+  if (GetLeader(call.shard) == call.node) {  // Otherwise another call has already moved on.
     if (error.code() == pb::NOT_LEADER && error.detail() != 0 && error.detail() != call.node) {
-      route.leader = static_cast<NodeId>(error.detail());
+      const auto leader = static_cast<NodeId>(error.detail());
+      GetLeader(call.shard) = leader;
+      if (!Contains(GetGroupHosts(GetMap(), call.shard), leader)) maps_.StartRefresh();
     } else if (error.code() == pb::TIMED_OUT || error.code() == pb::UNREACHABLE) {
       // A silent node would cost each of its shards a timeout of its own, one after the other if the calls are serial.
       // If the node is alive after all, this costs them one redirection.
-      for (Route& other_route : routes_) other_route.SkipNode(call.node);
+      for (ShardId shard = 0; shard <= GetShardCount(GetMap()); ++shard) SkipNode(shard, call.node);
     } else {
-      route.SkipNode(call.node);
+      SkipNode(call.shard, call.node);
     }
   }
+  if (call.failure_count == 0) call.first_failure_time = GetNow();
+  if (GetNow() - call.first_failure_time >= kMapRefreshDelay) maps_.StartRefresh();
 
   if (++call.failure_count > kImmediateRetryCount) {
     const Duration backoff = std::min(kMaxBackoff, kBackoffStep * (call.failure_count - kImmediateRetryCount));

@@ -2,17 +2,18 @@
 
 #include <vector>
 
-#include "cluster/config.h"
+#include "cluster/map_client.h"
+#include "cluster/map_methods.h"
 #include "rpc/method.h"
 
 namespace firn {
 
-// Sends requests to the leaders of shards, and follows leadership as it moves.
+// Sends requests to the leaders of shards, and follows leadership and replicas as they move.
 class ShardRouter {
  public:
   static constexpr Duration kDefaultAttemptTimeout = 1s;
 
-  ShardRouter(Network& network, const ClusterConfig& config);
+  ShardRouter(Network& network, const ClusterConfig& config) : network_(network), maps_(network, config) {}
 
   // Repeats `request`, which must be idempotent, until a leader answers. At `deadline` it fails with UNAVAILABLE if
   // no attempt can have taken effect, and otherwise with TIMED_OUT. If an attempt may have taken effect before the
@@ -22,10 +23,11 @@ class ShardRouter {
   Task<Result<Response>> Call(ShardId shard, Method<Request, Response> method,
                               const std::type_identity_t<Request>& request, TimePoint deadline,
                               Duration attempt_timeout = kDefaultAttemptTimeout) {
-    if (!HasShard(shard)) co_return Status(pb::STALE, fmt::format("shard {} does not exist", shard));
+    if (!HasShard(shard) && !methods::IsMapMethod(method.id))
+      FIRN_CO_RETURN_IF_ERROR(co_await FindShard(shard, deadline));
     CallState call{.shard = shard, .deadline = deadline};
     while (true) {
-      call.node = GetRoute(shard).leader;
+      call.node = GetLeader(shard);
       const Duration timeout = std::min(attempt_timeout, deadline - GetNow());
       Result<Response> result = co_await CallNode(network_, {call.node, shard}, method, request, timeout);
       if (result.ok()) co_return result;
@@ -33,31 +35,36 @@ class ShardRouter {
     }
   }
 
-  bool HasShard(ShardId shard) const { return shard >= kFirstShard && shard - kFirstShard < routes_.size(); }
+  // Whether the known map has `shard`. A FID may name a shard that was added since.
+  bool HasShard(ShardId shard) const { return shard >= kFirstShard && shard <= GetShardCount(GetMap()); }
+
+  // Updates the map until it has `shard`. Fails with STALE if the latest map lacks it, or with UNAVAILABLE at
+  // `deadline`.
+  Task<Status> FindShard(ShardId shard, TimePoint deadline);
+
+  const pb::ClusterMap& GetMap() const { return maps_.GetMap(); }
+  MapClient& GetMapClient() { return maps_; }
 
  private:
-  struct Route {
-    std::vector<NodeId> replicas;
-    NodeId leader = 0;  // The node to try next.
-
-    // Moves on to the next replica if `node` is the one to try.
-    void SkipNode(NodeId node);
-  };
   struct CallState {
     ShardId shard;
     TimePoint deadline;
     NodeId node = 0;
     int failure_count = 0;
+    TimePoint first_failure_time;
     bool may_have_applied = false;
   };
 
-  Route& GetRoute(ShardId shard) { return routes_[shard - kFirstShard]; }
+  NodeId& GetLeader(ShardId shard);
+  // Moves on to the next replica of `shard` if `node` is the one to try.
+  void SkipNode(ShardId shard, NodeId node);
 
   // Updates the route and backs off. Returns the call's final error if there is to be no further attempt.
   Task<Status> PrepareRetry(CallState& call, const Status& error);
 
   Network& network_;
-  std::vector<Route> routes_;
+  MapClient maps_;
+  std::vector<NodeId> leaders_;  // By group: the node to try next.
 };
 
 }  // namespace firn

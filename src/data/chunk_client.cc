@@ -1,7 +1,9 @@
 #include "data/chunk_client.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "cluster/map_client.h"
 #include "cluster/placement.h"
 #include "data/replica_reader.h"
 #include "data/replica_writer.h"
@@ -11,20 +13,33 @@ namespace {
 
 constexpr size_t kMaxConcurrentExtentReads = 32;
 constexpr Duration kStatusTimeout = 500ms;
+constexpr Duration kStalePlacementRetryDelay = 100ms;
 
 class ReplicatedChunkClient final : public ChunkClient {
  public:
   ReplicatedChunkClient(Network& network, const ClusterConfig& config)
-      : network_(network), config_(config), reader_(network, suspects_), writer_(network, suspects_) {}
+      : network_(network), maps_(network, config), reader_(network, suspects_), writer_(network, suspects_) {}
 
   Task<Status> WriteChunk(ChunkId id, std::string data, TimePoint deadline) override {
     FIRN_CHECK(!data.empty() && data.size() <= kMaxChunkSize, "chunk of {} bytes", data.size());
-    return writer_.Write(id, GetChunkReplicas(config_, id), std::move(data), deadline);
+    while (true) {
+      const uint64_t version = maps_.GetMap().version();
+      const Status status =
+          co_await writer_.Write(id, GetChunkReplicas(maps_.GetMap(), id), std::exchange(data, {}), deadline, &data);
+      if (status.code() != pb::STALE) co_return status;
+      FIRN_CO_RETURN_IF_ERROR(co_await PrepareRetry(version, deadline));
+    }
   }
 
   Task<Result<std::string>> ReadChunk(ChunkId id, uint64_t offset, uint64_t length, TimePoint deadline) override {
     if (length == 0) co_return std::string();
-    co_return co_await reader_.Read(id, GetChunkReplicas(config_, id), offset, length, deadline);
+    while (true) {
+      const uint64_t version = maps_.GetMap().version();
+      Result<std::string> data =
+          co_await reader_.Read(id, GetChunkSources(maps_.GetMap(), id), offset, length, deadline);
+      if (data.code() != pb::STALE) co_return data;
+      FIRN_CO_RETURN_IF_ERROR(co_await PrepareRetry(version, deadline));
+    }
   }
 
   Task<Result<std::string>> ReadExtents(std::vector<pb::Extent> extents, uint64_t offset, uint64_t length,
@@ -51,7 +66,7 @@ class ReplicatedChunkClient final : public ChunkClient {
   }
 
   Task<Result<Capacity>> GetCapacity(TimePoint deadline) override {
-    const std::vector<NodeId> nodes = GetNodesWithRole(config_, kDataRole);
+    const auto nodes = maps_.GetMap().chunk_placements().rbegin()->nodes();
     const pb::Empty request;
     std::vector<Task<Result<pb::DataNodeStatus>>> calls;
     calls.reserve(nodes.size());
@@ -62,14 +77,22 @@ class ReplicatedChunkClient final : public ChunkClient {
     Capacity capacity;
     for (const Result<pb::DataNodeStatus>& status : co_await WhenAll(std::move(calls))) {
       if (!status.ok()) continue;
-      capacity.total_bytes += status->total_bytes() / std::min(nodes.size(), kReplicaCount);
-      capacity.available_bytes += status->available_bytes() / std::min(nodes.size(), kReplicaCount);
+      capacity.total_bytes += status->total_bytes() / std::min<size_t>(nodes.size(), kReplicaCount);
+      capacity.available_bytes += status->available_bytes() / std::min<size_t>(nodes.size(), kReplicaCount);
     }
     if (capacity.total_bytes == 0) co_return Status(pb::UNAVAILABLE, "no data node answered");
     co_return capacity;
   }
 
  private:
+  // After a data node has refused the placement of the map `version`.
+  Task<Status> PrepareRetry(uint64_t version, TimePoint deadline) {
+    if (maps_.GetMap().version() == version) maps_.StartRefresh();
+    co_await maps_.WaitForNewerMap(version, std::min(deadline, GetNow() + kStalePlacementRetryDelay));
+    if (GetNow() < deadline) co_return Status();
+    co_return Status(pb::UNAVAILABLE, "the data nodes have a newer chunk placement than this process could fetch");
+  }
+
   static Task<> CopyInto(Task<Result<std::string>> read, std::string& output, uint64_t position, Status& status) {
     const Result<std::string> data = co_await read;
     if (data.ok()) {
@@ -80,7 +103,7 @@ class ReplicatedChunkClient final : public ChunkClient {
   }
 
   Network& network_;
-  const ClusterConfig config_;
+  MapClient maps_;
   SuspectList suspects_;
   ReplicaReader reader_;
   ReplicaWriter writer_;

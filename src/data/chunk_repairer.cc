@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "cluster/placement.h"
 #include "storage/shard_calls.h"
 
 namespace firn {
@@ -17,21 +16,16 @@ constexpr Duration kCapacityPollInterval = 100ms;
 
 }  // namespace
 
-ChunkRepairer::ChunkRepairer(Network& network, const ClusterConfig& config, NodeId node, ChunkStore& store,
-                             ShardRouter& router, StoreFunction store_chunks)
-    : config_(config),
-      node_(node),
-      store_(store),
-      router_(router),
-      store_chunks_(std::move(store_chunks)),
-      reader_(network, suspects_) {
+ChunkRepairer::ChunkRepairer(Network& network, NodeId node, ChunkStore& store, ShardRouter& router,
+                             StoreFunction store_chunks)
+    : node_(node), store_(store), router_(router), store_chunks_(std::move(store_chunks)), reader_(network, suspects_) {
   tasks_.Spawn(RunRepairs());
   tasks_.Spawn(RunLossReports());
 }
 
 void ChunkRepairer::Schedule(const ChunkId& id, Duration delay) {
   if (queue_.Contains(id) || chunks_in_progress_.contains(id)) return;
-  if (std::ranges::count(GetChunkReplicas(config_, id), node_) == 0) return;
+  if (!Contains(GetChunkReplicas(router_.GetMap(), id), node_)) return;
   if (!store_.HasIntactChunk(id)) queue_.Schedule(id, GetNow() + delay);
 }
 
@@ -53,9 +47,7 @@ Task<> ChunkRepairer::RunRepairs() {
 
 Task<> ChunkRepairer::RepairChunk(ChunkId id) {
   chunks_in_progress_.insert(id);
-  std::vector<NodeId> peers = GetChunkReplicas(config_, id);
-  std::erase(peers, node_);
-  Result<std::string> data = co_await reader_.Read(id, std::move(peers), 0, 0, GetNow() + kFetchTimeout);
+  Result<std::string> data = co_await FetchChunk(id);
   Status status = data.status();
   const bool is_lost = status.detail() == kAllReplicasAnswered;
   if (data.ok()) {
@@ -65,14 +57,37 @@ Task<> ChunkRepairer::RepairChunk(ChunkId id) {
     // Without a pause, a node with a full disk would fetch its whole backlog again and again.
     if (!status.ok()) co_await Sleep(kRepairRetryDelay);
   }
+  // Its removal may have passed during the fetch, and a peer that is gone for good never says that it has no copy.
+  const bool is_garbage = !data.ok() && !is_lost && co_await IsGarbage(id);
   chunks_in_progress_.erase(id);
   if (status.ok()) {
     ++repaired_count_;
   } else if (is_lost) {
     lost_chunks_.Schedule(id, GetNow());
-  } else {
-    Schedule(id, kRepairRetryDelay);
+  } else if (!is_garbage) {
+    Schedule(id, status.code() == pb::STALE ? kCapacityPollInterval : kRepairRetryDelay);
   }
+}
+
+Task<Result<std::string>> ChunkRepairer::FetchChunk(ChunkId id) {
+  std::vector<NodeId> peers = GetChunkSources(router_.GetMap(), id);
+  std::erase(peers, node_);
+  Result<std::string> data = co_await reader_.Read(id, peers, 0, 0, GetNow() + kFetchTimeout);
+  if (data.status().detail() != kAllReplicasAnswered || router_.GetMap().chunk_placement_version() == 0) co_return data;
+  // A node that was taken for dead may have returned with the only copy.
+  std::vector<NodeId> others = GetNodesWithRole(router_.GetMap(), kDataRole);
+  std::erase_if(others, [&](NodeId node) { return node == node_ || Contains(peers, node); });
+  if (others.empty()) co_return data;
+  Result<std::string> stray_copy = co_await reader_.Read(id, std::move(others), 0, 0, GetNow() + kFetchTimeout);
+  co_return stray_copy.ok() ? stray_copy : data;
+}
+
+Task<bool> ChunkRepairer::IsGarbage(ChunkId id) {
+  pb::CheckChunksRequest request;
+  *request.add_chunks() = id.ToProto();
+  const auto verdicts =
+      co_await router_.Call(GetShard(id.fid), methods::kCheckChunks, request, GetNow() + kFetchTimeout);
+  co_return verdicts.ok() && GetVerdict(*verdicts, 0) == pb::VERDICT_GARBAGE;
 }
 
 Task<> ChunkRepairer::RunLossReports() {

@@ -16,8 +16,7 @@ class ChunkRepairer {
   // Stores fetched chunks the way a client's write does.
   using StoreFunction = Function<Task<Status>(std::vector<ChunkWrite>)>;
 
-  ChunkRepairer(Network& network, const ClusterConfig& config, NodeId node, ChunkStore& store, ShardRouter& router,
-                StoreFunction store_chunks);
+  ChunkRepairer(Network& network, NodeId node, ChunkStore& store, ShardRouter& router, StoreFunction store_chunks);
 
   // Repairs `id` after `delay`, if it belongs on this node and is not intact by then.
   void Schedule(const ChunkId& id, Duration delay);
@@ -33,10 +32,11 @@ class ChunkRepairer {
  private:
   Task<> RunRepairs();
   Task<> RepairChunk(ChunkId id);
+  Task<Result<std::string>> FetchChunk(ChunkId id);
+  Task<bool> IsGarbage(ChunkId id);
   Task<> RunLossReports();
   Task<Status> ReportLostChunks(ShardId shard, const std::vector<ChunkId>& ids);
 
-  const ClusterConfig& config_;
   const NodeId node_;
   ChunkStore& store_;
   ShardRouter& router_;

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/map_follower.h"
+#include "data/chunk_migrator.h"
 #include "data/data_methods.h"
 #include "data/shard_follower.h"
 #include "rpc/server.h"
@@ -16,6 +19,7 @@ namespace {
 // Bounds the memory behind a slow disk. Clients retry.
 constexpr uint64_t kMaxPendingWriteBytes = 512 * kMiB;
 constexpr size_t kListPageSize = 1024;
+constexpr Duration kShardLookupTimeout = 2s;
 
 // A scrubbing pass reads at most kScrubBandwidth, and is followed by a pause of kScrubPauseFactor times its duration.
 constexpr uint64_t kScrubBandwidth = 32 * kMiB;
@@ -26,16 +30,19 @@ constexpr Duration kMinScrubPause = 20s;
 
 class DataServer final : public Service {
  public:
-  DataServer(Environment& environment, std::unique_ptr<ChunkStore> store)
+  DataServer(Environment& environment, uint64_t stored_map_version, std::unique_ptr<ChunkStore> store)
       : store_(std::move(store)),
         router_(*environment.lanes.front().network, environment.config),
-        repairer_(*environment.lanes.front().network, environment.config, environment.node, *store_, router_,
+        repairer_(*environment.lanes.front().network, environment.node, *store_, router_,
                   [this](std::vector<ChunkWrite> writes) { return StoreChunks(std::move(writes)); }),
+        migrator_(*environment.lanes.front().network, environment.node, *store_, router_.GetMapClient()),
+        map_follower_(environment, stored_map_version,
+                      {[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); }}),
         server_(*environment.lanes.front().network) {
     store_->SetBadChunkHandler([this](const ChunkId& id) { repairer_.Schedule(id, 0s); });
-    for (uint32_t index = 0; index < environment.config.shard_count; ++index) {
-      followers_.emplace_back(kFirstShard + index, router_, *store_, repairer_);
-    }
+    tasks_.Spawn(FollowMap());
+    server_.Register(methods::kFindChunks,
+                     [this](const CallContext&, auto& request) { return migrator_.FindChunks(request); });
     server_.Register(methods::kWriteChunks, [this](const CallContext&, auto& request) { return WriteChunks(request); });
     server_.Register(methods::kReadChunk, [this](const CallContext&, auto& request) { return ReadChunk(request); });
     server_.Register(methods::kGetDataNodeStatus, [this](const CallContext&, auto&) { return GetNodeStatus(); });
@@ -46,6 +53,46 @@ class DataServer final : public Service {
   }
 
  private:
+  Task<> FollowMap() {
+    uint64_t placement_version = router_.GetMap().chunk_placement_version();
+    while (true) {
+      if (std::exchange(placement_version, router_.GetMap().chunk_placement_version()) != placement_version) {
+        for (ShardFollower& follower : followers_) follower.RequestReconciliation();
+      }
+      reconciled_placement_version_ = placement_version;
+      AddFollowers();
+      co_await router_.GetMapClient().WaitForNewerMap(router_.GetMap().version());
+    }
+  }
+
+  void AddFollowers() {
+    while (followers_.size() < GetShardCount(router_.GetMap())) {
+      followers_.emplace_back(kFirstShard + followers_.size(), router_, *store_, repairer_);
+    }
+  }
+
+  Task<> FillHeartbeat(pb::Heartbeat& heartbeat) {
+    if (migrator_.IsSettled(reconciled_placement_version_) && repairer_.GetPendingCount() == 0 &&
+        std::ranges::none_of(followers_, &ShardFollower::IsReconciling)) {
+      heartbeat.set_settled_placement_version(reconciled_placement_version_);
+    }
+    co_return;
+  }
+
+  Task<Status> FindShard(Fid fid) {
+    const Status status = co_await router_.FindShard(GetShard(fid), GetNow() + kShardLookupTimeout);
+    if (status.code() == pb::STALE)
+      co_return Status(pb::INVALID_ARGUMENT, fmt::format("FID {:#x} belongs to no shard", fid));
+    AddFollowers();
+    co_return status;
+  }
+
+  Status CheckPlacementVersion(uint64_t version) const {
+    const uint64_t own_version = router_.GetMap().chunk_placement_version();
+    if (version >= own_version) return {};
+    return {pb::STALE, fmt::format("placement_version {} is older than this node's, {}", version, own_version)};
+  }
+
   Task<Result<pb::Empty>> WriteChunks(pb::WriteChunksRequest& request) {
     std::vector<ChunkWrite> writes;
     uint64_t size = 0;
@@ -54,9 +101,8 @@ class DataServer final : public Service {
         co_return Status(pb::INVALID_ARGUMENT,
                          fmt::format("chunk length {} is not between 1 and {}", chunk.data().size(), kMaxChunkSize));
       }
-      if (!router_.HasShard(GetShard(chunk.id().fid()))) {
-        co_return Status(pb::INVALID_ARGUMENT, fmt::format("FID {:#x} belongs to no shard", chunk.id().fid()));
-      }
+      FIRN_CO_RETURN_IF_ERROR(co_await FindShard(chunk.id().fid()));
+      FIRN_CO_RETURN_IF_ERROR(CheckPlacementVersion(chunk.placement_version()));
       size += chunk.data().size();
       writes.push_back({.id = ChunkId::FromProto(chunk.id()), .data = std::move(*chunk.mutable_data())});
     }
@@ -73,13 +119,17 @@ class DataServer final : public Service {
     std::vector<ChunkId> ids(writes.size());
     std::ranges::transform(writes, ids.begin(), &ChunkWrite::id);
     const Status status = co_await store_->Write(std::move(writes));
-    for (const ChunkId& id : ids) followers_[GetShard(id.fid) - kFirstShard].TrackChunk(id);
+    for (const ChunkId& id : ids) {
+      followers_[GetShard(id.fid) - kFirstShard].TrackChunk(id);
+      migrator_.TrackChunk(id);
+    }
     co_return status;
   }
 
   Task<Result<pb::ReadChunkResponse>> ReadChunk(const pb::ReadChunkRequest& request) {
     Result<std::string> data =
         co_await store_->Read(ChunkId::FromProto(request.id()), request.offset(), request.length());
+    if (!data.ok()) FIRN_CO_RETURN_IF_ERROR(CheckPlacementVersion(request.placement_version()));
     FIRN_CO_RETURN_IF_ERROR(data);
     pb::ReadChunkResponse response;
     response.set_data(*std::move(data));
@@ -132,6 +182,9 @@ class DataServer final : public Service {
   ShardRouter router_;
   ChunkRepairer repairer_;
   std::deque<ShardFollower> followers_;
+  uint64_t reconciled_placement_version_ = 0;  // The followers have started to compare inventories under it.
+  ChunkMigrator migrator_;
+  MapFollower map_follower_;
   uint64_t pending_write_bytes_ = 0;
   uint64_t scrubbed_bytes_ = 0;
   TaskScope tasks_;
@@ -141,9 +194,11 @@ class DataServer final : public Service {
 }  // namespace
 
 Task<Result<std::unique_ptr<Service>>> StartDataServer(Environment& environment) {
+  const Result<uint64_t> map_version = co_await LoadStoredMap(environment);
+  FIRN_CO_RETURN_IF_ERROR(map_version);
   Result<std::unique_ptr<ChunkStore>> store = co_await ChunkStore::Open(*environment.disk);
   FIRN_CO_RETURN_IF_ERROR(store);
-  co_return std::unique_ptr<Service>(std::make_unique<DataServer>(environment, *std::move(store)));
+  co_return std::unique_ptr<Service>(std::make_unique<DataServer>(environment, *map_version, *std::move(store)));
 }
 
 }  // namespace firn

@@ -26,7 +26,10 @@ struct ReplicaReader::Round {
     return std::ranges::count_if(errors, [code](const auto& error) { return error && error->code() == code; });
   }
   size_t CountErrors() const { return errors.size() - std::ranges::count_if(errors, std::logical_not{}); }
-  bool IsAbsentFromMajority() const { return CountAnswers(pb::NOT_FOUND) > kReplicaCount / 2; }
+  bool IsAbsentFromMajority() const {
+    // While the placement changes there are more nodes to ask, and any two of them may have the chunk.
+    return CountAnswers(pb::NOT_FOUND) + 1 >= std::max(kReplicaCount, errors.size());
+  }
 
   Status GetError() const {
     std::string message = "cannot read the chunk";
@@ -34,6 +37,7 @@ struct ReplicaReader::Round {
       message += fmt::format("; node {}: {}", replicas[index], errors[index] ? errors[index]->ToString() : "no answer");
     }
     if (CountAnswers(pb::INVALID_ARGUMENT) > 0) return {pb::INVALID_ARGUMENT, message};
+    if (CountAnswers(pb::STALE) > 0) return {pb::STALE, message};
     if (CountAnswers(pb::NOT_FOUND) + CountAnswers(pb::CORRUPTED) == errors.size()) {
       return {CountAnswers(pb::CORRUPTED) > 0 ? pb::CORRUPTED : pb::NOT_FOUND, message, kAllReplicasAnswered};
     }
@@ -52,11 +56,13 @@ Task<Result<std::string>> ReplicaReader::Read(ChunkId id, std::vector<NodeId> re
   *request.mutable_id() = id.ToProto();
   request.set_offset(offset);
   request.set_length(length);
+  request.set_placement_version(GetPlacementVersion(network_));
   for (Duration timeout = kFirstAttemptTimeout;; timeout = std::min(2 * timeout, kMaxAttemptTimeout)) {
     std::ranges::partition(replicas, [this](NodeId node) { return !suspects_.Contains(node); });
     Result<std::string> data = co_await RunRound(request, replicas, std::min(timeout, deadline - GetNow()));
     if (data.code() != pb::UNAVAILABLE || GetNow() + kRetryDelay >= deadline) co_return data;
     co_await Sleep(kRetryDelay);
+    if (GetPlacementVersion(network_) != request.placement_version()) co_return pb::STALE;
   }
 }
 
@@ -72,7 +78,9 @@ Task<Result<std::string>> ReplicaReader::RunRound(const pb::ReadChunkRequest& re
     if (!round.data && !round.errors[index]) suspects_.Add(replicas[index]);
   }
   while (!round.data && round.CountErrors() < replicas.size() && GetNow() < deadline) {
-    const TimePoint limit = round.IsAbsentFromMajority() ? std::min(deadline, GetNow() + kMinorityTimeout) : deadline;
+    const TimePoint limit = round.IsAbsentFromMajority() || round.CountAnswers(pb::STALE) > 0
+                                ? std::min(deadline, GetNow() + kMinorityTimeout)
+                                : deadline;
     if (!co_await round.answered.Wait(limit)) break;
   }
   if (round.data) co_return std::move(*round.data);

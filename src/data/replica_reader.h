@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_map.h"
 #include "data/data_methods.h"
 
 namespace firn {
@@ -23,6 +24,11 @@ class SuspectList {
   std::map<NodeId, TimePoint> expiries_;
 };
 
+// Of the map that `network` has now.
+inline uint64_t GetPlacementVersion(const Network& network) {
+  return network.GetClusterMap() == nullptr ? 0 : network.GetClusterMap()->chunk_placement_version();
+}
+
 // The detail of a NOT_FOUND or CORRUPTED error if every replica has answered that it has no intact copy.
 inline constexpr uint64_t kAllReplicasAnswered = 1;
 
@@ -31,7 +37,8 @@ class ReplicaReader {
  public:
   ReplicaReader(Network& network, SuspectList& suspects) : network_(network), suspects_(suspects) {}
 
-  // Errors are those of ChunkClient::ReadChunk. A `length` of 0 reads to the end of the chunk.
+  // Errors are those of ChunkClient::ReadChunk. A `length` of 0 reads to the end of the chunk. Fails with
+  // STALE if a newer placement than that of `replicas` exists, and they do not deliver the chunk.
   Task<Result<std::string>> Read(ChunkId id, std::vector<NodeId> replicas, uint64_t offset, uint64_t length,
                                  TimePoint deadline);
 

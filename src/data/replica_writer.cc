@@ -51,16 +51,20 @@ struct ReplicaWriter::PendingWrite {
   Notifier changed;
 };
 
-Task<Status> ReplicaWriter::Write(ChunkId id, std::vector<NodeId> replicas, std::string data, TimePoint deadline) {
+Task<Status> ReplicaWriter::Write(ChunkId id, std::vector<NodeId> replicas, std::string data, TimePoint deadline,
+                                  std::string* returned_data) {
   const auto write = std::make_shared<PendingWrite>();
   pb::WriteChunksRequest::Chunk& chunk = *write->request.add_chunks();
   *chunk.mutable_id() = id.ToProto();
   chunk.set_data(std::move(data));
+  chunk.set_placement_version(GetPlacementVersion(network_));
   for (NodeId node : replicas) write->replicas.push_back({.node = node});
   const absl::Cleanup detach = [&write] { write->has_writer = false; };
 
   const TimePoint start = GetNow();
-  FIRN_CO_RETURN_IF_ERROR(co_await WaitForMajority(write, deadline));
+  const Status status = co_await WaitForMajority(write, deadline);
+  if (status.code() == pb::STALE && returned_data != nullptr) *returned_data = chunk.data();
+  FIRN_CO_RETURN_IF_ERROR(status);
   const Duration straggler_delay = std::max(kMinStragglerDelay, 2 * (GetNow() - start));
   co_await WaitForRemainingReplicas(*write, std::min(deadline, GetNow() + straggler_delay));
   co_return Status();
@@ -74,6 +78,10 @@ Task<Status> ReplicaWriter::WaitForMajority(const std::shared_ptr<PendingWrite>&
     if (stored_count >= majority) co_return Status();
     for (ErrorCode code : {pb::NO_SPACE, pb::INVALID_ARGUMENT, pb::NOT_PERMITTED}) {
       if (write->CountErrors(code) + majority > write->replicas.size()) co_return write->MakeError(code);
+    }
+    if (write->CountErrors(pb::STALE) > 0 ||
+        write->request.chunks(0).placement_version() != GetPlacementVersion(network_)) {
+      co_return write->MakeError(pb::STALE);
     }
     if (GetNow() >= deadline) co_return write->MakeError(pb::UNAVAILABLE);
 
@@ -158,7 +166,7 @@ Task<> ReplicaWriter::SendBatch(NodeId node, Channel& channel) {
   --channel.request_count;
   channel.timeout_count = result.code() == pb::TIMED_OUT ? channel.timeout_count + 1 : 0;
   if (channel.timeout_count == 0) channel.last_progress = GetNow();
-  if (!result.ok()) suspects_.Add(node);
+  if (!result.ok() && result.code() != pb::STALE) suspects_.Add(node);
   channel.changed.NotifyAll();
   for (const auto& [write, replica_index] : batch) {
     PendingWrite::Replica& replica = write->replicas[replica_index];

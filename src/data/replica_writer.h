@@ -17,8 +17,10 @@ class ReplicaWriter {
  public:
   ReplicaWriter(Network& network, SuspectList& suspects) : network_(network), suspects_(suspects) {}
 
-  // The contract is that of ChunkClient::WriteChunk.
-  Task<Status> Write(ChunkId id, std::vector<NodeId> replicas, std::string data, TimePoint deadline);
+  // The contract is that of ChunkClient::WriteChunk. Fails with STALE if the placement of `replicas` is outdated, and
+  // then sets `returned_data`, unless that is null.
+  Task<Status> Write(ChunkId id, std::vector<NodeId> replicas, std::string data, TimePoint deadline,
+                     std::string* returned_data = nullptr);
 
   // Chunk bytes that wait in queues or for a response.
   uint64_t GetHeldBytes(NodeId node) const;

@@ -27,6 +27,11 @@ ShardFollower::ShardFollower(ShardId shard, ShardRouter& router, ChunkStore& sto
 
 void ShardFollower::TrackChunk(const ChunkId& id) { unconfirmed_.Schedule(id, GetNow() + kFenceDelay); }
 
+void ShardFollower::RequestReconciliation() {
+  is_reconciling_ = has_skipped_repairs_ = true;
+  repairs_skipped_.NotifyAll();
+}
+
 // The position in the event log is not stored, because the disk that held it may have been rolled back or damaged.
 Task<> ShardFollower::FollowEvents() {
   while (true) {
@@ -100,7 +105,7 @@ Task<> ShardFollower::RunReconciliation() {
     has_skipped_repairs_ = false;
     co_await CheckStoredChunks();
     co_await FindMissingChunks();
-    is_reconciling_ = false;
+    is_reconciling_ = has_skipped_repairs_;
     if (!has_skipped_repairs_) co_await repairs_skipped_.Wait(GetNow() + kReconciliationInterval);
     co_await repairer_.WaitForCapacity();
   }

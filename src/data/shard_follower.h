@@ -20,6 +20,9 @@ class ShardFollower {
   // shard is asked about it.
   void TrackChunk(const ChunkId& id);
 
+  // Compares the inventories again, after a change of the placement.
+  void RequestReconciliation();
+
   size_t GetUnconfirmedCount() const { return unconfirmed_.GetSize(); }
   bool IsReconciling() const { return is_reconciling_; }
 

@@ -63,6 +63,8 @@ class Disk {
 
   // Opens or creates the store in the directory `path`. One event loop uses it.
   virtual Task<Result<std::unique_ptr<KeyValueStore>>> OpenStore(std::string path, StoreOptions options) = 0;
+  // Deletes a store that is not open. Succeeds if there is none. A crash leaves the whole store or none of it.
+  virtual Task<Status> RemoveStore(std::string path) = 0;
 };
 
 }  // namespace firn

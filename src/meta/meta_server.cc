@@ -1,7 +1,9 @@
 #include "meta/meta_server.h"
 
+#include <optional>
 #include <vector>
 
+#include "cluster/map_follower.h"
 #include "cluster/meta_methods.h"
 #include "meta/server/meta_lane.h"
 
@@ -16,9 +18,17 @@ class MetaServer final : public Service {
     Result<std::unique_ptr<raft::Host>> host = co_await raft::Host::Open(environment_);
     FIRN_CO_RETURN_IF_ERROR(host);
     host_ = std::move(*host);
+    const Result<uint64_t> stored_version = co_await LoadStoredMap(environment_);
+    FIRN_CO_RETURN_IF_ERROR(stored_version);
+    MapClient maps(*environment_.lanes.front().network, environment_.config);
+    // On an empty disk, the initial map could start replicas that left this node long ago.
+    if (*stored_version == 0) co_await maps.FetchLatestMap();
+    const SharedMap map = maps.GetSharedMap();
+    if (map->version() != *stored_version) FIRN_CO_RETURN_IF_ERROR(co_await StoreMap(*environment_.disk, *map));
+
     std::vector<Task<Status>> starts;
     starts.reserve(lanes_.size());
-    for (size_t index = 0; index < lanes_.size(); ++index) starts.push_back(RunOnLane(index, StartLane(index)));
+    for (size_t index = 0; index < lanes_.size(); ++index) starts.push_back(RunOnLane(index, StartLane(index, map)));
     for (const Status& status : co_await WhenAll(std::move(starts))) {
       // Other lanes are already running, and their objects cannot be destroyed from this thread.
       if (!status.ok()) AbortProcess(status.ToString());
@@ -26,6 +36,10 @@ class MetaServer final : public Service {
     lanes_.front().lane->GetServer().Register(
         methods::kGetMetaNodeStatus,
         [this](const CallContext& /*context*/, pb::Empty& /*request*/) { return GetNodeStatus(); });
+    follower_.emplace(environment_, map->version(),
+                      MapFollower::Hooks{[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); },
+                                         [this](const SharedMap& stored) { DistributeMap(stored); },
+                                         [this] { return lanes_.front().lane->HasLatestMap(); }});
     co_return Status();
   }
 
@@ -53,9 +67,20 @@ class MetaServer final : public Service {
     co_return co_await future.Take();
   }
 
-  Task<Status> StartLane(size_t index) {
-    lanes_[index].lane = std::make_unique<meta::MetaLane>(environment_, index);
-    co_return co_await lanes_[index].lane->StartShards(*host_);
+  Task<Status> StartLane(size_t index, SharedMap map) {
+    lanes_[index].lane = std::make_unique<meta::MetaLane>(environment_, index, *host_);
+    co_return co_await lanes_[index].lane->StartShards(std::move(map));
+  }
+
+  void DistributeMap(const SharedMap& map) {
+    for (size_t index = 0; index < lanes_.size(); ++index) {
+      environment_.lanes[index].loop->Post([this, index, map] { lanes_[index].lane->SetMap(map); });
+    }
+  }
+
+  Task<> FillHeartbeat(pb::Heartbeat& heartbeat) {
+    Result<pb::MetaNodeStatus> status = co_await GetNodeStatus();
+    heartbeat.mutable_replicas()->Swap(status->mutable_replicas());
   }
 
   Task<std::vector<pb::ReplicaStatus>> GetLaneStatus(size_t index) {
@@ -75,6 +100,7 @@ class MetaServer final : public Service {
   Environment& environment_;
   std::unique_ptr<raft::Host> host_;
   std::vector<LaneState> lanes_;
+  std::optional<MapFollower> follower_;
 };
 
 }  // namespace

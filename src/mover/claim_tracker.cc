@@ -44,12 +44,12 @@ void ActiveClaim::Preempt() {
   Fail(pb::CANCELED);
 }
 
-ClaimTracker::ClaimTracker(ShardRouter& router, uint32_t shard_count) : router_(router) {
-  for (ShardId shard = kFirstShard; shard < kFirstShard + shard_count; ++shard) {
-    shards_.try_emplace(shard);
+ClaimTracker::ShardClaims& ClaimTracker::TrackShard(ShardId shard) {
+  if (shards_.try_emplace(shard).second) {
     tasks_.Spawn(RenewClaims(shard));
     tasks_.Spawn(SendCompletions(shard));
   }
+  return shards_.at(shard);
 }
 
 Future<ClaimBatch> ClaimTracker::ClaimRestores(ShardId shard, pb::ClaimRestoresRequest request) {
@@ -67,7 +67,7 @@ Future<ClaimBatch> ClaimTracker::ClaimArchives(ShardId shard, pb::ClaimArchivesR
 template <typename Request>
 Task<> ClaimTracker::RunClaim(ShardId shard, Method<Request, pb::ClaimResponse> method, Request request,
                               Future<ClaimBatch> result) {
-  ShardClaims& state = shards_.at(shard);
+  ShardClaims& state = TrackShard(shard);
   const TimePoint backlog_deadline = GetNow() + kClaimCallTimeout;
   while (state.completions.size() >= kMaxQueuedCompletions) {
     if (co_await state.completions_sent.Wait(backlog_deadline)) continue;

@@ -52,7 +52,7 @@ struct ClaimBatch {
 // All of a mover's calls about claims, batched for each shard. It must outlive its claims.
 class ClaimTracker {
  public:
-  ClaimTracker(ShardRouter& router, uint32_t shard_count);
+  explicit ClaimTracker(ShardRouter& router) : router_(router) {}
 
   // The batch is empty if the shard does not answer. The call outlives a caller that is cancelled, and its claims then
   // go back at once instead of expiring.
@@ -71,6 +71,8 @@ class ClaimTracker {
     Notifier completions_sent;
   };
 
+  // Starts the tasks of `shard` at its first use.
+  ShardClaims& TrackShard(ShardId shard);
   template <typename Request>
   Task<> RunClaim(ShardId shard, Method<Request, pb::ClaimResponse> method, Request request, Future<ClaimBatch> result);
   Task<> RenewClaims(ShardId shard);

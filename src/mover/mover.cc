@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/map_follower.h"
 #include "mover/job.h"
 
 namespace firn::mover {
@@ -15,15 +16,16 @@ constexpr Duration kPollRetryDelay = 100ms;
 constexpr Duration kMinJobDuration = 10ms;
 constexpr Duration kFailedJobDelay = 250ms;
 
-// Asks the scheduler for assignments and runs a job for each. It keeps nothing on disk.
+// Asks the scheduler for assignments and runs a job for each. It needs nothing on its disk.
 class Mover final : public Service {
  public:
-  Mover(const ClusterConfig& config, Network& network)
-      : config_(config),
-        router_(network, config),
-        archive_(ArchiveClient::Create(network, config)),
-        chunks_(ChunkClient::Create(network, config)),
-        claims_(router_, config.shard_count),
+  Mover(const Environment& environment, Network& network)
+      : config_(environment.config),
+        router_(network, config_),
+        map_follower_(environment, 0, {}),
+        archive_(ArchiveClient::Create(network, config_)),
+        chunks_(ChunkClient::Create(network, config_)),
+        claims_(router_),
         temporary_files_(*chunks_) {
     poll_request_.set_incarnation(GetRandom());
     tasks_.Spawn(RunPolls());
@@ -99,6 +101,7 @@ class Mover final : public Service {
 
   const ClusterConfig& config_;
   ShardRouter router_;
+  MapFollower map_follower_;
   std::unique_ptr<ArchiveClient> archive_;
   std::unique_ptr<ChunkClient> chunks_;
   ClaimTracker claims_;
@@ -116,8 +119,8 @@ class Mover final : public Service {
 namespace firn {
 
 Task<Result<std::unique_ptr<Service>>> StartMover(Environment& environment) {
-  co_return std::unique_ptr<Service>(
-      std::make_unique<mover::Mover>(environment.config, *environment.lanes.front().network));
+  FIRN_CO_RETURN_IF_ERROR(co_await LoadStoredMap(environment));
+  co_return std::unique_ptr<Service>(std::make_unique<mover::Mover>(environment, *environment.lanes.front().network));
 }
 
 }  // namespace firn

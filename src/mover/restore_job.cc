@@ -21,7 +21,8 @@ class RestoreJob {
       : context_(context),
         control_(control),
         window_size_(GetTransferSize(context.config, kWindowDuration)),
-        sweep_(context.claims, context.config.shard_count, control.assignment.restore_volume(), window_size_) {}
+        sweep_(context.claims, GetShardCount(context.router.GetMap()), control.assignment.restore_volume(),
+               window_size_) {}
 
   Task<Status> Run() {
     // Even a job that is preempted at once takes its volume's blocked readers.

@@ -5,6 +5,13 @@
 #include <utility>
 
 namespace firn::raft {
+namespace {
+
+// As multiples of CoreOptions::retained_bytes. A replica that joins or restarts may need minutes for a checkpoint.
+constexpr uint64_t kLaggingRetentionFactor = 4;
+constexpr uint64_t kJoiningRetentionFactor = 32;
+
+}  // namespace
 
 Core::Core(CoreOptions options, DurableState durable, AppliedState applied, TimePoint now)
     : options_(options),
@@ -110,10 +117,12 @@ std::vector<OutgoingMessage> Core::TakeMessages(TimePoint now) {
 void Core::DiscardEntries(uint64_t index, TimePoint now) {
   uint64_t first_needed = log_.FindSuffixStart(options_.retained_bytes);
   // A follower that is catching up gets more, or under load each checkpoint would be followed by another.
-  const bool has_lagging_peer = std::ranges::any_of(peers_, [&](const auto& item) {
-    return item.second.durable_index < first_needed && item.second.contact_time + kQuorumTimeout > now;
-  });
-  if (has_lagging_peer) first_needed = log_.FindSuffixStart(4 * options_.retained_bytes);
+  uint64_t factor = 1;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.durable_index >= first_needed || peer.contact_time + kQuorumTimeout <= now) continue;
+    factor = std::max(factor, peer.is_current && IsVoter(node) ? kLaggingRetentionFactor : kJoiningRetentionFactor);
+  }
+  if (factor > 1) first_needed = log_.FindSuffixStart(factor * options_.retained_bytes);
   log_.DiscardThrough(std::min({index, commit_index_, durable_index_, rewrite_index_.value_or(index),
                                 std::max(replicated_index_, first_needed)}));
   while (memberships_.size() > 1 && std::next(memberships_.begin())->first <= log_.GetBase().index) {

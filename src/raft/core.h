@@ -66,6 +66,8 @@ class Core {
   // Requests; see replica.h and methods.h.
   Result<uint64_t> Propose(std::string command);
   Result<uint64_t> ChangeMembership(NodeId node, MemberRole role);
+  void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, TimePoint now);
+  void SetElectionFloor(LogPosition position) { election_floor_ = position; }
   Status TransferLeadership(NodeId target, TimePoint now);
   Status ForceElection(std::vector<NodeId> lost_voters, TimePoint now);
 
@@ -100,6 +102,8 @@ class Core {
   NodeId GetLeader() const { return leader_; }
   const Log& GetLog() const { return log_; }
   const pb::Membership& GetMembership() const { return memberships_.rbegin()->second; }
+  uint64_t GetMembershipIndex() const { return memberships_.rbegin()->first; }
+  bool AreAllVotersCurrent(TimePoint now) const;
   // Empty if the group can serve, as far as this replica knows.
   std::string GetWaitReason(TimePoint now) const;
 
@@ -189,7 +193,11 @@ class Core {
   void CountVotes(TimePoint now);
   bool HasElectionQuorum(const Ballots& ballots, FunctionRef<bool(const Ballot&)> is_counted, TimePoint now) const;
   Ballot MakeOwnBallot() const;
-  bool CanCampaign() const { return IsVoter(options_.node) && !is_installing_; }
+  bool CanCampaign() const { return IsVoter(options_.node) && !is_installing_ && IsElectable(log_.GetLast()); }
+  // Whether a log that ends at `position` may get this replica's vote. A forced election accepts the loss of entries.
+  bool IsElectable(LogPosition position) const {
+    return position >= log_.GetLast() && (position >= election_floor_ || !lost_voters_.empty());
+  }
   std::string DescribeElection(TimePoint now) const;
 
   // follower.cc
@@ -210,6 +218,11 @@ class Core {
   Status CheckAcceptsProposal() const;
   template <typename Value, typename GetValue>
   Value GetQuorumValue(Value own_value, Value default_value, GetValue get_value) const;
+
+  // reconfiguration.cc
+  bool IsCurrentMember(NodeId node, TimePoint now) const;
+  bool HasCaughtUp(NodeId node, TimePoint now) const;
+  void RemoveSurplusVoter(const std::vector<NodeId>& voters, TimePoint now);
 
   // replication.cc
   TimePoint MakeSendTime(TimePoint now);
@@ -256,6 +269,7 @@ class Core {
   bool is_transfer_election_ = false;
   Ballots pre_votes_;
   Ballots votes_;
+  LogPosition election_floor_;
   std::vector<NodeId> lost_voters_;
   TimePoint lost_voters_expiry_ = TimePoint::min();
 

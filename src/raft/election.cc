@@ -78,7 +78,7 @@ void Core::BroadcastVoteRequest(bool is_pre_vote) {
 void Core::ReceivePreVoteRequest(NodeId sender, const pb::RaftMessage& message, TimePoint now) {
   const LogPosition position = GetLastPosition(message.vote_request());
   const bool is_available = !IsLeader() && IsTermDurable() && now >= std::max(vote_embargo_end_, pre_vote_embargo_end_);
-  const bool is_granted = is_available && position >= log_.GetLast();
+  const bool is_granted = is_available && IsElectable(position);
   SendVoteResponse({sender, message.incarnation(), message.vote_request().round()}, /*is_pre_vote=*/true, is_granted);
 
   if (is_granted) {
@@ -99,7 +99,7 @@ void Core::ReceiveVoteRequest(NodeId sender, const pb::RaftMessage& message, Tim
   if (message.term() > term_ && !request.is_transfer() && (IsLeader() || now < vote_embargo_end_)) return;
   if (message.term() > term_) AdvanceTerm(message.term(), now);
 
-  if (can_vote_ && (request.is_transfer() || now >= vote_embargo_end_) && GetLastPosition(request) >= log_.GetLast()) {
+  if (can_vote_ && (request.is_transfer() || now >= vote_embargo_end_) && IsElectable(GetLastPosition(request))) {
     can_vote_ = false;
     granted_vote_ = {sender, message.incarnation(), 0};
     first_pre_vote_round_ = 0;

@@ -22,6 +22,8 @@ class ProcessHost final : public Host {
     return ReplicaDriver::Start(environment_, *wal_, lane, std::move(options));
   }
 
+  Task<> DeleteLog(GroupId group) override { return wal_->DeleteGroup(group); }
+
  private:
   Environment& environment_;
   std::unique_ptr<WriteAheadLog> wal_;

@@ -60,6 +60,18 @@ class Replica {
   virtual Result<uint64_t> ChangeMembership(NodeId node, MemberRole role) = 0;
   virtual pb::Membership GetMembership() const = 0;
 
+  // On the leader, starts the next change, if one is possible now, on the way to having exactly `voters`: new members
+  // join before any leaves, and a leader that must leave hands over. Call it repeatedly, on whichever replica leads.
+  // Each goal has a higher `epoch` than the last. Once the log has that epoch, no leader acts on an earlier goal.
+  virtual void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch) = 0;
+
+  // `position` is known to be committed, so no replica with a less complete log, this one included, gets this one's
+  // vote. Otherwise an empty replica could help former members to elect a leader under their old membership.
+  virtual void SetElectionFloor(LogPosition position) = 0;
+
+  // True on a leader whose voters all answer and have caught up.
+  virtual bool AreAllVotersCurrent() = 0;
+
   virtual uint64_t GetAppliedIndex() const = 0;
   virtual NodeId GetLeaderHint() const = 0;
   virtual pb::ReplicaStatus GetStatus() const = 0;
@@ -83,6 +95,9 @@ class Host {
   // Runs on lane `options.group % lane_count`, to which the replica then belongs. The state machine gets no call
   // before this task has returned.
   virtual Task<Result<std::unique_ptr<Replica>>> StartReplica(ReplicaOptions options) = 0;
+
+  // Runs on the group's lane, while it has no replica. Drops its log records, after which it can be started again.
+  virtual Task<> DeleteLog(GroupId group) = 0;
 };
 
 }  // namespace firn::raft

@@ -82,6 +82,12 @@ Result<uint64_t> ReplicaDriver::ChangeMembership(NodeId node, MemberRole role) {
   return core_->ChangeMembership(node, role);
 }
 
+void ReplicaDriver::StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch) {
+  if (!IsLeading()) return;
+  ScheduleFlush();
+  core_->StepTowardMembership(voters, epoch, GetNow());
+}
+
 Status ReplicaDriver::ForceElection(std::vector<NodeId> lost_voters) {
   spdlog::warn("shard {}: the operator requests an election without node {}", options_.group,
                fmt::join(lost_voters, ", "));
@@ -97,6 +103,8 @@ pb::ReplicaStatus ReplicaDriver::GetStatus() const {
   status.set_applied_index(applied_index_);
   status.set_is_current(core_->IsCurrent());
   status.set_wait_reason(core_->GetWaitReason(loop_.GetNow()));
+  *status.mutable_membership() = core_->GetMembership();
+  status.set_is_membership_committed(applied_index_ >= core_->GetMembershipIndex());
   return status;
 }
 

@@ -5,6 +5,11 @@
 #include <utility>
 
 namespace firn::raft {
+namespace {
+
+constexpr Duration kDeletionPollInterval = 10ms;
+
+}  // namespace
 
 WriteAheadLog::WriteAheadLog(Environment& environment)
     : environment_(environment), lane_tasks_(environment.lanes.size()) {}
@@ -25,8 +30,23 @@ void WriteAheadLog::Detach(GroupId group) {
   groups_[group].listener = nullptr;
 }
 
+Task<> WriteAheadLog::DeleteGroup(GroupId group_id) {
+  const auto has_records = [this, group_id] {
+    const std::lock_guard lock(mutex_);
+    return groups_.contains(group_id);
+  };
+  if (!has_records()) co_return;
+  pb::WalRecord record;
+  record.set_group(group_id);
+  record.set_is_full_state(true);
+  record.set_is_deletion(true);
+  Append(std::move(record));
+  StartWriting(GetLaneIndex(group_id));
+  while (has_records()) co_await Sleep(kDeletionPollInterval);
+}
+
 void WriteAheadLog::Append(pb::WalRecord record) {
-  QueuedRecord queued{record.group(), record.is_full_state()};
+  QueuedRecord queued{record.group(), record.is_full_state(), record.is_deletion()};
   queued.bytes = EncodeRecord(std::move(record));
   const std::lock_guard lock(mutex_);
   queue_.push_back(std::move(queued));
@@ -97,7 +117,7 @@ void WriteAheadLog::CompleteWrite(const Write& write, size_t lane_index) {
   {
     const std::lock_guard lock(mutex_);
     for (const QueuedRecord& record : write.records) {
-      NoteRecord(record.group, record.is_full_state, write.segment.header.sequence);
+      NoteRecord(record, write.segment.header.sequence);
       ++record_counts_by_lane[GetLaneIndex(record.group)][record.group];
     }
     if (write.segment.end_offset == 0 || std::ranges::any_of(write.records, &QueuedRecord::is_full_state)) {
@@ -112,12 +132,20 @@ void WriteAheadLog::CompleteWrite(const Write& write, size_t lane_index) {
     };
     lane == lane_index ? notify() : PostToLane(lane, std::move(notify));
   }
+  for (const QueuedRecord& record : write.records) {
+    if (!record.is_deletion) continue;
+    // After the notifications above, which the group's next listener must not get.
+    PostToLane(GetLaneIndex(record.group), [this, group = record.group] {
+      const std::lock_guard lock(mutex_);
+      groups_.erase(group);
+    });
+  }
 }
 
-void WriteAheadLog::NoteRecord(GroupId group_id, bool is_full_state, uint64_t sequence) {
-  Group& group = groups_[group_id];
-  if (is_full_state || group.first_sequence == 0) group.first_sequence = sequence;
-  if (is_full_state) group.is_rewrite_requested = false;
+void WriteAheadLog::NoteRecord(const QueuedRecord& record, uint64_t sequence) {
+  Group& group = groups_[record.group];
+  if (record.is_full_state || group.first_sequence == 0) group.first_sequence = record.is_deletion ? 0 : sequence;
+  if (record.is_full_state) group.is_rewrite_requested = false;
 }
 
 void WriteAheadLog::ReclaimSegments() {
@@ -147,7 +175,8 @@ void WriteAheadLog::ReclaimSegments() {
 
 WriteAheadLog::Listener* WriteAheadLog::FindListener(GroupId group) {
   const std::lock_guard lock(mutex_);
-  return groups_[group].listener;
+  const auto entry = groups_.find(group);
+  return entry == groups_.end() ? nullptr : entry->second.listener;
 }
 
 void WriteAheadLog::PostToLane(size_t lane_index, Function<void()> callback) {

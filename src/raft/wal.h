@@ -38,9 +38,11 @@ class WriteAheadLog {
 
   // The methods below run on the lane of the group, `group % lane_count`.
 
-  // Returns the group's recovered state. A group can be attached once.
+  // Returns the group's recovered state. A group can be attached once, and again after DeleteGroup.
   Result<DurableState> Attach(GroupId group, Listener& listener);
   void Detach(GroupId group);
+  // For a group that is not attached. Supersedes its records, so that it needs no segment.
+  Task<> DeleteGroup(GroupId group);
 
   // Queues `record` for the next StartWriting.
   void Append(pb::WalRecord record);
@@ -66,6 +68,7 @@ class WriteAheadLog {
   struct QueuedRecord {
     GroupId group;
     bool is_full_state;
+    bool is_deletion;
     std::string bytes;
   };
   struct Write {
@@ -92,7 +95,7 @@ class WriteAheadLog {
 
   // These need the mutex.
   bool StartSegment();
-  void NoteRecord(GroupId group, bool is_full_state, uint64_t sequence);
+  void NoteRecord(const QueuedRecord& record, uint64_t sequence);
   void ReclaimSegments();
 
   Environment& environment_;

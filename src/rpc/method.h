@@ -9,7 +9,7 @@
 namespace firn {
 
 // A remote method. Ids are part of the wire format, in ranges: 1xx Raft, 2xx metadata, 3xx coordinator, 4xx data
-// nodes, 5xx archive nodes, 6xx movers.
+// nodes, 5xx archive nodes, 6xx movers, 7xx the cluster map.
 template <typename RequestType, typename ResponseType>
 struct Method {
   using Request = RequestType;

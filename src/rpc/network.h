@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -10,8 +11,13 @@
 #include "common/ids.h"
 #include "common/result.h"
 #include "common/time.h"
+#include "io/notifier.h"
 
 namespace firn {
+
+namespace pb {
+class ClusterMap;
+}
 
 // The role in a process's certificate. The values are bits, so that a method can allow several.
 enum Role : uint32_t {
@@ -61,6 +67,19 @@ class Network {
 
   // An empty `handler` unregisters. A method without a handler answers UNAVAILABLE, as while the process starts.
   virtual void SetHandler(MethodId method, RequestHandler handler) = 0;
+
+  // The newest cluster map that this endpoint has learned, or null. It gives the addresses of added nodes. Use it
+  // through cluster/map_client.h.
+  const std::shared_ptr<const pb::ClusterMap>& GetClusterMap() const { return cluster_map_; }
+  virtual void SetClusterMap(std::shared_ptr<const pb::ClusterMap> map) {
+    cluster_map_ = std::move(map);
+    cluster_map_changed_.NotifyAll();
+  }
+  Notifier::Awaiter WaitForClusterMap(TimePoint deadline) { return cluster_map_changed_.Wait(deadline); }
+
+ private:
+  std::shared_ptr<const pb::ClusterMap> cluster_map_;
+  Notifier cluster_map_changed_;
 };
 
 }  // namespace firn

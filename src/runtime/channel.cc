@@ -4,7 +4,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/placement.h"
 #include "runtime/socket.h"
 #include "runtime/worker_pool.h"
 
@@ -26,8 +25,8 @@ constexpr uint32_t kMaxLaneCount = 65536;
 }  // namespace
 
 std::string DescribeNode(const NetworkContext& context, NodeId node) {
-  const NodeConfig* config = FindNode(context.config, node);
-  return config == nullptr ? fmt::format("node {}", node) : fmt::format("{} at {}", config->name, config->address);
+  const std::optional<NodeConfig> config = context.LookUpNode(node);
+  return !config ? fmt::format("node {}", node) : fmt::format("{} at {}", config->name, config->address);
 }
 
 Status Channel::EnsureConnecting(uint32_t lane_key) {
@@ -53,8 +52,8 @@ Task<> Channel::Connect() {
 }
 
 Task<Status> Channel::OpenConnection() {
-  const NodeConfig* node = FindNode(context_.config, node_);
-  if (node == nullptr) co_return Status(pb::NOT_FOUND, "not in the configuration");
+  const std::optional<NodeConfig> node = context_.LookUpNode(node_);
+  if (!node) co_return Status(pb::NOT_FOUND, "not in the configuration");
   Result<SocketAddress> address = ResolveAddress(node->address, NameLookup::kForbidden);
   if (!address.ok()) {
     address = co_await RunBlocking([name = node->address] { return ResolveAddress(name, NameLookup::kAllowed); });

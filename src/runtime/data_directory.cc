@@ -38,14 +38,25 @@ Status AcquireLock(int descriptor, const std::filesystem::path& path) {
 // Keys and values, in the order in which a mismatch is reported.
 using Stamp = std::vector<std::pair<std::string_view, std::string>>;
 
-// The shard count and the metadata nodes define the Raft groups, so an edit of either could lose committed changes.
+std::string FormatInitialNodes(const ClusterConfig& config, Role role) {
+  std::vector<std::string> nodes;
+  for (NodeId id : GetNodesWithRole(config, role)) {
+    const std::string& domain = FindNode(config, id)->domain;
+    nodes.push_back(domain.empty() ? std::to_string(id) : fmt::format("{}@{}", id, domain));
+  }
+  return fmt::to_string(fmt::join(nodes, ","));
+}
+
+// These values define the initial cluster map, so an edit could lose committed changes or misplace chunks.
 Stamp MakeStamp(const ClusterConfig& config, const NodeConfig& owner) {
   return {{"format_version", std::to_string(kDirectoryVersion)},
           {"cluster_id", config.cluster_id},
           {"node", std::to_string(owner.id)},
           {"role", std::string(GetRoleName(owner.role))},
           {"shard_count", std::to_string(config.shard_count)},
-          {"meta_nodes", fmt::to_string(fmt::join(GetNodesWithRole(config, kMetaRole), ","))}};
+          {"meta_nodes", FormatInitialNodes(config, kMetaRole)},
+          {"data_nodes", FormatInitialNodes(config, kDataRole)},
+          {"archive_nodes", FormatInitialNodes(config, kArchiveRole)}};
 }
 
 Status CheckStamp(const std::filesystem::path& path, std::string_view text, const Stamp& stamp) {

@@ -135,6 +135,18 @@ Status CreateDirectoryBelow(std::filesystem::path parent, const std::filesystem:
   return {};
 }
 
+Status RemoveDirectoryAtomically(const std::filesystem::path& path) {
+  const std::filesystem::path renamed_path = path.native() + ".removed";
+  std::error_code error;
+  std::filesystem::remove_all(renamed_path, error);  // Left by a crash.
+  if (!error && std::filesystem::exists(path, error)) {
+    FIRN_RETURN_IF_ERROR(CheckCall(rename(path.c_str(), renamed_path.c_str()), "rename", path.native()));
+    FIRN_RETURN_IF_ERROR(SyncLocalDirectory(path.parent_path()));
+    std::filesystem::remove_all(renamed_path, error);
+  }
+  return error ? MakeErrnoStatus(error.value(), "cannot remove " + path.native()) : Status();
+}
+
 class LocalDisk final : public Disk {
  public:
   LocalDisk(std::filesystem::path root, uint64_t store_memory_limit)
@@ -184,6 +196,10 @@ class LocalDisk final : public Disk {
       FIRN_RETURN_IF_ERROR(CreateDirectoryBelow(root_, path));
       return store_factory_.OpenStore(root_ / path, options);
     });
+  }
+
+  Task<Status> RemoveStore(std::string path) override {
+    return pools_.bulk.Run([path = root_ / path] { return RemoveDirectoryAtomically(path); });
   }
 
  private:

@@ -7,6 +7,16 @@
 
 namespace firn {
 
+SharedMap ProcessMap::Get() const {
+  const std::lock_guard lock(mutex_);
+  return map_;
+}
+
+void ProcessMap::Update(SharedMap map) {
+  const std::lock_guard lock(mutex_);
+  if (map_ == nullptr || map_->version() < map->version()) map_ = std::move(map);
+}
+
 Result<std::shared_ptr<const NetworkContext>> NetworkContext::Create(const ClusterConfig& config,
                                                                      const CredentialPaths& credentials) {
   Result<OpenSslPointer<SSL_CTX>> tls = CreateTlsContext(credentials);
@@ -26,10 +36,23 @@ Status NetworkContext::CheckIdentity(const Result<Identity>& holder) const {
     return {pb::NOT_PERMITTED,
             fmt::format("the certificate is for cluster {:?}, not {:?}", holder->cluster_id, config.cluster_id)};
   }
-  const NodeConfig* node = FindNode(config, holder->node);
-  if (holder->role == kClientRole ? holder->node == 0 : node != nullptr && node->role == holder->role) return {};
+  if (const SharedMap latest = map->Get()) {
+    const pb::MapNode* entry = FindNode(*latest, holder->node);
+    if (entry != nullptr && entry->state() == pb::NODE_REMOVED) {
+      return {pb::NOT_PERMITTED, fmt::format("{} has been removed from the cluster", entry->name())};
+    }
+  }
+  const std::optional<NodeConfig> node = LookUpNode(holder->node);
+  if (holder->role == kClientRole ? holder->node == 0 : node && node->role == holder->role) return {};
   return {pb::NOT_PERMITTED, fmt::format("the certificate is for {} node {}, which is not in the configuration",
                                          GetRoleName(holder->role), holder->node)};
+}
+
+std::optional<NodeConfig> NetworkContext::LookUpNode(NodeId id) const {
+  if (const NodeConfig* node = FindNode(config, id)) return *node;
+  const SharedMap latest = map->Get();
+  const pb::MapNode* node = latest == nullptr ? nullptr : FindNode(*latest, id);
+  return node == nullptr ? std::nullopt : std::optional(ToNodeConfig(*node));
 }
 
 Result<Hello> NetworkContext::CheckHello(const FrameHeader& header, std::string_view payload) const {

@@ -1,12 +1,25 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
+#include <optional>
 
-#include "cluster/config.h"
+#include "cluster/cluster_map.h"
 #include "rpc/frame.h"
 #include "runtime/openssl.h"
 
 namespace firn {
+
+// The newest cluster map of any network of a process. Any thread may use it.
+class ProcessMap {
+ public:
+  SharedMap Get() const;
+  void Update(SharedMap map);
+
+ private:
+  mutable std::mutex mutex_;
+  SharedMap map_;
+};
 
 // What all networks of a process share.
 struct NetworkContext {
@@ -17,6 +30,9 @@ struct NetworkContext {
   // Checks that `holder` is a client of this cluster, or one of its nodes with the configured role.
   Status CheckIdentity(const Result<Identity>& holder) const;
 
+  // From the configuration if it lists `id`, so that an address can be changed there; otherwise from the cluster map.
+  std::optional<NodeConfig> LookUpNode(NodeId id) const;
+
   // Decodes the first frame of a connection, and checks its version and cluster.
   Result<Hello> CheckHello(const FrameHeader& header, std::string_view payload) const;
 
@@ -25,6 +41,7 @@ struct NetworkContext {
   Identity identity;
   // For the acceptor. It is long, because one caller may run thousands of handshakes on one thread.
   Duration handshake_timeout = 30s;
+  std::shared_ptr<ProcessMap> map = std::make_shared<ProcessMap>();
 };
 
 }  // namespace firn

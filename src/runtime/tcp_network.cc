@@ -121,6 +121,11 @@ void TcpNetwork::SetHandler(MethodId method, RequestHandler handler) {
   }
 }
 
+void TcpNetwork::SetClusterMap(SharedMap map) {
+  context_->map->Update(map);
+  Network::SetClusterMap(std::move(map));
+}
+
 void TcpNetwork::AdoptConnection(std::shared_ptr<Connection> connection, const CallContext& caller,
                                  uint32_t lane_count) {
   inbound_connections_.insert(std::make_shared<InboundConnection>(*this, connection, caller, lane_count));

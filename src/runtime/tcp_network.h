@@ -22,6 +22,7 @@ class TcpNetwork final : public Network {
             ResponseCallback callback) override;
   void Send(Destination destination, MethodId method, const google::protobuf::MessageLite& message) override;
   void SetHandler(MethodId method, RequestHandler handler) override;
+  void SetClusterMap(SharedMap map) override;
 
   // Answers the hello of `caller` and serves its requests. This is the lane of caller.lane_key, one of `lane_count`.
   void AdoptConnection(std::shared_ptr<Connection> connection, const CallContext& caller, uint32_t lane_count);

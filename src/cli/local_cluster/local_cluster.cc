@@ -127,7 +127,9 @@ std::filesystem::path LocalCluster::GetPidPath(std::string_view name) const {
 std::vector<LocalProcess> LocalCluster::ListProcesses() const {
   std::vector<LocalProcess> processes;
   processes.reserve(config_.nodes.size() + mount_count_);
-  for (const NodeConfig& node : config_.nodes) processes.push_back({node, directory_ / "data" / node.name});
+  for (const NodeConfig& node : config_.nodes) {
+    if (!node.is_removed) processes.push_back({node, directory_ / "data" / node.name});
+  }
   for (uint32_t index = 0; index < mount_count_; ++index) {
     processes.push_back(
         {{.name = fmt::format("mount-{}", index), .role = kClientRole}, directory_ / "mnt" / std::to_string(index)});
@@ -149,7 +151,7 @@ Status LocalCluster::Configure(ClusterConfig config, uint32_t mount_count) {
   if (!IsCreated()) FIRN_RETURN_IF_ERROR(CheckUnused(directory_));
   std::vector<LocalProcess> outdated = ListProcesses();
   if (FormatConfig(config) == FormatConfig(config_)) {
-    outdated.erase(outdated.begin(), outdated.begin() + config_.nodes.size() + std::min(mount_count, mount_count_));
+    outdated.erase(outdated.begin(), outdated.end() - (mount_count_ - std::min(mount_count, mount_count_)));
   }
   FIRN_RETURN_IF_ERROR(StopProcesses(outdated));
 

@@ -42,6 +42,9 @@ class LocalCluster {
   // The methods below need this lock.
   Status Lock();
 
+  // Reads the configuration again.
+  Status Load();
+
   // Creates the cluster, or stores new settings and stops the processes that run with other ones. Selects ports if no
   // process runs and the stored ones are not free.
   Status Configure(ClusterConfig config, uint32_t mount_count);
@@ -56,7 +59,6 @@ class LocalCluster {
   static Status StopProcesses(const std::vector<LocalProcess>& processes);
 
  private:
-  Status Load();
   std::filesystem::path GetPidPath(std::string_view name) const;
   Result<UniqueDescriptor> SpawnProcess(const LocalProcess& process) const;
   Status StartConcurrently(const std::vector<LocalProcess>& processes) const;

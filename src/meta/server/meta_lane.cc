@@ -1,47 +1,61 @@
 #include "meta/server/meta_lane.h"
 
-#include <algorithm>
-
+#include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
-#include "cluster/placement.h"
+#include "meta/membership/map_group.h"
 #include "meta/txn/methods.h"
 
 namespace firn::meta {
 
-MetaLane::MetaLane(const Environment& environment, size_t index)
+MetaLane::MetaLane(const Environment& environment, size_t index, raft::Host& host)
     : environment_(environment),
-      index_(index),
       network_(*environment.lanes[index].network),
       router_(network_, environment.config),
+      replicas_(environment, index, host,
+                [this, &host](raft::ReplicaOptions options) {
+                  if (options.group == kMapGroup) return MapGroup::Start(environment_, host, std::move(options));
+                  return Shard::Start(environment_, network_, router_, host, std::move(options));
+                }),
       server_(network_) {
   RegisterMethods();
+  RegisterMapMethods();
 }
 
-Task<Status> MetaLane::StartShards(raft::Host& host) {
-  for (ShardId id = kFirstShard; router_.HasShard(id); ++id) {
-    const std::vector<NodeId> replicas = GetShardReplicas(environment_.config, id);
-    if (id % environment_.lanes.size() != index_ || std::ranges::count(replicas, environment_.node) == 0) continue;
-    Result<std::unique_ptr<Shard>> shard = co_await Shard::Start(environment_, network_, router_, host, id);
-    FIRN_CO_RETURN_IF_ERROR(shard);
-    shards_[id] = std::move(*shard);
-  }
-  co_return Status();
+Task<Status> MetaLane::StartShards(SharedMap map) {
+  AdoptMap(network_, map);
+  return replicas_.Start(std::move(map));
 }
 
-std::vector<pb::ReplicaStatus> MetaLane::GetReplicaStatuses() const {
-  std::vector<pb::ReplicaStatus> statuses;
-  statuses.reserve(shards_.size());
-  for (const auto& [id, shard] : shards_) statuses.push_back(shard->GetStatus());
-  return statuses;
+void MetaLane::SetMap(SharedMap map) {
+  AdoptMap(network_, map);
+  replicas_.SetMap(std::move(map));
+}
+
+bool MetaLane::HasLatestMap() {
+  HostedReplica* group = replicas_.Find(kMapGroup);
+  return group != nullptr && group->GetReplica().HasReadLease();
+}
+
+void MetaLane::RegisterMapMethods() {
+  using Route = LeaderDispatcher<MapLeader>::Route;
+  LeaderDispatcher<MapLeader> dispatcher(server_, [this](ShardId /*group*/) -> Result<Route> {
+    auto* group = static_cast<MapGroup*>(replicas_.Find(kMapGroup));
+    if (group == nullptr) return pb::NOT_LEADER;
+    const Result<MapLeader*> leader = group->GetLeader();
+    FIRN_RETURN_IF_ERROR(leader);
+    return Route{*leader, &(*leader)->GetTasks()};
+  });
+  dispatcher.Register(methods::kHeartbeat, &MapLeader::HandleHeartbeat);
+  dispatcher.Register(methods::kChangeCluster, &MapLeader::ChangeCluster);
 }
 
 template <typename Component, typename Selector>
 LeaderDispatcher<Component> MetaLane::MakeDispatcher(Selector get_component) {
   using Route = typename LeaderDispatcher<Component>::Route;
   return {server_, [this, get_component](ShardId id) -> Result<Route> {
-            const auto shard = shards_.find(id);
-            if (shard == shards_.end()) return pb::NOT_LEADER;
-            const Result<Leader*> leader = shard->second->GetLeader();
+            auto* shard = id == kMapGroup ? nullptr : static_cast<Shard*>(replicas_.Find(id));
+            if (shard == nullptr) return pb::NOT_LEADER;
+            const Result<Leader*> leader = shard->GetLeader();
             if (!leader.ok()) return leader.status();
             return Route{&std::invoke(get_component, **leader), &(*leader)->request_tasks};
           }};

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <map>
-#include <memory>
-
+#include "meta/membership/map_leader.h"
 #include "meta/server/shard.h"
 #include "rpc/server.h"
 
@@ -12,11 +10,15 @@ namespace firn::meta {
 class MetaLane {
  public:
   // Constructed and used on the lane `index`.
-  MetaLane(const Environment& environment, size_t index);
+  MetaLane(const Environment& environment, size_t index, raft::Host& host);
 
-  Task<Status> StartShards(raft::Host& host);
+  // As those of ReplicaHost.
+  Task<Status> StartShards(SharedMap map);
+  void SetMap(SharedMap map);
 
-  std::vector<pb::ReplicaStatus> GetReplicaStatuses() const;
+  // True while this lane leads group 0 and has its read lease.
+  bool HasLatestMap();
+  std::vector<pb::ReplicaStatus> GetReplicaStatuses() const { return replicas_.GetStatuses(); }
   RpcServer& GetServer() { return server_; }
 
  private:
@@ -24,12 +26,12 @@ class MetaLane {
   template <typename Component, typename Selector>
   LeaderDispatcher<Component> MakeDispatcher(Selector get_component);
   void RegisterMethods();
+  void RegisterMapMethods();
 
   const Environment& environment_;
-  const size_t index_;
   Network& network_;
   ShardRouter router_;
-  std::map<ShardId, std::unique_ptr<Shard>> shards_;
+  ReplicaHost replicas_;
   RpcServer server_;
 };
 

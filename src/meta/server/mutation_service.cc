@@ -1,6 +1,7 @@
 #include "meta/server/mutation_service.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include <absl/cleanup/cleanup.h>
 
@@ -86,6 +87,12 @@ Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command)
   if (is_disk_nearly_full_ && AddsRecords(mutation)) mutate.set_error(pb::NO_SPACE);
   if (mutation.has_create() || mutation.has_link() || mutation.has_remove() || mutation.has_rename()) {
     Result<Plan> plan = MakePlan(mutate);
+    if (plan.code() == pb::STALE && plan.status().detail() != 0) {
+      const Status found = co_await core_.GetRouter().FindShard(plan.status().detail(), GetNow() + kRequestTimeout);
+      if (!found.ok() && found.code() != pb::STALE) co_return found;
+      plan = MakePlan(mutate);
+      if (plan.code() == pb::STALE && plan.status().detail() != 0) plan = pb::INVALID_ARGUMENT;
+    }
     mutate.clear_mutation();
     if (plan.ok()) {
       *mutate.mutable_steps() = std::move(plan->steps);
@@ -100,6 +107,7 @@ Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command)
   co_return co_await core_.Propose(command, GetNow() + kRequestTimeout);
 }
 
+// Fails with STALE, and the shard as its detail, if a step is on a shard that this lane's cluster map lacks.
 Result<Plan> MutationService::MakePlan(const pb::MutateCommand& command) const {
   const pb::Mutation& mutation = command.mutation();
   Result<Plan> plan = pb::INVALID_ARGUMENT;
@@ -107,8 +115,10 @@ Result<Plan> MutationService::MakePlan(const pb::MutateCommand& command) const {
   if (mutation.has_link()) plan = PlanLink(mutation.link());
   if (mutation.has_remove()) plan = PlanRemove(mutation.remove().parent(), mutation.remove().entry());
   if (mutation.has_rename()) plan = PlanRename(mutation.rename());
-  const auto has_shard = [this](const pb::Step& step) { return core_.GetRouter().HasShard(GetStepShard(step)); };
-  if (plan.ok() && !std::ranges::all_of(plan->steps, has_shard)) return pb::INVALID_ARGUMENT;
+  if (!plan.ok()) return plan;
+  const auto [first, last] = std::ranges::minmax(plan->steps | std::views::transform(GetStepShard));
+  if (first < kFirstShard) return pb::INVALID_ARGUMENT;
+  if (!core_.GetRouter().HasShard(last)) return Status(pb::STALE, {}, last);
   return plan;
 }
 

@@ -2,28 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/placement.h"
-
 namespace firn::meta {
 
-Task<Result<std::unique_ptr<Shard>>> Shard::Start(const Environment& environment, Network& network, ShardRouter& router,
-                                                  raft::Host& host, ShardId id) {
+Task<Result<std::unique_ptr<HostedReplica>>> Shard::Start(const Environment& environment, Network& network,
+                                                          ShardRouter& router, raft::Host& host,
+                                                          raft::ReplicaOptions options) {
+  const ShardId id = options.group;
   Result<std::unique_ptr<KeyValueStore>> store =
-      co_await environment.disk->OpenStore(fmt::format("shard-{}", id), {.has_own_log = false});
+      co_await environment.disk->OpenStore(GetStorePath(id), {.has_own_log = false});
   FIRN_CO_RETURN_IF_ERROR(store);
   auto shard = std::make_unique<Shard>(environment, network, router, id, std::move(*store));
   FIRN_CO_RETURN_IF_ERROR(shard->CheckFormatVersion());
 
-  Result<std::unique_ptr<raft::Replica>> replica =
-      co_await host.StartReplica({.group = id,
-                                  .initial_voters = GetShardReplicas(environment.config, id),
-                                  .store = shard->store_.get(),
-                                  .state_machine = shard.get()});
+  options.store = shard->store_.get();
+  options.state_machine = shard.get();
+  Result<std::unique_ptr<raft::Replica>> replica = co_await host.StartReplica(std::move(options));
   FIRN_CO_RETURN_IF_ERROR(replica);
   shard->replica_ = std::move(*replica);
   // Only now is the store whole: the replica may have discarded a partly installed checkpoint.
   shard->Reload();
-  co_return shard;
+  co_return std::unique_ptr<HostedReplica>(std::move(shard));
 }
 
 Shard::Shard(const Environment& environment, Network& network, ShardRouter& router, ShardId id,

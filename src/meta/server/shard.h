@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "meta/membership/replica_host.h"
 #include "meta/server/chunk_service.h"
 #include "meta/server/inspection_service.h"
 #include "meta/server/mutation_service.h"
@@ -30,18 +31,19 @@ struct Leader {
 };
 
 // This node's replica of one shard.
-class Shard final : public raft::StateMachine {
+class Shard final : public HostedReplica, public raft::StateMachine {
  public:
   // Runs on the shard's lane.
-  static Task<Result<std::unique_ptr<Shard>>> Start(const Environment& environment, Network& network,
-                                                    ShardRouter& router, raft::Host& host, ShardId id);
+  static Task<Result<std::unique_ptr<HostedReplica>>> Start(const Environment& environment, Network& network,
+                                                            ShardRouter& router, raft::Host& host,
+                                                            raft::ReplicaOptions options);
 
   Shard(const Environment& environment, Network& network, ShardRouter& router, ShardId id,
         std::unique_ptr<KeyValueStore> store);
 
   // Fails with NOT_LEADER.
   Result<Leader*> GetLeader();
-  pb::ReplicaStatus GetStatus() const { return replica_->GetStatus(); }
+  raft::Replica& GetReplica() override { return *replica_; }
 
   void Apply(uint64_t index, std::string_view command_bytes, WriteBatch& batch) override;
   void Reload() override;

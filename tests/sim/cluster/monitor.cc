@@ -4,7 +4,9 @@
 #include <cstring>
 
 #include "archive/archive_methods.h"
+#include "cluster/cluster_map.h"
 #include "cluster/hsm_methods.h"
+#include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"
 #include "common/checksum.h"
@@ -41,7 +43,8 @@ Monitor::Monitor(World& world, const ClusterConfig& config, History& history)
   for (ShardId shard = kFirstShard; shard <= config.shard_count; ++shard) mirrors_.emplace_back(shard);
   for (const NodeId node : GetNodesWithRole(config, kMetaRole)) {
     world.GetNode(node).GetDisk().SetStoreObserver([this](const std::string& path, const WriteBatch& batch) {
-      ObserveBatch(std::stoi(path.substr(path.rfind('-') + 1)), batch);
+      const ShardId group = std::stoi(path.substr(path.rfind('-') + 1));
+      if (group != kMapGroup) ObserveBatch(group, batch);
     });
   }
   world.GetFabric().SetFilter([this](const Message& message) {
@@ -55,6 +58,8 @@ Monitor::Monitor(World& world, const ClusterConfig& config, History& history)
 void Monitor::ObserveRequest(const Message& message) {
   const Role source = message.source.GetRole();
   const Role target = message.target.GetRole();
+  // No request waits for these.
+  if (methods::IsMapMethod(message.method)) return;
   if (source == kMoverRole && target == kMetaRole && message.method / 100 != methods::kComplete.id / 100) {
     ReportViolation("a mover called method {}, which is not the coordinator's", message.method);
   }

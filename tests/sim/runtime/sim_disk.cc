@@ -215,6 +215,13 @@ Task<Result<std::unique_ptr<KeyValueStore>>> SimDisk::OpenStore(std::string path
       });
 }
 
+Task<Status> SimDisk::RemoveStore(std::string path) {
+  return RunAfter<Status>(conditions_.sync_latency, [this, path = NormalizePath(std::move(path))] {
+    stores_.erase(path);
+    return Status();
+  });
+}
+
 std::vector<std::string> SimDisk::ListAllFiles() const {
   std::vector<std::string> paths;
   paths.reserve(names_.size());

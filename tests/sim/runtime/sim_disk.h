@@ -48,6 +48,7 @@ class SimDisk final : public Disk {
   Task<Status> SyncDirectory(std::string path) override;
   Task<Result<DiskSpace>> GetSpace() override;
   Task<Result<std::unique_ptr<KeyValueStore>>> OpenStore(std::string path, StoreOptions options) override;
+  Task<Status> RemoveStore(std::string path) override;
 
   DiskConditions& GetConditions() { return conditions_; }
 

@@ -89,6 +89,7 @@ void SimNetwork::BreakConnections(NodeId node) {
 }
 
 void SimNetwork::Reset() {
+  SetClusterMap(nullptr);
   std::exchange(handlers_, {});
   std::exchange(pending_calls_, {});
 }

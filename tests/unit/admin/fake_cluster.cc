@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "archive/archive_methods.h"
+#include "cluster/cluster_map.h"
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"
 #include "data/data_methods.h"
@@ -98,7 +99,7 @@ void FakeCluster::Unlink(Fid parent, const std::string& name) {
 ChunkId FakeCluster::AddChunk(Fid fid) {
   const ChunkId chunk{fid, 1, ++sequence_};
   referenced_chunks.insert(chunk);
-  for (NodeId node : GetChunkReplicas(config, chunk)) stored_chunks[node][chunk] = false;
+  for (NodeId node : GetChunkReplicas(MakeInitialMap(config), chunk)) stored_chunks[node][chunk] = false;
   return chunk;
 }
 
@@ -155,7 +156,7 @@ void FakeCluster::ServeNamespace(NodeId node) {
   });
   Serve(methods::kGetMetaNodeStatus, [this, node](ShardId /*shard*/, auto& /*request*/) {
     pb::MetaNodeStatus status;
-    for (ShardId shard = kFirstShard; shard < kFirstShard + config.shard_count; ++shard) {
+    for (ShardId shard = kMapGroup; shard <= config.shard_count; ++shard) {
       pb::ReplicaStatus& replica = *status.add_replicas();
       replica.set_shard(shard);
       replica.set_is_current(!recovering_nodes.contains(node));

@@ -13,11 +13,12 @@ using testing::ElementsAre;
 
 constexpr Method<pb::Empty, pb::Empty> kMethod{1, "Method", kClientRole};
 
-// Answers with `statuses` in order, and repeats the last.
+// Answers with `statuses` in order, and repeats the last. The initial cluster map is always the latest.
 class ScriptedNetwork final : public Network {
  public:
-  void Call(Destination destination, MethodId /*method*/, const google::protobuf::MessageLite& /*request*/,
+  void Call(Destination destination, MethodId method, const google::protobuf::MessageLite& /*request*/,
             Duration timeout, ResponseCallback callback) override {
+    if (method == methods::kGetClusterMap.id) return ConfirmMap(std::move(callback));
     called_nodes.push_back(destination.node);
     const Status status = statuses.front();
     if (statuses.size() > 1) statuses.pop_front();
@@ -28,6 +29,14 @@ class ScriptedNetwork final : public Network {
   }
   void Send(Destination, MethodId, const google::protobuf::MessageLite&) override { ADD_FAILURE(); }
   void SetHandler(MethodId, RequestHandler) override { ADD_FAILURE(); }
+
+  static void ConfirmMap(ResponseCallback callback) {
+    EventLoop::GetCurrent().Post([callback = std::move(callback)]() mutable {
+      pb::GetClusterMapResponse response;
+      response.set_is_latest(true);
+      callback(std::string_view(response.SerializeAsString()));
+    });
+  }
 
   std::deque<Status> statuses;
   std::vector<NodeId> called_nodes;

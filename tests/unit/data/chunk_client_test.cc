@@ -75,7 +75,10 @@ TEST_F(ChunkClientTest, MemoryForPausedNodeIsBounded) {
   ReplicaWriter writer(world.GetNetwork(), suspects);
   for (uint64_t number = 1; number <= 100; ++number) {
     const ChunkId id = MakeId(number);
-    ASSERT_TRUE(world.Run(writer.Write(id, GetChunkReplicas(config, id), std::string(kMiB, 'x'), GetNow() + 10s)).ok());
+    ASSERT_TRUE(
+        world
+            .Run(writer.Write(id, GetChunkReplicas(MakeInitialMap(config), id), std::string(kMiB, 'x'), GetNow() + 10s))
+            .ok());
     ASSERT_LT(writer.GetHeldBytes(nodes[0]->GetNodeId()), 40 * kMiB);
   }
 }

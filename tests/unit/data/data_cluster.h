@@ -5,8 +5,8 @@
 #include <set>
 #include <vector>
 
+#include "cluster/cluster_map.h"
 #include "cluster/meta_methods.h"
-#include "cluster/placement.h"
 #include "data/chunk_client.h"
 #include "data/data_methods.h"
 #include "data/data_server.h"
@@ -144,7 +144,7 @@ struct DataCluster {
 
   // The replica of a chunk that readers try as number `rank`, from 0.
   sim::Process& GetReplica(uint64_t number, size_t rank) {
-    return world.GetNode(GetChunkReplicas(config, MakeId(number))[rank]);
+    return world.GetNode(GetChunkReplicas(MakeInitialMap(config), MakeId(number))[rank]);
   }
 
   sim::World world;

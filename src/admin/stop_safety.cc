@@ -1,0 +1,109 @@
+#include "admin/stop_safety.h"
+
+#include <map>
+
+#include <fmt/format.h>
+
+#include "cluster/placement.h"
+
+namespace firn {
+namespace {
+
+class StopCheck {
+ public:
+  StopCheck(const pb::ClusterMap& map, const std::vector<pb::NodeReport>& reports, const std::vector<NodeId>& nodes)
+      : map_(map), stopping_nodes_(nodes) {
+    for (const pb::NodeReport& report : reports) {
+      if (!Contains(nodes, report.id()) && !report.has_error()) remaining_nodes_[report.id()] = &report;
+      for (const pb::ReplicaStatus& replica : report.meta().replicas())
+        replicas_[replica.shard()][report.id()] = &replica;
+    }
+  }
+
+  Status Run() {
+    for (ShardId group = kMapGroup; group <= GetShardCount(map_); ++group) FIRN_RETURN_IF_ERROR(CheckGroup(group));
+    for (const pb::NodeSet& placement : map_.chunk_placements()) FIRN_RETURN_IF_ERROR(CheckDataNodes(placement));
+    std::vector<NodeId> archive_nodes(map_.archive_nodes().begin(), map_.archive_nodes().end());
+    std::ranges::copy(map_.leaving_archive_nodes(), std::back_inserter(archive_nodes));
+    const std::vector<NodeId> lacking_nodes = ListLackingNodes(archive_nodes, &pb::NodeReport::archive);
+    if (lacking_nodes.size() < std::min(kArchiveCopyCount, archive_nodes.size()) || !IsAffected(archive_nodes))
+      return {};
+    return MakeRefusal("an archived file may have no readable copy", lacking_nodes);
+  }
+
+ private:
+  bool IsAffected(const auto& nodes) const {
+    return std::ranges::any_of(nodes, [this](NodeId node) { return Contains(stopping_nodes_, node); });
+  }
+
+  Status MakeRefusal(std::string_view consequence, const std::vector<NodeId>& lacking_nodes) const {
+    std::vector<std::string> reasons;
+    for (NodeId node : lacking_nodes) {
+      const char* reason = remaining_nodes_.contains(node) ? "is catching up" : "does not answer";
+      const pb::MapNode* entry = FindNode(map_, node);
+      reasons.push_back(fmt::format("{} {}", entry != nullptr ? entry->name() : std::to_string(node),
+                                    Contains(stopping_nodes_, node) ? "would be stopped" : reason));
+    }
+    return {pb::UNAVAILABLE, fmt::format("{}: {}", consequence, fmt::join(reasons, ", "))};
+  }
+
+  // During a move, the voters in the group's log differ from those in the map.
+  Status CheckGroup(ShardId group) {
+    FIRN_RETURN_IF_ERROR(CheckVoters(group, map_.groups(static_cast<int>(group)).voters()));
+    for (const auto& [node, replica] : replicas_[group]) {
+      if (replica->is_leader()) FIRN_RETURN_IF_ERROR(CheckVoters(group, replica->membership().voters()));
+    }
+    return {};
+  }
+
+  Status CheckVoters(ShardId group, const google::protobuf::RepeatedField<uint32_t>& voters) {
+    std::vector<NodeId> lacking_nodes;
+    std::ranges::copy_if(voters, std::back_inserter(lacking_nodes), [&](NodeId node) {
+      const auto replica = replicas_[group].find(node);
+      return !remaining_nodes_.contains(node) || replica == replicas_[group].end() || !replica->second->is_current();
+    });
+    if (2 * std::ssize(lacking_nodes) < voters.size() || !IsAffected(voters)) return {};
+    const std::string name = group == kMapGroup ? "the cluster map" : fmt::format("shard {}", group);
+    return MakeRefusal(name + " would have no majority", lacking_nodes);
+  }
+
+  // Those of `nodes` that would not offer all that they should hold.
+  template <typename NodeStatus>
+  std::vector<NodeId> ListLackingNodes(const auto& nodes,
+                                       const NodeStatus& (pb::NodeReport::*get_status)() const) const {
+    std::vector<NodeId> lacking_nodes;
+    std::ranges::copy_if(nodes, std::back_inserter(lacking_nodes), [&](NodeId node) {
+      if (!remaining_nodes_.contains(node)) return true;
+      const NodeStatus& status = (remaining_nodes_.at(node)->*get_status)();
+      return status.is_reconciling() || status.pending_repairs() > 0;
+    });
+    return lacking_nodes;
+  }
+
+  // Any two nodes share chunks, unless they are in one failure domain and there are enough others.
+  Status CheckDataNodes(const pb::NodeSet& placement) const {
+    const std::vector<NodeId> nodes(placement.nodes().begin(), placement.nodes().end());
+    if (!IsAffected(nodes)) return {};
+    const std::vector<NodeId> lacking_nodes = ListLackingNodes(nodes, &pb::NodeReport::data);
+    const std::vector<NodeId> sample = ChooseAcrossDomains(map_, nodes, kReplicaCount);
+    const bool are_domains_distinct =
+        std::ranges::none_of(sample, [&](NodeId node) { return CountDomainConflicts(map_, node, sample) > 0; });
+    const size_t shared_count = are_domains_distinct ? CountDomainConflicts(map_, lacking_nodes[0], lacking_nodes) : 0;
+    if (nodes.size() >= kReplicaCount && lacking_nodes.size() == shared_count + 1) return {};
+    return MakeRefusal("a chunk may have no majority of its replicas", lacking_nodes);
+  }
+
+  const pb::ClusterMap& map_;
+  const std::vector<NodeId>& stopping_nodes_;
+  std::map<NodeId, const pb::NodeReport*> remaining_nodes_;  // Those that answer and would keep running.
+  std::map<ShardId, std::map<NodeId, const pb::ReplicaStatus*>> replicas_;
+};
+
+}  // namespace
+
+Status CheckSafeToStop(const pb::ClusterMap& map, const std::vector<pb::NodeReport>& reports,
+                       const std::vector<NodeId>& nodes) {
+  return StopCheck(map, reports, nodes).Run();
+}
+
+}  // namespace firn

@@ -1,0 +1,158 @@
+#include "cli/cluster_operator.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "admin/status.h"
+#include "cluster/config_file.h"
+#include "cluster/local_file.h"
+#include "cluster/placement.h"
+#include "cluster/shard_router.h"
+#include "runtime/runtime.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+
+Task<bool> FetchFromLeader(MapClient& maps) {
+  const TimePoint deadline = GetNow() + kRequestTimeout;
+  while (!co_await maps.FetchLatestMap()) {
+    if (GetNow() >= deadline) co_return false;
+    co_await Sleep(kPollInterval);
+  }
+  co_return true;
+}
+
+Task<bool> Pause() { co_return co_await Sleep(kPollInterval); }
+
+Status RequireAccess(const std::filesystem::path& path, int mode) {
+  return access(path.c_str(), mode) == 0 ? Status() : MakeErrnoStatus(errno, path.native());
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ClusterOperator>> ClusterOperator::Connect(ClusterFiles files, std::string certificate_name) {
+  Result<ClusterConfig> config = LoadConfig(files.config_path);
+  FIRN_RETURN_IF_ERROR(config);
+  auto cluster = std::make_unique<ClusterOperator>(std::move(files), *std::move(config), std::move(certificate_name));
+  Result<std::unique_ptr<Network>> network = CreateClientNetwork(cluster->files_, cluster->config_);
+  FIRN_RETURN_IF_ERROR(network);
+  cluster->network_ = *std::move(network);
+  cluster->Run(cluster->maps_.emplace(*cluster->network_, cluster->config_).FetchLatestMap());
+  return cluster;
+}
+
+ClusterOperator::ClusterOperator(ClusterFiles files, ClusterConfig config, std::string certificate_name)
+    : files_(std::move(files)), config_(std::move(config)), certificate_name_(std::move(certificate_name)) {}
+
+Status ClusterOperator::FetchLatestMap() {
+  if (Run(FetchFromLeader(*maps_))) return {};
+  return {pb::UNAVAILABLE, "the cluster map has no leader that answers; start the metadata nodes that are down"};
+}
+
+Result<NodeId> ClusterOperator::FindNodeId(const std::string& name) const {
+  if (const pb::MapNode* node = FindNodeByName(*GetMap(), name)) return node->id();
+  return Status(pb::INVALID_ARGUMENT, fmt::format("no node is named {:?}; see `firn node list`", name));
+}
+
+bool ClusterOperator::IsNameUsed(std::string_view name) const { return FindNodeByName(*GetMap(), name) != nullptr; }
+
+std::vector<pb::NodeReport> ClusterOperator::CollectReports() {
+  return Run(CollectNodeReports(*network_, config_, GetServers(*GetMap())));
+}
+
+Result<Network*> ClusterOperator::GetPrivilegedNetwork() {
+  if (privileged_network_) return privileged_network_.get();
+  std::string name = certificate_name_;
+  for (NodeId node : GetNodesWithRole(*GetMap(), kMetaRole)) {
+    const std::string& candidate = FindNode(*GetMap(), node)->name();
+    const bool is_usable =
+        FindNode(config_, node) && RequireAccess(files_.GetCredentials(candidate).private_key, R_OK).ok();
+    // A node that is being removed would have its own certificate refused.
+    if (is_usable && certificate_name_.empty() &&
+        (name.empty() || FindNode(*GetMap(), node)->state() == pb::NODE_ACTIVE))
+      name = candidate;
+  }
+  if (name.empty()) {
+    return Status(pb::NOT_PERMITTED, fmt::format("this command needs the key of a metadata node, and {} has none",
+                                                 files_.GetCertificateDirectory().native()));
+  }
+  const auto factory = ClientNetworkFactory::Create(config_, files_.GetCredentials(name));
+  FIRN_RETURN_IF_ERROR(factory);
+  privileged_network_ = factory->CreateNetwork();
+  AdoptMap(*privileged_network_, GetMap());
+  return privileged_network_.get();
+}
+
+Status ClusterOperator::ChangeCluster(const pb::ChangeClusterRequest& request) {
+  const Result<Network*> network = GetPrivilegedNetwork();
+  FIRN_RETURN_IF_ERROR(network);
+  ShardRouter router(**network, config_);
+  Result<pb::ClusterMap> map =
+      Run(router.Call(kMapGroup, methods::kChangeCluster, request, GetNow() + kRequestTimeout));
+  FIRN_RETURN_IF_ERROR(map);
+  AdoptMap(*network_, std::make_shared<pb::ClusterMap>(*std::move(map)));
+  return {};
+}
+
+Status ClusterOperator::AddNode(const NodeConfig& node) {
+  if (node.name == kClientCertificateName) {
+    return {pb::INVALID_ARGUMENT, fmt::format("the node name \"{}\" is reserved", node.name)};
+  }
+  // What could fail later is checked first, so that a failure changes nothing.
+  FIRN_RETURN_IF_ERROR(RequireAccess(files_.GetCredentials("ca").private_key, R_OK));
+  FIRN_RETURN_IF_ERROR(RequireAccess(files_.config_path, W_OK));
+  pb::ChangeClusterRequest request;
+  pb::MapNode& entry = *request.mutable_add_node();
+  entry.set_name(node.name);
+  entry.set_role(node.role);
+  entry.set_address(node.address);
+  entry.set_domain(node.domain);
+  FIRN_RETURN_IF_ERROR(ChangeCluster(request));
+
+  const NodeConfig added = ToNodeConfig(*FindNodeByName(*GetMap(), node.name));
+  if (FindNode(config_, added.id) != nullptr) return {};
+  FIRN_RETURN_IF_ERROR(
+      IssueCertificate(files_.GetCertificateDirectory(), added.name, {config_.cluster_id, added.role, added.id}));
+  return EditConfigFile([&added](const std::string& text) { return text + FormatNodeTable(added); });
+}
+
+Status ClusterOperator::RemoveNode(NodeId node) {
+  FIRN_RETURN_IF_ERROR(RequireAccess(files_.config_path, W_OK));
+  FIRN_RETURN_IF_ERROR(SetNodeState(node, pb::NODE_REMOVED));
+  return EditConfigFile([node](std::string text) { return MarkNodeRemoved(std::move(text), node); });
+}
+
+Status ClusterOperator::SetNodeState(NodeId node, pb::NodeState state) {
+  pb::ChangeClusterRequest request;
+  request.mutable_set_node_state()->set_node(node);
+  request.mutable_set_node_state()->set_state(state);
+  return ChangeCluster(request);
+}
+
+// The file is edited as text, which keeps the operator's comments.
+Status ClusterOperator::EditConfigFile(FunctionRef<Result<std::string>(std::string)> edit) const {
+  // Concurrent commands must not undo each other's edits. The file itself is replaced, so it cannot hold the lock.
+  const Result<UniqueDescriptor> lock = OpenLocalFile(files_.GetCertificateDirectory(), O_RDONLY | O_DIRECTORY);
+  FIRN_RETURN_IF_ERROR(lock);
+  if (flock(lock->Get(), LOCK_EX) != 0) return MakeErrnoStatus(errno, "cannot lock the certificate directory");
+  const Result<std::string> text = ReadLocalFile(files_.config_path);
+  FIRN_RETURN_IF_ERROR(text);
+  const Result<std::string> new_text = edit(*text);
+  FIRN_RETURN_IF_ERROR(new_text);
+  FIRN_RETURN_IF_ERROR(ParseConfig(*new_text, files_.config_path));
+  return ReplaceLocalFile(files_.config_path, *new_text);
+}
+
+void ClusterOperator::WaitForMap(FunctionRef<bool(const pb::ClusterMap&)> condition) {
+  while (!Run(maps_->FetchLatestMap()) || !condition(*GetMap())) Run(Pause());
+}
+
+ExitStatus ReportOperatorError(const Status& status) {
+  const bool is_usage_error = status.code() == pb::INVALID_ARGUMENT || status.code() == pb::NOT_FOUND;
+  return is_usage_error ? ReportUsageError(status) : ReportStatus(status);
+}
+
+}  // namespace firn

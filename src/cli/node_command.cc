@@ -1,0 +1,158 @@
+// firn node and firn shard.
+#include <iostream>
+
+#include <fmt/format.h>
+
+#include "admin/stop_safety.h"
+#include "cli/cluster_operator.h"
+#include "cli/commands.h"
+#include "cli/config_options.h"
+#include "cli/node_list.h"
+#include "cluster/config_file.h"
+
+namespace firn {
+namespace {
+
+struct NodeArguments {
+  ClusterFiles files;
+  NodeConfig node;
+  std::string role_name;
+  std::vector<std::string> names;
+  uint32_t shard_count = 0;
+  bool waits = false;
+  bool is_json = false;
+};
+
+using Runner = Status (*)(ClusterOperator& cluster, const NodeArguments& arguments);
+
+Status AddNode(ClusterOperator& cluster, const NodeArguments& arguments) {
+  NodeConfig node = arguments.node;
+  node.role = *ParseRole(arguments.role_name);
+  FIRN_RETURN_IF_ERROR(cluster.AddNode(node));
+  std::cout << fmt::format(
+      "Added {0}. Copy {1}, and ca.crt, {0}.crt and {0}.key from {2}, to its machine and run:\n"
+      "  firn {3} --config FILE --name {0} --data-dir DIR\n",
+      node.name, arguments.files.config_path, arguments.files.GetCertificateDirectory().native(),
+      GetRoleName(node.role));
+  return {};
+}
+
+Status DrainNode(ClusterOperator& cluster, const NodeArguments& arguments) {
+  const Result<NodeId> found = cluster.FindNodeId(arguments.node.name);
+  FIRN_RETURN_IF_ERROR(found);
+  const NodeId node = *found;
+  FIRN_RETURN_IF_ERROR(cluster.SetNodeState(node, pb::NODE_DRAINING));
+  const auto has_ended = [node](const pb::ClusterMap& map) {
+    return !HoldsData(map, node) || FindNode(map, node)->state() == pb::NODE_ACTIVE;
+  };
+  if (arguments.waits) cluster.WaitForMap(has_ended);
+  const SharedMap map = cluster.GetMap();
+  if (FindNode(*map, node)->state() == pb::NODE_ACTIVE) return {pb::CANCELED, "the drain was undone"};
+  std::cout << fmt::format("{} is {}.\n", arguments.node.name, DescribeNodeState(*map, *FindNode(*map, node)));
+  return {};
+}
+
+Status UndrainNode(ClusterOperator& cluster, const NodeArguments& arguments) {
+  const Result<NodeId> node = cluster.FindNodeId(arguments.node.name);
+  return node.ok() ? cluster.SetNodeState(*node, pb::NODE_ACTIVE) : node.status();
+}
+
+Status RemoveNode(ClusterOperator& cluster, const NodeArguments& arguments) {
+  const Result<NodeId> node = cluster.FindNodeId(arguments.node.name);
+  FIRN_RETURN_IF_ERROR(node);
+  FIRN_RETURN_IF_ERROR(cluster.RemoveNode(*node));
+  std::cout << fmt::format("Removed {}. Its process can be stopped and its data directory deleted.\n",
+                           arguments.node.name);
+  return {};
+}
+
+Status ListNodes(ClusterOperator& cluster, const NodeArguments& arguments) {
+  const SharedMap map = cluster.GetMap();
+  const Json list = FormatNodeList(*map, cluster.CollectReports());
+  arguments.is_json ? PrintJson(list) : PrintNodeList(list);
+  return {};
+}
+
+Status CheckStop(ClusterOperator& cluster, const NodeArguments& arguments) {
+  std::vector<NodeId> nodes;
+  for (const std::string& name : arguments.names) {
+    const Result<NodeId> node = cluster.FindNodeId(name);
+    FIRN_RETURN_IF_ERROR(node);
+    nodes.push_back(*node);
+  }
+  const SharedMap map = cluster.GetMap();
+  FIRN_RETURN_IF_ERROR(CheckSafeToStop(*map, cluster.CollectReports(), nodes));
+  std::cout << fmt::format("It is safe to stop {}.\n", fmt::join(arguments.names, ", "));
+  return {};
+}
+
+Status AddShards(ClusterOperator& cluster, const NodeArguments& arguments) {
+  FIRN_RETURN_IF_ERROR(cluster.FetchLatestMap());
+  const uint32_t shard_count = GetShardCount(*cluster.GetMap()) + arguments.shard_count;
+  pb::ChangeClusterRequest request;
+  request.set_shard_count(shard_count);
+  FIRN_RETURN_IF_ERROR(cluster.ChangeCluster(request));
+  cluster.WaitForMap([shard_count](const pb::ClusterMap& map) { return map.open_shard_count() >= shard_count; });
+  std::cout << fmt::format("The cluster has {} shards.\n", shard_count);
+  return {};
+}
+
+CLI::App& AddCommand(CLI::App& parent, const char* name, const char* description, Runner run,
+                     const std::shared_ptr<NodeArguments>& arguments, ExitStatus& exit_status) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  AddConfigOptions(command, arguments->files)->required();
+  command.callback([arguments, run, &exit_status] {
+    const auto cluster = ClusterOperator::Connect(arguments->files);
+    exit_status = ReportOperatorError(cluster.ok() ? run(**cluster, *arguments) : cluster.status());
+  });
+  return command;
+}
+
+}  // namespace
+
+void AddNodeCommand(CLI::App& app, ExitStatus& exit_status) {
+  auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& node = *app.add_subcommand("node", "List, add, drain and remove the nodes of a running cluster");
+  node.footer(R"(The commands that change the cluster need the key of a metadata node, and `add` also ca.key.
+
+To replace a node:
+  firn node add --config firn.toml meta-3 --role meta --address 10.0.0.9:7400    # then start meta-3
+  firn node drain --config firn.toml meta-0 --wait
+  firn node remove --config firn.toml meta-0)");
+  const auto add_named_command = [&](const char* name, const char* description, Runner run) -> CLI::App& {
+    CLI::App& command = AddCommand(node, name, description, run, arguments, exit_status);
+    command.add_option("NAME", arguments->node.name, "The node's name")->required();
+    return command;
+  };
+
+  AddCommand(node, "list", "Show the nodes and the moves in progress", ListNodes, arguments, exit_status)
+      .add_flag("--json", arguments->is_json, "Print one JSON object");
+
+  CLI::App& add = add_named_command("add", "Add a node, issue its certificate and list it in FILE", AddNode);
+  AddNodeOptions(add, "--role", arguments->role_name, arguments->node.domain);
+  add.add_option("--address", arguments->node.address, "Where it listens")->type_name("HOST:PORT")->required();
+
+  add_named_command("drain", "Move everything off a node, which may be dead", DrainNode)
+      .add_flag("--wait", arguments->waits, "Return once the node holds nothing");
+  add_named_command("undrain", "Use a draining or drained node again", UndrainNode);
+  add_named_command("remove", "Remove a drained node for good, and refuse its certificate", RemoveNode);
+
+  AddCommand(node, "safe-to-stop", "Exit with 0 if the nodes can stop together now, otherwise with 75", CheckStop,
+             arguments, exit_status)
+      .add_option("NAME", arguments->names, "The nodes' names")
+      ->required();
+}
+
+void AddShardCommand(CLI::App& app, ExitStatus& exit_status) {
+  auto arguments = std::make_shared<NodeArguments>();
+  CLI::App& shard = *app.add_subcommand("shard", "Add metadata shards to a running cluster");
+  CLI::App& add = AddCommand(shard, "add", "Add shards, and return once they serve", AddShards, arguments, exit_status);
+  add.add_option("COUNT", arguments->shard_count, "How many to add")->check(CLI::Range(1, 4096))->required();
+  add.footer(
+      R"(Only new directories go to the new shards, and a shard cannot be removed. Needs the key of a metadata node.
+
+Example:
+  firn shard add --config /etc/firn/firn.toml 8)");
+}
+
+}  // namespace firn

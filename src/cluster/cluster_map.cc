@@ -1,0 +1,149 @@
+#include "cluster/cluster_map.h"
+
+#include <functional>
+
+#include "cluster/placement.h"
+#include "common/checksum.h"
+#include "common/coding.h"
+
+namespace firn {
+namespace {
+
+constexpr uint64_t kPlacementGroupCount = 4096;
+
+// Rendezvous hashing of the chunk's placement group: a new node takes only its own share of the groups.
+std::vector<NodeId> PlaceChunk(const pb::ClusterMap& map, const pb::NodeSet& placement, const ChunkId& chunk) {
+  std::string group;
+  AppendBigEndian(group, chunk.nonce % kPlacementGroupCount);
+  std::vector<NodeId> nodes(placement.nodes().begin(), placement.nodes().end());
+  std::ranges::sort(nodes, std::greater{}, [&group](NodeId node) { return ComputeHash(group, node); });
+  return ChooseAcrossDomains(map, std::move(nodes), kReplicaCount);
+}
+
+}  // namespace
+
+pb::ClusterMap MakeInitialMap(const ClusterConfig& config) {
+  pb::ClusterMap map;
+  map.set_format_version(kMapFormatVersion);
+  pb::NodeSet& data_nodes = *map.add_chunk_placements();
+  for (const NodeConfig& node : config.nodes) {
+    if (node.is_added) continue;
+    pb::MapNode& entry = *map.add_nodes();
+    entry.set_id(node.id);
+    entry.set_name(node.name);
+    entry.set_role(node.role);
+    entry.set_address(node.address);
+    entry.set_domain(node.domain);
+    if (node.role == kDataRole) data_nodes.add_nodes(node.id);
+    if (node.role == kArchiveRole) map.add_archive_nodes(node.id);
+  }
+  std::vector<NodeId> meta_nodes = GetNodesWithRole(map, kMetaRole);
+  for (ShardId group = kMapGroup; group <= config.shard_count; ++group) {
+    if (group > kFirstShard && !meta_nodes.empty()) std::ranges::rotate(meta_nodes, meta_nodes.begin() + 1);
+    AppendGroup(map, ChooseAcrossDomains(map, meta_nodes, kReplicaCount));
+  }
+  map.set_open_shard_count(config.shard_count);
+  return map;
+}
+
+void AppendGroup(pb::ClusterMap& map, const std::vector<NodeId>& voters) {
+  pb::GroupPlacement& group = *map.add_groups();
+  group.mutable_voters()->Assign(voters.begin(), voters.end());
+  *group.mutable_initial_voters() = group.voters();
+}
+
+Status CheckMapFormat(const pb::ClusterMap& map) {
+  if (map.format_version() == kMapFormatVersion) return {};
+  return {pb::NOT_SUPPORTED, fmt::format("the cluster map has format version {}; this program reads version {}",
+                                         map.format_version(), kMapFormatVersion)};
+}
+
+NodeConfig ToNodeConfig(const pb::MapNode& node) {
+  return {node.id(), node.name(), static_cast<Role>(node.role()), node.address(), node.domain(), /*is_added=*/true};
+}
+
+const pb::MapNode* FindNode(const pb::ClusterMap& map, NodeId id) {
+  const auto node = std::ranges::find(map.nodes(), id, &pb::MapNode::id);
+  return node == map.nodes().end() ? nullptr : &*node;
+}
+
+const pb::MapNode* FindNodeByName(const pb::ClusterMap& map, std::string_view name) {
+  const auto node = std::ranges::find(map.nodes(), name, &pb::MapNode::name);
+  return node == map.nodes().end() ? nullptr : &*node;
+}
+
+std::vector<NodeId> GetNodesWithRole(const pb::ClusterMap& map, Role role) {
+  std::vector<NodeId> nodes;
+  for (const pb::MapNode& node : map.nodes()) {
+    if (node.role() == role && node.state() != pb::NODE_REMOVED) nodes.push_back(node.id());
+  }
+  return nodes;
+}
+
+std::vector<NodeId> GetServers(const pb::ClusterMap& map) {
+  std::vector<NodeId> servers;
+  for (Role role : {kMetaRole, kDataRole, kArchiveRole}) {
+    std::ranges::copy(GetNodesWithRole(map, role), std::back_inserter(servers));
+  }
+  return servers;
+}
+
+size_t CountDomainConflicts(const pb::ClusterMap& map, NodeId node, const std::vector<NodeId>& others) {
+  const std::string& domain = FindNode(map, node)->domain();
+  if (domain.empty()) return 0;
+  return std::ranges::count_if(others,
+                               [&](NodeId other) { return other != node && FindNode(map, other)->domain() == domain; });
+}
+
+std::vector<NodeId> ChooseAcrossDomains(const pb::ClusterMap& map, std::vector<NodeId> candidates, size_t count) {
+  std::vector<NodeId> chosen;
+  for (size_t conflict_limit = 0; chosen.size() < count && !candidates.empty(); ++conflict_limit) {
+    for (auto node = candidates.begin(); node != candidates.end() && chosen.size() < count;) {
+      if (CountDomainConflicts(map, *node, chosen) > conflict_limit) {
+        ++node;
+      } else {
+        chosen.push_back(*node);
+        node = candidates.erase(node);
+      }
+    }
+  }
+  return chosen;
+}
+
+std::vector<NodeId> GetGroupHosts(const pb::ClusterMap& map, ShardId group) {
+  const pb::GroupPlacement& placement = map.groups(static_cast<int>(group));
+  std::vector<NodeId> hosts(placement.voters().begin(), placement.voters().end());
+  hosts.insert(hosts.end(), placement.extra_hosts().begin(), placement.extra_hosts().end());
+  return hosts;
+}
+
+std::vector<NodeId> GetChunkReplicas(const pb::ClusterMap& map, const ChunkId& chunk) {
+  return PlaceChunk(map, *map.chunk_placements().rbegin(), chunk);
+}
+
+std::vector<NodeId> GetChunkSources(const pb::ClusterMap& map, const ChunkId& chunk) {
+  std::vector<NodeId> sources = GetChunkReplicas(map, chunk);
+  for (int index = map.chunk_placements_size() - 2; index >= 0; --index) {
+    for (NodeId node : PlaceChunk(map, map.chunk_placements(index), chunk)) {
+      if (!Contains(sources, node)) sources.push_back(node);
+    }
+  }
+  return sources;
+}
+
+bool HoldsData(const pb::ClusterMap& map, NodeId node) {
+  const auto is_host = [node](const pb::GroupPlacement& group) {
+    return Contains(group.voters(), node) || Contains(group.extra_hosts(), node);
+  };
+  const auto has_chunks = [node](const pb::NodeSet& placement) { return Contains(placement.nodes(), node); };
+  return std::ranges::any_of(map.groups(), is_host) || std::ranges::any_of(map.chunk_placements(), has_chunks) ||
+         Contains(map.archive_nodes(), node) || Contains(map.leaving_archive_nodes(), node);
+}
+
+bool IsSettled(const pb::ClusterMap& map) {
+  return std::ranges::none_of(map.groups(), &pb::GroupPlacement::is_changing) &&
+         map.open_shard_count() == GetShardCount(map) && map.chunk_placements_size() == 1 &&
+         map.leaving_archive_nodes().empty();
+}
+
+}  // namespace firn

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "cluster/config.h"
+#include "proto/cluster.pb.h"
+
+// Queries of the cluster map. docs/membership.md explains how it changes.
+namespace firn {
+
+inline constexpr uint32_t kMapFormatVersion = 1;
+inline constexpr ShardId kMapGroup = 0;
+
+// A map never changes once it is shared.
+using SharedMap = std::shared_ptr<const pb::ClusterMap>;
+
+// Version 0, from the nodes of `config` that are not marked as added.
+pb::ClusterMap MakeInitialMap(const ClusterConfig& config);
+
+// Adds the shard with the next id. The first of `voters` is its preferred leader.
+void AppendGroup(pb::ClusterMap& map, const std::vector<NodeId>& voters);
+
+Status CheckMapFormat(const pb::ClusterMap& map);
+
+// As an added node.
+NodeConfig ToNodeConfig(const pb::MapNode& node);
+
+bool Contains(const auto& nodes, NodeId node) { return std::ranges::find(nodes, node) != nodes.end(); }
+
+// Both return null for an unknown node, and also find a removed one.
+const pb::MapNode* FindNode(const pb::ClusterMap& map, NodeId id);
+const pb::MapNode* FindNodeByName(const pb::ClusterMap& map, std::string_view name);
+
+// The nodes of `role` that are not removed.
+std::vector<NodeId> GetNodesWithRole(const pb::ClusterMap& map, Role role);
+
+// The metadata, data and archive nodes that are not removed, in that order.
+std::vector<NodeId> GetServers(const pb::ClusterMap& map);
+
+// How many of `others`, apart from `node` itself, are in the failure domain of `node`.
+size_t CountDomainConflicts(const pb::ClusterMap& map, NodeId node, const std::vector<NodeId>& others);
+
+// The first `count` of `candidates`, passing over those in the failure domain of an earlier choice while possible.
+std::vector<NodeId> ChooseAcrossDomains(const pb::ClusterMap& map, std::vector<NodeId> candidates, size_t count);
+
+inline uint32_t GetShardCount(const pb::ClusterMap& map) { return map.groups_size() - 1; }
+
+// The nodes that run a replica of `group`, the preferred leader first.
+std::vector<NodeId> GetGroupHosts(const pb::ClusterMap& map, ShardId group);
+
+// The data nodes that should store `chunk`, in the order in which readers try them.
+std::vector<NodeId> GetChunkReplicas(const pb::ClusterMap& map, const ChunkId& chunk);
+
+// GetChunkReplicas, followed by the nodes that may still have `chunk` from an earlier placement.
+std::vector<NodeId> GetChunkSources(const pb::ClusterMap& map, const ChunkId& chunk);
+
+// Whether `node` has a replica, chunks or archive copies that the cluster still counts on.
+bool HoldsData(const pb::ClusterMap& map, NodeId node);
+
+// Whether no replica, chunk or archive copy is being moved, and every shard is open.
+bool IsSettled(const pb::ClusterMap& map);
+
+}  // namespace firn

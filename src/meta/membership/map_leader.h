@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "io/task_scope.h"
+#include "meta/membership/planner.h"
+#include "raft/replica.h"
+
+namespace firn::meta {
+
+// The leader of group 0 for one term. It collects the nodes' heartbeats and commits what the planner and the operator
+// change, one map at a time. It calls no node, and keeps nothing that a successor needs.
+class MapLeader {
+ public:
+  MapLeader(const ClusterConfig& config, raft::Replica& replica, SharedMap map);
+
+  Task<Result<pb::GetClusterMapResponse>> HandleHeartbeat(const CallContext& context, pb::Heartbeat& heartbeat);
+  Task<Result<pb::ClusterMap>> ChangeCluster(const CallContext& context, pb::ChangeClusterRequest& request);
+  void HandleAppliedMap(SharedMap map);
+
+  TaskScope& GetTasks() { return tasks_; }
+
+ private:
+  struct Contact {
+    pb::Heartbeat heartbeat;
+    TimePoint time;
+  };
+
+  ClusterHealth AssessHealth() const;
+  // Applies `change` and then the planner to the latest map, and commits the result if it differs.
+  Task<Status> UpdateMap(const pb::ChangeClusterRequest& change);
+  Task<> RunPlanner();
+
+  const ClusterConfig& config_;
+  raft::Replica& replica_;
+  SharedMap map_;
+  uint64_t proposed_version_ = 0;
+  std::map<NodeId, Contact> contacts_;
+  std::map<NodeId, TimePoint> first_seen_times_;  // When this leader first had the node in its map.
+  Notifier map_applied_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::meta

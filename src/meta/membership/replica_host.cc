@@ -1,0 +1,124 @@
+#include "meta/membership/replica_host.h"
+
+#include <spdlog/spdlog.h>
+
+namespace firn::meta {
+namespace {
+
+constexpr Duration kChangeStepInterval = 20ms;
+constexpr Duration kIdleStepInterval = 1s;
+constexpr Duration kRetryDelay = 1s;
+// Every client of a shard attaches to its new leader, so one lane hands over one shard at a time.
+constexpr Duration kMinTransferInterval = 900ms;
+
+}  // namespace
+
+ReplicaHost::ReplicaHost(const Environment& environment, size_t lane_index, raft::Host& host, Starter start_replica)
+    : environment_(environment), lane_index_(lane_index), host_(host), start_replica_(std::move(start_replica)) {}
+
+Task<Status> ReplicaHost::Start(SharedMap map) {
+  map_ = map;
+  FIRN_CO_RETURN_IF_ERROR(co_await StartAssignedReplicas(*map));
+  tasks_.Spawn(FollowMap());
+  tasks_.Spawn(SteerGroups());
+  co_return Status();
+}
+
+void ReplicaHost::SetMap(SharedMap map) {
+  map_ = std::move(map);
+  map_changed_.NotifyAll();
+}
+
+HostedReplica* ReplicaHost::Find(ShardId group) const {
+  const auto entry = replicas_.find(group);
+  return entry == replicas_.end() ? nullptr : entry->second.replica.get();
+}
+
+std::vector<pb::ReplicaStatus> ReplicaHost::GetStatuses() const {
+  std::vector<pb::ReplicaStatus> statuses;
+  statuses.reserve(replicas_.size());
+  for (const auto& [group, entry] : replicas_) statuses.push_back(entry.replica->GetReplica().GetStatus());
+  return statuses;
+}
+
+std::vector<ShardId> ReplicaHost::ListGroups(const pb::ClusterMap& map, bool is_assigned) const {
+  std::vector<ShardId> groups;
+  for (size_t group = lane_index_; group <= GetShardCount(map); group += environment_.lanes.size()) {
+    if (Contains(GetGroupHosts(map, group), environment_.node) == is_assigned) groups.push_back(group);
+  }
+  return groups;
+}
+
+Task<Status> ReplicaHost::StartAssignedReplicas(const pb::ClusterMap& map) {
+  for (ShardId group : ListGroups(map, /*is_assigned=*/true)) {
+    const pb::GroupPlacement& placement = map.groups(static_cast<int>(group));
+    if (!replicas_.contains(group)) {
+      absent_groups_.erase(group);
+      Result<std::unique_ptr<HostedReplica>> replica = co_await start_replica_(
+          {.group = group, .initial_voters = {placement.initial_voters().begin(), placement.initial_voters().end()}});
+      FIRN_CO_RETURN_IF_ERROR(replica);
+      replicas_[group].replica = std::move(*replica);
+    }
+    Find(group)->GetReplica().SetElectionFloor({placement.committed_term(), placement.committed_index()});
+  }
+  co_return Status();
+}
+
+// A crash in between leaves a replica that looks like one on an old disk, and that its group no longer counts.
+Task<Status> ReplicaHost::DeleteUnassignedReplicas(const pb::ClusterMap& map) {
+  if (map.version() == 0) co_return Status();  // The stored map may have been lost.
+  for (ShardId group : ListGroups(map, /*is_assigned=*/false)) {
+    if (absent_groups_.contains(group)) continue;
+    if (replicas_.erase(group) > 0) spdlog::info("shard {}: deleting this node's replica", group);
+    co_await host_.DeleteLog(group);
+    FIRN_CO_RETURN_IF_ERROR(co_await environment_.disk->RemoveStore(GetStorePath(group)));
+    absent_groups_.insert(group);
+  }
+  co_return Status();
+}
+
+Task<> ReplicaHost::FollowMap() {
+  while (true) {
+    const SharedMap map = map_;
+    Status status = co_await DeleteUnassignedReplicas(*map);
+    if (status.ok()) status = co_await StartAssignedReplicas(*map);
+    if (!status.ok()) {
+      spdlog::error("cannot apply version {} of the cluster map: {}", map->version(), status.ToString());
+      co_await Sleep(kRetryDelay);
+    } else if (map == map_) {
+      co_await map_changed_.Wait();
+    }
+  }
+}
+
+Task<> ReplicaHost::SteerGroups() {
+  while (true) {
+    bool is_changing = false;
+    for (auto& [group, entry] : replicas_) {
+      const pb::GroupPlacement& placement = map_->groups(static_cast<int>(group));
+      is_changing |= SteerMembership(entry.replica->GetReplica(), placement);
+      SteerLeadership(entry, placement);
+    }
+    co_await map_changed_.Wait(GetNow() + (is_changing ? kChangeStepInterval : kIdleStepInterval));
+  }
+}
+
+bool ReplicaHost::SteerMembership(raft::Replica& replica, const pb::GroupPlacement& placement) {
+  if (!placement.is_changing()) return false;
+  replica.StepTowardMembership({placement.voters().begin(), placement.voters().end()}, placement.epoch());
+  return true;
+}
+
+void ReplicaHost::SteerLeadership(Entry& entry, const pb::GroupPlacement& placement) {
+  raft::Replica& replica = entry.replica->GetReplica();
+  const TimePoint now = GetNow();
+  entry.healthy_since = replica.AreAllVotersCurrent() ? std::min(entry.healthy_since, now) : kNoDeadline;
+  const Duration delay = environment_.config.leader_balancing_delay;
+  if (delay == 0s || placement.is_changing() || placement.voters(0) == environment_.node) return;
+  if (entry.healthy_since > now - delay || now < next_transfer_time_) return;
+  if (!replica.TransferLeadership(placement.voters(0)).ok()) return;
+  entry.healthy_since = kNoDeadline;
+  next_transfer_time_ = now + kMinTransferInterval;
+}
+
+}  // namespace firn::meta

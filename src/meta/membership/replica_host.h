@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "cluster/cluster_map.h"
+#include "io/task_scope.h"
+#include "raft/replica.h"
+
+namespace firn::meta {
+
+// A state machine with its store and its Raft replica.
+class HostedReplica {
+ public:
+  virtual ~HostedReplica() = default;
+  virtual raft::Replica& GetReplica() = 0;
+};
+
+// The store's directory.
+inline std::string GetStorePath(ShardId group) { return fmt::format("shard-{}", group); }
+
+// Keeps the replicas of one lane as the cluster map describes them: starts and deletes replicas, and moves the
+// membership and the leadership of the groups that they lead toward the map.
+class ReplicaHost {
+ public:
+  using Starter = Function<Task<Result<std::unique_ptr<HostedReplica>>>(raft::ReplicaOptions)>;
+
+  // `start_replica` gets options with only the group and its initial voters.
+  ReplicaHost(const Environment& environment, size_t lane_index, raft::Host& host, Starter start_replica);
+
+  // Starts the replicas of `map`, and then follows SetMap. Each map must be on this node's disk already, or a restart
+  // could delete a replica that has joined its group.
+  Task<Status> Start(SharedMap map);
+  void SetMap(SharedMap map);
+
+  // Null if `group` has no replica here.
+  HostedReplica* Find(ShardId group) const;
+  std::vector<pb::ReplicaStatus> GetStatuses() const;
+
+ private:
+  struct Entry {
+    std::unique_ptr<HostedReplica> replica;
+    TimePoint healthy_since = kNoDeadline;  // It has led, with all voters current and answering, from then on.
+  };
+
+  Task<Status> StartAssignedReplicas(const pb::ClusterMap& map);
+  Task<Status> DeleteUnassignedReplicas(const pb::ClusterMap& map);
+  Task<> FollowMap();
+  Task<> SteerGroups();
+  // Returns true if the membership is not yet that of `placement`.
+  static bool SteerMembership(raft::Replica& replica, const pb::GroupPlacement& placement);
+  void SteerLeadership(Entry& entry, const pb::GroupPlacement& placement);
+  std::vector<ShardId> ListGroups(const pb::ClusterMap& map, bool is_assigned) const;
+
+  const Environment& environment_;
+  const size_t lane_index_;
+  raft::Host& host_;
+  Starter start_replica_;
+  SharedMap map_;
+  std::map<ShardId, Entry> replicas_;
+  std::set<ShardId> absent_groups_;  // Known to have nothing on this disk.
+  TimePoint next_transfer_time_;
+  Notifier map_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::meta

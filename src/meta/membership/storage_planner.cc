@@ -1,0 +1,71 @@
+// The planner only chooses sets of nodes. Data nodes and archive nodes compare their inventories with the set, move
+// what is misplaced, and report when they are done.
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "cluster/placement.h"
+#include "meta/membership/planner.h"
+
+namespace firn::meta {
+namespace {
+
+// `present` with the live active nodes of `role`, and without its leaving nodes while `copy_count` others remain.
+std::vector<NodeId> ChooseNodes(const ClusterHealth& health, const pb::ClusterMap& map, Role role, const auto& present,
+                                size_t copy_count) {
+  std::vector<NodeId> nodes(present.begin(), present.end());
+  copy_count = std::min(copy_count, nodes.size());
+  std::ranges::copy_if(health.ListTargets(map, role), std::back_inserter(nodes),
+                       [&](NodeId node) { return !Contains(present, node); });
+  // A node that is silent, but not yet dead, is no spare.
+  const size_t live_count = health.ListTargets(map, role).size();
+  if (live_count >= copy_count) std::erase_if(nodes, [&](NodeId node) { return health.IsLeaving(map, node); });
+  return nodes;
+}
+
+bool HaveSettled(const ClusterHealth& health, const auto& nodes, uint64_t placement_version) {
+  return std::ranges::all_of(nodes, [&](NodeId node) {
+    const pb::Heartbeat* heartbeat = health.FindHeartbeat(node);
+    return health.dead_nodes.contains(node) ||
+           (heartbeat != nullptr && heartbeat->settled_placement_version() == placement_version);
+  });
+}
+
+void PlanChunks(const ClusterHealth& health, pb::ClusterMap& map) {
+  auto& placements = *map.mutable_chunk_placements();
+  const auto& present = placements.rbegin()->nodes();
+  const std::vector<NodeId> nodes = ChooseNodes(health, map, kDataRole, present, kReplicaCount);
+  if (!std::ranges::equal(nodes, present)) {
+    spdlog::info("chunks are placed on nodes {}", fmt::join(nodes, ", "));
+    placements.Add()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
+    map.set_chunk_placement_version(map.version());
+  } else if (std::ranges::none_of(nodes, [&](NodeId node) { return health.dead_nodes.contains(node); }) &&
+             std::ranges::all_of(placements, [&](const pb::NodeSet& placement) {
+               return HaveSettled(health, placement.nodes(), map.chunk_placement_version());
+             })) {
+    placements.DeleteSubrange(0, placements.size() - 1);
+  }
+}
+
+void PlanArchive(const ClusterHealth& health, pb::ClusterMap& map) {
+  const std::vector<NodeId> nodes = ChooseNodes(health, map, kArchiveRole, map.archive_nodes(), kArchiveCopyCount);
+  if (!std::ranges::equal(nodes, map.archive_nodes())) {
+    spdlog::info("archive copies are placed on nodes {}", fmt::join(nodes, ", "));
+    std::vector<NodeId> leaving_nodes = GetNodesWithRole(map, kArchiveRole);
+    std::erase_if(leaving_nodes, [&](NodeId node) { return Contains(nodes, node) || !HoldsData(map, node); });
+    map.mutable_leaving_archive_nodes()->Assign(leaving_nodes.begin(), leaving_nodes.end());
+    map.mutable_archive_nodes()->Assign(nodes.begin(), nodes.end());
+    map.set_archive_placement_version(map.version());
+  } else if (std::ranges::all_of(nodes, [&](NodeId node) { return health.IsLive(node); }) &&
+             HaveSettled(health, nodes, map.archive_placement_version())) {
+    map.clear_leaving_archive_nodes();
+  }
+}
+
+}  // namespace
+
+void PlanStorage(const ClusterHealth& health, pb::ClusterMap& map) {
+  PlanChunks(health, map);
+  PlanArchive(health, map);
+}
+
+}  // namespace firn::meta
