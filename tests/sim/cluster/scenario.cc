@@ -86,6 +86,11 @@ Scenario DrawScenario(Random& random) {
   scenario.has_fragmented_file = scenario.max_write_length < 10000 && random.Draw(0.2);
   scenario.burst_interval = scenario.duration / random.GetBetween(15, 50);
   scenario.operation_mix = DrawOperationMix(random);
+  if (scenario.max_offset > kMaxChunkSize) {  // The history keeps every version and every read, so calls must be few.
+    scenario.watch_probability = 0;
+    scenario.workers_per_client = 1;
+    scenario.burst_interval = scenario.duration / 12;
+  }
   return scenario;
 }
 

@@ -138,7 +138,10 @@ class Simulation {
   }
 
   void WaitForQuiescence() {
+    const TimePoint last_delayed_arrival = world_.GetFabric().GetLatestArrival();
     WaitForLeaders();
+    // The delayed request of a dead client can still be applied.
+    world_.RunFor(std::max(last_delayed_arrival - world_.GetNow(), Duration(0)));
     WaitUntil([this] { return workload_.IsIdle() ? "" : DescribePendingCall(); }, kBackgroundWorkTimeout);
     using meta::Table;
     WaitUntil([this] { return DescribeRecords({Table::kAction, Table::kTemporaryFile, Table::kIntent}); },

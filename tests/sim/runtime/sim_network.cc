@@ -49,6 +49,7 @@ void Fabric::Transmit(const Message& message, size_t payload_size, SimLoop& loop
     arrival = last_arrival = std::max(arrival, last_arrival);
   }
   if (get_delay_) arrival += get_delay_(message);
+  latest_arrival_ = std::max(latest_arrival_, arrival);
   scheduler_.Schedule(loop, arrival, std::move(deliver));
 }
 

@@ -63,6 +63,8 @@ class Fabric {
   void Isolate(const Process& process) { isolated_processes_.insert(&process); }
   void Heal();
 
+  // By this time, every message that has been sent so far has arrived.
+  TimePoint GetLatestArrival() const { return latest_arrival_; }
   uint64_t GetMessageCount() const { return message_count_; }
 
  private:
@@ -83,6 +85,7 @@ class Fabric {
   std::set<Link> blocked_links_;
   std::set<const Process*> isolated_processes_;
   absl::flat_hash_map<Link, TimePoint> last_arrivals_;
+  TimePoint latest_arrival_;
   uint64_t message_count_ = 0;
 };
 
