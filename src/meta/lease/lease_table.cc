@@ -1,5 +1,9 @@
 #include "meta/lease/lease_table.h"
 
+#include <algorithm>
+
+#include "common/checksum.h"
+
 namespace firn::meta {
 namespace {
 
@@ -8,82 +12,106 @@ constexpr Duration kContentionPeriod = 1s;
 
 }  // namespace
 
+LeaseTable::Key LeaseTable::MakeKey(const pb::Lease& lease) {
+  return {lease.fid(), lease.name().empty() ? 0 : ComputeHash(lease.name())};
+}
+
+uint32_t LeaseTable::GetContendedBits(Fid fid, TimePoint now) {
+  const Contention& contention = GetContention(fid);
+  return contention.fid == fid && now < contention.end ? contention.bits : 0;
+}
+
 uint32_t LeaseTable::Add(uint64_t session_id, const pb::Lease& lease, TimePoint now, TimePoint expiry) {
-  uint32_t bits = lease.bits();
-  if (const Contention& contention = GetContention(lease.fid());
-      contention.fid == lease.fid() && now < contention.end) {
-    bits &= ~contention.bits;
-  }
+  const uint32_t bits = lease.bits() & ~GetContendedBits(lease.fid(), now);
   if (bits == 0) return 0;
 
-  Key key(lease.fid(), lease.name(), false, session_id);
-  auto position = index_.find(key);
-  if (position == index_.end() && lease.name().empty()) position = index_.find(Key(lease.fid(), {}, true, session_id));
-  auto holder = holders_.end();
-  if (position != index_.end()) {
-    holder = position->second;
-    holders_.splice(holders_.end(), holders_, holder);
-    index_.erase(position);
-  } else {
-    if (holders_.size() >= kMaxLeaseCount) return 0;
-    size_t& session_lease_count = session_lease_counts_[session_id];
-    if (session_lease_count >= kMaxLeaseCountPerSession) return 0;
-    ++session_lease_count;
-    holder = holders_.insert(holders_.end(), Holder{.key = std::move(key)});
+  const auto [entry, is_new] = index_.try_emplace(MakeKey(lease));
+  if (is_new) {
+    entry->second =
+        subjects_.insert(subjects_.end(), {.key = entry->first, .name = lease.name(), .next_prune_time = expiry});
   }
-  holder->bits |= bits;
-  holder->expiry = expiry;
-  AddToIndex(holder);
+  const SubjectPosition subject = entry->second;
+  if (subject->name != lease.name()) return 0;  // The hashes collide.
+  if (now >= subject->next_prune_time) {
+    Prune(*subject, now);
+    subject->next_prune_time = expiry;
+  }
+
+  auto* holder = std::ranges::lower_bound(subject->holders, session_id, {}, &Holder::session_id);
+  if (holder == subject->holders.end() || holder->session_id != session_id) {
+    if (!CountNewLease(session_id)) {
+      EraseIfEmpty(subject);
+      return 0;
+    }
+    holder = subject->holders.insert(holder, {.session_id = session_id});
+  }
+  holder->bits = (now < holder->expiry ? holder->bits : 0) | bits;
+  holder->expiry = subject->last_expiry = expiry;
+  subject->held_bits |= bits;
+  subjects_.splice(subjects_.end(), subjects_, subject);
   return bits;
 }
 
-void LeaseTable::AddToIndex(std::list<Holder>::iterator holder) {
-  std::get<bool>(holder->key) = holder->bits == pb::LEASE_PERM;
-  index_.emplace(holder->key, holder);
+bool LeaseTable::CountNewLease(uint64_t session_id) {
+  if (lease_count_ >= kMaxLeaseCount) return false;
+  size_t& session_lease_count = session_lease_counts_[session_id];
+  if (session_lease_count >= kMaxLeaseCountPerSession) return false;
+  ++session_lease_count;
+  ++lease_count_;
+  return true;
 }
 
 void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor visitor) {
-  const bool changes_permissions = (changed.bits() & pb::LEASE_PERM) != 0;
   uint32_t revoked_bits = 0;
-  std::vector<std::list<Holder>::iterator> permission_holders;
-  auto position = index_.lower_bound(Key(changed.fid(), changed.name(), false, 0));
-  while (position != index_.end()) {
-    const auto& [fid, name, has_only_permissions, session_id] = position->first;
-    if (fid != changed.fid() || name != changed.name() || (has_only_permissions && !changes_permissions)) break;
-    Holder& holder = *position->second;
-    const uint32_t bits = holder.bits & changed.bits();
-    if (bits != 0 && now < holder.expiry) {
-      visitor(session_id, bits, holder.expiry);
+  const auto entry = index_.find(MakeKey(changed));
+  if (entry != index_.end() && (entry->second->held_bits & changed.bits()) != 0 &&
+      entry->second->name == changed.name()) {
+    for (Holder& holder : entry->second->holders) {
+      const uint32_t bits = now < holder.expiry ? holder.bits & changed.bits() : 0;
+      if (bits != 0) visitor(holder.session_id, bits, holder.expiry);
       revoked_bits |= bits;
+      holder.bits &= ~bits;
     }
-    holder.bits &= ~bits;
-    if (holder.bits == pb::LEASE_PERM) {
-      permission_holders.push_back(position->second);
-      position = index_.erase(position);
-    } else {
-      position = holder.bits == 0 ? Erase(position) : std::next(position);
-    }
+    Prune(*entry->second, now);
+    EraseIfEmpty(entry->second);
   }
-  for (const auto holder : permission_holders) AddToIndex(holder);
 
   if (changed.bits() == pb::LEASE_LOOKUP) return;
-  Contention& contention = GetContention(changed.fid());
-  const uint32_t contended_bits = contention.fid == changed.fid() && now < contention.end ? contention.bits : 0;
+  const uint32_t contended_bits = GetContendedBits(changed.fid(), now);
   if (revoked_bits != 0 || (contended_bits & changed.bits()) != 0) {
     // Permissions change rarely, and every path walk needs them.
-    contention = {changed.fid(), (contended_bits | revoked_bits) & ~uint32_t{pb::LEASE_PERM}, now + kContentionPeriod};
+    GetContention(changed.fid()) = {changed.fid(), (contended_bits | revoked_bits) & ~uint32_t{pb::LEASE_PERM},
+                                    now + kContentionPeriod};
   }
 }
 
 void LeaseTable::RemoveExpired(TimePoint now) {
-  while (!holders_.empty() && holders_.front().expiry <= now) Erase(index_.find(holders_.front().key));
+  while (!subjects_.empty() && subjects_.front().last_expiry <= now) {
+    Prune(subjects_.front(), now);
+    EraseIfEmpty(subjects_.begin());
+  }
 }
 
-LeaseTable::Index::iterator LeaseTable::Erase(Index::iterator position) {
-  const auto count = session_lease_counts_.find(std::get<3>(position->first));
-  if (--count->second == 0) session_lease_counts_.erase(count);
-  holders_.erase(position->second);
-  return index_.erase(position);
+void LeaseTable::Prune(Subject& subject, TimePoint now) {
+  subject.held_bits = 0;
+  auto* kept_end = subject.holders.begin();
+  for (const Holder& holder : subject.holders) {
+    if (holder.bits != 0 && now < holder.expiry) {
+      subject.held_bits |= holder.bits;
+      *kept_end++ = holder;
+      continue;
+    }
+    const auto count = session_lease_counts_.find(holder.session_id);
+    if (--count->second == 0) session_lease_counts_.erase(count);
+    --lease_count_;
+  }
+  subject.holders.erase(kept_end, subject.holders.end());
+}
+
+void LeaseTable::EraseIfEmpty(SubjectPosition subject) {
+  if (!subject->holders.empty()) return;
+  index_.erase(subject->key);
+  subjects_.erase(subject);
 }
 
 }  // namespace firn::meta

@@ -3,11 +3,10 @@
 #include <array>
 #include <list>
 #include <string>
-#include <tuple>
-#include <vector>
+#include <utility>
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "common/function.h"
 #include "common/ids.h"
@@ -32,18 +31,28 @@ class LeaseTable {
 
   void RemoveExpired(TimePoint now);
 
-  size_t GetLeaseCount() const { return holders_.size(); }
+  // Includes leases that lapsed less than one lease duration ago, if their inode or name has a live one.
+  size_t GetLeaseCount() const { return lease_count_; }
 
  private:
-  // FID, name, whether the holder has only LEASE_PERM, and session id. Every client that works in a directory holds
-  // that bit, so a change of the directory's names must not visit those holders.
-  using Key = std::tuple<Fid, std::string, bool, uint64_t>;
+  using Key = std::pair<Fid, uint64_t>;  // With the hash of the name.
   struct Holder {
-    Key key;
+    uint64_t session_id = 0;
     uint32_t bits = 0;
     TimePoint expiry;
   };
-  using Index = absl::btree_map<Key, std::list<Holder>::iterator>;
+
+  // An inode, or a name in a directory.
+  struct Subject {
+    Key key;
+    std::string name;
+    // Every client that works in a directory holds its LEASE_PERM, and a change of its names must not visit them all.
+    uint32_t held_bits = 0;
+    TimePoint last_expiry;
+    TimePoint next_prune_time;
+    absl::InlinedVector<Holder, 1> holders;  // By session id.
+  };
+  using SubjectPosition = std::list<Subject>::iterator;
 
   // The bits of an inode that have changed while someone wanted to cache them. A collision only forgets an inode.
   struct Contention {
@@ -52,13 +61,17 @@ class LeaseTable {
     TimePoint end;
   };
   Contention& GetContention(Fid fid) { return contention_[fid % contention_.size()]; }
+  uint32_t GetContendedBits(Fid fid, TimePoint now);
 
-  // Files `holder`, which is not in the index, under the key for its bits.
-  void AddToIndex(std::list<Holder>::iterator holder);
-  Index::iterator Erase(Index::iterator position);
+  static Key MakeKey(const pb::Lease& lease);
+  bool CountNewLease(uint64_t session_id);
+  // Removes the holders that have no bit left or have expired.
+  void Prune(Subject& subject, TimePoint now);
+  void EraseIfEmpty(SubjectPosition subject);
 
-  std::list<Holder> holders_;  // In order of expiry.
-  Index index_;
+  std::list<Subject> subjects_;  // In order of last_expiry.
+  absl::flat_hash_map<Key, SubjectPosition> index_;
+  size_t lease_count_ = 0;
   absl::flat_hash_map<uint64_t, size_t> session_lease_counts_;
   std::array<Contention, 4093> contention_;
 };
