@@ -31,6 +31,10 @@ file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 if(EXISTS ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
   add_executable(firn ${cli_sources})
   target_link_libraries(firn firn_fuse firn_meta firn_mover CLI11::CLI11 nlohmann_json::nlohmann_json)
+  if(NOT FIRN_SANITIZER)
+    # glibc's allocator took a sixth of a metadata server's time.
+    target_link_libraries(firn PkgConfig::jemalloc)
+  endif()
   target_compile_definitions(firn PRIVATE FIRN_VERSION="${PROJECT_VERSION}")
 endif()
 
