@@ -34,8 +34,8 @@ A seed costs about 0.15 s of CPU on a loaded machine: 30,000 events, 50 virtual 
 
 ## Planted bugs
 
-`tests/sim/plant_bugs.py`. The number is the first seed that failed. All but the last five rows are from an earlier
-workload, so those seeds no longer reproduce.
+`tests/sim/plant_bugs.py`. The number is the first seed that failed. The workload has changed since, so these seeds
+show how hard each bug is to reach, and no longer reproduce.
 
 | Bug | Seed | Caught by |
 | --- | --- | --- |
@@ -78,6 +78,9 @@ a call is changing, and a fault stalls single methods while the rest goes on. Th
 - A client fails fast for a moment after its own isolation ends. Its calls now count as healthy 2 s later.
 - Wiping an archive node "after the repairs" lost copies in 3 seeds of 1,000: fsck does not read the archive, so a
   flipped bit on the other node was still unknown. That is two losses at once. The run now waits for the scrubber.
+- A dead client's request, stalled past the end of the faults, created a directory after the final cleanup. The run now
+  waits until every delayed message has arrived.
+- Files of 9 MiB together with watching readers made single seeds take minutes and 9 GB. Those seeds now make few calls.
 - The `old_disk` model first required a stale leader to hold entries that a later term committed.
 - The Lustre variant first deadlocked on a layout lock that a cancel had leaked, not on the cycle. Its test now checks
   who waits for which lock.
