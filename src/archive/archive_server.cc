@@ -8,6 +8,7 @@
 #include "archive/volume_scrubber.h"
 #include "cluster/map_follower.h"
 #include "cluster/placement.h"
+#include "storage/scan_pacer.h"
 #include "storage/shard_calls.h"
 
 namespace firn {
@@ -19,6 +20,8 @@ constexpr Duration kFirstReconciliationInterval = 10s;
 constexpr Duration kMaxReconciliationInterval = 6h;
 // The pause is also at least this multiple of a comparison's duration, which grows with the namespace.
 constexpr int kReconciliationPauseFactor = 10;
+// Of all shards together: a comparison of 1.5 billion objects takes 17 hours.
+constexpr int64_t kReconciledRecordsPerSecond = 50'000;
 // A copy from a mover that is later still is dropped by an inventory comparison.
 constexpr Duration kTombstoneLifetime = 7 * 24h;
 constexpr Duration kTombstonePagePause = 100ms;
@@ -135,6 +138,7 @@ class ArchiveServer final : public Service {
         if (GetVerdict(response, index) == pb::VERDICT_GARBAGE) garbage.push_back(cursor);
       }
       if (!garbage.empty()) FIRN_CO_RETURN_IF_ERROR(co_await store_->PurgeObjects(std::move(garbage)));
+      co_await pacer_.PayForRecords(request.objects_size());
       if (page->is_last_page() || request.objects_size() < page->copies_size()) co_return Status();
     }
   }
@@ -145,6 +149,7 @@ class ArchiveServer final : public Service {
       co_await repairer_.WaitForCapacity();
       const pb::ListObjectsResponse page = co_await CallUntilAnswered(router_, shard, methods::kListObjects, request);
       for (const pb::ArchiveObject& object : page.objects()) repairer_.CheckObject(object);
+      co_await pacer_.PayForRecords(page.scanned_count());
       request.set_after_fid(page.last_fid());
     } while (request.after_fid() != 0);
   }
@@ -167,6 +172,7 @@ class ArchiveServer final : public Service {
   VolumeScrubber scrubber_;
   uint32_t unreconciled_shard_count_ = 0;
   MapFollower map_follower_;
+  ScanPacer pacer_{kReconciledRecordsPerSecond};
   TaskScope tasks_;
   RpcServer server_;
 };

@@ -7,6 +7,7 @@
 #include "data/chunk_store.h"
 #include "proto/meta_admin.pb.h"
 #include "storage/due_queue.h"
+#include "storage/scan_pacer.h"
 
 namespace firn {
 
@@ -43,6 +44,7 @@ class ShardFollower {
   bool is_reconciling_ = true;
   bool has_skipped_repairs_ = false;
   Notifier repairs_skipped_;
+  ScanPacer pacer_{10'000};
   TaskScope tasks_;
 };
 

@@ -94,7 +94,7 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
   } else if (mutation.has_remove_batch()) {
     ApplyRemoveBatch(caller, mutation.remove_batch(), *result.mutable_mutate());
   } else if (mutation.has_import_files()) {
-    pb::Import& request = *command.mutable_mutation()->mutable_import_files();
+    const pb::Import& request = mutation.import_files();
     result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.parent(), kAllInodeBits)));
     if (result.blocking_intent() == 0) result.set_error(ImportFiles(state_, caller, request, *result.mutable_mutate()));
   } else if (mutation.has_hsm()) {

@@ -7,6 +7,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/perf_context.h>
+#include <rocksdb/sst_partitioner.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_buffer_manager.h>
@@ -178,6 +179,11 @@ rocksdb::BlockBasedTableOptions GetTableOptions(std::shared_ptr<rocksdb::Cache> 
 void SetCompactionOptions(rocksdb::Options& options) {
   options.compression = rocksdb::kLZ4Compression;
   options.bottommost_compression = rocksdb::kZSTD;
+  options.bottommost_compression_opts.enabled = true;
+  options.bottommost_compression_opts.level = 1;
+  // The first byte of a key is its table, and most tables grow at their end. A file that spanned two tables would
+  // overlap all later writes. See journal/scale.md.
+  options.sst_partitioner_factory = rocksdb::NewSstPartitionerFixedPrefixFactory(1);
   options.level_compaction_dynamic_level_bytes = true;
   options.max_background_jobs = 8;
   options.bytes_per_sync = kMiB;  // Spreads the writeback, so that it does not delay the log's syncs.

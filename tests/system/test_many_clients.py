@@ -8,6 +8,7 @@ from support.waiting import start_call, wait_until
 
 SHARD_COUNT = 4
 LEASE_LIMIT_PER_SHARD = 200_000
+MOUNT_LEASE_COUNT = 2  # Each `firn status` can leave a lease of its mount on the root directory.
 
 
 @pytest.mark.load
@@ -45,7 +46,7 @@ def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_s
     assert load.wait_for_report()["verified_file_count"] == 2 * files_per_round
     assert max(lease_counts) < SHARD_COUNT * LEASE_LIMIT_PER_SHARD
     assert cached_count >= lease_counts[0] + 1.9 * live_count
-    assert final_count <= lease_counts[0]
+    assert final_count <= lease_counts[0] + MOUNT_LEASE_COUNT
     for first_size, second_size in zip(*memory_sizes, strict=True):
         assert second_size < 1.1 * first_size
     cluster.wait_until_empty()

@@ -6,12 +6,13 @@
 #include "io/task_scope.h"
 #include "meta/hsm/execute.h"
 #include "meta/hsm/records.h"
+#include "meta/state/inode_encoding.h"
 
 namespace firn::meta::hsm {
 namespace {
 
 constexpr Duration kConfirmTimeout = 2s;
-constexpr int kInodesPerPage = 1024;
+constexpr int kInodesPerPage = 512;  // A page blocks the shard for about a millisecond.
 constexpr int kMaxRelocationsPerEntry = 128;
 
 using CopyResults = Result<std::vector<pb::CopyResult>>;
@@ -73,13 +74,14 @@ Task<Result<pb::ListObjectsResponse>> ObjectService::ListObjects(const pb::ListO
   int inode_count = 0;
   context_.GetState().Scan(MakeKey(Table::kInode, request.after_fid()) + '\0', GetPrefixEnd(MakeKey(Table::kInode)),
                            [&](std::string_view key, std::string_view value) {
-                             auto inode = ParseStored<pb::Inode>(value);
+                             pb::Inode inode = DecodeInode(value);
                              inode.mutable_attributes()->set_fid(GetKeyInteger(key, 0));
                              if (inode.hsm().has_object()) *response.add_objects() = GetObject(inode);
                              if (++inode_count < kInodesPerPage) return true;
                              response.set_last_fid(inode.attributes().fid());
                              return false;
                            });
+  response.set_scanned_count(inode_count);
   co_return response;
 }
 

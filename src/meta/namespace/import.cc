@@ -8,6 +8,7 @@
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/plan.h"
+#include "meta/state/inode_encoding.h"
 
 namespace firn::meta {
 namespace {
@@ -15,7 +16,9 @@ namespace {
 bool IsValidFile(const pb::Import::File& file) {
   return ValidateName(file.name()).ok() && file.size() <= kMaxFileSize && file.mode() <= ALLPERMS &&
          !file.locations().empty() && file.locations_size() <= 2 &&
-         std::ranges::all_of(file.locations(), IsImportedVolume, &pb::ArchiveLocation::volume);
+         std::ranges::all_of(file.locations(), [](const pb::ArchiveLocation& location) {
+           return location.node() != 0 && IsImportedVolume(location.volume());
+         });
 }
 
 // One seek answers for the whole request if its names ascend and the directory has none between them.
@@ -35,30 +38,9 @@ bool IsSameObject(const ShardState& state, Fid fid, const pb::Import::File& file
          inode->hsm().object().checksum() == file.checksum();
 }
 
-// Overwrites every field that differs between stubs, so that one message serves a whole request. The object's id is
-// (fid, 0, 0), which no archive action can have.
-void FillStub(Fid fid, WallTime now, pb::Import::File& file, pb::Inode& inode) {
-  pb::Attributes& attributes = *inode.mutable_attributes();
-  attributes.set_fid(fid);
-  attributes.set_mode(S_IFREG | file.mode());
-  attributes.set_uid(file.uid());
-  attributes.set_gid(file.gid());
-  attributes.set_link_count(1);
-  attributes.set_size(file.size());
-  attributes.set_atime(file.atime());
-  attributes.set_mtime(file.mtime());
-  attributes.set_ctime(now);
-  attributes.set_is_released(true);
-  inode.set_released_length(file.size());
-  pb::ArchiveObject& object = *inode.mutable_hsm()->mutable_object();
-  object.set_size(file.size());
-  object.set_checksum(file.checksum());
-  object.mutable_locations()->Swap(file.mutable_locations());
-}
-
 }  // namespace
 
-ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, pb::Import& request,
+ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb::Import& request,
                       pb::MutateResponse& response) {
   if (!IsSuperuser(caller)) return pb::NOT_PERMITTED;
   if (request.files().empty() || !std::ranges::all_of(request.files(), IsValidFile)) return pb::INVALID_ARGUMENT;
@@ -68,10 +50,9 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, pb::Impo
 
   const bool are_all_names_new = AreAllNamesNew(state, request);
   int64_t created_count = 0;
-  pb::Inode inode;
   pb::DirectoryEntry entry;
   entry.set_type(S_IFREG);
-  for (pb::Import::File& file : *request.mutable_files()) {
+  for (const pb::Import::File& file : request.files()) {
     pb::ItemResult& item = *response.add_items();
     if (const auto existing = are_all_names_new ? std::nullopt : state.GetEntry(request.parent(), file.name())) {
       item.set_error(pb::ALREADY_EXISTS);
@@ -79,8 +60,7 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, pb::Impo
       continue;
     }
     item.set_fid(state.AllocateFid());
-    FillStub(item.fid(), state.entry_time(), file, inode);
-    state.PutNewInode(inode);
+    state.Put(MakeKey(Table::kInode, item.fid()), EncodeImportedStub(file, state.entry_time()));
     entry.set_name(file.name());
     entry.set_fid(item.fid());
     state.PutEntry(request.parent(), entry);

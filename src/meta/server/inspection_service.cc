@@ -1,6 +1,7 @@
 #include "meta/server/inspection_service.h"
 
 #include "meta/hsm/transitions.h"
+#include "meta/state/inode_encoding.h"
 
 namespace firn::meta {
 namespace {
@@ -73,7 +74,7 @@ Task<Result<pb::ScanShardResponse>> InspectionService::ScanShard(const CallConte
       return false;
     }
     if (table == Table::kInode) {
-      AddInode(state, GetKeyInteger(key, 0), ParseStored<pb::Inode>(value), response);
+      AddInode(state, GetKeyInteger(key, 0), DecodeInode(value), response);
     } else {
       pb::ScanShardResponse::Entry& entry = *response.add_entries();
       entry.set_parent(GetKeyInteger(key, 0));

@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "meta/state/inode_encoding.h"
 #include "meta/state/lease_keys.h"
 
 namespace firn::meta {
@@ -91,28 +92,27 @@ void ShardState::Put(std::string key, std::string value) { writes_.insert_or_ass
 void ShardState::Delete(std::string key) { writes_.insert_or_assign(std::move(key), std::nullopt); }
 
 std::optional<pb::Inode> ShardState::GetInode(Fid fid) const {
-  std::optional<pb::Inode> inode = GetRecord<pb::Inode>(MakeKey(Table::kInode, fid));
-  if (inode) SetUnstoredAttributes(fid, *inode);
+  const std::optional<std::string> value = Get(MakeKey(Table::kInode, fid));
+  if (!value) return std::nullopt;
+  pb::Inode inode = DecodeInode(*value);
+  SetUnstoredAttributes(fid, inode);
   return inode;
 }
 
 void ShardState::PutInode(pb::Inode& inode) {
-  const Fid fid = inode.attributes().fid();
-  const std::optional<pb::Inode> previous = GetInode(fid);
-  PutNewInode(inode);
-  const uint32_t bits = previous ? GetChangedBits(*previous, inode) : 0;
-  if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
-}
-
-void ShardState::PutNewInode(pb::Inode& inode) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   const Fid fid = attributes.fid();
   FIRN_CHECK(GetShard(fid) == shard_);
   attributes.set_is_archived(inode.hsm().has_object());
   attributes.set_is_dirty(attributes.is_archived() && inode.hsm().archived_data_version() != attributes.data_version());
+  SetUnstoredAttributes(fid, inode);
+  if (const std::optional<pb::Inode> previous = GetInode(fid)) {
+    const uint32_t bits = GetChangedBits(*previous, inode);
+    if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
+  }
   attributes.clear_fid();
   attributes.clear_archive_volume();
-  Put(MakeKey(Table::kInode, fid), inode.SerializeAsString());
+  Put(MakeKey(Table::kInode, fid), EncodeInode(inode));
   SetUnstoredAttributes(fid, inode);
 }
 

@@ -62,8 +62,6 @@ class ShardState {
   std::optional<pb::Inode> GetInode(Fid fid) const;
   // Derives is_archived and is_dirty, and the leases that the change invalidates.
   void PutInode(pb::Inode& inode);
-  // As PutInode, for a FID that this entry has allocated.
-  void PutNewInode(pb::Inode& inode);
   void DeleteInode(Fid fid);
   Fid AllocateFid();
 

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "proto/meta.pb.h"
+#include "proto/meta_state.pb.h"
+
+// The stored form of an inode; see docs/formats/shard.md. Most files of a large namespace are idle released stubs,
+// which take half the bytes of a pb::Inode.
+namespace firn::meta {
+
+// `inode` has neither a FID nor an archive_volume, and neither has the result of DecodeInode.
+std::string EncodeInode(const pb::Inode& inode);
+pb::Inode DecodeInode(std::string_view bytes);
+
+// The released stub for `file`, whose object has the id (fid, 0, 0). No archive action has that id.
+std::string EncodeImportedStub(const pb::Import::File& file, int64_t ctime);
+
+}  // namespace firn::meta
