@@ -1,0 +1,143 @@
+"""Workloads that run on any file system. Each returns its figures by name; the name ends with the unit."""
+
+import argparse
+import io
+import json
+import os
+import random
+import re
+import tarfile
+import tempfile
+import time
+
+from systems import BenchmarkError, System, Workspace, check_equal, run_command, time_command
+from trees import Tree
+
+MIB = 1 << 20
+# Longer than the attribute and name caches of the peers.
+CACHE_EXPIRY_SECONDS = 1.5
+MPIRUN = "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1 --mca mpi_yield_when_idle 1"
+MDTEST_PHASES = {"create": "creation", "stat": "stat", "unlink": "removal"}
+
+Figures = dict[str, float]
+
+
+def run_mdtest(
+    workspace: Workspace, options: argparse.Namespace, label: str, process_count: int, file_count: int, *flags: str
+) -> Figures:
+    """Runs one mdtest process for each rank, spread over the mounts."""
+    command: list[object] = [*MPIRUN.split(), "--mca", "btl", "self,vader"]
+    for rank in range(process_count):
+        command += [":"] * (rank > 0)
+        command += ["-np", 1, options.mdtest, "-F", "-C", "-T", "-r", "-n", file_count // process_count, *flags]
+        command += ["-d", workspace.get_path(rank) / "mdtest", "--warningAsErrors"]
+    output = run_command(*command)
+    figures: Figures = {}
+    for operation, phase in MDTEST_PHASES.items():
+        match = re.search(rf"File {phase}\s*:?\s+([0-9.]+)", output)
+        if not match:
+            raise BenchmarkError(f"mdtest printed no rate for 'File {phase}': {output[-1000:]}")
+        figures[f"mdtest {label} {operation} /s"] = float(match[1])
+    return figures
+
+
+def measure_mdtest(system: System, options: argparse.Namespace) -> Figures:
+    file_count = options.mdtest_files
+    with system.open_workspace() as workspace:
+        figures = run_mdtest(workspace, options, "1", 1, file_count // 10, "-u")
+        for process_count in options.mdtest_processes:
+            figures |= run_mdtest(workspace, options, str(process_count), process_count, file_count, "-u")
+        # With -N 1, each phase takes the files of the next rank, which is on another mount.
+        return figures | run_mdtest(workspace, options, "shared", 16, file_count // 4, "-N", "1")
+
+
+def time_removal(workspace: Workspace, tree: Tree, *command: object) -> float:
+    """Returns the files per second that `command` removes."""
+    roots = [path / "tree" for path in workspace.paths]
+    tree.create_files(roots)
+    seconds, _ = time_command(*command, roots[0])
+    check_equal("the listing on another mount", os.listdir(workspace.get_path(1)), [])
+    return tree.file_count / seconds
+
+
+def measure_removal(system: System, options: argparse.Namespace) -> Figures:
+    tree = Tree(options.removal_files, 0)
+    with system.open_workspace() as workspace:
+        figures = {"rm -rf /s": time_removal(workspace, tree, "rm", "-rf")}
+        if workspace.cluster:
+            figures["firn rm -r /s"] = time_removal(workspace, tree, workspace.cluster.binary, "rm", "-r")
+        return figures
+
+
+def run_fio(*arguments: str, direction: str, expected_bytes: int) -> float:
+    """Returns MiB per second."""
+    output = run_command("fio", "--output-format=json", "--group_reporting", f"--rw={direction}", *arguments)
+    job = json.loads(output)["jobs"][0]
+    check_equal("fio's byte count", job[direction]["io_bytes"], expected_bytes)
+    return float(job[direction]["bw_bytes"]) / MIB
+
+
+def measure_streaming(system: System, options: argparse.Namespace) -> Figures:
+    """The reads are on another mount than the writes, so the client's cache is cold. fio checks each block."""
+    figures: Figures = {}
+    byte_count = options.streaming_mib * MIB
+    for job_count in (1, 4):
+        common = ["--name=stream", "--bs=1M", "--fallocate=none", "--verify=crc32c", "--verify_state_save=0"]
+        common += [
+            f"--numjobs={job_count}",
+            f"--size={byte_count // job_count}",
+            f"--randseed={random.getrandbits(30)}",
+        ]
+        with system.open_workspace() as workspace:
+            writer = [f"--directory={workspace.get_path(0)}", "--end_fsync=1", "--do_verify=0", "--create_on_open=1"]
+            figures[f"write {job_count} MiB/s"] = run_fio(
+                *common, *writer, direction="write", expected_bytes=byte_count
+            )
+            reader = f"--directory={workspace.get_path(1)}"
+            figures[f"read {job_count} MiB/s"] = run_fio(*common, reader, direction="read", expected_bytes=byte_count)
+    return figures
+
+
+def time_extraction(workspace: Workspace, tree: Tree) -> float:
+    with tempfile.NamedTemporaryFile(suffix=".tar") as archive_file:
+        with tarfile.open(archive_file.name, "w") as archive:
+            for index in range(tree.file_count):
+                member = tarfile.TarInfo(tree.get_relative_path(index))
+                member.size = tree.file_size
+                archive.addfile(member, io.BytesIO(tree.compute_content(index)))
+        return time_command("tar", "-xf", archive_file.name, "-C", workspace.get_path(0))[0]
+
+
+def time_walks(workspace: Workspace, tree: Tree) -> dict[str, float]:
+    """Returns the seconds of each command. With 4 mounts, each runs on one that has not seen the tree."""
+    seconds = {}
+    time.sleep(CACHE_EXPIRY_SECONDS)
+    seconds["ls -lR"], output = time_command("ls", "-lR", workspace.get_path(1))
+    sizes = [int(line.split()[4]) for line in output.splitlines() if line.startswith("-")]
+    check_equal("the sizes from ls", sizes, [tree.file_size] * tree.file_count)
+    seconds["find"], output = time_command("find", workspace.get_path(2), "-name", "*.nc", "-printf", "%P\\n")
+    check_equal("the paths from find", sorted(output.split()), list(map(tree.get_relative_path, range(len(sizes)))))
+    seconds["du"], output = time_command("du", "-ab", workspace.get_path(3))
+    total_size = sum(int(line.split()[0]) for line in output.splitlines() if line.endswith(".nc"))
+    check_equal("the total size from du", total_size, tree.file_count * tree.file_size)
+    return seconds
+
+
+def time_reads(workspace: Workspace, tree: Tree) -> float:
+    """Reads each file once, in random order, on a mount that has none of the content."""
+    start_time = time.monotonic()
+    for index in random.sample(range(tree.file_count), tree.file_count):
+        tree.check_file(workspace.get_path(1), index)
+    return time.monotonic() - start_time
+
+
+def measure_tools(system: System, options: argparse.Namespace) -> Figures:
+    """Single-threaded tools on files of 8 KiB, at two sizes."""
+    figures: Figures = {}
+    for file_count in (options.tool_files, 10 * options.tool_files):
+        tree = Tree(file_count, 8192)
+        with system.open_workspace() as workspace:
+            seconds = {"untar": time_extraction(workspace, tree)} | time_walks(workspace, tree)
+            seconds["read 8 KiB"] = time_reads(workspace, tree)
+        figures |= {f"{name} {file_count} /s": file_count / value for name, value in seconds.items()}
+    return figures
