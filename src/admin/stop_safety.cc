@@ -23,8 +23,7 @@ class StopCheck {
   Status Run() {
     for (ShardId group = kMapGroup; group <= GetShardCount(map_); ++group) FIRN_RETURN_IF_ERROR(CheckGroup(group));
     for (const pb::NodeSet& placement : map_.chunk_placements()) FIRN_RETURN_IF_ERROR(CheckDataNodes(placement));
-    std::vector<NodeId> archive_nodes(map_.archive_nodes().begin(), map_.archive_nodes().end());
-    std::ranges::copy(map_.leaving_archive_nodes(), std::back_inserter(archive_nodes));
+    const std::vector<NodeId> archive_nodes = GetArchiveSources(map_);
     const std::vector<NodeId> lacking_nodes = ListLackingNodes(archive_nodes, &pb::NodeReport::archive);
     if (lacking_nodes.size() < std::min(kArchiveCopyCount, archive_nodes.size()) || !IsAffected(archive_nodes))
       return {};

@@ -5,6 +5,7 @@
 #include "archive/archive_methods.h"
 #include "archive/copy_repairer.h"
 #include "archive/drive_service.h"
+#include "archive/evacuation.h"
 #include "archive/volume_scrubber.h"
 #include "cluster/map_follower.h"
 #include "cluster/placement.h"
@@ -34,7 +35,9 @@ class ArchiveServer final : public Service {
         drive_service_(network, environment.config, GetDriveCount(environment.config, environment.node), *store_),
         repairer_(network, environment.config, environment.node, *store_, drive_service_.GetDrives(), router_),
         scrubber_(environment.node, *store_, drive_service_.GetDrives()),
-        map_follower_(environment, 0, {}),
+        evacuator_(router_, repairer_),
+        map_follower_(environment, 0,
+                      {[this](pb::Heartbeat& heartbeat) { return evacuator_.FillHeartbeat(heartbeat); }}),
         server_(network) {
     store_->SetBadCopyHandler([this](const CatalogEntry& copy) { repairer_.RepairBadCopy(copy); });
     server_.RegisterOneWay(methods::kReportBadCopies, [this](const CallContext&, auto& request) { MarkBad(request); });
@@ -171,6 +174,7 @@ class ArchiveServer final : public Service {
   CopyRepairer repairer_;
   VolumeScrubber scrubber_;
   uint32_t unreconciled_shard_count_ = 0;
+  Evacuator evacuator_;
   MapFollower map_follower_;
   ScanPacer pacer_{kReconciledRecordsPerSecond};
   TaskScope tasks_;

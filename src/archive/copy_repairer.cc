@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/placement.h"
+#include "archive/evacuation.h"
 #include "storage/shard_calls.h"
 
 namespace firn {
@@ -43,7 +43,13 @@ CopyRepairer::CopyRepairer(Network& network, const ClusterConfig& config, NodeId
 
 void CopyRepairer::CheckObject(const pb::ArchiveObject& object) {
   const auto location = std::ranges::find(object.locations(), node_, &pb::ArchiveLocation::node);
-  if (location == object.locations().end()) return;
+  if (location == object.locations().end()) {
+    if (const NodeId replaced_node = FindReplacedNode(router_.GetMap(), object, node_)) {
+      takeovers_[ObjectId::FromProto(object.id())] = {replaced_node, object};
+      Schedule(ObjectId::FromProto(object.id()), object.size(), object.checksum());
+    }
+    return;
+  }
   // A synthetic copy cannot be lost, and enters the catalog only when it is used.
   if (IsSyntheticVolume(location->volume())) return;
   store_.AdoptImportedCopy(object);
@@ -86,7 +92,7 @@ Task<> CopyRepairer::RunRepairs() {
 
     SourceMap sources;
     bool have_all_answered = true;
-    for (NodeId peer : GetNodesWithRole(config_, kArchiveRole)) {
+    for (NodeId peer : GetArchiveSources(router_.GetMap())) {
       if (peer != node_ && !co_await FindSources(peer, missing_ids, sources)) have_all_answered = false;
     }
     if (!have_all_answered) {
@@ -95,7 +101,10 @@ Task<> CopyRepairer::RunRepairs() {
       // The next inventory comparison tries again.
       spdlog::error("no archive node has an intact copy of {} objects, among them one of FID {:#x}", missing_ids.size(),
                     missing_ids.front().fid);
-      for (const ObjectId& id : missing_ids) objects_.erase(id);
+      for (const ObjectId& id : missing_ids) {
+        objects_.erase(id);
+        takeovers_.erase(id);
+      }
     }
     for (auto& [source, copies] : sources) co_await RebuildVolume(source.first, source.second, std::move(copies));
   }
@@ -108,6 +117,8 @@ Task<bool> CopyRepairer::FindSources(NodeId peer, std::vector<ObjectId>& ids, So
     std::vector<pb::ArchiveObject> objects(std::min<size_t>(kMaxBatchSize, ids.size() - begin));
     for (size_t index = 0; index < objects.size(); ++index) {
       const CopyToRead& copy = objects_.at(ids[begin + index]);
+      if (const auto takeover = takeovers_.find(copy.id); takeover != takeovers_.end())
+        objects[index] = takeover->second.object;
       *objects[index].mutable_id() = copy.id.ToProto();
       objects[index].set_size(copy.size);
       objects[index].set_checksum(copy.checksum);
@@ -200,6 +211,7 @@ Task<> CopyRepairer::FinishRepairs(std::vector<ObjectId> ids) {
       continue;
     }
     objects_.erase(id);
+    const auto takeover = takeovers_.extract(id);
     const std::optional<pb::CopyRecord> record = store_.GetCatalog().FindCopy(id);
     if (!record || !router_.HasShard(GetShard(id.fid))) continue;
     std::vector<pb::RelocateObjectsRequest>& batches = requests[GetShard(id.fid)];
@@ -207,6 +219,7 @@ Task<> CopyRepairer::FinishRepairs(std::vector<ObjectId> ids) {
     pb::RelocateObjectsRequest::Relocation& relocation = *batches.back().add_relocations();
     *relocation.mutable_id() = id.ToProto();
     *relocation.mutable_location() = store_.GetLocation(*record);
+    if (takeover) relocation.set_replaced_node(takeover.mapped().replaced_node);
   }
   for (const auto& [shard, batches] : requests) {
     for (const pb::RelocateObjectsRequest& request : batches) {

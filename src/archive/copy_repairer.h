@@ -20,7 +20,7 @@ class CopyRepairer {
                ShardRouter& router);
 
   // Makes sure that this node has an intact copy of `object`, at the location that `object` gives for this node.
-  // Does nothing if there is no such location.
+  // Without such a location, does nothing unless this node must take over the copy of one that has left.
   void CheckObject(const pb::ArchiveObject& object);
   void RepairBadCopy(const CatalogEntry& copy);
 
@@ -33,6 +33,12 @@ class CopyRepairer {
  private:
   // By node and volume.
   using SourceMap = std::map<std::pair<NodeId, VolumeId>, std::vector<CopyToRead>>;
+
+  // The copy of a node that has left.
+  struct Takeover {
+    NodeId replaced_node;
+    pb::ArchiveObject object;  // A peer needs the locations to find an imported copy.
+  };
 
   void Schedule(const ObjectId& id, uint64_t size, uint64_t checksum);
   bool NeedsRebuild(const ObjectId& id) const;
@@ -51,6 +57,7 @@ class CopyRepairer {
   ShardRouter& router_;
   std::unique_ptr<ArchiveClient> peers_;
   std::map<ObjectId, CopyToRead> objects_;  // Queued or in progress.
+  std::map<ObjectId, Takeover> takeovers_;  // For some of objects_.
   DueQueue<ObjectId> queue_;
   uint64_t repaired_count_ = 0;
   TaskScope tasks_;

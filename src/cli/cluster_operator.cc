@@ -105,11 +105,7 @@ Status ClusterOperator::AddNode(const NodeConfig& node) {
   FIRN_RETURN_IF_ERROR(RequireAccess(files_.GetCredentials("ca").private_key, R_OK));
   FIRN_RETURN_IF_ERROR(RequireAccess(files_.config_path, W_OK));
   pb::ChangeClusterRequest request;
-  pb::MapNode& entry = *request.mutable_add_node();
-  entry.set_name(node.name);
-  entry.set_role(node.role);
-  entry.set_address(node.address);
-  entry.set_domain(node.domain);
+  *request.mutable_add_node() = ToMapNode(node);
   FIRN_RETURN_IF_ERROR(ChangeCluster(request));
 
   const NodeConfig added = ToNodeConfig(*FindNodeByName(*GetMap(), node.name));

@@ -28,12 +28,7 @@ pb::ClusterMap MakeInitialMap(const ClusterConfig& config) {
   pb::NodeSet& data_nodes = *map.add_chunk_placements();
   for (const NodeConfig& node : config.nodes) {
     if (node.is_added) continue;
-    pb::MapNode& entry = *map.add_nodes();
-    entry.set_id(node.id);
-    entry.set_name(node.name);
-    entry.set_role(node.role);
-    entry.set_address(node.address);
-    entry.set_domain(node.domain);
+    *map.add_nodes() = ToMapNode(node);
     if (node.role == kDataRole) data_nodes.add_nodes(node.id);
     if (node.role == kArchiveRole) map.add_archive_nodes(node.id);
   }
@@ -56,6 +51,16 @@ Status CheckMapFormat(const pb::ClusterMap& map) {
   if (map.format_version() == kMapFormatVersion) return {};
   return {pb::NOT_SUPPORTED, fmt::format("the cluster map has format version {}; this program reads version {}",
                                          map.format_version(), kMapFormatVersion)};
+}
+
+pb::MapNode ToMapNode(const NodeConfig& node) {
+  pb::MapNode entry;
+  entry.set_id(node.id);
+  entry.set_name(node.name);
+  entry.set_role(node.role);
+  entry.set_address(node.address);
+  entry.set_domain(node.domain);
+  return entry;
 }
 
 NodeConfig ToNodeConfig(const pb::MapNode& node) {
@@ -131,13 +136,19 @@ std::vector<NodeId> GetChunkSources(const pb::ClusterMap& map, const ChunkId& ch
   return sources;
 }
 
+std::vector<NodeId> GetArchiveSources(const pb::ClusterMap& map) {
+  std::vector<NodeId> nodes(map.archive_nodes().begin(), map.archive_nodes().end());
+  nodes.insert(nodes.end(), map.leaving_archive_nodes().begin(), map.leaving_archive_nodes().end());
+  return nodes;
+}
+
 bool HoldsData(const pb::ClusterMap& map, NodeId node) {
   const auto is_host = [node](const pb::GroupPlacement& group) {
     return Contains(group.voters(), node) || Contains(group.extra_hosts(), node);
   };
   const auto has_chunks = [node](const pb::NodeSet& placement) { return Contains(placement.nodes(), node); };
   return std::ranges::any_of(map.groups(), is_host) || std::ranges::any_of(map.chunk_placements(), has_chunks) ||
-         Contains(map.archive_nodes(), node) || Contains(map.leaving_archive_nodes(), node);
+         Contains(GetArchiveSources(map), node);
 }
 
 bool IsSettled(const pb::ClusterMap& map) {

@@ -25,6 +25,7 @@ void AppendGroup(pb::ClusterMap& map, const std::vector<NodeId>& voters);
 
 Status CheckMapFormat(const pb::ClusterMap& map);
 
+pb::MapNode ToMapNode(const NodeConfig& node);
 // As an added node.
 NodeConfig ToNodeConfig(const pb::MapNode& node);
 
@@ -56,6 +57,9 @@ std::vector<NodeId> GetChunkReplicas(const pb::ClusterMap& map, const ChunkId& c
 
 // GetChunkReplicas, followed by the nodes that may still have `chunk` from an earlier placement.
 std::vector<NodeId> GetChunkSources(const pb::ClusterMap& map, const ChunkId& chunk);
+
+// The archive nodes in use, and those whose copies are still being rebuilt.
+std::vector<NodeId> GetArchiveSources(const pb::ClusterMap& map);
 
 // Whether `node` has a replica, chunks or archive copies that the cluster still counts on.
 bool HoldsData(const pb::ClusterMap& map, NodeId node);

@@ -38,7 +38,7 @@ void ApplyRelocation(ShardState& state, const pb::RelocateObjectsRequest::Reloca
   std::optional<pb::Inode> inode = state.GetInode(relocation.id().fid());
   if (!inode || !NamesObject(*inode, relocation.id())) return;
   FileActions actions(state, *inode);
-  actions.RelocateCopy(relocation.location());
+  actions.RelocateCopy(relocation.location(), relocation.replaced_node());
   actions.Store();
   state.PutInode(*inode);
 }

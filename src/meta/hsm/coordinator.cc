@@ -20,7 +20,7 @@ class ShardCoordinator final : public Coordinator {
         objects_(context, *archive_),
         purger_(context, *archive_) {
     if (context.GetState().shard() == kSchedulerShard)
-      scheduler_.emplace(context.GetConfig(), *archive_, context.GetTerm());
+      scheduler_.emplace(context.GetConfig(), context.GetRouter().GetMapClient(), *archive_, context.GetTerm());
   }
 
   void HandleEffects(const Effects& effects) override {

@@ -36,6 +36,17 @@ DriveScheduler::DriveScheduler(const ClusterConfig& config)
   }
 }
 
+void DriveScheduler::SetNode(NodeId node, int drive_count, bool takes_copies) {
+  nodes_[node].drive_count = drive_count;
+  nodes_[node].takes_copies = takes_copies;
+  for (auto& [id, assignment] : assignments_) {
+    pb::Assignment& message = assignment.message;
+    if (!takes_copies && message.has_archive_shard() && std::ranges::count(message.nodes(), node) > 0) {
+      message.set_state(pb::ASSIGNMENT_ABORTED);
+    }
+  }
+}
+
 void DriveScheduler::HandleReport(pb::DemandReport report, TimePoint now) {
   const ShardId shard = report.shard();
   if (report.demands().empty()) {
@@ -221,11 +232,14 @@ std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& cand
                            volume.id());
   }
   const bool is_archive = candidate.archive_shard != 0;
+  size_t writable_count = 0;
   for (const auto& [node, state] : nodes_) {
+    if (!state.takes_copies) continue;
+    ++writable_count;
     const std::optional<int> cost = is_archive ? GetDriveCost(node, rank, usage, now) : std::nullopt;
     if (cost) options.emplace_back(*cost, node, 0);
   }
-  const size_t node_count = is_archive ? std::min(kArchiveCopyCount, nodes_.size()) : 1;
+  const size_t node_count = is_archive ? std::min(kArchiveCopyCount, writable_count) : 1;
   if (options.empty() || options.size() < node_count) return std::nullopt;
   std::ranges::sort(options);
 

@@ -20,6 +20,9 @@ class DriveScheduler {
 
   explicit DriveScheduler(const ClusterConfig& config);
 
+  // Adds or updates an archive node. One that takes no copies is only read, and its running archives are aborted.
+  void SetNode(NodeId node, int drive_count, bool takes_copies);
+
   void HandleReport(pb::DemandReport report, TimePoint now);
   void HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& request, TimePoint now);
   void HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes);
@@ -56,6 +59,7 @@ class DriveScheduler {
   };
   struct Node {
     int drive_count = 0;
+    bool takes_copies = true;
     bool is_reachable = true;
     std::set<uint64_t> mounted_volumes;
   };

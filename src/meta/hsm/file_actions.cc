@@ -22,9 +22,14 @@ bool IsValidContent(const pb::RestoredContent& content, const pb::Inode& inode) 
 }
 
 void ReplaceLocation(google::protobuf::RepeatedPtrField<pb::ArchiveLocation>& locations,
-                     const pb::ArchiveLocation& location) {
-  const auto existing = std::ranges::find(locations, location.node(), &pb::ArchiveLocation::node);
-  *(existing == locations.end() ? locations.Add() : &*existing) = location;
+                     const pb::ArchiveLocation& location, NodeId replaced_node) {
+  for (NodeId node : {location.node(), replaced_node}) {
+    const auto existing = std::ranges::find(locations, node, &pb::ArchiveLocation::node);
+    if (existing == locations.end()) continue;
+    *existing = location;
+    return;
+  }
+  if (replaced_node == 0) *locations.Add() = location;
 }
 
 void IncrementLayoutGeneration(pb::Inode& inode) {
@@ -190,9 +195,9 @@ void FileActions::EndAll(ErrorCode error) {
   action_.Clear();
 }
 
-void FileActions::RelocateCopy(const pb::ArchiveLocation& location) {
-  ReplaceLocation(*inode_.mutable_hsm()->mutable_object()->mutable_locations(), location);
-  if (action_.restore_id() != 0) ReplaceLocation(*action_.mutable_locations(), location);
+void FileActions::RelocateCopy(const pb::ArchiveLocation& location, NodeId replaced_node) {
+  ReplaceLocation(*inode_.mutable_hsm()->mutable_object()->mutable_locations(), location, replaced_node);
+  if (action_.restore_id() != 0) ReplaceLocation(*action_.mutable_locations(), location, replaced_node);
 }
 
 void FileActions::Store() {

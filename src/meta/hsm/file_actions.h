@@ -36,7 +36,7 @@ class FileActions {
   void EndAll(ErrorCode error);
 
   // Replaces the location of the copy on location.node().
-  void RelocateCopy(const pb::ArchiveLocation& location);
+  void RelocateCopy(const pb::ArchiveLocation& location, NodeId replaced_node);
 
   // Writes the action record and the counters. Call it once; the caller then stores the inode.
   void Store();

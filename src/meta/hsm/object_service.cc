@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/placement.h"
+#include "cluster/cluster_map.h"
 #include "io/task_scope.h"
 #include "meta/hsm/execute.h"
 #include "meta/hsm/records.h"
@@ -48,7 +48,7 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
   if (objects.empty()) co_return checks;
 
   std::vector<Task<CopyResults>> calls;
-  for (NodeId node : GetNodesWithRole(context_.GetConfig(), kArchiveRole)) {
+  for (NodeId node : GetArchiveSources(context_.GetRouter().GetMap())) {
     calls.push_back(archive_.ConfirmCopies(node, objects, kConfirmTimeout));
   }
   const std::vector<CopyResults> node_results = co_await WhenAll(std::move(calls));

@@ -1,6 +1,6 @@
 #include "meta/hsm/purger.h"
 
-#include "cluster/placement.h"
+#include "cluster/cluster_map.h"
 #include "meta/hsm/execute.h"
 
 namespace firn::meta::hsm {
@@ -49,11 +49,15 @@ Task<Status> Purger::Purge(pb::HsmCommand command) {
   std::vector<ObjectId> ids;
   for (const pb::ObjectId& object : command.finish_purges().objects()) ids.push_back(ObjectId::FromProto(object));
   std::vector<Task<Status>> calls;
-  for (NodeId node : GetNodesWithRole(context_.GetConfig(), kArchiveRole)) {
-    calls.push_back(archive_.PurgeObjects(node, ids, kPurgeTimeout));
-  }
+  const SharedMap map = context_.GetRouter().GetMapClient().GetSharedMap();
+  const std::vector<NodeId> nodes = GetNodesWithRole(*map, kArchiveRole);
+  calls.reserve(nodes.size());
+  for (NodeId node : nodes) calls.push_back(archive_.PurgeObjects(node, ids, kPurgeTimeout));
   const std::vector<Status> statuses = co_await WhenAll(std::move(calls));
-  for (const Status& status : statuses) FIRN_CO_RETURN_IF_ERROR(status);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    // A node that has left may be dead. If it returns, its inventory comparison drops the copies.
+    if (Contains(map->archive_nodes(), nodes[index])) FIRN_CO_RETURN_IF_ERROR(statuses[index]);
+  }
   co_return (co_await ExecuteCommand(context_, std::move(command))).status();
 }
 

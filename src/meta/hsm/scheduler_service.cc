@@ -24,10 +24,29 @@ bool HasNews(const pb::PollAssignmentsRequest& request, const pb::PollAssignment
 
 }  // namespace
 
-SchedulerService::SchedulerService(const ClusterConfig& config, ArchiveClient& archive, uint64_t term)
-    : config_(config), archive_(archive), scheduler_(config), next_assignment_id_(term << kAssignmentSequenceBits) {
+SchedulerService::SchedulerService(const ClusterConfig& config, MapClient& maps, ArchiveClient& archive, uint64_t term)
+    : config_(config),
+      maps_(maps),
+      archive_(archive),
+      scheduler_(config),
+      next_assignment_id_(term << kAssignmentSequenceBits) {
+  tasks_.Spawn(FollowMap());
   tasks_.Spawn(RunScheduler());
-  for (NodeId node : GetNodesWithRole(config, kArchiveRole)) tasks_.Spawn(MonitorNode(node));
+}
+
+Task<> SchedulerService::FollowMap() {
+  std::set<NodeId> monitored_nodes;
+  while (true) {
+    const SharedMap map = maps_.GetSharedMap();
+    for (const pb::MapNode& node : map->nodes()) {
+      if (node.role() != kArchiveRole) continue;
+      const uint32_t drive_count = node.state() == pb::NODE_REMOVED ? 0 : GetDriveCount(config_, node.id());
+      scheduler_.SetNode(node.id(), static_cast<int>(drive_count), Contains(map->archive_nodes(), node.id()));
+      if (monitored_nodes.insert(node.id()).second) tasks_.Spawn(MonitorNode(node.id()));
+    }
+    RequestScheduling();
+    co_await maps_.WaitForNewerMap(map->version());
+  }
 }
 
 void SchedulerService::HandleReport(pb::DemandReport report) {
@@ -50,7 +69,7 @@ Task<pb::PollAssignmentsResponse> SchedulerService::PollAssignments(NodeId mover
 Task<> SchedulerService::RunScheduler() {
   // The movers' first polls tell which drives the previous scheduler has assigned.
   const TimePoint discovery_deadline = GetNow() + kMoverDiscoveryTimeout;
-  const size_t mover_count = GetNodesWithRole(config_, kMoverRole).size();
+  const size_t mover_count = GetNodesWithRole(maps_.GetMap(), kMoverRole).size();
   while (scheduler_.GetMoverCount() < mover_count && GetNow() < discovery_deadline) {
     co_await input_changed_.Wait(discovery_deadline);
   }
@@ -65,7 +84,7 @@ Task<> SchedulerService::RunScheduler() {
 }
 
 Task<> SchedulerService::MonitorNode(NodeId node) {
-  while (true) {
+  while (FindNode(maps_.GetMap(), node)->state() != pb::NODE_REMOVED) {
     while (!scheduler_.HasWork()) co_await input_changed_.Wait();
     const Result<pb::ArchiveNodeStatus> status = co_await archive_.GetNodeStatus(node, kNodeStatusTimeout);
     std::set<uint64_t> mounted_volumes;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/archive_client.h"
+#include "cluster/map_client.h"
 #include "io/task_scope.h"
 #include "meta/hsm/drive_scheduler.h"
 
@@ -10,17 +11,19 @@ namespace firn::meta::hsm {
 // nodes.
 class SchedulerService {
  public:
-  SchedulerService(const ClusterConfig& config, ArchiveClient& archive, uint64_t term);
+  SchedulerService(const ClusterConfig& config, MapClient& maps, ArchiveClient& archive, uint64_t term);
 
   void HandleReport(pb::DemandReport report);
   Task<pb::PollAssignmentsResponse> PollAssignments(NodeId mover, const pb::PollAssignmentsRequest& request);
 
  private:
+  Task<> FollowMap();
   Task<> RunScheduler();
   Task<> MonitorNode(NodeId node);
   void RequestScheduling();
 
   const ClusterConfig& config_;
+  MapClient& maps_;
   ArchiveClient& archive_;
   DriveScheduler scheduler_;
   uint64_t next_assignment_id_;

@@ -243,6 +243,12 @@ Task<bool> SessionTable::WaitUntilHandlesAreKnown(TimePoint deadline) {
   co_return AreHandlesKnown();
 }
 
+bool SessionTable::AreAllSessionsPolling() const {
+  const TimePoint cutoff = GetNow() - kLongPollDuration * 3 / 2;
+  return detached_count_ == 0 &&
+         std::ranges::all_of(sessions_, [cutoff](const auto& item) { return item.second.last_contact > cutoff; });
+}
+
 void SessionTable::ReportStatus(pb::ShardStatus& status) const {
   status.set_leases_granted(leases_.GetLeaseCount());
   status.set_lease_limit(LeaseTable::kMaxLeaseCount);

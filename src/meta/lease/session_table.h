@@ -65,6 +65,9 @@ class SessionTable {
   bool HasSession(uint64_t session_id) const { return sessions_.contains(session_id); }
   const ChangeBarrier& GetBarrier() const { return barrier_; }
   HandleTable& GetHandles() { return handles_; }
+  // False if a session is silent, so that the next leader would wait for its leases to expire.
+  bool AreAllSessionsPolling() const;
+
   void ReportStatus(pb::ShardStatus& status) const;
 
  private:

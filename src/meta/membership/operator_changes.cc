@@ -50,10 +50,17 @@ size_t GetCopyCount(const pb::ClusterMap& map, Role role) {
 
 Status CheckReplaceable(const pb::ClusterMap& map, const pb::MapNode& node) {
   const auto role = static_cast<Role>(node.role());
-  const size_t remaining_count = std::ranges::count_if(map.nodes(), [&](const pb::MapNode& other) {
-    return other.role() == role && other.state() == pb::NODE_ACTIVE && other.id() != node.id();
-  });
-  if (remaining_count >= GetCopyCount(map, role) || !HoldsData(map, node.id())) return {};
+  size_t remaining_count = 0;
+  bool is_needed = HoldsData(map, node.id());
+  for (const pb::MapNode& other : map.nodes()) {
+    if (other.role() != role || other.id() == node.id()) continue;
+    if (other.state() == pb::NODE_ACTIVE) {
+      ++remaining_count;
+    } else if (HoldsData(map, other.id())) {
+      is_needed = true;  // Even if it is empty, as the target of that node's drain.
+    }
+  }
+  if (remaining_count >= GetCopyCount(map, role) || !is_needed) return {};
   return MakeError("without {}, {} active {} nodes would remain for {} copies; add a node first", node.name(),
                    remaining_count, GetRoleName(role), GetCopyCount(map, role));
 }
@@ -64,10 +71,10 @@ Status SetNodeState(const pb::ChangeClusterRequest::StateChange& request, pb::Cl
   if (!pb::NodeState_IsValid(request.state())) return MakeError("unknown state {}", static_cast<int>(request.state()));
   if (node->state() == request.state()) return {};
   if (node->state() == pb::NODE_REMOVED) return MakeError("{} was removed", node->name());
-  if (request.state() == pb::NODE_DRAINING) FIRN_RETURN_IF_ERROR(CheckReplaceable(map, *node));
   if (request.state() == pb::NODE_REMOVED && HoldsData(map, node->id())) {
     return {pb::BUSY, fmt::format("{} still holds data; drain it first, and wait for that to finish", node->name())};
   }
+  if (node->state() == pb::NODE_ACTIVE) FIRN_RETURN_IF_ERROR(CheckReplaceable(map, *node));
   node->set_state(request.state());
   return {};
 }

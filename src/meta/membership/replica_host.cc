@@ -115,7 +115,7 @@ void ReplicaHost::SteerLeadership(Entry& entry, const pb::GroupPlacement& placem
   entry.healthy_since = replica.AreAllVotersCurrent() ? std::min(entry.healthy_since, now) : kNoDeadline;
   const Duration delay = environment_.config.leader_balancing_delay;
   if (delay == 0s || placement.is_changing() || placement.voters(0) == environment_.node) return;
-  if (entry.healthy_since > now - delay || now < next_transfer_time_) return;
+  if (entry.healthy_since > now - delay || now < next_transfer_time_ || !entry.replica->IsTransferCheap()) return;
   if (!replica.TransferLeadership(placement.voters(0)).ok()) return;
   entry.healthy_since = kNoDeadline;
   next_transfer_time_ = now + kMinTransferInterval;

@@ -16,6 +16,8 @@ class HostedReplica {
  public:
   virtual ~HostedReplica() = default;
   virtual raft::Replica& GetReplica() = 0;
+  // False while a new leader would have to wait before it serves.
+  virtual bool IsTransferCheap() { return true; }
 };
 
 // The store's directory.

@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "admin/status.h"
+#include "cluster/map_client.h"
 #include "cluster/placement.h"
 #include "sim/cluster/violation.h"
 
@@ -12,10 +13,15 @@
 namespace firn::sim {
 
 Task<bool> AreAllReplicasCurrent(Network& network, const ClusterConfig& config) {
-  for (const pb::NodeReport& node : co_await CollectNodeReports(network, config, GetNodesWithRole(config, kMetaRole))) {
+  MapClient maps(network, config);
+  if (!co_await maps.FetchLatestMap()) co_return false;
+  const SharedMap map = maps.GetSharedMap();
+  for (const pb::NodeReport& node : co_await CollectNodeReports(network, config, GetNodesWithRole(*map, kMetaRole))) {
     if (!node.has_meta()) co_return false;
-    for (const pb::ReplicaStatus& replica : node.meta().replicas()) {
-      if (!replica.is_current() || replica.leader() == 0) co_return false;
+    for (ShardId group = kMapGroup; group <= GetShardCount(*map); ++group) {
+      if (!Contains(GetGroupHosts(*map, group), node.id())) continue;
+      const auto replica = std::ranges::find(node.meta().replicas(), group, &pb::ReplicaStatus::shard);
+      if (replica == node.meta().replicas().end() || !replica->is_current() || replica->leader() == 0) co_return false;
     }
   }
   co_return true;
@@ -350,7 +356,7 @@ bool FaultInjector::IsSpared(const Process& server) const {
 }
 
 Process& FaultInjector::ChooseServer() {
-  const std::vector<NodeId> preferred = GetNodesWithRole(context_.scenario.config, context_.scenario.faultiest_role);
+  const std::vector<NodeId> preferred = ListAllNodes(context_.scenario.config, context_.scenario.faultiest_role);
   Process* server = std::exchange(next_victim_, nullptr);
   while (server == nullptr || IsSpared(*server)) {
     server = random_.Draw(0.6) ? &world_.GetNode(random_.Choose(preferred)) : random_.Choose(servers_);

@@ -9,7 +9,7 @@
 
 namespace firn::sim {
 
-// True if every metadata node answers, and each of its replicas is current and knows a leader.
+// True if every metadata node answers, and each replica in the latest cluster map is current and knows a leader.
 Task<bool> AreAllReplicasCurrent(Network& network, const ClusterConfig& config);
 
 // Injects the faults of a scenario's profile, and restarts the servers that exit, as an init system would.

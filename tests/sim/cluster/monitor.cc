@@ -11,6 +11,7 @@
 #include "cluster/placement.h"
 #include "common/checksum.h"
 #include "meta/txn/methods.h"
+#include "sim/cluster/scenario.h"
 #include "sim/cluster/violation.h"
 
 namespace firn::sim {
@@ -38,10 +39,10 @@ bool HasDurableBytes(SimDisk& disk, const std::string& bytes) {
 
 }  // namespace
 
-Monitor::Monitor(World& world, const ClusterConfig& config, History& history)
+Monitor::Monitor(World& world, const ClusterConfig& config, uint32_t max_shard_count, History& history)
     : world_(world), config_(config), history_(history), contents_(config.lease_duration) {
-  for (ShardId shard = kFirstShard; shard <= config.shard_count; ++shard) mirrors_.emplace_back(shard);
-  for (const NodeId node : GetNodesWithRole(config, kMetaRole)) {
+  for (ShardId shard = kFirstShard; shard <= max_shard_count; ++shard) mirrors_.emplace_back(shard);
+  for (const NodeId node : ListAllNodes(config, kMetaRole)) {
     world.GetNode(node).GetDisk().SetStoreObserver([this](const std::string& path, const WriteBatch& batch) {
       const ShardId group = std::stoi(path.substr(path.rfind('-') + 1));
       if (group != kMapGroup) ObserveBatch(group, batch);
@@ -193,7 +194,7 @@ void Monitor::CheckRelease(const pb::Inode& inode) {
   if (inode.hsm().object().checksum() != ComputeHash(content)) {
     ReportViolation("file {} was released with the archive copy of other content", FormatFid(fid));
   }
-  const size_t copy_count = std::ranges::count_if(GetNodesWithRole(config_, kArchiveRole), [&](NodeId node) {
+  const size_t copy_count = std::ranges::count_if(ListAllNodes(config_, kArchiveRole), [&](NodeId node) {
     return HasDurableBytes(world_.GetNode(node).GetDisk(), content);
   });
   if (!content.empty() && copy_count < kArchiveCopyCount - (is_archive_damaged_ ? 1 : 0)) {

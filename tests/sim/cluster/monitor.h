@@ -18,7 +18,7 @@ namespace firn::sim {
 class Monitor {
  public:
   // All nodes of `config` have been added to `world`.
-  Monitor(World& world, const ClusterConfig& config, History& history);
+  Monitor(World& world, const ClusterConfig& config, uint32_t max_shard_count, History& history);
 
   // The commits of `process` to the file of `write` belong to that operation from now on.
   void ExpectCommit(const Process& process, const Operation& write) { writers_[{&process, write.fid}] = write.id; }

@@ -3,6 +3,8 @@
 #include <array>
 #include <tuple>
 
+#include "cluster/config_file.h"
+
 namespace firn::sim {
 namespace {
 
@@ -48,7 +50,33 @@ std::vector<OperationKind> DrawOperationMix(Random& random) {
   return mix;
 }
 
+// The processes of the added nodes run from the start, and join when the operator adds them.
+void DrawMembershipChanges(Random& random, Scenario& scenario) {
+  ClusterConfig& config = scenario.config;
+  scenario.max_shard_count = config.shard_count;
+  if (!random.Draw(0.4)) return;
+  scenario.mean_change_interval = scenario.duration / random.ChooseOneOf({6, 15, 40});
+  scenario.max_shard_count += random.GetBelow(3);
+  config.replacement_delay = random.ChooseOneOf<Duration>({5s, 10min});
+  config.leader_balancing_delay = random.ChooseOneOf<Duration>({1s, 30s});
+  const bool has_domains = random.Draw(0.3);
+  for (uint64_t count = random.GetBetween(1, 5); count > 0; --count) {
+    const auto id = static_cast<NodeId>(config.nodes.size() + 1);
+    const Role role = random.ChooseOneOf({kMetaRole, kMetaRole, kMetaRole, kDataRole, kDataRole, kArchiveRole});
+    config.nodes.push_back({id, fmt::format("added-{}{}", GetRoleName(role), id), role, fmt::format("added:{}", id),
+                            has_domains ? fmt::format("rack{}", random.GetBelow(2)) : "", /*is_added=*/true});
+  }
+}
+
 }  // namespace
+
+std::vector<NodeId> ListAllNodes(const ClusterConfig& config, Role role) {
+  std::vector<NodeId> nodes;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.role == role) nodes.push_back(node.id);
+  }
+  return nodes;
+}
 
 Scenario DrawScenario(Random& random) {
   Scenario scenario;
@@ -74,6 +102,7 @@ Scenario DrawScenario(Random& random) {
     scenario.network.delay_probability = random.ChooseOneOf({0.02, 0.3});
     scenario.network.max_delay = random.ChooseOneOf<Duration>({5ms, 50ms, 1500ms});
   }
+  DrawMembershipChanges(random, scenario);
   scenario.cancellation_probability = random.ChooseOneOf({0.0, 0.0, 0.1});
 
   scenario.client_count = random.GetBetween(2, 4);

@@ -36,6 +36,9 @@ struct Scenario {
   Duration max_fault_duration{};
   double cancellation_probability = 0;  // Of a call, as when a signal interrupts it.
 
+  Duration mean_change_interval{};  // Of the operator's membership changes. 0 for none.
+  uint32_t max_shard_count = 0;
+
   size_t client_count = 0;
   size_t workers_per_client = 0;
   double watch_probability = 0;  // That another client keeps reading what a call changes.
@@ -50,6 +53,9 @@ struct Scenario {
   TimePoint GetNextBurst(TimePoint now) const { return now - now.time_since_epoch() % burst_interval + burst_interval; }
   std::string ToString() const;
 };
+
+// The nodes of `role` that have a process, whether or not they are in the cluster map.
+std::vector<NodeId> ListAllNodes(const ClusterConfig& config, Role role);
 
 Scenario DrawScenario(Random& random);
 ProcessClock DrawClock(const Scenario& scenario, Random& random);

@@ -13,6 +13,7 @@
 #include "mover/mover.h"
 #include "sim/cluster/fault_injector.h"
 #include "sim/cluster/linearizability.h"
+#include "sim/cluster/operator.h"
 #include "sim/cluster/promises.h"
 #include "sim/cluster/violation.h"
 
@@ -58,9 +59,11 @@ class Simulation {
     const TimePoint fault_start = world_.GetNow();
     workload_.Start();
     injector_.Start();
+    operator_.Start();
     world_.RunFor(scenario_.duration);
     workload_.Stop();
     injector_.Stop();
+    operator_.Stop();
     if (scenario_.fault_profile == FaultProfile::kUnlimited && world_.GetRandom().Draw(0.3))
       injector_.RestartAllServers();
     WaitForQuiescence();
@@ -133,13 +136,14 @@ class Simulation {
   void WipeDataNodesOfArchivedFiles() {
     RunWithTimeout(ArchiveTree(kRootFid), "archiving all files");
     WaitUntil([this] { return DescribeRecords({meta::Table::kOrphan}); }, kBackgroundWorkTimeout);
-    for (const NodeId node : GetNodesWithRole(config_, kDataRole)) injector_.WipeServer(world_.GetNode(node));
+    for (const NodeId node : ListAllNodes(config_, kDataRole)) injector_.WipeServer(world_.GetNode(node));
     WaitForRepairs();
   }
 
   void WaitForQuiescence() {
     const TimePoint last_delayed_arrival = world_.GetFabric().GetLatestArrival();
     WaitForLeaders();
+    WaitUntil([this] { return operator_.DescribeUnfinishedChanges(); }, kRepairTimeout);
     // The delayed request of a dead client can still be applied.
     world_.RunFor(std::max(last_delayed_arrival - world_.GetNow(), Duration(0)));
     WaitUntil([this] { return workload_.IsIdle() ? "" : DescribePendingCall(); }, kBackgroundWorkTimeout);
@@ -155,7 +159,7 @@ class Simulation {
   }
 
   std::string DescribeRecords(std::initializer_list<meta::Table> tables) const {
-    for (ShardId shard = kFirstShard; shard <= config_.shard_count; ++shard) {
+    for (ShardId shard = kFirstShard; shard <= scenario_.max_shard_count; ++shard) {
       for (const meta::Table table : tables) {
         const size_t expected_count = shard == kFirstShard && table == meta::Table::kInode ? 1 : 0;
         const size_t count = monitor_.GetMirror(shard).CountRecords(table);
@@ -240,7 +244,7 @@ class Simulation {
     };
     const auto sum_shards = [this](auto get_counter) {
       uint64_t sum = 0;
-      for (ShardId shard = kFirstShard; shard <= config_.shard_count; ++shard) {
+      for (ShardId shard = kFirstShard; shard <= scenario_.max_shard_count; ++shard) {
         sum += std::invoke(get_counter, monitor_.GetMirror(shard).GetCounters());
       }
       return sum;
@@ -253,7 +257,8 @@ class Simulation {
                        sum_calls([](const Operation& call) { return call.kind == kRead ? call.data.size() : 0; }),
                        sum_shards(&pb::ShardCounters::archives_completed),
                        sum_shards(&pb::ShardCounters::restores_completed),
-                       sum_shards(&pb::ShardCounters::restores_cancelled), monitor_.GetCompactionCount()},
+                       sum_shards(&pb::ShardCounters::restores_cancelled), monitor_.GetCompactionCount(),
+                       operator_.GetMapVersion()},
             .trace_hash = world_.GetScheduler().GetTraceHash()};
   }
 
@@ -261,11 +266,12 @@ class Simulation {
   const Scenario scenario_ = DrawAndStartServers(world_);
   const ClusterConfig& config_ = scenario_.config;
   History history_;
-  Monitor monitor_{world_, config_, history_};
+  Monitor monitor_{world_, config_, scenario_.max_shard_count, history_};
   RunContext context_{world_, scenario_, history_, monitor_};
   Application inspector_{context_, world_.GetMainProcess()};
   Workload workload_{context_};
   FaultInjector injector_{context_, workload_};
+  Operator operator_{world_, scenario_};
 };
 
 }  // namespace

@@ -166,7 +166,8 @@ Operation Workload::DrawOperation(OperationKind kind) {
 
   if (kind == kCreate || kind == kMakeDirectory || kind == kChangeMode) operation.mode = random_.GetBetween(1, 0777);
   if (kind == kCreate || kind == kMakeDirectory || kind == kLink) set_name(DrawNewName());
-  if (kind == kMakeDirectory) operation.shard = random_.GetBetween(0, context_.scenario.config.shard_count);
+  if (kind == kMakeDirectory)
+    operation.shard = random_.GetBetween(0, context_.world.GetNetwork().GetClusterMap()->open_shard_count());
   if (kind == kLookup || kind == kRename) set_name(draw_name(is_any));
   if (kind == kLookup) operation.is_unprivileged = random_.Draw(0.3);
   if (kind == kRemoveDirectory) set_name(draw_name(std::mem_fn(&KnownEntry::is_directory)));

@@ -44,6 +44,18 @@ TEST(ConfigFileTest, AcceptsCrlfAndAByteOrderMark) {
   EXPECT_EQ(FormatConfig(*ParseConfig(text, "file")), FormatConfig(*ParseConfig(kText, "file")));
 }
 
+TEST(ConfigFileTest, EditsOfNodesKeepTheOtherText) {
+  const std::string text = "# Lab\r\n" + boost::replace_all_copy(std::string(kText), "\n", "\r\n");
+  const NodeConfig added{3, "data-1", kDataRole, "tape.example:7002", "rack-1", /*is_added=*/true};
+  const std::string edited = *MarkNodeRemoved(text, 2) + FormatNodeTable(added);
+  EXPECT_TRUE(edited.starts_with("# Lab\r\n"));
+  EXPECT_EQ(*MarkNodeRemoved(edited, 2), edited);
+  const ClusterConfig config = *ParseConfig(edited, "file");
+  EXPECT_FALSE(config.nodes.at(0).is_removed);
+  EXPECT_TRUE(config.nodes.at(1).is_removed);
+  EXPECT_EQ(FormatNodeTable(config.nodes.at(2)), FormatNodeTable(added));
+}
+
 TEST(ConfigFileTest, LoadsWhatItSaved) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.GetPath() / "cluster.toml";

@@ -1,0 +1,77 @@
+#include "archive/evacuation.h"
+
+#include "common/checksum.h"
+#include "common/coding.h"
+#include "storage/shard_calls.h"
+
+namespace firn {
+namespace {
+
+// An archive that the scheduler aborts may still complete with a copy on the leaving node. A later one is found by the
+// periodic inventory comparison, and its file is not released without two copies on other nodes.
+constexpr Duration kCompletionDelay = 3s;
+constexpr Duration kMinPassPause = 1s;  // The pause is also at least as long as the last pass.
+
+}  // namespace
+
+NodeId FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node) {
+  if (map.archive_placement_version() == 0) return 0;
+  std::vector<NodeId> candidates(map.archive_nodes().begin(), map.archive_nodes().end());
+  for (const pb::ArchiveLocation& location : object.locations()) std::erase(candidates, location.node());
+  for (const pb::ArchiveLocation& location : object.locations()) {
+    if (Contains(map.archive_nodes(), location.node()) || candidates.empty()) continue;
+    std::string volume;
+    AppendBigEndian(volume, location.volume());
+    const NodeId target = std::ranges::max(candidates, {}, [&](NodeId other) { return ComputeHash(volume, other); });
+    if (target == node) return location.node();
+    std::erase(candidates, target);
+  }
+  return 0;
+}
+
+Evacuator::Evacuator(ShardRouter& router, CopyRepairer& repairer) : router_(router), repairer_(repairer) {
+  tasks_.Spawn(RunPasses());
+}
+
+Task<> Evacuator::FillHeartbeat(pb::Heartbeat& heartbeat) {
+  heartbeat.set_settled_placement_version(settled_version_);
+  co_return;
+}
+
+Task<> Evacuator::RunPasses() {
+  for (uint64_t awaited_version = 0;;) {
+    const SharedMap map = router_.GetMapClient().GetSharedMap();
+    const uint64_t version = map->archive_placement_version();
+    if (map->leaving_archive_nodes().empty() || settled_version_ == version) {
+      co_await router_.GetMapClient().WaitForNewerMap(map->version());
+      continue;
+    }
+    if (std::exchange(awaited_version, version) != version) co_await Sleep(kCompletionDelay);
+    const TimePoint start = GetNow();
+    bool is_complete = true;
+    for (ShardId shard = kFirstShard; shard <= router_.GetMap().open_shard_count(); ++shard) {
+      if (!co_await EvacuateShard(shard)) is_complete = false;
+    }
+    if (is_complete) settled_version_ = version;
+    co_await Sleep(std::max(kMinPassPause, GetNow() - start));
+  }
+}
+
+Task<bool> Evacuator::EvacuateShard(ShardId shard) {
+  const auto is_in_use = [this](NodeId node) { return Contains(router_.GetMap().archive_nodes(), node); };
+  bool is_complete = true;
+  pb::ListObjectsRequest request;
+  do {
+    co_await repairer_.WaitForCapacity();
+    const pb::ListObjectsResponse page = co_await CallUntilAnswered(router_, shard, methods::kListObjects, request);
+    for (const pb::ArchiveObject& object : page.objects()) {
+      if (std::ranges::all_of(object.locations(), is_in_use, &pb::ArchiveLocation::node)) continue;
+      is_complete = false;
+      repairer_.CheckObject(object);
+    }
+    request.set_after_fid(page.last_fid());
+  } while (request.after_fid() != 0);
+  co_return is_complete;
+}
+
+}  // namespace firn

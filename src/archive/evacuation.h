@@ -1,0 +1,31 @@
+#pragma once
+
+#include "archive/copy_repairer.h"
+
+// How the archive nodes in use take over the copies of nodes that have left.
+namespace firn {
+
+// The node whose copy of `object` `node` must take over, or 0. All nodes with the same map agree, and the copies of
+// one volume go to the same node, so that they stay together.
+NodeId FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node);
+
+// While the map has leaving archive nodes, lists the objects of all shards and has `repairer` rebuild this node's
+// share, until no inode names a copy on a node that is not in use.
+class Evacuator {
+ public:
+  Evacuator(ShardRouter& router, CopyRepairer& repairer);
+
+  Task<> FillHeartbeat(pb::Heartbeat& heartbeat);
+
+ private:
+  Task<> RunPasses();
+  // Returns true if no object of `shard` has a copy to move.
+  Task<bool> EvacuateShard(ShardId shard);
+
+  ShardRouter& router_;
+  CopyRepairer& repairer_;
+  uint64_t settled_version_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace firn
