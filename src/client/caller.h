@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/ids.h"
 #include "common/limits.h"
 #include "proto/common.pb.h"
 
@@ -36,6 +37,8 @@ class Caller {
   // Nonzero, and unique among the running calls, for a system call that the kernel forwarded. The kernel updates its
   // own caches for such a call, and holds the locks that an invalidation would need.
   uint64_t kernel_call_id = 0;
+  // Unless 0, RemoveDirectory and Rename remove no other inode than this one, and fail with ENTRY_CHANGED instead.
+  Fid expected_directory = 0;
 
  private:
   mutable pb::Credentials credentials_;

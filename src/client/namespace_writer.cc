@@ -17,6 +17,10 @@ std::span<const size_t> GetBatch(const std::vector<size_t>& indexes, size_t star
   return std::span(indexes).subspan(start, std::min(kItemsPerMutation, indexes.size() - start));
 }
 
+bool IsExpected(const Caller& caller, const pb::DirectoryEntry& removed_entry) {
+  return caller.expected_directory == 0 || caller.expected_directory == removed_entry.fid();
+}
+
 }  // namespace
 
 Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, pb::Create create, TimePoint deadline) {
@@ -75,11 +79,12 @@ Task<Status> NamespaceWriter::Remove(const Caller& caller, Fid parent, std::stri
                                      TimePoint deadline) {
   pb::DirectoryEntry entry;
   entry.set_name(name.data(), name.size());
-  bool has_entry = FillFromHint(parent, entry) && S_ISDIR(entry.type()) == is_directory;
+  bool has_entry = FillFromHint(parent, entry) && S_ISDIR(entry.type()) == is_directory && IsExpected(caller, entry);
   for (;; has_entry = false) {
     if (!has_entry) FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, parent, entry, deadline));
     if (entry.fid() == 0) co_return pb::NOT_FOUND;
     if (S_ISDIR(entry.type()) != is_directory) co_return is_directory ? pb::NOT_DIRECTORY : pb::IS_DIRECTORY;
+    if (!IsExpected(caller, entry)) co_return pb::ENTRY_CHANGED;
     const Status status = co_await RemoveEntry(caller, parent, entry, deadline);
     if (status.code() != pb::ENTRY_CHANGED) co_return status;
   }
@@ -105,8 +110,13 @@ Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, Ti
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
   }
   FillFromHint(target_parent, target);  // Without a hint the target is most likely absent.
+  if (caller.expected_directory != 0) {
+    target.set_fid(caller.expected_directory);
+    target.set_type(S_IFDIR);
+  }
   while (true) {
     if (source.fid() == 0) co_return pb::NOT_FOUND;
+    if (!IsExpected(caller, target)) co_return pb::ENTRY_CHANGED;
     sessions_.PrepareCredentials(caller, source_parent, kModifyAccess);
     sessions_.PrepareCredentials(caller, target_parent, kModifyAccess);
     if (S_ISDIR(source.type())) sessions_.PrepareCredentials(caller, source.fid(), kWriteAccess);

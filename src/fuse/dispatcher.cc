@@ -71,8 +71,8 @@ void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
     Dispatch<kNames, &Names::Lookup>(request, ToFid(parent), name);
   };
-  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* /*info*/) {
-    Dispatch<kNames, &Names::GetAttributes>(request, ToFid(node));
+  operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
+    Dispatch<kNames, &Names::GetAttributes>(request, ToFid(node), info != nullptr);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int fields, fuse_file_info* info) {
     Dispatch<kNames, &Names::SetAttributes>(request, ToFid(node), *values, fields, info != nullptr);

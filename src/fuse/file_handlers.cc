@@ -13,6 +13,8 @@ namespace {
 // The kernel's __FMODE_EXEC, which it sets in the flags of an open by execve.
 constexpr int kExecuteFlag = 0x20;
 
+constexpr bool kCanMapDirectFiles = FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17);
+
 constexpr int kMaxCreateAttempts = 100;
 
 uint32_t GetAccessBits(int flags) {
@@ -57,7 +59,9 @@ Task<Result<OpenedFile>> FileHandlers::CreateOrOpen(const Caller& caller, Fid pa
 
 void FileHandlers::AddFile(const OpenedFile& file, fuse_file_info& info) {
   // An append lands at an offset that the kernel does not know, so it must bypass the page cache.
-  const bool is_direct = file.attributes.is_released() || (info.flags & O_APPEND) != 0;
+  const bool is_direct = file.attributes.is_released() || (info.flags & O_APPEND) != 0 ||
+                         (kCanMapDirectFiles && (info.flags & O_ACCMODE) == O_RDONLY &&
+                          context_.page_cache.IsBeingChanged(file.attributes.fid()));
   files_[file.handle] = {file.attributes.fid(), file.attributes.data_version(), is_direct};
   info.fh = file.handle;
   info.direct_io = is_direct;
@@ -135,11 +139,13 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
   const bool may_be_incomplete = data.size() + kPageSize > kMaxFuseWriteSize;
   if (info.writepage == 0) request.HoldLocks(context_.lock_queues, {state.fid}, /*is_exclusive=*/true);
   if (request.IsRejected()) co_return request.ReplyToDataRequest(pb::UNAVAILABLE);
+  const Fid fid = state.fid;
   state.has_written = true;
   context_.page_cache.RecordWrite(state.fid, is_append ? 0 : offset + data.size());
   const Status status =
       co_await (is_append ? client_.Append(info.fh, data, may_be_incomplete) : client_.Write(info.fh, offset, data));
   if (!status.ok()) co_return request.ReplyToDataRequest(status);
+  if (is_append) co_await context_.page_cache.DropPagesForAppend(fid);
   fuse_reply_write(request.TakeHandle(), data.size());
 }
 

@@ -42,7 +42,9 @@ Task<> MountContext::PrepareReply(InodeInfo& inode) {
   co_await page_cache.DropStaleLastPage(inode.attributes.fid(), inode.attributes.size());
 }
 
-fuse_entry_param MountContext::MakeEntry(Fid parent, std::string_view name, const InodeInfo& inode) {
+fuse_entry_param MountContext::MakeEntry(Fid parent, std::string_view name, const InodeInfo& inode, pid_t thread) {
+  dentries.RecordEntry({parent, std::string(name)}, S_ISDIR(inode.attributes.mode()) ? inode.attributes.fid() : 0,
+                       thread);
   fuse_entry_param entry = {};
   entry.ino = ToNodeId(inode.attributes.fid());
   entry.attr = ToStat(inode.attributes);
@@ -56,7 +58,15 @@ fuse_entry_param MountContext::MakeEntry(Fid parent, std::string_view name, cons
 Task<> MountContext::ReplyEntry(Request& request, Fid parent, std::string_view name, Result<InodeInfo> inode) {
   if (!inode.ok()) co_return request.Reply(inode.status());
   co_await PrepareReply(*inode);
-  const fuse_entry_param entry = MakeEntry(parent, name, *inode);
+  const fuse_entry_param entry = MakeEntry(parent, name, *inode, request.GetThread());
+  fuse_reply_entry(request.TakeHandle(), &entry);
+}
+
+void MountContext::ReplyPlaceholder(Request& request, Fid placeholder, const pb::Attributes& attributes) {
+  fuse_entry_param entry = {};
+  entry.ino = ToNodeId(placeholder);
+  entry.attr = ToStat(attributes);
+  entry.attr.st_nlink = 1;
   fuse_reply_entry(request.TakeHandle(), &entry);
 }
 

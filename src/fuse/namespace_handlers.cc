@@ -48,13 +48,38 @@ Outcome MapRemovedParent(Outcome outcome) {
 Task<> NamespaceHandlers::Lookup(fuse_req_t handle, Fid parent, std::string name) {
   Request request(handle, "lookup", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/false);
-  Result<InodeInfo> inode = co_await context_.stale_retries.Lookup(request, parent, name);
-  co_await context_.ReplyEntry(request, parent, name, MapRemovedParent(std::move(inode)));
+  DentryTracker::Lookup lookup{.key = {parent, std::move(name)},
+                               .thread = request.GetThread(),
+                               .start_time = GetNow(),
+                               .is_retry = context_.stale_retries.IsRetrying(request.GetThread())};
+  if (DentryTracker::IsPlaceholder(parent)) {
+    context_.dentries.RecordLookup(lookup);
+    co_return context_.stale_retries.Reply(request, pb::STALE);
+  }
+  Result<InodeInfo> inode =
+      MapRemovedParent(co_await context_.stale_retries.Lookup(request, parent, lookup.key.second));
+  if (inode.ok()) {
+    lookup.fid = inode->attributes.fid();
+    lookup.is_directory = S_ISDIR(inode->attributes.mode());
+  } else {
+    context_.dentries.RecordEntry(lookup.key, 0, lookup.thread);
+  }
+  if (inode.ok() && context_.dentries.WasSeenUnderOtherName(lookup)) {
+    if (co_await IsRenaming(lookup.thread)) {
+      co_return MountContext::ReplyPlaceholder(request, context_.dentries.CreatePlaceholder(lookup), inode->attributes);
+    }
+    inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
+  }
+  context_.dentries.RecordLookup(lookup);
+  co_await context_.ReplyEntry(request, parent, lookup.key.second, std::move(inode));
 }
 
-Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Fid fid) {
+Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Fid fid, bool has_open_file) {
   Request request(handle, "getattr", fid);
-  co_await context_.ReplyAttributes(request, co_await client_.GetAttributes(request.GetCaller(), fid));
+  Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), fid);
+  // A read that reaches the end of the file asks for the size, and fails with the error of this request.
+  if (has_open_file && inode.code() == pb::UNAVAILABLE) co_return request.ReplyToDataRequest(inode.status());
+  co_await context_.ReplyAttributes(request, std::move(inode));
 }
 
 Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Fid fid, struct stat values, int selected_fields,
@@ -63,6 +88,7 @@ Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Fid fid, struct stat 
   request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
   pb::SetAttributes change = ToChange(fid, values, selected_fields);
   change.set_is_open_for_writing(has_open_file && change.has_size());
+  if (change.has_size()) context_.page_cache.RecordTruncate(fid);
   Result<pb::Attributes> attributes = co_await client_.SetAttributes(request.GetCaller(), std::move(change));
   co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
   co_await context_.ReplyAttributes(request, ToUnleasedInode(std::move(attributes)));
@@ -120,11 +146,12 @@ Task<> NamespaceHandlers::Remove(fuse_req_t handle, KernelCache::EntryKey key, b
   const auto& [parent, name] = key;
   Request request(handle, is_directory ? "rmdir" : "unlink", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  if (is_directory && !ExpectSeenDirectory(request, key)) co_return;
   const Status status = co_await (is_directory ? client_.RemoveDirectory(request.GetCaller(), parent, name)
                                                : client_.Unlink(request.GetCaller(), parent, name));
   if (status.ok()) context_.kernel_cache.RecordRemoval(key);
-  co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
-  request.Reply(MapRemovedParent(status));
+  if (status.ok() && is_directory) context_.dentries.RecordRemoval(key);
+  co_await ReplyToRemoval(request, status);
 }
 
 Task<> NamespaceHandlers::Rename(fuse_req_t handle, KernelCache::EntryKey source, KernelCache::EntryKey target,
@@ -137,11 +164,29 @@ Task<> NamespaceHandlers::Rename(fuse_req_t handle, KernelCache::EntryKey source
     request.HoldLocks(context_.lock_queues, {source.first, target.first, LockQueueMonitor::kRenameLock},
                       /*is_exclusive=*/true);
   }
+  if (!ExpectSeenDirectory(request, target)) co_return;
   const Status status = co_await client_.Rename(request.GetCaller(), source.first, source.second, target.first,
                                                 target.second, (flags & RENAME_NOREPLACE) != 0);
-  if (status.ok()) context_.kernel_cache.RecordRename(request.GetCaller(), source, target);
+  if (status.ok()) {
+    context_.kernel_cache.RecordRename(request.GetCaller(), source, target);
+    context_.dentries.RecordRename(source, target, request.GetThread());
+  }
+  co_await ReplyToRemoval(request, status);
+}
+
+bool NamespaceHandlers::ExpectSeenDirectory(Request& request, const KernelCache::EntryKey& key) {
+  const Result<Fid> directory = context_.dentries.GetSeenDirectory(key, request.GetThread());
+  if (directory.ok()) {
+    request.SetExpectedDirectory(*directory);
+  } else {
+    context_.stale_retries.Reply(request, directory.status());
+  }
+  return directory.ok();
+}
+
+Task<> NamespaceHandlers::ReplyToRemoval(Request& request, Status status) {
   co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
-  request.Reply(MapRemovedParent(status));
+  context_.stale_retries.Reply(request, status.code() == pb::ENTRY_CHANGED ? pb::STALE : MapRemovedParent(status));
 }
 
 }  // namespace firn

@@ -10,7 +10,7 @@ class NamespaceHandlers {
   explicit NamespaceHandlers(MountContext& context) : context_(context), client_(context.client) {}
 
   Task<> Lookup(fuse_req_t handle, Fid parent, std::string name);
-  Task<> GetAttributes(fuse_req_t handle, Fid fid);
+  Task<> GetAttributes(fuse_req_t handle, Fid fid, bool has_open_file);
   Task<> SetAttributes(fuse_req_t handle, Fid fid, struct stat values, int selected_fields, bool has_open_file);
   Task<> CheckAccess(fuse_req_t handle, Fid fid, int access_bits);
   Task<> ReadSymlink(fuse_req_t handle, Fid fid);
@@ -23,6 +23,10 @@ class NamespaceHandlers {
   Task<> Rename(fuse_req_t handle, KernelCache::EntryKey source, KernelCache::EntryKey target, unsigned flags);
 
  private:
+  // Restricts a removal of `key` to the directory that the kernel has seen there. If it returns false, it has replied.
+  bool ExpectSeenDirectory(Request& request, const KernelCache::EntryKey& key);
+  Task<> ReplyToRemoval(Request& request, Status status);
+
   MountContext& context_;
   Client& client_;
 };

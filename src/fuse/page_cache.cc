@@ -42,6 +42,22 @@ void PageCache::RecordWrite(Fid fid, uint64_t end) {
   file.cached_version = file.pending_version = kUnknownVersion;
   file.size = std::max(file.size, end);
   file.has_pages |= end != 0;
+  file.was_changed = true;
+}
+
+void PageCache::RecordTruncate(Fid fid) {
+  if (const auto file = open_files_.find(fid); file != open_files_.end()) file->second.was_changed = true;
+}
+
+bool PageCache::IsBeingChanged(Fid fid) const {
+  const auto file = open_files_.find(fid);
+  return file != open_files_.end() && file->second.was_changed;
+}
+
+Task<> PageCache::DropPagesForAppend(Fid fid) {
+  const OpenFile file = open_files_.at(fid);
+  if (!file.has_pages) co_return;
+  co_await notifier_.InvalidatePages(fid, file.size / kPageSize * kPageSize, GetNow() + kInvalidationTimeout);
 }
 
 bool PageCache::HasStaleLastPage(const pb::Attributes& attributes) const {

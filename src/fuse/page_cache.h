@@ -19,6 +19,13 @@ class PageCache {
   void RecordClose(Fid fid, uint64_t open_version);
   // `end` is 0 for an append, whose offset only the shard knows.
   void RecordWrite(Fid fid, uint64_t end);
+  void RecordTruncate(Fid fid);
+
+  // While this mount changes a file, the kernel ignores the sizes in replies. A reader that opens the file then would
+  // stop at a size from before another mount's last close, unless it bypasses the page cache.
+  bool IsBeingChanged(Fid fid) const;
+  // The kernel extends the size by itself after an append, which exposes the padding of a cached last page.
+  Task<> DropPagesForAppend(Fid fid);
 
   // When another mount extends an open file, the kernel would show the zeros that pad its cached last page as data.
   // That page must be dropped before a reply reports the new size.
@@ -35,6 +42,7 @@ class PageCache {
     uint64_t pending_version = kUnknownVersion;  // Becomes cached_version once the kernel has dropped its pages.
     uint64_t size = 0;
     bool has_pages = false;
+    bool was_changed = false;  // By this mount, since the first open.
   };
 
   OpenFile& ConfirmOpen(Fid fid, uint64_t open_version);

@@ -25,6 +25,7 @@ class Request {
   ~Request();
 
   const Caller& GetCaller() const { return caller_; }
+  void SetExpectedDirectory(Fid directory) { caller_.expected_directory = directory; }
   pid_t GetThread() const { return thread_; }
   fuse_req_t GetHandle() const { return request_; }
 

@@ -9,9 +9,13 @@ void StaleRetries::Reply(Request& request, const Status& status) {
   request.Reply(status);
 }
 
+bool StaleRetries::IsRetrying(pid_t thread) {
+  const TimePoint* retry_end = retry_ends_.Find(thread);
+  return retry_end != nullptr && GetNow() < *retry_end;
+}
+
 Task<Result<InodeInfo>> StaleRetries::Lookup(const Request& request, Fid parent, std::string_view name) {
-  const TimePoint* retry_end = retry_ends_.Find(request.GetThread());
-  if (retry_end != nullptr && GetNow() < *retry_end) return LookupAndPin(request.GetCaller(), parent, name);
+  if (IsRetrying(request.GetThread())) return LookupAndPin(request.GetCaller(), parent, name);
   return client_.LookupForTraversal(request.GetCaller(), parent, name);
 }
 

@@ -16,6 +16,8 @@ class StaleRetries {
   // Replies to a request on an inode, and takes note of ESTALE.
   void Reply(Request& request, const Status& status);
 
+  bool IsRetrying(pid_t thread);
+
   // Client::LookupForTraversal.
   Task<Result<InodeInfo>> Lookup(const Request& request, Fid parent, std::string_view name);
 

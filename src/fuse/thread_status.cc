@@ -1,5 +1,6 @@
 #include "fuse/thread_status.h"
 
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <charconv>
@@ -12,6 +13,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "io/notifier.h"
+
 namespace firn {
 namespace {
 
@@ -21,6 +24,7 @@ constexpr uint64_t kTerminationRequests = ToBit(SIGKILL) | ToBit(SIGINT) | ToBit
 constexpr uint64_t kNonFatalByDefault = ToBit(SIGCHLD) | ToBit(SIGCONT) | ToBit(SIGURG) | ToBit(SIGWINCH) |
                                         ToBit(SIGSTOP) | ToBit(SIGTSTP) | ToBit(SIGTTIN) | ToBit(SIGTTOU);
 
+constexpr Duration kSleepTimeout = 1s;
 constexpr size_t kStartTimeIndex = 19;  // Among the fields of `stat` that follow the command name.
 
 // Empty if the thread is gone, or is in a PID namespace that the mount cannot see.
@@ -52,6 +56,19 @@ bool HasTerminationSignalInStatus(std::string_view status) {
 }
 
 bool HasTerminationSignal(pid_t thread) { return HasTerminationSignalInStatus(ReadProcFile(thread, "status")); }
+
+Task<bool> IsRenaming(pid_t thread) {
+  // A thread shows its system call only once it sleeps, and it may be preempted after it has queued its request.
+  const TimePoint deadline = GetNow() + kSleepTimeout;
+  std::string text;
+  while ((text = ReadProcFile(thread, "syscall")).starts_with("running") && GetNow() < deadline) co_await Sleep(1ms);
+  int number = -1;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+#ifdef SYS_rename
+  if (number == SYS_rename) co_return true;
+#endif
+  co_return number == SYS_renameat || number == SYS_renameat2;
+}
 
 Duration GetThreadAge(pid_t thread) {
   const std::string text = ReadProcFile(thread, "stat");

@@ -3,6 +3,7 @@
 import mmap
 import os
 import random
+import time
 
 import pytest
 
@@ -122,3 +123,22 @@ def test_unlinked_open_file_stays_readable_and_writable(shared_cluster, director
         os.pwrite(file.fileno(), b"more", len(content))
         os.fsync(file.fileno())
         assert_same_bytes(file.read(), content + b"more")
+
+
+def test_readers_see_no_zeros_while_two_mounts_append(directories):
+    """The kernel extends the size after an append, which must not expose the padding of a page read before."""
+    deadline = time.monotonic() + 10
+
+    def run_client(index):
+        generator = random.Random(index)
+        while time.monotonic() < deadline:
+            path = directories[index % 2] / f"log{int(time.monotonic() * 2)}"
+            if index < 2:
+                with path.open("ab", buffering=0) as file:
+                    file.write(b"x" * generator.randint(1, 6000))
+            elif path.exists():
+                with path.open("rb", buffering=0) as file:
+                    assert b"".join(iter(lambda: file.read(MIB), b"")).count(0) == 0
+            time.sleep(generator.uniform(0, 0.01))
+
+    map_in_parallel(run_client, range(6))

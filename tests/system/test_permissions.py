@@ -3,6 +3,7 @@
 import errno
 import os
 import stat
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -125,3 +126,11 @@ def test_recursive_commands_do_not_enter_private_directory(home, run_firn_as):
     assert run_firn_as(OTHER_USER, "rm", "-r", home).returncode == 1
     assert (home / "private/secret").exists()
     assert (home / "file").exists()
+
+
+def test_open_with_truncation_removes_privilege_bits(directory):
+    path = directory / "program"
+    path.write_bytes(b"x")
+    path.chmod(0o6777)
+    subprocess.run(["sh", "-c", ': > "$0"', path], user=1234, check=True)
+    assert path.stat().st_mode & 0o7777 == 0o777

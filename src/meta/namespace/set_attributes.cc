@@ -74,6 +74,8 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
 
   SetOwnerAndMode(caller, request, attributes);
   if (request.has_size()) Truncate(state, caller, request.size(), inode);
+  // For O_TRUNC the kernel leaves this to the file system.
+  if (request.has_size() && !IsSuperuser(caller)) attributes.set_mode(RemovePrivilegeBits(attributes.mode()));
   if (request.has_atime()) attributes.set_atime(request.atime());
   if (request.has_mtime()) attributes.set_mtime(request.mtime());
   if (request.set_atime_to_now()) attributes.set_atime(state.entry_time());
