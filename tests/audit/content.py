@@ -4,7 +4,6 @@ import hashlib
 import itertools
 import struct
 
-# A cell never spans two pages, so no read can return parts of two writes in one cell.
 CELL_SIZE = 512
 ZERO_CELL = 0
 CORRUPT = -1
@@ -24,18 +23,24 @@ def encode_cell(write_id: int, index: int) -> bytes:
     return _HEADER.pack(write_id, index) + generate_bytes(write_id << 32 | index, CELL_SIZE - _HEADER.size)
 
 
-def decode_cells(content: bytes) -> list[tuple[int, int]]:
-    """Returns runs of (write id, ZERO_CELL or CORRUPT; cell count)."""
+def decode_cells(content: bytes) -> list[tuple[int | str, int]]:
+    """Returns runs of (value, cell count). A value is a write id, ZERO_CELL, or the cell's bytes in hexadecimal."""
 
-    def decode_cell(index: int) -> int:
+    def decode_cell(index: int) -> int | str:
         cell = content[index * CELL_SIZE : (index + 1) * CELL_SIZE]
         write_id = int.from_bytes(cell[:8], "little")
         if cell == bytes(CELL_SIZE):
             return ZERO_CELL
-        return write_id if cell == encode_cell(write_id, index) else CORRUPT
+        return write_id if cell == encode_cell(write_id, index) else cell.hex()
 
     values = map(decode_cell, range(-(-len(content) // CELL_SIZE)))
     return [(value, len(list(run))) for value, run in itertools.groupby(values)]
+
+
+def is_mixture(cell: bytes, index: int, write_ids: set[int]) -> bool:
+    """Returns whether each byte is from one of `write_ids`. Linux does not make a read atomic against a write."""
+    sources = [bytes(CELL_SIZE) if key == ZERO_CELL else encode_cell(key, index) for key in write_ids]
+    return len(cell) == CELL_SIZE and all(any(s[offset] == byte for s in sources) for offset, byte in enumerate(cell))
 
 
 def encode_record(write_id: int, payload_size: int) -> bytes:

@@ -154,7 +154,7 @@ def list_leftovers(status: dict[str, Any]) -> dict[str, int]:
 def record_idle_status(target: Target) -> None:
     (target.mounts[0] / ROOT_NAME).mkdir(exist_ok=True)
     poll_command(
-        target, "idle_status", "status", lambda status: status["hsm"]["queued"] + status["hsm"]["running"] == 0
+        target, "idle_status", "status", lambda status: not (status["hsm"]["queued"] or status["hsm"]["running"])
     )
 
 

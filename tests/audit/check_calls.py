@@ -1,0 +1,129 @@
+"""The duration and the error of each call, against what the faults at that time allow.
+
+A fault is a recorded event with the arguments `kind`, `target` and `scope`. The scope is one of:
+  "server"  One server or mover. Nothing may fail.
+  "mount"   The mounts listed in `mounts`, as HOST:PATH. Nothing may fail on the others.
+  "outage"  Anything more, such as a shard's majority. Calls may fail with EAGAIN or ETIMEDOUT.
+"""
+
+import dataclasses
+import math
+import re
+from collections.abc import Iterator
+
+from audit.check_content import READS
+from audit.check_names import CHANGES, MODEL_ERRORS
+from audit.history import NO_RETURN, Call, Violation
+
+CALL_TIME_LIMIT = 30
+SINGLE_FAULT_TIME_LIMIT = 10
+# Reads and `--wait` have no promised limit. This one tells a hang from a wait for the archive.
+RESTORE_TIME_LIMIT = 60
+# For elections and reconnection after the end of an outage.
+RECOVERY_TIME = 5
+# How long before a call the lookups of its directories may have run, if they had to wait for a cached dentry.
+HANDLE_AGE = 1.5
+NAMESPACE_CALLS = CHANGES | {"lookup", "open", "stat", "readdir"}
+DATA_CHANGES = frozenset({"fill", "write", "truncate", "append"})
+DEAD_MOUNT_ERRORS = frozenset({"ENOTCONN", "ECONNABORTED", NO_RETURN})
+# What another process's request or write can cause.
+RACE_MESSAGES = {
+    "release": re.compile("No verified archive copy|Device or resource busy"),
+    "archive": re.compile("cancel|Device or resource busy", re.IGNORECASE),
+}
+
+
+@dataclasses.dataclass
+class CallChecker:
+    faults: list[Call]
+    clock_error: float
+
+    def list_faults(self, call: Call) -> list[Call]:
+        end = call.start if call.end == math.inf else call.end
+        return [f for f in self.faults if f.start - self.clock_error < end and call.start < f.end + RECOVERY_TIME]
+
+    def check_call(self, call: Call, calls_of_group: list[Call]) -> Iterator[Violation]:
+        faults = self.list_faults(call) if call.end < math.inf else [f for f in self.faults if is_within_limit(call, f)]
+        own_faults = [fault for fault in faults if f"{call.host}:{call.mount}" in fault.arguments.get("mounts", ())]
+        own_kinds = {fault.arguments["kind"] for fault in own_faults}
+        is_outage = bool(own_faults) or any(fault.arguments["scope"] == "outage" for fault in faults)
+        is_mount_dead = bool(own_kinds & {"kill", "kill_all", "power_loss"})
+
+        if call.end < math.inf:
+            paused_time = sum(fault.end - fault.start for fault in own_faults if fault.arguments["kind"] == "pause")
+            yield from check_duration(call, paused_time, is_outage)
+        if call.error in DEAD_MOUNT_ERRORS:
+            is_allowed = is_mount_dead
+        elif call.error in ("EAGAIN", "ETIMEDOUT"):
+            is_allowed = is_outage and not (call.error == "EAGAIN" and call.operation in READS)
+        elif call.operation == "firn":
+            is_allowed = is_mount_dead or is_command_result_allowed(call, faults, is_outage)
+        else:
+            is_allowed = call.error is None or self.is_race_error(call, calls_of_group)
+        if not is_allowed:
+            yield Violation("A3", f"no fault or race allows the outcome of {call}")
+
+    def is_race_error(self, call: Call, calls_of_group: list[Call]) -> bool:
+        if call.operation in ("rename", "rmdir") and call.error == "ESTALE":
+            return call.group.startswith("tree") and any(self.is_racing_change(c, call) for c in calls_of_group)
+        if call.operation in NAMESPACE_CALLS:
+            return call.error in MODEL_ERRORS
+        earlier_calls = [other for other in calls_of_group if other.start < call.end + self.clock_error]
+        if call.operation in READS and call.error == "ECANCELED":
+            cancellations = (other for other in earlier_calls if "cancel" in other.arguments.get("command", ()))
+            return any(other.end + self.clock_error > call.arguments["open_time"] for other in cancellations)
+        if call.operation in READS and call.error == "ESTALE":
+            # Only the removal of a released file allows it. check_hsm.py checks that the file is gone for good.
+            return any(other.operation in ("unlink", "rename") for other in earlier_calls)
+        return False
+
+    def is_racing_change(self, change: Call, call: Call) -> bool:
+        """Returns whether another mount may have moved or removed a directory that `call` had already found."""
+        is_removal = change.operation in ("rename", "rmdir") and change.error not in MODEL_ERRORS
+        overlaps = change.start < call.end + self.clock_error and call.start < change.end + HANDLE_AGE
+        return is_removal and overlaps and (change.host, change.mount) != (call.host, call.mount)
+
+
+def is_within_limit(call: Call, fault: Call) -> bool:
+    """Returns whether a call that never returned can have been running during `fault`."""
+    return fault.start - get_time_limit(call, is_outage=True) < call.start < fault.end + RECOVERY_TIME
+
+
+def get_time_limit(call: Call, is_outage: bool) -> float:
+    if call.operation in NAMESPACE_CALLS:
+        return CALL_TIME_LIMIT if is_outage else SINGLE_FAULT_TIME_LIMIT
+    return CALL_TIME_LIMIT if call.operation in DATA_CHANGES else RESTORE_TIME_LIMIT
+
+
+def check_duration(call: Call, paused_time: float, is_outage: bool) -> Iterator[Violation]:
+    limit = get_time_limit(call, is_outage)
+    if call.end - call.start - paused_time > limit:
+        promise = "A2" if limit == SINGLE_FAULT_TIME_LIMIT else "A1"
+        yield Violation(promise, f"took {call.end - call.start:.1f} s, limit {limit} s: {call}")
+
+
+def is_command_result_allowed(call: Call, faults: list[Call], is_outage: bool) -> bool:
+    if call.error or call.result["status"] not in (0, 1, 75):
+        return False
+    command = call.arguments["command"]
+    if call.result["status"] == 0 or command[0] in ("status", "fsck"):
+        return True  # check_hsm.py judges the last of these reports.
+    is_retryable = is_outage or (bool(faults) and command[1] == "release")
+    if call.result["status"] == 75:
+        return is_retryable
+    # Nothing races with the commands of a restore batch. But a lost copy does not count until it has been rebuilt.
+    has_lost_copy = any(
+        f.arguments["kind"] in ("wipe", "roll_back") and f.arguments["target"] == "archive" for f in faults
+    )
+    race_pattern = RACE_MESSAGES.get(command[1]) if has_lost_copy or not call.group.startswith("restores") else None
+    return all(
+        (race_pattern and race_pattern.search(line)) or (is_retryable and re.search("unavailable|timed out", line))
+        for line in call.result["errors"]
+    )
+
+
+def check_calls(calls: list[Call], faults: list[Call], clock_error: float) -> Iterator[Violation]:
+    checker = CallChecker(faults, clock_error)
+    for call in calls:
+        if call.operation in NAMESPACE_CALLS | DATA_CHANGES | READS | {"firn"}:
+            yield from checker.check_call(call, calls)

@@ -1,0 +1,147 @@
+"""A short run of the audit (docs/audit.md), and histories with planted faults that its checker must refuse."""
+
+import dataclasses
+
+import pytest
+
+from audit import content, local_run
+from audit.check_hsm import check_counters, check_final_state
+from audit.checker import check_group, check_history, summarize_history
+from audit.history import Call, read_history
+from support.marks import requires_root
+
+ROOT = 1
+FAULTS = [
+    ("kill", "meta"),
+    ("wipe", "data"),
+    ("cut_off", "meta"),
+    ("kill", "mover"),
+    ("kill", "mount"),
+    ("kill_all", "all"),
+]
+
+
+@requires_root
+@pytest.mark.load
+@pytest.mark.cluster_options(**local_run.CLUSTER_OPTIONS)
+def test_history_under_faults_has_no_violation(stopped_cluster):
+    history_directory = stopped_cluster.scratch_directory / "history"
+    durations = {"restores": 4, "races": 25}
+    local_run.record_local_run(stopped_cluster, history_directory, durations, FAULTS, seed=1, max_fault_duration=1.5)
+    calls = read_history([history_directory])
+    violations = check_history(calls)
+    assert not violations, "\n".join([*map(str, violations[:10]), *summarize_history(calls)])
+    assert sum(call.operation == "fault" for call in calls) >= 3
+
+
+def make_call(operation, result=None, error=None, **arguments):
+    return Call(operation, 0, 0, arguments, result, error)
+
+
+def make_rename(name, new_name, error=None):
+    return make_call(
+        "rename", None, error, parent=ROOT, name=name, new_parent=ROOT, new_name=new_name, may_replace=True
+    )
+
+
+def make_digest(inode, size):
+    return [size, content.compute_digest(content.generate_bytes(inode, size))]
+
+
+def make_state(**fields):
+    state = {"archived": True, "dirty": False, "released": False, "action": "none"} | fields
+    return {"status": 0, "errors": [], "output": [state] * 24}
+
+
+VALID_CALLS = {
+    "create": make_call("create", [10, False], parent=ROOT, name="a"),
+    "fill": make_call("fill", inode=10, size=100),
+    "create_again": make_call("create", error="EEXIST", parent=ROOT, name="a"),
+    "rename": make_rename("a", "b"),
+    "rename_again": make_rename("a", "b", "ENOENT"),
+    "link": make_call("link", inode=10, parent=ROOT, name="c"),
+    "stat": make_call("stat", [10, False, 2, 100], parent=ROOT, name="b"),
+    "read_whole": make_call("read_whole", make_digest(10, 100), inode=10),
+    "timed_out_unlink": make_call("unlink", error="ETIMEDOUT", parent=ROOT, name="c"),
+    "readdir": make_call("readdir", [["b", 10]], parent=ROOT),
+    "lookup": make_call("lookup", error="ENOENT", parent=ROOT, name="c"),
+    "old_write": make_call("write", inode=11, write_id=1, first=0, end=4),
+    "new_write": make_call("write", inode=11, write_id=2, first=2, end=6),
+    "truncate": make_call("truncate", inode=11, end=5),
+    "read_cells": make_call("read_cells", [[1, 2], [2, 3]], inode=11),
+    "first_append": make_call("append", inode=12, write_id=3),
+    "second_append": make_call("append", inode=12, write_id=4),
+    "read_records": make_call("read_records", [3, 4], inode=12),
+    "state": make_call("firn", make_state(), command=["hsm", "state"]),
+}
+
+
+def list_violated_promises(group="names", **changes):
+    """Runs VALID_CALLS one after the other, 100 s apart, with an outage during `timed_out_unlink`."""
+    calls = {}
+    for index, (name, call) in enumerate(VALID_CALLS.items()):
+        fields = dict(changes.get(name, {}))
+        times = {"start": index * 100, "end": index * 100 + fields.pop("duration", 1)}
+        arguments = call.arguments | {"open_time": times["start"]}
+        calls[name] = dataclasses.replace(call, group=group, arguments=arguments, **times, **fields)
+    outage = dataclasses.replace(calls["timed_out_unlink"], arguments={"kind": "kill_all", "scope": "outage"})
+    return {violation.promise for violation in check_group(group, list(calls.values()), [outage], 0)}
+
+
+def test_checker_accepts_a_valid_history():
+    assert list_violated_promises() == list_violated_promises("restores") == set()
+
+
+PLANTED_FAULTS = {
+    "two_exclusive_creates": ("N1", "create_again", {"error": None, "result": [13, False]}),
+    "two_equal_renames": ("N1", "rename_again", {"error": None}),
+    "lost_rename": ("N1", "stat", {"error": "ENOENT", "result": None}),
+    "wrong_link_count": ("N1", "stat", {"result": [10, False, 1, 100]}),
+    "skipped_entry": ("N1", "readdir", {"result": []}),
+    "resurrected_name": ("N1", "lookup", {"error": None, "result": [10, False]}),
+    "applied_after_eagain": ("N1", "timed_out_unlink", {"error": "EAGAIN"}),
+    "stale_size": ("D1", "stat", {"result": [10, False, 2, 0]}),
+    "bytes_of_another_file": ("D1", "read_whole", {"result": make_digest(11, 100)}),
+    "short_file": ("D1", "read_whole", {"result": make_digest(10, 99)}),
+    "lost_overwrite": ("D1", "read_cells", {"result": [[1, 4], [2, 1]]}),
+    "zeros_for_data": ("D1", "read_cells", {"result": [[0, 2], [2, 3]]}),
+    "corrupt_cell": ("D1", "read_cells", {"result": [[1, 2], ["ab" * 512, 1], [2, 2]]}),
+    "early_end": ("D1", "read_cells", {"result": [[1, 2], [2, 2]]}),
+    "lost_truncate": ("D1", "read_cells", {"result": [[1, 2], [2, 3], [0, 1]]}),
+    "lost_append": ("D2", "read_records", {"result": [4]}),
+    "repeated_append": ("D2", "read_records", {"result": [3, 4, 4]}),
+    "reordered_appends": ("D2", "read_records", {"result": [4, 3]}),
+    "corrupt_record": ("D2", "read_records", {"result": [3, 4, content.CORRUPT]}),
+    "slow_call_in_outage": ("A1", "timed_out_unlink", {"duration": 31}),
+    "slow_call": ("A2", "lookup", {"duration": 11}),
+    "error_without_fault": ("A3", "lookup", {"error": "EAGAIN"}),
+    "purged_copy": ("A3", "read_whole", {"error": "EIO", "result": None}),
+    "cancelled_by_no_one": ("A3", "read_whole", {"error": "ECANCELED", "result": None}),
+    "released_without_copy": ("H1", "state", {"result": make_state(archived=False, released=True)}),
+}
+
+
+@pytest.mark.parametrize(("promise", "name", "fields"), PLANTED_FAULTS.values(), ids=PLANTED_FAULTS)
+def test_checker_finds_planted_fault(promise, name, fields):
+    assert list_violated_promises(**{name: fields}) == {promise}
+
+
+def test_checker_finds_lost_request():
+    assert list_violated_promises("restores", state={"result": make_state(released=True)}) == {"H3"}
+
+
+@pytest.mark.parametrize(("completed", "expected"), [(20, []), (19, ["H4"]), (21, ["H4"])])
+def test_checker_counts_each_restore_once(completed, expected):
+    def make_status(start, completed, cancelled):
+        counters = {"restores_completed": completed, "restores_cancelled": cancelled, "restores_failed": 0}
+        return Call("idle_status", start, start, result={"hsm": counters})
+
+    load = Call("load", 1, 3, {"profile": "restores"})
+    restore = Call("firn", 2, 2, {"command": ["hsm", "restore"]}, {"status": 0})
+    calls = [make_status(0, 0, 0), load, restore, make_status(4, completed, 4)]
+    assert [violation.promise for violation in check_counters(calls)] == expected
+
+
+def test_checker_finds_leak_and_incomplete_history():
+    calls = [make_call("final_fsck", {"errors": [], "leaked_chunks": 1})]
+    assert {violation.promise for violation in check_final_state(calls)} == {"G1", "unchecked"}
