@@ -128,9 +128,9 @@ def test_recursive_commands_do_not_enter_private_directory(home, run_firn_as):
     assert (home / "file").exists()
 
 
-def test_open_with_truncation_removes_privilege_bits(directory):
+def test_truncation_of_empty_file_removes_privilege_bits(directory):
     path = directory / "program"
-    path.write_bytes(b"x")
+    path.touch()
     path.chmod(0o6777)
     subprocess.run(["sh", "-c", ': > "$0"', path], user=1234, check=True)
     assert path.stat().st_mode & 0o7777 == 0o777

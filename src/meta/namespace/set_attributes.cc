@@ -53,7 +53,9 @@ void SetOwnerAndMode(const pb::Credentials& caller, const pb::SetAttributes& req
 
 void Truncate(ShardState& state, const pb::Credentials& caller, uint64_t size, pb::Inode& inode) {
   if (size == inode.attributes().size()) {
-    inode.mutable_attributes()->set_mtime(state.entry_time());
+    pb::Attributes& attributes = *inode.mutable_attributes();
+    attributes.set_mtime(state.entry_time());
+    if (!IsSuperuser(caller)) attributes.set_mode(RemovePrivilegeBits(attributes.mode()));
     return;
   }
   RemoveExtentsFrom(state, inode, size);
@@ -74,8 +76,6 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
 
   SetOwnerAndMode(caller, request, attributes);
   if (request.has_size()) Truncate(state, caller, request.size(), inode);
-  // For O_TRUNC the kernel leaves this to the file system.
-  if (request.has_size() && !IsSuperuser(caller)) attributes.set_mode(RemovePrivilegeBits(attributes.mode()));
   if (request.has_atime()) attributes.set_atime(request.atime());
   if (request.has_mtime()) attributes.set_mtime(request.mtime());
   if (request.set_atime_to_now()) attributes.set_atime(state.entry_time());
