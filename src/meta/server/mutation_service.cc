@@ -1,11 +1,14 @@
 #include "meta/server/mutation_service.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <ranges>
 
 #include <absl/cleanup/cleanup.h>
 
 #include "common/mutation_routing.h"
+#include "meta/state/lease_keys.h"
 
 namespace firn::meta {
 namespace {
@@ -100,11 +103,26 @@ Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command)
     } else {
       mutate.set_error(plan.code());
     }
+    RevokeEarly(command);
     if (mutate.error() == pb::OK && transactions_.NeedsTransaction(mutate.steps())) {
       co_return co_await RunOneAttemptAtATime(command, transactions_.Run(command));
     }
   }
   co_return co_await core_.Propose(command, GetNow() + kRequestTimeout);
+}
+
+// A file is usually looked up, and so leased, just before it is renamed or removed. Revoking those leases while the
+// entry replicates hides that round trip. The entry then waits for this revocation like for any earlier change.
+void MutationService::RevokeEarly(const pb::Command& command) {
+  std::vector<pb::Lease> leases;
+  for (const pb::Step& step : command.mutate().steps()) {
+    if (GetStepShard(step) != core_.GetShardId()) continue;
+    if (step.has_change_links() && step.change_links().type() == S_IFREG) AppendChangedLeases(step, leases);
+    if (step.has_remove_entry() && step.remove_entry().entry().type() == S_IFREG) {
+      leases.push_back(MakeNameLease(step.remove_entry().parent(), step.remove_entry().entry().name()));
+    }
+  }
+  if (!leases.empty()) core_.GetSessions().Revoke(leases, {}, {.origin = core_.GetRequester(command).origin});
 }
 
 // Fails with STALE, and the shard as its detail, if a step is on a shard that this lane's cluster map lacks.

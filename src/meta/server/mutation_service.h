@@ -21,6 +21,7 @@ class MutationService {
 
   Status ValidateRequest(const pb::MutateRequest& request) const;
   Task<Result<LeaderCore::Applied>> Execute(pb::Command& command);
+  void RevokeEarly(const pb::Command& command);
   Result<Plan> MakePlan(const pb::MutateCommand& command) const;
 
   // For work that precedes the log entry: a transaction, or the checks of a release. A client repeats a slow request,
