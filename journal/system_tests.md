@@ -29,6 +29,12 @@ One test was wrong. It expected `fsck` to pass within 60 s of wiping an archive 
 200 KiB/s, which cannot write and read back the dataset in that time. It now restores the drives' speed first. A
 separate test wipes or rolls back a node, waits for `fsck` without a restart, kills the other nodes and reads everything.
 
+A second, independent reading of that change (by a model that had not written it) agrees that the old test was wrong:
+the node's 4 drives write and read back 32 MiB at 204 KiB/s each, which takes at least 80 s. The replacement was less
+strict, though. Its restart of all processes would hide a rebuild that the load had stalled, and garbage that only a
+restart collects, and the separate test runs without load. The load test now also requires, before the restart and
+within the same 60 s, that the number of missing copies falls and that `fsck` finds nothing else.
+
 ## Size in CI
 
 At 200,000 files, on a machine with a load average of 50 to 170, the setup took 128 to 184 s, `firn rm -r` 14 s, and

@@ -1,12 +1,14 @@
 """The main job while one process fails, or all of them (P1 and P4)."""
 
 import contextlib
+import json
 import subprocess
 import time
 
 import pytest
 
 from support.campaign import Campaign
+from support.cluster import COLLECTION_TIMEOUT
 from support.marks import parametrize_handler_threads, requires_root
 from support.partition import create_network_namespace, cut_off, restart_isolatable
 from support.waiting import wait_until
@@ -104,6 +106,22 @@ def roll_back_process(cluster, process):
         yield
 
 
+def assert_only_archive_rebuild_remains(cluster):
+    """Checks what a restart would hide: garbage that is not collected, and a rebuild that the load has stalled."""
+
+    def run_fsck():
+        return json.loads(cluster.run_firn("fsck", "--json", cluster.mounts[0], check=False).stdout)
+
+    def has_only_made_progress():
+        report = run_fsck()
+        missing_count = report.pop("missing_archive_objects")
+        has_other_fault = any(report[name] for name in report if name.startswith(("errors", "leaked_", "missing_")))
+        return not has_other_fault and missing_count < max(initial_missing_count, 1)
+
+    initial_missing_count = run_fsck()["missing_archive_objects"]
+    wait_until(has_only_made_progress, "progress of the rebuild, and no other fault", COLLECTION_TIMEOUT, interval=1)
+
+
 STORAGE_ROLES = ["meta", "data", "archive"]
 FAULTS = [(role, fault) for role in [*STORAGE_ROLES, "mover"] for fault in (kill_process, pause_process)]
 FAULTS += [(role, fault) for role in STORAGE_ROLES for fault in (wipe_process, roll_back_process)]
@@ -115,8 +133,8 @@ def test_no_call_fails_while_one_server_is_faulty(cluster, get_rate, role, fault
     report = run_main_job(cluster, campaign, lambda: fault(cluster, select_process(cluster, role)))
     assert_no_call_failed_or_stalled(report)
     if (role, fault) == ("archive", wipe_process):
-        # The throttled drives cannot rewrite a whole node within the deadline of fsck. test_disk_faults.py shows that
-        # the rebuild needs no restart.
+        # The throttled drives cannot rewrite a whole node within the deadline of fsck.
+        assert_only_archive_rebuild_remains(cluster)
         cluster.restart_all(archive_bandwidth=FAST_BANDWIDTH)
     cluster.assert_fsck_passes()
 
