@@ -19,11 +19,24 @@ bool PathExists(const std::string& path) {
   return std::filesystem::exists(std::filesystem::symlink_status(path, error));
 }
 
+// Recognizes a row that a spreadsheet has saved, which `rm` would take for a missing path and silently skip.
+const char* FindTableSyntax(const std::string& line) {
+  if (line.find_first_of("\"\t,;") == std::string::npos || PathExists(line)) return nullptr;
+  if (line.starts_with('"') && PathExists(line.substr(1, line.find('"', 1) - 1))) {
+    return "the path exists only without its quotes; remove them";
+  }
+  if (PathExists(line.substr(0, line.find_first_of("\t,;")))) {
+    return "the path exists only up to a tab, comma or semicolon; give one path a line, or use -0 for literal paths";
+  }
+  return nullptr;
+}
+
 Status ReadPathList(std::istream& input, const PathArguments& arguments, std::vector<std::string>& paths) {
   const std::string source = "--files-from " + EscapeName(arguments.list_path);
   size_t number = 1;
   for (std::string path; std::getline(input, path, arguments.is_nul_separated ? '\0' : '\n'); ++number) {
     const char* problem = arguments.is_nul_separated ? nullptr : NormalizeLine(path);
+    if (problem == nullptr && !arguments.is_nul_separated) problem = FindTableSyntax(path);
     if (arguments.is_nul_separated && input.eof() && path.ends_with('\n')) {
       // `echo` adds a newline after the last NUL.
       if (path == "\n" && number > 1) break;

@@ -137,6 +137,8 @@ def test_path_list_variants_give_the_same_paths(shared_cluster, directory, conte
         (b"a\nb\0c\0", [], "use -0"),
         ("a\nb\n".encode("utf-16"), [], "UTF-16"),
         (b"a \n", [], "trailing spaces"),
+        (b'"a"\r\n', [], "quotes"),
+        (b"path;size\na;1\n", [], "one path a line"),
         (b"a\rb\r", [], "carriage return"),
         (b"a\nb\n", ["-0"], "ends with a newline"),
     ],
