@@ -4,6 +4,8 @@ set -euo pipefail
 
 ROOT_DIRECTORY=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 readonly ROOT_DIRECTORY
+# shellcheck disable=SC2034  # Used by the scripts that source this file.
+readonly LIBFUSE_VERSION=3.17
 
 print_message() {
   echo "${0##*/}: $*" >&2

@@ -1,36 +1,101 @@
-#include <iostream>
+#include <algorithm>
+
+#include <fmt/chrono.h>
 
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cluster/config_file.h"
+#include "cluster/units.h"
 
 namespace firn {
 namespace {
 
-ExitStatus RunCertificates(const ClusterFiles& files) {
-  const Result<ClusterConfig> config = LoadConfig(files.config_path);
-  if (!config.ok()) return ReportUsageError(config.status());
-  const Result<std::vector<std::string>> names = CreateMissingCertificates(files, *config);
-  if (!names.ok()) return ReportStatus(names.status());
-  for (const std::string& name : *names) {
-    std::cout << "Created " << files.GetCredentials(name).certificate.string() << '\n';
+struct CertificateArguments {
+  ClusterFiles files;
+  std::vector<std::string> names;
+  std::string validity = FormatDuration(kMaxCertificateValidity);
+  bool renews = false;
+};
+
+Result<Duration> ParseValidity(const std::string& text) {
+  const Result<Duration> validity = ParseDuration(text);
+  if (validity.ok() && *validity >= 1s && *validity <= kMaxCertificateValidity) return validity;
+  return Status(pb::INVALID_ARGUMENT, fmt::format("--valid-for {}: expected a duration from 1s to {}", text,
+                                                  FormatDuration(kMaxCertificateValidity)));
+}
+
+// The holders called `names`, or all if there are no names.
+Result<std::vector<NodeConfig>> SelectHolders(const ClusterConfig& config, const std::vector<std::string>& names) {
+  std::vector<NodeConfig> holders = ListCertificateHolders(config);
+  for (const std::string& name : names) {
+    if (std::ranges::count(holders, name, &NodeConfig::name) != 0) continue;
+    return Status(pb::INVALID_ARGUMENT,
+                  fmt::format("NAME {:?}: expected a node of the configuration, or {}", name, kClientCertificateName));
   }
-  if (names->empty()) std::cout << "All certificates exist.\n";
-  return ExitStatus::kSuccess;
+  std::erase_if(holders,
+                [&](const NodeConfig& node) { return !names.empty() && !std::ranges::count(names, node.name); });
+  return holders;
+}
+
+Result<std::vector<std::string>> RenewCertificates(const ClusterFiles& files, const std::string& cluster_id,
+                                                   const std::vector<NodeConfig>& holders, Duration validity) {
+  std::vector<std::string> names;
+  for (const NodeConfig& holder : holders) {
+    const Identity identity{.cluster_id = cluster_id, .role = holder.role, .node = holder.id};
+    FIRN_RETURN_IF_ERROR(IssueCertificate(files.GetCertificateDirectory(), holder.name, identity, validity));
+    names.push_back(holder.name);
+  }
+  return names;
+}
+
+Status PrintCertificates(const ClusterFiles& files, const std::vector<NodeConfig>& holders,
+                         const std::vector<std::string>& issued_names) {
+  std::vector<std::vector<std::string>> rows = {{"CERTIFICATE", "EXPIRES", "STATE"}};
+  for (const NodeConfig& holder : holders) {
+    const CredentialPaths paths = files.GetCredentials(holder.name);
+    const Result<std::chrono::sys_seconds> expiry_time = ReadExpiryTime(paths);
+    FIRN_RETURN_IF_ERROR(expiry_time);
+    const char* old_state = *expiry_time < std::chrono::system_clock::now() ? "expired" : "kept";
+    rows.push_back({paths.certificate.string(),
+                    fmt::format("{:%FT%T}Z", fmt::gmtime(expiry_time->time_since_epoch().count())),
+                    std::ranges::count(issued_names, holder.name) != 0 ? "issued" : old_state});
+  }
+  PrintTable(rows);
+  return {};
+}
+
+ExitStatus RunCertificates(const CertificateArguments& arguments) {
+  const Result<ClusterConfig> config = LoadConfig(arguments.files.config_path);
+  if (!config.ok()) return ReportUsageError(config.status());
+  const Result<Duration> validity = ParseValidity(arguments.validity);
+  if (!validity.ok()) return ReportUsageError(validity.status());
+  const Result<std::vector<NodeConfig>> holders = SelectHolders(*config, arguments.names);
+  if (!holders.ok()) return ReportUsageError(holders.status());
+  const Result<std::vector<std::string>> issued_names =
+      arguments.renews ? RenewCertificates(arguments.files, config->cluster_id, *holders, *validity)
+                       : CreateMissingCertificates(arguments.files, *config, *validity);
+  if (!issued_names.ok()) return ReportStatus(issued_names.status());
+  return ReportStatus(PrintCertificates(arguments.files, *holders, *issued_names));
 }
 
 }  // namespace
 
 void AddCertificatesCommand(CLI::App& app, ExitStatus& exit_status) {
-  auto files = std::make_shared<ClusterFiles>();
-  CLI::App& command = *app.add_subcommand("certificates", "Create the missing certificates of a configuration");
-  AddConfigOptions(command, *files)->required();
+  auto arguments = std::make_shared<CertificateArguments>();
+  CLI::App& command = *app.add_subcommand("certificates", "Create, renew and list the certificates of a configuration");
+  AddConfigOptions(command, arguments->files)->required();
+  CLI::Option* renew = command.add_flag("--renew", arguments->renews, "Replace certificates and keys; needs ca.key");
+  command.add_option("NAME", arguments->names, "Renew only these: node names, or client")->needs(renew);
+  command.add_option("--valid-for", arguments->validity, "Of new certificates (default: 20 years)")
+      ->type_name("DURATION");
   command.footer(R"(Writes ca.crt and ca.key, NAME.crt and NAME.key for each node, and client.crt and client.key for
-mounts. Existing files are kept. Copy ca.crt and one pair to each machine, and keep ca.key private.
+mounts. Without --renew, existing files are kept. Copy ca.crt and one pair to each machine, and keep ca.key private.
+A process loads its pair when it starts. An old certificate stays valid until it expires.
 
-Example:
-  firn certificates --config /etc/firn/firn.toml)");
-  command.callback([files, &exit_status] { exit_status = RunCertificates(*files); });
+Examples:
+  firn certificates --config firn.toml --valid-for 730d
+  firn certificates --config firn.toml --valid-for 730d --renew meta-0 client)");
+  command.callback([arguments, &exit_status] { exit_status = RunCertificates(*arguments); });
 }
 
 }  // namespace firn

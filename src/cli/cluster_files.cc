@@ -13,9 +13,15 @@ CredentialPaths ClusterFiles::GetCredentials(std::string_view name) const {
   return GetCredentialPaths(GetCertificateDirectory(), name);
 }
 
-Result<std::vector<std::string>> CreateMissingCertificates(const ClusterFiles& files, const ClusterConfig& config) {
+std::vector<NodeConfig> ListCertificateHolders(const ClusterConfig& config) {
   std::vector<NodeConfig> holders = config.nodes;
+  std::erase_if(holders, [](const NodeConfig& node) { return node.is_removed; });
   holders.push_back({.name = std::string(kClientCertificateName), .role = kClientRole});
+  return holders;
+}
+
+Result<std::vector<std::string>> CreateMissingCertificates(const ClusterFiles& files, const ClusterConfig& config,
+                                                           Duration validity) {
   for (const NodeConfig& node : config.nodes) {
     if (node.name == kClientCertificateName) {
       return Status(pb::INVALID_ARGUMENT, fmt::format("the node name \"{}\" is reserved", node.name));
@@ -25,11 +31,11 @@ Result<std::vector<std::string>> CreateMissingCertificates(const ClusterFiles& f
   const Status authority = CreateAuthority(files.GetCertificateDirectory(), config.cluster_id);
   if (!authority.ok() && authority.code() != pb::ALREADY_EXISTS) return authority;
   std::vector<std::string> created_names;
-  for (const NodeConfig& holder : holders) {
+  for (const NodeConfig& holder : ListCertificateHolders(config)) {
     std::error_code error;
     if (std::filesystem::exists(files.GetCredentials(holder.name).certificate, error)) continue;
     const Identity identity{.cluster_id = config.cluster_id, .role = holder.role, .node = holder.id};
-    FIRN_RETURN_IF_ERROR(IssueCertificate(files.GetCertificateDirectory(), holder.name, identity));
+    FIRN_RETURN_IF_ERROR(IssueCertificate(files.GetCertificateDirectory(), holder.name, identity, validity));
     created_names.push_back(holder.name);
   }
   return created_names;

@@ -23,9 +23,13 @@ struct ClusterFiles {
   CredentialPaths GetCredentials(std::string_view name) const;
 };
 
+// The nodes that are not removed, and the holder of the client certificate.
+std::vector<NodeConfig> ListCertificateHolders(const ClusterConfig& config);
+
 // Creates the authority unless it exists, and a certificate for each node and for clients unless it exists. Returns
 // the names of the new certificates.
-Result<std::vector<std::string>> CreateMissingCertificates(const ClusterFiles& files, const ClusterConfig& config);
+Result<std::vector<std::string>> CreateMissingCertificates(const ClusterFiles& files, const ClusterConfig& config,
+                                                           Duration validity = kMaxCertificateValidity);
 
 // A network with the client certificate, on the current event loop.
 Result<std::unique_ptr<Network>> CreateClientNetwork(const ClusterFiles& files, const ClusterConfig& config);

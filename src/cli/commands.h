@@ -11,6 +11,7 @@ void AddClusterCommand(CLI::App& app, ExitStatus& exit_status);
 void AddServerCommands(CLI::App& app, ExitStatus& exit_status);
 void AddMountCommand(CLI::App& app, ExitStatus& exit_status);
 void AddCertificatesCommand(CLI::App& app, ExitStatus& exit_status);
+void AddCompletionCommand(CLI::App& app, ExitStatus& exit_status);
 void AddHsmCommand(CLI::App& app, ExitStatus& exit_status);
 void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status);
 void AddImportCommand(CLI::App& app, ExitStatus& exit_status);

@@ -14,7 +14,7 @@ int main(int argument_count, char** arguments) {
   ExitStatus exit_status = ExitStatus::kSuccess;
   for (const auto add_command : {AddHsmCommand, AddRemoveCommand, AddImportCommand, AddStatusCommand, AddFsckCommand,
                                  AddClusterCommand, AddMountCommand, AddServerCommands, AddCertificatesCommand,
-                                 AddNodeCommand, AddShardCommand, AddForceElectionCommand}) {
+                                 AddNodeCommand, AddShardCommand, AddForceElectionCommand, AddCompletionCommand}) {
     add_command(app, exit_status);
   }
   app.footer(R"(Example:

@@ -5,6 +5,7 @@
 
 #include "cli/commands.h"
 #include "cli/config_options.h"
+#include "cli/monitoring_options.h"
 #include "cluster/config_file.h"
 #include "common/escape.h"
 #include "fuse/control/control_handler.h"
@@ -17,6 +18,7 @@ struct MountArguments {
   ClusterFiles files;
   std::string mount_point;
   bool cache_file_names = false;
+  MonitoringOptions monitoring;
   int ready_descriptor = -1;
 };
 
@@ -33,11 +35,16 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
   std::error_code error;
   const std::filesystem::path mount_point = std::filesystem::canonical(arguments.mount_point, error);
   if (error) return ReportUsageError(MakeErrnoStatus(error.value(), EscapeName(arguments.mount_point)));
+  const std::string name = MakeClientName(mount_point);
+  const CredentialPaths credentials = arguments.files.GetCredentials(kClientCertificateName);
+  const auto exporter = StartMonitoring(arguments.monitoring, name, "mount", credentials);
+  if (!exporter.ok()) return ReportStatus(exporter.status());
   return ReportStatus(RunMount({.config = *config,
-                                .credentials = arguments.files.GetCredentials(kClientCertificateName),
+                                .credentials = credentials,
                                 .mount_point = mount_point,
-                                .client = {.name = MakeClientName(mount_point)},
+                                .client = {.name = name},
                                 .cache_file_names = arguments.cache_file_names,
+                                .request_observer = *exporter ? &(*exporter)->AddLoop() : nullptr,
                                 .create_ioctl_handler = CreateControlHandler,
                                 .on_ready = [&arguments] { NotifyReady(arguments.ready_descriptor); }}));
 }
@@ -51,6 +58,7 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
   AddConfigOptions(command, arguments->files)->required();
   command.add_flag("--cache-file-names", arguments->cache_file_names,
                    "Faster repeated stat; an unlink or rename on another mount may wait up to 1 s");
+  AddMonitoringOptions(command, arguments->monitoring);
   AddReadyOption(command, arguments->ready_descriptor);
   command.footer(R"(Runs in the foreground until it is unmounted or receives SIGTERM or SIGINT.
 

@@ -129,6 +129,7 @@ Status RunMount(MountOptions options) {
 
   SystemLoop loop;
   const std::unique_ptr<Network> network = factory->CreateNetwork();
+  network->SetObserver(options.request_observer);
   MountServer server(options, *network, session->get(), dispatcher);
   loop.RunUntilComplete(server.Serve(signals.Get()));
   return {};

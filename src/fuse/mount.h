@@ -21,6 +21,9 @@ struct MountOptions {
   // mounts whose files rarely change; see journal/kernel-caching.md.
   bool cache_file_names = false;
 
+  // Optional. It must outlive RunMount.
+  RequestObserver* request_observer = nullptr;
+
   // Optional. Runs on the mount's event loop. The arguments outlive the handler.
   Function<std::unique_ptr<IoctlHandler>(Client& client, Network& network, const ClusterConfig& config)>
       create_ioctl_handler;

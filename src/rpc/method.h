@@ -20,10 +20,26 @@ struct Method {
   uint32_t allowed_roles;  // Bits of Role.
 };
 
+// Reports one request to the observer of a network. Without an observer it does not read the clock.
+class RequestTimer {
+ public:
+  explicit RequestTimer(const Network& network)
+      : observer_(network.GetObserver()), start_time_(observer_ != nullptr ? GetNow() : TimePoint()) {}
+
+  void RecordEnd(RequestObserver::Side side, const auto& method, ErrorCode code) const {
+    if (observer_ != nullptr) observer_->RecordRequest(side, method.id, method.name, code, GetNow() - start_time_);
+  }
+
+ private:
+  RequestObserver* observer_;
+  TimePoint start_time_;
+};
+
 // Sends one request and waits for its response. Does not retry; see Network::Call for the errors.
 template <typename Request, typename Response>
 Task<Result<Response>> CallNode(Network& network, Destination destination, Method<Request, Response> method,
                                 const std::type_identity_t<Request>& request, Duration timeout) {
+  const RequestTimer timer(network);
   Future<Result<Response>> future;
   network.Call(destination, method.id, request, timeout,
                [future, name = method.name](Result<std::string_view> payload) {
@@ -36,7 +52,9 @@ Task<Result<Response>> CallNode(Network& network, Destination destination, Metho
                    future.Set(Status(pb::CORRUPTED, fmt::format("malformed response to {}", name)));
                  }
                });
-  co_return co_await future.Take();
+  Result<Response> result = co_await future.Take();
+  timer.RecordEnd(RequestObserver::Side::kCaller, method, result.code());
+  co_return result;
 }
 
 }  // namespace firn

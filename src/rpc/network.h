@@ -44,6 +44,17 @@ struct CallContext {
   uint32_t lane_key = 0;
 };
 
+// Measures the requests of one Network. It must not influence them.
+class RequestObserver {
+ public:
+  enum class Side { kCaller, kServer };
+
+  virtual ~RequestObserver() = default;
+  // Runs on the network's loop when a request has ended. One-way messages and cancelled handlers are not reported.
+  virtual void RecordRequest(Side side, MethodId method, std::string_view method_name, ErrorCode code,
+                             Duration duration) = 0;
+};
+
 // One event loop's endpoint for messages. A message may be lost, delayed, reordered or duplicated, never altered.
 // Use it through rpc/method.h and rpc/server.h.
 class Network {
@@ -77,7 +88,12 @@ class Network {
   }
   Notifier::Awaiter WaitForClusterMap(TimePoint deadline) { return cluster_map_changed_.Wait(deadline); }
 
+  // Null unless metrics are exported. An observer is set at most once, and outlives the network.
+  RequestObserver* GetObserver() const { return observer_; }
+  void SetObserver(RequestObserver* observer) { observer_ = observer; }
+
  private:
+  RequestObserver* observer_ = nullptr;
   std::shared_ptr<const pb::ClusterMap> cluster_map_;
   Notifier cluster_map_changed_;
 };

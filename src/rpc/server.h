@@ -20,9 +20,10 @@ class RpcServer {
   // `handler` is callable as Task<Result<Response>>(const CallContext&, Request&). Both arguments outlive the task.
   template <typename Request, typename Response, typename Handler>
   void Register(Method<Request, Response> method, Handler handler) {
-    RegisterDecoder(method, [this, handler](const CallContext& context, Request request, Network::Responder responder) {
-      tasks_.Spawn(RunHandler<Response>(handler, context, std::move(request), std::move(responder)));
-    });
+    RegisterDecoder(method,
+                    [this, method, handler](const CallContext& context, Request request, Network::Responder responder) {
+                      tasks_.Spawn(RunHandler(method, handler, context, std::move(request), std::move(responder)));
+                    });
   }
 
   // For Network::Send. `handler` is callable as void(const CallContext&, Request&).
@@ -51,8 +52,11 @@ class RpcServer {
   }
 
   template <typename Response, typename Handler, typename Request>
-  static Task<> RunHandler(Handler handler, CallContext context, Request request, Network::Responder responder) {
+  Task<> RunHandler(Method<Request, Response> method, Handler handler, CallContext context, Request request,
+                    Network::Responder responder) {
+    const RequestTimer timer(network_);
     const Result<Response> result = co_await handler(context, request);
+    timer.RecordEnd(RequestObserver::Side::kServer, method, result.code());
     responder(result.status(), result.ok() ? &*result : nullptr);
   }
 

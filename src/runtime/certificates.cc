@@ -19,7 +19,6 @@ namespace firn {
 namespace {
 
 constexpr std::string_view kAuthorityName = "ca";
-constexpr int kValidityDays = 20 * 365;
 constexpr int kBackdatingDays = 365;  // A machine whose clock is behind must still accept a new certificate.
 
 // The attributes of a certificate's subject.
@@ -88,7 +87,7 @@ bool AddExtensions(X509* certificate, X509* issuer, const Fields& extensions) {
 
 // Generates a key and its certificate, and writes both. A null `authority` makes the certificate self-signed.
 Status CreateCredentials(const CredentialPaths& paths, const Fields& subject, const Fields& extensions,
-                         const KeyAndCertificate* authority) {
+                         const KeyAndCertificate* authority, Duration validity) {
   const KeyAndCertificate created{OpenSslPointer<EVP_PKEY>(EVP_EC_gen("P-256")), OpenSslPointer<X509>(X509_new())};
   const KeyAndCertificate& issuer = authority != nullptr ? *authority : created;
   X509* certificate = created.certificate.get();
@@ -97,7 +96,7 @@ Status CreateCredentials(const CredentialPaths& paths, const Fields& subject, co
                          RAND_bytes(reinterpret_cast<unsigned char*>(&serial_number), sizeof(serial_number)) == 1 &&
                          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial_number) &&
                          X509_time_adj_ex(X509_getm_notBefore(certificate), -kBackdatingDays, 0, nullptr) &&
-                         X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
+                         X509_time_adj_ex(X509_getm_notAfter(certificate), 0, validity / 1s, nullptr) &&
                          X509_set_pubkey(certificate, created.key.get()) && SetSubject(certificate, subject) &&
                          X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) &&
                          AddExtensions(certificate, issuer.certificate.get(), extensions) &&
@@ -134,11 +133,11 @@ Status CreateAuthority(const std::filesystem::path& directory, std::string_view 
                            {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                             {NID_key_usage, "critical,keyCertSign,cRLSign"},
                             {NID_subject_key_identifier, "hash"}},
-                           nullptr);
+                           nullptr, kMaxCertificateValidity);
 }
 
 Result<CredentialPaths> IssueCertificate(const std::filesystem::path& directory, std::string_view name,
-                                         const Identity& identity) {
+                                         const Identity& identity, Duration validity) {
   if (name.empty() || name == kAuthorityName || name.find('/') != name.npos) {
     return Status(
         pb::INVALID_ARGUMENT,
@@ -154,8 +153,22 @@ Result<CredentialPaths> IssueCertificate(const std::filesystem::path& directory,
                              {NID_key_usage, "critical,digitalSignature"},
                              {NID_ext_key_usage, identity.role == kClientRole ? "clientAuth" : "clientAuth,serverAuth"},
                              {NID_authority_key_identifier, "keyid"}};
-  FIRN_RETURN_IF_ERROR(CreateCredentials(paths, subject, extensions, &*authority));
+  FIRN_RETURN_IF_ERROR(CreateCredentials(paths, subject, extensions, &*authority, validity));
   return paths;
+}
+
+Result<std::chrono::sys_seconds> ReadExpiryTime(const CredentialPaths& paths) {
+  auto expiry_time = std::chrono::sys_seconds::max();
+  for (const std::filesystem::path& path : {paths.certificate, paths.authority_certificate}) {
+    const Result<OpenSslPointer<X509>> certificate = LoadPem<X509>(path, PEM_read_bio_X509);
+    FIRN_RETURN_IF_ERROR(certificate);
+    std::tm fields{};
+    if (ASN1_TIME_to_tm(X509_get0_notAfter(certificate->get()), &fields) != 1) {
+      return TakeOpenSslError(pb::INVALID_ARGUMENT, "cannot read the expiry time of " + path.native());
+    }
+    expiry_time = std::min(expiry_time, std::chrono::sys_seconds(std::chrono::seconds(timegm(&fields))));
+  }
+  return expiry_time;
 }
 
 std::string GenerateClusterId() { return boost::uuids::to_string(boost::uuids::random_generator()()); }
@@ -188,6 +201,11 @@ Result<OpenSslPointer<SSL_CTX>> CreateTlsContext(const CredentialPaths& paths) {
     ERR_clear_error();
     return Status(pb::INVALID_ARGUMENT, fmt::format("{} was not issued by the authority {}", paths.certificate.native(),
                                                     paths.authority_certificate.native()));
+  }
+
+  if (X509_cmp_current_time(X509_get0_notAfter(own->certificate.get())) < 0) {
+    return Status(pb::INVALID_ARGUMENT,
+                  fmt::format("{} has expired; see `firn certificates --renew`", paths.certificate.native()));
   }
 
   OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));

@@ -6,9 +6,13 @@
 
 #include "common/ids.h"
 #include "common/result.h"
+#include "common/time.h"
 #include "rpc/network.h"
 
 namespace firn {
+
+// Of an authority, and the default for the certificates that it issues.
+inline constexpr Duration kMaxCertificateValidity = 20 * 365 * 24h;
 
 // What a certificate says about its holder.
 struct Identity {
@@ -33,7 +37,10 @@ Status CreateAuthority(const std::filesystem::path& directory, std::string_view 
 
 // Writes NAME.crt, signed by the authority in `directory`, and NAME.key with mode 0600. Replaces existing files.
 Result<CredentialPaths> IssueCertificate(const std::filesystem::path& directory, std::string_view name,
-                                         const Identity& identity);
+                                         const Identity& identity, Duration validity = kMaxCertificateValidity);
+
+// When the certificate or its authority expires, whichever is first.
+Result<std::chrono::sys_seconds> ReadExpiryTime(const CredentialPaths& paths);
 
 // A random UUID for ClusterConfig::cluster_id.
 std::string GenerateClusterId();

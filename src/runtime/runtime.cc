@@ -43,6 +43,7 @@ Status RunService(ServerOptions options, ServiceFactory factory) {
   const auto service = first_lane.RunTask(first_lane.RunFunction([&] { return factory(environment); }));
   FIRN_RETURN_IF_ERROR(service);
   spdlog::info("node {} is serving, with lane_count {}", options.node, environment.lanes.size());
+  if (options.on_started) options.on_started(**host);
   if (options.on_ready) first_lane.GetLoop().Post(std::move(options.on_ready));
   while (true) pause();
 }

@@ -20,6 +20,7 @@ class ServerHost {
 
   Environment& GetEnvironment() { return environment_; }
   LoopThread& GetLaneThread(size_t index) { return *lanes_[index].thread; }
+  TcpNetwork& GetLaneNetwork(size_t index) { return *lanes_[index].object; }
 
  private:
   template <typename T>

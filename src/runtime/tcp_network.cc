@@ -126,6 +126,13 @@ void TcpNetwork::SetClusterMap(SharedMap map) {
   Network::SetClusterMap(std::move(map));
 }
 
+void TcpNetwork::CallOwnHandler(MethodId method, uint32_t lane_key, Responder responder) {
+  const auto entry = handlers_.find(method);
+  if (entry == handlers_.end()) return responder(Status(pb::UNAVAILABLE), nullptr);
+  const std::shared_ptr<RequestHandler> handler = entry->second;
+  (*handler)({.lane_key = lane_key}, "", std::move(responder));
+}
+
 void TcpNetwork::AdoptConnection(std::shared_ptr<Connection> connection, const CallContext& caller,
                                  uint32_t lane_count) {
   inbound_connections_.insert(std::make_shared<InboundConnection>(*this, connection, caller, lane_count));

@@ -24,6 +24,9 @@ class TcpNetwork final : public Network {
   void SetHandler(MethodId method, RequestHandler handler) override;
   void SetClusterMap(SharedMap map) override;
 
+  // Runs this network's handler of `method` on an empty request, as if a client had sent it.
+  void CallOwnHandler(MethodId method, uint32_t lane_key, Responder responder);
+
   // Answers the hello of `caller` and serves its requests. This is the lane of caller.lane_key, one of `lane_count`.
   void AdoptConnection(std::shared_ptr<Connection> connection, const CallContext& caller, uint32_t lane_count);
 

@@ -1,0 +1,86 @@
+# Example alerts. monitoring.md describes the metrics.
+groups:
+  - name: firn
+    rules:
+      - alert: FirnNodeDown
+        expr: up{job="firn"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: runbook.md#a-dead-node
+      - alert: FirnShardNotServing
+        expr: count by (shard) (firn_replica_term{shard!="0"}) unless count by (shard) (firn_shard_files)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no serving leader"
+          runbook: runbook.md#a-dead-node
+      - alert: FirnShardDegraded
+        expr: sum by (shard) (firn_replica_is_current) < 3
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has {{ $value }} current replicas"
+          runbook: runbook.md#a-dead-node
+      - alert: FirnReplicaLagging
+        expr: >
+          firn_replica_applied_index < on (shard) group_left max by (shard) (firn_replica_applied_index offset 1m)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is over a minute behind in shard {{ $labels.shard }}"
+          runbook: runbook.md#a-dead-node
+      - alert: FirnRepairBacklog
+        expr: firn_data_pending_repairs > 0 or firn_archive_pending_repairs > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} still has {{ $value }} copies to repair"
+          runbook: runbook.md#a-dead-node
+      - alert: FirnCorruptionFound
+        expr: >
+          increase(firn_data_bad_chunks_found_total[1h]) > 0 or increase(firn_archive_bad_copies_found_total[1h]) >
+          0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found corrupted data; check its disk"
+          runbook: runbook.md#a-dead-node
+      - alert: FirnFastTierNearlyFull
+        expr: firn_data_available_bytes / firn_data_total_bytes < 0.05
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
+          runbook: runbook.md#a-full-tier
+      - alert: FirnQueueStalled
+        expr: sum(firn_shard_actions_queued) > 0 and sum(firn_shard_actions_running) == 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} requests are queued and none runs"
+          runbook: runbook.md#a-slow-restore
+      - alert: FirnRestoresFailing
+        expr: delta(sum(max by (shard) (last_over_time(firn_shard_restores_failed_total[1h])))[15m:1m]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "Restores have failed in the last 15 minutes"
+          runbook: runbook.md#a-slow-restore
+      - alert: FirnSlowMutations
+        expr: >
+          histogram_quantile(0.99, sum by (instance, le) (rate(firn_rpc_duration_seconds_bucket{side="server",
+          method="Mutate"}[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of changes on {{ $labels.instance }} is {{ $value }} s"
+          runbook: runbook.md#a-dead-node
+      - alert: FirnCertificateExpiring
+        expr: firn_certificate_expiry_time_seconds - time() < 30 * 86400
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          runbook: runbook.md#renewing-certificates

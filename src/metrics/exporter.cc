@@ -1,0 +1,70 @@
+#include "metrics/exporter.h"
+
+#include <prometheus/exposer.h>
+#include <prometheus/gauge.h>
+
+#include "metrics/request_metrics.h"
+#include "metrics/status_metrics.h"
+#include "runtime/server_host.h"
+
+namespace firn {
+namespace {
+
+// Null if it cannot listen. The HTTP server's threads inherit a mask that blocks all signals, because a mount receives
+// SIGTERM through a signalfd.
+std::unique_ptr<prometheus::Exposer> StartHttpServer(const std::string& address) {
+  std::unique_ptr<prometheus::Exposer> exposer;
+  StartThread("firn-metrics", [&] {
+    try {
+      exposer = std::make_unique<prometheus::Exposer>(address);
+    } catch (const std::exception&) {
+      exposer = nullptr;  // The exception does not name the cause.
+    }
+  }).join();
+  return exposer;
+}
+
+void AddConstant(prometheus::Registry& registry, const char* name, const char* help, const prometheus::Labels& labels,
+                 double value) {
+  prometheus::BuildGauge().Name(name).Help(help).Register(registry).Add(labels).Set(value);
+}
+
+double ToUnixSeconds(auto time) { return std::chrono::duration<double>(time.time_since_epoch()).count(); }
+
+}  // namespace
+
+Result<std::unique_ptr<MetricsExporter>> MetricsExporter::Create(const Options& options) {
+  std::unique_ptr<MetricsExporter> exporter(new MetricsExporter);
+  exporter->exposer_ = StartHttpServer(options.address);
+  if (!exporter->exposer_) {
+    return Status(pb::IO_ERROR, fmt::format("cannot serve metrics on {}: the port is in use or not permitted, or the "
+                                            "address is not of this machine",
+                                            options.address));
+  }
+  exporter->registry_ = std::make_shared<prometheus::Registry>();
+  prometheus::Registry& registry = *exporter->registry_;
+  AddConstant(registry, "firn_info", "The process's identity",
+              {{"name", options.name}, {"role", options.role}, {"version", options.version}}, 1);
+  AddConstant(registry, "firn_start_time_seconds", "When the process started", {},
+              ToUnixSeconds(std::chrono::system_clock::now()));
+  AddConstant(registry, "firn_certificate_expiry_time_seconds", "When the loaded certificate or its authority expires",
+              {}, ToUnixSeconds(options.certificate_expiry_time));
+  exporter->exposer_->RegisterCollectable(exporter->registry_);
+  return exporter;
+}
+
+MetricsExporter::~MetricsExporter() = default;
+
+RequestObserver& MetricsExporter::AddLoop() {
+  return *observers_.emplace_back(std::make_unique<RequestMetrics>(*registry_, observers_.size()));
+}
+
+void MetricsExporter::AddServer(ServerHost& host) {
+  for (const Lane& lane : host.GetEnvironment().lanes) {
+    lane.loop->Post([network = lane.network, observer = &AddLoop()] { network->SetObserver(observer); });
+  }
+  status_ = std::make_shared<StatusMetrics>(host);
+  exposer_->RegisterCollectable(status_);
+}
+
+}  // namespace firn

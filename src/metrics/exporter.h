@@ -1,0 +1,50 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/result.h"
+#include "rpc/network.h"
+
+namespace prometheus {
+class Collectable;
+class Exposer;
+class Registry;
+}  // namespace prometheus
+
+namespace firn {
+
+class ServerHost;
+
+// Serves a process's Prometheus metrics over HTTP, on threads of its own. docs/monitoring.md lists them.
+class MetricsExporter {
+ public:
+  struct Options {
+    std::string address;  // HOST:PORT
+    std::string name;
+    std::string role;
+    std::string version;
+    std::chrono::sys_seconds certificate_expiry_time;
+  };
+
+  static Result<std::unique_ptr<MetricsExporter>> Create(const Options& options);
+  ~MetricsExporter();
+
+  // An observer for the network of one event loop. It lives as long as the exporter.
+  RequestObserver& AddLoop();
+
+  // Exports the requests of all lanes and the server's status. `host` must outlive the exporter.
+  void AddServer(ServerHost& host);
+
+ private:
+  MetricsExporter() = default;
+
+  std::shared_ptr<prometheus::Registry> registry_;
+  std::vector<std::unique_ptr<RequestObserver>> observers_;
+  std::shared_ptr<prometheus::Collectable> status_;
+  std::unique_ptr<prometheus::Exposer> exposer_;
+};
+
+}  // namespace firn
