@@ -27,6 +27,7 @@ FIRN_WORKLOADS = {
     "reader": hsm_workloads.measure_blocked_reader,
     "coordinator": hsm_workloads.measure_coordinator,
     "commands": hsm_workloads.measure_commands,
+    "batch-removal": hsm_workloads.measure_batch_removal,
     "clients": hsm_workloads.measure_clients,
 }
 
@@ -65,7 +66,8 @@ def parse_options() -> argparse.Namespace:
     add("--client-rates", type=parse_counts, default="50000,100000,200000", help="default %(default)s")
     for name, default, description in (
         ("mdtest-files", 100_000, "of all processes; a tenth with 1 process, a quarter in the shared directory"),
-        ("removal-files", 200_000, "100 to a directory"),
+        ("removal-files", 200_000, "for `rm -rf`, 100 to a directory"),
+        ("batch-files", 200_000, "for `firn rm -r`, 100 to a directory"),
         ("streaming-mib", 4096, "of all fio jobs together"),
         ("tool-files", 2000, "the smaller of the two sizes of `tools`"),
         ("command-files", 20_000, "the smaller of the two sizes of `commands`"),

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from posix_workloads import MIB, Figures
+from posix_workloads import MIB, Figures, time_removal
 from systems import BenchmarkError, Cluster, FirnSystem, check_equal, run_command, time_command
 from trees import DIRECTORY_FANOUT, Tree
 
@@ -171,6 +171,11 @@ def measure_commands(system: FirnSystem, options: argparse.Namespace) -> Figures
             check_equal("the released files", released_count, file_count)
         figures |= {f"{name} {file_count} /s": file_count / value for name, value in seconds.items()}
     return figures
+
+
+def measure_batch_removal(system: FirnSystem, options: argparse.Namespace) -> Figures:
+    with system.open_workspace() as workspace:
+        return {"firn rm -r /s": time_removal(workspace, Tree(options.batch_files, 0), system.binary, "rm", "-r")}
 
 
 def measure_clients(system: FirnSystem, options: argparse.Namespace) -> Figures:

@@ -61,12 +61,8 @@ def time_removal(workspace: Workspace, tree: Tree, *command: object) -> float:
 
 
 def measure_removal(system: System, options: argparse.Namespace) -> Figures:
-    tree = Tree(options.removal_files, 0)
     with system.open_workspace() as workspace:
-        figures = {"rm -rf /s": time_removal(workspace, tree, "rm", "-rf")}
-        if workspace.cluster:
-            figures["firn rm -r /s"] = time_removal(workspace, tree, workspace.cluster.binary, "rm", "-r")
-        return figures
+        return {"rm -rf /s": time_removal(workspace, Tree(options.removal_files, 0), "rm", "-rf")}
 
 
 def run_fio(*arguments: str, direction: str, expected_bytes: int) -> float:

@@ -80,7 +80,6 @@ class Workspace:
     """One directory that is empty at first, with its path on each mount."""
 
     paths: list[Path]
-    cluster: Cluster | None = None
 
     def get_path(self, mount_index: int) -> Path:
         return self.paths[mount_index % len(self.paths)]
@@ -129,7 +128,7 @@ class FirnSystem:
     def open_workspace(self) -> Iterator[Workspace]:
         with self.open_cluster() as cluster:
             (cluster.mounts[0] / "compare").mkdir()
-            yield Workspace([mount / "compare" for mount in cluster.mounts], cluster)
+            yield Workspace([mount / "compare" for mount in cluster.mounts])
 
 
 System = MountedSystem | FirnSystem
