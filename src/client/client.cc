@@ -32,7 +32,7 @@ struct Client::Parts {
       : config(cluster_config),
         options(std::move(client_options)),
         router(network, config),
-        chunks(ChunkClient::Create(network, config)) {
+        own_chunks(options.chunks == nullptr ? ChunkClient::Create(network, config) : nullptr) {
     tasks.Spawn(router.GetMapClient().FollowMap());
   }
 
@@ -51,7 +51,8 @@ struct Client::Parts {
   const ClusterConfig config;
   const ClientOptions options;
   ShardRouter router;
-  const std::unique_ptr<ChunkClient> chunks;
+  const std::unique_ptr<ChunkClient> own_chunks;
+  ChunkClient* const chunks = own_chunks ? own_chunks.get() : options.chunks;
   SessionPool sessions{router, config, options};
   DirectoryPlacement placement{router.GetMapClient()};
   NamespaceReader reader{sessions, placement};

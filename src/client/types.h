@@ -12,6 +12,8 @@
 // Parameters and results of client/client.h.
 namespace firn {
 
+class ChunkClient;
+
 // A cache above the client, such as the kernel's, that holds metadata under the client's leases. The client has
 // dropped its own copy when it calls a method, and acknowledges once the task has ended. The task must end in bounded
 // time without any request to a server (invariant I7).
@@ -31,6 +33,7 @@ struct ClientOptions {
   uint64_t read_ahead_size = 256 * kMiB;    // Prefetched bytes of all files.
   Duration idle_session_timeout = 60s;
   CacheObserver* observer = nullptr;  // Must outlive the client.
+  ChunkClient* chunks = nullptr;      // Replaces the default one. Must outlive the client.
 };
 
 // The client treats a lease as expired this long before the server does. The margin covers clock drift, and the

@@ -10,6 +10,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fuse/dispatcher.h"
+#include "fuse/threaded_chunk_client.h"
 #include "runtime/runtime.h"
 
 namespace firn {
@@ -130,6 +131,8 @@ Status RunMount(MountOptions options) {
   SystemLoop loop;
   const std::unique_ptr<Network> network = factory->CreateNetwork();
   network->SetObserver(options.request_observer);
+  const std::unique_ptr<ChunkClient> chunks = CreateThreadedChunkClient(*network, options.config, *factory);
+  options.client.chunks = chunks.get();
   MountServer server(options, *network, session->get(), dispatcher);
   loop.RunUntilComplete(server.Serve(signals.Get()));
   return {};

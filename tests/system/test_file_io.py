@@ -142,3 +142,18 @@ def test_readers_see_no_zeros_while_two_mounts_append(directories):
             time.sleep(generator.uniform(0, 0.01))
 
     map_in_parallel(run_client, range(6))
+
+
+def test_large_reads_survive_closing_other_descriptors_during_their_prefetch(directories):
+    content = write_file(directories[0] / "file", 48 * MIB, seed=1)
+
+    def read_part(index):
+        # O_APPEND bypasses the page cache, so each descriptor starts transfers that its close cancels.
+        descriptor = os.open(directories[1] / "file", os.O_RDONLY | os.O_APPEND)
+        try:
+            for offset in range(index % 40 * MIB, (index % 40 + 4) * MIB, MIB):
+                assert_same_bytes(os.pread(descriptor, MIB, offset), content[offset : offset + MIB])
+        finally:
+            os.close(descriptor)
+
+    map_in_parallel(read_part, range(48))

@@ -1,0 +1,126 @@
+#include "fuse/threaded_chunk_client.h"
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "cluster/map_client.h"
+#include "common/limits.h"
+
+namespace firn {
+namespace {
+
+constexpr uint64_t kMinThreadedTransferSize = 256 * kKiB;
+constexpr size_t kThreadCount = 4;
+
+// A ChunkClient on a loop of its own. Only the loop that constructs it may call.
+class TransferThread {
+ public:
+  TransferThread(const ClusterConfig& config, const ClientNetworkFactory& factory) {
+    thread_.RunFunction([&] {
+      network_ = factory.CreateNetwork();
+      chunks_ = ChunkClient::Create(*network_, config);
+    });
+  }
+
+  ~TransferThread() {
+    thread_.RunFunction([this] {
+      transfers_.clear();
+      chunks_.reset();
+      network_.reset();
+    });
+  }
+
+  size_t GetTransferCount() const { return transfer_count_; }
+
+  // Runs `transfer` on the thread, with a cluster map at least as new as `map`. Cancelling the task cancels it.
+  template <typename T>
+  Task<T> Run(SharedMap map, Function<Task<T>(ChunkClient&)> transfer) {
+    const uint64_t id = next_transfer_id_++;
+    Future<T> result;
+    thread_.GetLoop().Post([this, id, result, inbox = SystemLoop::GetCurrent().GetInbox(), map = std::move(map),
+                            transfer = std::move(transfer)]() mutable {
+      AdoptMap(*network_, std::move(map));
+      transfers_[id].Spawn(DeliverResult(transfer(*chunks_), std::move(result), std::move(inbox)));
+    });
+    ++transfer_count_;
+    const absl::Cleanup end_transfer = [this, id] {
+      --transfer_count_;
+      thread_.GetLoop().Post([this, id] { transfers_.erase(id); });
+    };
+    co_return co_await result.Take();
+  }
+
+ private:
+  template <typename T>
+  static Task<> DeliverResult(Task<T> task, Future<T> result, std::shared_ptr<LoopInbox> inbox) {
+    T value = co_await task;
+    inbox->Post([result = std::move(result), value = std::move(value)]() mutable { result.Set(std::move(value)); });
+  }
+
+  size_t transfer_count_ = 0;
+  uint64_t next_transfer_id_ = 0;
+
+  // Only `thread_` uses these.
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<ChunkClient> chunks_;
+  std::map<uint64_t, TaskScope> transfers_;
+
+  // It does not poll, because a wakeup is short compared with a transfer.
+  LoopThread thread_{"firn-transfer", {.max_poll_duration = Duration::zero()}};
+};
+
+class ThreadedChunkClient final : public ChunkClient {
+ public:
+  ThreadedChunkClient(Network& network, const ClusterConfig& config, ClientNetworkFactory factory)
+      : network_(network), config_(config), factory_(std::move(factory)), local_(Create(network, config)) {}
+
+  Task<Status> WriteChunk(ChunkId id, std::string data, TimePoint deadline) override {
+    const uint64_t size = data.size();
+    return RunTransfer<Status>(size, [id, data = std::move(data), deadline](ChunkClient& chunks) mutable {
+      return chunks.WriteChunk(id, std::move(data), deadline);
+    });
+  }
+
+  Task<Result<std::string>> ReadChunk(ChunkId id, uint64_t offset, uint64_t length, TimePoint deadline) override {
+    return RunTransfer<Result<std::string>>(
+        length, [=](ChunkClient& chunks) { return chunks.ReadChunk(id, offset, length, deadline); });
+  }
+
+  Task<Result<std::string>> ReadExtents(std::vector<pb::Extent> extents, uint64_t offset, uint64_t length,
+                                        TimePoint deadline) override {
+    return RunTransfer<Result<std::string>>(
+        length, [extents = std::move(extents), offset, length, deadline](ChunkClient& chunks) mutable {
+          return chunks.ReadExtents(std::move(extents), offset, length, deadline);
+        });
+  }
+
+  Task<Result<Capacity>> GetCapacity(TimePoint deadline) override { return local_->GetCapacity(deadline); }
+
+ private:
+  // The task that `transfer` returns must not refer to its captures.
+  template <typename T>
+  Task<T> RunTransfer(uint64_t size, Function<Task<T>(ChunkClient&)> transfer) {
+    if (size < kMinThreadedTransferSize) return transfer(*local_);
+    while (threads_.size() < kThreadCount) threads_.emplace_back(config_, factory_);
+    TransferThread& thread = *std::ranges::min_element(threads_, {}, &TransferThread::GetTransferCount);
+    return thread.Run(network_.GetClusterMap(), std::move(transfer));
+  }
+
+  Network& network_;
+  const ClusterConfig& config_;
+  const ClientNetworkFactory factory_;
+  const std::unique_ptr<ChunkClient> local_;
+  std::deque<TransferThread> threads_;
+};
+
+}  // namespace
+
+std::unique_ptr<ChunkClient> CreateThreadedChunkClient(Network& network, const ClusterConfig& config,
+                                                       ClientNetworkFactory factory) {
+  return std::make_unique<ThreadedChunkClient>(network, config, std::move(factory));
+}
+
+}  // namespace firn
