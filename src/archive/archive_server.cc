@@ -17,6 +17,7 @@ namespace {
 
 // The interval between inventory comparisons doubles after a start, because an archive that was running then may
 // still complete with a copy that the disk has lost.
+constexpr Duration kSpaceMeasurementInterval = 10s;
 constexpr Duration kFirstReconciliationInterval = 10s;
 constexpr Duration kMaxReconciliationInterval = 6h;
 // The pause is also at least this multiple of a comparison's duration, which grows with the namespace.
@@ -49,6 +50,7 @@ class ArchiveServer final : public Service {
       return store_->ListCopies(ObjectId::FromProto(request.after()));
     });
     tasks_.Spawn(FollowMap());
+    tasks_.Spawn(MeasureSpace());
     tasks_.Spawn(RunTombstoneExpiry());
   }
 
@@ -98,7 +100,18 @@ class ArchiveServer final : public Service {
     status.set_copies_repaired(repairer_.GetRepairedCount());
     status.set_bad_copies_found(store_->GetBadCopyCount());
     status.set_bytes_scrubbed(scrubber_.GetScrubbedBytes());
+    status.set_total_bytes(space_.total_bytes);
+    status.set_available_bytes(space_.available_bytes);
     co_return status;
+  }
+
+  // Not in GetNodeStatus, which the scheduler uses to detect failures and which must not wait for a busy disk.
+  Task<> MeasureSpace() {
+    while (true) {
+      if (const Result<DiskSpace> space = co_await store_->GetSpaceGuard().GetUsableSpace(); space.ok())
+        space_ = *space;
+      co_await Sleep(kSpaceMeasurementInterval);
+    }
   }
 
   Task<> FollowMap() {
@@ -178,6 +191,7 @@ class ArchiveServer final : public Service {
   MapFollower map_follower_;
   ScanPacer pacer_{kReconciledRecordsPerSecond};
   TaskScope tasks_;
+  DiskSpace space_;
   RpcServer server_;
 };
 

@@ -50,6 +50,16 @@ std::string GetNodeName(const pb::StatusReport& report, uint32_t id) {
   return node == report.nodes().end() ? fmt::format("node {}", id) : node->name();
 }
 
+uint64_t GetHighestAppliedIndex(const pb::StatusReport& report, uint32_t shard) {
+  uint64_t index = 0;
+  for (const pb::NodeReport& node : report.nodes()) {
+    for (const pb::ReplicaStatus& replica : node.meta().replicas()) {
+      if (replica.shard() == shard) index = std::max(index, replica.applied_index());
+    }
+  }
+  return index;
+}
+
 Json FormatReplica(const pb::StatusReport& report, uint32_t node_id, uint32_t shard) {
   Json object = {{"node", GetNodeName(report, node_id)}, {"reachable", false}};
   for (const pb::NodeReport& node : report.nodes()) {
@@ -59,6 +69,7 @@ Json FormatReplica(const pb::StatusReport& report, uint32_t node_id, uint32_t sh
                      {"current", replica.is_current()},
                      {"term", replica.term()},
                      {"applied_index", replica.applied_index()},
+                     {"lag", GetHighestAppliedIndex(report, shard) - replica.applied_index()},
                      {"wait_reason", replica.wait_reason()}});
     }
   }
@@ -137,27 +148,43 @@ void PrintTotals(const Json& status) {
 }
 
 void PrintShards(const Json& shards) {
-  std::vector<std::vector<std::string>> rows = {{"SHARD", "LEADER", "FILES", "REPLICAS", "STATE"}};
+  std::vector<std::vector<std::string>> rows = {{"SHARD", "LEADER", "FILES", "REPLICAS", "LAG", "STATE"}};
   for (const Json& shard : shards) {
     std::vector<std::string> replicas;
+    uint64_t lag = 0;
     for (const Json& replica : shard["replicas"]) {
+      lag = std::max(lag, replica.value("lag", uint64_t{0}));
       const char* note = replica["reachable"] ? "(catching up)" : "(unreachable)";
       replicas.push_back(replica["node"].get<std::string>() + (replica.value("current", false) ? "" : note));
     }
     const bool is_serving = !shard["leader"].is_null();
     rows.push_back({shard["id"].dump(), is_serving ? shard["leader"] : "", is_serving ? shard["files"].dump() : "",
-                    absl::StrJoin(replicas, " "), is_serving ? "serving" : shard["wait_reason"]});
+                    absl::StrJoin(replicas, " "), std::to_string(lag), is_serving ? "serving" : shard["wait_reason"]});
   }
   PrintTable(rows);
+}
+
+void PrintDrives(const Json& drives) {
+  std::vector<std::vector<std::string>> rows = {{"DRIVE OF", "STATE", "VOLUME", "POSITION"}};
+  for (const Json& drive : drives) {
+    if (drive["volume"] == 0) continue;
+    rows.push_back({drive["node"], drive["state"], drive["volume"].dump(), FormatBytes(drive["position"])});
+  }
+  if (rows.size() == 1) return;
+  std::cout << '\n';
+  PrintTable(rows);
+}
+
+std::string DescribeStorage(const auto& node, uint64_t item_count, std::string_view items) {
+  return fmt::format("{} of {} available, {} {}, {} to repair", FormatApproximateSize(node.available_bytes()),
+                     FormatApproximateSize(node.total_bytes()), item_count, items, node.pending_repairs());
 }
 
 std::string DescribeNode(const pb::NodeReport& node) {
   if (node.has_error()) return "unreachable: " + node.error();
   if (node.has_meta()) return node.is_safe_to_restart() ? "safe to restart" : "not safe to restart: a shard would stop";
-  if (node.has_data()) {
-    return fmt::format("{} chunks, {} to repair", node.data().chunk_count(), node.data().pending_repairs());
-  }
-  return fmt::format("{} copies, {} to repair", node.archive().copy_count(), node.archive().pending_repairs());
+  if (node.has_data()) return DescribeStorage(node.data(), node.data().chunk_count(), "chunks");
+  return DescribeStorage(node.archive(), node.archive().copy_count(), "copies");
 }
 
 }  // namespace
@@ -203,6 +230,7 @@ void PrintStatusAsText(const pb::StatusReport& report) {
     rows.push_back({node.name(), std::to_string(node.id()), node.address(), DescribeNode(node)});
   }
   PrintTable(rows);
+  PrintDrives(status["archive"]["drives"]);
 }
 
 }  // namespace firn
