@@ -13,6 +13,7 @@ constexpr size_t kRefreshSourceCount = 3;
 // Thousands of clients may refresh at once, during a failover.
 constexpr Duration kMinRefreshInterval = 500ms;
 constexpr Duration kFollowInterval = 5s;
+constexpr Duration kIdleTimeout = kLongPollDuration * 3 / 2;  // An open session polls more often.
 
 }  // namespace
 
@@ -89,10 +90,10 @@ void MapClient::StartRefresh() {
 
 Task<> MapClient::Refresh() {
   const TimePoint start = GetNow();
-  if (refresh_count_++ == 0) next_source_index_ = GetRandom();
+  if (!next_source_index_) next_source_index_ = GetRandom();
   const std::vector<NodeId> sources = ListSources();
   std::vector<NodeId> nodes(std::min(kRefreshSourceCount, sources.size()));
-  for (NodeId& node : nodes) node = sources[next_source_index_++ % sources.size()];
+  for (NodeId& node : nodes) node = sources[(*next_source_index_)++ % sources.size()];
   co_await AskNodes(std::move(nodes));
   co_await SleepUntil(start + kMinRefreshInterval);
 }
@@ -109,6 +110,7 @@ Task<> MapClient::FollowMap() {
     }
     failure_count = 0;
     co_await Sleep(GetRandomDuration(kFollowInterval / 2, kFollowInterval));
+    if (GetNow() - last_use_time_ > kIdleTimeout) co_await used_.Wait();
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -33,8 +34,13 @@ class MapClient {
   // Asks all servers. Returns true if the leader of group 0 answered; otherwise the map is the newest of the others.
   Task<bool> FetchLatestMap();
 
-  // Never returns. Asks one server every few seconds, and stays with it while it answers.
+  // Never returns. Asks one server every few seconds, and stays with it while it answers. Pauses while RecordUse is not
+  // called, so that an idle client sends nothing.
   Task<> FollowMap();
+  void RecordUse(TimePoint now) {
+    last_use_time_ = now;
+    if (used_.HasWaiters()) used_.NotifyAll();
+  }
 
  private:
   struct Survey {
@@ -53,8 +59,9 @@ class MapClient {
 
   Network& network_;
   std::vector<NodeId> configured_servers_;
-  size_t refresh_count_ = 0;
-  uint64_t next_source_index_ = 0;
+  std::optional<uint64_t> next_source_index_;  // Of Refresh.
+  TimePoint last_use_time_;
+  Notifier used_;
   TaskScope refresh_;
 };
 

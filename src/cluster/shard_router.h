@@ -28,7 +28,9 @@ class ShardRouter {
     CallState call{.shard = shard, .deadline = deadline};
     while (true) {
       call.node = GetLeader(shard);
-      const Duration timeout = std::min(attempt_timeout, deadline - GetNow());
+      const TimePoint now = GetNow();
+      maps_.RecordUse(now);
+      const Duration timeout = std::min(attempt_timeout, deadline - now);
       Result<Response> result = co_await CallNode(network_, {call.node, shard}, method, request, timeout);
       if (result.ok()) co_return result;
       FIRN_CO_RETURN_IF_ERROR(co_await PrepareRetry(call, result.status()));

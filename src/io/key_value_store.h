@@ -42,6 +42,12 @@ class KeyValueReader {
 
   // Visits the keys in [begin, end) in order. An empty `end` is unbounded.
   virtual void Scan(std::string_view begin, std::string_view end, Visitor visitor) const = 0;
+
+  // Visits the keys from `begin` on. A snapshot may do so on another thread, and go on after the task is cancelled, so
+  // `visitor` must own all that it uses.
+  virtual Task<> ScanInBackground(std::string begin, Function<bool(std::string_view, std::string_view)> visitor) const {
+    co_return Scan(begin, "", [&visitor](std::string_view key, std::string_view value) { return visitor(key, value); });
+  }
 };
 
 // After a crash the store holds a prefix of the written batches that includes all those before the last Sync.

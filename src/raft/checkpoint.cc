@@ -1,5 +1,6 @@
 #include "raft/checkpoint.h"
 
+#include <memory>
 #include <string>
 #include <utility>
 
@@ -13,14 +14,13 @@ constexpr Duration kPageTimeout = 1s;
 constexpr Duration kPageRetryInterval = 20ms;
 constexpr Duration kSyncRetryInterval = 1s;
 
-// Replaces the pairs of `page` with those that follow them in `snapshot`.
-void ReadNextPairs(const KeyValueReader& snapshot, uint64_t page_size, pb::CheckpointPage& page) {
-  const std::string begin =
-      page.pairs().empty() ? std::string(kFirstStateMachineKey) : page.pairs().rbegin()->key() + '\0';
-  page.clear_pairs();
-  uint64_t byte_count = 0;
-  snapshot.Scan(begin, "", [&](std::string_view key, std::string_view value) {
-    pb::CheckpointPage::Pair& pair = *page.add_pairs();
+using SharedPage = std::shared_ptr<pb::CheckpointPage>;
+
+// Fills `page` from the key `begin` on. The scan would otherwise hold up the lane's requests for milliseconds.
+Task<> ReadPage(const KeyValueReader& snapshot, std::string begin, uint64_t page_size, SharedPage page) {
+  return snapshot.ScanInBackground(std::move(begin), [page, page_size, byte_count = uint64_t{0}](
+                                                         std::string_view key, std::string_view value) mutable {
+    pb::CheckpointPage::Pair& pair = *page->add_pairs();
     pair.set_key(key.data(), key.size());
     pair.set_value(value.data(), value.size());
     byte_count += key.size() + value.size();
@@ -28,24 +28,35 @@ void ReadNextPairs(const KeyValueReader& snapshot, uint64_t page_size, pb::Check
   });
 }
 
+// Repeats `page` until the follower has it. Returns false if the transfer has ended.
+Task<bool> DeliverPage(Network& network, Destination destination, const Core& core, const pb::CheckpointPage& page) {
+  while (core.IsCheckpointActive(destination.node, page.header(), GetNow())) {
+    const Result<pb::CheckpointPageResponse> response =
+        co_await CallNode(network, destination, methods::kInstallCheckpointPage, page, kPageTimeout);
+    if (response.ok() && response->is_finished()) break;
+    if (response.ok() && !page.pairs().empty()) co_return true;
+    co_await Sleep(kPageRetryInterval);
+  }
+  co_return false;
+}
+
 }  // namespace
 
 Task<> SendCheckpoint(Network& network, Destination destination, const Core& core, const pb::CheckpointHeader& header,
                       const KeyValueReader& snapshot, uint64_t page_size) {
-  pb::CheckpointPage page;
-  page.set_group(destination.lane_key);
-  *page.mutable_header() = header;
-  ReadNextPairs(snapshot, page_size, page);
-  while (core.IsCheckpointActive(destination.node, header, GetNow())) {
-    const Result<pb::CheckpointPageResponse> response =
-        co_await CallNode(network, destination, methods::kInstallCheckpointPage, page, kPageTimeout);
-    if (response.ok() && response->is_finished()) break;
-    if (response.ok() && !page.pairs().empty()) {
-      page.set_page_number(page.page_number() + 1);
-      ReadNextPairs(snapshot, page_size, page);
-    } else {
-      co_await Sleep(kPageRetryInterval);
-    }
+  auto page = std::make_shared<pb::CheckpointPage>();
+  co_await ReadPage(snapshot, std::string(kFirstStateMachineKey), page_size, page);
+  for (uint64_t page_number = 0;; ++page_number) {
+    page->set_group(destination.lane_key);
+    *page->mutable_header() = header;
+    page->set_page_number(page_number);
+    auto next_page = std::make_shared<pb::CheckpointPage>();
+    TaskScope read;
+    if (!page->pairs().empty())
+      read.Spawn(ReadPage(snapshot, page->pairs().rbegin()->key() + '\0', page_size, next_page));
+    if (!co_await DeliverPage(network, destination, core, *page)) co_return;
+    co_await read.WaitUntilAtMost(0);
+    page = std::move(next_page);
   }
 }
 

@@ -14,8 +14,8 @@ namespace {
 // Bounds how long a backlog keeps the lane from its heartbeats.
 constexpr int kMaxEntriesPerFlush = 512;
 
-// As a fraction of ClusterConfig::raft_retained_bytes.
-constexpr uint64_t kPageDivisor = 64;
+// As a fraction of ClusterConfig::raft_retained_bytes. The follower's lane serves nothing while it writes a page.
+constexpr uint64_t kPageDivisor = 256;
 
 }  // namespace
 

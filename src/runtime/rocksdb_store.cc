@@ -103,18 +103,27 @@ class Database {
 
 class RocksDbSnapshot final : public KeyValueReader {
  public:
-  explicit RocksDbSnapshot(std::shared_ptr<Database> database)
-      : database_(std::move(database)), snapshot_(database_->GetDb().GetSnapshot()) {}
-  ~RocksDbSnapshot() override { database_->GetDb().ReleaseSnapshot(snapshot_); }
+  explicit RocksDbSnapshot(const std::shared_ptr<Database>& database)
+      : database_(database), snapshot_(database->GetDb().GetSnapshot(), [database](const rocksdb::Snapshot* snapshot) {
+          database->GetDb().ReleaseSnapshot(snapshot);
+        }) {}
 
-  std::optional<std::string> Get(std::string_view key) const override { return database_->Get(snapshot_, key); }
+  std::optional<std::string> Get(std::string_view key) const override { return database_->Get(snapshot_.get(), key); }
   void Scan(std::string_view begin, std::string_view end, Visitor visitor) const override {
-    database_->Scan(snapshot_, begin, end, visitor);
+    database_->Scan(snapshot_.get(), begin, end, visitor);
+  }
+
+  Task<> ScanInBackground(std::string begin,
+                          Function<bool(std::string_view, std::string_view)> visitor) const override {
+    co_await RunBlocking([copy = *this, begin = std::move(begin), visitor = std::move(visitor)]() mutable {
+      copy.Scan(begin, "", [&visitor](std::string_view key, std::string_view value) { return visitor(key, value); });
+      return true;
+    });
   }
 
  private:
   const std::shared_ptr<Database> database_;
-  const rocksdb::Snapshot* const snapshot_;
+  const std::shared_ptr<const rocksdb::Snapshot> snapshot_;
 };
 
 class RocksDbStore final : public KeyValueStore {
