@@ -16,11 +16,14 @@ the hole in that: a write buffered while the read was suspended moved that end, 
 read commits too.
 
 **A commit has no deadline.** It repeats one request id until the shard answers, so its outcome is unknown only if the
-session expires. A flush stops waiting after 20 s, but the commit goes on. After an expiry a positional write is stored
-and committed again; an append is not, because it could land twice.
+session expires. A flush stops waiting after 20 s, but the commit goes on. After an expiry the commit is repeated only
+if `data_version` shows that the file is unchanged. At first a positional write was always repeated, as if it were
+idempotent. It is not: it overwrote what another client had written and closed in between.
 
 **Where does a write(2) end?** FUSE splits it into requests of 1 MiB and marks none as the last. A request of full size
-is taken as incomplete, and its batch stays open until a shorter one, a flush, a second of silence or 256 MiB.
+is incomplete unless the length in the writer's `/proc/PID/syscall` says otherwise. Its batch stays open until the last
+request, a flush by the same thread, a second of silence or 256 MiB. At first any flush ended it, so a `close` in another
+thread or a forked child split the write; and without the length, a series of large writes was cut at 256 MiB.
 
 **ENOSPC belongs to the write.** netCDF ignores errors from close. The client checks capacity every 2 s while it
 writes, and commits each write synchronously when little is left. The unit test showed that this was not enough: a

@@ -58,8 +58,24 @@ may write, because `FOPEN_NOFLUSH` has to be chosen at open. It costs no round t
   would read the zeros behind the old end. The mount drops that page before it reports a new size.
 - **ESTALE is retried only once.** While two mounts kept renaming over one name, 7 of 735 opens on a third failed.
   The lookups of the retry now hold the file open for 500 ms: 0 of 1,565.
-- The mount assumes that the kernel processes a reply within 100 ms. A caller that is not scheduled for longer can
-  extend a dentry past its lease by the excess. FUSE offers no confirmation to wait for.
+
+## Late replies
+
+The mount first assumed that the kernel processes a reply within 100 ms. But the caller's own thread does that, and the
+timeout starts only then. A thread without CPU can undo an `expire_entry`, create an inode after `inval_inode` found
+none, or outlast the lease. So can a mount that is stopped between computing a timeout and writing the reply.
+
+FUSE offers no confirmation, but the scheduler does: the reply makes the thread runnable, so it has been processed once
+the thread makes another request, sleeps, exits or has used CPU time. `ReplyMonitor` keeps the last reply of each
+thread, and reads `/proc` only for threads that stay silent for 25 ms. A reply that is not confirmed within 100 ms is
+invalidated when it is, and revocations of its keys wait for that. The main path gains a hash lookup and no request.
+
+Rejected: always unhashing, which breaks `getcwd` and does nothing for a lease that lapses; and probing only at a
+revocation, which cannot tell when the timeout started. No protocol closes the rest: once the lease has ended the shard
+asks nobody, and the kernel installs the timeout regardless. Only timeouts of 0 would.
+
+The race follows from the kernel's source and is tested with a fake scheduler. I did not reproduce it on a real mount:
+with the caller at `SCHED_IDLE` beside a busy loop, 24 renames showed no stale name before the change, and 25 after.
 
 ## Not tried
 

@@ -108,7 +108,7 @@ class Client {
   Task<Status> Write(FileHandle handle, uint64_t offset, std::string_view data);
 
   // As Write, at the end of the file as of the commit. No other client's data lands inside `data` or, if
-  // `is_incomplete`, between it and the next append.
+  // `is_incomplete`, between it and the next append, which may be empty. A flush waits up to 1 s for that append.
   Task<Status> Append(FileHandle handle, std::string_view data, bool is_incomplete = false);
 
   // Returns once all earlier writes to the file through this client are durable and visible to other clients.

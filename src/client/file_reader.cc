@@ -99,7 +99,7 @@ Task<Result<std::string>> FileReader::ReadWindow(uint64_t offset, uint64_t end, 
 Task<Status> FileReader::CommitWrites(Progress& progress) {
   progress.has_uncommitted_tail = false;
   const uint64_t error_count = writer_.GetErrorCount();
-  FIRN_CO_RETURN_IF_ERROR(co_await writer_.Flush(progress.io_deadline, /*may_split_append=*/false));
+  FIRN_CO_RETURN_IF_ERROR(co_await writer_.Flush(progress.io_deadline));
   co_return writer_.GetErrorSince(error_count);
 }
 
@@ -142,7 +142,8 @@ Task<Status> FileReader::WaitForRestore(Progress& progress) {
   if (outcome.ok() || outcome.code() == pb::STALE || outcome.code() == pb::CANCELED) {
     progress.restore_error = outcome;
   } else {
-    progress.restore_error = Status(pb::IO_ERROR, "the restore failed: " + outcome.ToString());
+    const ErrorCode code = outcome.code() == pb::NO_SPACE ? pb::NO_SPACE : pb::IO_ERROR;
+    progress.restore_error = Status(code, "the restore failed: " + outcome.ToString());
   }
   co_return Status();
 }

@@ -34,7 +34,10 @@ Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint
   if (data.size() > kMaxAtomicAppendSize) {
     co_return Status(pb::INVALID_ARGUMENT, fmt::format("write size {} exceeds {}", data.size(), kMaxAtomicAppendSize));
   }
-  if (data.empty()) co_return Status();
+  if (data.empty()) {
+    if (has_incomplete_append_ && !is_incomplete) SealBatch();
+    co_return Status();
+  }
   uncommitted_end_ = std::max(GetUncommittedEnd(), start + data.size());
   last_write_time_ = GetWallTime();
   writer_ = writer;
@@ -52,7 +55,8 @@ Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint
     co_return Status();
   }
   const bool has_room = file_budget_.HasRoom(file_ticket) && context_.write_budget.HasRoom(client_ticket);
-  if (!has_room || batch.byte_count >= kBatchSize || batch.range_count >= kMaxRangesPerBatch) SealBatch();
+  if (!has_room || is_flush_waiting_ || batch.byte_count >= kBatchSize || batch.range_count >= kMaxRangesPerBatch)
+    SealBatch();
   if (has_room) co_return Status();
   const TimePoint deadline = GetNow() + kRequestTimeout;
   if (co_await file_budget_.WaitForRoom(file_ticket, deadline) &&
@@ -62,9 +66,10 @@ Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint
   co_return Status(pb::TIMED_OUT, "the write buffer is full, and the cluster accepts no data");
 }
 
-Task<Status> FileWriter::Flush(TimePoint deadline, bool may_split_append) {
+Task<Status> FileWriter::Flush(TimePoint deadline) {
   if (IsClean()) co_return Status();
-  if (may_split_append || !has_incomplete_append_) SealBatch();
+  is_flush_waiting_ = has_incomplete_append_;
+  if (!is_flush_waiting_) SealBatch();
   const uint64_t sequence = batches_.back().sequence;
   while (!IsClean() && batches_.front().sequence <= sequence) {
     if (!co_await committed_.Wait(deadline)) co_return Status(pb::TIMED_OUT, "buffered writes are not committed yet");
@@ -84,6 +89,7 @@ bool FileWriter::HasUncommittedData(uint64_t offset, uint64_t length) const {
 }
 
 void FileWriter::ApplyUncommittedWrites(pb::Attributes& attributes) {
+  known_data_version_ = std::max(known_data_version_, attributes.data_version());
   if (attributes.data_version() < last_commit_.data_version()) {  // A commit has overtaken the read.
     attributes.set_size(last_commit_.size());
     attributes.set_mtime(last_commit_.mtime());
@@ -136,7 +142,7 @@ void FileWriter::SealChunk(Batch& batch) {
 }
 
 void FileWriter::SealBatch() {
-  has_incomplete_append_ = false;
+  has_incomplete_append_ = is_flush_waiting_ = false;
   if (std::exchange(batches_.back().is_sealed, true)) return;
   SealChunk(batches_.back());
   sealed_.NotifyAll();
@@ -162,6 +168,7 @@ Task<> FileWriter::CommitBatches() {
     // Committing later batches would leave a gap that reads as zeros.
     spdlog::warn("buffered writes to FID {:#x} were discarded: {}", fid_, status.ToString());
     while (!IsClean()) PopBatch();
+    has_incomplete_append_ = is_flush_waiting_ = false;
     last_error_ = std::move(status);
     ++error_count_;
   }
@@ -172,19 +179,28 @@ Task<Status> FileWriter::CommitBatch(Batch& batch) {
     co_await batch.stores.WaitUntilAtMost(0);
     Result<pb::Mutation> mutation = BuildCommit(batch);
     FIRN_CO_RETURN_IF_ERROR(mutation);
+    const uint64_t data_version = known_data_version_;
     // Without a deadline the outcome is unknown only if the session expires.
     const auto response = co_await context_.sessions.Mutate(Caller(writer_), std::move(*mutation), kNoDeadline);
     if (response.ok()) {
       RecordCommit(batch, response->attributes());
       co_return Status();
     }
-    // Repeating an append that may have been applied could add its data twice.
-    const bool can_repeat =
-        response.code() == pb::EPOCH_FENCED || (response.code() == pb::TIMED_OUT && !batch.is_append);
-    if (!can_repeat) co_return response.status();
+    // Repeating an applied commit would add an append twice, or overwrite what another client has written since.
+    if (response.code() == pb::TIMED_OUT) {
+      FIRN_CO_RETURN_IF_ERROR(co_await CheckUnchanged(data_version));
+    } else if (response.code() != pb::EPOCH_FENCED) {
+      co_return response.status();
+    }
     FIRN_CO_RETURN_IF_ERROR(co_await context_.uploader.RefreshEpoch(fid_));
     for (Chunk& chunk : batch.chunks) batch.stores.Spawn(StoreChunk(chunk));
   }
+}
+
+Task<Status> FileWriter::CheckUnchanged(uint64_t data_version) {
+  const auto inode = co_await context_.reader.FetchInode(fid_, pb::LEASE_NONE, std::nullopt, kNoDeadline);
+  if (inode.ok() && inode->attributes().data_version() == data_version) co_return Status();
+  co_return Status(pb::TIMED_OUT, "the session expired during a commit, which may have been applied");
 }
 
 Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
@@ -208,6 +224,7 @@ Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
 
 void FileWriter::RecordCommit(const Batch& batch, const pb::Attributes& attributes) {
   last_commit_ = attributes;
+  known_data_version_ = std::max(known_data_version_, attributes.data_version());
   known_size_ = uncommitted_end_ = attributes.size();  // Other clients may have appended or truncated.
   for (const Batch& later : batches_) {
     if (&later == &batch) continue;

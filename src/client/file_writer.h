@@ -24,8 +24,8 @@ class FileWriter {
                      bool is_incomplete);
 
   // Waits until all earlier writes are committed or have failed; GetErrorSince tells which. Fails only with TIMED_OUT,
-  // and the commits then go on. Unless `may_split_append`, it first lets an incomplete append finish.
-  Task<Status> Flush(TimePoint deadline, bool may_split_append = true);
+  // and the commits then go on. It first lets an incomplete append finish.
+  Task<Status> Flush(TimePoint deadline);
 
   // A failure discards all uncommitted data. Each handle remembers the count up to which it has reported failures.
   uint64_t GetErrorCount() const { return error_count_; }
@@ -69,6 +69,8 @@ class FileWriter {
 
   Task<> CommitBatches();
   Task<Status> CommitBatch(Batch& batch);
+  // Fails with TIMED_OUT unless the file still has `data_version`, which proves that no commit has been applied since.
+  Task<Status> CheckUnchanged(uint64_t data_version);
   Task<> StoreChunk(Chunk& chunk);
   Result<pb::Mutation> BuildCommit(const Batch& batch) const;
   void RecordCommit(const Batch& batch, const pb::Attributes& attributes);
@@ -83,7 +85,9 @@ class FileWriter {
   std::list<Batch> batches_;  // Only the last may be open.
   uint64_t last_sequence_ = 0;
   bool has_incomplete_append_ = false;
+  bool is_flush_waiting_ = false;  // For the end of that append.
   uint64_t known_size_ = 0;
+  uint64_t known_data_version_ = 0;
   uint64_t uncommitted_end_ = 0;
   WallTime last_write_time_ = 0;
   pb::Attributes last_commit_;

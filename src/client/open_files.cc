@@ -163,7 +163,7 @@ Task<> OpenFiles::KeepUntilClean(std::shared_ptr<File> file) { std::ignore = co_
 
 Task<Status> OpenFiles::FlushFile(Fid fid, TimePoint deadline) {
   const std::shared_ptr<File> file = FindFile(fid);
-  co_return file ? co_await file->writer.Flush(deadline, /*may_split_append=*/false) : Status();
+  co_return file ? co_await file->writer.Flush(deadline) : Status();
 }
 
 Task<> OpenFiles::FlushAllFiles(TimePoint deadline) {

@@ -24,6 +24,7 @@ Task<> DirectoryHandlers::Read(fuse_req_t handle, uint64_t directory, uint64_t o
   // The kernel too answers ENOENT for a removed directory, and libc takes that for its end.
   if (!entries.ok()) co_return request.Reply(entries.code() == pb::STALE ? pb::NOT_FOUND : entries.status());
 
+  if (include_attributes) context_.kernel_cache.BeginReply(request.GetThread());
   std::vector<char> buffer(max_size);
   size_t size = 0;
   for (const DirectoryPage::Entry& entry : *entries) {

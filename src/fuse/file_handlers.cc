@@ -131,19 +131,37 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
   fuse_reply_buf(request.TakeHandle(), (*data)->data(), (*data)->size());
 }
 
+// The kernel splits a larger write(2) into requests of the maximum number of pages, and marks none as the last.
+Task<Status> FileHandlers::Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data) {
+  const std::optional<IncompleteAppend> previous = std::exchange(files_.at(file).append, std::nullopt);
+  if (data.size() + kPageSize <= kMaxFuseWriteSize) co_return co_await client_.Append(file, data);
+
+  std::string copy;
+  std::optional<uint64_t> length;
+  if (previous && previous->thread == thread && previous->next_offset == offset) length = previous->remaining_length;
+  if (!length) {
+    data = copy = data;
+    length = co_await GetWriteLength(thread);
+  }
+  const bool is_incomplete = !length || *length > data.size();
+  if (is_incomplete) {
+    files_.at(file).append = {thread, offset + data.size(),
+                              length ? std::optional(*length - data.size()) : std::nullopt};
+  }
+  co_return co_await client_.Append(file, data, is_incomplete);
+}
+
 Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data) {
   OpenFile& state = files_.at(info.fh);
   Request request(handle, "write", state.fid);
   const bool is_append = (info.flags & O_APPEND) != 0 && info.writepage == 0;
-  // The kernel splits a larger write(2) into requests of the maximum number of pages.
-  const bool may_be_incomplete = data.size() + kPageSize > kMaxFuseWriteSize;
   if (info.writepage == 0) request.HoldLocks(context_.lock_queues, {state.fid}, /*is_exclusive=*/true);
   if (request.IsRejected()) co_return request.ReplyToDataRequest(pb::UNAVAILABLE);
   const Fid fid = state.fid;
   state.has_written = true;
   context_.page_cache.RecordWrite(state.fid, is_append ? 0 : offset + data.size());
   const Status status =
-      co_await (is_append ? client_.Append(info.fh, data, may_be_incomplete) : client_.Write(info.fh, offset, data));
+      co_await (is_append ? Append(info.fh, request.GetThread(), offset, data) : client_.Write(info.fh, offset, data));
   if (!status.ok()) co_return request.ReplyToDataRequest(status);
   if (is_append) co_await context_.page_cache.DropPagesForAppend(fid);
   fuse_reply_write(request.TakeHandle(), data.size());
@@ -152,6 +170,9 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
 Task<> FileHandlers::Flush(fuse_req_t handle, FileHandle file, bool is_fsync) {
   const OpenFile state = files_.at(file);
   Request request(handle, is_fsync ? "fsync" : "close", state.fid);
+  // Only the appending thread shows by this call that its write(2) has ended. The flush reports any error.
+  if (state.append && state.append->thread == request.GetThread())
+    std::ignore = co_await Append(file, state.append->thread, 0, {});
   request.ReplyToDataRequest(is_fsync || state.has_written ? co_await client_.Flush(file) : Status());
 }
 

@@ -22,11 +22,18 @@ class FileHandlers {
   Task<> Release(fuse_req_t handle, FileHandle file);
 
  private:
+  // A write(2) with O_APPEND of which further requests may follow.
+  struct IncompleteAppend {
+    pid_t thread = 0;
+    uint64_t next_offset = 0;
+    std::optional<uint64_t> remaining_length;  // Unset if the length of the system call is unknown.
+  };
   struct OpenFile {
     Fid fid = 0;
     uint64_t open_version = 0;
     bool is_direct = false;
     bool has_written = false;
+    std::optional<IncompleteAppend> append;
   };
 
   // Checks access, and truncates for O_TRUNC.
@@ -34,6 +41,7 @@ class FileHandlers {
   Task<Result<OpenedFile>> CreateOrOpen(const Caller& caller, Fid parent, const std::string& name, mode_t mode,
                                         int flags);
   void AddFile(const OpenedFile& file, fuse_file_info& info);
+  Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
   Task<> CloseFile(FileHandle file);
 
   MountContext& context_;

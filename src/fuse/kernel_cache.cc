@@ -2,13 +2,24 @@
 
 #include <sys/stat.h>
 
+#include "fuse/thread_status.h"
+
 namespace firn {
 namespace {
 
 constexpr Duration kMaxKernelTimeout = 1s;
 constexpr Duration kRetryInterval = 1ms;
 
+// A thread that never runs must not keep the mount from attaching to a new leader.
+constexpr Duration kLateReplyTimeout = 3s;
+
 }  // namespace
+
+KernelCache::KernelCache(KernelNotifier& notifier, bool cache_file_names)
+    : notifier_(notifier),
+      cache_file_names_(cache_file_names),
+      replies_(GetCpuTicksIfRunnable,
+               [this](ReplyMonitor::Grants grants) { return InvalidateLateGrants(std::move(grants)); }) {}
 
 double KernelCache::Extend(Grant& grant, TimePoint lease_expiry) {
   grant.reply_time = GetNow();
@@ -20,13 +31,14 @@ double KernelCache::Extend(Grant& grant, TimePoint lease_expiry) {
 double KernelCache::GrantAttributes(const InodeInfo& inode) {
   if (inode.attributes_expiry <= GetNow()) return 0;
   RemoveEndedGrants();
+  reply_grants_->attributes.push_back(inode.attributes.fid());
   return Extend(attributes_[inode.attributes.fid()], inode.attributes_expiry);
 }
 
 double KernelCache::GrantEntry(Fid parent, std::string_view name, const InodeInfo& inode) {
   if ((!cache_file_names_ && !S_ISDIR(inode.attributes.mode())) || inode.name_expiry <= GetNow()) return 0;
   RemoveEndedGrants();
-  Entry& entry = entries_[{parent, std::string(name)}];
+  Entry& entry = entries_[reply_grants_->entries.emplace_back(parent, name)];
   entry.fid = inode.attributes.fid();
   return Extend(entry, inode.name_expiry);
 }
@@ -92,6 +104,7 @@ Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) {
     }
   }
   co_await invalidations.WaitUntilAtMost(0);
+  co_await replies_.WaitForLateReplies(lease.fid(), lease.fid(), GetNow() + kLateReplyTimeout);
 }
 
 Task<> KernelCache::InvalidateShard(ShardId shard) {
@@ -105,6 +118,17 @@ Task<> KernelCache::InvalidateShard(ShardId shard) {
   }
   for (const Fid fid : fids) invalidations.Spawn(InvalidateAttributes(fid));
   co_await invalidations.WaitUntilAtMost(0);
+  co_await replies_.WaitForLateReplies(MakeFid(shard, 0), MakeFid(shard + 1, 0) - 1, GetNow() + kLateReplyTimeout);
+}
+
+// The kernel has processed the reply, so nothing undoes these invalidations.
+Task<> KernelCache::InvalidateLateGrants(ReplyMonitor::Grants grants) {
+  const TimePoint end_time = GetNow() + kMaxKernelTimeout + kLeaseMargin;
+  for (const Fid fid : grants.attributes) notifier_.InvalidateAttributes(fid);
+  for (const auto& [parent, name] : grants.entries) {
+    const int error_number = co_await notifier_.ExpireEntry(parent, name, end_time);
+    if (error_number != 0 && error_number != ENOENT) co_await SleepUntil(end_time);
+  }
 }
 
 Task<> KernelCache::InvalidateAttributes(Fid fid) {

@@ -8,6 +8,7 @@
 
 #include "client/client.h"
 #include "fuse/kernel_notifier.h"
+#include "fuse/reply_monitor.h"
 
 namespace firn {
 
@@ -18,10 +19,12 @@ class KernelCache final : public CacheObserver {
  public:
   using EntryKey = std::pair<Fid, std::string>;  // The parent and the name.
 
-  KernelCache(KernelNotifier& notifier, bool cache_file_names)
-      : notifier_(notifier), cache_file_names_(cache_file_names) {}
+  KernelCache(KernelNotifier& notifier, bool cache_file_names);
 
-  // Each returns the timeout in seconds for a reply, which must be sent without suspending in between.
+  // Precedes the grants of a reply to `thread`. The reply must be sent without suspending in between.
+  void BeginReply(pid_t thread) { reply_grants_ = &replies_.AddReply(thread); }
+
+  // Each returns the timeout in seconds for that reply.
   double GrantAttributes(const InodeInfo& inode);
   double GrantEntry(Fid parent, std::string_view name, const InodeInfo& inode);
 
@@ -41,7 +44,8 @@ class KernelCache final : public CacheObserver {
     TimePoint reply_time;
     TimePoint expiry;
 
-    // By these times the kernel has processed the reply, and has dropped what it cached.
+    // By these times the kernel has processed the reply, and has dropped what it cached. ReplyMonitor
+    // handles the replies for which that is not confirmed.
     TimePoint GetSettleTime() const { return reply_time + kLeaseMargin; }
     TimePoint GetEndTime() const { return expiry + kLeaseMargin; }
   };
@@ -58,6 +62,7 @@ class KernelCache final : public CacheObserver {
   // `may_unhash` allows the faster way, at the price that KernelNotifier::InvalidateEntry names.
   Task<> InvalidateEntry(EntryKey key, bool may_unhash);
   Task<> RestoreLease(Client& client, EntryKey key);
+  Task<> InvalidateLateGrants(ReplyMonitor::Grants grants);
 
   KernelNotifier& notifier_;
   const bool cache_file_names_;
@@ -65,6 +70,8 @@ class KernelCache final : public CacheObserver {
   absl::btree_map<EntryKey, Entry> entries_;
   absl::flat_hash_map<uint64_t, std::vector<EntryKey>> unleased_entries_;  // By kernel call; see RestoreLeases.
   TimePoint next_sweep_time_;
+  ReplyMonitor::Grants* reply_grants_ = nullptr;
+  ReplyMonitor replies_;
 };
 
 }  // namespace firn

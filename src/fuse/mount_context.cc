@@ -58,6 +58,7 @@ fuse_entry_param MountContext::MakeEntry(Fid parent, std::string_view name, cons
 Task<> MountContext::ReplyEntry(Request& request, Fid parent, std::string_view name, Result<InodeInfo> inode) {
   if (!inode.ok()) co_return request.Reply(inode.status());
   co_await PrepareReply(*inode);
+  kernel_cache.BeginReply(request.GetThread());
   const fuse_entry_param entry = MakeEntry(parent, name, *inode, request.GetThread());
   fuse_reply_entry(request.TakeHandle(), &entry);
 }
@@ -74,6 +75,7 @@ Task<> MountContext::ReplyAttributes(Request& request, Result<InodeInfo> inode) 
   if (!inode.ok()) co_return stale_retries.Reply(request, inode.status());
   co_await PrepareReply(*inode);
   const struct stat status = ToStat(inode->attributes);
+  kernel_cache.BeginReply(request.GetThread());
   fuse_reply_attr(request.TakeHandle(), &status, kernel_cache.GrantAttributes(*inode));
 }
 

@@ -23,7 +23,7 @@ struct MountContext {
   // Must precede a reply with `inode`. If it has to wait, the leases may be revoked meanwhile, so it clears them.
   Task<> PrepareReply(InodeInfo& inode);
 
-  // The reply must be sent without suspending.
+  // Follows KernelCache::BeginReply, unless `inode` has no lease. The reply must be sent without suspending.
   fuse_entry_param MakeEntry(Fid parent, std::string_view name, const InodeInfo& inode, pid_t thread = 0);
 
   Task<> ReplyEntry(Request& request, Fid parent, std::string_view name, Result<InodeInfo> inode);

@@ -13,6 +13,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "runtime/worker_pool.h"
+
 #include "io/notifier.h"
 
 namespace firn {
@@ -25,7 +27,11 @@ constexpr uint64_t kNonFatalByDefault = ToBit(SIGCHLD) | ToBit(SIGCONT) | ToBit(
                                         ToBit(SIGSTOP) | ToBit(SIGTSTP) | ToBit(SIGTTIN) | ToBit(SIGTTOU);
 
 constexpr Duration kSleepTimeout = 1s;
-constexpr size_t kStartTimeIndex = 19;  // Among the fields of `stat` that follow the command name.
+// Among the fields of `stat` that follow the command name.
+constexpr size_t kStateIndex = 0;
+constexpr size_t kUserTimeIndex = 11;
+constexpr size_t kSystemTimeIndex = 12;
+constexpr size_t kStartTimeIndex = 19;
 
 // Empty if the thread is gone, or is in a PID namespace that the mount cannot see.
 std::string ReadProcFile(pid_t thread, std::string_view name) {
@@ -33,6 +39,29 @@ std::string ReadProcFile(pid_t thread, std::string_view name) {
   std::string text;
   std::getline(file, text, '\0');
   return text;
+}
+
+std::vector<std::string> ReadStatFields(pid_t thread) {
+  const std::string text = ReadProcFile(thread, "stat");
+  // The command name is in parentheses, and may itself contain spaces and parentheses.
+  return absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
+}
+
+struct SystemCall {
+  int number = -1;  // Also if it is unknown.
+  uint64_t third_argument = 0;
+};
+
+Task<SystemCall> ReadSystemCall(pid_t thread) {
+  // A thread shows its system call only once it sleeps, and it may be preempted after it has queued its request.
+  const TimePoint deadline = GetNow() + kSleepTimeout;
+  std::string text;
+  while ((text = ReadProcFile(thread, "syscall")).starts_with("running") && GetNow() < deadline) co_await Sleep(1ms);
+  const std::vector<std::string> fields = absl::StrSplit(text, ' ');
+  SystemCall call;
+  const bool is_valid = fields.size() > 3 && absl::SimpleAtoi(fields[0], &call.number) &&
+                        absl::SimpleHexAtoi(fields[3], &call.third_argument);
+  co_return is_valid ? call : SystemCall();
 }
 
 std::optional<uint64_t> ParseMask(std::string_view status, std::string_view field) {
@@ -58,22 +87,31 @@ bool HasTerminationSignalInStatus(std::string_view status) {
 bool HasTerminationSignal(pid_t thread) { return HasTerminationSignalInStatus(ReadProcFile(thread, "status")); }
 
 Task<bool> IsRenaming(pid_t thread) {
-  // A thread shows its system call only once it sleeps, and it may be preempted after it has queued its request.
-  const TimePoint deadline = GetNow() + kSleepTimeout;
-  std::string text;
-  while ((text = ReadProcFile(thread, "syscall")).starts_with("running") && GetNow() < deadline) co_await Sleep(1ms);
-  int number = -1;
-  std::from_chars(text.data(), text.data() + text.size(), number);
+  const int number = (co_await ReadSystemCall(thread)).number;
 #ifdef SYS_rename
   if (number == SYS_rename) co_return true;
 #endif
   co_return number == SYS_renameat || number == SYS_renameat2;
 }
 
+Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
+  const SystemCall call = co_await ReadSystemCall(thread);
+  co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.third_argument) : std::nullopt;
+}
+
+// On a worker, because the read waits for an execve of the thread, which may be waiting for this mount.
+Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread) {
+  const std::vector<std::string> fields = co_await RunBlocking([thread] { return ReadStatFields(thread); });
+  uint64_t user_ticks = 0;
+  uint64_t system_ticks = 0;
+  const bool is_runnable = fields.size() > kSystemTimeIndex && fields[kStateIndex] == "R" &&
+                           absl::SimpleAtoi(fields[kUserTimeIndex], &user_ticks) &&
+                           absl::SimpleAtoi(fields[kSystemTimeIndex], &system_ticks);
+  co_return is_runnable ? std::optional(user_ticks + system_ticks) : std::nullopt;
+}
+
 Duration GetThreadAge(pid_t thread) {
-  const std::string text = ReadProcFile(thread, "stat");
-  // The command name is in parentheses, and may itself contain spaces and parentheses.
-  const std::vector<std::string> fields = absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
+  const std::vector<std::string> fields = ReadStatFields(thread);
   int64_t start_tick = 0;
   if (fields.size() <= kStartTimeIndex || !absl::SimpleAtoi(fields[kStartTimeIndex], &start_tick))
     return Duration::max();

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <string_view>
 
 #include "common/time.h"
@@ -18,6 +19,12 @@ bool HasTerminationSignalInStatus(std::string_view status);
 
 // Whether the thread is blocked in a rename system call. False if that is unknown.
 Task<bool> IsRenaming(pid_t thread);
+
+// The length of the write(2) or pwrite(2) in which the thread is blocked. Unset for other calls, or if it is unknown.
+Task<std::optional<uint64_t>> GetWriteLength(pid_t thread);
+
+// The CPU time of the thread in clock ticks, if it is running or waiting for a CPU. Unset otherwise, or if unknown.
+Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread);
 
 // An upper bound; Duration::max() if it is unknown.
 Duration GetThreadAge(pid_t thread);

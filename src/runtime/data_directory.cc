@@ -90,6 +90,8 @@ Result<UniqueDescriptor> LockDataDirectory(const std::filesystem::path& path, co
   FIRN_RETURN_IF_ERROR(CreateLocalDirectory(path));
   Result<UniqueDescriptor> directory = OpenLocalFile(path, O_RDONLY | O_DIRECTORY);
   FIRN_RETURN_IF_ERROR(directory);
+  // Whoever created the directory may not have synced its name. The parent need not be readable.
+  if (Status status = SyncLocalDirectory(path / ".."); status.code() == pb::IO_ERROR) return status;
   FIRN_RETURN_IF_ERROR(AcquireLock(directory->Get(), path));
   FIRN_RETURN_IF_ERROR(CheckOrWriteStamp(path / kStampName, MakeStamp(config, owner)));
   return directory;

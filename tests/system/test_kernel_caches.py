@@ -80,6 +80,26 @@ def test_large_append_is_not_split_by_another_mount(directories):
     assert sorted(record.count(b"a") for record in records) == [0] * 12 + [record_size] * 12
 
 
+def test_large_append_is_not_split_when_another_thread_closes_the_file(directories):
+    record_size = 4 * MIB
+
+    def append_records(path, byte):
+        with open(path, "ab", buffering=0) as file:
+            writer = start_call(lambda: [file.write(byte * record_size) for _ in range(12)])
+            while not writer.done():
+                os.close(os.dup(file.fileno()))
+            assert writer.result() == [record_size] * 12
+
+    writers = [
+        start_call(append_records, path / "log", byte) for path, byte in zip(directories, [b"a", b"b"], strict=True)
+    ]
+    for writer in writers:
+        writer.result()
+    content = (directories[0] / "log").read_bytes()
+    counts = [content.count(b"a", offset, offset + record_size) for offset in range(0, len(content), record_size)]
+    assert sorted(counts) == [0] * 12 + [record_size] * 12
+
+
 def test_open_succeeds_while_another_mount_keeps_replacing_the_file(directories):
     first, second = directories
     (first / "target").touch()

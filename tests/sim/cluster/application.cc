@@ -44,9 +44,7 @@ Application::Application(RunContext& context, Process& process)
       client_(process.GetNetwork(), context.scenario.config,
               MakeClientOptions(context.scenario, process, kernel_cache_)) {}
 
-void Application::SetFaulty(bool is_faulty) {
-  faulty_until_ = is_faulty ? kNoDeadline : context_.world.GetNow() + kReconnectionDuration;
-}
+void Application::SetFaulty(bool is_faulty) { faulty_until_ = is_faulty ? kNoDeadline : context_.world.GetNow(); }
 
 Task<const Operation*> Application::Execute(Operation request) {
   co_await Sleep(1us);  // Calls at the same instant would count as concurrent.
@@ -62,6 +60,7 @@ Task<const Operation*> Application::Execute(Operation request) {
   operation.end = context_.world.GetNow();
   operation.EndCall(operation.end);
   operation.was_client_faulty = operation.start < faulty_until_;
+  operation.was_client_reconnecting = operation.start - kReconnectionDuration < faulty_until_;
   spdlog::info("return {} {}", operation.ToString(), status.message());
   co_return &operation;
 }

@@ -31,8 +31,8 @@ class Application {
   // The result stays valid as long as the history.
   Task<const Operation*> Execute(Operation operation);
 
-  // The promises of time and availability do not cover a call during which its own client was paused, cut off
-  // or still reconnecting.
+  // The promises of time and availability do not cover a call during which its own client was paused or cut off.
+  // While the client reconnects, a call may fail, but must still end within 30 s.
   void SetFaulty(bool is_faulty);
 
   Client& GetClient() { return client_; }

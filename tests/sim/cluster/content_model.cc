@@ -66,7 +66,8 @@ std::vector<std::string> ContentModel::GetVersionsDuring(Fid fid, TimePoint star
   return contents;
 }
 
-// A client also sees its own uncommitted writes, on top of any version since their open or the start of `reader`.
+// Attributes also show the client's own uncommitted writes, on top of any version since their open or the start of
+// `reader`. A read commits them first, so it returns only committed versions.
 std::vector<std::string> ContentModel::GetCandidates(const Operation& reader, const History& history) const {
   std::vector<std::string> candidates = GetVersionsDuring(reader.fid, reader.start, reader.end);
   for (const Operation* write : FindOwnUncommittedWrites(reader, history)) {
@@ -81,7 +82,7 @@ void ContentModel::CheckHistory(const History& history) const {
   for (const Operation& operation : history) {
     if (operation.code != pb::OK) continue;
     if (operation.kind == OperationKind::kRead) {
-      CheckRead(operation, GetCandidates(operation, history));
+      CheckRead(operation, GetVersionsDuring(operation.fid, operation.start, operation.end));
     }
     if (operation.attributes && S_ISREG(operation.attributes->mode())) {
       const auto candidates = GetCandidates(operation, history);

@@ -266,6 +266,7 @@ Task<> FaultInjector::DegradeDisk() {
       break;
     case 1:
       conditions.capacity_bytes = server.GetDisk().GetUsedBytes() + random_.GetBelow(4 * kKiB);
+      context_.monitor.NoteFullDisk();
       LogFault("full disk", server);
       break;
     case 2:

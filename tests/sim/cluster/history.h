@@ -72,7 +72,8 @@ struct Operation {
   bool was_opened = false;
   TimePoint call_start;  // Of the latest open, transfer or close.
   Duration longest_call{};
-  bool was_client_faulty = false;
+  bool was_client_faulty = false;        // Paused or cut off.
+  bool was_client_reconnecting = false;  // Also set if it was faulty.
 
   int request_count = 0;  // Of distinct mutations. A retry with the same request_id does not count.
                           // When a shard applied the change. It is known even if no answer arrives.

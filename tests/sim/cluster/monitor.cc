@@ -141,9 +141,7 @@ const Operation* Monitor::ObserveReply(const RequestKey& key, const pb::CommandR
   if (id == operation_ids_.end() || result.error() != pb::OK) return nullptr;
   if (!result.mutate().items().empty() && result.mutate().items(0).error() != pb::OK) return nullptr;
   Operation& operation = history_.at(id->second - 1);
-  // If a session expires before the answer, the client repeats a write at a fixed offset, but never an append.
-  if (operation.applied_at && operation.kind != OperationKind::kWrite)
-    ReportViolation("applied twice: {}", operation.ToString());
+  if (operation.applied_at) ReportViolation("applied twice: {}", operation.ToString());
   operation.applied_at = world_.GetNow();
   if (operation.kind == OperationKind::kCreate || operation.kind == OperationKind::kMakeDirectory) {
     operation.fid = result.mutate().attributes().fid();
@@ -168,7 +166,8 @@ void Monitor::CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, 
   if (old_state.action() != pb::ACTION_RESTORE && new_state.action() == pb::ACTION_RESTORE) ++begun_restore_count_;
   if (!before || !after) return;
   const ErrorCode failure = after->hsm().restore_failure().error();
-  if (failure != pb::OK && failure != pb::CANCELED && failure != pb::STALE && failure != pb::NO_SPACE) {
+  if (failure != pb::OK && failure != pb::CANCELED && failure != pb::STALE &&
+      !(failure == pb::NO_SPACE && was_disk_full_)) {
     ReportViolation("the restore of file {} failed although an archive copy was intact", FormatFid(fid));
   }
   if (!old_state.is_released() && new_state.is_released()) CheckRelease(*after);

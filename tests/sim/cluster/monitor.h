@@ -28,6 +28,9 @@ class Monitor {
   // A release may then find one copy fewer, because the copy can be lost after it was confirmed.
   void NoteDamagedArchive() { is_archive_damaged_ = true; }
 
+  // A restore may then fail with NO_SPACE.
+  void NoteFullDisk() { was_disk_full_ = true; }
+
   const ShardMirror& GetMirror(ShardId shard) const { return mirrors_[shard - kFirstShard]; }
   const AttributeModel& GetAttributes() const { return attributes_; }
   const ContentModel& GetContents() const { return contents_; }
@@ -72,6 +75,7 @@ class Monitor {
   int64_t swap_count_ = 0;
   uint64_t compaction_count_ = 0;
   bool is_archive_damaged_ = false;
+  bool was_disk_full_ = false;
 };
 
 }  // namespace firn::sim

@@ -19,7 +19,7 @@ bool MayWaitForArchive(const Operation& operation, const Monitor& monitor) {
 // A frozen archive must be invisible to calls that do not need it, and a single fault is bounded only for the
 // namespace.
 FaultProfile GetEffectiveProfile(const Operation& operation, FaultProfile profile, const Monitor& monitor) {
-  if (operation.was_client_faulty) return FaultProfile::kUnlimited;
+  if (operation.was_client_reconnecting) return FaultProfile::kUnlimited;
   const bool needs_archive = operation.kind == kRelease || MayWaitForArchive(operation, monitor);
   if (profile == FaultProfile::kFrozenArchive) return needs_archive ? FaultProfile::kUnlimited : FaultProfile::kNone;
   return profile == FaultProfile::kSingle && operation.kind == kRelease ? FaultProfile::kUnlimited : profile;
@@ -36,6 +36,13 @@ void CheckDuration(const Operation& operation, FaultProfile profile, const Monit
   }
 }
 
+bool WasContentChangedDuring(const Operation& operation, const History& history) {
+  return std::ranges::any_of(history, [&](const Operation& change) {
+    return change.fid == operation.fid && IsContentChange(change.kind) && change.applied_at &&
+           operation.start <= *change.applied_at && *change.applied_at <= operation.end;
+  });
+}
+
 // The linearizability check judges the errors of namespace changes, and whether a FID was really gone.
 bool IsErrorAllowed(const Operation& operation, FaultProfile profile, const RunContext& context) {
   const ErrorCode code = operation.code;
@@ -49,7 +56,9 @@ bool IsErrorAllowed(const Operation& operation, FaultProfile profile, const RunC
   if (code == pb::ACCESS_DENIED) return operation.is_unprivileged;
   if (code == pb::NOT_FOUND) return kind == kLookup || kind == kList;
   if (code == pb::CANCELED) return kind == kArchive || (may_wait && context.monitor.WasCancelRequested(operation.fid));
-  if (code == pb::BUSY) return kind == kRelease || kind == kArchive;  // The file is open, or keeps changing.
+  // The file is open, or keeps changing.
+  if (code == pb::BUSY)
+    return kind == kRelease || (kind == kArchive && WasContentChangedDuring(operation, context.history));
   return kind == kRelease && code == pb::NOT_ARCHIVED;
 }
 

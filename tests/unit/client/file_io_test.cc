@@ -82,6 +82,55 @@ TEST_F(FileIoTest, IncompleteAppendIsNotSplitByAnotherClient) {
   EXPECT_TRUE(ReadFile(second_, fid) == std::string(19, 'b') + std::string(20 * kMiB, 'a'));
 }
 
+TEST_F(FileIoTest, FlushWaitsForAnIncompleteAppend) {
+  const Fid fid = CreateFile(first_, "log");
+  const FileHandle first = Open(first_, fid);
+  const FileHandle second = Open(second_, fid);
+  EXPECT_OK(Run(first_, first_->Append(first, "a", /*is_incomplete=*/true)));
+  const auto flush = world_.Start(*first_.process, first_->Flush(first));
+  world_.RunFor(200ms);
+  EXPECT_OK(Run(second_, second_->Append(second, "b")));
+  EXPECT_OK(Run(second_, second_->Close(second)));
+  EXPECT_OK(Run(first_, first_->Append(first, "a")));
+  world_.RunFor(200ms);
+  EXPECT_OK(flush->value());
+  EXPECT_EQ(ReadFile(second_, fid), "baa");
+}
+
+TEST_F(FileIoTest, AppliedCommitIsNotRepeatedAfterItsSessionExpires) {
+  const Fid fid = CreateFile(first_, "file");
+  const FileHandle first = Open(first_, fid);
+  EXPECT_OK(Run(first_, first_->Write(first, 0, "old")));
+  filter_ = [this](const sim::Message& message) {
+    return &message.target != first_.process || message.method != methods::kMutate.id;
+  };
+  EXPECT_EQ(Run(first_, first_->Flush(first)).code(), pb::TIMED_OUT);
+  world_.GetFabric().Isolate(*first_.process);
+  world_.RunFor(60s);
+  ASSERT_EQ(ReadFile(second_, fid), "old");
+  const FileHandle second = Open(second_, fid);
+  EXPECT_OK(Run(second_, second_->Write(second, 0, "new")));
+  EXPECT_OK(Run(second_, second_->Close(second)));
+  filter_ = nullptr;
+  world_.GetFabric().Heal();
+  EXPECT_EQ(Run(first_, first_->Close(first)).code(), pb::TIMED_OUT);
+  EXPECT_EQ(ReadFile(second_, fid), "new");
+}
+
+TEST_F(FileIoTest, LostCommitIsRepeatedAfterItsSessionExpires) {
+  const Fid fid = CreateFile(first_, "file", "first");
+  const FileHandle handle = Open(first_, fid);
+  EXPECT_OK(Run(first_, first_->Append(handle, " second")));
+  filter_ = [](const sim::Message& message) { return message.method != methods::kMutate.id; };
+  EXPECT_EQ(Run(first_, first_->Flush(handle)).code(), pb::TIMED_OUT);
+  world_.GetFabric().Isolate(*first_.process);
+  world_.RunFor(60s);
+  filter_ = nullptr;
+  world_.GetFabric().Heal();
+  EXPECT_OK(Run(first_, first_->Close(handle)));
+  EXPECT_EQ(ReadFile(second_, fid), "first second");
+}
+
 TEST_F(FileIoTest, StridedWritesShareChunksAndAreCompacted) {
   constexpr uint64_t kRecordSize = 400;
   const std::string content = MakeContent(2000 * kRecordSize);

@@ -48,6 +48,13 @@ TEST_F(RestoreTest, ReadOutlastsAFailoverAnOutageAndItsSession) {
   EXPECT_EQ(*FinishRead(60s), kContent);
 }
 
+TEST_F(RestoreTest, FullDisksEndTheReadWithNoSpace) {
+  for (sim::Process* node : data_nodes_) node->GetDisk().GetConditions().capacity_bytes = 1;
+  StartBlockedRead();
+  ResumeMovers();
+  EXPECT_EQ(FinishRead(30min).code(), pb::NO_SPACE);
+}
+
 TEST_F(RestoreTest, UnlinkEndsTheReadWithStale) {
   StartBlockedRead();
   EXPECT_OK(Run(second_, second_->Unlink(root_, kRootFid, "file")));
