@@ -105,7 +105,7 @@ def covers_cell(change: Call, index: int) -> bool:
 
 def check_common_order(reads: list[Call]) -> Iterator[Violation]:
     """Appends never move, so of any two reads of a file, one is a prefix of the other."""
-    longest = max(reads, key=lambda read: sum(write_id > 0 for write_id in read.result))
+    longest = max(reads, key=lambda read: len([write_id for write_id in read.result if write_id > 0]))
     for read in reads:
         write_ids = [write_id for write_id in read.result if write_id > 0]
         if write_ids != longest.result[: len(write_ids)]:

@@ -1,0 +1,110 @@
+# The independent audit
+
+The audit was written from the requirements and the manual, without the product's own checkers. `docs/guarantees.md` lists
+the promises, and `docs/audit.md` describes the tool.
+
+## Promises and their coverage
+
+| Source | Promise | Checked as |
+| --- | --- | --- |
+| P1, I5, I6, I7, I9 | A namespace call ends within 30 s, and within 10 s under one fault; no cycle of waits | A1, A2 |
+| P2, I12 | Release only after verified copies; a restore returns the archived bytes | H1, and D1 on released files |
+| P3, I1, I11 | A restore that races a delete or rename has one outcome | H2, N1, and content that follows from the inode number |
+| P4, I2, I3 | Acknowledged changes survive crashes and old disks, and are applied once | N1, N2, by a final scan of the whole run |
+| P5 | No purge before the unlink is durable | A purge delay of 1 ms, power cuts, and then D1 and G1 |
+| F2, interface | Queued requests survive; each restore is counted once; nothing leaks | H3, H4, G1 |
+| I4, manual | Write and truncate do not wait; close-to-open; appends; the table of errors | A1, D1, D2, A3 |
+| F1, F3, I8, I10, security | Scale, lease caps, roles | Not by this tool, which only samples the lease count. Other tests cover them |
+
+## Runs
+
+The local runs had 3 mounts and up to 33 client processes, on a 32-core machine whose load average was 40 to 100 from
+other work. The others had 3 server and 2 client virtual machines of 4 cores, 4 mounts, and up to 44 client processes;
+there a power loss drops unsynced writes. Counts are of recorded calls and events.
+
+| Run | Code | Load | Records | Faults | Violations under the final checker |
+| --- | --- | --- | --- | --- | --- |
+| Machines 1 | Before the fixes | 270 s | 290,000 | Power loss: 5 of one server, 5 of all servers, 1 of all machines. 4 partitions | 18: findings 1 (4), 2 (1), 5 (4), 8 (1), and 8 torn cells |
+| Machines 2 | Before the fixes | 190 s, disks at 1,000 operations/s | 181,000 | 8 power losses of all servers, one during recovery from another. 2 partitions, one of a client for 38 s | 12: findings 1 (4), 3 (2), 4 (1), 5 (1), 8 (1), and 3 torn cells |
+| Machines 3 | Fixes 2 and 5, first version of 1 | 105 s | 175,000 | Power loss: 2 of one server, 1 of all servers, 1 of all machines. 1 partition | 1: finding 3 |
+| Local 1 | The same | 300 s | 346,000 | 49, of all 33 kinds | Finding 1 (1); also 5 times finding 7 and 9 refused releases, before the checker knew them |
+| Local 2 | All fixes | 330 s | 357,000 | 50, of all 33 kinds | None |
+| Local 3 | All fixes, and later changes to the servers | 240 s | 306,000 | 41 | 2: findings 9 and 10 |
+
+No run lost an acknowledged name, byte or request, purged a copy early, or leaked anything. The restore counters were
+exact under faults in the runs that measured them (machines 1 and the local ones). The slowest namespace call took
+10.2 s, on a mount that was cut off; the slowest `close` 20.0 s and the slowest read 38.9 s, both in the 38 s partition.
+No stall of the machine overlapped a slowest call. The code with all fixes has not run on separate machines, and no run
+lasted an hour.
+
+## Findings
+
+Every wrong answer came from the layer between the mount and the kernel, which the simulator does not contain, and none
+needs a fault.
+
+**1. Two mounts made the same rename, and both succeeded.** That breaks claiming a job by renaming it. The kernel looks up
+the source, the other mount's rename commits, the kernel looks up the target, finds the same inode, and returns 0 without
+a request. Options:
+
+| Option | Outcome |
+| --- | --- |
+| `ESTALE` for the second lookup | Rejected. The kernel swallows it in a revalidation and asks again, and that cannot be told from the one retry of a `stat` |
+| `ENOENT` for it | Rejected. The lookup may be a rename's source, after an earlier `stat` of the old name |
+| A placeholder inode, only if the thread is in a rename | Chosen. The rename reaches the shard, which decides by name |
+
+The first version read `/proc/PID/syscall` up to 100 times while it said "running". Under load the test still failed
+once in 222 rounds, so it now sleeps between reads. That file is read only when an inode shows up under a second name.
+Allowing such a no-op in the model explained all 9 unexplained histories of file names, which confirms the cause.
+
+**2. A live directory answered `ENOENT` to everything on one mount.** That mount renamed over the directory while another
+moved it away. The client noticed the changed target, looked it up again and succeeded; the kernel then marked the
+directory that it had seen as dead. A rename or rmdir now removes only the directory that the kernel saw, and otherwise
+returns `ESTALE`, so that the kernel starts again.
+
+**3. A reader got zeros in place of appended data.** After a local append the kernel extends the size by itself, over the
+padding of a cached last page. The first two attempts at a test, a fixed sequence and a single mount, passed on the old
+code. With appenders on two mounts, 13 of 2,965 reads had zeros; after the fix, 0 of 3,208. An append now drops the last
+cached page before it returns, and a reader that opens a file which its mount is changing bypasses the page cache.
+
+**4. A reader stopped at an old size** while its own mount truncated the file. The likely cause is that the kernel ignores
+sizes in replies during a local change; the second half of fix 3 addresses that. It occurred once, and has no test of its
+own.
+
+**5. `read` returned `EAGAIN`** in a partition, from the size request that the kernel makes at the end of a file. It is
+now `ETIMEDOUT`. Only the audit tests this.
+
+**6. `O_TRUNC` of an empty file kept its set-user-ID bit.** Found by running 57 edge cases (odd names, sticky and
+set-group-ID directories, users without permission, holes, mmap) on Firn and on a local file system. The others that differ
+are in the manual: modes of FIFOs and sockets, `fs.protected_hardlinks`, and `ESTALE` in a removed directory.
+
+**7. Not fixed: a lookup can fail with `ESTALE` after another mount has moved the directory.** To move its old dentry the
+kernel tries to take the mount's rename lock, and gives up if any rename between directories holds it. That cause is
+inferred from the records, in which it happened about once in 30,000 lookups. Invalidating the old dentry first would not
+help while it is in use. Nothing is applied, and a repeat works. The manual now lists the error, and the checker accepts it
+for a name to which another mount has moved a directory, and for a rename or rmdir that overlaps another mount's.
+
+**8. Not fixed: a rename got `EAGAIN` at once, 5 to 10 s after all servers had restarted.** Older renames had queued for 9 s
+on the mount's rename lock, and the rejection that drains the queue also hits new calls. The last shard took up to 5 s to
+elect a leader after the restart. The checker still reports this.
+
+**9. Not fixed: `link` got `ENOENT` for a file that had a name.** A rename on the same mount had seen that file as its
+target, another mount moved the file away, and the rename succeeded. The likely cause is that the kernel then lowered the
+link count of the file that it had seen to 0, and refused the waiting `link` by itself. Fix 2 would cover files, but would
+let `ESTALE` reach programs that replace one file from several mounts. Seen once; the checker reports it.
+
+**10. Not fixed: finding 7 after a rename on the same mount.** Another mount replaced the source directory while the
+rename waited, so the shard probably moved another directory than the kernel did. Requiring the source that the kernel
+saw, as fix 2 does for the target, should end it. Seen once; the checker reports it.
+
+A release during the rebuild of a wiped archive node is refused, as documented, but with exit status 1 and the advice to
+archive the file, where 75 would be right. That is not fixed either.
+
+## Mistakes in the checker
+
+- It assumed that a read never sees part of a 512-byte cell. Linux does not lock a page against a concurrent write. The
+  recorder now keeps the bytes of such a cell, and each must come from a write that the read may see, while one is in
+  progress. The first two runs lack those bytes, so their 11 torn cells cannot be judged. The
+  later runs have none that fails the byte check.
+- It counted the marker of an incomplete record when it chose the longest read of a log.
+- The first search kept all possible states. With 50 ms of clock error it did not finish a 270 s run in 100 s. A
+  depth-first search that takes matching reads eagerly checks the whole run in 44 s.
