@@ -39,9 +39,13 @@ DriveScheduler::DriveScheduler(const ClusterConfig& config)
 void DriveScheduler::SetNode(NodeId node, int drive_count, bool takes_copies) {
   nodes_[node].drive_count = drive_count;
   nodes_[node].takes_copies = takes_copies;
+}
+
+void DriveScheduler::AbortArchivesToLeavingNodes() {
+  const auto is_leaving = [this](NodeId node) { return nodes_.contains(node) && !nodes_.at(node).takes_copies; };
   for (auto& [id, assignment] : assignments_) {
     pb::Assignment& message = assignment.message;
-    if (!takes_copies && message.has_archive_shard() && std::ranges::count(message.nodes(), node) > 0) {
+    if (message.has_archive_shard() && std::ranges::any_of(message.nodes(), is_leaving)) {
       message.set_state(pb::ASSIGNMENT_ABORTED);
     }
   }
@@ -81,6 +85,7 @@ void DriveScheduler::HandleNodeStatus(NodeId node, bool is_reachable, std::set<u
 
 void DriveScheduler::Schedule(TimePoint now, uint64_t& next_id) {
   DropSilentPeers(now);
+  AbortArchivesToLeavingNodes();
   Usage usage = MeasureUsage(now);
   std::vector<Candidate> candidates = MergeDemands(now);
   UpdateWaitingFlows(candidates, usage, now);

@@ -87,6 +87,7 @@ class DriveScheduler {
   static void Commit(const pb::Assignment& assignment, int delta, Usage& usage);
 
   void DropSilentPeers(TimePoint now);
+  void AbortArchivesToLeavingNodes();
   Usage MeasureUsage(TimePoint now) const;
   std::vector<Candidate> MergeDemands(TimePoint now) const;
   void UpdateWaitingFlows(const std::vector<Candidate>& candidates, const Usage& usage, TimePoint now);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/placement.h"
 #include "common/limits.h"
 #include "meta/state/layout.h"
 
@@ -29,7 +30,8 @@ void ReplaceLocation(google::protobuf::RepeatedPtrField<pb::ArchiveLocation>& lo
     *existing = location;
     return;
   }
-  if (replaced_node == 0) *locations.Add() = location;
+  // A node that reports a repair may have been replaced meanwhile.
+  if (replaced_node == 0 && std::cmp_less(locations.size(), kArchiveCopyCount)) *locations.Add() = location;
 }
 
 void IncrementLayoutGeneration(pb::Inode& inode) {

@@ -42,8 +42,13 @@ Status AddNode(const pb::MapNode& request, pb::ClusterMap& map) {
   return {};
 }
 
+// The groups of a cluster that began with fewer than kReplicaCount nodes grow one at a time.
+size_t CountVoters(const pb::GroupPlacement& group) {
+  return group.voters_size() + (group.pending_target() != 0 && group.pending_source() == 0 ? 1 : 0);
+}
+
 size_t GetCopyCount(const pb::ClusterMap& map, Role role) {
-  if (role == kMetaRole) return map.groups(kMapGroup).voters_size();
+  if (role == kMetaRole) return CountVoters(std::ranges::max(map.groups(), {}, CountVoters));
   if (role == kDataRole) return std::min<size_t>(kReplicaCount, map.chunk_placements().rbegin()->nodes_size());
   return role == kArchiveRole ? std::min<size_t>(kArchiveCopyCount, map.archive_nodes_size()) : 0;
 }

@@ -119,7 +119,10 @@ class ReplicaPlanner {
     for (ShardId id = 0; id < leaders_.size(); ++id) {
       if (leaders_[id] == nullptr || GetGroup(id).pending_target() != 0) continue;
       std::vector<NodeId> sources(GetGroup(id).voters().begin(), GetGroup(id).voters().end());
-      if (sources.size() < kReplicaCount && may_balance_) sources.push_back(0);
+      // A group grows only once it has no voter to replace, which may need the same target.
+      const bool has_leaving_voter =
+          std::ranges::any_of(sources, [this](NodeId node) { return health_.IsLeaving(map_, node); });
+      if (sources.size() < kReplicaCount && may_balance_ && !has_leaving_voter) sources.push_back(0);
       for (NodeId source : sources) {
         const std::optional<Move> move = FindMove(id, source);
         // A busy target is awaited, since a worse one would need a second move.
