@@ -9,17 +9,17 @@ namespace {
 
 // TLS handshakes are costly, so they are spread out.
 constexpr size_t kMaxConcurrentHandshakes = 32;
+constexpr Duration kClientStartInterval = 10ms;
 
 }  // namespace
 
-ClientGroup::ClientGroup(const ClusterConfig& config, const ClientNetworkFactory& factory, size_t client_count,
-                         uint64_t index, uint64_t group_count)
-    : config_(config), index_(index), group_count_(group_count) {
+Task<> ClientGroup::StartClients(const ClientNetworkFactory& factory, size_t client_count) {
   report_.client_count = client_count;
   while (clients_.size() < client_count) {
     // An idle client of a real mount would close its sessions, and the load would no longer have that many.
-    clients_.push_back(std::make_unique<Client>(*networks_.emplace_back(factory.CreateNetwork()), config,
+    clients_.push_back(std::make_unique<Client>(*networks_.emplace_back(factory.CreateNetwork()), config_,
                                                 ClientOptions{.idle_session_timeout = 24h}));
+    co_await Sleep(kClientStartInterval);
   }
 }
 

@@ -16,8 +16,10 @@ namespace firn::load {
 class ClientGroup {
  public:
   // The groups of all processes of a run are numbered from 0 to `group_count` - 1.
-  ClientGroup(const ClusterConfig& config, const ClientNetworkFactory& factory, size_t client_count, uint64_t index,
-              uint64_t group_count);
+  ClientGroup(const ClusterConfig& config, uint64_t index, uint64_t group_count)
+      : config_(config), index_(index), group_count_(group_count) {}
+
+  Task<> StartClients(const ClientNetworkFactory& factory, size_t client_count);
 
   const ClusterConfig& config() const { return config_; }
   uint64_t index() const { return index_; }

@@ -35,11 +35,12 @@ class LoadProcess {
     const uint64_t group_count = options.part_count * options.thread_count;
     for (size_t index = 0; index < threads_.size(); ++index) {
       const uint64_t group_index = options.part_index * options.thread_count + index;
-      const uint64_t client_count = (options.client_count + group_count - 1 - group_index) / group_count;
-      threads_[index].RunFunction([&] {
-        groups_[index] = std::make_unique<ClientGroup>(config, factory, client_count, group_index, group_count);
-      });
+      threads_[index].RunFunction(
+          [&] { groups_[index] = std::make_unique<ClientGroup>(config, group_index, group_count); });
     }
+    RunPhase([&](size_t index) {
+      return groups_[index]->StartClients(factory, groups_[index]->GetShare(options.client_count));
+    });
   }
 
   const std::vector<std::unique_ptr<ClientGroup>>& groups() const { return groups_; }

@@ -21,9 +21,8 @@ def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_s
     memory_options = {} if is_full_size else {"store_memory_limit": "16MiB"}
     cluster.start_all(shards=SHARD_COUNT, lease_duration="1h", **memory_options)
     servers = cluster.list_processes("meta")
-    load = ClientLoad(
-        cluster, "churn", clients=client_count, files_per_round=files_per_round, live_files=live_count, readers=2
-    )
+    sizes = {"clients": client_count, "files_per_round": files_per_round, "live_files": live_count}
+    load = ClientLoad(cluster, "churn", readers=2, threads=4 if is_full_size else 2, **sizes)
 
     def count_leases():
         return cluster.get_status()["locks"]["granted"]
