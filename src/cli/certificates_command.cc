@@ -18,7 +18,7 @@ struct CertificateArguments {
 };
 
 Result<Duration> ParseValidity(const std::string& text) {
-  const Result<Duration> validity = ParseDuration(text);
+  Result<Duration> validity = ParseDuration(text);
   if (validity.ok() && *validity >= 1s && *validity <= kMaxCertificateValidity) return validity;
   return Status(pb::INVALID_ARGUMENT, fmt::format("--valid-for {}: expected a duration from 1s to {}", text,
                                                   FormatDuration(kMaxCertificateValidity)));
