@@ -63,7 +63,7 @@ def parse_options() -> argparse.Namespace:
     add("--json", type=Path, help="also write the values of all runs to this file")
     add("--mdtest", type=Path, default="mdtest", help="the executable from IOR (default: on PATH)")
     add("--mdtest-processes", type=parse_counts, default="16,32,64", help="default %(default)s")
-    add("--client-rates", type=parse_counts, default="50000,100000,200000", help="default %(default)s")
+    add("--client-rates", type=parse_counts, default="30000,60000,120000", help="default %(default)s")
     for name, default, description in (
         ("mdtest-files", 100_000, "of all processes; a tenth with 1 process, a quarter in the shared directory"),
         ("removal-files", 200_000, "for `rm -rf`, 100 to a directory"),

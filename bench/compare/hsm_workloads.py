@@ -21,6 +21,7 @@ DRIVE_COUNT = 8
 MOUNT_LATENCY_SECONDS = 2
 NO_ARCHIVE_DELAY = {"archive_mount_latency": "0s", "archive_seek_time": "0s", "archive_bandwidth": "1TiB"}
 IMPORTED_VOLUME_COUNT = 32
+CLIENT_SETUP_SECONDS = 20  # For 24,000 TLS handshakes.
 SAMPLE_SIZE = 2000
 STALL_TIMEOUT_SECONDS = 60
 
@@ -184,8 +185,8 @@ def measure_clients(system: FirnSystem, options: argparse.Namespace) -> Figures:
     part_count = 4
     with system.open_cluster() as cluster, concurrent.futures.ThreadPoolExecutor(part_count) as executor:
         reports = [cluster.directory / f"part-{index}.json" for index in range(part_count)]
-        command = [generator, "mix", "--config", cluster.directory / "firn.toml", "--clients", 3000, "--threads", 2]
-        command += ["--parts", part_count, "--step-seconds", 5, "--start-time", time.time() + 15]
+        command = [generator, "mix", "--config", cluster.directory / "firn.toml", "--clients", 3000, "--threads", 3]
+        command += ["--parts", part_count, "--step-seconds", 5, "--start-time", time.time() + CLIENT_SETUP_SECONDS]
         command += ["--rate", *options.client_rates]
         list(
             executor.map(lambda part: run_command(*command, "--part", part, "--json", reports[part]), range(part_count))
