@@ -9,6 +9,7 @@
 #include "cluster/config_file.h"
 #include "common/escape.h"
 #include "fuse/control/control_handler.h"
+#include "fuse/kernel_read_ahead.h"
 #include "fuse/mount.h"
 
 namespace firn {
@@ -39,6 +40,10 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
   const CredentialPaths credentials = arguments.files.GetCredentials(kClientCertificateName);
   const auto exporter = StartMonitoring(arguments.monitoring, name, "mount", credentials);
   if (!exporter.ok()) return ReportStatus(exporter.status());
+  auto on_ready = [&] {
+    RaiseKernelReadAhead(mount_point);
+    NotifyReady(arguments.ready_descriptor);
+  };
   return ReportStatus(RunMount({.config = *config,
                                 .credentials = credentials,
                                 .mount_point = mount_point,
@@ -46,7 +51,7 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
                                 .cache_file_names = arguments.cache_file_names,
                                 .request_observer = *exporter ? &(*exporter)->AddLoop() : nullptr,
                                 .create_ioctl_handler = CreateControlHandler,
-                                .on_ready = [&arguments] { NotifyReady(arguments.ready_descriptor); }}));
+                                .on_ready = std::move(on_ready)}));
 }
 
 }  // namespace

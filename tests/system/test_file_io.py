@@ -4,6 +4,7 @@ import mmap
 import os
 import random
 import time
+from pathlib import Path
 
 import pytest
 
@@ -157,3 +158,9 @@ def test_large_reads_survive_closing_other_descriptors_during_their_prefetch(dir
             os.close(descriptor)
 
     map_in_parallel(read_part, range(48))
+
+
+@pytest.mark.skipif(not os.access("/sys/class/bdi", os.W_OK), reason="needs write access to sysfs")
+def test_mount_raises_kernel_read_ahead(directories):
+    device = directories[0].stat().st_dev
+    assert Path(f"/sys/class/bdi/{os.major(device)}:{os.minor(device)}/read_ahead_kb").read_text() == "1024\n"
