@@ -28,9 +28,9 @@ A seed costs about 0.15 s of CPU on a loaded machine: 30,000 events, 50 virtual 
 - **A directory move can lose many races.** With 12 workers on two names and a 10 ms disk, one rename met
   `ENTRY_CHANGED` six times, went to the end of the move lock's queue each time, and took 2.3 s with no fault. The queue is
   fair, but the retry is optimistic, so only the request's deadline bounds it. Not fixed. The fault-free bound for a
-  rename is now 2 s for each attempt and 10 s in all.
-- **A restore fails after four attempts if a majority of a chunk's disks is full**, and its reader gets `EIO` rather than
-  `ENOSPC`. Nothing is lost. Not changed.
+  directory's rename is now 2 s for each attempt and 10 s in all.
+- **A restore fails after four attempts if a majority of a chunk's disks is full**. Nothing is lost. Its reader got `EIO`, and
+  now gets `ENOSPC`.
 
 ## Planted bugs
 
@@ -84,3 +84,20 @@ a call is changing, and a fault stalls single methods while the rest goes on. Th
 - The `old_disk` model first required a stale leader to hold entries that a later term committed.
 - The Lustre variant first deadlocked on a layout lock that a cancel had leaked, not on the cycle. Its test now checks
   who waits for which lock.
+
+## Second reading of the changed checks
+
+A model that wrote neither the product nor the checks compared each change with the promises.
+
+| Change | Was the old check wrong? | Verdict |
+| --- | --- | --- |
+| A write at a fixed offset may be applied twice | No. A change is applied once. | **It hid a fault:** the repeat overwrote what another client had written and closed in between. Product fixed, check restored. |
+| A rename gets 2 s for each attempt, 10 s in all | Stricter than the promise of 30 s, but it found real starvation. | Weaker, and wider than its cause. Files have 2 s again. For directories it stands, and the starvation is open: a fix must keep the move lock across the client's retry. |
+| File I/O is bounded for each call | Yes: the promise is for each system call, not for open, transfer and close together. | Accepted. Stricter under faults, where the sum had three times the bound; looser without. |
+| A buffered write may appear on an older version | For attributes, yes. | Too wide: it covered reads too. A read must now return committed bytes of its own interval, which is stricter than at first. |
+| A client is exempt for 2 s after its fault | For errors, yes: a definite error is allowed. | Too wide: it dropped the 30 s bound too. That is back. |
+| A restore may fail with `NO_SPACE` | Yes, with full disks. | Too wide: now only in a run that has filled a disk. |
+| An archive may fail with `BUSY` | Yes: a file that keeps changing has no version to archive. | Too wide: now only if its content changed during the call. |
+| The last phase waits for the scrubber | Yes: it destroyed both copies. | Accepted. |
+| The last phase waits for delayed messages | Yes: an unanswered call may be applied late. | Accepted; the leak check is unchanged. |
+| Large-file seeds make fewer calls | No check changed; the history took too much memory. | Accepted. Races on files of several chunks are now covered thinly. |

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include <rocksdb/file_system.h>
+#include <rocksdb/version.h>
 #include <spdlog/spdlog.h>
 
 #include "common/function.h"
@@ -44,6 +45,8 @@ class RetryingFile : public rocksdb::FSWritableFileOwnerWrapper {
     return Append(data, options, debug);
   }
 };
+
+static_assert(ROCKSDB_MAJOR * 100 + ROCKSDB_MINOR >= 707, "RocksDB before 7.7 may never sync the tail of a log");
 
 // RocksDB syncs its logs from the oldest to the newest, one sync at a time, while another thread appends. It deletes a
 // log once the memory table is flushed, which bounds `unsynced_`.

@@ -197,3 +197,17 @@ def test_page_cache_does_not_return_version_before_release(cluster):
     cluster.archive_and_release(second / "file")
     assert_same_bytes(shutil.copyfile(first / "file", cluster.scratch_directory / "copy").read_bytes(), content)
     wait_until(lambda: not cluster.get_state(first / "file")["released"], "the restore")
+
+
+@pytest.mark.cluster_options(restore_timeout="1s")
+def test_read_after_a_short_count_reports_the_error(cluster):
+    content = cluster.create_released_file("file", 4 * MIB)
+    with (cluster.mounts[0] / "file").open("r+b", buffering=0) as file, cluster.pause_archive():
+        with raises_errno(errno.ETIMEDOUT):
+            file.read(4 * MIB)
+        os.pwrite(file.fileno(), content[: 2 * MIB], 0)
+        prefix = file.read(4 * MIB)
+        assert 0 < len(prefix) <= 2 * MIB
+        assert_same_bytes(prefix, content[: len(prefix)])
+        with raises_errno(errno.ETIMEDOUT):
+            file.read(4 * MIB)

@@ -1,5 +1,7 @@
 #include "sim/cluster/monitor.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -89,7 +91,8 @@ void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& r
     id = writers_.at({&message.source, mutation.commit_write().fid()});
   }
   const RequestKey key(message.lane_key, request.session().session_id(), request.request_id());
-  if (operation_ids_.emplace(key, id).second) ++history_.at(id - 1).request_count;
+  const bool is_new = operation_ids_.emplace(key, id).second;
+  if (is_new && S_ISDIR(mutation.rename().source().type())) ++history_.at(id - 1).directory_rename_count;
 }
 
 // The directory-move lock comes first, then intents in ascending shard order, and the coordinator's own keys last. A

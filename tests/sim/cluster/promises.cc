@@ -28,8 +28,9 @@ FaultProfile GetEffectiveProfile(const Operation& operation, FaultProfile profil
 void CheckDuration(const Operation& operation, FaultProfile profile, const Monitor& monitor) {
   if (operation.was_client_faulty || MayWaitForArchive(operation, monitor)) return;
   Duration bound = profile == FaultProfile::kSingle ? kSingleFaultBound : kSystemCallBound;
-  // A rename that loses a race for its names starts again, at the end of the queue for the directory-move lock.
-  const int attempt_count = operation.kind == kRename ? std::max(1, operation.request_count) : 1;
+  // A directory's rename that loses a race for its names starts again, at the end of the queue for the directory-move
+  // lock.
+  const int attempt_count = std::max(1, operation.directory_rename_count);
   if (profile == FaultProfile::kNone) bound = std::min(attempt_count * kHealthyBound, kSingleFaultBound);
   if (operation.longest_call > bound) {
     ReportViolation("took over {} ms: {}", ToMilliseconds(bound), operation.ToString());

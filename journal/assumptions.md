@@ -1,0 +1,62 @@
+# What the code assumes of its dependencies
+
+2027-01-07. A review by a model that wrote none of this code. Kernel files are from `fs/fuse` of several stored
+versions of Linux, not the one that the tests run on. "Not opened" marks a verdict from the code of Firn alone.
+
+## FUSE and libfuse
+
+| Assumption | Source | Verdict |
+| --- | --- | --- |
+| A reply is processed within 100 ms | `dir.c`: `fuse_dentry_revalidate`, `fuse_time_to_jiffies` | **False.** The caller's thread starts the timeout whenever it runs. Narrowed by `ReplyMonitor`; see `kernel-caching.md`. |
+| `inval_inode` defeats a reply in flight | `inode.c`: `fuse_reverse_inval_inode`, `fuse_change_attributes` | True if the inode exists, by `attr_version`. If it is evicted meanwhile, only with the patch "fuse: check attributes staleness on fuse_iget()" of November 2024. |
+| `inval_inode` with offset -1 never blocks | The same; `fuse_lowlevel.h` 3.18 | True: it takes no page lock and no inode lock. |
+| `inval_entry` and `expire_entry` need the parent's lock | `dir.c`: `fuse_reverse_inval_entry` | True. So a mount acknowledges the revocations of its own call with the dentry still cached. If the call fails and another mount then changes that name, other threads see it for up to 1 s. **Open**, and in the manual. |
+| Kernel timeouts and leases use one clock | `dir.c`: `fuse_time_to_jiffies` | **False** across a suspension, which jiffies do not count. Up to 1 s; in the manual. |
+| An error reply makes the `read` fail | `file.c`: `fuse_direct_io` | **False** after the first request: it returns the count so far. No reply can prevent that. In the manual, with a test that the next read reports the error. |
+| A flush means that no `write` is in progress | `file.c`: `fuse_direct_io`; a test | **False** for another thread's `close`. Fixed. |
+| An append carries `O_APPEND` | `file.c`: `fuse_write_flags` | True for the file's flags, **false** for `RWF_APPEND`, which no request shows. In the manual. |
+| A failed revalidation fails the call | `dir.c`: `fuse_dentry_revalidate` | Not quite: the kernel drops the dentry and looks it up again, so one component can cost two requests. The fail-fast window ends the second. |
+| Without `default_permissions` the mount checks everything | `dir.c`: `fuse_permission`; `inode.c` | True: the kernel even clears the sticky bit, and checks only that some execute bit is set. |
+| A missing `fsyncdir` succeeds | `dir.c`: `fuse_dir_fsync` | True, and right: names are durable when acknowledged. |
+| Killing the mount aborts the connection | `dev.c`: `fuse_dev_release`; `inode.c`: `fuse_umount_begin` | Only once its last thread has exited, and one in `inval_entry` may be waiting for a caller. `MNT_FORCE` aborts. A cloned descriptor for that thread would not help: it keeps the connection, and so unread requests, alive. Not closed; no wrong answer results. |
+
+## RocksDB 7.8
+
+| Assumption | Source | Verdict |
+| --- | --- | --- |
+| `SyncWAL` covers all earlier writes, beside concurrent ones | `db.h`; `DBImpl::SyncWAL`; `HISTORY.md` | True from 7.7.0, which fixed a log tail that was never synced. `LogFile` holds that tail in memory, so **an older library would lose data**. The build now refuses one. |
+| `PositionedAppend` works without direct I/O | `io_posix.cc` | True: alignment is asserted only for direct I/O. |
+| Recovery yields a prefix of the batches | `options.h`: `kPointInTimeRecovery` | True. Damage in the middle of the log silently drops synced batches, which Firn treats as an old disk. |
+| Without a log, `Flush` makes all writes durable | `db.h` | True with one column family. |
+| Checkpoints are consistent | Not opened | They use a snapshot and an iterator, not RocksDB's checkpoint utility. |
+
+`CachingStore` keeps the store's contract. One write-back runs at a time and is one batch, so a crash leaves a prefix.
+`Sync` waits for one that began after the call. A scan during a write-back reads its keys from the overlay, and an update
+removes the key from the older generation. No fault found.
+
+## fsync
+
+| Assumption | Source | Verdict |
+| --- | --- | --- |
+| A new name needs a sync of its directory | `fsync(2)` | Done for log segments, chunk segments, volumes, stores, the map and the stamp. **Missing** for a data directory that already existed; fixed, without a test. |
+| A failed sync cannot be retried | Not opened | The log aborts and rewrites its last segment at the next start; a chunk segment is abandoned; a store's failure is permanent. |
+
+## OpenSSL 3.0
+
+| Assumption | Source | Verdict |
+| --- | --- | --- |
+| `SSL_write` takes the whole buffer | `SSL_write(3)`, older versions | True: the BIO never refuses, and nothing is encrypted before the handshake has ended. |
+| Both peers are verified | Not opened | Both sides require a certificate of the cluster's authority, the connecting side compares the node, and sessions are not resumed. |
+
+## Leases and transactions
+
+Read against the invariants: `lease/`, `txn/`, and the leader core, mutation, read and transaction services of `server/`.
+No fault found on the server. What correctness rests on, and a change could break:
+
+- `Resolve` reports an abort for a transaction that is neither running nor recorded. That is safe only because `Propose`
+  has no deadline between proposing and applying, and handlers are cancelled only with their server.
+- `Revoke` skips an expired session. Both session timeouts must exceed the lease, and each grant must follow a `Touch`.
+- `RevokeEarly` drops the holders from the table before the entry applies. The entry still waits for them, because it
+  changes the same keys of the barrier. A lease that is granted in between is revoked when the entry applies.
+
+On the client, repeating a commit after its session had expired was a fault; see `client-file-io.md`.
