@@ -20,7 +20,8 @@ const pb::Credentials& Caller::GetCredentials() const {
 bool Caller::HasAccess(const pb::Attributes& attributes, uint32_t access_bits) const {
   const bool is_group_as_others = ((attributes.mode() >> 3) & access_bits) == (attributes.mode() & access_bits);
   const bool is_decided =
-      is_group_as_others || credentials_.uid() == attributes.uid() || credentials_.gid() == attributes.gid();
+      credentials_.uid() == attributes.uid() ||
+      (attributes.access_acl().empty() && (is_group_as_others || credentials_.gid() == attributes.gid()));
   return firn::HasAccess(is_decided ? credentials_ : GetCredentials(), attributes, access_bits);
 }
 

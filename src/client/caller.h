@@ -31,6 +31,9 @@ class Caller {
   // The POSIX permission check. Loads the groups only if they decide it.
   bool HasAccess(const pb::Attributes& attributes, uint32_t access_bits) const;
 
+  // Applies to new inodes, unless their directory has a default ACL.
+  uint32_t umask = 0;
+
   // Bounds the metadata requests of one call together.
   Duration timeout = kRequestTimeout;
 

@@ -5,6 +5,8 @@
 #include <absl/strings/str_split.h>
 
 #include "client/open_files.h"
+#include "client/xattr_reader.h"
+#include "common/xattrs.h"
 
 namespace firn {
 namespace {
@@ -57,6 +59,7 @@ struct Client::Parts {
   DirectoryPlacement placement{router.GetMapClient()};
   NamespaceReader reader{sessions, placement};
   NamespaceWriter writer{sessions, reader, placement};
+  XattrReader xattrs{sessions, reader};
   ActionWaiter actions{router};
   FileContext file_context{config, options, sessions, reader, *chunks, actions};
   OpenFiles files{file_context, writer};
@@ -218,6 +221,22 @@ Task<Result<std::vector<pb::ItemResult>>> Client::ImportFiles(const Caller& call
   co_return std::vector(response->items().begin(), response->items().end());
 }
 
+Task<Result<std::string>> Client::GetXattr(const Caller& caller, Fid fid, std::string_view name) {
+  return parts_->xattrs.Get(caller, fid, name, GetDeadline(caller));
+}
+
+Task<Result<std::vector<std::string>>> Client::ListXattrs(const Caller& caller, Fid fid) {
+  return parts_->xattrs.List(caller, fid, GetDeadline(caller));
+}
+
+Task<Status> Client::SetXattr(const Caller& caller, pb::SetXattr change) {
+  if (GetXattrKind(change.name()) == XattrKind::kUnsupported) co_return pb::NOT_SUPPORTED;
+  caller.GetCredentials();
+  pb::Mutation mutation;
+  *mutation.mutable_set_xattr() = std::move(change);
+  co_return (co_await parts_->sessions.Mutate(caller, std::move(mutation), GetDeadline(caller))).status();
+}
+
 Task<Result<OpenedFile>> Client::CreateFile(const Caller& caller, Fid parent, std::string_view name, uint32_t mode) {
   return parts_->files.Create(caller, MakeCreate(parent, name, S_IFREG | (mode & ALLPERMS)), GetDeadline(caller));
 }
@@ -243,6 +262,32 @@ Task<Status> Client::Append(FileHandle handle, std::string_view data, bool is_in
 Task<Status> Client::Flush(FileHandle handle) { return parts_->files.Flush(handle); }
 
 Task<Status> Client::Close(FileHandle handle) { return parts_->files.Close(handle); }
+
+Task<Result<std::optional<uint64_t>>> Client::FindRange(FileHandle handle, uint64_t offset, RangeKind kind) {
+  return parts_->files.FindRange(handle, offset, kind);
+}
+
+Task<Status> Client::Allocate(FileHandle handle, pb::Allocate request) {
+  return parts_->files.Allocate(handle, std::move(request));
+}
+
+Task<Result<LockResult>> Client::SetLock(FileHandle handle, pb::FileLock lock, bool will_wait) {
+  return parts_->files.SetLock(handle, std::move(lock), will_wait);
+}
+
+Task<Status> Client::WaitForLock(FileHandle handle, pb::FileLock lock) {
+  return parts_->files.WaitForLock(handle, std::move(lock));
+}
+
+Task<Result<pb::FileLock>> Client::TestLock(FileHandle handle, pb::FileLock lock) {
+  return parts_->files.TestLock(handle, std::move(lock));
+}
+
+Task<> Client::UnlockProcess(FileHandle handle, uint64_t owner) { return parts_->files.UnlockProcess(handle, owner); }
+
+bool Client::MayHoldLocks(FileHandle handle, std::optional<uint64_t> owner) {
+  return parts_->files.MayHoldLocks(handle, owner);
+}
 
 Task<std::vector<pb::ItemResult>> Client::RequestHsm(const Caller& caller, pb::HsmVerb verb,
                                                      std::vector<pb::HsmFile> files) {

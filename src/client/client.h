@@ -37,7 +37,7 @@ class Client {
   // Fails with NOT_FOUND for an absent name. `name` is not "." or "..".
   Task<Result<InodeInfo>> Lookup(const Caller& caller, Fid parent, std::string_view name);
 
-  // As Lookup, but of a directory only fid, mode, uid and gid are current. This avoids a lease that each change in
+  // As Lookup, but of a directory only the FID and the permissions are current. This avoids a lease that each change in
   // that directory would have to revoke.
   Task<Result<InodeInfo>> LookupForTraversal(const Caller& caller, Fid parent, std::string_view name);
 
@@ -62,7 +62,7 @@ class Client {
 
   Task<Result<FileSystemStatistics>> GetStatistics();
 
-  // ---- Mutations. `mode` has the umask applied.
+  // ---- Mutations. Caller::umask, or the parent's default ACL, limits `mode`.
 
   // Creates a regular file, device, FIFO or socket without opening it. `mode` includes the file type.
   Task<Result<pb::Attributes>> CreateNode(const Caller& caller, Fid parent, std::string_view name, uint32_t mode,
@@ -86,6 +86,13 @@ class Client {
 
   // Creates released stubs with one log entry. Returns one result for each file; see pb::Import.
   Task<Result<std::vector<pb::ItemResult>>> ImportFiles(const Caller& caller, const pb::Import& request);
+
+  // ---- Extended attributes: user.*, trusted.* and the ACLs. Other names give NOT_SUPPORTED.
+
+  // Fails with NO_DATA for an absent name.
+  Task<Result<std::string>> GetXattr(const Caller& caller, Fid fid, std::string_view name);
+  Task<Result<std::vector<std::string>>> ListXattrs(const Caller& caller, Fid fid);
+  Task<Status> SetXattr(const Caller& caller, pb::SetXattr change);
 
   // ---- File data
 
@@ -116,6 +123,32 @@ class Client {
 
   // Flushes if the handle was written to. The handle is invalid afterwards, whatever the result.
   Task<Status> Close(FileHandle handle);
+
+  // SEEK_DATA and SEEK_HOLE: the first offset of `kind` from `offset` on, or nothing for ENXIO. Released data is data.
+  Task<Result<std::optional<uint64_t>>> FindRange(FileHandle handle, uint64_t offset, RangeKind kind);
+
+  // The request's FID is that of `handle`.
+  Task<Status> Allocate(FileHandle handle, pb::Allocate request);
+
+  // ---- File locks. A lock's FID is that of `handle`. An owner's locks end when the last handle through which it took
+  // one is closed, or with the session. In the latter case reads, writes and locks of the file fail with LOCK_LOST
+  // until each owner has unlocked the whole file or closed it.
+
+  // Commits buffered writes, then takes, converts or releases a lock. It waits out an outage but not another holder,
+  // except briefly for a late close unless `will_wait`. Cancelling the call does not cancel the change.
+  Task<Result<LockResult>> SetLock(FileHandle handle, pb::FileLock lock, bool will_wait = false);
+
+  // Waits without a timeout until SetLock is worth repeating.
+  Task<Status> WaitForLock(FileHandle handle, pb::FileLock lock);
+
+  // A lock that conflicts with `lock`. Its type is LOCK_NONE if there is none.
+  Task<Result<pb::FileLock>> TestLock(FileHandle handle, pb::FileLock lock);
+
+  // Releases the fcntl locks of `owner`, as close(2) does. If the shard is out of reach, that happens after the return.
+  Task<> UnlockProcess(FileHandle handle, uint64_t owner);
+
+  // False if no owner has a lock on the file or, with `owner`, if that one has no fcntl lock. Sends no request.
+  bool MayHoldLocks(FileHandle handle, std::optional<uint64_t> owner = std::nullopt);
 
   // ---- Hierarchical storage management
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/permissions.h"
+
 namespace firn {
 namespace {
 
@@ -92,6 +94,7 @@ void FileWriter::ApplyUncommittedWrites(pb::Attributes& attributes) {
   known_data_version_ = std::max(known_data_version_, attributes.data_version());
   if (attributes.data_version() < last_commit_.data_version()) {  // A commit has overtaken the read.
     attributes.set_size(last_commit_.size());
+    attributes.set_hole_bytes(last_commit_.hole_bytes());
     attributes.set_mtime(last_commit_.mtime());
     attributes.set_data_version(last_commit_.data_version());
   }
@@ -100,6 +103,8 @@ void FileWriter::ApplyUncommittedWrites(pb::Attributes& attributes) {
     return;
   }
   attributes.set_size(std::max(attributes.size(), uncommitted_end_));
+  attributes.clear_hole_bytes();
+  if (!IsSuperuser(writer_)) attributes.set_mode(RemovePrivilegeBits(attributes.mode()));
   attributes.set_mtime(last_write_time_);
   attributes.set_ctime(std::max(attributes.ctime(), last_write_time_));
   attributes.set_is_dirty(attributes.is_archived());
@@ -208,6 +213,7 @@ Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
   pb::CommitWrite& commit = *mutation.mutable_commit_write();
   commit.set_fid(fid_);
   commit.set_is_append(batch.is_append);
+  commit.set_lock_session_id(lock_session_id_);
   for (const Chunk& chunk : batch.chunks) {
     FIRN_RETURN_IF_ERROR(*chunk.id);
     uint64_t chunk_offset = 0;

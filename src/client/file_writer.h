@@ -31,6 +31,9 @@ class FileWriter {
   uint64_t GetErrorCount() const { return error_count_; }
   Status GetErrorSince(uint64_t error_count) const { return error_count < error_count_ ? last_error_ : Status(); }
 
+  // Commits fail with LOCK_LOST in any session but `session_id`, unless that is 0.
+  void SetLockSession(uint64_t session_id) { lock_session_id_ = session_id; }
+
   bool IsClean() const { return batches_.empty(); }
   bool HasUncommittedData(uint64_t offset, uint64_t length) const;
   // The size that the file has at least, once all writes are committed; 0 if there are none.
@@ -80,6 +83,7 @@ class FileWriter {
   FileContext& context_;
   const Fid fid_;
   pb::Credentials writer_;
+  uint64_t lock_session_id_ = 0;
   ByteBudget file_budget_{kMaxBufferedBytes};
 
   std::list<Batch> batches_;  // Only the last may be open.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/permissions.h"
+
 namespace firn {
 namespace {
 
@@ -29,13 +31,6 @@ uint32_t GetGrantedBits(const pb::LeaseGrant& grant, Fid fid) {
     if (lease.fid() == fid) bits |= lease.bits();
   }
   return bits;
-}
-
-void CopyPermissions(const pb::Attributes& source, pb::Attributes& destination) {
-  destination.set_fid(source.fid());
-  destination.set_mode(source.mode());
-  destination.set_uid(source.uid());
-  destination.set_gid(source.gid());
 }
 
 }  // namespace

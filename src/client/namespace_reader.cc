@@ -11,8 +11,6 @@ namespace {
 // looked up in vain gets one.
 constexpr uint32_t kMissesBeforeListLease = 2;
 
-constexpr uint32_t kSearchableByAll = S_IXUSR | S_IXGRP | S_IXOTH;
-
 }  // namespace
 
 Task<Result<InodeInfo>> NamespaceReader::Lookup(const Caller& caller, Fid parent, std::string_view name,
@@ -78,7 +76,7 @@ TimePoint NamespaceReader::GetNameExpiry(Fid parent, std::string_view name, Fid 
   LeaseCache& cache = sessions_.GetCache(parent);
   TimePoint permissions_expiry;
   const pb::Attributes* permissions = cache.FindPermissions(parent, &permissions_expiry);
-  if (permissions == nullptr || (permissions->mode() & kSearchableByAll) != kSearchableByAll) return {};
+  if (permissions == nullptr || !IsSearchableByEveryone(*permissions)) return {};
   const LeaseCache::Name* entry = cache.FindName(parent, name);
   return entry != nullptr && entry->fid == fid ? std::min(entry->expiry, permissions_expiry) : TimePoint();
 }

@@ -32,6 +32,7 @@ Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, p
     create.set_directory_shard(placement_.ChooseShard(parent));
   sessions_.PrepareCredentials(caller, parent, kModifyAccess);
   if ((create.mode() & S_ISGID) != 0) caller.GetCredentials();
+  create.set_umask(caller.umask);
 
   pb::Mutation mutation;
   *mutation.mutable_create() = std::move(create);

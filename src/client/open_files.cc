@@ -71,6 +71,8 @@ Task<Result<OpenedFile>> OpenFiles::Create(const Caller& caller, pb::Create crea
 
 Task<Result<OpenedFile>> OpenFiles::Open(const Caller& caller, Fid fid, uint32_t access_bits, TimePoint deadline) {
   std::shared_ptr<File> file = GetOrCreateFile(fid);
+  // Lost locks fail all I/O until the close of their holder has been processed.
+  if (!file->locks.CheckLocksAreHeld().ok()) co_await file->locks.WaitUntilSent(deadline);
   std::optional<pb::Attributes> cached = FindCachedOpen(caller, *file, access_bits);
   Result<pb::Attributes> attributes =
       cached ? std::move(*cached) : co_await RegisterHandle(caller, *file, access_bits, deadline);
@@ -113,7 +115,9 @@ Task<Result<std::string>> OpenFiles::Read(FileHandle handle, uint64_t offset, ui
                                           RestoreMode restore_mode) {
   const auto state = FindHandle(handle);
   FIRN_CO_RETURN_IF_ERROR(state);
-  co_return co_await (*state)->reader.Read(offset, length, restore_mode);
+  Result<std::string> data = co_await (*state)->reader.Read(offset, length, restore_mode);
+  FIRN_CO_RETURN_IF_ERROR((*state)->file->locks.CheckLocksAreHeld());
+  co_return data;
 }
 
 Task<Status> OpenFiles::WaitUntilResident(FileHandle handle) {
@@ -130,6 +134,7 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   if (!state.is_writable) co_return Status(pb::ACCESS_DENIED, fmt::format("handle {} is not open for writing", handle));
   FileWriter& writer = state.file->writer;
   FIRN_CO_RETURN_IF_ERROR(writer.GetErrorSince(state.reported_error_count));
+  FIRN_CO_RETURN_IF_ERROR(state.file->locks.CheckLocksAreHeld());
   state.has_written = true;
   const bool may_not_fit = context_.uploader.RecordWrite(data.size());
   FIRN_CO_RETURN_IF_ERROR(co_await writer.Write(state.credentials, offset, data, is_incomplete));
@@ -154,6 +159,10 @@ Task<Status> OpenFiles::Close(FileHandle handle) {
   const auto state = FindHandle(handle);
   FIRN_CO_RETURN_IF_ERROR(state);
   handles_.erase(handle);
+  if (FileLocks& locks = (*state)->file->locks; !locks.IsEmpty()) {
+    locks.UnlockHandle(handle);
+    tasks_.Spawn(locks.SendChanges((*state)->file));
+  }
   if (!(*state)->has_written) co_return Status();
   if (!(*state)->file->writer.IsClean()) tasks_.Spawn(KeepUntilClean((*state)->file));
   co_return co_await FlushHandle(**state, GetNow() + kFileIoTimeout);

@@ -5,6 +5,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "client/file_locks.h"
 #include "client/file_reader.h"
 #include "client/namespace_writer.h"
 
@@ -25,6 +26,15 @@ class OpenFiles {
   Task<Status> Flush(FileHandle handle);
   Task<Status> Close(FileHandle handle);
 
+  Task<Result<std::optional<uint64_t>>> FindRange(FileHandle handle, uint64_t offset, RangeKind kind);
+  Task<Status> Allocate(FileHandle handle, pb::Allocate request);
+
+  Task<Result<LockResult>> SetLock(FileHandle handle, pb::FileLock lock, bool will_wait);
+  Task<Status> WaitForLock(FileHandle handle, pb::FileLock lock);
+  Task<Result<pb::FileLock>> TestLock(FileHandle handle, pb::FileLock lock);
+  Task<> UnlockProcess(FileHandle handle, uint64_t owner);
+  bool MayHoldLocks(FileHandle handle, std::optional<uint64_t> owner);
+
   // These leave the failure of a write to be reported by its handle.
   Task<Status> FlushFile(Fid fid, TimePoint deadline);
   Task<> FlushAllFiles(TimePoint deadline);
@@ -40,6 +50,7 @@ class OpenFiles {
     OpenFiles& owner;
     const Fid fid;
     FileWriter writer;
+    FileLocks locks{owner.context_, fid, writer};
   };
   struct Handle {
     Handle(OpenFiles& owner, std::shared_ptr<File> open_file, pb::Credentials opener, bool is_writable);
@@ -61,6 +72,7 @@ class OpenFiles {
   std::optional<pb::Attributes> FindCachedOpen(const Caller& caller, File& file, uint32_t access_bits);
   Task<Result<pb::Attributes>> RegisterHandle(const Caller& caller, File& file, uint32_t access_bits,
                                               TimePoint deadline);
+  Task<Result<LockResult>> ChangeLock(FileHandle handle, std::shared_ptr<File> file, const pb::FileLock& lock);
   static Task<Status> FlushHandle(Handle& handle, TimePoint deadline);
   static Task<> KeepUntilClean(std::shared_ptr<File> file);
 

@@ -61,6 +61,9 @@ class Session {
   LeaseCache& GetCache() { return cache_; }
   HandleTable& GetHandles() { return handles_; }
 
+  // 0 while there is no session.
+  uint64_t GetId() const { return id_; }
+
   // Whether a handle that the shard registered in `term` is still registered.
   bool IsCurrentTerm(uint64_t term) const { return term >= announced_term_; }
 

@@ -74,6 +74,17 @@ struct OpenedFile {
   pb::Attributes attributes;
 };
 
+// The end of a lock that extends to any future end of the file.
+inline constexpr uint64_t kLockEndOfFile = uint64_t{1} << 63;
+
+struct LockResult {
+  bool is_granted = true;
+  bool is_conflict_remote = false;  // Another client holds the lock.
+  pb::Attributes attributes;        // The file's, when the lock was taken.
+};
+
+enum class RangeKind { kData, kHole };
+
 // What a read does when it meets released data. It requests the restore in both cases.
 enum class RestoreMode {
   kWait,  // Waits for the restore.

@@ -43,6 +43,8 @@ struct ClusterConfig {
   Duration purge_delay = 7 * 24h;
   Duration restore_timeout = 0s;  // 0 waits without limit.
   bool restore_on_open = false;
+  bool restore_on_fault = true;  // A page fault on released data waits, where the mount may trace its thread.
+  bool root_squash = false;      // A mount treats uid 0 as nobody.
 
   uint32_t archive_drive_count = 8;  // Over all archive nodes.
   Duration archive_mount_latency = 2s;

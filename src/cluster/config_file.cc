@@ -46,6 +46,8 @@ void VisitFields(auto& config, auto visit) {
   visit("purge_delay", config.purge_delay);
   visit("restore_timeout", config.restore_timeout);
   visit("restore_on_open", config.restore_on_open);
+  visit("restore_on_fault", config.restore_on_fault);
+  visit("root_squash", config.root_squash);
   visit("archive_drive_count", config.archive_drive_count);
   visit("archive_mount_latency", config.archive_mount_latency);
   visit("archive_bandwidth", config.archive_bandwidth);

@@ -21,6 +21,12 @@ ShardId GetHomeShard(const pb::Mutation& mutation) {
       return GetShard(
           std::max({rename.source_parent(), rename.source().fid(), rename.target_parent(), rename.target().fid()}));
     }
+    case pb::Mutation::kSetLock:
+      return GetShard(mutation.set_lock().lock().fid());
+    case pb::Mutation::kSetXattr:
+      return GetShard(mutation.set_xattr().fid());
+    case pb::Mutation::kAllocate:
+      return GetShard(mutation.allocate().fid());
     case pb::Mutation::kSetAttributes:
       return GetShard(mutation.set_attributes().fid());
     case pb::Mutation::kCommitWrite:

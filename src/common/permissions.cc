@@ -4,7 +4,28 @@
 
 #include <algorithm>
 
+#include "common/acl.h"
+
 namespace firn {
+namespace {
+
+// For a caller who is not the owner. The group bits of the mode are the ACL's mask.
+bool HasAclAccess(const pb::Credentials& caller, const pb::Attributes& attributes, uint32_t access_bits) {
+  using enum AclEntry::Tag;
+  const auto is_granted = [access_bits](uint32_t bits) { return (bits & access_bits) == access_bits; };
+  const uint32_t mask = attributes.mode() >> 3;
+  bool has_matching_group = false;
+  for (const AclEntry& entry : ParseAcl(attributes.access_acl())) {
+    if (entry.tag == kUser && entry.id == caller.uid()) return is_granted(entry.access_bits & mask);
+    if (entry.tag != kOwningGroup && entry.tag != kGroup) continue;
+    if (!IsGroupMember(caller, entry.tag == kGroup ? entry.id : attributes.gid())) continue;
+    if (is_granted(entry.access_bits & mask)) return true;
+    has_matching_group = true;
+  }
+  return !has_matching_group && is_granted(attributes.mode());
+}
+
+}  // namespace
 
 bool IsGroupMember(const pb::Credentials& caller, uint32_t gid) {
   return caller.gid() == gid || std::ranges::find(caller.groups(), gid) != caller.groups().end();
@@ -22,10 +43,33 @@ bool HasAccess(const pb::Credentials& caller, const pb::Attributes& attributes, 
   int shift = 0;
   if (caller.uid() == attributes.uid()) {
     shift = 6;
+  } else if (!attributes.access_acl().empty() && (mode & S_IRWXG) != 0) {  // Linux ignores an ACL with an empty mask.
+    return HasAclAccess(caller, attributes, access_bits);
   } else if (IsGroupMember(caller, attributes.gid())) {
     shift = 3;
   }
   return ((mode >> shift) & access_bits) == access_bits;
+}
+
+bool IsSearchableByEveryone(const pb::Attributes& directory) {
+  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
+  if ((directory.mode() & kSearchBits) != kSearchBits) return false;
+  return directory.access_acl().empty() ||
+         std::ranges::all_of(ParseAcl(GetAccessAcl(directory)),
+                             [](const AclEntry& entry) { return (entry.access_bits & kExecuteAccess) != 0; });
+}
+
+uint32_t RemovePrivilegeBits(uint32_t mode) { return mode & ~(S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0)); }
+
+void CopyPermissions(const pb::Attributes& source, pb::Attributes& destination) {
+  destination.set_fid(source.fid());
+  destination.set_mode(source.mode());
+  destination.set_uid(source.uid());
+  destination.set_gid(source.gid());
+  destination.set_xattr_version(source.xattr_version());
+  // Setting a string allocates, even if it is empty.
+  if (destination.access_acl() != source.access_acl()) destination.set_access_acl(source.access_acl());
+  if (destination.default_acl() != source.default_acl()) destination.set_default_acl(source.default_acl());
 }
 
 }  // namespace firn

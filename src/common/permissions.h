@@ -15,7 +15,16 @@ inline bool IsSuperuser(const pb::Credentials& caller) { return caller.uid() == 
 bool IsGroupMember(const pb::Credentials& caller, uint32_t gid);
 bool IsOwnerOrSuperuser(const pb::Credentials& caller, const pb::Attributes& attributes);
 
-// The POSIX permission check. Servers enforce it, and clients repeat it for answers from their caches.
+// The POSIX permission check, with the ACL. Servers enforce it, and clients repeat it for answers from their caches.
 bool HasAccess(const pb::Credentials& caller, const pb::Attributes& attributes, uint32_t access_bits);
+
+// Whether HasAccess gives every caller kExecuteAccess.
+bool IsSearchableByEveryone(const pb::Attributes& directory);
+
+// `mode` without the setuid bit, and without a setgid bit that applies to execution.
+uint32_t RemovePrivilegeBits(uint32_t mode);
+
+// Copies the FID and the fields that LEASE_PERM covers.
+void CopyPermissions(const pb::Attributes& source, pb::Attributes& destination);
 
 }  // namespace firn

@@ -32,6 +32,7 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {pb::IO_ERROR, EIO},
     {pb::UNAVAILABLE, EAGAIN},
     {pb::TIMED_OUT, ETIMEDOUT},
+    {pb::NO_LOCKS, ENOLCK},
 });
 
 }  // namespace

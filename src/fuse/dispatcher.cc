@@ -1,5 +1,6 @@
 #include "fuse/dispatcher.h"
 
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <spdlog/spdlog.h>
@@ -27,12 +28,15 @@ void Initialize(void* data, fuse_conn_info* connection) {
   for (const uint32_t capability : {FUSE_CAP_ASYNC_DIO, FUSE_CAP_AUTO_INVAL_DATA, FUSE_CAP_WRITEBACK_CACHE}) {
     SetCapability(*connection, capability, false);
   }
-  for (const uint32_t capability : {FUSE_CAP_ATOMIC_O_TRUNC, FUSE_CAP_EXPLICIT_INVAL_DATA, FUSE_CAP_PARALLEL_DIROPS,
-                                    FUSE_CAP_CACHE_SYMLINKS, FUSE_CAP_IOCTL_DIR, FUSE_CAP_HANDLE_KILLPRIV}) {
+  for (const uint32_t capability :
+       {FUSE_CAP_ATOMIC_O_TRUNC, FUSE_CAP_EXPLICIT_INVAL_DATA, FUSE_CAP_PARALLEL_DIROPS, FUSE_CAP_CACHE_SYMLINKS,
+        FUSE_CAP_IOCTL_DIR, FUSE_CAP_HANDLE_KILLPRIV, FUSE_CAP_DONT_MASK}) {
     SetCapability(*connection, capability, true);
   }
 #if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
   SetCapability(*connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP, true);
+  // Without it the kernel asks for security.capability before each write.
+  SetCapability(*connection, FUSE_CAP_HANDLE_KILLPRIV_V2, true);
 #else
   spdlog::warn(
       "built with libfuse {}.{}: lookups in one directory run one at a time, shared mmap of a released or O_APPEND "
@@ -63,6 +67,7 @@ void Dispatch(fuse_req_t request, Arguments&&... arguments) {
 constexpr auto kNames = &RequestHandlers::names;
 constexpr auto kFiles = &RequestHandlers::files;
 constexpr auto kDirectories = &RequestHandlers::directories;
+constexpr auto kPosix = &RequestHandlers::posix;
 
 KernelCache::EntryKey MakeKey(fuse_ino_t parent, const char* name) { return {ToFid(parent), name}; }
 
@@ -123,10 +128,10 @@ void AddFileOperations(fuse_lowlevel_ops& operations) {
     Dispatch<kFiles, &FileHandlers::Write>(request, *info, offset, std::string_view(data, length));
   };
   operations.flush = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* info) {
-    Dispatch<kFiles, &FileHandlers::Flush>(request, info->fh, /*is_fsync=*/false);
+    Dispatch<kFiles, &FileHandlers::Flush>(request, info->fh, info->lock_owner);
   };
   operations.fsync = [](fuse_req_t request, fuse_ino_t /*node*/, int /*is_data_only*/, fuse_file_info* info) {
-    Dispatch<kFiles, &FileHandlers::Flush>(request, info->fh, /*is_fsync=*/true);
+    Dispatch<kFiles, &FileHandlers::Sync>(request, info->fh);
   };
   operations.release = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* info) {
     Dispatch<kFiles, &FileHandlers::Release>(request, info->fh);
@@ -134,6 +139,41 @@ void AddFileOperations(fuse_lowlevel_ops& operations) {
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t, off_t, fuse_file_info* source, fuse_ino_t, off_t,
                                   fuse_file_info*, size_t,
                                   int) { Dispatch<kFiles, &FileHandlers::RefuseCopy>(request, source->fh); };
+}
+
+void AddPosixOperations(fuse_lowlevel_ops& operations) {
+  operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info, struct flock* lock) {
+    Dispatch<kPosix, &PosixHandlers::TestLock>(request, ToFid(node), info->fh, ConvertRecordLock(*info, *lock));
+  };
+  operations.setlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info, struct flock* lock,
+                        int should_wait) {
+    Dispatch<kPosix, &PosixHandlers::SetLock>(request, ToFid(node), info->fh, ConvertRecordLock(*info, *lock),
+                                              should_wait != 0);
+  };
+  operations.flock = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info, int operation) {
+    Dispatch<kPosix, &PosixHandlers::SetLock>(request, ToFid(node), info->fh, ConvertFlock(request, *info, operation),
+                                              (operation & LOCK_NB) == 0);
+  };
+  operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t max_size) {
+    Dispatch<kPosix, &PosixHandlers::GetXattr>(request, ToFid(node), name, max_size);
+  };
+  operations.listxattr = [](fuse_req_t request, fuse_ino_t node, size_t max_size) {
+    Dispatch<kPosix, &PosixHandlers::ListXattrs>(request, ToFid(node), max_size);
+  };
+  operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value, size_t size,
+                           int flags) {
+    Dispatch<kPosix, &PosixHandlers::SetXattr>(request, ToFid(node), name, std::string(value, size), flags);
+  };
+  operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
+    Dispatch<kPosix, &PosixHandlers::SetXattr>(request, ToFid(node), name, std::nullopt, 0);
+  };
+  operations.lseek = [](fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info* info) {
+    Dispatch<kPosix, &PosixHandlers::Seek>(request, ToFid(node), info->fh, offset, whence);
+  };
+  operations.fallocate = [](fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
+                            fuse_file_info* info) {
+    Dispatch<kPosix, &PosixHandlers::Allocate>(request, ToFid(node), info->fh, mode, offset, length);
+  };
 }
 
 void AddDirectoryOperations(fuse_lowlevel_ops& operations) {
@@ -166,6 +206,7 @@ fuse_lowlevel_ops GetOperations() {
   operations.init = Initialize;
   AddNamespaceOperations(operations);
   AddFileOperations(operations);
+  AddPosixOperations(operations);
   AddDirectoryOperations(operations);
   return operations;
 }

@@ -3,17 +3,19 @@
 #include "fuse/directory_handlers.h"
 #include "fuse/file_handlers.h"
 #include "fuse/namespace_handlers.h"
+#include "fuse/posix_handlers.h"
 
 namespace firn {
 
 // The handlers of one mount, and the tasks of its running requests.
 struct RequestHandlers {
   RequestHandlers(MountContext& context, IoctlHandler* ioctl_handler)
-      : names(context), files(context), directories(context, ioctl_handler) {}
+      : names(context), files(context), directories(context, ioctl_handler), posix(context) {}
 
   NamespaceHandlers names;
   FileHandlers files;
   DirectoryHandlers directories;
+  PosixHandlers posix;
   TaskScope tasks;
 };
 
@@ -21,10 +23,10 @@ struct RequestHandlers {
 struct Dispatcher {
   std::optional<RequestHandlers> handlers;  // While it is empty, requests fail with ENOTCONN.
   Function<void()> on_initialized;
+  bool root_squash = false;
 };
 
-// An operation that is absent here (extended attributes, locks, fallocate, lseek) gets ENOSYS once, and the kernel
-// then handles it without a request.
+// An operation that is absent here (tmpfile, poll) gets ENOSYS once, and the kernel then handles it without a request.
 fuse_lowlevel_ops GetOperations();
 
 }  // namespace firn

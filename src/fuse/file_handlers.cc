@@ -66,7 +66,8 @@ void FileHandlers::AddFile(const OpenedFile& file, fuse_file_info& info) {
   info.fh = file.handle;
   info.direct_io = is_direct;
   info.keep_cache = context_.page_cache.RecordOpen(file.attributes);
-  info.noflush = (info.flags & O_ACCMODE) == O_RDONLY;
+  info.noflush = (info.flags & O_ACCMODE) == O_RDONLY && !client_.MayHoldLocks(file.handle);
+  if ((info.flags & O_ACCMODE) == O_RDWR) context_.page_cache.RecordMappableOpen(file.attributes.fid());
 }
 
 Task<> FileHandlers::CloseFile(FileHandle file) {
@@ -113,6 +114,7 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
   Request request(handle, "read", state.fid);
   // Only a direct read has a lock owner. The others fill the page cache (mmap, sendfile, splice) with pages locked.
   const bool is_page_fill = info.lock_owner == 0;
+  if (is_page_fill && faults_.HasRestoreFailed(request.GetThread(), info.fh)) co_return request.ReplyErrno(EIO);
   if (is_page_fill) context_.page_cache.RecordPageFill(state.fid, state.open_version);
 
   std::optional<Result<std::string>> data;
@@ -124,7 +126,11 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
     data = co_await client_.Read(info.fh, offset, length, RestoreMode::kFail);
   }
   if (data->code() == pb::NOT_RESIDENT) {
-    spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", state.fid);
+    // After a failed read-ahead, the kernel reads the one page that is needed.
+    if (length == kPageSize &&
+        !(context_.config.restore_on_fault && co_await faults_.Suspend(request.GetThread(), info.fh))) {
+      spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", state.fid);
+    }
     co_return request.ReplyErrno(EINVAL);  // Makes copy tools fall back to read(2).
   }
   if (!data->ok()) co_return request.ReplyToDataRequest(data->status());
@@ -167,13 +173,24 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
   fuse_reply_write(request.TakeHandle(), data.size());
 }
 
-Task<> FileHandlers::Flush(fuse_req_t handle, FileHandle file, bool is_fsync) {
+Task<> FileHandlers::Flush(fuse_req_t handle, FileHandle file, uint64_t lock_owner) {
   const OpenFile state = files_.at(file);
-  Request request(handle, is_fsync ? "fsync" : "close", state.fid);
+  Request request(handle, "close", state.fid);
+  const Status status = state.has_written ? co_await CommitWrites(request, file) : Status();
+  if (client_.MayHoldLocks(file, lock_owner)) co_await client_.UnlockProcess(file, lock_owner);
+  request.ReplyToDataRequest(status);
+}
+
+Task<> FileHandlers::Sync(fuse_req_t handle, FileHandle file) {
+  Request request(handle, "fsync", files_.at(file).fid);
+  request.ReplyToDataRequest(co_await CommitWrites(request, file));
+}
+
+Task<Status> FileHandlers::CommitWrites(const Request& request, FileHandle file) {
+  const std::optional<IncompleteAppend> append = files_.at(file).append;
   // Only the appending thread shows by this call that its write(2) has ended. The flush reports any error.
-  if (state.append && state.append->thread == request.GetThread())
-    std::ignore = co_await Append(file, state.append->thread, 0, {});
-  request.ReplyToDataRequest(is_fsync || state.has_written ? co_await client_.Flush(file) : Status());
+  if (append && append->thread == request.GetThread()) std::ignore = co_await Append(file, append->thread, 0, {});
+  co_return co_await client_.Flush(file);
 }
 
 // After EOPNOTSUPP the kernel copies through the page cache, which fails for a released file. After EINVAL cp falls

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/fault_suspender.h"
 #include "fuse/mount_context.h"
 
 namespace firn {
@@ -7,7 +8,8 @@ namespace firn {
 // Serves the requests on open files. The parameters are those of fuse_lowlevel_ops.
 //
 // A file that is released when it is opened gets a direct-I/O handle, whose reads hold no kernel lock and so may wait
-// for a restore. Every other read of released data starts the restore and fails at once.
+// for a restore. Every other read of released data starts the restore and fails at once; for a page fault,
+// FaultSuspender turns that failure into a wait.
 class FileHandlers {
  public:
   explicit FileHandlers(MountContext& context) : context_(context), client_(context.client) {}
@@ -17,7 +19,9 @@ class FileHandlers {
   Task<> Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length);
   // `data` is valid until the task first suspends.
   Task<> Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data);
-  Task<> Flush(fuse_req_t handle, FileHandle file, bool is_fsync);
+  // Serves close(2), which also ends the fcntl locks of `lock_owner`.
+  Task<> Flush(fuse_req_t handle, FileHandle file, uint64_t lock_owner);
+  Task<> Sync(fuse_req_t handle, FileHandle file);
   Task<> RefuseCopy(fuse_req_t handle, FileHandle source);
   Task<> Release(fuse_req_t handle, FileHandle file);
 
@@ -42,10 +46,12 @@ class FileHandlers {
                                         int flags);
   void AddFile(const OpenedFile& file, fuse_file_info& info);
   Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
+  Task<Status> CommitWrites(const Request& request, FileHandle file);
   Task<> CloseFile(FileHandle file);
 
   MountContext& context_;
   Client& client_;
+  FaultSuspender faults_{client_};
   absl::flat_hash_map<FileHandle, OpenFile> files_;
 };
 

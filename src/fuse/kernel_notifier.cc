@@ -35,6 +35,15 @@ Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint de
       deadline);
 }
 
+Task<int> KernelNotifier::StoreByte(Fid fid, uint64_t offset, char byte) {
+  return RunOnWorker(
+      [session = session_, fid, offset, byte]() mutable {
+        fuse_bufvec data = {.count = 1, .buf = {{.size = 1, .mem = &byte}}};
+        return fuse_lowlevel_notify_store(session, ToNodeId(fid), static_cast<off_t>(offset), &data, {});
+      },
+      kNoDeadline);
+}
+
 Task<int> KernelNotifier::RunOnWorker(Function<int()> notify, TimePoint deadline) {
   const Future<int> result;
   jobs_.Spawn(RunJob(std::move(notify), result));

@@ -24,6 +24,9 @@ class KernelNotifier {
 
   Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline);
 
+  // Puts a byte into the page cache, and raises the kernel's size to include it.
+  Task<int> StoreByte(Fid fid, uint64_t offset, char byte);
+
   // The mount must answer requests until this returns.
   Task<> WaitUntilIdle() { return jobs_.WaitUntilAtMost(0); }
 

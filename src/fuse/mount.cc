@@ -123,7 +123,7 @@ Status RunMount(MountOptions options) {
   const Result<ClientNetworkFactory> factory = ClientNetworkFactory::Create(options.config, options.credentials);
   FIRN_RETURN_IF_ERROR(factory);
   const UniqueDescriptor signals = CatchTerminationSignals();
-  Dispatcher dispatcher{.on_initialized = std::move(options.on_ready)};
+  Dispatcher dispatcher{.on_initialized = std::move(options.on_ready), .root_squash = options.config.root_squash};
   const Result<SessionPointer> session = MountSession(options.mount_point, dispatcher);
   FIRN_RETURN_IF_ERROR(session);
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session->get()); };

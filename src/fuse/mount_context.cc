@@ -26,8 +26,9 @@ struct stat ToStat(const pb::Attributes& attributes) {
   status.st_rdev = attributes.device();
   status.st_size = static_cast<off_t>(attributes.size());
   status.st_blksize = kPreferredIoSize;
-  // Also for a released file: with fewer blocks, tar and cp would copy it as a hole.
-  status.st_blocks = static_cast<blkcnt_t>((attributes.size() + kStatBlockSize - 1) / kStatBlockSize);
+  // Released data counts: with fewer blocks, tar and cp would copy it as a hole.
+  const uint64_t hole_bytes = std::max<int64_t>(attributes.hole_bytes(), 0);
+  status.st_blocks = static_cast<blkcnt_t>((attributes.size() - hole_bytes + kStatBlockSize - 1) / kStatBlockSize);
   status.st_atim = ToTimespec(attributes.atime());
   status.st_mtim = ToTimespec(attributes.mtime());
   status.st_ctim = ToTimespec(attributes.ctime());

@@ -15,7 +15,7 @@ bool PageCache::RecordOpen(const pb::Attributes& attributes) {
     file.has_pages = true;
     closed_versions_.Erase(attributes.fid());
   }
-  if (file.open_count++ == 0) file.size = attributes.size();
+  if (file.open_count++ == 0) file.size = file.confirmed_size = attributes.size();
   if (file.cached_version == attributes.data_version()) return true;
   file.cached_version = kUnknownVersion;
   file.pending_version = attributes.data_version();
@@ -41,6 +41,7 @@ void PageCache::RecordWrite(Fid fid, uint64_t end) {
   OpenFile& file = open_files_.at(fid);
   file.cached_version = file.pending_version = kUnknownVersion;
   file.size = std::max(file.size, end);
+  file.confirmed_size = std::max(file.confirmed_size, end);
   file.has_pages |= end != 0;
   file.was_changed = true;
 }
@@ -60,12 +61,43 @@ Task<> PageCache::DropPagesForAppend(Fid fid) {
   co_await notifier_.InvalidatePages(fid, file.size / kPageSize * kPageSize, GetNow() + kInvalidationTimeout);
 }
 
+// The kernel writes a dirty page before it drops it.
+Task<> PageCache::WriteBack(Fid fid, TimePoint deadline) {
+  const OpenFile& file = open_files_.at(fid);
+  if (file.has_pages && file.may_have_dirty_pages) co_await notifier_.InvalidatePages(fid, 0, deadline);
+}
+
+Task<> PageCache::Revalidate(Fid fid, uint64_t data_version) {
+  OpenFile& file = open_files_.at(fid);
+  if (file.cached_version == data_version) co_return;
+  file.cached_version = kUnknownVersion;
+  file.pending_version = data_version;
+  if (file.has_pages) co_await notifier_.InvalidatePages(fid, 0, kNoDeadline);
+  ConfirmOpen(fid, data_version);
+}
+
+bool PageCache::HasConfirmedSize(const pb::Attributes& attributes) const {
+  return open_files_.at(attributes.fid()).confirmed_size >= attributes.size();
+}
+
+Task<> PageCache::RaiseSize(Fid fid, uint64_t last_offset, char last_byte) {
+  if (open_files_.at(fid).confirmed_size > last_offset) co_return;  // A write has overtaken the byte.
+  open_files_.at(fid).has_pages = true;
+  co_await notifier_.StoreByte(fid, last_offset, last_byte);
+  // A write may have raced the store.
+  co_await notifier_.InvalidatePages(fid, last_offset, kNoDeadline);
+  OpenFile& file = open_files_.at(fid);
+  file.size = std::max(file.size, last_offset + 1);
+  file.confirmed_size = std::max(file.confirmed_size, last_offset + 1);
+}
+
 bool PageCache::HasStaleLastPage(const pb::Attributes& attributes) const {
   const auto file = open_files_.find(attributes.fid());
   return file != open_files_.end() && file->second.size != attributes.size();
 }
 
 Task<> PageCache::DropStaleLastPage(Fid fid, uint64_t new_size) {
+  open_files_.at(fid).confirmed_size = std::min(open_files_.at(fid).confirmed_size, new_size);
   const OpenFile file = open_files_.at(fid);
   if (file.has_pages) {
     // After a shrink, any page may be from before a truncate and rewrite.

@@ -27,6 +27,18 @@ class PageCache {
   // The kernel extends the size by itself after an append, which exposes the padding of a cached last page.
   Task<> DropPagesForAppend(Fid fid);
 
+  // The file can now be changed through a shared mapping, which the mount does not see until the kernel writes back.
+  void RecordMappableOpen(Fid fid) { open_files_.at(fid).may_have_dirty_pages = true; }
+
+  // These have the kernel write its dirty pages, or drop its pages unless they are of `data_version`.
+  Task<> WriteBack(Fid fid, TimePoint deadline = kNoDeadline);
+  Task<> Revalidate(Fid fid, uint64_t data_version);
+
+  // The kernel discards a reply with attributes that races a write or an invalidation, and then ends reads at its old
+  // size. Storing the file's last byte is the one way to raise that size for certain.
+  bool HasConfirmedSize(const pb::Attributes& attributes) const;
+  Task<> RaiseSize(Fid fid, uint64_t last_offset, char last_byte);
+
   // When another mount extends an open file, the kernel would show the zeros that pad its cached last page as data.
   // That page must be dropped before a reply reports the new size.
   bool HasStaleLastPage(const pb::Attributes& attributes) const;
@@ -41,8 +53,10 @@ class PageCache {
     uint64_t cached_version = kUnknownVersion;
     uint64_t pending_version = kUnknownVersion;  // Becomes cached_version once the kernel has dropped its pages.
     uint64_t size = 0;
+    uint64_t confirmed_size = 0;  // The kernel's size is at least this.
     bool has_pages = false;
     bool was_changed = false;  // By this mount, since the first open.
+    bool may_have_dirty_pages = false;
   };
 
   OpenFile& ConfirmOpen(Fid fid, uint64_t open_version);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "fuse/dispatcher.h"
 #include "fuse/thread_status.h"
 
 namespace firn {
@@ -20,6 +21,16 @@ std::vector<uint32_t> ReadGroups(fuse_req_t request) {
   }
 }
 
+Caller MakeCaller(fuse_req_t request) {
+  constexpr uint32_t kNobodyId = 65534;
+  const fuse_ctx& context = *fuse_req_ctx(request);
+  const bool is_squashed = context.uid == 0 && static_cast<Dispatcher*>(fuse_req_userdata(request))->root_squash;
+  Caller caller = is_squashed ? Caller(kNobodyId, kNobodyId)
+                              : Caller(context.uid, context.gid, [request] { return ReadGroups(request); });
+  caller.umask = context.umask;
+  return caller;
+}
+
 bool IsUnexpected(int error_number) {
   return error_number == EIO || error_number == EAGAIN || error_number == ETIMEDOUT || error_number == ENOSPC;
 }
@@ -31,7 +42,7 @@ Request::Request(fuse_req_t request, const char* operation, Fid fid)
       operation_(operation),
       fid_(fid),
       thread_(fuse_req_ctx(request)->pid),
-      caller_(fuse_req_ctx(request)->uid, fuse_req_ctx(request)->gid, [request] { return ReadGroups(request); }) {
+      caller_(MakeCaller(request)) {
   caller_.kernel_call_id = reinterpret_cast<uintptr_t>(request);
 }
 

@@ -48,7 +48,7 @@ std::vector<std::string> ReadStatFields(pid_t thread) {
 }
 
 struct SystemCall {
-  int number = -1;  // Also if it is unknown.
+  int number = -2;  // -1 outside any system call, and -2 if it is unknown.
   uint64_t third_argument = 0;
 };
 
@@ -59,6 +59,7 @@ Task<SystemCall> ReadSystemCall(pid_t thread) {
   while ((text = ReadProcFile(thread, "syscall")).starts_with("running") && GetNow() < deadline) co_await Sleep(1ms);
   const std::vector<std::string> fields = absl::StrSplit(text, ' ');
   SystemCall call;
+  if (fields[0] == "-1") co_return SystemCall{.number = -1};
   const bool is_valid = fields.size() > 3 && absl::SimpleAtoi(fields[0], &call.number) &&
                         absl::SimpleHexAtoi(fields[3], &call.third_argument);
   co_return is_valid ? call : SystemCall();
@@ -108,6 +109,14 @@ Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread) {
                            absl::SimpleAtoi(fields[kUserTimeIndex], &user_ticks) &&
                            absl::SimpleAtoi(fields[kSystemTimeIndex], &system_ticks);
   co_return is_runnable ? std::optional(user_ticks + system_ticks) : std::nullopt;
+}
+
+Task<bool> IsInPageFault(pid_t thread) { co_return (co_await ReadSystemCall(thread)).number == -1; }
+
+bool HasPendingSignal(pid_t thread) {
+  const std::string status = ReadProcFile(thread, "status");
+  const auto get_mask = [&](std::string_view field) { return ParseMask(status, field).value_or(0); };
+  return status.empty() || ((get_mask("SigPnd") | get_mask("ShdPnd")) & ~get_mask("SigBlk")) != 0;
 }
 
 Duration GetThreadAge(pid_t thread) {

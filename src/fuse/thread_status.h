@@ -26,6 +26,12 @@ Task<std::optional<uint64_t>> GetWriteLength(pid_t thread);
 // The CPU time of the thread in clock ticks, if it is running or waiting for a CPU. Unset otherwise, or if unknown.
 Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread);
 
+// Whether the thread is blocked outside any system call. False if that is unknown.
+Task<bool> IsInPageFault(pid_t thread);
+
+// Whether any signal that the thread does not block is pending. Also true if that is unknown.
+bool HasPendingSignal(pid_t thread);
+
 // An upper bound; Duration::max() if it is unknown.
 Duration GetThreadAge(pid_t thread);
 

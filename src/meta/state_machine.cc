@@ -8,11 +8,23 @@
 #include "meta/state/lease_keys.h"
 
 namespace firn::meta {
+namespace {
+
+// Writes that were made under a lock must not land after another client may have taken it.
+bool HasLostLocks(const pb::MutateCommand& command) {
+  const pb::Mutation& mutation = command.mutation();
+  const uint64_t session_id =
+      mutation.has_set_lock() ? mutation.set_lock().lock_session_id() : mutation.commit_write().lock_session_id();
+  return session_id != 0 && session_id != command.session_id();
+}
+
+}  // namespace
 
 void ShardStateMachine::Reload() {
   state_.Reload();
   sessions_.Reload();
   intents_.Reload();
+  locks_.Reload();
 }
 
 ShardStateMachine::Outcome ShardStateMachine::Apply(uint64_t index, pb::Command& command, WriteBatch& batch) {
@@ -42,6 +54,7 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       break;
     case pb::Command::kCloseSession:
       sessions_.Close(command.close_session());
+      locks_.RemoveSession(command.close_session());
       break;
     case pb::Command::kCollectOrphans:
       CollectOrphans(state_, command.collect_orphans());
@@ -82,6 +95,18 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
   const pb::Mutation& mutation = command.mutation();
   if (command.error() != pb::OK) {
     result.set_error(command.error());
+  } else if (HasLostLocks(command)) {
+    result.set_error(pb::LOCK_LOST);
+  } else if (mutation.has_set_lock()) {
+    ApplySetLock(command.session_id(), mutation.set_lock().lock(), result);
+  } else if (mutation.has_allocate()) {
+    const pb::Allocate& request = mutation.allocate();
+    ChangeInode(request.fid(), [&](pb::Inode& inode) { return Allocate(state_, caller, request, inode); }, result);
+  } else if (mutation.has_set_xattr()) {
+    const pb::SetXattr& request = mutation.set_xattr();
+    result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.fid(), kAllInodeBits)));
+    if (result.blocking_intent() != 0) return;
+    ChangeInode(request.fid(), [&](pb::Inode& inode) { return SetXattr(state_, caller, request, inode); }, result);
   } else if (mutation.has_set_attributes()) {
     // An intent has checked the permissions, and its commit would overwrite the times.
     const pb::SetAttributes& request = mutation.set_attributes();
@@ -131,6 +156,15 @@ void ShardStateMachine::ApplyRemoveBatch(const pb::Credentials& caller, const pb
   }
 }
 
+void ShardStateMachine::ApplySetLock(uint64_t session_id, const pb::FileLock& lock, pb::CommandResult& result) {
+  const std::optional<pb::Inode> inode = state_.GetInode(lock.fid());
+  Result<pb::LockOutcome> outcome = inode || lock.type() == pb::LOCK_NONE ? locks_.Set(session_id, lock) : pb::STALE;
+  result.set_error(outcome.code());
+  if (!outcome.ok()) return;
+  if (inode) *result.mutable_mutate()->mutable_attributes() = inode->attributes();
+  *result.mutable_mutate()->mutable_lock() = std::move(*outcome);
+}
+
 void ShardStateMachine::ChangeInode(Fid fid, FunctionRef<ErrorCode(pb::Inode&)> change, pb::CommandResult& result) {
   std::optional<pb::Inode> inode = state_.GetInode(fid);
   result.set_error(inode ? change(*inode) : pb::STALE);
@@ -165,6 +199,9 @@ std::vector<pb::Lease> GetReadLeases(const pb::Command& command) {
   const auto add_inode = [&leases](Fid fid) { leases.push_back(MakeInodeLease(fid, kAllInodeBits)); };
   if (mutation.has_set_attributes()) add_inode(mutation.set_attributes().fid());
   if (mutation.has_commit_write()) add_inode(mutation.commit_write().fid());
+  if (mutation.has_set_lock()) add_inode(mutation.set_lock().lock().fid());
+  if (mutation.has_set_xattr()) add_inode(mutation.set_xattr().fid());
+  if (mutation.has_allocate()) add_inode(mutation.allocate().fid());
   if (mutation.has_remove_batch()) add_inode(mutation.remove_batch().parent());
   if (mutation.has_import_files()) add_inode(mutation.import_files().parent());
   for (const pb::HsmFile& file : mutation.hsm().files()) add_inode(file.fid());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meta/state/lock_store.h"
 #include "meta/state/session_store.h"
 #include "meta/txn/intent_table.h"
 
@@ -25,6 +26,7 @@ class ShardStateMachine {
   const ShardState& GetState() const { return state_; }
   const SessionStore& GetSessions() const { return sessions_; }
   const IntentTable& GetIntents() const { return intents_; }
+  const LockStore& GetLocks() const { return locks_; }
 
  private:
   pb::CommandResult ApplyCommand(pb::Command& command);
@@ -33,12 +35,14 @@ class ShardStateMachine {
   void ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::TransactionFacts& facts,
                        pb::CommandResult& result);
   void ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch, pb::MutateResponse& response);
+  void ApplySetLock(uint64_t session_id, const pb::FileLock& lock, pb::CommandResult& result);
   void ChangeInode(Fid fid, FunctionRef<ErrorCode(pb::Inode&)> change, pb::CommandResult& result);
   pb::CommandResult ApplyPrepare(pb::PrepareRequest& prepare);
 
   ShardState state_;
   SessionStore sessions_;
   IntentTable intents_;
+  LockStore locks_{state_};
 };
 
 // Everything that the result of `command` depends on or reports. A repeat of a command that has changed something has

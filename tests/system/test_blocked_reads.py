@@ -146,6 +146,7 @@ def test_many_blocked_readers_do_not_delay_resident_reads(cluster):
         assert_same_bytes(reader.result(30), make_content(path, 4 * KIB))
 
 
+@pytest.mark.cluster_options(no_restore_on_fault=True)
 def test_page_fault_fails_at_once_and_starts_restore(cluster):
     """A deferred page fill would hold a page lock, behind which truncate and then the whole directory would hang."""
     content = cluster.create_released_file("file", MIB)

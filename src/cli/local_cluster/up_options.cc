@@ -107,12 +107,17 @@ void UpOptions::AddTo(CLI::App& command) {
               "A node that is silent for this time is replaced by a spare; 0 never replaces");
   AddQuantity(command, "--leader-balancing-delay", &ClusterConfig::leader_balancing_delay,
               "A shard that is healthy for this time returns to its preferred leader; 0 never moves a leader");
-  command.add_flag_function(
-      "--restore-on-open,!--no-restore-on-open",
-      [this](int64_t count) {
-        changes_.emplace_back([count](ClusterConfig& config) { config.restore_on_open = count > 0; });
-      },
-      "Opening a released file for reading waits for its restore (default: off)");
+  const auto add_switch = [&](std::string_view name, bool ClusterConfig::* field, const std::string& description) {
+    const auto record_change = [this, field](int64_t count) {
+      changes_.emplace_back([field, count](ClusterConfig& config) { config.*field = count > 0; });
+    };
+    command.add_flag_function(fmt::format("--{0},!--no-{0}", name), record_change, description);
+  };
+  add_switch("restore-on-open", &ClusterConfig::restore_on_open,
+             "Opening a released file for reading waits for its restore (default: off)");
+  add_switch("restore-on-fault", &ClusterConfig::restore_on_fault,
+             "A page fault on released data waits for its restore (default: on)");
+  add_switch("root-squash", &ClusterConfig::root_squash, "The mounts treat uid 0 as nobody (default: off)");
 }
 
 Result<ClusterConfig> UpOptions::BuildConfig(const ClusterConfig& current) const {

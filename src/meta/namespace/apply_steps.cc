@@ -2,6 +2,7 @@
 
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/steps.h"
+#include "meta/state/xattr_records.h"
 
 namespace firn::meta {
 namespace {
@@ -75,6 +76,7 @@ void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step) {
   if (S_ISREG(attributes.mode())) {
     MakeOrphan(state, inode);
   } else {
+    RemoveXattrs(state, attributes);
     state.DeleteInode(step.fid());
   }
 }

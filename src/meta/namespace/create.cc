@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "common/acl.h"
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/plan.h"
@@ -58,7 +59,9 @@ Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, 
   pb::Inode inode = MakeInode(create.mode(), create.parent(), now);
   pb::Attributes& attributes = *inode.mutable_attributes();
   // A missing parent is reported when the AddEntry step is checked.
-  SetOwner(caller, state.GetInode(create.parent()).value_or(pb::Inode()).attributes(), attributes);
+  const pb::Inode parent = state.GetInode(create.parent()).value_or(pb::Inode());
+  SetOwner(caller, parent.attributes(), attributes);
+  InheritAcl(parent.attributes(), create.umask(), attributes);
   if (S_ISCHR(create.mode()) || S_ISBLK(create.mode())) attributes.set_device(create.device());
   if (S_ISLNK(create.mode())) {
     inode.set_symlink_target(create.symlink_target());

@@ -11,10 +11,11 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
 ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb::CommitWrite& request,
                       pb::Inode& inode);
 
+ErrorCode Allocate(ShardState& state, const pb::Credentials& caller, const pb::Allocate& request, pb::Inode& inode);
+
+ErrorCode SetXattr(ShardState& state, const pb::Credentials& caller, const pb::SetXattr& request, pb::Inode& inode);
+
 // What follows a write or a truncate: a new data_version, times and HSM state.
 void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode);
-
-// `mode` without the setuid bit, and without a setgid bit that applies to execution.
-uint32_t RemovePrivilegeBits(uint32_t mode);
 
 }  // namespace firn::meta

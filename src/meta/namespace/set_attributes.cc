@@ -66,8 +66,6 @@ void Truncate(ShardState& state, const pb::Credentials& caller, uint64_t size, p
 
 }  // namespace
 
-uint32_t RemovePrivilegeBits(uint32_t mode) { return mode & ~(S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0)); }
-
 ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const pb::SetAttributes& request,
                         pb::Inode& inode) {
   pb::Attributes& attributes = *inode.mutable_attributes();

@@ -44,6 +44,7 @@ class LeaderCore final : public LeaderContext {
   const Environment& GetEnvironment() const { return resources_.environment; }
   ShardId GetShardId() const { return GetState().shard(); }
   const IntentTable& GetIntents() const { return resources_.state_machine.GetIntents(); }
+  const LockStore& GetLocks() const { return resources_.state_machine.GetLocks(); }
   const SessionStore& GetStoredSessions() const { return resources_.state_machine.GetSessions(); }
   SessionTable& GetSessions() { return sessions_; }
   uint64_t GetAppliedIndex() const { return resources_.replica.GetAppliedIndex(); }

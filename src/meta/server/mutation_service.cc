@@ -22,7 +22,8 @@ constexpr uint64_t kMaxDiskReserve = 256 * kMiB;
 constexpr Duration kDiskSpaceInterval = 1s;
 
 bool AddsRecords(const pb::Mutation& mutation) {
-  return mutation.has_create() || mutation.has_link() || mutation.has_commit_write() || mutation.has_import_files();
+  return mutation.has_create() || mutation.has_link() || mutation.has_commit_write() ||
+         mutation.set_xattr().has_value() || mutation.has_import_files();
 }
 
 }  // namespace

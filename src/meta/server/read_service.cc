@@ -8,6 +8,7 @@
 #include "meta/namespace/plan.h"
 #include "meta/state/layout.h"
 #include "meta/state/lease_keys.h"
+#include "meta/state/xattr_records.h"
 
 namespace firn::meta {
 
@@ -89,11 +90,7 @@ Status ReadService::BuildLookup(const pb::LookupRequest& request, Footprint& foo
   const Result<pb::Attributes> parent = ReadDirectoryInode(request.parent(), request.caller(), kExecuteAccess);
   FIRN_RETURN_IF_ERROR(parent);
   FIRN_RETURN_IF_ERROR(ValidateName(request.name()));
-  pb::Attributes& permissions = *response.mutable_parent_permissions();
-  permissions.set_fid(parent->fid());
-  permissions.set_mode(parent->mode());
-  permissions.set_uid(parent->uid());
-  permissions.set_gid(parent->gid());
+  CopyPermissions(*parent, *response.mutable_parent_permissions());
 
   const pb::Lease name_lease = MakeNameLease(request.parent(), request.name());
   std::optional<pb::DirectoryEntry> entry = core_.GetState().GetEntry(request.parent(), request.name());
@@ -129,6 +126,7 @@ Status ReadService::BuildInode(const pb::GetInodeRequest& request, Footprint& fo
     footprint.opened_handle.set_fid(request.fid());
     footprint.opened_handle.set_sequence(request.handle_sequence());
   }
+  if (request.include_xattrs()) *response.mutable_xattrs() = ReadXattrs(core_.GetState(), inode->attributes());
   if (request.has_layout_offset()) {
     *response.mutable_layout() = ReadLayout(core_.GetState(), *inode, request.layout_offset(), kMaxBatchSize);
   }

@@ -50,6 +50,7 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
   if (!leader_) return;
   leader_->core.HandleApplied(index, command, outcome);
   if (!outcome.effects.changed_actions.empty()) leader_->coordinator->HandleEffects(outcome.effects);
+  leader_->locks.HandleApplied(command, outcome.effects);
   leader_->orphans.HandleEffects(outcome.effects);
   leader_->chunks.HandleEffects(outcome.effects);
 }

@@ -5,6 +5,7 @@
 #include "meta/membership/replica_host.h"
 #include "meta/server/chunk_service.h"
 #include "meta/server/inspection_service.h"
+#include "meta/server/lock_service.h"
 #include "meta/server/mutation_service.h"
 #include "meta/server/orphan_collector.h"
 #include "meta/server/read_service.h"
@@ -23,6 +24,7 @@ struct Leader {
   TransactionParticipant participant{core};
   SessionService sessions{core};
   ReadService reads{core};
+  LockService locks{core};
   MutationService mutations{core, transactions, *coordinator};
   OrphanCollector orphans{core};
   ChunkService chunks{core};

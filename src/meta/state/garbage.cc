@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "meta/state/layout.h"
+#include "meta/state/xattr_records.h"
 
 namespace firn::meta {
 namespace {
@@ -19,6 +20,7 @@ void CollectOrphans(ShardState& state, const pb::FidList& orphans) {
     if (!inode) continue;
     FIRN_CHECK(inode->attributes().link_count() == 0);
     RemoveExtentsFrom(state, *inode, 0);
+    RemoveXattrs(state, *inode->mutable_attributes());
     state.DeleteInode(fid);
     state.Delete(MakeKey(Table::kOrphan, fid));
     state.mutable_counters().set_orphans(state.header().counters().orphans() - 1);

@@ -22,6 +22,8 @@ enum class Table : char {
   kReply = 'R',       // session id, request id -> StoredReply
   kIntent = 'I',      // log index -> PrepareRequest
   kDecision = 'D',    // term, sequence -> Decision
+  kXattrs = 'X',      // fid -> XattrList
+  kLock = 'K',        // fid, session id, owner, is_flock -> LockRecord
 
   // The coordinator's tables; see meta/hsm.
   kAction = 'A',

@@ -45,6 +45,7 @@ void InsertPart(ShardState& state, pb::Inode& inode, pb::Extent extent, uint64_t
   state.Put(MakeKey(Table::kExtent, inode.attributes().fid(), end), extent.SerializeAsString());
   state.AddChunkReferences(ChunkId::FromProto(extent.chunk()), 1);
   inode.set_extent_count(inode.extent_count() + 1);
+  inode.set_extent_bytes(inode.extent_bytes() + extent.length());
 }
 
 void RemoveRange(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t end) {
@@ -52,6 +53,7 @@ void RemoveRange(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t e
     state.Delete(MakeKey(Table::kExtent, inode.attributes().fid(), GetEnd(extent)));
     state.AddChunkReferences(ChunkId::FromProto(extent.chunk()), -1);
     inode.set_extent_count(inode.extent_count() - 1);
+    inode.set_extent_bytes(inode.extent_bytes() - extent.length());
     InsertPart(state, inode, extent, 0, begin);
     InsertPart(state, inode, extent, end, kMaxOffset);
   }
@@ -101,9 +103,13 @@ void FillReleasedRange(ShardState& state, pb::Inode& inode, const std::vector<pb
   IncreaseGeneration(inode);
 }
 
-void RemoveExtentsFrom(ShardState& state, pb::Inode& inode, uint64_t offset) {
-  RemoveRange(state, inode, offset, kMaxOffset);
+void RemoveExtents(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t end) {
+  RemoveRange(state, inode, begin, end);
   IncreaseGeneration(inode);
+}
+
+void RemoveExtentsFrom(ShardState& state, pb::Inode& inode, uint64_t offset) {
+  RemoveExtents(state, inode, offset, kMaxOffset);
 }
 
 }  // namespace firn::meta

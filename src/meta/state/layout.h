@@ -18,7 +18,9 @@ void OverwriteRange(ShardState& state, pb::Inode& inode, const pb::Extent& exten
 // of the layout swap. The caller then clears released_length and is_released.
 void FillReleasedRange(ShardState& state, pb::Inode& inode, const std::vector<pb::Extent>& extents);
 
-// Removes all extents, or parts of them, from `offset` on. Changes neither the size nor released_length.
+// Remove all extents, or parts of them, in a range or from `offset` on. They change neither the size nor
+// released_length.
+void RemoveExtents(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t end);
 void RemoveExtentsFrom(ShardState& state, pb::Inode& inode, uint64_t offset);
 
 }  // namespace firn::meta

@@ -18,13 +18,15 @@ void SetUnstoredAttributes(Fid fid, pb::Inode& inode) {
   const auto& locations = inode.hsm().object().locations();
   inode.mutable_attributes()->set_fid(fid);
   inode.mutable_attributes()->set_archive_volume(locations.empty() ? 0 : locations[0].volume());
+  inode.set_extent_bytes(inode.attributes().size() - inode.released_length() - inode.attributes().hole_bytes());
 }
 
 uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
   if (before.attributes().link_count() != 0 && after.attributes().link_count() == 0) return kAllInodeBits;
   const auto get_permissions = [](const pb::Inode& inode) {
     const pb::Attributes& attributes = inode.attributes();
-    return std::tuple(attributes.mode(), attributes.uid(), attributes.gid());
+    return std::tuple(attributes.mode(), attributes.uid(), attributes.gid(), attributes.xattr_version(),
+                      std::string_view(attributes.access_acl()), std::string_view(attributes.default_acl()));
   };
   const auto get_layout = [](const pb::Inode& inode) {
     const pb::Attributes& attributes = inode.attributes();
@@ -103,6 +105,7 @@ void ShardState::PutInode(pb::Inode& inode) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   const Fid fid = attributes.fid();
   FIRN_CHECK(GetShard(fid) == shard_);
+  attributes.set_hole_bytes(static_cast<int64_t>(attributes.size() - inode.released_length() - inode.extent_bytes()));
   attributes.set_is_archived(inode.hsm().has_object());
   attributes.set_is_dirty(attributes.is_archived() && inode.hsm().archived_data_version() != attributes.data_version());
   SetUnstoredAttributes(fid, inode);
@@ -112,6 +115,7 @@ void ShardState::PutInode(pb::Inode& inode) {
   }
   attributes.clear_fid();
   attributes.clear_archive_volume();
+  inode.clear_extent_bytes();
   Put(MakeKey(Table::kInode, fid), EncodeInode(inode));
   SetUnstoredAttributes(fid, inode);
 }

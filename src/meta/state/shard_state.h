@@ -20,6 +20,7 @@ struct Effects {
   std::vector<pb::Lease> changed_leases;  // Derived from the records that the entry wrote.
   std::vector<Fid> changed_actions;       // Inodes whose action was added, changed or ended.
   std::vector<Fid> new_orphans;
+  std::vector<Fid> changed_locks;
   bool has_chunk_events = false;
 };
 

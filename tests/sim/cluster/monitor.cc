@@ -79,6 +79,7 @@ void Monitor::ObserveRequest(const Message& message) {
 void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& request) {
   const pb::Mutation& mutation = request.mutation();
   uint32_t id = request.caller().gid();
+  if (mutation.has_set_lock()) return;
   if (mutation.has_hsm()) {
     if (mutation.hsm().verb() == pb::HSM_CANCEL) cancelled_files_.insert(mutation.hsm().files(0).fid());
     return;

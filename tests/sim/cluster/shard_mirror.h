@@ -20,6 +20,9 @@ class ShardMirror {
   void Apply(const WriteBatch& batch);
 
   std::optional<pb::Inode> FindInode(Fid fid) const { return state_.GetInode(fid); }
+  bool HasSession(uint64_t session_id) const {
+    return state_.Get(MakeKey(meta::Table::kSession, session_id)).has_value();
+  }
   pb::ShardCounters GetCounters() const;
   size_t CountRecords(meta::Table table) const;
 

@@ -230,7 +230,7 @@ class Simulation {
     WaitUntil(
         [this] {
           return DescribeRecords({kInode, kEntry, kExtent, kChunk, kOrphan, kIntent, kDecision, kAction, kTemporaryFile,
-                                  kPurge, kPurgeByObject});
+                                  kPurge, kPurgeByObject, kLock});
         },
         kBackgroundWorkTimeout);
     WaitUntil([this] { return DescribeLeftovers(); }, kBackgroundWorkTimeout);

@@ -61,6 +61,9 @@ void Workload::StartClient(size_t index) {
   Process& process = *client.process;
   if (!process.IsRunning()) process.Start();
   client.application = &process.Own(process.Invoke([&] { return std::make_unique<Application>(context_, process); }));
+  ShardRouter& router = client.application->GetClient().GetRouter();
+  process.Own(
+      process.Invoke([&] { return std::make_unique<LockWorker>(context_, router, held_locks_, is_stopping_); }));
   client.task_count = 0;
   for (size_t count = 0; count < context_.scenario.workers_per_client; ++count) Spawn(client, RunWorker(client));
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sim/cluster/application.h"
+#include "sim/cluster/lock_worker.h"
 
 namespace firn::sim {
 
@@ -61,6 +62,7 @@ class Workload {
   Random& random_;
   std::vector<ClientSlot> clients_;
   std::vector<KnownEntry> known_entries_;
+  HeldLocks held_locks_;
   bool is_stopping_ = false;
 };
 

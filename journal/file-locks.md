@@ -1,0 +1,52 @@
+# File locks
+
+## Problem
+
+Without lock handlers the kernel locks within one mount only. MPI-IO's data sieving reads a range, patches it and writes
+it back under `F_SETLKW`, so two nodes lose each other's values and exit 0. HDF5 takes `flock` on every open. Locks must
+span mounts, survive a failover, end with their holder and carry cache coherence, at no cost to the main job.
+
+## Where the locks live
+
+| Option | For | Against |
+| --- | --- | --- |
+| Soft state at the leader, reclaimed after a failover, like handles | No log entry | A new leader can grant nothing until every session has reclaimed or ended: 30 s with one dead client. A second recovery protocol. |
+| Records in the shard, changed by mutations (chosen) | Exactly-once requests, failover and the end of a session come for free | A log entry for each lock and unlock |
+
+Only the second was built. Under the lock a writer commits a log entry anyway, so soft state could save two of three.
+
+Waiting is separate from taking: a long poll that changes nothing and can be cancelled at any time, then the mutation,
+which is never abandoned. So a signal cannot leave a lock whose state is unknown. Waking all waiters would cost a log
+entry for each of them at each release, so the leader gives one a *turn* of 100 ms. The unit test holds 100 contending
+workers to five mutations each.
+
+## What the kernel tells
+
+- An `fcntl` lock ends at FLUSH, which names the process. The mount keeps the set of owners that may hold a lock, so the
+  close of an unlocked file is a hash lookup.
+- Read-only opens are `noflush`, which saves a request on each close, and open file description locks get no unlock at
+  all. Both end at RELEASE, through the handles that each owner used. An owner with another such handle still open keeps
+  its locks: too long is safe, too short is not.
+- RELEASE is sent after `close` has returned. A job that closes an HDF5 file on one node and opens it on the next would
+  find it locked. So a refusal by another mount's lock waits up to 200 ms for its release.
+- `flock` conversions drop the old lock first, as Linux does. Otherwise two upgrades deadlock.
+
+## Fencing
+
+A mount that is paused for 30 s loses its session and its locks, but still has buffered writes, and commits were
+repeated in a new session. Those would land on top of the next holder's. A commit now names the session that holds the
+file's locks and is refused in any other.
+
+## Bugs that tests found
+
+**Dropping the pages is not enough.** With the page cache invalidated at each lock, counters, SQLite and shared mappings
+passed, and ROMIO still lost a block (first wrong byte at offset 80,800 of 800,000). Only ROMIO's file grows under the
+lock. A cached read stops at the kernel's size; the kernel asks for a new one, but discards the reply if a write or an
+invalidation came in between, and the mount's own invalidation of the last page did. ROMIO took the short read for the
+end of the file and wrote the range back without the other rank's block. A test with a second writer on the reading
+mount reproduced it as an empty read. No reply is certain to be accepted, but `FUSE_NOTIFY_STORE` raises the size
+unconditionally, provided that it stores a byte. So a lock on a file that another mount has extended stores the true
+last byte. Direct I/O would avoid all this, but is chosen at open, before the first lock.
+
+**A reopen inherited a lost lock.** The unlock at close runs in the background, so an immediate open found the file still
+fenced and its read failed. An open now waits for that unlock.

@@ -1,0 +1,26 @@
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "meta/namespace/inode_operations.h"
+#include "meta/state/layout.h"
+
+namespace firn::meta {
+
+ErrorCode Allocate(ShardState& state, const pb::Credentials& caller, const pb::Allocate& request, pb::Inode& inode) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  if (!S_ISREG(attributes.mode()) || request.length() == 0) return pb::INVALID_ARGUMENT;
+  if (request.offset() > kMaxFileSize || request.length() > kMaxFileSize - request.offset()) return pb::FILE_TOO_LARGE;
+  // Below released_length, a range without an extent is the archive copy's and not a hole.
+  if (request.punch_hole() && request.offset() < inode.released_length()) return pb::NOT_SUPPORTED;
+
+  const uint64_t end = request.offset() + request.length();
+  const bool does_grow = !request.keep_size() && end > attributes.size();
+  if (request.punch_hole()) RemoveExtents(state, inode, request.offset(), end);
+  if (does_grow) attributes.set_size(end);
+  if (request.punch_hole() || does_grow) RecordContentChange(state, caller, inode);
+  return pb::OK;
+}
+
+}  // namespace firn::meta

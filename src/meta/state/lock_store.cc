@@ -1,0 +1,121 @@
+#include "meta/state/lock_store.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace firn::meta {
+namespace {
+
+void AddPart(pb::LockRecord& record, const pb::FileLock& lock, uint64_t begin, uint64_t end) {
+  begin = std::max(begin, lock.begin());
+  end = std::min(end, lock.end());
+  if (begin >= end || lock.type() == pb::LOCK_NONE) return;
+  if (!record.locks().empty()) {
+    pb::FileLock& last = *record.mutable_locks()->rbegin();
+    if (last.end() == begin && last.type() == lock.type()) return last.set_end(end);
+  }
+  pb::FileLock& part = *record.add_locks() = lock;
+  part.set_begin(begin);
+  part.set_end(end);
+}
+
+// `record` with `lock` in place of what it had on that range. Adjacent ranges of one type are merged.
+pb::LockRecord ReplaceRange(const pb::LockRecord& record, const pb::FileLock& lock) {
+  pb::LockRecord result;
+  for (const pb::FileLock& held : record.locks()) AddPart(result, held, 0, lock.begin());
+  AddPart(result, lock, 0, UINT64_MAX);
+  for (const pb::FileLock& held : record.locks()) AddPart(result, held, lock.end(), UINT64_MAX);
+  return result;
+}
+
+}  // namespace
+
+bool AreLocksInConflict(const pb::FileLock& first, const pb::FileLock& second) {
+  const auto [weaker_type, stronger_type] = std::minmax({first.type(), second.type()});
+  return first.is_flock() == second.is_flock() && first.begin() < second.end() && second.begin() < first.end() &&
+         weaker_type != pb::LOCK_NONE && stronger_type == pb::LOCK_EXCLUSIVE;
+}
+
+LockStore::OwnerKey LockStore::MakeOwnerKey(uint64_t session_id, const pb::FileLock& lock) {
+  return {lock.fid(), session_id, lock.is_flock(), lock.owner()};
+}
+
+void LockStore::Reload() {
+  records_.clear();
+  range_counts_.clear();
+  state_.ScanPrefix(MakeKey(Table::kLock), [this](std::string_view key, std::string_view value) {
+    const auto record = ParseStored<pb::LockRecord>(value);
+    const uint64_t session_id = GetKeyInteger(key, 1);
+    range_counts_[session_id] += record.locks_size();
+    records_[MakeOwnerKey(session_id, record.locks(0))] = record;
+    return true;
+  });
+}
+
+std::optional<pb::FileLock> LockStore::FindConflict(uint64_t session_id, const pb::FileLock& lock) const {
+  if (lock.type() == pb::LOCK_NONE) return std::nullopt;
+  const OwnerKey own_key = MakeOwnerKey(session_id, lock);
+  for (auto entry = records_.lower_bound({lock.fid(), 0, false, 0});
+       entry != records_.end() && std::get<0>(entry->first) == lock.fid(); ++entry) {
+    if (entry->first == own_key) continue;
+    for (const pb::FileLock& held : entry->second.locks()) {
+      if (!AreLocksInConflict(held, lock)) continue;
+      pb::FileLock conflict = held;
+      if (std::get<1>(entry->first) != session_id) conflict.clear_pid();
+      return conflict;
+    }
+  }
+  return std::nullopt;
+}
+
+Result<pb::LockOutcome> LockStore::Set(uint64_t session_id, const pb::FileLock& lock) {
+  if (lock.begin() >= lock.end() || !pb::LockType_IsValid(lock.type())) return pb::INVALID_ARGUMENT;
+  const OwnerKey key = MakeOwnerKey(session_id, lock);
+  pb::LockOutcome outcome;
+  outcome.set_session_id(session_id);
+  if (std::optional<pb::FileLock> conflict = FindConflict(session_id, lock)) {
+    *outcome.mutable_conflict() = std::move(*conflict);
+    // As on a local file system, a conversion first drops the flock. Otherwise two upgrades would deadlock.
+    if (lock.is_flock()) StoreRecord(key, {});
+  } else {
+    const auto held = records_.find(key);
+    const pb::LockRecord& previous = held == records_.end() ? pb::LockRecord::default_instance() : held->second;
+    pb::LockRecord record = ReplaceRange(previous, lock);
+    const auto range_count = range_counts_.find(session_id);
+    const bool is_at_limit = record.locks_size() > kMaxRangesPerOwner ||
+                             (range_count != range_counts_.end() && range_count->second >= kMaxRangesPerSession);
+    if (is_at_limit && record.locks_size() > previous.locks_size()) return pb::NO_LOCKS;
+    StoreRecord(key, std::move(record));
+  }
+  outcome.set_is_holder(records_.contains(key));
+  return outcome;
+}
+
+void LockStore::RemoveSession(uint64_t session_id) {
+  if (!range_counts_.contains(session_id)) return;
+  std::vector<OwnerKey> keys;
+  for (const auto& [key, record] : records_) {
+    if (std::get<1>(key) == session_id) keys.push_back(key);
+  }
+  for (const OwnerKey& key : keys) StoreRecord(key, {});
+}
+
+void LockStore::StoreRecord(const OwnerKey& key, pb::LockRecord record) {
+  const auto& [fid, session_id, is_flock, owner] = key;
+  const auto previous = records_.extract(key);
+  if (!previous && record.locks().empty()) return;
+  size_t& range_count = range_counts_[session_id];
+  range_count += record.locks_size() - (previous ? previous.mapped().locks_size() : 0);
+  if (range_count == 0) range_counts_.erase(session_id);
+
+  std::string stored_key = MakeKey(Table::kLock, fid, session_id, owner, static_cast<uint8_t>(is_flock));
+  if (record.locks().empty()) {
+    state_.Delete(std::move(stored_key));
+  } else {
+    state_.Put(std::move(stored_key), record.SerializeAsString());
+    records_[key] = std::move(record);
+  }
+  state_.effects().changed_locks.push_back(fid);
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,98 @@
+"""Holes, fallocate and O_TMPFILE."""
+
+import errno
+import mmap
+import os
+import subprocess
+import tempfile
+
+from support.errors import get_errno, raises_errno
+from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
+
+BLOCK_SIZE = 512
+
+
+def list_data_ranges(path):
+    ranges, end = [], 0
+    with path.open("rb") as file:
+        while (error_number := get_errno(os.lseek, file.fileno(), end, os.SEEK_DATA)) == 0:
+            start = os.lseek(file.fileno(), end, os.SEEK_DATA)
+            end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
+            ranges.append((start, end))
+    assert error_number == errno.ENXIO
+    return ranges
+
+
+def run_fallocate(path, *arguments):
+    return subprocess.run(["fallocate", *map(str, arguments), path], capture_output=True).returncode
+
+
+def test_holes_are_found_and_take_no_blocks(directories, tmp_path):
+    first, second = (directory / "file" for directory in directories)
+    expected_ranges = [(MIB, MIB + 8 * KIB), (5 * MIB, 5 * MIB + 4 * KIB)]
+    with first.open("wb", buffering=0) as file:
+        file.truncate(8 * MIB)
+        assert first.stat().st_blocks == 0
+        for offset in (MIB, MIB + 4 * KIB, 5 * MIB):
+            os.pwrite(file.fileno(), make_content(offset, 4 * KIB), offset)
+        assert first.stat().st_blocks > 0
+        assert list_data_ranges(first) == expected_ranges
+    assert list_data_ranges(second) == expected_ranges
+    assert second.stat().st_blocks == 12 * KIB // BLOCK_SIZE
+    subprocess.run(["cp", second, tmp_path / "copy"], check=True)
+    assert_same_bytes((tmp_path / "copy").read_bytes(), first.read_bytes())
+
+
+def test_holes_are_found_across_layout_windows(directory):
+    expected_ranges = [(index * MIB, index * MIB + 1) for index in range(5000)]
+    with (directory / "file").open("wb", buffering=0) as file:
+        for start, _ in expected_ranges:
+            os.pwrite(file.fileno(), b"x", start)
+    assert list_data_ranges(directory / "file") == expected_ranges
+
+
+def test_dirty_mapped_page_is_data(directory):
+    with (directory / "file").open("w+b") as file:
+        file.truncate(MIB)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[8 * KIB] = 1
+            assert os.lseek(file.fileno(), 0, os.SEEK_DATA) == 8 * KIB
+
+
+def test_stub_has_no_holes(shared_cluster, directory):
+    path = directory / "file"
+    path.write_bytes(b"content")
+    os.truncate(path, MIB)
+    shared_cluster.archive_and_release(path)
+    assert path.stat().st_blocks == MIB // BLOCK_SIZE
+    assert list_data_ranges(path) == [(0, MIB)]
+    assert run_fallocate(path, "--punch-hole", "--length", KIB) != 0
+    os.truncate(path, 2 * MIB)
+    assert list_data_ranges(path) == [(0, MIB)]
+    assert shared_cluster.get_state(path)["released"]
+    assert_same_bytes(path.read_bytes(), b"content".ljust(2 * MIB, b"\0"))
+
+
+def test_fallocate_gives_same_content_as_local_disk(directories, tmp_path):
+    for path in (tmp_path / "file", directories[0] / "file"):
+        write_file(path, MIB)
+        assert run_fallocate(path, "--length", KIB) == 0
+        assert run_fallocate(path, "--length", 2 * MIB) == 0
+        assert run_fallocate(path, "--keep-size", "--length", 4 * MIB) == 0
+        assert run_fallocate(path, "--punch-hole", "--offset", 1000, "--length", 100_000) == 0
+        assert run_fallocate(path, "--zero-range", "--offset", MIB - 7, "--length", 2 * MIB) == 0
+    for directory in directories:
+        assert_same_bytes((directory / "file").read_bytes(), (tmp_path / "file").read_bytes())
+    assert list_data_ranges(directories[1] / "file") == [(0, 1000), (101_000, MIB - 7)]
+    with (directories[0] / "file").open("r+b") as file, raises_errno(errno.ENOSPC):
+        os.posix_fallocate(file.fileno(), 0, 1 << 49)
+
+
+def test_tmpfile_is_refused_so_that_libraries_fall_back(directory):
+    with raises_errno(errno.EOPNOTSUPP):
+        os.open(directory, os.O_TMPFILE | os.O_RDWR)
+    with tempfile.TemporaryFile(dir=directory) as file:
+        file.write(b"content")
+        file.seek(0)
+        assert file.read() == b"content"
+    assert os.listdir(directory) == []
