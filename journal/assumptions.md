@@ -58,5 +58,8 @@ No fault found on the server. What correctness rests on, and a change could brea
 - `Revoke` skips an expired session. Both session timeouts must exceed the lease, and each grant must follow a `Touch`.
 - `RevokeEarly` drops the holders from the table before the entry applies. The entry still waits for them, because it
   changes the same keys of the barrier. A lease that is granted in between is revoked when the entry applies.
+- The one-round commit may acknowledge before its decision is logged only because it confirms its leadership after the
+  last vote, a retry meets the staged intent or the stored reply, and no intent is aborted while the staged one exists.
+  The simulator's order check rightly skips its prepares, which wait for no intent. This was read, not run.
 
 On the client, repeating a commit after its session had expired was a fault; see `client-file-io.md`.
