@@ -120,12 +120,23 @@ Status ReadValue(const toml::node& node, Role& field) {
   return role ? Status() : MakeError("expected meta, data, archive or mover");
 }
 
+// A key of the cluster inside a node's table, where TOML puts any line that is appended to the file.
+struct MisplacedField {};
+
+Status ReadValue(const toml::node& /*node*/, MisplacedField /*field*/) {
+  return MakeError("this key of the cluster must come before the first [[nodes]]");
+}
+
 // `visit_fields` passes each known key and its field to its argument.
 Status ReadTable(const toml::table& table, auto visit_fields) {
   for (const auto& [key, node] : table) {
     Status status = MakeError("unknown key");
     visit_fields([&](std::string_view name, auto& field) {
-      if (name == key.str()) status = ReadValue(node, field);
+      if (name == key.str()) {
+        status = ReadValue(node, field);
+      } else if (boost::iequals(name, key.str())) {
+        status = MakeError(fmt::format("keys are case-sensitive; write {}", name));
+      }
     });
     if (status.ok()) continue;
     return MakeError(
@@ -139,6 +150,9 @@ Result<NodeConfig> ReadNode(const toml::table& table) {
   FIRN_RETURN_IF_ERROR(ReadTable(table, [&](auto visit) {
     VisitNodeFields(node, visit);
     VisitOptionalNodeFields(node, visit);
+    const ClusterConfig cluster;
+    const MisplacedField misplaced;
+    VisitFields(cluster, [&](std::string_view name, const auto& /*field*/) { visit(name, misplaced); });
   }));
   std::string_view missing_key;
   VisitNodeFields(node, [&](std::string_view key, auto& /*field*/) {

@@ -87,6 +87,8 @@ TEST(ConfigFileTest, ErrorNamesTheKeyAndValue) {
 TEST(ConfigFileTest, ChecksTheNodes) {
   EXPECT_THAT(GetErrorWith("id = 2", "id = 1"), HasSubstr("nodes.id = 1: must be unique"));
   EXPECT_THAT(GetErrorWith("id = 2", "port = 2"), HasSubstr("port = 2: unknown key"));
+  EXPECT_THAT(GetErrorWith("id = 2", "ID = 2"), HasSubstr("ID = 2: keys are case-sensitive; write id"));
+  EXPECT_THAT(GetErrorWith("id = 2", "id = 2\nshard_count = 4"), HasSubstr("must come before the first [[nodes]]"));
   EXPECT_THAT(GetErrorWith("role = \"Archive\"", ""), HasSubstr("line 10: [[nodes]] lacks the key role"));
   EXPECT_THAT(GetErrorWith("Archive", "client"), HasSubstr("clients are not listed"));
   EXPECT_THAT(GetErrorWith("archive-1", "../x"), HasSubstr("nodes.name = \"../x\""));
