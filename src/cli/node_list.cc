@@ -38,6 +38,7 @@ Json FormatNode(const pb::ClusterMap& map, const std::vector<pb::NodeReport>& re
 
 std::string JoinNames(const pb::ClusterMap& map, const auto& nodes) {
   std::vector<std::string> names;
+  names.reserve(nodes.size());
   for (NodeId node : nodes) names.push_back(FindNode(map, node)->name());
   return fmt::to_string(fmt::join(names, ", "));
 }
