@@ -41,7 +41,7 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
     case pb::Command::kPrepare:
       return ApplyPrepare(*command.mutable_prepare());
     case pb::Command::kFinishIntent:
-      intents_.Finish(command.finish_intent().index(), command.finish_intent().commit());
+      ApplyFinishIntent(command.finish_intent());
       break;
     case pb::Command::kForgetDecisions:
       for (const pb::TransactionId& id : command.forget_decisions().transactions()) state_.Delete(MakeDecisionKey(id));
@@ -175,6 +175,11 @@ void ShardStateMachine::ChangeInode(Fid fid, FunctionRef<ErrorCode(pb::Inode&)> 
 
 pb::CommandResult ShardStateMachine::ApplyPrepare(pb::PrepareRequest& prepare) {
   pb::CommandResult result;
+  if (prepare.has_staging() &&
+      sessions_.FindEarlierResult(prepare.staging().session_id(), prepare.origin().request_id())) {
+    result.set_is_replay(true);
+    return result;
+  }
   uint64_t index = intents_.FindDuplicate(prepare);
   if (index == 0) {
     result.set_blocking_intent(intents_.FindConflict(prepare.steps()));
@@ -188,6 +193,20 @@ pb::CommandResult ShardStateMachine::ApplyPrepare(pb::PrepareRequest& prepare) {
   response.mutable_intent()->set_index(index);
   *response.mutable_facts() = intents_.GetIntents().at(index).facts();
   return result;
+}
+
+void ShardStateMachine::ApplyFinishIntent(const pb::FinishIntent& finish) {
+  const auto intent = intents_.GetIntents().find(finish.index());
+  if (intent != intents_.GetIntents().end() && finish.has_decision()) {
+    state_.Put(MakeDecisionKey(finish.decision().transaction()), finish.decision().SerializeAsString());
+    pb::MutateCommand request;
+    request.set_session_id(intent->second.staging().session_id());
+    request.set_request_id(intent->second.origin().request_id());
+    request.set_lowest_live_request_id(intent->second.staging().lowest_live_request_id());
+    // The client has usually had its reply by now, and may have moved past this request.
+    if (!sessions_.FindEarlierResult(request.session_id(), request.request_id())) sessions_.StoreResult(request, {});
+  }
+  intents_.Finish(finish.index(), finish.commit());
 }
 
 std::vector<pb::Lease> GetReadLeases(const pb::Command& command) {

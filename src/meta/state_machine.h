@@ -37,6 +37,7 @@ class ShardStateMachine {
   void ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch, pb::MutateResponse& response);
   void ApplySetLock(uint64_t session_id, const pb::FileLock& lock, pb::CommandResult& result);
   void ChangeInode(Fid fid, FunctionRef<ErrorCode(pb::Inode&)> change, pb::CommandResult& result);
+  void ApplyFinishIntent(const pb::FinishIntent& finish);
   pb::CommandResult ApplyPrepare(pb::PrepareRequest& prepare);
 
   ShardState state_;

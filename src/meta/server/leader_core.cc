@@ -66,21 +66,21 @@ Task<> LeaderCore::WaitForRevocations(pb::Lease lease) {
 }
 
 Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, TimePoint deadline) {
-  while (true) {
+  for (bool has_waited = false;; has_waited = true) {
     command.set_time(GetWallTime());
     const Result<uint64_t> index = resources_.replica.Propose(command.SerializeAsString());
     if (!index.ok()) co_return index.status();
     Applied applied = co_await proposals_[*index].Take();
     if (applied.result.blocking_intent() == 0) co_return applied;
-    FIRN_CO_RETURN_IF_ERROR(co_await WaitForIntent(applied.result.blocking_intent(), deadline));
+    FIRN_CO_RETURN_IF_ERROR(co_await WaitForIntent(applied.result.blocking_intent(), deadline, has_waited));
   }
 }
 
-Task<Status> LeaderCore::WaitForIntent(uint64_t index, TimePoint deadline) {
+Task<Status> LeaderCore::WaitForIntent(uint64_t index, TimePoint deadline, bool has_waited) {
   const auto intent = GetIntents().GetIntents().find(index);
   if (intent == GetIntents().GetIntents().end()) co_return Status();
   const ShardId coordinator = intent->second.transaction().shard();
-  const std::vector<Fid> fids = IntentTable::GetLockedFids(intent->second.steps());
+  const std::vector<Fid> fids = has_waited ? IntentTable::GetLockedFids(intent->second.steps()) : std::vector<Fid>();
   awaited_fids_.insert(fids.begin(), fids.end());
   const absl::Cleanup leave = [&] {
     for (const Fid fid : fids) awaited_fids_.erase(awaited_fids_.find(fid));

@@ -57,9 +57,9 @@ class LeaderCore final : public LeaderContext {
   // proposes it again, until `deadline`. After an error the command has had no effect and will have none.
   Task<Result<Applied>> Propose(pb::Command& command, TimePoint deadline);
 
-  // Waits until the intent `index` has ended. While anything waits for an intent on `fid`, new transactions on `fid`
-  // are held back, so that a stream of them cannot starve the waiter.
-  Task<Status> WaitForIntent(uint64_t index, TimePoint deadline);
+  // Waits until the intent `index` has ended. For a waiter that has already waited for another intent, new transactions
+  // on the same inodes are held back meanwhile, so that a stream of them cannot starve it.
+  Task<Status> WaitForIntent(uint64_t index, TimePoint deadline, bool has_waited);
   Task<> YieldToIntentWaiters(const Steps& steps);
 
   SessionTable::Requester GetRequester(const pb::Command& command) const;

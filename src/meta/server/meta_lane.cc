@@ -79,6 +79,7 @@ void MetaLane::RegisterMethods() {
 
   auto participant = MakeDispatcher<TransactionParticipant>(&Leader::participant);
   participant.Register(methods::kPrepare, &TransactionParticipant::Prepare);
+  participant.Register(methods::kFindIntent, &TransactionParticipant::FindIntent);
   participant.Register(methods::kFinishIntent, &TransactionParticipant::Finish);
 
   auto chunks = MakeDispatcher<ChunkService>(&Leader::chunks);

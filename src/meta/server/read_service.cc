@@ -21,12 +21,12 @@ Task<Result<Response>> ReadService::Serve(const Request& request,
   Response response;
   Footprint footprint;
   Status status;
-  while (true) {
+  for (bool has_waited = false;; has_waited = true) {
     if (!core_.CanServeReads()) FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitUntilReadsCanBeServed());
     if (session_id != 0 && !sessions.Touch(request.session())) co_return pb::SESSION_EXPIRED;
     status = (this->*build)(request, footprint, response);
     if (const uint64_t intent = FindBlockingIntent(footprint); intent != 0) {
-      FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitForIntent(intent, deadline));
+      FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitForIntent(intent, deadline, has_waited));
     } else if (sessions.GetHandles().IsReserved(footprint.opened_handle.fid())) {
       if (!co_await sessions.GetHandles().GetChangeNotifier().Wait(deadline)) co_return pb::UNAVAILABLE;
     } else {

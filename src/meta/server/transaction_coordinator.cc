@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include <absl/cleanup/cleanup.h>
-
 #include "cluster/meta_methods.h"
 #include "meta/txn/methods.h"
 
@@ -27,7 +25,27 @@ TransactionCoordinator::TransactionCoordinator(LeaderCore& core) : core_(core) {
     return true;
   });
   for (pb::Decision& decision : decisions) tasks_.Spawn(Commit(std::move(decision), nullptr));
+  for (const auto& [index, intent] : core_.GetIntents().GetIntents()) {
+    if (intent.has_staging()) tasks_.Spawn(RecoverStagedIntent(index, intent));
+  }
   tasks_.Spawn(ForgetDecisions());
+}
+
+TransactionCoordinator::UndecidedTransaction::UndecidedTransaction(TransactionCoordinator& owner) : owner_(owner) {
+  id_.set_shard(owner.core_.GetShardId());
+  id_.set_term(owner.core_.GetTerm());
+  id_.set_sequence(++owner.last_sequence_);
+  owner.undecided_sequences_.insert(id_.sequence());
+}
+
+pb::PrepareRequest TransactionCoordinator::MakePrepareRequest(const pb::TransactionId& id,
+                                                              const pb::Command& command) const {
+  pb::PrepareRequest prepare;
+  *prepare.mutable_transaction() = id;
+  *prepare.mutable_caller() = command.mutate().caller();
+  *prepare.mutable_origin() = core_.GetRequester(command).origin;
+  *prepare.mutable_facts() = command.mutate().facts();
+  return prepare;
 }
 
 bool TransactionCoordinator::NeedsTransaction(const Steps& steps) const {
@@ -39,17 +57,11 @@ bool TransactionCoordinator::NeedsTransaction(const Steps& steps) const {
 Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& command) {
   pb::MutateCommand& mutate = *command.mutable_mutate();
   Transaction transaction{.deadline = GetNow() + kTransactionTimeout};
-  pb::TransactionId& id = *transaction.decision.mutable_transaction();
-  id.set_shard(core_.GetShardId());
-  id.set_term(core_.GetTerm());
-  id.set_sequence(++last_sequence_);
-  *transaction.prepare.mutable_transaction() = id;
-  *transaction.prepare.mutable_caller() = mutate.caller();
-  *transaction.prepare.mutable_origin() = core_.GetRequester(command).origin;
-  *transaction.prepare.mutable_facts() = mutate.facts();
-  undecided_sequences_.insert(id.sequence());
-  const absl::Cleanup end_undecided = [&] { undecided_sequences_.erase(id.sequence()); };
+  if (co_await TryParallelCommit(command, transaction.deadline)) co_return LeaderCore::Applied();
 
+  const UndecidedTransaction undecided(*this);
+  *transaction.decision.mutable_transaction() = undecided.GetId();
+  transaction.prepare = MakePrepareRequest(undecided.GetId(), command);
   const Status prepared = co_await PrepareRemoteSteps(transaction, *mutate.mutable_steps());
   Result<LeaderCore::Applied> applied = pb::UNAVAILABLE;
   if (prepared.ok()) {
@@ -63,7 +75,7 @@ Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& comma
   if (applied.ok() && applied->result.error() == pb::OK && !applied->result.is_replay()) {
     tasks_.Spawn(Commit(transaction.decision, applied->change));
   } else {
-    for (const pb::IntentId& intent : transaction.decision.intents()) tasks_.Spawn(FinishIntent(intent, false));
+    Abort(transaction.decision);
   }
   co_return applied;
 }
@@ -131,6 +143,10 @@ Task<> TransactionCoordinator::Commit(pb::Decision decision, std::shared_ptr<Pen
   transaction_finished_.NotifyAll();
 }
 
+void TransactionCoordinator::Abort(const pb::Decision& decision) {
+  for (const pb::IntentId& intent : decision.intents()) tasks_.Spawn(FinishIntent(intent, false));
+}
+
 // A commit is repeated until it succeeds. An abort that gets lost is made up for when the participant calls Resolve.
 Task<> TransactionCoordinator::FinishIntent(pb::IntentId intent, bool commit) {
   pb::FinishIntent request;
@@ -155,7 +171,7 @@ Task<> TransactionCoordinator::ForgetDecisions() {
 }
 
 // Only this term's leader proposes this term's decisions, and all earlier terms have been applied. So a transaction
-// that is neither undecided here nor recorded can never commit, or has been committed everywhere.
+// that is neither undecided here, staged nor recorded can never commit, or has been committed everywhere.
 Task<Result<pb::ResolveResponse>> TransactionCoordinator::Resolve(const CallContext& /*context*/,
                                                                   const pb::ResolveRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
@@ -166,7 +182,12 @@ Task<Result<pb::ResolveResponse>> TransactionCoordinator::Resolve(const CallCont
       return intent.shard() == request.intent().shard() && intent.index() == request.intent().index();
     }));
   } else {
-    response.set_is_aborted(id.term() != core_.GetTerm() || !undecided_sequences_.contains(id.sequence()));
+    pb::PrepareRequest staged;
+    *staged.mutable_transaction() = id;
+    const uint64_t own_intent = core_.GetIntents().FindDuplicate(staged);
+    const bool is_staged = own_intent != 0 && core_.GetIntents().GetIntents().at(own_intent).has_staging();
+    const bool is_undecided = id.term() == core_.GetTerm() && undecided_sequences_.contains(id.sequence());
+    response.set_is_aborted(!is_staged && !is_undecided);
   }
   co_return response;
 }

@@ -3,7 +3,7 @@
 #include <set>
 #include <vector>
 
-#include "meta/server/leader_core.h"
+#include "meta/server/transaction_participant.h"
 
 namespace firn::meta {
 
@@ -11,7 +11,8 @@ namespace firn::meta {
 //
 // The order of waits is what rules out deadlock: first the directory-move lock, if a directory changes its parent;
 // then the other shards' intents in ascending order, each shard's all at once; then this shard's steps, whose log
-// entry is also the decision.
+// entry is also the decision. The rename or removal of a file first tries a commit in one round, which waits for no
+// intent; see parallel_commit.cc.
 class TransactionCoordinator {
  public:
   explicit TransactionCoordinator(LeaderCore& core);
@@ -24,11 +25,33 @@ class TransactionCoordinator {
   Task<Result<pb::ResolveResponse>> Resolve(const CallContext& context, const pb::ResolveRequest& request);
 
  private:
+  // Issues a transaction id, and keeps Resolve from calling it aborted.
+  class UndecidedTransaction {
+   public:
+    explicit UndecidedTransaction(TransactionCoordinator& owner);
+    UndecidedTransaction(const UndecidedTransaction&) = delete;
+    UndecidedTransaction& operator=(const UndecidedTransaction&) = delete;
+    ~UndecidedTransaction() { owner_.undecided_sequences_.erase(id_.sequence()); }
+
+    const pb::TransactionId& GetId() const { return id_; }
+
+   private:
+    TransactionCoordinator& owner_;
+    pb::TransactionId id_;
+  };
+
   struct Transaction {
     pb::PrepareRequest prepare;  // Carries the facts from shard to shard.
     pb::Decision decision;
     TimePoint deadline;
   };
+
+  pb::PrepareRequest MakePrepareRequest(const pb::TransactionId& id, const pb::Command& command) const;
+
+  // Returns true if the change is committed, and false if this attempt has had no effect and will have none.
+  Task<bool> TryParallelCommit(const pb::Command& command, TimePoint deadline);
+  Task<> Conclude(uint64_t staged_index, pb::Decision decision, bool commit);
+  Task<> RecoverStagedIntent(uint64_t index, pb::PrepareRequest staged);
 
   // Leaves the local steps in `steps`.
   Task<Status> PrepareRemoteSteps(Transaction& transaction, Steps& steps);
@@ -38,6 +61,7 @@ class TransactionCoordinator {
   // Participants learn of a commit only once `change` is visible: until then a client may still cache this shard's
   // half of the old state.
   Task<> Commit(pb::Decision decision, std::shared_ptr<PendingChange> change);
+  void Abort(const pb::Decision& decision);
   Task<> FinishIntent(pb::IntentId intent, bool commit);
   Task<> ForgetDecisions();
 

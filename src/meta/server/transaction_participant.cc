@@ -9,18 +9,41 @@ constexpr Duration kResolveInterval = 200ms;
 
 }  // namespace
 
+Task<Result<pb::PrepareResponse>> PrepareIntent(LeaderCore& core, pb::Command& command) {
+  const bool no_wait = command.prepare().no_wait();
+  co_await core.YieldToIntentWaiters(command.prepare().steps());
+  Result<LeaderCore::Applied> applied =
+      co_await core.Propose(command, GetNow() + (no_wait ? 0s : ShardRouter::kDefaultAttemptTimeout));
+  if (!applied.ok()) co_return no_wait&& applied.code() == pb::UNAVAILABLE ? Status(pb::BUSY) : applied.status();
+  if (applied->result.is_replay()) co_return pb::ALREADY_EXISTS;
+  co_await core.GetSessions().WaitForGracePeriod();
+  co_await PendingChange::WaitUntilVisible(applied->change);
+  co_return std::move(*applied->result.mutable_prepare());
+}
+
 TransactionParticipant::TransactionParticipant(LeaderCore& core) : core_(core) { tasks_.Spawn(ResolveOldIntents()); }
 
 Task<Result<pb::PrepareResponse>> TransactionParticipant::Prepare(const CallContext& /*context*/,
                                                                   pb::PrepareRequest& request) {
-  co_await core_.YieldToIntentWaiters(request.steps());
   pb::Command command;
   *command.mutable_prepare() = std::move(request);
-  Result<LeaderCore::Applied> applied = co_await core_.Propose(command, GetNow() + ShardRouter::kDefaultAttemptTimeout);
-  if (!applied.ok()) co_return applied.status();
-  co_await core_.GetSessions().WaitForGracePeriod();
-  co_await PendingChange::WaitUntilVisible(applied->change);
-  co_return std::move(*applied->result.mutable_prepare());
+  co_return co_await PrepareIntent(core_, command);
+}
+
+Task<Result<pb::PrepareResponse>> TransactionParticipant::FindIntent(const CallContext& /*context*/,
+                                                                     const pb::PrepareRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitUntilReadsCanBeServed());
+  const uint64_t index = core_.GetIntents().FindDuplicate(request);
+  if (index == 0) co_return pb::NOT_FOUND;
+  const pb::PrepareRequest& intent = core_.GetIntents().GetIntents().at(index);
+  pb::PrepareResponse response;
+  response.mutable_intent()->set_shard(core_.GetShardId());
+  response.mutable_intent()->set_index(index);
+  *response.mutable_facts() = intent.facts();
+  std::vector<pb::Lease> leases;
+  for (const pb::Step& step : intent.steps()) AppendChangedLeases(step, leases);
+  for (const pb::Lease& lease : leases) co_await core_.WaitForRevocations(lease);
+  co_return response;
 }
 
 Task<Result<pb::Empty>> TransactionParticipant::Finish(const CallContext& /*context*/,

@@ -6,13 +6,18 @@
 
 namespace firn::meta {
 
+// Proposes command.prepare(), and votes once the intent is durable and no client caches what it covers. After an error
+// this call has made no intent; BUSY means that a prepare with no_wait met another intent.
+Task<Result<pb::PrepareResponse>> PrepareIntent(LeaderCore& core, pb::Command& command);
+
 // Takes and ends this shard's intents for transactions that other leaders drive.
 class TransactionParticipant {
  public:
   explicit TransactionParticipant(LeaderCore& core);
 
-  // Votes once the intent is durable and no client caches what it covers.
   Task<Result<pb::PrepareResponse>> Prepare(const CallContext& context, pb::PrepareRequest& request);
+  // Repeats the vote of an earlier Prepare, or fails with NOT_FOUND.
+  Task<Result<pb::PrepareResponse>> FindIntent(const CallContext& context, const pb::PrepareRequest& request);
   Task<Result<pb::Empty>> Finish(const CallContext& context, const pb::FinishIntent& request);
 
  private:

@@ -97,9 +97,9 @@ void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& r
 }
 
 // The directory-move lock comes first, then intents in ascending shard order, and the coordinator's own keys last. A
-// new inode has no key for which anything could wait.
+// new inode has no key for which anything could wait, and a prepare with no_wait waits for nothing.
 void Monitor::CheckIntentOrder(ShardId shard, const pb::PrepareRequest& request) {
-  if (std::ranges::all_of(request.steps(), &pb::Step::has_create_inode)) return;
+  if (request.no_wait() || std::ranges::all_of(request.steps(), &pb::Step::has_create_inode)) return;
   const pb::TransactionId& id = request.transaction();
   const bool is_move_lock = std::ranges::any_of(request.steps(), &pb::Step::has_lock_directory_moves);
   auto& ranks = prepared_shards_[{id.shard(), id.term(), id.sequence()}];
@@ -117,19 +117,43 @@ void Monitor::CheckPurge(const ObjectId& object) {
   purged_objects_.insert(object);
 }
 
+// A one-round commit takes effect when its last intent is applied. Only its decision shows that it has committed.
+bool Monitor::ObserveOneRoundCommit(ShardId shard, const WriteBatch& batch) {
+  for (const WriteBatch::Operation& change : batch.operations) {
+    if (change.kind != WriteBatch::Kind::kPut) continue;
+    const auto table = static_cast<meta::Table>(change.key.front());
+    if (table == meta::Table::kIntent) {
+      const auto intent = ParseStored<pb::PrepareRequest>(change.value);
+      if (!intent.no_wait()) continue;
+      const pb::TransactionId& id = intent.transaction();
+      OneRoundCommit& commit = one_round_commits_[{id.shard(), id.term(), id.sequence()}];
+      commit.last_intent_time = world_.GetNow();
+      if (intent.has_staging()) commit.request = {shard, intent.staging().session_id(), intent.origin().request_id()};
+    } else if (table == meta::Table::kDecision) {
+      const pb::TransactionId id = ParseStored<pb::Decision>(change.value).transaction();
+      const auto commit = one_round_commits_.find({id.shard(), id.term(), id.sequence()});
+      if (commit == one_round_commits_.end()) continue;
+      ObserveReply(commit->second.request, {}, commit->second.last_intent_time);
+      return true;
+    }
+  }
+  return false;
+}
+
 void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
   ShardMirror& mirror = mirrors_[shard - kFirstShard];
   if (!mirror.CheckBatch(batch)) return;
   std::map<Fid, std::optional<pb::Inode>> earlier_inodes;
   const Operation* cause = nullptr;
+  const bool is_one_round_commit = ObserveOneRoundCommit(shard, batch);
   for (const WriteBatch::Operation& change : batch.operations) {
     const auto table = static_cast<meta::Table>(change.key.front());
     if (table == meta::Table::kInode) {
       const Fid fid = meta::GetKeyInteger(change.key, 0);
       earlier_inodes.emplace(fid, mirror.FindInode(fid));
-    } else if (table == meta::Table::kReply && change.kind == WriteBatch::Kind::kPut) {
+    } else if (table == meta::Table::kReply && change.kind == WriteBatch::Kind::kPut && !is_one_round_commit) {
       cause = ObserveReply({shard, meta::GetKeyInteger(change.key, 0), meta::GetKeyInteger(change.key, 1)},
-                           ParseStored<pb::StoredReply>(change.value).result());
+                           ParseStored<pb::StoredReply>(change.value).result(), world_.GetNow());
     }
   }
   mirror.Apply(batch);
@@ -140,13 +164,13 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
   }
 }
 
-const Operation* Monitor::ObserveReply(const RequestKey& key, const pb::CommandResult& result) {
+const Operation* Monitor::ObserveReply(const RequestKey& key, const pb::CommandResult& result, TimePoint apply_time) {
   const auto id = operation_ids_.find(key);
   if (id == operation_ids_.end() || result.error() != pb::OK) return nullptr;
   if (!result.mutate().items().empty() && result.mutate().items(0).error() != pb::OK) return nullptr;
   Operation& operation = history_.at(id->second - 1);
   if (operation.applied_at) ReportViolation("applied twice: {}", operation.ToString());
-  operation.applied_at = world_.GetNow();
+  operation.applied_at = apply_time;
   if (operation.kind == OperationKind::kCreate || operation.kind == OperationKind::kMakeDirectory) {
     operation.fid = result.mutate().attributes().fid();
   }

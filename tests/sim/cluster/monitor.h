@@ -52,7 +52,8 @@ class Monitor {
 
   void ObserveBatch(ShardId shard, const WriteBatch& batch);
   // Returns the call whose change was applied, or null.
-  const Operation* ObserveReply(const RequestKey& key, const pb::CommandResult& result);
+  const Operation* ObserveReply(const RequestKey& key, const pb::CommandResult& result, TimePoint apply_time);
+  bool ObserveOneRoundCommit(ShardId shard, const WriteBatch& batch);
   void CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, const std::optional<pb::Inode>& after);
   void CheckSwap(const pb::Attributes& before, const pb::Attributes& after);
   void CheckRelease(const pb::Inode& inode);
@@ -67,6 +68,11 @@ class Monitor {
   std::map<RequestKey, uint32_t> operation_ids_;
   std::map<std::pair<const Process*, Fid>, uint32_t> writers_;
   std::map<TransactionKey, std::map<uint32_t /*part*/, ShardId>> prepared_shards_;
+  struct OneRoundCommit {
+    RequestKey request;
+    TimePoint last_intent_time;
+  };
+  std::map<std::tuple<ShardId, uint64_t, uint64_t>, OneRoundCommit> one_round_commits_;  // By transaction id.
   std::set<ObjectId> purged_objects_;
   std::set<Fid> deleted_files_;
   std::set<Fid> released_files_;

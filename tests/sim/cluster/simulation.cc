@@ -73,6 +73,8 @@ class Simulation {
     if (world_.GetRandom().Draw(0.2)) WipeOneNodeOfEachRole();
     if (world_.GetRandom().Draw(0.05)) WipeDataNodesOfArchivedFiles();
     RunWithTimeout(ReadAndRemoveTree(kRootFid), "reading and removing all files");
+    // The decision of a one-round commit follows its reply, and the history needs it.
+    WaitUntil([this] { return DescribeRecords({meta::Table::kIntent}); }, kBackgroundWorkTimeout);
     CheckCallPromises(context_, fault_start, fault_end);
     CheckLinearizability(history_, config_.lease_duration);
     monitor_.GetAttributes().CheckHistory(history_);
