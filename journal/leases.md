@@ -27,5 +27,8 @@ through the poll.
 Considered and dropped: Lustre-style early cancel (the client surrenders its leases in the request). It races with
 grants that are still in flight to the same client, and needs the client to predict which keys the server will change.
 
-Expiry is an intrusive list ordered by time, not a queue of grants: with a long lease duration a queue would keep one
+(Later, for speed, a file's leases came to be revoked through the poll while its rename or unlink replicates; see
+`main-job-speed.md`. The reply still carries the requester's other revocations.)
+
+Expiry is a list ordered by time, not a queue of grants: with a long lease duration a queue would keep one
 stale record for each of millions of unlinked files, which is the memory growth that F3 forbids.

@@ -22,3 +22,31 @@ log knows whether an earlier attempt won, so even validation errors are log entr
 
 **Order of the move lock.** It lives on shard 1 as an intent of its own, taken before anything else. The walk to the root
 then reads parent pointers that no one can change.
+
+## One round for files
+
+Added after the first measurements (`main-job-speed.md`): the kernel holds its mount-wide rename lock for the whole
+cross-directory rename, 3.5% of the main job's calls, so two or three log rounds in sequence set the p99 of everything.
+
+The idea is that of CockroachDB's parallel commits: a transaction is committed once all its intents are durable, and
+the decision record only says so afterwards. What had to be worked out here:
+
+- **Recovery needs no fence.** The usual protocol makes a missing intent impossible forever before it aborts, with a
+  durable record on the participant. Here the old leader checks its Raft read lease after the last vote and before the
+  reply. If the lease holds, no later leader has asked yet, so every later one finds all the intents. An intent that
+  lands late is aborted by the existing Resolve.
+- **An abort is logged first.** Until the staged intent has ended, a later leader may commit, so the other intents are
+  released, and the slow path is started, only after that entry.
+- **No waiting, so no order.** Any conflict or failed check falls back to the ordered protocol, which also picks the error.
+- **Not for link.** On a full disk a retry of a link is answered by an entry that ignores intents, and could store
+  ENOSPC for a request that recovery then commits. Not for directories either: their dentries need the revocations in the reply.
+- The price: one more entry on the coordinator, and the names stay locked for up to two rounds after the reply.
+
+The simulator found one bug at once (a rename between two links of one inode has no step on its home shard: a null
+dereference). Its oracle had to change: it took the stored reply as the moment of application, and now takes the last
+intent, for transactions whose decision it later sees. "Acknowledged before it was applied" and "applied twice" are
+still checked against that moment.
+
+Two planted bugs: "recovery always commits" failed seed 25. "Recovery always aborts" passed 800 seeds, because the
+decision must be lost within a fraction of a millisecond of the reply. A scripted test that drops that entry catches it.
+The spin model of intents does not include this path.

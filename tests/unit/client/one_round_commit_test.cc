@@ -1,0 +1,86 @@
+#include <algorithm>
+
+#include "client_fixture.h"
+#include "meta/txn/methods.h"
+#include "proto/raft.pb.h"
+#include "raft/methods.h"
+
+namespace firn {
+namespace {
+
+constexpr ShardId kParticipant = kFirstShard;
+constexpr ShardId kCoordinator = kFirstShard + 1;
+
+// A rename from a directory on kParticipant to one on kCoordinator, whose leader never replicates its decision.
+class OneRoundCommitTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    source_directory = CreateDirectory(first_, "source", kParticipant);
+    target_directory = CreateDirectory(first_, "target", kCoordinator);
+    file = CreateFile(first_, "file", {}, source_directory);
+    world_.RunFor(1s);
+    filter_ = [this](const sim::Message& message) {
+      if (drops_prepares && message.method == methods::kPrepare.id) return false;
+      if (!HasDecision(message)) return true;
+      coordinator = &message.source;
+      return false;
+    };
+  }
+
+  static bool HasDecision(const sim::Message& message) {
+    if (message.method != methods::kDeliverRaftMessages.id) return false;
+    for (const pb::RaftMessage& raft_message : static_cast<const pb::RaftMessageBatch*>(message.body)->messages()) {
+      for (const pb::LogEntry& entry : raft_message.append_request().entries()) {
+        pb::Command command;
+        if (raft_message.group() == kCoordinator && command.ParseFromString(entry.command()) &&
+            command.has_finish_intent()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  Task<Status> Rename() { return first_->Rename(root_, source_directory, "file", target_directory, "file"); }
+
+  // The client dies too, so that no retry completes the rename.
+  void CrashCoordinatorAndClient() {
+    ASSERT_TRUE(world_.RunUntil([this] { return coordinator != nullptr; }, 10s));
+    first_.process->Crash();
+    (*std::ranges::find(meta_nodes_, coordinator))->Crash();
+    world_.RunFor(100ms);
+    filter_ = nullptr;
+  }
+
+  Fid FindFile(Fid directory) {
+    const Result<InodeInfo> inode = Run(second_, second_->Lookup(root_, directory, "file"));
+    EXPECT_TRUE(inode.ok() || inode.code() == pb::NOT_FOUND) << inode.status().ToString();
+    return inode.ok() ? inode->attributes.fid() : 0;
+  }
+
+  Fid source_directory = 0;
+  Fid target_directory = 0;
+  Fid file = 0;
+  bool drops_prepares = false;
+  const sim::Process* coordinator = nullptr;
+};
+
+TEST_F(OneRoundCommitTest, AcknowledgedRenameSurvivesTheLossOfItsDecision) {
+  EXPECT_OK(Run(first_, Rename()));
+  CrashCoordinatorAndClient();
+  EXPECT_EQ(FindFile(source_directory), 0);
+  EXPECT_EQ(FindFile(target_directory), file);
+}
+
+TEST_F(OneRoundCommitTest, StagedRenameWithoutTheOtherIntentIsAborted) {
+  drops_prepares = true;
+  const auto result = world_.Start(*first_.process, Rename());
+  CrashCoordinatorAndClient();
+  EXPECT_FALSE(result->has_value());
+  EXPECT_EQ(FindFile(source_directory), file);
+  EXPECT_EQ(FindFile(target_directory), 0);
+}
+
+}  // namespace
+}  // namespace firn
