@@ -1,14 +1,15 @@
 #include <array>
 #include <iostream>
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 
 #include "cli/commands.h"
 #include "cli/file_command.h"
+#include "cli/hsm_queue_command.h"
 #include "cli/path_list.h"
 #include "cluster/units.h"
 #include "common/escape.h"
+#include "common/limits.h"
 
 namespace firn {
 namespace {
@@ -17,6 +18,8 @@ struct HsmArguments {
   PathArguments paths;
   bool wait = false;
   bool is_json = false;
+  std::string pin_duration = "0";
+  uint32_t flags = 0;
 };
 
 struct VerbCommand {
@@ -41,23 +44,43 @@ constexpr auto kVerbCommands = std::to_array<VerbCommand>({
      "Waiting readers fail with ECANCELED. A later read starts a new restore.", "without a request now", nullptr},
 });
 
-const char* GetActionName(pb::ActionKind action) {
-  if (action == pb::ACTION_NONE) return "none";
-  return action == pb::ACTION_ARCHIVE ? "archive" : "restore";
+constexpr auto kFlagNames = std::to_array<std::pair<const char*, uint32_t>>(
+    {{"noarchive", pb::HSM_NO_ARCHIVE}, {"norelease", pb::HSM_NO_RELEASE}});
+
+std::vector<std::string> ListFlags(const pb::HsmFileStatus& status) {
+  std::vector<std::string> names;
+  for (const auto& [name, bit] : kFlagNames) {
+    if ((status.flags() & bit) != 0) names.emplace_back(name);
+  }
+  return names;
+}
+
+// The attributes were read before the status, and they decide whether there is an action.
+std::string_view GetRequestStatus(const pb::FileEvent& event) {
+  const pb::HsmFileStatus& status = event.hsm_status();
+  if (event.state().action() != pb::ACTION_NONE) {
+    return status.mover() != 0 || status.action() != event.state().action() ? "running" : "queued";
+  }
+  if (status.action() != pb::ACTION_NONE || status.error() == pb::OK) return "none";
+  return status.error() == pb::CANCELED ? "cancelled" : "failed";
 }
 
 void PrintStateAsJson(const std::string& path, const pb::FileEvent& event) {
   const pb::Attributes& state = event.state();
-  const bool is_text = IsValidUtf8(path);
-  Json object = {{"path", is_text ? path : EscapeName(path)},
+  const pb::HsmFileStatus& status = event.hsm_status();
+  Json object = {{"path", nullptr},
                  {"fid", state.fid()},
                  {"size", state.size()},
                  {"archived", state.is_archived()},
                  {"released", state.is_released()},
                  {"dirty", state.is_dirty()},
-                 {"action", GetActionName(state.action())}};
+                 {"action", GetActionName(state.action())},
+                 {"status", GetRequestStatus(event)},
+                 {"last_error", FormatErrorAsJson(status.error())},
+                 {"flags", ListFlags(status)}};
   if (state.archive_volume() != 0) object["volume"] = state.archive_volume();
-  if (!is_text) object["path_base64"] = absl::Base64Escape(path);
+  if (status.pin_end_ms() != 0) object["pinned_until"] = status.pin_end_ms() / 1000;
+  SetJsonPath(object, path);
   PrintJson(object);
 }
 
@@ -65,28 +88,77 @@ void PrintStateAsText(const std::string& path, const pb::FileEvent& event) {
   const pb::Attributes& state = event.state();
   std::vector<std::string> flags = {state.is_released() ? "released" : "resident"};
   if (state.is_archived()) flags.emplace_back(state.is_dirty() ? "dirty" : "archived");
-  if (state.action() != pb::ACTION_NONE)
+  if (state.action() != pb::ACTION_NONE) {
     flags.emplace_back(state.action() == pb::ACTION_ARCHIVE ? "archiving" : "restoring");
+  }
+  if (GetRequestStatus(event) != "none") flags.emplace_back(GetRequestStatus(event));
+  if (event.hsm_status().pin_end_ms() != 0) flags.emplace_back("pinned");
+  std::ranges::copy(ListFlags(event.hsm_status()), std::back_inserter(flags));
   std::cout << fmt::format("{:27} {:>10}  {}\n", absl::StrJoin(flags, ","), FormatApproximateSize(state.size()),
                            EscapeName(path));
 }
 
-ExitStatus RunState(const HsmArguments& arguments) {
+void PrintFlags(const std::string& path, const pb::FileEvent& event) {
+  const std::vector<std::string> flags = ListFlags(event.hsm_status());
+  std::cout << fmt::format("{:19}  {}\n", flags.empty() ? "-" : absl::StrJoin(flags, ","), EscapeName(path));
+}
+
+ExitStatus RunState(const HsmArguments& arguments, const FileCommand::Printer& print, bool includes_directories) {
   Result<std::vector<std::string>> paths = CollectPaths(arguments.paths);
   if (!paths.ok()) return ReportUsageError(paths.status());
   pb::FileJobOptions options;
   options.mutable_state();
+  options.set_includes_directories(includes_directories);
   options.set_is_recursive(arguments.paths.is_recursive);
-  return FileCommand(options, *std::move(paths), arguments.is_json ? PrintStateAsJson : PrintStateAsText).Run();
+  return FileCommand(options, *std::move(paths), print).Run();
+}
+
+ExitStatus RunFlagChange(const HsmArguments& arguments, bool is_set) {
+  Result<std::vector<std::string>> paths = CollectPaths(arguments.paths);
+  if (!paths.ok()) return ReportUsageError(paths.status());
+  if (arguments.flags == 0) return ReportUsageError({pb::INVALID_ARGUMENT, "give --noarchive, --norelease or both"});
+  pb::FileJobOptions options;
+  options.set_hsm(pb::HSM_CHANGE_FLAGS);
+  options.set_is_recursive(arguments.paths.is_recursive);
+  options.set_includes_directories(true);
+  options.mutable_hsm_parameters()->set_set_flags(is_set ? arguments.flags : 0);
+  options.mutable_hsm_parameters()->set_clear_flags(is_set ? 0 : arguments.flags);
+  return FileCommand(options, *std::move(paths)).Run();
+}
+
+void AddFlagCommands(CLI::App& hsm, const std::shared_ptr<HsmArguments>& arguments, ExitStatus& exit_status) {
+  for (const bool is_set : {true, false}) {
+    CLI::App& command = *hsm.add_subcommand(is_set ? "set" : "clear", is_set ? "Set flags of files and directories"
+                                                                             : "Clear flags of files and directories");
+    AddPathOptions(command, arguments->paths);
+    command.add_flag_callback(
+        "--noarchive", [arguments] { arguments->flags |= pb::HSM_NO_ARCHIVE; }, "The flag that refuses archives");
+    command.add_flag_callback(
+        "--norelease", [arguments] { arguments->flags |= pb::HSM_NO_RELEASE; }, "The flag that refuses releases");
+    command.footer(
+        "New files and directories inherit the flags of their directory. -r also changes the existing ones.");
+    command.callback([arguments, is_set, &exit_status] { exit_status = RunFlagChange(*arguments, is_set); });
+  }
+  CLI::App& flags = *hsm.add_subcommand("flags", "Show the flags of files and directories");
+  AddPathOptions(flags, arguments->paths);
+  flags.callback(
+      [arguments, &exit_status] { exit_status = RunState(*arguments, PrintFlags, /*includes_directories=*/true); });
 }
 
 ExitStatus RunVerb(const VerbCommand& verb, const HsmArguments& arguments) {
+  const Result<Duration> pin_duration = ParseDuration(arguments.pin_duration);
+  if (!pin_duration.ok()) return ReportUsageError({pb::INVALID_ARGUMENT, "--pin: " + pin_duration.status().message()});
+  if (*pin_duration > kMaxPinDuration) {
+    return ReportUsageError({pb::INVALID_ARGUMENT, fmt::format("--pin {}: the limit is {}", arguments.pin_duration,
+                                                               FormatDuration(kMaxPinDuration))});
+  }
   Result<std::vector<std::string>> paths = CollectPaths(arguments.paths);
   if (!paths.ok()) return ReportUsageError(paths.status());
   pb::FileJobOptions options;
   options.set_hsm(verb.verb);
   options.set_is_recursive(arguments.paths.is_recursive);
   options.set_wait(arguments.wait);
+  options.mutable_hsm_parameters()->set_pin_duration_ms(ToMilliseconds(*pin_duration));
   FileCommand command(options, *std::move(paths));
   const ExitStatus exit_status = command.Run();
   command.PrintSummary(arguments.wait ? verb.wait_summary : verb.summary);
@@ -103,6 +175,12 @@ void AddHsmCommand(CLI::App& app, ExitStatus& exit_status) {
     AddPathOptions(command, arguments->paths);
     if (verb.wait_summary != nullptr)
       command.add_flag("--wait", arguments->wait, "Return once all requests have ended");
+    if (verb.verb == pb::HSM_RESTORE) {
+      command
+          .add_option("--pin", arguments->pin_duration,
+                      "Keep the policy from releasing the files for this long from now")
+          ->type_name("DURATION");
+    }
     command.footer(fmt::format(R"({0}
 
 Examples:
@@ -119,7 +197,12 @@ Examples:
 
 Example:
   firn hsm state -r /mnt/firn/run42)");
-  state.callback([arguments, &exit_status] { exit_status = RunState(*arguments); });
+  state.callback([arguments, &exit_status] {
+    exit_status =
+        RunState(*arguments, arguments->is_json ? PrintStateAsJson : PrintStateAsText, /*includes_directories=*/false);
+  });
+  AddFlagCommands(hsm, arguments, exit_status);
+  AddHsmQueueCommand(hsm, exit_status);
 }
 
 }  // namespace firn

@@ -44,6 +44,14 @@ struct Client::Parts {
     co_return inode;
   }
 
+  Task<Result<InodeInfo>> Lookup(const Caller& caller, Fid parent, std::string_view name, uint32_t lease_bits) {
+    Result<InodeInfo> inode = co_await reader.Lookup(caller, parent, name, lease_bits, GetDeadline(caller));
+    if (!inode.ok()) co_return inode;
+    files.RecordName(inode->attributes, parent, name);
+    files.ApplyUncommittedWrites(inode->attributes);
+    co_return inode;
+  }
+
   Task<Result<pb::Attributes>> CreateInode(const Caller& caller, pb::Create create) {
     Result<pb::MutateResponse> response = co_await writer.Create(caller, std::move(create), GetDeadline(caller));
     FIRN_CO_RETURN_IF_ERROR(response);
@@ -80,17 +88,18 @@ Task<> Client::Shutdown() {
 }
 
 Task<Result<InodeInfo>> Client::Lookup(const Caller& caller, Fid parent, std::string_view name) {
-  return parts_->AddUncommittedWrites(
-      parts_->reader.Lookup(caller, parent, name, kAttributeLeases, GetDeadline(caller)));
+  return parts_->Lookup(caller, parent, name, kAttributeLeases);
 }
 
 Task<Result<InodeInfo>> Client::LookupForTraversal(const Caller& caller, Fid parent, std::string_view name) {
-  return parts_->AddUncommittedWrites(parts_->reader.Lookup(caller, parent, name, pb::LEASE_PERM, GetDeadline(caller)));
+  return parts_->Lookup(caller, parent, name, pb::LEASE_PERM);
 }
 
 std::optional<InodeInfo> Client::FindCachedEntry(const Caller& caller, Fid parent, std::string_view name) {
   std::optional<InodeInfo> inode = parts_->reader.FindCachedEntry(caller, parent, name);
-  if (inode) parts_->files.ApplyUncommittedWrites(inode->attributes);
+  if (!inode) return inode;
+  parts_->files.RecordName(inode->attributes, parent, name);
+  parts_->files.ApplyUncommittedWrites(inode->attributes);
   return inode;
 }
 

@@ -103,15 +103,16 @@ class Client {
   Task<Result<OpenedFile>> Open(const Caller& caller, Fid fid, uint32_t access_bits);
 
   // Returns fewer than `length` bytes only at the end of the file. Waiting for a restore can fail with TIMED_OUT
-  // (after ClusterConfig::restore_timeout), CANCELED, STALE (the last link was removed) or IO_ERROR.
+  // (after ClusterConfig::restore_timeout), CANCELED, STALE (the last link was removed), NO_SPACE or IO_ERROR.
   Task<Result<std::string>> Read(FileHandle handle, uint64_t offset, uint64_t length,
                                  RestoreMode restore_mode = RestoreMode::kWait);
 
   // Waits until no part of the file is released. Errors are those of Read.
   Task<Status> WaitUntilResident(FileHandle handle);
 
-  // Buffers `data`, which is committed within a few seconds. Waits only for buffer space, never for a restore. An
-  // error may belong to an earlier write. `data` is not used after the task's first suspension.
+  // Buffers `data`, which is committed within a few seconds. Waits for buffer space and, while the fast tier is nearly
+  // full, for up to 0.5 s more; never for a mover. An error may belong to an earlier write. `data` is not used after
+  // the task's first suspension.
   Task<Status> Write(FileHandle handle, uint64_t offset, std::string_view data);
 
   // As Write, at the end of the file as of the commit. No other client's data lands inside `data` or, if

@@ -4,6 +4,8 @@
 #include "client/byte_budget.h"
 #include "client/chunk_uploader.h"
 #include "client/compactor.h"
+#include "client/name_hints.h"
+#include "client/write_pacer.h"
 
 namespace firn {
 
@@ -23,6 +25,8 @@ struct FileContext {
   ByteBudget read_ahead_budget{options.read_ahead_size};
   ChunkUploader uploader{chunks, sessions, reader, options.write_buffer_size};
   Compactor compactor{chunks, uploader, sessions, reader};
+  NameHints names{};
+  WritePacer pacer{};
 };
 
 }  // namespace firn

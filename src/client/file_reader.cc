@@ -19,36 +19,39 @@ TimePoint RestoreRequester::GetDeadline() const {
   return timeout == 0s ? kNoDeadline : GetNow() + timeout;
 }
 
-Task<Result<uint64_t>> RestoreRequester::SendRequest(Fid fid, const pb::Credentials& reader, TimePoint deadline) {
+Task<Result<uint64_t>> RestoreRequester::SendRequest(const pb::HsmFile& file, const pb::Credentials& reader,
+                                                     TimePoint deadline) {
   pb::Mutation mutation;
   pb::Hsm& hsm = *mutation.mutable_hsm();
   hsm.set_verb(pb::HSM_RESTORE);
   hsm.set_has_blocked_reader(true);
-  hsm.add_files()->set_fid(fid);
+  *hsm.add_files() = file;
   const auto response = co_await context_.sessions.Mutate(Caller(reader), std::move(mutation), deadline);
   FIRN_CO_RETURN_IF_ERROR(response);
   if (response->items_size() != 1) co_return Status(pb::IO_ERROR, "the response to a restore request has no result");
   if (response->items(0).error() != pb::OK) co_return response->items(0).error();
+  if (response->items(0).action_id() != 0) prefetcher_.HandleMiss(file, reader);
   co_return response->items(0).action_id();
 }
 
-Task<Status> RestoreRequester::Restore(Fid fid, const pb::Credentials& reader, TimePoint deadline) {
+Task<Status> RestoreRequester::Restore(const pb::HsmFile& file, const pb::Credentials& reader, TimePoint deadline) {
   while (GetNow() < deadline) {
-    const Result<uint64_t> action_id = co_await SendRequest(fid, reader, deadline);
+    const Result<uint64_t> action_id = co_await SendRequest(file, reader, deadline);
     if (action_id.ok())
-      co_return *action_id == 0 ? Status() : co_await context_.actions.Wait(fid, *action_id, deadline);
+      co_return *action_id == 0 ? Status() : co_await context_.actions.Wait(file.fid(), *action_id, deadline);
     if (!IsTransient(action_id.code())) co_return action_id.status();
     co_await Sleep(kErrorBackoff);
   }
   co_return pb::TIMED_OUT;
 }
 
-void RestoreRequester::StartRestore(Fid fid, const pb::Credentials& reader) {
-  if (requested_fids_.insert(fid).second) tasks_.Spawn(SendBackgroundRequest(fid, reader));
+void RestoreRequester::StartRestore(const pb::HsmFile& file, const pb::Credentials& reader) {
+  if (requested_fids_.insert(file.fid()).second) tasks_.Spawn(SendBackgroundRequest(file, reader));
 }
 
-Task<> RestoreRequester::SendBackgroundRequest(Fid fid, pb::Credentials reader) {
-  const Result<uint64_t> action_id = co_await SendRequest(fid, reader, GetNow() + kRequestTimeout);
+Task<> RestoreRequester::SendBackgroundRequest(pb::HsmFile file, pb::Credentials reader) {
+  const Fid fid = file.fid();
+  const Result<uint64_t> action_id = co_await SendRequest(file, reader, GetNow() + kRequestTimeout);
   if (!action_id.ok()) spdlog::warn("restore of FID {:#x} was not started: {}", fid, action_id.status().ToString());
   requested_fids_.erase(fid);
 }
@@ -89,7 +92,7 @@ Task<Result<std::string>> FileReader::ReadWindow(uint64_t offset, uint64_t end, 
     } else if (restore_mode == RestoreMode::kWait) {
       FIRN_CO_RETURN_IF_ERROR(co_await WaitForRestore(progress));
     } else {
-      restores_.StartRestore(fid_, credentials_);
+      restores_.StartRestore(writer_.GetNameHint(), credentials_);
       co_return pb::NOT_RESIDENT;
     }
     context_.sessions.GetCache(fid_).EraseLayout(fid_);
@@ -135,11 +138,11 @@ Task<Status> FileReader::WaitForRestore(Progress& progress) {
   // A failed restore counts only if the data is still released: a truncate may have made it unnecessary.
   FIRN_CO_RETURN_IF_ERROR(progress.restore_error);
   if (!progress.restore_deadline) progress.restore_deadline = restores_.GetDeadline();
-  const Status outcome = co_await restores_.Restore(fid_, credentials_, *progress.restore_deadline);
+  const Status outcome = co_await restores_.Restore(writer_.GetNameHint(), credentials_, *progress.restore_deadline);
   progress.io_deadline = GetNow() + kFileIoTimeout;
   progress.damage_deadline.reset();
   if (outcome.code() == pb::TIMED_OUT && GetNow() >= *progress.restore_deadline) co_return outcome;
-  if (outcome.ok() || outcome.code() == pb::STALE || outcome.code() == pb::CANCELED) {
+  if (outcome.ok() || outcome.code() == pb::STALE || outcome.code() == pb::CANCELED || outcome.code() == pb::NO_SPACE) {
     progress.restore_error = outcome;
   } else {
     const ErrorCode code = outcome.code() == pb::NO_SPACE ? pb::NO_SPACE : pb::IO_ERROR;

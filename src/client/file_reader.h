@@ -4,6 +4,7 @@
 
 #include "client/file_writer.h"
 #include "client/read_ahead.h"
+#include "client/restore_prefetcher.h"
 
 namespace firn {
 
@@ -16,15 +17,16 @@ class RestoreRequester {
   TimePoint GetDeadline() const;
 
   // Returns once the restore has ended, with its outcome. Outlasts any failure of the shard, until `deadline`.
-  Task<Status> Restore(Fid fid, const pb::Credentials& reader, TimePoint deadline);
+  Task<Status> Restore(const pb::HsmFile& file, const pb::Credentials& reader, TimePoint deadline);
 
-  void StartRestore(Fid fid, const pb::Credentials& reader);
+  void StartRestore(const pb::HsmFile& file, const pb::Credentials& reader);
 
  private:
-  Task<Result<uint64_t>> SendRequest(Fid fid, const pb::Credentials& reader, TimePoint deadline);
-  Task<> SendBackgroundRequest(Fid fid, pb::Credentials reader);
+  Task<Result<uint64_t>> SendRequest(const pb::HsmFile& file, const pb::Credentials& reader, TimePoint deadline);
+  Task<> SendBackgroundRequest(pb::HsmFile file, pb::Credentials reader);
 
   FileContext& context_;
+  RestorePrefetcher prefetcher_{context_};
   absl::flat_hash_set<Fid> requested_fids_;  // Of the running background requests.
   TaskScope tasks_;
 };

@@ -188,6 +188,7 @@ Task<Status> FileWriter::CommitBatch(Batch& batch) {
     // Without a deadline the outcome is unknown only if the session expires.
     const auto response = co_await context_.sessions.Mutate(Caller(writer_), std::move(*mutation), kNoDeadline);
     if (response.ok()) {
+      context_.pacer.SetRateLimit(response->write_rate_limit());
       RecordCommit(batch, response->attributes());
       co_return Status();
     }
@@ -214,6 +215,7 @@ Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
   commit.set_fid(fid_);
   commit.set_is_append(batch.is_append);
   commit.set_lock_session_id(lock_session_id_);
+  *commit.mutable_name_hint() = name_hint_;
   for (const Chunk& chunk : batch.chunks) {
     FIRN_RETURN_IF_ERROR(*chunk.id);
     uint64_t chunk_offset = 0;

@@ -12,8 +12,11 @@ namespace firn {
 // commit, because a fenced chunk must be stored again.
 class FileWriter {
  public:
-  FileWriter(FileContext& context, Fid fid) : context_(context), fid_(fid) {}
+  FileWriter(FileContext& context, Fid fid) : context_(context), fid_(fid), name_hint_(context.names.Find(fid)) {}
   ~FileWriter();
+
+  // The name under which the file was opened.
+  const pb::HsmFile& GetNameHint() const { return name_hint_; }
 
   // Takes note of how fragmented the layout already is.
   void ObserveLayout(const pb::Layout& layout);
@@ -82,6 +85,7 @@ class FileWriter {
 
   FileContext& context_;
   const Fid fid_;
+  const pb::HsmFile name_hint_;
   pb::Credentials writer_;
   uint64_t lock_session_id_ = 0;
   ByteBudget file_budget_{kMaxBufferedBytes};

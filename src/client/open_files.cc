@@ -54,10 +54,11 @@ Task<Result<OpenedFile>> OpenFiles::Create(const Caller& caller, pb::Create crea
   const uint64_t sequence = session.GetHandles().BeginCreate();
   const absl::Cleanup end_create = [&] { session.GetHandles().EndCreate(sequence); };
   create.set_handle_sequence(sequence);
-  Result<pb::MutateResponse> response = co_await namespace_writer_.Create(caller, std::move(create), deadline);
+  Result<pb::MutateResponse> response = co_await namespace_writer_.Create(caller, create, deadline);
   FIRN_CO_RETURN_IF_ERROR(response);
 
   const Fid fid = response->attributes().fid();
+  context_.names.Record(fid, create.parent(), create.name());
   std::shared_ptr<File> file = GetOrCreateFile(fid);
   session.GetHandles().Adopt(fid, sequence);
   if (session.IsCurrentTerm(response->term())) {
@@ -136,8 +137,12 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   FIRN_CO_RETURN_IF_ERROR(writer.GetErrorSince(state.reported_error_count));
   FIRN_CO_RETURN_IF_ERROR(state.file->locks.CheckLocksAreHeld());
   state.has_written = true;
-  const bool may_not_fit = context_.uploader.RecordWrite(data.size());
+  const uint64_t size = data.size();
+  const bool may_not_fit = context_.uploader.RecordWrite(size) || context_.pacer.IsAtMinimumRate();
   FIRN_CO_RETURN_IF_ERROR(co_await writer.Write(state.credentials, offset, data, is_incomplete));
+  const TimePoint resume_time = context_.pacer.ScheduleWrite(size);
+  // A pause inside an append could let its first parts commit alone.
+  if (!is_incomplete && resume_time > GetNow()) co_await SleepUntil(resume_time);
   // Many programs ignore an error from close, so the write that does not fit must be the one that fails.
   if (may_not_fit && !is_incomplete) co_return co_await FlushHandle(state, GetNow() + kRequestTimeout);
   co_return writer.GetErrorSince(state.reported_error_count);
@@ -179,6 +184,10 @@ Task<> OpenFiles::FlushAllFiles(TimePoint deadline) {
   std::vector<Task<Status>> flushes;
   for (const auto& [fid, file] : files_) flushes.push_back(FlushFile(fid, deadline));
   co_await WhenAll(std::move(flushes));
+}
+
+void OpenFiles::RecordName(const pb::Attributes& attributes, Fid parent, std::string_view name) {
+  if (S_ISREG(attributes.mode())) context_.names.Record(attributes.fid(), parent, name);
 }
 
 void OpenFiles::ApplyUncommittedWrites(pb::Attributes& attributes) {

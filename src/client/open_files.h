@@ -39,6 +39,9 @@ class OpenFiles {
   Task<Status> FlushFile(Fid fid, TimePoint deadline);
   Task<> FlushAllFiles(TimePoint deadline);
 
+  // Remembers the name for a following open.
+  void RecordName(const pb::Attributes& attributes, Fid parent, std::string_view name);
+
   void ApplyUncommittedWrites(pb::Attributes& attributes);
 
  private:

@@ -46,6 +46,15 @@ struct ClusterConfig {
   bool restore_on_fault = true;  // A page fault on released data waits, where the mount may trace its thread.
   bool root_squash = false;      // A mount treats uid 0 as nobody.
 
+  // The tiering policy; see docs/tiering.md.
+  uint64_t fast_tier_capacity = 0;  // Bytes of file data. 0 selects what the data nodes' disks hold.
+  uint32_t high_watermark_percent = 85;
+  uint32_t low_watermark_percent = 70;
+  Duration archive_quiet_time = 30min;
+  Duration restore_grace_time = 1min;
+  uint64_t min_release_size = 64 * kKiB;  // A power of two.
+  uint32_t prefetch_file_count = 32;
+
   uint32_t archive_drive_count = 8;  // Over all archive nodes.
   Duration archive_mount_latency = 2s;
   uint64_t archive_bandwidth = 400 * kMiB;  // Bytes per second and drive.

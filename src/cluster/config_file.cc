@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <charconv>
 #include <limits>
 #include <set>
@@ -48,6 +49,13 @@ void VisitFields(auto& config, auto visit) {
   visit("restore_on_open", config.restore_on_open);
   visit("restore_on_fault", config.restore_on_fault);
   visit("root_squash", config.root_squash);
+  visit("fast_tier_capacity", config.fast_tier_capacity);
+  visit("high_watermark_percent", config.high_watermark_percent);
+  visit("low_watermark_percent", config.low_watermark_percent);
+  visit("archive_quiet_time", config.archive_quiet_time);
+  visit("restore_grace_time", config.restore_grace_time);
+  visit("min_release_size", config.min_release_size);
+  visit("prefetch_file_count", config.prefetch_file_count);
   visit("archive_drive_count", config.archive_drive_count);
   visit("archive_mount_latency", config.archive_mount_latency);
   visit("archive_bandwidth", config.archive_bandwidth);
@@ -241,6 +249,12 @@ Status ValidateConfig(const ClusterConfig& config) {
   FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_size", config.wal_segment_size, 4 * kKiB, kGiB));
   FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_limit", config.wal_segment_limit, 2));
   FIRN_RETURN_IF_ERROR(RequireRange("lease_duration", config.lease_duration, 1ms, 24h));
+  FIRN_RETURN_IF_ERROR(RequireRange("high_watermark_percent", config.high_watermark_percent, 2, 99));
+  FIRN_RETURN_IF_ERROR(
+      RequireRange("low_watermark_percent", config.low_watermark_percent, 1, config.high_watermark_percent - 1));
+  FIRN_RETURN_IF_ERROR(Require(std::has_single_bit(config.min_release_size), "min_release_size",
+                               config.min_release_size, "expected a power of two"));
+  FIRN_RETURN_IF_ERROR(RequireRange("prefetch_file_count", config.prefetch_file_count, 0, 1024));
   const auto archive_node_count = static_cast<uint32_t>(GetNodesWithRole(config, kArchiveRole).size());
   FIRN_RETURN_IF_ERROR(Require(config.archive_drive_count >= archive_node_count, "archive_drive_count",
                                config.archive_drive_count,

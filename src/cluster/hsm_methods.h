@@ -2,6 +2,7 @@
 
 #include "common/ids.h"
 #include "proto/hsm.pb.h"
+#include "proto/tiering.pb.h"
 #include "rpc/method.h"
 
 namespace firn {
@@ -37,5 +38,11 @@ inline constexpr Method<pb::GetClaimedLayoutRequest, pb::Layout> kGetClaimedLayo
 inline constexpr Method<pb::PollAssignmentsRequest, pb::PollAssignmentsResponse> kPollAssignments{
     310, "PollAssignments", kMoverRole};
 inline constexpr Method<pb::DemandReport, pb::Empty> kReportDemand{311, "ReportDemand", kMetaRole};
+
+// proto/tiering.proto gives the contracts. The reports go to kSchedulerShard.
+inline constexpr Method<pb::SpaceReport, pb::SpaceDirective> kReportSpace{320, "ReportSpace", kMetaRole};
+inline constexpr Method<pb::CapacityReport, pb::Empty> kReportCapacity{321, "ReportCapacity", kMoverRole};
+inline constexpr Method<pb::GetHsmStatusRequest, pb::GetHsmStatusResponse> kGetHsmStatus{322, "GetHsmStatus",
+                                                                                         kClientRole};
 
 }  // namespace firn::methods

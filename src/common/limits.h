@@ -18,6 +18,10 @@ inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 50;
 inline constexpr uint64_t kMaxChunkSize = 4 * kMiB;
 inline constexpr uint64_t kMaxMessageSize = 32 * kMiB;
 
+// Bytes per second that a client may still write when the fast tier is almost full.
+inline constexpr uint64_t kMinWriteRate = 1 * kMiB;
+inline constexpr Duration kMaxPinDuration = 30 * 24h;
+
 // Items in one batched request or response: directory entries, FIDs, extents, chunks or actions.
 inline constexpr int kMaxBatchSize = 4096;
 

@@ -1,4 +1,5 @@
 #include "mover/mover.h"
+#include "mover/capacity_reporter.h"
 
 #include <map>
 
@@ -29,6 +30,7 @@ class Mover final : public Service {
         temporary_files_(*chunks_) {
     poll_request_.set_incarnation(GetRandom());
     tasks_.Spawn(RunPolls());
+    tasks_.Spawn(ReportCapacity(network, router_, config_));
   }
 
  private:

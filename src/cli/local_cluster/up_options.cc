@@ -107,6 +107,17 @@ void UpOptions::AddTo(CLI::App& command) {
               "A node that is silent for this time is replaced by a spare; 0 never replaces");
   AddQuantity(command, "--leader-balancing-delay", &ClusterConfig::leader_balancing_delay,
               "A shard that is healthy for this time returns to its preferred leader; 0 never moves a leader");
+  AddQuantity(command, "--fast-tier-capacity", &ClusterConfig::fast_tier_capacity,
+              "File data that the data nodes may hold; 0 selects the size of their disks");
+  AddCount(command, "--high-watermark", &ClusterConfig::high_watermark_percent,
+           "Percent of the capacity above which files are released");
+  AddCount(command, "--low-watermark", &ClusterConfig::low_watermark_percent,
+           "Percent of the capacity at which releases stop");
+  AddQuantity(command, "--archive-quiet-time", &ClusterConfig::archive_quiet_time,
+              "A file is archived once it has not changed for this long");
+  AddQuantity(command, "--restore-grace-time", &ClusterConfig::restore_grace_time,
+              "Time for which the policy keeps a restored file");
+  AddQuantity(command, "--min-release-size", &ClusterConfig::min_release_size, "The policy releases no smaller file");
   const auto add_switch = [&](std::string_view name, bool ClusterConfig::* field, const std::string& description) {
     const auto record_change = [this, field](int64_t count) {
       changes_.emplace_back([field, count](ClusterConfig& config) { config.*field = count > 0; });

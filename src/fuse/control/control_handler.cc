@@ -10,6 +10,7 @@
 #include "common/permissions.h"
 #include "fuse/control/file_job.h"
 #include "fuse/control/framing.h"
+#include "fuse/control/queue_report.h"
 
 namespace firn {
 namespace {
@@ -107,6 +108,8 @@ class ControlHandler : public IoctlHandler {
     job->uid = ioctl.caller.uid();
     if (options.has_files()) {
       job->files = std::make_unique<FileJob>(JobContext{client_, ioctl.caller, options.files(), job->output});
+    } else if (options.has_queue()) {
+      job->report_tasks.Spawn(ReportQueue(client_, config_, ioctl.caller, job->output));
     } else {
       job->report_tasks.Spawn(CollectReport(options, job->output));
     }

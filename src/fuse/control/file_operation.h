@@ -30,7 +30,8 @@ class FileOperation {
 
   virtual Client::Listing GetListing() const { return Client::Listing::kNames; }
 
-  // `files` are entries of `parent` other than directories. Returns false if it has reported an error.
+  // `files` are entries of `parent` other than directories, unless the job includes those. Returns false if it has
+  // reported an error.
   virtual Task<bool> VisitFiles(Fid parent, std::vector<WalkEntry> files) = 0;
 
   // Follows the visits of a directory's entries, unless one of them failed. After NOT_EMPTY the walk visits the

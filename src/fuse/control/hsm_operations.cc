@@ -1,7 +1,10 @@
 #include <sys/stat.h>
 
 #include <deque>
+#include <map>
 
+#include "cluster/hsm_methods.h"
+#include "cluster/shard_router.h"
 #include "fuse/control/file_operation.h"
 #include "io/task_scope.h"
 
@@ -13,7 +16,7 @@ constexpr size_t kMaxUnfinishedActionCount = 1 << 20;
 // The oldest actions are watched, and the rest wait in a queue. This bounds the load of the polls on the shards.
 constexpr size_t kMaxWatchedActionCount = 8192;
 
-// An operation on regular files only.
+// An operation on regular files, and on directories if the job includes those.
 class RegularFileOperation : public FileOperation {
  public:
   explicit RegularFileOperation(JobContext& context) : context_(context) {}
@@ -28,7 +31,7 @@ class RegularFileOperation : public FileOperation {
   // Files of other types are skipped silently unless the user has named them.
   void KeepRegularFiles(std::vector<WalkEntry>& files) {
     std::erase_if(files, [this](const WalkEntry& file) {
-      if (file.entry.type == S_IFREG) return false;
+      if (file.entry.type == S_IFREG || file.entry.type == S_IFDIR) return false;
       if (file.path.IsTarget() && file.entry.type == S_IFLNK) {
         pb::FileEvent event;
         event.mutable_is_symlink();
@@ -52,14 +55,34 @@ class StateOperation : public RegularFileOperation {
 
   Task<bool> VisitFiles(Fid /*parent*/, std::vector<WalkEntry> files) override {
     KeepRegularFiles(files);
+    std::map<ShardId, std::vector<WalkEntry>> files_by_shard;
     for (WalkEntry& file : files) {
-      if (file.entry.attributes.fid() == 0) continue;
+      if (file.entry.attributes.fid() != 0) files_by_shard[GetShard(file.entry.fid)].push_back(std::move(file));
+    }
+    for (auto& [shard, shard_files] : files_by_shard) co_await ReportStates(shard, std::move(shard_files));
+    co_return true;
+  }
+
+ private:
+  Task<> ReportStates(ShardId shard, std::vector<WalkEntry> files) {
+    JobContext& context = GetContext();
+    pb::GetHsmStatusRequest request;
+    for (const WalkEntry& file : files) request.add_fids(file.entry.fid);
+    Result<pb::GetHsmStatusResponse> response =
+        co_await context.client.GetRouter().Call(shard, methods::kGetHsmStatus, request, GetNow() + kRequestTimeout);
+    if (response.ok() && response->files_size() != request.fids_size()) response = pb::IO_ERROR;
+    for (int index = 0; index < request.fids_size(); ++index) {
+      WalkEntry& file = files[index];
+      if (!response.ok()) {
+        context.output.AddError(file.path, response.code());
+        continue;
+      }
       pb::FileEvent event;
       *event.mutable_state() = std::move(file.entry.attributes);
-      GetContext().output.AddFileEvent(file.path, std::move(event));
-      GetContext().output.AddDoneCount(1);
+      *event.mutable_hsm_status() = std::move(*response->mutable_files(index));
+      context.output.AddFileEvent(file.path, std::move(event));
+      context.output.AddDoneCount(1);
     }
-    co_return true;
   }
 };
 
@@ -73,10 +96,10 @@ class HsmOperation : public RegularFileOperation {
     if (files.empty()) co_return true;
     while (unwatched_actions_.size() >= kMaxUnfinishedActionCount) co_await action_dequeued_.Wait();
 
-    std::vector<pb::HsmFile> requests(files.size());
+    std::vector<pb::HsmFile> requests(files.size(), context.options.hsm_parameters());
     for (size_t index = 0; index < files.size(); ++index) {
       requests[index].set_fid(files[index].entry.fid);
-      if (context.options.hsm() != pb::HSM_ARCHIVE) continue;
+      if (context.options.hsm() != pb::HSM_ARCHIVE && context.options.hsm() != pb::HSM_RESTORE) continue;
       requests[index].set_parent(parent);
       requests[index].set_name(files[index].entry.name);
     }
@@ -120,6 +143,11 @@ class HsmOperation : public RegularFileOperation {
     JobOutput& output = GetContext().output;
     if (HasVanished(outcome.code())) {
       output.GetProgress().set_cancelled_count(output.GetProgress().cancelled_count() + 1);
+    } else if (outcome.code() == pb::NOT_PERMITTED) {
+      const bool is_archive = GetContext().options.hsm() == pb::HSM_ARCHIVE;
+      output.AddError(path, outcome.code(),
+                      fmt::format("The file has the flag {}", is_archive ? "noarchive" : "norelease"));
+      return;
     } else if (!outcome.ok()) {
       output.AddError(path, outcome.code(), outcome.message());
       return;

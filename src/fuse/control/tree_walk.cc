@@ -71,7 +71,8 @@ Task<Result<WalkEntry>> TreeWalk::ResolveTarget(Fid parent, pb::TargetBatch::Tar
                                       : context_.client.Lookup(context_.caller, parent, target.name()));
   FIRN_CO_RETURN_IF_ERROR(inode);
   const uint32_t type = inode->attributes.mode() & S_IFMT;
-  if (type == S_IFDIR && !context_.options.is_recursive()) co_return pb::IS_DIRECTORY;
+  const bool accepts_directory = context_.options.is_recursive() || context_.options.includes_directories();
+  if (type == S_IFDIR && !accepts_directory) co_return pb::IS_DIRECTORY;
   const bool is_followed_symlink = type == S_IFLNK && !context_.options.has_remove();
   if (type != S_IFDIR && target.must_be_directory() && !is_followed_symlink) co_return pb::NOT_DIRECTORY;
   if (target.name().empty() && context_.options.has_remove()) co_return pb::INVALID_ARGUMENT;
@@ -84,6 +85,8 @@ Task<> TreeWalk::VisitEntries(Fid parent, std::vector<WalkEntry> entries, int de
   std::vector<WalkEntry> directories;
   for (WalkEntry& entry : entries) (entry.entry.type == S_IFDIR ? directories : files).push_back(std::move(entry));
   entries = std::vector<WalkEntry>();
+  if (context_.options.includes_directories()) files.insert(files.end(), directories.begin(), directories.end());
+  if (!context_.options.is_recursive()) directories.clear();
   if (!files.empty()) {
     co_await group.file_tasks.WaitUntilAtMost(kMaxPagesInFlight - 1);
     co_await RunConcurrentlyIfPossible(group.file_tasks, VisitFiles(parent, std::move(files), group));

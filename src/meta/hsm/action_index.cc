@@ -17,11 +17,22 @@ void ActionIndex::Update(Fid fid, const pb::Action* action, TimePoint now) {
   if (const auto iterator = entries_.find(fid); iterator != entries_.end()) {
     previous = iterator->second;
     Detach(fid, iterator->second);
+    if (previous.is_admitted) admitted_bytes_ -= previous.size;
+    if (previous.priority == Priority::kArchive) --archive_count_;
     if (action == nullptr) entries_.erase(iterator);
   }
   if (action == nullptr) return;
 
   Entry& entry = entries_[fid] = MakeEntry(*action);
+  if (entry.priority == Priority::kArchive) {
+    ++archive_count_;
+  } else if (action->mover() != 0 || (previous.is_admitted && previous.action_id == entry.action_id)) {
+    entry.is_admitted = true;
+    admitted_bytes_ += entry.size;
+  } else if (HasBacklog() || !TryAdmit(entry)) {
+    AddToBacklog(fid, entry, previous.state == State::kWaitingForSpace ? previous.deadline : now);
+    return;
+  }
   const bool is_same_attempt = entry.action_id == previous.action_id && entry.attempt == previous.attempt;
   const auto start_or_keep_timer = [&](State state, Duration duration) {
     StartTimer(fid, entry, state, is_same_attempt && previous.state == state ? previous.deadline : now + duration);
@@ -132,6 +143,59 @@ void ActionIndex::ListDemands(TimePoint now, size_t limit, pb::DemandReport& rep
   }
 }
 
+size_t ActionIndex::AdmitRestores(TimePoint now, size_t max_count) {
+  size_t count = 0;
+  for (; count < max_count && HasBacklog(); ++count) {
+    const Fid fid = std::get<2>(*backlog_.begin());
+    Entry& entry = entries_.at(fid);
+    if (!TryAdmit(entry)) break;
+    Detach(fid, entry);
+    Enqueue(fid, entry, now);
+  }
+  return count;
+}
+
+void ActionIndex::ListOversizedRestores(uint64_t max_size, size_t max_count,
+                                        google::protobuf::RepeatedPtrField<pb::ActionReference>& restores) const {
+  for (const auto& [priority, action_id, fid] : backlog_) {
+    if (std::cmp_equal(restores.size(), max_count) || entries_.at(fid).size <= max_size) return;
+    pb::ActionReference& restore = *restores.Add();
+    restore.set_fid(fid);
+    restore.set_action_id(action_id);
+  }
+}
+
+pb::SpaceReport::Backlog ActionIndex::GetBacklog(TimePoint now) const {
+  pb::SpaceReport::Backlog backlog;
+  if (!HasBacklog()) return backlog;
+  const Entry& next = entries_.at(std::get<2>(*backlog_.begin()));
+  backlog.set_reader_bytes(reader_backlog_bytes_);
+  backlog.set_bulk_bytes(bulk_backlog_bytes_);
+  backlog.set_next_size(next.size);
+  backlog.set_next_wait_ms(ToMilliseconds(now - next.deadline));
+  return backlog;
+}
+
+bool ActionIndex::IsWaitingForSpace(Fid fid) const {
+  const auto iterator = entries_.find(fid);
+  return iterator != entries_.end() && iterator->second.state == State::kWaitingForSpace;
+}
+
+bool ActionIndex::TryAdmit(Entry& entry) {
+  if (entry.size > restore_allowance_) return false;
+  restore_allowance_ -= entry.size;
+  admitted_bytes_ += entry.size;
+  entry.is_admitted = true;
+  return true;
+}
+
+void ActionIndex::AddToBacklog(Fid fid, Entry& entry, TimePoint start_time) {
+  entry.state = State::kWaitingForSpace;
+  entry.deadline = start_time;
+  backlog_.emplace(entry.priority, entry.action_id, fid);
+  GetBacklogBytes(entry) += entry.size;
+}
+
 ActionIndex::Entry ActionIndex::MakeEntry(const pb::Action& action) {
   Entry entry{.action_id = GetCurrentActionId(action),
               .archive_id = action.archive_id(),
@@ -174,10 +238,14 @@ void ActionIndex::StartTimer(Fid fid, Entry& entry, State state, TimePoint deadl
   timers_.emplace(deadline, fid);
 }
 
-// Removes `entry` from the queues or the timers.
+// Removes `entry` from the backlog, the queues or the timers.
 void ActionIndex::Detach(Fid fid, Entry& entry) {
   const State state = std::exchange(entry.state, State::kTaken);
   if (state == State::kDelayed || state == State::kRunning) timers_.erase({entry.deadline, fid});
+  if (state == State::kWaitingForSpace) {
+    backlog_.erase({entry.priority, entry.action_id, fid});
+    GetBacklogBytes(entry) -= entry.size;
+  }
   if (state != State::kQueued) return;
 
   if (entry.priority == Priority::kArchive) archive_queue_.erase({entry.uid, entry.parent, entry.action_id, fid});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <optional>
 #include <set>
@@ -11,6 +12,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "meta/hsm/records.h"
+#include "proto/tiering.pb.h"
 
 namespace firn::meta::hsm {
 
@@ -45,8 +47,24 @@ class ActionIndex {
   // Increases whenever a demand changes.
   uint64_t GetDemandVersion() const { return demand_version_; }
 
+  // A restore is queued only once it is admitted, which takes its size from the allowance. Until then it waits in the
+  // backlog: blocked readers first, then in the order of the requests. The allowance is unlimited at first.
+  void SetRestoreAllowance(uint64_t byte_count) { restore_allowance_ = byte_count; }
+  // Admits up to `max_count` restores from the head of the backlog, and returns their number.
+  size_t AdmitRestores(TimePoint now, size_t max_count);
+  // Up to `max_count` restores from the head of the backlog, as long as they are larger than `max_size`.
+  void ListOversizedRestores(uint64_t max_size, size_t max_count,
+                             google::protobuf::RepeatedPtrField<pb::ActionReference>& restores) const;
+  pb::SpaceReport::Backlog GetBacklog(TimePoint now) const;
+  bool HasBacklog() const { return !backlog_.empty(); }
+  bool IsWaitingForSpace(Fid fid) const;
+  uint64_t GetAdmittedBytes() const { return admitted_bytes_; }
+
+  // Of the files whose current action is an archive.
+  size_t GetArchiveCount() const { return archive_count_; }
+
  private:
-  enum class State : uint8_t { kQueued, kDelayed, kTaken, kRunning };
+  enum class State : uint8_t { kWaitingForSpace, kQueued, kDelayed, kTaken, kRunning };
   enum class Priority : uint8_t { kBlockedReader, kRestore, kArchive };
 
   struct Location {
@@ -59,11 +77,12 @@ class ActionIndex {
     uint64_t archive_id = 0;
     uint64_t size = 0;
     Fid parent = 0;
-    TimePoint deadline;  // While delayed or running.
+    TimePoint deadline;  // While delayed or running. In the backlog, when the wait began.
     uint32_t attempt = 0;
     uint32_t uid = 0;
     State state = State::kTaken;
     Priority priority = Priority::kRestore;
+    bool is_admitted = false;  // Only restores are.
     absl::InlinedVector<Location, 2> locations;
   };
 
@@ -80,6 +99,11 @@ class ActionIndex {
 
   static Entry MakeEntry(const pb::Action& action);
   static DemandKey MakeDemandKey(const Entry& entry);
+  bool TryAdmit(Entry& entry);
+  void AddToBacklog(Fid fid, Entry& entry, TimePoint start_time);
+  uint64_t& GetBacklogBytes(const Entry& entry) {
+    return entry.priority == Priority::kBlockedReader ? reader_backlog_bytes_ : bulk_backlog_bytes_;
+  }
   void Enqueue(Fid fid, Entry& entry, TimePoint now);
   void StartTimer(Fid fid, Entry& entry, State state, TimePoint deadline);
   void Detach(Fid fid, Entry& entry);
@@ -96,6 +120,13 @@ class ActionIndex {
   std::map<DemandKey, Demand> demands_;
   std::set<DemandAgeKey> demands_by_age_;
   uint64_t demand_version_ = 0;
+
+  absl::btree_set<std::tuple<Priority, uint64_t /*action id*/, Fid>> backlog_;
+  uint64_t reader_backlog_bytes_ = 0;
+  uint64_t bulk_backlog_bytes_ = 0;
+  uint64_t restore_allowance_ = std::numeric_limits<uint64_t>::max();
+  uint64_t admitted_bytes_ = 0;
+  size_t archive_count_ = 0;
 };
 
 }  // namespace firn::meta::hsm

@@ -32,6 +32,12 @@ void ClaimService::RefreshAction(Fid fid) {
   index_changed_.NotifyAll();
 }
 
+size_t ClaimService::AdmitRestores(size_t max_count) {
+  const size_t count = index_.AdmitRestores(GetNow(), max_count);
+  if (count > 0) index_changed_.NotifyAll();
+  return count;
+}
+
 Task<Result<pb::ClaimResponse>> ClaimService::ClaimRestores(NodeId mover, const pb::ClaimRestoresRequest& request) {
   pb::ClaimCommand claim;
   index_.TakeRestores(request, claim);
@@ -71,6 +77,7 @@ Task<Result<pb::Empty>> ClaimService::Complete(pb::CompletionList request) {
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("completions", request.completions_size(), kMaxCompletionsPerEntry));
   pb::HsmCommand command;
   *command.mutable_complete() = std::move(request);
+  command.set_restore_grace_ms(ToMilliseconds(context_.GetConfig().restore_grace_time));
   FIRN_CO_RETURN_IF_ERROR(co_await ExecuteCommand(context_, std::move(command)));
   co_return pb::Empty();
 }

@@ -15,6 +15,7 @@ class ClaimService {
 
   // Reads the action record of `fid` again.
   void RefreshAction(Fid fid);
+  size_t AdmitRestores(size_t max_count);
 
   Task<Result<pb::ClaimResponse>> ClaimRestores(NodeId mover, const pb::ClaimRestoresRequest& request);
   Task<Result<pb::ClaimResponse>> ClaimArchives(NodeId mover, const pb::ClaimArchivesRequest& request);
@@ -22,6 +23,7 @@ class ClaimService {
   Task<Result<pb::Empty>> Complete(pb::CompletionList request);
   Task<Result<pb::Layout>> GetClaimedLayout(const pb::GetClaimedLayoutRequest& request);
 
+  ActionIndex& index() { return index_; }
   ActionWaiters& waiters() { return waiters_; }
 
  private:

@@ -2,6 +2,7 @@
 // changes nothing.
 #include "meta/hsm/file_actions.h"
 #include "meta/hsm/transitions.h"
+#include "meta/state/policy_index.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -16,13 +17,14 @@ void ApplyClaim(ShardState& state, NodeId mover, const pb::ClaimCommand::Item& i
   state.PutInode(*inode);
 }
 
-void ApplyCompletion(ShardState& state, const pb::Completion& completion) {
+void ApplyCompletion(ShardState& state, const pb::Completion& completion, uint64_t restore_grace_ms) {
   std::optional<pb::Inode> inode = state.GetInode(completion.attempt().fid());
   if (!inode) return;
   FileActions actions(state, *inode);
   if (!IsCurrentAttempt(actions.action(), completion.attempt())) return;
   if (completion.has_restored()) {
     actions.CompleteRestore(completion.restored());
+    ExtendPin(state, *inode, restore_grace_ms);
   } else if (completion.has_archived()) {
     actions.CompleteArchive(completion.archived());
   } else if (completion.has_bad_copy()) {
@@ -67,11 +69,14 @@ void ForgetObject(ShardState& state, const pb::ObjectId& object) {
 void ApplyCommand(ShardState& state, const pb::HsmCommand& command, pb::HsmResult& result) {
   // The lists of the other kinds are empty.
   for (const auto& item : command.claim().items()) ApplyClaim(state, command.claim().mover(), item, result);
-  for (const auto& completion : command.complete().completions()) ApplyCompletion(state, completion);
+  for (const auto& completion : command.complete().completions()) {
+    ApplyCompletion(state, completion, command.restore_grace_ms());
+  }
   for (const auto& object : command.finish_purges().objects()) RemovePurgeRecord(state, object);
   for (const auto& relocation : command.relocate().relocations()) ApplyRelocation(state, relocation);
   for (const auto& item : command.release_lost_files().items()) ApplyLostChunk(state, item);
   for (const auto& object : command.forget_objects().objects()) ForgetObject(state, object);
+  ApplyPolicyCommand(state, command.policy());
 }
 
 }  // namespace firn::meta::hsm

@@ -4,9 +4,11 @@
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"
 #include "meta/hsm/claim_service.h"
+#include "meta/hsm/file_status.h"
 #include "meta/hsm/object_service.h"
 #include "meta/hsm/purger.h"
 #include "meta/hsm/scheduler_service.h"
+#include "meta/hsm/space_allocator.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -15,7 +17,9 @@ namespace {
 class ShardCoordinator final : public Coordinator {
  public:
   explicit ShardCoordinator(LeaderContext& context)
-      : archive_(ArchiveClient::Create(context.GetNetwork(), context.GetConfig())),
+      : context_(context),
+        space_(context.GetConfig(), GetNow()),
+        archive_(ArchiveClient::Create(context.GetNetwork(), context.GetConfig())),
         claims_(context),
         objects_(context, *archive_),
         purger_(context, *archive_) {
@@ -33,6 +37,10 @@ class ShardCoordinator final : public Coordinator {
     return objects_.ConfirmCopies(std::move(fids), kArchiveCopyCount);
   }
 
+  ActionIndex& GetActionIndex() override { return claims_.index(); }
+  size_t AdmitRestores(size_t max_count) override { return claims_.AdmitRestores(max_count); }
+
+  auto Handle(NodeId, pb::GetHsmStatusRequest& request) { return GetHsmStatus(context_, claims_.index(), request); }
   auto Handle(NodeId mover, pb::ClaimRestoresRequest& request) { return claims_.ClaimRestores(mover, request); }
   auto Handle(NodeId mover, pb::ClaimArchivesRequest& request) { return claims_.ClaimArchives(mover, request); }
   auto Handle(NodeId, pb::AttemptList& request) { return claims_.Renew(request); }
@@ -55,12 +63,25 @@ class ShardCoordinator final : public Coordinator {
     co_return pb::Empty();
   }
 
+  Task<Result<pb::SpaceDirective>> Handle(NodeId, pb::SpaceReport& request) {
+    FIRN_CO_RETURN_IF_ERROR(CheckScheduler());
+    co_return space_.HandleReport(std::move(request), GetShardCount(context_.GetRouter().GetMap()), GetNow());
+  }
+
+  Task<Result<pb::Empty>> Handle(NodeId, pb::CapacityReport& request) {
+    FIRN_CO_RETURN_IF_ERROR(CheckScheduler());
+    space_.SetMeasuredCapacity(request.capacity());
+    co_return pb::Empty();
+  }
+
  private:
   Status CheckScheduler() const {
     if (scheduler_) return {};
     return {pb::INVALID_ARGUMENT, fmt::format("only shard {} runs the scheduler", kSchedulerShard)};
   }
 
+  LeaderContext& context_;
+  SpaceAllocator space_;  // Used only on kSchedulerShard.
   std::unique_ptr<ArchiveClient> archive_;
   ClaimService claims_;
   ObjectService objects_;
@@ -81,8 +102,8 @@ void RegisterMethods(LeaderDispatcher<Coordinator>& dispatcher) {
   const auto register_methods = [&](auto... method) { (dispatcher.Register(method, handler), ...); };
   register_methods(methods::kClaimRestores, methods::kClaimArchives, methods::kRenew, methods::kComplete,
                    methods::kGetClaimedLayout, methods::kPollAssignments, methods::kReportDemand, methods::kWaitActions,
-                   methods::kListObjects, methods::kCheckObjects, methods::kRelocateObjects,
-                   methods::kReportLostChunks);
+                   methods::kListObjects, methods::kCheckObjects, methods::kRelocateObjects, methods::kReportLostChunks,
+                   methods::kReportSpace, methods::kReportCapacity, methods::kGetHsmStatus);
 }
 
 }  // namespace firn::meta::hsm

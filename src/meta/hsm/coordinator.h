@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "meta/hsm/action_index.h"
 #include "meta/leader_dispatcher.h"
 
 namespace firn::meta::hsm {
@@ -20,10 +21,14 @@ class Coordinator {
 
   // Asks the archive nodes about the copies of the files in a release request. One check for each file.
   virtual Task<std::vector<pb::ReleaseCheck>> ConfirmArchiveCopies(const pb::Hsm& request) = 0;
+
+  // For the tiering policy. AdmitRestores is that of the index, and also tells the scheduler.
+  virtual ActionIndex& GetActionIndex() = 0;
+  virtual size_t AdmitRestores(size_t max_count) = 0;
 };
 
-// Registers the movers' methods, and WaitActions, ListObjects, CheckObjects, RelocateObjects and ReportLostChunks.
-// `dispatcher` is needed only during the call.
+// Registers the movers' methods, those of the tiering policy, and WaitActions, ListObjects, CheckObjects,
+// RelocateObjects and ReportLostChunks. `dispatcher` is needed only during the call.
 void RegisterMethods(LeaderDispatcher<Coordinator>& dispatcher);
 
 }  // namespace firn::meta::hsm

@@ -5,6 +5,7 @@
 #include "cluster/placement.h"
 #include "common/limits.h"
 #include "meta/state/layout.h"
+#include "meta/state/policy_index.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -55,6 +56,7 @@ uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
     AbandonAttempt();  // A running archive goes back to the queue, behind the restore.
     action_.set_restore_id(MakeActionId(state_.entry_index(), pb::ACTION_RESTORE));
     action_.set_restore_uid(uid);
+    action_.set_request_time_ms(ToEpochMilliseconds(state_.entry_time()));
     action_.set_size(inode_.hsm().object().size());
     *action_.mutable_locations() = inode_.hsm().object().locations();
   }
@@ -66,6 +68,7 @@ uint64_t FileActions::QueueArchive(uint32_t uid, const pb::HsmFile& file) {
   if (action_.archive_id() != 0) return action_.archive_id();
   action_.set_archive_id(MakeActionId(state_.entry_index(), pb::ACTION_ARCHIVE));
   action_.set_archive_uid(uid);
+  if (action_.restore_id() == 0) action_.set_request_time_ms(ToEpochMilliseconds(state_.entry_time()));
   action_.set_parent(file.parent());
   action_.set_name(file.name().substr(0, kMaxNameLength));
   if (inode_.attributes().is_released()) {
@@ -74,6 +77,11 @@ uint64_t FileActions::QueueArchive(uint32_t uid, const pb::HsmFile& file) {
     action_.set_size(inode_.attributes().size());
   }
   return action_.archive_id();
+}
+
+void FileActions::QueuePolicyArchive() {
+  QueueArchive(inode_.attributes().uid(), inode_.tiering().name_hint());
+  action_.set_is_by_policy(true);
 }
 
 pb::Claim FileActions::StartAttempt(NodeId mover) {
@@ -254,6 +262,16 @@ void ReleaseContent(ShardState& state, pb::Inode& inode) {
   inode.mutable_attributes()->set_is_released(true);
   // Otherwise a repeated commit could reference a chunk whose removal this entry announces.
   inode.set_min_write_epoch(std::max(inode.min_write_epoch(), state.entry_index()));
+}
+
+ErrorCode ReleaseIfAllowed(ShardState& state, pb::Inode& inode, const pb::ReleaseCheck& check) {
+  if ((inode.hsm_flags() & pb::HSM_NO_RELEASE) != 0) return pb::NOT_PERMITTED;
+  if (!IsArchivedAndClean(inode) || inode.attributes().action() == pb::ACTION_ARCHIVE) return pb::NOT_ARCHIVED;
+  if (check.error() != pb::OK) return check.error();
+  if (!NamesObject(inode, check.confirmed_object())) return pb::NOT_ARCHIVED;
+  ReleaseContent(state, inode);
+  state.PutInode(inode);
+  return pb::OK;
 }
 
 void FinishRestore(ShardState& state, pb::Inode& inode) {

@@ -20,6 +20,9 @@ class FileActions {
   uint64_t QueueRestore(uint32_t uid, bool has_blocked_reader);
   uint64_t QueueArchive(uint32_t uid, const pb::HsmFile& file);
 
+  // On behalf of the owner, under the inode's name hint.
+  void QueuePolicyArchive();
+
   // Requires a queued action.
   pb::Claim StartAttempt(NodeId mover);
 
@@ -57,6 +60,9 @@ class FileActions {
 
 // Replaces the extents of the clean archived file `inode` by its archive copy. The caller stores the inode.
 void ReleaseContent(ShardState& state, pb::Inode& inode);
+
+// Releases the resident file `inode` and stores it, if its state and the leader's `check` allow that.
+ErrorCode ReleaseIfAllowed(ShardState& state, pb::Inode& inode, const pb::ReleaseCheck& check);
 
 // Marks `inode`, whose extents now hold all its content, as resident and counts the restore.
 void FinishRestore(ShardState& state, pb::Inode& inode);

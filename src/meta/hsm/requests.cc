@@ -1,42 +1,56 @@
 // The transitions that clients cause: archive, release, restore and cancel requests, writes and unlinks.
 #include <sys/stat.h>
 
+#include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/hsm/file_actions.h"
 #include "meta/hsm/transitions.h"
+#include "meta/state/policy_index.h"
 
 namespace firn::meta::hsm {
 namespace {
 
-ErrorCode CheckRequest(const pb::MutateCommand& command, const pb::Attributes& attributes) {
+ErrorCode CheckRequest(const pb::MutateCommand& command, const pb::Inode& inode) {
+  const pb::Attributes& attributes = inode.attributes();
+  const pb::Hsm& request = command.mutation().hsm();
+  const pb::Credentials& caller = command.caller();
+  if (request.verb() == pb::HSM_CHANGE_FLAGS)
+    return IsOwnerOrSuperuser(caller, attributes) ? pb::OK : pb::ACCESS_DENIED;
   if (S_ISDIR(attributes.mode())) return pb::IS_DIRECTORY;
   if (!S_ISREG(attributes.mode())) return pb::INVALID_ARGUMENT;
   if (attributes.link_count() == 0) return pb::STALE;
-  const pb::Hsm& request = command.mutation().hsm();
-  const pb::Credentials& caller = command.caller();
   const bool is_allowed = request.verb() == pb::HSM_RESTORE
                               ? request.has_blocked_reader() || HasAccess(caller, attributes, kReadAccess)
                               : IsOwnerOrSuperuser(caller, attributes) || HasAccess(caller, attributes, kWriteAccess);
-  return is_allowed ? pb::OK : pb::ACCESS_DENIED;
+  if (!is_allowed) return pb::ACCESS_DENIED;
+  const bool is_excluded = request.verb() == pb::HSM_ARCHIVE && (inode.hsm_flags() & pb::HSM_NO_ARCHIVE) != 0;
+  return is_excluded && !IsArchivedAndClean(inode) ? pb::NOT_PERMITTED : pb::OK;
 }
 
 uint64_t RequestArchive(ShardState& state, pb::Inode& inode, uint32_t uid, const pb::HsmFile& file) {
   if (IsArchivedAndClean(inode) && !LacksSecondCopy(inode)) return 0;
   FileActions actions(state, inode);
+  SetNameHint(inode, file.parent(), file.name());
   const uint64_t action_id = actions.QueueArchive(uid, file);
   actions.Store();
   state.PutInode(inode);
   return action_id;
 }
 
-uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, bool has_blocked_reader) {
-  if (!inode.attributes().is_released()) return 0;
+uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, const pb::HsmFile& file,
+                        bool has_blocked_reader) {
+  ExtendPin(state, inode, std::min<uint64_t>(file.pin_duration_ms(), ToMilliseconds(kMaxPinDuration)));
+  if (!inode.attributes().is_released()) {
+    if (file.pin_duration_ms() != 0) state.PutInode(inode);
+    return 0;
+  }
   if (inode.released_length() == 0) {
     FinishRestore(state, inode);
     state.PutInode(inode);
     return 0;
   }
   FileActions actions(state, inode);
+  SetNameHint(inode, file.parent(), file.name());
   const uint64_t action_id = actions.QueueRestore(uid, has_blocked_reader);
   actions.Store();
   state.PutInode(inode);
@@ -44,16 +58,15 @@ uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, bool 
 }
 
 ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCommand& command, int index) {
-  if (!IsArchivedAndClean(inode)) return pb::NOT_ARCHIVED;
-  if (inode.attributes().is_released()) return pb::OK;
-  if (inode.attributes().action() == pb::ACTION_ARCHIVE) return pb::NOT_ARCHIVED;
+  if (inode.attributes().is_released()) return IsArchivedAndClean(inode) ? pb::OK : pb::NOT_ARCHIVED;
   if (index >= command.release_checks_size()) return pb::NOT_ARCHIVED;
-  const pb::ReleaseCheck& check = command.release_checks(index);
-  if (check.error() != pb::OK) return check.error();
-  if (!NamesObject(inode, check.confirmed_object())) return pb::NOT_ARCHIVED;
-  ReleaseContent(state, inode);
+  return ReleaseIfAllowed(state, inode, command.release_checks(index));
+}
+
+void ChangeFlags(ShardState& state, pb::Inode& inode, const pb::HsmFile& file) {
+  constexpr uint32_t kAllFlags = pb::HSM_NO_ARCHIVE | pb::HSM_NO_RELEASE;
+  inode.set_hsm_flags((inode.hsm_flags() | file.set_flags()) & ~file.clear_flags() & kAllFlags);
   state.PutInode(inode);
-  return pb::OK;
 }
 
 void RequestCancel(ShardState& state, pb::Inode& inode) {
@@ -68,20 +81,24 @@ pb::ItemResult ApplyItem(ShardState& state, const pb::MutateCommand& command, in
   const pb::Hsm& request = command.mutation().hsm();
   std::optional<pb::Inode> inode = state.GetInode(request.files(index).fid());
   pb::ItemResult result;
-  result.set_error(inode ? CheckRequest(command, inode->attributes()) : pb::STALE);
+  result.set_error(inode ? CheckRequest(command, *inode) : pb::STALE);
   if (result.error() != pb::OK) return result;
   switch (request.verb()) {
     case pb::HSM_ARCHIVE:
       result.set_action_id(RequestArchive(state, *inode, command.caller().uid(), request.files(index)));
       break;
     case pb::HSM_RESTORE:
-      result.set_action_id(RequestRestore(state, *inode, command.caller().uid(), request.has_blocked_reader()));
+      result.set_action_id(
+          RequestRestore(state, *inode, command.caller().uid(), request.files(index), request.has_blocked_reader()));
       break;
     case pb::HSM_RELEASE:
       result.set_error(RequestRelease(state, *inode, command, index));
       break;
     case pb::HSM_CANCEL:
       RequestCancel(state, *inode);
+      break;
+    case pb::HSM_CHANGE_FLAGS:
+      ChangeFlags(state, *inode, request.files(index));
       break;
     default:
       result.set_error(pb::INVALID_ARGUMENT);

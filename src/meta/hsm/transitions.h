@@ -11,6 +11,8 @@ void ApplyRequest(ShardState& state, const pb::MutateCommand& command, pb::Mutat
 // Applies a command that the Coordinator proposed.
 void ApplyCommand(ShardState& state, const pb::HsmCommand& command, pb::HsmResult& result);
 
+void ApplyPolicyCommand(ShardState& state, const pb::PolicyCommand& command);
+
 // A write or a truncate has changed `inode`: data_version has increased, and is_released may have become false. The
 // caller stores the inode.
 void HandleContentChange(ShardState& state, pb::Inode& inode);

@@ -2,6 +2,7 @@
 
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/steps.h"
+#include "meta/state/policy_index.h"
 #include "meta/state/xattr_records.h"
 
 namespace firn::meta {
@@ -61,8 +62,16 @@ void MakeOrphan(ShardState& state, pb::Inode& inode) {
   state.effects().new_orphans.push_back(fid);
 }
 
-void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step) {
+void UpdateNameHint(const Steps& steps, pb::Inode& inode) {
+  for (const pb::Step& step : steps) {
+    const pb::Step::AddEntry& added = step.add_entry();
+    if (added.entry().fid() == inode.attributes().fid()) SetNameHint(inode, added.parent(), added.entry().name());
+  }
+}
+
+void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step, const Steps& steps) {
   pb::Inode inode = GetCheckedInode(state, step.fid());
+  if (inode.has_tiering()) UpdateNameHint(steps, inode);
   pb::Attributes& attributes = *inode.mutable_attributes();
   const bool is_removed_directory = step.delta() < 0 && S_ISDIR(attributes.mode());
   attributes.set_link_count(is_removed_directory ? 0 : attributes.link_count() + step.delta());
@@ -88,7 +97,7 @@ void ApplySteps(ShardState& state, const Steps& steps, const pb::TransactionFact
     if (step.has_remove_entry()) RemoveEntry(state, step.remove_entry());
     if (step.has_add_entry()) AddEntry(state, step.add_entry(), facts.created_fid());
     if (step.has_create_inode()) CreateInode(state, step.create_inode().inode());
-    if (step.has_change_links()) ChangeLinks(state, step.change_links());
+    if (step.has_change_links()) ChangeLinks(state, step.change_links(), steps);
   }
 }
 

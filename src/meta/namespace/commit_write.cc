@@ -7,6 +7,7 @@
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/inode_operations.h"
 #include "meta/state/layout.h"
+#include "meta/state/policy_index.h"
 
 namespace firn::meta {
 namespace {
@@ -68,6 +69,7 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
     OverwriteRange(state, inode, extent);
     attributes.set_size(std::max(attributes.size(), extent.offset() + extent.length()));
   }
+  if (!inode.tiering().has_name_hint()) SetNameHint(inode, request.name_hint().parent(), request.name_hint().name());
   if (!is_compaction && !request.extents().empty()) RecordContentChange(state, caller, inode);
   return pb::OK;
 }

@@ -62,6 +62,7 @@ Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, 
   const pb::Inode parent = state.GetInode(create.parent()).value_or(pb::Inode());
   SetOwner(caller, parent.attributes(), attributes);
   InheritAcl(parent.attributes(), create.umask(), attributes);
+  inode.set_hsm_flags(parent.hsm_flags());
   if (S_ISCHR(create.mode()) || S_ISBLK(create.mode())) attributes.set_device(create.device());
   if (S_ISLNK(create.mode())) {
     inode.set_symlink_target(create.symlink_target());

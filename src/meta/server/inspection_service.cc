@@ -11,6 +11,7 @@ constexpr int kRecordsPerPage = 1024;
 void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vector<std::string>& errors) {
   const pb::Attributes& attributes = inode.attributes();
   uint64_t extent_count = 0;
+  uint64_t resident_bytes = 0;
   uint64_t previous_end = 0;
   state.ScanPrefix(MakeKey(Table::kExtent, attributes.fid()), [&](std::string_view /*key*/, std::string_view value) {
     const auto extent = ParseStored<pb::Extent>(value);
@@ -22,10 +23,15 @@ void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vect
     }
     previous_end = extent.offset() + extent.length();
     ++extent_count;
+    resident_bytes += extent.length();
     return true;
   });
   if (extent_count != inode.extent_count()) {
     errors.push_back(fmt::format("extent_count is {}, but {} extents exist", inode.extent_count(), extent_count));
+  }
+  if (resident_bytes != inode.resident_bytes()) {
+    errors.push_back(
+        fmt::format("resident_bytes is {}, but the extents have {}", inode.resident_bytes(), resident_bytes));
   }
   if (inode.released_length() > attributes.size() || (inode.released_length() != 0 && !attributes.is_released())) {
     errors.push_back(fmt::format("released_length {} contradicts the size or is_released", inode.released_length()));
@@ -34,6 +40,7 @@ void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vect
 
 void AddInode(const ShardState& state, Fid fid, pb::Inode inode, pb::ScanShardResponse& response) {
   inode.mutable_attributes()->set_fid(fid);
+  inode.set_resident_bytes(inode.attributes().size() - inode.released_length() - inode.attributes().hole_bytes());
   std::vector<std::string> errors = hsm::FindInconsistencies(state, inode);
   FindLayoutErrors(state, inode, errors);
   if (inode.attributes().link_count() == 0 && !state.Get(MakeKey(Table::kOrphan, fid))) {

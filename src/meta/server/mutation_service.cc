@@ -13,10 +13,6 @@
 namespace firn::meta {
 namespace {
 
-// The kernel reports a close some time after close(2) has returned, so a release waits this long for open files.
-constexpr Duration kCloseTimeout = 700ms;
-constexpr Duration kHandleQueryInterval = 250ms;
-
 // With less free space, changes that add records are refused, so that removals and compaction can still be written.
 constexpr uint64_t kMaxDiskReserve = 256 * kMiB;
 constexpr Duration kDiskSpaceInterval = 1s;
@@ -28,8 +24,9 @@ bool AddsRecords(const pb::Mutation& mutation) {
 
 }  // namespace
 
-MutationService::MutationService(LeaderCore& core, TransactionCoordinator& transactions, hsm::Coordinator& coordinator)
-    : core_(core), transactions_(transactions), coordinator_(coordinator) {
+MutationService::MutationService(LeaderCore& core, TransactionCoordinator& transactions, ReleaseService& releases,
+                                 TieringService& tiering)
+    : core_(core), transactions_(transactions), releases_(releases), tiering_(tiering) {
   tasks_.Spawn(WatchDiskSpace());
 }
 
@@ -58,6 +55,7 @@ Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*co
   if (applied->change) co_await PendingChange::WaitUntilReplyIsSafe(applied->change);
   if (applied->result.error() != pb::OK) co_return applied->result.error();
   if (applied->change) sessions.AddOwnRevocations(session_id, request.request_id(), response);
+  if (mutate.mutation().has_commit_write()) response.set_write_rate_limit(tiering_.GetWriteRateLimit());
   response.set_write_epoch(core_.GetAppliedIndex());
   response.set_term(core_.GetTerm());
   co_return std::move(response);
@@ -84,11 +82,15 @@ Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command)
   pb::MutateCommand& mutate = *command.mutable_mutate();
   const pb::Mutation& mutation = mutate.mutation();
   if (mutation.has_hsm() && mutation.hsm().verb() == pb::HSM_RELEASE) {
-    co_return co_await RunOneAttemptAtATime(command, ExecuteRelease(command));
+    co_return co_await RunOneAttemptAtATime(
+        command, releases_.CheckAndPropose(mutation.hsm(), *mutate.mutable_release_checks(), command));
   }
 
   // Even an error goes through the log, because an earlier attempt of this request may have succeeded.
   if (is_disk_nearly_full_ && AddsRecords(mutation)) mutate.set_error(pb::NO_SPACE);
+  if (mutation.has_commit_write() && !tiering_.AdmitWrite(mutate.session_id(), mutation.commit_write())) {
+    mutate.set_error(pb::NO_SPACE);
+  }
   if (mutation.has_create() || mutation.has_link() || mutation.has_remove() || mutation.has_rename()) {
     Result<Plan> plan = MakePlan(mutate);
     if (plan.code() == pb::STALE && plan.status().detail() != 0) {
@@ -156,46 +158,6 @@ Task<Result<LeaderCore::Applied>> MutationService::RunOneAttemptAtATime(pb::Comm
   running_attempts_.try_emplace(key);
   const absl::Cleanup end_attempt = [&] { running_attempts_.erase(key); };
   co_return co_await attempt;
-}
-
-Task<Result<LeaderCore::Applied>> MutationService::ExecuteRelease(pb::Command& command) {
-  pb::MutateCommand& mutate = *command.mutable_mutate();
-  const pb::Hsm& request = mutate.mutation().hsm();
-  const bool are_handles_known = co_await core_.GetSessions().WaitUntilHandlesAreKnown(GetNow() + kRequestTimeout / 2);
-  std::vector<pb::ReleaseCheck> checks = co_await coordinator_.ConfirmArchiveCopies(request);
-  co_await WaitUntilClosed(request, checks);
-
-  HandleTable& handles = core_.GetSessions().GetHandles();
-  for (int index = 0; index < request.files_size(); ++index) {
-    const Fid fid = request.files(index).fid();
-    if (checks[index].error() == pb::OK && handles.IsOpen(fid)) checks[index].set_error(pb::BUSY);
-    if (checks[index].error() == pb::OK && !are_handles_known) checks[index].set_error(pb::UNAVAILABLE);
-    *mutate.add_release_checks() = std::move(checks[index]);
-    handles.Reserve(fid);
-  }
-  const absl::Cleanup unreserve = [&] {
-    for (const pb::HsmFile& file : request.files()) handles.Unreserve(file.fid());
-  };
-  co_return co_await core_.Propose(command, kNoDeadline);
-}
-
-Task<> MutationService::WaitUntilClosed(const pb::Hsm& request, const std::vector<pb::ReleaseCheck>& checks) {
-  SessionTable& sessions = core_.GetSessions();
-  std::vector<Fid> open_fids;
-  for (int index = 0; index < request.files_size(); ++index) {
-    if (checks[index].error() == pb::OK) open_fids.push_back(request.files(index).fid());
-  }
-  const TimePoint deadline = GetNow() + kCloseTimeout;
-  TimePoint next_query_time = GetNow();
-  while (true) {
-    std::erase_if(open_fids, [&sessions](Fid fid) { return !sessions.GetHandles().IsOpen(fid); });
-    if (open_fids.empty() || GetNow() >= deadline) co_return;
-    if (GetNow() >= next_query_time) {
-      for (const Fid fid : open_fids) sessions.QueryHandles(fid);
-      next_query_time = GetNow() + kHandleQueryInterval;
-    }
-    co_await sessions.GetHandles().GetChangeNotifier().Wait(std::min(deadline, next_query_time));
-  }
 }
 
 Task<> MutationService::WatchDiskSpace() {

@@ -3,8 +3,8 @@
 #include <map>
 #include <utility>
 
-#include "meta/hsm/coordinator.h"
 #include "meta/namespace/plan.h"
+#include "meta/server/tiering_service.h"
 #include "meta/server/transaction_coordinator.h"
 
 namespace firn::meta {
@@ -12,7 +12,8 @@ namespace firn::meta {
 // Turns a client's mutation into a log entry or a transaction, and answers once no cache contradicts the result.
 class MutationService {
  public:
-  MutationService(LeaderCore& core, TransactionCoordinator& transactions, hsm::Coordinator& coordinator);
+  MutationService(LeaderCore& core, TransactionCoordinator& transactions, ReleaseService& releases,
+                  TieringService& tiering);
 
   Task<Result<pb::MutateResponse>> Mutate(const CallContext& context, pb::MutateRequest& request);
 
@@ -28,14 +29,13 @@ class MutationService {
   // and the repeat should wait for the result instead of doing that work again.
   Task<Result<LeaderCore::Applied>> RunOneAttemptAtATime(pb::Command& command,
                                                          Task<Result<LeaderCore::Applied>> attempt);
-  Task<Result<LeaderCore::Applied>> ExecuteRelease(pb::Command& command);
-  Task<> WaitUntilClosed(const pb::Hsm& request, const std::vector<pb::ReleaseCheck>& checks);
 
   Task<> WatchDiskSpace();
 
   LeaderCore& core_;
   TransactionCoordinator& transactions_;
-  hsm::Coordinator& coordinator_;
+  ReleaseService& releases_;
+  TieringService& tiering_;
   std::map<RequestKey, Notifier> running_attempts_;
   bool is_disk_nearly_full_ = false;
   TaskScope tasks_;

@@ -123,6 +123,7 @@ Status ReadService::BuildInode(const pb::GetInodeRequest& request, Footprint& fo
       return pb::STALE;
     }
     if (!HasAccess(request.caller(), inode->attributes(), request.access_bits())) return pb::ACCESS_DENIED;
+    tiering_.RecordUse(*inode);
     footprint.opened_handle.set_fid(request.fid());
     footprint.opened_handle.set_sequence(request.handle_sequence());
   }

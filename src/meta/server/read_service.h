@@ -3,13 +3,14 @@
 #include <vector>
 
 #include "meta/server/leader_core.h"
+#include "meta/server/tiering_service.h"
 
 namespace firn::meta {
 
 // Answers linearizable reads from the leader's state, and grants leases on them.
 class ReadService {
  public:
-  explicit ReadService(LeaderCore& core) : core_(core) {}
+  ReadService(LeaderCore& core, TieringService& tiering) : core_(core), tiering_(tiering) {}
 
   Task<Result<pb::LookupResponse>> Lookup(const CallContext& context, const pb::LookupRequest& request);
   Task<Result<pb::GetInodeResponse>> GetInode(const CallContext& context, const pb::GetInodeRequest& request);
@@ -45,6 +46,7 @@ class ReadService {
   void GrantLeases(const pb::SessionHeader& header, Footprint& footprint, pb::LeaseGrant& grant);
 
   LeaderCore& core_;
+  TieringService& tiering_;
 };
 
 }  // namespace firn::meta

@@ -51,6 +51,7 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
   leader_->core.HandleApplied(index, command, outcome);
   if (!outcome.effects.changed_actions.empty()) leader_->coordinator->HandleEffects(outcome.effects);
   leader_->locks.HandleApplied(command, outcome.effects);
+  leader_->tiering.HandleEffects(outcome.effects);
   leader_->orphans.HandleEffects(outcome.effects);
   leader_->chunks.HandleEffects(outcome.effects);
 }

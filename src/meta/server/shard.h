@@ -23,9 +23,11 @@ struct Leader {
   TransactionCoordinator transactions{core};
   TransactionParticipant participant{core};
   SessionService sessions{core};
-  ReadService reads{core};
+  ReleaseService releases{core, *coordinator};
+  TieringService tiering{core, *coordinator, releases};
+  ReadService reads{core, tiering};
   LockService locks{core};
-  MutationService mutations{core, transactions, *coordinator};
+  MutationService mutations{core, transactions, releases, tiering};
   OrphanCollector orphans{core};
   ChunkService chunks{core};
   InspectionService inspection{core};

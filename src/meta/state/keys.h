@@ -30,6 +30,7 @@ enum class Table : char {
   kTemporaryFile = 'T',
   kPurge = 'P',
   kPurgeByObject = 'Q',
+  kPolicy = 'U',  // See meta/state/policy_index.h.
 };
 
 inline void AppendKeyPart(std::string& key, std::unsigned_integral auto part) { AppendBigEndian(key, part); }

@@ -34,6 +34,11 @@ std::vector<pb::Extent> FindOverlappingExtents(const ShardState& state, const pb
   return extents;
 }
 
+void CountResidentBytes(ShardState& state, pb::Inode& inode, int64_t delta) {
+  inode.set_resident_bytes(inode.resident_bytes() + delta);
+  state.mutable_counters().set_resident_bytes(state.header().counters().resident_bytes() + delta);
+}
+
 // Stores the part of `extent` that lies in [begin, end), if there is one.
 void InsertPart(ShardState& state, pb::Inode& inode, pb::Extent extent, uint64_t begin, uint64_t end) {
   begin = std::max(begin, extent.offset());
@@ -45,7 +50,7 @@ void InsertPart(ShardState& state, pb::Inode& inode, pb::Extent extent, uint64_t
   state.Put(MakeKey(Table::kExtent, inode.attributes().fid(), end), extent.SerializeAsString());
   state.AddChunkReferences(ChunkId::FromProto(extent.chunk()), 1);
   inode.set_extent_count(inode.extent_count() + 1);
-  inode.set_extent_bytes(inode.extent_bytes() + extent.length());
+  CountResidentBytes(state, inode, static_cast<int64_t>(extent.length()));
 }
 
 void RemoveRange(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t end) {
@@ -53,7 +58,7 @@ void RemoveRange(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t e
     state.Delete(MakeKey(Table::kExtent, inode.attributes().fid(), GetEnd(extent)));
     state.AddChunkReferences(ChunkId::FromProto(extent.chunk()), -1);
     inode.set_extent_count(inode.extent_count() - 1);
-    inode.set_extent_bytes(inode.extent_bytes() - extent.length());
+    CountResidentBytes(state, inode, -static_cast<int64_t>(extent.length()));
     InsertPart(state, inode, extent, 0, begin);
     InsertPart(state, inode, extent, end, kMaxOffset);
   }

@@ -6,6 +6,7 @@
 
 #include "meta/state/inode_encoding.h"
 #include "meta/state/lease_keys.h"
+#include "meta/state/policy_index.h"
 
 namespace firn::meta {
 namespace {
@@ -18,7 +19,7 @@ void SetUnstoredAttributes(Fid fid, pb::Inode& inode) {
   const auto& locations = inode.hsm().object().locations();
   inode.mutable_attributes()->set_fid(fid);
   inode.mutable_attributes()->set_archive_volume(locations.empty() ? 0 : locations[0].volume());
-  inode.set_extent_bytes(inode.attributes().size() - inode.released_length() - inode.attributes().hole_bytes());
+  inode.set_resident_bytes(inode.attributes().size() - inode.released_length() - inode.attributes().hole_bytes());
 }
 
 uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
@@ -105,17 +106,18 @@ void ShardState::PutInode(pb::Inode& inode) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   const Fid fid = attributes.fid();
   FIRN_CHECK(GetShard(fid) == shard_);
-  attributes.set_hole_bytes(static_cast<int64_t>(attributes.size() - inode.released_length() - inode.extent_bytes()));
+  attributes.set_hole_bytes(static_cast<int64_t>(attributes.size() - inode.released_length() - inode.resident_bytes()));
   attributes.set_is_archived(inode.hsm().has_object());
   attributes.set_is_dirty(attributes.is_archived() && inode.hsm().archived_data_version() != attributes.data_version());
   SetUnstoredAttributes(fid, inode);
   if (const std::optional<pb::Inode> previous = GetInode(fid)) {
+    UpdatePolicyIndex(*this, *previous, inode);
     const uint32_t bits = GetChangedBits(*previous, inode);
     if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
   }
   attributes.clear_fid();
   attributes.clear_archive_volume();
-  inode.clear_extent_bytes();
+  inode.clear_resident_bytes();
   Put(MakeKey(Table::kInode, fid), EncodeInode(inode));
   SetUnstoredAttributes(fid, inode);
 }

@@ -21,6 +21,7 @@ struct Effects {
   std::vector<Fid> changed_actions;       // Inodes whose action was added, changed or ended.
   std::vector<Fid> new_orphans;
   std::vector<Fid> changed_locks;
+  std::vector<std::pair<uint8_t, uint64_t>> new_policy_times;  // The queue and time of each new PolicyKey.
   bool has_chunk_events = false;
 };
 

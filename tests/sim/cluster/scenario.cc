@@ -68,6 +68,17 @@ void DrawMembershipChanges(Random& random, Scenario& scenario) {
   }
 }
 
+// The high watermark is a few files, so the policy releases all the time. The capacity is far above it, so that a
+// full tier never excuses an error.
+void DrawTieringPolicy(Random& random, uint64_t typical_file_size, ClusterConfig& config) {
+  config.fast_tier_capacity = 100 * typical_file_size;
+  config.high_watermark_percent = 2;
+  config.low_watermark_percent = 1;
+  config.archive_quiet_time = random.ChooseOneOf<Duration>({100ms, 2s, 30min});
+  config.restore_grace_time = random.ChooseOneOf<Duration>({0s, 1s});
+  config.min_release_size = random.ChooseOneOf({1, 64});
+}
+
 }  // namespace
 
 std::vector<NodeId> ListAllNodes(const ClusterConfig& config, Role role) {
@@ -119,6 +130,9 @@ Scenario DrawScenario(Random& random) {
     scenario.watch_probability = 0;
     scenario.workers_per_client = 1;
     scenario.burst_interval = scenario.duration / 12;
+  }
+  if (random.Draw(0.35) && scenario.max_offset == scenario.max_write_length) {
+    DrawTieringPolicy(random, scenario.max_write_length, scenario.config);
   }
   return scenario;
 }

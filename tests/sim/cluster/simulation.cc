@@ -189,7 +189,7 @@ class Simulation {
       if (!shard.has_status() || shard.status().leases_granted() != 0 || shard.status().open_handles() != 0 ||
           counters.directories() != root_count || counters.files() != 0 || counters.orphans() != 0 ||
           counters.actions_queued() != 0 || counters.actions_running() != 0 || counters.temporary_files() != 0 ||
-          counters.pending_purges() != 0 || counters.archive_objects() != 0) {
+          counters.resident_bytes() != 0 || counters.pending_purges() != 0 || counters.archive_objects() != 0) {
         return shard.ShortDebugString();
       }
     }
@@ -232,7 +232,7 @@ class Simulation {
     WaitUntil(
         [this] {
           return DescribeRecords({kInode, kEntry, kExtent, kChunk, kOrphan, kIntent, kDecision, kAction, kTemporaryFile,
-                                  kPurge, kPurgeByObject, kLock});
+                                  kPurge, kPurgeByObject, kLock, kPolicy});
         },
         kBackgroundWorkTimeout);
     WaitUntil([this] { return DescribeLeftovers(); }, kBackgroundWorkTimeout);
@@ -260,7 +260,7 @@ class Simulation {
                        sum_shards(&pb::ShardCounters::archives_completed),
                        sum_shards(&pb::ShardCounters::restores_completed),
                        sum_shards(&pb::ShardCounters::restores_cancelled), monitor_.GetCompactionCount(),
-                       operator_.GetMapVersion()},
+                       operator_.GetMapVersion(), sum_shards(&pb::ShardCounters::policy_releases)},
             .trace_hash = world_.GetScheduler().GetTraceHash()};
   }
 

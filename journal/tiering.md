@@ -1,0 +1,60 @@
+# Tiering without a policy database
+
+## Problem
+
+A policy engine beside the file system keeps a second copy of the namespace, fed by a change log or by scans. At 1.5
+billion files that copy is as large as the metadata and always behind it. The policy must also cost nothing for empty
+files and stubs, which are most inodes, and must add no log entry to an open or a read.
+
+None of the rejected options below was built; the reasons are arguments, not measurements.
+
+## Queues in the shard
+
+Each file with resident data has one key in its shard's store. `PutInode` derives it from the inode, as it derives lease
+revocations, so no operation can forget it, and it is replicated and atomic with the change.
+
+- One LRU queue would collect every tiny file at its head, and each scan would pass them again. The state machine has no
+  configuration, so it cannot leave them out. There is one queue for each power of two of the size instead, and the leader
+  merges those above the threshold. That is why `min_release_size` is a power of two.
+- A pin is a use time in the future, so pinned files are never scanned, and nothing has to happen when a pin ends. The
+  grace time after a restore is the same mechanism.
+- RocksDB scans step over deleted keys, and a queue is deleted from its head. The leader keeps the lowest live time of each
+  queue. A cursor that only advances would be wrong: a finished archive inserts a key with an old use time. So each entry
+  reports the keys that it inserts.
+- Opens go into a bounded set on the leader, and from there into the log 128 at a time. A failover loses up to a minute
+  of them, which only changes the order of releases.
+
+## Space is global, and shards are not
+
+A fixed share of the capacity for each shard fails at once: one directory is on one shard. Shard 1 therefore collects
+reports and answers each with a directive. For a global LRU order, a report lists the shard's oldest 128 candidates, and
+the allocator merges them into one cutoff time.
+
+Refusing a restore when a mover claims it would leave the scheduler mounting volumes for work that cannot start. So
+admission comes before the queue that the scheduler sees. Each shard has an advance of half its share of the free space,
+so that a restore normally waits for no report.
+
+"No space can be freed" is not computed from totals, which would need counters for pinned, open and tiny bytes. It is
+observed: no shard has had a candidate, an archive or an admitted restore for 3 s.
+
+The default capacity is the size of the disks, not Firn's usage plus their free space. Free space rises only some time
+after a release, when segments are compacted, so the latter would shrink while the policy works. Movers measure it,
+because the lock order forbids a metadata server to wait for a data node.
+
+The first version admitted every restore while the capacity was unknown. Reading it again showed that each failover of
+shard 1 would then have admitted a whole backlog for good. A shard now admits 4 GiB until it knows.
+
+## Slowing writers
+
+A delay of the commit on the server would exceed the router's 1 s attempt timeout and be repeated. The commit's response
+carries a rate instead, and the mount paces `write`. A rate of free space divided by a fixed time would not bind until a
+tier of petabytes is seconds from full, so it is also capped by the archive's bandwidth.
+
+## Names
+
+An inode has no names, and a parent pointer in every stub would cost 1.5 billion times. The client remembers the last
+lookup of each file in a small table and sends it along. The inode keeps that hint only while it has unarchived data or an
+action. `firn hsm queue` checks each hint with a lookup before it prints a path.
+
+Whether a request runs is not an attribute: each claim would then revoke the leases of a file that the main job stats.
+`firn hsm state` asks for it separately.

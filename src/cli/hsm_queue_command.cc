@@ -1,0 +1,157 @@
+#include "cli/hsm_queue_command.h"
+
+#include <pwd.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <iostream>
+#include <map>
+
+#include <absl/strings/escaping.h>
+
+#include "cli/control_client.h"
+#include "cluster/units.h"
+#include "common/escape.h"
+
+namespace firn {
+namespace {
+
+constexpr std::string_view kRowFormat = "{:>8} {:7} {:17} {:10} {:>8} {:>10} {:>16} {:10} {:>7}  {}\n";
+
+struct QueueArguments {
+  std::string mount;
+  bool is_json = false;
+};
+
+// The highest ancestor of `path` on the same device.
+std::filesystem::path FindMountPoint(const std::string& path) {
+  const auto get_device = [](const std::filesystem::path& directory) {
+    struct stat status = {};
+    return stat(directory.c_str(), &status) == 0 ? status.st_dev : dev_t{0};
+  };
+  std::error_code error;
+  std::filesystem::path directory = std::filesystem::canonical(path, error);
+  while (directory.has_relative_path() && get_device(directory.parent_path()) == get_device(directory)) {
+    directory = directory.parent_path();
+  }
+  return directory;
+}
+
+const char* GetStatusName(const pb::HsmFileStatus& status) {
+  if (status.mover() != 0) return "running";
+  return status.is_waiting_for_space() ? "waiting_for_space" : "queued";
+}
+
+class QueuePrinter {
+ public:
+  explicit QueuePrinter(const std::string& mount) : mount_point_(FindMountPoint(mount)) {}
+
+  void PrintAsJson(const pb::QueueEntry& entry) {
+    const pb::HsmFileStatus& status = entry.status();
+    const bool is_running = status.mover() != 0;
+    Json object = {{"path", nullptr},
+                   {"fid", status.fid()},
+                   {"action", GetActionName(status.action())},
+                   {"status", GetStatusName(status)},
+                   {"user", GetUserName(status.uid())},
+                   {"uid", status.uid()},
+                   {"age_seconds", static_cast<double>(status.age_ms()) / 1000},
+                   {"position", is_running ? Json() : Json(entry.position())},
+                   {"size", status.size()},
+                   {"volume", status.volumes().empty() ? Json() : Json(status.volumes(0))},
+                   {"mover", is_running ? Json(entry.mover_name()) : Json()},
+                   {"attempt", status.attempt()},
+                   {"last_error", FormatErrorAsJson(status.error())},
+                   {"blocked_reader", status.has_blocked_reader()},
+                   {"by_policy", status.is_by_policy()}};
+    if (!entry.path().empty()) SetJsonPath(object, mount_point_ / entry.path());
+    PrintJson(object);
+  }
+
+  void PrintAsText(const pb::QueueEntry& entry) {
+    const pb::HsmFileStatus& status = entry.status();
+    const bool is_running = status.mover() != 0;
+    std::string path = entry.path().empty() ? fmt::format("(fid {})", status.fid())
+                                            : EscapeName((mount_point_ / entry.path()).string());
+    if (status.error() != pb::OK) path += fmt::format("  (last error: {})", DescribeError(status.error()));
+    std::cout << fmt::format(kRowFormat, is_running ? "-" : std::to_string(entry.position()),
+                             GetActionName(status.action()), GetStatusName(status), GetUserName(status.uid()),
+                             fmt::format("{}s", status.age_ms() / 1000), FormatApproximateSize(status.size()),
+                             status.volumes().empty() ? "-" : std::to_string(status.volumes(0)),
+                             is_running ? entry.mover_name() : "-", status.attempt(), path);
+  }
+
+ private:
+  const std::string& GetUserName(uint32_t uid) {
+    const auto [position, is_new] = user_names_.try_emplace(uid);
+    if (is_new) {
+      const passwd* user = getpwuid(uid);  // NOLINT(concurrency-mt-unsafe): the command has one thread.
+      position->second = user != nullptr ? EscapeName(user->pw_name) : std::to_string(uid);
+    }
+    return position->second;
+  }
+
+  const std::filesystem::path mount_point_;
+  std::map<uint32_t, std::string> user_names_;
+};
+
+Status PrintQueue(const QueueArguments& arguments) {
+  const Result<MountDirectory> directory = OpenMountDirectory(arguments.mount);
+  FIRN_RETURN_IF_ERROR(directory);
+  pb::JobOptions options;
+  options.mutable_queue();
+  Result<ControlJob> job = ControlJob::Start(*directory, options);
+  FIRN_RETURN_IF_ERROR(job);
+  if (!arguments.is_json) {
+    std::cout << fmt::format(kRowFormat, "POSITION", "ACTION", "STATUS", "USER", "AGE", "SIZE", "VOLUME", "MOVER",
+                             "ATTEMPT", "PATH");
+  }
+  QueuePrinter printer(arguments.mount);
+  Status status;
+  const auto handle_event = [&](const pb::JobEvent& event) {
+    if (!event.has_queue_entry()) {
+      status = Status(event.file().error(), event.file().error_message() + ", so the list is incomplete");
+    } else if (arguments.is_json) {
+      printer.PrintAsJson(event.queue_entry());
+    } else {
+      printer.PrintAsText(event.queue_entry());
+    }
+  };
+  while (!job->IsIdle()) FIRN_RETURN_IF_ERROR(job->Poll(handle_event));
+  return status;
+}
+
+}  // namespace
+
+const char* GetActionName(pb::ActionKind action) {
+  if (action == pb::ACTION_NONE) return "none";
+  return action == pb::ACTION_ARCHIVE ? "archive" : "restore";
+}
+
+void SetJsonPath(Json& object, const std::string& path) {
+  const bool is_text = IsValidUtf8(path);
+  object["path"] = is_text ? path : EscapeName(path);
+  if (!is_text) object["path_base64"] = absl::Base64Escape(path);
+}
+
+Json FormatErrorAsJson(ErrorCode error) { return error == pb::OK ? Json() : Json(DescribeError(error)); }
+
+void AddHsmQueueCommand(CLI::App& hsm, ExitStatus& exit_status) {
+  auto arguments = std::make_shared<QueueArguments>();
+  CLI::App& command = *hsm.add_subcommand("queue", "List the running and queued requests");
+  command.add_option("MOUNT", arguments->mount, "Any directory of a Firn mount")->required();
+  command.add_flag("--json", arguments->is_json, "Print one JSON object a line");
+  command.footer(R"(Shows your own requests, and those for files in directories that you may list.
+POSITION is the rank among all users' queued requests, by priority and then by age.
+
+Example:
+  firn hsm queue /mnt/firn)");
+  command.callback([arguments, &exit_status] {
+    const Status status = PrintQueue(*arguments);
+    exit_status = ReportStatus(status.ok() ? status
+                                           : Status(status.code(), fmt::format("{}: {}", EscapeName(arguments->mount),
+                                                                               DescribeError(status))));
+  });
+}
+
+}  // namespace firn

@@ -1,0 +1,67 @@
+#include "meta/hsm/file_status.h"
+
+#include "meta/hsm/execute.h"
+#include "meta/state/policy_index.h"
+
+namespace firn::meta::hsm {
+namespace {
+
+constexpr size_t kActionsPerPage = 256;
+
+ErrorCode GetLastFailure(const pb::Inode& inode) {
+  const pb::ActionFailure& none = pb::ActionFailure::default_instance();
+  const pb::ActionFailure& restore = inode.attributes().is_released() ? inode.hsm().restore_failure() : none;
+  const pb::ActionFailure& archive = inode.hsm().archive_failure();
+  return restore.action_id() > archive.action_id() ? restore.error() : archive.error();
+}
+
+void DescribeAction(const pb::Action& action, uint64_t now_ms, pb::HsmFileStatus& status) {
+  status.set_action(GetCurrentKind(action));
+  status.set_error(action.last_error());
+  status.set_uid(action.restore_id() != 0 ? action.restore_uid() : action.archive_uid());
+  status.set_age_ms(now_ms - std::min(now_ms, action.request_time_ms()));
+  status.set_size(action.size());
+  status.set_attempt(action.attempt());
+  status.set_mover(action.mover());
+  for (const pb::ArchiveLocation& location : action.locations()) status.add_volumes(location.volume());
+  status.set_has_blocked_reader(action.has_blocked_reader());
+  status.set_is_by_policy(action.is_by_policy() && action.restore_id() == 0);
+}
+
+pb::HsmFileStatus DescribeFile(const ShardState& state, const ActionIndex& index, Fid fid) {
+  pb::HsmFileStatus status;
+  status.set_fid(fid);
+  const std::optional<pb::Inode> inode = state.GetInode(fid);
+  if (!inode) return status;
+  const uint64_t now_ms = ToEpochMilliseconds(GetWallTime());
+  status.set_flags(inode->hsm_flags());
+  if (inode->tiering().pin_end_ms() > now_ms) status.set_pin_end_ms(inode->tiering().pin_end_ms());
+  status.set_error(GetLastFailure(*inode));
+  if (inode->attributes().action() == pb::ACTION_NONE) return status;
+  DescribeAction(GetAction(state, fid).value_or(pb::Action()), now_ms, status);
+  status.set_is_waiting_for_space(index.IsWaitingForSpace(fid));
+  *status.mutable_name_hint() = inode->tiering().name_hint();
+  return status;
+}
+
+}  // namespace
+
+Task<Result<pb::GetHsmStatusResponse>> GetHsmStatus(LeaderContext& context, const ActionIndex& index,
+                                                    const pb::GetHsmStatusRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("fids", request.fids_size()));
+  FIRN_CO_RETURN_IF_ERROR(co_await context.ConfirmLeadership());
+  const ShardState& state = context.GetState();
+  std::vector<Fid> fids(request.fids().begin(), request.fids().end());
+  if (fids.empty()) {
+    state.Scan(MakeKey(Table::kAction, request.after_fid()) + '\0', GetPrefixEnd(MakeKey(Table::kAction)),
+               [&fids](std::string_view key, std::string_view /*value*/) {
+                 fids.push_back(GetKeyInteger(key, 0));
+                 return fids.size() < kActionsPerPage;
+               });
+  }
+  pb::GetHsmStatusResponse response;
+  for (const Fid fid : fids) *response.add_files() = DescribeFile(state, index, fid);
+  co_return response;
+}
+
+}  // namespace firn::meta::hsm

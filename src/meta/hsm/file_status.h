@@ -1,0 +1,13 @@
+#pragma once
+
+#include "meta/hsm/action_index.h"
+#include "meta/leader_context.h"
+#include "proto/tiering.pb.h"
+
+namespace firn::meta::hsm {
+
+// Answers GetHsmStatus. What it reports is covered by no lease, so that a claim revokes nothing.
+Task<Result<pb::GetHsmStatusResponse>> GetHsmStatus(LeaderContext& context, const ActionIndex& index,
+                                                    const pb::GetHsmStatusRequest& request);
+
+}  // namespace firn::meta::hsm

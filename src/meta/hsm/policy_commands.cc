@@ -1,0 +1,67 @@
+// The transitions that the tiering policy proposes. Each item checks again what made the leader select it.
+#include "meta/hsm/file_actions.h"
+#include "meta/hsm/transitions.h"
+#include "meta/state/policy_index.h"
+
+namespace firn::meta::hsm {
+namespace {
+
+// Has no value if the file has changed, been used, pinned or flagged, or got an action since its selection.
+std::optional<pb::Inode> GetDueInode(const ShardState& state, Fid fid, bool is_archive, uint64_t cutoff_ms) {
+  std::optional<pb::Inode> inode = state.GetInode(fid);
+  const std::optional<PolicyKey> key = inode ? GetPolicyKey(*inode) : std::nullopt;
+  if (!key || (key->queue == kArchiveQueue) != is_archive || key->time_ms > cutoff_ms) return std::nullopt;
+  return inode;
+}
+
+void ApplyArchive(ShardState& state, Fid fid, uint64_t cutoff_ms) {
+  std::optional<pb::Inode> inode = GetDueInode(state, fid, /*is_archive=*/true, cutoff_ms);
+  if (!inode) return;
+  FileActions actions(state, *inode);
+  actions.QueuePolicyArchive();
+  actions.Store();
+  state.PutInode(*inode);
+}
+
+void ApplyRelease(ShardState& state, Fid fid, const pb::ReleaseCheck& check, const pb::PolicyCommand& command) {
+  std::optional<pb::Inode> inode = GetDueInode(state, fid, /*is_archive=*/false, command.cutoff_ms());
+  if (!inode) return;
+  const ErrorCode error = ReleaseIfAllowed(state, *inode, check);
+  if (error == pb::OK) {
+    state.mutable_counters().set_policy_releases(state.header().counters().policy_releases() + 1);
+  } else if (error == pb::NOT_ARCHIVED) {
+    // Until its copy is rebuilt, the file would stay the first candidate.
+    ExtendPin(state, *inode, command.retry_delay_ms());
+    state.PutInode(*inode);
+  }
+}
+
+void RecordUse(ShardState& state, Fid fid) {
+  std::optional<pb::Inode> inode = state.GetInode(fid);
+  if (!inode || inode->resident_bytes() == 0) return;
+  inode->mutable_tiering()->set_use_time_ms(ToEpochMilliseconds(state.entry_time()));
+  state.PutInode(*inode);
+}
+
+void RefuseRestore(ShardState& state, const pb::ActionReference& restore) {
+  std::optional<pb::Inode> inode = state.GetInode(restore.fid());
+  if (!inode) return;
+  FileActions actions(state, *inode);
+  if (actions.IsRunning() || actions.action().restore_id() != restore.action_id()) return;
+  actions.EndAll(pb::NO_SPACE);
+  actions.Store();
+  state.PutInode(*inode);
+}
+
+}  // namespace
+
+void ApplyPolicyCommand(ShardState& state, const pb::PolicyCommand& command) {
+  for (const Fid fid : command.used_fids()) RecordUse(state, fid);
+  for (const Fid fid : command.archive_fids()) ApplyArchive(state, fid, command.cutoff_ms());
+  for (int index = 0; index < std::min(command.release().files_size(), command.release_checks_size()); ++index) {
+    ApplyRelease(state, command.release().files(index).fid(), command.release_checks(index), command);
+  }
+  for (const pb::ActionReference& restore : command.refused_restores()) RefuseRestore(state, restore);
+}
+
+}  // namespace firn::meta::hsm

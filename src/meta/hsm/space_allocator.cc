@@ -1,0 +1,158 @@
+#include "meta/hsm/space_allocator.h"
+
+#include <algorithm>
+#include <limits>
+#include <tuple>
+#include <vector>
+
+namespace firn::meta::hsm {
+namespace {
+
+constexpr double kUnlimitedWriteRate = 16 * kGiB;
+// Covers the age of the usage that a writer acts on.
+constexpr double kFeedbackSeconds = 0.5;
+// From a close to the release of that file, apart from the mounts and the transfer.
+constexpr Duration kReleaseLatency = 2s;
+
+uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+}  // namespace
+
+// At the high watermark the writers together get the archive's rate, or less if that would fill the tier before the
+// first release. The rate falls to 0 with the free space. Below the watermark it only keeps a writer from jumping over.
+uint64_t GetWriteRateLimit(const ClusterConfig& config, uint64_t capacity, uint64_t used_bytes, uint32_t writer_count) {
+  if (capacity == 0) return 0;
+  const uint64_t high_watermark = capacity / 100 * config.high_watermark_percent;
+  const auto reserve = static_cast<double>(std::max<uint64_t>(1, capacity - high_watermark));
+  const std::chrono::duration<double> latency = kReleaseLatency + 2 * config.archive_mount_latency;
+  const double archive_rate = static_cast<double>(config.archive_bandwidth) * config.archive_drive_count / 2;
+  const double free_share = std::min(1.0, static_cast<double>(SubtractOrZero(capacity, used_bytes)) / reserve);
+  const double rate = std::min(archive_rate, reserve / latency.count()) * free_share / std::max(writer_count, 1U) +
+                      static_cast<double>(SubtractOrZero(high_watermark, used_bytes)) / kFeedbackSeconds;
+  return rate >= kUnlimitedWriteRate ? 0 : std::max(static_cast<uint64_t>(rate), kMinWriteRate);
+}
+
+Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, uint32_t shard_count, TimePoint now) {
+  shard_count_ = shard_count;
+  Shard& shard = shards_[report.shard()];
+  shard.report = std::move(report);
+  shard.report_time = now;
+  pb::SpaceDirective directive;
+  const uint64_t capacity = GetCapacity();
+  if (capacity == 0) return directive;
+  if (shards_.size() < shard_count_ && now < start_time_ + kReportTimeout) {
+    return Status(pb::UNAVAILABLE, "not all shards have reported their usage");
+  }
+
+  DropExpiredReports(now);
+  for (const auto& [id, other] : shards_) {
+    directive.set_writer_count(directive.writer_count() + other.report.writer_count());
+    if (&other == &shard) continue;
+    directive.set_other_used_bytes(directive.other_used_bytes() + other.report.used_bytes());
+    directive.set_other_resident_bytes(directive.other_resident_bytes() + other.report.resident_bytes());
+  }
+  const uint64_t used_bytes = directive.other_used_bytes() + shard.report.used_bytes();
+  const Shard* first_waiter = FindFirstWaiter();
+  const uint64_t demand_bytes = used_bytes + (first_waiter != nullptr ? first_waiter->report.backlog().next_size() : 0);
+  UpdateReclaiming(demand_bytes, now);
+  const bool is_exhausted = exhaustion_time_ && now >= *exhaustion_time_ + kExhaustionDelay;
+  shard.used_bytes_limit = GetUsedBytesLimit(shard, first_waiter, is_exhausted);
+
+  directive.set_capacity(capacity);
+  directive.set_used_bytes_limit(shard.used_bytes_limit);
+  directive.set_max_restore_size(is_exhausted ? SubtractOrZero(capacity, used_bytes) : capacity);
+  directive.set_is_above_high_watermark(demand_bytes > GetWatermark(config_.high_watermark_percent));
+  directive.set_is_reclaiming(is_reclaiming_);
+  directive.set_is_exhausted(is_exhausted);
+  if (is_reclaiming_) {
+    directive.set_release_cutoff_ms(GetReleaseCutoff(demand_bytes - GetWatermark(config_.low_watermark_percent)));
+  }
+  return directive;
+}
+
+void SpaceAllocator::DropExpiredReports(TimePoint now) {
+  for (auto& [id, shard] : shards_) {
+    if (now < shard.report_time + kReportTimeout) continue;
+    shard.report.clear_writer_count();
+    shard.report.clear_backlog();
+    shard.report.clear_candidates();
+    shard.report.clear_has_more_candidates();
+    shard.report.set_is_reclaiming(true);
+    shard.report.set_can_free_space(true);  // Its outage must not fail the restores of other shards.
+  }
+}
+
+const SpaceAllocator::Shard* SpaceAllocator::FindFirstWaiter() const {
+  const auto get_urgency = [](const Shard& shard) {
+    const pb::SpaceReport::Backlog& backlog = shard.report.backlog();
+    const Duration wait_time = std::chrono::milliseconds(backlog.next_wait_ms());
+    return std::tuple(backlog.reader_bytes() > 0, wait_time - shard.report_time.time_since_epoch());
+  };
+  const Shard* first = nullptr;
+  for (const auto& [id, shard] : shards_) {
+    const uint64_t size = shard.report.backlog().next_size();
+    if (size == 0 || size > GetCapacity()) continue;
+    if (first == nullptr || get_urgency(shard) > get_urgency(*first)) first = &shard;
+  }
+  return first;
+}
+
+void SpaceAllocator::UpdateReclaiming(uint64_t demand_bytes, TimePoint now) {
+  const bool cannot_free_space = std::ranges::all_of(shards_, [](const auto& entry) {
+    return entry.second.report.is_reclaiming() && !entry.second.report.can_free_space();
+  });
+  if (demand_bytes > GetWatermark(config_.high_watermark_percent)) {
+    is_reclaiming_ = true;
+  } else if (demand_bytes <= GetWatermark(config_.low_watermark_percent) || cannot_free_space) {
+    is_reclaiming_ = false;
+  }
+  if (!is_reclaiming_ || !cannot_free_space || shards_.size() < shard_count_) {
+    exhaustion_time_.reset();
+  } else if (!exhaustion_time_) {
+    exhaustion_time_ = now;
+  }
+}
+
+// Merges the shards' candidates, as far as each shard's list is complete.
+uint64_t SpaceAllocator::GetReleaseCutoff(uint64_t excess_bytes) const {
+  uint64_t complete_until_ms = std::numeric_limits<uint64_t>::max();
+  std::vector<std::pair<uint64_t, uint64_t>> candidates;
+  for (const auto& [id, shard] : shards_) {
+    if (!shard.report.is_reclaiming()) return 0;
+    for (const auto& candidate : shard.report.candidates()) {
+      candidates.emplace_back(candidate.use_time_ms(), candidate.byte_count());
+    }
+    if (shard.report.has_more_candidates() && !shard.report.candidates().empty()) {
+      complete_until_ms = std::min(complete_until_ms, candidates.back().first);
+    }
+  }
+  std::ranges::sort(candidates);
+  uint64_t cutoff_ms = 0;
+  for (const auto& [use_time_ms, byte_count] : candidates) {
+    if (excess_bytes == 0 || use_time_ms > complete_until_ms) break;
+    cutoff_ms = use_time_ms;
+    excess_bytes = SubtractOrZero(excess_bytes, byte_count);
+  }
+  return cutoff_ms;
+}
+
+// Bulk restores stop at the high watermark, which leaves the rest to writers and blocked readers. While no restore
+// waits, each shard has a share in advance, so that a restore normally needs no report before it starts.
+uint64_t SpaceAllocator::GetUsedBytesLimit(const Shard& shard, const Shard* first_waiter, bool is_exhausted) const {
+  const uint64_t used_bytes = shard.report.used_bytes();
+  uint64_t promised_bytes = used_bytes;
+  for (const auto& [id, other] : shards_) {
+    if (&other == &shard) continue;
+    const uint64_t next_size = &other == first_waiter ? other.report.backlog().next_size() : 0;
+    promised_bytes += std::max(other.report.used_bytes() + next_size, other.used_bytes_limit);
+  }
+  const uint64_t free_bytes = SubtractOrZero(GetCapacity(), promised_bytes);
+  const uint64_t bulk_free_bytes =
+      is_exhausted ? free_bytes : SubtractOrZero(GetWatermark(config_.high_watermark_percent), promised_bytes);
+  if (first_waiter == nullptr) return used_bytes + bulk_free_bytes / (2 * uint64_t{shard_count_});
+  const pb::SpaceReport::Backlog& backlog = shard.report.backlog();
+  return used_bytes + std::max(std::min(backlog.reader_bytes(), free_bytes),
+                               std::min(backlog.reader_bytes() + backlog.bulk_bytes(), bulk_free_bytes));
+}
+
+}  // namespace firn::meta::hsm

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/config.h"
+#include "common/result.h"
+#include "proto/tiering.pb.h"
+
+namespace firn::meta::hsm {
+
+// Bytes per second for each writing client, or 0 for no limit, when `used_bytes` of `capacity` are in use.
+uint64_t GetWriteRateLimit(const ClusterConfig& config, uint64_t capacity, uint64_t used_bytes, uint32_t writer_count);
+
+// Divides the fast tier among the shards: decides when they release, up to which use time, and how much each may
+// restore. Soft state on the leader of the first shard, with one report for each shard. Does no I/O.
+class SpaceAllocator {
+ public:
+  // For this long no shard must be able to free space before a restore fails. It exceeds the delay of a close.
+  static constexpr Duration kExhaustionDelay = 3s;
+  // After this time without a report, nothing waits for a shard. Its space still counts as used.
+  static constexpr Duration kReportTimeout = 3s;
+
+  SpaceAllocator(const ClusterConfig& config, TimePoint now) : config_(config), start_time_(now) {}
+
+  void SetMeasuredCapacity(uint64_t capacity) { measured_capacity_ = capacity; }
+
+  // Fails with UNAVAILABLE while the first reports of other shards are due.
+  Result<pb::SpaceDirective> HandleReport(pb::SpaceReport report, uint32_t shard_count, TimePoint now);
+
+ private:
+  struct Shard {
+    pb::SpaceReport report;
+    TimePoint report_time;
+    uint64_t used_bytes_limit = 0;
+  };
+
+  uint64_t GetCapacity() const {
+    return config_.fast_tier_capacity != 0 ? config_.fast_tier_capacity : measured_capacity_;
+  }
+  uint64_t GetWatermark(uint32_t percent) const { return GetCapacity() / 100 * percent; }
+  void DropExpiredReports(TimePoint now);
+  // The shard whose next restore goes first, or null if none waits.
+  const Shard* FindFirstWaiter() const;
+  void UpdateReclaiming(uint64_t demand_bytes, TimePoint now);
+  uint64_t GetReleaseCutoff(uint64_t excess_bytes) const;
+  uint64_t GetUsedBytesLimit(const Shard& shard, const Shard* first_waiter, bool is_exhausted) const;
+
+  const ClusterConfig& config_;
+  const TimePoint start_time_;
+  uint64_t measured_capacity_ = 0;
+  uint32_t shard_count_ = 1;
+  std::map<ShardId, Shard> shards_;
+  bool is_reclaiming_ = false;
+  std::optional<TimePoint> exhaustion_time_;  // Since when no shard can free space.
+};
+
+}  // namespace firn::meta::hsm

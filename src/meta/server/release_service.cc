@@ -1,0 +1,55 @@
+#include "meta/server/release_service.h"
+
+#include <algorithm>
+
+#include <absl/cleanup/cleanup.h>
+
+namespace firn::meta {
+namespace {
+
+// The kernel reports a close some time after close(2) has returned, so a release waits this long for open files.
+constexpr Duration kCloseTimeout = 700ms;
+constexpr Duration kHandleQueryInterval = 250ms;
+
+}  // namespace
+
+Task<Result<LeaderCore::Applied>> ReleaseService::CheckAndPropose(const pb::Hsm& request, Checks& output_checks,
+                                                                  pb::Command& command) {
+  const bool are_handles_known = co_await core_.GetSessions().WaitUntilHandlesAreKnown(GetNow() + kRequestTimeout / 2);
+  std::vector<pb::ReleaseCheck> checks = co_await coordinator_.ConfirmArchiveCopies(request);
+  co_await WaitUntilClosed(request, checks);
+
+  HandleTable& handles = core_.GetSessions().GetHandles();
+  for (int index = 0; index < request.files_size(); ++index) {
+    const Fid fid = request.files(index).fid();
+    if (checks[index].error() == pb::OK && handles.IsOpen(fid)) checks[index].set_error(pb::BUSY);
+    if (checks[index].error() == pb::OK && !are_handles_known) checks[index].set_error(pb::UNAVAILABLE);
+    *output_checks.Add() = std::move(checks[index]);
+    handles.Reserve(fid);
+  }
+  const absl::Cleanup unreserve = [&] {
+    for (const pb::HsmFile& file : request.files()) handles.Unreserve(file.fid());
+  };
+  co_return co_await core_.Propose(command, kNoDeadline);
+}
+
+Task<> ReleaseService::WaitUntilClosed(const pb::Hsm& request, const std::vector<pb::ReleaseCheck>& checks) {
+  SessionTable& sessions = core_.GetSessions();
+  std::vector<Fid> open_fids;
+  for (int index = 0; index < request.files_size(); ++index) {
+    if (checks[index].error() == pb::OK) open_fids.push_back(request.files(index).fid());
+  }
+  const TimePoint deadline = GetNow() + kCloseTimeout;
+  TimePoint next_query_time = GetNow();
+  while (true) {
+    std::erase_if(open_fids, [&sessions](Fid fid) { return !sessions.GetHandles().IsOpen(fid); });
+    if (open_fids.empty() || GetNow() >= deadline) co_return;
+    if (GetNow() >= next_query_time) {
+      for (const Fid fid : open_fids) sessions.QueryHandles(fid);
+      next_query_time = GetNow() + kHandleQueryInterval;
+    }
+    co_await sessions.GetHandles().GetChangeNotifier().Wait(std::min(deadline, next_query_time));
+  }
+}
+
+}  // namespace firn::meta

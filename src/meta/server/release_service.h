@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "meta/hsm/coordinator.h"
+#include "meta/server/leader_core.h"
+
+namespace firn::meta {
+
+// The checks that precede every release, whether a user or the tiering policy asks for it: the archive nodes confirm
+// the copies, and no session has the file open or opens it while the entry is in the log.
+class ReleaseService {
+ public:
+  using Checks = google::protobuf::RepeatedPtrField<pb::ReleaseCheck>;
+
+  ReleaseService(LeaderCore& core, hsm::Coordinator& coordinator) : core_(core), coordinator_(coordinator) {}
+
+  // Adds one check for each file of `request` to `output_checks`, and proposes `command`, which contains both.
+  Task<Result<LeaderCore::Applied>> CheckAndPropose(const pb::Hsm& request, Checks& output_checks,
+                                                    pb::Command& command);
+
+ private:
+  Task<> WaitUntilClosed(const pb::Hsm& request, const std::vector<pb::ReleaseCheck>& checks);
+
+  LeaderCore& core_;
+  hsm::Coordinator& coordinator_;
+};
+
+}  // namespace firn::meta

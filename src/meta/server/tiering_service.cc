@@ -1,0 +1,232 @@
+#include "meta/server/tiering_service.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "cluster/hsm_methods.h"
+#include "meta/hsm/execute.h"
+#include "meta/hsm/space_allocator.h"
+
+namespace firn::meta {
+namespace {
+
+constexpr Duration kBusyRoundInterval = 50ms;
+constexpr Duration kIdleRoundInterval = 1s;
+constexpr Duration kReportTimeout = 1s;
+constexpr Duration kReleaseRetryDelay = 1s;
+constexpr Duration kWriterWindow = 3s;
+constexpr Duration kPageInterval = 100us;
+
+constexpr size_t kFilesPerEntry = 128;
+constexpr size_t kAdmissionsPerPage = 512;
+// The rest of the unarchived files wait in the store, where they cost no memory.
+constexpr size_t kMaxQueuedArchiveCount = 8192;
+// Admitted restores while the capacity is unknown: for a few seconds after the first shard has changed its leader.
+constexpr uint64_t kProvisionalRestoreBytes = 4 * kGiB;
+constexpr size_t kMaxUsedFileCount = 16384;
+constexpr int kUseTimeStepsPerQuietTime = 30;
+
+uint64_t GetNowMs() { return ToEpochMilliseconds(GetWallTime()); }
+
+}  // namespace
+
+TieringService::TieringService(LeaderCore& core, hsm::Coordinator& coordinator, ReleaseService& releases)
+    : core_(core),
+      config_(core.GetConfig()),
+      coordinator_(coordinator),
+      actions_(coordinator.GetActionIndex()),
+      releases_(releases),
+      use_time_resolution_(std::min<Duration>(config_.archive_quiet_time / kUseTimeStepsPerQuietTime, 1min)) {
+  actions_.SetRestoreAllowance(0);
+  tasks_.Spawn(Run());
+}
+
+void TieringService::HandleEffects(const Effects& effects) {
+  for (const auto& [queue, time_ms] : effects.new_policy_times) {
+    min_times_ms_[queue] = std::min(min_times_ms_[queue], time_ms);
+  }
+  if (effects.new_policy_times.empty() && effects.changed_actions.empty()) return;
+  input_changed_.NotifyAll();
+}
+
+void TieringService::RecordUse(const pb::Inode& inode) {
+  if (inode.resident_bytes() == 0 || inode.attributes().size() < config_.min_release_size) return;
+  AddUsedFile(inode.attributes().fid(), inode.tiering().use_time_ms());
+}
+
+void TieringService::AddUsedFile(Fid fid, uint64_t stored_time_ms) {
+  const bool is_outdated = stored_time_ms + ToMilliseconds(use_time_resolution_) < GetNowMs();
+  if (is_outdated && used_fids_.size() < kMaxUsedFileCount) used_fids_.insert(fid);
+}
+
+bool TieringService::AdmitWrite(uint64_t session_id, const pb::CommitWrite& commit) {
+  if (commit.has_compacted_layout_generation()) return true;
+  writer_sessions_.insert(session_id);
+  uint64_t resident_bytes = directive_.other_resident_bytes() + GetResidentBytes();
+  for (const pb::Extent& extent : commit.extents()) resident_bytes += extent.length();
+  // Without a configured capacity, the data nodes refuse the chunks that do not fit.
+  return config_.fast_tier_capacity == 0 || resident_bytes <= config_.fast_tier_capacity;
+}
+
+uint64_t TieringService::GetWriteRateLimit() const {
+  return hsm::GetWriteRateLimit(config_, std::max(directive_.capacity(), config_.fast_tier_capacity),
+                                directive_.other_used_bytes() + GetUsedBytes(), directive_.writer_count());
+}
+
+Task<> TieringService::Run() {
+  co_await Sleep(kPageInterval);  // The leader is still being constructed.
+  while (true) {
+    co_await StoreUseTimes();
+    co_await QueueArchives();
+    pb::SpaceReport report = BuildReport();
+    std::vector<PolicyKey> candidates = directive_.is_reclaiming() ? AddCandidates(report) : std::vector<PolicyKey>();
+    Result<pb::SpaceDirective> directive =
+        co_await core_.GetRouter().Call(kSchedulerShard, methods::kReportSpace, report, GetNow() + kReportTimeout);
+    if (directive.ok()) {
+      directive_ = *std::move(directive);
+      if (release_task_.GetTaskCount() == 0) {
+        release_task_.Spawn(ReleaseFiles(std::move(candidates), directive_.release_cutoff_ms()));
+      }
+      co_await AdmitRestores();
+    }
+    co_await WaitForNextRound();
+  }
+}
+
+Task<> TieringService::WaitForNextRound() {
+  const TimePoint deadline = GetNow() + kIdleRoundInterval;
+  co_await Sleep(kBusyRoundInterval);
+  // A change below a thousandth of the capacity can wait.
+  const auto is_busy = [this] {
+    const uint64_t used_bytes = GetUsedBytes();
+    const uint64_t change = std::max(used_bytes, reported_used_bytes_) - std::min(used_bytes, reported_used_bytes_);
+    if (directive_.is_reclaiming() && !directive_.is_exhausted()) return true;
+    return actions_.HasBacklog() || (directive_.capacity() != 0 && change > directive_.capacity() / 1000);
+  };
+  while (!is_busy() && co_await input_changed_.Wait(deadline)) {
+  }
+}
+
+pb::SpaceReport TieringService::BuildReport() {
+  if (GetNow() >= writer_window_start_ + kWriterWindow) {
+    previous_writer_count_ = std::exchange(writer_sessions_, {}).size();
+    writer_window_start_ = GetNow();
+  }
+  pb::SpaceReport report;
+  report.set_shard(core_.GetShardId());
+  report.set_used_bytes(reported_used_bytes_ = GetUsedBytes());
+  report.set_resident_bytes(GetResidentBytes());
+  report.set_writer_count(std::max(previous_writer_count_, writer_sessions_.size()));
+  *report.mutable_backlog() = actions_.GetBacklog(GetNow());
+  return report;
+}
+
+std::vector<PolicyKey> TieringService::AddCandidates(pb::SpaceReport& report) {
+  const uint64_t now_ms = GetNowMs();
+  const auto is_unused = [this](const PolicyKey& key) {
+    if (IsOpen(key.fid)) AddUsedFile(key.fid, key.time_ms);
+    return !IsOpen(key.fid);
+  };
+  // Keys in the near future are those of files that have just been restored.
+  uint64_t end_ms = now_ms + ToMilliseconds(config_.restore_grace_time);
+  std::vector<PolicyKey> keys;
+  for (uint8_t queue = std::bit_width(config_.min_release_size); queue < kPolicyQueueCount; ++queue) {
+    std::ranges::copy(ScanQueue(queue, end_ms, kFilesPerEntry, is_unused), std::back_inserter(keys));
+    std::ranges::sort(keys, {}, [](const PolicyKey& key) { return std::pair(key.time_ms, key.fid); });
+    if (keys.size() < kFilesPerEntry) continue;
+    keys.resize(kFilesPerEntry);
+    end_ms = keys.back().time_ms;
+  }
+  report.set_is_reclaiming(true);
+  report.set_can_free_space(!keys.empty() || actions_.GetArchiveCount() > 0 || actions_.GetAdmittedBytes() > 0 ||
+                            !core_.GetSessions().AreHandlesKnown());
+  std::erase_if(keys, [now_ms](const PolicyKey& key) { return key.time_ms > now_ms; });
+  report.set_has_more_candidates(keys.size() == kFilesPerEntry);
+  for (const PolicyKey& key : keys) {
+    pb::SpaceReport::Candidate& candidate = *report.add_candidates();
+    candidate.set_use_time_ms(key.time_ms);
+    candidate.set_byte_count(core_.GetState().GetInode(key.fid).value_or(pb::Inode()).resident_bytes());
+  }
+  return keys;
+}
+
+std::vector<PolicyKey> TieringService::ScanQueue(uint8_t queue, uint64_t end_ms, size_t max_count,
+                                                 FunctionRef<bool(const PolicyKey&)> filter) {
+  std::vector<PolicyKey> keys;
+  uint64_t& min_time_ms = min_times_ms_[queue];
+  if (min_time_ms > end_ms) return keys;
+  const PolicyKey begin{.queue = queue, .time_ms = std::exchange(min_time_ms, end_ms + 1)};
+  core_.GetState().Scan(begin.Encode(), PolicyKey{.queue = queue, .time_ms = end_ms + 1}.Encode(),
+                        [&](std::string_view encoded_key, std::string_view /*value*/) {
+                          const PolicyKey key = PolicyKey::Decode(encoded_key);
+                          min_time_ms = std::min(min_time_ms, key.time_ms);
+                          if (filter(key)) keys.push_back(key);
+                          return keys.size() < max_count;
+                        });
+  return keys;
+}
+
+Task<> TieringService::StoreUseTimes() {
+  const bool is_urgent = directive_.is_reclaiming() || used_fids_.size() >= kMaxUsedFileCount / 4;
+  if (!is_urgent && GetNow() < next_use_flush_time_) co_return;
+  next_use_flush_time_ = GetNow() + use_time_resolution_;
+  std::set<Fid> fids = std::exchange(used_fids_, {});
+  while (!fids.empty()) {
+    pb::PolicyCommand command;
+    for (size_t count = 0; count < kFilesPerEntry && !fids.empty(); ++count) {
+      command.add_used_fids(fids.extract(fids.begin()).value());
+    }
+    if (!co_await ExecutePolicyCommand(std::move(command))) co_return;
+  }
+}
+
+Task<> TieringService::QueueArchives() {
+  // Bounded, because the round's report is due.
+  for (size_t count = 0; count < kMaxQueuedArchiveCount; count += kFilesPerEntry) {
+    if (actions_.GetArchiveCount() >= kMaxQueuedArchiveCount) break;
+    const uint64_t now_ms = GetNowMs();
+    const uint64_t quiet_ms = now_ms - std::min<uint64_t>(now_ms, ToMilliseconds(config_.archive_quiet_time));
+    pb::PolicyCommand command;
+    command.set_cutoff_ms(directive_.is_above_high_watermark() ? now_ms : quiet_ms);
+    // The next write to an open file would end its archive.
+    const auto is_due = [&](const PolicyKey& key) { return key.time_ms <= quiet_ms || !IsOpen(key.fid); };
+    const std::vector<PolicyKey> keys = ScanQueue(kArchiveQueue, command.cutoff_ms(), kFilesPerEntry, is_due);
+    for (const PolicyKey& key : keys) command.add_archive_fids(key.fid);
+    if (keys.empty() || !co_await ExecutePolicyCommand(std::move(command)) || keys.size() < kFilesPerEntry) break;
+  }
+}
+
+Task<> TieringService::ReleaseFiles(std::vector<PolicyKey> candidates, uint64_t cutoff_ms) {
+  pb::Command command;
+  pb::PolicyCommand& policy = *command.mutable_hsm()->mutable_policy();
+  policy.set_cutoff_ms(cutoff_ms);
+  policy.set_retry_delay_ms(ToMilliseconds(config_.restore_grace_time + kPolicyRetryDelay));
+  for (const PolicyKey& key : candidates) {
+    if (key.time_ms <= cutoff_ms && !used_fids_.contains(key.fid))
+      policy.mutable_release()->add_files()->set_fid(key.fid);
+  }
+  if (!policy.has_release()) co_return;
+  std::ignore = co_await releases_.CheckAndPropose(policy.release(), *policy.mutable_release_checks(), command);
+  if (std::ranges::count(policy.release_checks(), pb::UNAVAILABLE, &pb::ReleaseCheck::error) > 0) {
+    co_await Sleep(kReleaseRetryDelay);
+  }
+}
+
+Task<> TieringService::AdmitRestores() {
+  const uint64_t limit =
+      directive_.capacity() == 0 ? GetResidentBytes() + kProvisionalRestoreBytes : directive_.used_bytes_limit();
+  actions_.SetRestoreAllowance(limit - std::min(limit, GetUsedBytes()));
+  while (coordinator_.AdmitRestores(kAdmissionsPerPage) == kAdmissionsPerPage) co_await Sleep(kPageInterval);
+  if (directive_.capacity() == 0) co_return;
+  pb::PolicyCommand command;
+  actions_.ListOversizedRestores(directive_.max_restore_size(), kFilesPerEntry, *command.mutable_refused_restores());
+  if (!command.refused_restores().empty()) co_await ExecutePolicyCommand(std::move(command));
+}
+
+Task<bool> TieringService::ExecutePolicyCommand(pb::PolicyCommand policy) {
+  pb::HsmCommand command;
+  *command.mutable_policy() = std::move(policy);
+  co_return (co_await hsm::ExecuteCommand(core_, std::move(command))).ok();
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <set>
+#include <vector>
+
+#include "meta/server/release_service.h"
+#include "meta/state/policy_index.h"
+#include "proto/tiering.pb.h"
+
+namespace firn::meta {
+
+// Runs the tiering policy of one shard for one term. It reads the heads of the queues in meta/state/policy_index.h,
+// reports to the SpaceAllocator, and carries out its directives. Its memory does not depend on the number of files.
+class TieringService {
+ public:
+  TieringService(LeaderCore& core, hsm::Coordinator& coordinator, ReleaseService& releases);
+
+  void HandleEffects(const Effects& effects);
+
+  // Notes an open. Use times reach the log in batches, and those not yet written are lost with the term.
+  void RecordUse(const pb::Inode& inode);
+
+  // Counts the session as a writer. Returns false if `commit` does not fit into the fast tier.
+  bool AdmitWrite(uint64_t session_id, const pb::CommitWrite& commit);
+
+  // For MutateResponse.write_rate_limit.
+  uint64_t GetWriteRateLimit() const;
+
+ private:
+  Task<> Run();
+  Task<> WaitForNextRound();
+  pb::SpaceReport BuildReport();
+  // Returns the files that it has listed in `report`.
+  std::vector<PolicyKey> AddCandidates(pb::SpaceReport& report);
+  // Up to `max_count` keys of `queue` with times up to `end_ms` that `filter` accepts.
+  std::vector<PolicyKey> ScanQueue(uint8_t queue, uint64_t end_ms, size_t max_count,
+                                   FunctionRef<bool(const PolicyKey&)> filter);
+
+  Task<> StoreUseTimes();
+  Task<> QueueArchives();
+  Task<> ReleaseFiles(std::vector<PolicyKey> candidates, uint64_t cutoff_ms);
+  Task<> AdmitRestores();
+  Task<bool> ExecutePolicyCommand(pb::PolicyCommand policy);
+
+  uint64_t GetResidentBytes() const { return core_.GetState().header().counters().resident_bytes(); }
+  uint64_t GetUsedBytes() const { return GetResidentBytes() + actions_.GetAdmittedBytes(); }
+  bool IsOpen(Fid fid) { return core_.GetSessions().GetHandles().IsOpen(fid); }
+  void AddUsedFile(Fid fid, uint64_t stored_time_ms);
+
+  LeaderCore& core_;
+  const ClusterConfig& config_;
+  hsm::Coordinator& coordinator_;
+  hsm::ActionIndex& actions_;
+  ReleaseService& releases_;
+  const Duration use_time_resolution_;
+
+  pb::SpaceDirective directive_;
+  // No key of the queue has a lower time. Scans start here, and so do not pass the same deleted keys again and again.
+  std::array<uint64_t, kPolicyQueueCount> min_times_ms_{};
+  std::set<Fid> used_fids_;
+  TimePoint next_use_flush_time_;
+  std::set<uint64_t> writer_sessions_;  // Since writer_window_start_.
+  size_t previous_writer_count_ = 0;
+  TimePoint writer_window_start_;
+  uint64_t reported_used_bytes_ = 0;
+  Notifier input_changed_;
+  TaskScope release_task_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::meta

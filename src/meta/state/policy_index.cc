@@ -1,0 +1,88 @@
+#include "meta/state/policy_index.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "common/limits.h"
+#include "meta/hsm/records.h"
+
+namespace firn::meta {
+namespace {
+
+static_assert(std::bit_width(kMaxFileSize) < kPolicyQueueCount);
+
+// An archive copy stores holes as zeros, so one byte at a large offset could otherwise fill the archive.
+bool IsMostlyHoles(const pb::Inode& inode) {
+  constexpr uint64_t kMaxExpansion = 16;
+  return inode.attributes().size() > kMaxExpansion * (inode.resident_bytes() + inode.released_length() + kMaxChunkSize);
+}
+
+void UpdateTieringState(uint64_t now_ms, const pb::Inode& previous, pb::Inode& inode) {
+  const pb::Attributes& before = previous.attributes();
+  const pb::Attributes& after = inode.attributes();
+  const bool has_action = after.action() != pb::ACTION_NONE;
+  if (after.link_count() == 0 || (inode.resident_bytes() == 0 && !has_action)) {
+    inode.clear_tiering();
+    return;
+  }
+  pb::TieringState& tiering = *inode.mutable_tiering();
+  const bool has_changed = before.data_version() != after.data_version();
+  if (has_changed) tiering.set_change_time_ms(now_ms);
+  if (has_changed || before.is_released() != after.is_released()) tiering.set_use_time_ms(now_ms);
+  if (previous.hsm().archive_failure().action_id() < inode.hsm().archive_failure().action_id()) {
+    tiering.set_change_time_ms(now_ms + ToMilliseconds(kPolicyRetryDelay));
+  }
+  if (hsm::IsArchivedAndClean(inode) && !has_action) {
+    tiering.clear_change_time_ms();
+    tiering.clear_name_hint();
+  }
+}
+
+}  // namespace
+
+PolicyKey PolicyKey::Decode(std::string_view key) {
+  key.remove_prefix(1);
+  return {ConsumeBigEndian<uint8_t>(key), ConsumeBigEndian<uint64_t>(key), ConsumeBigEndian<Fid>(key)};
+}
+
+std::optional<PolicyKey> GetPolicyKey(const pb::Inode& inode) {
+  const pb::Attributes& attributes = inode.attributes();
+  if (inode.resident_bytes() == 0 || attributes.link_count() == 0 || attributes.action() != pb::ACTION_NONE) {
+    return std::nullopt;
+  }
+  const pb::TieringState& tiering = inode.tiering();
+  if (!hsm::IsArchivedAndClean(inode)) {
+    if ((inode.hsm_flags() & pb::HSM_NO_ARCHIVE) != 0 || IsMostlyHoles(inode)) return std::nullopt;
+    return PolicyKey{kArchiveQueue, tiering.change_time_ms(), attributes.fid()};
+  }
+  if ((inode.hsm_flags() & pb::HSM_NO_RELEASE) != 0 || attributes.is_released()) return std::nullopt;
+  return PolicyKey{static_cast<uint8_t>(std::bit_width(attributes.size())),
+                   std::max(tiering.use_time_ms(), tiering.pin_end_ms()), attributes.fid()};
+}
+
+void UpdatePolicyIndex(ShardState& state, const pb::Inode& previous, pb::Inode& inode) {
+  if (inode.resident_bytes() == 0 && !inode.has_tiering()) return;
+  UpdateTieringState(ToEpochMilliseconds(state.entry_time()), previous, inode);
+  const std::optional<PolicyKey> old_key = GetPolicyKey(previous);
+  const std::optional<PolicyKey> new_key = GetPolicyKey(inode);
+  if (old_key == new_key) return;
+  if (old_key) state.Delete(old_key->Encode());
+  if (!new_key) return;
+  state.Put(new_key->Encode(), {});
+  state.effects().new_policy_times.emplace_back(new_key->queue, new_key->time_ms);
+}
+
+void ExtendPin(const ShardState& state, pb::Inode& inode, uint64_t duration_ms) {
+  if (duration_ms == 0) return;
+  const uint64_t end_ms = ToEpochMilliseconds(state.entry_time()) + duration_ms;
+  inode.mutable_tiering()->set_pin_end_ms(std::max(inode.tiering().pin_end_ms(), end_ms));
+}
+
+void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name) {
+  if (parent == 0) return;
+  pb::HsmFile& hint = *inode.mutable_tiering()->mutable_name_hint();
+  hint.set_parent(parent);
+  hint.set_name(std::string(name.substr(0, kMaxNameLength)));
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "meta/state/shard_state.h"
+
+// The tiering policy's queues in a shard's store. Only a named file with resident data has a key, and only one.
+namespace firn::meta {
+
+// Files whose content is not archived, by the time of their last change. Each higher queue holds the archived files
+// whose size has that many bits, by the time of their last use or the end of their pin. So a scan for files to release
+// never passes a file that is too small or pinned.
+inline constexpr uint8_t kArchiveQueue = 0;
+inline constexpr uint8_t kPolicyQueueCount = 52;
+
+// After an archive has failed or was cancelled, or a release has found a copy missing.
+inline constexpr Duration kPolicyRetryDelay = 1min;
+
+struct PolicyKey {
+  static PolicyKey Decode(std::string_view key);
+  std::string Encode() const { return MakeKey(Table::kPolicy, queue, time_ms, fid); }
+  bool operator==(const PolicyKey&) const = default;
+
+  uint8_t queue = 0;
+  uint64_t time_ms = 0;  // Wall time.
+  Fid fid = 0;
+};
+
+constexpr uint64_t ToEpochMilliseconds(WallTime time) { return std::max<int64_t>(0, ToMilliseconds(Duration(time))); }
+
+std::optional<PolicyKey> GetPolicyKey(const pb::Inode& inode);
+
+// For ShardState::PutInode: updates inode.tiering, and moves the key of `previous` to that of `inode`.
+void UpdatePolicyIndex(ShardState& state, const pb::Inode& previous, pb::Inode& inode);
+
+// Keeps the policy from releasing `inode` for at least `duration_ms`. The caller stores the inode.
+void ExtendPin(const ShardState& state, pb::Inode& inode, uint64_t duration_ms);
+
+// Records a name of `inode`, for as long as it has an action or unarchived data. Ignores a `parent` of 0.
+void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name);
+
+}  // namespace firn::meta

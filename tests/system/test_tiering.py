@@ -1,0 +1,179 @@
+"""The tiering policy and the commands that steer and show it (docs/tiering.md)."""
+
+import errno
+import json
+import time
+
+import pytest
+
+from support.errors import raises_errno
+from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
+from support.users import OTHER_USER, OWNER
+from support.waiting import map_in_parallel, wait_until
+
+SMALL_TIER = {"fast_tier_capacity": "32MiB", "archive_quiet_time": "300ms", "restore_grace_time": "1s"}
+
+
+def list_names(cluster, directory, field):
+    return sorted(state["path"].rsplit("/", 1)[1] for state in cluster.list_states("-r", directory) if state[field])
+
+
+def parse_lines(result):
+    assert result.returncode == 0, result.stderr
+    return [json.loads(line) for line in result.stdout.splitlines()]
+
+
+@pytest.mark.timeout(240)
+@pytest.mark.cluster_options(fast_tier_capacity="128MiB", restore_grace_time="1s")
+def test_three_times_the_capacity_passes_through_without_a_manual_step(cluster):
+    capacity, file_size = 128 * MIB, 4 * MIB
+    names = [f"run{index % 3}/tas_{index:03}.nc" for index in range(3 * capacity // file_size)]
+    for name in names:
+        (cluster.mounts[0] / name).parent.mkdir(exist_ok=True)
+        write_file(cluster.mounts[0] / name, file_size, seed=name)
+    resident_sizes = [state["size"] for state in cluster.list_states("-r", cluster.mounts[0]) if not state["released"]]
+    assert sum(resident_sizes) <= capacity
+
+    def check_file(name):
+        assert_same_bytes((cluster.mounts[1] / name).read_bytes(), make_content(name, file_size), name)
+
+    map_in_parallel(check_file, names, thread_count=4)
+    assert cluster.wait_until_idle()["restores_failed"] == 0
+    wait_until(lambda: cluster.get_status()["data"]["bytes_used"] <= 3 * capacity, "freed chunks", timeout=60)
+    cluster.assert_fsck_passes()
+
+
+@pytest.mark.cluster_options(archive_quiet_time="3s")
+def test_file_is_archived_after_its_quiet_time_and_stays_resident(cluster):
+    root = cluster.mounts[0]
+    (root / "scratch").mkdir()
+    cluster.run_firn("hsm", "set", "--noarchive", root / "scratch")
+    (root / "scratch/below").mkdir()
+    write_file(root / "scratch/below/excluded", MIB)
+    (root / "empty").touch()
+    start_time = time.monotonic()
+    write_file(root / "file", MIB)
+    wait_until(lambda: cluster.get_state(root / "file")["archived"], "the archive")
+    assert time.monotonic() - start_time >= 3
+    assert list_names(cluster, root, "archived") == ["file"]
+    assert list_names(cluster, root, "released") == []
+    assert cluster.run_firn("hsm", "flags", root / "scratch/below").stdout.split()[0] == "noarchive"
+
+    cluster.run_firn("hsm", "clear", "--noarchive", "-r", root / "scratch")
+    wait_until(lambda: list_names(cluster, root, "archived") == ["excluded", "file"], "the second archive")
+
+
+@pytest.mark.cluster_options(**SMALL_TIER | {"restore_grace_time": "10m"})
+def test_least_recently_used_files_are_released_down_to_the_low_watermark(cluster):
+    root = cluster.mounts[0]
+    write_file(root / "tiny", 10 * KIB)
+    for name in ("pinned", "flagged", "open", "restored", "reread"):
+        write_file(root / name, 2 * MIB)
+    cluster.run_firn("hsm", "restore", "--pin", "1h", root / "pinned")
+    cluster.run_firn("hsm", "set", "--norelease", root / "flagged")
+    cluster.archive_and_release(root / "restored")
+    cluster.run_firn("hsm", "restore", "--wait", root / "restored")
+    with (cluster.mounts[1] / "open").open("rb"):
+        for index in range(8):
+            (root / f"directory{index}").mkdir()
+            write_file(root / f"directory{index}/old{index}", 2 * MIB)
+        wait_until(lambda: len(list_names(cluster, root, "archived")) == 14, "the archives")
+        assert list_names(cluster, root, "released") == []
+        (cluster.mounts[1] / "reread").read_bytes()
+        write_file(root / "new", 2 * MIB)
+        # 28 MiB are above 85% of 32 MiB, and 22 MiB are below 70%.
+        wait_until(lambda: len(list_names(cluster, root, "released")) >= 3, "the releases")
+        time.sleep(2)
+        assert list_names(cluster, root, "released") == ["old0", "old1", "old2"]
+
+
+@pytest.mark.cluster_options(**SMALL_TIER | {"fast_tier_capacity": "8MiB"})
+def test_full_tier_fails_writes_and_restores_until_space_can_be_freed(cluster):
+    root = cluster.mounts[0]
+    content = cluster.create_released_file("stub", 4 * MIB)
+    write_file(root / "pinned", 6 * MIB)
+    cluster.run_firn("hsm", "set", "--norelease", root / "pinned")
+    with raises_errno(errno.ENOSPC):
+        (root / "stub").read_bytes()
+    state = cluster.get_state(root / "stub")
+    assert (state["action"], state["status"], state["released"]) == ("none", "failed", True)
+    assert "space" in state["last_error"]
+    with raises_errno(errno.ENOSPC):
+        write_file(root / "too_large", 4 * MIB)
+    (root / "too_large").unlink()
+
+    cluster.run_firn("hsm", "clear", "--norelease", root / "pinned")
+    cluster.run_firn("hsm", "restore", "--wait", root / "stub")
+    assert_same_bytes((root / "stub").read_bytes(), content)
+    assert cluster.get_state(root / "stub")["status"] == "none"
+
+
+@pytest.mark.cluster_options(**SMALL_TIER | {"fast_tier_capacity": "8MiB"})
+def test_writer_gets_enospc_instead_of_waiting_for_a_paused_archive(cluster):
+    def fill_tier():
+        for index in range(12):
+            start_time = time.monotonic()
+            write_file(cluster.mounts[0] / f"file{index}", MIB)
+            assert time.monotonic() - start_time < 10
+
+    with cluster.pause_archive(), raises_errno(errno.ENOSPC):
+        fill_tier()
+    wait_until(lambda: len(list_names(cluster, cluster.mounts[0], "released")) >= 3, "releases")
+
+
+def test_reading_in_name_order_prefetches_a_bounded_number_of_files(shared_cluster, directory):
+    names = [f"tas_{index:02}.nc" for index in range(40)]
+    for name in names:
+        write_file(directory / name, KIB)
+    shared_cluster.archive_and_release(directory)
+    for name in (names[0], names[2]):
+        (directory / name).read_bytes()
+    time.sleep(0.5)
+    shared_cluster.wait_until_idle()
+    assert list_names(shared_cluster, directory, "released") == names[1:2] + names[3:]
+    (directory / names[3]).read_bytes()
+    wait_until(lambda: list_names(shared_cluster, directory, "released") == names[1:2] + names[36:], "the prefetch")
+
+
+def test_queue_and_state_show_what_each_user_may_see(shared_cluster, directory, run_firn_as):
+    cluster = shared_cluster
+    (directory / "private").mkdir(0o700)
+    (directory / "public").mkdir(0o755)
+    secret, shared, renamed = directory / "private/secret", directory / "public/shared", directory / "public/renamed"
+    for path in (secret, shared):
+        write_file(path, KIB)
+        path.chmod(0o644)
+    cluster.archive_and_release(directory)
+
+    def list_queue(user=None):
+        arguments = ("hsm", "queue", "--json", directory)
+        return parse_lines(run_firn_as(user, *arguments) if user else cluster.run_firn(*arguments))
+
+    with cluster.pause(*cluster.list_processes("mover")):
+        assert run_firn_as(OWNER, "hsm", "restore", shared).returncode == 0
+        reader = cluster.start_blocked_reader(secret)
+        shared.rename(renamed)
+        fields = ("path", "uid", "position", "action", "status", "mover", "attempt", "last_error", "blocked_reader")
+        assert [tuple(map(request.get, fields)) for request in list_queue()] == [
+            (str(secret), 0, 1, "restore", "queued", None, 0, None, True),
+            (str(renamed), OWNER.uid, 2, "restore", "queued", None, 0, None, False),
+        ]
+        assert [(request["path"], request["position"]) for request in list_queue(OTHER_USER)] == [(str(renamed), 2)]
+        assert list_queue()[0]["volume"] == cluster.get_state(secret)["volume"]
+        assert str(renamed) in cluster.run_firn("hsm", "queue", directory).stdout
+        assert cluster.get_state(renamed)["status"] == "queued"
+        cluster.run_firn("hsm", "cancel", renamed)
+        assert cluster.get_state(renamed)["status"] == "cancelled"
+    reader.result(30)
+    assert list_queue() == []
+
+
+@pytest.mark.cluster_options(archive_bandwidth="1MiB")
+def test_queue_names_the_mover_of_a_running_request(cluster):
+    path = cluster.mounts[0] / "file"
+    write_file(path, 8 * MIB)
+    cluster.run_firn("hsm", "archive", path)
+    wait_until(lambda: cluster.get_state(path)["status"] == "running", "the claim")
+    (request,) = parse_lines(cluster.run_firn("hsm", "queue", "--json", cluster.mounts[0]))
+    assert (request["path"], request["status"], request["attempt"]) == (str(path), "running", 1)
+    assert request["mover"] in [process.name for process in cluster.list_processes("mover")]
