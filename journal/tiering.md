@@ -58,3 +58,14 @@ action. `firn hsm queue` checks each hint with a lookup before it prints a path.
 
 Whether a request runs is not an attribute: each claim would then revoke the leases of a file that the main job stats.
 `firn hsm state` asks for it separately.
+
+## Results
+
+384 MiB in 4 MiB files went through a tier of 128 MiB and were read back right, in 27 s with a mount latency of 100 ms
+and a grace time of 1 s. The machine was heavily loaded, so that time is no benchmark. The effect on the main job has
+not been measured.
+
+The simulator's first high watermark, eight of the largest writes, gave only 52 releases by policy in 120 seeds. With two
+writes, and a slightly larger share of seeds, there are about 650 in 300.
+
+Of the Lustre behaviours, one needed a fix apart from the new flags: archive and release were accepted on a read-only mount.
