@@ -18,7 +18,22 @@ from support.waiting import wait_until
 
 pytestmark = requires_root
 
-HEADER = "path size uid gid mode mtime atime checksum node volume offset node2 volume2 offset2".split()
+HEADER = [
+    "path",
+    "size",
+    "uid",
+    "gid",
+    "mode",
+    "mtime",
+    "atime",
+    "checksum",
+    "node",
+    "volume",
+    "offset",
+    "node2",
+    "volume2",
+    "offset2",
+]
 PADDING = b"-" * 512
 
 
