@@ -54,6 +54,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
           runbook: runbook.md#a-full-tier
+      - alert: FirnReaderWaiting
+        expr: firn_shard_oldest_reader_wait_seconds > 1800
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A reader has waited {{ $value | humanizeDuration }} for a restore"
+          runbook: runbook.md#a-slow-restore
       - alert: FirnQueueStalled
         expr: sum(firn_shard_actions_queued) > 0 and sum(firn_shard_actions_running) == 0
         for: 15m

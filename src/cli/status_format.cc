@@ -115,6 +115,23 @@ Json FormatArchive(const pb::StatusReport& report, const Json& counters) {
   return archive;
 }
 
+// Null if no shard has a request.
+Json FormatOldestWait(const pb::StatusReport& report) {
+  Json oldest;
+  for (const pb::ShardReport& shard : report.shards()) {
+    const pb::ShardStatus& status = shard.status();
+    if (status.oldest_wait_reason().empty()) continue;
+    if (!oldest.is_null() && oldest["age_ms"] >= status.oldest_wait_ms()) continue;
+    oldest = {{"age_ms", status.oldest_wait_ms()}, {"reason", status.oldest_wait_reason()}};
+  }
+  return oldest;
+}
+
+std::string DescribeWait(const Json& wait) {
+  if (wait.is_null()) return "none";
+  return fmt::format("{:.1f} s: {}", wait["age_ms"].get<double>() / 1000, wait["reason"].get<std::string>());
+}
+
 std::string FormatBytes(const Json& value) { return FormatApproximateSize(value.get<uint64_t>()); }
 
 void PrintTotals(const Json& status) {
@@ -130,6 +147,7 @@ void PrintTotals(const Json& status) {
       {"Namespace", fmt::format("{} files, {} directories", status["files"].dump(), status["directories"].dump())},
       {"Requests", fmt::format("{} queued, {} running, {} pending purges", hsm["queued"].dump(), hsm["running"].dump(),
                                hsm["pending_purges"].dump())},
+      {"Oldest wait", DescribeWait(hsm["oldest_wait"])},
       {"Restores", format_outcomes("restores")},
       {"Archives", format_outcomes("archives")},
       {"Leases", fmt::format("{} granted, {} revocations sent", status["locks"]["granted"].dump(),
@@ -198,6 +216,7 @@ Json FormatStatusAsJson(const pb::StatusReport& report) {
                            "archives_cancelled", "archives_failed", "temporary_files", "pending_purges"}) {
     hsm[name] = counters[name];
   }
+  hsm["oldest_wait"] = FormatOldestWait(report);
   Json status = {{"files", counters["files"]},
                  {"directories", counters["directories"]},
                  {"orphans", counters["orphans"]},

@@ -26,7 +26,7 @@ constexpr Duration kStatusTimeout = 2s;
 // A field whose name has one of these endings only grows, until a restart or a change of leader.
 constexpr auto kCounterSuffixes =
     std::to_array<std::string_view>({"_completed", "_cancelled", "_failed", "_sent", "_repaired", "_collected",
-                                     "_found", "_scrubbed", "_read", "_written", "_mounts", "_time_ns"});
+                                     "_found", "_scrubbed", "_read", "_written", "_mounts", "_releases", "_time_ns"});
 
 std::optional<double> ReadNumber(const Message& message, const FieldDescriptor* field) {
   if (field->is_repeated()) return std::nullopt;

@@ -25,6 +25,8 @@ def test_status_counts_files_bytes_and_restores(cluster):
     assert status["archive"]["bytes_stored"] == 2 * status["archive"]["bytes_read"] == 2 * 640 * KIB
     assert len(status["archive"]["drives"]) == 8
     assert all(shard["leader"] and len(shard["replicas"]) == 3 for shard in status["shards"])
+    assert status["archive"]["available_bytes"] > 0
+    wait_until(lambda: not any(r["lag"] for s in cluster.get_status()["shards"] for r in s["replicas"]), "no lag")
     assert "10 files" in cluster.run_firn("status", cluster.mounts[0]).stdout
 
 
@@ -36,6 +38,26 @@ def test_status_names_a_paused_node_and_the_restarts_that_are_unsafe(cluster):
     with cluster.pause(cluster.get_process("meta-1")):
         assert list_safe_nodes() == []
         assert cluster.get_status()["unreachable_nodes"] == ["meta-1"]
+
+
+def test_status_shows_the_oldest_wait(cluster):
+    for name in ("older", "newer"):
+        cluster.create_released_file(name, 64 * KIB)
+    assert cluster.get_status()["hsm"]["oldest_wait"] is None
+    movers = cluster.list_processes("mover")
+    cluster.kill(*movers)
+    cluster.run_firn("hsm", "restore", cluster.mounts[0] / "older")
+    wait_until(lambda: cluster.get_status()["hsm"]["oldest_wait"]["age_ms"] > 500, "a growing age")
+    reader = cluster.start_blocked_reader(cluster.mounts[0] / "newer")
+
+    state = cluster.get_state(cluster.mounts[0] / "older")
+    reason = cluster.get_status()["hsm"]["oldest_wait"]["reason"]
+    assert f"restore of FID {state['fid']} for uid {os.getuid()} waits for a drive" in reason
+    assert str(state["volume"]) in reason
+    assert reason in cluster.run_firn("status", cluster.mounts[0]).stdout
+    cluster.start(movers[0])
+    reader.result(timeout=60)
+    wait_until(lambda: cluster.get_status()["hsm"]["oldest_wait"] is None, "the end of the wait")
 
 
 def test_fsck_finds_lost_and_corrupted_chunks(cluster):

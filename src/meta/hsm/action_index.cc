@@ -17,6 +17,7 @@ void ActionIndex::Update(Fid fid, const pb::Action* action, TimePoint now) {
   if (const auto iterator = entries_.find(fid); iterator != entries_.end()) {
     previous = iterator->second;
     Detach(fid, iterator->second);
+    entries_by_age_.erase({previous.priority == Priority::kBlockedReader, previous.action_id, fid});
     if (previous.is_admitted) admitted_bytes_ -= previous.size;
     if (previous.priority == Priority::kArchive) --archive_count_;
     if (action == nullptr) entries_.erase(iterator);
@@ -24,6 +25,7 @@ void ActionIndex::Update(Fid fid, const pb::Action* action, TimePoint now) {
   if (action == nullptr) return;
 
   Entry& entry = entries_[fid] = MakeEntry(*action);
+  entries_by_age_.emplace(entry.priority == Priority::kBlockedReader, entry.action_id, fid);
   if (entry.priority == Priority::kArchive) {
     ++archive_count_;
   } else if (action->mover() != 0 || (previous.is_admitted && previous.action_id == entry.action_id)) {
@@ -118,6 +120,12 @@ bool ActionIndex::IsPending(const pb::ActionReference& action) const {
   const auto iterator = entries_.find(action.fid());
   return iterator != entries_.end() &&
          (iterator->second.action_id == action.action_id() || iterator->second.archive_id == action.action_id());
+}
+
+std::optional<Fid> ActionIndex::FindOldestAction(bool has_blocked_reader) const {
+  const auto iterator = entries_by_age_.lower_bound({has_blocked_reader, 0, 0});
+  if (iterator == entries_by_age_.end() || std::get<0>(*iterator) != has_blocked_reader) return std::nullopt;
+  return std::get<2>(*iterator);
 }
 
 void ActionIndex::ListDemands(TimePoint now, size_t limit, pb::DemandReport& report) const {

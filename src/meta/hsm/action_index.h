@@ -63,6 +63,9 @@ class ActionIndex {
   // Of the files whose current action is an archive.
   size_t GetArchiveCount() const { return archive_count_; }
 
+  // The file with the earliest request among those with, or those without, a blocked reader.
+  std::optional<Fid> FindOldestAction(bool has_blocked_reader) const;
+
  private:
   enum class State : uint8_t { kWaitingForSpace, kQueued, kDelayed, kTaken, kRunning };
   enum class Priority : uint8_t { kBlockedReader, kRestore, kArchive };
@@ -94,6 +97,7 @@ class ActionIndex {
     uint64_t byte_count = 0;
     TimePoint start_time;
   };
+  using AgeKey = std::tuple<bool /*has a blocked reader*/, uint64_t /*action id*/, Fid>;
   using RestoreKey = std::tuple<uint64_t /*volume*/, Priority, uint64_t /*offset*/, Fid>;
   using ArchiveKey = std::tuple<uint32_t /*uid*/, Fid /*parent*/, uint64_t /*action id*/, Fid>;
 
@@ -112,6 +116,7 @@ class ActionIndex {
 
   // Ordered containers throughout: a hash table of a million entries would stall the shard each time it grows.
   absl::btree_map<Fid, Entry> entries_;
+  absl::btree_set<AgeKey> entries_by_age_;
   absl::btree_set<RestoreKey> restore_queue_;  // One key for each copy.
   absl::btree_set<ArchiveKey> archive_queue_;
   // Each user's archives are taken in a circular sweep, so that new requests cannot starve a directory.

@@ -1,5 +1,7 @@
 #include "meta/hsm/file_status.h"
 
+#include <fmt/format.h>
+
 #include "meta/hsm/execute.h"
 #include "meta/state/policy_index.h"
 
@@ -44,7 +46,29 @@ pb::HsmFileStatus DescribeFile(const ShardState& state, const ActionIndex& index
   return status;
 }
 
+std::string DescribeWaitReason(const pb::HsmFileStatus& file) {
+  if (file.mover() != 0) return fmt::format("the mover with node id {}, in attempt {}", file.mover(), file.attempt());
+  if (file.is_waiting_for_space()) return "space in the fast tier";
+  if (file.error() != pb::OK) return fmt::format("a retry after {}", pb::ErrorCode_Name(file.error()));
+  if (file.volumes().empty()) return "a drive on each of two archive nodes";
+  return fmt::format("a drive for volume {}", fmt::join(file.volumes(), " or "));
+}
+
 }  // namespace
+
+void ReportOldestWait(const ShardState& state, const ActionIndex& index, pb::ShardStatus& status) {
+  for (const bool has_blocked_reader : {false, true}) {
+    const std::optional<Fid> fid = index.FindOldestAction(has_blocked_reader);
+    if (!fid) continue;
+    const pb::HsmFileStatus file = DescribeFile(state, index, *fid);
+    if (has_blocked_reader) status.set_oldest_reader_wait_ms(file.age_ms());
+    if (file.age_ms() < status.oldest_wait_ms()) continue;
+    status.set_oldest_wait_ms(file.age_ms());
+    status.set_oldest_wait_reason(fmt::format("the {} of FID {} for uid {} waits for {}",
+                                              file.action() == pb::ACTION_RESTORE ? "restore" : "archive", *fid,
+                                              file.uid(), DescribeWaitReason(file)));
+  }
+}
 
 Task<Result<pb::GetHsmStatusResponse>> GetHsmStatus(LeaderContext& context, const ActionIndex& index,
                                                     const pb::GetHsmStatusRequest& request) {

@@ -10,4 +10,7 @@ namespace firn::meta::hsm {
 Task<Result<pb::GetHsmStatusResponse>> GetHsmStatus(LeaderContext& context, const ActionIndex& index,
                                                     const pb::GetHsmStatusRequest& request);
 
+// Sets the oldest_ fields of `status`, in logarithmic time.
+void ReportOldestWait(const ShardState& state, const ActionIndex& index, pb::ShardStatus& status);
+
 }  // namespace firn::meta::hsm

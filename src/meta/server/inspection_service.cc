@@ -1,5 +1,6 @@
 #include "meta/server/inspection_service.h"
 
+#include "meta/hsm/file_status.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/inode_encoding.h"
 
@@ -61,6 +62,7 @@ Task<Result<pb::ShardStatus>> InspectionService::GetShardStatus(const CallContex
   status.set_leader(core_.GetEnvironment().node);
   status.set_pending_transactions(core_.GetIntents().GetIntents().size());
   core_.GetSessions().ReportStatus(status);
+  hsm::ReportOldestWait(core_.GetState(), actions_, status);
   co_return status;
 }
 

@@ -30,7 +30,7 @@ struct Leader {
   MutationService mutations{core, transactions, releases, tiering};
   OrphanCollector orphans{core};
   ChunkService chunks{core};
-  InspectionService inspection{core};
+  InspectionService inspection{core, coordinator->GetActionIndex()};
   TaskScope request_tasks;
 };
 
