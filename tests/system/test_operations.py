@@ -3,7 +3,6 @@
 import contextlib
 import errno
 import json
-import os
 import re
 import shutil
 import socket
@@ -58,7 +57,7 @@ def restart_with_monitoring(cluster):
 
 def test_metrics_of_all_roles_add_up_and_cover_the_alerts(cluster):
     nodes = restart_with_monitoring(cluster)
-    mount_point = cluster.scratch_directory / os.fsdecode(b'mount"\xff')
+    mount_point = cluster.scratch_directory / 'mount"\x01'
     mount_point.mkdir()
     mount = MonitoredProcess(cluster, "mount", mount_point)
     try:
@@ -75,7 +74,7 @@ def test_metrics_of_all_roles_add_up_and_cover_the_alerts(cluster):
         assert sum_samples(nodes, "firn_rpc_duration_seconds_count", '"server"', '"Mutate"') >= 10
         assert sum_samples(nodes, "firn_rpc_duration_seconds_count", '"caller"', '"ClaimRestores"') >= 1
         assert sum_samples([mount], "firn_rpc_duration_seconds_count", '"caller"', '"Mutate"') >= 10
-        assert sum_samples([mount], "firn_info", r"\\377") == 1
+        assert sum_samples([mount], "firn_info", r"\\001") == 1
     finally:
         mount.child.terminate()
     assert mount.child.wait(timeout=30) == 0

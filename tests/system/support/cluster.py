@@ -221,7 +221,9 @@ class Cluster:
 
     def abort_mounts(self):
         """Fails every pending and future call on the mounts, whatever state their daemons are in."""
-        mount_points = [line.split()[1] for line in Path("/proc/mounts").read_text().splitlines()]
+        mount_points = [
+            line.split()[1] for line in Path("/proc/mounts").read_text(errors="surrogateescape").splitlines()
+        ]
         for mount_point in reversed(mount_points):
             if not mount_point.startswith(f"{self.scratch_directory}/"):
                 continue
