@@ -1,0 +1,86 @@
+# The speed of the main job
+
+2027-01-07. Timings are from a 32-core AMD EPYC VM that ran nothing else, unless marked "loaded". Profiles are from a
+loaded machine. The final runs are in `main-job-runs.md`.
+
+## The roofline
+
+Counted on a running cluster:
+
+| Call | FUSE requests | RPCs | Syncs on the path |
+| --- | --- | --- | --- |
+| stat | 1 | 1, or 0 under a lease | 0 |
+| create and close | 4 (2 under the directory lock) | 2 | 1 |
+| rename | 3 | 3 | 1; 2 or 3 across shards before the one-round commit |
+| unlink | 2 and a FORGET | 2 | 1; 2 if the inode is on another shard |
+
+The mix averaged 1.45 lookups, 0.14 inode reads, 0.40 mutations and 0.27 polls per operation (loaded, 5,000/s).
+
+With a FUSE request at about 0.1 ms (mostly the caller's wakeup), an RPC at 0.03 ms between polling threads, and a
+commit at 0.4 to 0.5 ms (three logs share one disk), a stat needs 0.15 ms and a create holds its directory for about 0.8 ms.
+
+The limit is not CPU or disk but two kernel locks per mount, which are held for whole calls:
+
+- The busiest directory gets 13% of the calls, 40% of them exclusive. At 0.8 ms each, 4 mounts saturate it at
+  4 / (0.13 x 0.4 x 0.8 ms) = 96,000/s, less the stats that take it shared.
+- The rename lock is held by 3.5% of the calls, for two lookups, the wait for two directories and the commit. At 1.5 ms
+  it saturates at 76,000/s; at 4.7 ms, at 24,000/s.
+
+A p99 of 10 ms allows about half of saturation, so about 35,000/s is the ceiling with every step at its best. Twice
+MooseFS (18,000/s on this machine, not the 12,000/s expected) is at that ceiling. Because cross-directory renames are
+3.5% of the calls, the overall p99 is roughly their 70th percentile.
+
+## What limits it: one change at a time
+
+No restore, 10,000 files, one run each; operations per second achieved when 30,000 to 40,000 were offered.
+
+| Variant | Saturation |
+| --- | --- |
+| Default (8 shards, 4 threads per server) | 21,000-23,000 |
+| Data directories on tmpfs, so syncs are free | 25,000 |
+| Polling for 2 ms instead of 0.2 ms | 21,000 |
+| 2 threads per server / 1 thread | 20,000 / 14,000-16,000 |
+| 1 shard, so no transaction at all (disk, and tmpfs) | 13,000-15,000 |
+
+Two wrong guesses. I expected the sync to dominate; removing it gains 15%. And I expected one shard to win by avoiding
+cross-shard renames, and planned a placement that keeps a project on one shard. But one leader thread needs about 70 us
+per operation, so that placement would lose a third. Spreading stays, and the other placement was not built.
+
+Under overload the median stayed near 1 ms while renames waited hundreds of milliseconds longer than other calls, which
+points at the rename lock.
+
+## Changes
+
+6,000 files, no restore, three alternating runs, steps of 1.5 s. Each row includes the ones above it.
+
+| Change | Achieved of 26,000/s | Achieved of 34,000/s | p99 at 20,000/s, ms | Kept |
+| --- | --- | --- | --- | --- |
+| Store cache (`store-cache.md`) and lease table by hash | 19.8k, 20.8k, 17.5k | 20.4k, 22.4k, 18.2k | 99, 8.4, 25 | yes |
+| jemalloc | 23.5k, 18.8k, 19.6k | 22.0k, 23.5k, 20.6k | 74, 8.3, 188 | yes: about 8% at saturation |
+| Revoking a file's leases while its rename or unlink replicates | 23.1k, 22.6k, 23.3k | 23.4k, 23.3k, 24.8k | 9.1, 118, 6.9 | yes |
+| A second thread writes FUSE replies | 23.2k, 23.6k, 25.0k | 23.4k, 24.0k, 24.9k | 9.0, 11.4, 6.5 | no |
+| Transparent huge pages for the heap | 23.0k, 22.6k, 19.4k | 23.8k, 23.6k, 24.5k | 7.7, 6.7, 7.7 | no |
+
+- The lease table's ordered tree of names was 8% of a leader's samples, and glibc's allocator 17%. The table was not
+  timed by itself.
+- Polls were 65% of mutations: nearly every rename or unlink waited for a revocation after its commit.
+- Writing a reply is 20% of a mount's samples, nearly all of it the wakeup of the caller. Moving it to a polling thread
+  (through libfuse's custom I/O) gained 1 to 2%, inside the noise, for one more busy core per mount. It was removed.
+- Huge pages were inside the noise too, and raise resident memory in steps.
+- The one-round commit (`transactions.md`) came last; its own gain is in `main-job-runs.md`.
+
+## Considered and not built
+
+- **A tiny attribute timeout without a lease**, which would make first-time stats lease-free. Two lookups that overlap a
+  remote change can make the kernel keep the older reply, so it is not coherent.
+- **Brief first leases.** A lease cannot be shorter than the 100 ms that the kernel is given to process a reply, and in
+  the busy directory a file lives about that long.
+- **Not touching the ctime of a renamed file on another shard.** It would save an intent for about a quarter of renames,
+  but programs and fsck rely on that ctime.
+- **Skipping the lookup before a create.** FUSE does not say what a lookup is for.
+
+## Next
+
+A leader's 70 us per operation is flat in the profile: cache misses, protobuf copies, five coroutine frames per request,
+30% in the kernel. Halving it would shorten every lock hold and make subtree placement viable. A bulk restore raises the
+p99 by 1.2 to 1.5 times; its chunk syncs share the disk with the logs, and its log entries take over a millisecond each.
