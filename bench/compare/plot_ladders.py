@@ -38,9 +38,8 @@ def draw_plot(lines: list[str], output_path: Path) -> None:
         for name, (label, color, line_style) in SERIES.items():
             if latencies := collect_latencies(lines, name, percentile):
                 rates = [rate / 1000 for rate in latencies]
-                medians, minima, maxima = (
-                    [function(runs) for runs in latencies.values()] for function in (statistics.median, min, max)
-                )
+                medians = [statistics.median(runs) for runs in latencies.values()]
+                minima, maxima = list(map(min, latencies.values())), list(map(max, latencies.values()))
                 axes.plot(rates, medians, line_style, marker=".", color=color, label=label)
                 axes.fill_between(rates, minima, maxima, color=color, alpha=0.15, linewidth=0)
         axes.set(title=f"{percentile}: median and range of the runs", xlabel="Offered load (1,000 operations/s)")
