@@ -1,0 +1,56 @@
+"""A stopped cluster in a tar file, with a description of its content. See docs/formats/README.md."""
+
+import hashlib
+import json
+import os
+import stat
+import tarfile
+from pathlib import Path
+
+STORED_CLUSTER_DIRECTORY = Path(__file__).parents[1] / "stored_clusters"
+DESCRIPTION_NAME = "expected.json"
+STAT_FIELDS = ("st_ino", "st_mode", "st_nlink", "st_uid", "st_gid", "st_size", "st_mtime_ns", "st_ctime_ns")
+STATE_FIELDS = ("archived", "released", "dirty", "action", "flags")
+
+
+def compute_digest(content):
+    return hashlib.sha256(content).hexdigest()
+
+
+def describe_inode(path):
+    attributes = path.lstat()
+    description = {field: getattr(attributes, field) for field in STAT_FIELDS}
+    if stat.S_ISLNK(attributes.st_mode):
+        return description | {"target": os.readlink(path)}
+    names = [name for name in os.listxattr(path) if name.startswith("user.")]
+    return description | {"xattrs": {name: os.getxattr(path, name).hex() for name in names}}
+
+
+def describe_inodes(mount):
+    """Returns the metadata of everything below `mount` by relative path. Starts no restore."""
+    return {str(path.relative_to(mount)): describe_inode(path) for path in sorted(mount.rglob("*"))}
+
+
+def describe_states(cluster, names):
+    """Returns the archive state of the regular files `names`, which are relative to a mount."""
+    states = cluster.list_states(*(cluster.mounts[0] / name for name in names))
+    return {name: {field: state[field] for field in STATE_FIELDS} for name, state in zip(names, states, strict=True)}
+
+
+def save_cluster(cluster, description, output_path):
+    """Leaves out the certificates, their keys and all diagnostic logs."""
+
+    def filter_member(member):
+        return None if Path(member.name).name.startswith("LOG") else member
+
+    (cluster.directory / DESCRIPTION_NAME).write_text(json.dumps(description, indent=1))
+    with tarfile.open(output_path, "x:xz", preset=9) as archive:
+        for name in (DESCRIPTION_NAME, "firn.toml", "data"):
+            archive.add(cluster.directory / name, name, filter=filter_member)
+
+
+def load_cluster(cluster, archive_path):
+    """Fills the directory of a cluster that has never run. Returns the description that `save_cluster` got."""
+    with tarfile.open(archive_path) as archive:
+        archive.extractall(cluster.directory)
+    return json.loads((cluster.directory / DESCRIPTION_NAME).read_text())

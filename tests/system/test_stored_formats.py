@@ -1,0 +1,81 @@
+"""This version opens the data directories that earlier versions wrote. Never rewrite a file in stored_clusters."""
+
+import contextlib
+import os
+import socket
+import tomllib
+
+import pytest
+
+from support.files import KIB, write_file
+from support.marks import requires_root
+from support.stored_cluster import (
+    STORED_CLUSTER_DIRECTORY,
+    compute_digest,
+    describe_inodes,
+    describe_states,
+    load_cluster,
+)
+from support.waiting import wait_until
+
+SESSION_TIMEOUT = 30
+
+pytestmark = requires_root
+
+
+def start_on_new_ports(cluster, **options):
+    """`cluster up` chooses other ports if one is taken, and issues the missing certificates."""
+    config = tomllib.loads((cluster.directory / "firn.toml").read_text())
+    host, port = config["nodes"][0]["address"].split(":")
+    with socket.socket() as listener:
+        with contextlib.suppress(OSError):
+            listener.bind((host, int(port)))
+            listener.listen()
+        cluster.start_all(**options)
+
+
+def assert_digests(mount, expected_digests):
+    assert {name: compute_digest((mount / name).read_bytes()) for name in expected_digests} == expected_digests
+
+
+def release_tree(cluster, directory):
+    """Releases are refused until the stored session of the crashed mount has expired, since it may have open files."""
+
+    def try_release():
+        result = cluster.run_firn("hsm", "release", "-r", directory, check=False)
+        assert result.returncode in (0, os.EX_TEMPFAIL), result.stderr
+        return result.returncode == 0
+
+    wait_until(try_release, "the release", timeout=2 * SESSION_TIMEOUT, interval=1)
+
+
+@pytest.mark.parametrize("name", ["version-1"])
+def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
+    cluster = stopped_cluster
+    expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / f"{name}.tar.xz")
+
+    # The mount latency keeps the stored requests from completing, and the purge delay keeps the purge record.
+    start_on_new_ports(cluster, mounts=1, archive_mount_latency="1h", purge_delay="36500d")
+    mount = cluster.mounts[0]
+    assert describe_inodes(mount) == expected["inodes"]
+    assert describe_states(cluster, list(expected["states"])) == expected["states"]
+    assert cluster.get_status()["hsm"]["pending_purges"] >= expected["pending_purges"] > 0
+
+    cluster.restart_all(archive_mount_latency="100ms", purge_delay="1s")
+    cluster.wait_until_idle()
+    assert cluster.get_state(mount / "queued_archive")["archived"]
+    assert not cluster.get_state(mount / "queued_restore")["released"]
+    assert_digests(mount, expected["digests"])
+    assert describe_inodes(mount) == expected["inodes"]
+    cluster.assert_fsck_passes()
+    cluster.run_firn("fsck", "--verify-content", mount)
+
+    new_digest = compute_digest(write_file(mount / "other_shard/new", KIB))
+    cluster.run_firn("hsm", "clear", "-r", "--norelease", mount)
+    cluster.run_firn("hsm", "archive", "-r", "--wait", mount)
+    release_tree(cluster, mount)
+    assert_digests(mount, expected["digests"] | {"other_shard/new": new_digest})
+
+    cluster.run_firn("rm", "-r", *mount.iterdir())
+    cluster.wait_until_empty()
+    cluster.assert_fsck_passes()

@@ -1,0 +1,153 @@
+"""Writes a small cluster in the current stored formats, for test_stored_formats.py. Needs root."""
+
+import argparse
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+from support.cluster import COLLECTION_TIMEOUT, Cluster
+from support.files import KIB, MIB, make_content, write_file
+from support.stored_cluster import compute_digest, describe_inodes, describe_states, save_cluster
+from support.users import OWNER
+from support.waiting import wait_until
+
+FILE_SIZE = 5 * KIB
+FID_SEQUENCE_BITS = 48
+# No timer may expire between writing the cluster and a test that opens it years later.
+LONG_DELAY = "36500d"
+# A short log makes the shards flush their stores soon.
+CONFIG_VALUES = {"archive_quiet_time": f'"{LONG_DELAY}"', "wal_segment_size": '"64KiB"', "wal_segment_limit": 4}
+
+
+def create_cluster(cluster):
+    """Adds a shard, because the initial cluster map is never stored."""
+    cluster.start_all()
+    cluster.stop_all()
+    config_path = cluster.directory / "firn.toml"
+    lines = [line for line in config_path.read_text().splitlines() if line.split(" ")[0] not in CONFIG_VALUES]
+    config_path.write_text("\n".join([*(f"{key} = {value}" for key, value in CONFIG_VALUES.items()), *lines, ""]))
+    shutil.rmtree(cluster.directory / "data")
+    cluster.start_all()
+    cluster.run_firn("shard", "add", "--config", config_path, 1)
+
+
+def create_remote_directory(parent):
+    """Returns a new directory whose shard is not that of `parent`."""
+    directory = parent / "other_shard"
+    while True:
+        directory.mkdir()
+        if directory.stat().st_ino >> FID_SEQUENCE_BITS != parent.stat().st_ino >> FID_SEQUENCE_BITS:
+            return directory
+        directory.rmdir()
+
+
+def overwrite_range(path, content, offset):
+    """Returns the new content of a file that held `content`."""
+    patch = make_content("patch", 100)
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(patch)
+    return content[:offset].ljust(offset, b"\0") + patch + content[offset + len(patch) :]
+
+
+def write_settled_files(cluster):
+    """Returns the content of each regular file by relative path."""
+    mount = cluster.mounts[0]
+    create_remote_directory(mount)
+    released_names = ["released", "partly_released", "queued_restore", "restored", "other_shard/released"]
+    names = [*released_names, "resident", "archived", "dirty", "sparse", "other_shard/resident", os.fsdecode(b"\xff\n")]
+    contents = {name: write_file(mount / name, FILE_SIZE, seed=os.fsencode(name)) for name in names}
+    contents["empty"] = write_file(mount / "empty", 0)
+    # Several checksum blocks in a segment of its own, and compressible.
+    contents["large"] = make_content("large", 1021) * 1100
+    (mount / "large").write_bytes(contents["large"])
+    contents["sparse"] = overwrite_range(mount / "sparse", contents["sparse"], 5 * MIB)
+
+    cluster.archive_and_release(*(mount / name for name in released_names))
+    cluster.run_firn("hsm", "archive", "--wait", mount / "archived", mount / "dirty")
+    cluster.run_firn("hsm", "restore", "--wait", mount / "restored")
+    for name in ("partly_released", "dirty"):
+        contents[name] = overwrite_range(mount / name, contents[name], KIB)
+    cluster.create_released_file("awaits_purge", FILE_SIZE)
+    (mount / "awaits_purge").unlink()
+
+    cluster.run_firn("hsm", "set", "--norelease", mount / "archived")
+    os.setxattr(mount / "resident", "user.experiment", b"historical\0\xff")
+    os.chown(mount / "released", OWNER.uid, OWNER.gid)
+    os.link(mount / "resident", mount / "other_shard/hard_link")
+    (mount / "symlink").symlink_to("other_shard/released")
+    return contents | {"other_shard/hard_link": contents["resident"]}
+
+
+def flush_stores(cluster):
+    """Moves the records into RocksDB's files. Until then a start would rebuild them from the logs."""
+    data_directory = cluster.directory / "data"
+    filler = cluster.mounts[0] / "filler"
+    stores = list(data_directory.glob("meta-*/shard-*"))
+    earlier_tables = set(data_directory.rglob("*.sst"))
+
+    def extend_log():
+        os.setxattr(filler, "user.filler", bytes(32 * KIB))
+        return all(set(store.glob("*.sst")) - earlier_tables for store in stores)
+
+    # A data node syncs its index before it removes a segment.
+    filler.write_bytes(bytes(MIB))
+    wait_until(extend_log, "a flush of every shard", interval=0.01)
+    filler.unlink()
+    wait_until(
+        lambda: all(path.stat().st_size > 0 for path in map(find_latest_log, data_directory.glob("data-*/index"))),
+        "a sync of every chunk index",
+        COLLECTION_TIMEOUT,
+    )
+
+
+def find_latest_log(store):
+    return max(store.glob("*.log"))
+
+
+def write_queued_files(cluster):
+    """Returns the content of the new files. The movers stay down, so the requests stay queued."""
+    mount = cluster.mounts[0]
+    cluster.kill(*cluster.list_processes("mover"))
+    content = write_file(mount / "queued_archive", FILE_SIZE)
+    cluster.run_firn("hsm", "archive", mount / "queued_archive")
+    cluster.run_firn("hsm", "restore", mount / "queued_restore")
+    return {"queued_archive": content}
+
+
+def write_cluster(cluster, output_path):
+    """The final crash leaves the latest changes only in the logs, so a start must recover them."""
+    create_cluster(cluster)
+    contents = write_settled_files(cluster)
+    flush_stores(cluster)
+    cluster.assert_fsck_passes()
+    contents |= write_queued_files(cluster)
+    description = {
+        "inodes": describe_inodes(cluster.mounts[0]),
+        "states": describe_states(cluster, list(contents)),
+        "digests": {name: compute_digest(content) for name, content in contents.items()},
+        "pending_purges": cluster.get_status()["hsm"]["pending_purges"],
+    }
+    cluster.kill_all()
+    save_cluster(cluster, description, output_path)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build-directory", type=Path, default=Path("build"))
+    parser.add_argument("output_path", type=Path, help="a new .tar.xz file in tests/system/stored_clusters")
+    arguments = parser.parse_args()
+    scratch_directory = Path(tempfile.mkdtemp(prefix="firn-test-")).resolve()
+    options = {"shards": 2, "mounts": 1, "archive_mount_latency": "100ms", "purge_delay": LONG_DELAY}
+    cluster = Cluster(arguments.build_directory.resolve() / "bin", scratch_directory, options)
+    try:
+        write_cluster(cluster, arguments.output_path)
+    finally:
+        problems = cluster.destroy()
+        shutil.rmtree(scratch_directory)
+    assert not problems, problems
+
+
+if __name__ == "__main__":
+    main()
