@@ -18,7 +18,7 @@ std::span<const size_t> GetBatch(const std::vector<size_t>& indexes, size_t star
 }
 
 bool IsExpected(const Caller& caller, const pb::DirectoryEntry& removed_entry) {
-  return caller.expected_directory == 0 || caller.expected_directory == removed_entry.fid();
+  return caller.expected_inode == 0 || caller.expected_inode == removed_entry.fid();
 }
 
 }  // namespace
@@ -111,10 +111,8 @@ Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, Ti
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
   }
   FillFromHint(target_parent, target);  // Without a hint the target is most likely absent.
-  if (caller.expected_directory != 0) {
-    target.set_fid(caller.expected_directory);
-    target.set_type(S_IFDIR);
-  }
+  if (!IsExpected(caller, target))
+    FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, target_parent, target, deadline));
   while (true) {
     if (source.fid() == 0) co_return pb::NOT_FOUND;
     if (!IsExpected(caller, target)) co_return pb::ENTRY_CHANGED;

@@ -3,11 +3,30 @@
 namespace firn {
 
 bool DentryTracker::WasSeenUnderOtherName(const Lookup& lookup) {
-  const Sighting* previous = last_lookups_.Find(lookup.thread);
-  if (previous != nullptr && previous->fid == lookup.fid && previous->key != lookup.key) return true;
+  if (const RecentLookups* recent = last_lookups_.Find(lookup.thread)) {
+    const Sighting& previous = recent->last.key != lookup.key ? recent->last : recent->of_previous_name;
+    if (previous.fid == lookup.fid) return true;
+  }
   // The source of a rename needs no lookup if its dentry is cached. A retry uses no cached dentry.
   const Sighting* cached = lookup.is_directory && !lookup.is_retry ? directory_sightings_.Find(lookup.fid) : nullptr;
-  return cached != nullptr && cached->key != lookup.key && lookup.start_time < cached->time + kMaxDentryAge;
+  if (cached == nullptr || cached->key == lookup.key) return false;
+  // A rename between directories holds the lock that the kernel needs to move a dentry of any age to another parent.
+  return lookup.start_time < cached->time + kMaxDentryAge || cached->key.first != lookup.key.first;
+}
+
+std::optional<DentryTracker::EntryKey> DentryTracker::FindOldName(const Lookup& lookup) {
+  const Sighting* cached = lookup.is_directory ? directory_sightings_.Find(lookup.fid) : nullptr;
+  return cached != nullptr && cached->key.first != lookup.key.first ? std::optional(cached->key) : std::nullopt;
+}
+
+bool DentryTracker::HasDirectory(const EntryKey& key, Fid directory) {
+  const Entry* entry = entries_.Find(key);
+  return entry != nullptr && entry->directory == directory;
+}
+
+bool DentryTracker::IsRetriedRemoval(const EntryKey& key, pid_t thread) {
+  const EntryKey* retried_key = retried_removals_.Find(thread);
+  return retried_key != nullptr && *retried_key == key;
 }
 
 // The sightings stay, because the kernel repeats the lookup if this one was a revalidation.
@@ -17,9 +36,12 @@ Fid DentryTracker::CreatePlaceholder(const Lookup& lookup) {
 }
 
 void DentryTracker::RecordLookup(const Lookup& lookup) {
-  Sighting& sighting = last_lookups_.Update(lookup.thread);
+  RecentLookups& recent = last_lookups_.Update(lookup.thread);
+  Sighting& sighting = recent.last;
+  if (sighting.key != lookup.key) std::swap(sighting, recent.of_previous_name);
   sighting.key = lookup.key;
   sighting.fid = lookup.fid;
+  sighting.is_directory = lookup.is_directory;
 }
 
 void DentryTracker::RecordEntry(const EntryKey& key, Fid directory, pid_t thread) {
@@ -37,10 +59,17 @@ void DentryTracker::RecordRename(const EntryKey& source, const EntryKey& target,
   entries_.Erase(source);
   entries_.Erase(target);
   RecordEntry(target, directory, thread);
-  if (Sighting* sighting = last_lookups_.Find(thread)) sighting->fid = 0;
+  last_lookups_.Erase(thread);
 }
 
-Result<Fid> DentryTracker::GetSeenDirectory(const EntryKey& key, pid_t thread) {
+Result<Fid> DentryTracker::GetSeenInode(const EntryKey& key, pid_t thread) {
+  // The removed name is the last that a system call looks up. All callers outside the PID namespace have thread 0.
+  const RecentLookups* recent = thread != 0 ? last_lookups_.Find(thread) : nullptr;
+  if (recent != nullptr && recent->last.key == key && recent->last.fid != 0 && !recent->last.is_directory) {
+    const Fid file = recent->last.fid;
+    last_lookups_.Erase(thread);
+    return IsRetriedRemoval(key, thread) ? 0 : file;
+  }
   Entry* entry = entries_.Find(key);
   if (entry == nullptr) return Fid{0};
   if (std::exchange(entry->was_replaced, false) && entry->last_thread != thread) return pb::STALE;

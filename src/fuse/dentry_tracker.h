@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <optional>
+
 #include "client/expiring_map.h"
 #include "common/result.h"
 #include "fuse/kernel_cache.h"
@@ -9,11 +11,13 @@
 namespace firn {
 
 // The kernel looks up the names of a rename or rmdir one after the other, and acts on those dentries as if no other
-// mount could change them meanwhile. This class prevents the two wrong conclusions that it would draw:
+// mount could change them meanwhile. This class prevents the wrong conclusions that it would draw:
 //  - If another mount moves the source to the target between the lookups, both have one inode, and the kernel reports
 //    success without a request. Such a lookup gets a placeholder inode instead.
 //  - After a success the kernel marks the directory that it saw under the removed name as dead, wherever it is now.
 //    So the change must remove exactly that directory, or fail with ESTALE, after which the kernel starts again.
+//  - Likewise it lowers the link count of the file that it saw, and refuses to link a file whose count is 0. After the
+//    ESTALE, the name gets a placeholder, so that the second attempt may remove any file.
 // See journal/audit.md.
 class DentryTracker {
  public:
@@ -40,8 +44,17 @@ class DentryTracker {
   void RecordRemoval(const EntryKey& key) { entries_.Erase(key); }
   void RecordRename(const EntryKey& source, const EntryKey& target, pid_t thread);
 
-  // The directory that the system call of `thread` has found under `key`, or 0. STALE if that is uncertain.
-  Result<Fid> GetSeenDirectory(const EntryKey& key, pid_t thread);
+  // The inode that the system call of `thread` has found under `key`, or 0. STALE if that is uncertain.
+  Result<Fid> GetSeenInode(const EntryKey& key, pid_t thread);
+
+  // Brackets the second attempt of a removal of `key` that has failed with ESTALE.
+  void BeginRemovalRetry(const EntryKey& key, pid_t thread) { retried_removals_.Update(thread) = key; }
+  void EndRemovalRetry(pid_t thread) { retried_removals_.Erase(thread); }
+  bool IsRetriedRemoval(const EntryKey& key, pid_t thread);
+
+  // The name under which the kernel may still hold the directory of `lookup`, if that is in another parent.
+  std::optional<EntryKey> FindOldName(const Lookup& lookup);
+  bool HasDirectory(const EntryKey& key, Fid directory);
 
  private:
   static constexpr Fid kPlaceholderCount = Fid{1} << 24;
@@ -50,6 +63,8 @@ class DentryTracker {
   static constexpr Duration kMaxDentryAge = 2s;
   // Longer than a system call lasts.
   static constexpr Duration kRetention = 60s;
+  // The kernel keeps an expired dentry until it needs the memory.
+  static constexpr Duration kSightingRetention = std::chrono::days(365);
   static constexpr size_t kMaxDirectoryCount = 65536;
   static constexpr size_t kMaxThreadCount = 4096;
 
@@ -62,12 +77,19 @@ class DentryTracker {
   struct Sighting {
     EntryKey key;
     Fid fid = 0;
+    bool is_directory = false;
     TimePoint time;
   };
+  // The kernel looks up a name twice if it has an outdated dentry, and the answers can differ.
+  struct RecentLookups {
+    Sighting last;
+    Sighting of_previous_name;
+  };
 
-  ExpiringMap<EntryKey, Entry> entries_{kMaxDirectoryCount, kRetention};
-  ExpiringMap<Fid, Sighting> directory_sightings_{kMaxDirectoryCount, kRetention};
-  ExpiringMap<pid_t, Sighting> last_lookups_{kMaxThreadCount, kRetention};
+  ExpiringMap<EntryKey, Entry> entries_{kMaxDirectoryCount, kSightingRetention};
+  ExpiringMap<Fid, Sighting> directory_sightings_{kMaxDirectoryCount, kSightingRetention};
+  ExpiringMap<pid_t, RecentLookups> last_lookups_{kMaxThreadCount, kRetention};
+  ExpiringMap<pid_t, EntryKey> retried_removals_{kMaxThreadCount, kRetention};
   uint64_t placeholder_count_ = 0;
 };
 

@@ -32,6 +32,11 @@ class KernelCache final : public CacheObserver {
   void RecordRemoval(const EntryKey& key) { entries_.erase(key); }
   void RecordRename(const Caller& caller, const EntryKey& source, const EntryKey& target);
 
+  // Frees the dentry unless it is in use. Gives up at `deadline`.
+  Task<> DropEntry(EntryKey key, TimePoint deadline) {
+    std::ignore = co_await notifier_.InvalidateEntry(key.first, key.second, deadline);
+  }
+
   // Runs before the reply to a mutation. The mutation may have cost the kernel's dentries their leases, and
   // holds the lock that their invalidation needs. This takes new leases for them, or else waits for their timeouts.
   Task<> RestoreLeases(Client& client, const Caller& caller);

@@ -72,7 +72,8 @@ bool LockQueueMonitor::Admit(const Call& call) {
       queue->call_ends[call.thread] = queue->slow_time - std::min(queue->slow_time, get_thread_age_(call.thread));
     }
     if (call.is_exclusive) queue->RecordAcquisition(call.thread);
-    is_overdue |= queue->GetMaxWait(call.thread) >= kMaxWait;
+    const bool is_recovering = call.start_time < queue->recovery_end;
+    is_overdue |= queue->GetMaxWait(call.thread) >= (is_recovering ? kMaxWaitAfterRecovery : kMaxWait);
   }
   if (!is_overdue) return !is_rejecting;
   for (const Fid lock : call.locks) queues_[lock].rejection_end = call.start_time + kRejectionDuration;
@@ -90,6 +91,7 @@ void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_
     if (queue == nullptr) continue;
     queue->running_count = std::max(queue->running_count - 1, 0);  // The request may be older than the queue.
     queue->last_end = end_time;
+    if (end_time - acquisition_time >= kLongWait) queue->recovery_end = has_failed ? TimePoint() : end_time + kMaxWait;
     if (call.is_exclusive || has_failed) queue->call_ends[call.thread] = queue->slow_time;
   }
 

@@ -20,6 +20,9 @@ class LockQueueMonitor {
   // A lock is named by its inode's FID, or is the mount's lock for renames between directories.
   static constexpr Fid kRenameLock = 0;
   static constexpr Duration kMaxWait = 9s;
+  // Applies instead if a long request has just succeeded, as at the end of an outage. The next ones are then likely to
+  // be fast, and to drain the queue without a rejection.
+  static constexpr Duration kMaxWaitAfterRecovery = 11s;
 
   struct Call {
     std::span<const Fid> locks;  // kRenameLock is last.
@@ -44,6 +47,7 @@ class LockQueueMonitor {
     TimePoint last_end;
     int running_count = 0;
     TimePoint rejection_end;
+    TimePoint recovery_end;                          // Until then, kMaxWaitAfterRecovery applies.
     absl::flat_hash_map<pid_t, Duration> call_ends;  // When each thread's last system call ended.
     pid_t last_thread = 0;
     int repeat_count = 0;  // Further consecutive mutations of last_thread.

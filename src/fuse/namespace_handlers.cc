@@ -9,6 +9,10 @@ namespace firn {
 namespace {
 
 constexpr uint64_t kFreeInodeCount = uint64_t{1} << 40;
+constexpr Duration kDentryMoveTimeout = 500ms;
+constexpr Duration kDentryDropTimeout = 50ms;
+// From the reply to a rename until the kernel has released its locks.
+constexpr Duration kRenameLockReleaseDelay = 1ms;
 
 // Times outside the years 1678 to 2261 are clamped, as on other file systems with a limited range.
 WallTime ToWallTime(const timespec& time) {
@@ -64,14 +68,31 @@ Task<> NamespaceHandlers::Lookup(fuse_req_t handle, Fid parent, std::string name
   } else {
     context_.dentries.RecordEntry(lookup.key, 0, lookup.thread);
   }
-  if (inode.ok() && context_.dentries.WasSeenUnderOtherName(lookup)) {
-    if (co_await IsRenaming(lookup.thread)) {
+  const bool is_retried_removal = inode.ok() && S_ISREG(inode->attributes.mode()) && lookup.is_retry &&
+                                  context_.dentries.IsRetriedRemoval(lookup.key, lookup.thread);
+  if (is_retried_removal || (inode.ok() && context_.dentries.WasSeenUnderOtherName(lookup))) {
+    if (co_await (is_retried_removal ? IsRemoving(lookup.thread) : IsRenaming(lookup.thread))) {
       co_return MountContext::ReplyPlaceholder(request, context_.dentries.CreatePlaceholder(lookup), inode->attributes);
     }
     inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
   }
+  if (const std::optional<KernelCache::EntryKey> old_name = context_.dentries.FindOldName(lookup)) {
+    co_await PrepareDentryMove(*old_name, lookup.fid, std::min(request.GetCaller().timeout, kDentryMoveTimeout));
+    inode->attributes_expiry = inode->name_expiry = {};
+  }
   context_.dentries.RecordLookup(lookup);
   co_await context_.ReplyEntry(request, parent, lookup.key.second, std::move(inode));
+}
+
+// A directory has one dentry. The kernel moves it to another parent only if the mount's rename lock and the old
+// parent's lock are free, and otherwise fails the lookup with ESTALE. A dentry that has been freed needs no move.
+Task<> NamespaceHandlers::PrepareDentryMove(KernelCache::EntryKey old_name, Fid directory, Duration timeout) {
+  const TimePoint deadline = GetNow() + timeout;
+  if (context_.dentries.HasDirectory(old_name, directory)) {
+    // The holder of the old parent's lock may be waiting for the lock that this lookup holds.
+    co_await context_.kernel_cache.DropEntry(old_name, std::min(deadline, GetNow() + kDentryDropTimeout));
+  }
+  while (GetNow() < std::min(deadline, rename_lock_release_time_)) co_await Sleep(kRenameLockReleaseDelay);
 }
 
 Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Fid fid, bool has_open_file) {
@@ -146,12 +167,12 @@ Task<> NamespaceHandlers::Remove(fuse_req_t handle, KernelCache::EntryKey key, b
   const auto& [parent, name] = key;
   Request request(handle, is_directory ? "rmdir" : "unlink", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
-  if (is_directory && !ExpectSeenDirectory(request, key)) co_return;
+  if (!ExpectSeenInode(request, key)) co_return;
   const Status status = co_await (is_directory ? client_.RemoveDirectory(request.GetCaller(), parent, name)
                                                : client_.Unlink(request.GetCaller(), parent, name));
   if (status.ok()) context_.kernel_cache.RecordRemoval(key);
   if (status.ok() && is_directory) context_.dentries.RecordRemoval(key);
-  co_await ReplyToRemoval(request, status);
+  co_await ReplyToRemoval(request, key, status);
 }
 
 Task<> NamespaceHandlers::Rename(fuse_req_t handle, KernelCache::EntryKey source, KernelCache::EntryKey target,
@@ -164,28 +185,32 @@ Task<> NamespaceHandlers::Rename(fuse_req_t handle, KernelCache::EntryKey source
     request.HoldLocks(context_.lock_queues, {source.first, target.first, LockQueueMonitor::kRenameLock},
                       /*is_exclusive=*/true);
   }
-  if (!ExpectSeenDirectory(request, target)) co_return;
+  if (!ExpectSeenInode(request, target)) co_return;
+  if (source.first != target.first) rename_lock_release_time_ = kNoDeadline;
   const Status status = co_await client_.Rename(request.GetCaller(), source.first, source.second, target.first,
                                                 target.second, (flags & RENAME_NOREPLACE) != 0);
   if (status.ok()) {
     context_.kernel_cache.RecordRename(request.GetCaller(), source, target);
     context_.dentries.RecordRename(source, target, request.GetThread());
   }
-  co_await ReplyToRemoval(request, status);
+  co_await ReplyToRemoval(request, target, status);
+  if (source.first != target.first) rename_lock_release_time_ = GetNow() + kRenameLockReleaseDelay;
 }
 
-bool NamespaceHandlers::ExpectSeenDirectory(Request& request, const KernelCache::EntryKey& key) {
-  const Result<Fid> directory = context_.dentries.GetSeenDirectory(key, request.GetThread());
-  if (directory.ok()) {
-    request.SetExpectedDirectory(*directory);
+bool NamespaceHandlers::ExpectSeenInode(Request& request, const KernelCache::EntryKey& key) {
+  const Result<Fid> fid = context_.dentries.GetSeenInode(key, request.GetThread());
+  context_.dentries.EndRemovalRetry(request.GetThread());
+  if (fid.ok()) {
+    request.SetExpectedInode(*fid);
   } else {
-    context_.stale_retries.Reply(request, directory.status());
+    context_.stale_retries.Reply(request, fid.status());
   }
-  return directory.ok();
+  return fid.ok();
 }
 
-Task<> NamespaceHandlers::ReplyToRemoval(Request& request, Status status) {
+Task<> NamespaceHandlers::ReplyToRemoval(Request& request, const KernelCache::EntryKey& key, Status status) {
   co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
+  if (status.code() == pb::ENTRY_CHANGED) context_.dentries.BeginRemovalRetry(key, request.GetThread());
   context_.stale_retries.Reply(request, status.code() == pb::ENTRY_CHANGED ? pb::STALE : MapRemovedParent(status));
 }
 

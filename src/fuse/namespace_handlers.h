@@ -23,12 +23,14 @@ class NamespaceHandlers {
   Task<> Rename(fuse_req_t handle, KernelCache::EntryKey source, KernelCache::EntryKey target, unsigned flags);
 
  private:
-  // Restricts a removal of `key` to the directory that the kernel has seen there. If it returns false, it has replied.
-  bool ExpectSeenDirectory(Request& request, const KernelCache::EntryKey& key);
-  Task<> ReplyToRemoval(Request& request, Status status);
+  // Restricts a removal of `key` to the inode that the kernel has seen there. If it returns false, it has replied.
+  bool ExpectSeenInode(Request& request, const KernelCache::EntryKey& key);
+  Task<> ReplyToRemoval(Request& request, const KernelCache::EntryKey& key, Status status);
+  Task<> PrepareDentryMove(KernelCache::EntryKey old_name, Fid directory, Duration timeout);
 
   MountContext& context_;
   Client& client_;
+  TimePoint rename_lock_release_time_;  // kNoDeadline while a rename between directories is running.
 };
 
 }  // namespace firn

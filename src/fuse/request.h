@@ -25,7 +25,7 @@ class Request {
   ~Request();
 
   const Caller& GetCaller() const { return caller_; }
-  void SetExpectedDirectory(Fid directory) { caller_.expected_directory = directory; }
+  void SetExpectedInode(Fid fid) { caller_.expected_inode = fid; }
   pid_t GetThread() const { return thread_; }
   fuse_req_t GetHandle() const { return request_; }
 

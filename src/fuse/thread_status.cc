@@ -95,6 +95,14 @@ Task<bool> IsRenaming(pid_t thread) {
   co_return number == SYS_renameat || number == SYS_renameat2;
 }
 
+Task<bool> IsRemoving(pid_t thread) {
+  const int number = (co_await ReadSystemCall(thread)).number;
+#ifdef SYS_unlink
+  if (number == SYS_unlink) co_return true;
+#endif
+  co_return number == SYS_unlinkat || co_await IsRenaming(thread);
+}
+
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
   const SystemCall call = co_await ReadSystemCall(thread);
   co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.third_argument) : std::nullopt;

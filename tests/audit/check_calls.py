@@ -111,11 +111,8 @@ def is_command_result_allowed(call: Call, faults: list[Call], is_outage: bool) -
     is_retryable = is_outage or (bool(faults) and command[1] == "release")
     if call.result["status"] == 75:
         return is_retryable
-    # Nothing races with the commands of a restore batch. But a lost copy does not count until it has been rebuilt.
-    has_lost_copy = any(
-        f.arguments["kind"] in ("wipe", "roll_back") and f.arguments["target"] == "archive" for f in faults
-    )
-    race_pattern = RACE_MESSAGES.get(command[1]) if has_lost_copy or not call.group.startswith("restores") else None
+    # Nothing races with the commands of a restore batch.
+    race_pattern = RACE_MESSAGES.get(command[1]) if not call.group.startswith("restores") else None
     return all(
         (race_pattern and race_pattern.search(line)) or (is_retryable and re.search("unavailable|timed out", line))
         for line in call.result["errors"]

@@ -61,6 +61,8 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
       *check.mutable_confirmed_object() = objects[index].id();
     } else if (EvaluateCopies(node_results, index, 1) == pb::NOT_ARCHIVED) {
       *command.mutable_forget_objects()->add_objects() = objects[index].id();
+    } else if (check.error() == pb::NOT_ARCHIVED) {
+      *check.mutable_confirmed_object() = objects[index].id();  // With the error, this means that a rebuild is due.
     }
   }
   // After a failure, the next release finds the same objects.

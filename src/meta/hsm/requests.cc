@@ -60,7 +60,11 @@ uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, const
 ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCommand& command, int index) {
   if (inode.attributes().is_released()) return IsArchivedAndClean(inode) ? pb::OK : pb::NOT_ARCHIVED;
   if (index >= command.release_checks_size()) return pb::NOT_ARCHIVED;
-  return ReleaseIfAllowed(state, inode, command.release_checks(index));
+  const pb::ReleaseCheck& check = command.release_checks(index);
+  const ErrorCode error = ReleaseIfAllowed(state, inode, check);
+  const bool awaits_rebuild =
+      check.error() == pb::NOT_ARCHIVED && IsArchivedAndClean(inode) && NamesObject(inode, check.confirmed_object());
+  return error == pb::NOT_ARCHIVED && awaits_rebuild ? pb::UNAVAILABLE : error;
 }
 
 void ChangeFlags(ShardState& state, pb::Inode& inode, const pb::HsmFile& file) {

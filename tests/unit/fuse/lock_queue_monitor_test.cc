@@ -81,6 +81,12 @@ TEST_F(LockQueueMonitorTest, FailoverBeforeFastRequestsRejectsNothing) {
   EXPECT_EQ(rejected_count_, 0);
 }
 
+TEST_F(LockQueueMonitorTest, RecoveryAfterMaxWaitRejectsNothing) {
+  RunThreads(2, 1, 5s, false);
+  RunThreads(40, 10, 1ms, true);
+  EXPECT_EQ(rejected_count_, 0);
+}
+
 TEST_F(LockQueueMonitorTest, DrainedQueueAdmitsAgain) {
   RunThreads(200, 1, 500ms, false);
   EXPECT_EQ(admitted_count_, 18);

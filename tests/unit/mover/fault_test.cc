@@ -113,6 +113,20 @@ TEST_F(FaultTest, ArchiveAndReleaseNeedBothNodes) {
   EXPECT_EQ(RunRequest(pb::HSM_RELEASE, new_files), pb::UNAVAILABLE);
 }
 
+TEST_F(FaultTest, ReleaseBeforeRebuildOfLostCopyIsRetryable) {
+  const Files new_files = CreateFiles(1, kFileSize);
+  ASSERT_EQ(RunRequest(pb::HSM_ARCHIVE, new_files), pb::OK);
+  archive_nodes[1]->Crash();
+  archive_nodes[1]->GetDisk().Wipe();
+  archive_nodes[1]->Start();
+  ErrorCode error = pb::UNAVAILABLE;
+  for (int attempt = 0; attempt < 1000 && error == pb::UNAVAILABLE; ++attempt) {
+    world.RunFor(100ms);
+    error = RunRequest(pb::HSM_RELEASE, new_files);
+  }
+  EXPECT_EQ(error, pb::OK);
+}
+
 TEST_F(FaultTest, ResidentFileThatLostBothCopiesCanBeArchivedAgain) {
   const Files new_files = CreateFiles(1, kFileSize);
   ASSERT_EQ(RunRequest(pb::HSM_ARCHIVE, new_files), pb::OK);
