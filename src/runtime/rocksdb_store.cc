@@ -6,6 +6,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/perf_context.h>
 #include <rocksdb/sst_partitioner.h>
 #include <rocksdb/table.h>
@@ -18,7 +19,19 @@
 #include "runtime/worker_pool.h"
 
 namespace firn {
+
+struct BlockCache {
+  explicit BlockCache(uint64_t capacity) : max_capacity(capacity), blocks(rocksdb::NewLRUCache(capacity)) {}
+
+  const uint64_t max_capacity;
+  const std::shared_ptr<rocksdb::Cache> blocks;
+  std::mutex mutex;
+  uint64_t live_bytes = 0;  // Of the files of all stores.
+};
+
 namespace {
+
+constexpr uint64_t kMinCacheBytes = 16 * kMiB;
 
 // Scans that skip more than kCheapSkipCount deleted keys count toward a flush, which lets compaction drop them.
 constexpr uint64_t kCheapSkipCount = 256;
@@ -171,6 +184,33 @@ class RocksDbStore final : public KeyValueStore {
   const StoreOptions options_;
 };
 
+// Keeps the shared block cache no larger than the live files of its stores can fill. RocksDB leaves the blocks of
+// deleted files in the cache, so a small namespace with a high turnover would fill any limit with them.
+class CacheSizer final : public rocksdb::EventListener {
+ public:
+  explicit CacheSizer(std::shared_ptr<BlockCache> cache) : cache_(std::move(cache)) {}
+  ~CacheSizer() override { SetLiveBytes(0); }
+
+  void OnFlushCompleted(rocksdb::DB* db, const rocksdb::FlushJobInfo& /*info*/) override { Measure(*db); }
+  void OnCompactionCompleted(rocksdb::DB* db, const rocksdb::CompactionJobInfo& /*info*/) override { Measure(*db); }
+
+  void Measure(rocksdb::DB& db) {
+    uint64_t live_bytes = 0;
+    if (db.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &live_bytes)) SetLiveBytes(live_bytes);
+  }
+
+ private:
+  void SetLiveBytes(uint64_t live_bytes) {
+    constexpr uint64_t kCompressionRatio = 3;
+    const std::lock_guard lock(cache_->mutex);
+    cache_->live_bytes += live_bytes - std::exchange(live_bytes_, live_bytes);
+    cache_->blocks->SetCapacity(std::min(cache_->max_capacity, kMinCacheBytes + kCompressionRatio * cache_->live_bytes));
+  }
+
+  const std::shared_ptr<BlockCache> cache_;
+  uint64_t live_bytes_ = 0;
+};
+
 // Indexes and filters are partitioned and live in the cache, so memory does not grow with the number of keys.
 rocksdb::BlockBasedTableOptions GetTableOptions(std::shared_ptr<rocksdb::Cache> block_cache) {
   rocksdb::BlockBasedTableOptions options;
@@ -225,16 +265,17 @@ void SetFileOptions(rocksdb::Options& options) {
 
 RocksDbFactory::RocksDbFactory(uint64_t memory_limit)
     : memory_limit_(memory_limit),
-      block_cache_(rocksdb::NewLRUCache(memory_limit)),
-      // Memory tables may take up to half of the cache's capacity.
-      write_buffers_(std::make_shared<rocksdb::WriteBufferManager>(memory_limit / 2, block_cache_)) {}
+      block_cache_(std::make_shared<BlockCache>(memory_limit / 2)),
+      write_buffers_(std::make_shared<rocksdb::WriteBufferManager>(memory_limit / 2)) {}
 
 Result<std::unique_ptr<KeyValueStore>> RocksDbFactory::OpenStore(const std::filesystem::path& path,
                                                                  StoreOptions store_options) const {
   rocksdb::Options options;
   SetFileOptions(options);
   SetCompactionOptions(options);
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(GetTableOptions(block_cache_)));
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(GetTableOptions(block_cache_->blocks)));
+  const auto cache_sizer = std::make_shared<CacheSizer>(block_cache_);
+  options.listeners.push_back(cache_sizer);
   options.write_buffer_manager = write_buffers_;
   options.write_buffer_size = std::clamp(memory_limit_ / 32, kMiB, 128 * kMiB);
   options.memtable_whole_key_filtering = true;
@@ -243,6 +284,7 @@ Result<std::unique_ptr<KeyValueStore>> RocksDbFactory::OpenStore(const std::file
 
   rocksdb::DB* db = nullptr;
   FIRN_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, path, &db), path));
+  cache_sizer->Measure(*db);
   std::unique_ptr<KeyValueStore> store = std::make_unique<RocksDbStore>(db, store_options);
   if (store_options.has_own_log) return store;
   return AddStoreCache(std::move(store), memory_limit_ / kCacheShareDivisor);

@@ -6,11 +6,12 @@
 #include "io/disk.h"
 
 namespace rocksdb {
-class Cache;
 class WriteBufferManager;
 }  // namespace rocksdb
 
 namespace firn {
+
+struct BlockCache;
 
 // Opens stores on RocksDB that share one memory budget. See journal/key_value_store.md.
 class RocksDbFactory {
@@ -22,7 +23,7 @@ class RocksDbFactory {
 
  private:
   uint64_t memory_limit_;
-  std::shared_ptr<rocksdb::Cache> block_cache_;
+  std::shared_ptr<BlockCache> block_cache_;
   std::shared_ptr<rocksdb::WriteBufferManager> write_buffers_;
 };
 

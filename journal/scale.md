@@ -1,0 +1,80 @@
+# Scale: what grew with the namespace or the clients
+
+2027-01-07. [docs/scale.md](../docs/scale.md) has the final figures and the hardware. Figures marked "shared" come from
+one 32-core machine at a load average of 60 to 100, so only their ratios mean something.
+
+## Checksums for 30 PB that nobody can hash
+
+Every stub of the test namespace had to be restorable and verified, but hashing 30 PB takes months of core time.
+
+| Option | Verdict |
+| --- | --- |
+| Random checksums | No restore succeeds. |
+| A pool of 65,536 contents | 1.3 TB of hashing for each generator, and the checksums repeat. |
+| Content that depends only on the size | A read at the wrong position would return the right bytes. |
+| A prefix that all files share, then 1 to 256 bytes that depend on the position | Chosen. The generator keeps the XXH3 state at 4,096 prefix lengths (4 GB of hashing, once), and each file costs one copy of a state. |
+
+The price: sizes have about 20 bits of entropy instead of 25, which flatters the bytes per file by less than 1, and a
+misplaced read is detected only by a file's last bytes.
+
+## Imported copies and the archive's catalog
+
+Copies on real imported volumes enter the catalog, so scrubbing, repair, purge and fsck needed no second code path. Synthetic
+copies enter it only when used: 3 billion catalog entries did not fit the test machines. So the catalog was never measured
+at that size. An imported volume's file is never deleted, because an import may have covered only a part of it.
+
+For the missing second copy, a placeholder location that the repairer would fill was considered. It would have leaked
+into restore scheduling. Queueing an ordinary archive after the first restore needs no new state, and reads from the data
+nodes instead of mounting the volume again.
+
+## Import speed and bytes per file
+
+6 million files into 2 shards, one replica's processor time (shared):
+
+| Step | Leader's loop | Compaction | Bytes a file, at the end of the import |
+| --- | --- | --- | --- |
+| Protobuf inodes, default options | 85 s | 110 s | 102 and 110 |
+| Stub encoding, files cut at table boundaries, Zstandard level 1, 32 MiB log segments, paced inventories | 66 s | 65 s | 52 and 102 (still compacting) |
+
+These five changes were not measured one by one. Once compaction has finished, 18 million files take 45.6 bytes each.
+
+The wrong guess was that the leader spent its time on the import. The profile showed `ArchiveObject::ByteSizeLong`: both
+archive nodes were comparing inventories at full speed, and a comparison of a growing namespace never ends. They now read
+at most 50,000 records a second over all shards, which is 2% of that for each of 48 shards.
+
+A range scan for the whole batch replaces one lookup for each name. Ingesting SST files was not tried: at 24 nodes the
+limit was the node that happened to be compacting, since every importer soon has all its batches waiting there.
+
+## 3,000 clients
+
+**A revocation visited every client.** Each client in a directory holds `LEASE_PERM` on it, and every create iterated over
+all of them to find holders of other bits. It was the top entry of the leader's profile at 8.5%. The table now skips them.
+
+**Descriptors.** With one event loop for each shard, a client has a connection for each replica that it has tried, and one
+timeout makes it try the followers. A node with 6 replicas and the map reached 21,000 connections, at a limit of 20,000.
+It stopped accepting, and 1,662 calls timed out. With 5 event loops the same run passed. Idle connections are still
+never closed, so the sizing guide gives the bound.
+
+**The generator's own herd.** 1,500 clients that start at once on one event loop time out in their TLS handshakes and
+retry for good. They now start 10 ms apart.
+
+**Memory grew by 16 to 21% over the second million** of created and unlinked files, with only 50,000 alive. The suspect was
+the block cache, which keeps the blocks of deleted files until it reaches its limit. Its capacity now follows the size of
+the live files.
+
+## Scaling missed 80% of linear
+
+With 125 clients for each node, 24 nodes reach 55% of 8 times the rate of 3. Each client has a session with each shard and
+polls it once a second, so the polls grow with the square of the cluster: 750 a second on each of 3 nodes, 6,000 on each
+of 24. Fewer requests also share a packet, and the test network costs a core for about 40,000 packets a second. The control
+was the same load from 375 clients at every size.
+
+One poll for each node instead of each shard would halve the polls at 2 shards a node, and no more. A longer poll delays
+the detection of a paused leader. Neither was built.
+
+## Overload of one shard is not graceful
+
+With Zipf traffic the busiest directory gets 13% of the operations, and its shard saturates at about 55,000 a second in
+all, from 12 nodes on. Past that point its queue exceeds the 1 s timeout of an attempt. Clients then send again, and connect
+to the followers, so the useful rate falls to a half or less and calls reach their 10 s timeout. No answer was wrong. The
+remedy would be to refuse requests early when the queue is long; it is not built.
