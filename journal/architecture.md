@@ -1,6 +1,6 @@
 # Architecture: the first decisions
 
-2027-01-07. Taken before any code ran, from the design notes and the measured traps. Each says what it replaces.
+2027-01-07. Taken before any code ran, from a first design and measurements of FUSE and of this hardware. Each says what it replaces.
 
 **Own coroutine types instead of Asio's.** The simulator must be able to crash a node at any suspension point. `Task`
 is destroyed with its owner, and every awaiter deregisters in its destructor, so "crash" and "the Raft term ended" are
@@ -23,7 +23,7 @@ request/response, and clients listen on no port.
 decision are one log entry: two log rounds before the reply instead of four. It tells the participants only after its
 own revocations have been acknowledged, which keeps "both names or neither" invisible.
 
-**A layout is a base and an overlay.** The design had extents that point into archive copies. Since an archive of a
+**A layout is a base and an overlay.** The first design had extents that point into archive copies. Since an archive of a
 partly released file restores it first, a file never refers to more than one archive object, always at the identity
 offset. So one number, `released_length`, describes the base, and a released stub has no extent records at all.
 

@@ -1,6 +1,6 @@
 # What the code assumes of its dependencies
 
-2027-01-07. A review by a model that wrote none of this code. Kernel files are from `fs/fuse` of several stored
+2027-01-07. An independent review, by a model that wrote none of this code. Kernel files are from `fs/fuse` of several
 versions of Linux, not the one that the tests run on. "Not opened" marks a verdict from the code of Firn alone.
 
 ## FUSE and libfuse

@@ -5,16 +5,16 @@ the promises, and `docs/audit.md` describes the tool.
 
 ## Promises and their coverage
 
-| Source | Promise | Checked as |
-| --- | --- | --- |
-| P1, I5, I6, I7, I9 | A namespace call ends within 30 s, and within 10 s under one fault; no cycle of waits | A1, A2 |
-| P2, I12 | Release only after verified copies; a restore returns the archived bytes | H1, and D1 on released files |
-| P3, I1, I11 | A restore that races a delete or rename has one outcome | H2, N1, and content that follows from the inode number |
-| P4, I2, I3 | Acknowledged changes survive crashes and old disks, and are applied once | N1, N2, by a final scan of the whole run |
-| P5 | No purge before the unlink is durable | A purge delay of 1 ms, power cuts, and then D1 and G1 |
-| F2, interface | Queued requests survive; each restore is counted once; nothing leaks | H3, H4, G1 |
-| I4, manual | Write and truncate do not wait; close-to-open; appends; the table of errors | A1, D1, D2, A3 |
-| F1, F3, I8, I10, security | Scale, lease caps, roles | Not by this tool, which only samples the lease count. Other tests cover them |
+| Promise | Checked as |
+| --- | --- |
+| A namespace call ends within 30 s, and within 10 s under one fault; no cycle of waits | A1, A2 |
+| Release only after verified copies; a restore returns the archived bytes | H1, and D1 on released files |
+| A restore that races a delete or rename has one outcome | H2, N1, and content that follows from the inode number |
+| Acknowledged changes survive crashes and old disks, and are applied once | N1, N2, by a final scan of the whole run |
+| No purge before the unlink is durable | A purge delay of 1 ms, power cuts, and then D1 and G1 |
+| Queued requests survive; each restore is counted once; nothing leaks | H3, H4, G1 |
+| Write and truncate do not wait; close-to-open; appends; the table of errors | A1, D1, D2, A3 |
+| Scale, lease caps, roles | Not by this tool, which only samples the lease count. Other tests cover them |
 
 ## Runs
 

@@ -31,4 +31,4 @@ grants that are still in flight to the same client, and needs the client to pred
 `main-job-speed.md`. The reply still carries the requester's other revocations.)
 
 Expiry is a list ordered by time, not a queue of grants: with a long lease duration a queue would keep one
-stale record for each of millions of unlinked files, which is the memory growth that F3 forbids.
+stale record for each of millions of unlinked files, and lease state must stay bounded.

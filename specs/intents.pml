@@ -6,7 +6,7 @@
  * directories never form a loop.
  *
  * Variants that must fail:
- *   SOURCE_FIRST           Keys are taken source first instead of in ascending shard order (I9).
+ *   SOURCE_FIRST           Keys are taken source first instead of in ascending shard order.
  *   REVOKE_AFTER_DECISION  The participant revokes when it commits instead of before it votes.
  *   EARLY_FINISH           The coordinator finishes the intent before its own revocation is acknowledged.
  *   NO_MOVE_LOCK           The loop check runs without the directory-move lock. */
@@ -119,7 +119,7 @@ proctype Reader() {
   }
 }
 
-/* An acknowledgement depends on no other wait (I7). */
+/* An acknowledgement depends on no other wait. */
 proctype RevocationHandler(byte shard) {
 end_idle:
   do

@@ -5,7 +5,7 @@
  * an earlier call returned, also across a leader change and with a grant that a revocation overtakes.
  *
  * Variants that must fail:
- *   ACK_NEEDS_KERNEL_LOCK  The acknowledgement always waits for the kernel's invalidation (I7).
+ *   ACK_NEEDS_KERNEL_LOCK  The acknowledgement always waits for the kernel's invalidation.
  *   NO_SEQUENCE_CHECK      A mount accepts a grant that a revocation has overtaken.
  *   NO_READ_DELAY          Only the change's own reply waits for acknowledgements.
  *   NO_GRACE_PERIOD        A new leader answers before the mounts have dropped their leases. */

@@ -1,7 +1,7 @@
 /* Three Raft replicas, which restart at any time. One of them may return with an old or empty disk.
  *
  * A restarted replica counts toward no quorum until it has copied the log of a leader that both other replicas have
- * confirmed since the restart (I3). Otherwise an election needs all three, and the most complete log wins. The leader
+ * confirmed since the restart. Otherwise an election needs all three, and the most complete log wins. The leader
  * of term T appends one entry, so a log is a set of terms, and the more complete log is the larger number.
  *
  * Checked: a term has at most one leader, and a leader has every entry that an earlier term committed.

@@ -1,8 +1,8 @@
 /* A restore races unlink, rename and truncate: the kernel's locks on one mount, the coordinator, and two movers that
  * may stall, die, or repeat their completion. Each atomic block on the server is one log entry.
  *
- * Checked: no deadlock; every namespace call returns even if the archive never answers (P1); a restore ends exactly
- * once, on the file's current identity or cancelled (P3); no temporary file remains.
+ * Checked: no deadlock; every namespace call returns even if the archive never answers; a restore ends exactly
+ * once, on the file's current identity or cancelled; no temporary file remains.
  *
  * Variants that must fail:
  *   LAYOUT_LOCK         As in Lustre, a restore holds the layout lock, an unlink takes the parent's lock and then the

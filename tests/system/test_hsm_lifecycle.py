@@ -1,4 +1,4 @@
-"""Archive, release and restore without faults (P2 and P5)."""
+"""Archive, release and restore without faults."""
 
 import os
 import subprocess

@@ -1,4 +1,4 @@
-"""F2: movers die, or pause past their claims and resume."""
+"""Movers die, or pause past their claims and resume."""
 
 import contextlib
 import os

@@ -1,4 +1,4 @@
-"""The main job while one process fails, or all of them (P1 and P4)."""
+"""The main job while one process fails, or all of them."""
 
 import contextlib
 import json

@@ -1,4 +1,4 @@
-"""Namespace calls on a file whose restore is stuck, with a reader waiting for it (P1 and P3)."""
+"""Namespace calls on a file whose restore is stuck, with a reader waiting for it."""
 
 import dataclasses
 import errno

@@ -1,4 +1,4 @@
-"""P1 under the worst conditions: calls in one directory queue on a kernel lock that the mount cannot see."""
+"""The 30 s bound at its worst: calls in one directory queue on a kernel lock that the mount cannot see."""
 
 import errno
 import os

@@ -1,4 +1,4 @@
-"""F1: a tree of released files is removed during its bulk restore."""
+"""A tree of released files is removed during its bulk restore."""
 
 import errno
 import os

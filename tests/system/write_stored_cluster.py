@@ -16,8 +16,15 @@ FILE_SIZE = 5 * KIB
 FID_SEQUENCE_BITS = 48
 # No timer may expire between writing the cluster and a test that opens it years later.
 LONG_DELAY = "36500d"
+CLUSTER_OPTIONS = {
+    "shards": 2,
+    "mounts": 1,
+    "archive_mount_latency": "100ms",
+    "archive_quiet_time": LONG_DELAY,
+    "purge_delay": LONG_DELAY,
+}
 # A short log makes the shards flush their stores soon.
-CONFIG_VALUES = {"archive_quiet_time": f'"{LONG_DELAY}"', "wal_segment_size": '"64KiB"', "wal_segment_limit": 4}
+CONFIG_VALUES = {"wal_segment_size": '"64KiB"', "wal_segment_limit": 4}
 
 
 def create_cluster(cluster):
@@ -139,8 +146,7 @@ def main():
     parser.add_argument("output_path", type=Path, help="a new .tar.xz file in tests/system/stored_clusters")
     arguments = parser.parse_args()
     scratch_directory = Path(tempfile.mkdtemp(prefix="firn-test-")).resolve()
-    options = {"shards": 2, "mounts": 1, "archive_mount_latency": "100ms", "purge_delay": LONG_DELAY}
-    cluster = Cluster(arguments.build_directory.resolve() / "bin", scratch_directory, options)
+    cluster = Cluster(arguments.build_directory.resolve() / "bin", scratch_directory, CLUSTER_OPTIONS)
     try:
         write_cluster(cluster, arguments.output_path)
     finally:

@@ -4,8 +4,8 @@
 
 namespace firn::sim {
 
-// Checks each call's duration and error against what is promised under the faults of its time (P1), and that an
-// answer agrees with whether the change was applied (I2). Faults were possible only in [fault_start, fault_end].
+// Checks each call's duration and error against what is promised under the faults of its time, and that an
+// answer agrees with whether the change was applied. Faults were possible only in [fault_start, fault_end].
 void CheckCallPromises(const RunContext& context, TimePoint fault_start, TimePoint fault_end);
 
 }  // namespace firn::sim
