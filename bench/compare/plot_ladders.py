@@ -39,7 +39,8 @@ def draw_plot(lines: list[str], output_path: Path) -> None:
             if latencies := collect_latencies(lines, name, percentile):
                 rates = [rate / 1000 for rate in latencies]
                 medians = [statistics.median(runs) for runs in latencies.values()]
-                minima, maxima = list(map(min, latencies.values())), list(map(max, latencies.values()))
+                minima = [min(runs) for runs in latencies.values()]
+                maxima = [max(runs) for runs in latencies.values()]
                 axes.plot(rates, medians, line_style, marker=".", color=color, label=label)
                 axes.fill_between(rates, minima, maxima, color=color, alpha=0.15, linewidth=0)
         axes.set(title=f"{percentile}: median and range of the runs", xlabel="Offered load (1,000 operations/s)")
