@@ -50,7 +50,8 @@ Task<> ChunkRepairer::RepairChunk(ChunkId id) {
   Result<std::string> data = co_await FetchChunk(id);
   Status status = data.status();
   const bool is_lost = status.detail() == kAllReplicasAnswered;
-  if (data.ok()) {
+  const bool was_fetched = data.ok();
+  if (was_fetched) {
     std::vector<ChunkWrite> writes;
     writes.push_back({.id = id, .data = *std::move(data)});
     status = co_await store_chunks_(std::move(writes));
@@ -58,7 +59,7 @@ Task<> ChunkRepairer::RepairChunk(ChunkId id) {
     if (!status.ok()) co_await Sleep(kRepairRetryDelay);
   }
   // Its removal may have passed during the fetch, and a peer that is gone for good never says that it has no copy.
-  const bool is_garbage = !data.ok() && !is_lost && co_await IsGarbage(id);
+  const bool is_garbage = !was_fetched && !is_lost && co_await IsGarbage(id);
   chunks_in_progress_.erase(id);
   if (status.ok()) {
     ++repaired_count_;
