@@ -208,6 +208,10 @@ Result<OpenSslPointer<SSL_CTX>> CreateTlsContext(const CredentialPaths& paths) {
                   fmt::format("{} has expired; see `firn certificates --renew`", paths.certificate.native()));
   }
 
+  // Parses the authority's extensions before threads share it. The first handshake would otherwise do so, and publish
+  // the result with an atomic flag that ThreadSanitizer cannot see in the uninstrumented library.
+  X509_check_purpose(authority->get(), /*id=*/-1, /*ca=*/0);
+
   OpenSslPointer<SSL_CTX> owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
   const bool is_configured = context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
