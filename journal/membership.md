@@ -57,6 +57,15 @@ comparison does all the copying.
 - A timer that polled the map made an idle client send messages. It now polls only while it is in use.
 - `firn status` fetched the map before it asked the nodes, so a silent node cost two timeouts. Both now run together.
 
+## Second reading of the simulator's changes
+
+An independent review, by a model that wrote neither the cluster map nor these checks.
+
+| Change | Was the old check wrong? | Verdict |
+| --- | --- | --- |
+| The rank check skips the map's methods | Yes: movers send heartbeats, and a metadata node may ask a data node for the map. | Accepted, but its stated reason, that no request waits for them, was false: a call to an unknown shard waits for `GetClusterMap`. No cycle can form, because that handler answers from memory and the call has a timeout of 1 s. The comment and the manual are corrected. The exemption covers all ids from 700 to 799, so a new method there is not checked. |
+| Recovery waits for the replicas that the map names | Yes: the configuration lists removed nodes and lacks added ones. | Accepted, and stricter: a missing replica now fails, and so does a map without a leader. It ignores replicas that the map does not name, but the check after it requires that none remains. |
+
 ## Checkpoints of large shards
 
 Two shards with 6 million files in all (320 MB a replica) moved to another node while `campaign` offered 1,000

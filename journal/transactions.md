@@ -50,3 +50,16 @@ still checked against that moment.
 Two planted bugs: "recovery always commits" failed seed 25. "Recovery always aborts" passed 800 seeds, because the
 decision must be lost within a fraction of a millisecond of the reply. A scripted test that drops that entry catches it.
 The spin model of intents does not include this path.
+
+### Second reading of the simulator's changes
+
+An independent review, by a model that wrote neither the commit protocol nor its checks.
+
+| Change | Was the old check wrong? | Verdict |
+| --- | --- | --- |
+| The last intent is the moment of application | Yes: the reply now precedes the stored reply by design. | Accepted. The moment counts only if a decision follows, so an acknowledged change that is aborted, or committed twice, still fails. **But a check was lost with it:** the decision's inode versions no longer named the call as their cause, so a `stat` after an acknowledged rename or unlink could have returned older times unnoticed. The cause is restored, and 300 seeds pass. |
+| The order check skips `no_wait` prepares | Yes: they are unordered by design. | Accepted. Such a prepare waits for no intent, and yields to waiters for at most 100 ms. The check trusts the flag, but the bound on calls covers that: with a planted bug that lets them wait, seed 28 failed with a rename of 5 s. |
+| The history is checked once no intent is left | Yes: the last decision may still be in flight. | Accepted, and stricter. It changes no call's interval, and an intent that outlasts the timeout is a violation. |
+
+In both protocols only the coordinator's inodes have a cause. The freshness of a participant's times rests on other
+calls having seen them.

@@ -61,7 +61,7 @@ Monitor::Monitor(World& world, const ClusterConfig& config, uint32_t max_shard_c
 void Monitor::ObserveRequest(const Message& message) {
   const Role source = message.source.GetRole();
   const Role target = message.target.GetRole();
-  // No request waits for these.
+  // A node answers GetClusterMap from memory, and no request waits for the other map methods.
   if (methods::IsMapMethod(message.method)) return;
   if (source == kMoverRole && target == kMetaRole && message.method / 100 != methods::kComplete.id / 100) {
     ReportViolation("a mover called method {}, which is not the coordinator's", message.method);
@@ -118,7 +118,7 @@ void Monitor::CheckPurge(const ObjectId& object) {
 }
 
 // A one-round commit takes effect when its last intent is applied. Only its decision shows that it has committed.
-bool Monitor::ObserveOneRoundCommit(ShardId shard, const WriteBatch& batch) {
+std::optional<const Operation*> Monitor::ObserveOneRoundCommit(ShardId shard, const WriteBatch& batch) {
   for (const WriteBatch::Operation& change : batch.operations) {
     if (change.kind != WriteBatch::Kind::kPut) continue;
     const auto table = static_cast<meta::Table>(change.key.front());
@@ -133,25 +133,24 @@ bool Monitor::ObserveOneRoundCommit(ShardId shard, const WriteBatch& batch) {
       const pb::TransactionId id = ParseStored<pb::Decision>(change.value).transaction();
       const auto commit = one_round_commits_.find({id.shard(), id.term(), id.sequence()});
       if (commit == one_round_commits_.end()) continue;
-      ObserveReply(commit->second.request, {}, commit->second.last_intent_time);
-      return true;
+      return ObserveReply(commit->second.request, {}, commit->second.last_intent_time);
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
   ShardMirror& mirror = mirrors_[shard - kFirstShard];
   if (!mirror.CheckBatch(batch)) return;
   std::map<Fid, std::optional<pb::Inode>> earlier_inodes;
-  const Operation* cause = nullptr;
-  const bool is_one_round_commit = ObserveOneRoundCommit(shard, batch);
+  const std::optional<const Operation*> one_round_cause = ObserveOneRoundCommit(shard, batch);
+  const Operation* cause = one_round_cause.value_or(nullptr);
   for (const WriteBatch::Operation& change : batch.operations) {
     const auto table = static_cast<meta::Table>(change.key.front());
     if (table == meta::Table::kInode) {
       const Fid fid = meta::GetKeyInteger(change.key, 0);
       earlier_inodes.emplace(fid, mirror.FindInode(fid));
-    } else if (table == meta::Table::kReply && change.kind == WriteBatch::Kind::kPut && !is_one_round_commit) {
+    } else if (table == meta::Table::kReply && change.kind == WriteBatch::Kind::kPut && !one_round_cause) {
       cause = ObserveReply({shard, meta::GetKeyInteger(change.key, 0), meta::GetKeyInteger(change.key, 1)},
                            ParseStored<pb::StoredReply>(change.value).result(), world_.GetNow());
     }

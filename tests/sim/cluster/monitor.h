@@ -13,8 +13,7 @@
 namespace firn::sim {
 
 // Watches every message and every applied log entry. It records in the history which changes were applied, and checks
-// the invariants that no client can see: the order of waits (I9, I10), the swap (I11, P3), the release (I12, P2) and
-// the purge (P5).
+// the invariants that no client can see: the order of waits, the swap, the release and the purge.
 class Monitor {
  public:
   // All nodes of `config` have been added to `world`.
@@ -53,7 +52,8 @@ class Monitor {
   void ObserveBatch(ShardId shard, const WriteBatch& batch);
   // Returns the call whose change was applied, or null.
   const Operation* ObserveReply(const RequestKey& key, const pb::CommandResult& result, TimePoint apply_time);
-  bool ObserveOneRoundCommit(ShardId shard, const WriteBatch& batch);
+  // If `batch` holds the decision of a one-round commit, returns the result of ObserveReply for it.
+  std::optional<const Operation*> ObserveOneRoundCommit(ShardId shard, const WriteBatch& batch);
   void CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, const std::optional<pb::Inode>& after);
   void CheckSwap(const pb::Attributes& before, const pb::Attributes& after);
   void CheckRelease(const pb::Inode& inode);

@@ -1,0 +1,56 @@
+# Review of the source tree
+
+2027-01-07. An independent review, by a model that wrote none of the product. It used the include graph, the file
+sizes, a search for repeated lines, and a reading of the files named here; it did not read every file. None of the
+findings has been acted on.
+
+| Question | Answer |
+| --- | --- |
+| Does the layout show the architecture? | Mostly. Each process has a directory. `cluster/`, `meta/server/`, `fuse/` and `cli/` have each collected other jobs. |
+| Do dependencies point one way? | Between modules, yes: the includes have no cycle, and match `CMakeLists.txt`. Inside `meta/`, no. |
+| Has each file one job? | Nearly. No file in `src/` has more than 350 lines, but some classes span many files. |
+| Is logic written twice? | Little. The search for six equal lines found only lines of the same shape. The repeats are in constants and patterns. |
+| Does anything duplicate a library? | A few string functions. The coroutine types have a reason (`architecture.md`). |
+
+## Findings, most important first
+
+1. **Two commit protocols, and only one has a model.** `parallel_commit.cc` and `transaction_coordinator.cc` are one class
+   in `meta/server/`, while `meta/txn/` holds little more than the intent table. The one-round path is safe only because
+   of rules in the coordinator, the participant, `LeaderCore::Propose` and the state machine together. Move the
+   coordinator and the participant into `txn/`, and add the path to `specs/intents.pml`.
+2. **The layer with the most wrong answers is outside the simulator.** Every wrong answer in `audit.md` came from between
+   the mount and the kernel. That logic is about 1,100 lines in seven parts of the flat `fuse/` directory
+   (`kernel_cache`, `dentry_tracker`, `reply_monitor`, `stale_retries`, `lock_queue_monitor`, `fault_suspender`,
+   `thread_status`), mixed with the request handlers. Give it a directory and one interface to the kernel and `/proc`,
+   so that a model of the kernel can drive all of it.
+3. **`meta/` has a cycle.** `state/policy_index.cc` includes `hsm/records.h` for `IsArchivedAndClean`, and `hsm/` includes
+   `state/`. That function is a predicate on an inode and belongs in `state/`. `namespace/` also calls
+   `hsm/transitions.h`, so `hsm/` is two layers: transitions below the namespace operations, and the leader's services
+   and scheduler above them. Split it, and move `release_service` and `tiering_service` from `server/` to the upper half.
+4. **Nothing enforces the direction.** All modules share the include root `src/`, so a wrong include of a header
+   compiles. `cluster/` already breaks the rule that protocol code does not call the operating system: it holds
+   `local_file` and `config_file`, and `meta/membership` and `admin` include the latter. Move the file access to
+   `runtime/`, and have `scripts/lint` compare the includes with `CMakeLists.txt`.
+5. **Retries have no common policy.** About 35 constants in as many files set a retry delay, under four names
+   (`kRetryDelay`, `kRetryInterval`, `kErrorBackoff`, `kMaxBackoff`); `kErrorBackoff` is defined four times in `client/`.
+   `shard_router.cc` and `channel.cc` each implement a randomized backoff, and the client's other loops have a fixed
+   delay. One `Backoff` type in `io/` would let the 30 s bound be checked in one file.
+6. **`rpc/` knows the cluster map.** `Network` stores a `pb::ClusterMap` and notifies its waiters, through a forward
+   declaration of a message that belongs to the layer above. Put that state in `cluster/`, and give the transport only
+   an interface that resolves and authorizes nodes.
+7. **`raft::Core` is one class with about 50 fields**, whose methods are in six files. The short files hide that
+   any of them can change any field. Group the leader's and the candidate's state in types that exist only in that role.
+8. **The command layer holds product logic.** `cli/import/` has the manifest parser and the importer, and
+   `fuse/control/` the tree walk, removal and queue report, which are operations of the client library. The simulator
+   cannot reach them there. They belong in `admin/` and `client/`. The framing that `cli/` and `fuse/` share should not make
+   one include the other's internals.
+9. **Method groups are arithmetic.** `IsMapMethod` and the simulator's rank check classify a method by `id / 100`, so a new
+   method silently inherits its neighbours' exemptions. Make the rank a field of `Method`.
+10. **Small repeats and leftovers.**
+    - `cli/import/manifest.cc` trims and splits strings by hand, although Abseil's strings are in use.
+    - The mount table is parsed twice, in `control_client.cc` and in `local_cluster/mount_point.cc`.
+    - The role names are listed in `config_file.cc` and again in `config_options.cc`.
+    - `escape.cc` calls `protobuf::internal::IsStructurallyValidUTF8`, which is not a public interface.
+    - The `if(EXISTS ...)` guards in `CMakeLists.txt` and the branch for a module without sources in `targets.cmake` are
+      dead, and would hide a deleted `main.cc`.
+    - `bench/src/` is the campaign, and should be named so.
