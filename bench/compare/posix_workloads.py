@@ -30,7 +30,7 @@ def run_mdtest(
     for rank in range(process_count):
         command += [":"] * (rank > 0)
         command += ["-np", 1, options.mdtest, "-F", "-C", "-T", "-r", "-n", file_count // process_count, *flags]
-        command += ["-d", workspace.get_path(rank) / "mdtest", "--warningAsErrors"]
+        command += ["-d", workspace.get_path(rank) / f"mdtest-{label}", "--warningAsErrors"]
     output = run_command(*command)
     figures: Figures = {}
     for operation, phase in MDTEST_PHASES.items():
