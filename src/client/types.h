@@ -16,7 +16,7 @@ class ChunkClient;
 
 // A cache above the client, such as the kernel's, that holds metadata under the client's leases. The client has
 // dropped its own copy when it calls a method, and acknowledges once the task has ended. The task must end in bounded
-// time without any request to a server (invariant I7).
+// time without any request to a server.
 class CacheObserver {
  public:
   virtual ~CacheObserver() = default;

@@ -13,7 +13,7 @@
 namespace firn {
 
 // Tracks the names and attributes that the kernel may cache under the client's leases, and removes them when a lease
-// is revoked. A removal that blocks on a kernel lock is complete once the kernel's timeout has passed (invariant I7).
+// is revoked. A removal that blocks on a kernel lock is complete once the kernel's timeout has passed.
 // See journal/kernel-caching.md.
 class KernelCache final : public CacheObserver {
  public:
