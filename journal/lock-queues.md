@@ -29,5 +29,8 @@ call exceeds 21 s. Up to 6 threads at 500 ms are never rejected, however long th
    shards at once. I first kept that up for a fixed 2 s, and a stat right after recovery failed. It now lasts only while
    calls follow each other within 100 ms.
 
+After an outage, the queue used to be rejected just when the shard answered again. The limit is therefore 11 s if the last
+request of 1 s or more has succeeded. The model's bound of 21 s still holds.
+
 A thread that has been idle for long and arrives during 9 s of unbroken slow requests by others can still be rejected
 without having waited, until one of them has gone through the queue twice. The error is `EAGAIN`, so it is definite.

@@ -57,12 +57,10 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
   for (size_t index = 0; index < objects.size(); ++index) {
     pb::ReleaseCheck& check = *object_checks[index];
     check.set_error(EvaluateCopies(node_results, index, required_copy_count));
-    if (check.error() == pb::OK) {
-      *check.mutable_confirmed_object() = objects[index].id();
-    } else if (EvaluateCopies(node_results, index, 1) == pb::NOT_ARCHIVED) {
+    if (EvaluateCopies(node_results, index, 1) == pb::NOT_ARCHIVED) {
       *command.mutable_forget_objects()->add_objects() = objects[index].id();
-    } else if (check.error() == pb::NOT_ARCHIVED) {
-      *check.mutable_confirmed_object() = objects[index].id();  // With the error, this means that a rebuild is due.
+    } else if (check.error() != pb::UNAVAILABLE) {
+      *check.mutable_confirmed_object() = objects[index].id();  // With NOT_ARCHIVED, this means that a rebuild is due.
     }
   }
   // After a failure, the next release finds the same objects.
