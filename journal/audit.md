@@ -77,27 +77,56 @@ now `ETIMEDOUT`. Only the audit tests this.
 set-group-ID directories, users without permission, holes, mmap) on Firn and on a local file system. The others that differ
 are in the manual: modes of FIFOs and sockets, `fs.protected_hardlinks`, and `ESTALE` in a removed directory.
 
-**7. Not fixed: a lookup can fail with `ESTALE` after another mount has moved the directory.** To move its old dentry the
-kernel tries to take the mount's rename lock, and gives up if any rename between directories holds it. That cause is
-inferred from the records, in which it happened about once in 30,000 lookups. Invalidating the old dentry first would not
-help while it is in use. Nothing is applied, and a repeat works. The manual now lists the error, and the checker accepts it
-for a name to which another mount has moved a directory, and for a rename or rmdir that overlaps another mount's.
+Findings 7 to 10 were followed up, and 11 and 12 found, by a second model that wrote neither the product nor the audit.
 
-**8. Not fixed: a rename got `EAGAIN` at once, 5 to 10 s after all servers had restarted.** Older renames had queued for 9 s
-on the mount's rename lock, and the rejection that drains the queue also hits new calls. The last shard took up to 5 s to
-elect a leader after the restart. The checker still reports this.
+**7. Partly fixed: a lookup fails with `ESTALE` after another mount has moved the directory.** A directory has one dentry.
+To move it to another parent, the kernel tries the mount's rename lock and the old parent's lock, and gives up if either
+is held. Two cases needed no rare timing, and their tests fail on the old code: a `rename` of such a directory, which holds
+the rename lock itself, and a lookup during a stream of unrelated renames.
 
-**9. Not fixed: `link` got `ENOENT` for a file that had a name.** A rename on the same mount had seen that file as its
-target, another mount moved the file away, and the rename succeeded. The likely cause is that the kernel then lowered the
-link count of the file that it had seen to 0, and refused the waiting `link` by itself. Fix 2 would cover files, but would
-let `ESTALE` reach programs that replace one file from several mounts. Seen once; the checker reports it.
+| Option | Outcome |
+| --- | --- |
+| A placeholder in a rename, however old the dentry | Chosen. Ends the first case |
+| Free the old dentry before the reply | Chosen. Ends the second case, unless the directory is in use or the old parent stays locked for 50 ms |
+| Wait up to 500 ms for a running rename | Chosen, but it cannot see a rename that holds the rename lock while it waits for a directory's lock |
+| Wait again in the kernel's repeat of the lookup | Dropped: 1 failure in 67,000 lookups against 1 in 45,000, which shows no gain |
+| A second node id for the moved directory | Not built. It would always work, but changes through one id would leave the other's dentries stale, and `getcwd` would fail |
 
-**10. Not fixed: finding 7 after a rename on the same mount.** Another mount replaced the source directory while the
-rename waited, so the shard probably moved another directory than the kernel did. Requiring the source that the kernel
-saw, as fix 2 does for the target, should end it. Seen once; the checker reports it.
+The audit holds directories open while it moves them, and still meets this about as often as before.
 
-A release during the rebuild of a wiped archive node is refused, as documented, but with exit status 1 and the advice to
-archive the file, where 75 would be right. That is not fixed either.
+**8. Fixed for short outages: a rename got `EAGAIN` at once, 5 to 10 s after all servers had restarted.** Older renames had
+queued for 9 s on the mount's rename lock, and the rejection that drains the queue also hit new calls, although the shards
+were back. The limit is now 11 s after a long request has succeeded. A queue older than that is still rejected as a whole.
+
+**9. Fixed: `link` got `ENOENT` for a file that had a name.** A rename on the same mount had seen that file as its target,
+another mount moved it away, and the kernel lowered its link count to 0. The new test fails on the old code in its second
+round. A rename or unlink now removes only the file that the kernel saw, or returns `ESTALE`. The kernel repeats a call only
+once, so in the repeat the name gets a placeholder, and any file may be removed. From reading the code, the count can still
+reach 0 wrongly if it changes between the lookup and the removal of the same file.
+
+**10. Open: finding 7 after a rename on the same mount.** The shard moved another directory than the kernel did, or the
+kernel moved a placeholder. Requiring the source that the kernel saw would not cover the placeholder, and would only move
+the `ESTALE` to the rename. The measures for 7 apply. The checker reports what remains.
+
+**11. Open: a mount finds the old name of a directory that it is renaming.** The rename had committed, another mount got
+`ENOENT` for the old name, and 2 ms later another thread of the renaming mount found it in the dentry cache. The rename
+returned 5 ms after that. A mount cannot invalidate a dentry whose parent its own call has locked. Waiting for the dentry's
+timeout first would add up to 1 s to each `rmdir`; a real fix delays other mounts' reads until the kernel has the reply.
+
+**12. Fixed: finding 1 had a second path.** With an outdated dentry the kernel looks up the target twice, and the winner's
+rename could commit between the two. The mount compared the second answer with the first instead of with the source.
+The existing test failed in each of 4 runs. The mount now remembers the last two names of each thread.
+
+A release before the rebuild of a lost archive copy exited with 1 and the advice to archive the file. It now exits with 75.
+
+## Second reading of the changed checks
+
+| The checker was made to accept | Do the requirements allow it? | Verdict |
+| --- | --- | --- |
+| `ESTALE` for a name to which another mount has moved a directory | No. It is a definite error, but an acknowledged change must be visible on every mount at once | **It hides a fault,** finding 7, which is only partly fixed. The exemption remains in the code, and has no time limit. The later runs were also checked without it |
+| `ESTALE` for a rename or rmdir that overlaps another mount's | As a definite error that applies nothing, yes; but the design has the client repeat its lookup | Accepted as a documented limit: the kernel repeats a call once, and the alternative is finding 2 |
+| A refused release while an archive copy is rebuilt | The refusal is required. Exit status 1 is wrong, since 75 means "retry later" | **It hid a fault.** Product fixed, exemption removed |
+| A cell torn by a concurrent write | Yes. Data is only close-to-open consistent, and a local Linux file system tears such reads too | Accepted. Each byte must come from a write that the read may see, a covering change must be in progress, and a short cell fails |
 
 ## Mistakes in the checker
 
