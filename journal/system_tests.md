@@ -41,3 +41,17 @@ At 200,000 files, on a machine with a load average of 50 to 170, the setup took 
 `rm -rf` under strace with one handler thread 990 s. No call took 2 s. Two such runs do not safely fit a 30-minute CI,
 so CI uses the reduced size and `scripts/test --full-size` the full one. The 5,000 restores with mover faults take 71 s
 and always run in full.
+
+## Tree removal at full size
+
+200,000 released files with 200 blocked readers, all four variants at once, at 16:18 on a machine whose load average was
+150 to 200 on 32 cores. One run each.
+
+| Removal | Default threads | One handler thread |
+| --- | --- | --- |
+| `rm -rf` under strace | passed, 791 s | passed, 815 s |
+| `firn rm -r` | passed, 15 s | **failed**: a concurrent `stat` took over 2 s |
+
+The failure was not rerun and is open. The likely cause is not only the machine: `firn rm -r` keeps many batches of 128
+removals in flight, a stat queues behind all of them on the one thread, and nothing bounds that queue. The collapse of
+3,000 clients under overload (`scale.md`) points at the same gap: shards have no admission control.
