@@ -39,11 +39,13 @@ nodes instead of mounting the volume again.
 These five changes were not measured one by one. Once compaction has finished, 18 million files take 45.6 bytes each.
 
 The wrong guess was that the leader spent its time on the import. The profile showed `ArchiveObject::ByteSizeLong`: both
-archive nodes were comparing inventories at full speed, and a comparison of a growing namespace never ends. They now read
-at most 50,000 records a second over all shards, which is 2% of that for each of 48 shards.
+archive nodes were comparing inventories at full speed, and a comparison of a growing namespace never ends. Each now reads
+at most 50,000 records a second over all shards.
 
 A range scan for the whole batch replaces one lookup for each name. Ingesting SST files was not tried: at 24 nodes the
-limit was the node that happened to be compacting, since every importer soon has all its batches waiting there.
+rate was 62% of the 2.5 million a second that 3 nodes had promised, with nodes alternately idle and full of compaction.
+Probably every importer soon has all its batches waiting on a node that compacts. The directory of 10 million files made
+its shard change leader several times; the import went on.
 
 ## 3,000 clients
 
@@ -60,14 +62,19 @@ retry for good. They now start 10 ms apart.
 
 **Memory grew by 16 to 21% over the second million** of created and unlinked files, with only 50,000 alive. The suspect was
 the block cache, which keeps the blocks of deleted files until it reaches its limit. Its capacity now follows the size of
-the live files.
+the live files, and memory tables are no longer charged to it. The next run gave +13%, -12% and -1%: no trend in the sum,
+but a swing of over 10% on single servers, presumably from memory tables. The figures for 1.5 billion files predate this
+change, which halves the largest cache.
+
+**Six leases survived** that run. They were on the root directory, from sessions that a mount had closed: a closed
+session's leases stay in the table until they expire.
 
 ## Scaling missed 80% of linear
 
 With 125 clients for each node, 24 nodes reach 55% of 8 times the rate of 3. Each client has a session with each shard and
 polls it once a second, so the polls grow with the square of the cluster: 750 a second on each of 3 nodes, 6,000 on each
-of 24. Fewer requests also share a packet, and the test network costs a core for about 40,000 packets a second. The control
-was the same load from 375 clients at every size.
+of 24. Fewer requests also share a packet, which the tunnelled test network makes costly. The control, 375 clients at every
+size, reaches 84%.
 
 One poll for each node instead of each shard would halve the polls at 2 shards a node, and no more. A longer poll delays
 the detection of a paused leader. Neither was built.
@@ -78,3 +85,15 @@ With Zipf traffic the busiest directory gets 13% of the operations, and its shar
 all, from 12 nodes on. Past that point its queue exceeds the 1 s timeout of an attempt. Clients then send again, and connect
 to the followers, so the useful rate falls to a half or less and calls reach their 10 s timeout. No answer was wrong. The
 remedy would be to refuse requests early when the queue is long; it is not built.
+
+## Compaction rewrote whole shards
+
+The first fault run failed at 25,000 operations a second, 11 s after a clean failover and on machines that no fault had
+touched. They were at 99% processor time, and three minutes later all but a tenth or so of their store files were new. The
+guess: a small file that spans a whole table, with a run of tombstones at its end, is marked by the deletion trigger, and
+its compaction rewrites the entire last level. Compaction then starved the event loop of the busiest shard, which collapsed
+as above.
+
+Tried: `max_compaction_bytes` of 256 MiB, which cuts such a file into pieces, and a low processor priority for the
+compaction threads. The second fault run had both and passed, but the node examined wrote no store file during it, so it
+shows nothing about them, and they are not merged. The next step is to reproduce the rewrite on one store.
