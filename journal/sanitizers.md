@@ -1,0 +1,50 @@
+# Sanitizers and fuzzers
+
+The first run of the suite under AddressSanitizer with UBSan, and under ThreadSanitizer, was at commit `05c7d29`, with
+clang 19. The 32 cores had a load average of 110 to 200, and 10 system tests ran at a time on each build. No limit of a
+test was changed. Reports went to files (`log_path`), to catch those of short commands too. So a report did not by
+itself fail a system test, and the files were read afterwards. Later commits have not run under a sanitizer.
+
+## What ran
+
+| | `address,undefined` | `thread` |
+| --- | --- | --- |
+| Unit test executables | All 14 pass | All 14 pass |
+| `sim_seeds` (300 seeds), `sim_determinism` | Not run | Pass |
+| 407 system tests: not `load`, not `test_specs.py` | 404 pass, 2 fail, 1 skipped | 404 pass, 2 fail, 1 skipped |
+| Teardown errors among those (finding 3) | 11 | 4 |
+| 37 `load` tests | 2 pass (`rm -rf` during a restore), 1 fails, 34 not run | 1 passes (the same), 36 not run |
+| Sanitizer reports | None | 30, all finding 1 |
+
+The skipped test is pjdfstest. The `load` tests were stopped for lack of cores; they include all of
+`test_node_faults.py`.
+
+Each fuzzer ran for 60 s under `address,undefined`, from an empty corpus, and found nothing.
+
+| Fuzzer | Inputs | Edges covered |
+| --- | --- | --- |
+| `frame_fuzzer` | 114,246 | 229 |
+| `log_fuzzer` | 730,759 | 539 |
+| `volume_fuzzer` | 290,759 | 884 |
+
+## Findings
+
+1. **ThreadSanitizer: a race in `ASN1_STRING_cmp` between the first handshakes of two threads.** One thread wrote 20
+   bytes under the lock of the authority's certificate, and the other read them without it. That matches OpenSSL's lazy
+   parsing of extensions, which it publishes with an atomic flag that an uninstrumented library hides. A suppression
+   for libcrypto would also hide real misuse of a session, so `CreateTlsContext` now parses the extensions before the
+   certificate is shared (`6750ae8`). With that change, 25 further system tests gave no report. The existing suppression
+   for RocksDB remains, so races whose stacks include that library are not seen.
+2. **Both of two equal renames succeeded** (`test_rename_races.py`, `new_target`), in all three sanitizer runs, by round
+   39. This is a wrong answer, not a missed time bound. `8980c27` fixes a double rename, and the test passes on a release
+   build that includes it. The slow builds expose the race well, and have not run with that fix.
+3. **Teardown raised `UnicodeDecodeError`** on `/proc/mounts` while another test had a mount point with the byte 0xff.
+   Fixed in `36f4bb0`. The error skipped the search for crashes in the logs; a search afterwards found only one abort,
+   after an injected sync failure.
+4. **`pread` failed with `ETIMEDOUT`** in two tests, which both pass on a later release build. Slowness is the likely
+   cause, but that is not proven.
+   - `test_large_reads_survive_closing_other_descriptors_during_their_prefetch`, under `thread`, in both of two runs.
+   - `test_reader_under_lock_sees_growth_while_its_mount_writes`, under `address,undefined`, in its one run. Another
+     thread writes to the file in a tight loop, so starvation of the read is also possible.
+5. **`test_unlinked_files_leave_no_leases_and_no_memory` failed** under `address,undefined`, with no report file. The run
+   was stopped before it printed the cause, and the test was not repeated on a release build.
