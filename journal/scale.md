@@ -89,7 +89,7 @@ remedy would be to refuse requests early when the queue is long; it is not built
 ## Compaction rewrote whole shards
 
 The first fault run failed at 25,000 operations a second, 11 s after a clean failover and on machines that no fault had
-touched. They were at 99% processor time, and three minutes later all but a tenth or so of their store files were new. The
+touched. They were at 99% processor time, and three minutes later 80 to 100% of their stores' bytes were new. The
 guess: a small file that spans a whole table, with a run of tombstones at its end, is marked by the deletion trigger, and
 its compaction rewrites the entire last level. Compaction then starved the event loop of the busiest shard, which collapsed
 as above.
