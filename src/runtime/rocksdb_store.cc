@@ -204,7 +204,8 @@ class CacheSizer final : public rocksdb::EventListener {
     constexpr uint64_t kCompressionRatio = 3;
     const std::lock_guard lock(cache_->mutex);
     cache_->live_bytes += live_bytes - std::exchange(live_bytes_, live_bytes);
-    cache_->blocks->SetCapacity(std::min(cache_->max_capacity, kMinCacheBytes + kCompressionRatio * cache_->live_bytes));
+    cache_->blocks->SetCapacity(
+        std::min(cache_->max_capacity, kMinCacheBytes + kCompressionRatio * cache_->live_bytes));
   }
 
   const std::shared_ptr<BlockCache> cache_;
