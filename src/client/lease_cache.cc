@@ -155,6 +155,8 @@ void LeaseCache::Store(const pb::ReadDirectoryRequest& request, const pb::ReadDi
 LeaseCache::Inode* LeaseCache::StoreInode(const pb::Attributes& attributes, uint32_t bits, TimePoint expiry) {
   // Attributes are only ever used together with the permissions.
   if ((bits & pb::LEASE_PERM) == 0) return nullptr;
+  // An expired lease is not revoked, so a late response may be older than attributes that are still leased.
+  if (expiry <= GetNow()) return nullptr;
   Inode& inode = inodes_.Update(attributes.fid());
   if ((bits & pb::LEASE_ATTR) != 0) {
     inode.attributes = attributes;

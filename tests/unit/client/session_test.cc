@@ -74,6 +74,22 @@ TEST_F(SessionTest, GrantThatARevocationOvertookIsIgnored) {
   }
 }
 
+TEST_F(SessionTest, ResponseWithExpiredLeaseDoesNotReplaceLeasedAttributes) {
+  LeaseCache cache(10, 3s);
+  pb::GetInodeRequest request;
+  request.set_fid(kRootFid);
+  pb::GetInodeResponse response;
+  pb::Lease& lease = *response.mutable_grant()->add_leases();
+  lease.set_fid(kRootFid);
+  lease.set_bits(pb::LEASE_ATTR | pb::LEASE_PERM);
+  response.mutable_attributes()->set_fid(kRootFid);
+  response.mutable_attributes()->set_link_count(2);
+  cache.Store(request, response, GetNow() + 1s);
+  response.mutable_attributes()->set_link_count(1);
+  cache.Store(request, response, GetNow() - 1s);
+  EXPECT_EQ(cache.FindInode(kRootFid).value_or(InodeInfo()).attributes.link_count(), 2);
+}
+
 TEST_F(SessionTest, FailoverDoesNotSurfaceAndKeepsHandles) {
   const FileHandle handle = Open(first_, CreateFile(first_, "open", "content"));
   EXPECT_OK(Run(second_, second_->Unlink(root_, kRootFid, "open")));
