@@ -34,8 +34,21 @@ there a power loss drops unsynced writes. Counts are of recorded calls and event
 No run lost an acknowledged name, byte or request, purged a copy early, or leaked anything. The restore counters were
 exact under faults in the runs that measured them (machines 1 and the local ones). The slowest namespace call took
 10.2 s, on a mount that was cut off; the slowest `close` 20.0 s and the slowest read 38.9 s, both in the 38 s partition.
-No stall of the machine overlapped a slowest call. The code with all fixes has not run on separate machines, and no run
-lasted an hour.
+No stall of the machine overlapped a slowest call. No run lasted an hour.
+
+### After the second reading
+
+"Strict" is the same record, checked without the exemption for finding 7. Counts are of calls.
+
+| Run | Commit | Load | Calls | Faults | Violations | Strict |
+| --- | --- | --- | --- | --- | --- | --- |
+| Local, seed 201 | c562a90 | 330 s | 394,000 | 43 | None | 1: finding 7 |
+| Local, seed 202 | 00b79cd | 130 s | 190,000 | 20 | None | 1: an `ESTALE` lookup |
+| Machines 4 | e67016b | 150 s | 252,000 | Power loss: 2 of one server, 2 of all servers, 1 of all machines. 2 partitions | 1: finding 13 | 4 groups with `ESTALE` |
+| Local, seed 203 | c2e704c | 90 s | 128,000 | 16 | None | No lookup had `ESTALE` |
+
+None lost or leaked anything. On the machines the slowest namespace call took 10.0 s. An earlier run there was never
+checked, because its record was discarded by mistake. Finding 11 is from one of three runs of 60 s during the fixes.
 
 ## Findings
 
@@ -77,7 +90,7 @@ now `ETIMEDOUT`. Only the audit tests this.
 set-group-ID directories, users without permission, holes, mmap) on Firn and on a local file system. The others that differ
 are in the manual: modes of FIFOs and sockets, `fs.protected_hardlinks`, and `ESTALE` in a removed directory.
 
-Findings 7 to 10 were followed up, and 11 and 12 found, by a second model that wrote neither the product nor the audit.
+Findings 7 to 10 were followed up, and 11 to 13 found, by a second model that wrote neither the product nor the audit.
 
 **7. Partly fixed: a lookup fails with `ESTALE` after another mount has moved the directory.** A directory has one dentry.
 To move it to another parent, the kernel tries the mount's rename lock and the old parent's lock, and gives up if either
@@ -116,6 +129,10 @@ timeout first would add up to 1 s to each `rmdir`; a real fix delays other mount
 **12. Fixed: finding 1 had a second path.** With an outdated dentry the kernel looks up the target twice, and the winner's
 rename could commit between the two. The mount compared the second answer with the first instead of with the source.
 The existing test failed in each of 4 runs. The mount now remembers the last two names of each thread.
+
+**13. Open: two mounts made the same rename of a directory, and both succeeded.** Seen once, in machines 4. The directory
+was moved once. The cause is not confirmed. A candidate: a thread counts as repeating a call for 500 ms after an `ESTALE`,
+even in a later call, and then gets no placeholder for a source that came from the dentry cache.
 
 A release before the rebuild of a lost archive copy exited with 1 and the advice to archive the file. It now exits with 75.
 

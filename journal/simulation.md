@@ -101,3 +101,21 @@ A model that wrote neither the product nor the checks compared each change with 
 | The last phase waits for the scrubber | Yes: it destroyed both copies. | Accepted. |
 | The last phase waits for delayed messages | Yes: an unanswered call may be applied late. | Accepted; the leak check is unchanged. |
 | Large-file seeds make fewer calls | No check changed; the history took too much memory. | Accepted. Races on files of several chunks are now covered thinly. |
+
+## Two campaigns of 100,000 seeds
+
+Each took about two minutes on 24 machines of 8 cores. Neither is clean. Calls and faults are as `firn_sim` totals them.
+
+| Commit | Seeds | Calls | Faults | Wrong answers | Unexpected errors | Over the bound for a healthy call |
+| --- | --- | --- | --- | --- | --- | --- |
+| e67016b | 2,000,001 to 2,100,000 | 86 million | 1.5 million | 2 | 1 | 14, up to 4.2 s |
+| c2e704c | 3,000,001 to 3,100,000 | 86 million | 1.5 million | 0 | 1 | 21, up to 8.1 s |
+
+- **Fixed between the two: stale attributes** (seeds 2045286 and 2093580). A response that was delayed for longer than its
+  lease replaced newer attributes, whose lease was still valid. No revocation marks such a response as old, because an
+  expired lease is not revoked. The cache now ignores it, and both seeds pass.
+- **Open: a shard answered nothing for 10 s with no server down** (seed 2097539). One client had died, and membership
+  changes moved the shard's leader six times in 8 s. Probably each new leader waited anew for the dead client's lease. The
+  error of the second campaign, a timeout of an archive request in seed 3006882, has not been examined.
+- **Open: healthy calls over the simulator's bound of 2 s** (for each attempt of a directory's rename), mostly renames, as
+  in seeds 2006280 and 3001149. All are within the promised 10 s. They have not been examined, and the bound is unchanged.
