@@ -140,7 +140,7 @@ A release before the rebuild of a lost archive copy exited with 1 and the advice
 
 | The checker was made to accept | Do the requirements allow it? | Verdict |
 | --- | --- | --- |
-| `ESTALE` for a name to which another mount has moved a directory | No. It is a definite error, but an acknowledged change must be visible on every mount at once | **It hides a fault,** finding 7, which is only partly fixed. The exemption remains in the code, and has no time limit. The later runs were also checked without it |
+| `ESTALE` for a name to which another mount has moved a directory | No. It is a definite error, but an acknowledged change must be visible on every mount at once | **It hides a fault,** finding 7, which is only partly fixed. The later runs were also checked without the exemption, which was then removed. So `test_audit.py` fails whenever the fault occurs, an estimated one run in four to ten, until it is fixed |
 | `ESTALE` for a rename or rmdir that overlaps another mount's | As a definite error that applies nothing, yes; but the design has the client repeat its lookup | Accepted as a documented limit: the kernel repeats a call once, and the alternative is finding 2 |
 | A refused release while an archive copy is rebuilt | The refusal is required. Exit status 1 is wrong, since 75 means "retry later" | **It hid a fault.** Product fixed, exemption removed |
 | A cell torn by a concurrent write | Yes. Data is only close-to-open consistent, and a local Linux file system tears such reads too | Accepted. Each byte must come from a write that the read may see, a covering change must be in progress, and a short cell fails |
@@ -154,3 +154,11 @@ A release before the rebuild of a lost archive copy exited with 1 and the advice
 - It counted the marker of an incomplete record when it chose the longest read of a log.
 - The first search kept all possible states. With 50 ms of clock error it did not finish a 270 s run in 100 s. A
   depth-first search that takes matching reads eagerly checks the whole run in 44 s.
+
+## A proposed fix for finding 11
+
+Not built. A mount acknowledges the revocations of its own directory rename before the kernel has moved its dentry. The
+coordinating shard could always add a revocation of the new name to the reply of such a rename, and the mount could
+acknowledge it only after the kernel's invalidation of that name has returned, which is after the rename released its
+lock. Other clients' reads already wait for that acknowledgement, and the other shards commit only after it. It would
+replace the lookup that `KernelCache::RestoreLeases` makes before the reply, which would otherwise wait for itself.

@@ -47,7 +47,6 @@ class Model:
         self._root = next((call.arguments["parent"] for call in calls if "parent" in call.arguments), 0)
         self._created_inodes = {call.result[0] for call in calls if call.operation == "create" and not call.error}
         self._names = {call.arguments[key] for call in calls for key in ("name", "new_name") if key in call.arguments}
-        self._moves = [call for call in calls if call.operation == "rename" and call.error not in MODEL_ERRORS]
         self._placeholder = 0
 
     def list_steps(self, call: Call) -> list[Step]:
@@ -73,7 +72,7 @@ class Model:
 
     def _list_stale_steps(self, call: Call) -> list[Step]:
         """ESTALE changes nothing, and says that a handle's inode is gone. check_calls.py judges renames and rmdirs."""
-        if "parent" not in call.arguments or call.operation in ("rename", "rmdir") or self._is_moved_directory(call):
+        if "parent" not in call.arguments or call.operation in ("rename", "rmdir"):
             return []
         inodes = [call.arguments[key] for key in ("parent", "inode") if key in call.arguments]
 
@@ -82,16 +81,6 @@ class Model:
                 yield namespace
 
         return [Step(call, observe_removal)]
-
-    def _is_moved_directory(self, call: Call) -> bool:
-        """The kernel fails the lookup of a directory that another mount has moved, if it cannot move its dentry."""
-        return call.group.startswith("tree") and any(
-            (move.arguments["new_parent"], move.arguments["new_name"])
-            == (call.arguments["parent"], call.arguments.get("name"))
-            and (move.host, move.mount) != (call.host, call.mount)
-            and move.start < call.end
-            for move in self._moves
-        )
 
     def _list_readdir_steps(self, call: Call) -> list[Step]:
         """A listing is not atomic: each name, listed or not, must be right at some moment of the call."""
