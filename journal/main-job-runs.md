@@ -1,0 +1,67 @@
+# The final runs of the main job
+
+2027-01-07, commit `c562a90` against tag `baseline`. `docs/main-job.md` has the commands, the hardware and the format of
+the lines. These are all the runs, in the order in which they ran; none was dropped or repeated. The generator was the
+newer commit's for every system. CephFS was planned last and did not fit in the time.
+
+## Wrong guesses
+
+- I expected Firn's knee between 14,000 and 26,000/s. It was 10,000 to 14,000 with the restore and 14,000 without. The
+  earlier runs in `main-job-speed.md` often had a p99 under 10 ms at 20,000/s, with 6,000 files, steps of 1.5 s and an older
+  commit. Here the best p99 at 20,000/s was 31.5 ms. I did not isolate whether the dataset, the step length, the host or
+  a later commit makes the difference. MooseFS held the same 18,000/s as before.
+- So the ladders have no step at 8,000/s, 80% of the held rate, and the cost of the restore is only bracketed.
+- I expected durable MooseFS near 2,000/s. It held the top of its ladder, 4,000/s, twice.
+
+## The one-round commit by itself
+
+`firn-two-round` is the same commit with `TryParallelCommit` returning false at once. No restore.
+
+| | Held, operations/s | p99 at 12,000/s, ms | p99 at 16,000/s, ms | p99 at 20,000/s, ms |
+| --- | --- | --- | --- | --- |
+| One round | 14,000, 14,000, 14,000 | 4.18, 6.15, 4.27 | 10.3, 14.4, 16.4 | 286, 810, 31.5 |
+| Two rounds | 14,000, 16,000, 16,000 | 5.26, 4.88, 5.04 | 620, 9.98, 7.79 | 19.6, 98.8, 16.2 |
+
+No gain was measured, and near saturation it may be a loss. The order is a confounder: the one-round binary always ran
+right after the standard run's data was deleted and synced, and the other about 45 s later. The same order may have
+raised the no-restore p99, and so lowered the apparent cost of the restore. A comparison in both orders should decide
+whether the one-round commit stays.
+
+## Interference
+
+Seconds that the VM's CPUs waited for the host's, summed over the cores, in about 200 s each:
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Baseline and MooseFS | 4.6 | 5.0 | 114.2 |
+| Firn | 7.8 | 131.8 | 17.0 |
+
+## Raw lines
+
+The same lines as `docs/main-job-runs.txt`, which later measurements will replace.
+
+```text
+baseline held=10000 wrong=0 failed=0 stale=0 slowest=871 2000=1.31/8.91/19.4 4000=1.25/8.94/51.7 5000=0.91/6.55/23.5 6000=0.90/6.69/23.4 7000=0.82/6.28/17.0 8000=0.87/15.9/133 9000=0.87/9.14/56.6 10000=0.95/9.43/46.2 11000=1.01/10.2/30.0 12000=1.13/14.9/62.8 14000=1.12/17.1/84.3 16000=1.50/304/871 restore=72.3/64.5 files=19452/548/0 stat=0.49/4.57/9.82/19.2 create=2.15/8.32/12.9/19.6 rename=3.21/16.2/33.1/46.2 unlink=2.34/9.19/13.4/16.0 all=0.95/9.43/18.7/46.2 start_delay=0.06/0.43/1.87/5.06 exit=0 t=114
+moosefs held=18000 wrong=0 failed=0 stale=0 slowest=1207 2000=0.66/2.35/3.86 6000=0.74/2.83/6.48 10000=0.79/3.20/11.4 12000=0.82/3.35/8.72 14000=0.87/3.92/21.4 16000=1.01/5.25/13.6 18000=1.13/7.19/34.3 20000=1.31/12.0/61.6 22000=1.75/29.0/105 24000=4.63/513/893 28000=376/1078/1538 32000d=586/1266/1884 exit=0 t=56
+moosefs-durable held=4000 wrong=0 failed=0 stale=0 slowest=25 1000=0.93/3.24/4.44 1500=0.96/3.75/5.65 2000=1.01/4.43/9.21 2500=1.10/6.20/13.8 3000=1.24/5.64/13.3 4000=1.63/9.64/24.9 exit=0 t=26
+firn held=14000 wrong=0 failed=0 stale=0 slowest=1476 2000=1.26/15.9/30.6 6000=0.83/6.65/15.0 10000=0.77/6.42/16.6 12000=0.80/6.85/21.5 14000=0.87/7.81/32.1 16000=1.03/11.2/60.1 18000=1.28/20.6/586 20000=2.01/216/1303 22000=1.52/79.5/432 24000=1.96/410/1476 28000=258/929/1894 32000d=774/1758/2346 restore=74.5/66.3 files=19426/574/0 stat=0.44/4.06/9.42/19.5 create=1.86/8.63/14.5/20.0 rename=2.32/11.4/21.8/32.1 unlink=1.82/8.79/13.5/15.9 all=0.87/7.81/14.2/32.1 start_delay=0.06/0.30/1.92/8.13 exit=0 t=118
+firn-no-restore held=14000 wrong=0 failed=0 stale=0 slowest=1183 6000=0.68/5.33/23.8 12000=0.76/4.18/21.4 14000=0.85/5.14/17.3 16000=1.04/10.3/102 18000=1.36/13.4/109 20000=2.39/286/1183 24000=1.62/283/578 exit=0 t=29
+firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=1894 11200=1.39/1116/2018 exit=0 t=15
+firn-two-round held=14000 wrong=0 failed=0 stale=0 slowest=1882 6000=0.73/5.70/24.2 12000=0.76/5.26/17.2 14000=0.90/7.06/22.1 16000=3.78/620/1882 18000=1.15/13.9/80.9 20000=1.21/19.6/77.1 24000=1.55/539/741 exit=0 t=29
+
+baseline held=7000 wrong=0 failed=0 stale=0 slowest=725 2000=1.53/27.4/74.0 4000=1.34/9.89/57.3 5000=1.15/8.65/26.5 6000=0.97/8.28/23.6 7000=1.03/9.36/34.3 8000=1.08/16.0/82.7 9000=0.95/10.2/25.8 10000=1.03/12.2/44.6 11000=1.12/17.3/96.6 12000=1.23/35.3/306 14000=1.33/50.3/217 16000=1.42/357/725 restore=71.1/66.8 files=19479/521/0 stat=0.54/4.29/9.89/28.3 create=2.28/9.23/14.4/31.9 rename=3.29/15.1/26.2/34.3 unlink=2.50/9.56/18.6/33.1 all=1.03/9.36/18.0/34.3 start_delay=0.06/0.45/1.94/4.85 exit=0 t=109
+moosefs held=20000 wrong=0 failed=0 stale=0 slowest=1226 2000=0.66/2.65/6.32 6000=0.74/2.71/5.27 10000=0.77/3.10/6.44 12000=0.81/3.26/9.62 14000=0.89/4.11/12.0 16000=1.01/5.14/15.4 18000=1.09/6.40/25.7 20000=1.33/9.91/59.2 22000=1.81/46.0/246 24000=56.4/647/966 28000=367/1010/1537 32000d=547/1269/1891 exit=0 t=56
+moosefs-durable held=4000 wrong=0 failed=0 stale=0 slowest=21 1000=0.86/2.94/4.86 1500=1.22/5.81/20.8 2000=1.04/4.51/7.62 2500=1.21/5.47/9.21 3000=1.22/6.50/17.6 4000=1.75/9.48/20.2 exit=0 t=26
+firn held=10000 wrong=0 failed=0 stale=0 slowest=1730 2000=1.16/14.1/29.8 6000=0.86/7.30/24.6 10000=0.89/8.93/26.6 12000=1.12/10.9/79.5 14000=2.24/334/847 16000=1.57/48.4/420 18000=97.7/1016/1713 20000=557/1524/1935 22000d=553/1537/2267 24000d=781/2153/2775 28000d=1555/3322/3908 32000d=1413/2668/3219 restore=74.1/66.3 files=19424/576/0 stat=0.47/4.00/10.8/22.0 create=2.05/11.8/19.4/24.2 rename=2.50/13.0/21.3/26.6 unlink=2.01/10.7/19.8/22.2 all=0.89/8.93/17.1/26.6 start_delay=0.06/0.40/3.18/6.86 exit=0 t=109
+firn-no-restore held=14000 wrong=0 failed=0 stale=0 slowest=1283 6000=0.85/6.67/31.5 12000=0.92/6.15/41.3 14000=1.11/7.31/32.0 16000=1.40/14.4/83.9 18000=2.08/340/695 20000=3.99/810/1283 24000=325/1153/1488 exit=0 t=32
+firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=1785 8000=1.29/1072/1785 exit=0 t=15
+firn-two-round held=16000 wrong=0 failed=0 stale=0 slowest=1138 6000=0.70/6.40/42.2 12000=0.72/4.88/13.9 14000=0.82/7.85/103 16000=0.92/9.98/110 18000=1.15/13.9/190 20000=1.32/98.8/291 24000=1.56/463/1138 exit=0 t=30
+
+baseline held=0 wrong=0 failed=0 stale=0 slowest=2091 2000=1.72/21.9/56.7 4000=1.57/14.0/48.8 5000=1.97/23.3/89.3 6000=3.17/124/592 7000=2.76/61.6/200 8000=3.25/172/539 9000=2.39/240/704 10000=1.87/59.0/309 11000=1.97/84.4/425 12000=3.67/1156/2008 14000=598/1796/2449 16000d=676/1972/2548 restore=75.9/65.5 files=19451/549/0 exit=0 t=124
+moosefs held=16000 wrong=0 failed=0 stale=0 slowest=1296 2000=0.72/2.86/6.24 6000=0.79/2.99/6.65 10000=0.81/3.31/8.27 12000=0.93/3.95/9.00 14000=1.03/5.00/19.0 16000=1.24/7.26/22.6 18000=1.48/10.3/32.6 20000=1.72/36.3/168 22000=2.72/465/1296 24000=5.42/625/999 28000=336/820/1678 32000d=604/1303/1567 exit=0 t=56
+moosefs-durable held=3000 wrong=0 failed=0 stale=0 slowest=28 1000=1.03/3.60/5.85 1500=1.11/4.39/7.08 2000=1.15/4.58/7.86 2500=1.17/5.76/13.1 3000=1.27/6.31/10.7 4000=1.96/11.4/28.4 exit=0 t=27
+firn held=10000 wrong=0 failed=0 stale=0 slowest=1564 2000=1.37/17.4/38.1 6000=0.96/9.27/27.9 10000=0.92/8.68/20.4 12000=1.04/10.9/55.6 14000=1.08/12.5/57.1 16000=1.38/24.1/135 18000=1.68/215/1564 20000=1.81/344/1051 22000=15.6/653/997 24000=194/994/1298 28000d=706/1562/2158 32000d=821/1688/2536 restore=89.3/66.3 files=19465/535/0 stat=0.49/4.11/9.57/15.9 create=2.14/10.6/16.0/20.4 rename=2.60/11.3/16.5/18.9 unlink=2.12/10.1/14.1/18.2 all=0.92/8.68/13.7/20.4 start_delay=0.06/0.42/2.62/6.18 exit=0 t=137
+firn-no-restore held=14000 wrong=0 failed=0 stale=0 slowest=1117 6000=0.81/6.64/36.9 12000=0.78/4.27/12.8 14000=0.91/8.29/88.8 16000=1.17/16.4/182 18000=1.25/26.7/294 20000=1.36/31.5/363 24000=34.7/658/1129 exit=0 t=30
+firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=1656 8000=1.26/1100/1702 exit=0 t=15
+firn-two-round held=16000 wrong=0 failed=0 stale=0 slowest=855 6000=0.71/6.06/23.3 12000=0.70/5.04/14.2 14000=0.80/8.63/164 16000=0.89/7.79/55.1 18000=1.00/10.6/58.1 20000=1.13/16.2/102 24000=27.5/627/902 exit=0 t=29
+```
