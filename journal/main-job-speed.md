@@ -67,7 +67,10 @@ points at the rename lock.
 - Writing a reply is 20% of a mount's samples, nearly all of it the wakeup of the caller. Moving it to a polling thread
   (through libfuse's custom I/O) gained 1 to 2%, inside the noise, for one more busy core per mount. It was removed.
 - Huge pages were inside the noise too, and raise resident memory in steps.
-- The one-round commit (`transactions.md`) came last; its own gain is in `main-job-runs.md`.
+- The one-round commit (`transactions.md`) came last; `main-job-runs.md` has its measurement.
+- **These p99 figures did not reproduce in the final runs,** whose best at 20,000/s was 31.5 ms. The steps here are
+  short and the dataset small, and locks, ACLs, tiering, metrics and several kernel-cache fixes entered the request path
+  afterwards. Which of these matters was not isolated.
 
 ## Considered and not built
 
@@ -83,4 +86,4 @@ points at the rename lock.
 
 A leader's 70 us per operation is flat in the profile: cache misses, protobuf copies, five coroutine frames per request,
 30% in the kernel. Halving it would shorten every lock hold and make subtree placement viable. A bulk restore raises the
-p99 by 1.2 to 1.5 times; its chunk syncs share the disk with the logs, and its log entries take over a millisecond each.
+p99 by 1.1 to 2.6 times; its chunk syncs share the disk with the logs, and its log entries take over a millisecond each.
