@@ -87,3 +87,19 @@ points at the rename lock.
 A leader's 70 us per operation is flat in the profile: cache misses, protobuf copies, five coroutine frames per request,
 30% in the kernel. Halving it would shorten every lock hold and make subtree placement viable. A bulk restore raises the
 p99 by 1.1 to 2.6 times; its chunk syncs share the disk with the logs, and its log entries take over a millisecond each.
+
+## The one-round commit by itself
+
+The comparison in `main-job-runs.md` found no gain, but always ran this variant right after a large cleanup. So the commit
+was also timed against its parent (f8bcfc8 and b371697), alternating, with 6,000 files, no restore and steps of 2 s.
+
+| | Before | After |
+| --- | --- | --- |
+| p99 at 14,000/s, ms | 5.6, 5.3, 20.3 | 5.1, 6.2, 3.9 |
+| p99 at 18,000/s, ms | 12.9, 7.0, 7.8 | 5.7, 5.2, 8.0 |
+| p99 at 22,000/s, ms | 18.7, 26.4, 32.8 | 12.9, 14.4, 15.9 |
+| Achieved of 30,000/s | 22.3k, 22.8k, 23.7k | 23.9k, 25.2k, 24.3k |
+
+It gains about 6% at saturation, where I had predicted up to 50%, and does not raise the highest held step. So the rounds
+of the commit are a small part of the rename lock's hold time, which was inferred and never measured directly. Measure it
+before trying anything else. A gain this small may not pay for a second commit protocol.
