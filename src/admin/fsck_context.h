@@ -5,6 +5,7 @@
 
 #include "admin/fsck.h"
 #include "cluster/shard_router.h"
+#include "common/retry_delays.h"
 
 namespace firn {
 
@@ -37,7 +38,7 @@ class FsckContext {
     while (true) {
       Result<Response> response = co_await CallNode(network_, {node, 0}, method, request, timeout);
       if (response.ok() || GetNow() >= deadline) co_return response;
-      co_await Sleep(kNodeRetryDelay);
+      co_await Sleep(kForegroundRetryDelay);
     }
   }
 
@@ -45,7 +46,6 @@ class FsckContext {
   static constexpr Duration kAttemptTimeout = 3s;
   static constexpr Duration kVerificationTimeout = 120s;
   static constexpr Duration kNodeRetryDuration = 5s;
-  static constexpr Duration kNodeRetryDelay = 100ms;
 
   Network& network_;
   FsckOptions options_;

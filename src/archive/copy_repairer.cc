@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/evacuation.h"
+#include "common/retry_delays.h"
 #include "storage/shard_calls.h"
 
 namespace firn {
@@ -11,7 +12,6 @@ namespace {
 constexpr size_t kMaxQueuedRepairs = 65536;
 // A mount costs seconds, so repairs that are found together should run together.
 constexpr Duration kGatherDelay = 500ms;
-constexpr Duration kRepairRetryDelay = 5s;
 constexpr Duration kPeerTimeout = 5s;
 constexpr Duration kPeerDriveTimeout = 60s;
 // Both drives are given up after the smaller of these amounts, so that movers get their turn also on slow drives.

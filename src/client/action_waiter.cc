@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cluster/meta_methods.h"
+#include "common/retry_delays.h"
 
 namespace firn {
 namespace {
@@ -11,7 +12,6 @@ constexpr Duration kBatchingDelay = 2ms;
 
 // A request returns when one of its actions ends. Pausing in proportion to its size bounds the load on the shard.
 constexpr Duration kPausePerAction = 50us;
-constexpr Duration kErrorBackoff = 100ms;
 
 }  // namespace
 
@@ -66,7 +66,7 @@ Task<> ActionWaiter::PollBatch(ShardId shard, Batch batch) {
       return true;
     });
   }
-  co_await Sleep(response.ok() ? kPausePerAction * static_cast<int>(batch.size()) : kErrorBackoff);
+  co_await Sleep(response.ok() ? kPausePerAction * static_cast<int>(batch.size()) : kForegroundRetryDelay);
   for (auto& entry : batch) Enqueue(shard, std::move(entry));
 }
 

@@ -2,11 +2,12 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/retry_delays.h"
+
 namespace firn {
 namespace {
 
 constexpr Duration kCapacityCheckInterval = 2s;
-constexpr Duration kErrorBackoff = 100ms;
 
 }  // namespace
 
@@ -22,7 +23,7 @@ Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, const std::string& data) {
     has_failed_for_space_ = status.code() == pb::NO_SPACE;
     if (status.ok()) co_return id;
     if (status.code() != pb::UNAVAILABLE && status.code() != pb::TIMED_OUT) co_return status;
-    co_await Sleep(kErrorBackoff);
+    co_await Sleep(kForegroundRetryDelay);
   }
 }
 

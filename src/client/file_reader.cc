@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/retry_delays.h"
+
 namespace firn {
 namespace {
-
-constexpr Duration kErrorBackoff = 100ms;
 
 // How long a read waits for repair, or for the shard to fall back to the archive copy, after a chunk was lost.
 constexpr Duration kDamageTimeout = 8s;
@@ -40,7 +40,7 @@ Task<Status> RestoreRequester::Restore(const pb::HsmFile& file, const pb::Creden
     if (action_id.ok())
       co_return *action_id == 0 ? Status() : co_await context_.actions.Wait(file.fid(), *action_id, deadline);
     if (!IsTransient(action_id.code())) co_return action_id.status();
-    co_await Sleep(kErrorBackoff);
+    co_await Sleep(kForegroundRetryDelay);
   }
   co_return pb::TIMED_OUT;
 }
@@ -130,7 +130,7 @@ Task<Result<std::shared_ptr<const LayoutWindow>>> FileReader::GetLayout(uint64_t
     auto window = co_await context_.reader.GetLayout(fid_, offset, deadline);
     if (window.ok() && progress.restore_deadline) progress.io_deadline = GetNow() + kFileIoTimeout;
     if (!IsTransient(window.code()) || GetNow() >= deadline) co_return window;
-    co_await Sleep(kErrorBackoff);
+    co_await Sleep(kForegroundRetryDelay);
   }
 }
 
@@ -162,7 +162,7 @@ Task<Status> FileReader::HandleChunkError(Status error, Progress& progress) {
   } else if (GetNow() >= std::min(*progress.damage_deadline, progress.io_deadline)) {
     co_return Status(pb::IO_ERROR, "no replica of a chunk is intact: " + error.ToString());
   }
-  co_await Sleep(kErrorBackoff);
+  co_await Sleep(kForegroundRetryDelay);
   co_return Status();
 }
 

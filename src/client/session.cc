@@ -2,13 +2,14 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/retry_delays.h"
+
 namespace firn {
 namespace {
 
 // A paused leader holds a poll until this timeout, and the new leader waits for this session meanwhile.
 constexpr Duration kPollAttemptTimeout = kLongPollDuration + 400ms;
 constexpr Duration kPollTimeout = 2 * kPollAttemptTimeout;
-constexpr Duration kErrorBackoff = 100ms;
 constexpr int kMaxOutstandingPolls = 8;
 
 // A revocation that came with the response to a mutation is normally acknowledged by the next request. If another
@@ -159,7 +160,7 @@ Task<> Session::Open() {
                                                       kPollAttemptTimeout);
   if (!response.ok()) {
     is_reachable_ = false;
-    co_await Sleep(kErrorBackoff);
+    co_await Sleep(kForegroundRetryDelay);
     co_return;
   }
   is_reachable_ = true;
@@ -220,7 +221,7 @@ Task<> Session::Poll(pb::PollRequest request) {
       MarkExpired(request.session().session_id());
     } else if (!response.ok() || response->term() < term_) {  // A deposed leader may still answer.
       is_reachable_ = false;
-      co_await Sleep(kErrorBackoff);
+      co_await Sleep(kForegroundRetryDelay);
     } else {
       is_reachable_ = true;
       ObserveTerm(response->term());

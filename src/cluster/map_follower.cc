@@ -5,6 +5,7 @@
 #include "cluster/map_methods.h"
 #include "common/checksum.h"
 #include "common/coding.h"
+#include "common/retry_delays.h"
 
 namespace firn {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 constexpr const char* kMapPath = "cluster-map";
 constexpr const char* kTemporaryPath = "cluster-map.new";
 constexpr Duration kHeartbeatAttemptTimeout = kLongPollDuration + 500ms;
-constexpr Duration kRetryDelay = 1s;
 
 Task<Result<SharedMap>> ReadMap(Disk& disk) {
   const Result<std::shared_ptr<File>> file = co_await disk.OpenFile(kMapPath, Disk::OpenMode::kExisting);
@@ -81,7 +81,7 @@ Task<> MapFollower::StoreMaps() {
     const SharedMap map = network_.GetClusterMap();
     if (const Status status = co_await StoreMap(disk_, *map); !status.ok()) {
       spdlog::warn("cannot store version {} of the cluster map: {}", map->version(), status.ToString());
-      co_await Sleep(kRetryDelay);
+      co_await Sleep(kBackgroundRetryDelay);
       continue;
     }
     stored_version_ = map->version();
@@ -93,7 +93,7 @@ Task<> MapFollower::StoreMaps() {
 Task<> MapFollower::SendHeartbeats() {
   while (true) {
     // The leader answers a heartbeat with an old version at once.
-    if (stored_version_ < router_.GetMap().version()) co_await map_stored_.Wait(GetNow() + kRetryDelay);
+    if (stored_version_ < router_.GetMap().version()) co_await map_stored_.Wait(GetNow() + kBackgroundRetryDelay);
     pb::Heartbeat heartbeat;
     heartbeat.set_map_version(stored_version_);
     if (hooks_.fill_heartbeat) co_await hooks_.fill_heartbeat(heartbeat);
@@ -102,7 +102,7 @@ Task<> MapFollower::SendHeartbeats() {
     if (response.ok()) {
       AdoptMap(network_, *response);
     } else {
-      co_await Sleep(kRetryDelay);
+      co_await Sleep(kBackgroundRetryDelay);
     }
   }
 }

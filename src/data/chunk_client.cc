@@ -5,6 +5,7 @@
 
 #include "cluster/map_client.h"
 #include "cluster/placement.h"
+#include "common/retry_delays.h"
 #include "data/replica_reader.h"
 #include "data/replica_writer.h"
 
@@ -13,7 +14,6 @@ namespace {
 
 constexpr size_t kMaxConcurrentExtentReads = 32;
 constexpr Duration kStatusTimeout = 500ms;
-constexpr Duration kStalePlacementRetryDelay = 100ms;
 
 class ReplicatedChunkClient final : public ChunkClient {
  public:
@@ -88,7 +88,7 @@ class ReplicatedChunkClient final : public ChunkClient {
   // After a data node has refused the placement of the map `version`.
   Task<Status> PrepareRetry(uint64_t version, TimePoint deadline) {
     if (maps_.GetMap().version() == version) maps_.StartRefresh();
-    co_await maps_.WaitForNewerMap(version, std::min(deadline, GetNow() + kStalePlacementRetryDelay));
+    co_await maps_.WaitForNewerMap(version, std::min(deadline, GetNow() + kForegroundRetryDelay));
     if (GetNow() < deadline) co_return Status();
     co_return Status(pb::UNAVAILABLE, "the data nodes have a newer chunk placement than this process could fetch");
   }

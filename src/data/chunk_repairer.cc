@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "common/retry_delays.h"
 #include "storage/shard_calls.h"
 
 namespace firn {
@@ -11,7 +12,6 @@ namespace {
 constexpr size_t kMaxConcurrentRepairs = 32;
 constexpr size_t kMaxQueuedRepairs = 65536;
 constexpr Duration kFetchTimeout = 5s;
-constexpr Duration kRepairRetryDelay = 5s;
 constexpr Duration kCapacityPollInterval = 100ms;
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/limits.h"
+#include "common/retry_delays.h"
 
 namespace firn {
 namespace {
@@ -16,7 +17,6 @@ constexpr uint64_t kMaxBacklogBytes = 32 * kMiB;
 constexpr uint64_t kOverheadPerChunk = 512;
 constexpr Duration kFirstAttemptTimeout = 3s;
 constexpr int kMaxTimeoutDoublings = 2;
-constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kMinStragglerDelay = 50ms;
 constexpr Duration kStallDuration = 1s;
 
@@ -172,7 +172,7 @@ Task<> ReplicaWriter::SendBatch(NodeId node, Channel& channel) {
     PendingWrite::Replica& replica = write->replicas[replica_index];
     replica.state = result.ok() ? PendingWrite::State::kStored : PendingWrite::State::kIdle;
     replica.error = result.status();
-    replica.retry_time = GetNow() + kRetryDelay;
+    replica.retry_time = GetNow() + kForegroundRetryDelay;
     write->changed.NotifyAll();
   }
 }

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "common/retry_delays.h"
+
 namespace firn::mover {
 namespace {
 
 // A repeated claim would leave the first one's actions to expire, so one attempt gets the whole time.
 constexpr Duration kClaimCallTimeout = 3s;
 constexpr Duration kCompleteAttemptTimeout = 2s;
-constexpr Duration kCompleteRetryDelay = 100ms;
 constexpr Duration kCompletionBatchingDelay = 1ms;
 constexpr size_t kMaxCompleteCallsInFlight = 8;
 constexpr size_t kMaxQueuedCompletions = 1024;
@@ -131,7 +132,7 @@ Task<> ClaimTracker::DeliverCompletions(ShardId shard, pb::CompletionList reques
         co_await router_.Call(shard, methods::kComplete, request, GetNow() + kRequestTimeout, kCompleteAttemptTimeout);
     // After any other error the claims are left to expire.
     if (result.code() != pb::UNAVAILABLE && result.code() != pb::TIMED_OUT) break;
-    co_await Sleep(kCompleteRetryDelay);
+    co_await Sleep(kForegroundRetryDelay);
   }
   for (const pb::Completion& completion : request.completions()) {
     shards_.at(shard).attempts.erase(ObjectId::FromProto(completion.attempt()));

@@ -6,13 +6,13 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/map_follower.h"
+#include "common/retry_delays.h"
 #include "mover/job.h"
 
 namespace firn::mover {
 namespace {
 
 constexpr Duration kPollAttemptTimeout = kLongPollDuration + 500ms;
-constexpr Duration kPollRetryDelay = 100ms;
 // The scheduler may assign the same work again from an outdated report, and an error may persist.
 constexpr Duration kMinJobDuration = 10ms;
 constexpr Duration kFailedJobDelay = 250ms;
@@ -63,7 +63,7 @@ class Mover final : public Service {
       for (const pb::Assignment& assignment : response->assignments()) HandleAssignment(assignment);
     } else {
       spdlog::warn("the scheduler does not answer: {}", response.status().ToString());
-      co_await Sleep(kPollRetryDelay);
+      co_await Sleep(kForegroundRetryDelay);
     }
     RequestPoll();
   }

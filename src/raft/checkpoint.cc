@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include "common/retry_delays.h"
 #include "raft/applied_state.h"
 #include "raft/methods.h"
 
@@ -12,7 +13,6 @@ namespace {
 
 constexpr Duration kPageTimeout = 1s;
 constexpr Duration kPageRetryInterval = 20ms;
-constexpr Duration kSyncRetryInterval = 1s;
 
 using SharedPage = std::shared_ptr<pb::CheckpointPage>;
 
@@ -96,7 +96,7 @@ Task<> SyncStore(KeyValueStore& store) {
     const Status status = co_await store.Sync();
     if (status.ok()) co_return;
     if (status.code() != pb::NO_SPACE) AbortProcess(fmt::format("cannot sync a shard's store: {}", status.ToString()));
-    co_await Sleep(kSyncRetryInterval);
+    co_await Sleep(kBackgroundRetryDelay);
   }
 }
 

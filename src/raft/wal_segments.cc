@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/retry_delays.h"
 #include "raft/wal.h"
 
 namespace firn::raft {
@@ -15,7 +16,6 @@ constexpr std::string_view kSuffix = ".segment";
 
 // Enough to keep writing while the stores flush, if the disk fills up.
 constexpr size_t kSpareSegmentCount = 3;
-constexpr Duration kCreationRetryInterval = 1s;
 
 // Returns 0 if `name` is not a segment's.
 uint64_t ParseFileNumber(std::string_view name) {
@@ -149,7 +149,7 @@ Task<> WriteAheadLog::MaintainSpareSegments() {
     }
     StartWriting(0);
     if (!status.ok()) {
-      co_await Sleep(kCreationRetryInterval);
+      co_await Sleep(kBackgroundRetryDelay);
     } else if (!needs_segment()) {
       co_await segment_started_.Wait();
     }

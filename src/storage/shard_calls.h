@@ -6,11 +6,11 @@
 
 #include "cluster/meta_methods.h"
 #include "cluster/shard_router.h"
+#include "common/retry_delays.h"
 
 // Background work of data and archive nodes has no caller to fail to, so it waits for a shard as long as it takes.
 namespace firn {
 
-inline constexpr Duration kBackgroundRetryDelay = 1s;
 inline constexpr Duration kBackgroundAttemptTimeout = 3 * kLongPollDuration;
 
 template <typename Request, typename Response>

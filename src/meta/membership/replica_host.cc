@@ -2,12 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/retry_delays.h"
+
 namespace firn::meta {
 namespace {
 
 constexpr Duration kChangeStepInterval = 20ms;
 constexpr Duration kIdleStepInterval = 1s;
-constexpr Duration kRetryDelay = 1s;
 // Every client of a shard attaches to its new leader, so one lane hands over one shard at a time.
 constexpr Duration kMinTransferInterval = 900ms;
 
@@ -84,7 +85,7 @@ Task<> ReplicaHost::FollowMap() {
     if (status.ok()) status = co_await StartAssignedReplicas(*map);
     if (!status.ok()) {
       spdlog::error("cannot apply version {} of the cluster map: {}", map->version(), status.ToString());
-      co_await Sleep(kRetryDelay);
+      co_await Sleep(kBackgroundRetryDelay);
     } else if (map == map_) {
       co_await map_changed_.Wait();
     }

@@ -4,11 +4,12 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/retry_delays.h"
+
 namespace firn::meta {
 namespace {
 
 constexpr Duration kExpiryInterval = 100ms;
-constexpr Duration kRetryInterval = 20ms;
 constexpr Duration kReadLeaseTimeout = 500ms;
 
 // Bounded, so that holding back a transaction is never an edge in a cycle of waits.
@@ -30,7 +31,7 @@ Task<> LeaderCore::CreateRootDirectory() {
   pb::Command command;
   command.mutable_create_root();
   while (!HasRootDirectory()) {
-    if (!(co_await Execute(command)).ok()) co_await Sleep(kRetryInterval);
+    if (!(co_await Execute(command)).ok()) co_await Sleep(kLeaderRetryDelay);
   }
 }
 
@@ -48,7 +49,7 @@ bool LeaderCore::CanServeReads() {
 
 Task<Status> LeaderCore::WaitUntilReadsCanBeServed() {
   co_await sessions_.WaitForGracePeriod();
-  while (!HasRootDirectory()) co_await Sleep(kRetryInterval);
+  while (!HasRootDirectory()) co_await Sleep(kLeaderRetryDelay);
   co_return co_await ConfirmLeadership();
 }
 
@@ -133,7 +134,7 @@ Task<> LeaderCore::ExpireSessions() {
 Task<> LeaderCore::CloseSession(uint64_t session_id) {
   pb::Command command;
   command.set_close_session(session_id);
-  while (!(co_await Execute(command)).ok()) co_await Sleep(kRetryInterval);
+  while (!(co_await Execute(command)).ok()) co_await Sleep(kLeaderRetryDelay);
 }
 
 }  // namespace firn::meta

@@ -9,13 +9,12 @@
 #include <algorithm>
 #include <map>
 
+#include "common/retry_delays.h"
 #include "meta/server/transaction_coordinator.h"
 #include "meta/txn/methods.h"
 
 namespace firn::meta {
 namespace {
-
-constexpr Duration kRetryInterval = 20ms;
 
 // Creating a directory needs its FID first, and moving one needs the move lock. A link can be refused without meeting
 // the intents of an earlier attempt, on a full disk.
@@ -89,7 +88,7 @@ Task<> TransactionCoordinator::Conclude(uint64_t staged_index, pb::Decision deci
   command.mutable_finish_intent()->set_index(staged_index);
   command.mutable_finish_intent()->set_commit(commit);
   if (commit) *command.mutable_finish_intent()->mutable_decision() = decision;
-  while (!(co_await core_.Propose(command, kNoDeadline)).ok()) co_await Sleep(kRetryInterval);
+  while (!(co_await core_.Propose(command, kNoDeadline)).ok()) co_await Sleep(kLeaderRetryDelay);
   if (commit) {
     tasks_.Spawn(Commit(std::move(decision), nullptr));
   } else {
@@ -109,7 +108,7 @@ Task<> TransactionCoordinator::RecoverStagedIntent(uint64_t index, pb::PrepareRe
         votes.push_back(std::move(vote));
         break;
       }
-      co_await Sleep(kRetryInterval);
+      co_await Sleep(kLeaderRetryDelay);
     }
   }
   pb::Decision decision;
