@@ -4,6 +4,7 @@
 
 #include "cluster/placement.h"
 #include "common/limits.h"
+#include "meta/state/archive_state.h"
 #include "meta/state/layout.h"
 #include "meta/state/policy_index.h"
 

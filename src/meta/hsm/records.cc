@@ -21,10 +21,6 @@ bool NamesObject(const pb::Inode& inode, const pb::ObjectId& object) {
          stored_id.action_id() == object.action_id() && stored_id.attempt() == object.attempt();
 }
 
-bool IsArchivedAndClean(const pb::Inode& inode) {
-  return inode.hsm().has_object() && inode.hsm().archived_data_version() == inode.attributes().data_version();
-}
-
 bool LacksSecondCopy(const pb::Inode& inode) {
   const pb::ArchiveObject& object = inode.hsm().object();
   return object.id().action_id() == 0 && object.locations_size() == 1;

@@ -15,9 +15,6 @@ namespace firn::meta::hsm {
 pb::ArchiveObject GetObject(const pb::Inode& inode);
 bool NamesObject(const pb::Inode& inode, const pb::ObjectId& object);
 
-// True if the archive copy is of the current content.
-bool IsArchivedAndClean(const pb::Inode& inode);
-
 // True if the object was imported with one location, and so still needs an archive.
 bool LacksSecondCopy(const pb::Inode& inode);
 

@@ -5,6 +5,7 @@
 #include "common/permissions.h"
 #include "meta/hsm/file_actions.h"
 #include "meta/hsm/transitions.h"
+#include "meta/state/archive_state.h"
 #include "meta/state/policy_index.h"
 
 namespace firn::meta::hsm {

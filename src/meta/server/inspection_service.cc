@@ -1,6 +1,6 @@
 #include "meta/server/inspection_service.h"
 
-#include "meta/hsm/file_status.h"
+#include "meta/coordinator/file_status.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/inode_encoding.h"
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "meta/hsm/coordinator.h"
+#include "meta/coordinator/coordinator.h"
 #include "meta/server/leader_core.h"
 
 namespace firn::meta {

@@ -4,8 +4,8 @@
 #include <bit>
 
 #include "cluster/hsm_methods.h"
-#include "meta/hsm/execute.h"
-#include "meta/hsm/space_allocator.h"
+#include "meta/coordinator/execute.h"
+#include "meta/coordinator/space_allocator.h"
 
 namespace firn::meta {
 namespace {

@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "common/limits.h"
-#include "meta/hsm/records.h"
+#include "meta/state/archive_state.h"
 
 namespace firn::meta {
 namespace {
@@ -32,7 +32,7 @@ void UpdateTieringState(uint64_t now_ms, const pb::Inode& previous, pb::Inode& i
   if (previous.hsm().archive_failure().action_id() < inode.hsm().archive_failure().action_id()) {
     tiering.set_change_time_ms(now_ms + ToMilliseconds(kPolicyRetryDelay));
   }
-  if (hsm::IsArchivedAndClean(inode) && !has_action) {
+  if (IsArchivedAndClean(inode) && !has_action) {
     tiering.clear_change_time_ms();
     tiering.clear_name_hint();
   }
@@ -51,7 +51,7 @@ std::optional<PolicyKey> GetPolicyKey(const pb::Inode& inode) {
     return std::nullopt;
   }
   const pb::TieringState& tiering = inode.tiering();
-  if (!hsm::IsArchivedAndClean(inode)) {
+  if (!IsArchivedAndClean(inode)) {
     if ((inode.hsm_flags() & pb::HSM_NO_ARCHIVE) != 0 || IsMostlyHoles(inode)) return std::nullopt;
     return PolicyKey{kArchiveQueue, tiering.change_time_ms(), attributes.fid()};
   }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "io/task_scope.h"
-#include "meta/hsm/action_index.h"
-#include "meta/hsm/action_waiters.h"
+#include "meta/coordinator/action_index.h"
+#include "meta/coordinator/action_waiters.h"
 #include "meta/leader_context.h"
 
 namespace firn::meta::hsm {

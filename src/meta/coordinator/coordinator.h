@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "meta/hsm/action_index.h"
+#include "meta/coordinator/action_index.h"
 #include "meta/leader_dispatcher.h"
 
 namespace firn::meta::hsm {

@@ -3,7 +3,7 @@
 #include "archive/archive_client.h"
 #include "cluster/map_client.h"
 #include "io/task_scope.h"
-#include "meta/hsm/drive_scheduler.h"
+#include "meta/coordinator/drive_scheduler.h"
 
 namespace firn::meta::hsm {
 

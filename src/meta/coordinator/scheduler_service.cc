@@ -1,4 +1,4 @@
-#include "meta/hsm/scheduler_service.h"
+#include "meta/coordinator/scheduler_service.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "meta/hsm/action_index.h"
+#include "meta/coordinator/action_index.h"
 
 #include <algorithm>
 

@@ -1,8 +1,8 @@
-#include "meta/hsm/action_waiters.h"
+#include "meta/coordinator/action_waiters.h"
 
 #include <algorithm>
 
-#include "meta/hsm/execute.h"
+#include "meta/coordinator/execute.h"
 
 namespace firn::meta::hsm {
 namespace {

@@ -1,4 +1,4 @@
-#include "meta/hsm/space_allocator.h"
+#include "meta/coordinator/space_allocator.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meta/hsm/action_index.h"
+#include "meta/coordinator/action_index.h"
 #include "meta/leader_context.h"
 #include "proto/tiering.pb.h"
 

@@ -1,8 +1,8 @@
-#include "meta/hsm/file_status.h"
+#include "meta/coordinator/file_status.h"
 
 #include <fmt/format.h>
 
-#include "meta/hsm/execute.h"
+#include "meta/coordinator/execute.h"
 #include "meta/state/policy_index.h"
 
 namespace firn::meta::hsm {

@@ -4,7 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "io/notifier.h"
-#include "meta/hsm/action_index.h"
+#include "meta/coordinator/action_index.h"
 #include "meta/leader_context.h"
 
 namespace firn::meta::hsm {

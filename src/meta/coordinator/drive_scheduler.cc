@@ -1,4 +1,4 @@
-#include "meta/hsm/drive_scheduler.h"
+#include "meta/coordinator/drive_scheduler.h"
 
 #include <algorithm>
 #include <cstdint>

@@ -1,9 +1,9 @@
-#include "meta/hsm/claim_service.h"
+#include "meta/coordinator/claim_service.h"
 
 #include <algorithm>
 
 #include "cluster/hsm_methods.h"
-#include "meta/hsm/execute.h"
+#include "meta/coordinator/execute.h"
 #include "meta/state/layout.h"
 
 namespace firn::meta::hsm {

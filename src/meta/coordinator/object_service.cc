@@ -1,11 +1,12 @@
-#include "meta/hsm/object_service.h"
+#include "meta/coordinator/object_service.h"
 
 #include <algorithm>
 
 #include "cluster/cluster_map.h"
 #include "io/task_scope.h"
-#include "meta/hsm/execute.h"
+#include "meta/coordinator/execute.h"
 #include "meta/hsm/records.h"
+#include "meta/state/archive_state.h"
 #include "meta/state/inode_encoding.h"
 
 namespace firn::meta::hsm {

@@ -1,14 +1,14 @@
-#include "meta/hsm/coordinator.h"
+#include "meta/coordinator/coordinator.h"
 
 #include "cluster/hsm_methods.h"
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"
-#include "meta/hsm/claim_service.h"
-#include "meta/hsm/file_status.h"
-#include "meta/hsm/object_service.h"
-#include "meta/hsm/purger.h"
-#include "meta/hsm/scheduler_service.h"
-#include "meta/hsm/space_allocator.h"
+#include "meta/coordinator/claim_service.h"
+#include "meta/coordinator/file_status.h"
+#include "meta/coordinator/object_service.h"
+#include "meta/coordinator/purger.h"
+#include "meta/coordinator/scheduler_service.h"
+#include "meta/coordinator/space_allocator.h"
 
 namespace firn::meta::hsm {
 namespace {

@@ -1,7 +1,7 @@
-#include "meta/hsm/purger.h"
+#include "meta/coordinator/purger.h"
 
 #include "cluster/cluster_map.h"
-#include "meta/hsm/execute.h"
+#include "meta/coordinator/execute.h"
 
 namespace firn::meta::hsm {
 namespace {
