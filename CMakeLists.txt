@@ -29,18 +29,14 @@ firn_add_module(metrics firn_data firn_archive firn_runtime PkgConfig::prometheu
 firn_add_module(fuse firn_client firn_admin firn_runtime PkgConfig::fuse3)
 
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
-  add_executable(firn ${cli_sources})
-  target_link_libraries(firn firn_fuse firn_meta firn_metrics firn_mover CLI11::CLI11 nlohmann_json::nlohmann_json)
-  if(NOT FIRN_SANITIZER)
-    # glibc's allocator took a sixth of a metadata server's time.
-    target_link_libraries(firn PkgConfig::jemalloc)
-  endif()
-  target_compile_definitions(firn PRIVATE FIRN_VERSION="${PROJECT_VERSION}")
+add_executable(firn ${cli_sources})
+target_link_libraries(firn firn_fuse firn_meta firn_metrics firn_mover CLI11::CLI11 nlohmann_json::nlohmann_json)
+if(NOT FIRN_SANITIZER)
+  # glibc's allocator took a sixth of a metadata server's time.
+  target_link_libraries(firn PkgConfig::jemalloc)
 endif()
+target_compile_definitions(firn PRIVATE FIRN_VERSION="${PROJECT_VERSION}")
 
-if(EXISTS ${PROJECT_SOURCE_DIR}/bench/CMakeLists.txt)
-  add_subdirectory(bench)
-endif()
+add_subdirectory(bench)
 enable_testing()
 add_subdirectory(tests)

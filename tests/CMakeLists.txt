@@ -1,11 +1,8 @@
 # tests/sim/runtime implements the I/O interfaces on virtual time. Unit tests and the simulator both use it.
 file(GLOB sim_runtime_sources CONFIGURE_DEPENDS sim/runtime/*.cc)
-if(sim_runtime_sources)
-  add_library(firn_sim_runtime STATIC ${sim_runtime_sources})
-  target_include_directories(firn_sim_runtime PUBLIC .)
-  target_link_libraries(firn_sim_runtime PUBLIC firn_cluster)
-  set(test_libraries firn_sim_runtime)
-endif()
+add_library(firn_sim_runtime STATIC ${sim_runtime_sources})
+target_include_directories(firn_sim_runtime PUBLIC .)
+target_link_libraries(firn_sim_runtime PUBLIC firn_cluster)
 
 # tests/unit/MODULE becomes the executable MODULE_test. An optional file `libraries` in that directory names
 # further libraries to link, one per line.
@@ -19,13 +16,11 @@ foreach(directory ${unit_directories})
   endif()
   if(sources)
     add_executable(${module}_test ${sources})
-    target_link_libraries(${module}_test firn_${module} ${extra_libraries} ${test_libraries} GTest::gmock_main)
+    target_link_libraries(${module}_test firn_${module} ${extra_libraries} firn_sim_runtime GTest::gmock_main)
     add_test(NAME ${module}_test COMMAND ${module}_test)
   endif()
 endforeach()
 
-foreach(directory support sim fuzz)
-  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
-endforeach()
+add_subdirectory(support)
+add_subdirectory(sim)
+add_subdirectory(fuzz)
