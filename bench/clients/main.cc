@@ -6,9 +6,9 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cluster/config_file.h"
 #include "lease_churn.h"
 #include "mixed_load.h"
+#include "runtime/config_storage.h"
 
 namespace firn::load {
 namespace {

@@ -7,10 +7,10 @@
 
 #include "archive/archive_client.h"
 #include "client/client.h"
-#include "cluster/config_file.h"
 #include "cluster/placement.h"
 #include "cluster/shard_router.h"
 #include "common/permissions.h"
+#include "runtime/config_storage.h"
 #include "runtime/runtime.h"
 
 namespace firn {

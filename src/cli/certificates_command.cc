@@ -4,8 +4,8 @@
 
 #include "cli/commands.h"
 #include "cli/config_options.h"
-#include "cluster/config_file.h"
 #include "cluster/units.h"
+#include "runtime/config_storage.h"
 
 namespace firn {
 namespace {

@@ -5,10 +5,10 @@
 #include <unistd.h>
 
 #include "admin/status.h"
-#include "cluster/config_file.h"
-#include "cluster/local_file.h"
 #include "cluster/placement.h"
 #include "cluster/shard_router.h"
+#include "runtime/config_storage.h"
+#include "runtime/local_file.h"
 #include "runtime/runtime.h"
 
 namespace firn {

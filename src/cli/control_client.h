@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "cluster/local_file.h"
 #include "common/function.h"
 #include "proto/control.pb.h"
+#include "runtime/local_file.h"
 
 namespace firn {
 

@@ -6,11 +6,11 @@
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/monitoring_options.h"
-#include "cluster/config_file.h"
 #include "common/escape.h"
 #include "fuse/control/control_handler.h"
 #include "fuse/kernel_read_ahead.h"
 #include "fuse/mount.h"
+#include "runtime/config_storage.h"
 
 namespace firn {
 namespace {

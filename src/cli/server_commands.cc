@@ -6,10 +6,10 @@
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/monitoring_options.h"
-#include "cluster/config_file.h"
 #include "data/data_server.h"
 #include "meta/meta_server.h"
 #include "mover/mover.h"
+#include "runtime/config_storage.h"
 #include "runtime/runtime.h"
 
 namespace firn {

@@ -5,7 +5,7 @@
 #include "cli/config_options.h"
 #include "cli/control_client.h"
 #include "cli/status_format.h"
-#include "cluster/config_file.h"
+#include "runtime/config_storage.h"
 #include "runtime/system_loop.h"
 
 namespace firn {

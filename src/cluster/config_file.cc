@@ -12,7 +12,6 @@
 #include <toml++/toml.h>
 #include <boost/algorithm/string/predicate.hpp>
 
-#include "cluster/local_file.h"
 #include "cluster/placement.h"
 #include "cluster/units.h"
 
@@ -273,12 +272,6 @@ Result<ClusterConfig> ParseConfig(std::string_view text, std::string_view source
   }
 }
 
-Result<ClusterConfig> LoadConfig(const std::filesystem::path& path) {
-  const Result<std::string> text = ReadLocalFile(path);
-  FIRN_RETURN_IF_ERROR(text);
-  return ParseConfig(*text, path.native());
-}
-
 std::string FormatConfig(const ClusterConfig& config) {
   std::string text;
   const auto append = [&](std::string_view key, const auto& value) { text += FormatLine(key, value); };
@@ -309,11 +302,6 @@ Result<std::string> MarkNodeRemoved(std::string text, NodeId id) {
     text.insert(offset, FormatLine("is_removed", true));
   }
   return text;
-}
-
-Status SaveConfig(const ClusterConfig& config, const std::filesystem::path& path) {
-  FIRN_RETURN_IF_ERROR(ValidateConfig(config));
-  return ReplaceLocalFile(path, FormatConfig(config));
 }
 
 std::string_view GetRoleName(Role role) {

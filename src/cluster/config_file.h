@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -15,15 +14,12 @@ namespace firn {
 
 // Parses and validates. Refuses unknown keys. `source_name` starts each error message.
 Result<ClusterConfig> ParseConfig(std::string_view text, std::string_view source_name);
-Result<ClusterConfig> LoadConfig(const std::filesystem::path& path);
 
 std::string FormatConfig(const ClusterConfig& config);
 // The [[nodes]] table of `node`, after an empty line.
 std::string FormatNodeTable(const NodeConfig& node);
 // The configuration `text` with is_removed set for the node `id`, if it is listed. Keeps comments and formatting.
 Result<std::string> MarkNodeRemoved(std::string text, NodeId id);
-// Validates `config`, then replaces `path` atomically and durably.
-Status SaveConfig(const ClusterConfig& config, const std::filesystem::path& path);
 
 Status ValidateConfig(const ClusterConfig& config);
 Status ValidateNode(const NodeConfig& node);

@@ -12,7 +12,7 @@
 #include <boost/uuid/uuid_io.hpp>
 
 #include "cluster/config_file.h"
-#include "cluster/local_file.h"
+#include "runtime/local_file.h"
 #include "runtime/openssl.h"
 
 namespace firn {

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "cluster/config.h"
-#include "cluster/local_file.h"
+#include "runtime/local_file.h"
 
 namespace firn {
 

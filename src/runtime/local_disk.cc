@@ -8,8 +8,8 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "cluster/local_file.h"
 #include "common/limits.h"
+#include "runtime/local_file.h"
 #include "runtime/rocksdb_store.h"
 #include "runtime/worker_pool.h"
 

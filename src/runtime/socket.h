@@ -4,8 +4,8 @@
 
 #include <string>
 
-#include "cluster/local_file.h"
 #include "common/result.h"
+#include "runtime/local_file.h"
 
 // Non-blocking TCP sockets.
 namespace firn {

@@ -12,10 +12,10 @@
 #include <type_traits>
 #include <vector>
 
-#include "cluster/local_file.h"
 #include "io/event_loop.h"
 #include "io/task_scope.h"
 #include "runtime/adaptive_poller.h"
+#include "runtime/local_file.h"
 #include "runtime/timer_queue.h"
 
 namespace firn {

@@ -3,8 +3,8 @@
 #include <string>
 #include <string_view>
 
-#include "cluster/local_file.h"
 #include "common/function.h"
+#include "runtime/local_file.h"
 #include "runtime/openssl.h"
 
 namespace firn {

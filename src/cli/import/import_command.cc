@@ -6,8 +6,8 @@
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/import/importer.h"
-#include "cluster/config_file.h"
 #include "common/escape.h"
+#include "runtime/config_storage.h"
 #include "runtime/runtime.h"
 
 namespace firn {

@@ -13,7 +13,7 @@
 
 #include "admin/status.h"
 #include "cli/local_cluster/mount_point.h"
-#include "cluster/config_file.h"
+#include "runtime/config_storage.h"
 #include "runtime/system_loop.h"
 
 namespace firn {

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "cli/local_cluster/process.h"
-#include "cluster/local_file.h"
+#include "runtime/local_file.h"
 
 namespace firn {
 namespace {

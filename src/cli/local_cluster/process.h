@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/local_file.h"
 #include "common/time.h"
+#include "runtime/local_file.h"
 
 namespace firn {
 

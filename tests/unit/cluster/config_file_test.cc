@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "runtime/config_storage.h"
 #include "support/temporary_directory.h"
 
 namespace firn {

@@ -1,4 +1,4 @@
-#include "cluster/local_file.h"
+#include "runtime/local_file.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
