@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/config_file.h"
+
 namespace firn {
 
 CLI::Option* AddConfigOptions(CLI::App& command, ClusterFiles& files) {
@@ -17,8 +19,10 @@ CLI::Option* AddConfigOptions(CLI::App& command, ClusterFiles& files) {
 }
 
 void AddNodeOptions(CLI::App& command, const std::string& role_option, std::string& role_name, std::string& domain) {
+  std::vector<std::string> role_names;
+  for (const Role role : {kMetaRole, kDataRole, kArchiveRole, kMoverRole}) role_names.emplace_back(GetRoleName(role));
   command.add_option(role_option, role_name, "The node's role")
-      ->check(CLI::IsMember({"meta", "data", "archive", "mover"}, CLI::ignore_case))
+      ->check(CLI::IsMember(role_names, CLI::ignore_case))
       ->required();
   command.add_option("--domain", domain, "The failure domain, such as a rack; it cannot change later");
 }

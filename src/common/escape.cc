@@ -3,12 +3,16 @@
 #include <algorithm>
 
 #include <absl/strings/escaping.h>
-#include <google/protobuf/stubs/common.h>
+#include <boost/locale/utf.hpp>
 
 namespace firn {
 
 bool IsValidUtf8(std::string_view bytes) {
-  return google::protobuf::internal::IsStructurallyValidUTF8(bytes.data(), static_cast<int>(bytes.size()));
+  namespace utf = boost::locale::utf;
+  for (const auto* position = bytes.begin(); position != bytes.end();) {
+    if (!utf::is_valid_codepoint(utf::utf_traits<char>::decode(position, bytes.end()))) return false;
+  }
+  return true;
 }
 
 std::string EscapeName(std::string_view name) {
