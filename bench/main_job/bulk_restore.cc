@@ -41,6 +41,7 @@ Status BulkRestore::ArchiveAndRelease() {
   for (const nlohmann::json& state : *states) {
     if (state.value("released", false)) ++released_count;
     if (state.contains("volume")) volumes.insert(state["volume"]);
+    largest_file_size_ = std::max(largest_file_size_, state.value("size", uint64_t{0}));
   }
   volume_count_ = volumes.size();
   if (released_count == options_.file_count) return {};
@@ -50,6 +51,9 @@ Status BulkRestore::ArchiveAndRelease() {
 Status BulkRestore::Start() {
   const Result<RestoreCounters> initial_counters = QueryCounters(0);
   FIRN_RETURN_IF_ERROR(initial_counters);
+  const Result<double> largest_file_seconds = QueryLargestFileSeconds();
+  FIRN_RETURN_IF_ERROR(largest_file_seconds);
+  largest_file_seconds_ = *largest_file_seconds;
   const Clock::time_point start_time = Clock::now();
   FIRN_RETURN_IF_ERROR(RunFirn(options_, {"hsm", "restore", "-r", GetTreePath()}));
   result_ = std::async(std::launch::async, &BulkRestore::PollUntilEnd, this, *initial_counters, start_time);
@@ -81,11 +85,20 @@ Result<RestoreCounters> BulkRestore::QueryCounters(size_t mount_index) const {
                          archive.at("bytes_read"), archive.at("volume_mounts")};
 }
 
+Result<double> BulkRestore::QueryLargestFileSeconds() const {
+  const auto objects = QueryFirn(options_, {"status", "--json", options_.mounts[0]});
+  FIRN_RETURN_IF_ERROR(objects);
+  const nlohmann::json& limits = objects->front().at("archive").at("limits");
+  return limits.is_null() ? 0 : static_cast<double>(largest_file_size_) / limits.at("bandwidth").get<double>();
+}
+
 // Empty queues are no proof of the end, because a lost request would leave them empty too.
 Result<RestoreResult> BulkRestore::PollUntilEnd(RestoreCounters initial_counters, Clock::time_point start_time) const {
+  // The last file may be the largest, and a rebuild may read it first.
+  const Seconds timeout = kProgressTimeout + 2 * Seconds(largest_file_seconds_);
   uint64_t ended_count = 0;
   Clock::time_point progress_time = Clock::now();
-  for (size_t poll_index = 0; !is_abandoned_ && Clock::now() < progress_time + kProgressTimeout; ++poll_index) {
+  for (size_t poll_index = 0; !is_abandoned_ && Clock::now() < progress_time + timeout; ++poll_index) {
     std::this_thread::sleep_for(kPollInterval);
     const Result<RestoreCounters> current_counters = QueryCounters(poll_index % options_.mounts.size());
     if (!current_counters.ok()) continue;
@@ -96,11 +109,11 @@ Result<RestoreResult> BulkRestore::PollUntilEnd(RestoreCounters initial_counters
     }
     if (ended_count >= options_.file_count) {
       return RestoreResult{counters, volume_count_, Seconds(progress_time - start_time).count(),
-                           ComputeLimitSeconds(counters.bytes_read)};
+                           ComputeLimitSeconds(counters.bytes_read), largest_file_seconds_};
     }
   }
-  return Status(pb::TIMED_OUT, fmt::format("{} of {} restores have ended, and none in the last {} s", ended_count,
-                                           options_.file_count, kProgressTimeout.count()));
+  return Status(pb::TIMED_OUT, fmt::format("{} of {} restores have ended, and none in the last {:.0f} s", ended_count,
+                                           options_.file_count, timeout.count()));
 }
 
 double BulkRestore::ComputeLimitSeconds(uint64_t bytes_read) const {

@@ -80,6 +80,9 @@ bool CopyRepairer::NeedsRebuild(const ObjectId& id) const {
 }
 
 Task<> CopyRepairer::RunRepairs() {
+  // One drive is left to the movers, whose archive jobs do not queue for their second drive.
+  const size_t max_rebuild_count = std::max<size_t>(drives_.GetDriveCount(), 2) - 1;
+  TaskScope rebuilds;
   while (true) {
     co_await queue_.WaitUntilDue();
     co_await Sleep(kGatherDelay);
@@ -106,7 +109,10 @@ Task<> CopyRepairer::RunRepairs() {
         takeovers_.erase(id);
       }
     }
-    for (auto& [source, copies] : sources) co_await RebuildVolume(source.first, source.second, std::move(copies));
+    for (auto& [source, copies] : sources) {
+      co_await rebuilds.WaitUntilAtMost(max_rebuild_count - 1);
+      rebuilds.Spawn(RebuildVolume(source.first, source.second, std::move(copies)));
+    }
   }
 }
 
@@ -162,27 +168,29 @@ Task<> CopyRepairer::RebuildVolume(NodeId peer, VolumeId volume, std::vector<Cop
 Task<Status> CopyRepairer::RebuildCopies(NodeId peer, VolumeId volume, std::span<const CopyToRead> copies) {
   std::optional<LocalDriveLease> lease;
   if (node_ < peer) co_await lease.emplace(drives_, pb::DriveStatus::APPENDING, 0, node_).WaitUntilGranted();
-  const Result<std::unique_ptr<VolumeReader>> reader =
+  Result<std::unique_ptr<VolumeReader>> reader =
       co_await peers_->OpenReader(peer, volume, GetNow() + kPeerDriveTimeout);
   FIRN_CO_RETURN_IF_ERROR(reader);
   if (!lease) co_await lease.emplace(drives_, pb::DriveStatus::APPENDING, 0, node_).WaitUntilGranted();
 
   AppendSession session(store_, drives_, lease->Get());
-  FIRN_CO_RETURN_IF_ERROR(co_await TransferCopies(**reader, session, copies));
+  FIRN_CO_RETURN_IF_ERROR(co_await TransferCopies(*std::move(reader), session, copies));
   const Result<pb::CopyResults> results = co_await session.Flush();
   FIRN_CO_RETURN_IF_ERROR(results);
   repaired_count_ += std::ranges::count(results->results(), pb::OK, &pb::CopyResult::code);
   co_return Status();
 }
 
-Task<Status> CopyRepairer::TransferCopies(VolumeReader& reader, AppendSession& session,
+Task<Status> CopyRepairer::TransferCopies(std::unique_ptr<VolumeReader> reader, AppendSession& session,
                                           std::span<const CopyToRead> copies) {
-  reader.Enqueue({copies.begin(), copies.end()});
+  reader->Enqueue({copies.begin(), copies.end()});
   pb::CopyDescriptor descriptor;
-  while (true) {
-    Result<std::vector<CopyPiece>> pieces = co_await reader.ReadNext();
+  for (size_t read_count = 0; reader;) {
+    Result<std::vector<CopyPiece>> pieces = co_await reader->ReadNext();
     FIRN_CO_RETURN_IF_ERROR(pieces);
-    if (pieces->empty()) co_return Status();
+    read_count += std::ranges::count(*pieces, true, &CopyPiece::is_last);
+    // Restores may be waiting for the source volume, which the last write and the read-back do not need.
+    if (pieces->empty() || read_count == copies.size()) reader.reset();
     AppendSession::Pieces output;
     for (CopyPiece& piece : *pieces) {
       if (!piece.status.ok()) continue;  // The copy stays incomplete, so the flush rejects it.
@@ -200,6 +208,7 @@ Task<Status> CopyRepairer::TransferCopies(VolumeReader& reader, AppendSession& s
     }
     FIRN_CO_RETURN_IF_ERROR(co_await session.Append(std::move(output)));
   }
+  co_return Status();
 }
 
 // Reports the locations of those of `ids` that are intact, and queues the others again.

@@ -12,8 +12,8 @@
 
 namespace firn {
 
-// Rebuilds this node's missing and bad copies from another archive node, a volume at a time, and tells the shards
-// their new locations.
+// Rebuilds this node's missing and bad copies from another archive node, several volumes at a time, and tells the
+// shards their new locations.
 class CopyRepairer {
  public:
   CopyRepairer(Network& network, const ClusterConfig& config, NodeId node, VolumeStore& store, DrivePool& drives,
@@ -47,7 +47,7 @@ class CopyRepairer {
   Task<bool> FindSources(NodeId peer, std::vector<ObjectId>& ids, SourceMap& sources);
   Task<> RebuildVolume(NodeId peer, VolumeId volume, std::vector<CopyToRead> copies);
   Task<Status> RebuildCopies(NodeId peer, VolumeId volume, std::span<const CopyToRead> copies);
-  Task<Status> TransferCopies(VolumeReader& reader, AppendSession& session, std::span<const CopyToRead> copies);
+  Task<Status> TransferCopies(std::unique_ptr<VolumeReader> reader, AppendSession& session, std::span<const CopyToRead> copies);
   Task<> FinishRepairs(std::vector<ObjectId> ids);
 
   const ClusterConfig& config_;

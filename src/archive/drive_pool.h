@@ -45,6 +45,7 @@ class DrivePool {
   TimePoint GetCompletionTime(const DriveLease& lease) const { return drives_[lease.drive_index].busy_until; }
   VolumeId GetVolume(const DriveLease& lease) const { return drives_[lease.drive_index].volume; }
 
+  size_t GetDriveCount() const { return drives_.size(); }
   uint64_t GetVolumeSize() const { return config_.archive_volume_size; }
 
   // Fails with SESSION_EXPIRED as soon as the lease has ended.

@@ -110,16 +110,29 @@ def assert_only_archive_rebuild_remains(cluster):
     """Checks what a restart would hide: garbage that is not collected, and a rebuild that the load has stalled."""
 
     def run_fsck():
-        return json.loads(cluster.run_firn("fsck", "--json", cluster.mounts[0], check=False).stdout)
+        report = json.loads(cluster.run_firn("fsck", "--json", cluster.mounts[0], check=False).stdout)
+        print("fsck:", {name: value for name, value in report.items() if value and name != "details"})
+        return report
+
+    def has_no_other_fault(report):
+        names = [name for name in report if name.startswith(("errors", "leaked_", "missing_"))]
+        return not any(report[name] for name in names if name != "missing_archive_objects")
 
     def has_only_made_progress():
         report = run_fsck()
-        missing_count = report.pop("missing_archive_objects")
-        has_other_fault = any(report[name] for name in report if name.startswith(("errors", "leaked_", "missing_")))
-        return not has_other_fault and missing_count < max(initial_missing_count, 1)
+        is_clean = has_no_other_fault(report)
+        assert is_clean or time.monotonic() < collection_deadline, report
+        return is_clean and report["missing_archive_objects"] < max(initial_missing_count, 1)
 
     initial_missing_count = run_fsck()["missing_archive_objects"]
-    wait_until(has_only_made_progress, "progress of the rebuild, and no other fault", COLLECTION_TIMEOUT, interval=1)
+    collection_deadline = time.monotonic() + COLLECTION_TIMEOUT
+    # Under a second, unless only the largest copies are left. One drive writes each of them and reads it back.
+    status = cluster.get_status()
+    stored_sizes = [node["bytes_stored"] for node in status["nodes"] if node["role"] == "archive"]
+    mean_missing_size = (max(stored_sizes) - min(stored_sizes)) / max(initial_missing_count, 1)
+    transfer_seconds = 2 * mean_missing_size / status["archive"]["limits"]["bandwidth"]
+    description = "progress of the rebuild, and no other fault"
+    wait_until(has_only_made_progress, description, COLLECTION_TIMEOUT + transfer_seconds, interval=1)
 
 
 STORAGE_ROLES = ["meta", "data", "archive"]

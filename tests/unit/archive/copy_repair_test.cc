@@ -87,6 +87,34 @@ TEST(MutualRepairTest, NodesWithOneDriveRebuildFromEachOther) {
   cluster.ExpectConsistent();
 }
 
+TEST(ParallelRebuildTest, LargeCopyDelaysNoOtherVolumeAndOneDriveStaysFree) {
+  constexpr uint64_t kSmallCopyCount = 40;
+  ClusterConfig config = ArchiveCluster::MakeConfig(4, kMiB);
+  config.archive_bandwidth = kMiB;
+  config.archive_mount_latency = config.archive_full_seek_time = 100ms;
+  ArchiveCluster cluster(config);
+  cluster.Archive({{1, 30 * kMiB}});
+  cluster.Archive(MakeObjects(2, kSmallCopyCount, 256 * kKiB));
+  RestartWithImage(*cluster.nodes[0], {});
+  // One drive would need 20 s to write and read back the small copies, and 60 s for the large one.
+  for (int second = 0; second < 18; ++second) {
+    cluster.world.RunFor(1s);
+    const pb::ArchiveNodeStatus status = cluster.GetNodeStatus(ArchiveCluster::kFirstNode);
+    EXPECT_GE(std::ranges::count(status.drives(), pb::DriveStatus::FREE, &pb::DriveStatus::state), 1);
+  }
+  EXPECT_EQ(cluster.GetNodeStatus(ArchiveCluster::kFirstNode).copies_repaired(), kSmallCopyCount);
+  cluster.world.RunFor(70s);
+  cluster.ExpectConsistent();
+}
+
+TEST_F(CopyRepairTest, SourceVolumeIsFreeDuringReadBack) {
+  Archive({{1, 60 * kMiB}});
+  RestartWithImage(*nodes[0], {});
+  world.RunFor(8s);  // The mounts end after 2.5 s, and each pass over the copy takes 3.75 s.
+  EXPECT_EQ(GetNodeStatus(kFirstNode).pending_repairs(), 1);
+  EXPECT_TRUE(RunOnMover(client.OpenReader(kSecondNode, GetLocation(kSecondNode, 1).volume(), GetNow())).ok());
+}
+
 Task<> RunWorkload(ArchiveCluster& cluster, uint64_t next_number, TimePoint end_time) {
   sim::Random& random = cluster.world.GetRandom();
   while (GetNow() < end_time) {
