@@ -1,7 +1,5 @@
 """Thousands of library clients, each with its own connections and sessions."""
 
-import time
-
 import pytest
 
 from support.client_load import ClientLoad
@@ -10,7 +8,6 @@ from support.waiting import start_call, wait_until
 
 SHARD_COUNT = 4
 LEASE_LIMIT_PER_SHARD = 200_000
-IDLE_SESSION_TIMEOUT = 60
 
 
 @pytest.mark.load
@@ -31,7 +28,6 @@ def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_s
 
     load.wait_for_phase("connected")
     assert cluster.get_status()["locks"]["sessions"] >= client_count * SHARD_COUNT
-    start_time = time.monotonic()
     lease_counts = [count_leases()]
     memory_sizes = []
     for _ in range(2):
@@ -42,15 +38,14 @@ def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_s
     cached_count = count_leases()
     load.run_phase("unlinked")
     final_count = count_leases()
-    # A mount closes its idle session, and each new one takes another lease on the root directory.
-    mount_session_count = 2 + (time.monotonic() - start_time) // IDLE_SESSION_TIMEOUT
     print(f"leases: {lease_counts[0]} at first, at most {max(lease_counts)}, {cached_count}, then {final_count}")
     print(f"resident bytes after each round: {memory_sizes}")
 
     assert load.wait_for_report()["verified_file_count"] == 2 * files_per_round
     assert max(lease_counts) < SHARD_COUNT * LEASE_LIMIT_PER_SHARD
     assert cached_count >= lease_counts[0] + 1.9 * live_count
-    assert final_count <= lease_counts[0] + mount_session_count
+    # Each mount may have taken a lease on the root directory.
+    assert final_count <= lease_counts[0] + len(cluster.mounts)
     for first_size, second_size in zip(*memory_sizes, strict=True):
         assert second_size < 1.1 * first_size
     cluster.wait_until_empty()

@@ -10,6 +10,9 @@ namespace {
 // After a revocation, an inode's bits are not granted again until they have been unchanged for this long.
 constexpr Duration kContentionPeriod = 1s;
 
+// Leases are not indexed by session. Those of removed sessions go when they expire, or in one pass at this count.
+constexpr size_t kMaxEndedHolderCount = LeaseTable::kMaxLeaseCount / 4;
+
 }  // namespace
 
 LeaseTable::Key LeaseTable::MakeKey(const pb::Lease& lease) {
@@ -92,10 +95,26 @@ void LeaseTable::RemoveExpired(TimePoint now) {
   }
 }
 
+void LeaseTable::RemoveSession(uint64_t session_id, TimePoint now) {
+  const auto count = session_lease_counts_.extract(session_id);
+  if (!count) return;
+  lease_count_ -= count.mapped();
+  ended_holder_count_ += count.mapped();
+  if (ended_holder_count_ < kMaxEndedHolderCount) return;
+  for (auto subject = subjects_.begin(); subject != subjects_.end();) {
+    Prune(*subject, now);
+    EraseIfEmpty(subject++);
+  }
+}
+
 void LeaseTable::Prune(Subject& subject, TimePoint now) {
   subject.held_bits = 0;
   auto* kept_end = subject.holders.begin();
   for (const Holder& holder : subject.holders) {
+    if (ended_holder_count_ > 0 && !session_lease_counts_.contains(holder.session_id)) {
+      --ended_holder_count_;
+      continue;
+    }
     if (holder.bits != 0 && now < holder.expiry) {
       subject.held_bits |= holder.bits;
       *kept_end++ = holder;

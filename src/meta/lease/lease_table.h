@@ -31,6 +31,9 @@ class LeaseTable {
 
   void RemoveExpired(TimePoint now);
 
+  // Ends the leases of a session, which is never used again, in amortized constant time for each.
+  void RemoveSession(uint64_t session_id, TimePoint now);
+
   // Includes leases that lapsed less than one lease duration ago, if their inode or name has a live one.
   size_t GetLeaseCount() const { return lease_count_; }
 
@@ -65,13 +68,14 @@ class LeaseTable {
 
   static Key MakeKey(const pb::Lease& lease);
   bool CountNewLease(uint64_t session_id);
-  // Removes the holders that have no bit left or have expired.
+  // Removes the holders that have no bit left, have expired or belong to a removed session.
   void Prune(Subject& subject, TimePoint now);
   void EraseIfEmpty(SubjectPosition subject);
 
   std::list<Subject> subjects_;  // In order of last_expiry.
   absl::flat_hash_map<Key, SubjectPosition> index_;
   size_t lease_count_ = 0;
+  size_t ended_holder_count_ = 0;  // Of removed sessions: still in subjects_, but in no other count.
   absl::flat_hash_map<uint64_t, size_t> session_lease_counts_;
   std::array<Contention, 4093> contention_;
 };

@@ -49,6 +49,7 @@ void SessionTable::RemoveSession(uint64_t session_id) {
   Attach(session);
   while (!session.revocations.empty()) FinishRevocation(session, session.revocations.begin()->first);
   handles_.CloseAll(session_id);
+  leases_.RemoveSession(session_id, GetNow());
   sessions_.erase(position);
 }
 

@@ -156,6 +156,35 @@ TEST_F(SessionTableTest, LeasesAreCappedAndLapseWithoutAMessage) {
   EXPECT_EQ(Poll(kHolder).revocations_size(), 0);
 }
 
+TEST_F(SessionTableTest, LeasesEndWithTheirSession) {
+  const pb::Lease lease = MakeInodeLease(kFile, pb::LEASE_PERM);
+  for (const uint64_t session_id : {kHolder, kWriter}) Grant(session_id, lease);
+  table.RemoveSession(kWriter);
+  EXPECT_EQ(GetLeaseCount(), 1);
+  EXPECT_NE(Change({lease}), nullptr);
+  EXPECT_EQ(GetLeaseCount(), 0);
+  EXPECT_EQ(Poll(kHolder).revocations_size(), 1);
+}
+
+TEST(LeaseTableTest, RemovedSessionsFreeTheirShareOfTheCapAndTheirEntries) {
+  constexpr uint64_t kSessionCount = 20;
+  LeaseTable leases;
+  const TimePoint now;
+  const auto make_lease = [](uint64_t index) { return MakeInodeLease(MakeFid(kFirstShard, index), pb::LEASE_PERM); };
+  for (uint64_t session_id = 1; session_id <= kSessionCount; ++session_id) {
+    for (uint64_t index = 1; index <= LeaseTable::kMaxLeaseCountPerSession; ++index) {
+      ASSERT_NE(leases.Add(session_id, make_lease(index), now, now + 1h), 0);
+    }
+    if (session_id < kSessionCount) leases.RemoveSession(session_id, now);
+  }
+  EXPECT_EQ(leases.GetLeaseCount(), LeaseTable::kMaxLeaseCountPerSession);
+  size_t holder_count = 0;
+  leases.Revoke(make_lease(1), now, [&](uint64_t, uint32_t, TimePoint) { ++holder_count; });
+  EXPECT_LE(holder_count, 2);
+  leases.RemoveExpired(now + 1h);
+  EXPECT_EQ(leases.GetLeaseCount(), 0);
+}
+
 TEST_F(SessionTableTest, LateCloseDoesNotUndoALaterOpen) {
   HandleTable& handles = table.GetHandles();
   handles.Open(kHolder, kFile, 5);
