@@ -1,8 +1,11 @@
 #include "metrics/exporter.h"
 
+#include <thread>
+
 #include <prometheus/exposer.h>
 #include <prometheus/gauge.h>
 
+#include "common/retry_delays.h"
 #include "metrics/request_metrics.h"
 #include "metrics/status_metrics.h"
 #include "runtime/server_host.h"
@@ -10,15 +13,21 @@
 namespace firn {
 namespace {
 
+// umount returns before the mount's process exits, and that process needs up to 2 s to stop its HTTP server.
+constexpr Duration kListenTimeout = 5s;
+
 // Null if it cannot listen. The HTTP server's threads inherit a mask that blocks all signals, because a mount receives
 // SIGTERM through a signalfd.
 std::unique_ptr<prometheus::Exposer> StartHttpServer(const std::string& address) {
   std::unique_ptr<prometheus::Exposer> exposer;
   StartThread("firn-metrics", [&] {
-    try {
-      exposer = std::make_unique<prometheus::Exposer>(address);
-    } catch (const std::exception&) {
-      exposer = nullptr;  // The exception does not name the cause.
+    const auto deadline = std::chrono::steady_clock::now() + kListenTimeout;
+    while (!exposer && std::chrono::steady_clock::now() < deadline) {
+      try {
+        exposer = std::make_unique<prometheus::Exposer>(address);
+      } catch (const std::exception&) {  // It does not name the cause.
+        std::this_thread::sleep_for(kForegroundRetryDelay);
+      }
     }
   }).join();
   return exposer;

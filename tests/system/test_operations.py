@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import json
+import os
 import re
 import shutil
 import socket
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from support.errors import raises_errno
+from support.errors import get_errno, raises_errno
 from support.files import KIB, create_tree
 from support.marks import requires_root
 from support.waiting import wait_until
@@ -21,12 +22,16 @@ from support.waiting import wait_until
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 
 
+def find_free_address():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return f"127.0.0.1:{probe.getsockname()[1]}"
+
+
 class MonitoredProcess:
     """A process that the test starts itself, with metrics and a JSON log."""
 
     def __init__(self, cluster, *arguments):
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            self.address = f"127.0.0.1:{probe.getsockname()[1]}"
+        self.address = find_free_address()
         self.log_path = cluster.scratch_directory / f"{self.address}.log"
         options = ["--config", cluster.directory / "firn.toml", "--metrics-address", self.address]
         options += ["--log-format", "json", "--ready-fd", 1]
@@ -152,6 +157,23 @@ def test_mount_helper_mounts_read_only(shared_cluster, tmp_path):
         assert (tmp_path / "mount point/file").read_text() == "content"
         with raises_errno(errno.EROFS):
             (tmp_path / "mount point/file").unlink()
+
+
+@requires_root
+def test_mount_helper_remounts_read_only_and_back(shared_cluster, tmp_path):
+    with run_mount_helper(shared_cluster, tmp_path, "rw") as result:
+        for mode, expected_errno in (("ro", errno.EROFS), ("rw", 0)):
+            subprocess.run([*result.args[:-1], f"remount,{mode}"], check=True)
+            assert get_errno(os.mkdir, tmp_path / "mount point/remounted") == expected_errno
+
+
+@requires_root
+def test_mount_with_metrics_can_be_mounted_again_right_after_umount(shared_cluster, tmp_path):
+    with run_mount_helper(shared_cluster, tmp_path, f"metrics_address={find_free_address()}") as result:
+        for _ in range(3):
+            subprocess.run(["umount", tmp_path / "mount point"], check=True)
+            subprocess.run(result.args, check=True, timeout=60)
+        assert (tmp_path / "mount point").is_mount()
 
 
 @requires_root
