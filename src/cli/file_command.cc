@@ -36,10 +36,10 @@ Result<MountDirectory> OpenDirectoryOrAncestor(const std::string& path, std::str
   return directory;
 }
 
-// Why `path`, whose directory is not on a Firn mount, cannot be removed. Success if it does not exist.
+// Why `path`, whose directory is not on a Firn mount, cannot be removed. NOT_FOUND if it does not exist.
 Status ExplainForeignRemoval(const std::string& path, const Status& error) {
   struct stat attributes{};
-  if (lstat(path.c_str(), &attributes) != 0) return errno == ENOENT ? Status() : error;
+  if (lstat(path.c_str(), &attributes) != 0) return errno == ENOENT ? Status(pb::NOT_FOUND) : error;
   if (!S_ISDIR(attributes.st_mode) || !OpenMountDirectory(path).ok()) return error;
   return {pb::INVALID_ARGUMENT, "Refusing to remove the root of a mount"};
 }
@@ -77,6 +77,13 @@ void FileCommand::PrintSummary(std::string_view outcome) const {
   if (progress.cancelled_count() != 0) line += fmt::format(", {} deleted meanwhile", progress.cancelled_count());
   if (failure_count_ != 0) line += fmt::format(", {} failed", failure_count_);
   std::cerr << line << '\n';
+}
+
+void FileCommand::PrintMissingPaths() const {
+  if (missing_path_indexes_.empty()) return;
+  PrintError(fmt::format("{} of {} paths did not exist, first {}; names must match in letter case and Unicode form",
+                         missing_path_indexes_.size(), paths_.size(),
+                         EscapeName(paths_[std::ranges::min(missing_path_indexes_)])));
 }
 
 pb::JobProgress FileCommand::GetProgress() const {
@@ -158,15 +165,17 @@ Status FileCommand::SubmitBatch(const MountDirectory& directory, const pb::Targe
 
 void FileCommand::RejectTargets(const Targets& targets, const Status& error) {
   const bool is_removal = options_.files().has_remove();
-  const bool is_missing =
-      error.code() == pb::NOT_FOUND || error.code() == pb::STALE || error.code() == pb::NOT_DIRECTORY;
+  const bool is_foreign = error.code() == pb::NOT_SUPPORTED;
   for (const pb::TargetBatch::Target& target : targets) {
     const std::string& path = paths_[target.index()];
-    if (error.code() != pb::NOT_SUPPORTED) {
-      if (!is_removal || !is_missing) ReportFailure(path, error);
-    } else if (!is_removal) {
+    const Status reason = is_removal && is_foreign ? ExplainForeignRemoval(path, error) : error;
+    const bool is_missing =
+        reason.code() == pb::NOT_FOUND || reason.code() == pb::STALE || reason.code() == pb::NOT_DIRECTORY;
+    if (is_removal && is_missing) {
+      missing_path_indexes_.push_back(target.index());
+    } else if (is_foreign && !is_removal) {
       QueueResolvedPath(target.index(), error);
-    } else if (const Status reason = ExplainForeignRemoval(path, error); !reason.ok()) {
+    } else {
       ReportFailure(path, reason);
     }
   }
@@ -183,7 +192,9 @@ void FileCommand::PollJobs() {
 
 void FileCommand::HandleEvent(const pb::FileEvent& event) {
   if (event.target_index() >= paths_.size()) return;
-  if (event.has_error()) {
+  if (options_.files().has_remove() && event.error() == pb::NOT_FOUND && event.relative_path().empty()) {
+    missing_path_indexes_.push_back(event.target_index());
+  } else if (event.has_error()) {
     ReportFailure(GetDisplayPath(event), Status(event.error(), event.error_message()));
   } else if (event.has_is_symlink()) {
     QueueResolvedPath(event.target_index(), Status(pb::INVALID_ARGUMENT, "Not a regular file"));

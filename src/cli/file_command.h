@@ -27,6 +27,9 @@ class FileCommand {
   // If standard error is a terminal, prints the counts of files, such as "12 OUTCOME, 1 failed".
   void PrintSummary(std::string_view outcome) const;
 
+  // If a removal has skipped paths because they do not exist, prints their count and the first of them.
+  void PrintMissingPaths() const;
+
  private:
   using Targets = std::vector<pb::TargetBatch::Target>;
 
@@ -52,6 +55,7 @@ class FileCommand {
   std::map<dev_t, ControlJob> jobs_;
   std::map<dev_t, size_t> first_path_indexes_;
   std::multimap<size_t, pb::FileEvent> deferred_events_;
+  std::vector<size_t> missing_path_indexes_;
   uint64_t failure_count_ = 0;
   bool has_permanent_failure_ = false;
 };

@@ -11,6 +11,7 @@ namespace {
 struct RemoveArguments {
   PathArguments paths;
   bool is_dry_run = false;
+  bool is_forced = false;
 };
 
 void PrintPath(const std::string& path, const pb::FileEvent& /*event*/) { std::cout << EscapeName(path) << '\n'; }
@@ -23,6 +24,7 @@ ExitStatus RunRemove(const RemoveArguments& arguments) {
   options.set_is_recursive(arguments.paths.is_recursive);
   FileCommand command(options, *std::move(paths), arguments.is_dry_run ? PrintPath : nullptr);
   const ExitStatus exit_status = command.Run();
+  if (!arguments.is_forced && !arguments.paths.list_path.empty()) command.PrintMissingPaths();
   command.PrintSummary(arguments.is_dry_run ? "would be removed" : "removed");
   return exit_status;
 }
@@ -34,7 +36,8 @@ void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status) {
   CLI::App& command = *app.add_subcommand("rm", "Remove files and trees with batched server calls");
   AddPathOptions(command, arguments->paths);
   command.add_flag("-n,--dry-run", arguments->is_dry_run, "Print what would be removed, and change nothing");
-  command.add_flag("-f,--force")->description("Accepted for compatibility with rm: a missing path is never an error");
+  command.add_flag("-f,--force", arguments->is_forced,
+                   "Do not report missing paths of --files-from; they are never an error");
   command.footer(R"(With -r, gives the same result as `rm -rf`. Does not follow symbolic links.
 
 Example:

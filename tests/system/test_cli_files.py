@@ -168,6 +168,15 @@ def test_rm_removes_a_tree_on_every_mount_and_follows_no_symlink(shared_cluster,
         assert (view / "kept/file").stat().st_nlink == 1
 
 
+def test_rm_reports_listed_paths_that_do_not_exist(shared_cluster, directory, tmp_path):
+    create_files(directory, "tas.nc", "pr.nc")
+    (tmp_path / "list").write_text(f"pr.nc\nTAS.nc\nmissing/file\n{tmp_path}/missing\n")
+    command = ("rm", "--files-from", tmp_path / "list")
+    assert "3 of 4 paths did not exist, first TAS.nc" in shared_cluster.run_firn(*command, cwd=directory).stderr
+    assert shared_cluster.run_firn(*command, "-f", cwd=directory).stderr == ""
+    assert os.listdir(directory) == ["tas.nc"]
+
+
 def test_rm_dry_run_lists_everything_and_removes_nothing(shared_cluster, directory):
     create_files(directory, "tree/a", "tree/sub/b")
     entries = list_tree(directory)

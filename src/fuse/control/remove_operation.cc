@@ -45,7 +45,7 @@ class RemoveOperation : public FileOperation {
   }
 
   void RejectTarget(const TargetPath& path, ErrorCode code) override {
-    if (!HasVanished(code)) context_.output.AddError(path, code);
+    context_.output.AddError(path, HasVanished(code) ? pb::NOT_FOUND : code);
   }
 
  private:
