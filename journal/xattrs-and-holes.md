@@ -42,4 +42,4 @@ all attributes, would stop it. The same goes for `ls -l`, unless the kernel eval
 
 The first run failed 18 checks. Three were ours: a write by another user clears the setuid bit at its commit, and
 `fstat` showed the bit while the write was still buffered. The other 15 open a FIFO without permission, which the kernel
-does without any request.
+does without any request; `special-files.md` has the remedy.

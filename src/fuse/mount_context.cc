@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "fuse/special_file_access.h"
+
 namespace firn {
 namespace {
 
@@ -52,12 +54,16 @@ fuse_entry_param MountContext::MakeEntry(Fid parent, std::string_view name, cons
   // A directory that was only traversed may lack its link count, and the kernel takes 0 for a removed inode.
   entry.attr.st_nlink = std::max<nlink_t>(entry.attr.st_nlink, 1);
   entry.attr_timeout = kernel_cache.GrantAttributes(inode);
-  entry.entry_timeout = kernel_cache.GrantEntry(parent, name, inode);
+  if (!IsOpenedByKernel(inode.attributes.mode())) entry.entry_timeout = kernel_cache.GrantEntry(parent, name, inode);
   return entry;
 }
 
 Task<> MountContext::ReplyEntry(Request& request, Fid parent, std::string_view name, Result<InodeInfo> inode) {
   if (!inode.ok()) co_return request.Reply(inode.status());
+  if (IsOpenedByKernel(inode->attributes.mode()) && request.IsLookup()) {
+    if (!co_await MayLookUpSpecialFile(request, inode->attributes)) co_return request.Reply(pb::ACCESS_DENIED);
+    inode->attributes_expiry = {};  // The lease may have been revoked meanwhile.
+  }
   co_await PrepareReply(*inode);
   kernel_cache.BeginReply(request.GetThread());
   const fuse_entry_param entry = MakeEntry(parent, name, *inode, request.GetThread());

@@ -2,6 +2,7 @@
 
 #include <initializer_list>
 #include <optional>
+#include <string_view>
 
 #include <absl/container/inlined_vector.h>
 
@@ -27,6 +28,7 @@ class Request {
   const Caller& GetCaller() const { return caller_; }
   void SetExpectedInode(Fid fid) { caller_.expected_inode = fid; }
   pid_t GetThread() const { return thread_; }
+  bool IsLookup() const { return std::string_view(operation_) == "lookup"; }
   fuse_req_t GetHandle() const { return request_; }
 
   // Declares the kernel locks that the system call holds. If their queues are overdue, the caller's timeout shrinks:

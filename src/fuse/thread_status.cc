@@ -47,24 +47,6 @@ std::vector<std::string> ReadStatFields(pid_t thread) {
   return absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
 }
 
-struct SystemCall {
-  int number = -2;  // -1 outside any system call, and -2 if it is unknown.
-  uint64_t third_argument = 0;
-};
-
-Task<SystemCall> ReadSystemCall(pid_t thread) {
-  // A thread shows its system call only once it sleeps, and it may be preempted after it has queued its request.
-  const TimePoint deadline = GetNow() + kSleepTimeout;
-  std::string text;
-  while ((text = ReadProcFile(thread, "syscall")).starts_with("running") && GetNow() < deadline) co_await Sleep(1ms);
-  const std::vector<std::string> fields = absl::StrSplit(text, ' ');
-  SystemCall call;
-  if (fields[0] == "-1") co_return SystemCall{.number = -1};
-  const bool is_valid = fields.size() > 3 && absl::SimpleAtoi(fields[0], &call.number) &&
-                        absl::SimpleHexAtoi(fields[3], &call.third_argument);
-  co_return is_valid ? call : SystemCall();
-}
-
 std::optional<uint64_t> ParseMask(std::string_view status, std::string_view field) {
   const std::string label = fmt::format("\n{}:\t", field);
   const size_t position = status.find(label);
@@ -75,6 +57,21 @@ std::optional<uint64_t> ParseMask(std::string_view status, std::string_view fiel
 }
 
 }  // namespace
+
+Task<SystemCall> ReadSystemCall(pid_t thread) {
+  // A thread shows its system call only once it sleeps, and it may be preempted after it has queued its request.
+  const TimePoint deadline = GetNow() + kSleepTimeout;
+  std::string text;
+  while ((text = ReadProcFile(thread, "syscall")).starts_with("running") && GetNow() < deadline) co_await Sleep(1ms);
+  const std::vector<std::string> fields = absl::StrSplit(text, ' ');
+  SystemCall call;
+  if (fields[0] == "-1") co_return SystemCall{.number = SystemCall::kNone};
+  if (text.starts_with("running")) co_return SystemCall{.number = SystemCall::kRunning};
+  const bool is_valid = fields.size() > 3 && absl::SimpleAtoi(fields[0], &call.number) &&
+                        absl::SimpleHexAtoi(fields[2], &call.second_argument) &&
+                        absl::SimpleHexAtoi(fields[3], &call.third_argument);
+  co_return is_valid ? call : SystemCall();
+}
 
 bool HasTerminationSignalInStatus(std::string_view status) {
   const std::optional<uint64_t> thread_pending = ParseMask(status, "SigPnd");
@@ -119,7 +116,7 @@ Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread) {
   co_return is_runnable ? std::optional(user_ticks + system_ticks) : std::nullopt;
 }
 
-Task<bool> IsInPageFault(pid_t thread) { co_return (co_await ReadSystemCall(thread)).number == -1; }
+Task<bool> IsInPageFault(pid_t thread) { co_return (co_await ReadSystemCall(thread)).number == SystemCall::kNone; }
 
 bool HasPendingSignal(pid_t thread) {
   const std::string status = ReadProcFile(thread, "status");

@@ -11,6 +11,19 @@
 // What /proc tells about the thread behind a request.
 namespace firn {
 
+struct SystemCall {
+  static constexpr int kNone = -1;        // The thread is blocked outside any system call.
+  static constexpr int kUnreadable = -2;  // The mount may not see the thread, or it is gone.
+  static constexpr int kRunning = -3;     // The thread has not blocked in time.
+
+  int number = kUnreadable;
+  uint64_t second_argument = 0;
+  uint64_t third_argument = 0;
+};
+
+// The system call in which the thread is blocked.
+Task<SystemCall> ReadSystemCall(pid_t thread);
+
 // Whether a pending signal will kill the thread or asks it to end (SIGINT, SIGTERM). Also true if that is unknown.
 bool HasTerminationSignal(pid_t thread);
 

@@ -1,7 +1,9 @@
 """Permission checks for users other than root."""
 
+import contextlib
 import errno
 import os
+import socket
 import stat
 import subprocess
 from pathlib import Path
@@ -134,3 +136,62 @@ def test_truncation_of_empty_file_removes_privilege_bits(directory):
     path.chmod(0o6777)
     subprocess.run(["sh", "-c", ': > "$0"', path], user=1234, check=True)
     assert path.stat().st_mode & 0o7777 == 0o777
+
+
+def open_and_close(path, flags):
+    os.close(os.open(path, flags | os.O_NONBLOCK))
+
+
+def send_datagram(path, is_connected):
+    os.chdir(path.parent)  # A socket address holds only 108 bytes.
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sender:
+        if is_connected:
+            sender.connect(path.name)
+        else:
+            sender.sendto(b"", path.name)
+
+
+def list_special_file_outcomes(directory):
+    """The errno of each call on a FIFO and a socket of OWNER, by mode or ACL and by user."""
+    fifo, socket_path = directory / "fifo", directory / "socket"
+    open_flags = (os.O_RDONLY, os.O_WRONLY, os.O_RDWR, os.O_CREAT | os.O_EXCL, os.O_DIRECTORY)
+    calls = [(open_and_close, fifo, flags) for flags in open_flags]
+    calls += [(send_datagram, socket_path, is_connected) for is_connected in (False, True)]
+    calls += [(function, fifo) for function in (os.stat, os.listxattr, os.readlink, os.mkfifo, os.unlink)]
+    outcomes = {}
+    directory.chmod(0o755)
+    os.mkfifo(fifo)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as receiver, contextlib.chdir(directory):
+        receiver.bind("socket")
+        for acl in ("u::rw,g::r,o::-", "u::r,g::w,o::rw", f"u::-,g::-,o::r,u:{OTHER_USER.uid}:w"):
+            for path in (fifo, socket_path):
+                os.chown(path, OWNER.uid, OWNER.gid)
+                subprocess.run(["setfacl", "--set", acl, path], check=True)
+            for user in (OWNER, GROUP_MEMBER, OTHER_USER):
+                os.listdir(directory)  # A listing must not let the kernel cache these names either.
+                outcomes[acl, user.uid] = [get_errno_as(user, *call) for call in calls]
+    return outcomes
+
+
+def test_fifo_and_socket_permissions_match_a_local_disk(cluster):
+    """On a mount with --cache-file-names, which must not cache these names."""
+    mount_point = cluster.scratch_directory / "mount"
+    mount_point.mkdir()
+    expected = list_special_file_outcomes(mount_point)
+    assert {0, errno.EACCES} <= {outcomes[0] for outcomes in expected.values()}
+    options = ["--config", cluster.directory / "firn.toml", "--cache-file-names", "--ready-fd", 1]
+    mount = cluster.spawn(cluster.binary_directory / "firn", "mount", mount_point, *options, stdout=subprocess.PIPE)
+    try:
+        assert mount.stdout.readline() == b"\n"
+        assert list_special_file_outcomes(mount_point) == expected
+    finally:
+        mount.terminate()
+    assert mount.wait(timeout=30) == 0
+
+
+def test_inaccessible_fifo_can_be_renamed_and_removed_but_gives_no_path_descriptor(home):
+    os.mkfifo(home / "fifo", 0o600)
+    assert get_errno_as(OWNER, open_and_close, home / "fifo", os.O_PATH) == errno.EACCES
+    OWNER.call(os.rename, home / "fifo", home / "renamed")
+    OWNER.call(os.unlink, home / "renamed")
+    assert os.listdir(home) == ["file"]

@@ -9,9 +9,6 @@ import pytest
 from support.marks import requires_root
 from support.waiting import map_in_parallel
 
-# The checks, by script, that open a FIFO without permission. The kernel opens a FIFO without asking the mount.
-KERNEL_FAILURES = {"open/06.t": {78, 82, *range(86, 111, 2)}}
-
 
 @requires_root
 @pytest.mark.timeout(900)
@@ -35,7 +32,7 @@ def test_pjdfstest(request, shared_cluster):
         assert f"1..{len(checks)}\n" in output, f"{name} did not finish: {output[-1000:]}"
         for verdict, number, detail in checks:
             passed_count += verdict == "ok"
-            if verdict != "ok" and "# TODO" not in detail and int(number) not in KERNEL_FAILURES.get(name, ()):
+            if verdict != "ok" and "# TODO" not in detail:
                 failures.append(f"{name} {number}{detail[:200]}")
     print(f"{passed_count} checks of {len(scripts)} scripts passed")
     assert not failures, "\n".join(failures)
