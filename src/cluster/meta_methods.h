@@ -11,16 +11,20 @@ namespace firn::methods {
 inline constexpr Method<pb::OpenSessionRequest, pb::OpenSessionResponse> kOpenSession{200, "OpenSession", kClientRole};
 inline constexpr Method<pb::CloseSessionRequest, pb::Empty> kCloseSession{201, "CloseSession", kClientRole};
 inline constexpr Method<pb::PollRequest, pb::PollResponse> kPoll{202, "Poll", kClientRole};
-inline constexpr Method<pb::LookupRequest, pb::LookupResponse> kLookup{203, "Lookup", kClientRole};
-inline constexpr Method<pb::GetInodeRequest, pb::GetInodeResponse> kGetInode{204, "GetInode", kClientRole | kMetaRole};
-inline constexpr Method<pb::ReadDirectoryRequest, pb::ReadDirectoryResponse> kReadDirectory{205, "ReadDirectory",
-                                                                                            kClientRole};
-inline constexpr Method<pb::MutateRequest, pb::MutateResponse> kMutate{206, "Mutate", kClientRole};
+inline constexpr Method<pb::LookupRequest, pb::LookupResponse> kLookup{203, "Lookup", kClientRole | kMetaRole,
+                                                                       MethodKind::kQueueable};
+inline constexpr Method<pb::GetInodeRequest, pb::GetInodeResponse> kGetInode{204, "GetInode", kClientRole | kMetaRole,
+                                                                             MethodKind::kQueueable};
+inline constexpr Method<pb::ReadDirectoryRequest, pb::ReadDirectoryResponse> kReadDirectory{
+    205, "ReadDirectory", kClientRole, MethodKind::kQueueable};
+inline constexpr Method<pb::MutateRequest, pb::MutateResponse> kMutate{206, "Mutate", kClientRole,
+                                                                       MethodKind::kQueueable};
 inline constexpr Method<pb::WaitActionsRequest, pb::WaitActionsResponse> kWaitActions{207, "WaitActions", kClientRole};
 inline constexpr Method<pb::TestLockRequest, pb::TestLockResponse> kTestLock{215, "TestLock", kClientRole};
 
 inline constexpr Method<pb::Empty, pb::ShardStatus> kGetShardStatus{220, "GetShardStatus", kClientRole};
-inline constexpr Method<pb::ScanShardRequest, pb::ScanShardResponse> kScanShard{221, "ScanShard", kClientRole};
+inline constexpr Method<pb::ScanShardRequest, pb::ScanShardResponse> kScanShard{221, "ScanShard", kClientRole,
+                                                                                MethodKind::kQueueable};
 inline constexpr Method<pb::ListChunksRequest, pb::ListChunksResponse> kListChunks{222, "ListChunks",
                                                                                    kDataRole | kClientRole};
 inline constexpr Method<pb::ReadChunkEventsRequest, pb::ReadChunkEventsResponse> kReadChunkEvents{

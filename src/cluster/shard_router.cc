@@ -52,6 +52,9 @@ Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
     case pb::UNREACHABLE:
     case pb::UNAVAILABLE:
       break;
+    case pb::OVERLOADED:
+      co_return Status(call.may_have_applied ? pb::TIMED_OUT : pb::UNAVAILABLE,
+                       fmt::format("shard {} is overloaded: {}", call.shard, error.message()));
     case pb::SESSION_EXPIRED:
       co_return Status(error.code(), error.message(), call.may_have_applied ? 1 : error.detail());
     default:

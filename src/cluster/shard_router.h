@@ -18,7 +18,7 @@ class ShardRouter {
   // Repeats `request`, which must be idempotent, until a leader answers. At `deadline` it fails with UNAVAILABLE if
   // no attempt can have taken effect, and otherwise with TIMED_OUT. If an attempt may have taken effect before the
   // shard answered SESSION_EXPIRED, the detail of that error is 1. A long poll needs an `attempt_timeout` above
-  // kLongPollDuration.
+  // kLongPollDuration. An attempt lasts longer while its node reports progress.
   template <typename Request, typename Response>
   Task<Result<Response>> Call(ShardId shard, Method<Request, Response> method,
                               const std::type_identity_t<Request>& request, TimePoint deadline,
@@ -31,7 +31,8 @@ class ShardRouter {
       const TimePoint now = GetNow();
       maps_.RecordUse(now);
       const Duration timeout = std::min(attempt_timeout, deadline - now);
-      Result<Response> result = co_await CallNode(network_, {call.node, shard}, method, request, timeout);
+      Result<Response> result =
+          co_await CallNode(network_, {call.node, shard}, method, request, timeout, deadline - now);
       if (result.ok()) co_return result;
       FIRN_CO_RETURN_IF_ERROR(co_await PrepareRetry(call, result.status()));
     }

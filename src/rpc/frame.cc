@@ -22,7 +22,7 @@ Result<size_t> GetFrameSize(std::string_view bytes) {
   if (bytes.size() < kFrameHeaderSize) return kFrameHeaderSize;
   const auto payload_size = ConsumeBigEndian<uint32_t>(bytes);
   const auto kind = static_cast<FrameKind>(ConsumeBigEndian<uint8_t>(bytes));
-  if (kind < FrameKind::kHello || kind > FrameKind::kKeepalive) {
+  if (kind < FrameKind::kHello || kind > FrameKind::kProgress) {
     return Status(pb::CORRUPTED, fmt::format("unknown frame kind {}", static_cast<int>(kind)));
   }
   if (payload_size > kMaxMessageSize) {
@@ -36,7 +36,8 @@ Status VisitFrame(std::string_view frame, FrameDecoder::Visitor visitor) {
   const FrameHeader header{.kind = static_cast<FrameKind>(ConsumeBigEndian<uint8_t>(frame)),
                            .method = ConsumeBigEndian<MethodId>(frame),
                            .lane_key = ConsumeBigEndian<uint32_t>(frame),
-                           .call_id = ConsumeBigEndian<uint64_t>(frame)};
+                           .call_id = ConsumeBigEndian<uint64_t>(frame),
+                           .max_timeout_ms = ConsumeBigEndian<uint32_t>(frame)};
   return visitor(header, frame);
 }
 
@@ -47,7 +48,8 @@ void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_size, char* o
   output = StoreBigEndian(output, static_cast<uint8_t>(header.kind));
   output = StoreBigEndian(output, header.method);
   output = StoreBigEndian(output, header.lane_key);
-  StoreBigEndian(output, header.call_id);
+  output = StoreBigEndian(output, header.call_id);
+  StoreBigEndian(output, header.max_timeout_ms);
 }
 
 std::string EncodeFrame(const FrameHeader& header, std::string_view payload) {

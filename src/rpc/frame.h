@@ -12,16 +12,17 @@
 // The messages inside a TLS connection; see docs/formats/wire.md.
 namespace firn {
 
-inline constexpr uint32_t kWireVersion = 1;
-inline constexpr size_t kFrameHeaderSize = 19;
+inline constexpr uint32_t kWireVersion = 2;
+inline constexpr size_t kFrameHeaderSize = 23;
 
-enum class FrameKind : uint8_t { kHello = 1, kRequest, kOneWay, kResponse, kError, kKeepalive };
+enum class FrameKind : uint8_t { kHello = 1, kRequest, kOneWay, kResponse, kError, kKeepalive, kProgress };
 
 struct FrameHeader {
   FrameKind kind = FrameKind::kKeepalive;
   MethodId method = 0;
   uint32_t lane_key = 0;
   uint64_t call_id = 0;
+  uint32_t max_timeout_ms = 0;  // Nonzero for a queueable request: how long its caller waits at most.
 
   bool operator==(const FrameHeader&) const = default;
 };

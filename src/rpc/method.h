@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 #include <type_traits>
 
@@ -18,6 +19,7 @@ struct Method {
   MethodId id;
   std::string_view name;
   uint32_t allowed_roles;  // Bits of Role.
+  MethodKind kind = MethodKind::kImmediate;
 };
 
 // Reports one request to the observer of a network. Without an observer it does not read the clock.
@@ -35,13 +37,14 @@ class RequestTimer {
   TimePoint start_time_;
 };
 
-// Sends one request and waits for its response. Does not retry; see Network::Call for the errors.
+// Sends one request and waits for its response. Does not retry; see Network::Call and CallOptions.
 template <typename Request, typename Response>
 Task<Result<Response>> CallNode(Network& network, Destination destination, Method<Request, Response> method,
-                                const std::type_identity_t<Request>& request, Duration timeout) {
+                                const std::type_identity_t<Request>& request, Duration timeout,
+                                Duration max_timeout = 0s) {
   const RequestTimer timer(network);
   Future<Result<Response>> future;
-  network.Call(destination, method.id, request, timeout,
+  network.Call(destination, method.id, request, {timeout, std::max(timeout, max_timeout), method.kind},
                [future, name = method.name](Result<std::string_view> payload) {
                  Response response;
                  if (!payload.ok()) {

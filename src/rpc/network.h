@@ -37,6 +37,19 @@ struct Destination {
   uint32_t lane_key = 0;
 };
 
+enum class MethodKind : uint8_t {
+  kImmediate,  // Starts when it arrives, so other requests may depend on it.
+  kQueueable,  // A busy metadata server queues it if a client sent it, and reports progress until it has answered.
+};
+
+struct CallOptions {
+  Duration timeout{0};
+  // If above `timeout`, the network may wait up to this long while the destination reports that it has the request.
+  // A repeat would then only add to its load.
+  Duration max_timeout{0};
+  MethodKind kind = MethodKind::kImmediate;
+};
+
 // The authenticated sender of a request.
 struct CallContext {
   Role role = kClientRole;
@@ -69,9 +82,10 @@ class Network {
   // Serializes `request` before it returns. Later, never inside this call, runs `callback` once with the response,
   // the handler's error, or:
   //   UNREACHABLE  the request was certainly not delivered;
-  //   TIMED_OUT    it may have been delivered, and `timeout` passed or the connection broke.
+  //   OVERLOADED   it waited in the destination's queue for most of `max_timeout`, and was not started;
+  //   TIMED_OUT    it may have been delivered, and the timeout passed or the connection broke.
   virtual void Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request,
-                    Duration timeout, ResponseCallback callback) = 0;
+                    CallOptions options, ResponseCallback callback) = 0;
 
   // Sends without a response. Drops the message if the destination is unreachable or its send queue is full.
   virtual void Send(Destination destination, MethodId method, const google::protobuf::MessageLite& message) = 0;

@@ -20,6 +20,9 @@ constexpr Duration kLivenessInterval = 500ms;
 constexpr int kIntervalsBeforeKeepalive = 3;  // Longer than kLongPollDuration.
 constexpr int kIntervalsBeforeClose = 8;
 
+constexpr Duration kProgressTimeout = 1s;  // Twice the acceptor's interval.
+constexpr Duration kUnreadDataDelay = 50ms;
+
 constexpr uint32_t kMaxLaneCount = 65536;
 
 }  // namespace
@@ -74,6 +77,9 @@ Status Channel::HandleFrame(const FrameHeader& header, std::string_view payload)
     owner_.HandleResponse(header.call_id, payload);
   } else if (header.kind == FrameKind::kError) {
     owner_.HandleResponse(header.call_id, DecodeError(payload));
+  } else if (header.kind == FrameKind::kProgress) {
+    progress_call_id_ = header.call_id;
+    progress_time_ = loop_.GetNow();
   } else {
     return {pb::CORRUPTED, fmt::format("unexpected frame kind {}", static_cast<int>(header.kind))};
   }
@@ -120,6 +126,12 @@ void Channel::Disconnect() {
   if (connection_) std::exchange(connection_, nullptr)->Detach();
   loop_.CancelTimer(std::exchange(liveness_timer_, 0));
   silent_interval_count_ = 0;
+}
+
+TimePoint Channel::GetExtendedDeadline(uint64_t call_id) const {
+  const TimePoint now = loop_.GetNow();
+  if (call_id <= progress_call_id_ && now < progress_time_ + kProgressTimeout) return progress_time_ + kProgressTimeout;
+  return connection_ && connection_->GetUnreadSize() > 0 ? now + kUnreadDataDelay : now;
 }
 
 void Channel::ExpectResponse() {

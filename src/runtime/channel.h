@@ -43,6 +43,10 @@ class Channel final : private Connection::Owner {
   // Call after queueing a frame. Starts the detection of silence.
   void ExpectResponse();
 
+  // Until when the call `call_id`, which was sent on the present connection, is worth waiting for although its timeout
+  // has passed: the peer has reported progress, or this loop has yet to read what the peer sent.
+  TimePoint GetExtendedDeadline(uint64_t call_id) const;
+
   uint32_t GetLaneKey() const { return lane_key_; }
   const std::string& GetLastError() const { return last_error_; }
 
@@ -69,6 +73,10 @@ class Channel final : private Connection::Owner {
   std::string last_error_;
   Duration backoff_{0};     // Zero unless the latest attempt to connect has failed.
   TimePoint connect_time_;  // The start of the current attempt, or the earliest start of the next.
+
+  // From the latest progress frame.
+  uint64_t progress_call_id_ = 0;
+  TimePoint progress_time_;
 
   EventLoop::TimerId liveness_timer_ = 0;
   uint64_t checked_received_size_ = 0;

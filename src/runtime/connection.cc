@@ -58,10 +58,10 @@ char* Connection::AppendFrame(const FrameHeader& header, size_t payload_size) {
   return frame + kFrameHeaderSize;
 }
 
-uint64_t Connection::GetReceivedSize() const {
+size_t Connection::GetUnreadSize() const {
   int unread_size = 0;
   ioctl(stream_.GetDescriptor(), FIONREAD, &unread_size);
-  return received_size_ + unread_size;
+  return unread_size;
 }
 
 void Connection::HandleEvent() {

@@ -41,7 +41,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   size_t GetQueuedSize() const { return queued_size_; }
   // Includes the bytes that wait in the socket, because a busy loop may be seconds behind.
-  uint64_t GetReceivedSize() const;
+  uint64_t GetReceivedSize() const { return received_size_ + GetUnreadSize(); }
+  size_t GetUnreadSize() const;
   Result<Identity> GetPeerIdentity() const { return stream_.GetPeerIdentity(); }
 
  private:

@@ -1,6 +1,7 @@
 #include "runtime/remote_node.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace firn {
 namespace {
@@ -18,12 +19,18 @@ RemoteNode::~RemoteNode() {
 }
 
 void RemoteNode::Call(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& request,
-                      Duration timeout, Network::ResponseCallback callback) {
+                      CallOptions options, Network::ResponseCallback callback) {
   const uint64_t call_id = next_call_id_++;
   const TimePoint now = loop_.GetNow();
-  const TimePoint deadline = now + std::min(timeout, kNoDeadline - now);
-  calls_[call_id] = {std::move(callback), loop_.StartTimer(deadline, [this, call_id] { ExpireCall(call_id); })};
-  const Status status = Submit({FrameKind::kRequest, method, lane_key, call_id}, request, kMaxQueuedRequestSize);
+  const auto get_deadline = [now](Duration timeout) { return now + std::min(timeout, kNoDeadline - now); };
+  calls_[call_id] = {std::move(callback),
+                     loop_.StartTimer(get_deadline(options.timeout), [this, call_id] { ExpireCall(call_id); }),
+                     get_deadline(options.max_timeout)};
+  FrameHeader header{FrameKind::kRequest, method, lane_key, call_id};
+  if (options.kind == MethodKind::kQueueable) {
+    header.max_timeout_ms = std::clamp<int64_t>(options.max_timeout / 1ms, 1, std::numeric_limits<uint32_t>::max());
+  }
+  const Status status = Submit(header, request, kMaxQueuedRequestSize);
   if (!status.ok()) FailCall(call_id, status.code(), status.message());
 }
 
@@ -90,7 +97,15 @@ bool RemoteNode::IsAbandoned(const WaitingFrame& frame) const {
 }
 
 void RemoteNode::ExpireCall(uint64_t call_id) {
-  const bool may_be_sent = calls_.at(call_id).channel != nullptr;
+  PendingCall& call = calls_.at(call_id);
+  const bool may_be_sent = call.channel != nullptr;
+  if (may_be_sent) {
+    const TimePoint deadline = std::min(call.latest_deadline, call.channel->GetExtendedDeadline(call_id));
+    if (deadline > loop_.GetNow()) {
+      call.timer = loop_.StartTimer(deadline, [this, call_id] { ExpireCall(call_id); });
+      return;
+    }
+  }
   CompleteCall(call_id, may_be_sent
                             ? Status(pb::TIMED_OUT, DescribeNode(context_, node_) + ": no response in time")
                             : Status(pb::UNREACHABLE, DescribeNode(context_, node_) + ": not connected in time"));

@@ -16,7 +16,7 @@ class RemoteNode final : private Channel::Owner {
   RemoteNode(const NetworkContext& context, NodeId node);
   ~RemoteNode();
 
-  void Call(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& request, Duration timeout,
+  void Call(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& request, CallOptions options,
             Network::ResponseCallback callback);
   void Send(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& message);
 
@@ -24,6 +24,7 @@ class RemoteNode final : private Channel::Owner {
   struct PendingCall {
     Network::ResponseCallback callback;
     EventLoop::TimerId timer = 0;
+    TimePoint latest_deadline;
     const Channel* channel = nullptr;  // Null unless the request may have been sent.
   };
   // A request or one-way message whose channel is not established yet.

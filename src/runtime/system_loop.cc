@@ -12,10 +12,14 @@ namespace firn {
 namespace {
 
 constexpr Duration kDefaultPollDuration = 200us;
-constexpr size_t kMaxEventCount = 128;
+constexpr size_t kMaxEventCount = 512;
 
 // Posted callbacks that keep posting others delay idle callbacks, timers and I/O by at most this, plus one round.
 constexpr Duration kCallbackTimeSlice = 500us;
+// A longer round is interrupted. Thousands of requests can resume at once, after a failover or a lease's expiry, and
+// must not keep the loop from its Raft heartbeats.
+constexpr Duration kMaxRoundDuration = 5ms;
+constexpr size_t kCallbacksPerClockReading = 16;
 
 thread_local SystemLoop* thread_loop = nullptr;
 
@@ -70,6 +74,7 @@ SystemLoop::~SystemLoop() {
   CollectInbox();
   // The destructor of a dropped callback may post another or cancel a timer.
   while (HasQueuedCallbacks() || timers_.GetSize() > 0) {
+    std::exchange(running_, {});
     std::exchange(posted_, {});
     std::exchange(posted_when_idle_, {});
     while (timers_.GetSize() > 0) timers_.TakeNext();
@@ -126,7 +131,7 @@ WallTime SystemLoop::GetWallTime() { return Duration(std::chrono::system_clock::
 uint64_t SystemLoop::GetRandom() { return random_(); }
 
 bool SystemLoop::HasQueuedCallbacks() const {
-  return !posted_.empty() || !posted_when_idle_.empty() || inbox_->has_callbacks_;
+  return !running_.empty() || !posted_.empty() || !posted_when_idle_.empty() || inbox_->has_callbacks_;
 }
 
 void SystemLoop::RunQueuedCallbacks() {
@@ -135,16 +140,27 @@ void SystemLoop::RunQueuedCallbacks() {
   bool is_slice_over = false;
   while (!is_slice_over && HasQueuedCallbacks()) {
     CollectInbox();
-    RunCallbacks(posted_);
+    RunPostedCallbacks();
     is_slice_over = GetNow() >= slice_end;
-    if (posted_.empty() || is_slice_over) RunCallbacks(posted_when_idle_);
+    if (posted_.empty() || is_slice_over) RunIdleCallbacks();
   }
 }
 
-void SystemLoop::RunCallbacks(Callbacks& queue) {
-  running_.swap(queue);
-  for (Function<void()>& callback : running_) std::exchange(callback, nullptr)();
+void SystemLoop::RunPostedCallbacks() {
+  if (running_.empty()) running_.swap(posted_);
+  const TimePoint round_end = GetNow() + kMaxRoundDuration;
+  while (running_index_ < running_.size()) {
+    std::exchange(running_[running_index_++], nullptr)();
+    if (running_index_ % kCallbacksPerClockReading == 0 && GetNow() >= round_end) return;
+  }
   running_.clear();
+  running_index_ = 0;
+}
+
+void SystemLoop::RunIdleCallbacks() {
+  running_when_idle_.swap(posted_when_idle_);
+  for (Function<void()>& callback : running_when_idle_) std::exchange(callback, nullptr)();
+  running_when_idle_.clear();
 }
 
 void SystemLoop::CollectInbox() {

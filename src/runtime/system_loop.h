@@ -83,7 +83,8 @@ class SystemLoop final : public EventLoop {
   using Callbacks = std::vector<Function<void()>>;
 
   void RunQueuedCallbacks();
-  void RunCallbacks(Callbacks& queue);
+  void RunPostedCallbacks();
+  void RunIdleCallbacks();
   void CollectInbox();
   void RunExpiredTimers();
   bool HasQueuedCallbacks() const;
@@ -101,7 +102,9 @@ class SystemLoop final : public EventLoop {
   std::vector<DescriptorWatch*> watches_;  // Indexed by descriptor.
   Callbacks posted_;
   Callbacks posted_when_idle_;
-  Callbacks running_;
+  Callbacks running_;  // Taken from posted_. Those from running_index_ on have yet to run.
+  size_t running_index_ = 0;
+  Callbacks running_when_idle_;
   TimerQueue timers_;
   std::mt19937_64 random_;
   bool is_stopping_ = false;

@@ -9,6 +9,13 @@ namespace {
 constexpr size_t kMaxPendingCharge = 512 * kMiB;
 constexpr size_t kChargePerRequest = 2 * kKiB;
 
+// The first report is early, because the request may have waited in its socket.
+constexpr Duration kFirstProgressDelay = 200ms;
+constexpr Duration kProgressInterval = 500ms;
+// A request leaves the queue with at least this much of its caller's timeout left, or half of a short one. Otherwise
+// its work would be wasted, and its caller would not know whether it was applied.
+constexpr Duration kServiceMargin = 1s;
+
 }  // namespace
 
 // The accepting end of an established connection.
@@ -20,36 +27,52 @@ class TcpNetwork::InboundConnection final : public std::enable_shared_from_this<
       : network_(network), connection_(std::move(connection)), caller_(caller), lane_count_(lane_count) {
     connection_->Attach(*this);
   }
-  ~InboundConnection() { connection_->Detach(); }
+  ~InboundConnection() {
+    loop_.CancelTimer(progress_timer_);
+    connection_->Detach();
+  }
 
   void Respond(uint64_t call_id, const Status& status, const google::protobuf::MessageLite* response);
-  void ReleaseCharge(size_t charge) { pending_charge_ -= charge; }
+  void EndRequest(size_t charge, bool is_queueable) {
+    pending_charge_ -= charge;
+    if (is_queueable) --queueable_count_;
+  }
 
  private:
   Status HandleFrame(const FrameHeader& header, std::string_view payload) override;
   void HandleClose(const Status& reason) override;
   Responder CreateResponder(const FrameHeader& header, size_t payload_size);
+  void Enqueue(const FrameHeader& header, std::string_view payload, Responder responder);
+  void ScheduleProgressReport(Duration delay);
 
   TcpNetwork& network_;
+  EventLoop& loop_ = EventLoop::GetCurrent();
   const std::shared_ptr<Connection> connection_;
   const CallContext caller_;
   const uint32_t lane_count_;
   size_t pending_charge_ = 0;
+  size_t queueable_count_ = 0;  // Unanswered requests, queued or started.
+  uint64_t last_call_id_ = 0;
+  EventLoop::TimerId progress_timer_ = 0;
+  AdmissionQueue::Flow flow_;
 };
 
 // A Responder. It may outlive its connection.
 class TcpNetwork::PendingRequest {
  public:
-  PendingRequest(std::weak_ptr<InboundConnection> connection, uint64_t call_id, size_t charge)
-      : connection_(std::move(connection)), call_id_(call_id), charge_(charge) {}
+  PendingRequest(std::weak_ptr<InboundConnection> connection, const FrameHeader& header, size_t charge)
+      : connection_(std::move(connection)),
+        call_id_(header.call_id),
+        charge_(charge),
+        is_queueable_(header.max_timeout_ms != 0) {}
   PendingRequest(PendingRequest&&) = default;
   ~PendingRequest() {
-    if (const auto connection = connection_.lock()) connection->ReleaseCharge(charge_);
+    if (const auto connection = connection_.lock()) connection->EndRequest(charge_, is_queueable_);
   }
 
   void operator()(const Status& status, const google::protobuf::MessageLite* response) {
     if (const auto connection = std::exchange(connection_, {}).lock()) {
-      connection->ReleaseCharge(charge_);
+      connection->EndRequest(charge_, is_queueable_);
       connection->Respond(call_id_, status, response);
     }
   }
@@ -57,7 +80,8 @@ class TcpNetwork::PendingRequest {
  private:
   std::weak_ptr<InboundConnection> connection_;
   uint64_t call_id_;
-  size_t charge_;
+  uint32_t charge_;
+  bool is_queueable_;
 };
 
 void TcpNetwork::InboundConnection::Respond(uint64_t call_id, const Status& status,
@@ -75,7 +99,38 @@ void TcpNetwork::InboundConnection::Respond(uint64_t call_id, const Status& stat
 Network::Responder TcpNetwork::InboundConnection::CreateResponder(const FrameHeader& header, size_t payload_size) {
   if (header.kind == FrameKind::kOneWay) return [](const Status&, const google::protobuf::MessageLite*) {};
   pending_charge_ += kChargePerRequest + payload_size;
-  return PendingRequest(weak_from_this(), header.call_id, kChargePerRequest + payload_size);
+  last_call_id_ = header.call_id;
+  if (header.max_timeout_ms != 0) {
+    ++queueable_count_;
+    if (progress_timer_ == 0) ScheduleProgressReport(kFirstProgressDelay);
+  }
+  return PendingRequest(weak_from_this(), header, kChargePerRequest + payload_size);
+}
+
+void TcpNetwork::InboundConnection::ScheduleProgressReport(Duration delay) {
+  progress_timer_ = loop_.StartTimer(loop_.GetNow() + delay, [this] {
+    progress_timer_ = 0;
+    flow_.RefuseExpired(loop_.GetNow() + kProgressInterval);
+    if (queueable_count_ == 0) return;
+    connection_->QueueFrame({.kind = FrameKind::kProgress, .call_id = last_call_id_});
+    ScheduleProgressReport(kProgressInterval);
+  });
+}
+
+void TcpNetwork::InboundConnection::Enqueue(const FrameHeader& header, std::string_view payload, Responder responder) {
+  const Duration timeout = std::chrono::milliseconds(header.max_timeout_ms);
+  const TimePoint deadline = loop_.GetNow() + timeout - std::min(kServiceMargin, timeout / 2);
+  auto callback = [this, header, payload = std::string(payload),
+                   responder = std::move(responder)](bool is_admitted) mutable {
+    if (is_admitted) {
+      network_.RunHandler(header.method, {caller_.role, caller_.node, header.lane_key}, payload, std::move(responder));
+    } else {
+      responder({pb::OVERLOADED,
+                 fmt::format("the request could not start within its timeout of {} ms", header.max_timeout_ms)},
+                nullptr);
+    }
+  };
+  network_.admission_queue_.Push(flow_, deadline, std::move(callback));
 }
 
 Status TcpNetwork::InboundConnection::HandleFrame(const FrameHeader& header, std::string_view payload) {
@@ -87,14 +142,12 @@ Status TcpNetwork::InboundConnection::HandleFrame(const FrameHeader& header, std
   }
   const bool is_overloaded = header.kind == FrameKind::kRequest && pending_charge_ >= kMaxPendingCharge;
   Responder responder = CreateResponder(header, payload.size());
-  const auto entry = network_.handlers_.find(header.method);
-  if (entry == network_.handlers_.end()) {
-    responder({pb::UNAVAILABLE, fmt::format("method {} has no handler", header.method)}, nullptr);
-  } else if (is_overloaded) {
+  if (is_overloaded) {
     responder({pb::UNAVAILABLE, "too many requests of this connection are in progress"}, nullptr);
+  } else if (header.max_timeout_ms != 0 && caller_.role == kClientRole && !network_.admission_queue_.TryAdmit()) {
+    Enqueue(header, payload, std::move(responder));
   } else {
-    const std::shared_ptr<RequestHandler> handler = entry->second;
-    (*handler)({caller_.role, caller_.node, header.lane_key}, payload, std::move(responder));
+    network_.RunHandler(header.method, {caller_.role, caller_.node, header.lane_key}, payload, std::move(responder));
   }
   return {};
 }
@@ -105,8 +158,8 @@ void TcpNetwork::InboundConnection::HandleClose(const Status& reason) {
 }
 
 void TcpNetwork::Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request,
-                      Duration timeout, ResponseCallback callback) {
-  GetRemoteNode(destination.node).Call(method, destination.lane_key, request, timeout, std::move(callback));
+                      CallOptions options, ResponseCallback callback) {
+  GetRemoteNode(destination.node).Call(method, destination.lane_key, request, options, std::move(callback));
 }
 
 void TcpNetwork::Send(Destination destination, MethodId method, const google::protobuf::MessageLite& message) {
@@ -127,10 +180,16 @@ void TcpNetwork::SetClusterMap(SharedMap map) {
 }
 
 void TcpNetwork::CallOwnHandler(MethodId method, uint32_t lane_key, Responder responder) {
+  RunHandler(method, {.lane_key = lane_key}, "", std::move(responder));
+}
+
+void TcpNetwork::RunHandler(MethodId method, const CallContext& caller, std::string_view payload, Responder responder) {
   const auto entry = handlers_.find(method);
-  if (entry == handlers_.end()) return responder(Status(pb::UNAVAILABLE), nullptr);
+  if (entry == handlers_.end()) {
+    return responder({pb::UNAVAILABLE, fmt::format("method {} has no handler", method)}, nullptr);
+  }
   const std::shared_ptr<RequestHandler> handler = entry->second;
-  (*handler)({.lane_key = lane_key}, "", std::move(responder));
+  (*handler)(caller, payload, std::move(responder));
 }
 
 void TcpNetwork::AdoptConnection(std::shared_ptr<Connection> connection, const CallContext& caller,

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "rpc/network.h"
+#include "runtime/admission_queue.h"
 #include "runtime/connection.h"
 #include "runtime/network_context.h"
 #include "runtime/remote_node.h"
@@ -18,7 +19,7 @@ class TcpNetwork final : public Network {
  public:
   explicit TcpNetwork(std::shared_ptr<const NetworkContext> context) : context_(std::move(context)) {}
 
-  void Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request, Duration timeout,
+  void Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request, CallOptions options,
             ResponseCallback callback) override;
   void Send(Destination destination, MethodId method, const google::protobuf::MessageLite& message) override;
   void SetHandler(MethodId method, RequestHandler handler) override;
@@ -35,11 +36,13 @@ class TcpNetwork final : public Network {
   class PendingRequest;
 
   RemoteNode& GetRemoteNode(NodeId node);
+  void RunHandler(MethodId method, const CallContext& caller, std::string_view payload, Responder responder);
 
   const std::shared_ptr<const NetworkContext> context_;
   // Shared, because a handler may unregister itself.
   absl::flat_hash_map<MethodId, std::shared_ptr<RequestHandler>> handlers_;
   absl::flat_hash_map<NodeId, std::unique_ptr<RemoteNode>> remote_nodes_;
+  AdmissionQueue admission_queue_;
   absl::flat_hash_set<std::shared_ptr<InboundConnection>> inbound_connections_;
 };
 

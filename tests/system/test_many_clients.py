@@ -1,5 +1,7 @@
 """Thousands of library clients, each with its own connections and sessions."""
 
+import math
+
 import pytest
 
 from support.client_load import ClientLoad
@@ -8,6 +10,7 @@ from support.waiting import start_call, wait_until
 
 SHARD_COUNT = 4
 LEASE_LIMIT_PER_SHARD = 200_000
+QUEUE_SECONDS = 1.5
 
 
 @pytest.mark.load
@@ -49,6 +52,19 @@ def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_s
     for first_size, second_size in zip(*memory_sizes, strict=True):
         assert second_size < 1.1 * first_size
     cluster.wait_until_empty()
+
+
+@pytest.mark.load
+@pytest.mark.cluster_options(shards=1)
+def test_overloaded_shard_answers_every_call(cluster):
+    """Calls wait longer than the timeout of one attempt, on a machine of any speed."""
+    client_count = 500
+    options = {"clients": client_count, "threads": 2, "rate": 300_000, "directories": 50}
+    (step,) = ClientLoad(cluster, "mix", max_calls=2, step_seconds=3, **options).wait_for_report()["steps"]
+    max_calls = math.ceil(QUEUE_SECONDS * step["achieved_rate"] / client_count)
+    (step,) = ClientLoad(cluster, "mix", max_calls=max_calls, step_seconds=8, **options).wait_for_report()["steps"]
+    assert step["dropped_count"] > 0
+    assert cluster.get_status()["files"] == 0
 
 
 @pytest.mark.load

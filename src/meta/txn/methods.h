@@ -6,8 +6,10 @@
 // Two-phase commit between the leaders of shards. All are idempotent.
 namespace firn::methods {
 
-inline constexpr Method<pb::PrepareRequest, pb::PrepareResponse> kPrepare{250, "Prepare", kMetaRole};
-inline constexpr Method<pb::FinishIntent, pb::Empty> kFinishIntent{251, "FinishIntent", kMetaRole};
+inline constexpr Method<pb::PrepareRequest, pb::PrepareResponse> kPrepare{250, "Prepare", kMetaRole,
+                                                                          MethodKind::kQueueable};
+inline constexpr Method<pb::FinishIntent, pb::Empty> kFinishIntent{251, "FinishIntent", kMetaRole,
+                                                                   MethodKind::kQueueable};
 inline constexpr Method<pb::PrepareRequest, pb::PrepareResponse> kFindIntent{253, "FindIntent", kMetaRole};
 inline constexpr Method<pb::ResolveRequest, pb::ResolveResponse> kResolve{252, "Resolve", kMetaRole};
 

@@ -54,8 +54,9 @@ void Fabric::Transmit(const Message& message, size_t payload_size, SimLoop& loop
 }
 
 void SimNetwork::Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request,
-                      Duration timeout, ResponseCallback callback) {
+                      CallOptions options, ResponseCallback callback) {
   if (!process_.IsRunning()) return;
+  const Duration timeout = options.timeout;  // Never extended, which gives the protocols the most repeats.
   const uint64_t call_id = ++last_call_id_;
   const TimePoint deadline = loop_.GetNow() + std::min(timeout, kNoDeadline - loop_.GetNow());
   const auto timer = loop_.StartTimer(deadline, [this, call_id] { FinishCall(call_id, Status(pb::TIMED_OUT)); });

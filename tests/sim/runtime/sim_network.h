@@ -94,7 +94,7 @@ class SimNetwork final : public Network {
  public:
   SimNetwork(Fabric& fabric, Process& process, SimLoop& loop) : fabric_(fabric), process_(process), loop_(loop) {}
 
-  void Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request, Duration timeout,
+  void Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request, CallOptions options,
             ResponseCallback callback) override;
   void Send(Destination destination, MethodId method, const google::protobuf::MessageLite& message) override;
   void SetHandler(MethodId method, RequestHandler handler) override;

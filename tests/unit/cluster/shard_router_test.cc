@@ -17,12 +17,12 @@ constexpr Method<pb::Empty, pb::Empty> kMethod{1, "Method", kClientRole};
 class ScriptedNetwork final : public Network {
  public:
   void Call(Destination destination, MethodId method, const google::protobuf::MessageLite& /*request*/,
-            Duration timeout, ResponseCallback callback) override {
+            CallOptions options, ResponseCallback callback) override {
     if (method == methods::kGetClusterMap.id) return ConfirmMap(std::move(callback));
     called_nodes.push_back(destination.node);
     const Status status = statuses.front();
     if (statuses.size() > 1) statuses.pop_front();
-    const Duration delay = status.code() == pb::TIMED_OUT ? timeout : 100us;
+    const Duration delay = status.code() == pb::TIMED_OUT ? options.timeout : 100us;
     EventLoop::GetCurrent().StartTimer(GetNow() + delay, [status, callback = std::move(callback)]() mutable {
       callback(status.ok() ? Result(std::string_view()) : status);
     });
@@ -77,6 +77,12 @@ TEST_F(ShardRouterTest, BacksOffAndEndsAtTheDeadline) {
   EXPECT_EQ(Call({pb::UNREACHABLE}).code(), pb::UNAVAILABLE);
   EXPECT_NEAR(ToMilliseconds(GetNow() - start), 10'000, 10);
   EXPECT_LT(network.called_nodes.size(), 250);
+}
+
+TEST_F(ShardRouterTest, DoesNotRepeatARequestThatAnOverloadedLeaderRefused) {
+  EXPECT_EQ(Call({pb::OVERLOADED}).code(), pb::UNAVAILABLE);
+  EXPECT_THAT(network.called_nodes, ElementsAre(1));
+  EXPECT_EQ(Call({pb::TIMED_OUT, pb::OVERLOADED}).code(), pb::TIMED_OUT);
 }
 
 TEST_F(ShardRouterTest, RemembersThatAnAttemptMayHaveBeenApplied) {

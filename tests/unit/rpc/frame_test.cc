@@ -13,8 +13,8 @@ using Frames = std::vector<std::pair<FrameHeader, std::string>>;
 Status IgnoreFrame(const FrameHeader& /*header*/, std::string_view /*payload*/) { return {}; }
 
 TEST(FrameTest, HeaderHasTheDocumentedLayout) {
-  EXPECT_EQ(EncodeFrame({FrameKind::kRequest, 0x0102, 0x03040506, 0x0708}, "ab"),
-            "\0\0\0\2"s + "\2" + "\1\2" + "\3\4\5\6" + "\0\0\0\0\0\0\7\10"s + "ab");
+  EXPECT_EQ(EncodeFrame({FrameKind::kRequest, 0x0102, 0x03040506, 0x0708, 0x0102}, "ab"),
+            "\0\0\0\2"s + "\2" + "\1\2" + "\3\4\5\6" + "\0\0\0\0\0\0\7\10"s + "\0\0\1\2"s + "ab");
 }
 
 TEST(FrameTest, DecodesForEverySplitOfTheStream) {

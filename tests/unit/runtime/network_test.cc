@@ -247,7 +247,7 @@ TEST_F(NetworkTest, CallbackMayDestroyTheNetwork) {
   StartServer();
   int callback_count = 0;
   for (int index = 0; index < 10; ++index) {
-    network->Call({1, 0}, kEcho.id, Bytes(), 10s, [&](Result<std::string_view> /*payload*/) {
+    network->Call({1, 0}, kEcho.id, Bytes(), {10s}, [&](Result<std::string_view> /*payload*/) {
       ++callback_count;
       network.reset();
       loop.Stop();

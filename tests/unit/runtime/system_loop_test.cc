@@ -4,6 +4,7 @@
 #include <latch>
 #include <list>
 #include <map>
+#include <thread>
 
 #include <gmock/gmock.h>
 
@@ -24,6 +25,24 @@ Duration GetThreadCpuTime() {
 
 void PostForever(EventLoop& loop) {
   loop.Post([&loop] { PostForever(loop); });
+}
+
+TEST(CallbackBacklogTest, KeepsItsOrderAndLetsTimersRun) {
+  constexpr int kCallbackCount = 1000;
+  SystemLoop loop;
+  int run_count = 0;
+  int run_count_at_timer = kCallbackCount;
+  loop.StartTimer(GetNow(), [&] { run_count_at_timer = run_count; });
+  for (int index = 0; index < kCallbackCount; ++index) {
+    loop.Post([&run_count, index] {
+      EXPECT_EQ(run_count++, index);
+      std::this_thread::sleep_for(100us);
+    });
+  }
+  loop.Stop();
+  loop.Run();
+  EXPECT_EQ(run_count, kCallbackCount);
+  EXPECT_LT(run_count_at_timer, 100);
 }
 
 TEST(TimerQueueTest, MatchesAnOrderedMap) {

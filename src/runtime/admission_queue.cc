@@ -1,0 +1,62 @@
+#include "runtime/admission_queue.h"
+
+#include <algorithm>
+
+#include "common/limits.h"
+
+namespace firn {
+namespace {
+
+// Applying the mutations that start within this time takes several times as long.
+constexpr Duration kTimeSlice = 1ms;
+
+// Above the cost of a request, so a connection with a backlog of its own does not delay the others.
+constexpr Duration kPenaltyPerWaitingRequest = 1ms;
+
+}  // namespace
+
+void AdmissionQueue::Flow::RefuseExpired(TimePoint time) {
+  requests_.remove_if([time](Request& request) {
+    if (request.deadline >= time) return false;
+    request.callback(/*is_admitted=*/false);
+    return true;
+  });
+}
+
+bool AdmissionQueue::TryAdmit() {
+  if (timer_ != 0) return waiting_requests_.empty() && loop_.GetNow() < slice_end_;
+  StartTimeSlice();
+  return true;
+}
+
+void AdmissionQueue::Push(Flow& flow, TimePoint deadline, Callback callback) {
+  Request& request = flow.requests_.emplace_back();
+  request.flow = &flow;
+  request.position = std::prev(flow.requests_.end());
+  request.deadline = deadline;
+  // The limit keeps a request with a long timeout from starving.
+  request.priority = std::min(deadline, loop_.GetNow() + kRequestTimeout) +
+                     static_cast<int64_t>(flow.requests_.size()) * kPenaltyPerWaitingRequest;
+  request.callback = std::move(callback);
+  waiting_requests_.insert(request);
+}
+
+void AdmissionQueue::StartTimeSlice() {
+  const TimePoint now = loop_.GetNow();
+  slice_end_ = now + kTimeSlice;
+  timer_ = loop_.StartTimer(now, [this] {
+    timer_ = 0;
+    if (!waiting_requests_.empty()) RunWaitingRequests();
+  });
+}
+
+void AdmissionQueue::RunWaitingRequests() {
+  StartTimeSlice();
+  do {
+    Request& request = *waiting_requests_.begin();
+    request.callback(/*is_admitted=*/true);
+    request.flow->requests_.erase(request.position);
+  } while (!waiting_requests_.empty() && loop_.GetNow() < slice_end_);
+}
+
+}  // namespace firn

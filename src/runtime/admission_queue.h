@@ -1,0 +1,64 @@
+#pragma once
+
+#include <list>
+
+#include <boost/intrusive/set.hpp>
+
+#include "common/function.h"
+#include "io/event_loop.h"
+
+namespace firn {
+
+// Limits the time that one iteration of an event loop spends on starting requests. The rest wait here, not in their
+// sockets, so the loop goes on reading: Raft messages, polls and acknowledgements pass any backlog.
+//
+// The earliest deadline goes first, so an operation that takes several requests waits only once. The requests of a
+// connection that has many waiting count as later. See journal/overload.md.
+class AdmissionQueue {
+ public:
+  // Starts the request, or refuses it if `is_admitted` is false. It must not destroy a Flow.
+  using Callback = Function<void(bool is_admitted)>;
+  class Flow;
+
+ private:
+  struct Request : boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Flow* flow = nullptr;
+    std::list<Request>::iterator position;
+    TimePoint deadline;
+    TimePoint priority;
+    Callback callback;
+
+    bool operator<(const Request& other) const { return priority < other.priority; }
+  };
+
+ public:
+  // The waiting requests of one connection. Its destruction drops them.
+  class Flow {
+   public:
+    // Refuses the requests whose deadline is before `time`.
+    void RefuseExpired(TimePoint time);
+
+   private:
+    friend class AdmissionQueue;
+    std::list<Request> requests_;
+  };
+
+  AdmissionQueue() = default;
+  AdmissionQueue(const AdmissionQueue&) = delete;
+  ~AdmissionQueue() { loop_.CancelTimer(timer_); }
+
+  // Whether a request that has just arrived may start at once. Otherwise the caller passes it to Push.
+  bool TryAdmit();
+  void Push(Flow& flow, TimePoint deadline, Callback callback);
+
+ private:
+  void StartTimeSlice();
+  void RunWaitingRequests();
+
+  EventLoop& loop_ = EventLoop::GetCurrent();
+  boost::intrusive::multiset<Request, boost::intrusive::constant_time_size<false>> waiting_requests_;
+  TimePoint slice_end_;
+  EventLoop::TimerId timer_ = 0;  // Fires after the loop's next I/O. Never 0 while a request waits.
+};
+
+}  // namespace firn
