@@ -90,6 +90,7 @@ now `ETIMEDOUT`. Only the audit tests this.
 set-group-ID directories, users without permission, holes, mmap) on Firn and on a local file system. The others that differ
 are in the manual: modes of FIFOs and sockets, `fs.protected_hardlinks`, and `ESTALE` in a removed directory.
 
+Findings 7, 10, 11, 13 and the rest of 9 were fixed later, as `directory-nodes.md` describes; below is their state before.
 Findings 7 to 10 were followed up, and 11 to 13 found, by a second model that wrote neither the product nor the audit.
 
 **7. Partly fixed: a lookup fails with `ESTALE` after another mount has moved the directory.** A directory has one dentry.
@@ -157,7 +158,7 @@ A release before the rebuild of a lost archive copy exited with 1 and the advice
 
 ## A proposed fix for finding 11
 
-Not built. A mount acknowledges the revocations of its own directory rename before the kernel has moved its dentry. The
+Not built, and wrong for a rename across shards (`directory-nodes.md`). A mount acknowledges the revocations of its own directory rename before the kernel has moved its dentry. The
 coordinating shard could always add a revocation of the new name to the reply of such a rename, and the mount could
 acknowledge it only after the kernel's invalidation of that name has returned, which is after the rename released its
 lock. Other clients' reads already wait for that acknowledgement, and the other shards commit only after it. It would

@@ -51,6 +51,7 @@ may write, because `FOPEN_NOFLUSH` has to be chosen at open. It costs no round t
   kernel lock covers. So before the reply the mount takes a new lease for each dentry that the call cost its lease, or
   else waits out the timeout. I first tracked these by parent directory. That missed a failed cross-shard rmdir, which
   revokes the permissions of the directory itself and so uncovers the dentries inside it; they are now tracked by call.
+  `directory-nodes.md` has since replaced this mechanism.
 - **`inval_entry` breaks `getcwd`** in that directory until its next lookup, and a failover would do that to every
   process. `expire_entry` does not, but a reply in flight undoes it. The mount expires once the last reply is 100 ms
   old. For a younger one it unhashes if the name has changed, and otherwise waits.

@@ -52,10 +52,12 @@ bool HasAccess(const pb::Credentials& caller, const pb::Attributes& attributes, 
 }
 
 bool IsSearchableByEveryone(const pb::Attributes& directory) {
-  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
   if ((directory.mode() & kSearchBits) != kSearchBits) return false;
-  return directory.access_acl().empty() ||
-         std::ranges::all_of(ParseAcl(GetAccessAcl(directory)),
+  return directory.access_acl().empty() || GrantsSearchToEveryone(GetAccessAcl(directory));
+}
+
+bool GrantsSearchToEveryone(std::string_view acl) {
+  return std::ranges::all_of(ParseAcl(acl),
                              [](const AclEntry& entry) { return (entry.access_bits & kExecuteAccess) != 0; });
 }
 

@@ -18,8 +18,11 @@ bool IsOwnerOrSuperuser(const pb::Credentials& caller, const pb::Attributes& att
 // The POSIX permission check, with the ACL. Servers enforce it, and clients repeat it for answers from their caches.
 bool HasAccess(const pb::Credentials& caller, const pb::Attributes& attributes, uint32_t access_bits);
 
+inline constexpr uint32_t kSearchBits = 0111;  // Of a mode.
+
 // Whether HasAccess gives every caller kExecuteAccess.
 bool IsSearchableByEveryone(const pb::Attributes& directory);
+bool GrantsSearchToEveryone(std::string_view acl);
 
 // `mode` without the setuid bit, and without a setgid bit that applies to execution.
 uint32_t RemovePrivilegeBits(uint32_t mode);

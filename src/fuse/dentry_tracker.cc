@@ -2,78 +2,46 @@
 
 namespace firn {
 
-bool DentryTracker::WasSeenUnderOtherName(const Lookup& lookup) {
-  if (const RecentLookups* recent = last_lookups_.Find(lookup.thread)) {
-    const Sighting& previous = recent->last.key != lookup.key ? recent->last : recent->of_previous_name;
-    if (previous.fid == lookup.fid) return true;
-  }
-  // The source of a rename needs no lookup if its dentry is cached. A retry uses no cached dentry.
-  const Sighting* cached = lookup.is_directory && !lookup.is_retry ? directory_sightings_.Find(lookup.fid) : nullptr;
-  if (cached == nullptr || cached->key == lookup.key) return false;
-  // A rename between directories holds the lock that the kernel needs to move a dentry of any age to another parent.
-  return lookup.start_time < cached->time + kMaxDentryAge || cached->key.first != lookup.key.first;
+void DentryTracker::RecordLookup(pid_t thread, Sighting sighting) {
+  if (thread == 0) return;  // All callers outside the mount's PID namespace have this id.
+  RecentLookups& recent = lookups_.Update(thread);
+  if (recent.last.key != sighting.key) std::swap(recent.last, recent.of_previous_name);
+  recent.last = std::move(sighting);
 }
 
-std::optional<DentryTracker::EntryKey> DentryTracker::FindOldName(const Lookup& lookup) {
-  const Sighting* cached = lookup.is_directory ? directory_sightings_.Find(lookup.fid) : nullptr;
-  return cached != nullptr && cached->key.first != lookup.key.first ? std::optional(cached->key) : std::nullopt;
+const DentryTracker::Sighting* DentryTracker::FindSighting(pid_t thread, const EntryKey& key) {
+  const RecentLookups* recent = lookups_.Find(thread);
+  if (recent == nullptr) return nullptr;
+  if (recent->last.key == key) return &recent->last;
+  return recent->of_previous_name.key == key ? &recent->of_previous_name : nullptr;
 }
 
-bool DentryTracker::HasDirectory(const EntryKey& key, Fid directory) {
-  const Entry* entry = entries_.Find(key);
-  return entry != nullptr && entry->directory == directory;
+bool DentryTracker::HasSeenAllNames(pid_t thread, const Change& change) {
+  return FindSighting(thread, change.removed) != nullptr &&
+         (!change.source || FindSighting(thread, *change.source) != nullptr);
 }
 
-bool DentryTracker::IsRetriedRemoval(const EntryKey& key, pid_t thread) {
-  const EntryKey* retried_key = retried_removals_.Find(thread);
-  return retried_key != nullptr && *retried_key == key;
+bool DentryTracker::WasSeenUnderOtherName(pid_t thread, const EntryKey& key, Fid fid) {
+  const RecentLookups* recent = lookups_.Find(thread);
+  return recent != nullptr && (recent->last.key != key ? recent->last : recent->of_previous_name).fid == fid;
 }
 
-// The sightings stay, because the kernel repeats the lookup if this one was a revalidation.
-Fid DentryTracker::CreatePlaceholder(const Lookup& lookup) {
-  RecordEntry(lookup.key, 0, lookup.thread);
-  return MakeFid(GetShard(lookup.fid), kPlaceholderBits + ++placeholder_count_ % kPlaceholderCount);
+void DentryTracker::BeginRetry(pid_t thread, Change change) {
+  lookups_.Erase(thread);
+  retries_.Update(thread) = std::move(change);
 }
 
-void DentryTracker::RecordLookup(const Lookup& lookup) {
-  RecentLookups& recent = last_lookups_.Update(lookup.thread);
-  Sighting& sighting = recent.last;
-  if (sighting.key != lookup.key) std::swap(sighting, recent.of_previous_name);
-  sighting.key = lookup.key;
-  sighting.fid = lookup.fid;
-  sighting.is_directory = lookup.is_directory;
+const DentryTracker::Change* DentryTracker::FindRetry(pid_t thread, std::string_view name) {
+  const Change* change = retries_.Find(thread);
+  if (change == nullptr) return nullptr;
+  return change->removed.second == name || (change->source && change->source->second == name) ? change : nullptr;
 }
 
-void DentryTracker::RecordEntry(const EntryKey& key, Fid directory, pid_t thread) {
-  if (directory == 0 && entries_.Find(key) == nullptr) return;
-  Entry& entry = entries_.Update(key);
-  entry.was_replaced |= entry.directory != 0 && entry.directory != directory;
-  entry.directory = directory;
-  entry.last_thread = thread;
-  if (directory != 0) directory_sightings_.Update(directory) = {.key = key, .time = GetNow()};
-}
-
-void DentryTracker::RecordRename(const EntryKey& source, const EntryKey& target, pid_t thread) {
-  const Entry* entry = entries_.Find(source);
-  const Fid directory = entry != nullptr ? entry->directory : 0;
-  entries_.Erase(source);
-  entries_.Erase(target);
-  RecordEntry(target, directory, thread);
-  last_lookups_.Erase(thread);
-}
-
-Result<Fid> DentryTracker::GetSeenInode(const EntryKey& key, pid_t thread) {
-  // The removed name is the last that a system call looks up. All callers outside the PID namespace have thread 0.
-  const RecentLookups* recent = thread != 0 ? last_lookups_.Find(thread) : nullptr;
-  if (recent != nullptr && recent->last.key == key && recent->last.fid != 0 && !recent->last.is_directory) {
-    const Fid file = recent->last.fid;
-    last_lookups_.Erase(thread);
-    return IsRetriedRemoval(key, thread) ? 0 : file;
-  }
-  Entry* entry = entries_.Find(key);
-  if (entry == nullptr) return Fid{0};
-  if (std::exchange(entry->was_replaced, false) && entry->last_thread != thread) return pb::STALE;
-  return entry->directory;
+// A repeated call uses no cached dentry, so it has looked up all of its names.
+bool DentryTracker::EndRetry(pid_t thread, const Change& change) {
+  const bool is_retry = FindRetry(thread, change.removed.second) != nullptr && HasSeenAllNames(thread, change);
+  retries_.Erase(thread);
+  return is_retry || thread == 0;
 }
 
 }  // namespace firn

@@ -14,7 +14,7 @@ Task<> DirectoryHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) 
   if (fuse_reply_open(request.TakeHandle(), &info) != 0) streams_.erase(info.fh);
 }
 
-Task<> DirectoryHandlers::Read(fuse_req_t handle, uint64_t directory, uint64_t offset, size_t max_size,
+Task<> DirectoryHandlers::Read(fuse_req_t handle, Node node, uint64_t directory, uint64_t offset, size_t max_size,
                                bool include_attributes) {
   const std::shared_ptr<DirectoryStream> stream = streams_.at(directory);
   Request request(handle, "readdir", stream->GetFid());
@@ -29,14 +29,14 @@ Task<> DirectoryHandlers::Read(fuse_req_t handle, uint64_t directory, uint64_t o
   size_t size = 0;
   for (const DirectoryPage::Entry& entry : *entries) {
     const size_t entry_size =
-        AddEntry(request, stream->GetFid(), entry, ++offset, std::span(buffer).subspan(size), include_attributes);
+        AddEntry(request, node, entry, ++offset, std::span(buffer).subspan(size), include_attributes);
     if (entry_size == 0) break;
     size += entry_size;
   }
   fuse_reply_buf(request.TakeHandle(), buffer.data(), size);
 }
 
-size_t DirectoryHandlers::AddEntry(Request& request, Fid parent, const DirectoryPage::Entry& entry,
+size_t DirectoryHandlers::AddEntry(Request& request, Node parent, const DirectoryPage::Entry& entry,
                                    uint64_t next_offset, std::span<char> buffer, bool include_attributes) {
   fuse_entry_param parameters = {};  // With node id 0, the kernel takes only the name, inode number and type.
   parameters.attr.st_ino = entry.fid;
@@ -44,10 +44,13 @@ size_t DirectoryHandlers::AddEntry(Request& request, Fid parent, const Directory
   const auto offset = static_cast<off_t>(next_offset);
   size_t size = 0;
   if (include_attributes) {
+    // The kernel must get every node that MakeEntry counts.
+    if (fuse_add_direntry_plus(request.GetHandle(), nullptr, 0, entry.name.c_str(), nullptr, 0) > buffer.size())
+      return 0;
     // The page may be old, so the attributes come from the lease cache.
-    const auto inode = context_.client.FindCachedEntry(request.GetCaller(), parent, entry.name);
-    if (inode && inode->attributes.fid() == entry.fid && !context_.page_cache.HasStaleLastPage(inode->attributes)) {
-      parameters = context_.MakeEntry(parent, entry.name, *inode);
+    const auto inode = context_.client.FindCachedEntry(request.GetCaller(), context_.nodes.GetFid(parent), entry.name);
+    if (inode && inode->attributes.fid() == entry.fid && !context_.NeedsPreparation(request, *inode)) {
+      parameters = context_.MakeEntry({parent, entry.name}, *inode);
     }
     size = fuse_add_direntry_plus(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters,
                                   offset);

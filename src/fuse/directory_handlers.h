@@ -14,14 +14,15 @@ class DirectoryHandlers {
       : context_(context), ioctl_handler_(ioctl_handler) {}
 
   Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
-  Task<> Read(fuse_req_t handle, uint64_t directory, uint64_t offset, size_t max_size, bool include_attributes);
+  Task<> Read(fuse_req_t handle, Node node, uint64_t directory, uint64_t offset, size_t max_size,
+              bool include_attributes);
   Task<> Release(fuse_req_t handle, uint64_t directory);
   // `ioctl` lacks only its caller.
   Task<> ServeIoctl(fuse_req_t handle, IoctlRequest ioctl, bool is_directory);
 
  private:
   // Returns the entry's size, or 0 if it does not fit in `buffer`.
-  size_t AddEntry(Request& request, Fid parent, const DirectoryPage::Entry& entry, uint64_t next_offset,
+  size_t AddEntry(Request& request, Node parent, const DirectoryPage::Entry& entry, uint64_t next_offset,
                   std::span<char> buffer, bool include_attributes);
 
   MountContext& context_;

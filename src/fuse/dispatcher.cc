@@ -65,60 +65,72 @@ void Dispatch(fuse_req_t request, Arguments&&... arguments) {
 }
 
 constexpr auto kNames = &RequestHandlers::names;
+constexpr auto kRemovals = &RequestHandlers::removals;
 constexpr auto kFiles = &RequestHandlers::files;
 constexpr auto kDirectories = &RequestHandlers::directories;
 constexpr auto kPosix = &RequestHandlers::posix;
 
-KernelCache::EntryKey MakeKey(fuse_ino_t parent, const char* name) { return {ToFid(parent), name}; }
+EntryKey MakeKey(fuse_ino_t parent, const char* name) { return {ToNode(parent), name}; }
+
+Fid GetFid(fuse_req_t request, fuse_ino_t node) {
+  const auto& handlers = static_cast<Dispatcher*>(fuse_req_userdata(request))->handlers;
+  return handlers ? handlers->nodes.GetFid(ToNode(node)) : 0;
+}
+
+void Forget(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
+  auto& handlers = static_cast<Dispatcher*>(fuse_req_userdata(request))->handlers;
+  if (handlers) handlers->nodes.Forget(ToNode(node), lookup_count);
+  fuse_reply_none(request);
+}
 
 void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
   using Names = NamespaceHandlers;
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Dispatch<kNames, &Names::Lookup>(request, ToFid(parent), name);
+    Dispatch<kNames, &Names::Lookup>(request, MakeKey(parent, name));
   };
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
-    Dispatch<kNames, &Names::GetAttributes>(request, ToFid(node), info != nullptr);
+    Dispatch<kNames, &Names::GetAttributes>(request, ToNode(node), info != nullptr);
   };
   operations.setattr = [](fuse_req_t request, fuse_ino_t node, struct stat* values, int fields, fuse_file_info* info) {
-    Dispatch<kNames, &Names::SetAttributes>(request, ToFid(node), *values, fields, info != nullptr);
+    Dispatch<kNames, &Names::SetAttributes>(request, ToNode(node), *values, fields, info != nullptr);
   };
   operations.access = [](fuse_req_t request, fuse_ino_t node, int access_bits) {
-    Dispatch<kNames, &Names::CheckAccess>(request, ToFid(node), access_bits);
+    Dispatch<kNames, &Names::CheckAccess>(request, GetFid(request, node), access_bits);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
-    Dispatch<kNames, &Names::ReadSymlink>(request, ToFid(node));
+    Dispatch<kNames, &Names::ReadSymlink>(request, GetFid(request, node));
   };
   operations.statfs = [](fuse_req_t request, fuse_ino_t /*node*/) { Dispatch<kNames, &Names::GetStatistics>(request); };
   operations.mknod = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, dev_t device) {
-    Dispatch<kNames, &Names::Create>(request, ToFid(parent), name, mode, device, "");
+    Dispatch<kNames, &Names::Create>(request, MakeKey(parent, name), mode, device, "");
   };
   operations.mkdir = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode) {
-    Dispatch<kNames, &Names::Create>(request, ToFid(parent), name, S_IFDIR | mode, 0, "");
+    Dispatch<kNames, &Names::Create>(request, MakeKey(parent, name), S_IFDIR | mode, 0, "");
   };
   operations.symlink = [](fuse_req_t request, const char* target, fuse_ino_t parent, const char* name) {
-    Dispatch<kNames, &Names::Create>(request, ToFid(parent), name, S_IFLNK, 0, target);
+    Dispatch<kNames, &Names::Create>(request, MakeKey(parent, name), S_IFLNK, 0, target);
   };
   operations.link = [](fuse_req_t request, fuse_ino_t node, fuse_ino_t parent, const char* name) {
-    Dispatch<kNames, &Names::Link>(request, ToFid(node), ToFid(parent), name);
+    Dispatch<kNames, &Names::Link>(request, GetFid(request, node), MakeKey(parent, name));
   };
   operations.unlink = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Dispatch<kNames, &Names::Remove>(request, MakeKey(parent, name), /*is_directory=*/false);
+    Dispatch<kRemovals, &RemovalHandlers::Remove>(request, MakeKey(parent, name), /*is_directory=*/false);
   };
   operations.rmdir = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Dispatch<kNames, &Names::Remove>(request, MakeKey(parent, name), /*is_directory=*/true);
+    Dispatch<kRemovals, &RemovalHandlers::Remove>(request, MakeKey(parent, name), /*is_directory=*/true);
   };
   operations.rename = [](fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
                          const char* new_name, unsigned flags) {
-    Dispatch<kNames, &Names::Rename>(request, MakeKey(parent, name), MakeKey(new_parent, new_name), flags);
+    Dispatch<kRemovals, &RemovalHandlers::Rename>(request, MakeKey(parent, name), MakeKey(new_parent, new_name), flags);
   };
 }
 
 void AddFileOperations(fuse_lowlevel_ops& operations) {
   operations.create = [](fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode, fuse_file_info* info) {
-    Dispatch<kFiles, &FileHandlers::Create>(request, ToFid(parent), name, mode, *info);
+    Dispatch<kFiles, &FileHandlers::Create>(request, MakeKey(parent, name), mode, *info);
   };
   operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
-    Dispatch<kFiles, &FileHandlers::Open>(request, ToFid(node), *info);
+    Dispatch<kFiles, &FileHandlers::Open>(request, GetFid(request, node), *info);
   };
   operations.read = [](fuse_req_t request, fuse_ino_t /*node*/, size_t length, off_t offset, fuse_file_info* info) {
     Dispatch<kFiles, &FileHandlers::Read>(request, *info, offset, length);
@@ -143,57 +155,60 @@ void AddFileOperations(fuse_lowlevel_ops& operations) {
 
 void AddPosixOperations(fuse_lowlevel_ops& operations) {
   operations.getlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info, struct flock* lock) {
-    Dispatch<kPosix, &PosixHandlers::TestLock>(request, ToFid(node), info->fh, ConvertRecordLock(*info, *lock));
+    Dispatch<kPosix, &PosixHandlers::TestLock>(request, GetFid(request, node), info->fh,
+                                               ConvertRecordLock(*info, *lock));
   };
   operations.setlk = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info, struct flock* lock,
                         int should_wait) {
-    Dispatch<kPosix, &PosixHandlers::SetLock>(request, ToFid(node), info->fh, ConvertRecordLock(*info, *lock),
+    Dispatch<kPosix, &PosixHandlers::SetLock>(request, GetFid(request, node), info->fh, ConvertRecordLock(*info, *lock),
                                               should_wait != 0);
   };
   operations.flock = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info, int operation) {
-    Dispatch<kPosix, &PosixHandlers::SetLock>(request, ToFid(node), info->fh, ConvertFlock(request, *info, operation),
-                                              (operation & LOCK_NB) == 0);
+    Dispatch<kPosix, &PosixHandlers::SetLock>(request, GetFid(request, node), info->fh,
+                                              ConvertFlock(request, *info, operation), (operation & LOCK_NB) == 0);
   };
   operations.getxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, size_t max_size) {
-    Dispatch<kPosix, &PosixHandlers::GetXattr>(request, ToFid(node), name, max_size);
+    Dispatch<kPosix, &PosixHandlers::GetXattr>(request, GetFid(request, node), name, max_size);
   };
   operations.listxattr = [](fuse_req_t request, fuse_ino_t node, size_t max_size) {
-    Dispatch<kPosix, &PosixHandlers::ListXattrs>(request, ToFid(node), max_size);
+    Dispatch<kPosix, &PosixHandlers::ListXattrs>(request, GetFid(request, node), max_size);
   };
   operations.setxattr = [](fuse_req_t request, fuse_ino_t node, const char* name, const char* value, size_t size,
                            int flags) {
-    Dispatch<kPosix, &PosixHandlers::SetXattr>(request, ToFid(node), name, std::string(value, size), flags);
+    Dispatch<kPosix, &PosixHandlers::SetXattr>(request, GetFid(request, node), name, std::string(value, size), flags);
   };
   operations.removexattr = [](fuse_req_t request, fuse_ino_t node, const char* name) {
-    Dispatch<kPosix, &PosixHandlers::SetXattr>(request, ToFid(node), name, std::nullopt, 0);
+    Dispatch<kPosix, &PosixHandlers::SetXattr>(request, GetFid(request, node), name, std::nullopt, 0);
   };
   operations.lseek = [](fuse_req_t request, fuse_ino_t node, off_t offset, int whence, fuse_file_info* info) {
-    Dispatch<kPosix, &PosixHandlers::Seek>(request, ToFid(node), info->fh, offset, whence);
+    Dispatch<kPosix, &PosixHandlers::Seek>(request, GetFid(request, node), info->fh, offset, whence);
   };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t node, int mode, off_t offset, off_t length,
                             fuse_file_info* info) {
-    Dispatch<kPosix, &PosixHandlers::Allocate>(request, ToFid(node), info->fh, mode, offset, length);
+    Dispatch<kPosix, &PosixHandlers::Allocate>(request, GetFid(request, node), info->fh, mode, offset, length);
   };
 }
 
 void AddDirectoryOperations(fuse_lowlevel_ops& operations) {
   using Directories = DirectoryHandlers;
   operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
-    Dispatch<kDirectories, &Directories::Open>(request, ToFid(node), *info);
+    Dispatch<kDirectories, &Directories::Open>(request, GetFid(request, node), *info);
   };
-  operations.readdir = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset, fuse_file_info* info) {
-    Dispatch<kDirectories, &Directories::Read>(request, info->fh, offset, size, /*include_attributes=*/false);
+  operations.readdir = [](fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info* info) {
+    Dispatch<kDirectories, &Directories::Read>(request, ToNode(node), info->fh, offset, size,
+                                               /*include_attributes=*/false);
   };
-  operations.readdirplus = [](fuse_req_t request, fuse_ino_t /*node*/, size_t size, off_t offset,
-                              fuse_file_info* info) {
-    Dispatch<kDirectories, &Directories::Read>(request, info->fh, offset, size, /*include_attributes=*/true);
+  operations.readdirplus = [](fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info* info) {
+    Dispatch<kDirectories, &Directories::Read>(request, ToNode(node), info->fh, offset, size,
+                                               /*include_attributes=*/true);
   };
   operations.releasedir = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* info) {
     Dispatch<kDirectories, &Directories::Release>(request, info->fh);
   };
   operations.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, void* /*address*/, fuse_file_info* info,
                         unsigned flags, const void* input, size_t input_size, size_t output_size) {
-    IoctlRequest ioctl{.fid = ToFid(node), .handle = info->fh, .command = command, .max_output_size = output_size};
+    IoctlRequest ioctl{
+        .fid = GetFid(request, node), .handle = info->fh, .command = command, .max_output_size = output_size};
     if (input_size > 0) ioctl.input.assign(static_cast<const char*>(input), input_size);
     Dispatch<kDirectories, &Directories::ServeIoctl>(request, std::move(ioctl), (flags & FUSE_IOCTL_DIR) != 0);
   };
@@ -204,6 +219,7 @@ void AddDirectoryOperations(fuse_lowlevel_ops& operations) {
 fuse_lowlevel_ops GetOperations() {
   fuse_lowlevel_ops operations = {};
   operations.init = Initialize;
+  operations.forget = Forget;
   AddNamespaceOperations(operations);
   AddFileOperations(operations);
   AddPosixOperations(operations);

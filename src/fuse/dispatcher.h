@@ -4,15 +4,23 @@
 #include "fuse/file_handlers.h"
 #include "fuse/namespace_handlers.h"
 #include "fuse/posix_handlers.h"
+#include "fuse/removal_handlers.h"
 
 namespace firn {
 
 // The handlers of one mount, and the tasks of its running requests.
 struct RequestHandlers {
   RequestHandlers(MountContext& context, IoctlHandler* ioctl_handler)
-      : names(context), files(context), directories(context, ioctl_handler), posix(context) {}
+      : nodes(context.nodes),
+        names(context),
+        removals(context),
+        files(context),
+        directories(context, ioctl_handler),
+        posix(context) {}
 
+  NodeTable& nodes;
   NamespaceHandlers names;
+  RemovalHandlers removals;
   FileHandlers files;
   DirectoryHandlers directories;
   PosixHandlers posix;

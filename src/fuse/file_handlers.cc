@@ -77,15 +77,16 @@ Task<> FileHandlers::CloseFile(FileHandle file) {
   if (!status.ok()) spdlog::warn("writes to FID {:#x} failed after its close: {}", state.fid, status.ToString());
 }
 
-Task<> FileHandlers::Create(fuse_req_t handle, Fid parent, std::string name, mode_t mode, fuse_file_info info) {
+Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info) {
+  const Fid parent = context_.nodes.GetFid(key.first);
   Request request(handle, "create", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
-  const Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, name, mode, info.flags);
+  const Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, key.second, mode, info.flags);
   if (!file.ok()) co_return request.Reply(file.status());
   InodeInfo inode{.attributes = file->attributes};
-  co_await context_.PrepareReply(inode);
+  co_await context_.PrepareReply(request, inode);
   AddFile(*file, info);
-  const fuse_entry_param entry = context_.MakeEntry(parent, name, inode);
+  const fuse_entry_param entry = context_.MakeEntry(key, inode);
   if (fuse_reply_create(request.TakeHandle(), &entry, &info) != 0) co_await CloseFile(file->handle);
 }
 

@@ -14,7 +14,7 @@ class FileHandlers {
  public:
   explicit FileHandlers(MountContext& context) : context_(context), client_(context.client) {}
 
-  Task<> Create(fuse_req_t handle, Fid parent, std::string name, mode_t mode, fuse_file_info info);
+  Task<> Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info);
   Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
   Task<> Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length);
   // `data` is valid until the task first suspends.

@@ -7,9 +7,9 @@
 
 namespace firn {
 
-// A node id is the FID, except for the root. FIDs are never reused, so the mount needs no lookup counts.
-constexpr Fid ToFid(fuse_ino_t node) { return node == FUSE_ROOT_ID ? kRootFid : node; }
-constexpr fuse_ino_t ToNodeId(Fid fid) { return fid == kRootFid ? FUSE_ROOT_ID : fid; }
+// The kernel's id of a Node is the same number, except for the root.
+constexpr Fid ToNode(fuse_ino_t id) { return id == FUSE_ROOT_ID ? kRootFid : id; }
+constexpr fuse_ino_t ToNodeId(Fid node) { return node == kRootFid ? FUSE_ROOT_ID : node; }
 
 inline constexpr size_t kMaxFuseWriteSize = 1 << 20;
 inline constexpr size_t kPageSize = 4096;

@@ -15,11 +15,45 @@ constexpr Duration kLateReplyTimeout = 3s;
 
 }  // namespace
 
-KernelCache::KernelCache(KernelNotifier& notifier, bool cache_file_names)
+KernelCache::Suspension::~Suspension() {
+  for (const EntryKey& name : suspended_names_) cache_.suspended_names_.erase(cache_.suspended_names_.find(name));
+  if (changed_permissions_) cache_.changed_permissions_.erase(cache_.changed_permissions_.find(*changed_permissions_));
+}
+
+void KernelCache::Suspension::AddName(const EntryKey& key) {
+  const Fid parent = cache_.nodes_.GetFid(key.first);
+  cache_.suspended_names_.insert(suspended_names_.emplace_back(parent, key.second));
+  const auto entry = cache_.entries_.find(key);
+  if (entry != cache_.entries_.end() && thread_ != 0 && entry->second.ending_thread == thread_) {
+    cache_.entries_.erase(entry);
+  }
+  std::ranges::move(cache_.FindEntries(parent, key.second), std::back_inserter(cached_keys_));
+}
+
+void KernelCache::Suspension::AddPermissions(Fid fid, bool may_deny_search) {
+  cache_.changed_permissions_.insert(changed_permissions_.emplace(fid));
+  if (may_deny_search) AddName({fid, ""});
+}
+
+Task<> KernelCache::Suspension::InvalidateEntries() {
+  TaskScope invalidations;
+  for (EntryKey& key : std::exchange(cached_keys_, {})) {
+    invalidations.Spawn(cache_.InvalidateEntry(std::move(key), /*may_unhash=*/false));
+  }
+  co_await invalidations.WaitUntilAtMost(0);
+}
+
+KernelCache::KernelCache(KernelNotifier& notifier, const NodeTable& nodes, bool cache_file_names)
     : notifier_(notifier),
+      nodes_(nodes),
       cache_file_names_(cache_file_names),
       replies_(GetCpuTicksIfRunnable,
                [this](ReplyMonitor::Grants grants) { return InvalidateLateGrants(std::move(grants)); }) {}
+
+void KernelCache::BeginReply(pid_t thread) {
+  reply_thread_ = thread;
+  reply_grants_ = &replies_.AddReply(thread);
+}
 
 double KernelCache::Extend(Grant& grant, TimePoint lease_expiry) {
   grant.reply_time = GetNow();
@@ -35,12 +69,34 @@ double KernelCache::GrantAttributes(const InodeInfo& inode) {
   return Extend(attributes_[inode.attributes.fid()], inode.attributes_expiry);
 }
 
-double KernelCache::GrantEntry(Fid parent, std::string_view name, const InodeInfo& inode) {
+double KernelCache::GrantEntry(const EntryKey& key, const InodeInfo& inode) {
   if ((!cache_file_names_ && !S_ISDIR(inode.attributes.mode())) || inode.name_expiry <= GetNow()) return 0;
+  // The mount can neither tell the threads outside its PID namespace apart, nor see them process a reply.
+  if (reply_thread_ == 0) return 0;
+  const Fid parent = nodes_.GetFid(key.first);
+  if (suspended_names_.contains({parent, key.second}) || suspended_names_.contains({parent, ""})) return 0;
   RemoveEndedGrants();
-  Entry& entry = entries_[reply_grants_->entries.emplace_back(parent, name)];
-  entry.fid = inode.attributes.fid();
+  Entry& entry = entries_[key];
+  if (entry.is_ending && GetNow() < entry.GetEndTime()) return 0;
+  entry.is_ending = false;
+  entry.ending_thread = 0;
+  reply_grants_->entries.push_back(key);
   return Extend(entry, inode.name_expiry);
+}
+
+bool KernelCache::IsCached(const EntryKey& key) const {
+  const auto entry = entries_.find(key);
+  return entry != entries_.end() && GetNow() < entry->second.GetEndTime();
+}
+
+Task<> KernelCache::PrepareToEndGrant(EntryKey key, pid_t thread) {
+  Entry& entry = entries_[key];
+  entry.is_ending = true;
+  entry.expiry = std::max(entry.expiry, GetNow());
+  const TimePoint reply_time = entry.reply_time;
+  if (!co_await replies_.WaitForRepliesOfOthers(key, thread, entry.GetEndTime())) co_return;
+  const auto current = entries_.find(key);
+  if (current != entries_.end() && current->second.reply_time == reply_time) current->second.ending_thread = thread;
 }
 
 void KernelCache::RemoveEndedGrants() {
@@ -52,7 +108,7 @@ void KernelCache::RemoveEndedGrants() {
   absl::erase_if(entries_, has_ended);
 }
 
-std::vector<KernelCache::EntryKey> KernelCache::ListEntries(Fid first_parent, Fid last_parent) const {
+std::vector<EntryKey> KernelCache::ListEntries(Node first_parent, Node last_parent) const {
   std::vector<EntryKey> keys;
   for (auto entry = entries_.lower_bound({first_parent, ""});
        entry != entries_.end() && entry->first.first <= last_parent; ++entry) {
@@ -61,50 +117,31 @@ std::vector<KernelCache::EntryKey> KernelCache::ListEntries(Fid first_parent, Fi
   return keys;
 }
 
-void KernelCache::RecordRename(const Caller& caller, const EntryKey& source, const EntryKey& target) {
-  const auto node = entries_.extract(source);
-  entries_.erase(target);
-  if (!node) return;
-  entries_[target] = node.mapped();
-  unleased_entries_[caller.kernel_call_id].push_back(target);
-}
-
-Task<> KernelCache::RestoreLeases(Client& client, const Caller& caller) {
-  auto node = unleased_entries_.extract(caller.kernel_call_id);
-  if (!node) co_return;
-  TaskScope lookups;
-  for (EntryKey& key : node.mapped()) lookups.Spawn(RestoreLease(client, std::move(key)));
-  co_await lookups.WaitUntilAtMost(0);
-}
-
-Task<> KernelCache::RestoreLease(Client& client, EntryKey key) {
-  const auto position = entries_.find(key);
-  if (position == entries_.end() || position->second.GetEndTime() <= GetNow()) co_return;
-  const Entry entry = position->second;
-  Caller superuser;
-  superuser.timeout = entry.GetEndTime() - GetNow();
-  const Result<InodeInfo> inode = co_await client.LookupForTraversal(superuser, key.first, key.second);
-  const bool is_leased = inode.ok() && inode->attributes.fid() == entry.fid && inode->name_expiry >= entry.expiry;
-  if (!is_leased) co_await SleepUntil(entry.GetEndTime());
+std::vector<EntryKey> KernelCache::FindEntries(Fid directory, std::string_view name) const {
+  std::vector<EntryKey> keys;
+  for (const Node parent : nodes_.ListNodes(directory)) {
+    if (name.empty()) {
+      std::ranges::move(ListEntries(parent, parent), std::back_inserter(keys));
+    } else if (EntryKey key(parent, name); IsCached(key)) {
+      keys.push_back(std::move(key));
+    }
+  }
+  return keys;
 }
 
 Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) {
   const bool is_name = (lease.bits() & pb::LEASE_LOOKUP) != 0;
-  std::vector<EntryKey> keys;
-  if ((lease.bits() & pb::LEASE_PERM) != 0) keys = ListEntries(lease.fid(), lease.fid());
-  if (is_name && entries_.contains({lease.fid(), lease.name()})) keys.emplace_back(lease.fid(), lease.name());
-
+  const bool keeps_permissions = kernel_call_id != 0 && changed_permissions_.contains(lease.fid());
   TaskScope invalidations;
   if ((lease.bits() & (pb::LEASE_ATTR | pb::LEASE_PERM)) != 0) invalidations.Spawn(InvalidateAttributes(lease.fid()));
-  for (EntryKey& key : keys) {
-    if (kernel_call_id != 0) {
-      unleased_entries_[kernel_call_id].push_back(std::move(key));
-    } else {
+  if (is_name || ((lease.bits() & pb::LEASE_PERM) != 0 && !keeps_permissions)) {
+    for (EntryKey& key : FindEntries(lease.fid(), lease.name())) {
       invalidations.Spawn(InvalidateEntry(std::move(key), is_name));
     }
   }
   co_await invalidations.WaitUntilAtMost(0);
-  co_await replies_.WaitForLateReplies(lease.fid(), lease.fid(), GetNow() + kLateReplyTimeout);
+  const TimePoint deadline = GetNow() + kLateReplyTimeout;
+  for (const Node node : nodes_.ListNodes(lease.fid())) co_await replies_.WaitForLateReplies(node, node, deadline);
 }
 
 Task<> KernelCache::InvalidateShard(ShardId shard) {
@@ -143,8 +180,8 @@ Task<> KernelCache::InvalidateAttributes(Fid fid) {
 }
 
 Task<> KernelCache::InvalidateEntry(EntryKey key, bool may_unhash) {
+  if (!IsCached(key)) co_return;
   const Grant grant = entries_.at(key);
-  if (grant.GetEndTime() <= GetNow()) co_return;
   const auto& [parent, name] = key;
   int error_number = ENOSYS;
   if (!may_unhash && GetNow() < grant.GetSettleTime()) co_await SleepUntil(grant.GetSettleTime());

@@ -4,10 +4,12 @@
 #include <vector>
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "client/client.h"
 #include "fuse/kernel_notifier.h"
+#include "fuse/node_table.h"
 #include "fuse/reply_monitor.h"
 
 namespace firn {
@@ -17,29 +19,46 @@ namespace firn {
 // See journal/kernel-caching.md.
 class KernelCache final : public CacheObserver {
  public:
-  using EntryKey = std::pair<Fid, std::string>;  // The parent and the name.
+  // While it exists, the kernel gets no timeout for the dentries that a running request of `thread` will change.
+  class Suspension {
+   public:
+    Suspension(KernelCache& cache, pid_t thread) : cache_(cache), thread_(thread) {}
+    Suspension(const Suspension&) = delete;
+    ~Suspension();
 
-  KernelCache(KernelNotifier& notifier, bool cache_file_names);
+    void AddName(const EntryKey& key);
+    // For a change to the permissions of `fid`. The shard keeps the mount's lease on them, so the dentries in that
+    // directory stay valid unless `may_deny_search`.
+    void AddPermissions(Fid fid, bool may_deny_search);
+
+    bool HasCachedEntries() const { return !cached_keys_.empty(); }
+    // Takes until their timeouts if the request holds the lock of their parent.
+    Task<> InvalidateEntries();
+
+   private:
+    KernelCache& cache_;
+    const pid_t thread_;
+    absl::InlinedVector<EntryKey, 2> suspended_names_;
+    std::optional<Fid> changed_permissions_;
+    std::vector<EntryKey> cached_keys_;
+  };
+
+  KernelCache(KernelNotifier& notifier, const NodeTable& nodes, bool cache_file_names);
+
+  ReplyMonitor& GetReplies() { return replies_; }
 
   // Precedes the grants of a reply to `thread`. The reply must be sent without suspending in between.
-  void BeginReply(pid_t thread) { reply_grants_ = &replies_.AddReply(thread); }
+  void BeginReply(pid_t thread);
 
   // Each returns the timeout in seconds for that reply.
   double GrantAttributes(const InodeInfo& inode);
-  double GrantEntry(Fid parent, std::string_view name, const InodeInfo& inode);
+  double GrantEntry(const EntryKey& key, const InodeInfo& inode);
 
-  // The kernel makes the same change to its dentries once it has the reply. A renamed dentry keeps its timeout.
-  void RecordRemoval(const EntryKey& key) { entries_.erase(key); }
-  void RecordRename(const Caller& caller, const EntryKey& source, const EntryKey& target);
+  // Whether the kernel may use the dentry without a lookup.
+  bool IsCached(const EntryKey& key) const;
 
-  // Frees the dentry unless it is in use. Gives up at `deadline`.
-  Task<> DropEntry(EntryKey key, TimePoint deadline) {
-    std::ignore = co_await notifier_.InvalidateEntry(key.first, key.second, deadline);
-  }
-
-  // Runs before the reply to a mutation. The mutation may have cost the kernel's dentries their leases, and
-  // holds the lock that their invalidation needs. This takes new leases for them, or else waits for their timeouts.
-  Task<> RestoreLeases(Client& client, const Caller& caller);
+  // Precedes the reply to a lookup of `key` by `thread`, and makes it the last one to set the dentry's timeout, to 0.
+  Task<> PrepareToEndGrant(EntryKey key, pid_t thread);
 
   Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) override;
   Task<> InvalidateShard(ShardId shard) override;
@@ -55,26 +74,31 @@ class KernelCache final : public CacheObserver {
     TimePoint GetEndTime() const { return expiry + kLeaseMargin; }
   };
   struct Entry : Grant {
-    Fid fid = 0;
+    pid_t ending_thread = 0;  // The dentry is invalid once this thread has made its next request.
+    bool is_ending = false;
   };
 
   double Extend(Grant& grant, TimePoint lease_expiry);
   void RemoveEndedGrants();
   // The keys of the cached dentries whose parents are in [first_parent, last_parent].
-  std::vector<EntryKey> ListEntries(Fid first_parent, Fid last_parent) const;
+  std::vector<EntryKey> ListEntries(Node first_parent, Node last_parent) const;
+  // The same for `name` in all nodes of `directory`. An empty `name` matches all.
+  std::vector<EntryKey> FindEntries(Fid directory, std::string_view name) const;
 
   Task<> InvalidateAttributes(Fid fid);
   // `may_unhash` allows the faster way, at the price that KernelNotifier::InvalidateEntry names.
   Task<> InvalidateEntry(EntryKey key, bool may_unhash);
-  Task<> RestoreLease(Client& client, EntryKey key);
   Task<> InvalidateLateGrants(ReplyMonitor::Grants grants);
 
   KernelNotifier& notifier_;
+  const NodeTable& nodes_;
   const bool cache_file_names_;
   absl::flat_hash_map<Fid, Grant> attributes_;
   absl::btree_map<EntryKey, Entry> entries_;
-  absl::flat_hash_map<uint64_t, std::vector<EntryKey>> unleased_entries_;  // By kernel call; see RestoreLeases.
+  absl::btree_multiset<EntryKey> suspended_names_;  // By FID, as for FindEntries.
+  absl::btree_multiset<Fid> changed_permissions_;
   TimePoint next_sweep_time_;
+  pid_t reply_thread_ = 0;
   ReplyMonitor::Grants* reply_grants_ = nullptr;
   ReplyMonitor replies_;
 };

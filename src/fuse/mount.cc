@@ -64,10 +64,10 @@ class MountServer {
       : session_(session),
         dispatcher_(dispatcher),
         notifier_(session),
-        kernel_cache_(notifier_, options.cache_file_names),
+        kernel_cache_(notifier_, nodes_, options.cache_file_names),
         page_cache_(notifier_),
         client_(network, options.config, AddObserver(options.client)),
-        context_{options.config, client_, kernel_cache_, page_cache_} {
+        context_{options.config, client_, nodes_, kernel_cache_, page_cache_} {
     if (options.create_ioctl_handler) ioctl_handler_ = options.create_ioctl_handler(client_, network, options.config);
   }
   ~MountServer() { free(buffer_.mem); }
@@ -107,6 +107,7 @@ class MountServer {
   fuse_session* session_;
   Dispatcher& dispatcher_;
   KernelNotifier notifier_;
+  NodeTable nodes_;
   KernelCache kernel_cache_;
   PageCache page_cache_;
   Client client_;

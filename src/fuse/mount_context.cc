@@ -10,6 +10,9 @@ namespace {
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr uint64_t kStatBlockSize = 512;
 
+// A removal that takes longer is waiting for a failover, which must not add up with that of the request behind it.
+constexpr Duration kMaxRemovalWait = 1s;
+
 // Programs size their buffers by st_blksize, and each write is a request.
 constexpr blksize_t kPreferredIoSize = 128 * kKiB;
 
@@ -39,51 +42,69 @@ struct stat ToStat(const pb::Attributes& attributes) {
 
 }  // namespace
 
-Task<> MountContext::PrepareReply(InodeInfo& inode) {
-  if (!page_cache.HasStaleLastPage(inode.attributes)) co_return;
-  inode.attributes_expiry = inode.name_expiry = {};
-  co_await page_cache.DropStaleLastPage(inode.attributes.fid(), inode.attributes.size());
+bool MountContext::NeedsPreparation(const Request& request, const InodeInfo& inode) {
+  return page_cache.HasStaleLastPage(inode.attributes) || link_counts.MustWait(inode.attributes, request.GetThread());
 }
 
-fuse_entry_param MountContext::MakeEntry(Fid parent, std::string_view name, const InodeInfo& inode, pid_t thread) {
-  dentries.RecordEntry({parent, std::string(name)}, S_ISDIR(inode.attributes.mode()) ? inode.attributes.fid() : 0,
-                       thread);
+Task<> MountContext::PrepareReply(const Request& request, InodeInfo& inode) {
+  if (!NeedsPreparation(request, inode)) co_return;
+  inode.attributes_expiry = inode.name_expiry = {};
+  const pb::Attributes& attributes = inode.attributes;
+  if (link_counts.MustWait(attributes, request.GetThread())) {
+    co_await link_counts.WaitForRemoval(attributes.fid(),
+                                        GetNow() + std::min(request.GetCaller().timeout, kMaxRemovalWait));
+  }
+  if (page_cache.HasStaleLastPage(attributes))
+    co_await page_cache.DropStaleLastPage(attributes.fid(), attributes.size());
+}
+
+fuse_entry_param MountContext::MakeEntry(const EntryKey& key, const InodeInfo& inode) {
+  const Fid fid = inode.attributes.fid();
+  const Node node = S_ISDIR(inode.attributes.mode()) ? nodes.AddDirectory(key, fid) : fid;
   fuse_entry_param entry = {};
-  entry.ino = ToNodeId(inode.attributes.fid());
+  entry.ino = ToNodeId(node);
   entry.attr = ToStat(inode.attributes);
   // A directory that was only traversed may lack its link count, and the kernel takes 0 for a removed inode.
   entry.attr.st_nlink = std::max<nlink_t>(entry.attr.st_nlink, 1);
-  entry.attr_timeout = kernel_cache.GrantAttributes(inode);
-  if (!IsOpenedByKernel(inode.attributes.mode())) entry.entry_timeout = kernel_cache.GrantEntry(parent, name, inode);
+  entry.attr_timeout = NodeTable::IsAlias(node) ? 0 : kernel_cache.GrantAttributes(inode);
+  if (!IsOpenedByKernel(inode.attributes.mode())) entry.entry_timeout = kernel_cache.GrantEntry(key, inode);
   return entry;
 }
 
-Task<> MountContext::ReplyEntry(Request& request, Fid parent, std::string_view name, Result<InodeInfo> inode) {
-  if (!inode.ok()) co_return request.Reply(inode.status());
+Task<> MountContext::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode) {
+  if (!inode.ok()) {
+    dentries.RecordLookup(request.GetThread(), {.key = std::move(key)});
+    co_return request.Reply(inode.status());
+  }
   if (IsOpenedByKernel(inode->attributes.mode()) && request.IsLookup()) {
     if (!co_await MayLookUpSpecialFile(request, inode->attributes)) co_return request.Reply(pb::ACCESS_DENIED);
     inode->attributes_expiry = {};  // The lease may have been revoked meanwhile.
   }
-  co_await PrepareReply(*inode);
+  if (NeedsPreparation(request, *inode)) co_await PrepareReply(request, *inode);
   kernel_cache.BeginReply(request.GetThread());
-  const fuse_entry_param entry = MakeEntry(parent, name, *inode, request.GetThread());
-  fuse_reply_entry(request.TakeHandle(), &entry);
+  const fuse_entry_param entry = MakeEntry(key, *inode);
+  const Node node = ToNode(entry.ino);
+  dentries.RecordLookup(request.GetThread(),
+                        {std::move(key), node, inode->attributes.fid(), inode->attributes.link_count()});
+  if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes.Forget(node, 1);
 }
 
-void MountContext::ReplyPlaceholder(Request& request, Fid placeholder, const pb::Attributes& attributes) {
+void MountContext::ReplyPlaceholder(Request& request, EntryKey key, const pb::Attributes& attributes) {
+  const Node node = nodes.AddPlaceholder(attributes.fid());
   fuse_entry_param entry = {};
-  entry.ino = ToNodeId(placeholder);
+  entry.ino = ToNodeId(node);
   entry.attr = ToStat(attributes);
   entry.attr.st_nlink = 1;
-  fuse_reply_entry(request.TakeHandle(), &entry);
+  dentries.RecordLookup(request.GetThread(), {.key = std::move(key), .node = node});
+  if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes.Forget(node, 1);
 }
 
-Task<> MountContext::ReplyAttributes(Request& request, Result<InodeInfo> inode) {
+Task<> MountContext::ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode) {
   if (!inode.ok()) co_return stale_retries.Reply(request, inode.status());
-  co_await PrepareReply(*inode);
+  if (NeedsPreparation(request, *inode)) co_await PrepareReply(request, *inode);
   const struct stat status = ToStat(inode->attributes);
   kernel_cache.BeginReply(request.GetThread());
-  fuse_reply_attr(request.TakeHandle(), &status, kernel_cache.GrantAttributes(*inode));
+  fuse_reply_attr(request.TakeHandle(), &status, NodeTable::IsAlias(node) ? 0 : kernel_cache.GrantAttributes(*inode));
 }
 
 }  // namespace firn

@@ -3,6 +3,7 @@
 #include "client/client.h"
 #include "fuse/dentry_tracker.h"
 #include "fuse/kernel_cache.h"
+#include "fuse/link_count_guard.h"
 #include "fuse/page_cache.h"
 #include "fuse/request.h"
 #include "fuse/stale_retries.h"
@@ -10,26 +11,35 @@
 
 namespace firn {
 
+// A directory that was removed on another mount has no entries, as one that was removed on this mount.
+template <typename Outcome>
+Outcome MapRemovedParent(Outcome outcome) {
+  return outcome.code() == pb::STALE ? Outcome(pb::NOT_FOUND) : std::move(outcome);
+}
+
 // What the request handlers of one mount share, and the replies that carry attributes.
 struct MountContext {
   const ClusterConfig& config;
   Client& client;
+  NodeTable& nodes;
   KernelCache& kernel_cache;
   PageCache& page_cache;
   LockQueueMonitor lock_queues{GetThreadAge};
   StaleRetries stale_retries{client};
   DentryTracker dentries;
+  LinkCountGuard link_counts{kernel_cache.GetReplies()};
 
   // Must precede a reply with `inode`. If it has to wait, the leases may be revoked meanwhile, so it clears them.
-  Task<> PrepareReply(InodeInfo& inode);
+  bool NeedsPreparation(const Request& request, const InodeInfo& inode);
+  Task<> PrepareReply(const Request& request, InodeInfo& inode);
 
   // Follows KernelCache::BeginReply, unless `inode` has no lease. The reply must be sent without suspending.
-  fuse_entry_param MakeEntry(Fid parent, std::string_view name, const InodeInfo& inode, pid_t thread = 0);
+  fuse_entry_param MakeEntry(const EntryKey& key, const InodeInfo& inode);
 
-  Task<> ReplyEntry(Request& request, Fid parent, std::string_view name, Result<InodeInfo> inode);
-  // Shows `attributes` as the inode `placeholder`, which the kernel may not cache; see DentryTracker.
-  static void ReplyPlaceholder(Request& request, Fid placeholder, const pb::Attributes& attributes);
-  Task<> ReplyAttributes(Request& request, Result<InodeInfo> inode);
+  Task<> ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode);
+  // Shows `attributes` under a node of their own; see DentryTracker.
+  void ReplyPlaceholder(Request& request, EntryKey key, const pb::Attributes& attributes);
+  Task<> ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode);
 };
 
 }  // namespace firn

@@ -3,16 +3,12 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
-#include <cstdio>
+#include "common/permissions.h"
 
 namespace firn {
 namespace {
 
 constexpr uint64_t kFreeInodeCount = uint64_t{1} << 40;
-constexpr Duration kDentryMoveTimeout = 500ms;
-constexpr Duration kDentryDropTimeout = 50ms;
-// From the reply to a rename until the kernel has released its locks.
-constexpr Duration kRenameLockReleaseDelay = 1ms;
 
 // Times outside the years 1678 to 2261 are clamped, as on other file systems with a limited range.
 WallTime ToWallTime(const timespec& time) {
@@ -41,78 +37,61 @@ Result<InodeInfo> ToUnleasedInode(Result<pb::Attributes> attributes) {
   return InodeInfo{.attributes = std::move(*attributes)};
 }
 
-// A directory that was removed on another mount has no entries, as one that was removed on this mount.
-template <typename Outcome>
-Outcome MapRemovedParent(Outcome outcome) {
-  return outcome.code() == pb::STALE ? Outcome(pb::NOT_FOUND) : std::move(outcome);
-}
-
 }  // namespace
 
-Task<> NamespaceHandlers::Lookup(fuse_req_t handle, Fid parent, std::string name) {
+Task<> NamespaceHandlers::Lookup(fuse_req_t handle, EntryKey key) {
+  const Fid parent = context_.nodes.GetFid(key.first);
   Request request(handle, "lookup", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/false);
-  DentryTracker::Lookup lookup{.key = {parent, std::move(name)},
-                               .thread = request.GetThread(),
-                               .start_time = GetNow(),
-                               .is_retry = context_.stale_retries.IsRetrying(request.GetThread())};
-  if (DentryTracker::IsPlaceholder(parent)) {
-    context_.dentries.RecordLookup(lookup);
-    co_return context_.stale_retries.Reply(request, pb::STALE);
-  }
-  Result<InodeInfo> inode =
-      MapRemovedParent(co_await context_.stale_retries.Lookup(request, parent, lookup.key.second));
-  if (inode.ok()) {
-    lookup.fid = inode->attributes.fid();
-    lookup.is_directory = S_ISDIR(inode->attributes.mode());
-  } else {
-    context_.dentries.RecordEntry(lookup.key, 0, lookup.thread);
-  }
-  const bool is_retried_removal = inode.ok() && S_ISREG(inode->attributes.mode()) && lookup.is_retry &&
-                                  context_.dentries.IsRetriedRemoval(lookup.key, lookup.thread);
-  if (is_retried_removal || (inode.ok() && context_.dentries.WasSeenUnderOtherName(lookup))) {
-    if (co_await (is_retried_removal ? IsRemoving(lookup.thread) : IsRenaming(lookup.thread))) {
-      co_return MountContext::ReplyPlaceholder(request, context_.dentries.CreatePlaceholder(lookup), inode->attributes);
-    }
+  const pid_t thread = request.GetThread();
+  const TimePoint start_time = GetNow();
+  const bool is_retried_name = context_.dentries.FindRetry(thread, key.second) != nullptr;
+  if (is_retried_name) co_await context_.kernel_cache.PrepareToEndGrant(key, thread);
+  Result<InodeInfo> inode = MapRemovedParent(co_await context_.stale_retries.Lookup(request, parent, key.second));
+  if (inode.ok() && is_retried_name) inode->name_expiry = {};
+  if (auto check = inode.ok() ? CheckForPlaceholder(thread, key, inode->attributes, start_time) : std::nullopt) {
+    if (co_await *check) co_return context_.ReplyPlaceholder(request, std::move(key), inode->attributes);
     inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
   }
-  if (const std::optional<KernelCache::EntryKey> old_name = context_.dentries.FindOldName(lookup)) {
-    co_await PrepareDentryMove(*old_name, lookup.fid, std::min(request.GetCaller().timeout, kDentryMoveTimeout));
-    inode->attributes_expiry = inode->name_expiry = {};
-  }
-  context_.dentries.RecordLookup(lookup);
-  co_await context_.ReplyEntry(request, parent, lookup.key.second, std::move(inode));
+  co_await context_.ReplyEntry(request, std::move(key), std::move(inode));
 }
 
-// A directory has one dentry. The kernel moves it to another parent only if the mount's rename lock and the old
-// parent's lock are free, and otherwise fails the lookup with ESTALE. A dentry that has been freed needs no move.
-Task<> NamespaceHandlers::PrepareDentryMove(KernelCache::EntryKey old_name, Fid directory, Duration timeout) {
-  const TimePoint deadline = GetNow() + timeout;
-  if (context_.dentries.HasDirectory(old_name, directory)) {
-    // The holder of the old parent's lock may be waiting for the lock that this lookup holds.
-    co_await context_.kernel_cache.DropEntry(old_name, std::min(deadline, GetNow() + kDentryDropTimeout));
-  }
-  while (GetNow() < std::min(deadline, rename_lock_release_time_)) co_await Sleep(kRenameLockReleaseDelay);
+std::optional<Task<bool>> NamespaceHandlers::CheckForPlaceholder(pid_t thread, const EntryKey& key,
+                                                                 const pb::Attributes& attributes,
+                                                                 TimePoint start_time) {
+  const DentryTracker::Change* retry = context_.dentries.FindRetry(thread, key.second);
+  const bool is_removed_name = retry != nullptr && retry->removed == key;
+  // An rmdir gets none, because it often fails, and getcwd does not work in a directory whose dentry was replaced.
+  if (S_ISDIR(attributes.mode()))
+    return is_removed_name && retry->source ? std::optional(IsRenaming(thread)) : std::nullopt;
+  if (is_removed_name) return IsRemoving(thread);
+  if (context_.link_counts.MayStayZero(attributes.fid(), thread, start_time)) return IsLinkingOrRenaming(thread);
+  if (context_.dentries.WasSeenUnderOtherName(thread, key, attributes.fid())) return IsRenaming(thread);
+  return std::nullopt;
 }
 
-Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Fid fid, bool has_open_file) {
+Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Node node, bool has_open_file) {
+  const Fid fid = context_.nodes.GetFid(node);
   Request request(handle, "getattr", fid);
   Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), fid);
   // A read that reaches the end of the file asks for the size, and fails with the error of this request.
   if (has_open_file && inode.code() == pb::UNAVAILABLE) co_return request.ReplyToDataRequest(inode.status());
-  co_await context_.ReplyAttributes(request, std::move(inode));
+  co_await context_.ReplyAttributes(request, node, std::move(inode));
 }
 
-Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Fid fid, struct stat values, int selected_fields,
+Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Node node, struct stat values, int selected_fields,
                                         bool has_open_file) {
+  const Fid fid = context_.nodes.GetFid(node);
   Request request(handle, "setattr", fid);
   request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
   pb::SetAttributes change = ToChange(fid, values, selected_fields);
   change.set_is_open_for_writing(has_open_file && change.has_size());
   if (change.has_size()) context_.page_cache.RecordTruncate(fid);
+  KernelCache::Suspension suspension(context_.kernel_cache, request.GetThread());
+  suspension.AddPermissions(fid, change.has_mode() && (change.mode() & kSearchBits) != kSearchBits);
+  if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();
   Result<pb::Attributes> attributes = co_await client_.SetAttributes(request.GetCaller(), std::move(change));
-  co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
-  co_await context_.ReplyAttributes(request, ToUnleasedInode(std::move(attributes)));
+  co_await context_.ReplyAttributes(request, node, ToUnleasedInode(std::move(attributes)));
 }
 
 Task<> NamespaceHandlers::CheckAccess(fuse_req_t handle, Fid fid, int access_bits) {
@@ -142,8 +121,9 @@ Task<> NamespaceHandlers::GetStatistics(fuse_req_t handle) {
   fuse_reply_statfs(request.TakeHandle(), &reply);
 }
 
-Task<> NamespaceHandlers::Create(fuse_req_t handle, Fid parent, std::string name, mode_t mode, dev_t device,
-                                 std::string target) {
+Task<> NamespaceHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, dev_t device, std::string target) {
+  const Fid parent = context_.nodes.GetFid(key.first);
+  const std::string& name = key.second;
   Request request(handle, S_ISDIR(mode) ? "mkdir" : S_ISLNK(mode) ? "symlink" : "mknod", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
   const Caller& caller = request.GetCaller();
@@ -151,67 +131,15 @@ Task<> NamespaceHandlers::Create(fuse_req_t handle, Fid parent, std::string name
                                           : S_ISLNK(mode) ? client_.CreateSymlink(caller, parent, name, target)
                                                           : client_.CreateNode(caller, parent, name, mode, device);
   Result<pb::Attributes> attributes = co_await creation;
-  co_await context_.kernel_cache.RestoreLeases(client_, caller);
-  co_await context_.ReplyEntry(request, parent, name, MapRemovedParent(ToUnleasedInode(std::move(attributes))));
+  co_await context_.ReplyEntry(request, key, MapRemovedParent(ToUnleasedInode(std::move(attributes))));
 }
 
-Task<> NamespaceHandlers::Link(fuse_req_t handle, Fid fid, Fid parent, std::string name) {
+Task<> NamespaceHandlers::Link(fuse_req_t handle, Fid fid, EntryKey key) {
+  const Fid parent = context_.nodes.GetFid(key.first);
   Request request(handle, "link", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
-  Result<pb::Attributes> attributes = co_await client_.Link(request.GetCaller(), fid, parent, name);
-  co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
-  co_await context_.ReplyEntry(request, parent, name, ToUnleasedInode(std::move(attributes)));
-}
-
-Task<> NamespaceHandlers::Remove(fuse_req_t handle, KernelCache::EntryKey key, bool is_directory) {
-  const auto& [parent, name] = key;
-  Request request(handle, is_directory ? "rmdir" : "unlink", parent);
-  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
-  if (!ExpectSeenInode(request, key)) co_return;
-  const Status status = co_await (is_directory ? client_.RemoveDirectory(request.GetCaller(), parent, name)
-                                               : client_.Unlink(request.GetCaller(), parent, name));
-  if (status.ok()) context_.kernel_cache.RecordRemoval(key);
-  if (status.ok() && is_directory) context_.dentries.RecordRemoval(key);
-  co_await ReplyToRemoval(request, key, status);
-}
-
-Task<> NamespaceHandlers::Rename(fuse_req_t handle, KernelCache::EntryKey source, KernelCache::EntryKey target,
-                                 unsigned flags) {
-  Request request(handle, "rename", source.first);
-  if ((flags & ~RENAME_NOREPLACE) != 0) co_return request.ReplyErrno(EINVAL);
-  if (source.first == target.first) {
-    request.HoldLocks(context_.lock_queues, {source.first}, /*is_exclusive=*/true);
-  } else {
-    request.HoldLocks(context_.lock_queues, {source.first, target.first, LockQueueMonitor::kRenameLock},
-                      /*is_exclusive=*/true);
-  }
-  if (!ExpectSeenInode(request, target)) co_return;
-  if (source.first != target.first) rename_lock_release_time_ = kNoDeadline;
-  const Status status = co_await client_.Rename(request.GetCaller(), source.first, source.second, target.first,
-                                                target.second, (flags & RENAME_NOREPLACE) != 0);
-  if (status.ok()) {
-    context_.kernel_cache.RecordRename(request.GetCaller(), source, target);
-    context_.dentries.RecordRename(source, target, request.GetThread());
-  }
-  co_await ReplyToRemoval(request, target, status);
-  if (source.first != target.first) rename_lock_release_time_ = GetNow() + kRenameLockReleaseDelay;
-}
-
-bool NamespaceHandlers::ExpectSeenInode(Request& request, const KernelCache::EntryKey& key) {
-  const Result<Fid> fid = context_.dentries.GetSeenInode(key, request.GetThread());
-  context_.dentries.EndRemovalRetry(request.GetThread());
-  if (fid.ok()) {
-    request.SetExpectedInode(*fid);
-  } else {
-    context_.stale_retries.Reply(request, fid.status());
-  }
-  return fid.ok();
-}
-
-Task<> NamespaceHandlers::ReplyToRemoval(Request& request, const KernelCache::EntryKey& key, Status status) {
-  co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
-  if (status.code() == pb::ENTRY_CHANGED) context_.dentries.BeginRemovalRetry(key, request.GetThread());
-  context_.stale_retries.Reply(request, status.code() == pb::ENTRY_CHANGED ? pb::STALE : MapRemovedParent(status));
+  Result<pb::Attributes> attributes = co_await client_.Link(request.GetCaller(), fid, parent, key.second);
+  co_await context_.ReplyEntry(request, key, ToUnleasedInode(std::move(attributes)));
 }
 
 }  // namespace firn

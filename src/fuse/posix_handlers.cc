@@ -6,6 +6,9 @@
 
 #include <algorithm>
 
+#include "common/permissions.h"
+#include "common/xattrs.h"
+
 namespace firn {
 namespace {
 
@@ -112,6 +115,9 @@ Task<> PosixHandlers::SetXattr(fuse_req_t handle, Fid fid, std::string name, std
                                int flags) {
   Request request(handle, value ? "setxattr" : "removexattr", fid);
   request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  KernelCache::Suspension suspension(context_.kernel_cache, request.GetThread());
+  suspension.AddPermissions(fid, name == kAccessAclName && value && !GrantsSearchToEveryone(*value));
+  if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();
   pb::SetXattr change;
   change.set_fid(fid);
   change.set_name(std::move(name));
@@ -119,7 +125,6 @@ Task<> PosixHandlers::SetXattr(fuse_req_t handle, Fid fid, std::string name, std
   change.set_must_be_absent((flags & XATTR_CREATE) != 0);
   change.set_must_exist((flags & XATTR_REPLACE) != 0);
   const Status status = co_await client_.SetXattr(request.GetCaller(), std::move(change));
-  co_await context_.kernel_cache.RestoreLeases(client_, request.GetCaller());
   context_.stale_retries.Reply(request, status);
 }
 

@@ -9,6 +9,7 @@ namespace {
 
 // A reply is probed at an age of one to two intervals, which leaves time for a running thread to use kMinCpuTicks.
 constexpr Duration kScanInterval = kLeaseMargin / 4;
+constexpr Duration kMinProbeInterval = 100us;
 constexpr Duration kProbeInterval = 10ms;
 
 // One tick can be the rounding of a few microseconds, in which the thread need not have finished the reply.
@@ -50,18 +51,35 @@ Task<> ReplyMonitor::ProbeOldReplies() {
   } while (!unconfirmed_replies_.empty());
 }
 
-// The reply made the thread runnable. It has processed the reply once it sleeps again, has exited, or has used the CPU.
 Task<> ReplyMonitor::ProbeThread(pid_t thread, TimePoint send_time) {
-  std::optional<uint64_t> first_ticks;
-  while (true) {
+  co_await WaitUntilThreadHasRun(thread, kNoDeadline);
+  const auto reply = unconfirmed_replies_.find(thread);
+  if (reply == unconfirmed_replies_.end() || reply->second.send_time != send_time) co_return;
+  ConfirmReply(unconfirmed_replies_.extract(reply).mapped());
+}
+
+// A reply makes the thread runnable. It has processed the reply once it sleeps again, has exited, or has used the CPU.
+Task<bool> ReplyMonitor::WaitUntilThreadHasRun(pid_t thread, TimePoint deadline) {
+  const std::optional<uint64_t> first_ticks = co_await get_cpu_ticks_(thread);
+  if (!first_ticks) co_return true;
+  for (Duration interval = kMinProbeInterval; GetNow() < deadline; interval = std::min(2 * interval, kProbeInterval)) {
+    co_await Sleep(interval);
     const std::optional<uint64_t> ticks = co_await get_cpu_ticks_(thread);
-    const auto reply = unconfirmed_replies_.find(thread);
-    if (reply == unconfirmed_replies_.end() || reply->second.send_time != send_time) co_return;
-    if (!first_ticks) first_ticks = ticks;
-    if (!ticks || *ticks >= *first_ticks + kMinCpuTicks)
-      co_return ConfirmReply(unconfirmed_replies_.extract(reply).mapped());
-    co_await Sleep(kProbeInterval);
+    if (!ticks || *ticks >= *first_ticks + kMinCpuTicks) co_return true;
   }
+  co_return false;
+}
+
+Task<bool> ReplyMonitor::WaitForRepliesOfOthers(std::pair<Fid, std::string> key, pid_t thread, TimePoint deadline) {
+  std::vector<pid_t> other_threads;
+  for (const auto& [other_thread, reply] : unconfirmed_replies_) {
+    const bool grants_key = std::ranges::find(reply.grants.entries, key) != reply.grants.entries.end();
+    if (grants_key && other_thread != thread) other_threads.push_back(other_thread);
+  }
+  for (const pid_t other_thread : other_threads) {
+    if (!co_await WaitUntilThreadHasRun(other_thread, deadline)) co_return false;
+  }
+  co_return true;
 }
 
 bool ReplyMonitor::HasLateReply(Fid first_fid, Fid last_fid) const {

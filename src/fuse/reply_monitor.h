@@ -38,6 +38,12 @@ class ReplyMonitor {
   // Waits until no late reply can cache the attributes or a child of an inode in [first_fid, last_fid].
   Task<> WaitForLateReplies(Fid first_fid, Fid last_fid, TimePoint deadline);
 
+  // Waits until no thread other than `thread` has an unprocessed reply that grants the dentry `key`.
+  Task<bool> WaitForRepliesOfOthers(std::pair<Fid, std::string> key, pid_t thread, TimePoint deadline);
+
+  // Waits until `thread` has processed the replies that it has been sent. Both return false at `deadline`.
+  Task<bool> WaitUntilThreadHasRun(pid_t thread, TimePoint deadline);
+
  private:
   struct Reply {
     TimePoint send_time;

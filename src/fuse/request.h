@@ -27,6 +27,8 @@ class Request {
 
   const Caller& GetCaller() const { return caller_; }
   void SetExpectedInode(Fid fid) { caller_.expected_inode = fid; }
+  // Shortens the caller's timeout.
+  void SetDeadline(TimePoint deadline) { caller_.timeout = std::max(deadline - GetNow(), Duration(1)); }
   pid_t GetThread() const { return thread_; }
   bool IsLookup() const { return std::string_view(operation_) == "lookup"; }
   fuse_req_t GetHandle() const { return request_; }

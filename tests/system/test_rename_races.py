@@ -2,11 +2,18 @@
 
 import contextlib
 import os
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
+
+UNLINK_AT_IDLE_PRIORITY = (
+    "import os, sys; os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0)); os.unlink(sys.argv[1]); os._exit(0)"
+)
 
 
 def race(*functions):
@@ -114,3 +121,125 @@ def test_lookup_of_moved_directory_during_unrelated_renames(directories):
             os.rename(second / "left/file", second / "right/file")
             os.rename(second / "right/file", second / "left/file")
         lookups.result()
+
+
+def test_lookup_of_moved_open_directory_during_unrelated_renames(directories):
+    """The kernel cannot free the old dentry of an open directory, and cannot move it while a rename holds its lock."""
+    first, second = directories[:2]
+    for name in ("old", "new", "left", "right"):
+        (second / name).mkdir()
+    (second / "left/file").touch()
+    is_done = threading.Event()
+
+    def rename_until_done(source, target):
+        while not is_done.is_set():
+            with contextlib.suppress(FileNotFoundError):
+                os.rename(second / source / "file", second / target / "file")
+
+    with ThreadPoolExecutor(4) as executor, contextlib.ExitStack() as cleanup:
+        cleanup.callback(is_done.set)
+        for parents in [("left", "right"), ("right", "left")] * 2:
+            executor.submit(rename_until_done, *parents)
+        for index in range(60):
+            (second / f"old/{index}/child").mkdir(parents=True)
+            descriptor = os.open(second / f"old/{index}/child", os.O_RDONLY)
+            cleanup.callback(os.close, descriptor)
+            os.rename(first / f"old/{index}", first / f"new/{index}")
+            assert (second / f"new/{index}/child").stat().st_ino == os.fstat(descriptor).st_ino
+
+
+def test_moved_directory_is_coherent_between_its_old_and_new_name(directories):
+    """A process that has the directory open uses another inode of the kernel than the new path does."""
+    first, second = directories[:2]
+    (second / "old/child").mkdir(parents=True)
+    descriptor = os.open(second / "old", os.O_RDONLY)
+    os.rename(first / "old", first / "new")
+    for _ in range(5):
+        assert (second / "new/child").is_dir()
+        os.rename("child", "renamed", src_dir_fd=descriptor, dst_dir_fd=descriptor)
+        assert not (second / "new/child").exists()
+        assert os.stat("renamed", dir_fd=descriptor)
+        os.rename(first / "new/renamed", first / "new/child")
+        assert not os.access("renamed", os.F_OK, dir_fd=descriptor)
+    os.fstat(descriptor)
+    (second / "new").chmod(0o750)
+    assert os.fstat(descriptor).st_mode & 0o777 == 0o750
+    os.close(descriptor)
+
+
+@pytest.mark.parametrize("operation", ["rename", "rmdir"])
+def test_mount_does_not_find_a_directory_whose_removal_another_mount_has_seen(directories, operation):
+    """The removal has committed, but has not returned, so its own mount's kernel still has the dentry."""
+    first, second = directories[:2]
+    for name in ("source", "target"):
+        (first / name).mkdir()
+    observer = """
+import os, sys
+for line in sys.stdin:
+    own_path, other_path = line.split()
+    os.stat(own_path)
+    print("ready", flush=True)
+    while os.access(other_path, os.F_OK):
+        pass
+    print(os.access(own_path, os.F_OK), flush=True)
+"""
+    command = [sys.executable, "-c", observer]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+        for index in range(300):
+            name = f"source/{index}"
+            (first / name).mkdir()
+            print(first / name, second / name, file=process.stdin, flush=True)
+            assert process.stdout.readline() == "ready\n"
+            if operation == "rename":
+                os.rename(first / name, first / f"target/{index}")
+            else:
+                (first / name).rmdir()
+            assert process.stdout.readline() == "False\n", f"round {index}"
+
+
+def test_only_one_of_two_equal_directory_renames_succeeds(directories):
+    for name in ("queued", "claimed"):
+        (directories[0] / name).mkdir()
+
+    def claim_job(directory, index, delay):
+        time.sleep(delay)
+        os.rename(directory / f"queued/{index}", directory / f"claimed/{index}")
+
+    for index in range(40):
+        (directories[0] / f"queued/{index}").mkdir()
+        if index % 2 == 0:
+            (directories[1] / f"queued/{index}").stat()
+        successes = race(
+            partial(claim_job, directories[0], index, 0), partial(claim_job, directories[1], index, index * 0.0002)
+        )
+        assert successes.count(True) == 1, f"round {index}"
+
+
+def test_file_can_be_linked_while_its_other_name_is_removed(directories):
+    """The kernel subtracts an unlink from its link count only when the caller runs again, here after a long delay."""
+    directory, other_directory = directories[:2]
+    for name in ("removed", "added"):
+        (directory / name).mkdir()
+    (directory / "file").touch()
+    pin = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
+    with subprocess.Popen([*pin, "sh", "-c", "while :; do :; done"]) as busy_loop, contextlib.ExitStack() as cleanup:
+        cleanup.callback(busy_loop.kill)
+        for _ in range(10):
+            os.link(directory / "file", directory / "removed/link")
+            with subprocess.Popen([*pin, sys.executable, "-Sc", UNLINK_AT_IDLE_PRIORITY, directory / "removed/link"]):
+                while (other_directory / "removed/link").exists():
+                    pass
+                os.link(directory / "file", directory / "added/link")
+            os.unlink(directory / "added/link")
+    assert (other_directory / "file").stat().st_nlink == 1
+
+
+def test_working_directory_follows_a_rename_on_its_own_mount(directories):
+    directory = directories[0]
+    for name in ("old/job/sub", "new"):
+        (directory / name).mkdir(parents=True)
+    script = (
+        f"rmdir {directory}/old/job; /bin/pwd; mv {directory}/old/job {directory}/new; ls {directory}/new/job; /bin/pwd"
+    )
+    output = subprocess.run(["sh", "-c", script], cwd=directory / "old/job", capture_output=True, text=True).stdout
+    assert output.split() == [f"{directory}/old/job", "sub", f"{directory}/new/job"]

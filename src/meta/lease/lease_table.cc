@@ -64,7 +64,7 @@ bool LeaseTable::CountNewLease(uint64_t session_id) {
   return true;
 }
 
-void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor visitor) {
+void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, uint64_t requester_id, HolderVisitor visitor) {
   uint32_t revoked_bits = 0;
   const auto entry = index_.find(MakeKey(changed));
   if (entry != index_.end() && (entry->second->held_bits & changed.bits()) != 0 &&
@@ -73,7 +73,8 @@ void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor v
       const uint32_t bits = now < holder.expiry ? holder.bits & changed.bits() : 0;
       if (bits != 0) visitor(holder.session_id, bits, holder.expiry);
       revoked_bits |= bits;
-      holder.bits &= ~bits;
+      const bool keeps_permissions = holder.session_id == requester_id && (changed.bits() & pb::LEASE_LIST) == 0;
+      holder.bits &= ~bits | (keeps_permissions ? pb::LEASE_PERM : pb::LEASE_NONE);
     }
     Prune(*entry->second, now);
     EraseIfEmpty(entry->second);

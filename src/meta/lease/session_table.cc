@@ -144,7 +144,7 @@ std::shared_ptr<PendingChange> SessionTable::Revoke(std::span<const pb::Lease> c
   const uint64_t own_sequence_before = own_session != nullptr ? own_session->last_sequence : 0;
 
   for (const pb::Lease& lease : changed) {
-    leases_.Revoke(lease, now, [&](uint64_t session_id, uint32_t bits, TimePoint expiry) {
+    leases_.Revoke(lease, now, requester.session_id, [&](uint64_t session_id, uint32_t bits, TimePoint expiry) {
       Session* session = FindSession(session_id);
       if (session == nullptr) return;  // It dropped its leases before it closed, or they ran out before it expired.
       PendingRevocation revocation{

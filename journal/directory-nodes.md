@@ -1,0 +1,50 @@
+# Directory nodes, and removals that start twice
+
+2027-01-07. The audit left four wrong answers open (`audit.md`, findings 7, 10, 11 and 13, and the rest of 9). Each earlier
+fix had narrowed a window. This one removes the two conditions that all of them needed.
+
+## A node never changes its name
+
+The node id of a directory was its FID. The kernel allows a directory one dentry, so after a move on another mount it
+had to move that dentry inside a lookup, with two `trylock` calls (`ESTALE`), and it took a rename between the old and the
+new name for a no-op (two winners).
+
+| Option | Outcome |
+| --- | --- |
+| Free the old dentry first, and wait for running renames | What we had. Fails at once for an open directory: the new test got `ESTALE` in round 0 |
+| Reuse the node, and give an alias only in the kernel's repeat | Not built. A repeat cannot be told from a revalidation, and the first attempt may already be the last |
+| Reuse the node within one parent, where the move needs no lock | Not built. A lock-free revalidation by another thread can rename the node between a rename's two lookups, which brings back the two winners |
+| A new node for every name that the kernel did not itself rename to | Chosen |
+
+I had rejected this before because "changes through one id would leave the other's dentries stale". They do not: leases
+are by FID, and a revocation now visits each node of the FID. The real price is that a process whose working directory
+was moved by another mount keeps its old `getcwd` and `..` until it changes directory. Before, those were wrong until some
+process looked up the new path. The mount also needs lookup counts now, for directories only.
+
+## No cached dentry during its own removal
+
+A mount cannot invalidate a dentry whose parent its own call has locked, so its other threads saw a name that was gone.
+The new test, which asks the other mount first, failed in round 0 for `rename` (and passed for `rmdir`, whose window
+is shorter).
+
+| Option | Outcome |
+| --- | --- |
+| Wait out the dentry's timeout | Up to 1.1 s for each `rmdir`. Kept as the fallback |
+| Acknowledge the mount's own revocation only after the kernel has the reply | A participant votes after that acknowledgement, so a cross-shard rename would wait for itself |
+| `FUSE_NOTIFY_INC_EPOCH` | Takes no lock, but unhashes every dentry of the mount, and breaks `getcwd` |
+| Answer the first request with `ESTALE` | Chosen. The kernel repeats the call with forced lookups, and a reply with timeout 0 ends the caching without a lock |
+
+It costs one more path walk and request for each `rmdir` or directory rename, and nothing for files. It uses up the
+kernel's one repeat, so an `rmdir` that meets another directory now decides by itself (`ENOENT` if the one it saw is
+alive, since the name was then absent for a moment), and a rename's target gets a placeholder in the repeat.
+
+A `chmod` had the same flaw for the dentries inside the directory. One that denies search now waits for their timeouts
+before the change instead of after it. For any other, the shard leaves the permission lease with the requester, which
+replaces the lookups that took new leases before the reply, and their window.
+
+## The link count
+
+`link` could get `ENOENT`: a lookup stored the count after an unlink had committed, and the kernel then subtracted that
+unlink again. Four threads that link and unlink in a loop did not show it, nor did two. An unlinking process at
+`SCHED_IDLE` beside a busy loop showed it in the first seconds. A reply with the attributes of a file now waits, for at most 1 s,
+until the thread that removes another name of it has run.

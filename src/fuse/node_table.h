@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "common/ids.h"
+
+namespace firn {
+
+// Names an inode of the kernel: a FID, or an alias of one. An alias has its FID's shard.
+using Node = Fid;
+
+// Names a dentry by its parent and its name.
+using EntryKey = std::pair<Node, std::string>;
+
+// The kernel allows a directory only one dentry. Moving that dentry during a lookup fails with ESTALE if a lock is
+// busy, and a rename between two names of one inode succeeds without a request. So the kernel never sees a directory's
+// node under a second name, except through its own rename: a directory that another mount has moved gets an alias. See
+// journal/directory-nodes.md.
+class NodeTable {
+ public:
+  static bool IsAlias(Node node) { return (node & kAliasBits) == kAliasBits; }
+
+  Fid GetFid(Node node) const { return IsAlias(node) ? nodes_.at(node).fid : node; }
+
+  // `fid` and its aliases.
+  absl::InlinedVector<Node, 1> ListNodes(Fid fid) const;
+
+  // Each counts one lookup of the returned node, which Forget releases.
+  Node AddDirectory(const EntryKey& key, Fid fid);
+  // A node that no other lookup returns, so that what the kernel concludes about it has no effect.
+  Node AddPlaceholder(Fid fid);
+
+  void Forget(Node node, uint64_t lookup_count);
+
+  // For a change that the kernel is about to make to its dentries. `moved_node` is 0 if it is unknown.
+  void RecordRemoval(const EntryKey& key);
+  void RecordRename(Node moved_node, const EntryKey& source, const EntryKey& target);
+
+  size_t GetSize() const { return nodes_.size(); }
+
+ private:
+  static constexpr Fid kAliasCount = Fid{1} << 24;
+  static constexpr Fid kAliasBits = (Fid{1} << kFidSequenceBits) - kAliasCount;
+
+  struct Record {
+    Fid fid = 0;
+    uint64_t lookup_count = 0;
+    std::optional<EntryKey> key;  // Unset if no lookup may return the node again.
+  };
+
+  Node AddAlias(Fid fid);
+
+  absl::flat_hash_map<Node, Record> nodes_;  // Directories and aliases. Other nodes need no state.
+  absl::btree_map<std::pair<EntryKey, Fid>, Node> nodes_by_key_;
+  absl::btree_set<std::pair<Fid, Node>> aliases_;
+  uint64_t alias_count_ = 0;
+};
+
+}  // namespace firn
