@@ -55,3 +55,32 @@ and always run in full.
 The failure was not rerun and is open. The likely cause is not only the machine: `firn rm -r` keeps many batches of 128
 removals in flight, a stat queues behind all of them on the one thread, and nothing bounds that queue. The collapse of
 3,000 clients under overload (`scale.md`) points at the same gap: shards have no admission control.
+
+## A rebuild that stood still
+
+CI failed once in the test that wipes an archive node: no copy was rebuilt for 60 s. The dataset has a random seed and
+log-normal sizes, and in one run of four its largest file has over 4 of the 32 MiB. At 204 KiB/s such a copy takes a
+minute to read, write and read back. The node rebuilt one volume at a time, so everything waited behind that copy while
+three of its four drives were idle. It also kept the source volume from the restores during the read-back.
+
+Eight runs with random seeds and five with large files all passed, because the pause must cover the test's window. So
+the count of missing copies was recorded for 200 s from the end of the restore. One run each:
+
+| Seed (share of the largest file) | Longest pause, before | Left after 200 s | Longest pause, three volumes at once | Done after |
+| --- | --- | --- | --- | --- |
+| 4 (29%) | 53 s | 316 of 1,000 | 45 s | 118 s |
+| 42 (25%) | 106 s | 508 | 20 s | 128 s |
+| 66 (25%) | 106 s | 678 | 42 s | 123 s |
+
+CI had not printed its seed or the reports of `fsck`, so that this was its cause is inferred. The test now prints the
+reports.
+
+Two deadlines were also physically wrong, and the faster rebuild would have met the first one more often.
+
+- If only a copy of over 6 MiB is left (1 dataset in 10 has one), no drive writes and verifies it in 60 s. The deadline
+  for progress now adds twice the mean missing size over the bandwidth: 0.3 s as long as the small copies are missing.
+  Any other finding of `fsck` must still be gone after 60 s.
+- The benchmark gave up after 120 s without a finished restore, which one file of 24 MiB needs by itself (about 1 dataset
+  in 1,300, in each of some 25 tests), and one of half that size behind a rebuild. It now adds twice the time of the largest file.
+
+Capping the file sizes was rejected: copies of several pieces would no longer meet the faults.

@@ -5,6 +5,7 @@
 #include "client/chunk_uploader.h"
 #include "client/compactor.h"
 #include "client/name_hints.h"
+#include "client/prefetch_window.h"
 #include "client/write_pacer.h"
 
 namespace firn {
@@ -27,6 +28,7 @@ struct FileContext {
   Compactor compactor{chunks, uploader, sessions, reader};
   NameHints names{};
   WritePacer pacer{};
+  PrefetchWindow prefetch_window{};
 };
 
 }  // namespace firn

@@ -18,6 +18,10 @@ constexpr uint64_t kMaxOverdraft = 3 * kMaxAtomicAppendSize;
 // A write adds two ranges at most for each chunk that it touches.
 constexpr size_t kMaxRangesPerBatch = kMaxBatchSize - 2 * kMaxAtomicAppendSize / kMaxChunkSize;
 
+// Batches are committed one after another, and a flush waits for all of them. So the file's budget must bound their
+// number also if they are full of tiny ranges.
+constexpr uint64_t kRangeCost = kBatchSize / kMaxRangesPerBatch / 2;
+
 }  // namespace
 
 FileWriter::~FileWriter() {
@@ -44,10 +48,12 @@ Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint
   last_write_time_ = GetWallTime();
   writer_ = writer;
 
-  const uint64_t file_ticket = file_budget_.Charge(data.size());
   const uint64_t client_ticket = context_.write_budget.Charge(data.size());
   Batch& batch = GetOpenBatch(!offset);
+  const size_t previous_range_count = batch.range_count;
   AddData(batch, offset.value_or(batch.byte_count), data);
+  const uint64_t file_ticket =
+      file_budget_.Charge(data.size() + (batch.range_count - previous_range_count) * kRangeCost);
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(CommitBatches());
 
   has_incomplete_append_ = is_incomplete && batch.byte_count < kMaxAtomicAppendSize &&
@@ -154,7 +160,7 @@ void FileWriter::SealBatch() {
 }
 
 void FileWriter::PopBatch() {
-  file_budget_.Release(batches_.front().byte_count);
+  file_budget_.Release(batches_.front().byte_count + batches_.front().range_count * kRangeCost);
   context_.write_budget.Release(batches_.front().byte_count);
   batches_.pop_front();
   committed_.NotifyAll();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include <absl/cleanup/cleanup.h>
+
 namespace firn {
 namespace {
 
@@ -20,6 +22,18 @@ auto GetOverlappingExtents(const pb::Layout& layout, uint64_t offset, uint64_t e
   });
   return std::pair(first, std::partition_point(first, extents.end(),
                                                [&](const pb::Extent& extent) { return extent.offset() < end; }));
+}
+
+Task<Result<std::string>> ReadExtents(FileContext& context, std::vector<pb::Extent> extents, uint64_t offset,
+                                      uint64_t length, TimePoint deadline) {
+  bool is_complete = false;
+  context.prefetch_window.BeginRead(length);
+  const absl::Cleanup end_read = [&, start_time = GetNow()] {
+    context.prefetch_window.EndRead(length, GetNow() - start_time, is_complete);
+  };
+  Result<std::string> data = co_await context.chunks.ReadExtents(std::move(extents), offset, length, deadline);
+  is_complete = data.ok();
+  co_return data;
 }
 
 }  // namespace
@@ -47,8 +61,7 @@ Task<Result<std::string>> ReadAhead::Read(const LayoutWindow& window, uint64_t o
   TrackAccess(window.data_version, offset, end);
   if (sequential_byte_count_ > end - offset) Prefetch(window, offset, end);
   if (std::optional<std::string> data = co_await CopyFromSegments(offset, end)) co_return std::move(*data);
-  co_return co_await context_.chunks.ReadExtents(SelectExtents(window.layout, offset, end), offset, end - offset,
-                                                 deadline);
+  co_return co_await ReadExtents(context_, SelectExtents(window.layout, offset, end), offset, end - offset, deadline);
 }
 
 void ReadAhead::TrackAccess(uint64_t data_version, uint64_t offset, uint64_t end) {
@@ -69,20 +82,21 @@ void ReadAhead::Prefetch(const LayoutWindow& window, uint64_t offset, uint64_t e
   const uint64_t segment_size = std::clamp(std::bit_floor(window_size / 4), kMinSegmentSize, kMaxSegmentSize);
   const uint64_t limit = std::min(window.size, window.layout.end());
   uint64_t start = segments_.empty() ? offset : segments_.back()->end;
-  while (start < std::min(limit, end + window_size) && context_.read_ahead_budget.CanCharge(segment_size)) {
+  while (start < std::min(limit, end + window_size) && context_.read_ahead_budget.CanCharge(segment_size) &&
+         context_.prefetch_window.HasRoom()) {
     const uint64_t aligned_end = (start / segment_size + 1) * segment_size;
     const uint64_t segment_end = FindReleasedOffset(window.layout, start, std::min(limit, aligned_end));
     if (segment_end == start) break;
     Segment& segment =
         *segments_.emplace_back(std::make_shared<Segment>(context_.read_ahead_budget, start, segment_end));
-    segment.fetch.Spawn(FetchSegment(context_.chunks, segment, SelectExtents(window.layout, start, segment_end)));
+    segment.fetch.Spawn(FetchSegment(context_, segment, SelectExtents(window.layout, start, segment_end)));
     start = segment_end;
   }
 }
 
-Task<> ReadAhead::FetchSegment(ChunkClient& chunks, Segment& segment, std::vector<pb::Extent> extents) {
-  segment.data = co_await chunks.ReadExtents(std::move(extents), segment.offset, segment.end - segment.offset,
-                                             GetNow() + kRequestTimeout);
+Task<> ReadAhead::FetchSegment(FileContext& context, Segment& segment, std::vector<pb::Extent> extents) {
+  segment.data = co_await ReadExtents(context, std::move(extents), segment.offset, segment.end - segment.offset,
+                                      GetNow() + kRequestTimeout);
   segment.fetched.NotifyAll();
 }
 

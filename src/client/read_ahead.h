@@ -39,7 +39,7 @@ class ReadAhead {
 
   void TrackAccess(uint64_t data_version, uint64_t offset, uint64_t end);
   void Prefetch(const LayoutWindow& window, uint64_t offset, uint64_t end);
-  static Task<> FetchSegment(ChunkClient& chunks, Segment& segment, std::vector<pb::Extent> extents);
+  static Task<> FetchSegment(FileContext& context, Segment& segment, std::vector<pb::Extent> extents);
   // Returns nothing if the segments do not cover the range or could not be fetched.
   Task<std::optional<std::string>> CopyFromSegments(uint64_t offset, uint64_t end);
 

@@ -1,3 +1,4 @@
+#include "client/prefetch_window.h"
 #include "data/data_methods.h"
 #include "unit/client/client_fixture.h"
 
@@ -147,6 +148,34 @@ TEST_F(FileIoTest, StridedWritesShareChunksAndAreCompacted) {
   world_.RunFor(5s);
   EXPECT_EQ(GetLayout(fid).extents_size(), 1);
   EXPECT_TRUE(ReadFile(first_, fid) == content);
+}
+
+Task<Status> RewriteFirstByte(Client& client, FileHandle handle, int count) {
+  while (count-- > 0) FIRN_CO_RETURN_IF_ERROR(co_await client.Write(handle, 0, "0"));
+  co_return Status();
+}
+
+TEST_F(FileIoTest, TinyWritesLeaveABacklogThatAFlushCanCommitOnSlowDisks) {
+  const FileHandle handle = Open(first_, CreateFile(first_, "file"));
+  for (sim::Process* node : meta_nodes_) node->GetDisk().GetConditions().sync_latency = 500ms;
+  EXPECT_OK(Run(first_, RewriteFirstByte(*first_.client, handle, 300'000)));
+  EXPECT_OK(Run(first_, first_->Close(handle)));
+}
+
+TEST(PrefetchWindowTest, GrowsOnlyWhileItIsUsedAndReadsAreFast) {
+  PrefetchWindow window;
+  const auto run_round = [&](Duration latency, int max_read_count) {
+    int read_count = 0;
+    for (; read_count < max_read_count && window.HasRoom(); ++read_count) window.BeginRead(kMiB);
+    for (int index = 0; index < read_count; ++index) window.EndRead(kMiB, latency, true);
+    return read_count;
+  };
+  for (int round = 0; round < 100; ++round) run_round(1ms, 1);
+  const int initial_count = run_round(1ms, 1000);
+  EXPECT_EQ(initial_count, 8);
+  for (int round = 0; round < 10; ++round) run_round(1ms, 1000);
+  EXPECT_GT(run_round(1s, 1000), 8 * initial_count);
+  EXPECT_EQ(run_round(1s, 1000), initial_count);
 }
 
 TEST_F(FileIoTest, ReadSpansSeveralLayoutWindows) {
