@@ -14,7 +14,7 @@ import time
 import pytest
 
 from support.errors import raises_errno
-from support.files import KIB, MIB, append_bytes, assert_same_bytes, write_file
+from support.files import KIB, MIB, append_bytes, assert_same_bytes, assert_tree_content, create_tree, write_file
 from support.users import OTHER_USER, OWNER
 from support.waiting import call_within, map_in_parallel, start_call, wait_until
 
@@ -273,3 +273,58 @@ def test_restore_overtakes_queued_archives_which_can_be_cancelled(cluster):
     statuses = [state["status"] for state in cluster.list_states("-r", backlog) if not state["archived"]]
     assert len(statuses) >= 20
     assert set(statuses) == {"cancelled"}
+
+
+def test_backlog_waits_for_movers_that_start_late(cluster, is_full_size):
+    """50, 106, 255, 402b, 409"""
+    root, file_count = cluster.mounts[0], 10_000 if is_full_size else 250
+    movers = cluster.list_processes("mover")
+    cluster.kill(*movers)
+    paths = []
+    for index, factor in enumerate((1, 2, 1)):
+        paths += create_tree(cluster.mounts, f"batch{index}", factor * file_count, KIB)
+        cluster.run_firn("hsm", "archive", "-r", root / f"batch{index}")
+    assert get_counter(cluster, "queued") == len(paths)
+    assert call_within(5, os.stat, root / paths[0]).st_size == KIB
+    for mover in movers:
+        cluster.start(mover)
+    assert cluster.wait_until_idle(timeout=120)["archives_completed"] == len(paths)
+    cluster.run_firn("hsm", "release", "-r", root)
+    assert_tree_content(cluster.mounts[1], paths[::file_count], KIB)
+
+
+def test_repeated_requests_across_a_failover_restore_once(cluster):
+    """107, 407"""
+    content = cluster.create_released_file("file", SIZE)
+    with cluster.pause_archive():
+        readers = [cluster.start_blocked_reader(mount / "file") for mount in cluster.mounts]
+        shard_id = (cluster.mounts[0] / "file").stat().st_ino >> 48
+        leader = next(shard["leader"] for shard in cluster.get_status()["shards"] if shard["id"] == shard_id)
+        cluster.kill(cluster.get_process(leader))
+        cluster.run_firn("hsm", "restore", cluster.mounts[1] / "file")
+    for reader in readers:
+        assert_same_bytes(reader.result(60), content)
+    assert cluster.wait_until_idle()["restores_completed"] == 1
+
+
+@pytest.mark.cluster_options(meta_nodes=5)
+def test_shards_archive_and_restore_while_another_has_no_majority(cluster):
+    """400, 401, 403, 404, 405"""
+    stopped_names = {"meta-3", "meta-4"}
+    serving_ids = [
+        shard["id"]
+        for shard in cluster.get_status()["shards"]
+        if not stopped_names <= {replica["node"] for replica in shard["replicas"]}
+    ]
+    contents = {}
+    for index in range(8):
+        name = f"directory{index}/file"
+        (cluster.mounts[0] / name).parent.mkdir()
+        content = write_file(cluster.mounts[0] / name, SIZE, seed=name)
+        if (cluster.mounts[0] / name).stat().st_ino >> 48 in serving_ids:
+            contents[name] = content
+    assert 1 < len(contents) < 8
+    cluster.kill(*map(cluster.get_process, stopped_names))
+    cluster.archive_and_release(*(cluster.mounts[0] / name for name in contents), timeout=60)
+    for name, content in contents.items():
+        assert_same_bytes(call_within(60, (cluster.mounts[1] / name).read_bytes), content)
