@@ -1,0 +1,42 @@
+"""Fails if a file in src/ includes a module that its own module does not depend on in CMakeLists.txt.
+
+All modules share one include root, so the compiler accepts any include, and the linker notices only some.
+"""
+
+import re
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+ROOT_DIRECTORY = Path(__file__).resolve().parents[1]
+# The directories of src/meta, from the bottom. Each includes only those before it.
+META_LAYERS = ("state", "hsm", "namespace", "txn", "lease", "coordinator", "membership", "server")
+
+
+def read_dependencies() -> dict[str, set[str]]:
+    """Returns, for each module, itself and all modules below it. CMakeLists.txt lists them from the bottom."""
+    dependencies = {"proto": {"proto"}}
+    text = (ROOT_DIRECTORY / "CMakeLists.txt").read_text()
+    for module, libraries in re.findall(r"firn_add_module\((\w+)([^)]*)\)", text):
+        dependencies[module] = {module}.union(*(dependencies[name] for name in re.findall(r"firn_(\w+)", libraries)))
+    return dependencies | {"cli": {"cli", *dependencies}}
+
+
+def is_allowed(source: tuple[str, ...], header: tuple[str, ...], dependencies: dict[str, set[str]]) -> bool:
+    if source[0] == header[0] == "meta" and len(source) > 2 and len(header) > 2:
+        return META_LAYERS.index(header[1]) <= META_LAYERS.index(source[1])
+    return header[0] in dependencies[source[0]]
+
+
+def find_violations() -> Iterator[str]:
+    dependencies = read_dependencies()
+    source_directory = ROOT_DIRECTORY / "src"
+    for path in sorted([*source_directory.rglob("*.h"), *source_directory.rglob("*.cc")]):
+        source = path.relative_to(source_directory)
+        for header in re.findall(r'^#include "(.*)"', path.read_text(), re.MULTILINE):
+            if not is_allowed(source.parts, Path(header).parts, dependencies):
+                yield f"src/{source} includes {header}, which is not in a layer below it"
+
+
+if __name__ == "__main__":
+    sys.exit("\n".join(find_violations()) or 0)
