@@ -1,8 +1,8 @@
 # Review of the source tree
 
 2027-01-07. An independent review, by a model that wrote none of the product. It used the include graph, the file
-sizes, a search for repeated lines, and a reading of the files named here; it did not read every file. None of the
-findings has been acted on.
+sizes, a search for repeated lines, and a reading of the files named here; it did not read every file. The last
+section says what became of each finding.
 
 | Question | Answer |
 | --- | --- |
@@ -54,3 +54,23 @@ findings has been acted on.
     - The `if(EXISTS ...)` guards in `CMakeLists.txt` and the branch for a module without sources in `targets.cmake` are
       dead, and would hide a deleted `main.cc`.
     - `bench/src/` is the campaign, and should be named so.
+
+## What was done
+
+No change below alters behaviour.
+
+| Finding | Changed | Left, and why |
+| --- | --- | --- |
+| 1 | | Both protocols stay: the one-round path needs the other for conflicts and directories. The coordinator and the participant use `LeaderCore`, which owns the state machine and so `txn/`. Moving them there would create a cycle. |
+| 2 | | A directory alone gains nothing. The gain is a model of the kernel, and the wrong answers came exactly from wrong beliefs about the kernel, which a model would share. The audit on a real kernel remains the test. |
+| 3 | `IsArchivedAndClean` is in `state/`. `hsm/` holds the transitions, and `coordinator/` the leader's half. | `release_service` and `tiering_service` stay in `server/`, for the reason of finding 1. |
+| 4 | `local_file`, `LoadConfig` and `SaveConfig` are in `runtime/`. `scripts/check_includes.py` enforces the order of the modules and of the directories of `meta/`; it caught two planted includes. | |
+| 5 | 18 constants became the four of `common/retry_delays.h`, with the same values. | No `Backoff` type. The router's delay grows linearly for one call, the channel's exponentially for one connection, and each is two lines. The other constants belong to one mechanism, such as elections, drives or the kernel's caches. The 30 s bound comes from deadlines, not from delays. |
+| 6 | | `Network` is the one object for each loop that all routers share. Moving the map means passing a second object wherever a network goes, to remove one forward declaration. |
+| 7 | | A rewrite of the consensus core risks more than it gains while no defect is traced to it. |
+| 8 | `control/` is a module between the client library and `fuse/`, and `cli/` takes the framing from there. | The importer reads a stream on worker threads and prints its progress, so it is not protocol code. |
+| 9 | | The ranges of ids are part of the wire format, and the simulator's monitor sees only ids. A field would need a table from id to method. |
+| 10 | UTF-8 is validated by Boost.Locale. Role names are spelled once. The dead build conditions are gone. The campaign is in `bench/main_job/`. | The manifest trims only spaces, while Abseil strips all white space, and Debian's Abseil has a `string_view` of its own. The two readers of the mount table ask different questions of different files. |
+
+A second search for repeated lines found 97 pairs, none equal to the letter. The 40 largest are lists of fields, options
+or constants, two implementations of one interface over different messages, and two tests of one race. None was merged.

@@ -13,7 +13,7 @@
 
 #include "cli/progress_bar.h"
 #include "common/escape.h"
-#include "fuse/control/framing.h"
+#include "control/framing.h"
 
 namespace firn {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "common/escape.h"
 #include "common/limits.h"
-#include "fuse/control/framing.h"
+#include "control/framing.h"
 
 namespace firn {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "cluster/hsm_methods.h"
 #include "cluster/shard_router.h"
-#include "fuse/control/file_operation.h"
+#include "control/file_operation.h"
 #include "io/task_scope.h"
 
 namespace firn {

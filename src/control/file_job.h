@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "fuse/control/tree_walk.h"
+#include "control/tree_walk.h"
 
 namespace firn {
 

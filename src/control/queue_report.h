@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/client.h"
-#include "fuse/control/job_output.h"
+#include "control/job_output.h"
 
 namespace firn {
 

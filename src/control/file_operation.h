@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "client/client.h"
-#include "fuse/control/job_output.h"
+#include "control/job_output.h"
 
 namespace firn {
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "common/permissions.h"
-#include "fuse/control/file_operation.h"
+#include "control/file_operation.h"
 
 namespace firn {
 namespace {

@@ -1,4 +1,4 @@
-#include "fuse/control/framing.h"
+#include "control/framing.h"
 
 #include "common/coding.h"
 

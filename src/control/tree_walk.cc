@@ -1,4 +1,4 @@
-#include "fuse/control/tree_walk.h"
+#include "control/tree_walk.h"
 
 #include <sys/stat.h>
 

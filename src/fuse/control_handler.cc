@@ -1,4 +1,4 @@
-#include "fuse/control/control_handler.h"
+#include "fuse/control_handler.h"
 
 #include <unistd.h>
 
@@ -8,9 +8,9 @@
 #include "admin/fsck.h"
 #include "admin/status.h"
 #include "common/permissions.h"
-#include "fuse/control/file_job.h"
-#include "fuse/control/framing.h"
-#include "fuse/control/queue_report.h"
+#include "control/file_job.h"
+#include "control/framing.h"
+#include "control/queue_report.h"
 
 namespace firn {
 namespace {

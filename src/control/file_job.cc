@@ -1,4 +1,4 @@
-#include "fuse/control/file_job.h"
+#include "control/file_job.h"
 
 #include <sys/stat.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/control/file_operation.h"
+#include "control/file_operation.h"
 #include "io/task_scope.h"
 
 namespace firn {

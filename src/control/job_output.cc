@@ -1,11 +1,11 @@
-#include "fuse/control/job_output.h"
+#include "control/job_output.h"
 
 #include <vector>
 
 #include <absl/strings/str_join.h>
 
 #include "common/limits.h"
-#include "fuse/control/framing.h"
+#include "control/framing.h"
 
 namespace firn {
 namespace {

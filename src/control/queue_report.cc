@@ -1,4 +1,4 @@
-#include "fuse/control/queue_report.h"
+#include "control/queue_report.h"
 
 #include <sys/stat.h>
 
