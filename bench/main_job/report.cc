@@ -9,7 +9,8 @@ namespace firn::campaign {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencySummary, count, p50_ms, p99_ms, p999_ms, max_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreCounters, completed, cancelled, failed, bytes_read, volume_mounts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreResult, counters, volume_count, duration_seconds, limit_seconds, largest_file_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreResult, counters, volume_count, duration_seconds, limit_seconds,
+                                   largest_file_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VerificationResult, file_count, byte_count, unknown_outcome_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepResult, offered_rate, achieved_rate, duration_seconds, all, start_delay,
                                    slowest_call_ms, dropped_count, is_held, is_during_restore)
