@@ -47,7 +47,8 @@ class CopyRepairer {
   Task<bool> FindSources(NodeId peer, std::vector<ObjectId>& ids, SourceMap& sources);
   Task<> RebuildVolume(NodeId peer, VolumeId volume, std::vector<CopyToRead> copies);
   Task<Status> RebuildCopies(NodeId peer, VolumeId volume, std::span<const CopyToRead> copies);
-  Task<Status> TransferCopies(std::unique_ptr<VolumeReader> reader, AppendSession& session, std::span<const CopyToRead> copies);
+  Task<Status> TransferCopies(std::unique_ptr<VolumeReader> reader, AppendSession& session,
+                              std::span<const CopyToRead> copies);
   Task<> FinishRepairs(std::vector<ObjectId> ids);
 
   const ClusterConfig& config_;
