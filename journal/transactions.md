@@ -49,7 +49,12 @@ still checked against that moment.
 
 Two planted bugs: "recovery always commits" failed seed 25. "Recovery always aborts" passed 800 seeds, because the
 decision must be lost within a fraction of a millisecond of the reply. A scripted test that drops that entry catches it.
-The spin model of intents does not include this path.
+
+`specs/parallel_commit.pml` models this path with three coordinator terms, a deposed leader that keeps running, a
+participant's failover, a repeated prepare and the client's retry. It found nothing: 1.3 million states in 3 s. Each of
+nine variants fails, among them a reply without the read lease and an abort that is not logged first. The first draft gave both participants
+every fault and let aborts arrive late, and had not finished after 30 million states. Aborts now arrive at once or never,
+which loses no case because they name an intent by its index, and only one participant has a cache and a failover.
 
 ### Second reading of the simulator's changes
 

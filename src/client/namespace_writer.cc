@@ -103,6 +103,7 @@ Task<Status> NamespaceWriter::RemoveEntry(const Caller& caller, Fid parent, cons
 }
 
 Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, TimePoint deadline) {
+  const TimePoint start_time = GetNow();
   const Fid source_parent = rename.source_parent();
   const Fid target_parent = rename.target_parent();
   pb::DirectoryEntry& source = *rename.mutable_source();
@@ -126,6 +127,8 @@ Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, Ti
     if (status.code() != pb::ENTRY_CHANGED) co_return status;
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, target_parent, target, deadline));
+    if (!rename.has_ticket()) rename.mutable_ticket()->set_id(GetRandom());
+    rename.mutable_ticket()->set_age_ms(ToMilliseconds(GetNow() - start_time));
   }
   sessions_.GetCache(source_parent).EraseName(source_parent, source.name());
   source.set_name(target.name());

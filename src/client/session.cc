@@ -156,6 +156,8 @@ Task<> Session::Open() {
   pb::OpenSessionRequest request;
   request.set_client_id(context_.client_id);
   request.set_client_name(context_.options.name);
+  if (open_request_id_ == 0) open_request_id_ = ++context_.last_request_id;
+  request.set_request_id(open_request_id_);
   const auto response = co_await context_.router.Call(shard_, methods::kOpenSession, request, GetNow() + kPollTimeout,
                                                       kPollAttemptTimeout);
   if (!response.ok()) {
@@ -165,10 +167,11 @@ Task<> Session::Open() {
   }
   is_reachable_ = true;
   id_ = response->session_id();
+  open_request_id_ = 0;
   announced_term_ = std::max(announced_term_, response->term());
   acknowledged_sequences_.clear();
-  // The successor of an expired session attaches, to reassert its handles.
-  term_ = std::exchange(has_expired_, false) ? 0 : response->term();
+  // The successor of an expired session attaches, to reassert its handles. A repeat may be from an earlier term.
+  term_ = std::exchange(has_expired_, false) || response->is_repeat() ? 0 : response->term();
   opened_.NotifyAll();
 }
 

@@ -117,7 +117,8 @@ class Session {
 
   bool is_running_ = false;
   bool has_expired_ = false;
-  bool is_reachable_ = true;  // False from a failed poll until the next response.
+  uint64_t open_request_id_ = 0;  // Kept until an OpenSession request has been answered.
+  bool is_reachable_ = true;      // False from a failed poll until the next response.
   int poll_count_ = 0;
   int call_count_ = 0;
   TimePoint last_use_time_;
@@ -134,15 +135,19 @@ template <typename Request, typename Response>
 Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& request, TimePoint deadline) {
   const Usage usage(*this);
   const TimePoint start_time = GetNow();
+  constexpr bool kIsMutation = std::is_same_v<Request, pb::MutateRequest>;
+  const auto update_age = [&] {
+    if constexpr (kIsMutation) request.set_age_ms(ToMilliseconds(GetNow() - start_time));
+  };
   while (true) {
     Status error = co_await BeginAttempt(*request.mutable_session(), deadline);
     if (error.ok()) {
-      Result<Response> response = co_await context_.router.Call(shard_, method, request, deadline);
+      Result<Response> response = co_await context_.router.Call(shard_, method, request, deadline,
+                                                                ShardRouter::kDefaultAttemptTimeout, update_age);
       is_reachable_ |= response.ok();
       if (response.ok()) co_return response;
       error = response.status();
     }
-    constexpr bool kIsMutation = std::is_same_v<Request, pb::MutateRequest>;
     if (!HandleFailure(request.session().session_id(), error, kIsMutation, start_time)) co_return error;
   }
 }

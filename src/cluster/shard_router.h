@@ -19,10 +19,12 @@ class ShardRouter {
   // no attempt can have taken effect, and otherwise with TIMED_OUT. If an attempt may have taken effect before the
   // shard answered SESSION_EXPIRED, the detail of that error is 1. A long poll needs an `attempt_timeout` above
   // kLongPollDuration. An attempt lasts longer while its node reports progress.
+  // `update_request` runs before each attempt.
   template <typename Request, typename Response>
   Task<Result<Response>> Call(ShardId shard, Method<Request, Response> method,
                               const std::type_identity_t<Request>& request, TimePoint deadline,
-                              Duration attempt_timeout = kDefaultAttemptTimeout) {
+                              Duration attempt_timeout = kDefaultAttemptTimeout,
+                              Function<void()> update_request = nullptr) {
     if (!HasShard(shard) && !methods::IsMapMethod(method.id))
       FIRN_CO_RETURN_IF_ERROR(co_await FindShard(shard, deadline));
     CallState call{.shard = shard, .deadline = deadline};
@@ -30,6 +32,7 @@ class ShardRouter {
       call.node = GetLeader(shard);
       const TimePoint now = GetNow();
       maps_.RecordUse(now);
+      if (update_request) update_request();
       const Duration timeout = std::min(attempt_timeout, deadline - now);
       Result<Response> result =
           co_await CallNode(network_, {call.node, shard}, method, request, timeout, deadline - now);

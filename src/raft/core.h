@@ -66,7 +66,7 @@ class Core {
   // Requests; see replica.h and methods.h.
   Result<uint64_t> Propose(std::string command);
   Result<uint64_t> ChangeMembership(NodeId node, MemberRole role);
-  void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, TimePoint now);
+  void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer, TimePoint now);
   void SetElectionFloor(LogPosition position) { election_floor_ = position; }
   Status TransferLeadership(NodeId target, TimePoint now);
   Status ForceElection(std::vector<NodeId> lost_voters, TimePoint now);
@@ -222,7 +222,7 @@ class Core {
   // reconfiguration.cc
   bool IsCurrentMember(NodeId node, TimePoint now) const;
   bool HasCaughtUp(NodeId node, TimePoint now) const;
-  void RemoveSurplusVoter(const std::vector<NodeId>& voters, TimePoint now);
+  void RemoveSurplusVoter(const std::vector<NodeId>& voters, bool may_transfer, TimePoint now);
 
   // replication.cc
   TimePoint MakeSendTime(TimePoint now);

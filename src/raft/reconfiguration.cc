@@ -29,7 +29,7 @@ bool Core::AreAllVotersCurrent(TimePoint now) const {
          std::ranges::all_of(GetMembership().voters(), [&](NodeId node) { return HasCaughtUp(node, now); });
 }
 
-void Core::StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, TimePoint now) {
+void Core::StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer, TimePoint now) {
   if (!CheckAcceptsProposal().ok() || commit_index_ < std::max(term_start_index_, GetMembershipIndex())) return;
   const pb::Membership membership = GetMembership();
   if (epoch < membership.epoch()) return;
@@ -56,11 +56,11 @@ void Core::StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoc
       std::ignore = ChangeMembership(node, MemberRole::kVoter);
     return;
   }
-  RemoveSurplusVoter(voters, now);
+  RemoveSurplusVoter(voters, may_transfer, now);
 }
 
 // Waits while the remaining voters would have no majority that answers.
-void Core::RemoveSurplusVoter(const std::vector<NodeId>& voters, TimePoint now) {
+void Core::RemoveSurplusVoter(const std::vector<NodeId>& voters, bool may_transfer, TimePoint now) {
   std::vector<NodeId> surplus_voters;
   int current_count = 0;
   for (NodeId node : GetMembership().voters()) {
@@ -77,7 +77,7 @@ void Core::RemoveSurplusVoter(const std::vector<NodeId>& voters, TimePoint now) 
     return;
   }
   const auto successor = std::ranges::find_if(voters, [&](NodeId voter) { return HasCaughtUp(voter, now); });
-  if (successor != voters.end()) std::ignore = TransferLeadership(*successor, now);
+  if (may_transfer && successor != voters.end()) std::ignore = TransferLeadership(*successor, now);
 }
 
 }  // namespace firn::raft

@@ -63,7 +63,8 @@ class Replica {
   // On the leader, starts the next change, if one is possible now, on the way to having exactly `voters`: new members
   // join before any leaves, and a leader that must leave hands over. Call it repeatedly, on whichever replica leads.
   // Each goal has a higher `epoch` than the last. Once the log has that epoch, no leader acts on an earlier goal.
-  virtual void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch) = 0;
+  // Without `may_transfer`, it stops short of the handover.
+  virtual void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer) = 0;
 
   // `position` is known to be committed, so no replica with a less complete log, this one included, gets this one's
   // vote. Otherwise an empty replica could help former members to elect a leader under their old membership.

@@ -82,10 +82,10 @@ Result<uint64_t> ReplicaDriver::ChangeMembership(NodeId node, MemberRole role) {
   return core_->ChangeMembership(node, role);
 }
 
-void ReplicaDriver::StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch) {
+void ReplicaDriver::StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer) {
   if (!IsLeading()) return;
   ScheduleFlush();
-  core_->StepTowardMembership(voters, epoch, GetNow());
+  core_->StepTowardMembership(voters, epoch, may_transfer, GetNow());
 }
 
 Status ReplicaDriver::ForceElection(std::vector<NodeId> lost_voters) {

@@ -24,7 +24,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   Status TransferLeadership(NodeId target) override;
   Result<uint64_t> ChangeMembership(NodeId node, MemberRole role) override;
   pb::Membership GetMembership() const override { return core_->GetMembership(); }
-  void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch) override;
+  void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer) override;
   void SetElectionFloor(LogPosition position) override { core_->SetElectionFloor(position); }
   bool AreAllVotersCurrent() override { return IsLeading() && core_->AreAllVotersCurrent(GetNow()); }
   uint64_t GetAppliedIndex() const override { return applied_index_; }

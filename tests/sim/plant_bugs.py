@@ -51,7 +51,7 @@ BUGS = {
         "co_await PendingChange::WaitUntilVisible(std::move(change));",
         "(void)change;",
     ),
-    "loop_check_skipped": ("meta/server/transaction_coordinator.cc", "if (request.fid() == move.fid())", "if (false)"),
+    "loop_check_skipped": ("meta/server/directory_move.cc", "if (fid == move.fid())", "if (false)"),
     "retry_applied_again": ("meta/state/session_store.cc", "reply != session->second.replies.end()", "false"),
     "overtaken_grant_accepted": ("client/lease_cache.cc", "if (granted_sequence >= highest_sequence_)", "if (true)"),
     "timeout_reported_as_not_applied": ("cluster/shard_router.cc", "call.may_have_applied = true;", ""),

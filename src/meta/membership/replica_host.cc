@@ -11,6 +11,8 @@ constexpr Duration kChangeStepInterval = 20ms;
 constexpr Duration kIdleStepInterval = 1s;
 // Every client of a shard attaches to its new leader, so one lane hands over one shard at a time.
 constexpr Duration kMinTransferInterval = 900ms;
+// Each new leader would wait anew for the leases of a dead client. This is longer than such a session lasts.
+constexpr Duration kMaxTransferDelay = 40s;
 
 }  // namespace
 
@@ -97,16 +99,21 @@ Task<> ReplicaHost::SteerGroups() {
     bool is_changing = false;
     for (auto& [group, entry] : replicas_) {
       const pb::GroupPlacement& placement = map_->groups(static_cast<int>(group));
-      is_changing |= SteerMembership(entry.replica->GetReplica(), placement);
+      is_changing |= SteerMembership(entry, placement);
       SteerLeadership(entry, placement);
     }
     co_await map_changed_.Wait(GetNow() + (is_changing ? kChangeStepInterval : kIdleStepInterval));
   }
 }
 
-bool ReplicaHost::SteerMembership(raft::Replica& replica, const pb::GroupPlacement& placement) {
+bool ReplicaHost::SteerMembership(Entry& entry, const pb::GroupPlacement& placement) {
+  raft::Replica& replica = entry.replica->GetReplica();
+  const bool is_leading_change = placement.is_changing() && replica.GetLeaderHint() == environment_.node;
+  entry.transfer_deadline =
+      is_leading_change ? std::min(entry.transfer_deadline, GetNow() + kMaxTransferDelay) : kNoDeadline;
   if (!placement.is_changing()) return false;
-  replica.StepTowardMembership({placement.voters().begin(), placement.voters().end()}, placement.epoch());
+  const bool may_transfer = entry.replica->IsTransferCheap() || GetNow() >= entry.transfer_deadline;
+  replica.StepTowardMembership({placement.voters().begin(), placement.voters().end()}, placement.epoch(), may_transfer);
   return true;
 }
 

@@ -44,7 +44,8 @@ class ReplicaHost {
  private:
   struct Entry {
     std::unique_ptr<HostedReplica> replica;
-    TimePoint healthy_since = kNoDeadline;  // It has led, with all voters current and answering, from then on.
+    TimePoint healthy_since = kNoDeadline;      // It has led, with all voters current and answering, from then on.
+    TimePoint transfer_deadline = kNoDeadline;  // A leader that must leave waits no longer for a cheap transfer.
   };
 
   Task<Status> StartAssignedReplicas(const pb::ClusterMap& map);
@@ -52,7 +53,7 @@ class ReplicaHost {
   Task<> FollowMap();
   Task<> SteerGroups();
   // Returns true if the membership is not yet that of `placement`.
-  static bool SteerMembership(raft::Replica& replica, const pb::GroupPlacement& placement);
+  bool SteerMembership(Entry& entry, const pb::GroupPlacement& placement);
   void SteerLeadership(Entry& entry, const pb::GroupPlacement& placement);
   std::vector<ShardId> ListGroups(const pb::ClusterMap& map, bool is_assigned) const;
 

@@ -100,6 +100,10 @@ Task<> LeaderCore::YieldToIntentWaiters(const Steps& steps) {
   }
 }
 
+Task<> LeaderCore::WaitUntilAnyIntentExists() {
+  while (GetIntents().GetIntents().empty()) co_await intent_added_.Wait();
+}
+
 SessionTable::Requester LeaderCore::GetRequester(const pb::Command& command) const {
   SessionTable::Requester requester{.origin = command.prepare().origin()};
   const auto session = GetStoredSessions().GetSessions().find(command.mutate().session_id());
@@ -112,7 +116,10 @@ SessionTable::Requester LeaderCore::GetRequester(const pb::Command& command) con
 }
 
 void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, ShardStateMachine::Outcome& outcome) {
-  if (command.has_open_session()) sessions_.AddSession(index, GetStoredSessions().GetSessions().at(index).record);
+  if (command.has_open_session() && GetStoredSessions().GetSessions().contains(index)) {
+    sessions_.AddSession(index, GetStoredSessions().GetSessions().at(index).record);
+  }
+  if (command.has_prepare()) intent_added_.NotifyAll();
   if (command.has_close_session()) sessions_.RemoveSession(command.close_session());
   if (command.has_finish_intent()) intent_ends_.erase(command.finish_intent().index());
 

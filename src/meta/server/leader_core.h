@@ -61,6 +61,8 @@ class LeaderCore final : public LeaderContext {
   // on the same inodes are held back meanwhile, so that a stream of them cannot starve it.
   Task<Status> WaitForIntent(uint64_t index, TimePoint deadline, bool has_waited);
   Task<> YieldToIntentWaiters(const Steps& steps);
+  bool IsIntentAwaited(uint64_t index) const { return intent_ends_.contains(index); }
+  Task<> WaitUntilAnyIntentExists();
 
   SessionTable::Requester GetRequester(const pb::Command& command) const;
   void HandleApplied(uint64_t index, const pb::Command& command, ShardStateMachine::Outcome& outcome);
@@ -78,6 +80,7 @@ class LeaderCore final : public LeaderContext {
   std::map<uint64_t, Notifier> intent_ends_;       // By intent.
   absl::btree_multiset<Fid> awaited_fids_;
   Notifier intent_waiter_left_;
+  Notifier intent_added_;
   TaskScope tasks_;
 };
 

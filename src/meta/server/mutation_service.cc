@@ -44,7 +44,7 @@ Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*co
   mutate.set_lowest_live_request_id(request.lowest_live_request_id());
   mutate.set_allocated_caller(request.release_caller());
   mutate.set_allocated_mutation(request.release_mutation());
-  Result<LeaderCore::Applied> applied = co_await Execute(command);
+  Result<LeaderCore::Applied> applied = co_await Execute(command, request.age_ms());
   if (!applied.ok()) co_return applied.status();
 
   pb::MutateResponse& response = *applied->result.mutable_mutate();
@@ -78,12 +78,13 @@ Status MutationService::ValidateRequest(const pb::MutateRequest& request) const 
   return {};
 }
 
-Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command) {
+Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command, uint32_t age_ms) {
   pb::MutateCommand& mutate = *command.mutable_mutate();
   const pb::Mutation& mutation = mutate.mutation();
   if (mutation.has_hsm() && mutation.hsm().verb() == pb::HSM_RELEASE) {
     co_return co_await RunOneAttemptAtATime(
-        command, releases_.CheckAndPropose(mutation.hsm(), *mutate.mutable_release_checks(), command));
+        command, releases_.CheckAndPropose(mutation.hsm(), *mutate.mutable_release_checks(), command,
+                                           std::chrono::milliseconds(age_ms)));
   }
 
   // Even an error goes through the log, because an earlier attempt of this request may have succeeded.
@@ -99,6 +100,8 @@ Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command)
       plan = MakePlan(mutate);
       if (plan.code() == pb::STALE && plan.status().detail() != 0) plan = pb::INVALID_ARGUMENT;
     }
+    pb::MoveTicket ticket = mutation.rename().ticket();
+    ticket.set_age_ms(ticket.age_ms() + age_ms);
     mutate.clear_mutation();
     if (plan.ok()) {
       *mutate.mutable_steps() = std::move(plan->steps);
@@ -108,7 +111,7 @@ Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command)
     }
     RevokeEarly(command);
     if (mutate.error() == pb::OK && transactions_.NeedsTransaction(mutate.steps())) {
-      co_return co_await RunOneAttemptAtATime(command, transactions_.Run(command));
+      co_return co_await RunOneAttemptAtATime(command, transactions_.Run(command, ticket));
     }
   }
   co_return co_await core_.Propose(command, GetNow() + kRequestTimeout);

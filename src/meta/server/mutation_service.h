@@ -21,7 +21,7 @@ class MutationService {
   using RequestKey = std::pair<uint64_t, uint64_t>;  // Session id and request id.
 
   Status ValidateRequest(const pb::MutateRequest& request) const;
-  Task<Result<LeaderCore::Applied>> Execute(pb::Command& command);
+  Task<Result<LeaderCore::Applied>> Execute(pb::Command& command, uint32_t age_ms);
   void RevokeEarly(const pb::Command& command);
   Result<Plan> MakePlan(const pb::MutateCommand& command) const;
 

@@ -14,10 +14,10 @@ constexpr Duration kHandleQueryInterval = 250ms;
 }  // namespace
 
 Task<Result<LeaderCore::Applied>> ReleaseService::CheckAndPropose(const pb::Hsm& request, Checks& output_checks,
-                                                                  pb::Command& command) {
+                                                                  pb::Command& command, Duration request_age) {
   const bool are_handles_known = co_await core_.GetSessions().WaitUntilHandlesAreKnown(GetNow() + kRequestTimeout / 2);
   std::vector<pb::ReleaseCheck> checks = co_await coordinator_.ConfirmArchiveCopies(request);
-  co_await WaitUntilClosed(request, checks);
+  co_await WaitUntilClosed(request, checks, std::max(kCloseTimeout - request_age, kHandleQueryInterval));
 
   HandleTable& handles = core_.GetSessions().GetHandles();
   for (int index = 0; index < request.files_size(); ++index) {
@@ -33,13 +33,14 @@ Task<Result<LeaderCore::Applied>> ReleaseService::CheckAndPropose(const pb::Hsm&
   co_return co_await core_.Propose(command, kNoDeadline);
 }
 
-Task<> ReleaseService::WaitUntilClosed(const pb::Hsm& request, const std::vector<pb::ReleaseCheck>& checks) {
+Task<> ReleaseService::WaitUntilClosed(const pb::Hsm& request, const std::vector<pb::ReleaseCheck>& checks,
+                                       Duration timeout) {
   SessionTable& sessions = core_.GetSessions();
   std::vector<Fid> open_fids;
   for (int index = 0; index < request.files_size(); ++index) {
     if (checks[index].error() == pb::OK) open_fids.push_back(request.files(index).fid());
   }
-  const TimePoint deadline = GetNow() + kCloseTimeout;
+  const TimePoint deadline = GetNow() + timeout;
   TimePoint next_query_time = GetNow();
   while (true) {
     std::erase_if(open_fids, [&sessions](Fid fid) { return !sessions.GetHandles().IsOpen(fid); });

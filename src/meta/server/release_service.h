@@ -16,11 +16,12 @@ class ReleaseService {
   ReleaseService(LeaderCore& core, hsm::Coordinator& coordinator) : core_(core), coordinator_(coordinator) {}
 
   // Adds one check for each file of `request` to `output_checks`, and proposes `command`, which contains both.
-  Task<Result<LeaderCore::Applied>> CheckAndPropose(const pb::Hsm& request, Checks& output_checks,
-                                                    pb::Command& command);
+  // `request_age` has already been spent on earlier deliveries of the request.
+  Task<Result<LeaderCore::Applied>> CheckAndPropose(const pb::Hsm& request, Checks& output_checks, pb::Command& command,
+                                                    Duration request_age = 0s);
 
  private:
-  Task<> WaitUntilClosed(const pb::Hsm& request, const std::vector<pb::ReleaseCheck>& checks);
+  Task<> WaitUntilClosed(const pb::Hsm& request, const std::vector<pb::ReleaseCheck>& checks, Duration timeout);
 
   LeaderCore& core_;
   hsm::Coordinator& coordinator_;

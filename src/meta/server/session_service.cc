@@ -9,7 +9,10 @@ Task<Result<pb::OpenSessionResponse>> SessionService::Open(const CallContext& /*
   const Result<LeaderCore::Applied> applied = co_await core_.Propose(command, kNoDeadline);
   if (!applied.ok()) co_return applied.status();
   pb::OpenSessionResponse response;
-  response.set_session_id(applied->index);
+  const SessionStore& sessions = core_.GetStoredSessions();
+  response.set_is_repeat(!sessions.GetSessions().contains(applied->index));
+  response.set_session_id(response.is_repeat() ? sessions.FindOpenedSession(request) : applied->index);
+  if (response.session_id() == 0) co_return Status(pb::UNAVAILABLE, "the session was closed while it was opened");
   response.set_term(core_.GetTerm());
   co_return response;
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "cluster/meta_methods.h"
 #include "meta/txn/methods.h"
 
 namespace firn::meta {
@@ -13,8 +12,6 @@ namespace {
 // that cannot finish do not use up the timeouts of the requests behind them.
 constexpr Duration kTransactionTimeout = kRequestTimeout / 2;
 constexpr Duration kForgetInterval = 100ms;
-
-bool IsDirectoryMove(const pb::Step& step) { return step.change_links().new_parent() != 0; }
 
 }  // namespace
 
@@ -54,7 +51,7 @@ bool TransactionCoordinator::NeedsTransaction(const Steps& steps) const {
   });
 }
 
-Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& command) {
+Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& command, const pb::MoveTicket& ticket) {
   pb::MutateCommand& mutate = *command.mutable_mutate();
   Transaction transaction{.deadline = GetNow() + kTransactionTimeout};
   if (co_await TryParallelCommit(command, transaction.deadline)) co_return LeaderCore::Applied();
@@ -62,15 +59,22 @@ Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& comma
   const UndecidedTransaction undecided(*this);
   *transaction.decision.mutable_transaction() = undecided.GetId();
   transaction.prepare = MakePrepareRequest(undecided.GetId(), command);
-  const Status prepared = co_await PrepareRemoteSteps(transaction, *mutate.mutable_steps());
+  Status prepared = co_await PrepareDirectoryMove(transaction, mutate.steps(), ticket);
+  if (prepared.ok()) prepared = co_await PrepareRemoteSteps(transaction, *mutate.mutable_steps());
   Result<LeaderCore::Applied> applied = pb::UNAVAILABLE;
   if (prepared.ok()) {
     *mutate.mutable_facts() = transaction.prepare.facts();
     *mutate.mutable_decision() = transaction.decision;
     applied = co_await core_.Propose(command, transaction.deadline);
+  } else if (prepared.code() == pb::ENTRY_CHANGED) {
+    mutate.set_error(pb::ENTRY_CHANGED);
+    mutate.clear_steps();
+    applied = co_await core_.Propose(command, transaction.deadline);
   } else {
     applied = Status(pb::UNAVAILABLE, prepared.message());
   }
+  // The next loop check reads the new parent, or waits for the intent that sets it.
+  ReleaseMoveLock(transaction, /*expects_retry=*/false);
 
   if (applied.ok() && applied->result.error() == pb::OK && !applied->result.is_replay()) {
     tasks_.Spawn(Commit(transaction.decision, applied->change));
@@ -81,12 +85,6 @@ Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& comma
 }
 
 Task<Status> TransactionCoordinator::PrepareRemoteSteps(Transaction& transaction, Steps& steps) {
-  if (const auto move = std::ranges::find_if(steps, IsDirectoryMove); move != steps.end()) {
-    Steps lock;
-    lock.Add()->mutable_lock_directory_moves();
-    FIRN_CO_RETURN_IF_ERROR(co_await Prepare(transaction, kFirstShard, std::move(lock)));
-    FIRN_CO_RETURN_IF_ERROR(co_await CheckForLoop(transaction, move->change_links()));
-  }
   std::map<ShardId, Steps> steps_by_shard;
   for (pb::Step& step : steps) {
     Steps& shard_steps = steps_by_shard[GetStepShard(step)];
@@ -102,34 +100,12 @@ Task<Status> TransactionCoordinator::PrepareRemoteSteps(Transaction& transaction
 
 Task<Status> TransactionCoordinator::Prepare(Transaction& transaction, ShardId shard, Steps steps) {
   *transaction.prepare.mutable_steps() = std::move(steps);
-  transaction.prepare.set_part(transaction.decision.intents_size());
+  transaction.prepare.set_part(transaction.decision.intents_size() + (transaction.move_lock ? 1 : 0));
   Result<pb::PrepareResponse> response =
       co_await core_.GetRouter().Call(shard, methods::kPrepare, transaction.prepare, transaction.deadline);
   FIRN_CO_RETURN_IF_ERROR(response);
   *transaction.decision.add_intents() = response->intent();
   *transaction.prepare.mutable_facts() = std::move(*response->mutable_facts());
-  co_return Status();
-}
-
-// No directory changes its parent while the move lock is held, so the chain of ancestors is stable.
-Task<Status> TransactionCoordinator::CheckForLoop(Transaction& transaction, const pb::Step::ChangeLinks& move) {
-  pb::TransactionFacts& facts = *transaction.prepare.mutable_facts();
-  pb::GetInodeRequest request;
-  request.set_fid(move.new_parent());
-  while (request.fid() != kRootFid) {
-    if (request.fid() == move.fid()) {
-      RecordError(facts, pb::INVALID_ARGUMENT, ErrorPrecedence::kLoop);
-      break;
-    }
-    const Result<pb::GetInodeResponse> ancestor =
-        co_await core_.GetRouter().Call(GetShard(request.fid()), methods::kGetInode, request, transaction.deadline);
-    if (ancestor.code() == pb::STALE) {  // new_parent is gone or is no directory, and its own check says which.
-      RecordError(facts, pb::NOT_FOUND, ErrorPrecedence::kLoop);
-      break;
-    }
-    FIRN_CO_RETURN_IF_ERROR(ancestor);
-    request.set_fid(ancestor->attributes().parent());
-  }
   co_return Status();
 }
 
@@ -148,10 +124,11 @@ void TransactionCoordinator::Abort(const pb::Decision& decision) {
 }
 
 // A commit is repeated until it succeeds. An abort that gets lost is made up for when the participant calls Resolve.
-Task<> TransactionCoordinator::FinishIntent(pb::IntentId intent, bool commit) {
+Task<> TransactionCoordinator::FinishIntent(pb::IntentId intent, bool commit, bool expects_retry) {
   pb::FinishIntent request;
   request.set_index(intent.index());
   request.set_commit(commit);
+  request.set_expects_retry(expects_retry);
   while (true) {
     const Result<pb::Empty> response =
         co_await core_.GetRouter().Call(intent.shard(), methods::kFinishIntent, request, GetNow() + kRequestTimeout);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -20,11 +21,13 @@ class TransactionCoordinator {
   bool NeedsTransaction(const Steps& steps) const;
 
   // Prepares the remote steps of `command`, and proposes it with the local ones. After an error nothing changed.
-  Task<Result<LeaderCore::Applied>> Run(pb::Command& command);
+  Task<Result<LeaderCore::Applied>> Run(pb::Command& command, const pb::MoveTicket& ticket);
 
   Task<Result<pb::ResolveResponse>> Resolve(const CallContext& context, const pb::ResolveRequest& request);
 
  private:
+  static bool IsDirectoryMove(const pb::Step& step) { return step.change_links().new_parent() != 0; }
+
   // Issues a transaction id, and keeps Resolve from calling it aborted.
   class UndecidedTransaction {
    public:
@@ -43,6 +46,8 @@ class TransactionCoordinator {
   struct Transaction {
     pb::PrepareRequest prepare;  // Carries the facts from shard to shard.
     pb::Decision decision;
+    // No part of the decision: it changes nothing, so it is always aborted.
+    std::optional<pb::IntentId> move_lock;
     TimePoint deadline;
   };
 
@@ -56,13 +61,21 @@ class TransactionCoordinator {
   // Leaves the local steps in `steps`.
   Task<Status> PrepareRemoteSteps(Transaction& transaction, Steps& steps);
   Task<Status> Prepare(Transaction& transaction, ShardId shard, Steps steps);
-  Task<Status> CheckForLoop(Transaction& transaction, const pb::Step::ChangeLinks& move);
+
+  // In directory_move.cc. Does nothing unless `steps` move a directory. Fails with ENTRY_CHANGED, and releases the
+  // lock, if a name is no longer what `steps` expect.
+  Task<Status> PrepareDirectoryMove(Transaction& transaction, const Steps& steps, const pb::MoveTicket& ticket);
+  Task<Status> AcquireMoveLock(Transaction& transaction, const pb::MoveTicket& ticket);
+  void ReleaseMoveLock(Transaction& transaction, bool expects_retry);
+  Task<Status> CheckMovedNames(Transaction& transaction, const Steps& steps);
+  Task<Status> CheckForLoop(Transaction& transaction, const pb::Step::ChangeLinks& move,
+                            const std::set<Fid>& probable_ancestors);
 
   // Participants learn of a commit only once `change` is visible: until then a client may still cache this shard's
   // half of the old state.
   Task<> Commit(pb::Decision decision, std::shared_ptr<PendingChange> change);
   void Abort(const pb::Decision& decision);
-  Task<> FinishIntent(pb::IntentId intent, bool commit);
+  Task<> FinishIntent(pb::IntentId intent, bool commit, bool expects_retry = false);
   Task<> ForgetDecisions();
 
   LeaderCore& core_;

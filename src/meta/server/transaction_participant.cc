@@ -5,7 +5,9 @@
 namespace firn::meta {
 namespace {
 
-constexpr Duration kResolveInterval = 200ms;
+// An intent that something waits for is resolved in each round, and any other less often.
+constexpr Duration kResolveInterval = 50ms;
+constexpr uint64_t kRoundsPerFullResolve = 4;
 
 }  // namespace
 
@@ -21,12 +23,15 @@ Task<Result<pb::PrepareResponse>> PrepareIntent(LeaderCore& core, pb::Command& c
   co_return std::move(*applied->result.mutable_prepare());
 }
 
-TransactionParticipant::TransactionParticipant(LeaderCore& core) : core_(core) { tasks_.Spawn(ResolveOldIntents()); }
+TransactionParticipant::TransactionParticipant(LeaderCore& core) : core_(core), move_lock_queue_(core) {
+  tasks_.Spawn(ResolveOldIntents());
+}
 
 Task<Result<pb::PrepareResponse>> TransactionParticipant::Prepare(const CallContext& /*context*/,
                                                                   pb::PrepareRequest& request) {
   pb::Command command;
   *command.mutable_prepare() = std::move(request);
+  if (MoveLockQueue::IsMoveLock(command.prepare())) co_return co_await move_lock_queue_.Acquire(command);
   co_return co_await PrepareIntent(core_, command);
 }
 
@@ -50,16 +55,20 @@ Task<Result<pb::Empty>> TransactionParticipant::Finish(const CallContext& /*cont
                                                        const pb::FinishIntent& request) {
   pb::Command command;
   *command.mutable_finish_intent() = request;
+  move_lock_queue_.HandleFinish(request);
   FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));
   co_return pb::Empty();
 }
 
 Task<> TransactionParticipant::ResolveOldIntents() {
-  while (true) {
+  for (uint64_t round = 1;; ++round) {
+    co_await core_.WaitUntilAnyIntentExists();
     const uint64_t last_old_index = core_.GetAppliedIndex();
     co_await Sleep(kResolveInterval);
     for (const auto& [index, intent] : core_.GetIntents().GetIntents()) {
       if (index > last_old_index) break;
+      const bool is_urgent = core_.IsIntentAwaited(index) || MoveLockQueue::IsMoveLock(intent);
+      if (!is_urgent && round % kRoundsPerFullResolve != 0) continue;
       if (resolving_intents_.insert(index).second) tasks_.Spawn(Resolve(index, intent.transaction()));
     }
   }

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "meta/server/leader_core.h"
+#include "meta/server/move_lock_queue.h"
 
 namespace firn::meta {
 
@@ -27,6 +28,7 @@ class TransactionParticipant {
   Task<> Resolve(uint64_t index, pb::TransactionId transaction);
 
   LeaderCore& core_;
+  MoveLockQueue move_lock_queue_;
   std::set<uint64_t> resolving_intents_;
   TaskScope tasks_;
 };

@@ -20,10 +20,22 @@ void SessionStore::Reload() {
   });
 }
 
+uint64_t SessionStore::FindOpenedSession(const pb::OpenSessionRequest& request) const {
+  if (request.request_id() == 0) return 0;
+  for (const auto& [session_id, session] : sessions_) {
+    const pb::SessionRecord& record = session.record;
+    if (record.client_id() == request.client_id() && record.open_request_id() == request.request_id())
+      return session_id;
+  }
+  return 0;
+}
+
 void SessionStore::Open(const pb::OpenSessionRequest& request) {
+  if (FindOpenedSession(request) != 0) return;
   pb::SessionRecord& record = sessions_[state_.entry_index()].record;
   record.set_client_id(request.client_id());
   record.set_client_name(request.client_name());
+  record.set_open_request_id(request.request_id());
   state_.Put(MakeKey(Table::kSession, state_.entry_index()), record.SerializeAsString());
 }
 

@@ -23,8 +23,10 @@ class SessionStore {
   // Builds the mirror from the store.
   void Reload();
 
-  // The session's id is the index of the entry.
+  // The session's id is the index of the entry. Does nothing if the session of `request` exists.
   void Open(const pb::OpenSessionRequest& request);
+  // Returns the id of the session that `request` has opened, or 0.
+  uint64_t FindOpenedSession(const pb::OpenSessionRequest& request) const;
   void Close(uint64_t session_id);
 
   const std::map<uint64_t, Session>& GetSessions() const { return sessions_; }

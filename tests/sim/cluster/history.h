@@ -75,8 +75,7 @@ struct Operation {
   bool was_client_faulty = false;        // Paused or cut off.
   bool was_client_reconnecting = false;  // Also set if it was faulty.
 
-  int directory_rename_count = 0;  // Of distinct mutations. A retry with the same request_id does not count.
-                                   // When a shard applied the change. It is known even if no answer arrives.
+  // When a shard applied the change. It is known even if no answer arrives.
   std::optional<TimePoint> applied_at;
 
   void EndCall(TimePoint now) { longest_call = std::max(longest_call, now - std::exchange(call_start, now)); }

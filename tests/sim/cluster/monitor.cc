@@ -1,7 +1,5 @@
 #include "sim/cluster/monitor.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -92,8 +90,7 @@ void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& r
     id = writers_.at({&message.source, mutation.commit_write().fid()});
   }
   const RequestKey key(message.lane_key, request.session().session_id(), request.request_id());
-  const bool is_new = operation_ids_.emplace(key, id).second;
-  if (is_new && S_ISDIR(mutation.rename().source().type())) ++history_.at(id - 1).directory_rename_count;
+  operation_ids_.emplace(key, id);
 }
 
 // The directory-move lock comes first, then intents in ascending shard order, and the coordinator's own keys last. A

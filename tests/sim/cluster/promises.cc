@@ -28,10 +28,7 @@ FaultProfile GetEffectiveProfile(const Operation& operation, FaultProfile profil
 void CheckDuration(const Operation& operation, FaultProfile profile, const Monitor& monitor) {
   if (operation.was_client_faulty || MayWaitForArchive(operation, monitor)) return;
   Duration bound = profile == FaultProfile::kSingle ? kSingleFaultBound : kSystemCallBound;
-  // A directory's rename that loses a race for its names starts again, at the end of the queue for the directory-move
-  // lock.
-  const int attempt_count = std::max(1, operation.directory_rename_count);
-  if (profile == FaultProfile::kNone) bound = std::min(attempt_count * kHealthyBound, kSingleFaultBound);
+  if (profile == FaultProfile::kNone) bound = kHealthyBound;
   if (operation.longest_call > bound) {
     ReportViolation("took over {} ms: {}", ToMilliseconds(bound), operation.ToString());
   }

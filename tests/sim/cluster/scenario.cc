@@ -137,6 +137,18 @@ Scenario DrawScenario(Random& random) {
   return scenario;
 }
 
+void MaximizeContention(Random& random, Scenario& scenario) {
+  if (scenario.max_offset > kMaxChunkSize) return;
+  while (scenario.mean_change_interval == 0s) DrawMembershipChanges(random, scenario);
+  scenario.fault_profile = FaultProfile::kNone;
+  scenario.network = {.max_latency = 5ms};
+  scenario.disk.sync_latency = 10ms;
+  scenario.client_count = 4;
+  scenario.workers_per_client = 3;
+  scenario.operation_mix.insert(scenario.operation_mix.end(), 40, OperationKind::kRename);
+  scenario.operation_mix.insert(scenario.operation_mix.end(), 20, OperationKind::kMakeDirectory);
+}
+
 ProcessClock DrawClock(const Scenario& scenario, Random& random) {
   if (!scenario.has_clock_skew) return {};
   return {.monotonic_offset = random.GetDuration(-59min, 100h),

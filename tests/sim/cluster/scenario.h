@@ -58,6 +58,9 @@ struct Scenario {
 std::vector<NodeId> ListAllNodes(const ClusterConfig& config, Role role);
 
 Scenario DrawScenario(Random& random);
+// Changes `scenario` to the case in which calls on a healthy cluster are slowest: the most workers move directories on
+// the slowest disks and network, while the operator moves leaders.
+void MaximizeContention(Random& random, Scenario& scenario);
 ProcessClock DrawClock(const Scenario& scenario, Random& random);
 
 }  // namespace firn::sim

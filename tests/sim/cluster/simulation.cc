@@ -33,8 +33,9 @@ ServiceFactory GetFactory(Role role) {
   return role == kArchiveRole ? StartArchiveServer : StartMover;
 }
 
-Scenario DrawAndStartServers(World& world) {
+Scenario DrawAndStartServers(World& world, bool is_contended) {
   Scenario scenario = DrawScenario(world.GetRandom());
+  if (is_contended) MaximizeContention(world.GetRandom(), scenario);
   spdlog::warn("{}", scenario.ToString());
   world.GetScheduler().SetPreemptionProbability(scenario.preemption_probability);
   world.GetFabric().GetConditions().max_latency = scenario.network.max_latency;
@@ -49,7 +50,7 @@ Scenario DrawAndStartServers(World& world) {
 
 class Simulation {
  public:
-  explicit Simulation(uint64_t seed) : world_(seed) {}
+  Simulation(uint64_t seed, bool is_contended) : world_(seed), scenario_(DrawAndStartServers(world_, is_contended)) {}
 
   Statistics Run() {
     if (scenario_.fault_profile == FaultProfile::kUnlimited) InterruptFirstStart();
@@ -265,7 +266,7 @@ class Simulation {
   }
 
   World world_;
-  const Scenario scenario_ = DrawAndStartServers(world_);
+  const Scenario scenario_;
   const ClusterConfig& config_ = scenario_.config;
   History history_;
   Monitor monitor_{world_, config_, scenario_.max_shard_count, history_};
@@ -278,6 +279,6 @@ class Simulation {
 
 }  // namespace
 
-Statistics RunSimulation(uint64_t seed) { return Simulation(seed).Run(); }
+Statistics RunSimulation(uint64_t seed, bool is_contended) { return Simulation(seed, is_contended).Run(); }
 
 }  // namespace firn::sim

@@ -17,7 +17,8 @@ struct Statistics {
   uint64_t trace_hash = 0;
 };
 
-// Runs a whole cluster under the workload and faults of `seed`. A violation ends the process.
-Statistics RunSimulation(uint64_t seed);
+// Runs a whole cluster under the workload and faults of `seed`. A violation ends the process. For
+// `is_contended`, see MaximizeContention.
+Statistics RunSimulation(uint64_t seed, bool is_contended);
 
 }  // namespace firn::sim

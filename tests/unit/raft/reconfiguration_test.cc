@@ -9,10 +9,10 @@ using testing::IsEmpty;
 using testing::UnorderedElementsAre;
 
 // Steps toward `voters` on whichever node leads, for a second.
-void Reconfigure(CoreCluster& cluster, const std::vector<NodeId>& voters, uint64_t epoch) {
+void Reconfigure(CoreCluster& cluster, const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer = true) {
   for (int step = 0; step < 50; ++step) {
     if (const NodeId leader = cluster.FindLeader()) {
-      cluster.GetCore(leader).StepTowardMembership(voters, epoch, cluster.GetNow());
+      cluster.GetCore(leader).StepTowardMembership(voters, epoch, may_transfer, cluster.GetNow());
     }
     cluster.RunFor(20ms);
   }
@@ -30,6 +30,14 @@ TEST(ReconfigurationTest, LeaderHandsOverBeforeItIsRemoved) {
   EXPECT_EQ(cluster.FindLeader(), 4);
   EXPECT_THAT(GetLeaderMembership(cluster).voters(), UnorderedElementsAre(2, 3, 4));
   EXPECT_TRUE(cluster.HasCommand(4, "entry"));
+}
+
+TEST(ReconfigurationTest, LeaderAddsItsReplacementAndStaysWhileItMayNotTransfer) {
+  CoreCluster cluster(3);
+  cluster.Start(4);
+  Reconfigure(cluster, {4, 2, 3}, 1, /*may_transfer=*/false);
+  EXPECT_EQ(cluster.FindLeader(), 1);
+  EXPECT_THAT(GetLeaderMembership(cluster).voters(), UnorderedElementsAre(1, 2, 3, 4));
 }
 
 TEST(ReconfigurationTest, VoterStaysUntilItsReplacementHasCaughtUp) {

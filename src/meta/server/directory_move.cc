@@ -1,0 +1,132 @@
+// What TransactionCoordinator does before it prepares the move of a directory to another parent.
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <map>
+
+#include "cluster/meta_methods.h"
+#include "meta/server/transaction_coordinator.h"
+#include "meta/txn/methods.h"
+
+namespace firn::meta {
+namespace {
+
+// Returns an entry with FID 0 if `name` is absent.
+Task<Result<pb::DirectoryEntry>> FetchEntry(ShardRouter& router, const pb::Credentials& caller, Fid parent,
+                                            const std::string& name, TimePoint deadline) {
+  pb::LookupRequest request;
+  *request.mutable_caller() = caller;
+  request.set_parent(parent);
+  request.set_name(name);
+  const Result<pb::LookupResponse> response =
+      co_await router.Call(GetShard(parent), methods::kLookup, request, deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  co_return response->entry();
+}
+
+Task<Result<Fid>> FetchParent(ShardRouter& router, Fid fid, TimePoint deadline) {
+  pb::GetInodeRequest request;
+  request.set_fid(fid);
+  const Result<pb::GetInodeResponse> inode = co_await router.Call(GetShard(fid), methods::kGetInode, request, deadline);
+  FIRN_CO_RETURN_IF_ERROR(inode);
+  co_return inode->attributes().parent();
+}
+
+// Adds `fid` and its ancestors below the root. Without the move lock they may be outdated, and even form a cycle.
+Task<> CollectAncestors(ShardRouter& router, Fid fid, TimePoint deadline, std::set<Fid>& ancestors) {
+  while (fid != kRootFid && ancestors.insert(fid).second) {
+    const Result<Fid> parent = co_await FetchParent(router, fid, deadline);
+    if (!parent.ok()) break;
+    fid = *parent;
+  }
+}
+
+}  // namespace
+
+Task<Status> TransactionCoordinator::PrepareDirectoryMove(Transaction& transaction, const Steps& steps,
+                                                          const pb::MoveTicket& ticket) {
+  const auto move = std::ranges::find_if(steps, IsDirectoryMove);
+  if (move == steps.end()) co_return Status();
+  // With the ancestors known in advance, the loop check holds the lock for one round of reads instead of one for each.
+  std::set<Fid> probable_ancestors;
+  TaskScope prefetch;
+  prefetch.Spawn(
+      CollectAncestors(core_.GetRouter(), move->change_links().new_parent(), transaction.deadline, probable_ancestors));
+  FIRN_CO_RETURN_IF_ERROR(co_await AcquireMoveLock(transaction, ticket));
+  FIRN_CO_RETURN_IF_ERROR(co_await CheckMovedNames(transaction, steps));
+  prefetch.CancelAll();
+  co_return co_await CheckForLoop(transaction, move->change_links(), probable_ancestors);
+}
+
+Task<Status> TransactionCoordinator::AcquireMoveLock(Transaction& transaction, const pb::MoveTicket& ticket) {
+  const TimePoint call_start_time = GetNow() - std::chrono::milliseconds(ticket.age_ms());
+  pb::PrepareRequest request = transaction.prepare;
+  request.add_steps()->mutable_lock_directory_moves();
+  request.mutable_ticket()->set_id(ticket.id());
+  const auto update_age = [&] { request.mutable_ticket()->set_age_ms(ToMilliseconds(GetNow() - call_start_time)); };
+  while (true) {
+    const Result<pb::PrepareResponse> response = co_await core_.GetRouter().Call(
+        kFirstShard, methods::kPrepare, request, transaction.deadline, ShardRouter::kDefaultAttemptTimeout, update_age);
+    if (response.ok()) transaction.move_lock = response->intent();
+    if (response.code() != pb::BUSY || GetNow() >= transaction.deadline) co_return response.status();
+  }
+}
+
+void TransactionCoordinator::ReleaseMoveLock(Transaction& transaction, bool expects_retry) {
+  if (!transaction.move_lock) return;
+  tasks_.Spawn(FinishIntent(*transaction.move_lock, /*commit=*/false, expects_retry));
+  transaction.move_lock.reset();
+}
+
+// The moves ahead in the queue have often changed these names. Two reads show that much sooner than the intents would,
+// for which all later moves would wait too.
+Task<Status> TransactionCoordinator::CheckMovedNames(Transaction& transaction, const Steps& steps) {
+  const pb::Step::RemoveEntry& removal = std::ranges::find_if(steps, &pb::Step::has_remove_entry)->remove_entry();
+  const pb::Step::AddEntry& addition = std::ranges::find_if(steps, &pb::Step::has_add_entry)->add_entry();
+  const auto fetch_entry = [&](const auto& step) {
+    return FetchEntry(core_.GetRouter(), transaction.prepare.caller(), step.parent(), step.entry().name(),
+                      transaction.deadline);
+  };
+  std::vector<Task<Result<pb::DirectoryEntry>>> lookups;
+  lookups.push_back(fetch_entry(removal));
+  lookups.push_back(fetch_entry(addition));
+  const std::vector<Result<pb::DirectoryEntry>> entries = co_await WhenAll(std::move(lookups));
+  const Result<pb::DirectoryEntry>& source = entries[0];
+  const Result<pb::DirectoryEntry>& target = entries[1];
+  if (!source.ok() || !target.ok()) co_return Status();  // The checks of the steps choose the error.
+  if (source->fid() == removal.entry().fid() && target->fid() == addition.replaced().fid()) co_return Status();
+  ReleaseMoveLock(transaction, S_ISDIR(source->type()) && (target->fid() == 0 || !addition.is_exclusive()));
+  co_return pb::ENTRY_CHANGED;
+}
+
+// No directory changes its parent while the move lock is held, so the chain of ancestors is stable.
+Task<Status> TransactionCoordinator::CheckForLoop(Transaction& transaction, const pb::Step::ChangeLinks& move,
+                                                  const std::set<Fid>& probable_ancestors) {
+  std::vector<Task<Result<Fid>>> reads;
+  reads.reserve(probable_ancestors.size());
+  for (const Fid fid : probable_ancestors) reads.push_back(FetchParent(core_.GetRouter(), fid, transaction.deadline));
+  std::map<Fid, Result<Fid>> parents;
+  auto probable_ancestor = probable_ancestors.begin();
+  for (Result<Fid>& parent : co_await WhenAll(std::move(reads)))
+    parents.emplace(*probable_ancestor++, std::move(parent));
+
+  pb::TransactionFacts& facts = *transaction.prepare.mutable_facts();
+  for (Fid fid = move.new_parent(); fid != kRootFid;) {
+    if (fid == move.fid()) {
+      RecordError(facts, pb::INVALID_ARGUMENT, ErrorPrecedence::kLoop);
+      break;
+    }
+    if (!parents.contains(fid))
+      parents.emplace(fid, co_await FetchParent(core_.GetRouter(), fid, transaction.deadline));
+    const Result<Fid> parent = std::move(parents.extract(fid).mapped());
+    if (parent.code() == pb::STALE) {  // new_parent is gone or is no directory, and its own check says which.
+      RecordError(facts, pb::NOT_FOUND, ErrorPrecedence::kLoop);
+      break;
+    }
+    FIRN_CO_RETURN_IF_ERROR(parent);
+    fid = *parent;
+  }
+  co_return Status();
+}
+
+}  // namespace firn::meta

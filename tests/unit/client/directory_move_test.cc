@@ -1,0 +1,40 @@
+#include "client_fixture.h"
+
+namespace firn {
+namespace {
+
+class DirectoryMoveTest : public ClientTest {
+ protected:
+  // Keeps moving new directories over `target_parent`/contended.
+  Task<> ReplaceRepeatedly(Fid source_parent, std::string name, Fid target_parent) {
+    while (!is_stopping) {
+      EXPECT_OK(co_await second_->CreateDirectory(root_, source_parent, name, 0777));
+      EXPECT_OK(co_await second_->Rename(root_, source_parent, name, target_parent, "contended"));
+      ++replacement_count;
+    }
+  }
+
+  bool is_stopping = false;
+  int replacement_count = 0;
+};
+
+TEST_F(DirectoryMoveTest, MoveOfANameThatOtherMovesKeepReplacingNeedsAtMostThreeAttempts) {
+  constexpr int kWorkerCount = 12;
+  const Fid left = CreateDirectory(first_, "left", kFirstShard);
+  const Fid right = CreateDirectory(first_, "right", kFirstShard + 1);
+  for (int worker = 0; worker < kWorkerCount; ++worker) {
+    world_.Start(*second_.process, ReplaceRepeatedly(right, std::to_string(worker), left));
+  }
+  for (int round = 0; round < 20; ++round) {
+    const int earlier_count = replacement_count;
+    ASSERT_TRUE(world_.RunUntil([&] { return replacement_count > earlier_count + 1; }, 10s));
+    first_.request_counts.clear();
+    EXPECT_OK(Run(first_, first_->Rename(root_, left, "contended", right, fmt::format("moved{}", round))));
+    EXPECT_LE(first_.request_counts[methods::kMutate.id], 3) << "round " << round;
+  }
+  is_stopping = true;
+  world_.RunFor(10s);
+}
+
+}  // namespace
+}  // namespace firn
