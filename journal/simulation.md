@@ -27,8 +27,8 @@ A seed costs about 0.15 s of CPU on a loaded machine: 30,000 events, 50 virtual 
   gap read as zeros. Found by the byte check; fixed.
 - **A directory move can lose many races.** With 12 workers on two names and a 10 ms disk, one rename met
   `ENTRY_CHANGED` six times, went to the end of the move lock's queue each time, and took 2.3 s with no fault. The queue is
-  fair, but the retry is optimistic, so only the request's deadline bounds it. Not fixed. The fault-free bound for a
-  directory's rename is now 2 s for each attempt and 10 s in all.
+  fair, but the retry is optimistic, so only the request's deadline bounds it. For a while the fault-free bound for a
+  directory's rename was 2 s for each attempt. Since fixed, see [the slow calls](#the-slow-calls), and the bound is 2 s in all again.
 - **A restore fails after four attempts if a majority of a chunk's disks is full**. Nothing is lost. Its reader got `EIO`, and
   now gets `ENOSPC`.
 
@@ -114,8 +114,51 @@ Each took about two minutes on 24 machines of 8 cores. Neither is clean. Calls a
 - **Fixed between the two: stale attributes** (seeds 2045286 and 2093580). A response that was delayed for longer than its
   lease replaced newer attributes, whose lease was still valid. No revocation marks such a response as old, because an
   expired lease is not revoked. The cache now ignores it, and both seeds pass.
-- **Open: a shard answered nothing for 10 s with no server down** (seed 2097539). One client had died, and membership
-  changes moved the shard's leader six times in 8 s. Probably each new leader waited anew for the dead client's lease. The
-  error of the second campaign, a timeout of an archive request in seed 3006882, has not been examined.
-- **Open: healthy calls over the simulator's bound of 2 s** (for each attempt of a directory's rename), mostly renames, as
-  in seeds 2006280 and 3001149. All are within the promised 10 s. They have not been examined, and the bound is unchanged.
+- The other failures are the subject of the next section.
+
+## The slow calls
+
+The 37 seeds of both campaigns that failed without a wrong answer all reproduced. Listing the elections during each slow
+call showed the pattern: all but one had a planned change of leader in it. There were four causes.
+
+**1. An unused session.** A leader's term ended while it opened a session. The client's repeat opened a second one, and
+nobody ever attached the first, so the new leader waited a whole lease for it with every client alive (seed 3024070:
+3.1 s). Eleven more seeds have such a repeat in their slow call. Further handovers started the wait again, up to 8.1 s.
+`OpenSession` now has a request id, and a repeat gets the same session.
+
+**2. A dead client and successive handovers** (seeds 2097539 and 3006882, the two errors). The earlier guess was right:
+each new leader waits anew. Leader balancing already held back while a session was silent, but a leader that had to
+leave its group did not. It now waits too, for at most 40 s, which outlasts the session. Handing the lease table over
+would also work, but needs a message that carries it and a rule for clocks, to save a drain 30 s in a rare case.
+
+**3. The directory-move lock**, behind most of the slow renames. The entry above calls its queue fair. **That was wrong.** There was no
+queue: every waiter proposed its prepare again whenever the lock ended.
+
+- A waiter timed out after 1 s and came back last. So did a call after `ENTRY_CHANGED` or a change of its coordinator.
+- The waiters of a deposed coordinator still took the lock, one after the other, and each kept it for 200 to 400 ms
+  until `Resolve` found out.
+- The lock was held for 150 to 200 ms on 10 ms disks: through a serial walk to the root, the revocations after the
+  decision, and all the intents of a move whose names had long changed. Twelve workers then need 2 s with no leader change
+  at all (seed 3016330).
+
+One seed in 5,000 is too rare to tune by, so `firn_sim --contended` draws only the worst case.
+
+| Change, cumulative | Contended seeds that fail |
+| --- | --- |
+| None | 67 of 500, up to 8.4 s |
+| Causes 1 and 2; a queue ordered by the start of the call, which drops deposed coordinators and proposes the next prepare right behind the release; release at the decision; `Resolve` after 50 ms for an awaited intent | 3 of 500 |
+| Ancestors are collected while the call waits, and verified under the lock in one round | 5 of 1,500, up to 3.2 s |
+| Both names are read under the lock before any intent; the age of a request is updated at every sending | 0 of 1,500 |
+| The bound is 2 s for the whole call again, not for each attempt | 0 of 3,000 |
+
+The steps within a row were not measured apart, and the third row's gain is within the noise. The order uses an age, not
+a timestamp, because wall clocks differ by more than the queue is long. The first version set the age once for each
+request, so a repeat to a new coordinator still came last (contended seed 818).
+
+A retry at the head of the queue can still lose to the one move that ran while it looked up its names. So after a
+second loss the lock stays free for that call, for at most 150 ms. Planning the move again on the server would save the
+round trip, but the new plan may belong to another coordinator, and the mount must know which inode moved. Changes that
+need no move lock (`mkdir`, `rmdir`, a rename within one directory) can still make a rename repeat, as they can for a file.
+
+**4. A release of an open file** waits 700 ms for a late close, and began that wait again on each new leader (seed
+3093759, the only one that survived the other fixes). The request's age now counts, down to one query of 250 ms.

@@ -52,14 +52,24 @@ BUGS = {
         "(void)change;",
     ),
     "loop_check_skipped": ("meta/server/directory_move.cc", "if (fid == move.fid())", "if (false)"),
+    "recovery_always_commits": (
+        "meta/server/parallel_commit.cc",
+        "co_await Conclude(index, std::move(decision), has_passed);",
+        "co_await Conclude(index, std::move(decision), has_passed || true);",
+    ),
+    "move_lock_released_early": (
+        "meta/server/directory_move.cc",
+        "prefetch.CancelAll();",
+        "prefetch.CancelAll(); ReleaseMoveLock(transaction, false);",
+    ),
     "retry_applied_again": ("meta/state/session_store.cc", "reply != session->second.replies.end()", "false"),
     "overtaken_grant_accepted": ("client/lease_cache.cc", "if (granted_sequence >= highest_sequence_)", "if (true)"),
     "timeout_reported_as_not_applied": ("cluster/shard_router.cc", "call.may_have_applied = true;", ""),
 }
 
 
-def build_simulator(tree):
-    subprocess.run(["ninja", "--quiet", "-C", tree / "build", "firn_sim"], check=True)
+def build_simulator(tree, job_count):
+    subprocess.run(["ninja", "--quiet", f"-j{job_count}", "-C", tree / "build", "firn_sim"], check=True)
 
 
 def find_failure(tree, bug, seed_count, job_count):
@@ -71,7 +81,7 @@ def find_failure(tree, bug, seed_count, job_count):
         sys.exit(f"{bug}: {path} no longer contains {original_text!r}")
     source_file.write_text(source.replace(original_text, defective_text, 1))
     try:
-        build_simulator(tree)
+        build_simulator(tree, job_count)
     finally:
         source_file.write_text(source)
     command = [tree / "build/bin/firn_sim", f"--count={seed_count}", f"--jobs={job_count}", "--max-failures=1"]
@@ -85,7 +95,7 @@ def main():
     parser.add_argument("work_directory", type=Path, help="receives the copy and its build")
     parser.add_argument("--bug", action="append", choices=BUGS, help="plant only this bug; may be repeated")
     parser.add_argument("--count", type=int, default=5000, help="seeds to try for each bug")
-    parser.add_argument("--jobs", type=int, default=8, help="seeds to run at a time")
+    parser.add_argument("--jobs", type=int, default=8, help="seeds or compilations to run at a time")
     arguments = parser.parse_args()
 
     tree = arguments.work_directory
