@@ -46,3 +46,17 @@ rows differ in bandwidth, so compare only their seeks.
   tests had queued everything at once. Now the shard at the frontier is always asked, and each round suspends.
 - With 1% message loss, 4 of 10 seeds stalled for minutes. The archive client's timeout assumed a full window of large
   requests on a slow drive. It now follows the bytes in flight.
+
+## A demo that restored at 41% of the limit
+
+Its seed was not kept. The demo's 2,000 log-normal files lie on 4 pairs of volumes, and the limit assumes an even split
+over 8 drives. Runs with fixed seeds, on a busy machine:
+
+| Seed | Limit | Largest file, one drive | Largest volume, two drives | Duration | Share of the limit |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 23.4 s | 6.2 s | 27.2 s | 39.3, 30.2 and 30.6 s | 60 to 77% |
+| 3 | 23.0 s | 19.8 s | 35.8 s | 37.4 and 35.1 s | 64 to 66% |
+| 211 | 23.9 s | 67.7 s | not recorded | 79.6 s | 30% |
+
+So such shares come from the dataset. (The load deletes 3% of the files, which is how a run can beat its largest volume.)
+The report now prints both times. The formula stays, since an archive that balanced its volumes could do better.

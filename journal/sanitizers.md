@@ -48,3 +48,18 @@ Each fuzzer ran for 60 s under `address,undefined`, from an empty corpus, and fo
      thread writes to the file in a tight loop, so starvation of the read is also possible.
 5. **`test_unlinked_files_leave_no_leases_and_no_memory` failed** under `address,undefined`, with no report file. The run
    was stopped before it printed the cause, and the test was not repeated on a release build.
+
+## The two timeouts were defects
+
+Both failed again at the first attempt, so slowness only exposed them. A slow link or disk would do the same.
+
+- **Prefetches collapsed the reads of a slow client.** 32 readers put up to 256 MiB in flight. The queue made every read
+  exceed the hedge delay and then the 2 s of an attempt, so each was sent three times a round and its answers arrived
+  after it was abandoned: "no answer" from three healthy nodes for 20 s. Prefetches now share a window that starts at 8 MiB,
+  grows while it is used and reads take under 250 ms, and shrinks otherwise. Under `thread` the test went from failing
+  after 60 s to passing in 14 s (two runs). A queue in front of all reads was rejected: reads of chunks whose nodes are
+  down would have filled it. Reads that a caller waits for are bounded only by the number of callers.
+- **Tiny writes built an unbounded backlog.** The write buffer counted bytes, and a commit holds 4,000 ranges at most, so
+  one-byte overwrites could queue 17,000 commits in 64 MiB. A read, `fsync` or `close` waits for all of them. Each
+  range now costs 2 KiB of the file's budget, which leaves 8 commits. The unit test, on simulated disks of 500 ms, fails without
+  that.

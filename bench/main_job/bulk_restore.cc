@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
+#include <map>
 #include <thread>
 
 #include <fmt/core.h>
@@ -36,14 +36,16 @@ Status BulkRestore::ArchiveAndRelease() {
   FIRN_RETURN_IF_ERROR(RunFirn(options_, {"hsm", "release", "-r", GetTreePath()}));
   const auto states = QueryFirn(options_, {"hsm", "state", "-r", "--json", GetTreePath()});
   FIRN_RETURN_IF_ERROR(states);
-  std::set<nlohmann::json> volumes;
+  std::map<nlohmann::json, uint64_t> volume_sizes;
   size_t released_count = 0;
   for (const nlohmann::json& state : *states) {
     if (state.value("released", false)) ++released_count;
-    if (state.contains("volume")) volumes.insert(state["volume"]);
-    largest_file_size_ = std::max(largest_file_size_, state.value("size", uint64_t{0}));
+    if (!state.contains("volume")) continue;
+    const uint64_t size = state.at("size");
+    largest_file_size_ = std::max(largest_file_size_, size);
+    largest_volume_size_ = std::max(largest_volume_size_, volume_sizes[state["volume"]] += size);
   }
-  volume_count_ = volumes.size();
+  volume_count_ = volume_sizes.size();
   if (released_count == options_.file_count) return {};
   return {pb::IO_ERROR, fmt::format("{} files are released, expected {}", released_count, options_.file_count)};
 }
@@ -51,9 +53,9 @@ Status BulkRestore::ArchiveAndRelease() {
 Status BulkRestore::Start() {
   const Result<RestoreCounters> initial_counters = QueryCounters(0);
   FIRN_RETURN_IF_ERROR(initial_counters);
-  const Result<double> largest_file_seconds = QueryLargestFileSeconds();
-  FIRN_RETURN_IF_ERROR(largest_file_seconds);
-  largest_file_seconds_ = *largest_file_seconds;
+  const Result<double> seconds_per_byte = QuerySecondsPerByte();
+  FIRN_RETURN_IF_ERROR(seconds_per_byte);
+  seconds_per_byte_ = *seconds_per_byte;
   const Clock::time_point start_time = Clock::now();
   FIRN_RETURN_IF_ERROR(RunFirn(options_, {"hsm", "restore", "-r", GetTreePath()}));
   result_ = std::async(std::launch::async, &BulkRestore::PollUntilEnd, this, *initial_counters, start_time);
@@ -85,17 +87,18 @@ Result<RestoreCounters> BulkRestore::QueryCounters(size_t mount_index) const {
                          archive.at("bytes_read"), archive.at("volume_mounts")};
 }
 
-Result<double> BulkRestore::QueryLargestFileSeconds() const {
+Result<double> BulkRestore::QuerySecondsPerByte() const {
   const auto objects = QueryFirn(options_, {"status", "--json", options_.mounts[0]});
   FIRN_RETURN_IF_ERROR(objects);
   const nlohmann::json& limits = objects->front().at("archive").at("limits");
-  return limits.is_null() ? 0 : static_cast<double>(largest_file_size_) / limits.at("bandwidth").get<double>();
+  return limits.is_null() ? 0 : 1 / limits.at("bandwidth").get<double>();
 }
 
 // Empty queues are no proof of the end, because a lost request would leave them empty too.
 Result<RestoreResult> BulkRestore::PollUntilEnd(RestoreCounters initial_counters, Clock::time_point start_time) const {
+  const double largest_file_seconds = seconds_per_byte_ * largest_file_size_;
   // The last file may be the largest, and a rebuild may read it first.
-  const Seconds timeout = kProgressTimeout + 2 * Seconds(largest_file_seconds_);
+  const Seconds timeout = kProgressTimeout + 2 * Seconds(largest_file_seconds);
   uint64_t ended_count = 0;
   Clock::time_point progress_time = Clock::now();
   for (size_t poll_index = 0; !is_abandoned_ && Clock::now() < progress_time + timeout; ++poll_index) {
@@ -108,8 +111,12 @@ Result<RestoreResult> BulkRestore::PollUntilEnd(RestoreCounters initial_counters
       progress_time = Clock::now();
     }
     if (ended_count >= options_.file_count) {
-      return RestoreResult{counters, volume_count_, Seconds(progress_time - start_time).count(),
-                           ComputeLimitSeconds(counters.bytes_read), largest_file_seconds_};
+      return RestoreResult{counters,
+                           volume_count_,
+                           Seconds(progress_time - start_time).count(),
+                           ComputeLimitSeconds(counters.bytes_read),
+                           largest_file_seconds,
+                           seconds_per_byte_ * largest_volume_size_ / 2};
     }
   }
   return Status(pb::TIMED_OUT, fmt::format("{} of {} restores have ended, and none in the last {:.0f} s", ended_count,

@@ -24,8 +24,9 @@ struct RestoreResult {
   uint64_t volume_count = 0;
   double duration_seconds = 0;
   double limit_seconds = 0;  // 0 if the drives' bandwidth is unknown.
-  // One drive reads a file, so this is a second lower bound of the duration.
+  // Further lower bounds of the duration: one drive reads a file, and one drive each of a volume's two copies.
   double largest_file_seconds = 0;
+  double largest_volume_seconds = 0;
 };
 
 // Restores the dataset of a Firn file system through the `firn` command and times it. Nothing else may restore there.
@@ -48,7 +49,7 @@ class BulkRestore {
  private:
   std::string GetTreePath() const { return options_.mounts[0] + '/' + root_; }
   Result<RestoreCounters> QueryCounters(size_t mount_index) const;
-  Result<double> QueryLargestFileSeconds() const;
+  Result<double> QuerySecondsPerByte() const;
   Result<RestoreResult> PollUntilEnd(RestoreCounters initial_counters, Clock::time_point start_time) const;
   double ComputeLimitSeconds(uint64_t bytes_read) const;
 
@@ -56,7 +57,8 @@ class BulkRestore {
   const std::string root_;
   uint64_t volume_count_ = 0;
   uint64_t largest_file_size_ = 0;
-  double largest_file_seconds_ = 0;
+  uint64_t largest_volume_size_ = 0;
+  double seconds_per_byte_ = 0;  // Of one drive.
   std::atomic<bool> is_abandoned_ = false;
   std::future<Result<RestoreResult>> result_;
 };

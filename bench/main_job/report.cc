@@ -10,7 +10,7 @@ namespace firn::campaign {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencySummary, count, p50_ms, p99_ms, p999_ms, max_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreCounters, completed, cancelled, failed, bytes_read, volume_mounts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreResult, counters, volume_count, duration_seconds, limit_seconds,
-                                   largest_file_seconds)
+                                   largest_file_seconds, largest_volume_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VerificationResult, file_count, byte_count, unknown_outcome_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepResult, offered_rate, achieved_rate, duration_seconds, all, start_delay,
                                    slowest_call_ms, dropped_count, is_held, is_during_restore)
@@ -57,7 +57,8 @@ std::string FormatRestore(const Report& report) {
                       report.dataset_removal_count);
   text += fmt::format("  Read {:.0f} MiB with {} mounts for {} volumes\n", ToMebibytes(restore.counters.bytes_read),
                       restore.counters.volume_mounts, restore.volume_count);
-  text += fmt::format("  The largest file takes one drive {:.1f} s\n", restore.largest_file_seconds);
+  text += fmt::format("  The largest file takes one drive {:.1f} s, and the largest volume two drives {:.1f} s\n",
+                      restore.largest_file_seconds, restore.largest_volume_seconds);
   if (restore.limit_seconds == 0) return text;
   return text + fmt::format("  Archive limit {:.1f} s ({} drives at {:.1f} MiB/s, {} s per mount): {:.0f}% reached\n",
                             restore.limit_seconds, report.options.drive_count,
