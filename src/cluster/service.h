@@ -17,7 +17,7 @@ struct Lane {
 };
 
 // Everything outside a server that it may touch. The real runtime and the simulator each provide one, and it
-// outlives the service. Only metadata servers have more than one lane.
+// outlives the service. Only metadata and data servers have more than one lane.
 struct Environment {
   ClusterConfig config;
   NodeId node = 0;

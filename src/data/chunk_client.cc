@@ -17,8 +17,8 @@ constexpr Duration kStatusTimeout = 500ms;
 
 class ReplicatedChunkClient final : public ChunkClient {
  public:
-  ReplicatedChunkClient(Network& network, const ClusterConfig& config)
-      : network_(network), maps_(network, config), reader_(network, suspects_), writer_(network, suspects_) {}
+  ReplicatedChunkClient(Network& network, const ClusterConfig& config, uint32_t lane_key)
+      : network_(network), maps_(network, config), reader_(network, suspects_, lane_key), writer_(network, suspects_, lane_key) {}
 
   Task<Status> WriteChunk(ChunkId id, std::string data, TimePoint deadline) override {
     FIRN_CHECK(!data.empty() && data.size() <= kMaxChunkSize, "chunk of {} bytes", data.size());
@@ -51,6 +51,11 @@ class ReplicatedChunkClient final : public ChunkClient {
       const uint64_t begin = std::max(offset, extent.offset());
       const uint64_t end = std::min(offset + length, extent.offset() + extent.length());
       if (begin >= end) continue;
+      if (!extent.has_chunk()) {
+        output.resize(length);
+        output.replace(begin - offset, end - begin, extent.inline_data(), begin - extent.offset(), end - begin);
+        continue;
+      }
       Task<Result<std::string>> read = ReadChunk(
           ChunkId::FromProto(extent.chunk()), extent.chunk_offset() + begin - extent.offset(), end - begin, deadline);
       if (end - begin == length) co_return co_await read;
@@ -111,8 +116,8 @@ class ReplicatedChunkClient final : public ChunkClient {
 
 }  // namespace
 
-std::unique_ptr<ChunkClient> ChunkClient::Create(Network& network, const ClusterConfig& config) {
-  return std::make_unique<ReplicatedChunkClient>(network, config);
+std::unique_ptr<ChunkClient> ChunkClient::Create(Network& network, const ClusterConfig& config, uint32_t lane_key) {
+  return std::make_unique<ReplicatedChunkClient>(network, config, lane_key);
 }
 
 }  // namespace firn

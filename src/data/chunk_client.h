@@ -13,13 +13,19 @@ namespace firn {
 // Reads and writes chunks on the data nodes. Clients and movers use it.
 class ChunkClient {
  public:
-  static std::unique_ptr<ChunkClient> Create(Network& network, const ClusterConfig& config);
+  // For `lane_key`, see Destination.
+  static std::unique_ptr<ChunkClient> Create(Network& network, const ClusterConfig& config, uint32_t lane_key = 0);
 
   virtual ~ChunkClient() = default;
 
   // Stores `data` (1 to kMaxChunkSize bytes) durably on all replicas, or on a majority of them if one is down or
   // slow. Retries until `deadline`. Fails with NO_SPACE, UNAVAILABLE or TIMED_OUT.
   virtual Task<Status> WriteChunk(ChunkId id, std::string data, TimePoint deadline) = 0;
+
+  // As WriteChunk, for a caller that keeps `data`. An implementation with threads makes its copy on one of them.
+  virtual Task<Status> WriteSharedChunk(ChunkId id, std::shared_ptr<const std::string> data, TimePoint deadline) {
+    return WriteChunk(id, *data, deadline);
+  }
 
   // Returns exactly `length` verified bytes from any replica, and retries until `deadline`. Fails with NOT_FOUND if
   // no replica that answers has the chunk (fetch the layout again), with CORRUPTED if all copies are bad, and

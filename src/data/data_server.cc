@@ -7,6 +7,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/lane_runner.h"
 #include "cluster/map_follower.h"
 #include "data/chunk_migrator.h"
 #include "data/data_methods.h"
@@ -38,7 +39,9 @@ class DataServer final : public Service {
         migrator_(*environment.lanes.front().network, environment.node, *store_, router_.GetMapClient()),
         map_follower_(environment, stored_map_version,
                       {[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); }}),
-        server_(*environment.lanes.front().network) {
+        server_(*environment.lanes.front().network),
+        transfer_servers_(environment.lanes.size()),
+        runner_(environment) {
     store_->SetBadChunkHandler([this](const ChunkId& id) { repairer_.Schedule(id, 0s); });
     tasks_.Spawn(FollowMap());
     server_.Register(methods::kFindChunks,
@@ -52,7 +55,21 @@ class DataServer final : public Service {
     tasks_.Spawn(RunScrubber());
   }
 
+  // The first lane owns the store. The others only receive and send chunks, which is most of the work for large ones.
+  Task<> StartTransferLanes(Environment& environment) {
+    for (size_t index = 1; index < environment.lanes.size(); ++index) {
+      co_await runner_.RunOnLane(index, RegisterTransfers(index, *environment.lanes[index].network));
+    }
+  }
+
  private:
+  Task<bool> RegisterTransfers(size_t lane_index, Network& network) {
+    RpcServer& server = transfer_servers_[lane_index].emplace(network);
+    server.Register(methods::kWriteChunks, [this](const CallContext&, auto& request) { return runner_.RunOnLane(0, WriteChunks(request)); });
+    server.Register(methods::kReadChunk, [this](const CallContext&, auto& request) { return runner_.RunOnLane(0, ReadChunk(request)); });
+    co_return true;
+  }
+
   Task<> FollowMap() {
     uint64_t placement_version = router_.GetMap().chunk_placement_version();
     while (true) {
@@ -189,6 +206,8 @@ class DataServer final : public Service {
   uint64_t scrubbed_bytes_ = 0;
   TaskScope tasks_;
   RpcServer server_;
+  std::vector<std::optional<RpcServer>> transfer_servers_;
+  LaneRunner runner_;  // Its tasks refer to the requests of transfer_servers_.
 };
 
 }  // namespace
@@ -198,7 +217,9 @@ Task<Result<std::unique_ptr<Service>>> StartDataServer(Environment& environment)
   FIRN_CO_RETURN_IF_ERROR(map_version);
   Result<std::unique_ptr<ChunkStore>> store = co_await ChunkStore::Open(*environment.disk);
   FIRN_CO_RETURN_IF_ERROR(store);
-  co_return std::unique_ptr<Service>(std::make_unique<DataServer>(environment, *map_version, *std::move(store)));
+  auto server = std::make_unique<DataServer>(environment, *map_version, *std::move(store));
+  co_await server->StartTransferLanes(environment);
+  co_return std::unique_ptr<Service>(std::move(server));
 }
 
 }  // namespace firn

@@ -16,6 +16,7 @@ constexpr int kExecuteFlag = 0x20;
 constexpr bool kCanMapDirectFiles = FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17);
 
 constexpr int kMaxCreateAttempts = 100;
+constexpr size_t kMinThreadedReplySize = 256 * kKiB;
 
 uint32_t GetAccessBits(int flags) {
   if ((flags & kExecuteFlag) != 0) return kExecuteAccess;
@@ -135,7 +136,17 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
     co_return request.ReplyErrno(EINVAL);  // Makes copy tools fall back to read(2).
   }
   if (!data->ok()) co_return request.ReplyToDataRequest(data->status());
-  fuse_reply_buf(request.TakeHandle(), (*data)->data(), (*data)->size());
+  SendReadReply(request.TakeHandle(), std::move(**data));
+}
+
+// The kernel copies the data during the reply, on the replying thread.
+void FileHandlers::SendReadReply(fuse_req_t handle, std::string data) {
+  if (data.size() < kMinThreadedReplySize) {
+    fuse_reply_buf(handle, data.data(), data.size());
+    return;
+  }
+  fuse_req_interrupt_func(handle, nullptr, nullptr);  // The handle now outlives its Request.
+  reply_threads_.Submit([handle, data = std::move(data)] { fuse_reply_buf(handle, data.data(), data.size()); });
 }
 
 // The kernel splits a larger write(2) into requests of the maximum number of pages, and marks none as the last.

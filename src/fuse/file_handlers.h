@@ -2,6 +2,7 @@
 
 #include "fuse/fault_suspender.h"
 #include "fuse/mount_context.h"
+#include "runtime/worker_pool.h"
 
 namespace firn {
 
@@ -46,6 +47,7 @@ class FileHandlers {
                                         int flags);
   void AddFile(const OpenedFile& file, fuse_file_info& info);
   Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
+  void SendReadReply(fuse_req_t handle, std::string data);
   Task<Status> CommitWrites(const Request& request, FileHandle file);
   Task<> CloseFile(FileHandle file);
 
@@ -53,6 +55,7 @@ class FileHandlers {
   Client& client_;
   FaultSuspender faults_{client_};
   absl::flat_hash_map<FileHandle, OpenFile> files_;
+  WorkerPool reply_threads_{"firn-reply", 8};
 };
 
 }  // namespace firn

@@ -13,15 +13,15 @@ namespace firn {
 namespace {
 
 constexpr uint64_t kMinThreadedTransferSize = 256 * kKiB;
-constexpr size_t kThreadCount = 4;
+constexpr size_t kMaxThreadCount = 2 * kTransferLaneCount;
 
 // A ChunkClient on a loop of its own. Only the loop that constructs it may call.
 class TransferThread {
  public:
-  TransferThread(const ClusterConfig& config, const ClientNetworkFactory& factory) {
+  TransferThread(const ClusterConfig& config, const ClientNetworkFactory& factory, uint32_t lane_key) {
     thread_.RunFunction([&] {
       network_ = factory.CreateNetwork();
-      chunks_ = ChunkClient::Create(*network_, config);
+      chunks_ = ChunkClient::Create(*network_, config, lane_key);
     });
   }
 
@@ -84,6 +84,10 @@ class ThreadedChunkClient final : public ChunkClient {
     });
   }
 
+  Task<Status> WriteSharedChunk(ChunkId id, std::shared_ptr<const std::string> data, TimePoint deadline) override {
+    return RunTransfer<Status>(data->size(), [=](ChunkClient& chunks) { return chunks.WriteChunk(id, *data, deadline); });
+  }
+
   Task<Result<std::string>> ReadChunk(ChunkId id, uint64_t offset, uint64_t length, TimePoint deadline) override {
     return RunTransfer<Result<std::string>>(
         length, [=](ChunkClient& chunks) { return chunks.ReadChunk(id, offset, length, deadline); });
@@ -104,15 +108,21 @@ class ThreadedChunkClient final : public ChunkClient {
   template <typename T>
   Task<T> RunTransfer(uint64_t size, Function<Task<T>(ChunkClient&)> transfer) {
     if (size < kMinThreadedTransferSize) return transfer(*local_);
-    while (threads_.size() < kThreadCount) threads_.emplace_back(config_, factory_);
-    TransferThread& thread = *std::ranges::min_element(threads_, {}, &TransferThread::GetTransferCount);
-    return thread.Run(network_.GetClusterMap(), std::move(transfer));
+    return ChooseThread().Run(network_.GetClusterMap(), std::move(transfer));
+  }
+
+  // Starts a thread, with its connections, only when all others are busy.
+  TransferThread& ChooseThread() {
+    const auto thread = std::ranges::min_element(threads_, {}, &TransferThread::GetTransferCount);
+    if (thread != threads_.end() && (thread->GetTransferCount() == 0 || threads_.size() == kMaxThreadCount)) return *thread;
+    return threads_.emplace_back(config_, factory_, 1 + (first_lane_index_ + threads_.size()) % kTransferLaneCount);
   }
 
   Network& network_;
   const ClusterConfig& config_;
   const ClientNetworkFactory factory_;
   const std::unique_ptr<ChunkClient> local_;
+  const uint64_t first_lane_index_ = GetRandom() % kTransferLaneCount;
   std::deque<TransferThread> threads_;
 };
 

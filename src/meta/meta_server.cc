@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/lane_runner.h"
 #include "cluster/map_follower.h"
 #include "cluster/meta_methods.h"
 #include "meta/server/meta_lane.h"
@@ -28,53 +29,30 @@ class MetaServer final : public Service {
 
     std::vector<Task<Status>> starts;
     starts.reserve(lanes_.size());
-    for (size_t index = 0; index < lanes_.size(); ++index) starts.push_back(RunOnLane(index, StartLane(index, map)));
+    for (size_t index = 0; index < lanes_.size(); ++index) starts.push_back(runner_.RunOnLane(index, StartLane(index, map)));
     for (const Status& status : co_await WhenAll(std::move(starts))) {
       // Other lanes are already running, and their objects cannot be destroyed from this thread.
       if (!status.ok()) AbortProcess(status.ToString());
     }
-    lanes_.front().lane->GetServer().Register(
+    lanes_.front()->GetServer().Register(
         methods::kGetMetaNodeStatus,
         [this](const CallContext& /*context*/, pb::Empty& /*request*/) { return GetNodeStatus(); });
     follower_.emplace(environment_, map->version(),
                       MapFollower::Hooks{[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); },
                                          [this](const SharedMap& stored) { DistributeMap(stored); },
-                                         [this] { return lanes_.front().lane->HasLatestMap(); }});
+                                         [this] { return lanes_.front()->HasLatestMap(); }});
     co_return Status();
   }
 
  private:
-  // Touched only by its own event loop.
-  struct LaneState {
-    std::unique_ptr<meta::MetaLane> lane;
-    TaskScope tasks;
-  };
-
-  template <typename T>
-  static Task<> ReportToLoop(Task<T> task, EventLoop& loop, Future<T> future) {
-    T value = co_await task;
-    loop.Post([future = std::move(future), value = std::move(value)]() mutable { future.Set(std::move(value)); });
-  }
-
-  // Runs `task` on the event loop of lane `index`, and resumes on the caller's.
-  template <typename T>
-  Task<T> RunOnLane(size_t index, Task<T> task) {
-    Future<T> future;
-    environment_.lanes[index].loop->Post(
-        [this, index, report = ReportToLoop(std::move(task), EventLoop::GetCurrent(), future)]() mutable {
-          lanes_[index].tasks.Spawn(std::move(report));
-        });
-    co_return co_await future.Take();
-  }
-
   Task<Status> StartLane(size_t index, SharedMap map) {
-    lanes_[index].lane = std::make_unique<meta::MetaLane>(environment_, index, *host_);
-    co_return co_await lanes_[index].lane->StartShards(std::move(map));
+    lanes_[index] = std::make_unique<meta::MetaLane>(environment_, index, *host_);
+    co_return co_await lanes_[index]->StartShards(std::move(map));
   }
 
   void DistributeMap(const SharedMap& map) {
     for (size_t index = 0; index < lanes_.size(); ++index) {
-      environment_.lanes[index].loop->Post([this, index, map] { lanes_[index].lane->SetMap(map); });
+      environment_.lanes[index].loop->Post([this, index, map] { lanes_[index]->SetMap(map); });
     }
   }
 
@@ -84,13 +62,13 @@ class MetaServer final : public Service {
   }
 
   Task<std::vector<pb::ReplicaStatus>> GetLaneStatus(size_t index) {
-    co_return lanes_[index].lane->GetReplicaStatuses();
+    co_return lanes_[index]->GetReplicaStatuses();
   }
 
   Task<Result<pb::MetaNodeStatus>> GetNodeStatus() {
     pb::MetaNodeStatus status;
     for (size_t index = 0; index < lanes_.size(); ++index) {
-      for (pb::ReplicaStatus& replica : co_await RunOnLane(index, GetLaneStatus(index))) {
+      for (pb::ReplicaStatus& replica : co_await runner_.RunOnLane(index, GetLaneStatus(index))) {
         *status.add_replicas() = std::move(replica);
       }
     }
@@ -99,7 +77,8 @@ class MetaServer final : public Service {
 
   Environment& environment_;
   std::unique_ptr<raft::Host> host_;
-  std::vector<LaneState> lanes_;
+  std::vector<std::unique_ptr<meta::MetaLane>> lanes_;  // Each is touched only by its own event loop.
+  LaneRunner runner_{environment_};
   std::optional<MapFollower> follower_;
 };
 

@@ -31,11 +31,14 @@ enum Role : uint32_t {
 using MethodId = uint16_t;
 
 // Where a request goes. The node handles it on event loop number `lane_key % loop_count`, with no handoff between
-// threads. For a metadata server the lane key is the shard id.
+// threads. For a metadata server the lane key is the shard id. A data node serves the reading and writing of chunks
+// under any key, and clients spread large transfers over the keys from 1 to kTransferLaneCount.
 struct Destination {
   NodeId node = 0;
   uint32_t lane_key = 0;
 };
+
+inline constexpr uint32_t kTransferLaneCount = 4;
 
 enum class MethodKind : uint8_t {
   kImmediate,  // Starts when it arrives, so other requests may depend on it.

@@ -14,6 +14,7 @@ constexpr size_t kMaxListenerCount = 4;
 
 uint32_t GetLaneCount(const ServerOptions& options, Role role) {
   if (options.lane_count != 0) return options.lane_count;
+  if (role == kDataRole) return std::clamp(std::thread::hardware_concurrency() / 2, 1U, 1 + kTransferLaneCount);
   if (role != kMetaRole) return 1;
   if (options.config.meta_thread_count != 0) return options.config.meta_thread_count;
   // The other cores serve the log, compaction and the kernel's network stack.

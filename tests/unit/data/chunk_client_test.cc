@@ -49,6 +49,16 @@ TEST_F(ChunkClientTest, ConcurrentSmallWritesShareRequestsAndSyncs) {
   EXPECT_EQ(nodes[0]->GetDisk().ListAllFiles().size(), 1);
 }
 
+TEST_F(ChunkClientTest, TransferLaneSharesTheStoreOfTheFirstLane) {
+  ASSERT_TRUE(Write(1, kMiB).ok());
+  client = ChunkClient::Create(world.GetNetwork(), config, /*lane_key=*/1);
+  ASSERT_TRUE(Write(2, kMiB).ok());
+  EXPECT_TRUE(IsReadable(1, kMiB));
+  EXPECT_TRUE(IsReadable(2, kMiB));
+  EXPECT_EQ(Read(3, 0, 1).code(), pb::NOT_FOUND);
+  ExpectAllNodesHold(MakeNumbers(1, 2));
+}
+
 TEST_F(ChunkClientTest, RepeatedWriteIsCountedOnce) {
   for (int repeat = 0; repeat < 3; ++repeat) ASSERT_TRUE(Write(1, 5000).ok());
   EXPECT_EQ(GetNodeStatus(*nodes[0]).bytes_used(), 5000);
