@@ -11,15 +11,15 @@ constexpr Duration kCapacityCheckInterval = 2s;
 
 }  // namespace
 
-Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, const std::string& data) {
-  const uint64_t ticket = bytes_in_flight_.Charge(data.size());
-  const absl::Cleanup release = [this, size = data.size()] { bytes_in_flight_.Release(size); };
+Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::string> data) {
+  const uint64_t ticket = bytes_in_flight_.Charge(data->size());
+  const absl::Cleanup release = [this, size = data->size()] { bytes_in_flight_.Release(size); };
   co_await bytes_in_flight_.WaitForRoom(ticket, kNoDeadline);
   const Session& session = sessions_.GetSession(fid);
   if (session.GetWriteEpoch() == 0) FIRN_CO_RETURN_IF_ERROR(co_await RefreshEpoch(fid));
   while (true) {
     const ChunkId id{.fid = fid, .epoch = session.GetWriteEpoch(), .nonce = GetRandom()};
-    const Status status = co_await chunks_.WriteChunk(id, data, GetNow() + kRequestTimeout);
+    const Status status = co_await chunks_.WriteSharedChunk(id, data, GetNow() + kRequestTimeout);
     has_failed_for_space_ = status.code() == pb::NO_SPACE;
     if (status.ok()) co_return id;
     if (status.code() != pb::UNAVAILABLE && status.code() != pb::TIMED_OUT) co_return status;

@@ -16,7 +16,7 @@ class ChunkUploader {
       : chunks_(chunks), sessions_(sessions), reader_(reader), write_buffer_size_(write_buffer_size) {}
 
   // Retries until the chunk is durable or has failed for good, as with NO_SPACE.
-  Task<Result<ChunkId>> Store(Fid fid, const std::string& data);
+  Task<Result<ChunkId>> Store(Fid fid, std::shared_ptr<const std::string> data);
 
   // After EPOCH_FENCED: makes later calls of Store use an epoch that is not fenced.
   Task<Status> RefreshEpoch(Fid fid);

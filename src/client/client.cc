@@ -83,6 +83,7 @@ Client::Client(Network& network, const ClusterConfig& config, ClientOptions opti
 Client::~Client() = default;
 
 Task<> Client::Shutdown() {
+  parts_->reader.CancelPrefetches();
   co_await parts_->files.FlushAllFiles(GetNow() + kShutdownFlushTimeout);
   co_await parts_->sessions.CloseSessions();
 }
@@ -204,6 +205,10 @@ Task<Status> Client::Rename(const Caller& caller, Fid source_parent, std::string
 
 Task<Result<pb::Attributes>> Client::SetAttributes(const Caller& caller, pb::SetAttributes change) {
   const TimePoint deadline = GetDeadline(caller);
+  if (auto merged = co_await parts_->files.FlushAndSetTimes(caller.GetCredentials(), change, deadline)) {
+    if (merged->ok()) parts_->files.ApplyUncommittedWrites(**merged);
+    co_return std::move(*merged);
+  }
   if (const Status flushed = co_await parts_->files.FlushFile(change.fid(), deadline); !flushed.ok()) {
     co_return Status(pb::UNAVAILABLE, flushed.message());
   }

@@ -55,6 +55,9 @@ class Client {
     kNames,
     kAttributes,  // With the attributes of every entry. Takes no lease on them: for a single pass over a tree.
     kPrefetch,    // With the attributes that the directory's shard has, cached for the lookups that follow.
+    // For a program that may walk the tree. Caches the subdirectories now, and acts as kPrefetch once other names of
+    // the page are looked up.
+    kLazyPrefetch,
   };
   // Up to `limit` entries after `after_name`, which is empty for the first page.
   Task<Result<DirectoryPage>> ReadDirectory(const Caller& caller, Fid fid, std::string_view after_name,

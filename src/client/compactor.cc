@@ -81,7 +81,7 @@ Task<Status> Compactor::Rewrite(std::span<const pb::Extent> extents, pb::CommitW
     merged.back().set_length(merged.back().length() + extent.length());
     data.append(*range, extent.offset() - start, extent.length());
   }
-  const Result<ChunkId> chunk = co_await uploader_.Store(commit.fid(), data);
+  const Result<ChunkId> chunk = co_await uploader_.Store(commit.fid(), std::make_shared<std::string>(std::move(data)));
   FIRN_CO_RETURN_IF_ERROR(chunk);
   for (pb::Extent& extent : merged) {
     *extent.mutable_chunk() = chunk->ToProto();

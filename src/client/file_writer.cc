@@ -22,6 +22,10 @@ constexpr size_t kMaxRangesPerBatch = kMaxBatchSize - 2 * kMaxAtomicAppendSize /
 // number also if they are full of tiny ranges.
 constexpr uint64_t kRangeCost = kBatchSize / kMaxRangesPerBatch / 2;
 
+bool SetsOnlyTimes(const pb::SetAttributes& change) {
+  return !change.has_mode() && !change.has_uid() && !change.has_gid() && !change.has_size();
+}
+
 }  // namespace
 
 FileWriter::~FileWriter() {
@@ -85,6 +89,19 @@ Task<Status> FileWriter::Flush(TimePoint deadline) {
   co_return Status();
 }
 
+// A commit has no deadline, so it may be applied long after this call has timed out. That is harmless for the times,
+// which the commit overwrites anyway, but it could undo another client's chmod.
+Task<std::optional<Result<pb::Attributes>>> FileWriter::FlushAndSetTimes(const pb::Credentials& caller,
+                                                                         const pb::SetAttributes& change,
+                                                                         TimePoint deadline) {
+  if (IsClean() || batches_.back().is_sealed || has_incomplete_append_) co_return std::nullopt;
+  if (!SetsOnlyTimes(change) || caller.uid() != writer_.uid() || GetNow() >= deadline) co_return std::nullopt;
+  const auto time_change = std::make_shared<TimeChange>(change, caller);
+  batches_.back().time_change = time_change;
+  std::ignore = co_await Flush(deadline);
+  co_return time_change->result;
+}
+
 bool FileWriter::HasUncommittedData(uint64_t offset, uint64_t length) const {
   const auto is_overlapping = [&](const Range& range) {
     return range.offset < offset + length && offset < range.offset + range.length;
@@ -133,9 +150,9 @@ void FileWriter::AddData(Batch& batch, uint64_t offset, std::string_view data) {
   while (!data.empty()) {
     if (batch.chunks.empty() || batch.chunks.back().is_sealed) batch.chunks.emplace_back();
     Chunk& chunk = batch.chunks.back();
-    const std::string_view part = data.substr(0, kMaxChunkSize - chunk.data.size());
-    if (chunk.data.size() + part.size() > kMaxChunkSize / 8) chunk.data.reserve(kMaxChunkSize);
-    chunk.data.append(part);
+    const std::string_view part = data.substr(0, kMaxChunkSize - chunk.data->size());
+    if (chunk.data->size() + part.size() > kMaxChunkSize / 8) chunk.data->reserve(kMaxChunkSize);
+    chunk.data->append(part);
     if (chunk.ranges.empty() || chunk.ranges.back().offset + chunk.ranges.back().length != offset) {
       chunk.ranges.push_back({.offset = offset});
       ++batch.range_count;
@@ -143,7 +160,7 @@ void FileWriter::AddData(Batch& batch, uint64_t offset, std::string_view data) {
     chunk.ranges.back().length += part.size();
     offset += part.size();
     data.remove_prefix(part.size());
-    if (chunk.data.size() == kMaxChunkSize) SealChunk(batch);
+    if (chunk.data->size() == kMaxChunkSize) SealChunk(batch);
   }
 }
 
@@ -152,10 +169,18 @@ void FileWriter::SealChunk(Batch& batch) {
   if (!std::exchange(chunk.is_sealed, true)) batch.stores.Spawn(StoreChunk(chunk));
 }
 
+// The offset of an append is not known before its commit.
+bool FileWriter::CanStoreInline(const Batch& batch) const {
+  const uint64_t size = std::max({known_size_, uncommitted_end_, batch.end, batch.byte_count});
+  return !batch.is_append && size <= context_.sessions.GetSession(fid_).GetMaxInlineFileSize();
+}
+
 void FileWriter::SealBatch() {
   has_incomplete_append_ = is_flush_waiting_ = false;
-  if (std::exchange(batches_.back().is_sealed, true)) return;
-  SealChunk(batches_.back());
+  Batch& batch = batches_.back();
+  if (std::exchange(batch.is_sealed, true)) return;
+  batch.is_inline = CanStoreInline(batch);
+  if (!batch.is_inline) SealChunk(batch);
   sealed_.NotifyAll();
 }
 
@@ -191,8 +216,7 @@ Task<Status> FileWriter::CommitBatch(Batch& batch) {
     Result<pb::Mutation> mutation = BuildCommit(batch);
     FIRN_CO_RETURN_IF_ERROR(mutation);
     const uint64_t data_version = known_data_version_;
-    // Without a deadline the outcome is unknown only if the session expires.
-    const auto response = co_await context_.sessions.Mutate(Caller(writer_), std::move(*mutation), kNoDeadline);
+    const auto response = co_await SendCommit(batch, std::move(*mutation));
     if (response.ok()) {
       context_.pacer.SetRateLimit(response->write_rate_limit());
       RecordCommit(batch, response->attributes());
@@ -204,9 +228,27 @@ Task<Status> FileWriter::CommitBatch(Batch& batch) {
     } else if (response.code() != pb::EPOCH_FENCED) {
       co_return response.status();
     }
+    if (batch.is_inline) continue;
     FIRN_CO_RETURN_IF_ERROR(co_await context_.uploader.RefreshEpoch(fid_));
     for (Chunk& chunk : batch.chunks) batch.stores.Spawn(StoreChunk(chunk));
   }
+}
+
+Task<Result<pb::MutateResponse>> FileWriter::SendCommit(const Batch& batch, pb::Mutation mutation) {
+  const std::shared_ptr<TimeChange> time_change = batch.time_change.lock();
+  if (time_change) {
+    *mutation.mutable_commit_write()->mutable_set_times() = time_change->change;
+    time_change->result = Status(pb::TIMED_OUT, "the commit that sets the times has not been answered");
+  }
+  // Without a deadline the outcome is unknown only if the session expires.
+  Result<pb::MutateResponse> response = co_await context_.sessions.Mutate(
+      Caller(time_change ? time_change->caller : writer_), std::move(mutation), kNoDeadline);
+  if (time_change && response.code() != pb::TIMED_OUT) {
+    time_change->result.reset();
+    if (response.ok() && response->items_size() == 1 && response->items(0).error() == pb::OK)
+      time_change->result = response->attributes();
+  }
+  co_return response;
 }
 
 Task<Status> FileWriter::CheckUnchanged(uint64_t data_version) {
@@ -223,14 +265,19 @@ Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
   commit.set_lock_session_id(lock_session_id_);
   *commit.mutable_name_hint() = name_hint_;
   for (const Chunk& chunk : batch.chunks) {
-    FIRN_RETURN_IF_ERROR(*chunk.id);
+    if (!batch.is_inline) FIRN_RETURN_IF_ERROR(*chunk.id);
     uint64_t chunk_offset = 0;
     for (const Range& range : chunk.ranges) {
       pb::Extent& extent = *commit.add_extents();
       extent.set_offset(range.offset);
       extent.set_length(range.length);
-      *extent.mutable_chunk() = (*chunk.id)->ToProto();
-      extent.set_chunk_offset(std::exchange(chunk_offset, chunk_offset + range.length));
+      if (batch.is_inline) {
+        extent.set_inline_data(chunk.data->data() + chunk_offset, range.length);
+      } else {
+        *extent.mutable_chunk() = (*chunk.id)->ToProto();
+        extent.set_chunk_offset(chunk_offset);
+      }
+      chunk_offset += range.length;
     }
   }
   return mutation;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <memory>
 #include <optional>
 
 #include "client/file_context.h"
@@ -9,7 +10,8 @@ namespace firn {
 
 // The uncommitted writes of one client to one file. Writes are packed into chunks in arrival order, whatever their
 // offsets. Chunks are stored in parallel, and batches of them are committed in order. Data stays in memory until its
-// commit, because a fenced chunk must be stored again.
+// commit, because a fenced chunk must be stored again. The batch of a small file needs no chunk: its commit carries the
+// data.
 class FileWriter {
  public:
   FileWriter(FileContext& context, Fid fid) : context_(context), fid_(fid), name_hint_(context.names.Find(fid)) {}
@@ -30,6 +32,12 @@ class FileWriter {
   // and the commits then go on. It first lets an incomplete append finish.
   Task<Status> Flush(TimePoint deadline);
 
+  // As Flush, and applies `change` in the same log entry as the last writes. Returns nothing if `change` was not
+  // applied and has to be sent by itself: it sets more than times, those writes are on their way already, or it was
+  // refused.
+  Task<std::optional<Result<pb::Attributes>>> FlushAndSetTimes(const pb::Credentials& caller,
+                                                               const pb::SetAttributes& change, TimePoint deadline);
+
   // A failure discards all uncommitted data. Each handle remembers the count up to which it has reported failures.
   uint64_t GetErrorCount() const { return error_count_; }
   Status GetErrorSince(uint64_t error_count) const { return error_count < error_count_ ? last_error_ : Status(); }
@@ -49,16 +57,23 @@ class FileWriter {
     uint64_t length = 0;
   };
   struct Chunk {
-    std::string data;
+    std::shared_ptr<std::string> data = std::make_shared<std::string>();  // Constant once the chunk is sealed.
     std::vector<Range> ranges;  // The destinations of consecutive parts of `data`.
     std::optional<Result<ChunkId>> id;
     bool is_sealed = false;
+  };
+  struct TimeChange {
+    pb::SetAttributes change;
+    pb::Credentials caller;
+    std::optional<Result<pb::Attributes>> result;  // TIMED_OUT while it may be applied.
   };
   // The content of one CommitWrite.
   struct Batch {
     uint64_t sequence = 0;
     bool is_append = false;
     bool is_sealed = false;
+    bool is_inline = false;
+    std::weak_ptr<TimeChange> time_change;  // Expires when its caller stops waiting.
     uint64_t byte_count = 0;
     uint64_t end = 0;  // Of its ranges.
     size_t range_count = 0;
@@ -70,11 +85,13 @@ class FileWriter {
   Batch& GetOpenBatch(bool is_append);
   void AddData(Batch& batch, uint64_t offset, std::string_view data);
   void SealChunk(Batch& batch);
+  bool CanStoreInline(const Batch& batch) const;
   void SealBatch();
   void PopBatch();
 
   Task<> CommitBatches();
   Task<Status> CommitBatch(Batch& batch);
+  Task<Result<pb::MutateResponse>> SendCommit(const Batch& batch, pb::Mutation mutation);
   // Fails with TIMED_OUT unless the file still has `data_version`, which proves that no commit has been applied since.
   Task<Status> CheckUnchanged(uint64_t data_version);
   Task<> StoreChunk(Chunk& chunk);

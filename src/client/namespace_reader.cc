@@ -11,6 +11,9 @@ namespace {
 // looked up in vain gets one.
 constexpr uint32_t kMissesBeforeListLease = 2;
 
+constexpr size_t kMaxConcurrentPrefetches = 32;
+constexpr Duration kPrefetchTimeout = 1s;
+
 }  // namespace
 
 Task<Result<InodeInfo>> NamespaceReader::Lookup(const Caller& caller, Fid parent, std::string_view name,
@@ -38,18 +41,32 @@ Task<Result<InodeInfo>> NamespaceReader::Lookup(const Caller& caller, Fid parent
   }
 }
 
+std::optional<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveCachedName(const Caller& caller,
+                                                                                        Fid parent,
+                                                                                        std::string_view name) {
+  LeaseCache& cache = sessions_.GetCache(parent);
+  const pb::Attributes* permissions = cache.FindPermissions(parent);
+  if (permissions == nullptr) return std::nullopt;
+  if (!S_ISDIR(permissions->mode())) return pb::NOT_DIRECTORY;
+  if (!caller.HasAccess(*permissions, kExecuteAccess)) return pb::ACCESS_DENIED;
+  const LeaseCache::Name* entry = cache.FindName(parent, name);
+  if (entry == nullptr) return std::nullopt;
+  return ResolvedName{entry->fid, entry->type};
+}
+
 Task<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveName(const Caller& caller, Fid parent,
                                                                          std::string_view name, uint32_t directory_bits,
                                                                          TimePoint deadline) {
-  LeaseCache& cache = sessions_.GetCache(parent);
-  if (const pb::Attributes* permissions = cache.FindPermissions(parent)) {
-    if (!S_ISDIR(permissions->mode())) co_return pb::NOT_DIRECTORY;
-    if (!caller.HasAccess(*permissions, kExecuteAccess)) co_return pb::ACCESS_DENIED;
-    if (const LeaseCache::Name* entry = cache.FindName(parent, name)) co_return ResolvedName{entry->fid, entry->type};
+  if (auto cached = ResolveCachedName(caller, parent, name)) co_return std::move(*cached);
+  if (const std::optional<ListedPages::Page> page = listed_pages_.RecordMiss(parent, name)) {
+    // After an error the lookup request decides.
+    std::ignore = co_await ReadDirectory(caller, parent, page->after_name, Client::Listing::kPrefetch,
+                                         page->entry_count, deadline);
+    if (auto cached = ResolveCachedName(caller, parent, name)) co_return std::move(*cached);
   }
 
   uint32_t lease_bits = pb::LEASE_LOOKUP | kAttributeLeases;
-  if (const LeaseCache::Name* hint = cache.FindHint(parent, name)) {
+  if (const LeaseCache::Name* hint = sessions_.GetCache(parent).FindHint(parent, name)) {
     if (S_ISDIR(hint->type)) lease_bits = pb::LEASE_LOOKUP | directory_bits;
     if (hint->miss_count >= kMissesBeforeListLease) lease_bits |= pb::LEASE_LIST;
   }
@@ -143,13 +160,14 @@ Task<Result<DirectoryPage>> NamespaceReader::ReadDirectory(const Caller& caller,
                                                            Client::Listing listing, uint32_t limit,
                                                            TimePoint deadline) {
   pb::ReadDirectoryRequest request;
-  if (listing == Client::Listing::kPrefetch) {
+  const bool is_lazy = listing == Client::Listing::kLazyPrefetch;
+  if (is_lazy || listing == Client::Listing::kPrefetch) {
     request.mutable_session()->set_requested_lease_bits(pb::LEASE_LOOKUP | kAttributeLeases);
   }
   request.set_fid(fid);
   request.set_after_name(after_name.data(), after_name.size());
   request.set_limit(std::clamp<uint32_t>(limit, 1, kMaxBatchSize));
-  request.set_include_attributes(listing != Client::Listing::kNames);
+  request.set_include_attributes(!is_lazy && listing != Client::Listing::kNames);
   sessions_.PrepareCredentials(caller, fid, kReadAccess | kExecuteAccess);
   auto response = co_await sessions_.Read(caller, fid, methods::kReadDirectory, request, deadline);
   if (response.code() == pb::ACCESS_DENIED && listing == Client::Listing::kPrefetch) {
@@ -169,7 +187,23 @@ Task<Result<DirectoryPage>> NamespaceReader::ReadDirectory(const Caller& caller,
     }
   }
   if (listing == Client::Listing::kAttributes) FIRN_CO_RETURN_IF_ERROR(co_await FetchMissingAttributes(page, deadline));
+  if (is_lazy) {
+    listed_pages_.RecordPage(fid, after_name, page);
+    PrefetchRemoteSubdirectories(fid, page);
+  }
   co_return page;
+}
+
+// Also opens the sessions that a walk will need, all at once.
+void NamespaceReader::PrefetchRemoteSubdirectories(Fid parent, const DirectoryPage& page) {
+  for (const DirectoryPage::Entry& entry : page.entries) {
+    if (prefetches_.GetTaskCount() >= kMaxConcurrentPrefetches) return;
+    if (S_ISDIR(entry.type) && GetShard(entry.fid) != GetShard(parent)) prefetches_.Spawn(PrefetchInode(entry.fid));
+  }
+}
+
+Task<> NamespaceReader::PrefetchInode(Fid fid) {
+  std::ignore = co_await GetInode(fid, kAttributeLeases, GetNow() + kPrefetchTimeout);
 }
 
 Task<Status> NamespaceReader::FetchMissingAttributes(DirectoryPage& page, TimePoint deadline) {

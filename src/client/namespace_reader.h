@@ -2,6 +2,7 @@
 
 #include "client/client.h"
 #include "client/directory_placement.h"
+#include "client/listed_pages.h"
 #include "client/session_pool.h"
 
 namespace firn {
@@ -32,6 +33,8 @@ class NamespaceReader {
   Task<Result<DirectoryPage>> ReadDirectory(const Caller& caller, Fid fid, std::string_view after_name,
                                             Client::Listing listing, uint32_t limit, TimePoint deadline);
 
+  void CancelPrefetches() { prefetches_.CancelAll(); }
+
  private:
   struct ResolvedName {
     Fid fid = 0;  // 0 if the name is absent.
@@ -39,15 +42,21 @@ class NamespaceReader {
     std::optional<pb::Attributes> attributes;  // Set if the lookup request returned them.
   };
 
+  // Nothing if leases do not cover the name.
+  std::optional<Result<ResolvedName>> ResolveCachedName(const Caller& caller, Fid parent, std::string_view name);
   Task<Result<ResolvedName>> ResolveName(const Caller& caller, Fid parent, std::string_view name,
                                          uint32_t directory_bits, TimePoint deadline);
   Task<Result<pb::LookupResponse>> SendLookup(const Caller& caller, Fid parent, std::string_view name,
                                               uint32_t lease_bits, TimePoint deadline);
   TimePoint GetNameExpiry(Fid parent, std::string_view name, Fid fid);
   Task<Status> FetchMissingAttributes(DirectoryPage& page, TimePoint deadline);
+  void PrefetchRemoteSubdirectories(Fid parent, const DirectoryPage& page);
+  Task<> PrefetchInode(Fid fid);
 
   SessionPool& sessions_;
   DirectoryPlacement& placement_;
+  ListedPages listed_pages_;
+  TaskScope prefetches_;
 };
 
 }  // namespace firn

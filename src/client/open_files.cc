@@ -180,6 +180,14 @@ Task<Status> OpenFiles::FlushFile(Fid fid, TimePoint deadline) {
   co_return file ? co_await file->writer.Flush(deadline) : Status();
 }
 
+Task<std::optional<Result<pb::Attributes>>> OpenFiles::FlushAndSetTimes(const pb::Credentials& caller,
+                                                                        const pb::SetAttributes& change,
+                                                                        TimePoint deadline) {
+  const std::shared_ptr<File> file = FindFile(change.fid());
+  if (!file) co_return std::nullopt;
+  co_return co_await file->writer.FlushAndSetTimes(caller, change, deadline);
+}
+
 Task<> OpenFiles::FlushAllFiles(TimePoint deadline) {
   std::vector<Task<Status>> flushes;
   for (const auto& [fid, file] : files_) flushes.push_back(FlushFile(fid, deadline));

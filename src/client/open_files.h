@@ -37,6 +37,9 @@ class OpenFiles {
 
   // These leave the failure of a write to be reported by its handle.
   Task<Status> FlushFile(Fid fid, TimePoint deadline);
+  // See FileWriter::FlushAndSetTimes.
+  Task<std::optional<Result<pb::Attributes>>> FlushAndSetTimes(const pb::Credentials& caller,
+                                                               const pb::SetAttributes& change, TimePoint deadline);
   Task<> FlushAllFiles(TimePoint deadline);
 
   // Remembers the name for a following open.

@@ -50,6 +50,7 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uin
   Result<pb::MutateResponse> response = co_await Call(methods::kMutate, request, deadline);
   if (!response.ok()) co_return response;
   write_epoch_ = std::max(write_epoch_, response->write_epoch());
+  max_inline_file_size_ = response->max_inline_file_size();
   ObserveTerm(response->term());
   if (response->term() != term_ || request.session().session_id() != id_) co_return response;
 

@@ -70,6 +70,9 @@ class Session {
   // The newest epoch that the shard has sent, or 0.
   uint64_t GetWriteEpoch() const { return write_epoch_; }
 
+  // As of the last mutation; 0 before the first.
+  uint64_t GetMaxInlineFileSize() const { return max_inline_file_size_; }
+
  private:
   // Keeps the session from being idle.
   class Usage {
@@ -112,6 +115,7 @@ class Session {
   uint64_t term_ = 0;            // The term of the cached leases; 0 while they are being dropped.
   uint64_t announced_term_ = 0;  // The highest term that the shard has sent.
   uint64_t write_epoch_ = 0;
+  uint64_t max_inline_file_size_ = 0;
   std::vector<uint64_t> acknowledged_sequences_;
   absl::btree_set<uint64_t> live_request_ids_;
 

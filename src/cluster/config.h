@@ -46,6 +46,11 @@ struct ClusterConfig {
   bool restore_on_fault = true;  // A page fault on released data waits, where the mount may trace its thread.
   bool root_squash = false;      // A mount treats uid 0 as nobody.
 
+  // Files up to this size are stored in their shard instead of on data nodes, until the shard holds
+  // inline_data_capacity bytes of them. 0 turns that off. See journal/small-files.md.
+  uint64_t max_inline_file_size = 8 * kKiB;
+  uint64_t inline_data_capacity = 4 * kGiB;
+
   // The tiering policy; see docs/tiering.md.
   uint64_t fast_tier_capacity = 0;  // Bytes of file data. 0 selects what the data nodes' disks hold.
   uint32_t high_watermark_percent = 85;

@@ -48,6 +48,8 @@ void VisitFields(auto& config, auto visit) {
   visit("restore_on_open", config.restore_on_open);
   visit("restore_on_fault", config.restore_on_fault);
   visit("root_squash", config.root_squash);
+  visit("max_inline_file_size", config.max_inline_file_size);
+  visit("inline_data_capacity", config.inline_data_capacity);
   visit("fast_tier_capacity", config.fast_tier_capacity);
   visit("high_watermark_percent", config.high_watermark_percent);
   visit("low_watermark_percent", config.low_watermark_percent);
@@ -253,6 +255,9 @@ Status ValidateConfig(const ClusterConfig& config) {
       RequireRange("low_watermark_percent", config.low_watermark_percent, 1, config.high_watermark_percent - 1));
   FIRN_RETURN_IF_ERROR(Require(std::has_single_bit(config.min_release_size), "min_release_size",
                                config.min_release_size, "expected a power of two"));
+  FIRN_RETURN_IF_ERROR(Require(config.max_inline_file_size <= kMaxInlineFileSize, "max_inline_file_size",
+                               config.max_inline_file_size,
+                               fmt::format("expected at most {}", FormatSize(kMaxInlineFileSize))));
   FIRN_RETURN_IF_ERROR(RequireRange("prefetch_file_count", config.prefetch_file_count, 0, 1024));
   const auto archive_node_count = static_cast<uint32_t>(GetNodesWithRole(config, kArchiveRole).size());
   FIRN_RETURN_IF_ERROR(Require(config.archive_drive_count >= archive_node_count, "archive_drive_count",

@@ -16,6 +16,7 @@ inline constexpr size_t kMaxSymlinkLength = 4095;
 inline constexpr uint32_t kMaxLinkCount = 65000;
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 50;
 inline constexpr uint64_t kMaxChunkSize = 4 * kMiB;
+inline constexpr uint64_t kMaxInlineFileSize = 64 * kKiB;
 inline constexpr uint64_t kMaxMessageSize = 32 * kMiB;
 
 // Bytes per second that a client may still write when the fast tier is almost full.

@@ -18,7 +18,10 @@ constexpr Duration kStatusTimeout = 500ms;
 class ReplicatedChunkClient final : public ChunkClient {
  public:
   ReplicatedChunkClient(Network& network, const ClusterConfig& config, uint32_t lane_key)
-      : network_(network), maps_(network, config), reader_(network, suspects_, lane_key), writer_(network, suspects_, lane_key) {}
+      : network_(network),
+        maps_(network, config),
+        reader_(network, suspects_, lane_key),
+        writer_(network, suspects_, lane_key) {}
 
   Task<Status> WriteChunk(ChunkId id, std::string data, TimePoint deadline) override {
     FIRN_CHECK(!data.empty() && data.size() <= kMaxChunkSize, "chunk of {} bytes", data.size());

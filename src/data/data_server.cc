@@ -65,8 +65,10 @@ class DataServer final : public Service {
  private:
   Task<bool> RegisterTransfers(size_t lane_index, Network& network) {
     RpcServer& server = transfer_servers_[lane_index].emplace(network);
-    server.Register(methods::kWriteChunks, [this](const CallContext&, auto& request) { return runner_.RunOnLane(0, WriteChunks(request)); });
-    server.Register(methods::kReadChunk, [this](const CallContext&, auto& request) { return runner_.RunOnLane(0, ReadChunk(request)); });
+    server.Register(methods::kWriteChunks,
+                    [this](const CallContext&, auto& request) { return runner_.RunOnLane(0, WriteChunks(request)); });
+    server.Register(methods::kReadChunk,
+                    [this](const CallContext&, auto& request) { return runner_.RunOnLane(0, ReadChunk(request)); });
     co_return true;
   }
 

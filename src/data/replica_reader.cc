@@ -90,7 +90,8 @@ Task<Result<std::string>> ReplicaReader::RunRound(const pb::ReadChunkRequest& re
 Task<> ReplicaReader::AskReplica(Round& round, size_t index, const pb::ReadChunkRequest& request, Duration timeout) {
   const NodeId node = round.replicas[index];
   const TimePoint start = GetNow();
-  Result<pb::ReadChunkResponse> response = co_await CallNode(network_, {node, lane_key_}, methods::kReadChunk, request, timeout);
+  Result<pb::ReadChunkResponse> response =
+      co_await CallNode(network_, {node, lane_key_}, methods::kReadChunk, request, timeout);
   if (response.ok()) {
     average_latency_ += (GetNow() - start - average_latency_) / 8;
     round.data = std::move(*response->mutable_data());

@@ -15,7 +15,8 @@ namespace firn {
 // together, and the memory held for a node that does not answer is bounded.
 class ReplicaWriter {
  public:
-  ReplicaWriter(Network& network, SuspectList& suspects, uint32_t lane_key = 0) : network_(network), suspects_(suspects), lane_key_(lane_key) {}
+  ReplicaWriter(Network& network, SuspectList& suspects, uint32_t lane_key = 0)
+      : network_(network), suspects_(suspects), lane_key_(lane_key) {}
 
   // The contract is that of ChunkClient::WriteChunk. Fails with STALE if the placement of `replicas` is outdated, and
   // then sets `returned_data`, unless that is null.

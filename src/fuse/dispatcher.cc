@@ -33,6 +33,10 @@ void Initialize(void* data, fuse_conn_info* connection) {
         FUSE_CAP_IOCTL_DIR, FUSE_CAP_HANDLE_KILLPRIV, FUSE_CAP_DONT_MASK}) {
     SetCapability(*connection, capability, true);
   }
+  // The attributes in a listing save a lookup only if the kernel may keep the name.
+  for (const uint32_t capability : {FUSE_CAP_READDIRPLUS, FUSE_CAP_READDIRPLUS_AUTO}) {
+    SetCapability(*connection, capability, static_cast<Dispatcher*>(data)->cache_file_names);
+  }
 #if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
   SetCapability(*connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP, true);
   // Without it the kernel asks for security.capability before each write.

@@ -32,6 +32,7 @@ struct Dispatcher {
   std::optional<RequestHandlers> handlers;  // While it is empty, requests fail with ENOTCONN.
   Function<void()> on_initialized;
   bool root_squash = false;
+  bool cache_file_names = false;
 };
 
 // An operation that is absent here (tmpfile, poll) gets ENOSYS once, and the kernel then handles it without a request.

@@ -124,7 +124,9 @@ Status RunMount(MountOptions options) {
   const Result<ClientNetworkFactory> factory = ClientNetworkFactory::Create(options.config, options.credentials);
   FIRN_RETURN_IF_ERROR(factory);
   const UniqueDescriptor signals = CatchTerminationSignals();
-  Dispatcher dispatcher{.on_initialized = std::move(options.on_ready), .root_squash = options.config.root_squash};
+  Dispatcher dispatcher{.on_initialized = std::move(options.on_ready),
+                        .root_squash = options.config.root_squash,
+                        .cache_file_names = options.cache_file_names};
   const Result<SessionPointer> session = MountSession(options.mount_point, dispatcher);
   FIRN_RETURN_IF_ERROR(session);
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session->get()); };

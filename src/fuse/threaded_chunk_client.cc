@@ -85,7 +85,8 @@ class ThreadedChunkClient final : public ChunkClient {
   }
 
   Task<Status> WriteSharedChunk(ChunkId id, std::shared_ptr<const std::string> data, TimePoint deadline) override {
-    return RunTransfer<Status>(data->size(), [=](ChunkClient& chunks) { return chunks.WriteChunk(id, *data, deadline); });
+    return RunTransfer<Status>(data->size(),
+                               [=](ChunkClient& chunks) { return chunks.WriteChunk(id, *data, deadline); });
   }
 
   Task<Result<std::string>> ReadChunk(ChunkId id, uint64_t offset, uint64_t length, TimePoint deadline) override {
@@ -114,7 +115,8 @@ class ThreadedChunkClient final : public ChunkClient {
   // Starts a thread, with its connections, only when all others are busy.
   TransferThread& ChooseThread() {
     const auto thread = std::ranges::min_element(threads_, {}, &TransferThread::GetTransferCount);
-    if (thread != threads_.end() && (thread->GetTransferCount() == 0 || threads_.size() == kMaxThreadCount)) return *thread;
+    if (thread != threads_.end() && (thread->GetTransferCount() == 0 || threads_.size() == kMaxThreadCount))
+      return *thread;
     return threads_.emplace_back(config_, factory_, 1 + (first_lane_index_ + threads_.size()) % kTransferLaneCount);
   }
 

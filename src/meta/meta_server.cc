@@ -29,7 +29,8 @@ class MetaServer final : public Service {
 
     std::vector<Task<Status>> starts;
     starts.reserve(lanes_.size());
-    for (size_t index = 0; index < lanes_.size(); ++index) starts.push_back(runner_.RunOnLane(index, StartLane(index, map)));
+    for (size_t index = 0; index < lanes_.size(); ++index)
+      starts.push_back(runner_.RunOnLane(index, StartLane(index, map)));
     for (const Status& status : co_await WhenAll(std::move(starts))) {
       // Other lanes are already running, and their objects cannot be destroyed from this thread.
       if (!status.ok()) AbortProcess(status.ToString());
@@ -61,9 +62,7 @@ class MetaServer final : public Service {
     heartbeat.mutable_replicas()->Swap(status->mutable_replicas());
   }
 
-  Task<std::vector<pb::ReplicaStatus>> GetLaneStatus(size_t index) {
-    co_return lanes_[index]->GetReplicaStatuses();
-  }
+  Task<std::vector<pb::ReplicaStatus>> GetLaneStatus(size_t index) { co_return lanes_[index]->GetReplicaStatuses(); }
 
   Task<Result<pb::MetaNodeStatus>> GetNodeStatus() {
     pb::MetaNodeStatus status;

@@ -114,8 +114,7 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
     if (result.blocking_intent() != 0) return;
     ChangeInode(request.fid(), [&](pb::Inode& inode) { return SetAttributes(state_, caller, request, inode); }, result);
   } else if (mutation.has_commit_write()) {
-    const pb::CommitWrite& request = mutation.commit_write();
-    ChangeInode(request.fid(), [&](pb::Inode& inode) { return CommitWrite(state_, caller, request, inode); }, result);
+    ApplyCommitWrite(caller, mutation.commit_write(), result);
   } else if (mutation.has_remove_batch()) {
     ApplyRemoveBatch(caller, mutation.remove_batch(), *result.mutable_mutate());
   } else if (mutation.has_import_files()) {
@@ -138,6 +137,20 @@ void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& st
   if (result.error() != pb::OK) return;
   ApplySteps(state_, steps, facts);
   if (facts.has_attributes()) result.mutable_mutate()->set_allocated_attributes(facts.release_attributes());
+}
+
+void ShardStateMachine::ApplyCommitWrite(const pb::Credentials& caller, const pb::CommitWrite& request,
+                                         pb::CommandResult& result) {
+  const auto commit = [&](pb::Inode& inode) {
+    const ErrorCode error = CommitWrite(state_, caller, request, inode);
+    if (error != pb::OK || !request.has_set_times()) return error;
+    // The data never waits for an intent. The client sends the times again by themselves.
+    const bool has_intent = intents_.FindOverlap(MakeInodeLease(request.fid(), kAllInodeBits)) != 0;
+    result.mutable_mutate()->add_items()->set_error(
+        has_intent ? pb::UNAVAILABLE : SetAttributes(state_, caller, request.set_times(), inode));
+    return pb::OK;
+  };
+  ChangeInode(request.fid(), commit, result);
 }
 
 void ShardStateMachine::ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch,

@@ -34,6 +34,7 @@ class ShardStateMachine {
   void ApplyNewMutation(pb::MutateCommand& command, pb::CommandResult& result);
   void ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::TransactionFacts& facts,
                        pb::CommandResult& result);
+  void ApplyCommitWrite(const pb::Credentials& caller, const pb::CommitWrite& request, pb::CommandResult& result);
   void ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch, pb::MutateResponse& response);
   void ApplySetLock(uint64_t session_id, const pb::FileLock& lock, pb::CommandResult& result);
   void ChangeInode(Fid fid, FunctionRef<ErrorCode(pb::Inode&)> change, pb::CommandResult& result);

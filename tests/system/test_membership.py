@@ -13,7 +13,8 @@ from support.waiting import wait_until
 
 CALL_TIMEOUT_MS = 10_000
 CHANGE_TIMEOUT = 90
-FILE_SIZE = 4 * KIB
+# Above max_inline_file_size, so that the files are on the data nodes.
+FILE_SIZE = 9 * KIB
 SHARD_COUNT = 8
 FIRST_META_NODES = ["meta-0", "meta-1", "meta-2"]
 

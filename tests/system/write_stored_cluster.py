@@ -24,7 +24,7 @@ CLUSTER_OPTIONS = {
     "purge_delay": LONG_DELAY,
 }
 # A short log makes the shards flush their stores soon.
-CONFIG_VALUES = {"wal_segment_size": '"64KiB"', "wal_segment_limit": 4}
+CONFIG_VALUES = {"wal_segment_size": '"64KiB"', "wal_segment_limit": 4, "max_inline_file_size": '"1KiB"'}
 
 
 def create_cluster(cluster):
@@ -65,6 +65,7 @@ def write_settled_files(cluster):
     released_names = ["released", "partly_released", "queued_restore", "restored", "other_shard/released"]
     names = [*released_names, "resident", "archived", "dirty", "sparse", "other_shard/resident", os.fsdecode(b"\xff\n")]
     contents = {name: write_file(mount / name, FILE_SIZE, seed=os.fsencode(name)) for name in names}
+    contents["inline"] = write_file(mount / "inline", KIB)
     contents["empty"] = write_file(mount / "empty", 0)
     # Several checksum blocks in a segment of its own, and compressible.
     contents["large"] = make_content("large", 1021) * 1100

@@ -117,6 +117,8 @@ void UpOptions::AddTo(CLI::App& command) {
               "A file is archived once it has not changed for this long");
   AddQuantity(command, "--restore-grace-time", &ClusterConfig::restore_grace_time,
               "Time for which the policy keeps a restored file");
+  AddQuantity(command, "--max-inline-file-size", &ClusterConfig::max_inline_file_size,
+              "Larger files are stored on data nodes");
   AddQuantity(command, "--min-release-size", &ClusterConfig::min_release_size, "The policy releases no smaller file");
   const auto add_switch = [&](std::string_view name, bool ClusterConfig::* field, const std::string& description) {
     const auto record_change = [this, field](int64_t count) {

@@ -12,8 +12,14 @@
 namespace firn::meta {
 namespace {
 
+bool IsValidInlineExtent(const pb::Extent& extent, uint64_t base_offset) {
+  return extent.length() != 0 && extent.length() == extent.inline_data().size() &&
+         extent.offset() < kMaxInlineFileSize && base_offset + extent.offset() + extent.length() <= kMaxInlineFileSize;
+}
+
 ErrorCode CheckExtent(const ShardState& state, const pb::Inode& inode, const pb::Extent& extent, uint64_t base_offset) {
-  if (extent.length() == 0 || extent.length() > kMaxChunkSize ||
+  if (!extent.has_chunk()) return IsValidInlineExtent(extent, base_offset) ? pb::OK : pb::INVALID_ARGUMENT;
+  if (!extent.inline_data().empty() || extent.length() == 0 || extent.length() > kMaxChunkSize ||
       extent.chunk_offset() > kMaxChunkSize - extent.length() || extent.chunk().fid() != inode.attributes().fid() ||
       extent.chunk().epoch() >= state.entry_index()) {
     return pb::INVALID_ARGUMENT;

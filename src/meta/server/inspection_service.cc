@@ -19,8 +19,12 @@ void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vect
     if (extent.offset() < previous_end || extent.offset() + extent.length() > attributes.size()) {
       errors.push_back(fmt::format("the extent at offset {} overlaps another or exceeds the size", extent.offset()));
     }
-    if (!state.Get(MakeKey(Table::kChunk, ChunkId::FromProto(extent.chunk())))) {
+    if (extent.has_chunk() && !state.Get(MakeKey(Table::kChunk, ChunkId::FromProto(extent.chunk())))) {
       errors.push_back(fmt::format("the extent at offset {} has no chunk record", extent.offset()));
+    }
+    if (extent.inline_data().size() != (extent.has_chunk() ? 0 : extent.length())) {
+      errors.push_back(fmt::format("the extent at offset {} has length {} and {} bytes of inline data", extent.offset(),
+                                   extent.length(), extent.inline_data().size()));
     }
     previous_end = extent.offset() + extent.length();
     ++extent_count;

@@ -15,6 +15,8 @@ namespace {
 
 // With less free space, changes that add records are refused, so that removals and compaction can still be written.
 constexpr uint64_t kMaxDiskReserve = 256 * kMiB;
+// File data can go elsewhere, so it leaves much more of the disk to the namespace.
+constexpr uint64_t kMaxInlineDataReserve = 16 * kGiB;
 constexpr Duration kDiskSpaceInterval = 1s;
 
 bool AddsRecords(const pb::Mutation& mutation) {
@@ -56,9 +58,17 @@ Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*co
   if (applied->result.error() != pb::OK) co_return applied->result.error();
   if (applied->change) sessions.AddOwnRevocations(session_id, request.request_id(), response);
   if (mutate.mutation().has_commit_write()) response.set_write_rate_limit(tiering_.GetWriteRateLimit());
+  response.set_max_inline_file_size(GetMaxInlineFileSize());
   response.set_write_epoch(core_.GetAppliedIndex());
   response.set_term(core_.GetTerm());
   co_return std::move(response);
+}
+
+uint64_t MutationService::GetMaxInlineFileSize() const {
+  const ClusterConfig& config = core_.GetEnvironment().config;
+  const bool has_room = is_disk_accepting_inline_data_ &&
+                        std::cmp_less(core_.GetState().header().counters().inline_bytes(), config.inline_data_capacity);
+  return has_room ? config.max_inline_file_size : 0;
 }
 
 Status MutationService::ValidateRequest(const pb::MutateRequest& request) const {
@@ -167,6 +177,7 @@ Task<> MutationService::WatchDiskSpace() {
   while (true) {
     if (const Result<DiskSpace> space = co_await core_.GetEnvironment().disk->GetSpace(); space.ok()) {
       is_disk_nearly_full_ = space->available_bytes < std::min(kMaxDiskReserve, space->total_bytes / 10);
+      is_disk_accepting_inline_data_ = space->available_bytes > std::min(kMaxInlineDataReserve, space->total_bytes / 2);
     }
     co_await Sleep(kDiskSpaceInterval);
   }

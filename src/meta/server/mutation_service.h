@@ -20,6 +20,7 @@ class MutationService {
  private:
   using RequestKey = std::pair<uint64_t, uint64_t>;  // Session id and request id.
 
+  uint64_t GetMaxInlineFileSize() const;
   Status ValidateRequest(const pb::MutateRequest& request) const;
   Task<Result<LeaderCore::Applied>> Execute(pb::Command& command, uint32_t age_ms);
   void RevokeEarly(const pb::Command& command);
@@ -38,6 +39,7 @@ class MutationService {
   TieringService& tiering_;
   std::map<RequestKey, Notifier> running_attempts_;
   bool is_disk_nearly_full_ = false;
+  bool is_disk_accepting_inline_data_ = false;
   TaskScope tasks_;
 };
 

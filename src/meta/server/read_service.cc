@@ -153,14 +153,16 @@ Status ReadService::BuildListing(const pb::ReadDirectoryRequest& request, Footpr
     return response.is_last_page();
   });
 
-  if (request.include_attributes() && HasAccess(request.caller(), *directory, kExecuteAccess)) {
+  const bool includes_subdirectories = (request.session().requested_lease_bits() & pb::LEASE_LOOKUP) != 0;
+  if (HasAccess(request.caller(), *directory, kExecuteAccess)) {
     for (const pb::DirectoryEntry& entry : response.entries()) {
+      if (!request.include_attributes() && !(includes_subdirectories && S_ISDIR(entry.type()))) continue;
+      footprint.offered.push_back(MakeNameLease(request.fid(), entry.name()));
       if (GetShard(entry.fid()) != core_.GetShardId()) continue;
       // A child with an intent is left out, so that a listing does not wait for the transactions in its subdirectories.
       const pb::Lease inode_lease = MakeInodeLease(entry.fid(), kStatBits);
       std::optional<pb::Inode> inode = core_.GetState().GetInode(entry.fid());
       if (!inode || core_.GetIntents().FindOverlap(inode_lease) != 0) continue;
-      footprint.offered.push_back(MakeNameLease(request.fid(), entry.name()));
       footprint.ReadAndOffer(inode_lease);
       response.mutable_attributes()->AddAllocated(inode->release_attributes());
     }

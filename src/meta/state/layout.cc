@@ -34,9 +34,18 @@ std::vector<pb::Extent> FindOverlappingExtents(const ShardState& state, const pb
   return extents;
 }
 
-void CountResidentBytes(ShardState& state, pb::Inode& inode, int64_t delta) {
+// `sign` is 1 for an extent that is added, and -1 for one that is removed.
+void CountExtent(ShardState& state, pb::Inode& inode, const pb::Extent& extent, int sign) {
+  const int64_t delta = sign * static_cast<int64_t>(extent.length());
+  inode.set_extent_count(inode.extent_count() + sign);
   inode.set_resident_bytes(inode.resident_bytes() + delta);
-  state.mutable_counters().set_resident_bytes(state.header().counters().resident_bytes() + delta);
+  pb::ShardCounters& counters = state.mutable_counters();
+  counters.set_resident_bytes(counters.resident_bytes() + delta);
+  if (extent.has_chunk()) {
+    state.AddChunkReferences(ChunkId::FromProto(extent.chunk()), sign);
+  } else {
+    counters.set_inline_bytes(counters.inline_bytes() + delta);
+  }
 }
 
 // Stores the part of `extent` that lies in [begin, end), if there is one.
@@ -44,21 +53,21 @@ void InsertPart(ShardState& state, pb::Inode& inode, pb::Extent extent, uint64_t
   begin = std::max(begin, extent.offset());
   end = std::min(end, GetEnd(extent));
   if (begin >= end) return;
-  extent.set_chunk_offset(extent.chunk_offset() + begin - extent.offset());
+  if (extent.has_chunk()) {
+    extent.set_chunk_offset(extent.chunk_offset() + begin - extent.offset());
+  } else {
+    extent.mutable_inline_data()->erase(end - extent.offset()).erase(0, begin - extent.offset());
+  }
   extent.set_offset(begin);
   extent.set_length(end - begin);
   state.Put(MakeKey(Table::kExtent, inode.attributes().fid(), end), extent.SerializeAsString());
-  state.AddChunkReferences(ChunkId::FromProto(extent.chunk()), 1);
-  inode.set_extent_count(inode.extent_count() + 1);
-  CountResidentBytes(state, inode, static_cast<int64_t>(extent.length()));
+  CountExtent(state, inode, extent, 1);
 }
 
 void RemoveRange(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t end) {
   for (const pb::Extent& extent : FindOverlappingExtents(state, inode, begin, end)) {
     state.Delete(MakeKey(Table::kExtent, inode.attributes().fid(), GetEnd(extent)));
-    state.AddChunkReferences(ChunkId::FromProto(extent.chunk()), -1);
-    inode.set_extent_count(inode.extent_count() - 1);
-    CountResidentBytes(state, inode, -static_cast<int64_t>(extent.length()));
+    CountExtent(state, inode, extent, -1);
     InsertPart(state, inode, extent, 0, begin);
     InsertPart(state, inode, extent, end, kMaxOffset);
   }

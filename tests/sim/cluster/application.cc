@@ -121,7 +121,8 @@ Task<Status> Application::CallNamespace(const Caller& caller, Operation& operati
       co_return co_await ReadInode(caller, operation);
     default: {
       using enum Client::Listing;
-      const Client::Listing listing = context_.world.GetRandom().ChooseOneOf({kNames, kAttributes, kPrefetch});
+      const Client::Listing listing =
+          context_.world.GetRandom().ChooseOneOf({kNames, kAttributes, kPrefetch, kLazyPrefetch});
       Result<DirectoryPage> page = co_await client_.ReadDirectory(caller, parent, name, listing, operation.limit);
       if (page.ok()) operation.page = std::move(*page);
       co_return page.status();
@@ -176,8 +177,23 @@ Task<Status> Application::AccessContent(const Caller& caller, Operation& operati
   co_await KeepFileOpen(operation);
   const Status transferred = co_await TransferData(file->handle, operation);
   co_await KeepFileOpen(operation);
+  if (!is_read && transferred.ok() && context_.world.GetRandom().Draw(0.2))
+    co_await SetModificationTime(caller, operation);
   const Status closed = co_await client_.Close(file->handle);
   co_return transferred.ok() ? closed : transferred;
+}
+
+// As tar does before it closes a file. The monitor attributes the commit to `operation`, and the time to no call.
+Task<> Application::SetModificationTime(const Caller& caller, Operation& operation) {
+  pb::SetAttributes change;
+  change.set_fid(operation.fid);
+  change.set_mtime(operation.id);
+  const Result<pb::Attributes> attributes = co_await client_.SetAttributes(caller, change);
+  if (attributes.ok() && attributes->mtime() != change.mtime()) {
+    ReportViolation("mtime is {} after it was set to {}: {}", attributes->mtime(), change.mtime(),
+                    operation.ToString());
+  }
+  operation.EndCall(context_.world.GetNow());
 }
 
 Task<Status> Application::TransferData(FileHandle handle, Operation& operation) {

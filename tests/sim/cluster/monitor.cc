@@ -77,7 +77,7 @@ void Monitor::ObserveRequest(const Message& message) {
 void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& request) {
   const pb::Mutation& mutation = request.mutation();
   uint32_t id = request.caller().gid();
-  if (mutation.has_set_lock()) return;
+  if (mutation.has_set_lock() || mutation.set_attributes().has_mtime()) return;
   if (mutation.has_hsm()) {
     if (mutation.hsm().verb() == pb::HSM_CANCEL) cancelled_files_.insert(mutation.hsm().files(0).fid());
     return;
@@ -163,8 +163,10 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
 const Operation* Monitor::ObserveReply(const RequestKey& key, const pb::CommandResult& result, TimePoint apply_time) {
   const auto id = operation_ids_.find(key);
   if (id == operation_ids_.end() || result.error() != pb::OK) return nullptr;
-  if (!result.mutate().items().empty() && result.mutate().items(0).error() != pb::OK) return nullptr;
   Operation& operation = history_.at(id->second - 1);
+  // The item of a commit is the result of its set_times.
+  const auto& items = result.mutate().items();
+  if (!IsContentChange(operation.kind) && !items.empty() && items[0].error() != pb::OK) return nullptr;
   if (operation.applied_at) ReportViolation("applied twice: {}", operation.ToString());
   operation.applied_at = apply_time;
   if (operation.kind == OperationKind::kCreate || operation.kind == OperationKind::kMakeDirectory) {

@@ -28,6 +28,9 @@ ClusterConfig DrawConfig(Random& random) {
   config.archive_full_seek_time = random.ChooseOneOf<Duration>({1ms, 300ms});
   config.archive_bandwidth = random.ChooseOneOf({kMiB, 400 * kMiB});
   config.archive_volume_size = random.ChooseOneOf({16 * kKiB, kGiB});
+  // Most files of a run are small, and the data nodes need their share of them.
+  config.max_inline_file_size = random.ChooseOneOf({0, 0, 0, 64, 3000, 8192});
+  config.inline_data_capacity = random.ChooseOneOf({16 * kKiB, kGiB});
   return config;
 }
 

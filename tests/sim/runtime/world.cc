@@ -102,6 +102,7 @@ ClusterConfig MakeClusterConfig(const ClusterShape& shape) {
   ClusterConfig config;
   config.cluster_id = "00000000-0000-4000-8000-000000000001";
   config.shard_count = shape.shard_count;
+  config.max_inline_file_size = 0;  // Tests write a few bytes to reach the data nodes.
   const auto add_nodes = [&config](Role role, std::string_view prefix, uint32_t count) {
     for (uint32_t number = 1; number <= count; ++number) {
       const NodeId id = config.nodes.size() + 1;
