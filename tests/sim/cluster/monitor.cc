@@ -50,7 +50,11 @@ Monitor::Monitor(World& world, const ClusterConfig& config, uint32_t max_shard_c
   }
   world.GetFabric().SetFilter([this](const Message& message) {
     if (spdlog::should_log(spdlog::level::trace)) spdlog::trace("{}", message.ToString());
-    if (message.response_status == nullptr) ObserveRequest(message);
+    if (message.response_status == nullptr) {
+      ObserveRequest(message);
+    } else if (message.method == methods::kPoll.id && message.response_status->ok()) {
+      CheckPollResponse(message);
+    }
     if (message_listener_) message_listener_(message);
     return true;
   });
@@ -103,6 +107,19 @@ void Monitor::CheckIntentOrder(ShardId shard, const pb::PrepareRequest& request)
   const auto part = ranks.emplace(request.part(), is_move_lock ? 0 : shard).first;
   if (part->second >= id.shard() || (part != ranks.begin() && std::prev(part)->second >= part->second)) {
     ReportViolation("a transaction takes shard {} out of order: {}", shard, request.ShortDebugString());
+  }
+}
+
+// A poll needs the leader's read lease, like a read. Polls are frequent enough to find a lease that outlasts its term,
+// whereas a read would also have to race with a change.
+void Monitor::CheckPollResponse(const Message& message) {
+  const uint64_t term = static_cast<const pb::PollResponse*>(message.body)->term();
+  auto& first_response_times = first_poll_response_times_[message.lane_key];
+  first_response_times.try_emplace(term, world_.GetNow());
+  const auto later_term = first_response_times.upper_bound(term);
+  if (later_term != first_response_times.end() && later_term->second < message.handler_start_time) {
+    ReportViolation("shard {} used a read lease of term {} after one of term {}", message.lane_key, term,
+                    later_term->first);
   }
 }
 

@@ -47,6 +47,7 @@ class Monitor {
   void ObserveRequest(const Message& message);
   void ObserveMutation(const Message& message, const pb::MutateRequest& request);
   void CheckIntentOrder(ShardId shard, const pb::PrepareRequest& request);
+  void CheckPollResponse(const Message& message);
   void CheckPurge(const ObjectId& object);
 
   void ObserveBatch(ShardId shard, const WriteBatch& batch);
@@ -68,6 +69,7 @@ class Monitor {
   std::map<RequestKey, uint32_t> operation_ids_;
   std::map<std::pair<const Process*, Fid>, uint32_t> writers_;
   std::map<TransactionKey, std::map<uint32_t /*part*/, ShardId>> prepared_shards_;
+  std::map<ShardId, std::map<uint64_t /*term*/, TimePoint>> first_poll_response_times_;
   struct OneRoundCommit {
     RequestKey request;
     TimePoint last_intent_time;

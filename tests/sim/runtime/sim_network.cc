@@ -115,18 +115,21 @@ void SimNetwork::SendRequest(Process& target, uint32_t lane_key, MethodId method
 }
 
 void SimNetwork::HandleRequest(std::shared_ptr<const Request> request) {
+  const TimePoint start_time = fabric_.scheduler_.GetNow();
   const auto entry = handlers_.find(request->method);
-  if (entry == handlers_.end()) return SendResponse(*request, Status(pb::UNAVAILABLE, "no handler"), nullptr);
+  if (entry == handlers_.end())
+    return SendResponse(*request, start_time, Status(pb::UNAVAILABLE, "no handler"), nullptr);
   const std::shared_ptr<RequestHandler> handler = entry->second;  // It may unregister itself.
   const Process& caller = request->caller->process_;
   (*handler)({caller.GetRole(), caller.GetNodeId(), request->lane_key}, request->payload,
-             [this, request](const Status& status, const google::protobuf::MessageLite* body) {
+             [this, request, start_time](const Status& status, const google::protobuf::MessageLite* body) {
                FIRN_CHECK(&EventLoop::GetCurrent() == &loop_ || !process_.IsRunning(), "response from another lane");
-               SendResponse(*request, status, body);
+               SendResponse(*request, start_time, status, body);
              });
 }
 
-void SimNetwork::SendResponse(const Request& request, const Status& status, const google::protobuf::MessageLite* body) {
+void SimNetwork::SendResponse(const Request& request, TimePoint start_time, const Status& status,
+                              const google::protobuf::MessageLite* body) {
   if (request.call_id == 0 || !process_.IsRunning()) return;
   // An error means "not applied", which one copy of a duplicated request cannot say of the other.
   const Status outcome = request.is_duplicated && !status.ok() ? Status(pb::TIMED_OUT, "connection reset") : status;
@@ -134,12 +137,12 @@ void SimNetwork::SendResponse(const Request& request, const Status& status, cons
   const size_t payload_size = payload.size();
   FIRN_CHECK(payload_size <= kMaxMessageSize, "method {} answers with {} bytes", request.method, payload_size);
   SimNetwork& caller = *request.caller;
-  fabric_.Transmit({process_, caller.process_, request.method, request.lane_key, body, &status, request.payload},
-                   payload_size, caller.loop_,
-                   [&caller, call_id = request.call_id, outcome, payload = std::move(payload)] {
-                     using Payload = Result<std::string_view>;
-                     caller.FinishCall(call_id, outcome.ok() ? Payload(payload) : Payload(outcome));
-                   });
+  fabric_.Transmit(
+      {process_, caller.process_, request.method, request.lane_key, body, &status, request.payload, start_time},
+      payload_size, caller.loop_, [&caller, call_id = request.call_id, outcome, payload = std::move(payload)] {
+        using Payload = Result<std::string_view>;
+        caller.FinishCall(call_id, outcome.ok() ? Payload(payload) : Payload(outcome));
+      });
 }
 
 void SimNetwork::FailCallLater(uint64_t call_id, Status status) {

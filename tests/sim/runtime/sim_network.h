@@ -37,6 +37,7 @@ struct Message {
   const google::protobuf::MessageLite* body;  // Null for an error response.
   const Status* response_status;              // Null for a request.
   std::string_view request_payload;           // For a response, the serialized request.
+  TimePoint handler_start_time{};             // For a response, in the scheduler's time.
 
   std::string ToString() const;
 };
@@ -124,7 +125,8 @@ class SimNetwork final : public Network {
   void SendRequest(Process& target, uint32_t lane_key, MethodId method, const google::protobuf::MessageLite& body,
                    uint64_t call_id);
   void HandleRequest(std::shared_ptr<const Request> request);
-  void SendResponse(const Request& request, const Status& status, const google::protobuf::MessageLite* body);
+  void SendResponse(const Request& request, TimePoint start_time, const Status& status,
+                    const google::protobuf::MessageLite* body);
   void FailCallLater(uint64_t call_id, Status status);
   void FinishCall(uint64_t call_id, Result<std::string_view> result);
 
