@@ -235,6 +235,10 @@ void SetCompactionOptions(rocksdb::Options& options) {
   // overlap all later writes. See journal/scale.md.
   options.sst_partitioner_factory = rocksdb::NewSstPartitionerFixedPrefixFactory(1);
   options.level_compaction_dynamic_level_bytes = true;
+  // Cuts a file where it would overlap more than this of the next level. Otherwise one small file spans a whole table,
+  // and compacting its tombstones rewrites that table. See journal/scale.md.
+  options.target_file_size_base = 32 * kMiB;
+  options.max_compaction_bytes = 96 * kMiB;
   options.max_background_jobs = 8;
   options.bytes_per_sync = kMiB;  // Spreads the writeback, so that it does not delay the log's syncs.
   // Compacts a file in which half of any 2,048 consecutive entries are tombstones.
