@@ -8,7 +8,8 @@ namespace firn {
 namespace {
 
 // A paused leader holds a poll until this timeout, and the new leader waits for this session meanwhile.
-constexpr Duration kPollAttemptTimeout = kLongPollDuration + 400ms;
+constexpr Duration kPollMargin = 400ms;
+constexpr Duration kPollAttemptTimeout = kLongPollDuration + kPollMargin;
 constexpr Duration kPollTimeout = 2 * kPollAttemptTimeout;
 constexpr int kMaxOutstandingPolls = 8;
 
@@ -219,15 +220,20 @@ Task<> Session::Poll(pb::PollRequest request) {
   };
   const auto is_current = [&] { return request.session().session_id() == id_ && term_ == announced_term_; };
   while (is_current()) {
-    const auto response =
-        co_await context_.router.Call(shard_, methods::kPoll, request, GetNow() + kPollTimeout, kPollAttemptTimeout);
+    request.set_wait_ms(ToMilliseconds(poll_duration_));
+    const Duration timeout = poll_duration_ + kPollMargin;
+    const TimePoint deadline = GetNow() + timeout + kPollAttemptTimeout;
+    const auto response = co_await context_.router.Call(shard_, methods::kPoll, request, deadline, timeout);
     if (response.code() == pb::SESSION_EXPIRED) {
       MarkExpired(request.session().session_id());
     } else if (!response.ok() || response->term() < term_) {  // A deposed leader may still answer.
       is_reachable_ = false;
+      poll_duration_ = kLongPollDuration;  // Keeps the search for a leader fast.
       co_await Sleep(kForegroundRetryDelay);
     } else {
       is_reachable_ = true;
+      poll_duration_ = std::clamp<Duration>(std::chrono::milliseconds(response->next_wait_ms()), kLongPollDuration,
+                                            kMaxSessionPollDuration);
       ObserveTerm(response->term());
       if (!is_current()) break;
       for (const pb::Revocation& revocation : response->revocations()) revocations_.Spawn(Revoke(revocation, 0s));

@@ -124,6 +124,7 @@ class Session {
   uint64_t open_request_id_ = 0;  // Kept until an OpenSession request has been answered.
   bool is_reachable_ = true;      // False from a failed poll until the next response.
   int poll_count_ = 0;
+  Duration poll_duration_ = kLongPollDuration;
   int call_count_ = 0;
   TimePoint last_use_time_;
   TimePoint next_poll_time_ = kNoDeadline;  // When to poll although a poll is outstanding.

@@ -10,7 +10,7 @@ namespace firn::methods {
 
 inline constexpr Method<pb::OpenSessionRequest, pb::OpenSessionResponse> kOpenSession{200, "OpenSession", kClientRole};
 inline constexpr Method<pb::CloseSessionRequest, pb::Empty> kCloseSession{201, "CloseSession", kClientRole};
-inline constexpr Method<pb::PollRequest, pb::PollResponse> kPoll{202, "Poll", kClientRole};
+inline constexpr Method<pb::PollRequest, pb::PollResponse> kPoll{202, "Poll", kClientRole, MethodKind::kLongPoll};
 inline constexpr Method<pb::LookupRequest, pb::LookupResponse> kLookup{203, "Lookup", kClientRole | kMetaRole,
                                                                        MethodKind::kQueueable};
 inline constexpr Method<pb::GetInodeRequest, pb::GetInodeResponse> kGetInode{204, "GetInode", kClientRole | kMetaRole,

@@ -31,5 +31,7 @@ inline constexpr Duration kRequestTimeout = 10s;
 
 // The longest time that a server holds a long-polling request before it answers without news.
 inline constexpr Duration kLongPollDuration = 1s;
+// The same for a session's poll on a shard with many sessions. See journal/polls.md.
+inline constexpr Duration kMaxSessionPollDuration = 5s;
 
 }  // namespace firn

@@ -43,6 +43,7 @@ inline constexpr uint32_t kTransferLaneCount = 4;
 enum class MethodKind : uint8_t {
   kImmediate,  // Starts when it arrives, so other requests may depend on it.
   kQueueable,  // A busy metadata server queues it if a client sent it, and reports progress until it has answered.
+  kLongPoll,   // Starts when it arrives. The destination's silence is no sign of a failure until the timeout.
 };
 
 struct CallOptions {

@@ -100,6 +100,8 @@ Status Channel::FinishHandshake(const FrameHeader& header, std::string_view payl
   state_ = State::kEstablished;
   backoff_ = 0s;
   last_error_.clear();
+  // Servers are few, and a new connection between two would delay an election.
+  if (context_.identity.role == kClientRole) ScheduleIdleCheck();
   owner_.HandleEstablished(*this, hello->lane_count);
   return {};
 }
@@ -125,7 +127,18 @@ void Channel::Disconnect() {
   tasks_.CancelAll();
   if (connection_) std::exchange(connection_, nullptr)->Detach();
   loop_.CancelTimer(std::exchange(liveness_timer_, 0));
+  loop_.CancelTimer(std::exchange(idle_timer_, 0));
   silent_interval_count_ = 0;
+}
+
+void Channel::ScheduleIdleCheck() {
+  idle_timer_ = loop_.StartTimer(loop_.GetNow() + context_.idle_connection_timeout, [this] {
+    if (std::exchange(is_used_, false) || owner_.HasPendingCalls(*this, /*counts_long_polls=*/true)) {
+      ScheduleIdleCheck();
+    } else {
+      Disconnect();
+    }
+  });
 }
 
 TimePoint Channel::GetExtendedDeadline(uint64_t call_id) const {
@@ -149,7 +162,7 @@ void Channel::CheckLiveness() {
         {pb::TIMED_OUT, fmt::format("silent for {} ms", ToMilliseconds(kIntervalsBeforeClose * kLivenessInterval))});
   }
   if (state_ == State::kEstablished) {
-    if (has_received && !owner_.HasPendingCalls(*this)) return;  // An idle channel has no timer.
+    if (has_received && !owner_.HasPendingCalls(*this, /*counts_long_polls=*/false)) return;
     if (silent_interval_count_ >= kIntervalsBeforeKeepalive) connection_->QueueFrame({.kind = FrameKind::kKeepalive});
   }
   ExpectResponse();

@@ -13,7 +13,7 @@ namespace firn {
 std::string DescribeNode(const NetworkContext& context, NodeId node);
 
 // The calling end of successive connections to one lane of a node: connects on demand, verifies the peer, backs off
-// after failures and closes a connection whose peer is silent.
+// after failures and closes a connection that is unused or whose peer is silent.
 class Channel final : private Connection::Owner {
  public:
   // Its methods run only from the loop, never inside a method of the channel.
@@ -24,7 +24,7 @@ class Channel final : private Connection::Owner {
     virtual void HandleResponse(uint64_t call_id, Result<std::string_view> result) = 0;
     // An attempt to connect has failed, or the connection is closed.
     virtual void HandleFailure(Channel& channel) = 0;
-    virtual bool HasPendingCalls(const Channel& channel) const = 0;
+    virtual bool HasPendingCalls(const Channel& channel, bool counts_long_polls) const = 0;
 
    protected:
     ~Owner() = default;
@@ -40,7 +40,9 @@ class Channel final : private Connection::Owner {
   // Null until the handshake has finished.
   Connection* GetEstablishedConnection() { return state_ == State::kEstablished ? connection_.get() : nullptr; }
 
-  // Call after queueing a frame. Starts the detection of silence.
+  // Call after queueing a frame.
+  void RecordUse() { is_used_ = true; }
+  // Starts the detection of silence.
   void ExpectResponse();
 
   // Until when the call `call_id`, which was sent on the present connection, is worth waiting for although its timeout
@@ -57,6 +59,7 @@ class Channel final : private Connection::Owner {
   Task<Status> OpenConnection();
   Status FinishHandshake(const FrameHeader& header, std::string_view payload);
   void CheckLiveness();
+  void ScheduleIdleCheck();
   void Disconnect();
 
   Status HandleFrame(const FrameHeader& header, std::string_view payload) override;
@@ -77,6 +80,9 @@ class Channel final : private Connection::Owner {
   // From the latest progress frame.
   uint64_t progress_call_id_ = 0;
   TimePoint progress_time_;
+
+  EventLoop::TimerId idle_timer_ = 0;
+  bool is_used_ = false;  // Since the last idle check.
 
   EventLoop::TimerId liveness_timer_ = 0;
   uint64_t checked_received_size_ = 0;

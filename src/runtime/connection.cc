@@ -13,8 +13,8 @@ constexpr size_t kMaxTransmitSize = 256 * kKiB;
 // An acceptor reads no further requests while this many bytes of responses are queued.
 constexpr size_t kMaxQueuedResponseSize = 64 * kMiB;
 
-// An acceptor that receives bytes and has sent none for this long sends a keepalive. So a caller hears from it also
-// while it sends only one-way messages, or one large message over a slow link.
+// An acceptor answers a keepalive with one. It also sends one when it has been silent for this long while receiving
+// bytes that get no response: one-way messages, or a part of a large message on a slow link.
 constexpr Duration kMaxAcceptorSilence = 500ms;
 
 }  // namespace
@@ -74,17 +74,21 @@ void Connection::HandleEvent() {
 }
 
 Status Connection::Receive() {
-  const Result<size_t> size = stream_.Receive([this](std::string_view plaintext) {
-    return decoder_.Decode(plaintext, [this](const FrameHeader& header, std::string_view payload) {
-      return owner_ == nullptr || header.kind == FrameKind::kKeepalive ? Status()
-                                                                       : owner_->HandleFrame(header, payload);
+  bool has_request = false;
+  const Result<size_t> size = stream_.Receive([&](std::string_view plaintext) {
+    return decoder_.Decode(plaintext, [&](const FrameHeader& header, std::string_view payload) {
+      has_request |= header.kind == FrameKind::kRequest;
+      if (header.kind != FrameKind::kKeepalive) return owner_ == nullptr ? Status() : owner_->HandleFrame(header, payload);
+      keepalive_time_ = TimePoint();
+      return Status();
     });
   });
   FIRN_RETURN_IF_ERROR(size);
   received_size_ += *size;
-  if (side_ == TlsStream::Side::kAcceptor && owner_ != nullptr && queue_.empty() && stream_.IsHandshakeDone() &&
-      GetNow() - last_transmit_time_ >= kMaxAcceptorSilence) {
-    QueueFrame({.kind = FrameKind::kKeepalive});
+  if (side_ == TlsStream::Side::kAcceptor && owner_ != nullptr && queue_.empty() && stream_.IsHandshakeDone()) {
+    const TimePoint now = GetNow();
+    if (now >= keepalive_time_) QueueFrame({.kind = FrameKind::kKeepalive});
+    if (!has_request) keepalive_time_ = std::min(keepalive_time_, now + kMaxAcceptorSilence);
   }
   return {};
 }
@@ -106,7 +110,7 @@ Status Connection::Transmit() {
     budget -= size;
     if (buffer.begin == buffer.end) queue_.pop_front();
   }
-  if (stream_.GetUnsentSize() > 0) last_transmit_time_ = GetNow();
+  if (stream_.GetUnsentSize() > 0) keepalive_time_ = kNoDeadline;
   return stream_.Transmit();
 }
 

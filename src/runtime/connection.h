@@ -71,7 +71,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::list<Buffer> queue_;
   size_t queued_size_ = 0;
   uint64_t received_size_ = 0;
-  TimePoint last_transmit_time_ = ReadMonotonicClock();
+  TimePoint keepalive_time_ = kNoDeadline;  // From then on, received bytes are answered with a keepalive.
   bool is_flush_posted_ = false;
 };
 

@@ -41,6 +41,8 @@ struct NetworkContext {
   Identity identity;
   // For the acceptor. It is long, because one caller may run thousands of handshakes on one thread.
   Duration handshake_timeout = 30s;
+  // A client closes a connection that it has not used for between one and two times this.
+  Duration idle_connection_timeout = 60s;
   std::shared_ptr<ProcessMap> map = std::make_shared<ProcessMap>();
 };
 

@@ -25,7 +25,7 @@ void RemoteNode::Call(MethodId method, uint32_t lane_key, const google::protobuf
   const auto get_deadline = [now](Duration timeout) { return now + std::min(timeout, kNoDeadline - now); };
   calls_[call_id] = {std::move(callback),
                      loop_.StartTimer(get_deadline(options.timeout), [this, call_id] { ExpireCall(call_id); }),
-                     get_deadline(options.max_timeout)};
+                     get_deadline(options.max_timeout), options.kind == MethodKind::kLongPoll};
   FrameHeader header{FrameKind::kRequest, method, lane_key, call_id};
   if (options.kind == MethodKind::kQueueable) {
     header.max_timeout_ms = std::clamp<int64_t>(options.max_timeout / 1ms, 1, std::numeric_limits<uint32_t>::max());
@@ -67,7 +67,12 @@ Channel& RemoteNode::GetChannel(uint32_t lane_key) {
 }
 
 void RemoteNode::RecordTransmission(const FrameHeader& header, Channel& channel) {
-  if (header.kind == FrameKind::kRequest) calls_.at(header.call_id).channel = &channel;
+  channel.RecordUse();
+  if (header.kind == FrameKind::kRequest) {
+    PendingCall& call = calls_.at(header.call_id);
+    call.channel = &channel;
+    if (call.is_long_poll) return;
+  }
   channel.ExpectResponse();
 }
 
@@ -105,6 +110,7 @@ void RemoteNode::ExpireCall(uint64_t call_id) {
       call.timer = loop_.StartTimer(deadline, [this, call_id] { ExpireCall(call_id); });
       return;
     }
+    if (call.is_long_poll) call.channel->ExpectResponse();
   }
   CompleteCall(call_id, may_be_sent
                             ? Status(pb::TIMED_OUT, DescribeNode(context_, node_) + ": no response in time")
@@ -158,8 +164,8 @@ void RemoteNode::HandleFailure(Channel& channel) {
   DispatchWaitingFrames();
 }
 
-bool RemoteNode::HasPendingCalls(const Channel& channel) const {
-  return std::ranges::any_of(calls_, [&](const auto& entry) { return entry.second.channel == &channel; });
+bool RemoteNode::HasPendingCalls(const Channel& channel, bool counts_long_polls) const {
+  return std::ranges::any_of(calls_, [&](const auto& entry) { return entry.second.channel == &channel && (counts_long_polls || !entry.second.is_long_poll); });
 }
 
 }  // namespace firn

@@ -25,7 +25,8 @@ class RemoteNode final : private Channel::Owner {
     Network::ResponseCallback callback;
     EventLoop::TimerId timer = 0;
     TimePoint latest_deadline;
-    const Channel* channel = nullptr;  // Null unless the request may have been sent.
+    bool is_long_poll = false;
+    Channel* channel = nullptr;  // Null unless the request may have been sent.
   };
   // A request or one-way message whose channel is not established yet.
   struct WaitingFrame {
@@ -46,7 +47,7 @@ class RemoteNode final : private Channel::Owner {
   void HandleEstablished(Channel& channel, uint32_t lane_count) override;
   void HandleResponse(uint64_t call_id, Result<std::string_view> result) override;
   void HandleFailure(Channel& channel) override;
-  bool HasPendingCalls(const Channel& channel) const override;
+  bool HasPendingCalls(const Channel& channel, bool counts_long_polls) const override;
 
   const NetworkContext& context_;
   const NodeId node_;

@@ -2,17 +2,21 @@
 
 #include <algorithm>
 
-#include "common/limits.h"
-
 namespace firn::meta {
 namespace {
 
 constexpr Duration kMinSessionTimeout = 30s;
 constexpr Duration kRedeliveryInterval = 500ms;
 
+// Polls get longer with the number of sessions, so that a shard answers about 250 a second without news. The price:
+// clients notice a silent leader later, and the next one waits for their leases to expire.
+constexpr Duration kPollDurationPerSession = 4ms;
+
 // A session that owes an acknowledgement for this long gets no further lease, so that a client that hears but cannot
 // answer delays others for one lease duration at most.
 constexpr Duration kOverdueAge = 1500ms;
+
+Duration ClampPollDuration(Duration duration) { return std::clamp(duration, kLongPollDuration, kMaxSessionPollDuration); }
 
 }  // namespace
 
@@ -32,7 +36,7 @@ Duration SessionTable::GetServerLeaseDuration() const { return lease_duration_ +
 void SessionTable::AddSession(uint64_t session_id, const pb::SessionRecord& record) {
   if (!record.client_name().empty()) {
     for (auto& [other_id, other] : sessions_) {
-      if (other.record.client_name() == record.client_name()) other.is_probably_dead = true;
+      if (other.record.client_name() == record.client_name()) MarkProbablyDead(other);
     }
   }
   Session& session = sessions_[session_id];
@@ -40,6 +44,13 @@ void SessionTable::AddSession(uint64_t session_id, const pb::SessionRecord& reco
   session.last_contact = GetNow();
   session.is_attached = true;
   session.is_probably_dead = true;  // The request may be a duplicate whose response nobody reads.
+}
+
+// Ends the session's poll, so that a client that is alive shows it by the next one.
+void SessionTable::MarkProbablyDead(Session& session) {
+  if (std::exchange(session.is_probably_dead, true)) return;
+  session.last_contact = std::min(GetNow(), session.last_contact + session.poll_duration - kLongPollDuration);
+  session.AnnounceNews();
 }
 
 void SessionTable::RemoveSession(uint64_t session_id) {
@@ -78,6 +89,7 @@ Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request
   if (!Touch(request.session())) co_return pb::SESSION_EXPIRED;
   pb::PollResponse response;
   response.set_term(term_);
+  response.set_next_wait_ms(ToMilliseconds(ClampPollDuration(static_cast<int64_t>(sessions_.size()) * kPollDurationPerSession)));
   if (request.session().term() != term_) co_return response;
 
   Session* session = FindSession(session_id);
@@ -90,7 +102,8 @@ Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request
 
   const uint64_t poll_number = ++session->poll_count;
   session->poll_wakeup.NotifyAll();
-  const TimePoint deadline = GetNow() + kLongPollDuration;
+  session->poll_duration = ClampPollDuration(std::chrono::milliseconds(request.wait_ms()));
+  const TimePoint deadline = GetNow() + session->poll_duration;
   while (!session->has_news && GetNow() < deadline) {
     co_await session->poll_wakeup.Wait(deadline);
     session = FindSession(session_id);
@@ -245,9 +258,9 @@ Task<bool> SessionTable::WaitUntilHandlesAreKnown(TimePoint deadline) {
 }
 
 bool SessionTable::AreAllSessionsPolling() const {
-  const TimePoint cutoff = GetNow() - kLongPollDuration * 3 / 2;
+  const TimePoint cutoff = GetNow() - kLongPollDuration / 2;
   return detached_count_ == 0 &&
-         std::ranges::all_of(sessions_, [cutoff](const auto& item) { return item.second.last_contact > cutoff; });
+         std::ranges::all_of(sessions_, [cutoff](const auto& item) { return item.second.last_contact + item.second.poll_duration > cutoff; });
 }
 
 void SessionTable::ReportStatus(pb::ShardStatus& status) const {

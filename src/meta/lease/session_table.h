@@ -8,6 +8,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "common/limits.h"
 #include "common/result.h"
 #include "meta/lease/change_barrier.h"
 #include "meta/lease/handle_table.h"
@@ -88,6 +89,7 @@ class SessionTable {
     bool is_expired = false;
     uint64_t last_sequence = 0;
     uint64_t poll_count = 0;
+    Duration poll_duration = kLongPollDuration;  // Of the latest poll.
     bool has_news = false;
     absl::btree_map<uint64_t, PendingRevocation> revocations;
     absl::btree_set<Fid> queried_handles;
@@ -103,6 +105,7 @@ class SessionTable {
   void FinishRevocation(Session& session, uint64_t sequence);
   static void TakeNews(Session& session, pb::PollResponse& response);
   Duration GetServerLeaseDuration() const;
+  static void MarkProbablyDead(Session& session);
 
   const uint64_t term_;
   const Duration lease_duration_;

@@ -185,6 +185,39 @@ TEST(LeaseTableTest, RemovedSessionsFreeTheirShareOfTheCapAndTheirEntries) {
   EXPECT_EQ(leases.GetLeaseCount(), 0);
 }
 
+TEST_F(SessionTableTest, PollsGetLongerWithTheNumberOfSessions) {
+  EXPECT_EQ(Poll(kHolder).next_wait_ms(), 1000);
+  for (uint64_t session_id = 3; session_id <= 3000; ++session_id) table.AddSession(session_id, {});
+  pb::PollRequest request;
+  *request.mutable_session() = MakeHeader(kHolder);
+  request.set_wait_ms(Poll(kHolder).next_wait_ms());
+  const TimePoint start_time = GetNow();
+  ASSERT_TRUE(world.Run(table.Poll(request)).ok());
+  EXPECT_NEAR(ToMilliseconds(GetNow() - start_time), ToMilliseconds(kMaxSessionPollDuration), 10);
+}
+
+TEST_F(SessionTableTest, SessionInALongPollGetsTimeToAnswerWhenItsNameIsTaken) {
+  constexpr uint64_t kFirst = 3;
+  pb::SessionRecord record;
+  record.set_client_name("mount");
+  table.AddSession(kFirst, record);
+  pb::PollRequest request;
+  *request.mutable_session() = MakeHeader(kFirst);
+  request.set_wait_ms(ToMilliseconds(kMaxSessionPollDuration));
+  TaskScope polls;
+  std::optional<Result<pb::PollResponse>> response;
+  polls.Spawn(internal::StoreResult(table.Poll(request), response));
+  world.RunFor(kMaxSessionPollDuration - 100ms);
+
+  table.AddSession(kFirst + 1, record);
+  world.RunFor(1ms);
+  EXPECT_TRUE(response && response->ok());
+  world.RunFor(kLeaseDuration - 100ms);
+  EXPECT_TRUE(table.Expire().empty());
+  world.RunFor(1s);
+  EXPECT_EQ(table.Expire(), std::vector{kFirst});
+}
+
 TEST_F(SessionTableTest, LateCloseDoesNotUndoALaterOpen) {
   HandleTable& handles = table.GetHandles();
   handles.Open(kHolder, kFile, 5);
