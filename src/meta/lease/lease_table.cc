@@ -64,23 +64,23 @@ bool LeaseTable::CountNewLease(uint64_t session_id) {
   return true;
 }
 
-void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, uint64_t requester_id, HolderVisitor visitor) {
+void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor visitor) {
   uint32_t revoked_bits = 0;
   const auto entry = index_.find(MakeKey(changed));
   if (entry != index_.end() && (entry->second->held_bits & changed.bits()) != 0 &&
       entry->second->name == changed.name()) {
     for (Holder& holder : entry->second->holders) {
-      const uint32_t bits = now < holder.expiry ? holder.bits & changed.bits() : 0;
-      if (bits != 0) visitor(holder.session_id, bits, holder.expiry);
+      uint32_t bits = now < holder.expiry ? holder.bits & changed.bits() : 0;
+      if (bits != 0) bits &= ~visitor(holder.session_id, bits, holder.expiry);
       revoked_bits |= bits;
-      const bool keeps_permissions = holder.session_id == requester_id && (changed.bits() & pb::LEASE_LIST) == 0;
-      holder.bits &= ~bits | (keeps_permissions ? pb::LEASE_PERM : pb::LEASE_NONE);
+      holder.bits &= ~bits;
     }
     Prune(*entry->second, now);
     EraseIfEmpty(entry->second);
   }
 
-  if (changed.bits() == pb::LEASE_LOOKUP) return;
+  // A rename or link changes only LEASE_ATTR, and seldom twice. Without that lease each stat costs another request.
+  if (changed.bits() == pb::LEASE_LOOKUP || changed.bits() == pb::LEASE_ATTR) return;
   const uint32_t contended_bits = GetContendedBits(changed.fid(), now);
   if (revoked_bits != 0 || (contended_bits & changed.bits()) != 0) {
     // Permissions change rarely, and every path walk needs them.

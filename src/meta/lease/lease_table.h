@@ -25,11 +25,10 @@ class LeaseTable {
   // Returns the bits that were granted. `expiry` never decreases from one call to the next.
   uint32_t Add(uint64_t session_id, const pb::Lease& lease, TimePoint now, TimePoint expiry);
 
-  // Takes the bits of `changed` from all holders, and reports for each one what it held of them.
-  // The requester of a change to attributes keeps LEASE_PERM: its kernel may go on using the names in that directory,
-  // so it must hear of the next change.
-  using HolderVisitor = FunctionRef<void(uint64_t session_id, uint32_t bits, TimePoint expiry)>;
-  void Revoke(const pb::Lease& changed, TimePoint now, uint64_t requester_id, HolderVisitor visitor);
+  // Takes the bits of `changed` from all holders. `visitor` gets what each one holds of them, and returns the bits that
+  // this holder keeps.
+  using HolderVisitor = FunctionRef<uint32_t(uint64_t session_id, uint32_t bits, TimePoint expiry)>;
+  void Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor visitor);
 
   void RemoveExpired(TimePoint now);
 

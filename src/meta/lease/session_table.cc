@@ -157,14 +157,18 @@ std::shared_ptr<PendingChange> SessionTable::Revoke(std::span<const pb::Lease> c
   const uint64_t own_sequence_before = own_session != nullptr ? own_session->last_sequence : 0;
 
   for (const pb::Lease& lease : changed) {
-    leases_.Revoke(lease, now, requester.session_id, [&](uint64_t session_id, uint32_t bits, TimePoint expiry) {
+    leases_.Revoke(lease, now, [&](uint64_t session_id, uint32_t bits, TimePoint expiry) -> uint32_t {
+      if (session_id == requester.exempt_session_id) return bits;
       Session* session = FindSession(session_id);
-      if (session == nullptr) return;  // It dropped its leases before it closed, or they ran out before it expired.
+      if (session == nullptr) return 0;  // It dropped its leases before it closed, or they ran out before it expired.
       PendingRevocation revocation{
           .issue_time = now, .lease_expiry = expiry, .is_in_reply = session == own_session, .change = change};
       *revocation.message.mutable_lease() = lease;
       revocation.message.mutable_lease()->set_bits(bits);
       AddRevocation(*session, std::move(revocation), requester);
+      // After its own change to a directory's attributes, a mount's kernel may go on using the names in it. So the mount
+      // must hear of the next change.
+      return session == own_session && (lease.bits() & pb::LEASE_LIST) == 0 ? pb::LEASE_PERM : pb::LEASE_NONE;
     });
   }
 

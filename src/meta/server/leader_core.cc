@@ -1,10 +1,13 @@
 #include "meta/server/leader_core.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include <absl/cleanup/cleanup.h>
 
 #include "common/retry_delays.h"
+#include "meta/state/lease_keys.h"
 
 namespace firn::meta {
 namespace {
@@ -102,6 +105,18 @@ Task<> LeaderCore::YieldToIntentWaiters(const Steps& steps) {
 
 Task<> LeaderCore::WaitUntilAnyIntentExists() {
   while (GetIntents().GetIntents().empty()) co_await intent_added_.Wait();
+}
+
+void LeaderCore::RevokeEarly(const Steps& steps, const SessionTable::Requester& requester) {
+  std::vector<pb::Lease> leases;
+  for (const pb::Step& step : steps) {
+    if (GetStepShard(step) != GetShardId()) continue;
+    if (step.has_change_links() && step.change_links().type() == S_IFREG) AppendChangedLeases(step, leases);
+    if (step.has_remove_entry() && step.remove_entry().entry().type() == S_IFREG) {
+      leases.push_back(MakeNameLease(step.remove_entry().parent(), step.remove_entry().entry().name()));
+    }
+  }
+  if (!leases.empty()) sessions_.Revoke(leases, {}, requester);
 }
 
 SessionTable::Requester LeaderCore::GetRequester(const pb::Command& command) const {

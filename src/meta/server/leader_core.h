@@ -64,6 +64,10 @@ class LeaderCore final : public LeaderContext {
   bool IsIntentAwaited(uint64_t index) const { return intent_ends_.contains(index); }
   Task<> WaitUntilAnyIntentExists();
 
+  // A file is usually looked up, and so leased, just before it is renamed or removed. Revoking those leases while the
+  // entry replicates hides that round trip. The entry then waits for this revocation like for any earlier change.
+  void RevokeEarly(const Steps& steps, const SessionTable::Requester& requester);
+
   SessionTable::Requester GetRequester(const pb::Command& command) const;
   void HandleApplied(uint64_t index, const pb::Command& command, ShardStateMachine::Outcome& outcome);
 

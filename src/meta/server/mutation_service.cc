@@ -119,26 +119,15 @@ Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command,
     } else {
       mutate.set_error(plan.code());
     }
-    RevokeEarly(command);
-    if (mutate.error() == pb::OK && transactions_.NeedsTransaction(mutate.steps())) {
+    const bool needs_transaction = mutate.error() == pb::OK && transactions_.NeedsTransaction(mutate.steps());
+    // The reply to a local change carries the requester's own revocations, which saves it a poll.
+    core_.RevokeEarly(mutate.steps(), {.origin = core_.GetRequester(command).origin,
+                                       .exempt_session_id = needs_transaction ? 0 : mutate.session_id()});
+    if (needs_transaction) {
       co_return co_await RunOneAttemptAtATime(command, transactions_.Run(command, ticket));
     }
   }
   co_return co_await core_.Propose(command, GetNow() + kRequestTimeout);
-}
-
-// A file is usually looked up, and so leased, just before it is renamed or removed. Revoking those leases while the
-// entry replicates hides that round trip. The entry then waits for this revocation like for any earlier change.
-void MutationService::RevokeEarly(const pb::Command& command) {
-  std::vector<pb::Lease> leases;
-  for (const pb::Step& step : command.mutate().steps()) {
-    if (GetStepShard(step) != core_.GetShardId()) continue;
-    if (step.has_change_links() && step.change_links().type() == S_IFREG) AppendChangedLeases(step, leases);
-    if (step.has_remove_entry() && step.remove_entry().entry().type() == S_IFREG) {
-      leases.push_back(MakeNameLease(step.remove_entry().parent(), step.remove_entry().entry().name()));
-    }
-  }
-  if (!leases.empty()) core_.GetSessions().Revoke(leases, {}, {.origin = core_.GetRequester(command).origin});
 }
 
 // Fails with STALE, and the shard as its detail, if a step is on a shard that this lane's cluster map lacks.

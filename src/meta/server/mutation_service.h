@@ -23,7 +23,6 @@ class MutationService {
   uint64_t GetMaxInlineFileSize() const;
   Status ValidateRequest(const pb::MutateRequest& request) const;
   Task<Result<LeaderCore::Applied>> Execute(pb::Command& command, uint32_t age_ms);
-  void RevokeEarly(const pb::Command& command);
   Result<Plan> MakePlan(const pb::MutateCommand& command) const;
 
   // For work that precedes the log entry: a transaction, or the checks of a release. A client repeats a slow request,

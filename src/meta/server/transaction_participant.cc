@@ -29,6 +29,7 @@ TransactionParticipant::TransactionParticipant(LeaderCore& core) : core_(core), 
 
 Task<Result<pb::PrepareResponse>> TransactionParticipant::Prepare(const CallContext& /*context*/,
                                                                   pb::PrepareRequest& request) {
+  core_.RevokeEarly(request.steps(), {.origin = request.origin()});
   pb::Command command;
   *command.mutable_prepare() = std::move(request);
   if (MoveLockQueue::IsMoveLock(command.prepare())) co_return co_await move_lock_queue_.Acquire(command);

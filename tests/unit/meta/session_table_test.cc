@@ -133,16 +133,40 @@ TEST_F(SessionTableTest, RequestersOwnLeaseDelaysOthersButNotItsReply) {
 
 TEST_F(SessionTableTest, KeyThatKeepsChangingGetsNoLease) {
   const pb::Lease attributes = MakeInodeLease(kRootFid, pb::LEASE_ATTR);
+  const pb::Lease new_entry = MakeInodeLease(kRootFid, pb::LEASE_ATTR | pb::LEASE_LIST);
   Grant(kHolder, attributes);
-  Change({attributes});
+  Change({new_entry});
   Acknowledge(kHolder, 1);
   for (int round = 0; round < 5; ++round) {
     world.RunFor(500ms);
     EXPECT_EQ(Grant(kHolder, MakeInodeLease(kRootFid, kStatBits)), pb::LEASE_PERM);
-    EXPECT_EQ(Change({attributes}), nullptr);
+    EXPECT_EQ(Change({new_entry}), nullptr);
   }
   world.RunFor(2s);
   EXPECT_EQ(Grant(kHolder, attributes), pb::LEASE_ATTR);
+}
+
+TEST_F(SessionTableTest, RenamedFileIsLeasedAgainAtOnce) {
+  const pb::Lease attributes = MakeInodeLease(kRootFid, pb::LEASE_ATTR);
+  Grant(kHolder, attributes);
+  Change({attributes});
+  Acknowledge(kHolder, 1);
+  EXPECT_EQ(Grant(kHolder, attributes), pb::LEASE_ATTR);
+}
+
+TEST_F(SessionTableTest, RequesterHearsOfTheNextChangeToPermissions) {
+  const pb::Lease attributes = MakeInodeLease(kRootFid, kStatBits);
+  Grant(kWriter, attributes);
+  Change({attributes});
+  Acknowledge(kWriter, 1);
+  EXPECT_NE(table.Revoke({&attributes, 1}, {}, {.session_id = kHolder}), nullptr);
+}
+
+TEST_F(SessionTableTest, ExemptSessionKeepsItsLeaseUntilTheCommit) {
+  const pb::Lease attributes = MakeInodeLease(kRootFid, pb::LEASE_ATTR);
+  Grant(kWriter, attributes);
+  EXPECT_EQ(table.Revoke({&attributes, 1}, {}, {.exempt_session_id = kWriter}), nullptr);
+  EXPECT_NE(Change({attributes}), nullptr);
 }
 
 TEST_F(SessionTableTest, LeasesAreCappedAndLapseWithoutAMessage) {
@@ -179,7 +203,7 @@ TEST(LeaseTableTest, RemovedSessionsFreeTheirShareOfTheCapAndTheirEntries) {
   }
   EXPECT_EQ(leases.GetLeaseCount(), LeaseTable::kMaxLeaseCountPerSession);
   size_t holder_count = 0;
-  leases.Revoke(make_lease(1), now, /*requester_id=*/0, [&](uint64_t, uint32_t, TimePoint) { ++holder_count; });
+  leases.Revoke(make_lease(1), now, [&](uint64_t, uint32_t, TimePoint) { ++holder_count; return 0U; });
   EXPECT_LE(holder_count, 2);
   leases.RemoveExpired(now + 1h);
   EXPECT_EQ(leases.GetLeaseCount(), 0);
