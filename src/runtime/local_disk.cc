@@ -7,6 +7,9 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <mutex>
+
+#include <absl/cleanup/cleanup.h>
 
 #include "common/limits.h"
 #include "runtime/local_file.h"
@@ -21,6 +24,8 @@ constexpr size_t kMaxLogWriteSize = 256 * kKiB;
 constexpr size_t kLogThreadCount = 16;
 constexpr size_t kBulkThreadCount = 64;
 constexpr size_t kPageSize = 4 * kKiB;
+// A log's sync waits for all that is queued at the device, so a larger write goes there one slice at a time.
+constexpr size_t kMaxSliceSize = 256 * kKiB;
 
 struct DiskPools {
   WorkerPool log{"firn-disk-log", kLogThreadCount, LoopOptions::GetDefaultPollDuration()};
@@ -57,11 +62,18 @@ struct BlockingFile {
   // prepare a log file for small writes, so they are written page by page. See journal/disk.md.
   Status WriteAndSync(uint64_t offset, std::string_view data) const {
     const bool prepares_log = offset == 0 && data.find_first_not_of('\0') == data.npos;
-    const size_t step = prepares_log ? kPageSize : data.size();
+    const size_t step = prepares_log ? kPageSize : kMaxSliceSize;
     for (size_t start = 0; start < data.size(); start += step) {
       FIRN_RETURN_IF_ERROR(Write(offset + start, data.substr(start, step)));
+      if (!prepares_log && start + step < data.size()) FIRN_RETURN_IF_ERROR(WriteBack(offset + start, step));
     }
     return Sync();
+  }
+
+  // A later sync does not report the error again.
+  Status WriteBack(uint64_t offset, uint64_t size) const {
+    constexpr unsigned kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    return CheckCall(sync_file_range(descriptor.Get(), static_cast<off_t>(offset), static_cast<off_t>(size), kFlags), "write back", path);
   }
 
   Status Sync() const { return CheckCall(fdatasync(descriptor.Get()), "sync", path); }
@@ -99,6 +111,27 @@ class LocalFile final : public File {
   Task<Status> WriteAndSync(uint64_t offset, std::string data) override {
     WorkerPool& pool = data.size() <= kMaxLogWriteSize ? pools_.log : pools_.bulk;
     return pool.Run([file = file_, offset, data = std::move(data)] { return file->WriteAndSync(offset, data); });
+  }
+
+  Task<Status> WriteAndSyncSeries(Record record, Function<std::optional<Record>()> get_next) override {
+    struct Source {
+      std::mutex mutex;
+      Function<std::optional<Record>()> get_next;  // Null once the task has been cancelled.
+    };
+    const auto source = std::make_shared<Source>();
+    source->get_next = std::move(get_next);
+    const absl::Cleanup disconnect = [&] {
+      const std::lock_guard lock(source->mutex);
+      source->get_next = nullptr;
+    };
+    co_return co_await pools_.log.Run([file = file_, source, next = std::optional(std::move(record))]() mutable -> Status {
+      while (next) {
+        FIRN_RETURN_IF_ERROR(file->WriteAndSync(next->offset, next->data));
+        const std::lock_guard lock(source->mutex);
+        next = source->get_next ? source->get_next() : std::nullopt;
+      }
+      return {};
+    });
   }
 
   Task<Status> Truncate(uint64_t size) override {
