@@ -73,7 +73,8 @@ struct BlockingFile {
   // A later sync does not report the error again.
   Status WriteBack(uint64_t offset, uint64_t size) const {
     constexpr unsigned kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-    return CheckCall(sync_file_range(descriptor.Get(), static_cast<off_t>(offset), static_cast<off_t>(size), kFlags), "write back", path);
+    return CheckCall(sync_file_range(descriptor.Get(), static_cast<off_t>(offset), static_cast<off_t>(size), kFlags),
+                     "write back", path);
   }
 
   Status Sync() const { return CheckCall(fdatasync(descriptor.Get()), "sync", path); }
@@ -124,14 +125,15 @@ class LocalFile final : public File {
       const std::lock_guard lock(source->mutex);
       source->get_next = nullptr;
     };
-    co_return co_await pools_.log.Run([file = file_, source, next = std::optional(std::move(record))]() mutable -> Status {
-      while (next) {
-        FIRN_RETURN_IF_ERROR(file->WriteAndSync(next->offset, next->data));
-        const std::lock_guard lock(source->mutex);
-        next = source->get_next ? source->get_next() : std::nullopt;
-      }
-      return {};
-    });
+    co_return co_await pools_.log.Run(
+        [file = file_, source, next = std::optional(std::move(record))]() mutable -> Status {
+          while (next) {
+            FIRN_RETURN_IF_ERROR(file->WriteAndSync(next->offset, next->data));
+            const std::lock_guard lock(source->mutex);
+            next = source->get_next ? source->get_next() : std::nullopt;
+          }
+          return {};
+        });
   }
 
   Task<Status> Truncate(uint64_t size) override {

@@ -1,6 +1,7 @@
 #include "cli/local_cluster/up_options.h"
 
 #include <array>
+#include <thread>
 
 #include "cluster/config_file.h"
 #include "cluster/placement.h"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr uint32_t kMaxProcessCount = 256;
 constexpr uint32_t kMaxCount = 4096;
+constexpr uint32_t kCoresPerMetaThread = 8;
 
 struct NodeCountOption {
   Role role;
@@ -136,6 +138,8 @@ void UpOptions::AddTo(CLI::App& command) {
 Result<ClusterConfig> UpOptions::BuildConfig(const ClusterConfig& current) const {
   const bool is_new = current.cluster_id.empty();
   ClusterConfig config = current;
+  // All servers and mounts share this machine's cores. A thread with several shards sleeps less and batches more.
+  if (is_new) config.meta_thread_count = std::max(std::thread::hardware_concurrency() / kCoresPerMetaThread, 1U);
   for (const auto& apply_change : changes_) apply_change(config);
   if (is_new) config.cluster_id = GenerateClusterId();
   if (!is_new && config.shard_count != current.shard_count) {

@@ -166,8 +166,8 @@ std::shared_ptr<PendingChange> SessionTable::Revoke(std::span<const pb::Lease> c
       *revocation.message.mutable_lease() = lease;
       revocation.message.mutable_lease()->set_bits(bits);
       AddRevocation(*session, std::move(revocation), requester);
-      // After its own change to a directory's attributes, a mount's kernel may go on using the names in it. So the mount
-      // must hear of the next change.
+      // After its own change to a directory's attributes, a mount's kernel may go on using the names in it. So the
+      // mount must hear of the next change.
       return session == own_session && (lease.bits() & pb::LEASE_LIST) == 0 ? pb::LEASE_PERM : pb::LEASE_NONE;
     });
   }

@@ -24,7 +24,7 @@ class SessionTable {
   // The request behind a log entry.
   struct Requester {
     pb::Origin origin;
-    uint64_t session_id = 0;  // Set if the entry's reply goes to this session and can carry its revocations.
+    uint64_t session_id = 0;         // Set if the entry's reply goes to this session and can carry its revocations.
     uint64_t exempt_session_id = 0;  // This session keeps its leases.
   };
 

@@ -203,7 +203,10 @@ TEST(LeaseTableTest, RemovedSessionsFreeTheirShareOfTheCapAndTheirEntries) {
   }
   EXPECT_EQ(leases.GetLeaseCount(), LeaseTable::kMaxLeaseCountPerSession);
   size_t holder_count = 0;
-  leases.Revoke(make_lease(1), now, [&](uint64_t, uint32_t, TimePoint) { ++holder_count; return 0U; });
+  leases.Revoke(make_lease(1), now, [&](uint64_t, uint32_t, TimePoint) {
+    ++holder_count;
+    return 0U;
+  });
   EXPECT_LE(holder_count, 2);
   leases.RemoveExpired(now + 1h);
   EXPECT_EQ(leases.GetLeaseCount(), 0);
