@@ -7,5 +7,6 @@ def pytest_addoption(parser):
     default_build_directory = Path(__file__).parents[1] / "build"
     parser.addoption("--build-directory", type=Path, default=default_build_directory, help="holds bin/firn")
     parser.addoption("--full-size", action="store_true", help="run the fault tests at their full size")
+    parser.addoption("--fault-rate", type=int, help="operations per second in test_node_faults.py")
     parser.addoption("--keep-failed", action="store_true", help="keep the cluster directory of a failed test")
     parser.addoption("--pjdfstest", type=Path, help="a built checkout of pjdfstest; without it that suite is skipped")

@@ -3,6 +3,12 @@
 #include "cli/arguments.h"
 #include "cli/commands.h"
 
+// jemalloc's options. By default each thread has its own arena, and the workers that take turns at a store each keep
+// the memory that they have freed: a third of a metadata server's. See journal/server-memory.md.
+extern "C" {
+const char* malloc_conf = "narenas:4";  // NOLINT: jemalloc defines the name and the type.
+}
+
 int main(int argument_count, char** arguments) {
   using namespace firn;
   std::ios::sync_with_stdio(false);

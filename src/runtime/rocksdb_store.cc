@@ -37,6 +37,11 @@ constexpr uint64_t kMinCacheBytes = 16 * kMiB;
 constexpr uint64_t kCheapSkipCount = 256;
 constexpr uint64_t kSkipCountPerFlush = 500'000;
 
+// A store with less than its memory table's limit on disk flushes at that size, but at this one at least. Rewriting it
+// is cheap, and its memory would otherwise be mostly overwritten and deleted records.
+constexpr uint64_t kMinFlushBytes = 4 * kMiB;
+constexpr uint64_t kMemoryTableBytesPerEntry = 32;
+
 // A shard's cache of recent keys, as a fraction of the memory limit and in addition to it.
 constexpr uint64_t kCacheShareDivisor = 128;
 
@@ -93,15 +98,32 @@ class Database {
     return sync_status_;
   }
 
+  // Calls must not overlap.
+  void RecordWrite(const rocksdb::WriteBatch& batch) {
+    unchecked_bytes_ += batch.GetDataSize() + kMemoryTableBytesPerEntry * batch.Count();
+    if (unchecked_bytes_ < kMinFlushBytes / 16) return;
+    unchecked_bytes_ = 0;
+    const uint64_t flush_bytes = std::max(kMinFlushBytes, GetProperty(rocksdb::DB::Properties::kLiveSstFilesSize));
+    if (GetProperty(rocksdb::DB::Properties::kCurSizeActiveMemTable) >= flush_bytes) StartFlush();
+  }
+
+  uint64_t GetProperty(const std::string& name) {
+    uint64_t value = 0;
+    db_->GetIntProperty(name, &value);
+    return value;
+  }
+
  private:
   // The head of a queue collects tombstones in the memory table, where no compaction reaches them.
   void RecordSkippedKeys(uint64_t count) {
     if (count > kCheapSkipCount) skip_count_ += count;
     if (skip_count_ < kSkipCountPerFlush) return;
     skip_count_ = 0;
-    uint64_t flushing_table_count = 0;
-    db_->GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &flushing_table_count);
-    if (flushing_table_count > 0) return;
+    StartFlush();
+  }
+
+  void StartFlush() {
+    if (GetProperty(rocksdb::DB::Properties::kNumImmutableMemTable) > 0) return;
     rocksdb::FlushOptions options;
     options.wait = false;
     options.allow_write_stall = true;  // Otherwise the call itself may wait for a compaction.
@@ -110,6 +132,7 @@ class Database {
 
   const std::unique_ptr<rocksdb::DB> db_;
   uint64_t skip_count_ = 0;
+  uint64_t unchecked_bytes_ = 0;
   std::mutex sync_mutex_;
   Status sync_status_;
 };
@@ -154,6 +177,7 @@ class RocksDbStore final : public KeyValueStore {
     rocksdb::WriteOptions options;
     options.disableWAL = !options_.has_own_log;
     database_->Check(database_->GetDb().Write(options, &converted));
+    if (!options_.has_own_log) database_->RecordWrite(converted);
   }
 
   Task<Status> Sync() override {

@@ -32,10 +32,12 @@ def measured_rates():
 
 
 @pytest.fixture
-def get_rate(is_full_size, measured_rates):
+def get_rate(request, is_full_size, measured_rates):
     """Returns a function that gives the load for a running cluster: at full size, 80% of the highest rate held."""
 
     def get_or_measure_rate(cluster):
+        if rate := request.config.getoption("fault_rate"):
+            return rate
         if is_full_size and not measured_rates:
             options = LOAD_OPTIONS | {"duration": "12s", "step_duration": "1.5s", "initial_rate": 1000}
             campaign = Campaign(cluster, cluster.mounts[:2], **options)
