@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "admin/status.h"
+#include "cluster/hsm_methods.h"
 #include "cluster/map_client.h"
 #include "cluster/placement.h"
 #include "sim/cluster/violation.h"
@@ -44,9 +45,9 @@ void FaultInjector::Start() {
   std::vector<Fault> faults = {&Self::CrashServer, &Self::PauseServer, &Self::IsolateServer,
                                &Self::ReplaceDisk, &Self::FailClient,  &Self::JumpWallClock};
   if (profile == FaultProfile::kUnlimited) {
-    faults.insert(faults.end(),
-                  {&Self::CrashServer, &Self::CrashManyServers, &Self::PartitionNetwork, &Self::DegradeNetwork,
-                   &Self::DegradeDisk, &Self::CorruptDisk, &Self::StallMethods, &Self::StallMethods});
+    faults.insert(faults.end(), {&Self::CrashServer, &Self::CrashManyServers, &Self::PartitionNetwork,
+                                 &Self::DegradeNetwork, &Self::DegradeDisk, &Self::CorruptDisk, &Self::StallMethods,
+                                 &Self::StallMethods, &Self::StallCompletions});
   }
   enabled_faults_.push_back(random_.Choose(faults));
   std::ranges::copy_if(faults, std::back_inserter(enabled_faults_), [this](Fault) { return random_.Draw(0.5); });
@@ -223,6 +224,21 @@ Task<> FaultInjector::StallMethods() {
   stall.includes_responses = !stall.includes_requests || random_.Draw(0.3);
   stall.end = GetNow() + DrawDuration();
   stall.jitter = random_.ChooseOneOf<Duration>({1ms, 100ms, 2s});
+  return RunStall(std::move(stall));
+}
+
+// Claims expire although their movers finish, so the completions of old attempts arrive while later ones run.
+Task<> FaultInjector::StallCompletions() {
+  Stall stall;
+  stall.methods = {methods::kRenew.id, methods::kComplete.id};
+  stall.includes_requests = true;
+  stall.includes_responses = false;
+  stall.end = GetNow() + random_.GetDuration(kClaimTimeout, 2 * kClaimTimeout);
+  stall.jitter = 1s;
+  return RunStall(std::move(stall));
+}
+
+Task<> FaultInjector::RunStall(Stall stall) {
   LogFault(
       fmt::format("methods {} stall for {} ms", fmt::join(stall.methods, " "), ToMilliseconds(stall.end - GetNow())),
       stall.process == nullptr ? world_.GetMainProcess() : *stall.process);

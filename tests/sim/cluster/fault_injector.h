@@ -63,6 +63,8 @@ class FaultInjector {
   Task<> PartitionNetwork();
   Task<> DegradeNetwork();
   Task<> StallMethods();
+  Task<> StallCompletions();
+  Task<> RunStall(Stall stall);
   Task<> JumpWallClock();
   Task<> DegradeDisk();
   Task<> ReplaceDisk();
