@@ -34,40 +34,47 @@ A seed costs about 0.15 s of CPU on a loaded machine: 30,000 events, 50 virtual 
 
 ## Planted bugs
 
-`tests/sim/plant_bugs.py`. The number is the first seed that failed. The workload has changed since, so these seeds
-show how hard each bug is to reach, and no longer reproduce.
+`tests/sim/plant_bugs.py DIRECTORY --count 10000`. The numbers are the first seed that failed, when the simulator was
+new and on commits 84dc305 and 95b03fb. They show how hard each bug is to reach, and reproduce only on their commit.
 
-| Bug | Seed | Caught by |
-| --- | --- | --- |
-| Log not synced | 2 | Replicas differ at an index |
-| Log segment's name not synced | 62 | Replicas differ at an index |
-| Voting before catching up | 119 | Replicas differ at an index |
-| Voting for a shorter log | 5 | Replicas differ at an index |
-| Read lease never ends | 313 | fsck: a name without an inode |
-| Chunk not synced | 5 | fsck: missing chunks |
-| Chunk checksum skipped | 137 | Wrong byte |
-| Archive volume not synced | 1 | Release without a durable copy |
-| Restore checksum skipped | 132 | Wrong byte |
-| Unlink keeps the action | 2 | A deleted file has an action |
-| Unlink keeps the archive copy | 1 | Leak check |
-| Write keeps a running archive attempt | 13 | Release with a copy of other content |
-| Permission lease not revoked | 9 | Linearizability |
-| No grace period after an election | 89 | Linearizability |
-| Read not delayed behind a revocation | 345 | Stale attributes |
-| Loop check skipped | 2 | fsck: unreachable directory |
-| Retry applied again | 5 | Applied twice |
-| Overtaken lease grant accepted | 326 | Linearizability |
-| Timeout reported as not applied | 12 | Applied although it failed |
-| Layout lease not revoked | 136 | Wrong length |
-| Participant votes before its revocation | 66 | Linearizability |
-| Coordinator finishes before its revocation | 25 | Linearizability |
-| Attempt check skipped | 3 | fsck: missing archive object |
-| Epoch fence ignored | 2588 | fsck: missing chunks |
+| Bug | First run | Second run | Caught in the second run by |
+| --- | --- | --- | --- |
+| Log not synced | 2 | 5 | Replicas differ at an index |
+| Log segment's name not synced | 62 | 6 | Replicas differ at an index |
+| Voting before catching up | 119 | 64 | Replicas differ at an index |
+| Voting for a shorter log | 5 | 8 | A shard never recovers |
+| Read lease never ends | 313 | **Missed**, then 141 | The read lease check, added for it |
+| Chunk not synced | 5 | 3 | fsck: missing chunks |
+| Chunk checksum skipped | 137 | 407 | Wrong byte |
+| Archive volume not synced | 1 | 1 | Release without a durable copy |
+| Restore checksum skipped | 132 | 771 | Wrong byte |
+| Unlink keeps the action | 2 | 2 | A deleted file has an action |
+| Unlink keeps the archive copy | 1 | 1 | Leak check |
+| Write keeps a running archive attempt | 13 | 3 | Release with a copy of other content |
+| Permission lease not revoked | 9 | 2 | Linearizability |
+| No grace period after an election | 89 | 24 | Linearizability |
+| Read not delayed behind a revocation | 345 | 2 | Linearizability |
+| Loop check skipped | 2 | 3 | Linearizability |
+| Move lock released before the loop check | | 28 | Linearizability |
+| Recovery of a one-round commit always commits | | 25 | fsck |
+| Retry applied again | 5 | 5 | Applied twice |
+| Overtaken lease grant accepted | 326 | 15 | Stale attributes |
+| Timeout reported as not applied | 12 | 15 | Applied although it failed |
+| Layout lease not revoked | 136 | 24 | Wrong length |
+| Participant votes before its revocation | 66 | 28 | Linearizability |
+| Coordinator finishes before its revocation | 25 | 233 | Linearizability |
+| Attempt check skipped | 3 | 7696, then 60 | fsck: missing archive object, then missing chunks |
+| Epoch fence ignored | 2588 | 1488 | fsck: missing chunks |
 
-The last four were **missed** in 1,000 seeds at first, although the product had already passed 7,000. Random reads
+In the first run the last four were **missed** in 1,000 seeds at first, although the product had already passed 7,000. Random reads
 almost never hit the few milliseconds between a commit and its revocation with a warm cache, and a fault of a whole link
 also stops the retry that a late message should race with. Two additions closed the gap: other clients keep reading what
 a call is changing, and a fault stalls single methods while the rest goes on. The epoch fence is still barely reached.
+
+The second run showed that one early hit says little about a bug's rate. A read lease that never ends passed 10,000 seeds:
+a deposed leader must answer a read that also races with a change. The monitor now checks the lease itself on every poll,
+and 5 of 386 seeds fail. A skipped attempt check needs an old attempt's completion to arrive while a later one runs. A
+new fault stalls renewals and completions together for longer than a claim, and 3 of 403 seeds fail.
 
 ## Where the checks were wrong
 
@@ -162,3 +169,7 @@ need no move lock (`mkdir`, `rmdir`, a rename within one directory) can still ma
 
 **4. A release of an open file** waits 700 ms for a late close, and began that wait again on each new leader (seed
 3093759, the only one that survived the other fixes). The request's age now counts, down to one query of 250 ms.
+
+With all four fixed, 26,000 new seeds passed on commit 84dc305 (the run was stopped to free
+the machine). The old rate predicts about five failures in that many. Three unit tests, in `directory_move_test.cc` and
+`leader_transfer_test.cc`, fail if the fix of cause 1, 2 or 3 is taken out. Cause 4 has no test of its own.
