@@ -1,11 +1,13 @@
 #include "runtime/caching_store.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <mutex>
 
 #include <absl/container/flat_hash_map.h>
 
+#include "common/coding.h"
 #include "common/limits.h"
 #include "io/overlay.h"
 #include "runtime/worker_pool.h"
@@ -73,6 +75,40 @@ class RecentKeys {
   Generation older_;
 };
 
+// Detects misses of consecutive keys that consist of a table byte and a big-endian number. Files that were created
+// together have such keys, and batches, listings and creates read them in order.
+class MissRuns {
+ public:
+  static constexpr uint64_t kReadAheadCount = 32;
+
+  static std::string MakeKey(char table, uint64_t number) {
+    std::string key(1, table);
+    AppendBigEndian(key, number);
+    return key;
+  }
+
+  // Returns the number of `key` if it and the following keys should be read with one scan.
+  std::optional<uint64_t> RecordMiss(std::string_view key) {
+    if (key.size() != 1 + sizeof(uint64_t)) return std::nullopt;
+    Run& run = runs_[ConsumeBigEndian<uint8_t>(key)];
+    const auto number = ConsumeBigEndian<uint64_t>(key);
+    run.length = number == run.next_number ? run.length + 1 : 1;
+    const bool should_scan = run.length >= kMinRunLength && number < UINT64_MAX - kReadAheadCount;
+    run.next_number = number + (should_scan ? kReadAheadCount : 1);
+    return should_scan ? std::optional(number) : std::nullopt;
+  }
+
+ private:
+  static constexpr uint64_t kMinRunLength = 3;
+
+  struct Run {
+    uint64_t next_number = 0;
+    uint64_t length = 0;
+  };
+
+  std::array<Run, 256> runs_;
+};
+
 // A full buffer on its way to the base store.
 struct WriteBack {
   // Any thread may call. Returns once the changes are in `base`, whichever thread has written them.
@@ -125,8 +161,9 @@ class CachingStore final : public KeyValueStore {
   ~CachingStore() override { FinishWriteBack(); }
 
   Value Get(std::string_view key) const override {
-    const Value* cached = recent_.Find(key);
-    return cached != nullptr ? *cached : recent_.Insert(key, GetReader().Get(key));
+    if (const Value* cached = recent_.Find(key)) return *cached;
+    if (const std::optional<uint64_t> number = miss_runs_.RecordMiss(key)) return ReadAhead(key.front(), *number);
+    return recent_.Insert(key, GetReader().Get(key));
   }
 
   void Scan(std::string_view begin, std::string_view end, Visitor visitor) const override {
@@ -171,6 +208,21 @@ class CachingStore final : public KeyValueStore {
  private:
   LayeredReader GetReader() const { return {buffer_, write_back_.get(), *base_}; }
 
+  // Caches the keys from `first_number` on, present or absent, and returns the value of the first.
+  Value ReadAhead(char table, uint64_t first_number) const {
+    std::array<Value, MissRuns::kReadAheadCount> values;
+    Scan(MissRuns::MakeKey(table, first_number), MissRuns::MakeKey(table, first_number + values.size()),
+         [&](std::string_view key, std::string_view value) {
+           key.remove_prefix(1);
+           if (key.size() == sizeof(uint64_t)) values.at(ConsumeBigEndian<uint64_t>(key) - first_number).emplace(value);
+           return true;
+         });
+    for (size_t index = 1; index < values.size(); ++index) {
+      recent_.Insert(MissRuns::MakeKey(table, first_number + index), std::move(values[index]));
+    }
+    return recent_.Insert(MissRuns::MakeKey(table, first_number), std::move(values[0]));
+  }
+
   void StartWriteBack() {
     FinishWriteBack();
     write_back_.reset(new WriteBack{base_.get(), std::exchange(buffer_, {})});
@@ -202,6 +254,7 @@ class CachingStore final : public KeyValueStore {
   uint64_t buffer_bytes_ = 0;
   std::shared_ptr<WriteBack> write_back_;
   mutable RecentKeys recent_;
+  mutable MissRuns miss_runs_;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <list>
 
+#include "common/coding.h"
 #include "disk_fixture.h"
 #include "sim/runtime/memory_store.h"
 
@@ -72,6 +73,31 @@ TEST_P(RocksDbStoreTest, MatchesTheSimulatedStore) {
   ASSERT_TRUE(Await(store->Sync()).ok());
   store.reset();
   EXPECT_EQ(ScanEntries(*Open()), expected.GetEntries());
+}
+
+TEST_P(RocksDbStoreTest, ReadsOfConsecutiveNumbersMatchTheSimulatedStore) {
+  std::mt19937_64 random(1);
+  const auto make_key = [](uint64_t number) {
+    std::string key = "t";
+    AppendBigEndian(key, number);
+    return key;
+  };
+  sim::MemoryStore expected;
+  for (uint64_t round = 0; round < 200; ++round) {
+    // The numbers wrap around after the first rounds, and each round reaches keys that were never read.
+    const uint64_t first_number = 50 * round - 500;
+    WriteBatch batch;
+    for (int index = 0; index < 100; ++index) {
+      const std::string key = make_key(first_number + random() % 300) + (random() % 8 == 0 ? "suffix" : "");
+      random() % 4 == 0 ? batch.Delete(key) : batch.Put(key, std::to_string(random()));
+    }
+    store->Write(batch);
+    expected.Write(batch);
+    if (round % 7 == 0) ASSERT_TRUE(Await(store->Sync()).ok());
+    for (uint64_t index = 0; index < 100; ++index) {
+      ASSERT_EQ(store->Get(make_key(first_number + index)), expected.Get(make_key(first_number + index)));
+    }
+  }
 }
 
 TEST_P(RocksDbStoreTest, SnapshotDoesNotChange) {
