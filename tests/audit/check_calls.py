@@ -12,7 +12,7 @@ import re
 from collections.abc import Iterator
 
 from audit.check_content import READS
-from audit.check_names import CHANGES, MODEL_ERRORS
+from audit.check_names import CHANGES, MODE_CALLS, MODEL_ERRORS
 from audit.history import NO_RETURN, Call, Violation
 
 CALL_TIME_LIMIT = 30
@@ -21,9 +21,7 @@ SINGLE_FAULT_TIME_LIMIT = 10
 RESTORE_TIME_LIMIT = 60
 # For elections and reconnection after the end of an outage.
 RECOVERY_TIME = 5
-# How long before a call the lookups of its directories may have run, if they had to wait for a cached dentry.
-HANDLE_AGE = 1.5
-NAMESPACE_CALLS = CHANGES | {"lookup", "open", "stat", "readdir"}
+NAMESPACE_CALLS = CHANGES | MODE_CALLS | {"lookup", "open", "stat", "readdir"}
 DATA_CHANGES = frozenset({"fill", "write", "truncate", "append"})
 DEAD_MOUNT_ERRORS = frozenset({"ENOTCONN", "ECONNABORTED", NO_RETURN})
 # What another process's request or write can cause.
@@ -65,7 +63,7 @@ class CallChecker:
 
     def is_race_error(self, call: Call, calls_of_group: list[Call]) -> bool:
         if call.operation in ("rename", "rmdir") and call.error == "ESTALE":
-            return call.group.startswith("tree") and any(self.is_racing_change(c, call) for c in calls_of_group)
+            return False
         if call.operation in NAMESPACE_CALLS:
             return call.error in MODEL_ERRORS
         earlier_calls = [other for other in calls_of_group if other.start < call.end + self.clock_error]
@@ -76,12 +74,6 @@ class CallChecker:
             # Only the removal of a released file allows it. check_hsm.py checks that the file is gone for good.
             return any(other.operation in ("unlink", "rename") for other in earlier_calls)
         return False
-
-    def is_racing_change(self, change: Call, call: Call) -> bool:
-        """Returns whether another mount may have moved or removed a directory that `call` had already found."""
-        is_removal = change.operation in ("rename", "rmdir") and change.error not in MODEL_ERRORS
-        overlaps = change.start < call.end + self.clock_error and call.start < change.end + HANDLE_AGE
-        return is_removal and overlaps and (change.host, change.mount) != (call.host, call.mount)
 
 
 def is_within_limit(call: Call, fault: Call) -> bool:

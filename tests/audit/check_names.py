@@ -6,15 +6,18 @@ the recorded results. A change with an indefinite error may come at any point af
 
 import dataclasses
 import math
+import stat
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from audit.client import DIRECTORY_MODE
 from audit.history import INDEFINITE_ERRORS, Call, Violation
 
 MAX_CONFIGURATION_COUNT = 50_000
-CHANGES = frozenset({"create", "open_or_create", "mkdir", "rmdir", "unlink", "link", "rename"})
+CHANGES = frozenset({"create", "open_or_create", "mkdir", "rmdir", "unlink", "link", "rename", "chmod"})
 # These errors are statements about the namespace. check_calls.py judges all others.
-MODEL_ERRORS = frozenset({"ENOENT", "EEXIST", "ENOTEMPTY", "EINVAL", "ESTALE"})
+MODEL_ERRORS = frozenset({"ENOENT", "EEXIST", "ENOTEMPTY", "EINVAL", "ESTALE", "EACCES"})
+MODE_CALLS = frozenset({"chmod", "fstat", "search"})
 
 
 class Node(NamedTuple):
@@ -26,6 +29,7 @@ class Node(NamedTuple):
 class Namespace(NamedTuple):
     entries: frozenset[tuple[tuple[int, str], Node]] = frozenset()  # By (parent inode, name).
     assigned_inodes: frozenset[int] = frozenset()  # Have replaced a negative number. Inodes are never reused.
+    mode: int = DIRECTORY_MODE  # MODE_CALLS act on only one directory of a group.
 
 
 @dataclasses.dataclass(eq=False)
@@ -53,6 +57,8 @@ class Model:
         is_indefinite_change = call.error in INDEFINITE_ERRORS and call.operation in CHANGES
         if call.error and call.error not in MODEL_ERRORS and not is_indefinite_change:
             return []
+        if call.operation in MODE_CALLS:
+            return [Step(call, lambda namespace: apply_mode_call(call, namespace))]
         if call.error == "ESTALE":
             return self._list_stale_steps(call)
         if call.operation == "readdir":
@@ -84,6 +90,8 @@ class Model:
 
     def _list_readdir_steps(self, call: Call) -> list[Step]:
         """A listing is not atomic: each name, listed or not, must be right at some moment of the call."""
+        if call.error not in (None, "ENOENT"):
+            return [Step(call, lambda _: iter(()))]
         listing = call.result or []
         absent_names = self._names - {name for name, _ in listing}
         return [self._make_lookup_step(call, *entry) for entry in [*listing, *((name, None) for name in absent_names)]]
@@ -98,7 +106,7 @@ class Model:
         elif node and inode and node.inode < 0 and self._is_unused(inode, namespace):
             assigned = node._replace(inode=inode)
             entries = frozenset((key, assigned if other == node else other) for key, other in namespace.entries)
-            yield Namespace(entries, namespace.assigned_inodes | {inode})
+            yield namespace._replace(entries=entries, assigned_inodes=namespace.assigned_inodes | {inode})
 
     def _is_unused(self, inode: int, namespace: Namespace) -> bool:
         return inode not in self._created_inodes and inode not in namespace.assigned_inodes
@@ -123,7 +131,7 @@ class Model:
         if call.error in errors:
             yield namespace
         elif not errors and call.error not in MODEL_ERRORS:
-            yield Namespace(frozenset(entries.items()), assigned_inodes)
+            yield namespace._replace(entries=frozenset(entries.items()), assigned_inodes=assigned_inodes)
 
     def _change_entries(self, call: Call, placeholder: int, entries: dict[tuple[int, str], Node]) -> set[str]:
         """Applies the call to `entries`, unless it returns the errors that POSIX allows instead."""
@@ -156,6 +164,17 @@ class Model:
 
     def _has_inode(self, inode: int, entries: dict[tuple[int, str], Node]) -> bool:
         return inode == self._root or any(node.inode == inode for node in entries.values())
+
+
+def apply_mode_call(call: Call, namespace: Namespace) -> Iterator[Namespace]:
+    if call.operation == "chmod":
+        if call.error not in MODEL_ERRORS:
+            yield namespace._replace(mode=call.arguments["mode"])
+    elif call.operation == "fstat":
+        if call.result == namespace.mode:
+            yield namespace
+    elif call.error == (None if namespace.mode & stat.S_IXOTH else "EACCES"):
+        yield namespace
 
 
 def has_children(node: Node, entries: dict[tuple[int, str], Node]) -> bool:
@@ -243,5 +262,6 @@ def check_names(calls: list[Call], clock_error: float) -> list[Violation]:
 def describe_failure(failed_call: Call, calls: list[Call], namespace: Namespace) -> str:
     changes = [call for call in calls if call.operation in CHANGES and call.error not in MODEL_ERRORS]
     recent_changes = [call for call in changes if call.start < failed_call.end][-8:]
-    lines = [f"no order of the calls explains {failed_call}", f"one possible state: {sorted(namespace.entries)}"]
+    state = f"{sorted(namespace.entries)}, mode {namespace.mode}"
+    lines = [f"no order of the calls explains {failed_call}", f"one possible state: {state}"]
     return "\n    ".join([*lines, *map(str, recent_changes)])

@@ -19,6 +19,9 @@ from audit.history import HistoryWriter
 ROOT_NAME = "audit"
 RENAME_NOREPLACE = 1
 COMMAND_TIMEOUT = 180
+UNPRIVILEGED_UID = 65534
+# The kernel caches a dentry only if every user may search its parent.
+DIRECTORY_MODE = 0o755
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
 T = TypeVar("T")
@@ -51,6 +54,7 @@ class Client:
     """
 
     def __init__(self, mount: Path, executable: Path, writer: HistoryWriter) -> None:
+        os.umask(0o022)  # Leaves DIRECTORY_MODE unchanged.
         self._mount = mount
         self._executable = executable
         self._writer = writer
@@ -109,7 +113,10 @@ class Client:
         return self._open("open_or_create", parent, name, flags | os.O_CREAT)
 
     def make_directory(self, parent: Handle, name: str) -> None:
-        self.record_call("mkdir", lambda: os.mkdir(name, dir_fd=parent.descriptor), parent=parent.inode, name=name)
+        def call_mkdir() -> None:
+            os.mkdir(name, DIRECTORY_MODE, dir_fd=parent.descriptor)
+
+        self.record_call("mkdir", call_mkdir, parent=parent.inode, name=name)
 
     def open_or_make_directory(self, parent: Handle, name: str) -> Handle:
         with contextlib.suppress(FileNotFoundError):
@@ -147,6 +154,25 @@ class Client:
 
         self.record_call("stat", call_stat, parent=parent.inode, name=name)
 
+    def change_mode(self, directory: Handle, mode: int) -> None:
+        path = f"/proc/self/fd/{directory.descriptor}"
+        self.record_call("chmod", lambda: os.chmod(path, mode), inode=directory.inode, mode=mode)
+
+    def read_mode(self, directory: Handle) -> None:
+        self.record_call("fstat", lambda: stat.S_IMODE(os.fstat(directory.descriptor).st_mode), inode=directory.inode)
+
+    def search_without_privilege(self, directory: Handle, name: str) -> None:
+        """Looks up the existing `name` as a user who does not own `directory`. Needs root."""
+
+        def call_open() -> None:
+            _LIBC.setfsuid(UNPRIVILEGED_UID)
+            try:
+                os.close(os.open(name, os.O_PATH, dir_fd=directory.descriptor))
+            finally:
+                _LIBC.setfsuid(0)
+
+        self.record_call("search", call_open, inode=directory.inode)
+
     def list_directory(self, directory: Handle) -> list[tuple[str, int]]:
         def call_readdir() -> list[tuple[str, int]]:
             with os.scandir(f"/proc/self/fd/{directory.descriptor}") as entries:
@@ -155,12 +181,17 @@ class Client:
         return self.record_call("readdir", call_readdir, parent=directory.inode)
 
     def write_and_commit(self, operation: str, file: Handle, data: bytes, use_fsync: bool, **arguments: Any) -> None:
-        """Writes at the file position. The call ends with fsync, or else with close."""
+        """Writes at the file position. The call ends with fsync, or else with close.
+
+        With the argument `sets_times`, it sets the times before that, as tar does.
+        """
 
         def call_write() -> None:
             written_size = os.write(file.descriptor, data)
             while written_size < len(data):
                 written_size += os.write(file.descriptor, data[written_size:])
+            if arguments.get("sets_times"):
+                os.utime(file.descriptor, (1, 1))
             if use_fsync:
                 os.fsync(file.descriptor)
             else:

@@ -14,13 +14,7 @@ from audit.faults import FaultInjector
 from audit.history import HistoryWriter
 from support.cluster import Cluster, Process
 
-CLUSTER_OPTIONS = {
-    "mounts": 3,
-    "archive_mount_latency": "200ms",
-    "archive_seek_time": "100ms",
-    "purge_delay": "1ms",
-    "max_inline_file_size": "1KiB",  # Most of the workloads' small files must reach the data nodes.
-}
+CLUSTER_OPTIONS = {"mounts": 3, "archive_mount_latency": "200ms", "archive_seek_time": "100ms", "purge_delay": "1ms"}
 SAMPLE_INTERVAL = 5
 
 

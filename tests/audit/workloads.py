@@ -6,6 +6,7 @@ Earlier groups are left as they are, so that the final scan shows whether later 
 
 import contextlib
 import dataclasses
+import functools
 import os
 import random
 import time
@@ -21,6 +22,19 @@ FILE_NAMES = tuple(f"f{index}" for index in range(8))
 FILE_WEIGHTS = (20, 20, 2, 1, 1, 0.5, 0.2, 0.1)
 SUBDIRECTORY_NAMES = ("a", "b", "c")
 MAX_CELL_COUNT = 160
+# The default of max_inline_file_size. Smaller files are stored in their shard.
+INLINE_FILE_SIZE = 8192
+# Files with this prefix keep crossing INLINE_FILE_SIZE.
+SMALL_PREFIX = "small-"
+SMALL_CELL_COUNT = INLINE_FILE_SIZE // content.CELL_SIZE + 5
+# The size ranges of immutable files, and their weights.
+SIZE_WEIGHTS = {
+    (1, INLINE_FILE_SIZE): 100,
+    (INLINE_FILE_SIZE - 1, INLINE_FILE_SIZE + 1): 30,
+    (INLINE_FILE_SIZE + 1, INLINE_FILE_SIZE + 4096): 300,
+    (1, 300_000): 40,
+    (1, 9 << 20): 1,
+}
 RESTORE_BATCH_SIZE = 24
 
 
@@ -33,10 +47,12 @@ def choose_file_name(generator: random.Random) -> str:
 
 
 def create_immutable_file(client: Client, generator: random.Random, parent: Handle, name: str) -> None:
-    size = generator.randint(1, generator.choices((4096, 300_000, 9 << 20), (300, 40, 1))[0])
+    size = generator.randint(*generator.choices(list(SIZE_WEIGHTS), list(SIZE_WEIGHTS.values()))[0])
     file = client.create_file(parent, name)
     data = content.generate_bytes(file.inode, size)
-    client.write_and_commit("fill", file, data, generator.random() < 0.3, size=size)
+    client.write_and_commit(
+        "fill", file, data, generator.random() < 0.3, size=size, sets_times=generator.random() < 0.2
+    )
 
 
 def read_immutable_file(client: Client, parent: Handle, name: str) -> None:
@@ -101,18 +117,19 @@ def prepare_released_names(client: Client, generator: random.Random) -> None:
             client.run_firn("hsm", "restore", "-r", group)
 
 
+def choose_tree_entry(client: Client, generator: random.Random, top: Handle) -> tuple[Handle, str]:
+    parent = top
+    with contextlib.suppress(FileNotFoundError):
+        for _ in range(generator.randint(0, 2)):
+            parent = client.look_up(parent, generator.choice(SUBDIRECTORY_NAMES))
+    return parent, generator.choice(SUBDIRECTORY_NAMES)
+
+
 def race_on_directories(client: Client, generator: random.Random) -> None:
     group = get_group("tree")
     with client.enter_group(group) as root:
         top = client.open_or_make_directory(root, group)
-
-        def choose_entry() -> tuple[Handle, str]:
-            parent = top
-            with contextlib.suppress(FileNotFoundError):
-                for _ in range(generator.randint(0, 2)):
-                    parent = client.look_up(parent, generator.choice(SUBDIRECTORY_NAMES))
-            return parent, generator.choice(SUBDIRECTORY_NAMES)
-
+        choose_entry = functools.partial(choose_tree_entry, client, generator, top)
         source = choose_entry()
         steps: list[tuple[float, Callable[[], object]]] = [
             (3, lambda: client.make_directory(*source)),
@@ -126,39 +143,88 @@ def race_on_directories(client: Client, generator: random.Random) -> None:
         run_random_step(generator, steps)
 
 
-def race_on_content(client: Client, generator: random.Random) -> None:
+def work_in_open_directory(client: Client, generator: random.Random) -> None:
+    """Keeps a directory open, like a working directory, while race_on_directories moves and removes it."""
+    group = get_group("tree")
+    with client.enter_group(group) as root:
+        parent, _ = choose_tree_entry(client, generator, client.look_up(root, group))
+        for _ in range(20):
+            source, target = ((parent, name) for name in generator.sample(SUBDIRECTORY_NAMES, 2))
+            steps: list[tuple[float, Callable[[], object]]] = [
+                (1, functools.partial(client.make_directory, *source)),
+                (1, functools.partial(client.remove_directory, *source)),
+                (1, functools.partial(client.rename_entry, *source, *target, may_replace=True)),
+                (6, functools.partial(client.stat_entry, *source)),
+                (1, functools.partial(client.list_directory, parent)),
+            ]
+            with contextlib.suppress(FileNotFoundError, FileExistsError):
+                run_random_step(generator, steps)
+            time.sleep(generator.uniform(0, 0.05))
+
+
+def race_on_permissions(client: Client, generator: random.Random) -> None:
+    """Grants and denies search permission on a directory whose subdirectory the kernels cache."""
+    group = get_group("modes")
+    with client.enter_group(group) as root:
+        top = client.open_or_make_directory(root, group)
+        client.open_or_make_directory(top, "child")
+        # The read and write bits tell the changes apart. The group's search bit equals that of the others.
+        mode = generator.getrandbits(9) & 0o666 | generator.choice((0o111, 0o111, 0o100))
+        steps: list[tuple[float, Callable[[], object]]] = [
+            (1, lambda: client.change_mode(top, mode)),
+            (20, lambda: client.search_without_privilege(top, "child")),
+            (10, lambda: client.read_mode(top)),
+        ]
+        run_random_step(generator, steps)
+
+
+def race_on_content(client: Client, generator: random.Random, prefix: str = "") -> None:
+    max_cell_count = SMALL_CELL_COUNT if prefix == SMALL_PREFIX else MAX_CELL_COUNT
     group = get_group("data")
     with client.enter_group(group) as root:
         top = client.open_or_make_directory(root, group)
-        name = choose_file_name(generator)
+        name = prefix + choose_file_name(generator)
         write_id = generator.getrandbits(48) + 1
         use_fsync = generator.random() < 0.3
+        record = content.encode_record(write_id, generator.randint(1, 6000))
 
         def write_cells() -> None:
-            first, end = sorted(generator.sample(range(MAX_CELL_COUNT), 2))
+            first, end = sorted(generator.sample(range(max_cell_count), 2))
             data = b"".join(content.encode_cell(write_id, index) for index in range(first, end))
             file = client.open_or_create_file(top, name, os.O_WRONLY)
             os.lseek(file.descriptor, first * content.CELL_SIZE, os.SEEK_SET)
-            client.write_and_commit("write", file, data, use_fsync, write_id=write_id, first=first, end=end)
+            arguments = {"write_id": write_id, "first": first, "end": end, "sets_times": generator.random() < 0.2}
+            client.write_and_commit("write", file, data, use_fsync, **arguments)
 
         def truncate_cells() -> None:
             file = client.open_or_create_file(top, name, os.O_WRONLY)
-            end = generator.randrange(MAX_CELL_COUNT)
+            end = generator.randrange(max_cell_count)
             size = end * content.CELL_SIZE
             client.record_call("truncate", lambda: os.ftruncate(file.descriptor, size), inode=file.inode, end=end)
 
         def append_record() -> None:
             file = client.open_or_create_file(top, f"log-{name}", os.O_WRONLY | os.O_APPEND)
-            data = content.encode_record(write_id, generator.randint(1, 6000))
-            client.write_and_commit("append", file, data, use_fsync, write_id=write_id)
+            client.write_and_commit("append", file, record, use_fsync, write_id=write_id)
 
-        run_random_step(generator, [(3, write_cells), (1, truncate_cells), (3, append_record)])
+        def replace_log() -> None:
+            """The first record of the new log is stored inline, and the appended ones are not."""
+            file = client.create_file(top, f"log-{write_id}")
+            client.write_and_commit("append", file, record, use_fsync, write_id=write_id)
+            client.rename_entry(top, f"log-{write_id}", top, f"log-{name}", may_replace=True)
+
+        replacement_weight = 0.3 if prefix == SMALL_PREFIX else 0
+        steps = [(3, write_cells), (1, truncate_cells), (3, append_record), (replacement_weight, replace_log)]
+        run_random_step(generator, list(steps))
+
+
+def race_on_small_files(client: Client, generator: random.Random) -> None:
+    race_on_content(client, generator, SMALL_PREFIX)
 
 
 def read_raced_content(client: Client, generator: random.Random) -> None:
     group = get_group("data", generator.choices((0, -1), (9, 1))[0])
     with client.enter_group(group) as root:
-        name = generator.choice(("", "log-")) + choose_file_name(generator)
+        name = generator.choice(("", "log-")) + generator.choice(("", SMALL_PREFIX)) + choose_file_name(generator)
         read_mutable_file(client, client.look_up(root, group), name)
 
 
@@ -227,8 +293,11 @@ PROFILES = {
         Workload(read_raced_names, 1, 0.05),
         Workload(prepare_released_names, 1, 2),
         Workload(race_on_directories, 2, 0.03),
+        Workload(work_in_open_directory, 1, 0.03),
+        Workload(race_on_permissions, 2, 0.03),
         Workload(race_on_content, 2, 0.06),
-        Workload(read_raced_content, 2, 0.06),
+        Workload(race_on_small_files, 1, 0.04),
+        Workload(read_raced_content, 2, 0.03),
         Workload(race_with_hsm_commands, 1, 0.2),
     ),
     # The restore counters can be predicted only while nothing else runs.
