@@ -57,7 +57,9 @@ class StateOperation : public RegularFileOperation {
     KeepRegularFiles(files);
     std::map<ShardId, std::vector<WalkEntry>> files_by_shard;
     for (WalkEntry& file : files) {
-      if (file.entry.attributes.fid() != 0) files_by_shard[GetShard(file.entry.fid)].push_back(std::move(file));
+      // A file that was unlinked after the listing still has attributes while it is open, but no archive copy.
+      const bool is_unlinked = file.entry.type == S_IFREG && file.entry.attributes.link_count() == 0;
+      if (file.entry.attributes.fid() != 0 && !is_unlinked) files_by_shard[GetShard(file.entry.fid)].push_back(std::move(file));
     }
     for (auto& [shard, shard_files] : files_by_shard) co_await ReportStates(shard, std::move(shard_files));
     co_return true;
