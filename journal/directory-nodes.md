@@ -48,3 +48,17 @@ replaces the lookups that took new leases before the reply, and their window.
 unlink again. Four threads that link and unlink in a loop did not show it, nor did two. An unlinking process at
 `SCHED_IDLE` beside a busy loop showed it in the first seconds. A reply with the attributes of a file now waits, for at most 1 s,
 until the thread that removes another name of it has run.
+
+## Waits for timeouts add up
+
+The audit ran mkdir, rmdir, rename and stat by path on 12 names, from 24 processes on each of 4 mounts, without a fault.
+A change waits up to 1.1 s for a dentry that another mount cannot invalidate, and holds its own directory's lock
+meanwhile, so each call in the queue added its own second. The machine's load average was about 100.
+
+| Option | Calls a second | Slowest call | `EAGAIN` |
+| --- | --- | --- | --- |
+| Always grant a timeout | 33 | 27 s | 65 |
+| After a blocked invalidation, grant none in or below that directory while its names keep changing | 590 | 8.0 s | 0 |
+| The same, from 200 ms into the block, since a revalidation needs no lock and renews the other dentries. Chosen | 670 | 2.9 s | 0 |
+
+A pause for the whole mount was rejected on paper: each mount would resume caching after it, and cause the next wait.

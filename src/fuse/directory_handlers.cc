@@ -7,7 +7,7 @@ namespace firn {
 Task<> DirectoryHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   Request request(handle, "opendir", fid);
   const Status status = co_await context_.client.CheckAccess(request.GetCaller(), fid, kReadAccess);
-  if (!status.ok()) co_return request.Reply(status);
+  if (!status.ok()) co_return context_.stale_retries.ReplyToPathRequest(request, status);
   info.fh = ++last_handle_;
   streams_[info.fh] =
       std::make_shared<DirectoryStream>(context_.client, fid, request.GetCaller().GetLoadedCredentials());

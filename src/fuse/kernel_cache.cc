@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kMaxKernelTimeout = 1s;
 constexpr Duration kRetryInterval = 1ms;
+constexpr Duration kBlockedInvalidationTime = 2 * kLeaseMargin;
 
 // A thread that never runs must not keep the mount from attaching to a new leader.
 constexpr Duration kLateReplyTimeout = 3s;
@@ -70,10 +71,15 @@ double KernelCache::GrantAttributes(const InodeInfo& inode) {
 }
 
 double KernelCache::GrantEntry(const EntryKey& key, const InodeInfo& inode) {
-  if ((!cache_file_names_ && !S_ISDIR(inode.attributes.mode())) || inode.name_expiry <= GetNow()) return 0;
-  // The mount can neither tell the threads outside its PID namespace apart, nor see them process a reply.
-  if (reply_thread_ == 0) return 0;
+  const bool is_directory = S_ISDIR(inode.attributes.mode());
+  if (!cache_file_names_ && !is_directory) return 0;
   const Fid parent = nodes_.GetFid(key.first);
+  if (const std::optional<TimePoint> end_time = FindContentionEnd(parent)) {
+    if (is_directory) RecordContention(inode.attributes.fid(), *end_time);
+    return 0;
+  }
+  // The mount can neither tell the threads outside its PID namespace apart, nor see them process a reply.
+  if (reply_thread_ == 0 || inode.name_expiry <= GetNow()) return 0;
   if (suspended_names_.contains({parent, key.second}) || suspended_names_.contains({parent, ""})) return 0;
   RemoveEndedGrants();
   Entry& entry = entries_[key];
@@ -108,6 +114,21 @@ void KernelCache::RemoveEndedGrants() {
   absl::erase_if(entries_, has_ended);
 }
 
+void KernelCache::RecordContention(Fid directory, TimePoint end_time) {
+  TimePoint& recorded_end = contention_ends_.Update(directory);
+  recorded_end = std::max(recorded_end, end_time);
+}
+
+Task<> KernelCache::RecordContentionLater(Fid directory) {
+  co_await Sleep(kBlockedInvalidationTime);
+  RecordContention(directory, GetNow() + kContentionDuration);
+}
+
+std::optional<TimePoint> KernelCache::FindContentionEnd(Fid directory) {
+  const TimePoint* end_time = contention_ends_.Find(directory);
+  return end_time != nullptr && GetNow() < *end_time ? std::optional(*end_time) : std::nullopt;
+}
+
 std::vector<EntryKey> KernelCache::ListEntries(Node first_parent, Node last_parent) const {
   std::vector<EntryKey> keys;
   for (auto entry = entries_.lower_bound({first_parent, ""});
@@ -139,7 +160,11 @@ Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) {
       invalidations.Spawn(InvalidateEntry(std::move(key), is_name));
     }
   }
+  if (is_name && FindContentionEnd(lease.fid())) RecordContention(lease.fid(), GetNow() + kContentionDuration);
+  TaskScope contention_timer;
+  if (invalidations.GetTaskCount() > 0) contention_timer.Spawn(RecordContentionLater(lease.fid()));
   co_await invalidations.WaitUntilAtMost(0);
+  contention_timer.CancelAll();
   const TimePoint deadline = GetNow() + kLateReplyTimeout;
   for (const Node node : nodes_.ListNodes(lease.fid())) co_await replies_.WaitForLateReplies(node, node, deadline);
 }

@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/client.h"
+#include "client/expiring_map.h"
 #include "fuse/kernel_notifier.h"
 #include "fuse/node_table.h"
 #include "fuse/reply_monitor.h"
@@ -64,6 +65,9 @@ class KernelCache final : public CacheObserver {
   Task<> InvalidateShard(ShardId shard) override;
 
  private:
+  static constexpr Duration kContentionDuration = 10s;
+  static constexpr size_t kMaxContendedDirectoryCount = 4096;
+
   struct Grant {
     TimePoint reply_time;
     TimePoint expiry;
@@ -80,6 +84,11 @@ class KernelCache final : public CacheObserver {
 
   double Extend(Grant& grant, TimePoint lease_expiry);
   void RemoveEndedGrants();
+  // A change waits until the dentry's timeout if its invalidation blocks, and these waits add up in the queue for the
+  // directory's lock. So after one of them, no dentry in or below `directory` is cached while its names keep changing.
+  void RecordContention(Fid directory, TimePoint end_time);
+  Task<> RecordContentionLater(Fid directory);
+  std::optional<TimePoint> FindContentionEnd(Fid directory);
   // The keys of the cached dentries whose parents are in [first_parent, last_parent].
   std::vector<EntryKey> ListEntries(Node first_parent, Node last_parent) const;
   // The same for `name` in all nodes of `directory`. An empty `name` matches all.
@@ -97,6 +106,7 @@ class KernelCache final : public CacheObserver {
   absl::btree_map<EntryKey, Entry> entries_;
   absl::btree_multiset<EntryKey> suspended_names_;  // By FID, as for FindEntries.
   absl::btree_multiset<Fid> changed_permissions_;
+  ExpiringMap<Fid, TimePoint> contention_ends_{kMaxContendedDirectoryCount, kContentionDuration};
   TimePoint next_sweep_time_;
   pid_t reply_thread_ = 0;
   ReplyMonitor::Grants* reply_grants_ = nullptr;

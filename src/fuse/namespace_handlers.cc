@@ -139,6 +139,7 @@ Task<> NamespaceHandlers::Link(fuse_req_t handle, Fid fid, EntryKey key) {
   Request request(handle, "link", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
   Result<pb::Attributes> attributes = co_await client_.Link(request.GetCaller(), fid, parent, key.second);
+  if (attributes.code() == pb::STALE) co_return context_.stale_retries.ReplyToPathRequest(request, attributes.status());
   co_await context_.ReplyEntry(request, key, ToUnleasedInode(std::move(attributes)));
 }
 

@@ -9,6 +9,12 @@ void StaleRetries::Reply(Request& request, const Status& status) {
   request.Reply(status);
 }
 
+void StaleRetries::ReplyToPathRequest(Request& request, const Status& status) {
+  if (status.code() != pb::STALE || !IsRetrying(request.GetThread())) return Reply(request, status);
+  retry_ends_.Erase(request.GetThread());
+  request.Reply(pb::NOT_FOUND);
+}
+
 bool StaleRetries::IsRetrying(pid_t thread) {
   const TimePoint* retry_end = retry_ends_.Find(thread);
   return retry_end != nullptr && GetNow() < *retry_end;

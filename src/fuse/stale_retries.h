@@ -16,6 +16,9 @@ class StaleRetries {
   // Replies to a request on an inode, and takes note of ESTALE.
   void Reply(Request& request, const Status& status);
 
+  // The same for a request that only a call on a path makes. After a repeat, ENOENT takes the place of ESTALE.
+  void ReplyToPathRequest(Request& request, const Status& status);
+
   bool IsRetrying(pid_t thread);
 
   // Client::LookupForTraversal.

@@ -1,7 +1,9 @@
 """Renames and rmdirs that race between mounts, where the kernel acts on dentries that have just become wrong."""
 
 import contextlib
+import errno
 import os
+import random
 import subprocess
 import sys
 import threading
@@ -10,6 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
+
+from support.errors import get_errno, raises_errno
 
 UNLINK_AT_IDLE_PRIORITY = (
     "import os, sys; os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0)); os.unlink(sys.argv[1]); os._exit(0)"
@@ -243,3 +247,37 @@ def test_working_directory_follows_a_rename_on_its_own_mount(directories):
     )
     output = subprocess.run(["sh", "-c", script], cwd=directory / "old/job", capture_output=True, text=True).stdout
     assert output.split() == [f"{directory}/old/job", "sub", f"{directory}/new/job"]
+
+
+def test_calls_do_not_queue_behind_the_timeouts_of_cached_directories(directories):
+    """Each change could wait 1 s for a dentry of the other mount, with its directory locked."""
+    end_time = time.monotonic() + 12
+
+    def make_calls(directory, seed):
+        generator = random.Random(seed)
+        while time.monotonic() < end_time:
+            function = generator.choice((os.mkdir, os.mkdir, os.rmdir, os.rename, os.rename, os.stat))
+            path_count = 2 if function is os.rename else 1
+            paths = [directory.joinpath(*generator.sample("abc", generator.randint(1, 2))) for _ in range(path_count)]
+            start_time = time.monotonic()
+            assert get_errno(function, *paths) not in (errno.EAGAIN, errno.ETIMEDOUT)
+            assert time.monotonic() - start_time < 10
+
+    with ThreadPoolExecutor(64) as executor:
+        list(executor.map(make_calls, directories[:2] * 32, range(64)))
+
+
+def test_calls_on_a_path_report_a_removed_inode_as_absent(directories):
+    """The paths below /proc lead to the same inode in the kernel's repeat of the call."""
+    first, second = directories[:2]
+    (first / "directory").mkdir()
+    (first / "file").touch()
+    directory, file, parent = (os.open(first / name, os.O_PATH) for name in ("directory", "file", "."))
+    (second / "directory").rmdir()
+    (second / "file").unlink()
+    with raises_errno(errno.ENOENT):
+        os.listdir(f"/proc/self/fd/{directory}")
+    with raises_errno(errno.ENOENT):
+        os.link(f"/proc/self/fd/{file}", "link", dst_dir_fd=parent, follow_symlinks=True)
+    for descriptor in (directory, file, parent):
+        os.close(descriptor)
