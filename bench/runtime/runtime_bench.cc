@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <ctime>
 #include <map>
 
 #include "common/coding.h"
@@ -97,6 +98,15 @@ void MeasureConnections(SystemLoop& loop) {
     if (index + 1 == kClientCount) loop.RunUntilComplete(tasks.WaitUntilAtMost(0));
   });
   fmt::print("{:<40} {} B\n", "memory of both ends", (mallinfo2().uordblks - initial_memory) / kClientCount);
+
+  // No two requests share a packet. FIRN_POLL_MICROSECONDS=0 keeps polling out of the processor time.
+  const Bytes small = MakeBytes(std::string(100, 'x'));
+  size_t call_count = 0;
+  const std::clock_t start_time = std::clock();
+  PrintLatencies("echo 100 B, connections in turn", 256, 100,
+                 [&] { return CallAndCheck(*networks[call_count++ % kClientCount], kEcho, small); });
+  fmt::print("{:<40} {:.1f} us\n", "processor time of both ends, each",
+             1e6 * static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC / static_cast<double>(call_count));
 }
 
 Task<> Commit(File& file, uint64_t offset, size_t size) {

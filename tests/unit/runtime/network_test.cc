@@ -127,6 +127,25 @@ TEST_F(NetworkTest, UsesOneConnectionPerLane) {
   EXPECT_EQ(CountDescriptors() - descriptor_count, 2 * 3);
 }
 
+TEST_F(NetworkTest, ClientClosesAnUnusedConnectionButNotOneWithACall) {
+  StartServer();
+  RegisterCustom([](const CallContext&, Bytes& request) { return EchoAfter(500ms, request); });
+  const CredentialPaths credentials = cluster.Issue({cluster.config.cluster_id});
+  network = std::make_unique<TcpNetwork>(
+      std::make_shared<NetworkContext>(NetworkContext{.config = cluster.config,
+                                                      .tls = *CreateTlsContext(credentials),
+                                                      .identity = {cluster.config.cluster_id},
+                                                      .idle_connection_timeout = 50ms}));
+  const size_t descriptor_count = CountDescriptors();
+  EXPECT_TRUE(Call({kCustom.id, kCustom.name, kClientRole, MethodKind::kLongPoll}).ok());
+  const TimePoint deadline = GetNow() + 10s;
+  while (CountDescriptors() > descriptor_count) {
+    ASSERT_LT(GetNow(), deadline);
+    loop.RunUntilComplete(SleepFor(10ms));
+  }
+  EXPECT_TRUE(Call(kEcho).ok());
+}
+
 TEST_F(NetworkTest, LearnsTheLaneCountAgainAfterARestart) {
   for (const uint32_t lane_count : {4, 3, 1, 5}) {
     StartServer(lane_count);
