@@ -2,11 +2,9 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "common/function.h"
 #include "common/result.h"
 #include "io/key_value_store.h"
 #include "io/task.h"
@@ -28,19 +26,6 @@ class File {
 
   // Write and then Sync, with one handoff to the I/O thread.
   virtual Task<Status> WriteAndSync(uint64_t offset, std::string data) = 0;
-
-  struct Record {
-    uint64_t offset = 0;
-    std::string data;
-  };
-  // WriteAndSync of `record`. After each success it calls `get_next`, and goes on with its result until that is unset.
-  // The call may come from the I/O thread, which has no event loop, so that no handoff delays the next record.
-  virtual Task<Status> WriteAndSyncSeries(Record record, Function<std::optional<Record>()> get_next) {
-    for (std::optional<Record> next = std::move(record); next; next = get_next()) {
-      FIRN_CO_RETURN_IF_ERROR(co_await WriteAndSync(next->offset, std::move(next->data)));
-    }
-    co_return Status();
-  }
 
   virtual Task<Status> Truncate(uint64_t size) = 0;
   virtual Task<Result<uint64_t>> GetSize() = 0;

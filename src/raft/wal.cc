@@ -61,29 +61,23 @@ void WriteAheadLog::StartWriting(size_t lane_index) {
 }
 
 Task<> WriteAheadLog::WriteQueuedRecords(size_t lane_index) {
-  std::optional<Write> write = PrepareWrite(/*may_start_segment=*/true);
-  if (!write) co_return;
-  const Segment segment = write->segment;
-  const auto take_record = [&] { return File::Record{write->segment.end_offset, std::move(write->bytes)}; };
-  const Status status = co_await segment.file->WriteAndSyncSeries(take_record(), [&] {
-    CompleteWrite(*write);
-    write = PrepareWrite(/*may_start_segment=*/false);
-    return write ? std::optional(take_record()) : std::nullopt;
-  });
-  // A retry could succeed although the kernel has dropped the dirty pages.
-  if (!status.ok()) AbortProcess(fmt::format("cannot write {}: {}", segment.path, status.ToString()));
-  StartWriting(lane_index);
+  while (std::optional<Write> write = PrepareWrite()) {
+    const Segment& segment = write->segment;
+    const Status status = co_await segment.file->WriteAndSync(segment.end_offset, std::move(write->bytes));
+    // A retry could succeed although the kernel has dropped the dirty pages.
+    if (!status.ok()) AbortProcess(fmt::format("cannot write {}: {}", segment.path, status.ToString()));
+    CompleteWrite(*write, lane_index);
+  }
 }
 
 // Takes the queued records that fit into one segment. Without any, gives up the writer's role.
-std::optional<WriteAheadLog::Write> WriteAheadLog::PrepareWrite(bool may_start_segment) {
+std::optional<WriteAheadLog::Write> WriteAheadLog::PrepareWrite() {
   const auto fits = [&](uint64_t payload_size) {
     return std::max(used_segments_.back().end_offset, kSegmentHeaderSize) + kFrameHeaderSize + payload_size <=
            environment_.config.wal_segment_size;
   };
   std::unique_lock lock(mutex_);
-  const bool has_space = !queue_.empty() && !used_segments_.empty() && fits(queue_.front().bytes.size());
-  if (queue_.empty() || !(has_space || (may_start_segment && StartSegment()))) {
+  if (queue_.empty() || ((used_segments_.empty() || !fits(queue_.front().bytes.size())) && !StartSegment())) {
     is_writing_ = false;
     return std::nullopt;
   }
@@ -118,7 +112,7 @@ bool WriteAheadLog::StartSegment() {
   return true;
 }
 
-void WriteAheadLog::CompleteWrite(const Write& write) {
+void WriteAheadLog::CompleteWrite(const Write& write, size_t lane_index) {
   std::map<size_t, std::map<GroupId, size_t>> record_counts_by_lane;
   {
     const std::lock_guard lock(mutex_);
@@ -136,7 +130,7 @@ void WriteAheadLog::CompleteWrite(const Write& write) {
         if (Listener* listener = FindListener(group)) listener->HandleDurableRecords(record_count);
       }
     };
-    PostToLane(lane, std::move(notify));
+    lane == lane_index ? notify() : PostToLane(lane, std::move(notify));
   }
   for (const QueuedRecord& record : write.records) {
     if (!record.is_deletion) continue;

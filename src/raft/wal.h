@@ -17,8 +17,8 @@
 
 namespace firn::raft {
 
-// A process's write-ahead log, shared by the groups of all lanes. The lane that finds no write in
-// progress starts a series of writes, which the I/O thread continues until nothing is pending or the segment is full.
+// A process's write-ahead log, shared by the groups of all lanes. It has no thread: the lane that finds no write in
+// progress writes everything that is pending, and continues until nothing is.
 //
 // A segment is recycled once every group has written a full state to a later one.
 class WriteAheadLog {
@@ -87,8 +87,8 @@ class WriteAheadLog {
 
   // wal.cc
   Task<> WriteQueuedRecords(size_t lane_index);
-  std::optional<Write> PrepareWrite(bool may_start_segment);
-  void CompleteWrite(const Write& write);
+  std::optional<Write> PrepareWrite();
+  void CompleteWrite(const Write& write, size_t lane_index);
   Listener* FindListener(GroupId group);
   void PostToLane(size_t lane_index, Function<void()> callback);
   size_t GetLaneIndex(GroupId group) const { return group % environment_.lanes.size(); }

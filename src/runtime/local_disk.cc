@@ -7,9 +7,6 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <mutex>
-
-#include <absl/cleanup/cleanup.h>
 
 #include "common/limits.h"
 #include "runtime/local_file.h"
@@ -112,28 +109,6 @@ class LocalFile final : public File {
   Task<Status> WriteAndSync(uint64_t offset, std::string data) override {
     WorkerPool& pool = data.size() <= kMaxLogWriteSize ? pools_.log : pools_.bulk;
     return pool.Run([file = file_, offset, data = std::move(data)] { return file->WriteAndSync(offset, data); });
-  }
-
-  Task<Status> WriteAndSyncSeries(Record record, Function<std::optional<Record>()> get_next) override {
-    struct Source {
-      std::mutex mutex;
-      Function<std::optional<Record>()> get_next;  // Null once the task has been cancelled.
-    };
-    const auto source = std::make_shared<Source>();
-    source->get_next = std::move(get_next);
-    const absl::Cleanup disconnect = [&] {
-      const std::lock_guard lock(source->mutex);
-      source->get_next = nullptr;
-    };
-    co_return co_await pools_.log.Run(
-        [file = file_, source, next = std::optional(std::move(record))]() mutable -> Status {
-          while (next) {
-            FIRN_RETURN_IF_ERROR(file->WriteAndSync(next->offset, next->data));
-            const std::lock_guard lock(source->mutex);
-            next = source->get_next ? source->get_next() : std::nullopt;
-          }
-          return {};
-        });
   }
 
   Task<Status> Truncate(uint64_t size) override {

@@ -11,7 +11,7 @@ REPOSITORY = Path(__file__).parents[2]
 
 # Name: the file under src/, the text to replace, and its replacement.
 BUGS = {
-    "wal_not_synced": ("io/disk.h", "co_await WriteAndSync(", "co_await Write("),
+    "wal_not_synced": ("raft/wal.cc", "segment.file->WriteAndSync(", "segment.file->Write("),
     "wal_name_not_synced": ("raft/wal_segments.cc", "if (status.ok()) status = co_await disk.SyncDirectory", "// "),
     "vote_before_catching_up": ("raft/core.h", "bool is_current_ = false;", "bool is_current_ = true;"),
     "vote_for_shorter_log": (
