@@ -3,7 +3,7 @@
 The first run of the suite under AddressSanitizer with UBSan, and under ThreadSanitizer, was at commit `05c7d29`, with
 clang 19. The 32 cores had a load average of 110 to 200, and 10 system tests ran at a time on each build. No limit of a
 test was changed. Reports went to files (`log_path`), to catch those of short commands too. So a report did not by
-itself fail a system test, and the files were read afterwards. Later commits have not run under a sanitizer.
+itself fail a system test, and the files were read afterwards. The last two sections cover later runs.
 
 ## What ran
 
@@ -63,3 +63,24 @@ Both failed again at the first attempt, so slowness only exposed them. A slow li
   one-byte overwrites could queue 17,000 commits in 64 MiB. A read, `fsync` or `close` waits for all of them. Each
   range now costs 2 KiB of the file's budget, which leaves 8 commits. The unit test, on simulated disks of 500 ms, fails without
   that.
+
+## The load tests
+
+No limit was changed, and the load average was 70 to 150. The first `address,undefined` run predates admission control;
+the other runs include it.
+
+| Build | Result | Reports |
+| --- | --- | --- |
+| `address,undefined`, 6 tests at a time | 34 of 37 pass | None |
+| The same with admission control: those 3 and the new overload test, one at a time | 4 pass | None |
+| `thread`, 3 at a time | 36 of 38 pass | In 2 of the 36 |
+
+- Two `address,undefined` failures were in `test_many_clients.py`: calls and handshakes timed out at leaders that stayed
+  in office. That is the collapse that admission control removes, and probably was finding 5. The same test had failed
+  like this on a release build at full size. The rerun also had fewer neighbours, so it does not isolate the change.
+- The other three failures are a rename of 11.1 to 11.6 s, against a limit of 10 s, while no other kind of call took over 4.3 s.
+  The median rename took 39 to 122 ms instead of 3. The likely cause is the kernel's lock for renames between
+  directories, which passes one at a time on each mount and could not keep up with the arrivals.
+- **Open: a race that ThreadSanitizer reported twice,** in `memset`, while a metadata server was starting. One party was a
+  lane's thread. The harness kept only the last 30 lines of a log, which lost both accesses; it now prints a report from its
+  start. Over 200 further starts gave no report. Lazy initialization in an uninstrumented library, like finding 1, is a guess.

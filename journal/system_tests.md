@@ -52,9 +52,12 @@ and always run in full.
 | `rm -rf` under strace | passed, 791 s | passed, 815 s |
 | `firn rm -r` | passed, 15 s | **failed**: a concurrent `stat` took over 2 s |
 
-The failure was not rerun and is open. The likely cause is not only the machine: `firn rm -r` keeps many batches of 128
+The likely cause is not only the machine: `firn rm -r` keeps many batches of 128
 removals in flight, a stat queues behind all of them on the one thread, and nothing bounds that queue. The collapse of
 3,000 clients under overload (`scale.md`) points at the same gap: shards have no admission control.
+
+With admission control and no other change to removal, all four variants passed at once, at a load average of 40 to 230:
+`firn rm -r` in 12 s and, with one thread, 14 s; `rm -rf` in 646 and 670 s. One run each.
 
 ## A rebuild that stood still
 

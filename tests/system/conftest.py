@@ -16,6 +16,7 @@ from support.disk_faults import DiskFaults  # noqa: E402
 
 DEFAULT_OPTIONS = {"archive_mount_latency": "100ms", "purge_delay": "1s"}
 LOG_LINE_COUNT = 30
+REPORT_LINE_COUNT = 120
 WATCHDOG_DELAY = 5
 LIVE_CLUSTERS = []
 
@@ -54,9 +55,15 @@ def pytest_runtest_makereport():
             report.sections.append((f"logs of {cluster.directory}", format_logs(cluster)))
 
 
+def select_log_lines(log):
+    """Returns the start of the first sanitizer report, if there is one, or else the end of `log`."""
+    lines = log.splitlines()
+    report_index = next((index for index, line in enumerate(lines) if "Sanitizer:" in line), None)
+    return lines[-LOG_LINE_COUNT:] if report_index is None else lines[report_index:][:REPORT_LINE_COUNT]
+
+
 def format_logs(cluster):
-    logs = cluster.read_logs().items()
-    return "\n".join(f"{name}: {line}" for name, log in logs for line in log.splitlines()[-LOG_LINE_COUNT:])
+    return "\n".join(f"{name}: {line}" for name, log in cluster.read_logs().items() for line in select_log_lines(log))
 
 
 @contextlib.contextmanager
