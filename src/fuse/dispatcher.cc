@@ -39,6 +39,9 @@ void Initialize(void* data, fuse_conn_info* connection) {
   }
 #if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
   SetCapability(*connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP, true);
+  if ((connection->capable_ext & FUSE_CAP_DIRECT_IO_ALLOW_MMAP) != 0) {
+    static_cast<Dispatcher*>(data)->handlers->files.AllowDirectMappings();
+  }
   // Without it the kernel asks for security.capability before each write.
   SetCapability(*connection, FUSE_CAP_HANDLE_KILLPRIV_V2, true);
 #else

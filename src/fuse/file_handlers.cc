@@ -13,8 +13,6 @@ namespace {
 // The kernel's __FMODE_EXEC, which it sets in the flags of an open by execve.
 constexpr int kExecuteFlag = 0x20;
 
-constexpr bool kCanMapDirectFiles = FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17);
-
 constexpr int kMaxCreateAttempts = 100;
 constexpr size_t kMinThreadedReplySize = 256 * kKiB;
 
@@ -58,12 +56,19 @@ Task<Result<OpenedFile>> FileHandlers::CreateOrOpen(const Caller& caller, Fid pa
   co_return pb::STALE;  // Makes the kernel repeat its lookup.
 }
 
+// An append lands at an offset that the kernel does not know. Any other cached write is sent from its pages, in which
+// the kernel zeroes the bytes after the end of the file when a reply to another thread changes the size.
+bool FileHandlers::NeedsDirectIo(const pb::Attributes& attributes, int flags) {
+  if (attributes.is_released() || (flags & O_APPEND) != 0 || (flags & O_ACCMODE) == O_WRONLY) return true;
+  return can_map_direct_files_ &&
+         ((flags & O_ACCMODE) == O_RDWR || context_.page_cache.IsBeingChanged(attributes.fid()));
+}
+
 void FileHandlers::AddFile(const OpenedFile& file, fuse_file_info& info) {
-  // An append lands at an offset that the kernel does not know, so it must bypass the page cache.
-  const bool is_direct = file.attributes.is_released() || (info.flags & O_APPEND) != 0 ||
-                         (kCanMapDirectFiles && (info.flags & O_ACCMODE) == O_RDONLY &&
-                          context_.page_cache.IsBeingChanged(file.attributes.fid()));
-  files_[file.handle] = {file.attributes.fid(), file.attributes.data_version(), is_direct};
+  context_.page_cache.RecordSize(file.attributes);
+  const bool is_direct = NeedsDirectIo(file.attributes, info.flags);
+  files_[file.handle] = {file.attributes.fid(), file.attributes.data_version(), is_direct,
+                         file.attributes.is_released()};
   info.fh = file.handle;
   info.direct_io = is_direct;
   info.keep_cache = context_.page_cache.RecordOpen(file.attributes);
@@ -176,12 +181,17 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
   if (info.writepage == 0) request.HoldLocks(context_.lock_queues, {state.fid}, /*is_exclusive=*/true);
   if (request.IsRejected()) co_return request.ReplyToDataRequest(pb::UNAVAILABLE);
   const Fid fid = state.fid;
+  const bool is_direct = state.is_direct && info.writepage == 0;
   state.has_written = true;
-  context_.page_cache.RecordWrite(state.fid, is_append ? 0 : offset + data.size());
+  context_.page_cache.RecordWrite(state.fid, is_append ? 0 : offset + data.size(), is_direct);
   const Status status =
       co_await (is_append ? Append(info.fh, request.GetThread(), offset, data) : client_.Write(info.fh, offset, data));
   if (!status.ok()) co_return request.ReplyToDataRequest(status);
-  if (is_append) co_await context_.page_cache.DropPagesForAppend(fid);
+  if (is_append) {
+    co_await context_.page_cache.DropPagesForAppend(fid);
+  } else if (is_direct) {
+    co_await context_.page_cache.DropOverwrittenPages(fid, offset, data.size());
+  }
   fuse_reply_write(request.TakeHandle(), data.size());
 }
 
@@ -208,7 +218,7 @@ Task<Status> FileHandlers::CommitWrites(const Request& request, FileHandle file)
 // After EOPNOTSUPP the kernel copies through the page cache, which fails for a released file. After EINVAL cp falls
 // back to read(2). ENOSYS would turn this request off for all files.
 Task<> FileHandlers::RefuseCopy(fuse_req_t handle, FileHandle source) {
-  fuse_reply_err(handle, files_.at(source).is_direct ? EINVAL : EOPNOTSUPP);
+  fuse_reply_err(handle, files_.at(source).was_released ? EINVAL : EOPNOTSUPP);
   co_return;
 }
 

@@ -26,6 +26,9 @@ class FileHandlers {
   Task<> RefuseCopy(fuse_req_t handle, FileHandle source);
   Task<> Release(fuse_req_t handle, FileHandle file);
 
+  // The kernel can map a file that is open for direct I/O.
+  void AllowDirectMappings() { can_map_direct_files_ = true; }
+
  private:
   // A write(2) with O_APPEND of which further requests may follow.
   struct IncompleteAppend {
@@ -37,6 +40,7 @@ class FileHandlers {
     Fid fid = 0;
     uint64_t open_version = 0;
     bool is_direct = false;
+    bool was_released = false;
     bool has_written = false;
     std::optional<IncompleteAppend> append;
   };
@@ -45,6 +49,7 @@ class FileHandlers {
   Task<Result<OpenedFile>> OpenExisting(const Caller& caller, Fid fid, int flags);
   Task<Result<OpenedFile>> CreateOrOpen(const Caller& caller, Fid parent, const std::string& name, mode_t mode,
                                         int flags);
+  bool NeedsDirectIo(const pb::Attributes& attributes, int flags);
   void AddFile(const OpenedFile& file, fuse_file_info& info);
   Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
   void SendReadReply(fuse_req_t handle, std::string data);
@@ -55,6 +60,7 @@ class FileHandlers {
   Client& client_;
   FaultSuspender faults_{client_};
   absl::flat_hash_map<FileHandle, OpenFile> files_;
+  bool can_map_direct_files_ = false;
   WorkerPool reply_threads_{"firn-reply", 8};
 };
 

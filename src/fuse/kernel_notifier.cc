@@ -27,10 +27,11 @@ Task<int> KernelNotifier::ExpireEntry([[maybe_unused]] Fid parent, [[maybe_unuse
 #endif
 }
 
-Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline) {
+Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length) {
   return RunOnWorker(
-      [session = session_, fid, offset] {
-        return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(offset), 0);
+      [session = session_, fid, offset, length] {
+        return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(offset),
+                                                static_cast<off_t>(length));
       },
       deadline);
 }

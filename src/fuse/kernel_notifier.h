@@ -22,7 +22,8 @@ class KernelNotifier {
   // Only ends the dentry's validity. A reply that the kernel has not processed yet undoes it.
   Task<int> ExpireEntry(Fid parent, std::string name, TimePoint deadline);
 
-  Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline);
+  // A `length` of 0 means up to the end.
+  Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length = 0);
 
   // Puts a byte into the page cache, and raises the kernel's size to include it.
   Task<int> StoreByte(Fid fid, uint64_t offset, char byte);

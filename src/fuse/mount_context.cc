@@ -61,6 +61,7 @@ Task<> MountContext::PrepareReply(const Request& request, InodeInfo& inode) {
 fuse_entry_param MountContext::MakeEntry(const EntryKey& key, const InodeInfo& inode) {
   const Fid fid = inode.attributes.fid();
   const Node node = S_ISDIR(inode.attributes.mode()) ? nodes.AddDirectory(key, fid) : fid;
+  page_cache.RecordSize(inode.attributes);
   fuse_entry_param entry = {};
   entry.ino = ToNodeId(node);
   entry.attr = ToStat(inode.attributes);
@@ -102,6 +103,7 @@ void MountContext::ReplyPlaceholder(Request& request, EntryKey key, const pb::At
 Task<> MountContext::ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode) {
   if (!inode.ok()) co_return stale_retries.Reply(request, inode.status());
   if (NeedsPreparation(request, *inode)) co_await PrepareReply(request, *inode);
+  page_cache.RecordSize(inode->attributes);
   const struct stat status = ToStat(inode->attributes);
   kernel_cache.BeginReply(request.GetThread());
   fuse_reply_attr(request.TakeHandle(), &status, NodeTable::IsAlias(node) ? 0 : kernel_cache.GrantAttributes(*inode));

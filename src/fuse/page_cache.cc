@@ -1,10 +1,15 @@
 #include "fuse/page_cache.h"
 
+#include <sys/stat.h>
+
 namespace firn {
 namespace {
 
 // The invalidation waits for running reads and writes of these pages, and its caller may hold a directory's lock.
 constexpr Duration kInvalidationTimeout = 1s;
+
+// Longer than the kernel caches a name, so that a later open begins with a lookup.
+constexpr Duration kSizeSettleDuration = 1200ms;
 
 }  // namespace
 
@@ -37,22 +42,41 @@ void PageCache::RecordClose(Fid fid, uint64_t open_version) {
   open_files_.erase(fid);
 }
 
-void PageCache::RecordWrite(Fid fid, uint64_t end) {
+void PageCache::RecordWrite(Fid fid, uint64_t end, bool is_direct) {
   OpenFile& file = open_files_.at(fid);
   file.cached_version = file.pending_version = kUnknownVersion;
   file.size = std::max(file.size, end);
   file.confirmed_size = std::max(file.confirmed_size, end);
-  file.has_pages |= end != 0;
+  file.has_pages |= !is_direct;
   file.was_changed = true;
+  if (ReportedSize* reported = reported_sizes_.Find(fid)) reported->size = std::max(reported->size, end);
 }
 
 void PageCache::RecordTruncate(Fid fid) {
   if (const auto file = open_files_.find(fid); file != open_files_.end()) file->second.was_changed = true;
 }
 
-bool PageCache::IsBeingChanged(Fid fid) const {
+void PageCache::RecordSize(const pb::Attributes& attributes) {
+  if (!S_ISREG(attributes.mode())) return;
+  const ReportedSize* previous = reported_sizes_.Find(attributes.fid());
+  if (previous != nullptr && previous->size == attributes.size()) return;
+  const TimePoint settle_time = previous != nullptr ? GetNow() + kSizeSettleDuration : TimePoint();
+  reported_sizes_.Update(attributes.fid()) = {attributes.size(), settle_time};
+}
+
+bool PageCache::IsBeingChanged(Fid fid) {
   const auto file = open_files_.find(fid);
-  return file != open_files_.end() && file->second.was_changed;
+  const ReportedSize* reported = reported_sizes_.Find(fid);
+  return (file != open_files_.end() && file->second.was_changed) ||
+         (reported != nullptr && GetNow() < reported->settle_time);
+}
+
+Task<> PageCache::DropOverwrittenPages(Fid fid, uint64_t offset, uint64_t length) {
+  const OpenFile& file = open_files_.at(fid);
+  // If only this descriptor is open and it cannot be mapped, the next open drops the pages.
+  const bool may_be_read = file.open_count > 1 || file.may_have_dirty_pages;
+  if (file.has_pages && may_be_read)
+    co_await notifier_.InvalidatePages(fid, offset, GetNow() + kInvalidationTimeout, length);
 }
 
 Task<> PageCache::DropPagesForAppend(Fid fid) {

@@ -18,12 +18,17 @@ class PageCache {
   void RecordPageFill(Fid fid, uint64_t open_version);
   void RecordClose(Fid fid, uint64_t open_version);
   // `end` is 0 for an append, whose offset only the shard knows.
-  void RecordWrite(Fid fid, uint64_t end);
+  void RecordWrite(Fid fid, uint64_t end, bool is_direct);
   void RecordTruncate(Fid fid);
+  // For all attributes that the kernel gets.
+  void RecordSize(const pb::Attributes& attributes);
 
-  // While this mount changes a file, the kernel ignores the sizes in replies. A reader that opens the file then would
-  // stop at a size from before another mount's last close, unless it bypasses the page cache.
-  bool IsBeingChanged(Fid fid) const;
+  // The kernel ignores the size in a reply that races a change by this mount, an invalidation or another reply. A
+  // reader that opens a changing file would stop at a size from before the last close, unless it bypasses the page
+  // cache.
+  bool IsBeingChanged(Fid fid);
+  // Follows a direct write, before which not every kernel drops the pages that other descriptors and mappings use.
+  Task<> DropOverwrittenPages(Fid fid, uint64_t offset, uint64_t length);
   // The kernel extends the size by itself after an append, which exposes the padding of a cached last page.
   Task<> DropPagesForAppend(Fid fid);
 
@@ -47,6 +52,7 @@ class PageCache {
  private:
   static constexpr uint64_t kUnknownVersion = UINT64_MAX;
   static constexpr size_t kMaxClosedFiles = 65536;
+  static constexpr size_t kMaxRecordedSizes = 16384;
 
   struct OpenFile {
     int open_count = 0;
@@ -59,11 +65,17 @@ class PageCache {
     bool may_have_dirty_pages = false;
   };
 
+  struct ReportedSize {
+    uint64_t size = 0;
+    TimePoint settle_time;  // Until then the kernel may have an earlier size.
+  };
+
   OpenFile& ConfirmOpen(Fid fid, uint64_t open_version);
 
   KernelNotifier& notifier_;
   absl::flat_hash_map<Fid, OpenFile> open_files_;
   ExpiringMap<Fid, uint64_t> closed_versions_{kMaxClosedFiles, 24h};
+  ExpiringMap<Fid, ReportedSize> reported_sizes_{kMaxRecordedSizes, 24h};
 };
 
 }  // namespace firn

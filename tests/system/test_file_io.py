@@ -1,13 +1,17 @@
 """File data: close-to-open consistency, appends, holes and unlinked open files."""
 
+import errno
 import mmap
 import os
 import random
+import subprocess
+import sys
 import time
 from pathlib import Path
 
 import pytest
 
+from support.errors import get_errno
 from support.files import KIB, MIB, assert_same_bytes, write_file
 from support.waiting import map_in_parallel
 
@@ -164,3 +168,37 @@ def test_large_reads_survive_closing_other_descriptors_during_their_prefetch(dir
 def test_mount_raises_kernel_read_ahead(directories):
     device = directories[0].stat().st_dev
     assert Path(f"/sys/class/bdi/{os.major(device)}:{os.minor(device)}/read_ahead_kb").read_text() == "1024\n"
+
+
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR], ids=["write_only", "read_write"])
+def test_write_is_intact_while_a_stat_learns_of_a_truncation(directories, access_mode):
+    """The kernel zeroes its cached page after the new end of the file, also while a write is being sent from it."""
+    path, other_path = (directory / "file" for directory in directories[:2])
+    content = b"x" * (256 * KIB)
+    with open(path, "a+b") as file:
+        file.truncate(1)
+        if access_mode == os.O_RDWR and get_errno(mmap.mmap, file.fileno(), 1) == errno.ENODEV:
+            pytest.skip("needs libfuse 3.17 and Linux 6.6")
+    descriptor = os.open(path, access_mode)
+    with subprocess.Popen([sys.executable, "-c", "import os\nwhile True: os.fstat(0)"], stdin=descriptor) as process:
+        try:
+            for _ in range(100):
+                os.truncate(other_path, 100)
+                os.pwrite(descriptor, content, 0)
+                os.fsync(descriptor)
+                assert_same_bytes(other_path.read_bytes(), content)
+        finally:
+            process.kill()
+            os.close(descriptor)
+
+
+def test_open_reader_sees_writes_of_its_own_mount(directory):
+    path = directory / "file"
+    content = write_file(path, 64 * KIB)
+    with open(path, "rb", buffering=0) as reader, open(path, "r+b", buffering=0) as writer:
+        with mmap.mmap(writer.fileno(), 0) as mapping:
+            assert reader.read() == mapping[:] == content
+            os.pwrite(writer.fileno(), b"new", 5000)
+            assert os.pread(reader.fileno(), 3, 5000) == mapping[5000:5003] == b"new"
+        os.pwrite(writer.fileno(), b"end", 100 * KIB)
+        assert reader.read() == bytes(36 * KIB) + b"end"
