@@ -9,6 +9,7 @@ namespace firn {
 namespace {
 
 constexpr uint64_t kFreeInodeCount = uint64_t{1} << 40;
+constexpr Duration kEmptinessCheckTimeout = 1s;
 
 // Times outside the years 1678 to 2261 are clamped, as on other file systems with a limited range.
 WallTime ToWallTime(const timespec& time) {
@@ -61,13 +62,23 @@ std::optional<Task<bool>> NamespaceHandlers::CheckForPlaceholder(pid_t thread, c
                                                                  TimePoint start_time) {
   const DentryTracker::Change* retry = context_.dentries.FindRetry(thread, key.second);
   const bool is_removed_name = retry != nullptr && retry->removed == key;
-  // An rmdir gets none, because it often fails, and getcwd does not work in a directory whose dentry was replaced.
-  if (S_ISDIR(attributes.mode()))
-    return is_removed_name && retry->source ? std::optional(IsRenaming(thread)) : std::nullopt;
+  if (S_ISDIR(attributes.mode())) {
+    return is_removed_name && retry->source ? std::optional(IsReplacingDirectory(thread, attributes.fid()))
+                                            : std::nullopt;
+  }
   if (is_removed_name) return IsRemoving(thread);
   if (context_.link_counts.MayStayZero(attributes.fid(), thread, start_time)) return IsLinkingOrRenaming(thread);
   if (context_.dentries.WasSeenUnderOtherName(thread, key, attributes.fid())) return IsRenaming(thread);
   return std::nullopt;
+}
+
+// getcwd does not work in a directory whose dentry a placeholder has replaced. So one that will stay gets none.
+Task<bool> NamespaceHandlers::IsReplacingDirectory(pid_t thread, Fid directory) {
+  if (!co_await IsRenaming(thread)) co_return false;
+  Caller superuser;
+  superuser.timeout = kEmptinessCheckTimeout;
+  const auto page = co_await client_.ReadDirectory(superuser, directory, "", Client::Listing::kNames, /*limit=*/1);
+  co_return !page.ok() || page->entries.empty();
 }
 
 Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Node node, bool has_open_file) {

@@ -238,15 +238,21 @@ def test_file_can_be_linked_while_its_other_name_is_removed(directories):
     assert (other_directory / "file").stat().st_nlink == 1
 
 
-def test_working_directory_follows_a_rename_on_its_own_mount(directories):
+def test_working_directory_survives_failed_removals_and_follows_a_rename(directories):
     directory = directories[0]
-    for name in ("old/job/sub", "new"):
+    for name in ("old/job/sub", "new", "other"):
         (directory / name).mkdir(parents=True)
-    script = (
-        f"rmdir {directory}/old/job; /bin/pwd; mv {directory}/old/job {directory}/new; ls {directory}/new/job; /bin/pwd"
-    )
-    output = subprocess.run(["sh", "-c", script], cwd=directory / "old/job", capture_output=True, text=True).stdout
-    assert output.split() == [f"{directory}/old/job", "sub", f"{directory}/new/job"]
+    script = """
+import contextlib, os, sys
+old, new, other = sys.argv[1:]
+for call in (lambda: os.rmdir(old), lambda: os.rename(other, old), lambda: os.rename(old, new)):
+    with contextlib.suppress(OSError):
+        call()
+    print(os.getcwd())
+"""
+    old, new = str(directory / "old/job"), str(directory / "new/job")
+    output = subprocess.check_output([sys.executable, "-c", script, old, new, directory / "other"], cwd=old, text=True)
+    assert output.splitlines() == [old, old, new]
 
 
 def test_calls_do_not_queue_behind_the_timeouts_of_cached_directories(directories):
