@@ -44,7 +44,8 @@ std::shared_ptr<const LayoutWindow> LayoutWindow::FromResponse(const pb::GetInod
 LeaseCache::LeaseCache(size_t capacity, Duration lease_duration)
     : names_(capacity, lease_duration + kHintRetention),
       inodes_(capacity, lease_duration),
-      layouts_(std::min(capacity, kMaxCachedLayouts), lease_duration) {}
+      layouts_(std::min(capacity, kMaxCachedLayouts), lease_duration),
+      own_directories_(lease_duration) {}
 
 const LeaseCache::Name* LeaseCache::FindName(Fid parent, std::string_view name) {
   const Name* entry = FindHint(parent, name);
@@ -109,6 +110,7 @@ void LeaseCache::Store(const pb::LookupRequest& request, const pb::LookupRespons
   const uint32_t parent_bits = GetGrantedBits(response.grant(), parent);
   Inode* directory = StoreInode(response.parent_permissions(), parent_bits & pb::LEASE_PERM, expiry);
   if (!response.has_entry()) {
+    if ((parent_bits & pb::LEASE_LIST) != 0) own_directories_.RecordGrant(parent, response.is_parent_empty(), expiry);
     if (FindName(parent, request.name()) != nullptr) return;
     Name& name = names_.Update(MakeNameKey(parent, request.name()));
     name = {.miss_count = name.miss_count + 1};
@@ -187,6 +189,7 @@ void LeaseCache::StoreLayout(const pb::GetInodeResponse& response, TimePoint exp
 
 void LeaseCache::Revoke(const pb::Revocation& revocation) {
   const pb::Lease& lease = revocation.lease();
+  own_directories_.Revoke(revocation);
   if ((lease.bits() & pb::LEASE_LOOKUP) != 0) EraseName(lease.fid(), lease.name());
   if ((lease.bits() & pb::LEASE_LAYOUT) != 0) EraseLayout(lease.fid());
   if (Inode* inode = inodes_.Find(lease.fid())) {
@@ -206,12 +209,14 @@ void LeaseCache::EvictExpired() {
   names_.EvictExpired(kEvictionBatchSize);
   inodes_.EvictExpired(kEvictionBatchSize);
   layouts_.EvictExpired(kEvictionBatchSize);
+  own_directories_.EvictExpired();
 }
 
 void LeaseCache::Clear() {
   names_.Clear();
   inodes_.Clear();
   layouts_.Clear();
+  own_directories_.Clear();
   recent_revocations_.clear();
   highest_sequence_ = highest_discarded_sequence_ = 0;
 }

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "client/expiring_map.h"
+#include "client/own_directories.h"
 #include "client/types.h"
 
 namespace firn {
@@ -51,6 +52,8 @@ class LeaseCache {
   void EraseName(Fid parent, std::string_view name);
   void EraseLayout(Fid fid) { layouts_.Erase(fid); }
 
+  OwnDirectories& GetOwnDirectories() { return own_directories_; }
+
   // Removes the leases from `grant` that a revocation has overtaken.
   void RemoveRevokedLeases(pb::LeaseGrant& grant) const;
 
@@ -85,6 +88,7 @@ class LeaseCache {
   ExpiringMap<std::string, Name> names_;
   ExpiringMap<Fid, Inode> inodes_;
   ExpiringMap<Fid, Layouts> layouts_;
+  OwnDirectories own_directories_;
   uint64_t last_listing_id_ = 0;
 
   std::deque<pb::Revocation> recent_revocations_;

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "common/entry_name.h"
 #include "common/permissions.h"
 
 namespace firn {
@@ -50,8 +51,9 @@ std::optional<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveCac
   if (!S_ISDIR(permissions->mode())) return pb::NOT_DIRECTORY;
   if (!caller.HasAccess(*permissions, kExecuteAccess)) return pb::ACCESS_DENIED;
   const LeaseCache::Name* entry = cache.FindName(parent, name);
-  if (entry == nullptr) return std::nullopt;
-  return ResolvedName{entry->fid, entry->type};
+  if (entry != nullptr) return ResolvedName{entry->fid, entry->type};
+  if (cache.GetOwnDirectories().IsAbsent(parent, name) && ValidateName(name).ok()) return ResolvedName();
+  return std::nullopt;
 }
 
 Task<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveName(const Caller& caller, Fid parent,
@@ -85,6 +87,7 @@ Task<Result<pb::LookupResponse>> NamespaceReader::SendLookup(const Caller& calle
   request.mutable_session()->set_requested_lease_bits(lease_bits);
   request.set_parent(parent);
   request.set_name(name.data(), name.size());
+  if (lease_bits != pb::LEASE_NONE) sessions_.GetCache(parent).GetOwnDirectories().PrepareLookup(request);
   sessions_.PrepareCredentials(caller, parent, kExecuteAccess);
   co_return co_await sessions_.Read(caller, parent, methods::kLookup, request, deadline);
 }

@@ -40,7 +40,9 @@ Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, p
   if (!response.ok()) co_return response;
   entry.set_fid(response->attributes().fid());
   sessions_.GetCache(parent).StoreHint(parent, entry);
-  if (S_ISDIR(entry.type())) placement_.RecordDirectory(parent, entry.fid());
+  if (!S_ISDIR(entry.type())) co_return response;
+  placement_.RecordDirectory(parent, entry.fid());
+  sessions_.GetSession(entry.fid()).AddOwnDirectory(entry.fid());
   co_return response;
 }
 

@@ -45,6 +45,7 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uin
     live_request_ids_.erase(request_id);
     context_.kernel_call_ids.erase(request_id);
   };
+  cache_.GetOwnDirectories().RecordMutation(request.mutation());
   request.set_request_id(request_id);
   request.set_lowest_live_request_id(*live_request_ids_.begin());
 

@@ -56,6 +56,9 @@ class Session {
   // Ends the session at the shard, if it is open. A later request opens another.
   Task<> Shutdown();
 
+  // For a directory on this shard that the client has just created.
+  void AddOwnDirectory(Fid fid) { cache_.GetOwnDirectories().Add(fid, context_.last_request_id + 1); }
+
   void ReleaseHandle(Fid fid);
 
   LeaseCache& GetCache() { return cache_; }

@@ -4,6 +4,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "common/entry_name.h"
 #include "common/permissions.h"
 
 namespace firn {
@@ -16,12 +17,6 @@ constexpr int kSlotCount = 64;
 constexpr int kMaxVisitCount = 3;
 // Cancelling a job destroys the nested tasks recursively, on the thread's stack.
 constexpr int kMaxDepth = 8192;
-
-Status ValidateName(std::string_view name) {
-  if (name.size() > kMaxNameLength) return {pb::NAME_TOO_LONG};
-  const bool is_valid = name != "." && name != ".." && name.find_first_of(std::string_view("/\0", 2)) == name.npos;
-  return is_valid ? Status() : Status(pb::INVALID_ARGUMENT);
-}
 
 }  // namespace
 
@@ -65,7 +60,7 @@ Task<Result<Fid>> TreeWalk::ResolveSubdirectory(Fid directory, std::string path)
 }
 
 Task<Result<WalkEntry>> TreeWalk::ResolveTarget(Fid parent, pb::TargetBatch::Target target) {
-  FIRN_CO_RETURN_IF_ERROR(ValidateName(target.name()));
+  if (!target.name().empty()) FIRN_CO_RETURN_IF_ERROR(ValidateName(target.name()));
   const Result<InodeInfo> inode =
       co_await (target.name().empty() ? context_.client.GetAttributes(context_.caller, parent)
                                       : context_.client.Lookup(context_.caller, parent, target.name()));

@@ -35,6 +35,7 @@ BUGS = {
     ),
     "permission_lease_not_revoked": ("meta/state/shard_state.cc", "bits |= pb::LEASE_PERM;", "bits |= 0;"),
     "layout_lease_not_revoked": ("meta/state/shard_state.cc", "pb::LEASE_LAYOUT | pb::LEASE_ATTR;", "pb::LEASE_ATTR;"),
+    "own_directory_not_revoked": ("client/lease_cache.cc", "own_directories_.Revoke(revocation);", ""),
     "no_grace_period": ("meta/lease/session_table.h", "return detached_count_ == 0 ||", "return true ||"),
     "read_not_delayed": (
         "meta/server/read_service.cc",

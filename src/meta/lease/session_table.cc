@@ -16,7 +16,16 @@ constexpr Duration kPollDurationPerSession = 4ms;
 // answer delays others for one lease duration at most.
 constexpr Duration kOverdueAge = 1500ms;
 
-Duration ClampPollDuration(Duration duration) { return std::clamp(duration, kLongPollDuration, kMaxSessionPollDuration); }
+Duration ClampPollDuration(Duration duration) {
+  return std::clamp(duration, kLongPollDuration, kMaxSessionPollDuration);
+}
+
+// After its own change to a directory, a client may go on using the names in it, or its knowledge of which are absent.
+// So it must hear of the next change. Only the removal of an inode changes both bits.
+uint32_t GetBitsKeptByRequester(const pb::Lease& changed) {
+  constexpr uint32_t kBothBits = pb::LEASE_PERM | pb::LEASE_LIST;
+  return (changed.bits() & kBothBits) == kBothBits ? 0 : kBothBits;
+}
 
 }  // namespace
 
@@ -89,7 +98,8 @@ Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request
   if (!Touch(request.session())) co_return pb::SESSION_EXPIRED;
   pb::PollResponse response;
   response.set_term(term_);
-  response.set_next_wait_ms(ToMilliseconds(ClampPollDuration(static_cast<int64_t>(sessions_.size()) * kPollDurationPerSession)));
+  response.set_next_wait_ms(
+      ToMilliseconds(ClampPollDuration(static_cast<int64_t>(sessions_.size()) * kPollDurationPerSession)));
   if (request.session().term() != term_) co_return response;
 
   Session* session = FindSession(session_id);
@@ -165,10 +175,10 @@ std::shared_ptr<PendingChange> SessionTable::Revoke(std::span<const pb::Lease> c
           .issue_time = now, .lease_expiry = expiry, .is_in_reply = session == own_session, .change = change};
       *revocation.message.mutable_lease() = lease;
       revocation.message.mutable_lease()->set_bits(bits);
+      const uint32_t kept_bits = session == own_session ? bits & GetBitsKeptByRequester(lease) : 0;
+      revocation.message.set_kept_bits(kept_bits);
       AddRevocation(*session, std::move(revocation), requester);
-      // After its own change to a directory's attributes, a mount's kernel may go on using the names in it. So the
-      // mount must hear of the next change.
-      return session == own_session && (lease.bits() & pb::LEASE_LIST) == 0 ? pb::LEASE_PERM : pb::LEASE_NONE;
+      return kept_bits;
     });
   }
 
@@ -263,8 +273,9 @@ Task<bool> SessionTable::WaitUntilHandlesAreKnown(TimePoint deadline) {
 
 bool SessionTable::AreAllSessionsPolling() const {
   const TimePoint cutoff = GetNow() - kLongPollDuration / 2;
-  return detached_count_ == 0 &&
-         std::ranges::all_of(sessions_, [cutoff](const auto& item) { return item.second.last_contact + item.second.poll_duration > cutoff; });
+  return detached_count_ == 0 && std::ranges::all_of(sessions_, [cutoff](const auto& item) {
+           return item.second.last_contact + item.second.poll_duration > cutoff;
+         });
 }
 
 void SessionTable::ReportStatus(pb::ShardStatus& status) const {

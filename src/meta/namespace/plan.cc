@@ -28,14 +28,4 @@ pb::Step::ChangeLinks& Plan::ChangeLinks(Fid fid, uint32_t type, int delta) {
   return step;
 }
 
-Status ValidateName(std::string_view name) {
-  if (name.size() > kMaxNameLength) {
-    return {pb::NAME_TOO_LONG, fmt::format("the name has {} bytes; the limit is {}", name.size(), kMaxNameLength)};
-  }
-  if (name.empty() || name == "." || name == ".." || name.find_first_of({"/\0", 2}) != std::string_view::npos) {
-    return {pb::INVALID_ARGUMENT, "the name is empty, is '.' or '..', or contains '/' or NUL"};
-  }
-  return {};
-}
-
 }  // namespace firn::meta

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/entry_name.h"
 #include "meta/namespace/steps.h"
 
 // Turns an operation on names into steps. A request names the FIDs that it expects, so the plan knows every shard in
@@ -14,9 +15,6 @@ struct Plan {
   pb::Step::AddEntry& AddEntry(Fid parent, const std::string& name, Fid fid, uint32_t type);
   pb::Step::ChangeLinks& ChangeLinks(Fid fid, uint32_t type, int delta);
 };
-
-// Fails for a name that no directory can hold.
-Status ValidateName(std::string_view name);
 
 // `state` is the parent's shard; it supplies the group that a setgid directory passes on.
 Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, const pb::Create& create, WallTime now);

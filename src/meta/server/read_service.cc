@@ -97,6 +97,7 @@ Status ReadService::BuildLookup(const pb::LookupRequest& request, Footprint& foo
   if (!entry) {
     footprint.read.push_back(name_lease);
     footprint.offered.push_back(MakeInodeLease(request.parent(), pb::LEASE_LIST));
+    if (request.check_emptiness()) response.set_is_parent_empty(IsDirectoryEmpty(core_.GetState(), request.parent()));
     return {};
   }
   footprint.ReadAndOffer(name_lease);
