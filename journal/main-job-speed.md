@@ -82,12 +82,6 @@ points at the rename lock.
   but programs and fsck rely on that ctime.
 - **Skipping the lookup before a create.** FUSE does not say what a lookup is for.
 
-## Next
-
-A leader's 70 us per operation is flat in the profile: cache misses, protobuf copies, five coroutine frames per request,
-30% in the kernel. Halving it would shorten every lock hold and make subtree placement viable. A bulk restore raises the
-p99 by 1.1 to 2.6 times; its chunk syncs share the disk with the logs, and its log entries take over a millisecond each.
-
 ## The one-round commit by itself
 
 The comparison in `main-job-runs.md` found no gain, but always ran this variant right after a large cleanup. So the commit
@@ -103,3 +97,62 @@ was also timed against its parent (f8bcfc8 and b371697), alternating, with 6,000
 It gains about 6% at saturation, where I had predicted up to 50%, and does not raise the highest held step. So the rounds
 of the commit are a small part of the rename lock's hold time, which was inferred and never measured directly. Measure it
 before trying anything else. A gain this small may not pay for a second commit protocol.
+
+## Where a call spends its time
+
+A temporary build summed the time of each step. Means in microseconds over 2 s of one run each, on the idle machine, with
+8,000 files and no restore.
+
+| Step | 14,000/s | 20,000/s | 14,000/s on tmpfs |
+| --- | --- | --- | --- |
+| Lookup RPC, as the mount sees it / in the shard | 209 / 12 | 273 / 10 | 187 / 11 |
+| From a lookup's reply to the thread's next request | 82 | 95 | 74 |
+| `fdatasync` of the log / one cycle of its writer | 295 / 393 | 304 / 406 | 4 / 70 |
+| From proposal to application | 884 | 924 | 362 |
+| CREATE request | 1,108 | 1,211 | 542 |
+| RENAME between directories | 1,503 | 1,587 | 890 |
+
+So a create holds its directory for about 1.7 ms, twice the roofline above, and a rename holds the rename lock for 2.3 ms
+plus its waits for two directories. Three things explain the gap, and none is in the shard's own work.
+
+- **The disk serves about 8,000 syncs a second in all.** Three logs write without pause, so a commit waits for half a
+  cycle and then a whole one: 600 us of the 900. Three machines would each have their own disk, but a network too.
+- **A loopback `send` costs 16 to 25 us of CPU time here,** and an operation causes six. The 200 us of a lookup are two
+  sends and the queues of two threads that are about 70% busy.
+- **The mount's thread saturates at about 7,000 operations a second,** which is 28,000 for four. That is why tmpfs gains
+  so little: each limit hides the other. Its profile is flat: 45% kernel, and no function of ours above 1.3%.
+
+With those hold times the busiest directory and the rename lock are 75% busy at 26,000/s, which is what saturates.
+
+## Second series of changes
+
+The host's noise was larger than most effects: one binary saturated between 20,000 and 27,000/s. Counts are reliable,
+and single timings are not. Steps of 2 to 3 s.
+
+| Change | Measured by itself | Kept |
+| --- | --- | --- |
+| 2 or 4 threads per local server instead of 8 | With the restore, 2 threads (and polling for 1 ms) against 8, one run: p99 8.4 against 27.9 ms at 16,000/s, 11.9 against 114 ms at 20,000/s. Without, 2 and 4 are equal in two runs, and 1 saturates at 17,000/s | 4 |
+| A renamed file is leased again at once, and a local change carries its requester's revocations in the reply | At 22,000/s, two runs: GETATTR requests 3,500 to 250 a second, inode reads 6,200 to 1,650, polls 11,200 to 9,350. The first two counts belong to the first change. p99 47 and 19 against 11 and 14 ms | yes |
+| Large writes reach the disk in slices of 256 KiB | With the restore at 16,000/s, one run: commits over 3 ms 3.4% to 1.2%, p99 14.9 to 7.1 ms. Slices of 64 KiB gave the same and tripled a chunk's write time, where these double it | yes |
+| The I/O thread starts the log's next write by itself | Commit 1,125, 1,112, 1,065 us against 1,142, 1,124, 1,257. The syncs got slower instead, since the disk was the limit. No better p99 | built, then removed |
+| A second mount thread for FUSE replies, or for replies and sends, or one for each | Saturation 24,000 to 27,000 against 20,000 to 24,000/s, but no better p99 at 16,000 to 22,000/s with the restore, in three runs. It costs a polling core, and a queued reply would break `ReplyMonitor`'s reasoning | no |
+| Polling for 3 ms | Saturation 21,000 against 23,000/s: more spinning threads slow the working ones | no |
+| `pause` instead of `sched_yield` while polling | 27,000 against 28,000/s, one run each | no |
+| ThinLTO | Applying an entry 31 against 33 us; nothing else moved | no |
+| Huge pages for the heap, again | Applying an entry 21 and 24 against 20 and 23 us | no |
+
+Wrong guess: the restore's harm came from its log entries. It came from 4 MiB chunks on three replicas at once, which
+held the disk's one queue for several milliseconds.
+
+## What could reach twice MooseFS, and why it is not built
+
+That needs a hold time near 0.85 ms, so the sync or the lookups must leave the kernel's lock.
+
+- **Reply first, and block the caller after the lock.** Only an open has a later request. After `unlink` and `rename`
+  the kernel asks nothing. Failing them with `ESTALE` and waiting in the repeated path walk would report an error for an
+  applied change if that walk fails, and doubles the mount's requests.
+- **Answer the lookup before a create or a rename's target without asking.** `/proc/PID/syscall` shows the call, but not
+  whether the name is its last component: a symbolic link can bring the same name into the middle of the path.
+- **Push each new name to all mounts that use the directory.** Three revocations for each create replace one lookup, on
+  threads that are already the second limit. It is built only for the case without other mounts: `own-directories.md`.
+- **Sync only two of the three logs promptly.** It would help only where all three share one disk.
