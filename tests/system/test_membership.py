@@ -70,7 +70,7 @@ def is_safe_to_stop(cluster, *names):
 @contextlib.contextmanager
 def run_checked_load(cluster):
     """Runs the main job during a with block, and requires that no call failed or stalled."""
-    campaign = Campaign(cluster, cluster.mounts[:2], rate=300, duration="240s", restore=True, create_size="1KiB")
+    campaign = Campaign(cluster, cluster.mounts[:2], rate=300, duration="240s", restore=True, create_size="9KiB")
     campaign.start_load()
     yield
     campaign.stop_load()

@@ -14,7 +14,9 @@ from support.partition import create_network_namespace, cut_off, restart_isolata
 from support.waiting import wait_until
 
 # Small volumes let all drives share the restore of a small dataset.
-pytestmark = [pytest.mark.load, pytest.mark.timeout(360), pytest.mark.cluster_options(archive_volume_size="2MiB")]
+# The small files that the load creates must reach the data nodes.
+CLUSTER_OPTIONS = {"archive_volume_size": "2MiB", "max_inline_file_size": "0B"}
+pytestmark = [pytest.mark.load, pytest.mark.timeout(360), pytest.mark.cluster_options(**CLUSTER_OPTIONS)]
 
 CALL_TIMEOUT_MS = 10_000
 # Longer than a call may take, so a call that waits for the failed process to return fails the test.
