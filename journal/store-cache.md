@@ -17,3 +17,9 @@ Gain by itself, three alternating runs on a quiet 32-core VM (20,000 files, 256 
 
 Not done: dropping a key that is created and deleted within one buffer (it still leaves a tombstone), and caching parsed
 inodes. After this change RocksDB was 9% of a leader's samples, mostly gets that miss the 4 MiB cache.
+
+## Reading ahead
+
+With a million restores queued, gets that missed the cache were 17% of a metadata server's samples, and over a quarter of
+its event loops' time. Files of one directory have consecutive FIDs, so after three consecutive misses in a table the cache
+reads the next 32 keys with one scan, and remembers the absent ones too. `throughput-limits.md` has the gain.

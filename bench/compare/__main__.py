@@ -74,6 +74,7 @@ def parse_options() -> argparse.Namespace:
         ("restore-mib", 1024, "of each dataset of `restore`; a multiple of 64"),
         ("queued-files", 200_000, "ahead of the blocked reader"),
         ("coordinator-files", 1_000_000, "a multiple of 1,000"),
+        ("coordinator-threads", 0, "of each metadata server; 0 for the default of `firn cluster up`"),
     ):
         add(f"--{name}", type=int, default=default, help=f"{description} (default {default})")
     options = parser.parse_args()

@@ -117,7 +117,8 @@ def measure_coordinator(system: FirnSystem, options: argparse.Namespace) -> Figu
     """Queues all restores in ten parts while the movers are paused, then times the draining of the queue."""
     count = options.coordinator_files
     tree = Tree(count, 64, files_per_directory=count // 100 // DIRECTORY_FANOUT)
-    with system.open_cluster(**NO_ARCHIVE_DELAY) as cluster:
+    threads = {"meta_threads": options.coordinator_threads} if options.coordinator_threads else {}
+    with system.open_cluster(**NO_ARCHIVE_DELAY, **threads) as cluster:
         import_tree(cluster, tree)
         groups = sorted((cluster.mounts[0] / "tree").iterdir())
         parts = [groups[len(groups) * index // 10 : len(groups) * (index + 1) // 10] for index in range(10)]

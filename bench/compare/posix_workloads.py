@@ -9,6 +9,7 @@ import re
 import tarfile
 import tempfile
 import time
+from pathlib import Path
 
 from systems import BenchmarkError, System, Workspace, check_equal, run_command, time_command
 from trees import Tree
@@ -94,14 +95,14 @@ def measure_streaming(system: System, options: argparse.Namespace) -> Figures:
     return figures
 
 
-def time_extraction(workspace: Workspace, tree: Tree) -> float:
+def time_extraction(directory: Path, tree: Tree, *flags: str) -> float:
     with tempfile.NamedTemporaryFile(suffix=".tar") as archive_file:
         with tarfile.open(archive_file.name, "w") as archive:
             for index in range(tree.file_count):
                 member = tarfile.TarInfo(tree.get_relative_path(index))
                 member.size = tree.file_size
                 archive.addfile(member, io.BytesIO(tree.compute_content(index)))
-        return time_command("tar", "-xf", archive_file.name, "-C", workspace.get_path(0))[0]
+        return time_command("tar", "-xf", archive_file.name, "-C", directory, *flags)[0]
 
 
 def time_walks(workspace: Workspace, tree: Tree) -> dict[str, float]:
@@ -133,7 +134,14 @@ def measure_tools(system: System, options: argparse.Namespace) -> Figures:
     for file_count in (options.tool_files, 10 * options.tool_files):
         tree = Tree(file_count, 8192)
         with system.open_workspace() as workspace:
-            seconds = {"untar": time_extraction(workspace, tree)} | time_walks(workspace, tree)
+            seconds = {"untar": time_extraction(workspace.get_path(0), tree, "--same-owner", "--same-permissions")}
+            seconds |= time_walks(workspace, tree)
             seconds["read 8 KiB"] = time_reads(workspace, tree)
+            # What tar does for users other than root: no chown and no chmod.
+            (workspace.get_path(0) / "user").mkdir()
+            seconds["user untar"] = time_extraction(
+                workspace.get_path(0) / "user", tree, "--no-same-owner", "--no-same-permissions"
+            )
+            tree.check_files(workspace.get_path(1) / "user", range(file_count))
         figures |= {f"{name} {file_count} /s": file_count / value for name, value in seconds.items()}
     return figures
