@@ -87,3 +87,11 @@ Two deadlines were also physically wrong, and the faster rebuild would have met 
   in 1,300, in each of some 25 tests), and one of half that size behind a rebuild. It now adds twice the time of the largest file.
 
 Capping the file sizes was rejected: copies of several pieces would no longer meet the faults.
+
+## Node faults at 8,000 operations a second
+
+The test's own search for the highest rate falls back to 500/s on a busy machine, so `--fault-rate` now sets the load. At
+8,000/s, 80% of the measured 10,000/s, all 23 tests of `test_node_faults.py` passed, one at a time, in 16 minutes (commit
+`330191e`, one run). Other work shared the machine, and the achieved rates were 2,950 to 8,030/s, over 7,500/s in only 6
+tests. So most ran saturated, with arrivals dropped, and the run does not show that the rate is sustained through a fault.
+The test bounds a call's own duration. Counted from the scheduled arrival, the slowest took 11.6 s.
