@@ -163,3 +163,72 @@ coordinating shard could always add a revocation of the new name to the reply of
 acknowledge it only after the kernel's invalidation of that name has returned, which is after the rename released its
 lock. Other clients' reads already wait for that acknowledgement, and the other shards commit only after it. It would
 replace the lookup that `KernelCache::RestoreLeases` makes before the reply, which would otherwise wait for itself.
+
+# The second audit
+
+2027-01-07, by a model that wrote neither the product nor the first audit. It fixed findings 14 to 18 itself, so those
+fixes have had no independent reader.
+
+## New promises
+
+| Promise | Checked as |
+| --- | --- |
+| Files around the inline size keep their bytes through write, append, truncate, archive, release and restore | D1, D2. The audit now runs with the default inline size, and has shared files that keep crossing it, logs with an inline first record, and `futimens` before `close` |
+| A directory stays usable while another mount moves it | N1, by calls through a descriptor that stays open |
+| A `chmod` takes effect at once for cached lookups | N1, with the mode in the model and lookups by another user |
+| No `ESTALE` from a rename or rmdir whose parents are open | A3. The last exemption for it is gone |
+| Absent names in a client's own directory; hard links | N1, as before. Also 11,000 steps against a model, with 0 to 30% of the changes on a second mount |
+| Admission control, FIFO permissions | Not by this tool. `test_many_clients.py` and `test_permissions.py` cover them |
+
+My first version made its directories with mode 0700. The kernel caches no dentry in those, so that run tested little.
+
+## Findings
+
+Again all but one are in the layer next to the kernel, and none needs a fault. Findings 16 and 17 are older than the
+first audit. They appeared when the same workloads ran with pauses of 4 ms instead of 60 ms, and without faults.
+
+**14. Fixed: calls took 27 s and failed with `EAGAIN` on a healthy cluster.** See `directory-nodes.md`.
+
+**15. Fixed: `link` and `opendir` returned `ESTALE`** when other mounts removed the name in both of the kernel's attempts
+(2 of 850 links). The repeat now gives `ENOENT`. A repeat that takes over 500 ms, or a `stat`, can still get `ESTALE`.
+
+**16. Fixed: an acknowledged write was stored with zeros in it.** The kernel copies a write into its pages, unlocks them,
+and sends the request from them. If a `stat` by another thread meanwhile brings another mount's truncation, the kernel
+zeroes the page behind the new end. The checker saw it once in 5,400 writes. A directed test lost bytes in 2% of 8 KiB
+writes and 44 to 57% of 256 KiB writes, and after the fix in 0 of 4,559.
+
+| Option | Outcome |
+| --- | --- |
+| Have the kernel discard replies that change the size | Not built. `SEEK_END` and reads would use the old size |
+| Answer a suspect write with a short count or `EINTR` | Not built. The mount cannot tell which reply the kernel accepts, and real zeros look the same |
+| Direct I/O for every descriptor that may write | Chosen. Reads through `O_RDWR` lose the kernel's cache, whose cost was not measured |
+
+Before Linux 6.6 such a descriptor cannot be mapped with `MAP_SHARED`, and `--allow-shared-mmap` goes back to cached
+writes. No such kernel was available, so that branch has only been compiled.
+
+**17. Fixed: a reader stopped at an old size,** or read zeros up to one (3 of 21,000 reads; then 0 of 16,500). It is finding
+4 without its precondition: the kernel also discards a size that races an invalidation, or a change that begins after
+the open. A file whose reported size has changed in the last 1.2 s is now opened for direct I/O. Only the audit tests this.
+
+**18. Fixed: `firn hsm state -r` showed a file as released without an archive copy.** It was unlinked between the listing
+and the request for its inode, and an unlink retires the copy. Only the audit tests this.
+
+**19. Open, and in the manual.** After another mount has moved `p/q` to `q`, a process that works in it gets `EINVAL` for
+moving `p` into it, and `ENOTEMPTY` for a move over `p`. The kernel decides that from its old dentries, without a request.
+The checker has no exemption for it; the workloads hold a directory across a rename between parents only briefly, and no
+run has met it. A `flock` on such a directory also does not exclude one through the new path.
+
+**20. Fixed: a failed rename over a working directory broke its `getcwd`.** `/bin/pwd` hides that by walking `..`.
+
+## Second reading of the tests changed since db3e207
+
+| Change | Verdict |
+| --- | --- |
+| None, but the 1 KiB files of `test_node_faults.py` and `test_membership.py` had become inline | **Weaker:** a faulty data node met no write of the load. Restored |
+| The audit's inline size set to 1 KiB | Slightly weaker, and not the default. Replaced by the sizes above |
+| The deadline for progress of a rebuild adds twice the transfer time of a missing copy, and the benchmark's that of the largest file | Longer, and accepted: the old ones were physically impossible for some datasets and are no promise. Leaks still have 60 s |
+| Simulator: 2 s for a whole directory rename, not for each attempt; read leases checked directly; `--contended`; stalled completions | Stricter |
+| Simulator: the monitor ignores a mutation that only sets `mtime`, and the item of a commit | As strict. Both are new, and the caller checks the time |
+| Simulator: half of the seeds store small files inline | Accepted. The data nodes get fewer writes in those seeds |
+| Leases left after F3: one for each mount instead of one more each minute. No exceptions for pjdfstest | Stricter |
+| `FILE_SIZE` of `test_membership.py` from 4 to 9 KiB; `--fault-rate` | As strict. The option is off by default |

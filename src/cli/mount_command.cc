@@ -19,6 +19,7 @@ struct MountArguments {
   ClusterFiles files;
   std::string mount_point;
   bool cache_file_names = false;
+  bool allow_shared_mmap = false;
   MonitoringOptions monitoring;
   int ready_descriptor = -1;
 };
@@ -49,6 +50,7 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
                                 .mount_point = mount_point,
                                 .client = {.name = name},
                                 .cache_file_names = arguments.cache_file_names,
+                                .allow_shared_mmap = arguments.allow_shared_mmap,
                                 .request_observer = *exporter ? &(*exporter)->AddLoop() : nullptr,
                                 .create_ioctl_handler = CreateControlHandler,
                                 .on_ready = std::move(on_ready)}));
@@ -63,6 +65,8 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
   AddConfigOptions(command, arguments->files)->required();
   command.add_flag("--cache-file-names", arguments->cache_file_names,
                    "Faster repeated stat; an unlink or rename on another mount may wait up to 1 s");
+  command.add_flag("--allow-shared-mmap", arguments->allow_shared_mmap,
+                   "For Linux before 6.6; unsafe if two mounts change one file at a time");
   AddMonitoringOptions(command, arguments->monitoring);
   AddReadyOption(command, arguments->ready_descriptor);
   command.footer(R"(Runs in the foreground until it is unmounted or receives SIGTERM or SIGINT.

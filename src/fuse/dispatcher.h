@@ -33,6 +33,7 @@ struct Dispatcher {
   Function<void()> on_initialized;
   bool root_squash = false;
   bool cache_file_names = false;
+  bool allow_shared_mmap = false;
 };
 
 // An operation that is absent here (tmpfile, poll) gets ENOSYS once, and the kernel then handles it without a request.

@@ -60,7 +60,7 @@ Task<Result<OpenedFile>> FileHandlers::CreateOrOpen(const Caller& caller, Fid pa
 // the kernel zeroes the bytes after the end of the file when a reply to another thread changes the size.
 bool FileHandlers::NeedsDirectIo(const pb::Attributes& attributes, int flags) {
   if (attributes.is_released() || (flags & O_APPEND) != 0 || (flags & O_ACCMODE) == O_WRONLY) return true;
-  return can_map_direct_files_ &&
+  return !prefers_page_cache_ &&
          ((flags & O_ACCMODE) == O_RDWR || context_.page_cache.IsBeingChanged(attributes.fid()));
 }
 

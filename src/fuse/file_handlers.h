@@ -26,8 +26,8 @@ class FileHandlers {
   Task<> RefuseCopy(fuse_req_t handle, FileHandle source);
   Task<> Release(fuse_req_t handle, FileHandle file);
 
-  // The kernel can map a file that is open for direct I/O.
-  void AllowDirectMappings() { can_map_direct_files_ = true; }
+  // See MountOptions::allow_shared_mmap.
+  void PreferPageCache() { prefers_page_cache_ = true; }
 
  private:
   // A write(2) with O_APPEND of which further requests may follow.
@@ -60,7 +60,7 @@ class FileHandlers {
   Client& client_;
   FaultSuspender faults_{client_};
   absl::flat_hash_map<FileHandle, OpenFile> files_;
-  bool can_map_direct_files_ = false;
+  bool prefers_page_cache_ = false;
   WorkerPool reply_threads_{"firn-reply", 8};
 };
 

@@ -126,7 +126,8 @@ Status RunMount(MountOptions options) {
   const UniqueDescriptor signals = CatchTerminationSignals();
   Dispatcher dispatcher{.on_initialized = std::move(options.on_ready),
                         .root_squash = options.config.root_squash,
-                        .cache_file_names = options.cache_file_names};
+                        .cache_file_names = options.cache_file_names,
+                        .allow_shared_mmap = options.allow_shared_mmap};
   const Result<SessionPointer> session = MountSession(options.mount_point, dispatcher);
   FIRN_RETURN_IF_ERROR(session);
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session->get()); };

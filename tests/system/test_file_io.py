@@ -1,6 +1,5 @@
 """File data: close-to-open consistency, appends, holes and unlinked open files."""
 
-import errno
 import mmap
 import os
 import random
@@ -11,7 +10,6 @@ from pathlib import Path
 
 import pytest
 
-from support.errors import get_errno
 from support.files import KIB, MIB, assert_same_bytes, write_file
 from support.waiting import map_in_parallel
 
@@ -175,10 +173,7 @@ def test_write_is_intact_while_a_stat_learns_of_a_truncation(directories, access
     """The kernel zeroes its cached page after the new end of the file, also while a write is being sent from it."""
     path, other_path = (directory / "file" for directory in directories[:2])
     content = b"x" * (256 * KIB)
-    with open(path, "a+b") as file:
-        file.truncate(1)
-        if access_mode == os.O_RDWR and get_errno(mmap.mmap, file.fileno(), 1) == errno.ENODEV:
-            pytest.skip("needs libfuse 3.17 and Linux 6.6")
+    path.touch()
     descriptor = os.open(path, access_mode)
     with subprocess.Popen([sys.executable, "-c", "import os\nwhile True: os.fstat(0)"], stdin=descriptor) as process:
         try:
