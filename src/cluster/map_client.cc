@@ -13,7 +13,7 @@ constexpr size_t kRefreshSourceCount = 3;
 // Thousands of clients may refresh at once, during a failover.
 constexpr Duration kMinRefreshInterval = 500ms;
 constexpr Duration kFollowInterval = 5s;
-constexpr Duration kIdleTimeout = kLongPollDuration * 3 / 2;  // An open session polls more often.
+constexpr Duration kIdleTimeout = kLongPollDuration * 3 / 2;  // Above the poll interval of a small cluster.
 
 }  // namespace
 

@@ -13,6 +13,10 @@ namespace {
 
 // Bounds how long a backlog keeps the lane from its heartbeats.
 constexpr int kMaxEntriesPerFlush = 512;
+// The same for expensive entries, such as batches of an import. A longer backlog is not deferred, so that a follower
+// that applies more slowly than its leader delays its acknowledgements instead of falling behind without limit.
+constexpr Duration kApplyTimeSlice = 20ms;
+constexpr uint64_t kMaxDeferredEntries = 128;
 
 // As a fraction of ClusterConfig::raft_retained_bytes. The follower's lane serves nothing while it writes a page.
 constexpr uint64_t kPageDivisor = 256;
@@ -147,10 +151,17 @@ void ReplicaDriver::QueueOutput() {
 }
 
 void ReplicaDriver::ApplyCommittedEntries() {
+  const TimePoint slice_end = GetNow() + kApplyTimeSlice;
+  const bool has_term_ended = leading_term_ != 0 && !IsLeading();
   // Entries of the ended term come first, so that a transfer leaves no proposal with an unknown outcome.
   for (int count = 0; applied_index_ < core_->GetApplicableIndex(); ++count) {
     if (count == kMaxEntriesPerFlush) return ScheduleFlush();
     if (leading_term_ != 0 && core_->GetLog().GetEntry(applied_index_ + 1).term() != leading_term_) break;
+    if (count > 0 && !has_term_ended && core_->GetApplicableIndex() - applied_index_ <= kMaxDeferredEntries &&
+        GetNow() >= slice_end) {
+      ScheduleFlush();
+      break;
+    }
     ApplyNextEntry();
   }
   if (leading_term_ != 0 && !IsLeading()) {
