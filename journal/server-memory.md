@@ -21,6 +21,12 @@ One run each, on a machine with a load average of 50 to 110. With both changes t
   tables. With 4 arenas the difference is 25 to 50 MiB. The smaller tables may have a share in that; the two changes were
   not run separately.
 
+**The first threshold cost processor time.** It compared the memory table with compressed files, so shards of 100,000 files
+flushed, and were compacted, more often than before. The threshold is now 4 times the files. `restore_bench` with 600,000 files
+took the metadata servers 607 s of processor time instead of 744 s (one run each, side by side). Over 4 minutes of the
+3,000 clients' load, memory then stayed within 273 to 291 MiB on one server and 215 to 234 MiB on the others. The full
+test was not repeated with this threshold.
+
 **Leases of closed sessions** stayed counted until they expired, and held their share of the cap. An index by session would
 cost every lease memory and time, and a scan for each close is 200,000 steps times 3,000 clients. A close now subtracts the
 session's count at once. Its entries go when their inode is next changed, when they expire, or in one scan at 50,000.

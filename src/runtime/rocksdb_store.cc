@@ -37,9 +37,10 @@ constexpr uint64_t kMinCacheBytes = 16 * kMiB;
 constexpr uint64_t kCheapSkipCount = 256;
 constexpr uint64_t kSkipCountPerFlush = 500'000;
 
-// A store with less than its memory table's limit on disk flushes at that size, but at this one at least. Rewriting it
+// A small store flushes once its memory table could hold all its records, but at kMinFlushBytes at least. Rewriting it
 // is cheap, and its memory would otherwise be mostly overwritten and deleted records.
 constexpr uint64_t kMinFlushBytes = 4 * kMiB;
+constexpr uint64_t kMemoryTableBytesPerFileByte = 4;
 constexpr uint64_t kMemoryTableBytesPerEntry = 32;
 
 // A shard's cache of recent keys, as a fraction of the memory limit and in addition to it.
@@ -103,7 +104,8 @@ class Database {
     unchecked_bytes_ += batch.GetDataSize() + kMemoryTableBytesPerEntry * batch.Count();
     if (unchecked_bytes_ < kMinFlushBytes / 16) return;
     unchecked_bytes_ = 0;
-    const uint64_t flush_bytes = std::max(kMinFlushBytes, GetProperty(rocksdb::DB::Properties::kLiveSstFilesSize));
+    const uint64_t file_bytes = GetProperty(rocksdb::DB::Properties::kLiveSstFilesSize);
+    const uint64_t flush_bytes = std::max(kMinFlushBytes, kMemoryTableBytesPerFileByte * file_bytes);
     if (GetProperty(rocksdb::DB::Properties::kCurSizeActiveMemTable) >= flush_bytes) StartFlush();
   }
 
