@@ -59,7 +59,8 @@ class StateOperation : public RegularFileOperation {
     for (WalkEntry& file : files) {
       // A file that was unlinked after the listing still has attributes while it is open, but no archive copy.
       const bool is_unlinked = file.entry.type == S_IFREG && file.entry.attributes.link_count() == 0;
-      if (file.entry.attributes.fid() != 0 && !is_unlinked) files_by_shard[GetShard(file.entry.fid)].push_back(std::move(file));
+      if (file.entry.attributes.fid() != 0 && !is_unlinked)
+        files_by_shard[GetShard(file.entry.fid)].push_back(std::move(file));
     }
     for (auto& [shard, shard_files] : files_by_shard) co_await ReportStates(shard, std::move(shard_files));
     co_return true;

@@ -7,7 +7,8 @@
 namespace firn {
 namespace {
 
-// Applying the mutations that start within this time takes several times as long. A shorter slice makes smaller batches.
+// Applying the mutations that start within this time takes several times as long. A shorter slice makes smaller
+// batches.
 constexpr Duration kTimeSlice = 4ms;
 
 // Above the cost of a request, so a connection with a backlog of its own does not delay the others.

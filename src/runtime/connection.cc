@@ -78,7 +78,8 @@ Status Connection::Receive() {
   const Result<size_t> size = stream_.Receive([&](std::string_view plaintext) {
     return decoder_.Decode(plaintext, [&](const FrameHeader& header, std::string_view payload) {
       has_request |= header.kind == FrameKind::kRequest;
-      if (header.kind != FrameKind::kKeepalive) return owner_ == nullptr ? Status() : owner_->HandleFrame(header, payload);
+      if (header.kind != FrameKind::kKeepalive)
+        return owner_ == nullptr ? Status() : owner_->HandleFrame(header, payload);
       keepalive_time_ = TimePoint();
       return Status();
     });

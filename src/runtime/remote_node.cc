@@ -165,7 +165,9 @@ void RemoteNode::HandleFailure(Channel& channel) {
 }
 
 bool RemoteNode::HasPendingCalls(const Channel& channel, bool counts_long_polls) const {
-  return std::ranges::any_of(calls_, [&](const auto& entry) { return entry.second.channel == &channel && (counts_long_polls || !entry.second.is_long_poll); });
+  return std::ranges::any_of(calls_, [&](const auto& entry) {
+    return entry.second.channel == &channel && (counts_long_polls || !entry.second.is_long_poll);
+  });
 }
 
 }  // namespace firn
