@@ -36,7 +36,7 @@ def run_locally(options: argparse.Namespace) -> int:
     directory.mkdir(parents=True)
     cluster = Cluster(options.firn.resolve().parent, directory, dict(local_run.CLUSTER_OPTIONS))
     selected = [fault for fault in faults.FAULTS if not options.only or set(options.only) & {*fault, ":".join(fault)}]
-    durations = {"restores": options.duration / 5, "races": options.duration * 4 / 5}
+    durations = {"restores": options.duration / 5, options.profile: options.duration * 4 / 5}
     try:
         local_run.record_local_run(
             cluster, directory / "history", durations, selected, options.seed, faults.SESSION_EXPIRY_DURATION
@@ -54,11 +54,11 @@ def parse_options() -> argparse.Namespace:
     run.add_argument("--directory", type=Path, required=True, help="a new directory for the cluster and the history")
     run.add_argument("--only", nargs="+", metavar="FAULT", help="a kind, a role, KIND:ROLE, or `none`")
     record = commands.add_parser("record", help="run client processes on existing mounts")
-    record.add_argument("--profile", choices=PROFILES, default="races")
     idle = commands.add_parser("idle", help="wait until no request is left, and record the counters")
     finish = commands.add_parser("finish", help="run fsck, read everything, remove everything, and record what is left")
     for command in (run, record):
         command.add_argument("--duration", type=float, default=300, help="seconds of load")
+        command.add_argument("--profile", choices=PROFILES, default="races")
         command.add_argument("--seed", type=int, default=1)
     for command in (record, idle, finish):
         command.add_argument("--mount", type=Path, action="append", required=True, help="may be repeated")

@@ -287,7 +287,7 @@ class Workload:
     mean_pause: float
 
 
-PROFILES = {
+PROFILES: dict[str, tuple[Workload, ...]] = {
     "races": (
         Workload(race_on_names, 2, 0.02),
         Workload(read_raced_names, 1, 0.05),
@@ -303,3 +303,7 @@ PROFILES = {
     # The restore counters can be predicted only while nothing else runs.
     "restores": (Workload(run_restore_batch, 3, 0.1),),
 }
+# Finds races with the kernel that need a high rate of calls.
+PROFILES["fast_races"] = tuple(
+    dataclasses.replace(workload, mean_pause=workload.mean_pause / 15) for workload in PROFILES["races"]
+)
