@@ -16,6 +16,11 @@ constexpr Duration kPollDurationPerSession = 4ms;
 // answer delays others for one lease duration at most.
 constexpr Duration kOverdueAge = 1500ms;
 
+// The requests that waited for the grace period resume at about the rate of a busy shard. A burst of all their replies
+// can make the network drop Raft heartbeats, and the next leader would start with a longer backlog still.
+constexpr Duration kResumeInterval = 100us;
+constexpr int kResumeBurstSize = 256;
+
 Duration ClampPollDuration(Duration duration) {
   return std::clamp(duration, kLongPollDuration, kMaxSessionPollDuration);
 }
@@ -263,7 +268,11 @@ std::vector<uint64_t> SessionTable::Expire() {
 }
 
 Task<> SessionTable::WaitForGracePeriod() {
+  if (IsGracePeriodOver()) co_return;
   while (!IsGracePeriodOver()) co_await all_attached_.Wait(grace_period_end_);
+  const TimePoint now = GetNow();
+  last_resume_time_ = std::max(last_resume_time_, now - kResumeBurstSize * kResumeInterval) + kResumeInterval;
+  if (last_resume_time_ > now) co_await SleepUntil(last_resume_time_);
 }
 
 Task<bool> SessionTable::WaitUntilHandlesAreKnown(TimePoint deadline) {

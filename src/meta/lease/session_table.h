@@ -114,6 +114,7 @@ class SessionTable {
   std::map<uint64_t, Session> sessions_;
   size_t detached_count_ = 0;
   Notifier all_attached_;
+  TimePoint last_resume_time_ = TimePoint::min();  // Of a task that waited for the grace period.
   uint64_t revocation_count_ = 0;
   LeaseTable leases_;
   HandleTable handles_;

@@ -245,6 +245,19 @@ TEST_F(SessionTableTest, SessionInALongPollGetsTimeToAnswerWhenItsNameIsTaken) {
   EXPECT_EQ(table.Expire(), std::vector{kFirst});
 }
 
+TEST_F(SessionTableTest, BacklogOfTheGracePeriodResumesGradually) {
+  stored_sessions.Open({});
+  SessionTable new_table(kTerm + 1, kLeaseDuration, stored_sessions);
+  TaskScope waiters;
+  for (int index = 0; index < 10'000; ++index) waiters.Spawn(new_table.WaitForGracePeriod());
+  while (!new_table.IsGracePeriodOver()) world.RunFor(10ms);
+  world.RunFor(100ms);
+  EXPECT_GT(waiters.GetTaskCount(), 8000);
+  EXPECT_LT(waiters.GetTaskCount(), 9000);
+  world.RunFor(1s);
+  EXPECT_EQ(waiters.GetTaskCount(), 0);
+}
+
 TEST_F(SessionTableTest, LateCloseDoesNotUndoALaterOpen) {
   HandleTable& handles = table.GetHandles();
   handles.Open(kHolder, kFile, 5);
