@@ -218,7 +218,9 @@ moving `p` into it, and `ENOTEMPTY` for a move over `p`. The kernel decides that
 The checker has no exemption for it; the workloads hold a directory across a rename between parents only briefly, and no
 run has met it. A `flock` on such a directory also does not exclude one through the new path.
 
-**20. Fixed: a failed rename over a working directory broke its `getcwd`.** `/bin/pwd` hides that by walking `..`.
+**20. Fixed: a failed rename over a working directory broke its `getcwd`.** `/bin/pwd` hides that by walking `..`. Now only an empty
+target gets a placeholder. That first brought back `ESTALE` if another mount moved a non-empty target meanwhile (1 of 19,000
+renames in `fast_races`); such a rename now fails with `ENOTEMPTY`, as it would have at its lookup.
 
 ## Second reading of the tests changed since db3e207
 

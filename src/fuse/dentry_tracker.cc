@@ -31,8 +31,8 @@ void DentryTracker::BeginRetry(pid_t thread, Change change) {
   retries_.Update(thread) = std::move(change);
 }
 
-const DentryTracker::Change* DentryTracker::FindRetry(pid_t thread, std::string_view name) {
-  const Change* change = retries_.Find(thread);
+DentryTracker::Change* DentryTracker::FindRetry(pid_t thread, std::string_view name) {
+  Change* change = retries_.Find(thread);
   if (change == nullptr) return nullptr;
   return change->removed.second == name || (change->source && change->source->second == name) ? change : nullptr;
 }

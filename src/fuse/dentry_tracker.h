@@ -31,6 +31,7 @@ class DentryTracker {
   struct Change {
     EntryKey removed;
     std::optional<EntryKey> source;  // Of a rename, whose target is `removed`.
+    Fid non_empty_target = 0;        // A directory with entries that the repeat has found under `removed`.
   };
 
   void RecordLookup(pid_t thread, Sighting sighting);
@@ -45,7 +46,7 @@ class DentryTracker {
   // For a request that fails with ESTALE.
   void BeginRetry(pid_t thread, Change change);
   // The change that `thread` may be repeating, if `name` is one of its names. The kernel may have found other parents.
-  const Change* FindRetry(pid_t thread, std::string_view name);
+  Change* FindRetry(pid_t thread, std::string_view name);
   // Returns whether the request for `change` may be the kernel's last attempt.
   bool EndRetry(pid_t thread, const Change& change);
 

@@ -63,7 +63,7 @@ std::optional<Task<bool>> NamespaceHandlers::CheckForPlaceholder(pid_t thread, c
   const DentryTracker::Change* retry = context_.dentries.FindRetry(thread, key.second);
   const bool is_removed_name = retry != nullptr && retry->removed == key;
   if (S_ISDIR(attributes.mode())) {
-    return is_removed_name && retry->source ? std::optional(IsReplacingDirectory(thread, attributes.fid()))
+    return is_removed_name && retry->source ? std::optional(IsReplacingDirectory(thread, key.second, attributes.fid()))
                                             : std::nullopt;
   }
   if (is_removed_name) return IsRemoving(thread);
@@ -73,12 +73,14 @@ std::optional<Task<bool>> NamespaceHandlers::CheckForPlaceholder(pid_t thread, c
 }
 
 // getcwd does not work in a directory whose dentry a placeholder has replaced. So one that will stay gets none.
-Task<bool> NamespaceHandlers::IsReplacingDirectory(pid_t thread, Fid directory) {
+Task<bool> NamespaceHandlers::IsReplacingDirectory(pid_t thread, std::string name, Fid directory) {
   if (!co_await IsRenaming(thread)) co_return false;
   Caller superuser;
   superuser.timeout = kEmptinessCheckTimeout;
   const auto page = co_await client_.ReadDirectory(superuser, directory, "", Client::Listing::kNames, /*limit=*/1);
-  co_return !page.ok() || page->entries.empty();
+  if (!page.ok() || page->entries.empty()) co_return true;
+  if (DentryTracker::Change* retry = context_.dentries.FindRetry(thread, name)) retry->non_empty_target = directory;
+  co_return false;
 }
 
 Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Node node, bool has_open_file) {

@@ -24,7 +24,7 @@ class NamespaceHandlers {
   // Whether the kernel would draw a wrong conclusion from the real node of `attributes`. Unset if it cannot.
   std::optional<Task<bool>> CheckForPlaceholder(pid_t thread, const EntryKey& key, const pb::Attributes& attributes,
                                                 TimePoint start_time);
-  Task<bool> IsReplacingDirectory(pid_t thread, Fid directory);
+  Task<bool> IsReplacingDirectory(pid_t thread, std::string name, Fid directory);
 
   MountContext& context_;
   Client& client_;

@@ -32,6 +32,8 @@ Task<> RemovalHandlers::Rename(fuse_req_t handle, EntryKey source, EntryKey targ
 Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> mutation) {
   if (request.IsRejected()) co_return request.Reply(pb::UNAVAILABLE);
   const pid_t thread = request.GetThread();
+  const Change* retry = context_.dentries.FindRetry(thread, change.removed.second);
+  const Fid non_empty_target = retry != nullptr && change.source ? retry->non_empty_target : 0;
   const bool is_last_attempt = context_.dentries.EndRetry(thread, change);
   if (!is_last_attempt && NeedsNewLookups(thread, change)) co_return RequestRetry(request, std::move(change));
 
@@ -52,7 +54,11 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   const Status status = co_await mutation;
   if (removed.fid != 0) context_.link_counts.EndRemoval(removed.fid);
 
-  if (status.code() == pb::ENTRY_CHANGED) co_return RequestRetry(request, std::move(change));
+  if (status.code() == pb::ENTRY_CHANGED) {
+    // The kernel will not repeat the call again, which then takes effect at the time of its lookups.
+    if (non_empty_target != 0 && non_empty_target == removed.fid) co_return request.ReplyErrno(ENOTEMPTY);
+    co_return RequestRetry(request, std::move(change));
+  }
   if (status.ok() && change.source) context_.nodes.RecordRename(moved_node, *change.source, change.removed);
   if (status.ok() && !change.source) context_.nodes.RecordRemoval(change.removed);
   request.Reply(MapRemovedParent(status));

@@ -287,3 +287,22 @@ def test_calls_on_a_path_report_a_removed_inode_as_absent(directories):
         os.link(f"/proc/self/fd/{file}", "link", dst_dir_fd=parent, follow_symlinks=True)
     for descriptor in (directory, file, parent):
         os.close(descriptor)
+
+
+def test_rename_over_a_non_empty_directory_that_keeps_moving(directories):
+    first, second = directories[:2]
+    for name in ("target/child", "other/child"):
+        (first / name).mkdir(parents=True)
+    end_time = time.monotonic() + 5
+
+    def rotate_directories():
+        while time.monotonic() < end_time:
+            for source, target in (("target", "spare"), ("other", "target"), ("spare", "other")):
+                assert get_errno(os.rename, second / source, second / target) in (0, errno.ENOENT, errno.ENOTEMPTY)
+
+    with ThreadPoolExecutor(1) as executor:
+        rotation = executor.submit(rotate_directories)
+        while time.monotonic() < end_time:
+            (first / "source").mkdir(exist_ok=True)
+            assert get_errno(os.rename, first / "source", first / "target") in (0, errno.ENOTEMPTY)
+        rotation.result()
