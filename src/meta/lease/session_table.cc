@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/future.h"
+
 namespace firn::meta {
 namespace {
 
@@ -16,10 +18,10 @@ constexpr Duration kPollDurationPerSession = 4ms;
 // answer delays others for one lease duration at most.
 constexpr Duration kOverdueAge = 1500ms;
 
-// The requests that waited for the grace period resume at about the rate of a busy shard. A burst of all their replies
-// can make the network drop Raft heartbeats, and the next leader would start with a longer backlog still.
-constexpr Duration kResumeInterval = 100us;
-constexpr int kResumeBurstSize = 256;
+// The requests that waited for the grace period resume in batches, each after the last has run. Otherwise the log's
+// completions queue behind seconds of them, and all leaders of the process hand over as if the disk were stuck.
+constexpr Duration kResumeInterval = 1ms;
+constexpr size_t kResumeBatchSize = 32;
 
 Duration ClampPollDuration(Duration duration) {
   return std::clamp(duration, kLongPollDuration, kMaxSessionPollDuration);
@@ -269,10 +271,24 @@ std::vector<uint64_t> SessionTable::Expire() {
 
 Task<> SessionTable::WaitForGracePeriod() {
   if (IsGracePeriodOver()) co_return;
-  while (!IsGracePeriodOver()) co_await all_attached_.Wait(grace_period_end_);
-  const TimePoint now = GetNow();
-  last_resume_time_ = std::max(last_resume_time_, now - kResumeBurstSize * kResumeInterval) + kResumeInterval;
-  if (last_resume_time_ > now) co_await SleepUntil(last_resume_time_);
+  if (waiter_count_++ % kResumeBatchSize == 0) waiter_batches_.emplace_back();
+  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(ResumeWaiters());
+  co_await waiter_batches_.back().Wait();
+}
+
+Task<> SessionTable::ResumeWaiters() {
+  // It always suspends first, because the task that started it has yet to wait.
+  do {
+    co_await all_attached_.Wait(grace_period_end_);
+  } while (!IsGracePeriodOver());
+  while (!waiter_batches_.empty()) {
+    waiter_batches_.pop_front();
+    if (waiter_batches_.empty()) break;
+    const Future<bool> has_resumed;
+    EventLoop::GetCurrent().Post([has_resumed] { has_resumed.Set(true); });
+    co_await has_resumed.Take();
+    co_await Sleep(kResumeInterval);
+  }
 }
 
 Task<bool> SessionTable::WaitUntilHandlesAreKnown(TimePoint deadline) {

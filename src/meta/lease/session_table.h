@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <span>
@@ -10,6 +11,7 @@
 
 #include "common/limits.h"
 #include "common/result.h"
+#include "io/task_scope.h"
 #include "meta/lease/change_barrier.h"
 #include "meta/lease/handle_table.h"
 #include "meta/lease/lease_table.h"
@@ -106,6 +108,7 @@ class SessionTable {
   void FinishRevocation(Session& session, uint64_t sequence);
   static void TakeNews(Session& session, pb::PollResponse& response);
   Duration GetServerLeaseDuration() const;
+  Task<> ResumeWaiters();
   static void MarkProbablyDead(Session& session);
 
   const uint64_t term_;
@@ -114,11 +117,13 @@ class SessionTable {
   std::map<uint64_t, Session> sessions_;
   size_t detached_count_ = 0;
   Notifier all_attached_;
-  TimePoint last_resume_time_ = TimePoint::min();  // Of a task that waited for the grace period.
+  std::deque<Notifier> waiter_batches_;  // The tasks that wait for the end of the grace period.
+  size_t waiter_count_ = 0;
   uint64_t revocation_count_ = 0;
   LeaseTable leases_;
   HandleTable handles_;
   ChangeBarrier barrier_;
+  TaskScope tasks_;
 };
 
 }  // namespace firn::meta

@@ -252,7 +252,7 @@ TEST_F(SessionTableTest, BacklogOfTheGracePeriodResumesGradually) {
   for (int index = 0; index < 10'000; ++index) waiters.Spawn(new_table.WaitForGracePeriod());
   while (!new_table.IsGracePeriodOver()) world.RunFor(10ms);
   world.RunFor(100ms);
-  EXPECT_GT(waiters.GetTaskCount(), 8000);
+  EXPECT_GT(waiters.GetTaskCount(), 5000);
   EXPECT_LT(waiters.GetTaskCount(), 9000);
   world.RunFor(1s);
   EXPECT_EQ(waiters.GetTaskCount(), 0);
