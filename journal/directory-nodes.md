@@ -46,8 +46,12 @@ replaces the lookups that took new leases before the reply, and their window.
 
 `link` could get `ENOENT`: a lookup stored the count after an unlink had committed, and the kernel then subtracted that
 unlink again. Four threads that link and unlink in a loop did not show it, nor did two. An unlinking process at
-`SCHED_IDLE` beside a busy loop showed it in the first seconds. A reply with the attributes of a file now waits, for at most 1 s,
-until the thread that removes another name of it has run.
+`SCHED_IDLE` beside a busy loop showed it in the first seconds. The first fix made replies with that file's attributes wait until the
+unlinking thread had run. I had dismissed a `link` through a descriptor, which makes no lookup; the audit test found it
+within an hour, when another mount linked the file during a rename over it.
+
+The second fix is smaller and has no timing in it. The kernel may subtract from a real inode only if the shard confirms
+that the link is the last. Any other removal fails with `ESTALE` once, and the repeat removes a placeholder.
 
 ## Waits for timeouts add up
 

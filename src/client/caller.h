@@ -43,6 +43,8 @@ class Caller {
   // Unless 0, Unlink, RemoveDirectory and Rename remove no other inode than this one, and fail with ENTRY_CHANGED
   // instead.
   Fid expected_inode = 0;
+  // They fail in the same way if that inode is a file with another name.
+  bool expects_last_link = false;
 
  private:
   mutable pb::Credentials credentials_;

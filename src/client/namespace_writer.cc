@@ -89,7 +89,7 @@ Task<Status> NamespaceWriter::Remove(const Caller& caller, Fid parent, std::stri
     if (S_ISDIR(entry.type()) != is_directory) co_return is_directory ? pb::NOT_DIRECTORY : pb::IS_DIRECTORY;
     if (!IsExpected(caller, entry)) co_return pb::ENTRY_CHANGED;
     const Status status = co_await RemoveEntry(caller, parent, entry, deadline);
-    if (status.code() != pb::ENTRY_CHANGED) co_return status;
+    if (status.code() != pb::ENTRY_CHANGED || caller.expects_last_link) co_return status;
   }
 }
 
@@ -98,6 +98,7 @@ Task<Status> NamespaceWriter::RemoveEntry(const Caller& caller, Fid parent, cons
   pb::Mutation mutation;
   mutation.mutable_remove()->set_parent(parent);
   *mutation.mutable_remove()->mutable_entry() = entry;
+  mutation.set_requires_last_link(caller.expects_last_link);
   sessions_.PrepareCredentials(caller, parent, kModifyAccess);
   FIRN_CO_RETURN_IF_ERROR(co_await sessions_.Mutate(caller, std::move(mutation), deadline));
   sessions_.GetCache(parent).EraseName(parent, entry.name());
@@ -124,9 +125,10 @@ Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, Ti
     if (S_ISDIR(source.type())) sessions_.PrepareCredentials(caller, source.fid(), kWriteAccess);
     pb::Mutation mutation;
     *mutation.mutable_rename() = rename;
+    mutation.set_requires_last_link(caller.expects_last_link);
     const Status status = (co_await sessions_.Mutate(caller, std::move(mutation), deadline)).status();
     if (status.ok()) break;
-    if (status.code() != pb::ENTRY_CHANGED) co_return status;
+    if (status.code() != pb::ENTRY_CHANGED || caller.expects_last_link) co_return status;
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, target_parent, target, deadline));
     if (!rename.has_ticket()) rename.mutable_ticket()->set_id(GetRandom());

@@ -17,14 +17,16 @@ namespace firn {
 //  - After a success the kernel marks the directory that it saw under the removed name as dead, or lowers the link
 //    count of the file, wherever that is now. So the change must remove exactly that inode, or fail with ESTALE, after
 //    which the kernel repeats the call once. The name then gets a placeholder, so that any inode may be removed.
+//  - The kernel's link count may already include the removal, or lack another mount's link, and at 0 it refuses to link
+//    the file. So the removal of any link but the last also goes through a placeholder.
 // See journal/audit.md.
 class DentryTracker {
  public:
   struct Sighting {
     EntryKey key;
-    Node node = 0;  // 0 if the name was absent.
-    Fid fid = 0;    // Also 0 for a placeholder.
-    uint32_t link_count = 0;
+    Node node = 0;                 // 0 if the name was absent.
+    Fid fid = 0;                   // Also 0 for a placeholder.
+    uint32_t file_link_count = 0;  // 0 for a directory or a placeholder.
   };
 
   // The names of one system call.

@@ -49,7 +49,7 @@ size_t DirectoryHandlers::AddEntry(Request& request, Node parent, const Director
       return 0;
     // The page may be old, so the attributes come from the lease cache.
     const auto inode = context_.client.FindCachedEntry(request.GetCaller(), context_.nodes.GetFid(parent), entry.name);
-    if (inode && inode->attributes.fid() == entry.fid && !context_.NeedsPreparation(request, *inode)) {
+    if (inode && inode->attributes.fid() == entry.fid && !context_.NeedsPreparation(*inode)) {
       parameters = context_.MakeEntry({parent, entry.name}, *inode);
     }
     size = fuse_add_direntry_plus(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters,

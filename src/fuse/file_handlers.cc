@@ -90,7 +90,7 @@ Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
   const Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, key.second, mode, info.flags);
   if (!file.ok()) co_return request.Reply(file.status());
   InodeInfo inode{.attributes = file->attributes};
-  co_await context_.PrepareReply(request, inode);
+  co_await context_.PrepareReply(inode);
   AddFile(*file, info);
   const fuse_entry_param entry = context_.MakeEntry(key, inode);
   if (fuse_reply_create(request.TakeHandle(), &entry, &info) != 0) co_await CloseFile(file->handle);

@@ -46,8 +46,6 @@ class KernelCache final : public CacheObserver {
 
   KernelCache(KernelNotifier& notifier, const NodeTable& nodes, bool cache_file_names);
 
-  ReplyMonitor& GetReplies() { return replies_; }
-
   // Precedes the grants of a reply to `thread`. The reply must be sent without suspending in between.
   void BeginReply(pid_t thread);
 

@@ -10,9 +10,6 @@ namespace {
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr uint64_t kStatBlockSize = 512;
 
-// A removal that takes longer is waiting for a failover, which must not add up with that of the request behind it.
-constexpr Duration kMaxRemovalWait = 1s;
-
 // Programs size their buffers by st_blksize, and each write is a request.
 constexpr blksize_t kPreferredIoSize = 128 * kKiB;
 
@@ -42,20 +39,10 @@ struct stat ToStat(const pb::Attributes& attributes) {
 
 }  // namespace
 
-bool MountContext::NeedsPreparation(const Request& request, const InodeInfo& inode) {
-  return page_cache.HasStaleLastPage(inode.attributes) || link_counts.MustWait(inode.attributes, request.GetThread());
-}
-
-Task<> MountContext::PrepareReply(const Request& request, InodeInfo& inode) {
-  if (!NeedsPreparation(request, inode)) co_return;
+Task<> MountContext::PrepareReply(InodeInfo& inode) {
+  if (!NeedsPreparation(inode)) co_return;
   inode.attributes_expiry = inode.name_expiry = {};
-  const pb::Attributes& attributes = inode.attributes;
-  if (link_counts.MustWait(attributes, request.GetThread())) {
-    co_await link_counts.WaitForRemoval(attributes.fid(),
-                                        GetNow() + std::min(request.GetCaller().timeout, kMaxRemovalWait));
-  }
-  if (page_cache.HasStaleLastPage(attributes))
-    co_await page_cache.DropStaleLastPage(attributes.fid(), attributes.size());
+  co_await page_cache.DropStaleLastPage(inode.attributes.fid(), inode.attributes.size());
 }
 
 fuse_entry_param MountContext::MakeEntry(const EntryKey& key, const InodeInfo& inode) {
@@ -81,12 +68,12 @@ Task<> MountContext::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo
     if (!co_await MayLookUpSpecialFile(request, inode->attributes)) co_return request.Reply(pb::ACCESS_DENIED);
     inode->attributes_expiry = {};  // The lease may have been revoked meanwhile.
   }
-  if (NeedsPreparation(request, *inode)) co_await PrepareReply(request, *inode);
+  if (NeedsPreparation(*inode)) co_await PrepareReply(*inode);
   kernel_cache.BeginReply(request.GetThread());
   const fuse_entry_param entry = MakeEntry(key, *inode);
   const Node node = ToNode(entry.ino);
-  dentries.RecordLookup(request.GetThread(),
-                        {std::move(key), node, inode->attributes.fid(), inode->attributes.link_count()});
+  dentries.RecordLookup(request.GetThread(), {std::move(key), node, inode->attributes.fid(),
+                                              S_ISDIR(inode->attributes.mode()) ? 0 : inode->attributes.link_count()});
   if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes.Forget(node, 1);
 }
 
@@ -102,7 +89,7 @@ void MountContext::ReplyPlaceholder(Request& request, EntryKey key, const pb::At
 
 Task<> MountContext::ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode) {
   if (!inode.ok()) co_return stale_retries.Reply(request, inode.status());
-  if (NeedsPreparation(request, *inode)) co_await PrepareReply(request, *inode);
+  if (NeedsPreparation(*inode)) co_await PrepareReply(*inode);
   page_cache.RecordSize(inode->attributes);
   const struct stat status = ToStat(inode->attributes);
   kernel_cache.BeginReply(request.GetThread());

@@ -3,7 +3,6 @@
 #include "client/client.h"
 #include "fuse/dentry_tracker.h"
 #include "fuse/kernel_cache.h"
-#include "fuse/link_count_guard.h"
 #include "fuse/page_cache.h"
 #include "fuse/request.h"
 #include "fuse/stale_retries.h"
@@ -27,11 +26,10 @@ struct MountContext {
   LockQueueMonitor lock_queues{GetThreadAge};
   StaleRetries stale_retries{client};
   DentryTracker dentries;
-  LinkCountGuard link_counts{kernel_cache.GetReplies()};
 
   // Must precede a reply with `inode`. If it has to wait, the leases may be revoked meanwhile, so it clears them.
-  bool NeedsPreparation(const Request& request, const InodeInfo& inode);
-  Task<> PrepareReply(const Request& request, InodeInfo& inode);
+  bool NeedsPreparation(const InodeInfo& inode) { return page_cache.HasStaleLastPage(inode.attributes); }
+  Task<> PrepareReply(InodeInfo& inode);
 
   // Follows KernelCache::BeginReply, unless `inode` has no lease. The reply must be sent without suspending.
   fuse_entry_param MakeEntry(const EntryKey& key, const InodeInfo& inode);

@@ -45,12 +45,11 @@ Task<> NamespaceHandlers::Lookup(fuse_req_t handle, EntryKey key) {
   Request request(handle, "lookup", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/false);
   const pid_t thread = request.GetThread();
-  const TimePoint start_time = GetNow();
   const bool is_retried_name = context_.dentries.FindRetry(thread, key.second) != nullptr;
   if (is_retried_name) co_await context_.kernel_cache.PrepareToEndGrant(key, thread);
   Result<InodeInfo> inode = MapRemovedParent(co_await context_.stale_retries.Lookup(request, parent, key.second));
   if (inode.ok() && is_retried_name) inode->name_expiry = {};
-  if (auto check = inode.ok() ? CheckForPlaceholder(thread, key, inode->attributes, start_time) : std::nullopt) {
+  if (auto check = inode.ok() ? CheckForPlaceholder(thread, key, inode->attributes) : std::nullopt) {
     if (co_await *check) co_return context_.ReplyPlaceholder(request, std::move(key), inode->attributes);
     inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
   }
@@ -58,8 +57,7 @@ Task<> NamespaceHandlers::Lookup(fuse_req_t handle, EntryKey key) {
 }
 
 std::optional<Task<bool>> NamespaceHandlers::CheckForPlaceholder(pid_t thread, const EntryKey& key,
-                                                                 const pb::Attributes& attributes,
-                                                                 TimePoint start_time) {
+                                                                 const pb::Attributes& attributes) {
   const DentryTracker::Change* retry = context_.dentries.FindRetry(thread, key.second);
   const bool is_removed_name = retry != nullptr && retry->removed == key;
   if (S_ISDIR(attributes.mode())) {
@@ -67,7 +65,6 @@ std::optional<Task<bool>> NamespaceHandlers::CheckForPlaceholder(pid_t thread, c
                                             : std::nullopt;
   }
   if (is_removed_name) return IsRemoving(thread);
-  if (context_.link_counts.MayStayZero(attributes.fid(), thread, start_time)) return IsLinkingOrRenaming(thread);
   if (context_.dentries.WasSeenUnderOtherName(thread, key, attributes.fid())) return IsRenaming(thread);
   return std::nullopt;
 }

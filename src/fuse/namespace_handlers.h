@@ -22,8 +22,7 @@ class NamespaceHandlers {
 
  private:
   // Whether the kernel would draw a wrong conclusion from the real node of `attributes`. Unset if it cannot.
-  std::optional<Task<bool>> CheckForPlaceholder(pid_t thread, const EntryKey& key, const pb::Attributes& attributes,
-                                                TimePoint start_time);
+  std::optional<Task<bool>> CheckForPlaceholder(pid_t thread, const EntryKey& key, const pb::Attributes& attributes);
   Task<bool> IsReplacingDirectory(pid_t thread, std::string name, Fid directory);
 
   MountContext& context_;

@@ -44,16 +44,15 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   const DentryTracker::Sighting removed = find_sighting(change.removed);
   const Node moved_node = change.source ? find_sighting(*change.source).node : 0;
   request.SetExpectedInode(removed.fid);
+  if (!is_last_attempt && removed.file_link_count > 1) co_return RequestRetry(request, std::move(change));
+  if (!is_last_attempt && removed.file_link_count == 1) request.ExpectLastLink();
 
   KernelCache::Suspension suspension(context_.kernel_cache, thread);
   suspension.AddName(change.removed);
   if (change.source) suspension.AddName(*change.source);
   if (suspension.HasCachedEntries()) co_await suspension.InvalidateEntries();
 
-  if (removed.fid != 0) context_.link_counts.BeginRemoval(removed.fid, thread, removed.link_count);
   const Status status = co_await mutation;
-  if (removed.fid != 0) context_.link_counts.EndRemoval(removed.fid);
-
   if (status.code() == pb::ENTRY_CHANGED) {
     // The kernel will not repeat the call again, which then takes effect at the time of its lookups.
     if (non_empty_target != 0 && non_empty_target == removed.fid) co_return request.ReplyErrno(ENOTEMPTY);

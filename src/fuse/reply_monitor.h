@@ -38,11 +38,9 @@ class ReplyMonitor {
   // Waits until no late reply can cache the attributes or a child of an inode in [first_fid, last_fid].
   Task<> WaitForLateReplies(Fid first_fid, Fid last_fid, TimePoint deadline);
 
-  // Waits until no thread other than `thread` has an unprocessed reply that grants the dentry `key`.
+  // Waits until no thread other than `thread` has an unprocessed reply that grants the dentry `key`. Returns
+  // false at `deadline`.
   Task<bool> WaitForRepliesOfOthers(std::pair<Fid, std::string> key, pid_t thread, TimePoint deadline);
-
-  // Waits until `thread` has processed the replies that it has been sent. Both return false at `deadline`.
-  Task<bool> WaitUntilThreadHasRun(pid_t thread, TimePoint deadline);
 
  private:
   struct Reply {
@@ -53,6 +51,7 @@ class ReplyMonitor {
 
   bool HasLateReply(Fid first_fid, Fid last_fid) const;
   Task<> ProbeOldReplies();
+  Task<bool> WaitUntilThreadHasRun(pid_t thread, TimePoint deadline);
   Task<> ProbeThread(pid_t thread, TimePoint send_time);
   // For a reply that the kernel has processed by now.
   void ConfirmReply(Reply& reply);

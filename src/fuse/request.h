@@ -27,6 +27,7 @@ class Request {
 
   const Caller& GetCaller() const { return caller_; }
   void SetExpectedInode(Fid fid) { caller_.expected_inode = fid; }
+  void ExpectLastLink() { caller_.expects_last_link = true; }
   // Shortens the caller's timeout.
   void SetDeadline(TimePoint deadline) { caller_.timeout = std::max(deadline - GetNow(), Duration(1)); }
   pid_t GetThread() const { return thread_; }

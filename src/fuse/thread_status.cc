@@ -100,14 +100,6 @@ Task<bool> IsRemoving(pid_t thread) {
   co_return number == SYS_unlinkat || co_await IsRenaming(thread);
 }
 
-Task<bool> IsLinkingOrRenaming(pid_t thread) {
-  const int number = (co_await ReadSystemCall(thread)).number;
-#ifdef SYS_link
-  if (number == SYS_link) co_return true;
-#endif
-  co_return number == SYS_linkat || co_await IsRenaming(thread);
-}
-
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
   const SystemCall call = co_await ReadSystemCall(thread);
   co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.third_argument) : std::nullopt;

@@ -306,3 +306,28 @@ def test_rename_over_a_non_empty_directory_that_keeps_moving(directories):
             (first / "source").mkdir(exist_ok=True)
             assert get_errno(os.rename, first / "source", first / "target") in (0, errno.ENOTEMPTY)
         rotation.result()
+
+
+@pytest.mark.parametrize("removal", ["unlink", "rename"])
+def test_open_file_can_be_linked_after_a_link_on_another_mount_raced_with_its_removal(directories, removal):
+    """The kernel subtracts the removal from a link count that lacks the other mount's link."""
+    first, second = directories[:2]
+    for index in range(150):
+        removed, source = first / f"removed{index}", first / f"source{index}"
+        removed.touch()
+        source.touch()
+        descriptors = [os.open(directory / removed.name, os.O_PATH) for directory in (first, second)]
+
+        def link(mount_index, index=index, descriptors=descriptors):
+            source_path = f"/proc/self/fd/{descriptors[mount_index]}"
+            link_path = directories[mount_index] / f"link{index}-{mount_index}"
+            os.link(source_path, link_path, src_dir_fd=descriptors[mount_index], follow_symlinks=True)
+
+        def remove(removed=removed, source=source, delay=index % 15 * 0.0001):
+            time.sleep(delay)
+            removed.unlink() if removal == "unlink" else source.rename(removed)
+
+        if race(partial(link, 1), remove)[0]:
+            link(0)
+        for descriptor in descriptors:
+            os.close(descriptor)

@@ -92,6 +92,7 @@ class StepChecker {
     if (step.delta() > 0 && is_directory) return pb::NOT_PERMITTED;
     if ((attributes.mode() & S_IFMT) != step.type()) return pb::INVALID_ARGUMENT;
     if (step.delta() > 0 && attributes.link_count() >= kMaxLinkCount) return pb::TOO_MANY_LINKS;
+    if (step.requires_last_link() && !is_directory && attributes.link_count() > 1) return pb::ENTRY_CHANGED;
     if (step.delta() < 0 && is_directory && !IsDirectoryEmpty(state_, step.fid())) return pb::NOT_EMPTY;
     return pb::OK;
   }

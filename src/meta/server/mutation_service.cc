@@ -139,6 +139,10 @@ Result<Plan> MutationService::MakePlan(const pb::MutateCommand& command) const {
   if (mutation.has_remove()) plan = PlanRemove(mutation.remove().parent(), mutation.remove().entry());
   if (mutation.has_rename()) plan = PlanRename(mutation.rename());
   if (!plan.ok()) return plan;
+  for (pb::Step& step : plan->steps) {
+    if (step.change_links().delta() < 0)
+      step.mutable_change_links()->set_requires_last_link(mutation.requires_last_link());
+  }
   const auto [first, last] = std::ranges::minmax(plan->steps | std::views::transform(GetStepShard));
   if (first < kFirstShard) return pb::INVALID_ARGUMENT;
   if (!core_.GetRouter().HasShard(last)) return Status(pb::STALE, {}, last);
