@@ -21,7 +21,7 @@ constexpr Duration kOverdueAge = 1500ms;
 // The requests that waited for the grace period resume in batches, each after the last has run. Otherwise the log's
 // completions queue behind seconds of them, and all leaders of the process hand over as if the disk were stuck.
 constexpr Duration kResumeInterval = 1ms;
-constexpr size_t kResumeBatchSize = 32;
+constexpr size_t kResumeBatchSize = 128;  // Enough to get as much of the loop as new requests do.
 
 Duration ClampPollDuration(Duration duration) {
   return std::clamp(duration, kLongPollDuration, kMaxSessionPollDuration);

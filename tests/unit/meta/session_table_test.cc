@@ -250,8 +250,8 @@ TEST_F(SessionTableTest, BacklogOfTheGracePeriodResumesGradually) {
   SessionTable new_table(kTerm + 1, kLeaseDuration, stored_sessions);
   TaskScope waiters;
   for (int index = 0; index < 10'000; ++index) waiters.Spawn(new_table.WaitForGracePeriod());
-  while (!new_table.IsGracePeriodOver()) world.RunFor(10ms);
-  world.RunFor(100ms);
+  while (!new_table.IsGracePeriodOver()) world.RunFor(1ms);
+  world.RunFor(20ms);
   EXPECT_GT(waiters.GetTaskCount(), 5000);
   EXPECT_LT(waiters.GetTaskCount(), 9000);
   world.RunFor(1s);
