@@ -13,3 +13,7 @@ The client stores a hash of each name before it sends the change, so the set is 
 shard still sends the revocation, marked as kept, instead of skipping it. Everything else that LIST covers is thus
 dropped as before, and a change that arrives by another way (a transaction's other shard, an earlier request) ends the
 knowledge without any code for that case. In the unit test, 100 creates over 10 s make fewer than 10 lookups.
+
+The first version passed 600 seeds and gave a wrong answer in one of the next thousand. Renewing an old entry of the
+`ExpiringMap` evicted it first, and so replaced its names with an empty set. The planted bug that ignores revocations
+fails seed 2.

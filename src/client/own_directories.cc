@@ -41,11 +41,13 @@ void OwnDirectories::PrepareLookup(pb::LookupRequest& request) {
 }
 
 void OwnDirectories::RecordGrant(Fid directory, bool is_empty, TimePoint expiry) {
-  const Directory* known = directories_.Find(directory);
+  Directory* known = directories_.Find(directory);
   if (known == nullptr) return;
   if (known->expiry <= GetNow() && !is_empty) return directories_.Erase(directory);
-  const TimePoint latest_expiry = std::max(known->expiry, expiry);
-  directories_.Update(directory).expiry = latest_expiry;
+  // Update may evict the old entry first.
+  Directory renewed = std::move(*known);
+  renewed.expiry = std::max(renewed.expiry, expiry);
+  directories_.Update(directory) = std::move(renewed);
 }
 
 void OwnDirectories::Revoke(const pb::Revocation& revocation) {

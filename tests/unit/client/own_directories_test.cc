@@ -1,3 +1,5 @@
+#include "client/own_directories.h"
+
 #include "unit/client/client_fixture.h"
 
 namespace firn {
@@ -47,6 +49,21 @@ TEST_F(OwnDirectoriesTest, FindsANameThatAnotherClientAddedBetweenTwoLeases) {
   AddName(second_, "other");
   EXPECT_EQ(LookUp("absent"), pb::NOT_FOUND);
   EXPECT_EQ(LookUp("other"), pb::OK);
+}
+
+TEST_F(OwnDirectoriesTest, NameThatIsSentDuringTheFirstLookupOfAnOldDirectoryIsKept) {
+  const auto is_absent = [](Fid directory, Duration lease_duration) -> Task<bool> {
+    OwnDirectories directories(lease_duration);
+    directories.Add(directory, 1);
+    co_await Sleep(2 * lease_duration);
+    pb::Mutation mutation;
+    mutation.mutable_create()->set_parent(directory);
+    mutation.mutable_create()->set_name("sent");
+    directories.RecordMutation(mutation);
+    directories.RecordGrant(directory, /*is_empty=*/true, GetNow() + lease_duration);
+    co_return directories.IsAbsent(directory, "sent");
+  };
+  EXPECT_FALSE(Run(first_, is_absent(directory_, config_.lease_duration)));
 }
 
 TEST_F(OwnDirectoriesTest, FindsNamesThatItMovedThereFromAnyShard) {
