@@ -34,6 +34,8 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   const pid_t thread = request.GetThread();
   const Change* retry = context_.dentries.FindRetry(thread, change.removed.second);
   const Fid non_empty_target = retry != nullptr && change.source ? retry->non_empty_target : 0;
+  // A repeat can end without a request. Its record then remains, and may match a later call in another directory.
+  const bool has_other_parent = retry != nullptr && retry->removed != change.removed;
   const bool is_last_attempt = context_.dentries.EndRetry(thread, change);
   if (!is_last_attempt && NeedsNewLookups(thread, change)) co_return RequestRetry(request, std::move(change));
 
@@ -44,8 +46,9 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   const DentryTracker::Sighting removed = find_sighting(change.removed);
   const Node moved_node = change.source ? find_sighting(*change.source).node : 0;
   request.SetExpectedInode(removed.fid);
-  if (!is_last_attempt && removed.file_link_count > 1) co_return RequestRetry(request, std::move(change));
-  if (!is_last_attempt && removed.file_link_count == 1) request.ExpectLastLink();
+  const bool may_repeat = !is_last_attempt || has_other_parent;
+  if (may_repeat && removed.file_link_count > 1) co_return RequestRetry(request, std::move(change));
+  if (may_repeat && removed.file_link_count == 1) request.ExpectLastLink();
 
   KernelCache::Suspension suspension(context_.kernel_cache, thread);
   suspension.AddName(change.removed);
