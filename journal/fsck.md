@@ -48,4 +48,6 @@ fenced would show in `unconfirmed_chunks` of `firn status`, and not here.
 ## Measured
 
 144,437 files in 1,445 directories, each with 3 replicas and 2 archive copies: 1.4 s. One run, on a 32-core machine with
-a load average of 60. Nothing larger has been run, and the code for more than one pass over the buckets has not run.
+a load average of 60. 100 million released files on 3 shards and 3 machines, with changes during the first 2 minutes: 1,115 s, and 37 MiB
+in the mount. The leaders' event loops were 50 to 80% busy and the mount 18%; each inode costs a seek for its extents. The
+code for more than one pass over the buckets has probably not run.

@@ -53,4 +53,52 @@ instead of 128.
 
 Requests that wait for a new leader's grace period have been admitted already, and all resume in one round of posted
 callbacks. Tens of thousands of reads would keep the loop from its heartbeats for longer than an election timeout. A round
-is now interrupted after 5 ms. This came from reading the code, and was not measured by itself.
+is now interrupted after 5 ms. This came from reading the code, and it was not enough. The fault run of
+[docs/scale.md](../docs/scale.md), with about 17,000 calls waiting for the busiest shard, one run each:
+
+| How they resume | Failed calls of 2.2 to 2.5 million | Maximum | Leader changes |
+| --- | --- | --- | --- |
+| All at once | 20,759 | 18.5 s | Every 3 s, on all shards of three nodes, until the load ended |
+| One every 100 us | 4,666 | 13.0 s | The same, from later in the run |
+| 32 at a time, each batch after the last has run | 43 | 10.6 s | Only the planned ones |
+| 128 at a time | 0 | 7.8 s | Only the planned ones |
+
+The last run had another shard and victim, so its gain is not only the batch size's.
+
+The wrong guess, behind the second row, was that the burst of replies made the network drop heartbeats. But shards on
+different event loops gave up within 5 ms of each other, and their successors led 15 ms later. Random election timeouts do
+not look like that; the handover for a stuck disk does. The process has one log writer, which runs on whichever loop
+started it, and its completions waited in that loop's queue behind the backlog. Interrupting the round had kept the
+heartbeats going, but not the log. A fixed rate fails too, because cold reads cost more than its interval. This explanation
+was inferred from the timing, and then from the fix's effect.
+
+The second and third runs also reported 72 and 28 wrong answers. They reused directories in which failed calls of the run
+before had left restored or replaced files; importing the directories again found exactly those 72 and 16 files.
+
+What remains: on the mounts, the seconds in which the shard works off its backlog add up behind the kernel's locks, and 11
+calls were rejected. Handing the lease table to the next leader would remove the backlog of a planned transfer, but not
+that of a failure. Serving requests that hold a kernel lock first is untried.
+
+## On separate machines
+
+3 metadata nodes and 3,000 clients, one run each:
+
+| | No queue | Queue |
+| --- | --- | --- |
+| One directory, 60,000 a second offered: answers a second, and in the worst second | 8,700 and 0 | 10,200 and 7,700 |
+| The same: failed calls, maximum | 1,200, 10 s | 0, 2.8 s |
+
+The queue has a price at saturation without overload. With even directories and 3,000 calls in flight, the old code
+reached 45,000 to 51,000 in five steps. A time slice of 1 ms reached 39,000 to 48,000 in eight. With 4 ms, and longer polls
+(polls.md), it was 46,000 in two. Other changes lay between those builds.
+
+With the generator and the whole cluster on 8 cores, 120,000 a second offered got 12,000 to 15,000, against peaks of
+13,000 to 30,000. The progress reports were the suspect, but a third as many changed nothing. The cause is not known.
+
+## Expensive entries
+
+24 importers in one directory made the other importers' lookups on that shard fail for 2 minutes, and a shard that shared
+its followers' event loop changed leader repeatedly. Each flush applied up to 512 entries, and these took about 20 ms each,
+so probably no acknowledgement came back within the read lease. A flush now ends after 20 ms. On one machine, with 48 such
+importers, that lowered another client's p99 from 891 and 1,003 ms to 446 and 703 ms. The starvation itself did not reproduce
+there.

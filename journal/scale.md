@@ -54,8 +54,8 @@ all of them to find holders of other bits. It was the top entry of the leader's 
 
 **Descriptors.** With one event loop for each shard, a client has a connection for each replica that it has tried, and one
 timeout makes it try the followers. A node with 6 replicas and the map reached 21,000 connections, at a limit of 20,000.
-It stopped accepting, and 1,662 calls timed out. With 5 event loops the same run passed. Idle connections are still
-never closed, so the sizing guide gives the bound.
+It stopped accepting, and 1,662 calls timed out. With 5 event loops the same run passed. Clients now close a
+connection that they have not used for a minute or two.
 
 **The generator's own herd.** 1,500 clients that start at once on one event loop time out in their TLS handshakes and
 retry for good. They now start 10 ms apart.
@@ -76,15 +76,23 @@ polls it once a second, so the polls grow with the square of the cluster: 750 a 
 of 24. Fewer requests also share a packet, which the tunnelled test network makes costly. The control, 375 clients at every
 size, reaches 84%.
 
-One poll for each node instead of each shard would halve the polls at 2 shards a node, and no more. A longer poll delays
-the detection of a paused leader. Neither was built.
+That explanation was mostly wrong. Longer polls (polls.md) left 24 nodes at 58% of 8 times the rate of 3, with 3,000
+clients on both. The latencies told why: p50 was 27 ms and p99 over 1 s, so nearly all calls in flight waited for a few
+shards, while other leaders' loops were 50 to 70% busy. 1,000 directories hashed onto 48 shards give each 21 on average and
+the busiest about 31, by the binomial distribution; on 6 shards the excess is 9%. With 8,000 directories the same build
+reaches 84% by medians, 81% by means and 79% by best steps. That is a change of the workload, not a gain. Moving
+directories between shards would be the remedy, and an inode never changes shard.
+
+Half of each node's cores were idle, so 4 shards a node were tried on 24 nodes: 267,000, 257,000 and 182,000 a second, no
+better than with 2. One node's tunnel reached a full core and it retransmitted 6,000 segments a second; 6,003 calls failed.
+The limit on this network is about 170,000 segments a second for each node, the tunnel's own included.
 
 ## Overload of one shard is not graceful
 
 With Zipf traffic the busiest directory gets 13% of the operations, and its shard saturates at about 55,000 a second in
 all, from 12 nodes on. Past that point its queue exceeds the 1 s timeout of an attempt. Clients then send again, and connect
-to the followers, so the useful rate falls to a half or less and calls reach their 10 s timeout. No answer was wrong. The
-remedy would be to refuse requests early when the queue is long; it is not built.
+to the followers, so the useful rate falls to a half or less and calls reach their 10 s timeout. No answer was wrong. See
+overload.md for the remedy.
 
 ## Compaction rewrote whole shards
 
@@ -94,9 +102,14 @@ guess: a small file that spans a whole table, with a run of tombstones at its en
 its compaction rewrites the entire last level. Compaction then starved the event loop of the busiest shard, which collapsed
 as above.
 
-Tried: `max_compaction_bytes` of 256 MiB, which cuts such a file into pieces, and a low processor priority for the
-compaction threads. The second fault run had both and passed, but the node examined wrote no store file during it, so it
-shows nothing about them, and they are not merged. The next step is to reproduce the rewrite on one store.
+Files are now cut where they would overlap more than 96 MiB of the next level, at a target size of 32 MiB. On copies of one
+store of 100 million files, 75 s of the main job cost the node examined at least 157 s of compaction before, when it was
+still compacting at the end, and 68 s after. A second node rewrote 1.2 GB in both runs, and the third nothing. One run each.
+At full size, 5% of all stores' bytes were new after three runs of the main job, and 16% after six.
+
+A rule that ignores tombstones unless they are many for their table's size was dropped on paper: a busy directory could
+then collect a million, and listing it would block the event loop. A low priority for the compaction threads is not merged,
+because a loaded machine would starve them into a write stall.
 
 ## Second reading of the lease assertion
 

@@ -33,8 +33,10 @@ appends to a growing file, and so waits for the file system's journal; pre-writt
 The wrong guess was that thousands of clients would reach the rates of a few: the first steps were 30,000, 60,000 and
 120,000 a second, and all three runs ended with timeouts and failed connections. At 15,000 and 30,000, the one run that
 finished took 473 s of CPU time in 35 s, setup included. The 24,000 sessions each poll once a second, which is as many
-requests as the load, and requests on separate connections share no packet. No profile was taken and no roofline computed.
-Refusing requests early, so that overload does not turn into retries and new handshakes, is the first thing to try.
+requests as the load, and requests on separate connections share no packet. Admission control (overload.md) ended the
+failures, and polls.md the idle polls. The rate is still 18 to 43% of the roofline in docs/performance.md, and varies by a
+factor of 2 between runs. In one profile the generator took 2.2 of 6.3 busy cores and the metadata servers' loops 3.4; the
+kernel's clearing of new pages had 14% of the samples. Without polling in the event loops, one run peaked at 19,000.
 
 ## Benchmark mistakes
 
