@@ -234,3 +234,24 @@ renames in `fast_races`); such a rename now fails with `ENOTEMPTY`, as it would 
 | Simulator: half of the seeds store small files inline | Accepted. The data nodes get fewer writes in those seeds |
 | Leases left after F3: one for each mount instead of one more each minute. No exceptions for pjdfstest | Stricter |
 | `FILE_SIZE` of `test_membership.py` from 4 to 9 KiB; `--fault-rate` | As strict. The option is off by default |
+
+## Runs of the second audit
+
+The local runs had 3 mounts and up to 45 client processes, at a load average of 20 to 270 from other work. The machines
+were 3 servers and 2 clients of 4 cores, with 4 mounts, one of them with `--cache-file-names`.
+
+| Run | Commit | Load | Faults | Violations |
+| --- | --- | --- | --- | --- |
+| Local, seed 301 | e958882 | 150 s, without cached dentries | 31 | 1: finding 18 |
+| Pauses of 4 ms, small files, twice | e958882 with fixes 14, 15 and 18 | 40 and 30 s | None | 17 and 7: findings 16 and 17 |
+| Local, seed 302 | 1f00834 | 240 s | 40 | None |
+| Local, seed 303, `fast_races` | 719dbe7 | 120 s | Yes | 1: the `ESTALE` under finding 20 |
+| Local, seed 304 | 78ecc8b | 330 s | 55, of all 33 kinds | None |
+| Machines 5 | 78ecc8b | 45 s of `restores`, 90 s of `races`, 75 s of `fast_races` | Power loss: 4 of one server, 3 of all servers, 1 of all machines. Partitions: a server with a client, one server in one direction, and three ways | None |
+| `test_audit.py`, 6 times | 78ecc8b | 29 s each | At least 3 each | None |
+
+In both runs on 78ecc8b the restore counters were exact and nothing leaked, with a purge delay of 1 ms. The slowest
+namespace call took 9.1 s locally and 11.0 s on the machines.
+
+A directed test for the last fix of the link count (`directory-nodes.md`) got a wrong `ENOENT` beside 6 of 1,166 successful links
+before it, and none beside 1,768 after it.

@@ -173,3 +173,14 @@ need no move lock (`mkdir`, `rmdir`, a rename within one directory) can still ma
 With all four fixed, 26,000 new seeds passed on commit 84dc305 (the run was stopped to free
 the machine). The old rate predicts about five failures in that many. Three unit tests, in `directory_move_test.cc` and
 `leader_transfer_test.cc`, fail if the fix of cause 1, 2 or 3 is taken out. Cause 4 has no test of its own.
+
+## 100,008 new seeds on 78ecc8b
+
+Seeds 7,000,001 to 7,100,008, on 24 machines of 8 cores, in under 150 s. **Three failed.** None lost data or gave a wrong
+answer. No check was changed for them.
+
+| Seed | Symptom | Cause | State |
+| --- | --- | --- | --- |
+| 7014995 | Heap corruption | In the simulated disk: a pending sync used a store that the deletion of a replica had removed. The real store shares ownership with its sync | Fixed; the seed passes, and the trace hash of 20 others is the same |
+| 7085735 | A restore failed with `NO_SPACE` | The fast tier was full: 384 KB in use, of which 177 KB was a dirty file that had just been written, and a restore of 197 KB, under a capacity of 500 KB. That refusal is documented. The scenario assumes that 100 typical files never fill the tier, but these files had grown to 40 times that size | Open: the scenario is wrong |
+| 7024419 | A rename was refused after 10 s with one metadata node isolated, which breaks A3 | Its lookup was sent to the leader five times. Each attempt timed out after 1 s, apparently behind changes of that name, and the client then spent 1 s on the isolated node. The real transport extends an attempt while the server reports progress, and the simulated one never does, so this may not occur outside the simulator. That is not confirmed | Open |

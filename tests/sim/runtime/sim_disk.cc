@@ -117,12 +117,15 @@ class SimDisk::SimStore final : public KeyValueStore {
 
   Task<Status> Sync() override {
     const uint64_t batch_count = store_.GetBatchCount();
-    co_return co_await disk_.RunAfter<Status>(disk_.conditions_.sync_latency,
-                                              [&disk = disk_, &store = store_, batch_count] {
-                                                Status status = disk.DrawSyncError();
-                                                if (status.ok()) store.MarkSynced(batch_count);
-                                                return status;
-                                              });
+    const uint64_t removal_count = disk_.store_removal_counts_[path_];
+    co_return co_await disk_.RunAfter<Status>(
+        disk_.conditions_.sync_latency, [&disk = disk_, &store = store_, path = path_, removal_count, batch_count] {
+          Status status = disk.DrawSyncError();
+          // The sync outlives a cancelled caller, which may remove the store.
+          const bool is_removed = disk.store_removal_counts_[path] != removal_count;
+          if (status.ok() && !is_removed) store.MarkSynced(batch_count);
+          return status;
+        });
   }
 
  private:
@@ -218,6 +221,7 @@ Task<Result<std::unique_ptr<KeyValueStore>>> SimDisk::OpenStore(std::string path
 Task<Status> SimDisk::RemoveStore(std::string path) {
   return RunAfter<Status>(conditions_.sync_latency, [this, path = NormalizePath(std::move(path))] {
     stores_.erase(path);
+    ++store_removal_counts_[path];
     return Status();
   });
 }

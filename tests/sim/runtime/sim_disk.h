@@ -108,6 +108,7 @@ class SimDisk final : public Disk {
   Names durable_names_;
   std::vector<NameChange> unsynced_name_changes_;
   std::map<std::string, MemoryStore> stores_;
+  std::map<std::string, uint64_t> store_removal_counts_;
   StoreObserver store_observer_;
   uint64_t name_change_count_ = 0;
   uint64_t sync_count_ = 0;
