@@ -19,7 +19,32 @@ machine's first touch of its memory, and the price, a disk read right after ever
 The threads sit behind `ChunkClient`, not `Network`, because a chunk then moves to its thread without a copy. Small
 transfers stay on the loop, where a handoff would cost more than they do.
 
-**What stops four jobs.** They write 545 MiB/s against 477 for one, and read 1,324 against 991. All FUSE payloads still
-pass one thread, which copies them twice, and each data node decrypts on one loop. Which of the two saturates was not
-measured on the idle machine. Not tried: several lanes on a data node, replies written from the transfer threads, and
+## Four jobs
+
+They wrote 545 MiB/s against 477 for one, and read 1,324 against 991. For each MiB read, a profile showed 1.8 ms on the one
+loop of a data node, 1.7 ms on the 4 transfer threads and 0.57 ms on the mount's main loop. These allow about 1,700, 2,350
+and 1,750 MiB/s, so no single change could help much, and four were made together and not timed apart:
+
+- A data node has four more loops that only decrypt, parse and encrypt. The store stays on the first, without locks.
+- A mount has up to 8 transfer threads.
+- Read replies of 256 KiB or more are written by other threads, because the kernel copies during that call.
+- The copy of a chunk for its request is made on the transfer thread.
+
+MiB/s, idle, three alternating runs:
+
+| | Before | After |
+| --- | --- | --- |
+| Write, 1 job | 258 (224 to 472) | 553 (501 to 559) |
+| Write, 4 jobs | 524 (503 to 561) | 516 (509 to 579) |
+| Read, 1 job | 343 (291 to 995) | 854 (826 to 904) |
+| Read, 4 jobs | 696 (689 to 1,620) | 2,169 (1,855 to 2,299) |
+
+The old version's medians are far below its earlier figures, so its best runs are the fair comparison: 4 readers gain a
+third, and one reader nothing.
+
+**Four writers gained nothing,** so the data nodes' loops were not their limit. Nor is it the page cache, although zeroing
+its pages was 37% of the samples. Dropping a chunk from it on the two replicas that readers do not ask first gave 498,
+450 and 486 MiB/s against 557, 482 and 508, and was removed. The disk takes 2,360 MiB/s in long files, but 2,050 in synced
+files of 4 MiB, and 1,620 of those with `O_DIRECT` (one run each). So a file for each chunk allows 685 MiB/s, which is
+about the target itself, and Firn reaches 70% of that. Not tried: appending large chunks to shared segments, and
 serializing a chunk once for its three replicas.

@@ -1,7 +1,7 @@
 # What limits restores, mdtest and many clients
 
-2027-01-07. The figures are in docs/performance.md. Only streaming was optimized for these rows (streaming.md); for the
-others this records the limit, and no design was tried against it.
+2027-01-07. The figures are in docs/performance.md. Streaming and the tools have their own entries (streaming.md,
+small-files.md).
 
 ## The roofline of one restore
 
@@ -18,15 +18,36 @@ loaded machine. Before jemalloc, the allocator had 20% of a metadata server's sa
 38 to 42 us there. RocksDB had 30% of a metadata server's. The next step is fewer records for each restore: the temporary
 file record repeats the action, and a claim rewrites the inode only to store an epoch.
 
+### Designs tried
+
+300,000 files, idle, 8 metadata threads, three alternating runs:
+
+| | Restores a second, with queueing | Metadata CPU time, us | Kept |
+| --- | --- | --- | --- |
+| Before | 52,800, 54,700, 45,800 | 273, 273, 307 | |
+| Reading consecutive keys with one scan (`store-cache.md`) | 65,600, 63,500, 61,500 | 236, 248, 255 | yes: 20% |
+| That, and a mover claims 1,024 files ahead on each shard instead of 256 | 64,500, 61,400, 54,300 | 238, 253, 267 | no |
+
+The second guessed that drives wait for the one shard that holds their next files. It gained nothing.
+
+**The gain did not reach 1 million files.** There the rate fell from 44,200 to 38,600, and the metadata CPU time rose from
+341 to 571 us. The same build also had smaller memory tables, fewer allocator arenas and smaller store files. These were
+not bisected, and the scan was not timed by itself at that size. I suspected the local cluster's 4 metadata threads, but 8
+give only 38,600 against 37,200. On a loaded machine compaction was 51% of the samples, and scans 4%. The likely cause:
+each flush holds a dense run of deleted actions, which marks it for compaction, which rewrites the small store. The flush
+threshold has since been raised, and this benchmark not repeated. Next: mark a flush only when scans skip many keys.
+
+`firn rm -r` fell from 148,500 to 78,900 a second over the same changes. The cause is unknown.
+
 A large file costs 14 ms of the data nodes' CPU time and 3 MiB of disk writes for each MiB. The disk allows 875 MiB/s,
 about two default drives, so the bulk restore rows use slow drives.
 
 ## mdtest and `rm -rf`
 
 One process waits for each call: an unlink is two FUSE requests and one majority commit, 0.8 ms on the idle machine.
-Default MooseFS answers from memory in 0.3 ms. Batching cannot help a single caller; `firn rm -r` batches, and is 119 times
-as fast. Extracting a tar file adds a chunk sync and further commits for the data, times, owner and mode. The chunk sync
-appends to a growing file, and so waits for the file system's journal; pre-written segments are untried.
+Default MooseFS answers from memory in 0.3 ms. Batching cannot help a single caller; `firn rm -r` batches, and is 64 times
+as fast. The lookup before each unlink is answered from the listing's leases, so only a faster commit or FUSE request
+would help: three times CephFS allows 0.63 ms for both requests and the commit.
 
 ## 3,000 clients
 
