@@ -28,6 +28,19 @@ void ShardRouter::SkipNode(ShardId shard, NodeId node) {
   if (!hosts.empty()) GetLeader(shard) = hosts.end() - host > 1 ? host[1] : hosts.front();
 }
 
+// A leader that was only slow must not hand its shards to a node that is down.
+void ShardRouter::SkipSilentNode(NodeId node) {
+  silence_times_[node] = GetNow();
+  for (ShardId shard = 0; shard <= GetShardCount(GetMap()); ++shard) {
+    if (GetLeader(shard) != node) continue;
+    SkipNode(shard, node);
+    NodeId& leader = GetLeader(shard);
+    for (const NodeId host : GetGroupHosts(GetMap(), shard)) {
+      if (host != node && silence_times_[host] < silence_times_[leader]) leader = host;
+    }
+  }
+}
+
 Task<Status> ShardRouter::FindShard(ShardId shard, TimePoint deadline) {
   bool is_latest = shard < kFirstShard;
   while (!HasShard(shard)) {
@@ -69,7 +82,7 @@ Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
     } else if (error.code() == pb::TIMED_OUT || error.code() == pb::UNREACHABLE) {
       // A silent node would cost each of its shards a timeout of its own, one after the other if the calls are serial.
       // If the node is alive after all, this costs them one redirection.
-      for (ShardId shard = 0; shard <= GetShardCount(GetMap()); ++shard) SkipNode(shard, call.node);
+      SkipSilentNode(call.node);
     } else {
       SkipNode(call.shard, call.node);
     }
