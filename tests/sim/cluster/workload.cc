@@ -192,9 +192,21 @@ Operation Workload::DrawOperation(OperationKind kind) {
   } else if (kind == kLink || !IsNamespaceCall(kind)) {
     operation.fid = DrawEntry(is_file).fid;
     DrawContentArguments(operation);
+    if (kind == kAppend) LimitFileGrowth(operation);
   }
   const bool needs_fid = kind == kLink || kind == kStat || kind == kChangeMode || !IsNamespaceCall(kind);
   return needs_fid && operation.fid == 0 ? DrawOperation(kCreate) : operation;
+}
+
+// A full fast tier would excuse errors, so a file that appends have grown by a tenth of its capacity is truncated.
+void Workload::LimitFileGrowth(Operation& append) {
+  const uint64_t capacity = context_.scenario.config.fast_tier_capacity;
+  uint64_t& appended_bytes = appended_bytes_[append.fid];
+  appended_bytes += append.data.size();
+  if (capacity == 0 || appended_bytes <= capacity / 10) return;
+  appended_bytes = 0;
+  append = {.kind = kTruncate, .fid = append.fid};
+  DrawContentArguments(append);
 }
 
 void Workload::DrawContentArguments(Operation& operation) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -52,6 +53,7 @@ class Workload {
 
   Operation DrawOperation(OperationKind kind);
   void DrawContentArguments(Operation& operation);
+  void LimitFileGrowth(Operation& append);
   KnownEntry DrawEntry(FunctionRef<bool(const KnownEntry&)> is_eligible);
   KnownEntry DrawNewName();
   Fid DrawDirectory();
@@ -62,6 +64,7 @@ class Workload {
   Random& random_;
   std::vector<ClientSlot> clients_;
   std::vector<KnownEntry> known_entries_;
+  std::map<Fid, uint64_t> appended_bytes_;
   HeldLocks held_locks_;
   bool is_stopping_ = false;
 };
