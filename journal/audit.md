@@ -255,3 +255,23 @@ namespace call took 9.1 s locally and 11.0 s on the machines.
 
 A directed test for the last fix of the link count (`directory-nodes.md`) got a wrong `ENOENT` beside 6 of 1,166 successful links
 before it, and none beside 1,768 after it.
+
+## Second reading of the last changed checks
+
+By a model that wrote none of these changes. It read the code and ran nothing.
+
+| Change | Verdict |
+| --- | --- |
+| 51e79a4: the simulator truncates a file after appends of a tenth of the fast tier | The checks are as strict, and the change enforces what the scenario already assumed. The workload is narrower: seeds with a tiering policy lose their files above about 11 typical sizes. **Not shown to hide no fault:** a refusal is documented only after 3 s with nothing to archive or release. The record of seed 7085735 explains 177 of the 384 KB in use, and releasing the other 207 KB would have made room. The seed now draws other calls, so its passing would prove nothing. Replay it on 78ecc8b to see why those bytes stayed |
+| 9932746: the fault tests' new files are on the data nodes | As strict as before inline files existed. No limit or assertion changed. Inline files meet faults in the audit and the simulator instead |
+| f4ff0b6 and 14b9e71: the audit's inline size, open directories and modes | Stricter. `ESTALE` from a rename or rmdir is no longer accepted. `EACCES` became a model error, but the model allows it only for `search` under a mode that denies it. Most new files still reach the data nodes |
+| 6f153b2: `fast_races` | As strict. It adds a profile, and the default is unchanged |
+
+**e468b15, the choice of a replica after a timeout, has a case in which a client never reaches the leader.** Let the hosts
+be A, L, B in that order. A is silent to the client, the leader L has timed out once, and B answers without naming a
+leader, because it is cut off from the other servers or lacks the replica. After A's timeout `SkipSilentNode` prefers B
+to L. After B's answer `SkipNode` wraps around to A. B never gets a silence time and L's never expires, so this repeats
+in every call until A answers, B learns the leader or the map changes. The old code went from A to L. With three hosts it needs
+a partial partition, in which L still reaches A; with an extra host as B, a dead A and one earlier timeout of each other
+voter suffice. It costs availability, not a right answer. A fix: record a time for an answer without a leader too, and
+use one rule for both, so that every host gets its turn. The commit has no test.
