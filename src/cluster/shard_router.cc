@@ -21,24 +21,17 @@ NodeId& ShardRouter::GetLeader(ShardId shard) {
   return leaders_[shard];
 }
 
+// Takes the replica that has failed least recently, so that a slow leader does not hand over to a node that is down.
 void ShardRouter::SkipNode(ShardId shard, NodeId node) {
+  failure_numbers_[{shard, node}] = ++failure_count_;
   if (GetLeader(shard) != node) return;
-  const std::vector<NodeId> hosts = GetGroupHosts(GetMap(), shard);
-  const auto host = std::ranges::find(hosts, node);
-  if (!hosts.empty()) GetLeader(shard) = hosts.end() - host > 1 ? host[1] : hosts.front();
-}
-
-// A leader that was only slow must not hand its shards to a node that is down.
-void ShardRouter::SkipSilentNode(NodeId node) {
-  silence_times_[node] = GetNow();
-  for (ShardId shard = 0; shard <= GetShardCount(GetMap()); ++shard) {
-    if (GetLeader(shard) != node) continue;
-    SkipNode(shard, node);
-    NodeId& leader = GetLeader(shard);
-    for (const NodeId host : GetGroupHosts(GetMap(), shard)) {
-      if (host != node && silence_times_[host] < silence_times_[leader]) leader = host;
-    }
-  }
+  std::vector<NodeId> hosts = GetGroupHosts(GetMap(), shard);
+  if (hosts.empty()) return;
+  std::ranges::rotate(hosts, std::ranges::find(hosts, node));
+  GetLeader(shard) = std::ranges::min(hosts, {}, [&](NodeId host) {
+    const auto failure = failure_numbers_.find({shard, host});
+    return failure == failure_numbers_.end() ? 0 : failure->second;
+  });
 }
 
 Task<Status> ShardRouter::FindShard(ShardId shard, TimePoint deadline) {
@@ -82,7 +75,7 @@ Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
     } else if (error.code() == pb::TIMED_OUT || error.code() == pb::UNREACHABLE) {
       // A silent node would cost each of its shards a timeout of its own, one after the other if the calls are serial.
       // If the node is alive after all, this costs them one redirection.
-      SkipSilentNode(call.node);
+      for (ShardId shard = 0; shard <= GetShardCount(GetMap()); ++shard) SkipNode(shard, call.node);
     } else {
       SkipNode(call.shard, call.node);
     }

@@ -65,7 +65,6 @@ class ShardRouter {
   NodeId& GetLeader(ShardId shard);
   // Moves on to the next replica of `shard` if `node` is the one to try.
   void SkipNode(ShardId shard, NodeId node);
-  void SkipSilentNode(NodeId node);
 
   // Updates the route and backs off. Returns the call's final error if there is to be no further attempt.
   Task<Status> PrepareRetry(CallState& call, const Status& error);
@@ -73,7 +72,8 @@ class ShardRouter {
   Network& network_;
   MapClient maps_;
   std::vector<NodeId> leaders_;  // By group: the node to try next.
-  std::map<NodeId, TimePoint> silence_times_;  // When a call to the node last got no answer.
+  std::map<std::pair<ShardId, NodeId>, uint64_t> failure_numbers_;  // Orders the last failures of the replicas.
+  uint64_t failure_count_ = 0;
 };
 
 }  // namespace firn

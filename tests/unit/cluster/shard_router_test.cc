@@ -67,6 +67,16 @@ TEST_F(ShardRouterTest, TriesEachReplicaFromThePreferredLeader) {
   EXPECT_THAT(network.called_nodes, ElementsAre(2, 3, 1, 2));
 }
 
+TEST_F(ShardRouterTest, SlowLeaderIsNotFollowedByTheNodeThatIsDown) {
+  EXPECT_TRUE(Call({pb::TIMED_OUT, pb::TIMED_OUT, {pb::NOT_LEADER, "", 1}, pb::TIMED_OUT, {}}).ok());
+  EXPECT_THAT(network.called_nodes, ElementsAre(1, 2, 3, 1, 3));
+}
+
+TEST_F(ShardRouterTest, ReachesEveryReplicaAfterFailuresOfAnyKind) {
+  EXPECT_TRUE(Call({{pb::NOT_LEADER, "", 2}, pb::TIMED_OUT, pb::NOT_LEADER, pb::TIMED_OUT, {}}).ok());
+  EXPECT_THAT(network.called_nodes, ElementsAre(1, 2, 3, 1, 2));
+}
+
 TEST_F(ShardRouterTest, DoesNotRetryADefiniteError) {
   EXPECT_EQ(Call({pb::NOT_FOUND, {}}).code(), pb::NOT_FOUND);
   EXPECT_EQ(Call({Status()}, 99).code(), pb::STALE);
