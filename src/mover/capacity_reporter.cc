@@ -11,7 +11,6 @@
 namespace firn::mover {
 namespace {
 
-constexpr Duration kReportInterval = 5s;
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kCallTimeout = 2s;
 
@@ -41,7 +40,7 @@ Task<> ReportCapacity(Network& network, ShardRouter& router, const ClusterConfig
       is_delivered =
           (co_await router.Call(kSchedulerShard, methods::kReportCapacity, report, GetNow() + kCallTimeout)).ok();
     }
-    co_await Sleep(is_delivered ? kReportInterval : kRetryInterval);
+    co_await Sleep(is_delivered ? kCapacityReportInterval : kRetryInterval);
   }
 }
 

@@ -1,4 +1,5 @@
 #include "sim/cluster/simulation.h"
+#include "mover/capacity_reporter.h"
 
 #include <sys/stat.h>
 
@@ -154,6 +155,8 @@ class Simulation {
     WaitUntil([this] { return DescribeRecords({Table::kAction, Table::kTemporaryFile, Table::kIntent}); },
               kBackgroundWorkTimeout);
     world_.RunFor(config_.lease_duration + 1s);  // The leases of dead clients end.
+    // That fault shrinks the disk, and the shards refuse restores by the size that a mover has last reported.
+    if (monitor_.WasDiskFull()) world_.RunFor(2 * mover::kCapacityReportInterval);
   }
 
   std::string DescribePendingCall() const {
