@@ -28,6 +28,16 @@ std::span<const CopyToRead> GetFirstBatch(std::span<const CopyToRead> copies, ui
   return copies.first(count);
 }
 
+// A drained node comes last. It still has the copy of an archive that completed after its evacuation.
+std::vector<NodeId> ListRepairSources(const pb::ClusterMap& map) {
+  std::vector<NodeId> nodes = GetArchiveSources(map);
+  for (const pb::MapNode& node : map.nodes()) {
+    const bool is_drained = node.role() == kArchiveRole && node.state() == pb::NODE_DRAINING;
+    if (is_drained && !Contains(nodes, node.id())) nodes.push_back(node.id());
+  }
+  return nodes;
+}
+
 }  // namespace
 
 CopyRepairer::CopyRepairer(Network& network, const ClusterConfig& config, NodeId node, VolumeStore& store,
@@ -95,7 +105,7 @@ Task<> CopyRepairer::RunRepairs() {
 
     SourceMap sources;
     bool have_all_answered = true;
-    for (NodeId peer : GetArchiveSources(router_.GetMap())) {
+    for (NodeId peer : ListRepairSources(router_.GetMap())) {
       if (peer != node_ && !co_await FindSources(peer, missing_ids, sources)) have_all_answered = false;
     }
     if (!have_all_answered) {

@@ -106,5 +106,5 @@ rocksdb::Env* GetRocksDbEnvironment() {
 #if __has_feature(thread_sanitizer)
 // The library is not instrumented, so ThreadSanitizer does not see the atomic operations that order its accesses.
 // NOLINTNEXTLINE(bugprone-reserved-identifier)
-extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
+extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\nrace:libzstd.so\n"; }
 #endif
