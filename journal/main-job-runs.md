@@ -1,10 +1,14 @@
-# The final runs of the main job
+# The runs of the main job
+
+Two measurements, the earlier one first.
+
+## First measurement
 
 2027-01-07, commit `c562a90` against tag `baseline`. `docs/main-job.md` has the commands, the hardware and the format of
 the lines. These are all the runs, in the order in which they ran; none was dropped or repeated. The generator was the
 newer commit's for every system. CephFS was planned last and did not fit in the time.
 
-## Wrong guesses
+### Wrong guesses
 
 - I expected Firn's knee between 14,000 and 26,000/s. It was 10,000 to 14,000 with the restore and 14,000 without. The
   earlier runs in `main-job-speed.md` often had a p99 under 10 ms at 20,000/s, with 6,000 files, steps of 1.5 s and an older
@@ -13,7 +17,7 @@ newer commit's for every system. CephFS was planned last and did not fit in the 
 - So the ladders have no step at 8,000/s, 80% of the held rate, and the cost of the restore is only bracketed.
 - I expected durable MooseFS near 2,000/s. It held the top of its ladder, 4,000/s, twice.
 
-## The one-round commit by itself
+### The one-round commit by itself
 
 `firn-two-round` is the same commit with `TryParallelCommit` returning false at once. No restore.
 
@@ -27,7 +31,7 @@ right after the standard run's data was deleted and synced, and the other about 
 raised the no-restore p99, and so lowered the apparent cost of the restore. A comparison in both orders should decide
 whether the one-round commit stays.
 
-## Interference
+### Interference
 
 Seconds that the VM's CPUs waited for the host's, summed over the cores, in about 200 s each:
 
@@ -36,9 +40,9 @@ Seconds that the VM's CPUs waited for the host's, summed over the cores, in abou
 | Baseline and MooseFS | 4.6 | 5.0 | 114.2 |
 | Firn | 7.8 | 131.8 | 17.0 |
 
-## Raw lines
+### Raw lines
 
-The same lines as `docs/main-job-runs.txt`, which later measurements will replace.
+The ladders are in the lines. Steps took 5 s with a restore and 3 s without, on smaller datasets.
 
 ```text
 baseline held=10000 wrong=0 failed=0 stale=0 slowest=871 2000=1.31/8.91/19.4 4000=1.25/8.94/51.7 5000=0.91/6.55/23.5 6000=0.90/6.69/23.4 7000=0.82/6.28/17.0 8000=0.87/15.9/133 9000=0.87/9.14/56.6 10000=0.95/9.43/46.2 11000=1.01/10.2/30.0 12000=1.13/14.9/62.8 14000=1.12/17.1/84.3 16000=1.50/304/871 restore=72.3/64.5 files=19452/548/0 stat=0.49/4.57/9.82/19.2 create=2.15/8.32/12.9/19.6 rename=3.21/16.2/33.1/46.2 unlink=2.34/9.19/13.4/16.0 all=0.95/9.43/18.7/46.2 start_delay=0.06/0.43/1.87/5.06 exit=0 t=114
@@ -64,4 +68,57 @@ firn held=10000 wrong=0 failed=0 stale=0 slowest=1564 2000=1.37/17.4/38.1 6000=0
 firn-no-restore held=14000 wrong=0 failed=0 stale=0 slowest=1117 6000=0.81/6.64/36.9 12000=0.78/4.27/12.8 14000=0.91/8.29/88.8 16000=1.17/16.4/182 18000=1.25/26.7/294 20000=1.36/31.5/363 24000=34.7/658/1129 exit=0 t=30
 firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=1656 8000=1.26/1100/1702 exit=0 t=15
 firn-two-round held=16000 wrong=0 failed=0 stale=0 slowest=855 6000=0.71/6.06/23.3 12000=0.70/5.04/14.2 14000=0.80/8.63/164 16000=0.89/7.79/55.1 18000=1.00/10.6/58.1 20000=1.13/16.2/102 24000=27.5/627/902 exit=0 t=29
+```
+
+## Second measurement
+
+2027-01-07, commit `f88b9c1` against tag `baseline`, with the commands in `docs/main-job.md`. Again these are all the runs,
+in order. Firn with and without a restore and default MooseFS now share one ladder and one step length.
+
+- Firn went from 10,000 to 15,000/s. The baseline, which did not change, went from 7,000 to 9,000/s and MooseFS from
+  18,000 to 20,000/s, so part of that is a quieter host. Against the baseline, the ratio went from 1.4 to 1.7.
+- Wrong guess: short experiments had held 16,000 to 18,000/s. At the standard size, 17,000/s missed in every run.
+- The slowest call after a leader is killed was under 2 s in the first measurement, without a restore and at 8,000 to
+  11,200/s. With a restore, it is 1.62 s at 11,200/s, 2.03 s at 12,000/s and 3.08 s at 12,800/s. In the last run the p50 was
+  678 ms, so the backlog lasted for most of the run. The two remaining processes may be near saturation at that rate. I did
+  not isolate the rate from the restore or the host, whose waits were high for such short runs.
+- Default MooseFS missed at 18,000/s in all three runs and held 19,000/s. That step starts about 40 s into the load, so
+  the cause may be periodic. I did not look for it.
+- A restore at a fixed held rate was planned last and did not fit in the time.
+
+Seconds that the VM's CPUs waited for the host's, summed over the cores:
+
+| | Wall time, s | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- |
+| Baseline | 124 to 130 | 17.9 | 10.7 | 129.4 |
+| Firn | 110 to 141 | 8.3 | 3.7 | 1.6 |
+| MooseFS | 92 to 93 | 3.0 | 3.6 | 2.8 |
+| Firn, no restore | 86 to 88 | 14.5 | 3.6 | 1.1 |
+| Durable MooseFS and CephFS | 104 to 112 | 5.0 | 2.2 | 8.4 |
+| Firn, leader killed | 32 to 34 | 15.8 | 9.4 | 20.8 |
+
+```text
+baseline held=10000 wrong=0 failed=0 stale=0 slowest=1449 2000=1.42/9.96/26.3 4000=1.31/8.80/61.5 5000=1.11/7.20/17.5 6000=0.97/7.95/26.9 7000=1.05/9.54/31.9 8000=1.15/16.3/80.3 9000=0.89/8.46/25.9 10000=0.89/8.70/30.0 11000=1.09/12.7/61.8 12000=1.27/19.8/149 14000=1.36/43.6/230 16000=5.02/986/1509 restore=69.2/65.5 files=19407/593/0 stat=0.49/4.44/9.26/18.7 create=2.13/8.28/13.3/14.9 rename=3.21/14.3/24.4/30.0 unlink=2.32/8.40/14.6/22.2 all=0.89/8.70/16.0/30.0 start_delay=0.06/0.43/1.71/6.26 exit=0 t=122
+firn held=14000 wrong=0 failed=0 stale=0 slowest=1304 4000=0.87/11.3/24.1 10000=0.71/5.58/23.3 12000=0.71/5.60/18.9 13000=0.84/6.60/26.5 14000=0.94/8.10/78.9 15000=1.16/31.6/396 16000=1.09/14.9/192 17000=1.19/13.5/80.8 18000=1.27/39.8/287 19000=1.41/101/671 20000=1.39/153/1304 22000=1.83/444/930 restore=76.5/66.2 files=19441/559/0 stat=0.45/4.37/10.5/31.1 create=2.20/8.82/18.7/37.5 rename=2.67/13.8/56.0/78.9 unlink=2.10/8.64/17.3/34.8 all=0.94/8.10/18.8/78.9 start_delay=0.06/0.46/2.96/9.67 exit=0 t=111
+moosefs held=20000 wrong=0 failed=0 stale=0 slowest=117 4000=0.74/2.72/6.37 10000=0.83/3.31/6.77 12000=0.89/3.74/9.97 13000=0.93/4.22/11.5 14000=0.89/4.28/13.0 15000=0.93/4.59/25.4 16000=1.00/5.38/23.0 17000=1.08/6.38/39.6 18000=1.20/17.0/80.3 19000=1.17/7.91/49.8 20000=1.27/8.84/35.9 22000=1.58/22.6/117 exit=0 t=76
+firn-no-restore held=16000 wrong=0 failed=0 stale=0 slowest=554 4000=0.68/3.75/28.3 10000=0.65/4.09/21.4 12000=0.68/4.31/17.1 13000=0.71/5.47/124 14000=0.83/10.2/332 15000=0.95/7.73/36.9 16000=0.99/7.55/37.1 17000=1.03/12.1/186 18000=1.21/54.5/319 19000=1.40/30.3/167 20000=1.36/18.9/131 22000=1.54/184/554 exit=0 t=83
+moosefs-durable held=4000 wrong=0 failed=0 stale=0 slowest=4907 2000=1.05/4.27/8.10 3000=1.11/4.95/10.6 4000=1.53/9.87/30.9 5000=2.82/37.0/119 7000=363/1756/4978 exit=0 t=34
+cephfs held=300 wrong=0 failed=0 stale=0 slowest=3888 100=4.85/28.5/72.0 300=2.75/9.56/27.5 1000=4.45/25.4/3888 2000=8.53/164/456 exit=0 t=31
+firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=1620 11200=2.59/846/1620 restore=19.0/14.0 files=3856/144/0 exit=0 t=30
+
+baseline held=9000 wrong=0 failed=0 stale=0 slowest=1215 2000=1.40/13.7/29.7 4000=1.36/10.4/64.4 5000=1.14/8.29/40.6 6000=1.03/8.56/28.8 7000=1.06/9.97/35.9 8000=1.01/14.8/116 9000=0.93/9.78/44.8 10000=1.07/11.9/57.7 11000=1.07/12.0/46.1 12000=1.13/15.5/60.4 14000=1.31/29.3/148 16000=4.49/820/1256 restore=83.3/66.4 files=19417/583/0 stat=0.50/4.64/14.0/38.3 create=2.20/8.95/16.1/31.2 rename=3.23/16.7/30.0/44.8 unlink=2.35/10.0/16.6/35.5 all=0.93/9.78/21.1/44.8 start_delay=0.06/0.46/2.76/6.50 exit=0 t=119
+firn held=15000 wrong=0 failed=0 stale=0 slowest=1043 4000=0.94/14.4/41.3 10000=0.75/7.11/32.1 12000=0.70/5.83/18.7 13000=0.74/5.98/20.6 14000=0.81/6.59/40.6 15000=0.81/8.36/102 16000=1.11/17.6/214 17000=1.10/12.6/157 18000=1.34/32.3/962 19000=1.49/136/1043 20000=1.27/38.7/383 22000=1.32/52.2/306 restore=87.3/66.4 files=19430/570/0 stat=0.40/4.82/14.1/35.7 create=1.88/9.59/24.4/37.2 rename=2.30/18.1/72.2/102 unlink=1.82/9.33/25.8/41.1 all=0.81/8.36/26.3/102 start_delay=0.06/0.35/2.40/6.97 exit=0 t=137
+moosefs held=19000 wrong=0 failed=0 stale=0 slowest=495 4000=0.71/2.69/7.53 10000=0.79/3.09/9.80 12000=0.88/3.66/9.23 13000=0.82/3.45/11.4 14000=0.94/4.40/15.0 15000=1.04/5.34/22.9 16000=1.04/5.53/31.9 17000=0.98/5.38/29.7 18000=1.24/14.6/72.7 19000=1.29/8.86/46.5 20000=1.55/13.7/48.6 22000=2.12/166/495 exit=0 t=77
+firn-no-restore held=16000 wrong=0 failed=0 stale=0 slowest=1553 4000=0.71/3.99/25.3 10000=0.64/3.90/29.1 12000=0.65/4.77/17.9 13000=0.72/6.28/89.2 14000=0.83/10.5/187 15000=0.91/48.8/384 16000=0.89/8.88/90.1 17000=0.95/17.1/323 18000=1.68/299/1065 19000=1.46/248/1553 20000=1.28/130/1049 22000=1.37/473/1291 exit=0 t=84
+moosefs-durable held=4000 wrong=0 failed=0 stale=0 slowest=4895 2000=0.93/3.50/6.17 3000=1.01/4.60/10.7 4000=1.43/8.04/29.3 5000=2.68/30.4/156 7000=498/2315/4914 exit=0 t=34
+cephfs held=0 wrong=0 failed=0 stale=0 slowest=219 100=5.08/26.1/76.7 300=2.98/19.5/87.7 1000=3.75/16.6/52.1 2000=6.64/87.8/219 exit=0 t=26
+firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=2032 12000=2.70/1153/2054 restore=16.9/14.1 files=3855/145/0 exit=0 t=28
+
+baseline held=6000 wrong=0 failed=0 stale=0 slowest=2397 2000=1.55/18.4/50.4 4000=1.34/13.8/85.5 5000=1.13/9.36/32.4 6000=1.01/9.55/24.7 7000=1.67/18.4/71.5 8000=3.24/247/935 9000=3.29/982/1413 10000=315/2094/2865 11000d=686/2325/2756 12000=60.5/1256/1589 14000=13.7/1219/1517 16000=57.0/1037/1298 restore=78.6/66.3 files=19456/544/0 stat=0.54/3.74/9.40/21.7 create=2.33/9.49/14.9/19.7 rename=3.30/15.1/21.8/24.7 unlink=2.49/10.1/18.6/20.4 all=1.01/9.55/17.3/24.7 start_delay=0.06/0.44/1.78/5.09 exit=0 t=125
+firn held=16000 wrong=0 failed=0 stale=0 slowest=1121 4000=0.85/11.2/22.3 10000=0.69/6.15/64.7 12000=0.69/5.86/31.7 13000=0.81/8.78/199 14000=0.75/6.27/24.9 15000=0.83/8.37/39.2 16000=0.92/8.57/95.7 17000=0.98/14.4/304 18000=1.05/11.3/118 19000=1.22/79.4/842 20000=1.14/15.5/75.8 22000=1.67/302/1121 restore=71.7/66.1 files=19411/589/0 stat=0.43/4.54/12.5/29.7 create=2.00/9.26/23.1/39.5 rename=2.52/16.1/83.2/95.7 unlink=1.95/9.24/25.9/38.0 all=0.92/8.57/25.9/95.7 start_delay=0.06/0.32/1.89/6.06 exit=0 t=106
+moosefs held=20000 wrong=0 failed=0 stale=0 slowest=195 4000=0.67/2.53/5.51 10000=0.75/2.97/9.18 12000=0.77/3.08/8.78 13000=0.79/3.37/11.0 14000=0.88/3.88/11.0 15000=0.88/4.14/11.5 16000=0.94/4.79/22.3 17000=1.04/5.88/25.6 18000=1.28/19.0/109 19000=1.30/9.28/44.6 20000=1.28/9.94/46.2 22000=1.66/33.8/195 exit=0 t=76
+firn-no-restore held=20000 wrong=0 failed=0 stale=0 slowest=717 4000=0.70/4.62/31.7 10000=0.59/4.49/28.5 12000=0.59/3.80/84.9 13000=0.61/4.35/34.8 14000=0.68/5.10/32.7 15000=0.74/7.26/132 16000=0.88/9.74/119 17000=0.82/6.70/50.2 18000=0.85/8.23/162 19000=0.86/7.76/28.2 20000=0.92/9.17/68.7 22000=1.19/133/717 exit=0 t=82
+moosefs-durable held=4000 wrong=0 failed=0 stale=0 slowest=4369 2000=0.87/3.65/7.09 3000=1.07/5.32/11.4 4000=1.39/7.83/19.9 5000=2.51/19.7/51.7 7000=424/2302/4435 exit=0 t=33
+cephfs held=0 wrong=0 failed=0 stale=0 slowest=3745 100=5.80/28.2/58.2 300=3.32/11.4/35.6 1000=4.61/21.6/74.0 2000=10.6/443/3745 exit=0 t=33
+firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=3075 12800=678/2118/3235 restore=18.3/13.8 files=3845/155/0 exit=0 t=30
 ```
