@@ -4,7 +4,7 @@ Two measurements, the earlier one first.
 
 ## First measurement
 
-2027-01-07, commit `c562a90` against tag `baseline`. `docs/main-job.md` has the commands, the hardware and the format of
+2027-01-07, commit `c562a90` against tag `baseline`. `docs/main-job.md` has the hardware and the format of
 the lines. These are all the runs, in the order in which they ran; none was dropped or repeated. The generator was the
 newer commit's for every system. CephFS was planned last and did not fit in the time.
 
@@ -77,7 +77,7 @@ in order. Firn with and without a restore and default MooseFS now share one ladd
 
 - Firn went from 10,000 to 15,000/s. The baseline, which did not change, went from 7,000 to 9,000/s and MooseFS from
   18,000 to 20,000/s, so part of that is a quieter host. Against the baseline, the ratio went from 1.4 to 1.7.
-- Wrong guess: short experiments had held 16,000 to 18,000/s. At the standard size, 17,000/s missed in every run.
+- Wrong guess: short experiments had held 16,000 to 18,000/s. With the standard restore, 17,000/s missed in every run.
 - The slowest call after a leader is killed was under 2 s in the first measurement, without a restore and at 8,000 to
   11,200/s. With a restore, it is 1.62 s at 11,200/s, 2.03 s at 12,000/s and 3.08 s at 12,800/s. In the last run the p50 was
   678 ms, so the backlog lasted for most of the run. The two remaining processes may be near saturation at that rate. I did
