@@ -84,3 +84,14 @@ the other runs include it.
 - **Open: a race that ThreadSanitizer reported twice,** in `memset`, while a metadata server was starting. One party was a
   lane's thread. The harness kept only the last 30 lines of a log, which lost both accesses; it now prints a report from its
   start. Over 200 further starts gave no report. Lazy initialization in an uninstrumented library, like finding 1, is a guess.
+
+## On quiet machines
+
+The 38 load tests, at most two to a virtual machine of 8 cores, at about commit 51e79a4. Under `thread` 37 pass, the
+slow renames included. `test_unlinked_files_leave_no_leases_and_no_memory` fails there: a server's resident size grew by
+13.5%, which includes the sanitizer's own memory.
+
+That run also gave the `memset` race with both stacks. Two of RocksDB's compaction threads use one Zstandard context in
+turn, and the atomic operations that hand it over are in the uninstrumented library. `libzstd` is now suppressed like
+`librocksdb`; the test was not repeated. That this is the report seen earlier is likely but not certain, since one party
+there was a lane's thread.

@@ -182,5 +182,21 @@ answer. No check was changed for them.
 | Seed | Symptom | Cause | State |
 | --- | --- | --- | --- |
 | 7014995 | Heap corruption | In the simulated disk: a pending sync used a store that the deletion of a replica had removed. The real store shares ownership with its sync | Fixed; the seed passes, and the trace hash of 20 others is the same |
-| 7085735 | A restore failed with `NO_SPACE` | The fast tier was full: 384 KB in use, of which 177 KB was a dirty file that had just been written, and a restore of 197 KB, under a capacity of 500 KB. That refusal is documented. The scenario assumes that 100 typical files never fill the tier, but these files had grown to 40 times that size | Open: the scenario is wrong |
-| 7024419 | A rename was refused after 10 s with one metadata node isolated, which breaks A3 | Its lookup was sent to the leader five times. Each attempt timed out after 1 s, apparently behind changes of that name, and the client then spent 1 s on the isolated node. The real transport extends an attempt while the server reports progress, and the simulated one never does, so this may not occur outside the simulator. That is not confirmed | Open |
+| 7085735 | A restore failed with `NO_SPACE` | The fast tier was full: 384 KB in use, of which 177 KB was a dirty file that had just been written, and a restore of 197 KB, under a capacity of 500 KB. That refusal is documented. The scenario assumes that 100 typical files never fill the tier, but these files had grown to 40 times that size | See below |
+| 7024419 | A rename was refused after 10 s with one metadata node isolated, which breaks A3 | Its lookup was sent to the leader five times. Each attempt timed out after 1 s, apparently behind changes of that name, and the client then spent 1 s on the isolated node. The real transport extends an attempt while the server reports progress, and the simulated one never does, so this may not occur outside the simulator. That is not confirmed | See below |
+
+## The same seeds, three more times
+
+Each fix shifts the traces, so each run was close to a new sample, and the first two found something else.
+
+| Commit | Failed | Cause | Change |
+| --- | --- | --- | --- |
+| 78ecc8b | 7024419 | After each slow answer of the leader, the client tried the isolated node. Its acknowledgements went there too, which made the next answer slow | The router takes the replica that has failed least recently. The first version counted only timeouts; a second reader found that it could skip the leader forever |
+| 78ecc8b | 7085735 | Appends filled the fast tier | The workload truncates a file that has grown by a tenth of the capacity. The second reader doubts this: 207 of the 384 KB in use are not accounted for, and releasing them would have made room. **Not replayed** |
+| 51e79a4 | 7013004 | The full-disk fault shrinks the disk, and 3.5 s after its end the shards still refused restores, apparently by that size | The run waits two capacity reports before its final reads. This change has had no second reader |
+| b391415 | 7019018, 7051400 | An archive completed with a copy on a draining node after that node's evacuation. When the other node was wiped, nobody asked the drained one, and the copy was never rebuilt (read from the first seed's trace; the second has the same log lines) | Repairs ask drained nodes last |
+| bc7e670 | None of 100,008 | | |
+
+About two failures in 100,000 seeds were new each time, so one clean run does not show that none is left.
+
+All 27 planted bugs were caught on 78ecc8b, in 21 minutes with 4 jobs.
