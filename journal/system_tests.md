@@ -95,3 +95,15 @@ The test's own search for the highest rate falls back to 500/s on a busy machine
 `330191e`, one run). Other work shared the machine, and the achieved rates were 2,950 to 8,030/s, over 7,500/s in only 6
 tests. So most ran saturated, with arrivals dropped, and the run does not show that the rate is sustained through a fault.
 The test bounds a call's own duration. Counted from the scheduled arrival, the slowest took 11.6 s.
+
+## Node faults at 80% of the held rate
+
+The main job holds 15,000/s on 4 mounts, and these tests use 2, so 6,400/s is a little over 80%. Their creates also write 1 KiB
+to the data nodes. All 23 pass at that rate on 51e79a4, in 18 minutes. The longest time from an arrival to its return was
+12.5 s, during a build on the same machine; no call itself reached 10 s.
+
+Two attempts before it were stopped, because they did not have that load. `--full-size` found no rate with a p99 under 10 ms for
+these creates, and fell back to 500/s. At 8,000/s beside clang-tidy the machine served 1,100 to 1,300/s, and with a paused leader one
+call took 17.6 s, which failed that test. So the 10 s bound does not hold under sustained overload.
+
+The lease test at full size passes on 596b173: +0.2%, +1.8% and +0.1% over the second million files.

@@ -66,3 +66,14 @@ kernel's clearing of new pages had 14% of the samples. Without polling in the ev
 - CephFS with `mds_early_reply=false` on 1 GiB OSDs stopped answering in its third mdtest run. In the other two, one
   process reached 136 creates, 1,663 stats and 117 unlinks a second, and the shared directory 195, 630 and 150.
 - Time limits that were too tight lost two of three runs of the coordinator and of the clients, and all idle runs of the tools.
+
+## mdtest on the idle machine
+
+The figures are in `docs/performance.md`. The earlier ones were from a loaded machine, so they do not show what today's
+changes gained, and `own-directories.md` was not timed by itself.
+
+Unexplained: unlink reaches 10,400 a second with 16 processes and 8,000 files, but 7,500 with 32 or 64 processes and
+32,000 files, where create does not fall. No profile was taken.
+
+`firn rm -r` fell from 148,500 to 85,400 files a second. Going back from 4 to 8 metadata threads gives 105,500, so that
+default, chosen for the main job, explains about a third of the loss. The rest is not bisected.
