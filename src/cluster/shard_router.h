@@ -71,7 +71,7 @@ class ShardRouter {
 
   Network& network_;
   MapClient maps_;
-  std::vector<NodeId> leaders_;  // By group: the node to try next.
+  std::vector<NodeId> leaders_;                                     // By group: the node to try next.
   std::map<std::pair<ShardId, NodeId>, uint64_t> failure_numbers_;  // Orders the last failures of the replicas.
   uint64_t failure_count_ = 0;
 };
