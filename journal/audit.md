@@ -232,7 +232,7 @@ renames in `fast_races`); such a rename now fails with `ENOTEMPTY`, as it would 
 | Simulator: 2 s for a whole directory rename, not for each attempt; read leases checked directly; `--contended`; stalled completions | Stricter |
 | Simulator: the monitor ignores a mutation that only sets `mtime`, and the item of a commit | As strict. Both are new, and the caller checks the time |
 | Simulator: half of the seeds store small files inline | Accepted. The data nodes get fewer writes in those seeds |
-| Leases left after F3: one for each mount instead of one more each minute. No exceptions for pjdfstest | Stricter |
+| Leases left after the turnover test: one for each mount instead of one more each minute. No exceptions for pjdfstest | Stricter |
 | `FILE_SIZE` of `test_membership.py` from 4 to 9 KiB; `--fault-rate` | As strict. The option is off by default |
 
 ## Runs of the second audit
@@ -275,3 +275,6 @@ in every call until A answers, B learns the leader or the map changes. The old c
 a partial partition, in which L still reaches A; with an extra host as B, a dead A and one earlier timeout of each other
 voter suffice. It costs availability, not a right answer. A fix: record a time for an answer without a leader too, and
 use one rule for both, so that every host gets its turn. The commit has no test.
+
+After the last two changes to the product (the router, and repairs from drained nodes), a local run of 150 s with seed 777
+on bc7e670 found no violation.
