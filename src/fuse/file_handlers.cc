@@ -192,6 +192,14 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
   } else if (is_direct) {
     co_await context_.page_cache.DropOverwrittenPages(fid, offset, data.size());
   }
+  // The kernel follows only a cached write with an fsync request. O_SYNC includes O_DSYNC.
+  if (is_direct && (info.flags & O_DSYNC) != 0) {
+    const std::optional<IncompleteAppend> append = files_.at(info.fh).append;
+    const bool has_next_request = append && append->thread == request.GetThread() && append->remaining_length &&
+                                  append->next_offset == offset + data.size();
+    const Status committed = has_next_request ? Status() : co_await CommitWrites(request, info.fh);
+    if (!committed.ok()) co_return request.ReplyToDataRequest(committed);
+  }
   fuse_reply_write(request.TakeHandle(), data.size());
 }
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from support.files import KIB, MIB, assert_same_bytes, write_file
+from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
 from support.waiting import map_in_parallel
 
 pytestmark = pytest.mark.xdist_group("file_io")
@@ -197,3 +197,25 @@ def test_open_reader_sees_writes_of_its_own_mount(directory):
             assert os.pread(reader.fileno(), 3, 5000) == mapping[5000:5003] == b"new"
         os.pwrite(writer.fileno(), b"end", 100 * KIB)
         assert reader.read() == bytes(36 * KIB) + b"end"
+
+
+@pytest.mark.parametrize(
+    ("open_flags", "write_flags"),
+    [
+        (os.O_WRONLY | os.O_SYNC, 0),
+        (os.O_RDWR | os.O_DSYNC, 0),
+        (os.O_WRONLY | os.O_APPEND | os.O_SYNC, 0),
+        (os.O_WRONLY, os.RWF_DSYNC),
+    ],
+    ids=["sync", "dsync", "append", "flag_of_call"],
+)
+@pytest.mark.parametrize("size", [100, 3 * MIB])
+def test_synchronous_write_is_committed_when_it_returns(directories, open_flags, write_flags, size):
+    """After a direct write the kernel sends no fsync request."""
+    content = make_content(0, size)
+    descriptor = os.open(directories[0] / "file", open_flags | os.O_CREAT)
+    try:
+        assert os.pwritev(descriptor, [content], 0, write_flags) == size
+        assert_same_bytes((directories[1] / "file").read_bytes(), content)
+    finally:
+        os.close(descriptor)
