@@ -57,9 +57,9 @@ Task<> FaultSuspender::HoldThread(pid_t thread, FileHandle file) {
   Notifier finished;
   TaskScope restore;
   if (intercepted_signal == 0) restore.Spawn(WaitUntilResident(thread, file, finished));
-  while (restore.GetTaskCount() > 0 && !HasPendingSignal(thread)) {
+  while (restore.GetTaskCount() > 0 && !co_await HasPendingSignal(thread)) {
     if (PollThread(thread)) co_return;
-    co_await finished.Wait(GetNow() + kSignalPollInterval);
+    if (restore.GetTaskCount() > 0) co_await finished.Wait(GetNow() + kSignalPollInterval);
   }
   const auto detach = [=] { return ptrace(PTRACE_DETACH, thread, nullptr, intercepted_signal) == 0; };
   // A thread that is being killed cannot be detached.

@@ -13,9 +13,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
-#include "runtime/worker_pool.h"
-
 #include "io/notifier.h"
+#include "runtime/worker_pool.h"
 
 namespace firn {
 namespace {
@@ -56,13 +55,16 @@ std::optional<uint64_t> ParseMask(std::string_view status, std::string_view fiel
   return mask;
 }
 
-}  // namespace
-
-Task<SystemCall> ReadSystemCall(pid_t thread) {
+Task<SystemCall> PollSystemCall(pid_t thread, bool uses_worker) {
+  const auto read_text = [thread] { return ReadProcFile(thread, "syscall"); };
   // A thread shows its system call only once it sleeps, and it may be preempted after it has queued its request.
   const TimePoint deadline = GetNow() + kSleepTimeout;
   std::string text;
-  while ((text = ReadProcFile(thread, "syscall")).starts_with("running") && GetNow() < deadline) co_await Sleep(1ms);
+  while (true) {
+    text = uses_worker ? co_await RunBlocking(read_text) : read_text();
+    if (!text.starts_with("running") || GetNow() >= deadline) break;
+    co_await Sleep(1ms);
+  }
   const std::vector<std::string> fields = absl::StrSplit(text, ' ');
   SystemCall call;
   if (fields[0] == "-1") co_return SystemCall{.number = SystemCall::kNone};
@@ -72,6 +74,10 @@ Task<SystemCall> ReadSystemCall(pid_t thread) {
                         absl::SimpleHexAtoi(fields[3], &call.third_argument);
   co_return is_valid ? call : SystemCall();
 }
+
+}  // namespace
+
+Task<SystemCall> ReadSystemCall(pid_t thread) { return PollSystemCall(thread, /*uses_worker=*/false); }
 
 bool HasTerminationSignalInStatus(std::string_view status) {
   const std::optional<uint64_t> thread_pending = ParseMask(status, "SigPnd");
@@ -105,9 +111,12 @@ Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
   co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.third_argument) : std::nullopt;
 }
 
-// On a worker, because the read waits for an execve of the thread, which may be waiting for this mount.
 Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread) {
-  const std::vector<std::string> fields = co_await RunBlocking([thread] { return ReadStatFields(thread); });
+  const std::vector<std::string> fields = co_await RunBlocking([thread] {
+    // `status` does not wait for an execve, whose flush may be waiting for the revocation that waits for this result.
+    const bool is_runnable = ReadProcFile(thread, "status").find("\nState:\tR") != std::string::npos;
+    return is_runnable ? ReadStatFields(thread) : std::vector<std::string>();
+  });
   uint64_t user_ticks = 0;
   uint64_t system_ticks = 0;
   const bool is_runnable = fields.size() > kSystemTimeIndex && fields[kStateIndex] == "R" &&
@@ -116,12 +125,14 @@ Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread) {
   co_return is_runnable ? std::optional(user_ticks + system_ticks) : std::nullopt;
 }
 
-Task<bool> IsInPageFault(pid_t thread) { co_return (co_await ReadSystemCall(thread)).number == SystemCall::kNone; }
+Task<bool> IsInPageFault(pid_t thread) {
+  co_return (co_await PollSystemCall(thread, /*uses_worker=*/true)).number == SystemCall::kNone;
+}
 
-bool HasPendingSignal(pid_t thread) {
-  const std::string status = ReadProcFile(thread, "status");
+Task<bool> HasPendingSignal(pid_t thread) {
+  const std::string status = co_await RunBlocking([thread] { return ReadProcFile(thread, "status"); });
   const auto get_mask = [&](std::string_view field) { return ParseMask(status, field).value_or(0); };
-  return status.empty() || ((get_mask("SigPnd") | get_mask("ShdPnd")) & ~get_mask("SigBlk")) != 0;
+  co_return status.empty() || ((get_mask("SigPnd") | get_mask("ShdPnd")) & ~get_mask("SigBlk")) != 0;
 }
 
 Duration GetThreadAge(pid_t thread) {

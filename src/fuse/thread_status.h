@@ -9,6 +9,10 @@
 #include "io/task.h"
 
 // What /proc tells about the thread behind a request.
+//
+// The event loop may read these files only while that thread waits for its reply. Otherwise the read can wait for this
+// mount: `syscall` and `stat` for an execve that flushes a file, and `status` for the writeback of the mappings of a
+// process that exits. GetCpuTicksIfRunnable, IsInPageFault and HasPendingSignal use a worker, and suit any thread.
 namespace firn {
 
 struct SystemCall {
@@ -46,7 +50,7 @@ Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread);
 Task<bool> IsInPageFault(pid_t thread);
 
 // Whether any signal that the thread does not block is pending. Also true if that is unknown.
-bool HasPendingSignal(pid_t thread);
+Task<bool> HasPendingSignal(pid_t thread);
 
 // An upper bound; Duration::max() if it is unknown.
 Duration GetThreadAge(pid_t thread);

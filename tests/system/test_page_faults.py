@@ -45,6 +45,16 @@ except OSError as error:
     sys.exit(error.errno)
 """
 )
+# The kernel reads ahead in the background, so the thread runs on. The execve then flushes the second file.
+READ_AHEAD_AND_EXECUTE = """
+import os, sys, time
+os.write(os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT | os.O_CLOEXEC), bytes(3 << 20))
+os.posix_fadvise(os.open(sys.argv[1], os.O_RDONLY), 0, 4096, os.POSIX_FADV_WILLNEED)
+end_time = time.monotonic() + 0.1
+while time.monotonic() < end_time:
+    pass
+os.execv("/bin/true", ["true"])
+"""
 
 
 def start_mapper(cluster, path, flags="MAP_SHARED", script=PRINT_FIRST_HALF, **options):
@@ -104,6 +114,16 @@ def test_fault_within_system_call_fails_at_once(cluster):
         assert subprocess.run(command, timeout=10).returncode == errno.EFAULT
         call_within(CALL_TIMEOUT, os.unlink, mount / "output")
         cluster.wait_until_restoring(mount / "file")
+
+
+def test_mount_answers_while_a_thread_that_reads_ahead_calls_execve(cluster):
+    """On Linux 6, /proc/PID/syscall blocks while an execve waits for the mount to flush a file."""
+    cluster.create_released_file("file", MIB)
+    mount = cluster.mounts[0]
+    with cluster.pause_archive():
+        for _ in range(5):
+            process = cluster.spawn(sys.executable, "-c", READ_AHEAD_AND_EXECUTE, mount / "file", mount / "output")
+            assert process.wait(30) == 0
 
 
 def test_signals_reach_waiting_thread(cluster):
