@@ -23,9 +23,8 @@ class ExpiringMap {
     return position == index_.end() ? nullptr : &position->second->value;
   }
 
-  // Inserts a default value if `key` is absent.
+  // Returns the value that Find would, or inserts a default value if `key` is absent.
   Value& Update(const Key& key) {
-    EvictExpired(2);
     auto [position, is_new] = index_.try_emplace(key);
     if (is_new) {
       position->second = entries_.insert(entries_.end(), Entry{.key = key});
@@ -33,6 +32,7 @@ class ExpiringMap {
       entries_.splice(entries_.end(), entries_, position->second);
     }
     entries_.back().eviction_time = GetNow() + retention_;
+    EvictExpired(2);
     if (entries_.size() > std::max<size_t>(capacity_, 1)) Erase(entries_.front().key);
     return entries_.back().value;
   }

@@ -44,10 +44,8 @@ void OwnDirectories::RecordGrant(Fid directory, bool is_empty, TimePoint expiry)
   Directory* known = directories_.Find(directory);
   if (known == nullptr) return;
   if (known->expiry <= GetNow() && !is_empty) return directories_.Erase(directory);
-  // Update may evict the old entry first.
-  Directory renewed = std::move(*known);
-  renewed.expiry = std::max(renewed.expiry, expiry);
-  directories_.Update(directory) = std::move(renewed);
+  known->expiry = std::max(known->expiry, expiry);
+  directories_.Update(directory);
 }
 
 void OwnDirectories::Revoke(const pb::Revocation& revocation) {

@@ -38,10 +38,13 @@ DentryTracker::Change* DentryTracker::FindRetry(pid_t thread, std::string_view n
 }
 
 // A repeated call uses no cached dentry, so it has looked up all of its names.
-bool DentryTracker::EndRetry(pid_t thread, const Change& change) {
-  const bool is_retry = FindRetry(thread, change.removed.second) != nullptr && HasSeenAllNames(thread, change);
+DentryTracker::Attempt DentryTracker::EndRetry(pid_t thread, const Change& change) {
+  const Change* retry = FindRetry(thread, change.removed.second);
+  Attempt attempt{.may_be_last = thread == 0 || (retry != nullptr && HasSeenAllNames(thread, change))};
+  attempt.may_be_first = !attempt.may_be_last || (retry != nullptr && retry->removed != change.removed);
+  if (retry != nullptr && change.source) attempt.non_empty_target = retry->non_empty_target;
   retries_.Erase(thread);
-  return is_retry || thread == 0;
+  return attempt;
 }
 
 }  // namespace firn

@@ -36,6 +36,14 @@ class DentryTracker {
     Fid non_empty_target = 0;        // A directory with entries that the repeat has found under `removed`.
   };
 
+  // What is known about the attempt of a system call that has sent a request.
+  struct Attempt {
+    bool may_be_last = false;
+    // Both can be true: a repeat that ends without a request leaves its record, which a later call may match.
+    bool may_be_first = true;
+    Fid non_empty_target = 0;  // See Change.
+  };
+
   void RecordLookup(pid_t thread, Sighting sighting);
 
   // Null unless `key` is one of the last two names that `thread` has looked up. Valid until the next change.
@@ -49,8 +57,8 @@ class DentryTracker {
   void BeginRetry(pid_t thread, Change change);
   // The change that `thread` may be repeating, if `name` is one of its names. The kernel may have found other parents.
   Change* FindRetry(pid_t thread, std::string_view name);
-  // Returns whether the request for `change` may be the kernel's last attempt.
-  bool EndRetry(pid_t thread, const Change& change);
+  // For the request that makes `change`.
+  Attempt EndRetry(pid_t thread, const Change& change);
 
  private:
   // Longer than a system call lasts.

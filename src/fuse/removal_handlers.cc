@@ -32,12 +32,8 @@ Task<> RemovalHandlers::Rename(fuse_req_t handle, EntryKey source, EntryKey targ
 Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> mutation) {
   if (request.IsRejected()) co_return request.Reply(pb::UNAVAILABLE);
   const pid_t thread = request.GetThread();
-  const Change* retry = context_.dentries.FindRetry(thread, change.removed.second);
-  const Fid non_empty_target = retry != nullptr && change.source ? retry->non_empty_target : 0;
-  // A repeat can end without a request. Its record then remains, and may match a later call in another directory.
-  const bool has_other_parent = retry != nullptr && retry->removed != change.removed;
-  const bool is_last_attempt = context_.dentries.EndRetry(thread, change);
-  if (!is_last_attempt && NeedsNewLookups(thread, change)) co_return RequestRetry(request, std::move(change));
+  const DentryTracker::Attempt attempt = context_.dentries.EndRetry(thread, change);
+  if (!attempt.may_be_last && NeedsNewLookups(thread, change)) co_return RequestRetry(request, std::move(change));
 
   const auto find_sighting = [&](const EntryKey& key) {
     const DentryTracker::Sighting* sighting = context_.dentries.FindSighting(thread, key);
@@ -46,9 +42,8 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   const DentryTracker::Sighting removed = find_sighting(change.removed);
   const Node moved_node = change.source ? find_sighting(*change.source).node : 0;
   request.SetExpectedInode(removed.fid);
-  const bool may_repeat = !is_last_attempt || has_other_parent;
-  if (may_repeat && removed.file_link_count > 1) co_return RequestRetry(request, std::move(change));
-  if (may_repeat && removed.file_link_count == 1) request.ExpectLastLink();
+  if (attempt.may_be_first && removed.file_link_count > 1) co_return RequestRetry(request, std::move(change));
+  if (attempt.may_be_first && removed.file_link_count == 1) request.ExpectLastLink();
 
   KernelCache::Suspension suspension(context_.kernel_cache, thread);
   suspension.AddName(change.removed);
@@ -58,7 +53,7 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   const Status status = co_await mutation;
   if (status.code() == pb::ENTRY_CHANGED) {
     // The kernel will not repeat the call again, which then takes effect at the time of its lookups.
-    if (non_empty_target != 0 && non_empty_target == removed.fid) co_return request.ReplyErrno(ENOTEMPTY);
+    if (removed.fid != 0 && removed.fid == attempt.non_empty_target) co_return request.ReplyErrno(ENOTEMPTY);
     co_return RequestRetry(request, std::move(change));
   }
   if (status.ok() && change.source) context_.nodes.RecordRename(moved_node, *change.source, change.removed);

@@ -10,6 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import pytest
 
@@ -55,43 +56,44 @@ def test_only_one_of_two_equal_renames_succeeds(directories, has_target):
         (directories[0] / "claimed/job").unlink()
 
 
+def race_escape_with_replacement(directories, index, create_inode, open_flags, delay):
+    """Moves a target away on one mount while the other renames over it.
+
+    Returns a descriptor of the target on the second mount, and whether the target escaped.
+    """
+    first, second = directories[:2]
+    source, target, escaped = (f"{name}{index}" for name in ("source", "target", "escaped"))
+    create_inode(first / source)
+    create_inode(first / target)
+    descriptor = os.open(second / target, open_flags)
+    inode = os.fstat(descriptor).st_ino
+
+    def replace_target():
+        time.sleep(delay)
+        os.rename(second / source, second / target)
+
+    race(partial(os.rename, first / target, first / escaped), replace_target)
+    return descriptor, (first / escaped).stat().st_ino == inode
+
+
 def test_directory_that_escapes_a_rename_over_it_stays_usable(directories):
     """The kernel marks the directory that it took for the target as dead, and then refuses to create anything in it."""
-    first, second = directories[:2]
     for index in range(12):
-        source, target, escaped = (f"{name}{index}" for name in ("source", "target", "escaped"))
-        (first / source).mkdir()
-        (first / target).mkdir()
-        descriptor = os.open(second / target, os.O_RDONLY)
-
-        def replace_target(source=source, target=target, delay=index * 0.0002):
-            time.sleep(delay)
-            os.rename(second / source, second / target)
-
-        inode = os.fstat(descriptor).st_ino
-        race(lambda target=target, escaped=escaped: os.rename(first / target, first / escaped), replace_target)
-        if (first / escaped).stat().st_ino == inode:
+        delay = index * 0.0002
+        descriptor, has_escaped = race_escape_with_replacement(directories, index, Path.mkdir, os.O_RDONLY, delay)
+        if has_escaped:
             os.mkdir("child", dir_fd=descriptor)
         os.close(descriptor)
 
 
 def test_file_that_escapes_a_rename_over_it_can_be_linked(directories):
     """The kernel lowers the link count of the file that it took for the target, and refuses to link it at 0."""
-    first, second = directories[:2]
     for index in range(200):
-        source, target, escaped = (f"{name}{index}" for name in ("source", "target", "escaped"))
-        (first / source).touch()
-        (first / target).touch()
-        descriptor = os.open(second / target, os.O_PATH)
-        inode = os.fstat(descriptor).st_ino
-
-        def replace_target(source=source, target=target, delay=index % 20 * 0.0001):
-            time.sleep(delay)
-            os.rename(second / source, second / target)
-
-        race(lambda target=target, escaped=escaped: os.rename(first / target, first / escaped), replace_target)
-        if (first / escaped).stat().st_ino == inode:
-            os.link(f"/proc/self/fd/{descriptor}", second / f"link{index}", src_dir_fd=descriptor, follow_symlinks=True)
+        delay = index % 20 * 0.0001
+        descriptor, has_escaped = race_escape_with_replacement(directories, index, Path.touch, os.O_PATH, delay)
+        if has_escaped:
+            link_path = directories[1] / f"link{index}"
+            os.link(f"/proc/self/fd/{descriptor}", link_path, src_dir_fd=descriptor, follow_symlinks=True)
         os.close(descriptor)
 
 
