@@ -66,3 +66,37 @@ meanwhile, so each call in the queue added its own second. The machine's load av
 | The same, from 200 ms into the block, since a revalidation needs no lock and renews the other dentries. Chosen | 670 | 2.9 s | 0 |
 
 A pause for the whole mount was rejected on paper: each mount would resume caching after it, and cause the next wait.
+
+## Working directories follow a move
+
+2027-01-08. Aliases left a moved working directory wrong for good: `../x` named a file of the old parent, and two processes
+could both `flock` one directory. MooseFS keeps the old `getcwd` too (still after 8 s), but that is no excuse.
+
+It cannot be made linearizable. `getcwd` and `..` make no request, so the dentry would have to move before the mount
+acknowledges the revocation, and that needs kernel locks and a lookup whose reply waits for this acknowledgement. The
+aim is therefore a short delay.
+
+| Option | Outcome |
+| --- | --- |
+| Return the old node to the application's lookup, as before the aliases | The mount never learns whether the kernel's `trylock` failed, and nothing moves until someone uses the new path |
+| Hold that lookup while an own thread moves the dentry to a temporary name in the new parent | Not built: `getcwd` would show that name |
+| Check all working directories before each request, and answer `ESTALE` after a move | Not built: every call would depend on the shards of unrelated paths, and `getcwd` would still be late |
+| An own thread walks the new path, and only its lookup gets the old node | Chosen. A failed `trylock` hits only that thread, and its `access` request proves the move |
+
+FUSE reports a `chdir` as an `access`, and its end not at all. The inode number in `/proc/PID/cwd` does not tell a node from
+its alias, but the file handle contains the node id.
+
+Wrong guess: the first version could not move a directory for a whole second after a lookup of its new path. The alias's
+dentry had a timeout, so the walk made no request. Such an alias now gets none.
+
+From the return of the `rename` on one mount to the new `getcwd` on another, at a load average of 80:
+
+| Processes that rename between directories on that mount | Moves | Median | Maximum |
+| --- | --- | --- | --- |
+| 0, with only the check every second | 3 | about 1 s | |
+| 0, and a revocation starts the check | 40 | 3.6 ms | 10 ms |
+| 1 | 9 | 84 ms | 142 ms |
+| 4 | 3 | 58 ms | 127 ms |
+
+Eight of the nine cases of `test_moved_directories.py` fail without the change. The price: a mount with a working
+directory below its root is never idle, since it renews the leases on that path.

@@ -4,14 +4,17 @@
 
 namespace firn {
 
-Task<> DirectoryHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
+Task<> DirectoryHandlers::Open(fuse_req_t handle, Node node, fuse_file_info info) {
+  const Fid fid = context_.nodes.GetFid(node);
   Request request(handle, "opendir", fid);
   const Status status = co_await context_.client.CheckAccess(request.GetCaller(), fid, kReadAccess);
   if (!status.ok()) co_return context_.stale_retries.ReplyToPathRequest(request, status);
+  if (co_await follower_.RedirectToUsedNode(request, node)) co_return;
   info.fh = ++last_handle_;
   streams_[info.fh] =
       std::make_shared<DirectoryStream>(context_.client, fid, request.GetCaller().GetLoadedCredentials());
-  if (fuse_reply_open(request.TakeHandle(), &info) != 0) streams_.erase(info.fh);
+  if (fuse_reply_open(request.TakeHandle(), &info) == 0) co_return context_.directory_uses.RecordOpen(node);
+  streams_.erase(info.fh);
 }
 
 Task<> DirectoryHandlers::Read(fuse_req_t handle, Node node, uint64_t directory, uint64_t offset, size_t max_size,
@@ -61,7 +64,8 @@ size_t DirectoryHandlers::AddEntry(Request& request, Node parent, const Director
   return size <= buffer.size() ? size : 0;
 }
 
-Task<> DirectoryHandlers::Release(fuse_req_t handle, uint64_t directory) {
+Task<> DirectoryHandlers::Release(fuse_req_t handle, Node node, uint64_t directory) {
+  context_.directory_uses.RecordRelease(node);
   streams_.erase(directory);
   if (ioctl_handler_ != nullptr) ioctl_handler_->ReleaseHandle(directory);
   fuse_reply_err(handle, 0);

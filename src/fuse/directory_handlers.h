@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/directory_follower.h"
 #include "fuse/directory_stream.h"
 #include "fuse/ioctl_handler.h"
 #include "fuse/mount_context.h"
@@ -10,13 +11,13 @@ namespace firn {
 class DirectoryHandlers {
  public:
   // `ioctl_handler` may be null.
-  DirectoryHandlers(MountContext& context, IoctlHandler* ioctl_handler)
-      : context_(context), ioctl_handler_(ioctl_handler) {}
+  DirectoryHandlers(MountContext& context, DirectoryFollower& follower, IoctlHandler* ioctl_handler)
+      : context_(context), follower_(follower), ioctl_handler_(ioctl_handler) {}
 
-  Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
+  Task<> Open(fuse_req_t handle, Node node, fuse_file_info info);
   Task<> Read(fuse_req_t handle, Node node, uint64_t directory, uint64_t offset, size_t max_size,
               bool include_attributes);
-  Task<> Release(fuse_req_t handle, uint64_t directory);
+  Task<> Release(fuse_req_t handle, Node node, uint64_t directory);
   // `ioctl` lacks only its caller.
   Task<> ServeIoctl(fuse_req_t handle, IoctlRequest ioctl, bool is_directory);
 
@@ -26,6 +27,7 @@ class DirectoryHandlers {
                   std::span<char> buffer, bool include_attributes);
 
   MountContext& context_;
+  DirectoryFollower& follower_;
   IoctlHandler* ioctl_handler_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> streams_;
   uint64_t last_handle_ = 0;

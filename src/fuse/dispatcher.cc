@@ -114,7 +114,7 @@ void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
     Dispatch<kNames, &Names::SetAttributes>(request, ToNode(node), *values, fields, info != nullptr);
   };
   operations.access = [](fuse_req_t request, fuse_ino_t node, int access_bits) {
-    Dispatch<kNames, &Names::CheckAccess>(request, GetFid(request, node), access_bits);
+    Dispatch<kNames, &Names::CheckAccess>(request, ToNode(node), access_bits);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t node) {
     Dispatch<kNames, &Names::ReadSymlink>(request, GetFid(request, node));
@@ -211,7 +211,7 @@ void AddPosixOperations(fuse_lowlevel_ops& operations) {
 void AddDirectoryOperations(fuse_lowlevel_ops& operations) {
   using Directories = DirectoryHandlers;
   operations.opendir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
-    Dispatch<kDirectories, &Directories::Open>(request, GetFid(request, node), *info);
+    Dispatch<kDirectories, &Directories::Open>(request, ToNode(node), *info);
   };
   operations.readdir = [](fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info* info) {
     Dispatch<kDirectories, &Directories::Read>(request, ToNode(node), info->fh, offset, size,
@@ -221,8 +221,8 @@ void AddDirectoryOperations(fuse_lowlevel_ops& operations) {
     Dispatch<kDirectories, &Directories::Read>(request, ToNode(node), info->fh, offset, size,
                                                /*include_attributes=*/true);
   };
-  operations.releasedir = [](fuse_req_t request, fuse_ino_t /*node*/, fuse_file_info* info) {
-    Dispatch<kDirectories, &Directories::Release>(request, info->fh);
+  operations.releasedir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
+    Dispatch<kDirectories, &Directories::Release>(request, ToNode(node), info->fh);
   };
   operations.ioctl = [](fuse_req_t request, fuse_ino_t node, unsigned command, void* /*address*/, fuse_file_info* info,
                         unsigned flags, const void* input, size_t input_size, size_t output_size) {

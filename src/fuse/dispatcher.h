@@ -12,13 +12,15 @@ namespace firn {
 struct RequestHandlers {
   RequestHandlers(MountContext& context, IoctlHandler* ioctl_handler)
       : nodes(context.nodes),
-        names(context),
+        follower(context),
+        names(context, follower),
         removals(context),
         files(context),
-        directories(context, ioctl_handler),
+        directories(context, follower, ioctl_handler),
         posix(context) {}
 
   NodeTable& nodes;
+  DirectoryFollower follower;
   NamespaceHandlers names;
   RemovalHandlers removals;
   FileHandlers files;

@@ -152,6 +152,7 @@ std::vector<EntryKey> KernelCache::FindEntries(Fid directory, std::string_view n
 
 Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) {
   const bool is_name = (lease.bits() & pb::LEASE_LOOKUP) != 0;
+  if (is_name && name_observer_) name_observer_({lease.fid(), lease.name()});
   const bool keeps_permissions = kernel_call_id != 0 && changed_permissions_.contains(lease.fid());
   TaskScope invalidations;
   if ((lease.bits() & (pb::LEASE_ATTR | pb::LEASE_PERM)) != 0) invalidations.Spawn(InvalidateAttributes(lease.fid()));

@@ -59,6 +59,9 @@ class KernelCache final : public CacheObserver {
   // Precedes the reply to a lookup of `key` by `thread`, and makes it the last one to set the dentry's timeout, to 0.
   Task<> PrepareToEndGrant(EntryKey key, pid_t thread);
 
+  // `observer` gets each name whose lease is revoked, with the FID of its directory. It may be empty.
+  void SetNameObserver(Function<void(const EntryKey&)> observer) { name_observer_ = std::move(observer); }
+
   Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) override;
   Task<> InvalidateShard(ShardId shard) override;
 
@@ -105,6 +108,7 @@ class KernelCache final : public CacheObserver {
   absl::btree_multiset<EntryKey> suspended_names_;  // By FID, as for FindEntries.
   absl::btree_multiset<Fid> changed_permissions_;
   ExpiringMap<Fid, TimePoint> contention_ends_{kMaxContendedDirectoryCount, kContentionDuration};
+  Function<void(const EntryKey&)> name_observer_;
   TimePoint next_sweep_time_;
   pid_t reply_thread_ = 0;
   ReplyMonitor::Grants* reply_grants_ = nullptr;

@@ -67,7 +67,7 @@ class MountServer {
         kernel_cache_(notifier_, nodes_, options.cache_file_names),
         page_cache_(notifier_),
         client_(network, options.config, AddObserver(options.client)),
-        context_{options.config, client_, nodes_, kernel_cache_, page_cache_} {
+        context_{options.config, absolute(options.mount_point), client_, nodes_, kernel_cache_, page_cache_} {
     if (options.create_ioctl_handler) ioctl_handler_ = options.create_ioctl_handler(client_, network, options.config);
   }
   ~MountServer() { free(buffer_.mem); }

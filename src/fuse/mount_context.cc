@@ -45,9 +45,9 @@ Task<> MountContext::PrepareReply(InodeInfo& inode) {
   co_await page_cache.DropStaleLastPage(inode.attributes.fid(), inode.attributes.size());
 }
 
-fuse_entry_param MountContext::MakeEntry(const EntryKey& key, const InodeInfo& inode) {
+fuse_entry_param MountContext::MakeEntry(const EntryKey& key, const InodeInfo& inode, pid_t thread) {
   const Fid fid = inode.attributes.fid();
-  const Node node = S_ISDIR(inode.attributes.mode()) ? nodes.AddDirectory(key, fid) : fid;
+  const Node node = S_ISDIR(inode.attributes.mode()) ? dentry_mover.AddDirectory(thread, key, fid) : fid;
   page_cache.RecordSize(inode.attributes);
   fuse_entry_param entry = {};
   entry.ino = ToNodeId(node);
@@ -55,7 +55,11 @@ fuse_entry_param MountContext::MakeEntry(const EntryKey& key, const InodeInfo& i
   // A directory that was only traversed may lack its link count, and the kernel takes 0 for a removed inode.
   entry.attr.st_nlink = std::max<nlink_t>(entry.attr.st_nlink, 1);
   entry.attr_timeout = NodeTable::IsAlias(node) ? 0 : kernel_cache.GrantAttributes(inode);
-  if (!IsOpenedByKernel(inode.attributes.mode())) entry.entry_timeout = kernel_cache.GrantEntry(key, inode);
+  // A cached alias would hide the name from DentryMover.
+  const bool is_temporary = S_ISDIR(inode.attributes.mode()) && directory_uses.FindOtherUsedNode(node) != 0;
+  if (!is_temporary && !IsOpenedByKernel(inode.attributes.mode())) {
+    entry.entry_timeout = kernel_cache.GrantEntry(key, inode);
+  }
   return entry;
 }
 
@@ -70,7 +74,7 @@ Task<> MountContext::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo
   }
   if (NeedsPreparation(*inode)) co_await PrepareReply(*inode);
   kernel_cache.BeginReply(request.GetThread());
-  const fuse_entry_param entry = MakeEntry(key, *inode);
+  const fuse_entry_param entry = MakeEntry(key, *inode, request.GetThread());
   const Node node = ToNode(entry.ino);
   dentries.RecordLookup(request.GetThread(), {std::move(key), node, inode->attributes.fid(),
                                               S_ISDIR(inode->attributes.mode()) ? 0 : inode->attributes.link_count()});

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "client/client.h"
+#include "fuse/dentry_mover.h"
 #include "fuse/dentry_tracker.h"
+#include "fuse/directory_uses.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/page_cache.h"
 #include "fuse/request.h"
@@ -19,6 +21,7 @@ Outcome MapRemovedParent(Outcome outcome) {
 // What the request handlers of one mount share, and the replies that carry attributes.
 struct MountContext {
   const ClusterConfig& config;
+  std::filesystem::path mount_point;
   Client& client;
   NodeTable& nodes;
   KernelCache& kernel_cache;
@@ -26,13 +29,15 @@ struct MountContext {
   LockQueueMonitor lock_queues{GetThreadAge};
   StaleRetries stale_retries{client};
   DentryTracker dentries;
+  DentryMover dentry_mover{nodes};
+  DirectoryUses directory_uses{nodes};
 
   // Must precede a reply with `inode`. If it has to wait, the leases may be revoked meanwhile, so it clears them.
   bool NeedsPreparation(const InodeInfo& inode) { return page_cache.HasStaleLastPage(inode.attributes); }
   Task<> PrepareReply(InodeInfo& inode);
 
   // Follows KernelCache::BeginReply, unless `inode` has no lease. The reply must be sent without suspending.
-  fuse_entry_param MakeEntry(const EntryKey& key, const InodeInfo& inode);
+  fuse_entry_param MakeEntry(const EntryKey& key, const InodeInfo& inode, pid_t thread = 0);
 
   Task<> ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode);
   // Shows `attributes` under a node of their own; see DentryTracker.

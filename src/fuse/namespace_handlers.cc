@@ -45,6 +45,7 @@ Task<> NamespaceHandlers::Lookup(fuse_req_t handle, EntryKey key) {
   Request request(handle, "lookup", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/false);
   const pid_t thread = request.GetThread();
+  if (context_.dentry_mover.IsOwnThread(thread)) co_return co_await LookupForDentryMover(request, std::move(key));
   const bool is_retried_name = context_.dentries.FindRetry(thread, key.second) != nullptr;
   if (is_retried_name) co_await context_.kernel_cache.PrepareToEndGrant(key, thread);
   Result<InodeInfo> inode = MapRemovedParent(co_await context_.stale_retries.Lookup(request, parent, key.second));
@@ -53,6 +54,17 @@ Task<> NamespaceHandlers::Lookup(fuse_req_t handle, EntryKey key) {
     if (co_await *check) co_return context_.ReplyPlaceholder(request, std::move(key), inode->attributes);
     inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
   }
+  co_await context_.ReplyEntry(request, std::move(key), std::move(inode));
+}
+
+// Needs no permission, follows no symbolic link, and lets the kernel cache nothing.
+Task<> NamespaceHandlers::LookupForDentryMover(Request& request, EntryKey key) {
+  Caller superuser;
+  superuser.timeout = request.GetCaller().timeout;
+  Result<InodeInfo> inode =
+      co_await client_.LookupForTraversal(superuser, context_.nodes.GetFid(key.first), key.second);
+  if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};
+  if (inode.ok() && !S_ISDIR(inode->attributes.mode())) co_return request.ReplyErrno(ENOTDIR);
   co_await context_.ReplyEntry(request, std::move(key), std::move(inode));
 }
 
@@ -104,9 +116,19 @@ Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Node node, struct sta
   co_await context_.ReplyAttributes(request, node, ToUnleasedInode(std::move(attributes)));
 }
 
-Task<> NamespaceHandlers::CheckAccess(fuse_req_t handle, Fid fid, int access_bits) {
+Task<> NamespaceHandlers::CheckAccess(fuse_req_t handle, Node node, int access_bits) {
+  const Fid fid = context_.nodes.GetFid(node);
   Request request(handle, "access", fid);
+  const pid_t thread = request.GetThread();
+  if (context_.dentry_mover.IsOwnThread(thread)) {
+    context_.dentry_mover.RecordAccess(thread, node);
+    co_return request.ReplyErrno(0);
+  }
   const Status status = co_await client_.CheckAccess(request.GetCaller(), fid, access_bits & (R_OK | W_OK | X_OK));
+  if (status.ok() && access_bits == X_OK) {
+    if (co_await follower_.RedirectToUsedNode(request, node)) co_return;
+    context_.directory_uses.RecordSearchAccess(thread, node);
+  }
   context_.stale_retries.Reply(request, status);
 }
 

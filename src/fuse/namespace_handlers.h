@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/directory_follower.h"
 #include "fuse/mount_context.h"
 
 namespace firn {
@@ -7,12 +8,13 @@ namespace firn {
 // Serves the requests that read or add names, and those on attributes. The parameters are those of fuse_lowlevel_ops.
 class NamespaceHandlers {
  public:
-  explicit NamespaceHandlers(MountContext& context) : context_(context), client_(context.client) {}
+  NamespaceHandlers(MountContext& context, DirectoryFollower& follower)
+      : context_(context), client_(context.client), follower_(follower) {}
 
   Task<> Lookup(fuse_req_t handle, EntryKey key);
   Task<> GetAttributes(fuse_req_t handle, Node node, bool has_open_file);
   Task<> SetAttributes(fuse_req_t handle, Node node, struct stat values, int selected_fields, bool has_open_file);
-  Task<> CheckAccess(fuse_req_t handle, Fid fid, int access_bits);
+  Task<> CheckAccess(fuse_req_t handle, Node node, int access_bits);
   Task<> ReadSymlink(fuse_req_t handle, Fid fid);
   Task<> GetStatistics(fuse_req_t handle);
 
@@ -21,12 +23,14 @@ class NamespaceHandlers {
   Task<> Link(fuse_req_t handle, Fid fid, EntryKey key);
 
  private:
+  Task<> LookupForDentryMover(Request& request, EntryKey key);
   // Whether the kernel would draw a wrong conclusion from the real node of `attributes`. Unset if it cannot.
   std::optional<Task<bool>> CheckForPlaceholder(pid_t thread, const EntryKey& key, const pb::Attributes& attributes);
   Task<bool> IsReplacingDirectory(pid_t thread, std::string name, Fid directory);
 
   MountContext& context_;
   Client& client_;
+  DirectoryFollower& follower_;
 };
 
 }  // namespace firn

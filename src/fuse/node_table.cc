@@ -41,7 +41,7 @@ void NodeTable::Forget(Node node, uint64_t lookup_count) {
   Record& record = position->second;
   record.lookup_count -= std::min(lookup_count, record.lookup_count);
   if (record.lookup_count > 0) return;
-  if (record.key) nodes_by_key_.erase({*record.key, record.fid});
+  ClearKey(record);
   aliases_.erase({record.fid, node});
   nodes_.erase(position);
 }
@@ -62,6 +62,24 @@ void NodeTable::RecordRename(Node moved_node, const EntryKey& source, const Entr
   if (!is_known) return;
   moved->second.key = target;
   nodes_by_key_[{target, moved->second.fid}] = moved_node;
+}
+
+void NodeTable::BeginMove(Node node, const EntryKey& key) {
+  Record& record = nodes_.at(node);
+  ++record.lookup_count;
+  if (record.key != key) ClearKey(record);
+}
+
+void NodeTable::EndMove(Node node, const EntryKey& key) {
+  Record& record = nodes_.at(node);
+  ClearKey(record);
+  if (const Node replaced = std::exchange(nodes_by_key_[{key, record.fid}], node)) nodes_.at(replaced).key.reset();
+  record.key = key;
+}
+
+void NodeTable::ClearKey(Record& record) {
+  if (record.key) nodes_by_key_.erase({*record.key, record.fid});
+  record.key.reset();
 }
 
 }  // namespace firn

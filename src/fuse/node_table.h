@@ -20,14 +20,19 @@ using Node = Fid;
 using EntryKey = std::pair<Node, std::string>;
 
 // The kernel allows a directory only one dentry. Moving that dentry during a lookup fails with ESTALE if a lock is
-// busy, and a rename between two names of one inode succeeds without a request. So the kernel never sees a directory's
-// node under a second name, except through its own rename: a directory that another mount has moved gets an alias. See
+// busy, and a rename between two names of one inode succeeds without a request. So no application's lookup
+// returns a directory's node under a second name: a directory that another mount has moved gets an alias. See
 // journal/directory-nodes.md.
 class NodeTable {
  public:
   static bool IsAlias(Node node) { return (node & kAliasBits) == kAliasBits; }
 
   Fid GetFid(Node node) const { return IsAlias(node) ? nodes_.at(node).fid : node; }
+
+  // Whether the kernel has `node`, for a directory other than the root or an alias.
+  bool Contains(Node node) const { return nodes_.contains(node); }
+  // The name under which lookups return `node`.
+  std::optional<EntryKey> FindKey(Node node) const { return Contains(node) ? nodes_.at(node).key : std::nullopt; }
 
   // `fid` and its aliases.
   absl::InlinedVector<Node, 1> ListNodes(Fid fid) const;
@@ -43,6 +48,11 @@ class NodeTable {
   void RecordRemoval(const EntryKey& key);
   void RecordRename(Node moved_node, const EntryKey& source, const EntryKey& target);
 
+  // For DentryMover. BeginMove counts a lookup of `key` that returns `node`. It is then unknown where the dentry is, so
+  // no other lookup returns the node until EndMove.
+  void BeginMove(Node node, const EntryKey& key);
+  void EndMove(Node node, const EntryKey& key);
+
   size_t GetSize() const { return nodes_.size(); }
 
  private:
@@ -56,6 +66,7 @@ class NodeTable {
   };
 
   Node AddAlias(Fid fid);
+  void ClearKey(Record& record);
 
   absl::flat_hash_map<Node, Record> nodes_;  // Directories and aliases. Other nodes need no state.
   absl::btree_map<std::pair<EntryKey, Fid>, Node> nodes_by_key_;

@@ -106,6 +106,14 @@ Task<bool> IsRemoving(pid_t thread) {
   co_return number == SYS_unlinkat || co_await IsRenaming(thread);
 }
 
+Task<bool> IsEnteringPath(pid_t thread) {
+  const int number = (co_await ReadSystemCall(thread)).number;
+#ifdef SYS_open
+  if (number == SYS_open) co_return true;
+#endif
+  co_return number == SYS_chdir || number == SYS_openat || number == SYS_openat2;
+}
+
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
   const SystemCall call = co_await ReadSystemCall(thread);
   co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.third_argument) : std::nullopt;

@@ -30,6 +30,17 @@ TEST_F(NodeTableTest, NodeFollowsTheKernelsOwnRename) {
   EXPECT_NE(nodes_.AddDirectory(old_key_, directory_), directory_);
 }
 
+TEST_F(NodeTableTest, MovingNodeIsReturnedOnlyAfterTheMove) {
+  const Node node = nodes_.AddDirectory(old_key_, directory_);
+  nodes_.BeginMove(node, new_key_);
+  EXPECT_NE(nodes_.AddDirectory(old_key_, directory_), node);
+  const Node alias = nodes_.AddDirectory(new_key_, directory_);
+  EXPECT_NE(alias, node);
+  nodes_.EndMove(node, new_key_);
+  nodes_.Forget(alias, 1);
+  EXPECT_EQ(nodes_.AddDirectory(new_key_, directory_), node);
+}
+
 TEST_F(NodeTableTest, RemovedNodeIsNeverReturnedAgain) {
   const Node node = nodes_.AddDirectory(old_key_, directory_);
   nodes_.RecordRemoval(old_key_);

@@ -1,0 +1,135 @@
+"""Working directories and open directories that another mount moves. The kernel answers for them without a request."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from support.errors import get_errno, raises_errno
+from support.waiting import wait_until
+
+EVALUATOR = """
+import os, sys
+for line in sys.stdin:
+    try:
+        print(eval(line), flush=True)
+    except OSError as error:
+        print(error.errno, flush=True)
+"""
+
+
+@contextlib.contextmanager
+def start_evaluator(working_directory):
+    """Yields a function that evaluates an expression in a process in `working_directory`."""
+    command = [sys.executable, "-Ic", EVALUATOR]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, cwd=working_directory, text=True, **pipes) as process:
+
+        def evaluate_expression(expression):
+            print(expression, file=process.stdin, flush=True)
+            return process.stdout.readline().strip()
+
+        yield evaluate_expression
+
+
+def wait_for_path(evaluate_expression, path):
+    wait_until(lambda: evaluate_expression("os.getcwd()") == str(path), f"getcwd returns {path}")
+
+
+@contextlib.contextmanager
+def open_directory(path, flags=os.O_RDONLY):
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@pytest.mark.parametrize(
+    ("source", "target", "expected"),
+    [
+        ("old/job/run", "old/job/renamed", "old/job/renamed"),
+        ("old/job/run", "new/renamed", "new/renamed"),
+        ("old/job", "new/job", "new/job/run"),
+    ],
+    ids=["same_parent", "other_parent", "ancestor"],
+)
+def test_working_directory_follows_a_move_on_another_mount(directories, source, target, expected):
+    first, second = directories[:2]
+    for name in ("old/job/run", "new"):
+        (first / name).mkdir(parents=True)
+    with start_evaluator(second / "old/job/run") as evaluate_expression:
+        os.rename(first / source, first / target)
+        (first / source).mkdir()
+        wait_for_path(evaluate_expression, second / expected)
+        assert int(evaluate_expression("os.stat('..').st_ino")) == (first / expected).parent.stat().st_ino
+
+
+def test_inherited_working_directory_follows_after_the_parent_process_has_exited(directories):
+    first, second = directories[:2]
+    (first / "old").mkdir()
+    command = ["sh", "-c", "sleep 600 >/dev/null & echo $!"]
+    process_id = int(subprocess.check_output(command, cwd=second / "old"))
+    try:
+        os.rename(first / "old", first / "new")
+        wait_until(lambda: os.readlink(f"/proc/{process_id}/cwd") == str(second / "new"), "the directory has moved")
+    finally:
+        os.kill(process_id, signal.SIGKILL)
+
+
+def test_processes_that_entered_before_and_after_a_move_both_follow_the_next(directories):
+    first, second = directories[:2]
+    for name in ("old/job", "new", "final"):
+        (first / name).mkdir(parents=True)
+    with start_evaluator(second / "old/job") as early_process:
+        os.rename(first / "old/job", first / "new/job")
+        with start_evaluator(second / "new/job") as late_process:
+            assert early_process("os.getcwd()") == late_process("os.getcwd()") == str(second / "new/job")
+            os.rename(first / "new/job", first / "final/job")
+            wait_for_path(early_process, second / "final/job")
+            assert late_process("os.getcwd()") == str(second / "final/job")
+
+
+def test_lock_on_a_directory_still_excludes_after_a_move_on_another_mount(directories):
+    first, second = directories[:2]
+    for name in ("old/job", "new"):
+        (first / name).mkdir(parents=True)
+    with open_directory(second / "old/job") as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        os.rename(first / "old/job", first / "new/job")
+        with open_directory(second / "new/job") as contender, raises_errno(errno.EWOULDBLOCK):
+            fcntl.flock(contender, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_former_ancestor_can_be_moved_into_an_open_directory(directories):
+    first, second = directories[:2]
+    (first / "outer/inner").mkdir(parents=True)
+    with open_directory(second / "outer/inner") as inner:
+        os.rename(first / "outer/inner", first / "inner")
+        wait_until(lambda: os.stat("..", dir_fd=inner).st_ino == first.stat().st_ino, "`..` is the new parent")
+        os.rename(second / "outer", "outer", dst_dir_fd=inner)
+    assert (first / "inner/outer").is_dir()
+
+
+def test_fchdir_succeeds_while_the_directory_is_open_under_its_old_name(directories):
+    """The kernel does not repeat fchdir after ESTALE."""
+    first, second = directories[:2]
+    (first / "old").mkdir()
+    with open_directory(second / "old"), start_evaluator("/") as evaluate_expression:
+        os.rename(first / "old", first / "new")
+        assert evaluate_expression(f"os.fchdir(os.open('{second}/new', os.O_PATH))") == "None"
+
+
+def test_working_directory_recovers_its_name_after_a_move_and_its_reversal(directories):
+    first, second = directories[:2]
+    (first / "job").mkdir()
+    with start_evaluator(second / "job") as evaluate_expression:
+        os.rename(first / "job", first / "moved")
+        assert get_errno(os.stat, second / "job") == errno.ENOENT
+        os.rename(first / "moved", first / "job")
+        wait_for_path(evaluate_expression, second / "job")
