@@ -32,13 +32,13 @@ AppendSession::AppendSession(VolumeStore& store, DrivePool& drives, std::shared_
 // Unflushed copies may have left gaps, beyond which a scan of the volume could not continue.
 AppendSession::~AppendSession() {
   for (const std::shared_ptr<OpenVolume>& volume : volumes_) {
-    store_.ReturnVolume(volume, failure_.ok() && copies_.empty() && IsAppendable(*volume));
+    store_.ReleaseVolume(volume, failure_.ok() && copies_.empty() && IsAppendable(*volume));
   }
 }
 
 void AppendSession::SwitchVolume(VolumeId preferred_volume) {
-  volumes_.push_back(store_.BorrowVolume(preferred_volume));
-  drives_.BookMount(*lease_, volumes_.back()->id);
+  volumes_.push_back(store_.AcquireVolume(preferred_volume));
+  drives_.ScheduleMount(*lease_, volumes_.back()->id);
 }
 
 Task<Status> AppendSession::Append(Pieces pieces) {
@@ -65,7 +65,7 @@ Status AppendSession::PlanWrite(pb::AppendCopiesRequest::Piece& piece, std::vect
   const std::shared_ptr<OpenVolume> volume = *std::ranges::find(volumes_, record.volume(), &OpenVolume::id);
   const auto add_write = [&](uint64_t offset, std::string bytes) {
     // Only a reordered or repeated piece belongs to an earlier volume. It is not worth two mounts.
-    if (volume == volumes_.back()) drives_.BookTransfer(*lease_, offset, bytes.size());
+    if (volume == volumes_.back()) drives_.ScheduleTransfer(*lease_, offset, bytes.size());
     FileWrite* last = writes.empty() ? nullptr : &writes.back();
     if (last != nullptr && last->volume == volume && last->offset + last->bytes.size() == offset &&
         bytes.size() <= kMaxMergedPieceSize && last->bytes.size() < 4 * kMaxMergedPieceSize) {
@@ -90,7 +90,7 @@ pb::CopyRecord& AppendSession::AssignPosition(const ObjectId& id, uint64_t heade
   const auto [entry, is_new] = copy_indexes_.try_emplace(id, copies_.size());
   if (!is_new) return copies_[entry->second].record;
   if (!IsAppendable(*volumes_.back())) {
-    BookReadBack();  // While the full volume is still mounted.
+    ScheduleReadBack();  // While the full volume is still mounted.
     SwitchVolume(0);
   }
   OpenVolume& volume = *volumes_.back();
@@ -105,10 +105,10 @@ pb::CopyRecord& AppendSession::AssignPosition(const ObjectId& id, uint64_t heade
 }
 
 // Covers only what was written, which is less than what was assigned if a copy was abandoned.
-void AppendSession::BookReadBack() {
+void AppendSession::ScheduleReadBack() {
   for (const auto& [id, record] : copies_) {
     if (record.volume() != volumes_.back()->id || record.is_bad()) continue;
-    drives_.BookTransfer(*lease_, record.offset(), GetEndOffset(record) - record.offset());
+    drives_.ScheduleTransfer(*lease_, record.offset(), GetEndOffset(record) - record.offset());
   }
 }
 
@@ -125,7 +125,7 @@ Task<Status> AppendSession::WriteToFile(FileWrite write) {
 Task<Result<pb::CopyResults>> AppendSession::Flush() {
   FIRN_CO_RETURN_IF_ERROR(failure_);
   FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(*lease_));
-  BookReadBack();
+  ScheduleReadBack();
   const TimePoint completion_time = drives_.GetCompletionTime(*lease_);
   std::vector<Status> statuses;
   FIRN_CO_RETURN_IF_ERROR(RecordFailure(co_await VerifyBatch(statuses)));
@@ -140,7 +140,7 @@ Task<Result<pb::CopyResults>> AppendSession::Flush() {
   FIRN_CO_RETURN_IF_ERROR(RecordFailure(co_await store_.GetCatalog().Sync()));
   copies_.clear();
   copy_indexes_.clear();
-  for (size_t index = 0; index + 1 < volumes_.size(); ++index) store_.ReturnVolume(volumes_[index], false);
+  for (size_t index = 0; index + 1 < volumes_.size(); ++index) store_.ReleaseVolume(volumes_[index], false);
   volumes_.erase(volumes_.begin(), volumes_.end() - 1);
   co_return response;
 }

@@ -37,7 +37,7 @@ class AppendSession {
   Status PlanWrite(pb::AppendCopiesRequest::Piece& piece, std::vector<FileWrite>& writes);
   pb::CopyRecord& AssignPosition(const ObjectId& id, uint64_t header_size, uint64_t size);
   void SwitchVolume(VolumeId preferred_volume);
-  void BookReadBack();
+  void ScheduleReadBack();
   Task<Status> WriteToFile(FileWrite write);
   Task<Status> VerifyBatch(std::vector<Status>& statuses);
   pb::CopyResult DecideCopy(const CatalogEntry& copy, const Status& read_back_status,

@@ -73,7 +73,7 @@ pb::ArchiveObject DescribeObject(NodeId node, VolumeId volume, const pb::ReadCop
   return object;
 }
 
-// Looks up the ranges, books their transfers, and adds their entries to `response`.
+// Looks up the ranges, schedules their transfers, and adds their entries to `response`.
 Result<std::vector<PlannedRange>> PlanRanges(VolumeStore& store, DrivePool& drives, const DriveLease& lease,
                                              const pb::ReadCopiesRequest& request, pb::ReadCopiesResponse& response) {
   std::vector<PlannedRange> ranges;
@@ -98,7 +98,7 @@ Result<std::vector<PlannedRange>> PlanRanges(VolumeStore& store, DrivePool& driv
     const uint64_t begin = range.offset() == 0 ? record->offset() : GetContentOffset(*record) + range.offset();
     const uint64_t end = GetContentOffset(*record) + range.offset() + range.length();
     const bool is_last = range.offset() + range.length() == record->size();
-    drives.BookTransfer(lease, begin, (is_last ? GetEndOffset(*record) : end) - begin);
+    drives.ScheduleTransfer(lease, begin, (is_last ? GetEndOffset(*record) : end) - begin);
     ranges.push_back({{id, *record}, begin, end, result});
   }
   return ranges;

@@ -84,7 +84,7 @@ bool DrivePool::TryGrant(const std::shared_ptr<DriveLease>& lease) {
   lease->drive_index = drive - drives_.data();
   lease->phase = DriveLease::Phase::kGranted;
   lease->phase_changed.NotifyAll();
-  BookMount(*lease, volume);
+  ScheduleMount(*lease, volume);
   return true;
 }
 
@@ -117,7 +117,7 @@ VolumeId DrivePool::ChooseAppendVolume() {
   return unmounted_volume != 0 ? unmounted_volume : store_.CreateIdleVolume();
 }
 
-void DrivePool::BookMount(const DriveLease& lease, VolumeId volume) {
+void DrivePool::ScheduleMount(const DriveLease& lease, VolumeId volume) {
   Drive& drive = drives_[lease.drive_index];
   if (drive.volume == volume) return;
   TimePoint start = std::max(GetNow(), drive.busy_until);
@@ -132,7 +132,7 @@ void DrivePool::BookMount(const DriveLease& lease, VolumeId volume) {
   if (!IsBackground(lease)) ++mount_count_;
 }
 
-void DrivePool::BookTransfer(const DriveLease& lease, uint64_t offset, uint64_t length) {
+void DrivePool::ScheduleTransfer(const DriveLease& lease, uint64_t offset, uint64_t length) {
   Drive& drive = drives_[lease.drive_index];
   const uint64_t distance = std::max(offset, drive.position) - std::min(offset, drive.position);
   const Duration seek_time = ScaleDuration(

@@ -26,7 +26,7 @@ struct DriveLease {
 };
 
 // The drives of one archive node: who holds which, and how long mounts, seeks and transfers take. Each drive is a
-// timeline on which operations are booked back to back, so late timers do not cost bandwidth.
+// timeline on which operations are scheduled back to back, so late timers do not cost bandwidth.
 class DrivePool {
  public:
   // `end_handler` is called with the id of each lease that ends, before its drive is assigned again.
@@ -39,9 +39,9 @@ class DrivePool {
   std::shared_ptr<DriveLease> FindLease(uint64_t id) const;
   void Release(DriveLease& lease);
 
-  // These book work for a granted lease, after the work already booked on its drive.
-  void BookMount(const DriveLease& lease, VolumeId volume);
-  void BookTransfer(const DriveLease& lease, uint64_t offset, uint64_t length);
+  // These schedule work for a granted lease, after the work already scheduled on its drive.
+  void ScheduleMount(const DriveLease& lease, VolumeId volume);
+  void ScheduleTransfer(const DriveLease& lease, uint64_t offset, uint64_t length);
   TimePoint GetCompletionTime(const DriveLease& lease) const { return drives_[lease.drive_index].busy_until; }
   VolumeId GetVolume(const DriveLease& lease) const { return drives_[lease.drive_index].volume; }
 

@@ -70,7 +70,7 @@ Task<Status> VolumeScrubber::ScrubVolume(VolumeId volume, uint64_t& offset) {
 
 Task<Result<std::string>> VolumeScrubber::ReadThroughDrive(DriveLease& lease, uint64_t offset, uint64_t length) {
   FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(lease));
-  drives_.BookTransfer(lease, offset, length);
+  drives_.ScheduleTransfer(lease, offset, length);
   FIRN_CO_RETURN_IF_ERROR(co_await DrivePool::WaitUntil(lease, drives_.GetCompletionTime(lease)));
   co_return co_await store_.GetFiles().Read(lease.volume, offset, length);
 }

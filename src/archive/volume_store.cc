@@ -102,11 +102,11 @@ VolumeId VolumeStore::CreateIdleVolume() {
   return volume;
 }
 
-std::shared_ptr<OpenVolume> VolumeStore::BorrowVolume(VolumeId volume) {
+std::shared_ptr<OpenVolume> VolumeStore::AcquireVolume(VolumeId volume) {
   return idle_volumes_.extract(idle_volumes_.contains(volume) ? volume : CreateIdleVolume()).mapped();
 }
 
-void VolumeStore::ReturnVolume(std::shared_ptr<OpenVolume> volume, bool is_appendable) {
+void VolumeStore::ReleaseVolume(std::shared_ptr<OpenVolume> volume, bool is_appendable) {
   if (is_appendable) {
     idle_volumes_[volume->id] = volume;
   } else {

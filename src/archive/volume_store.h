@@ -34,12 +34,12 @@ class VolumeStore {
   pb::ArchiveLocation GetLocation(const pb::CopyRecord& record) const;
   VolumeScanner CreateScanner(VolumeId volume, uint64_t end_offset);
 
-  // An open volume is either idle, or borrowed by one writer. A borrowed one is never reclaimed.
+  // An open volume is either idle, or held by one writer. A held one is never reclaimed.
   std::vector<VolumeId> GetIdleVolumes() const;
   VolumeId CreateIdleVolume();
-  // Borrows `volume` if it is idle, and otherwise a new one.
-  std::shared_ptr<OpenVolume> BorrowVolume(VolumeId volume);
-  void ReturnVolume(std::shared_ptr<OpenVolume> volume, bool is_appendable);
+  // Acquires `volume` if it is idle, and otherwise a new one.
+  std::shared_ptr<OpenVolume> AcquireVolume(VolumeId volume);
+  void ReleaseVolume(std::shared_ptr<OpenVolume> volume, bool is_appendable);
 
   // Catalogues this node's copy of `object` if it is on an imported volume, and is neither known nor purged.
   void AdoptImportedCopy(const pb::ArchiveObject& object);
@@ -71,7 +71,7 @@ class VolumeStore {
   VolumeFiles files_;
   SpaceGuard space_guard_;
   std::map<VolumeId, std::shared_ptr<OpenVolume>> idle_volumes_;
-  std::vector<std::shared_ptr<OpenVolume>> retired_volumes_;  // Returned for good, and not closed yet.
+  std::vector<std::shared_ptr<OpenVolume>> retired_volumes_;  // No longer appendable, and not closed yet.
   VolumeId next_volume_ = 0;
   Function<void(const CatalogEntry&)> bad_copy_handler_;
   uint64_t bad_copy_count_ = 0;

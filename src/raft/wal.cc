@@ -117,7 +117,7 @@ void WriteAheadLog::CompleteWrite(const Write& write, size_t lane_index) {
   {
     const std::lock_guard lock(mutex_);
     for (const QueuedRecord& record : write.records) {
-      NoteRecord(record, write.segment.header.sequence);
+      TrackRecord(record, write.segment.header.sequence);
       ++record_counts_by_lane[GetLaneIndex(record.group)][record.group];
     }
     if (write.segment.end_offset == 0 || std::ranges::any_of(write.records, &QueuedRecord::is_full_state)) {
@@ -142,7 +142,7 @@ void WriteAheadLog::CompleteWrite(const Write& write, size_t lane_index) {
   }
 }
 
-void WriteAheadLog::NoteRecord(const QueuedRecord& record, uint64_t sequence) {
+void WriteAheadLog::TrackRecord(const QueuedRecord& record, uint64_t sequence) {
   Group& group = groups_[record.group];
   if (record.is_full_state || group.first_sequence == 0) group.first_sequence = record.is_deletion ? 0 : sequence;
   if (record.is_full_state) group.is_rewrite_requested = false;

@@ -95,7 +95,7 @@ class WriteAheadLog {
 
   // These need the mutex.
   bool StartSegment();
-  void NoteRecord(const QueuedRecord& record, uint64_t sequence);
+  void TrackRecord(const QueuedRecord& record, uint64_t sequence);
   void ReclaimSegments();
 
   Environment& environment_;

@@ -81,7 +81,7 @@ Task<Status> WriteAheadLog::Recover() {
   for (auto& [sequence, content] : segments_by_sequence) {
     used_segments_.push_back(std::move(content.first));
     for (pb::WalRecord& record : std::exchange(content.second, {})) {
-      NoteRecord({record.group(), record.is_full_state(), record.is_deletion()}, sequence);
+      TrackRecord({record.group(), record.is_full_state(), record.is_deletion()}, sequence);
       DurableState& state = groups_[record.group()].recovered_state;
       state.Replay(std::move(record));
     }

@@ -23,7 +23,7 @@ Task<Status> ReplicaHost::Start(SharedMap map) {
   map_ = map;
   FIRN_CO_RETURN_IF_ERROR(co_await StartAssignedReplicas(*map));
   tasks_.Spawn(FollowMap());
-  tasks_.Spawn(SteerGroups());
+  tasks_.Spawn(ReconcileGroups());
   co_return Status();
 }
 
@@ -94,19 +94,19 @@ Task<> ReplicaHost::FollowMap() {
   }
 }
 
-Task<> ReplicaHost::SteerGroups() {
+Task<> ReplicaHost::ReconcileGroups() {
   while (true) {
     bool is_changing = false;
     for (auto& [group, entry] : replicas_) {
       const pb::GroupPlacement& placement = map_->groups(static_cast<int>(group));
-      is_changing |= SteerMembership(entry, placement);
-      SteerLeadership(entry, placement);
+      is_changing |= ReconcileMembership(entry, placement);
+      ReconcileLeadership(entry, placement);
     }
     co_await map_changed_.Wait(GetNow() + (is_changing ? kChangeStepInterval : kIdleStepInterval));
   }
 }
 
-bool ReplicaHost::SteerMembership(Entry& entry, const pb::GroupPlacement& placement) {
+bool ReplicaHost::ReconcileMembership(Entry& entry, const pb::GroupPlacement& placement) {
   raft::Replica& replica = entry.replica->GetReplica();
   const bool is_leading_change = placement.is_changing() && replica.GetLeaderHint() == environment_.node;
   entry.transfer_deadline =
@@ -117,7 +117,7 @@ bool ReplicaHost::SteerMembership(Entry& entry, const pb::GroupPlacement& placem
   return true;
 }
 
-void ReplicaHost::SteerLeadership(Entry& entry, const pb::GroupPlacement& placement) {
+void ReplicaHost::ReconcileLeadership(Entry& entry, const pb::GroupPlacement& placement) {
   raft::Replica& replica = entry.replica->GetReplica();
   const TimePoint now = GetNow();
   entry.healthy_since = replica.AreAllVotersCurrent() ? std::min(entry.healthy_since, now) : kNoDeadline;

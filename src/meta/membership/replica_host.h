@@ -51,10 +51,10 @@ class ReplicaHost {
   Task<Status> StartAssignedReplicas(const pb::ClusterMap& map);
   Task<Status> DeleteUnassignedReplicas(const pb::ClusterMap& map);
   Task<> FollowMap();
-  Task<> SteerGroups();
+  Task<> ReconcileGroups();
   // Returns true if the membership is not yet that of `placement`.
-  bool SteerMembership(Entry& entry, const pb::GroupPlacement& placement);
-  void SteerLeadership(Entry& entry, const pb::GroupPlacement& placement);
+  bool ReconcileMembership(Entry& entry, const pb::GroupPlacement& placement);
+  void ReconcileLeadership(Entry& entry, const pb::GroupPlacement& placement);
   std::vector<ShardId> ListGroups(const pb::ClusterMap& map, bool is_assigned) const;
 
   const Environment& environment_;
