@@ -37,12 +37,11 @@ Result<std::vector<NodeConfig>> SelectHolders(const ClusterConfig& config, const
   return holders;
 }
 
-Result<std::vector<std::string>> RenewCertificates(const ClusterFiles& files, const std::string& cluster_id,
+Result<std::vector<std::string>> RenewCertificates(const ClusterFiles& files, const ClusterConfig& config,
                                                    const std::vector<NodeConfig>& holders, Duration validity) {
   std::vector<std::string> names;
   for (const NodeConfig& holder : holders) {
-    const Identity identity{.cluster_id = cluster_id, .role = holder.role, .node = holder.id};
-    FIRN_RETURN_IF_ERROR(IssueCertificate(files.GetCertificateDirectory(), holder.name, identity, validity));
+    FIRN_RETURN_IF_ERROR(IssueHolderCertificate(files, config, holder, validity));
     names.push_back(holder.name);
   }
   return names;
@@ -72,7 +71,7 @@ ExitStatus RunCertificates(const CertificateArguments& arguments) {
   const Result<std::vector<NodeConfig>> holders = SelectHolders(*config, arguments.names);
   if (!holders.ok()) return ReportUsageError(holders.status());
   const Result<std::vector<std::string>> issued_names =
-      arguments.renews ? RenewCertificates(arguments.files, config->cluster_id, *holders, *validity)
+      arguments.renews ? RenewCertificates(arguments.files, *config, *holders, *validity)
                        : CreateMissingCertificates(arguments.files, *config, *validity);
   if (!issued_names.ok()) return ReportStatus(issued_names.status());
   return ReportStatus(PrintCertificates(arguments.files, *holders, *issued_names));

@@ -20,22 +20,27 @@ std::vector<NodeConfig> ListCertificateHolders(const ClusterConfig& config) {
   return holders;
 }
 
+Status CheckNameIsNotReserved(const NodeConfig& node) {
+  if (node.name != kClientCertificateName) return {};
+  return {pb::INVALID_ARGUMENT, fmt::format("the node name \"{}\" is reserved", node.name)};
+}
+
+Status IssueHolderCertificate(const ClusterFiles& files, const ClusterConfig& config, const NodeConfig& holder,
+                              Duration validity) {
+  const Identity identity{.cluster_id = config.cluster_id, .role = holder.role, .node = holder.id};
+  return IssueCertificate(files.GetCertificateDirectory(), holder.name, identity, validity).status();
+}
+
 Result<std::vector<std::string>> CreateMissingCertificates(const ClusterFiles& files, const ClusterConfig& config,
                                                            Duration validity) {
-  for (const NodeConfig& node : config.nodes) {
-    if (node.name == kClientCertificateName) {
-      return Status(pb::INVALID_ARGUMENT, fmt::format("the node name \"{}\" is reserved", node.name));
-    }
-  }
-
+  for (const NodeConfig& node : config.nodes) FIRN_RETURN_IF_ERROR(CheckNameIsNotReserved(node));
   const Status authority = CreateAuthority(files.GetCertificateDirectory(), config.cluster_id);
   if (!authority.ok() && authority.code() != pb::ALREADY_EXISTS) return authority;
   std::vector<std::string> created_names;
   for (const NodeConfig& holder : ListCertificateHolders(config)) {
     std::error_code error;
     if (std::filesystem::exists(files.GetCredentials(holder.name).certificate, error)) continue;
-    const Identity identity{.cluster_id = config.cluster_id, .role = holder.role, .node = holder.id};
-    FIRN_RETURN_IF_ERROR(IssueCertificate(files.GetCertificateDirectory(), holder.name, identity, validity));
+    FIRN_RETURN_IF_ERROR(IssueHolderCertificate(files, config, holder, validity));
     created_names.push_back(holder.name);
   }
   return created_names;

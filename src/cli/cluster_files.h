@@ -26,6 +26,13 @@ struct ClusterFiles {
 // The nodes that are not removed, and the holder of the client certificate.
 std::vector<NodeConfig> ListCertificateHolders(const ClusterConfig& config);
 
+// Fails if the certificate of `node` would have the name of the client certificate.
+Status CheckNameIsNotReserved(const NodeConfig& node);
+
+// Creates or replaces the certificate and the key of `holder`.
+Status IssueHolderCertificate(const ClusterFiles& files, const ClusterConfig& config, const NodeConfig& holder,
+                              Duration validity = kMaxCertificateValidity);
+
 // Creates the authority unless it exists, and a certificate for each node and for clients unless it exists. Returns
 // the names of the new certificates.
 Result<std::vector<std::string>> CreateMissingCertificates(const ClusterFiles& files, const ClusterConfig& config,

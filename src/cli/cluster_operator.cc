@@ -25,7 +25,7 @@ Task<bool> FetchFromLeader(MapClient& maps) {
   co_return true;
 }
 
-Task<bool> Pause() { co_return co_await Sleep(kPollInterval); }
+Task<bool> WaitForNextPoll() { co_return co_await Sleep(kPollInterval); }
 
 Status RequireAccess(const std::filesystem::path& path, int mode) {
   return access(path.c_str(), mode) == 0 ? Status() : MakeErrnoStatus(errno, path.native());
@@ -98,9 +98,7 @@ Status ClusterOperator::ChangeCluster(const pb::ChangeClusterRequest& request) {
 }
 
 Status ClusterOperator::AddNode(const NodeConfig& node) {
-  if (node.name == kClientCertificateName) {
-    return {pb::INVALID_ARGUMENT, fmt::format("the node name \"{}\" is reserved", node.name)};
-  }
+  FIRN_RETURN_IF_ERROR(CheckNameIsNotReserved(node));
   // What could fail later is checked first, so that a failure changes nothing.
   FIRN_RETURN_IF_ERROR(RequireAccess(files_.GetCredentials("ca").private_key, R_OK));
   FIRN_RETURN_IF_ERROR(RequireAccess(files_.config_path, W_OK));
@@ -110,8 +108,7 @@ Status ClusterOperator::AddNode(const NodeConfig& node) {
 
   const NodeConfig added = ToNodeConfig(*FindNodeByName(*GetMap(), node.name));
   if (FindNode(config_, added.id) != nullptr) return {};
-  FIRN_RETURN_IF_ERROR(
-      IssueCertificate(files_.GetCertificateDirectory(), added.name, {config_.cluster_id, added.role, added.id}));
+  FIRN_RETURN_IF_ERROR(IssueHolderCertificate(files_, config_, added));
   return EditConfigFile([&added](const std::string& text) { return text + FormatNodeTable(added); });
 }
 
@@ -143,7 +140,7 @@ Status ClusterOperator::EditConfigFile(FunctionRef<Result<std::string>(std::stri
 }
 
 void ClusterOperator::WaitForMap(FunctionRef<bool(const pb::ClusterMap&)> condition) {
-  while (!Run(maps_->FetchLatestMap()) || !condition(*GetMap())) Run(Pause());
+  while (!Run(maps_->FetchLatestMap()) || !condition(*GetMap())) Run(WaitForNextPoll());
 }
 
 ExitStatus ReportOperatorError(const Status& status) {
