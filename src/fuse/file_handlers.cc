@@ -129,6 +129,8 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
     data = co_await request.RunInterruptibly(client_.Read(info.fh, offset, length, RestoreMode::kWait),
                                              Request::Interruption::kTerminationSignal);
     if (!data) co_return;
+    const bool needs_check = data->ok() && files_.at(info.fh).position_guard.RecordTransfer(offset, (*data)->size());
+    if (needs_check && co_await RefuseStuckPosition(request, info.fh, offset)) co_return;
   } else {
     data = co_await client_.Read(info.fh, offset, length, RestoreMode::kFail);
   }
@@ -142,6 +144,19 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
   }
   if (!data->ok()) co_return request.ReplyToDataRequest(data->status());
   SendReadReply(request.TakeHandle(), std::move(**data));
+}
+
+Task<bool> FileHandlers::RefuseStuckPosition(Request& request, FileHandle file, uint64_t offset) {
+  const Fid fid = files_.at(file).fid;
+  const bool is_stuck = co_await HasStuckFilePosition(request.GetThread(), fid, offset);
+  files_.at(file).position_guard.RecordCheck(is_stuck);
+  if (!is_stuck) co_return false;
+  spdlog::warn(
+      "thread {} gets EINVAL for offset {} of FID {:#x}: the kernel does not advance the file position for io_uring "
+      "requests with offset -1; pass explicit offsets",
+      request.GetThread(), offset, fid);
+  request.ReplyErrno(EINVAL);
+  co_return true;
 }
 
 // The kernel copies the data during the reply, on the replying thread.
@@ -183,7 +198,12 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
   const Fid fid = state.fid;
   const bool is_direct = state.is_direct && info.writepage == 0;
   state.has_written = true;
-  context_.page_cache.RecordWrite(state.fid, is_append ? 0 : offset + data.size(), is_direct);
+  std::string copy;
+  if (is_direct && !is_append && state.position_guard.RecordTransfer(offset, data.size())) {
+    data = copy = data;
+    if (co_await RefuseStuckPosition(request, info.fh, offset)) co_return;
+  }
+  context_.page_cache.RecordWrite(fid, is_append ? 0 : offset + data.size(), is_direct);
   const Status status =
       co_await (is_append ? Append(info.fh, request.GetThread(), offset, data) : client_.Write(info.fh, offset, data));
   if (!status.ok()) co_return request.ReplyToDataRequest(status);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/fault_suspender.h"
+#include "fuse/file_position_guard.h"
 #include "fuse/mount_context.h"
 #include "runtime/worker_pool.h"
 
@@ -43,6 +44,7 @@ class FileHandlers {
     bool was_released = false;
     bool has_written = false;
     std::optional<IncompleteAppend> append;
+    FilePositionGuard position_guard;
   };
 
   // Checks access, and truncates for O_TRUNC.
@@ -51,6 +53,8 @@ class FileHandlers {
                                         int flags);
   bool NeedsDirectIo(const pb::Attributes& attributes, int flags);
   void AddFile(const OpenedFile& file, fuse_file_info& info);
+  // Returns whether it has replied with EINVAL; see FilePositionGuard.
+  Task<bool> RefuseStuckPosition(Request& request, FileHandle file, uint64_t offset);
   Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
   void SendReadReply(fuse_req_t handle, std::string data);
   Task<Status> CommitWrites(const Request& request, FileHandle file);

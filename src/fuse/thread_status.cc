@@ -32,14 +32,6 @@ constexpr size_t kUserTimeIndex = 11;
 constexpr size_t kSystemTimeIndex = 12;
 constexpr size_t kStartTimeIndex = 19;
 
-// Empty if the thread is gone, or is in a PID namespace that the mount cannot see.
-std::string ReadProcFile(pid_t thread, std::string_view name) {
-  std::ifstream file(fmt::format("/proc/{0}/task/{0}/{1}", thread, name));
-  std::string text;
-  std::getline(file, text, '\0');
-  return text;
-}
-
 std::vector<std::string> ReadStatFields(pid_t thread) {
   const std::string text = ReadProcFile(thread, "stat");
   // The command name is in parentheses, and may itself contain spaces and parentheses.
@@ -76,6 +68,13 @@ Task<SystemCall> PollSystemCall(pid_t thread, bool uses_worker) {
 }
 
 }  // namespace
+
+std::string ReadProcFile(pid_t thread, std::string_view name) {
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/{1}", thread, name));
+  std::string text;
+  std::getline(file, text, '\0');
+  return text;
+}
 
 Task<SystemCall> ReadSystemCall(pid_t thread) { return PollSystemCall(thread, /*uses_worker=*/false); }
 

@@ -1,0 +1,17 @@
+# io_uring at the file position
+
+2027-01-08. The review of assumptions found that on Linux 7.3 two io_uring writes with offset -1 overwrite each other. On a
+direct-I/O handle the kernel takes its asynchronous path, which never stores the new position. Writers have had such
+handles since the page cache was found to zero parts of writes (`audit.md`), so one fix had caused another silent loss.
+
+| Option | Outcome |
+| --- | --- |
+| Document it | A silent loss under default settings |
+| Give writers the page cache again | Brings back the zeros, and readers of released files need direct I/O anyway |
+| Choose the page cache at `open` if the process has a ring | The ring may come later, and event libraries have one without using it for files |
+| Keep the true position in the mount | It does not see `lseek` |
+| Refuse an io_uring request that repeats the offset of the previous one | Refuses correct programs too, such as a database that reads its first page twice |
+| On such a repeat, read the process's submission queue, and refuse only if it has offset -1 for this descriptor | Chosen |
+
+The request itself does not show how it was made. The ring's `fdinfo` lists only pending entries, so the mount reads the
+mapped array. Other programs pay for one read of `/proc/PID/maps` a second for each descriptor on which they seek back.
