@@ -7,19 +7,21 @@ from collections import Counter
 from pathlib import Path
 
 from audit import recorder
-from audit.checker import check_history, summarize_history
-from audit.history import HistoryWriter, read_history
+from audit.checker import check_history, summarize_report
+from audit.history import HistoryWriter
 from audit.workloads import PROFILES
 
 MAX_PRINTED_VIOLATIONS = 10
+# The files of this phase stay until the end of the run.
+MAX_RESTORES_DURATION = 90
 DEFAULT_EXECUTABLE = Path(__file__).resolve().parents[2] / "build/bin/firn"
 
 
-def report_history(directories: list[Path], clock_error: float) -> int:
-    calls = read_history(directories)
-    print("\n".join(summarize_history(calls)))
+def report_history(directories: list[Path], clock_error: float = 0, is_partial: bool = False) -> int:
+    report = check_history(directories, clock_error, is_partial)
+    print("\n".join(summarize_report(report)))
     counts: Counter[str] = Counter()
-    for violation in check_history(calls, clock_error):
+    for violation in report.violations:
         counts[violation.promise] += 1
         if counts[violation.promise] <= MAX_PRINTED_VIOLATIONS:
             print(f"VIOLATION of {violation.promise}: {violation.description}")
@@ -36,7 +38,8 @@ def run_locally(options: argparse.Namespace) -> int:
     directory.mkdir(parents=True)
     cluster = Cluster(options.firn.resolve().parent, directory, dict(local_run.CLUSTER_OPTIONS))
     selected = [fault for fault in faults.FAULTS if not options.only or set(options.only) & {*fault, ":".join(fault)}]
-    durations = {"restores": options.duration / 5, options.profile: options.duration * 4 / 5}
+    restores_duration = min(options.duration / 5, MAX_RESTORES_DURATION)
+    durations = {"restores": restores_duration, options.profile: options.duration - restores_duration}
     try:
         local_run.record_local_run(
             cluster, directory / "history", durations, selected, options.seed, faults.SESSION_EXPIRY_DURATION
@@ -44,7 +47,7 @@ def run_locally(options: argparse.Namespace) -> int:
     finally:
         for problem in cluster.destroy():
             HistoryWriter(directory / "history", "crash").write_event("crash", time.time(), reason=problem)
-    return report_history([directory / "history"], 0)
+    return report_history([directory / "history"])
 
 
 def parse_options() -> argparse.Namespace:
@@ -65,9 +68,11 @@ def parse_options() -> argparse.Namespace:
         command.add_argument("--history", type=Path, required=True, help="a directory outside the mounts")
     for command in (run, record, idle, finish):
         command.add_argument("--firn", type=Path, default=DEFAULT_EXECUTABLE, help="the executable")
+    record.add_argument("--remove-old", action="store_true", help="read and remove old directories; for one host only")
     check = commands.add_parser("check", help="check the histories of one run")
     check.add_argument("histories", type=Path, nargs="+", metavar="DIRECTORY")
     check.add_argument("--clock-error", type=float, default=0, help="seconds by which two hosts' clocks may differ")
+    check.add_argument("--partial", action="store_true", help="check the finished part of a run that is in progress")
     return parser.parse_args()
 
 
@@ -76,10 +81,10 @@ def main() -> int:
     if options.command == "run":
         return run_locally(options)
     if options.command == "check":
-        return report_history(options.histories, options.clock_error)
+        return report_history(options.histories, options.clock_error, options.partial)
     target = recorder.Target(options.mount, options.firn.resolve(), options.history)
     if options.command == "record":
-        with recorder.run_workloads(target, options.profile, options.seed):
+        with recorder.run_workloads(target, options.profile, options.seed, options.remove_old):
             time.sleep(options.duration)
     elif options.command == "idle":
         recorder.record_idle_status(target)

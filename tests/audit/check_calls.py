@@ -12,7 +12,7 @@ import re
 from collections.abc import Iterator
 
 from audit.check_content import READS
-from audit.check_names import CHANGES, MODE_CALLS, MODEL_ERRORS
+from audit.check_names import CHANGES, MODE_CALLS, MODEL_ERRORS, XATTR_CALLS
 from audit.history import NO_RETURN, Call, Violation
 
 CALL_TIME_LIMIT = 30
@@ -21,8 +21,11 @@ SINGLE_FAULT_TIME_LIMIT = 10
 RESTORE_TIME_LIMIT = 60
 # For elections and reconnection after the end of an outage.
 RECOVERY_TIME = 5
-NAMESPACE_CALLS = CHANGES | MODE_CALLS | {"lookup", "open", "stat", "readdir"}
+# A mount that is silent for this long loses its file locks.
+SESSION_TIMEOUT = 30
+NAMESPACE_CALLS = CHANGES | MODE_CALLS | XATTR_CALLS | {"lookup", "open", "open_permanent", "stat", "readdir"}
 DATA_CHANGES = frozenset({"fill", "write", "truncate", "append"})
+CHECKED_CALLS = NAMESPACE_CALLS | DATA_CHANGES | READS | {"firn", "increment"}
 DEAD_MOUNT_ERRORS = frozenset({"ENOTCONN", "ECONNABORTED", NO_RETURN})
 # What another process's request or write can cause.
 RACE_MESSAGES = {
@@ -54,6 +57,8 @@ class CallChecker:
             is_allowed = is_mount_dead
         elif call.error in ("EAGAIN", "ETIMEDOUT"):
             is_allowed = is_outage and not (call.error == "EAGAIN" and call.operation in READS)
+        elif call.operation == "increment" and call.error == "EIO":
+            is_allowed = any(fault.end - fault.start > SESSION_TIMEOUT for fault in own_faults)
         elif call.operation == "firn":
             is_allowed = is_mount_dead or is_command_result_allowed(call, faults, is_outage)
         else:
@@ -82,6 +87,8 @@ def is_within_limit(call: Call, fault: Call) -> bool:
 
 
 def get_time_limit(call: Call, is_outage: bool) -> float:
+    if call.operation == "increment":
+        return math.inf  # A wait for a file lock has no limit. One that never ends fails its process.
     if call.operation in NAMESPACE_CALLS:
         return CALL_TIME_LIMIT if is_outage else SINGLE_FAULT_TIME_LIMIT
     return CALL_TIME_LIMIT if call.operation in DATA_CHANGES else RESTORE_TIME_LIMIT
@@ -114,5 +121,5 @@ def is_command_result_allowed(call: Call, faults: list[Call], is_outage: bool) -
 def check_calls(calls: list[Call], faults: list[Call], clock_error: float) -> Iterator[Violation]:
     checker = CallChecker(faults, clock_error)
     for call in calls:
-        if call.operation in NAMESPACE_CALLS | DATA_CHANGES | READS | {"firn"}:
+        if call.operation in CHECKED_CALLS:
             yield from checker.check_call(call, calls)

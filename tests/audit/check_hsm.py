@@ -1,6 +1,7 @@
 """Archive states, durability of requests, the restore counters, and the cluster's state at the end of the run."""
 
 import itertools
+import math
 from collections import Counter
 from collections.abc import Iterator
 
@@ -65,14 +66,30 @@ def check_counters(calls: list[Call]) -> Iterator[Violation]:
                 yield Violation("H4", f"{counts}, for {requested} requests, of which half were deleted")
 
 
-def check_final_state(calls: list[Call]) -> Iterator[Violation]:
-    """Also fails if the history lacks a part, so that a run that checked nothing does not pass."""
+def is_group_removal(call: Call) -> bool:
+    return call.operation == "firn" and call.arguments["command"] == ["rm", "-r", call.group]
+
+
+def check_removals(calls: list[Call]) -> Iterator[Violation]:
+    """One host removes and lists the groups, so its clock orders these calls."""
+    removal_times = {call.group: call.end for call in list_successful_commands(calls, "rm")[::-1]}
+    for call in calls:
+        for group in (call.result or []) if call.operation == "list_groups" else []:
+            if removal_times.get(group, math.inf) < call.start:
+                yield Violation("N2", f"{group} was removed at {removal_times.pop(group)}, and is listed by {call}")
+
+
+def check_completeness(calls: list[Call]) -> Iterator[Violation]:
+    """Fails if the history lacks a part, so that a run that checked nothing does not pass."""
     counts = Counter(call.operation for call in calls if not call.error)
     if counts["final_fsck"] < 2 or not counts["empty_status"] or not counts["load"]:
         yield Violation("unchecked", "the history lacks the load or the final reports")
     scanned_groups = {call.group for call in calls if call.operation == "scan_end"}
     for group in {call.group for call in calls if call.operation == "mkdir" and not call.error} - scanned_groups:
         yield Violation("N2", f"the final scan could not read {group}")
+
+
+def check_reports(calls: list[Call]) -> Iterator[Violation]:
     for call in (call for call in calls if not call.error):
         if call.operation == "final_fsck" and any(call.result.values()):
             yield Violation("G1", f"fsck: {call.result}")
@@ -82,5 +99,7 @@ def check_final_state(calls: list[Call]) -> Iterator[Violation]:
             yield Violation("H3", f"requests do not end: {call.result['hsm']}")
         elif call.operation == "load" and call.result["failed_process_count"]:
             yield Violation("A1", f"client processes hung or crashed: {call}")
+        elif call.operation == "unreclaimed_space":
+            yield Violation("G1", str(call))
         elif call.operation == "crash":
             yield Violation("A4", str(call))

@@ -10,14 +10,16 @@ import stat
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from audit import main_job
 from audit.client import DIRECTORY_MODE
 from audit.history import INDEFINITE_ERRORS, Call, Violation
 
-MAX_CONFIGURATION_COUNT = 50_000
-CHANGES = frozenset({"create", "open_or_create", "mkdir", "rmdir", "unlink", "link", "rename", "chmod"})
+MAX_BACKTRACK_COUNT = 50_000
+CHANGES = frozenset({"create", "open_or_create", "mkdir", "rmdir", "unlink", "link", "rename", "chmod", "setxattr"})
 # These errors are statements about the namespace. check_calls.py judges all others.
 MODEL_ERRORS = frozenset({"ENOENT", "EEXIST", "ENOTEMPTY", "EINVAL", "ESTALE", "EACCES"})
 MODE_CALLS = frozenset({"chmod", "fstat", "search"})
+XATTR_CALLS = frozenset({"setxattr", "getxattr"})
 
 
 class Node(NamedTuple):
@@ -30,6 +32,7 @@ class Namespace(NamedTuple):
     entries: frozenset[tuple[tuple[int, str], Node]] = frozenset()  # By (parent inode, name).
     assigned_inodes: frozenset[int] = frozenset()  # Have replaced a negative number. Inodes are never reused.
     mode: int = DIRECTORY_MODE  # MODE_CALLS act on only one directory of a group.
+    xattr: str = ""  # So do XATTR_CALLS.
 
 
 @dataclasses.dataclass(eq=False)
@@ -48,7 +51,9 @@ class Step:
 
 class Model:
     def __init__(self, calls: list[Call]) -> None:
-        self._root = next((call.arguments["parent"] for call in calls if "parent" in call.arguments), 0)
+        parents = [call.arguments["parent"] for call in calls if "parent" in call.arguments]
+        # The directories that exist before the group's first call, and are never removed.
+        self._roots = set(parents if calls and calls[0].group.startswith(main_job.TOP_NAME) else parents[:1])
         self._created_inodes = {call.result[0] for call in calls if call.operation == "create" and not call.error}
         self._names = {call.arguments[key] for call in calls for key in ("name", "new_name") if key in call.arguments}
         self._placeholder = 0
@@ -59,6 +64,10 @@ class Model:
             return []
         if call.operation in MODE_CALLS:
             return [Step(call, lambda namespace: apply_mode_call(call, namespace))]
+        if call.operation in XATTR_CALLS:
+            return [Step(call, lambda namespace: apply_xattr_call(call, namespace))]
+        if call.operation == "open_permanent":
+            return [Step(call, lambda _: iter(()))] if call.error else []
         if call.error == "ESTALE":
             return self._list_stale_steps(call)
         if call.operation == "readdir":
@@ -163,7 +172,7 @@ class Model:
         return {error for error, holds in conditions.items() if holds}
 
     def _has_inode(self, inode: int, entries: dict[tuple[int, str], Node]) -> bool:
-        return inode == self._root or any(node.inode == inode for node in entries.values())
+        return inode in self._roots or any(node.inode == inode for node in entries.values())
 
 
 def apply_mode_call(call: Call, namespace: Namespace) -> Iterator[Namespace]:
@@ -174,6 +183,14 @@ def apply_mode_call(call: Call, namespace: Namespace) -> Iterator[Namespace]:
         if call.result == namespace.mode:
             yield namespace
     elif call.error == (None if namespace.mode & stat.S_IXOTH else "EACCES"):
+        yield namespace
+
+
+def apply_xattr_call(call: Call, namespace: Namespace) -> Iterator[Namespace]:
+    if call.operation == "setxattr":
+        if call.error not in MODEL_ERRORS:
+            yield namespace._replace(xattr=call.arguments["value"])
+    elif call.result == namespace.xattr:
         yield namespace
 
 
@@ -231,7 +248,7 @@ class Search:
         stack = [Configuration(Namespace())]
         visited: set[Configuration] = set()
         blocking: tuple[Step, Namespace] | None = None
-        while stack and len(visited) < MAX_CONFIGURATION_COUNT:
+        while stack and len(visited) < len(self.steps) + MAX_BACKTRACK_COUNT:
             ready, configuration = self.apply_observations(stack.pop())
             if not ready or ready[0].get_end() == math.inf:
                 return None

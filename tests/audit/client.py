@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 
+from audit import content
 from audit.history import HistoryWriter
 
 # Exists only inside the file system, so that a mount point without a mount is never mistaken for it.
@@ -22,6 +23,9 @@ COMMAND_TIMEOUT = 180
 UNPRIVILEGED_UID = 65534
 # The kernel caches a dentry only if every user may search its parent.
 DIRECTORY_MODE = 0o755
+XATTR_NAME = "user.audit"
+DEAD_MOUNT_ERRNOS = (errno.ENOTCONN, errno.ECONNABORTED)
+OUTAGE_ERRNOS = (errno.EAGAIN, errno.ETIMEDOUT)
 _LIBC = ctypes.CDLL(None, use_errno=True)
 
 T = TypeVar("T")
@@ -61,6 +65,9 @@ class Client:
         self._group = ""
         self._descriptors: list[int] = []
         self._root: Handle | None = None
+        self._permanent_directories: dict[tuple[int, str], Handle] = {}
+        # The same process's client of another mount.
+        self.peer: Client | None = None
 
     @contextlib.contextmanager
     def enter_group(self, group: str) -> Iterator[Handle]:
@@ -72,16 +79,30 @@ class Client:
                 self._root = Handle(descriptor, *get_cached_identity(descriptor))
             yield self._root
         except OSError as error:
-            if error.errno in (errno.ENOTCONN, errno.ECONNABORTED) and self._root:
-                self._descriptors.append(self._root.descriptor)
+            if error.errno in DEAD_MOUNT_ERRNOS and self._root:
+                self._descriptors += [
+                    handle.descriptor for handle in (self._root, *self._permanent_directories.values())
+                ]
+                self._permanent_directories.clear()
                 self._root = None
-            if self._root is None or error.errno in (errno.EAGAIN, errno.ETIMEDOUT):
+            if self._root is None or error.errno in OUTAGE_ERRNOS:
                 time.sleep(0.2)
             raise
         finally:
             while self._descriptors:
                 with contextlib.suppress(OSError):
                     os.close(self._descriptors.pop())
+
+    def retry_during_faults(self, group: str, step: Callable[[Handle], object]) -> None:
+        """Calls `step` with the root directory until it succeeds, or fails with an error that reports no fault."""
+        while True:
+            try:
+                with self.enter_group(group) as root:
+                    step(root)
+                return
+            except OSError as error:
+                if self._root and error.errno not in OUTAGE_ERRNOS:
+                    return
 
     def record_call(self, operation: str, function: Callable[[], T], **arguments: Any) -> T:
         call_id = self._writer.write_start(operation, arguments, self._group, str(self._mount))
@@ -125,6 +146,20 @@ class Client:
             self.make_directory(parent, name)
         return self.look_up(parent, name)
 
+    def open_permanent_directory(self, parent: Handle, name: str) -> Handle:
+        """Makes a directory that is never moved or removed, unless it exists. The handle outlives `enter_group`."""
+
+        def open_handle() -> Handle:
+            with contextlib.suppress(FileExistsError):
+                os.mkdir(name, DIRECTORY_MODE, dir_fd=parent.descriptor)
+            descriptor = os.open(name, os.O_PATH, dir_fd=parent.descriptor)
+            return Handle(descriptor, *get_cached_identity(descriptor))
+
+        key = (parent.inode, name)
+        if key not in self._permanent_directories:
+            self._permanent_directories[key] = self.record_call("open_permanent", open_handle)
+        return self._permanent_directories[key]
+
     def remove_directory(self, parent: Handle, name: str) -> None:
         self.record_call("rmdir", lambda: os.rmdir(name, dir_fd=parent.descriptor), parent=parent.inode, name=name)
 
@@ -160,6 +195,23 @@ class Client:
 
     def read_mode(self, directory: Handle) -> None:
         self.record_call("fstat", lambda: stat.S_IMODE(os.fstat(directory.descriptor).st_mode), inode=directory.inode)
+
+    def set_xattr(self, directory: Handle, value: str) -> None:
+        path = f"/proc/self/fd/{directory.descriptor}"
+        self.record_call("setxattr", lambda: os.setxattr(path, XATTR_NAME, value.encode()), value=value)
+
+    def read_xattr(self, directory: Handle) -> None:
+        """Records an absent attribute as the empty string."""
+
+        def call_getxattr() -> str:
+            try:
+                return os.getxattr(f"/proc/self/fd/{directory.descriptor}", XATTR_NAME).decode()
+            except OSError as error:
+                if error.errno != errno.ENODATA:
+                    raise
+                return ""
+
+        self.record_call("getxattr", call_getxattr)
 
     def search_without_privilege(self, directory: Handle, name: str) -> None:
         """Looks up the existing `name` as a user who does not own `directory`. Needs root."""
@@ -211,6 +263,9 @@ class Client:
         self.record_call(operation, call_read, inode=file.inode, open_time=open_time)
         self._descriptors.remove(file.descriptor)
         os.close(file.descriptor)
+
+    def read_immutable_file(self, parent: Handle, name: str) -> None:
+        self.read_file("read_whole", parent, name, lambda data: [len(data), content.compute_digest(data)])
 
     def run_firn(self, *command: str) -> dict[str, Any]:
         """Runs in the root directory. Returns the exit `status`, the `output` as JSON lines, and the `errors`."""

@@ -26,6 +26,7 @@ FAULTS = (
     ("kill_all", "all"),
     ("pause_majority", "meta"),
 )
+RESTARTING_KINDS = ("kill", "kill_all", "wipe", "roll_back")
 # Below an election timeout, above it, above a lease, and above a claim.
 DURATIONS = (0.3, 1.5, 4, 8)
 # Longer than a session lasts in silence.
@@ -41,6 +42,7 @@ class FaultInjector:
         self._writer = HistoryWriter(history_directory, "faults")
         self._generator = random.Random(seed)
         self._snapshots: dict[str, Path] = {}
+        self._long_lived_names: set[str] = set()
         create_network_namespace(cluster)
         cluster.start_all()
         processes = cluster.list_processes()
@@ -48,6 +50,16 @@ class FaultInjector:
         cluster.stop_all()
         self._start_processes(processes)
         cluster.start_all()
+
+    @contextlib.contextmanager
+    def enter_steady_period(self) -> Iterator[None]:
+        """Within the with block, one process of each role is paused and cut off, but never restarted."""
+        names = {process.role: process.name for process in self._cluster.list_processes()}
+        self._long_lived_names = set(names.values())
+        start = time.time()
+        yield
+        self._writer.write_event("steady_period", start, names=list(names.values()))
+        self._long_lived_names = set()
 
     def run_faults(self, faults: list[tuple[str, str]], duration: float, max_fault_duration: float) -> None:
         """Injects `faults` in shuffled rounds until `duration` has passed."""
@@ -65,6 +77,8 @@ class FaultInjector:
     def _inject_fault(self, kind: str, role: str, duration: float) -> None:
         processes = self._cluster.list_processes()
         candidates = [process for process in processes if role in (process.role, "all")]
+        if kind in RESTARTING_KINDS:
+            candidates = [process for process in candidates if process.name not in self._long_lived_names]
         target_count = {"kill_all": len(candidates), "pause_majority": len(candidates) // 2 + 1}.get(kind, 1)
         targets = sorted(self._generator.sample(candidates, target_count), key=processes.index)
         if kind == "roll_back" and targets[0].name not in self._snapshots:

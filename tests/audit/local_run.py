@@ -14,19 +14,38 @@ from audit.faults import FaultInjector
 from audit.history import HistoryWriter
 from support.cluster import Cluster, Process
 
-CLUSTER_OPTIONS = {"mounts": 3, "archive_mount_latency": "200ms", "archive_seek_time": "100ms", "purge_delay": "1ms"}
+CLUSTER_OPTIONS = {
+    "mounts": 3,
+    "archive_mount_latency": "200ms",
+    "archive_seek_time": "100ms",
+    # Space returns a volume at a time, so a run must fill many volumes to reach a steady state.
+    "archive_volume_size": "16MiB",
+    "purge_delay": "1ms",
+}
+STEADY_FRACTION = 0.75
+# The first quarter of a shorter steady period ends before the number of files has levelled off.
+MIN_PERIOD_DURATION = 900
 SAMPLE_INTERVAL = 5
+# One open segment or volume.
+MAX_EMPTY_MIB = 20
+
+
+def measure_disk_use(path: Path) -> int:
+    """Returns MiB, and 0 if `path` does not exist."""
+    usage = subprocess.run(["du", "-sm", path], capture_output=True, text=True).stdout
+    return int(usage.split()[0]) if usage else 0
 
 
 def measure_process(process: Process) -> dict[str, int]:
     resident_pages = int(Path(f"/proc/{process.pid}/statm").read_text().split()[1])
     values = {
+        "pid": process.pid,
+        "threads": len(os.listdir(f"/proc/{process.pid}/task")),
         "resident_MiB": resident_pages * os.sysconf("SC_PAGE_SIZE") >> 20,
         "descriptors": len(os.listdir(f"/proc/{process.pid}/fd")),
     }
     if process.data_dir:
-        usage = subprocess.run(["du", "-sm", process.data_dir], capture_output=True, text=True).stdout
-        values["disk_MiB"] = int(usage.split()[0]) if usage else 0
+        values["disk_MiB"] = measure_disk_use(Path(process.data_dir))
     return values
 
 
@@ -43,7 +62,8 @@ def record_samples(cluster: Cluster, history_directory: Path) -> None:
         if result.returncode == 0:
             status = json.loads(result.stdout)
             samples["cluster"] = {name: status["locks"][name] for name in ("granted", "open_handles", "sessions")}
-            samples["cluster"]["files"] = status["files"]
+            samples["cluster"] |= {name: status[name] for name in ("files", "directories", "orphans")}
+            samples["cluster"] |= {name: status["hsm"][name] for name in ("temporary_files", "pending_purges")}
         writer.write_event("sample", start, **samples)
         time.sleep(SAMPLE_INTERVAL)
 
@@ -57,6 +77,17 @@ def run_sampler(cluster: Cluster, history_directory: Path) -> Iterator[None]:
     finally:
         sampler.kill()
         sampler.join()
+
+
+def record_unreclaimed_space(cluster: Cluster, history_directory: Path) -> None:
+    """The counters of an empty cluster do not show whether its nodes have deleted their segments and volumes."""
+    start = time.time()
+    directories = [*cluster.directory.glob("data/*/segments"), *cluster.directory.glob("data/*/volumes")]
+    while sizes := {str(path): size for path in directories if (size := measure_disk_use(path)) > MAX_EMPTY_MIB}:
+        if time.time() > start + recorder.COLLECTION_TIMEOUT:
+            HistoryWriter(history_directory, "space").write_event("unreclaimed_space", start, disk_MiB=sizes)
+            return
+        time.sleep(0.5)
 
 
 def record_local_run(
@@ -73,6 +104,11 @@ def record_local_run(
     with run_sampler(cluster, history_directory):
         for profile, duration in durations.items():
             recorder.record_idle_status(target)
-            with recorder.run_workloads(target, profile, seed):
-                injector.run_faults(faults, duration, max_fault_duration)
+            with recorder.run_workloads(target, profile, seed, removes_old_groups=True):
+                deadline = time.monotonic() + duration
+                if duration * STEADY_FRACTION >= MIN_PERIOD_DURATION:
+                    with injector.enter_steady_period():
+                        injector.run_faults(faults, duration * STEADY_FRACTION, max_fault_duration)
+                injector.run_faults(faults, deadline - time.monotonic(), max_fault_duration)
         recorder.record_final_state(target)
+    record_unreclaimed_space(cluster, history_directory)

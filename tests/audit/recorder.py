@@ -13,14 +13,15 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 from typing import Any
 
-from audit import workloads
-from audit.client import ROOT_NAME, Client, Handle
+from audit import locks, main_job, scans, workloads
+from audit.client import ROOT_NAME, Client
 from audit.history import HistoryWriter
 
 COLLECTION_TIMEOUT = 60
 STEP_TIMEOUT = 200
 MIN_RECORDED_STALL = 0.25
 SCAN_PROCESS_COUNT = 12
+REMOVAL_PROCESS_COUNT = 6
 
 
 @dataclasses.dataclass(frozen=True)
@@ -35,11 +36,18 @@ class Target:
 
 def run_worker(target: Target, mount: Path, workload: workloads.Workload, seed: str, stop_event: Event) -> None:
     client = target.create_client(mount, workload.run_step.__name__)
+    next_mount = target.mounts[(target.mounts.index(mount) + 1) % len(target.mounts)]
+    client.peer = target.create_client(next_mount, workload.run_step.__name__)
     generator = random.Random(seed)
     while not stop_event.is_set():
         with contextlib.suppress(OSError):
             workload.run_step(client, generator)
         time.sleep(min(generator.expovariate(1 / workload.mean_pause), 2))
+
+
+def run_remover(target: Target, process_index: int, stop_event: Event) -> None:
+    client = target.create_client(target.mounts[process_index % len(target.mounts)], "removal")
+    scans.remove_old_groups(client, process_index, REMOVAL_PROCESS_COUNT, stop_event)
 
 
 def measure_stalls(history_directory: Path, resource: str, stop_event: Event) -> None:
@@ -57,7 +65,7 @@ def measure_stalls(history_directory: Path, resource: str, stop_event: Event) ->
 
 
 @contextlib.contextmanager
-def run_workloads(target: Target, profile: str, seed: int) -> Iterator[None]:
+def run_workloads(target: Target, profile: str, seed: int, removes_old_groups: bool) -> Iterator[None]:
     """Keeps the processes of `profile` running on every mount for the duration of a with block."""
     (target.mounts[0] / ROOT_NAME).mkdir(exist_ok=True)
     stop_event = multiprocessing.Event()
@@ -76,6 +84,10 @@ def run_workloads(target: Target, profile: str, seed: int) -> Iterator[None]:
         multiprocessing.Process(target=measure_stalls, args=(target.history_directory, resource, stop_event))
         for resource in ("processor", "disk")
     ]
+    processes += [
+        multiprocessing.Process(target=run_remover, args=(target, index, stop_event))
+        for index in range(REMOVAL_PROCESS_COUNT if removes_old_groups else 0)
+    ]
     writer = HistoryWriter(target.history_directory, "load")
     call_id = writer.write_start("load", {"profile": profile, "seed": seed})
     for process in processes:
@@ -91,25 +103,17 @@ def run_workloads(target: Target, profile: str, seed: int) -> Iterator[None]:
         writer.write_end(call_id, {"failed_process_count": sum(process.exitcode != 0 for process in processes)})
 
 
-def scan_directory(client: Client, directory: Handle, read_file: Callable[[Client, Handle, str], None]) -> None:
-    for name, _ in client.list_directory(directory):
-        client.stat_entry(directory, name)
-        child = client.look_up(directory, name)
-        if child.is_directory:
-            scan_directory(client, child, read_file)
-        else:
-            read_file(client, directory, name)
-
-
 def scan_groups(target: Target, mount: Path, groups: list[str]) -> None:
     client = target.create_client(mount, "scan")
     for group in groups:
-        read_file = workloads.read_mutable_file if group.startswith("data") else workloads.read_immutable_file
-        with contextlib.suppress(OSError), client.enter_group(group) as root:
-            client.record_call("scan_start", lambda: None)
-            client.run_firn("hsm", "restore", "-r", group)
-            scan_directory(client, client.look_up(root, group), read_file)
-            client.record_call("scan_end", lambda: None)
+        with contextlib.suppress(OSError):
+            if group == main_job.TOP_NAME:
+                main_job.scan_interrupted_batches(client, mount / ROOT_NAME / group)
+            elif group == locks.GROUP:
+                for name in locks.LOCK_FUNCTIONS:
+                    locks.increment_counter(client, name)
+            else:
+                scans.scan_group(client, group)
 
 
 def scan_all_groups(target: Target) -> None:

@@ -1,7 +1,7 @@
 """What the client processes do. Each function is one step, which may end early with a recorded OSError.
 
 Processes agree without communication on the current group of files: its number is the time divided by EPOCH_DURATION.
-Earlier groups are left as they are, so that the final scan shows whether later faults have changed them.
+Earlier groups are left as they are, so that a later scan shows whether later faults have changed them.
 """
 
 import contextlib
@@ -12,10 +12,11 @@ import random
 import time
 from collections.abc import Callable
 
-from audit import content
+from audit import content, locks, main_job
 from audit.client import Client, Handle
 
 EPOCH_DURATION = 5
+EPOCH_WORKLOADS = ("names", "tree", "modes", "data")
 DIRECTORY_NAMES = ("d0", "d1", "d2")
 FILE_NAMES = tuple(f"f{index}" for index in range(8))
 # Most calls race on two names a directory. The others are old enough to be archived and released when they are hit.
@@ -38,8 +39,18 @@ SIZE_WEIGHTS = {
 RESTORE_BATCH_SIZE = 24
 
 
+def get_epoch() -> int:
+    return int(time.time() / EPOCH_DURATION)
+
+
 def get_group(workload: str, epoch_offset: int = 0) -> str:
-    return f"{workload}-{int(time.time() / EPOCH_DURATION) + epoch_offset}"
+    return f"{workload}-{get_epoch() + epoch_offset}"
+
+
+def parse_epoch(group: str) -> int:
+    """Returns 0 for a group that belongs to no epoch."""
+    workload, _, suffix = group.partition("-")
+    return int(suffix) if workload in EPOCH_WORKLOADS else 0
 
 
 def choose_file_name(generator: random.Random) -> str:
@@ -53,10 +64,6 @@ def create_immutable_file(client: Client, generator: random.Random, parent: Hand
     client.write_and_commit(
         "fill", file, data, generator.random() < 0.3, size=size, sets_times=generator.random() < 0.2
     )
-
-
-def read_immutable_file(client: Client, parent: Handle, name: str) -> None:
-    client.read_file("read_whole", parent, name, lambda data: [len(data), content.compute_digest(data)])
 
 
 def read_mutable_file(client: Client, parent: Handle, name: str) -> None:
@@ -95,7 +102,7 @@ def read_raced_names(client: Client, generator: random.Random) -> None:
     group = get_group("names")
     with client.enter_group(group) as root:
         directory = client.look_up(client.look_up(root, group), generator.choice(DIRECTORY_NAMES))
-        read_immutable_file(client, directory, generator.choice(FILE_NAMES))
+        client.read_immutable_file(directory, generator.choice(FILE_NAMES))
 
 
 def prepare_released_names(client: Client, generator: random.Random) -> None:
@@ -174,6 +181,8 @@ def race_on_permissions(client: Client, generator: random.Random) -> None:
             (1, lambda: client.change_mode(top, mode)),
             (20, lambda: client.search_without_privilege(top, "child")),
             (10, lambda: client.read_mode(top)),
+            (1, lambda: client.set_xattr(top, f"{generator.getrandbits(48):x}")),
+            (6, lambda: client.read_xattr(top)),
         ]
         run_random_step(generator, steps)
 
@@ -299,6 +308,9 @@ PROFILES: dict[str, tuple[Workload, ...]] = {
         Workload(race_on_small_files, 1, 0.04),
         Workload(read_raced_content, 2, 0.03),
         Workload(race_with_hsm_commands, 1, 0.2),
+        Workload(locks.race_on_locks, 2, 0.1),
+        Workload(main_job.run_job_batch, 3, 0.01),
+        Workload(main_job.run_bulk_restore, 1, 0.5),
     ),
     # The restore counters can be predicted only while nothing else runs.
     "restores": (Workload(run_restore_batch, 3, 0.1),),

@@ -5,9 +5,10 @@ import dataclasses
 import pytest
 
 from audit import content, local_run
-from audit.check_hsm import check_counters, check_final_state
-from audit.checker import check_group, check_history, summarize_history
-from audit.history import Call, read_history
+from audit.check_hsm import check_completeness, check_counters, check_removals, check_reports
+from audit.check_resources import GROWTH_LIMITS, check_resources
+from audit.checker import check_group, check_history, summarize_report
+from audit.history import Call, HistoryWriter
 from support.marks import requires_root
 
 ROOT = 1
@@ -28,10 +29,9 @@ def test_history_under_faults_has_no_violation(stopped_cluster):
     history_directory = stopped_cluster.scratch_directory / "history"
     durations = {"restores": 4, "races": 25}
     local_run.record_local_run(stopped_cluster, history_directory, durations, FAULTS, seed=1, max_fault_duration=1.5)
-    calls = read_history([history_directory])
-    violations = check_history(calls)
-    assert not violations, "\n".join([*map(str, violations[:10]), *summarize_history(calls)])
-    assert sum(call.operation == "fault" for call in calls) >= 3
+    report = check_history([history_directory])
+    assert not report.violations, "\n".join([*map(str, report.violations[:10]), *summarize_report(report)])
+    assert report.counts["fault", None] >= 3
 
 
 def make_call(operation, result=None, error=None, **arguments):
@@ -59,10 +59,12 @@ VALID_CALLS = {
     "create_again": make_call("create", error="EEXIST", parent=ROOT, name="a"),
     "rename": make_rename("a", "b"),
     "rename_again": make_rename("a", "b", "ENOENT"),
+    "read_renamed": make_call("read_whole", make_digest(10, 100), inode=10),
     "link": make_call("link", inode=10, parent=ROOT, name="c"),
     "stat": make_call("stat", [10, False, 2, 100], parent=ROOT, name="b"),
     "read_whole": make_call("read_whole", make_digest(10, 100), inode=10),
     "timed_out_unlink": make_call("unlink", error="ETIMEDOUT", parent=ROOT, name="c"),
+    "timed_out_increment": make_call("increment", error="ETIMEDOUT", counter="flock"),
     "readdir": make_call("readdir", [["b", 10]], parent=ROOT),
     "lookup": make_call("lookup", error="ENOENT", parent=ROOT, name="c"),
     "old_write": make_call("write", inode=11, write_id=1, first=0, end=4),
@@ -76,20 +78,25 @@ VALID_CALLS = {
     "chmod": make_call("chmod", inode=ROOT, mode=0o700),
     "fstat": make_call("fstat", 0o700, inode=ROOT),
     "search_again": make_call("search", error="EACCES", inode=ROOT),
+    "setxattr": make_call("setxattr", value="new"),
+    "getxattr": make_call("getxattr", "new"),
+    "first_increment": make_call("increment", 0, counter="flock"),
+    "second_increment": make_call("increment", 1, counter="flock"),
     "state": make_call("firn", make_state(), command=["hsm", "state"]),
 }
 
 
 def list_violated_promises(group="names", **changes):
-    """Runs VALID_CALLS one after the other, 100 s apart, with an outage during `timed_out_unlink`."""
+    """Runs VALID_CALLS one after the other, 100 s apart, with an outage during each call that times out."""
     calls = {}
     for index, (name, call) in enumerate(VALID_CALLS.items()):
         fields = dict(changes.get(name, {}))
         times = {"start": index * 100, "end": index * 100 + fields.pop("duration", 1)}
         arguments = call.arguments | {"open_time": times["start"]}
         calls[name] = dataclasses.replace(call, group=group, arguments=arguments, **times, **fields)
-    outage = dataclasses.replace(calls["timed_out_unlink"], arguments={"kind": "kill_all", "scope": "outage"})
-    return {violation.promise for violation in check_group(group, list(calls.values()), [outage], 0)}
+    outage = {"kind": "kill_all", "scope": "outage"}
+    faults = [dataclasses.replace(call, arguments=outage) for name, call in calls.items() if "timed_out" in name]
+    return {violation.promise for violation in check_group(group, list(calls.values()), faults, 0)}
 
 
 def test_checker_accepts_a_valid_history():
@@ -108,6 +115,7 @@ PLANTED_FAULTS = {
     "search_after_denial": ("N1", "search_again", {"error": None}),
     "denial_before_chmod": ("N1", "search", {"error": "EACCES"}),
     "listing_denied_to_root": ("N1", "readdir", {"error": "EACCES", "result": None}),
+    "lost_xattr": ("N1", "getxattr", {"result": ""}),
     "stale_size": ("D1", "stat", {"result": [10, False, 2, 0]}),
     "bytes_of_another_file": ("D1", "read_whole", {"result": make_digest(11, 100)}),
     "short_file": ("D1", "read_whole", {"result": make_digest(10, 99)}),
@@ -120,6 +128,11 @@ PLANTED_FAULTS = {
     "repeated_append": ("D2", "read_records", {"result": [3, 4, 4]}),
     "reordered_appends": ("D2", "read_records", {"result": [4, 3]}),
     "corrupt_record": ("D2", "read_records", {"result": [3, 4, content.CORRUPT]}),
+    "two_lock_holders": ("D3", "second_increment", {"result": 0}),
+    "decreasing_counter": ("D3", "first_increment", {"result": 2}),
+    "excessive_counter": ("D3", "second_increment", {"result": 3}),
+    "lock_lost_without_fault": ("A3", "second_increment", {"error": "EIO", "result": None}),
+    "resurrected_file": ("H2", "read_renamed", {"error": "ESTALE", "result": None}),
     "slow_call_in_outage": ("A1", "timed_out_unlink", {"duration": 31}),
     "slow_call": ("A2", "lookup", {"duration": 11}),
     "error_without_fault": ("A3", "lookup", {"error": "EAGAIN"}),
@@ -153,4 +166,36 @@ def test_checker_counts_each_restore_once(completed, expected):
 
 def test_checker_finds_leak_and_incomplete_history():
     calls = [make_call("final_fsck", {"errors": [], "leaked_chunks": 1})]
-    assert {violation.promise for violation in check_final_state(calls)} == {"G1", "unchecked"}
+    assert [violation.promise for violation in check_reports(calls)] == ["G1"]
+    assert [violation.promise for violation in check_completeness(calls)] == ["unchecked"]
+
+
+@pytest.mark.parametrize(("listing_time", "expected"), [(1, []), (3, ["N2"])])
+def test_checker_finds_removed_group_in_later_listing(listing_time, expected):
+    removal = Call("firn", 0, 2, {"command": ["rm", "-r", "tree-1"]}, {"status": 0}, group="tree-1")
+    listing = Call("list_groups", listing_time, listing_time, result=["tree-1"])
+    assert [violation.promise for violation in check_removals([removal, listing])] == expected
+
+
+def test_checker_combines_the_files_of_a_group_from_several_hosts(tmp_path):
+    for inode in (10, 11):
+        writer = HistoryWriter(tmp_path / f"host-{inode}", "test")
+        writer.write_end(writer.write_start("create", {"parent": ROOT, "name": "a"}, "names-1"), [inode, False])
+    assert "N1" in {violation.promise for violation in check_history([tmp_path]).violations}
+
+
+def list_resource_violations(get_values):
+    """`get_values` maps a time from 0 to 99 to a sample of the process that must not restart."""
+    samples = [Call("sample", time, time, {"meta-2": {"pid": 1} | get_values(time)}) for time in range(100)]
+    period = Call("steady_period", 0, 100, {"names": ["meta-2"]})
+    return [violation.promise for violation in check_resources([*samples, period])]
+
+
+@pytest.mark.parametrize("resource", GROWTH_LIMITS)
+def test_checker_finds_growth_but_accepts_warm_up_and_spikes(resource):
+    assert list_resource_violations(lambda time: {resource: 1000 + 15 * time}) == ["G3"]
+    assert list_resource_violations(lambda time: {resource: 9000 if time == 90 else 40 * min(time, 25)}) == []
+
+
+def test_checker_refuses_restart_that_hides_growth():
+    assert list_resource_violations(lambda time: {"pid": time // 25, "resident_MiB": time % 25}) == ["unchecked"]
