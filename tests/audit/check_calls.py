@@ -23,9 +23,9 @@ RESTORE_TIME_LIMIT = 60
 RECOVERY_TIME = 5
 # A mount that is silent for this long loses its file locks.
 SESSION_TIMEOUT = 30
-NAMESPACE_CALLS = CHANGES | MODE_CALLS | XATTR_CALLS | {"lookup", "open", "open_permanent", "stat", "readdir"}
+NAMESPACE_CALLS = CHANGES | MODE_CALLS | XATTR_CALLS | {"lookup", "open", "open_permanent", "chdir", "stat", "readdir"}
 DATA_CHANGES = frozenset({"fill", "write", "truncate", "append"})
-CHECKED_CALLS = NAMESPACE_CALLS | DATA_CHANGES | READS | {"firn", "increment"}
+CHECKED_CALLS = NAMESPACE_CALLS | DATA_CHANGES | READS | {"firn", "increment", "getcwd"}
 DEAD_MOUNT_ERRORS = frozenset({"ENOTCONN", "ECONNABORTED", NO_RETURN})
 # What another process's request or write can cause.
 RACE_MESSAGES = {

@@ -76,7 +76,7 @@ class Model:
             self._placeholder -= 1
             placeholder = self._placeholder
             return [Step(call, lambda namespace: self._apply_change(call, placeholder, namespace))]
-        if call.operation not in ("lookup", "open", "stat"):
+        if call.operation not in ("lookup", "open", "chdir", "stat"):
             return []
         if call.error not in (None, "ENOENT"):
             return [Step(call, lambda _: iter(()))]
@@ -267,13 +267,16 @@ class Search:
 
 
 def check_names(calls: list[Call], clock_error: float) -> list[Violation]:
-    """Returns at most one violation, because the state after it is unknown."""
+    """Stops at the first violation, because the state after it is unknown, unless that is only a wrong error."""
     model = Model(calls)
     failure = Search([step for call in calls for step in model.list_steps(call)], clock_error).find_order()
     if not failure:
         return []
     step, namespace, is_exhaustive = failure
-    return [Violation("N1" if is_exhaustive else "unchecked", describe_failure(step.call, calls, namespace))]
+    violation = Violation("N1" if is_exhaustive else "unchecked", describe_failure(step.call, calls, namespace))
+    if step.call.error not in ("EINVAL", "ENOTEMPTY"):
+        return [violation]
+    return [violation, *check_names([call for call in calls if call is not step.call], clock_error)]
 
 
 def describe_failure(failed_call: Call, calls: list[Call], namespace: Namespace) -> str:

@@ -23,6 +23,8 @@ COMMAND_TIMEOUT = 180
 UNPRIVILEGED_UID = 65534
 # The kernel caches a dentry only if every user may search its parent.
 DIRECTORY_MODE = 0o755
+# Older handles may belong to a mount that has been killed and restarted meanwhile.
+MAX_HANDLE_IDLE_TIME = 2
 XATTR_NAME = "user.audit"
 DEAD_MOUNT_ERRNOS = (errno.ENOTCONN, errno.ECONNABORTED)
 OUTAGE_ERRNOS = (errno.EAGAIN, errno.ETIMEDOUT)
@@ -46,6 +48,16 @@ def get_cached_identity(descriptor: int) -> tuple[int, bool]:
     return int.from_bytes(buffer.raw[32:40], "little"), stat.S_ISDIR(int.from_bytes(buffer.raw[28:30], "little"))
 
 
+def find_inode(get_path: Callable[[], str | int]) -> int | None:
+    try:
+        status = os.stat(get_path())
+    except OSError as error:
+        if error.errno in (errno.ENOENT, errno.ESTALE):
+            return None
+        raise
+    return status.st_ino if status.st_nlink else None
+
+
 def raise_if_failed(return_value: int) -> None:
     if return_value != 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
@@ -66,6 +78,7 @@ class Client:
         self._descriptors: list[int] = []
         self._root: Handle | None = None
         self._permanent_directories: dict[tuple[int, str], Handle] = {}
+        self._last_use_time = 0.0
         # The same process's client of another mount.
         self.peer: Client | None = None
 
@@ -73,25 +86,30 @@ class Client:
     def enter_group(self, group: str) -> Iterator[Handle]:
         """Yields the root directory. Raises OSError while the mount is down."""
         self._group = group
+        if time.monotonic() > self._last_use_time + MAX_HANDLE_IDLE_TIME:
+            self._discard_root()
         try:
             if self._root is None:
                 descriptor = os.open(self._mount / ROOT_NAME, os.O_PATH)
                 self._root = Handle(descriptor, *get_cached_identity(descriptor))
             yield self._root
         except OSError as error:
-            if error.errno in DEAD_MOUNT_ERRNOS and self._root:
-                self._descriptors += [
-                    handle.descriptor for handle in (self._root, *self._permanent_directories.values())
-                ]
-                self._permanent_directories.clear()
-                self._root = None
+            if error.errno in DEAD_MOUNT_ERRNOS:
+                self._discard_root()
             if self._root is None or error.errno in OUTAGE_ERRNOS:
                 time.sleep(0.2)
             raise
         finally:
+            self._last_use_time = time.monotonic()
             while self._descriptors:
                 with contextlib.suppress(OSError):
                     os.close(self._descriptors.pop())
+
+    def _discard_root(self) -> None:
+        handles = (self._root, *self._permanent_directories.values())
+        self._descriptors += [handle.descriptor for handle in handles if handle]
+        self._permanent_directories.clear()
+        self._root = None
 
     def retry_during_faults(self, group: str, step: Callable[[Handle], object]) -> None:
         """Calls `step` with the root directory until it succeeds, or fails with an error that reports no fault."""
@@ -132,6 +150,33 @@ class Client:
 
     def open_or_create_file(self, parent: Handle, name: str, flags: int) -> Handle:
         return self._open("open_or_create", parent, name, flags | os.O_CREAT)
+
+    @contextlib.contextmanager
+    def enter_directory(self, parent: Handle, name: str) -> Iterator[Handle]:
+        """Changes the working directory for the duration of a with block."""
+
+        def call_chdir() -> Handle:
+            os.chdir(f"/proc/self/fd/{parent.descriptor}/{name}")
+            self._descriptors.append(os.open("/proc/self/cwd", os.O_PATH))
+            return Handle(self._descriptors[-1], *get_cached_identity(self._descriptors[-1]))
+
+        with contextlib.chdir("/"):
+            yield self.record_call("chdir", call_chdir, parent=parent.inode, name=name)
+
+    def wait_until_working_path_is_current(self, directory: Handle) -> None:
+        """Returns once getcwd gives a path of `directory`, which is the working directory, or that has been removed."""
+
+        def poll_path() -> str | None:
+            deadline = time.monotonic() + COMMAND_TIMEOUT / 2
+            while time.monotonic() < deadline:
+                if find_inode(lambda: directory.descriptor) is None:
+                    return None
+                if find_inode(os.getcwd) == directory.inode:
+                    return os.readlink("/proc/self/cwd")
+                time.sleep(0.01)
+            raise OSError(errno.ETIME, "getcwd stays outdated")
+
+        self.record_call("getcwd", poll_path, inode=directory.inode)
 
     def make_directory(self, parent: Handle, name: str) -> None:
         def call_mkdir() -> None:

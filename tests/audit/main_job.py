@@ -5,17 +5,16 @@ is a group whose calls have a known order. Consecutive calls go through differen
 """
 
 import contextlib
+import functools
 import os
 import random
 import time
-from collections.abc import Callable
 
 from audit import content
 from audit.client import Client, Handle
 
 TOP_NAME = "job"
-DIRECTORY_COUNT = 8
-NAME_COUNT = 256
+NAME_COUNT = 128
 BATCH_DURATION = 10
 MEAN_CALL_PAUSE = 0.001
 # Half of the files are stored inline.
@@ -24,10 +23,9 @@ OPERATION_WEIGHTS = {"stat": 60, "create": 14, "rename": 14, "unlink": 12}
 
 
 def get_entry(client: Client, root: Handle, group: str, index: int) -> tuple[Handle, str]:
-    """Directory 0 has half of the names, directory 1 a quarter, and so on."""
-    directory_index = min(NAME_COUNT.bit_length() - 1 - index.bit_length(), DIRECTORY_COUNT - 1)
+    """Directory 7 has half of the names, directory 6 a quarter, and so on."""
     top = client.open_permanent_directory(root, TOP_NAME)
-    return client.open_permanent_directory(top, f"d{directory_index}"), f"{group}.{index}"
+    return client.open_permanent_directory(top, f"d{index.bit_length()}"), f"{group}.{index}"
 
 
 class Batch:
@@ -55,7 +53,8 @@ class Batch:
                 size = generator.randint(1, MAX_FILE_SIZE)
                 client.write_and_commit("fill", file, content.generate_bytes(file.inode, size), False, size=size)
             elif operation == "rename":
-                target = arbitrary if generator.random() < 0.4 else absent
+                siblings = [index for index in range(NAME_COUNT) if index.bit_length() == existing.bit_length()]
+                target = absent if generator.random() < 0.4 else generator.choice(siblings)
                 self._existing_indexes = self._existing_indexes - {existing} | {target}
                 client.rename_entry(*get_name(existing), *get_name(target), may_replace=True)
             else:
@@ -67,7 +66,7 @@ def run_job_batch(client: Client, generator: random.Random) -> None:
     batch = Batch(generator)
     clients = (client, client.peer or client)
     deadline = time.monotonic() + BATCH_DURATION * generator.uniform(0.5, 1.5)
-    operations = ["create"] * (NAME_COUNT // 3)
+    operations = ["create"] * (NAME_COUNT // 4)
     while time.monotonic() < deadline:
         operations = operations or generator.choices(list(OPERATION_WEIGHTS), list(OPERATION_WEIGHTS.values()), k=100)
         batch.run_call(generator.choice(clients), operations.pop())
@@ -76,12 +75,13 @@ def run_job_batch(client: Client, generator: random.Random) -> None:
 
 
 def read_and_remove_batch(client: Client, group: str) -> None:
-    def visit_names(visit: Callable[[Handle, str], None]) -> None:
-        for index in range(NAME_COUNT):
-            client.retry_during_faults(group, lambda root, index=index: visit(*get_entry(client, root, group, index)))
+    def read_and_remove_file(index: int, root: Handle) -> None:
+        entry = get_entry(client, root, group, index)
+        client.read_immutable_file(*entry)
+        client.unlink_file(*entry)
 
-    visit_names(client.read_immutable_file)
-    visit_names(client.unlink_file)
+    for index in range(NAME_COUNT):
+        client.retry_during_faults(group, functools.partial(read_and_remove_file, index))
 
 
 def scan_interrupted_batches(client: Client, top_path: os.PathLike[str]) -> None:

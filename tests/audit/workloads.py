@@ -155,18 +155,35 @@ def work_in_open_directory(client: Client, generator: random.Random) -> None:
     group = get_group("tree")
     with client.enter_group(group) as root:
         parent, _ = choose_tree_entry(client, generator, client.look_up(root, group))
-        for _ in range(20):
-            source, target = ((parent, name) for name in generator.sample(SUBDIRECTORY_NAMES, 2))
-            steps: list[tuple[float, Callable[[], object]]] = [
-                (1, functools.partial(client.make_directory, *source)),
-                (1, functools.partial(client.remove_directory, *source)),
-                (1, functools.partial(client.rename_entry, *source, *target, may_replace=True)),
-                (6, functools.partial(client.stat_entry, *source)),
-                (1, functools.partial(client.list_directory, parent)),
-            ]
-            with contextlib.suppress(FileNotFoundError, FileExistsError):
-                run_random_step(generator, steps)
-            time.sleep(generator.uniform(0, 0.05))
+        work_in_directory(client, generator, parent)
+
+
+def work_in_working_directory(client: Client, generator: random.Random) -> None:
+    """Unlike a directory that only O_PATH refers to, these must follow their moves on other mounts."""
+    group = get_group("tree")
+    with client.enter_group(group) as root:
+        entry = choose_tree_entry(client, generator, client.look_up(root, group))
+        if generator.random() < 0.3:
+            work_in_directory(client, generator, client.open_file(*entry, os.O_RDONLY | os.O_DIRECTORY))
+            return
+        with client.enter_directory(*entry) as directory:
+            work_in_directory(client, generator, directory)
+            client.wait_until_working_path_is_current(directory)
+
+
+def work_in_directory(client: Client, generator: random.Random, parent: Handle) -> None:
+    for _ in range(20):
+        source, target = ((parent, name) for name in generator.sample(SUBDIRECTORY_NAMES, 2))
+        steps: list[tuple[float, Callable[[], object]]] = [
+            (1, functools.partial(client.make_directory, *source)),
+            (1, functools.partial(client.remove_directory, *source)),
+            (1, functools.partial(client.rename_entry, *source, *target, may_replace=True)),
+            (6, functools.partial(client.stat_entry, *source)),
+            (1, functools.partial(client.list_directory, parent)),
+        ]
+        with contextlib.suppress(FileNotFoundError, FileExistsError):
+            run_random_step(generator, steps)
+        time.sleep(generator.uniform(0, 0.05))
 
 
 def race_on_permissions(client: Client, generator: random.Random) -> None:
@@ -303,13 +320,14 @@ PROFILES: dict[str, tuple[Workload, ...]] = {
         Workload(prepare_released_names, 1, 2),
         Workload(race_on_directories, 2, 0.03),
         Workload(work_in_open_directory, 1, 0.03),
+        Workload(work_in_working_directory, 1, 0.03),
         Workload(race_on_permissions, 2, 0.03),
         Workload(race_on_content, 2, 0.06),
         Workload(race_on_small_files, 1, 0.04),
         Workload(read_raced_content, 2, 0.03),
         Workload(race_with_hsm_commands, 1, 0.2),
         Workload(locks.race_on_locks, 2, 0.1),
-        Workload(main_job.run_job_batch, 3, 0.01),
+        Workload(main_job.run_job_batch, 4, 0.01),
         Workload(main_job.run_bulk_restore, 1, 0.5),
     ),
     # The restore counters can be predicted only while nothing else runs.
