@@ -113,18 +113,21 @@ bool FileWriter::HasUncommittedData(uint64_t offset, uint64_t length) const {
   });
 }
 
+void FileWriter::RecordCommittedSize(const pb::Attributes& attributes) {
+  if (attributes.data_version() < known_data_version_) return;  // Responses can arrive out of order.
+  known_data_version_ = attributes.data_version();
+  known_size_ = attributes.size();
+}
+
 void FileWriter::ApplyUncommittedWrites(pb::Attributes& attributes) {
-  known_data_version_ = std::max(known_data_version_, attributes.data_version());
+  RecordCommittedSize(attributes);
   if (attributes.data_version() < last_commit_.data_version()) {  // A commit has overtaken the read.
     attributes.set_size(last_commit_.size());
     attributes.set_hole_bytes(last_commit_.hole_bytes());
     attributes.set_mtime(last_commit_.mtime());
     attributes.set_data_version(last_commit_.data_version());
   }
-  if (IsClean()) {
-    known_size_ = attributes.size();
-    return;
-  }
+  if (IsClean()) return;
   attributes.set_size(std::max(attributes.size(), uncommitted_end_));
   attributes.clear_hole_bytes();
   if (!IsSuperuser(writer_)) attributes.set_mode(RemovePrivilegeBits(attributes.mode()));
@@ -285,8 +288,8 @@ Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
 
 void FileWriter::RecordCommit(const Batch& batch, const pb::Attributes& attributes) {
   last_commit_ = attributes;
-  known_data_version_ = std::max(known_data_version_, attributes.data_version());
-  known_size_ = uncommitted_end_ = attributes.size();  // Other clients may have appended or truncated.
+  RecordCommittedSize(attributes);
+  uncommitted_end_ = known_size_;  // Other clients may have appended or truncated.
   for (const Batch& later : batches_) {
     if (&later == &batch) continue;
     uncommitted_end_ = later.is_append ? uncommitted_end_ + later.end : std::max(uncommitted_end_, later.end);

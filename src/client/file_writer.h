@@ -97,6 +97,7 @@ class FileWriter {
   Task<> StoreChunk(Chunk& chunk);
   Result<pb::Mutation> BuildCommit(const Batch& batch) const;
   void RecordCommit(const Batch& batch, const pb::Attributes& attributes);
+  void RecordCommittedSize(const pb::Attributes& attributes);
 
   static constexpr uint64_t kMaxBufferedBytes = 64 * kMiB;
 
@@ -111,7 +112,7 @@ class FileWriter {
   uint64_t last_sequence_ = 0;
   bool has_incomplete_append_ = false;
   bool is_flush_waiting_ = false;  // For the end of that append.
-  uint64_t known_size_ = 0;
+  uint64_t known_size_ = 0;        // At known_data_version_.
   uint64_t known_data_version_ = 0;
   uint64_t uncommitted_end_ = 0;
   WallTime last_write_time_ = 0;

@@ -67,6 +67,23 @@ TEST_F(FileIoTest, BufferedDataIsCommittedWithoutAFlush) {
   EXPECT_EQ(ReadFile(second_, fid), "content");
 }
 
+TEST_F(FileIoTest, DelayedAttributesDoNotChangeTheSizeAfterABufferedAppend) {
+  const Fid fid = CreateFile(second_, "log", std::string(1000, 'a'));
+  const FileHandle handle = Open(first_, fid);
+  world_.GetFabric().SetDelayFunction([this](const sim::Message& message) -> Duration {
+    return &message.target == first_.process && message.method == methods::kGetInode.id ? 500ms : 0ms;
+  });
+  const auto delayed_stat = world_.Start(*first_.process, first_->GetAttributes(root_, fid));
+  world_.RunFor(50ms);
+  EXPECT_OK(Truncate(first_, fid, 10));
+  ASSERT_FALSE(delayed_stat->has_value());
+  world_.RunFor(500ms);
+  ASSERT_EQ(delayed_stat->value()->attributes.size(), 1000);
+
+  EXPECT_OK(Run(first_, first_->Append(handle, "b")));
+  EXPECT_EQ(Run(first_, first_->GetAttributes(root_, fid))->attributes.size(), 11);
+}
+
 TEST_F(FileIoTest, IncompleteAppendIsNotSplitByAnotherClient) {
   const Fid fid = CreateFile(first_, "log");
   const FileHandle first = Open(first_, fid);
