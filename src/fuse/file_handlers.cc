@@ -130,7 +130,8 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
                                              Request::Interruption::kTerminationSignal);
     if (!data) co_return;
     const bool needs_check = data->ok() && files_.at(info.fh).position_guard.RecordTransfer(offset, (*data)->size());
-    if (needs_check && co_await RefuseStuckPosition(request, info.fh, offset)) co_return;
+    const Status position = needs_check ? co_await CheckFilePosition(request, info.fh, offset) : Status();
+    if (!position.ok()) co_return request.Reply(position);
   } else {
     data = co_await client_.Read(info.fh, offset, length, RestoreMode::kFail);
   }
@@ -146,17 +147,16 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
   SendReadReply(request.TakeHandle(), std::move(**data));
 }
 
-Task<bool> FileHandlers::RefuseStuckPosition(Request& request, FileHandle file, uint64_t offset) {
+Task<Status> FileHandlers::CheckFilePosition(const Request& request, FileHandle file, uint64_t offset) {
   const Fid fid = files_.at(file).fid;
   const bool is_stuck = co_await HasStuckFilePosition(request.GetThread(), fid, offset);
   files_.at(file).position_guard.RecordCheck(is_stuck);
-  if (!is_stuck) co_return false;
+  if (!is_stuck) co_return Status();
   spdlog::warn(
       "thread {} gets EINVAL for offset {} of FID {:#x}: the kernel does not advance the file position for io_uring "
       "requests with offset -1; pass explicit offsets",
       request.GetThread(), offset, fid);
-  request.ReplyErrno(EINVAL);
-  co_return true;
+  co_return pb::INVALID_ARGUMENT;
 }
 
 // The kernel copies the data during the reply, on the replying thread.
@@ -190,37 +190,42 @@ Task<Status> FileHandlers::Append(FileHandle file, pid_t thread, uint64_t offset
 }
 
 Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data) {
+  const Fid fid = files_.at(info.fh).fid;
+  Request request(handle, "write", fid);
+  if (info.writepage == 0) request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  const Status status = request.IsRejected() ? pb::UNAVAILABLE : co_await WriteData(request, info, offset, data);
+  if (status.ok()) {
+    fuse_reply_write(request.TakeHandle(), data.size());
+  } else {
+    context_.page_cache.RecordFailedWrite(fid);
+    request.ReplyToDataRequest(status);
+  }
+}
+
+Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_info& info, uint64_t offset,
+                                     std::string_view data) {
   OpenFile& state = files_.at(info.fh);
-  Request request(handle, "write", state.fid);
-  const bool is_append = (info.flags & O_APPEND) != 0 && info.writepage == 0;
-  if (info.writepage == 0) request.HoldLocks(context_.lock_queues, {state.fid}, /*is_exclusive=*/true);
-  if (request.IsRejected()) co_return request.ReplyToDataRequest(pb::UNAVAILABLE);
   const Fid fid = state.fid;
+  const bool is_append = (info.flags & O_APPEND) != 0 && info.writepage == 0;
   const bool is_direct = state.is_direct && info.writepage == 0;
   state.has_written = true;
   std::string copy;
   if (is_direct && !is_append && state.position_guard.RecordTransfer(offset, data.size())) {
     data = copy = data;
-    if (co_await RefuseStuckPosition(request, info.fh, offset)) co_return;
+    FIRN_CO_RETURN_IF_ERROR(co_await CheckFilePosition(request, info.fh, offset));
   }
   context_.page_cache.RecordWrite(fid, is_append ? 0 : offset + data.size(), is_direct);
-  const Status status =
-      co_await (is_append ? Append(info.fh, request.GetThread(), offset, data) : client_.Write(info.fh, offset, data));
-  if (!status.ok()) co_return request.ReplyToDataRequest(status);
   if (is_append) {
+    FIRN_CO_RETURN_IF_ERROR(co_await Append(info.fh, request.GetThread(), offset, data));
     co_await context_.page_cache.DropPagesForAppend(fid);
-  } else if (is_direct) {
-    co_await context_.page_cache.DropOverwrittenPages(fid, offset, data.size());
+    const std::optional<IncompleteAppend>& append = files_.at(info.fh).append;
+    if (append && append->remaining_length) co_return Status();
+  } else {
+    FIRN_CO_RETURN_IF_ERROR(co_await client_.Write(info.fh, offset, data));
+    if (is_direct) co_await context_.page_cache.DropOverwrittenPages(fid, offset, data.size());
   }
   // The kernel follows only a cached write with an fsync request. O_SYNC includes O_DSYNC.
-  if (is_direct && (info.flags & O_DSYNC) != 0) {
-    const std::optional<IncompleteAppend> append = files_.at(info.fh).append;
-    const bool has_next_request = append && append->thread == request.GetThread() && append->remaining_length &&
-                                  append->next_offset == offset + data.size();
-    const Status committed = has_next_request ? Status() : co_await CommitWrites(request, info.fh);
-    if (!committed.ok()) co_return request.ReplyToDataRequest(committed);
-  }
-  fuse_reply_write(request.TakeHandle(), data.size());
+  co_return is_direct && (info.flags & O_DSYNC) != 0 ? co_await CommitWrites(request, info.fh) : Status();
 }
 
 Task<> FileHandlers::Flush(fuse_req_t handle, FileHandle file, uint64_t lock_owner) {

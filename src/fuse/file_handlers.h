@@ -53,8 +53,9 @@ class FileHandlers {
                                         int flags);
   bool NeedsDirectIo(const pb::Attributes& attributes, int flags);
   void AddFile(const OpenedFile& file, fuse_file_info& info);
-  // Returns whether it has replied with EINVAL; see FilePositionGuard.
-  Task<bool> RefuseStuckPosition(Request& request, FileHandle file, uint64_t offset);
+  // Fails with INVALID_ARGUMENT if the kernel has not advanced the position; see FilePositionGuard.
+  Task<Status> CheckFilePosition(const Request& request, FileHandle file, uint64_t offset);
+  Task<Status> WriteData(const Request& request, const fuse_file_info& info, uint64_t offset, std::string_view data);
   Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
   void SendReadReply(fuse_req_t handle, std::string data);
   Task<Status> CommitWrites(const Request& request, FileHandle file);

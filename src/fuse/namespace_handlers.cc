@@ -108,7 +108,10 @@ Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Node node, struct sta
   request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
   pb::SetAttributes change = ToChange(fid, values, selected_fields);
   change.set_is_open_for_writing(has_open_file && change.has_size());
-  if (change.has_size()) context_.page_cache.RecordTruncate(fid);
+  // After a failed AIO or io_uring write the kernel truncates the file to the size that it has cached, which would
+  // remove what other mounts have added. It ignores this error.
+  const bool follows_failed_write = change.has_size() && context_.page_cache.RecordTruncate(fid);
+  if (follows_failed_write && co_await IsInAsynchronousIo(request.GetThread())) co_return request.ReplyErrno(EIO);
   KernelCache::Suspension suspension(context_.kernel_cache, request.GetThread());
   suspension.AddPermissions(fid, change.has_mode() && (change.mode() & kSearchBits) != kSearchBits);
   if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();

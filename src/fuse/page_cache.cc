@@ -49,11 +49,15 @@ void PageCache::RecordWrite(Fid fid, uint64_t end, bool is_direct) {
   file.confirmed_size = std::max(file.confirmed_size, end);
   file.has_pages |= !is_direct;
   file.was_changed = true;
+  file.has_failed_write = false;
   if (ReportedSize* reported = reported_sizes_.Find(fid)) reported->size = std::max(reported->size, end);
 }
 
-void PageCache::RecordTruncate(Fid fid) {
-  if (const auto file = open_files_.find(fid); file != open_files_.end()) file->second.was_changed = true;
+bool PageCache::RecordTruncate(Fid fid) {
+  const auto file = open_files_.find(fid);
+  if (file == open_files_.end()) return false;
+  file->second.was_changed = true;
+  return std::exchange(file->second.has_failed_write, false);
 }
 
 void PageCache::RecordSize(const pb::Attributes& attributes) {

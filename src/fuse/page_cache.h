@@ -19,7 +19,9 @@ class PageCache {
   void RecordClose(Fid fid, uint64_t open_version);
   // `end` is 0 for an append, whose offset only the shard knows.
   void RecordWrite(Fid fid, uint64_t end, bool is_direct);
-  void RecordTruncate(Fid fid);
+  void RecordFailedWrite(Fid fid) { open_files_.at(fid).has_failed_write = true; }
+  // Returns whether the previous change to the file on this mount was a write that failed.
+  bool RecordTruncate(Fid fid);
   // For all attributes that the kernel gets.
   void RecordSize(const pb::Attributes& attributes);
 
@@ -63,6 +65,7 @@ class PageCache {
     bool has_pages = false;
     bool was_changed = false;  // By this mount, since the first open.
     bool may_have_dirty_pages = false;
+    bool has_failed_write = false;
   };
 
   struct ReportedSize {

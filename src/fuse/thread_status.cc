@@ -113,6 +113,12 @@ Task<bool> IsEnteringPath(pid_t thread) {
   co_return number == SYS_chdir || number == SYS_openat || number == SYS_openat2;
 }
 
+Task<bool> IsInAsynchronousIo(pid_t thread) {
+  if (ReadProcFile(thread, "comm").starts_with("iou-")) co_return true;
+  const int number = (co_await ReadSystemCall(thread)).number;
+  co_return number == SYS_io_submit || number == SYS_io_uring_enter;
+}
+
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
   const SystemCall call = co_await ReadSystemCall(thread);
   co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.third_argument) : std::nullopt;

@@ -46,6 +46,9 @@ Task<bool> IsRemoving(pid_t thread);
 // The same for a chdir or an open.
 Task<bool> IsEnteringPath(pid_t thread);
 
+// Whether the thread runs a request of Linux AIO or io_uring. False if that is unknown.
+Task<bool> IsInAsynchronousIo(pid_t thread);
+
 // The length of the write(2) or pwrite(2) in which the thread is blocked. Unset for other calls, or if it is unknown.
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread);
 

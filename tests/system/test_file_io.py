@@ -1,5 +1,6 @@
 """File data: close-to-open consistency, appends, holes and unlinked open files."""
 
+import errno
 import mmap
 import os
 import random
@@ -10,10 +11,13 @@ from pathlib import Path
 
 import pytest
 
+from support.aio import write_with_aio
 from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
 from support.waiting import map_in_parallel
 
 pytestmark = pytest.mark.xdist_group("file_io")
+
+MAX_FILE_SIZE = 1 << 50
 
 
 def apply_random_operation(generator, descriptors):
@@ -217,5 +221,22 @@ def test_synchronous_write_is_committed_when_it_returns(directories, open_flags,
     try:
         assert os.pwritev(descriptor, [content], 0, write_flags) == size
         assert_same_bytes((directories[1] / "file").read_bytes(), content)
+    finally:
+        os.close(descriptor)
+
+
+def test_failed_asynchronous_write_keeps_the_data_of_another_mount(directories):
+    """The kernel follows that failure with a truncation to the size that it has cached."""
+    path, other_path = (directory / "file" for directory in directories[:2])
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+    try:
+        content = write_file(other_path, 100)
+        assert write_with_aio(descriptor, b"x", MAX_FILE_SIZE) == -errno.EFBIG
+        assert other_path.read_bytes() == content
+
+        with pytest.raises(OSError, match="File too large"):
+            os.pwrite(descriptor, b"x", MAX_FILE_SIZE)
+        os.ftruncate(descriptor, 10)
+        assert other_path.read_bytes() == content[:10]
     finally:
         os.close(descriptor)
