@@ -1,6 +1,8 @@
 """Fixtures of the system tests. docs/testing.md describes them."""
 
 import contextlib
+import platform
+import re
 import shutil
 import subprocess
 import tempfile
@@ -29,6 +31,15 @@ def get_timeout(item):
 def pytest_collection_modifyitems(items):
     """Starts the longest tests first, so that they overlap with the others."""
     items.sort(key=get_timeout, reverse=True)
+
+
+def pytest_runtest_setup(item):
+    if not item.get_closest_marker("shared_mappings"):
+        return
+    kernel_version = [int(number) for number in re.findall(r"\d+", platform.release())]
+    libraries = subprocess.check_output(["ldd", item.config.getoption("build_directory") / "bin/firn"], text=True)
+    if kernel_version < [6, 6] or "libfuse3.so.3 " in libraries:
+        pytest.skip("needs Linux 6.6 and libfuse 3.17")
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -15,6 +15,7 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.files import assert_same_bytes, make_content
+from support.marks import requires_shared_mappings
 from support.waiting import call_within, map_in_parallel, start_call
 
 CALL_TIMEOUT = 5
@@ -181,6 +182,7 @@ def test_reader_under_lock_sees_growth_while_its_mount_writes(directories):
             writer.result(30)
 
 
+@requires_shared_mappings
 def test_shared_mapping_is_coherent_under_lock(directories):
     def increment_mapped_counter(path):
         with open_unbuffered(path) as file, mmap.mmap(file.fileno(), 8) as mapping:

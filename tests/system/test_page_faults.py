@@ -10,7 +10,7 @@ import time
 import pytest
 
 from support.files import MIB, append_bytes, assert_same_bytes
-from support.marks import requires_root
+from support.marks import requires_root, requires_shared_mappings
 from support.processes import get_thread_states
 from support.users import OTHER_USER
 from support.waiting import call_within, wait_until
@@ -70,6 +70,7 @@ def write_in_place(path):
         file.write(b"x")
 
 
+@requires_shared_mappings
 def test_fault_waits_and_no_call_blocks_behind_it(cluster):
     first, second = cluster.mounts
     calls = {
@@ -105,6 +106,7 @@ def test_threads_of_unprivileged_user_wait_together(cluster):
     assert_same_bytes(mapper.communicate(timeout=30)[0], content)
 
 
+@requires_shared_mappings
 def test_fault_within_system_call_fails_at_once(cluster):
     """The writer holds the lock of its destination, so it may not wait."""
     cluster.create_released_file("file", MIB)
@@ -126,6 +128,7 @@ def test_mount_answers_while_a_thread_that_reads_ahead_calls_execve(cluster):
             assert process.wait(30) == 0
 
 
+@requires_shared_mappings
 def test_signals_reach_waiting_thread(cluster):
     content = cluster.create_released_file("file", MIB)
     path = cluster.mounts[0] / "file"
@@ -142,6 +145,7 @@ def test_signals_reach_waiting_thread(cluster):
 
 
 @pytest.mark.parametrize("event", ["unlink", "cancel", "truncate", "mount_crash"])
+@requires_shared_mappings
 def test_fault_gets_sigbus_when_data_will_not_come(cluster, event):
     cluster.create_released_file("file", MIB)
     path, other_path = (mount / "file" for mount in cluster.mounts)

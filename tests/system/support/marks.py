@@ -5,6 +5,8 @@ import os
 import pytest
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+# conftest.py skips these tests where MAP_SHARED fails with ENODEV; see docs/mount.md.
+requires_shared_mappings = pytest.mark.shared_mappings
 
 
 def parametrize_handler_threads(test):
