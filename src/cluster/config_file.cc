@@ -173,8 +173,8 @@ Result<NodeConfig> ReadNode(const toml::table& table) {
 
 Result<ClusterConfig> ReadConfig(toml::table table) {
   if (const toml::node* version = table.get(kVersionKey); version && version->value<uint32_t>() != kConfigVersion) {
-    return MakeError(
-        fmt::format("{} = {}: this program reads only version {}", kVersionKey, FormatNode(*version), kConfigVersion));
+    return MakeError(fmt::format("{} = {}: expected the integer {}, the only version that this program reads",
+                                 kVersionKey, FormatNode(*version), kConfigVersion));
   }
   ClusterConfig config;
   if (const toml::node* nodes = table.get(kNodesKey)) {
