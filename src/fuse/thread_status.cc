@@ -3,49 +3,26 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <charconv>
 #include <csignal>
 #include <cstdint>
-#include <fstream>
 #include <optional>
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <fmt/core.h>
 
 #include "io/notifier.h"
+#include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
 namespace {
 
-constexpr uint64_t ToBit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
-
-constexpr uint64_t kTerminationRequests = ToBit(SIGKILL) | ToBit(SIGINT) | ToBit(SIGTERM);
-constexpr uint64_t kNonFatalByDefault = ToBit(SIGCHLD) | ToBit(SIGCONT) | ToBit(SIGURG) | ToBit(SIGWINCH) |
-                                        ToBit(SIGSTOP) | ToBit(SIGTSTP) | ToBit(SIGTTIN) | ToBit(SIGTTOU);
+constexpr uint64_t kTerminationRequests = ToSignalBit(SIGKILL) | ToSignalBit(SIGINT) | ToSignalBit(SIGTERM);
+constexpr uint64_t kNonFatalByDefault = ToSignalBit(SIGCHLD) | ToSignalBit(SIGCONT) | ToSignalBit(SIGURG) |
+                                        ToSignalBit(SIGWINCH) | ToSignalBit(SIGSTOP) | ToSignalBit(SIGTSTP) |
+                                        ToSignalBit(SIGTTIN) | ToSignalBit(SIGTTOU);
 
 constexpr Duration kSleepTimeout = 1s;
-// Among the fields of `stat` that follow the command name.
-constexpr size_t kStateIndex = 0;
-constexpr size_t kUserTimeIndex = 11;
-constexpr size_t kSystemTimeIndex = 12;
-constexpr size_t kStartTimeIndex = 19;
-
-std::vector<std::string> ReadStatFields(pid_t thread) {
-  const std::string text = ReadProcFile(thread, "stat");
-  // The command name is in parentheses, and may itself contain spaces and parentheses.
-  return absl::StrSplit(text.substr(text.rfind(')') + 1), ' ', absl::SkipEmpty());
-}
-
-std::optional<uint64_t> ParseMask(std::string_view status, std::string_view field) {
-  const std::string label = fmt::format("\n{}:\t", field);
-  const size_t position = status.find(label);
-  if (position == std::string_view::npos) return std::nullopt;
-  uint64_t mask = 0;
-  std::from_chars(status.data() + position + label.size(), status.data() + status.size(), mask, 16);
-  return mask;
-}
 
 Task<SystemCall> PollSystemCall(pid_t thread, bool uses_worker) {
   const auto read_text = [thread] { return ReadProcFile(thread, "syscall"); };
@@ -69,19 +46,12 @@ Task<SystemCall> PollSystemCall(pid_t thread, bool uses_worker) {
 
 }  // namespace
 
-std::string ReadProcFile(pid_t thread, std::string_view name) {
-  std::ifstream file(fmt::format("/proc/{0}/task/{0}/{1}", thread, name));
-  std::string text;
-  std::getline(file, text, '\0');
-  return text;
-}
-
 Task<SystemCall> ReadSystemCall(pid_t thread) { return PollSystemCall(thread, /*uses_worker=*/false); }
 
 bool HasTerminationSignalInStatus(std::string_view status) {
-  const std::optional<uint64_t> thread_pending = ParseMask(status, "SigPnd");
+  const std::optional<uint64_t> thread_pending = ParseSignalMask(status, "SigPnd");
   if (!thread_pending) return true;
-  const auto get_mask = [&](std::string_view field) { return ParseMask(status, field).value_or(0); };
+  const auto get_mask = [&](std::string_view field) { return ParseSignalMask(status, field).value_or(0); };
   const uint64_t deliverable = (*thread_pending | get_mask("ShdPnd")) & ~get_mask("SigBlk") & ~get_mask("SigIgn");
   const uint64_t fatal = ~get_mask("SigCgt") & ~kNonFatalByDefault;
   return (deliverable & (kTerminationRequests | fatal)) != 0;
@@ -125,17 +95,12 @@ Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
 }
 
 Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread) {
-  const std::vector<std::string> fields = co_await RunBlocking([thread] {
+  return RunBlocking([thread]() -> std::optional<uint64_t> {
     // `status` does not wait for an execve, whose flush may be waiting for the revocation that waits for this result.
-    const bool is_runnable = ReadProcFile(thread, "status").find("\nState:\tR") != std::string::npos;
-    return is_runnable ? ReadStatFields(thread) : std::vector<std::string>();
+    if (ReadProcFile(thread, "status").find("\nState:\tR") == std::string::npos) return std::nullopt;
+    const std::optional<TaskStat> stat = ParseTaskStat(ReadProcFile(thread, "stat"));
+    return stat && stat->state == 'R' ? std::optional(stat->user_ticks + stat->system_ticks) : std::nullopt;
   });
-  uint64_t user_ticks = 0;
-  uint64_t system_ticks = 0;
-  const bool is_runnable = fields.size() > kSystemTimeIndex && fields[kStateIndex] == "R" &&
-                           absl::SimpleAtoi(fields[kUserTimeIndex], &user_ticks) &&
-                           absl::SimpleAtoi(fields[kSystemTimeIndex], &system_ticks);
-  co_return is_runnable ? std::optional(user_ticks + system_ticks) : std::nullopt;
 }
 
 Task<bool> IsInPageFault(pid_t thread) {
@@ -144,19 +109,17 @@ Task<bool> IsInPageFault(pid_t thread) {
 
 Task<bool> HasPendingSignal(pid_t thread) {
   const std::string status = co_await RunBlocking([thread] { return ReadProcFile(thread, "status"); });
-  const auto get_mask = [&](std::string_view field) { return ParseMask(status, field).value_or(0); };
+  const auto get_mask = [&](std::string_view field) { return ParseSignalMask(status, field).value_or(0); };
   co_return status.empty() || ((get_mask("SigPnd") | get_mask("ShdPnd")) & ~get_mask("SigBlk")) != 0;
 }
 
 Duration GetThreadAge(pid_t thread) {
-  const std::vector<std::string> fields = ReadStatFields(thread);
-  int64_t start_tick = 0;
-  if (fields.size() <= kStartTimeIndex || !absl::SimpleAtoi(fields[kStartTimeIndex], &start_tick))
-    return Duration::max();
+  const std::optional<TaskStat> stat = ParseTaskStat(ReadProcFile(thread, "stat"));
+  if (!stat) return Duration::max();
   timespec uptime = {};
   clock_gettime(CLOCK_BOOTTIME, &uptime);
   return std::chrono::seconds(uptime.tv_sec) + Duration(uptime.tv_nsec) -
-         Duration(1s) / sysconf(_SC_CLK_TCK) * start_tick;
+         Duration(1s) / sysconf(_SC_CLK_TCK) * stat->start_tick;
 }
 
 }  // namespace firn

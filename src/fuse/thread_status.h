@@ -15,9 +15,6 @@
 // process that exits. GetCpuTicksIfRunnable, IsInPageFault and HasPendingSignal use a worker, and suit any thread.
 namespace firn {
 
-// Empty if the thread is gone, or is in a PID namespace that the mount cannot see.
-std::string ReadProcFile(pid_t thread, std::string_view name);
-
 struct SystemCall {
   static constexpr int kNone = -1;        // The thread is blocked outside any system call.
   static constexpr int kUnreadable = -2;  // The mount may not see the thread, or it is gone.

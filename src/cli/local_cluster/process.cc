@@ -12,17 +12,12 @@
 #include <optional>
 #include <thread>
 
-#include <absl/strings/str_split.h>
+#include "runtime/proc_files.h"
 
 namespace firn {
 namespace {
 
 constexpr Duration kExitPollInterval = 2ms;
-
-// Indexes into the fields of /proc/PID/stat that follow the command name.
-constexpr size_t kStateField = 0;
-constexpr size_t kThreadCountField = 17;
-constexpr size_t kStartTimeField = 19;
 
 struct KernelRecord {
   char state;
@@ -31,26 +26,18 @@ struct KernelRecord {
 };
 
 std::optional<KernelRecord> ReadKernelRecord(pid_t pid) {
-  const Result<std::string> stat = ReadLocalFile(fmt::format("/proc/{}/stat", pid));
-  if (!stat.ok()) return std::nullopt;
-  const std::vector<std::string> fields = absl::StrSplit(stat->substr(stat->rfind(')') + 1), ' ', absl::SkipEmpty());
-  if (fields.size() <= kStartTimeField) return std::nullopt;
+  const std::optional<TaskStat> stat = ParseTaskStat(ReadProcFile(pid, "stat"));
+  if (!stat) return std::nullopt;
   std::string boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
-  return KernelRecord{.state = fields[kStateField].front(),
-                      .has_other_threads = fields[kThreadCountField] != "1",
-                      .start_identity = fmt::format("{}/{}", boot_id, fields[kStartTimeField])};
+  return KernelRecord{.state = stat->state,
+                      .has_other_threads = stat->thread_count != 1,
+                      .start_identity = fmt::format("{}/{}", boot_id, stat->start_tick)};
 }
 
 // A large process still has the state R or D for a while after kill(2) has returned.
 bool HasPendingKill(pid_t pid) {
-  std::ifstream status(fmt::format("/proc/{}/status", pid));
-  std::string word;
-  while (status >> word && word != "ShdPnd:") {
-  }
-  uint64_t pending_mask = 0;
-  status >> std::hex >> pending_mask;
-  return (pending_mask >> (SIGKILL - 1) & 1) != 0;
+  return (ParseSignalMask(ReadProcFile(pid, "status"), "ShdPnd").value_or(0) & ToSignalBit(SIGKILL)) != 0;
 }
 
 std::vector<char*> MakeArgumentVector(std::vector<std::string>& arguments) {
