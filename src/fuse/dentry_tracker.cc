@@ -2,14 +2,14 @@
 
 namespace firn {
 
-void DentryTracker::RecordLookup(pid_t thread, Sighting sighting) {
+void DentryTracker::RecordLookup(pid_t thread, LookupResult lookup) {
   if (thread == 0) return;  // All callers outside the mount's PID namespace have this id.
   RecentLookups& recent = lookups_.Update(thread);
-  if (recent.last.key != sighting.key) std::swap(recent.last, recent.of_previous_name);
-  recent.last = std::move(sighting);
+  if (recent.last.key != lookup.key) std::swap(recent.last, recent.of_previous_name);
+  recent.last = std::move(lookup);
 }
 
-const DentryTracker::Sighting* DentryTracker::FindSighting(pid_t thread, const EntryKey& key) {
+const DentryTracker::LookupResult* DentryTracker::FindLookup(pid_t thread, const EntryKey& key) {
   const RecentLookups* recent = lookups_.Find(thread);
   if (recent == nullptr) return nullptr;
   if (recent->last.key == key) return &recent->last;
@@ -17,8 +17,8 @@ const DentryTracker::Sighting* DentryTracker::FindSighting(pid_t thread, const E
 }
 
 bool DentryTracker::HasSeenAllNames(pid_t thread, const Change& change) {
-  return FindSighting(thread, change.removed) != nullptr &&
-         (!change.source || FindSighting(thread, *change.source) != nullptr);
+  return FindLookup(thread, change.removed) != nullptr &&
+         (!change.source || FindLookup(thread, *change.source) != nullptr);
 }
 
 bool DentryTracker::WasSeenUnderOtherName(pid_t thread, const EntryKey& key, Fid fid) {

@@ -22,7 +22,7 @@ namespace firn {
 // See journal/audit.md.
 class DentryTracker {
  public:
-  struct Sighting {
+  struct LookupResult {
     EntryKey key;
     Node node = 0;                 // 0 if the name was absent.
     Fid fid = 0;                   // Also 0 for a placeholder.
@@ -44,10 +44,10 @@ class DentryTracker {
     Fid non_empty_target = 0;  // See Change.
   };
 
-  void RecordLookup(pid_t thread, Sighting sighting);
+  void RecordLookup(pid_t thread, LookupResult lookup);
 
   // Null unless `key` is one of the last two names that `thread` has looked up. Valid until the next change.
-  const Sighting* FindSighting(pid_t thread, const EntryKey& key);
+  const LookupResult* FindLookup(pid_t thread, const EntryKey& key);
   bool HasSeenAllNames(pid_t thread, const Change& change);
 
   // Whether the last name other than `key` that `thread` has looked up had the inode `fid`.
@@ -67,8 +67,8 @@ class DentryTracker {
 
   // The kernel looks up a name twice if it has an outdated dentry, and the answers can differ.
   struct RecentLookups {
-    Sighting last;
-    Sighting of_previous_name;
+    LookupResult last;
+    LookupResult of_previous_name;
   };
 
   ExpiringMap<pid_t, RecentLookups> lookups_{kMaxThreadCount, kRetention};

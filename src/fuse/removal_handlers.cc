@@ -35,12 +35,12 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   const DentryTracker::Attempt attempt = context_.dentries.EndRetry(thread, change);
   if (!attempt.may_be_last && NeedsNewLookups(thread, change)) co_return RequestRetry(request, std::move(change));
 
-  const auto find_sighting = [&](const EntryKey& key) {
-    const DentryTracker::Sighting* sighting = context_.dentries.FindSighting(thread, key);
-    return sighting != nullptr ? *sighting : DentryTracker::Sighting();
+  const auto find_lookup = [&](const EntryKey& key) {
+    const DentryTracker::LookupResult* lookup = context_.dentries.FindLookup(thread, key);
+    return lookup != nullptr ? *lookup : DentryTracker::LookupResult();
   };
-  const DentryTracker::Sighting removed = find_sighting(change.removed);
-  const Node moved_node = change.source ? find_sighting(*change.source).node : 0;
+  const DentryTracker::LookupResult removed = find_lookup(change.removed);
+  const Node moved_node = change.source ? find_lookup(*change.source).node : 0;
   request.SetExpectedInode(removed.fid);
   if (attempt.may_be_first && removed.file_link_count > 1) co_return RequestRetry(request, std::move(change));
   if (attempt.may_be_first && removed.file_link_count == 1) request.ExpectLastLink();
