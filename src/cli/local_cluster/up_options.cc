@@ -47,6 +47,9 @@ Status ValidateWithoutAddresses(ClusterConfig config) {
   return ValidateConfig(config);
 }
 
+// All servers and mounts share this machine's cores. A thread with several shards sleeps less and batches more.
+uint32_t GetDefaultMetaThreadCount() { return std::max(std::thread::hardware_concurrency() / kCoresPerMetaThread, 1U); }
+
 }  // namespace
 
 template <typename Value>
@@ -93,6 +96,7 @@ void UpOptions::AddTo(CLI::App& command) {
   AddCount(command, "--shards", &ClusterConfig::shard_count, "Metadata shards");
   AddCount(command, "--meta-threads", &ClusterConfig::meta_thread_count,
            "Handler threads of each metadata server; 0 selects half the cores");
+  command.get_option("--meta-threads")->default_str(std::to_string(GetDefaultMetaThreadCount()));
   AddCount(command, "--archive-drives", &ClusterConfig::archive_drive_count, "Drives over all archive nodes");
   AddQuantity(command, "--archive-mount-latency", &ClusterConfig::archive_mount_latency, "Time to mount a volume");
   AddQuantity(command, "--archive-seek-time", &ClusterConfig::archive_full_seek_time,
@@ -138,8 +142,7 @@ void UpOptions::AddTo(CLI::App& command) {
 Result<ClusterConfig> UpOptions::BuildConfig(const ClusterConfig& current) const {
   const bool is_new = current.cluster_id.empty();
   ClusterConfig config = current;
-  // All servers and mounts share this machine's cores. A thread with several shards sleeps less and batches more.
-  if (is_new) config.meta_thread_count = std::max(std::thread::hardware_concurrency() / kCoresPerMetaThread, 1U);
+  if (is_new) config.meta_thread_count = GetDefaultMetaThreadCount();
   for (const auto& apply_change : changes_) apply_change(config);
   if (is_new) config.cluster_id = GenerateClusterId();
   if (!is_new && config.shard_count != current.shard_count) {
