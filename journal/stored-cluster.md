@@ -13,3 +13,7 @@ open, so the new leaders refuse releases until it ends after 30 s. That is by de
 did not say so. The wait is most of the test's 38 s.
 
 The quiet time and the purge delay are 100 years, so that the stored states do not depend on the date of the test.
+
+**The file was older than inline extents.** Their commit added a small file to the writer, but wrote no new cluster, so
+no test opened a stored inline extent. A second file (2027-01-08) has them in six states, and ACLs and an imported stub.
+They came without a new shard version, which is harmless only because no earlier build was ever deployed.

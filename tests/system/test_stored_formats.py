@@ -49,7 +49,7 @@ def release_tree(cluster, directory):
     wait_until(try_release, "the release", timeout=2 * SESSION_TIMEOUT, interval=1)
 
 
-@pytest.mark.parametrize("name", ["version-1"])
+@pytest.mark.parametrize("name", ["version-1", "version-1-inline"])
 def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     cluster = stopped_cluster
     expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / f"{name}.tar.xz")

@@ -3,11 +3,13 @@
 import argparse
 import os
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
 from support.cluster import COLLECTION_TIMEOUT, Cluster
 from support.files import KIB, MIB, make_content, write_file
+from support.manifest import format_manifest, run_import, write_volumes
 from support.stored_cluster import compute_digest, describe_inodes, describe_states, save_cluster
 from support.users import OWNER
 from support.waiting import wait_until
@@ -65,7 +67,6 @@ def write_settled_files(cluster):
     released_names = ["released", "partly_released", "queued_restore", "restored", "other_shard/released"]
     names = [*released_names, "resident", "archived", "dirty", "sparse", "other_shard/resident", os.fsdecode(b"\xff\n")]
     contents = {name: write_file(mount / name, FILE_SIZE, seed=os.fsencode(name)) for name in names}
-    contents["inline"] = write_file(mount / "inline", KIB)
     contents["empty"] = write_file(mount / "empty", 0)
     # Several checksum blocks in a segment of its own, and compressible.
     contents["large"] = make_content("large", 1021) * 1100
@@ -82,10 +83,29 @@ def write_settled_files(cluster):
 
     cluster.run_firn("hsm", "set", "--norelease", mount / "archived")
     os.setxattr(mount / "resident", "user.experiment", b"historical\0\xff")
+    subprocess.run(["setfacl", "-m", f"u:{OWNER.uid}:rwx,d:u:{OWNER.uid}:r", mount / "other_shard"], check=True)
     os.chown(mount / "released", OWNER.uid, OWNER.gid)
     os.link(mount / "resident", mount / "other_shard/hard_link")
     (mount / "symlink").symlink_to("other_shard/released")
     return contents | {"other_shard/hard_link": contents["resident"]}
+
+
+def write_inline_files(cluster):
+    """Returns the content of files that have or had extents in their shard."""
+    mount = cluster.mounts[0]
+    names = ["inline", "inline_overwritten", "inline_and_chunk", "inline_released", "inline_partly_released"]
+    contents = {name: write_file(mount / name, KIB) for name in names}
+    cluster.archive_and_release(mount / "inline_released", mount / "inline_partly_released")
+    for name, offset in {"inline_overwritten": 100, "inline_partly_released": 100, "inline_and_chunk": KIB}.items():
+        contents[name] = overwrite_range(mount / name, contents[name], offset)
+    assert sum(shard["inline_bytes"] for shard in cluster.get_status()["shards"]) == 3 * KIB + 100
+    return contents
+
+
+def import_file(cluster):
+    contents = {"imported": make_content("imported", FILE_SIZE)}
+    run_import(cluster, format_manifest(write_volumes(cluster, contents)))
+    return contents
 
 
 def flush_stores(cluster):
@@ -119,15 +139,16 @@ def write_queued_files(cluster):
     mount = cluster.mounts[0]
     cluster.kill(*cluster.list_processes("mover"))
     content = write_file(mount / "queued_archive", FILE_SIZE)
-    cluster.run_firn("hsm", "archive", mount / "queued_archive")
+    inline_content = write_file(mount / "inline_queued_archive", KIB)
+    cluster.run_firn("hsm", "archive", mount / "queued_archive", mount / "inline_queued_archive")
     cluster.run_firn("hsm", "restore", mount / "queued_restore")
-    return {"queued_archive": content}
+    return {"queued_archive": content, "inline_queued_archive": inline_content}
 
 
 def write_cluster(cluster, output_path):
     """The final crash leaves the latest changes only in the logs, so a start must recover them."""
     create_cluster(cluster)
-    contents = write_settled_files(cluster)
+    contents = write_settled_files(cluster) | write_inline_files(cluster) | import_file(cluster)
     flush_stores(cluster)
     cluster.assert_fsck_passes()
     contents |= write_queued_files(cluster)

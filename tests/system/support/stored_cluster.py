@@ -22,7 +22,7 @@ def describe_inode(path):
     description = {field: getattr(attributes, field) for field in STAT_FIELDS}
     if stat.S_ISLNK(attributes.st_mode):
         return description | {"target": os.readlink(path)}
-    names = [name for name in os.listxattr(path) if name.startswith("user.")]
+    names = [name for name in os.listxattr(path) if name.startswith(("user.", "system.posix_acl_"))]
     return description | {"xattrs": {name: os.getxattr(path, name).hex() for name in names}}
 
 
