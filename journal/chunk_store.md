@@ -41,6 +41,16 @@ The profile is flat but for the kernel zeroing fresh page-cache pages (18%) and 
 segments, which would take the file system's journal out of a lone small write, and serializing a large chunk once for its
 three replicas. The figures need repeating on a quiet machine.
 
+The same three runs in full, which are older than sliced writes and the data nodes' further event loops:
+
+| Workload | Write | Read |
+| --- | --- | --- |
+| 4 KiB chunks, one at a time | 390 to 700 a second | 8,300 to 16,000 a second |
+| 4 KiB chunks, 1,024 in flight | 19,000 to 28,000 a second | 32,000 to 68,000 a second |
+| 4 MiB chunks, 8 in flight | 220 to 251 MiB/s, times 3 on the disk | 697 to 826 MiB/s |
+| A 400 MiB/s drive, 4 KiB objects | 30,000 to 31,000 a second | 347 to 389 MiB/s |
+| A 400 MiB/s drive, 4 MiB objects | 198 to 199 MiB/s, of 200 possible | 377 to 399 MiB/s |
+
 ## What the tests found
 
 - **Compaction did not fit the reserve.** On a full 24 MiB disk, the live part of a 16 MiB segment was larger than the
