@@ -100,3 +100,19 @@ From the return of the `rename` on one mount to the new `getcwd` on another, at 
 
 Eight of the nine cases of `test_moved_directories.py` fail without the change. The price: a mount with a working
 directory below its root is never idle, since it renews the leases on that path.
+
+## The kernel's loop check
+
+The audit's rehearsal got one wrong `EINVAL` in 31,000 renames: a former ancestor was moved below an `O_PATH` descriptor,
+which nothing follows. Unlike `getcwd`, this can be made exact, because the kernel always asks for a rename's target, and
+does so before its check. If the ancestor's name then leads to another dentry, the check passes and the shards decide.
+
+| Option | Outcome |
+| --- | --- |
+| A placeholder for the source of every directory rename | Working directories would no longer follow the mount's own renames at once |
+| New nodes for all ancestors of an outdated directory | Breaks `getcwd` and detaches mounts high up in the tree, for any rename inside that directory |
+| Act on revocations only | Misses a descriptor whose leases have expired |
+| Ask `/proc` at every lookup whether it belongs to a rename | Not built: a cost on the main job's path |
+| Ask only if a name above the parent has no lease, read the two names from the caller's memory, and verify the path | Chosen |
+
+All six new cases of `test_moved_directories.py` got the wrong error before.

@@ -104,6 +104,11 @@ std::optional<InodeInfo> Client::FindCachedEntry(const Caller& caller, Fid paren
   return inode;
 }
 
+Fid Client::FindLeasedName(Fid parent, std::string_view name) {
+  const LeaseCache::Name* entry = parts_->sessions.GetCache(parent).FindName(parent, name);
+  return entry != nullptr ? entry->fid : 0;
+}
+
 Task<Result<InodeInfo>> Client::LookupPath(const Caller& caller, std::string_view path, Fid start) {
   const TimePoint deadline = GetDeadline(caller);
   const std::vector<std::string> names = absl::StrSplit(std::string(path), '/', absl::SkipEmpty());

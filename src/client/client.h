@@ -44,6 +44,9 @@ class Client {
   // The result of Lookup if leases cover it. Sends no request.
   std::optional<InodeInfo> FindCachedEntry(const Caller& caller, Fid parent, std::string_view name);
 
+  // The FID of a name that a lease covers, or 0. Sends no request and checks no permission.
+  Fid FindLeasedName(Fid parent, std::string_view name);
+
   // Resolves `path` from the directory `start`. Follows no symbolic link.
   Task<Result<InodeInfo>> LookupPath(const Caller& caller, std::string_view path, Fid start = kRootFid);
 

@@ -11,7 +11,6 @@ constexpr Duration kCheckInterval = 1s;
 constexpr Duration kMoveRetryInterval = 5ms;
 // Checks under leases never suspend, so requests get a turn after this many.
 constexpr size_t kCheckBatchSize = 256;
-constexpr size_t kMaxDepth = PATH_MAX / 2;
 
 }  // namespace
 
@@ -66,7 +65,7 @@ Task<bool> DirectoryFollower::HasMoved(Node node, absl::flat_hash_set<Node>& cur
   while (!current_nodes.contains(node)) {
     const std::optional<EntryKey> key = nodes_.FindKey(node);
     const bool has_parent = key && (key->first == kRootFid || nodes_.Contains(key->first));
-    if (!has_parent || checked_nodes.size() > kMaxDepth) co_return true;
+    if (!has_parent || checked_nodes.size() > NodeTable::kMaxDepth) co_return true;
     const Fid fid = nodes_.GetFid(node);
     const Fid parent = nodes_.GetFid(key->first);
     checked_names_.emplace(parent, key->second);

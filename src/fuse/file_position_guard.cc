@@ -62,10 +62,6 @@ bool SearchSubmissionQueues(pid_t thread, Fid fid, uint64_t offset) {
   });
 }
 
-Task<> StoreSearchResult(pid_t thread, Fid fid, uint64_t offset, Future<bool> result) {
-  result.Set(co_await RunBlocking([=] { return SearchSubmissionQueues(thread, fid, offset); }));
-}
-
 }  // namespace
 
 bool FilePositionGuard::RecordTransfer(uint64_t offset, uint64_t length) {
@@ -82,10 +78,8 @@ void FilePositionGuard::RecordCheck(bool is_stuck) {
 
 // The search waits for the lock of the thread's address space, which a page fault on this mount may hold.
 Task<bool> HasStuckFilePosition(pid_t thread, Fid fid, uint64_t offset) {
-  const Future<bool> result;
-  TaskScope search;
-  search.Spawn(StoreSearchResult(thread, fid, offset, result));
-  co_return (co_await result.TakeUntil(GetNow() + kCheckTimeout)).value_or(false);
+  const auto search = [=] { return SearchSubmissionQueues(thread, fid, offset); };
+  co_return (co_await RunBlockingUntil(GetNow() + kCheckTimeout, search)).value_or(false);
 }
 
 }  // namespace firn

@@ -60,6 +60,7 @@ fuse_entry_param MountContext::MakeEntry(const EntryKey& key, const InodeInfo& i
   if (!is_temporary && !IsOpenedByKernel(inode.attributes.mode())) {
     entry.entry_timeout = kernel_cache.GrantEntry(key, inode);
   }
+  if (entry.entry_timeout > 0) rename_loops.RecordCachedEntry(key.first);
   return entry;
 }
 

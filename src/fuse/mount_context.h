@@ -6,6 +6,7 @@
 #include "fuse/directory_uses.h"
 #include "fuse/kernel_cache.h"
 #include "fuse/page_cache.h"
+#include "fuse/rename_loop_guard.h"
 #include "fuse/request.h"
 #include "fuse/stale_retries.h"
 #include "fuse/thread_status.h"
@@ -29,6 +30,7 @@ struct MountContext {
   LockQueueMonitor lock_queues{GetThreadAge};
   StaleRetries stale_retries{client};
   DentryTracker dentries;
+  RenameLoopGuard rename_loops{client, nodes, dentries};
   DentryMover dentry_mover{nodes};
   DirectoryUses directory_uses{nodes};
 

@@ -46,11 +46,15 @@ Task<> NamespaceHandlers::Lookup(fuse_req_t handle, EntryKey key) {
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/false);
   const pid_t thread = request.GetThread();
   if (context_.dentry_mover.IsOwnThread(thread)) co_return co_await LookupForDentryMover(request, std::move(key));
+  auto action = RenameLoopGuard::Action::kNone;
+  if (context_.rename_loops.RecordLookup(thread, key))
+    action = co_await context_.rename_loops.ChooseAction(thread, key);
+  if (action == RenameLoopGuard::Action::kRetry) co_return request.ReplyErrno(ESTALE);
   const bool is_retried_name = context_.dentries.FindRetry(thread, key.second) != nullptr;
   if (is_retried_name) co_await context_.kernel_cache.PrepareToEndGrant(key, thread);
   Result<InodeInfo> inode = MapRemovedParent(co_await context_.stale_retries.Lookup(request, parent, key.second));
   if (inode.ok() && is_retried_name) inode->name_expiry = {};
-  if (auto check = inode.ok() ? CheckForPlaceholder(thread, key, inode->attributes) : std::nullopt) {
+  if (auto check = inode.ok() ? CheckForPlaceholder(thread, key, inode->attributes, action) : std::nullopt) {
     if (co_await *check) co_return context_.ReplyPlaceholder(request, std::move(key), inode->attributes);
     inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
   }
@@ -69,12 +73,14 @@ Task<> NamespaceHandlers::LookupForDentryMover(Request& request, EntryKey key) {
 }
 
 std::optional<Task<bool>> NamespaceHandlers::CheckForPlaceholder(pid_t thread, const EntryKey& key,
-                                                                 const pb::Attributes& attributes) {
+                                                                 const pb::Attributes& attributes,
+                                                                 RenameLoopGuard::Action action) {
   const DentryTracker::Change* retry = context_.dentries.FindRetry(thread, key.second);
   const bool is_removed_name = retry != nullptr && retry->removed == key;
   if (S_ISDIR(attributes.mode())) {
-    return is_removed_name && retry->source ? std::optional(IsReplacingDirectory(thread, key.second, attributes.fid()))
-                                            : std::nullopt;
+    if (action == RenameLoopGuard::Action::kPlaceholder) return IsRenaming(thread);
+    const bool is_target = action == RenameLoopGuard::Action::kPlaceholderIfEmpty || (is_removed_name && retry->source);
+    return is_target ? std::optional(IsReplacingDirectory(thread, key.second, attributes.fid())) : std::nullopt;
   }
   if (is_removed_name) return IsRemoving(thread);
   if (context_.dentries.WasSeenUnderOtherName(thread, key, attributes.fid())) return IsRenaming(thread);

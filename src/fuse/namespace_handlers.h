@@ -25,7 +25,8 @@ class NamespaceHandlers {
  private:
   Task<> LookupForDentryMover(Request& request, EntryKey key);
   // Whether the kernel would draw a wrong conclusion from the real node of `attributes`. Unset if it cannot.
-  std::optional<Task<bool>> CheckForPlaceholder(pid_t thread, const EntryKey& key, const pb::Attributes& attributes);
+  std::optional<Task<bool>> CheckForPlaceholder(pid_t thread, const EntryKey& key, const pb::Attributes& attributes,
+                                                RenameLoopGuard::Action action);
   Task<bool> IsReplacingDirectory(pid_t thread, std::string name, Fid directory);
 
   MountContext& context_;

@@ -10,6 +10,20 @@ absl::InlinedVector<Node, 1> NodeTable::ListNodes(Fid fid) const {
   return nodes;
 }
 
+const EntryKey* NodeTable::FindLocation(Node node) const {
+  const auto position = nodes_.find(node);
+  return position != nodes_.end() && position->second.location.first != 0 ? &position->second.location : nullptr;
+}
+
+absl::InlinedVector<Node, 1> NodeTable::FindNodes(const EntryKey& key) const {
+  absl::InlinedVector<Node, 1> nodes;
+  for (auto entry = nodes_by_key_.lower_bound({key, 0}); entry != nodes_by_key_.end() && entry->first.first == key;
+       ++entry) {
+    nodes.push_back(entry->second);
+  }
+  return nodes;
+}
+
 Node NodeTable::AddAlias(Fid fid) {
   Node alias = 0;
   do {
@@ -23,7 +37,7 @@ Node NodeTable::AddDirectory(const EntryKey& key, Fid fid) {
   Node& node = nodes_by_key_[{key, fid}];
   if (node == 0) {
     node = nodes_.contains(fid) ? AddAlias(fid) : fid;
-    nodes_[node] = {.fid = fid, .key = key};
+    nodes_[node] = {.fid = fid, .key = key, .location = key};
   }
   ++nodes_.at(node).lookup_count;
   return node;
@@ -60,7 +74,7 @@ void NodeTable::RecordRename(Node moved_node, const EntryKey& source, const Entr
   RecordRemoval(source);
   RecordRemoval(target);
   if (!is_known) return;
-  moved->second.key = target;
+  moved->second.key = moved->second.location = target;
   nodes_by_key_[{target, moved->second.fid}] = moved_node;
 }
 
@@ -74,7 +88,7 @@ void NodeTable::EndMove(Node node, const EntryKey& key) {
   Record& record = nodes_.at(node);
   ClearKey(record);
   if (const Node replaced = std::exchange(nodes_by_key_[{key, record.fid}], node)) nodes_.at(replaced).key.reset();
-  record.key = key;
+  record.key = record.location = key;
 }
 
 void NodeTable::ClearKey(Record& record) {

@@ -25,6 +25,9 @@ using EntryKey = std::pair<Node, std::string>;
 // journal/directory-nodes.md.
 class NodeTable {
  public:
+  // Bounds a walk toward the root.
+  static constexpr size_t kMaxDepth = 2048;
+
   static bool IsAlias(Node node) { return (node & kAliasBits) == kAliasBits; }
 
   Fid GetFid(Node node) const { return IsAlias(node) ? nodes_.at(node).fid : node; }
@@ -33,6 +36,11 @@ class NodeTable {
   bool Contains(Node node) const { return nodes_.contains(node); }
   // The name under which lookups return `node`.
   std::optional<EntryKey> FindKey(Node node) const { return Contains(node) ? nodes_.at(node).key : std::nullopt; }
+
+  // The last known name of the dentry of `node`, or null. Valid until the next change. These can form a loop.
+  const EntryKey* FindLocation(Node node) const;
+  // The nodes that a lookup of `key` can return.
+  absl::InlinedVector<Node, 1> FindNodes(const EntryKey& key) const;
 
   // `fid` and its aliases.
   absl::InlinedVector<Node, 1> ListNodes(Fid fid) const;
@@ -63,6 +71,7 @@ class NodeTable {
     Fid fid = 0;
     uint64_t lookup_count = 0;
     std::optional<EntryKey> key;  // Unset if no lookup may return the node again.
+    EntryKey location;            // The last value of `key`.
   };
 
   Node AddAlias(Fid fid);

@@ -42,7 +42,7 @@ std::optional<uint32_t> GetRequiredAccess(const SystemCall& call) {
   switch (call.number) {
 #ifdef SYS_open
     case SYS_open:
-      return GetOpenAccess(call.second_argument);
+      return GetOpenAccess(call.arguments[1]);
     case SYS_creat:
 #endif
     case SYS_connect:
@@ -51,7 +51,7 @@ std::optional<uint32_t> GetRequiredAccess(const SystemCall& call) {
     case SYS_sendmmsg:
       return kWriteAccess;
     case SYS_openat:
-      return GetOpenAccess(call.third_argument);
+      return GetOpenAccess(call.arguments[2]);
     default:
       return std::ranges::count(kMetadataCalls, call.number) != 0 ? std::optional<uint32_t>(0) : std::nullopt;
   }

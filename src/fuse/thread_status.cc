@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <cstdint>
+#include <fstream>
 #include <optional>
 
 #include <absl/strings/numbers.h>
@@ -23,6 +24,7 @@ constexpr uint64_t kNonFatalByDefault = ToSignalBit(SIGCHLD) | ToSignalBit(SIGCO
                                         ToSignalBit(SIGTTIN) | ToSignalBit(SIGTTOU);
 
 constexpr Duration kSleepTimeout = 1s;
+constexpr Duration kMemoryReadTimeout = 1s;
 
 Task<SystemCall> PollSystemCall(pid_t thread, bool uses_worker) {
   const auto read_text = [thread] { return ReadProcFile(thread, "syscall"); };
@@ -38,10 +40,28 @@ Task<SystemCall> PollSystemCall(pid_t thread, bool uses_worker) {
   SystemCall call;
   if (fields[0] == "-1") co_return SystemCall{.number = SystemCall::kNone};
   if (text.starts_with("running")) co_return SystemCall{.number = SystemCall::kRunning};
-  const bool is_valid = fields.size() > 3 && absl::SimpleAtoi(fields[0], &call.number) &&
-                        absl::SimpleHexAtoi(fields[2], &call.second_argument) &&
-                        absl::SimpleHexAtoi(fields[3], &call.third_argument);
+  bool is_valid = fields.size() > call.arguments.size() && absl::SimpleAtoi(fields[0], &call.number);
+  for (size_t index = 0; is_valid && index < call.arguments.size(); ++index) {
+    is_valid = absl::SimpleHexAtoi(fields[index + 1], &call.arguments.at(index));
+  }
   co_return is_valid ? call : SystemCall();
+}
+
+// The addresses of the source and the target, if `call` is a rename.
+std::optional<std::pair<uint64_t, uint64_t>> GetRenamedPaths(const SystemCall& call) {
+#ifdef SYS_rename
+  if (call.number == SYS_rename) return std::pair(call.arguments[0], call.arguments[1]);
+#endif
+  if (call.number != SYS_renameat && call.number != SYS_renameat2) return std::nullopt;
+  return std::pair(call.arguments[1], call.arguments[3]);
+}
+
+std::string ReadLastComponent(pid_t thread, uint64_t path_address) {
+  std::ifstream memory(fmt::format("/proc/{}/mem", thread));
+  std::string path;
+  std::getline(memory.seekg(static_cast<std::streamoff>(path_address)), path, '\0');
+  const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
+  return components.empty() ? "" : components.back();
 }
 
 }  // namespace
@@ -59,12 +79,15 @@ bool HasTerminationSignalInStatus(std::string_view status) {
 
 bool HasTerminationSignal(pid_t thread) { return HasTerminationSignalInStatus(ReadProcFile(thread, "status")); }
 
-Task<bool> IsRenaming(pid_t thread) {
-  const int number = (co_await ReadSystemCall(thread)).number;
-#ifdef SYS_rename
-  if (number == SYS_rename) co_return true;
-#endif
-  co_return number == SYS_renameat || number == SYS_renameat2;
+Task<bool> IsRenaming(pid_t thread) { co_return GetRenamedPaths(co_await ReadSystemCall(thread)).has_value(); }
+
+// The read waits for the lock of the thread's address space, which a page fault on this mount may hold.
+Task<std::optional<RenamedNames>> ReadRenamedNames(pid_t thread) {
+  const auto paths = GetRenamedPaths(co_await ReadSystemCall(thread));
+  if (!paths) co_return std::nullopt;
+  co_return co_await RunBlockingUntil(GetNow() + kMemoryReadTimeout, [thread, paths = *paths] {
+    return RenamedNames{ReadLastComponent(thread, paths.first), ReadLastComponent(thread, paths.second)};
+  });
 }
 
 Task<bool> IsRemoving(pid_t thread) {
@@ -91,7 +114,7 @@ Task<bool> IsInAsynchronousIo(pid_t thread) {
 
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
   const SystemCall call = co_await ReadSystemCall(thread);
-  co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.third_argument) : std::nullopt;
+  co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.arguments[2]) : std::nullopt;
 }
 
 Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread) {

@@ -2,7 +2,9 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "common/time.h"
@@ -21,8 +23,7 @@ struct SystemCall {
   static constexpr int kRunning = -3;     // The thread has not blocked in time.
 
   int number = kUnreadable;
-  uint64_t second_argument = 0;
-  uint64_t third_argument = 0;
+  std::array<uint64_t, 4> arguments = {};
 };
 
 // The system call in which the thread is blocked.
@@ -45,6 +46,14 @@ Task<bool> IsEnteringPath(pid_t thread);
 
 // Whether the thread runs a request of Linux AIO or io_uring. False if that is unknown.
 Task<bool> IsInAsynchronousIo(pid_t thread);
+
+// The last components of the two paths of a rename.
+struct RenamedNames {
+  std::string source;
+  std::string target;
+};
+// Unset unless the thread is blocked in a rename system call, or if the names are unknown after 1 s.
+Task<std::optional<RenamedNames>> ReadRenamedNames(pid_t thread);
 
 // The length of the write(2) or pwrite(2) in which the thread is blocked. Unset for other calls, or if it is unknown.
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread);

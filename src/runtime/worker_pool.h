@@ -25,11 +25,16 @@ class WorkerPool {
   // cancelled, `function` still runs, so it must own all that it uses.
   template <typename Callable>
   Task<std::invoke_result_t<Callable>> Run(Callable function) {
+    co_return co_await Start(std::move(function)).Take();
+  }
+
+  template <typename Callable>
+  Future<std::invoke_result_t<Callable>> Start(Callable function) {
     Future<std::invoke_result_t<Callable>> future;
     Submit([future, inbox = SystemLoop::GetCurrent().GetInbox(), function = std::move(function)]() mutable {
       inbox->Post([future = std::move(future), result = function()]() mutable { future.Set(std::move(result)); });
     });
-    co_return co_await future.Take();
+    return future;
   }
 
  private:
@@ -56,6 +61,12 @@ WorkerPool& GetSharedWorkerPool();
 template <typename Callable>
 Task<std::invoke_result_t<Callable>> RunBlocking(Callable function) {
   return GetSharedWorkerPool().Run(std::move(function));
+}
+
+// Returns no value if `deadline` passes first.
+template <typename Callable>
+Task<std::optional<std::invoke_result_t<Callable>>> RunBlockingUntil(TimePoint deadline, Callable function) {
+  return GetSharedWorkerPool().Start(std::move(function)).TakeUntil(deadline);
 }
 
 }  // namespace firn

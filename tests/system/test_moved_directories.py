@@ -7,6 +7,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -133,3 +134,31 @@ def test_working_directory_recovers_its_name_after_a_move_and_its_reversal(direc
         assert get_errno(os.stat, second / "job") == errno.ENOENT
         os.rename(first / "moved", first / "job")
         wait_for_path(evaluate_expression, second / "job")
+
+
+@pytest.mark.parametrize("delay", [0, 1.5], ids=["cached", "expired"])
+@pytest.mark.parametrize("target_name", ["outer", "target"])
+def test_former_ancestor_can_be_moved_below_an_outdated_descriptor(directories, delay, target_name):
+    first, second = directories[:2]
+    (first / "outer/inner/child").mkdir(parents=True)
+    with open_directory(second / "outer/inner/child", os.O_PATH) as child:
+        with raises_errno(errno.EINVAL):
+            os.rename(second / "outer", target_name, dst_dir_fd=child)
+        os.rename(first / "outer/inner", first / "inner")
+        time.sleep(delay)
+        os.rename(second / "outer", target_name, dst_dir_fd=child)
+    for directory in (first, second):
+        assert (directory / "inner/child" / target_name).is_dir()
+        assert not (directory / "outer").exists()
+
+
+@pytest.mark.parametrize("delay", [0, 1.5], ids=["cached", "expired"])
+def test_former_ancestor_can_be_replaced_from_an_outdated_descriptor(directories, delay):
+    first, second = directories[:2]
+    (first / "outer/inner/source").mkdir(parents=True)
+    inode = (second / "outer/inner/source").stat().st_ino
+    with open_directory(second / "outer/inner", os.O_PATH) as inner:
+        os.rename(first / "outer/inner", first / "inner")
+        time.sleep(delay)
+        os.rename("source", second / "outer", src_dir_fd=inner)
+    assert (first / "outer").stat().st_ino == (second / "outer").stat().st_ino == inode
