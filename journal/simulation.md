@@ -192,11 +192,43 @@ Each fix shifts the traces, so each run was close to a new sample, and the first
 | Commit | Failed | Cause | Change |
 | --- | --- | --- | --- |
 | 78ecc8b | 7024419 | After each slow answer of the leader, the client tried the isolated node. Its acknowledgements went there too, which made the next answer slow | The router takes the replica that has failed least recently. The first version counted only timeouts; a second reader found that it could skip the leader forever |
-| 78ecc8b | 7085735 | Appends filled the fast tier | The workload truncates a file that has grown by a tenth of the capacity. The second reader doubts this: 207 of the 384 KB in use are not accounted for, and releasing them would have made room. **Not replayed** |
-| 51e79a4 | 7013004 | The full-disk fault shrinks the disk, and 3.5 s after its end the shards still refused restores, apparently by that size | The run waits two capacity reports before its final reads. This change has had no second reader |
+| 78ecc8b | 7085735 | Appends filled the fast tier | The workload truncates a file that has grown by a tenth of the capacity. The second reader doubts this: 207 of the 384 KB in use are not accounted for, and releasing them would have made room. Replayed below |
+| 51e79a4 | 7013004 | The full-disk fault shrinks the disk, and 3.5 s after its end the shards still refused restores, apparently by that size | The run waits two capacity reports before its final reads. Second reading below |
 | b391415 | 7019018, 7051400 | An archive completed with a copy on a draining node after that node's evacuation. When the other node was wiped, nobody asked the drained one, and the copy was never rebuilt (read from the first seed's trace; the second has the same log lines) | Repairs ask drained nodes last |
 | bc7e670 | None of 100,008 | | |
 
 About two failures in 100,000 seeds were new each time, so one clean run does not show that none is left.
 
 All 27 planted bugs were caught on 78ecc8b, in 21 minutes with 4 jobs.
+
+## Replays of the two seeds that changed the test
+
+A reader who wrote neither change replayed both seeds on the commits where they had failed.
+
+**Seed 7085735 on 78ecc8b: no tiering fault.** At the refusal, 100.94 s into the run:
+
+| File | Resident bytes | State |
+| --- | --- | --- |
+| 1:3 | 177,426 | Dirty, and open in seven reads |
+| 1:4 | 206,541 | Dirty, and open since 95.84 s in a read that the workload keeps open. These are the missing 207 KB |
+| 2:3 | 5,634 | Written on top of the released data whose restore needs 197,041 |
+| Free | 110,399 | Of 500,000 |
+
+The policy never releases an open file, so nothing could be freed for 3 s, and the refusal is the documented one. With the
+check disabled, the reader closes 1:4 at 101.77 s and the policy has archived and released it by 102.99 s. So
+`LimitFileGrowth` stays. The check is unchanged: without a full disk, no restore may fail with `NO_SPACE`. The price is
+that seeds now come near a configured capacity less often; `test_tiering.py` and `space_allocator_test.cc` cover that.
+
+**Seed 7013004 on 51e79a4: the cause was right, but the wait was too wide.** A mover reported a capacity of 1,811 bytes at
+103.34 s, the disk regrew at 103.52 s, and a restore was refused at 107.06 s, before the next report was due. That delay
+of 5 s is now in the docs. But the wait followed a full disk of any role, also with a configured capacity. So it gave 10 s
+more to every other recovery from a full disk, such as a metadata node's, and was less strict than before. It now follows
+only a full data disk in a run that measures its capacity. Those runs still have the 10 s.
+
+## 100,000 new seeds on 4583fb5
+
+Seeds 8,000,001 to 8,100,000, on 10 machines of 8 cores, in 325 s: 87 million calls and 1.5 million faults. **One failed,
+with a wrong answer.** In seed 8001893 a stat gave the size 7,564, which the file never had. An earlier stat's response, with
+the size 3,439, had been overtaken by a truncate to 157. It reset the size that the client's writer knew, and a buffered append of
+4,125 bytes was added to that. The data was right, since the shard places an append. The writer now ignores attributes with
+an older `data_version` than it has seen. `DelayedAttributesDoNotChangeTheSizeAfterABufferedAppend` fails without that.

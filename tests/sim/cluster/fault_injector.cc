@@ -283,6 +283,7 @@ Task<> FaultInjector::DegradeDisk() {
     case 1:
       conditions.capacity_bytes = server.GetDisk().GetUsedBytes() + random_.GetBelow(4 * kKiB);
       context_.monitor.NoteFullDisk();
+      has_shrunk_data_disk_ |= server.GetRole() == kDataRole;
       LogFault("full disk", server);
       break;
     case 2:

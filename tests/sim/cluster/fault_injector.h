@@ -31,6 +31,7 @@ class FaultInjector {
   void WipeServer(Process& server);
 
   bool HasCorruptedArchive() const { return has_corrupted_archive_; }
+  bool HasShrunkDataDisk() const { return has_shrunk_data_disk_; }
   uint64_t GetFaultCount() const { return fault_count_; }
 
  private:
@@ -99,6 +100,7 @@ class FaultInjector {
   Process* next_victim_ = nullptr;
   std::map<Role, const Process*> damaged_servers_;
   bool has_corrupted_archive_ = false;
+  bool has_shrunk_data_disk_ = false;
   uint64_t fault_count_ = 0;
   TaskScope supervisor_;
   TaskScope faults_;

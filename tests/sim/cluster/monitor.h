@@ -29,7 +29,6 @@ class Monitor {
 
   // A restore may then fail with NO_SPACE.
   void NoteFullDisk() { was_disk_full_ = true; }
-  bool WasDiskFull() const { return was_disk_full_; }
 
   const ShardMirror& GetMirror(ShardId shard) const { return mirrors_[shard - kFirstShard]; }
   const AttributeModel& GetAttributes() const { return attributes_; }

@@ -1,5 +1,4 @@
 #include "sim/cluster/simulation.h"
-#include "mover/capacity_reporter.h"
 
 #include <sys/stat.h>
 
@@ -11,6 +10,7 @@
 #include "cluster/placement.h"
 #include "data/data_server.h"
 #include "meta/meta_server.h"
+#include "mover/capacity_reporter.h"
 #include "mover/mover.h"
 #include "sim/cluster/fault_injector.h"
 #include "sim/cluster/linearizability.h"
@@ -155,8 +155,10 @@ class Simulation {
     WaitUntil([this] { return DescribeRecords({Table::kAction, Table::kTemporaryFile, Table::kIntent}); },
               kBackgroundWorkTimeout);
     world_.RunFor(config_.lease_duration + 1s);  // The leases of dead clients end.
-    // That fault shrinks the disk, and the shards refuse restores by the size that a mover has last reported.
-    if (monitor_.WasDiskFull()) world_.RunFor(2 * mover::kCapacityReportInterval);
+    // Without a configured capacity, the shards refuse restores by the disk size that a mover has last reported.
+    if (config_.fast_tier_capacity == 0 && injector_.HasShrunkDataDisk()) {
+      world_.RunFor(2 * mover::kCapacityReportInterval);
+    }
   }
 
   std::string DescribePendingCall() const {
