@@ -13,24 +13,24 @@ namespace {
 
 // The calling thread gets its own descriptor table, without /dev/fuse. Otherwise a mount that is killed during the call
 // would keep its connection open, and wait for itself forever.
-bool AccessWithoutDescriptors(const std::filesystem::path& path, std::atomic<pid_t>& thread) {
+int AccessWithoutDescriptors(const std::filesystem::path& path, std::atomic<pid_t>& thread) {
   thread = gettid();
   const bool exists = close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0 && access(path.c_str(), F_OK) == 0;
   thread = -1;
-  return exists;
+  return exists ? 0 : errno;
 }
 
 }  // namespace
 
-Task<bool> DentryMover::MoveDentry(Node node, std::filesystem::path path) {
+Task<int> DentryMover::MoveDentry(Node node, std::filesystem::path path) {
   const auto move = moves_.insert(moves_.end(), {.node = node, .fid = nodes_.GetFid(node)});
   const absl::Cleanup remove_move = [&] { moves_.erase(move); };
-  const bool exists = co_await RunBlocking([path = std::move(path), thread = move->thread] {
-    bool result = false;
+  const int error_number = co_await RunBlocking([path = std::move(path), thread = move->thread] {
+    int result = 0;
     std::thread([&] { result = AccessWithoutDescriptors(path, *thread); }).join();
     return result;
   });
-  co_return exists ? move->is_confirmed : false;
+  co_return error_number == 0 && !move->is_confirmed ? ESTALE : error_number;
 }
 
 DentryMover::Move* DentryMover::FindMove(pid_t thread) {

@@ -19,8 +19,9 @@ class DentryMover {
  public:
   explicit DentryMover(NodeTable& nodes) : nodes_(nodes) {}
 
-  // Returns whether the absolute `path` now leads to `node`. Waits for kernel locks, without a timeout.
-  Task<bool> MoveDentry(Node node, std::filesystem::path path);
+  // Returns 0 if the absolute `path` now leads to `node`, ESTALE if another attempt may succeed, or the error of the
+  // path. Waits for kernel locks, without a timeout.
+  Task<int> MoveDentry(Node node, std::filesystem::path path);
 
   bool IsOwnThread(pid_t thread) { return FindMove(thread) != nullptr; }
 

@@ -8,7 +8,7 @@ namespace firn {
 namespace {
 
 constexpr Duration kCheckInterval = 1s;
-constexpr Duration kMoveRetryInterval = 5ms;
+constexpr Duration kMoveRetryInterval = 5ms;  // While the kernel's locks are busy.
 // Checks under leases never suspend, so requests get a turn after this many.
 constexpr size_t kCheckBatchSize = 256;
 
@@ -90,11 +90,12 @@ Task<bool> DirectoryFollower::FollowDirectory(Node node) {
 Task<> DirectoryFollower::MoveToPath(Node node, TimePoint deadline) {
   const Fid fid = nodes_.GetFid(node);
   bool is_moved = false;
-  while (!is_moved && GetNow() < deadline) {
-    const Result<std::filesystem::path> path = co_await FindPath(fid);
-    if (!path.ok() || !nodes_.Contains(node)) break;
-    is_moved = co_await context_.dentry_mover.MoveDentry(node, context_.mount_point / *path);
-    if (!is_moved) co_await Sleep(kMoveRetryInterval);
+  const Result<std::filesystem::path> path = co_await FindPath(fid);
+  while (path.ok() && nodes_.Contains(node)) {
+    const int error_number = co_await context_.dentry_mover.MoveDentry(node, context_.mount_point / *path);
+    is_moved = error_number == 0;
+    if (error_number != ESTALE || GetNow() >= deadline) break;
+    co_await Sleep(kMoveRetryInterval);
   }
   if (!is_moved && (co_await client_.GetAttributes(superuser_, fid)).code() == pb::STALE) uses_.RecordRemoval(node);
   running_moves_.extract(node).mapped().Set(is_moved);

@@ -11,6 +11,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "fuse/thread_status.h"
 #include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
@@ -45,14 +46,15 @@ bool UsesFilePosition(const io_uring_sqe& entry) {
   return entry.off == UINT64_MAX && std::ranges::find(kOpcodes, entry.opcode) != kOpcodes.end();
 }
 
-bool SearchSubmissionQueues(pid_t thread, Fid fid, uint64_t offset) {
+bool SearchSubmissionQueues(pid_t thread, Fid fid, uint64_t offset, bool is_asynchronous) {
   absl::flat_hash_set<int> descriptors;
   const std::vector<std::string> mappings = absl::StrSplit(ReadProcFile(thread, "maps"), '\n');
   for (const std::string& mapping : mappings) {
     for (const io_uring_sqe& entry : ReadSubmissionEntries(thread, mapping)) {
       if (!UsesFilePosition(entry)) continue;
-      if ((entry.flags & IOSQE_FIXED_FILE) != 0) return true;  // /proc does not tell which file that is.
-      descriptors.insert(entry.fd);
+      const bool is_registered = (entry.flags & IOSQE_FIXED_FILE) != 0;
+      if (is_registered && is_asynchronous) return true;  // /proc does not tell which file that is.
+      if (!is_registered) descriptors.insert(entry.fd);
     }
   }
   return std::ranges::any_of(descriptors, [&](int descriptor) {
@@ -78,7 +80,8 @@ void FilePositionGuard::RecordCheck(bool is_stuck) {
 
 // The search waits for the lock of the thread's address space, which a page fault on this mount may hold.
 Task<bool> HasStuckFilePosition(pid_t thread, Fid fid, uint64_t offset) {
-  const auto search = [=] { return SearchSubmissionQueues(thread, fid, offset); };
+  const bool is_asynchronous = co_await IsInAsynchronousIo(thread);
+  const auto search = [=] { return SearchSubmissionQueues(thread, fid, offset, is_asynchronous); };
   co_return (co_await RunBlockingUntil(GetNow() + kCheckTimeout, search)).value_or(false);
 }
 
