@@ -9,8 +9,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[1]
-# The directories of src/meta, from the bottom. Each includes only those before it.
-META_LAYERS = ("state", "hsm", "namespace", "txn", "lease", "coordinator", "membership", "server")
+# The directories of a module, from the bottom. Each includes only those before it. "" is the module's own directory.
+LAYERS = {
+    "meta": ("state", "hsm", "namespace", "txn", "lease", "coordinator", "membership", "server"),
+    "fuse": ("callers", "kernel", "handlers", ""),
+}
 
 
 def read_dependencies() -> dict[str, set[str]]:
@@ -23,8 +26,10 @@ def read_dependencies() -> dict[str, set[str]]:
 
 
 def is_allowed(source: tuple[str, ...], header: tuple[str, ...], dependencies: dict[str, set[str]]) -> bool:
-    if source[0] == header[0] == "meta" and len(source) > 2 and len(header) > 2:
-        return META_LAYERS.index(header[1]) <= META_LAYERS.index(source[1])
+    layers = LAYERS.get(source[0], ()) if source[0] == header[0] else ()
+    source_layer, header_layer = ("/".join(parts[1:-1]) for parts in (source, header))
+    if layers and ("" in layers or (source_layer and header_layer)):
+        return layers.index(header_layer) <= layers.index(source_layer)
     return header[0] in dependencies[source[0]]
 
 

@@ -7,8 +7,8 @@
 #include "cli/config_options.h"
 #include "cli/monitoring_options.h"
 #include "common/escape.h"
-#include "fuse/control_handler.h"
-#include "fuse/kernel_read_ahead.h"
+#include "fuse/handlers/control_handler.h"
+#include "fuse/kernel/kernel_read_ahead.h"
 #include "fuse/mount.h"
 #include "runtime/config_storage.h"
 

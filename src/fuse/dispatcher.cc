@@ -11,6 +11,8 @@ namespace {
 // Page-fill reads and releases count as background requests, and the kernel's default limit is 12.
 constexpr unsigned kMaxBackgroundRequests = 1000;
 
+Dispatcher& GetDispatcher(void* user_data) { return static_cast<Dispatcher&>(*static_cast<SessionData*>(user_data)); }
+
 void SetCapability(fuse_conn_info& connection, uint32_t capability, bool is_enabled) {
 #if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
   if (is_enabled) {
@@ -48,7 +50,7 @@ void Initialize(void* data, fuse_conn_info* connection) {
   }
   // The attributes in a listing save a lookup only if the kernel may keep the name.
   for (const uint32_t capability : {FUSE_CAP_READDIRPLUS, FUSE_CAP_READDIRPLUS_AUTO}) {
-    SetCapability(*connection, capability, static_cast<Dispatcher*>(data)->cache_file_names);
+    SetCapability(*connection, capability, GetDispatcher(data).cache_file_names);
   }
 #if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
   SetCapability(*connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP, true);
@@ -62,20 +64,20 @@ void Initialize(void* data, fuse_conn_info* connection) {
       "libfuse 3.17 has neither limit",
       FUSE_MAJOR_VERSION, FUSE_MINOR_VERSION);
 #endif
-  if (!can_map_direct_files) HandleUnmappableDirectFiles(*static_cast<Dispatcher*>(data));
+  if (!can_map_direct_files) HandleUnmappableDirectFiles(GetDispatcher(data));
   connection->max_write = kMaxFuseWriteSize;
   connection->max_background = kMaxBackgroundRequests;
   connection->congestion_threshold = kMaxBackgroundRequests * 3 / 4;
   connection->time_gran = 1;
   // Posted, so that it runs after libfuse has sent its reply.
-  auto& on_initialized = static_cast<Dispatcher*>(data)->on_initialized;
+  auto& on_initialized = GetDispatcher(data).on_initialized;
   if (on_initialized) EventLoop::GetCurrent().Post(std::move(on_initialized));
 }
 
 // Runs `method` of the handlers `group` as a task.
 template <auto group, auto method, typename... Arguments>
 void Dispatch(fuse_req_t request, Arguments&&... arguments) {
-  auto& handlers = static_cast<Dispatcher*>(fuse_req_userdata(request))->handlers;
+  auto& handlers = GetDispatcher(fuse_req_userdata(request)).handlers;
   if (!handlers) {
     fuse_reply_err(request, ENOTCONN);
     return;
@@ -92,12 +94,12 @@ constexpr auto kPosix = &RequestHandlers::posix;
 EntryKey MakeKey(fuse_ino_t parent, const char* name) { return {ToNode(parent), name}; }
 
 Fid GetFid(fuse_req_t request, fuse_ino_t node) {
-  const auto& handlers = static_cast<Dispatcher*>(fuse_req_userdata(request))->handlers;
+  const auto& handlers = GetDispatcher(fuse_req_userdata(request)).handlers;
   return handlers ? handlers->nodes.GetFid(ToNode(node)) : 0;
 }
 
 void Forget(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
-  auto& handlers = static_cast<Dispatcher*>(fuse_req_userdata(request))->handlers;
+  auto& handlers = GetDispatcher(fuse_req_userdata(request)).handlers;
   if (handlers) handlers->nodes.Forget(ToNode(node), lookup_count);
   fuse_reply_none(request);
 }

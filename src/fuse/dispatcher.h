@@ -1,10 +1,10 @@
 #pragma once
 
-#include "fuse/directory_handlers.h"
-#include "fuse/file_handlers.h"
-#include "fuse/namespace_handlers.h"
-#include "fuse/posix_handlers.h"
-#include "fuse/removal_handlers.h"
+#include "fuse/handlers/directory_handlers.h"
+#include "fuse/handlers/file_handlers.h"
+#include "fuse/handlers/namespace_handlers.h"
+#include "fuse/handlers/posix_handlers.h"
+#include "fuse/handlers/removal_handlers.h"
 
 namespace firn {
 
@@ -30,10 +30,9 @@ struct RequestHandlers {
 };
 
 // The user data of a FUSE session that uses GetOperations.
-struct Dispatcher {
+struct Dispatcher : SessionData {
   std::optional<RequestHandlers> handlers;  // While it is empty, requests fail with ENOTCONN.
   Function<void()> on_initialized;
-  bool root_squash = false;
   bool cache_file_names = false;
   bool allow_shared_mmap = false;
 };

@@ -38,8 +38,9 @@ Result<SessionPointer> MountSession(const std::filesystem::path& mount_point, Di
   fuse_opt_add_arg(&arguments, "-ofsname=firn,subtype=firn,noatime");
   if (geteuid() == 0) fuse_opt_add_arg(&arguments, "-oallow_other");
   const fuse_lowlevel_ops operations = GetOperations();
-  SessionPointer session(fuse_session_new(&arguments, &operations, sizeof operations, &dispatcher),
-                         fuse_session_destroy);
+  SessionPointer session(
+      fuse_session_new(&arguments, &operations, sizeof operations, static_cast<SessionData*>(&dispatcher)),
+      fuse_session_destroy);
   if (!session || fuse_session_mount(session.get(), path.c_str()) != 0) {
     return Status(pb::IO_ERROR,
                   fmt::format("cannot mount on {}: that needs root, or fusermount3 on PATH", path.string()));
@@ -125,9 +126,9 @@ Status RunMount(MountOptions options) {
   FIRN_RETURN_IF_ERROR(factory);
   const UniqueDescriptor signals = CatchTerminationSignals();
   Dispatcher dispatcher{.on_initialized = std::move(options.on_ready),
-                        .root_squash = options.config.root_squash,
                         .cache_file_names = options.cache_file_names,
                         .allow_shared_mmap = options.allow_shared_mmap};
+  dispatcher.root_squash = options.config.root_squash;
   const Result<SessionPointer> session = MountSession(options.mount_point, dispatcher);
   FIRN_RETURN_IF_ERROR(session);
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session->get()); };

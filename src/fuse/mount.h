@@ -5,7 +5,7 @@
 
 #include "client/client.h"
 #include "cluster/config.h"
-#include "fuse/ioctl_handler.h"
+#include "fuse/handlers/ioctl_handler.h"
 #include "runtime/certificates.h"
 
 namespace firn {

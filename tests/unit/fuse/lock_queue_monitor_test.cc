@@ -1,4 +1,4 @@
-#include "fuse/lock_queue_monitor.h"
+#include "fuse/kernel/lock_queue_monitor.h"
 
 #include <array>
 #include <deque>

@@ -1,4 +1,4 @@
-#include "fuse/reply_monitor.h"
+#include "fuse/kernel/reply_monitor.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

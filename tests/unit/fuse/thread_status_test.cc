@@ -1,4 +1,4 @@
-#include "fuse/thread_status.h"
+#include "fuse/callers/thread_status.h"
 
 #include <unistd.h>
 

@@ -1,0 +1,148 @@
+#include "fuse/callers/thread_status.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdint>
+#include <fstream>
+#include <optional>
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "io/notifier.h"
+#include "runtime/proc_files.h"
+#include "runtime/worker_pool.h"
+
+namespace firn {
+namespace {
+
+constexpr uint64_t kTerminationRequests = ToSignalBit(SIGKILL) | ToSignalBit(SIGINT) | ToSignalBit(SIGTERM);
+constexpr uint64_t kNonFatalByDefault = ToSignalBit(SIGCHLD) | ToSignalBit(SIGCONT) | ToSignalBit(SIGURG) |
+                                        ToSignalBit(SIGWINCH) | ToSignalBit(SIGSTOP) | ToSignalBit(SIGTSTP) |
+                                        ToSignalBit(SIGTTIN) | ToSignalBit(SIGTTOU);
+
+constexpr Duration kSleepTimeout = 1s;
+constexpr Duration kMemoryReadTimeout = 1s;
+
+Task<SystemCall> PollSystemCall(pid_t thread, bool uses_worker) {
+  const auto read_text = [thread] { return ReadProcFile(thread, "syscall"); };
+  // A thread shows its system call only once it sleeps, and it may be preempted after it has queued its request.
+  const TimePoint deadline = GetNow() + kSleepTimeout;
+  std::string text;
+  while (true) {
+    text = uses_worker ? co_await RunBlocking(read_text) : read_text();
+    if (!text.starts_with("running") || GetNow() >= deadline) break;
+    co_await Sleep(1ms);
+  }
+  const std::vector<std::string> fields = absl::StrSplit(text, ' ');
+  SystemCall call;
+  if (fields[0] == "-1") co_return SystemCall{.number = SystemCall::kNone};
+  if (text.starts_with("running")) co_return SystemCall{.number = SystemCall::kRunning};
+  bool is_valid = fields.size() > call.arguments.size() && absl::SimpleAtoi(fields[0], &call.number);
+  for (size_t index = 0; is_valid && index < call.arguments.size(); ++index) {
+    is_valid = absl::SimpleHexAtoi(fields[index + 1], &call.arguments.at(index));
+  }
+  co_return is_valid ? call : SystemCall();
+}
+
+// The addresses of the source and the target, if `call` is a rename.
+std::optional<std::pair<uint64_t, uint64_t>> GetRenamedPaths(const SystemCall& call) {
+#ifdef SYS_rename
+  if (call.number == SYS_rename) return std::pair(call.arguments[0], call.arguments[1]);
+#endif
+  if (call.number != SYS_renameat && call.number != SYS_renameat2) return std::nullopt;
+  return std::pair(call.arguments[1], call.arguments[3]);
+}
+
+std::string ReadLastComponent(pid_t thread, uint64_t path_address) {
+  std::ifstream memory(fmt::format("/proc/{}/mem", thread));
+  std::string path;
+  std::getline(memory.seekg(static_cast<std::streamoff>(path_address)), path, '\0');
+  const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
+  return components.empty() ? "" : components.back();
+}
+
+}  // namespace
+
+Task<SystemCall> ReadSystemCall(pid_t thread) { return PollSystemCall(thread, /*uses_worker=*/false); }
+
+bool HasTerminationSignalInStatus(std::string_view status) {
+  const std::optional<uint64_t> thread_pending = ParseSignalMask(status, "SigPnd");
+  if (!thread_pending) return true;
+  const auto get_mask = [&](std::string_view field) { return ParseSignalMask(status, field).value_or(0); };
+  const uint64_t deliverable = (*thread_pending | get_mask("ShdPnd")) & ~get_mask("SigBlk") & ~get_mask("SigIgn");
+  const uint64_t fatal = ~get_mask("SigCgt") & ~kNonFatalByDefault;
+  return (deliverable & (kTerminationRequests | fatal)) != 0;
+}
+
+bool HasTerminationSignal(pid_t thread) { return HasTerminationSignalInStatus(ReadProcFile(thread, "status")); }
+
+Task<bool> IsRenaming(pid_t thread) { co_return GetRenamedPaths(co_await ReadSystemCall(thread)).has_value(); }
+
+// The read waits for the lock of the thread's address space, which a page fault on this mount may hold.
+Task<std::optional<RenamedNames>> ReadRenamedNames(pid_t thread) {
+  const auto paths = GetRenamedPaths(co_await ReadSystemCall(thread));
+  if (!paths) co_return std::nullopt;
+  co_return co_await RunBlockingUntil(GetNow() + kMemoryReadTimeout, [thread, paths = *paths] {
+    return RenamedNames{ReadLastComponent(thread, paths.first), ReadLastComponent(thread, paths.second)};
+  });
+}
+
+Task<bool> IsRemoving(pid_t thread) {
+  const int number = (co_await ReadSystemCall(thread)).number;
+#ifdef SYS_unlink
+  if (number == SYS_unlink) co_return true;
+#endif
+  co_return number == SYS_unlinkat || co_await IsRenaming(thread);
+}
+
+Task<bool> IsEnteringPath(pid_t thread) {
+  const int number = (co_await ReadSystemCall(thread)).number;
+#ifdef SYS_open
+  if (number == SYS_open) co_return true;
+#endif
+  co_return number == SYS_chdir || number == SYS_openat || number == SYS_openat2;
+}
+
+Task<bool> IsInAsynchronousIo(pid_t thread) {
+  if (ReadProcFile(thread, "comm").starts_with("iou-")) co_return true;
+  const int number = (co_await ReadSystemCall(thread)).number;
+  co_return number == SYS_io_submit || number == SYS_io_uring_enter;
+}
+
+Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
+  const SystemCall call = co_await ReadSystemCall(thread);
+  co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.arguments[2]) : std::nullopt;
+}
+
+Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread) {
+  return RunBlocking([thread]() -> std::optional<uint64_t> {
+    // `status` does not wait for an execve, whose flush may be waiting for the revocation that waits for this result.
+    if (ReadProcFile(thread, "status").find("\nState:\tR") == std::string::npos) return std::nullopt;
+    const std::optional<TaskStat> stat = ParseTaskStat(ReadProcFile(thread, "stat"));
+    return stat && stat->state == 'R' ? std::optional(stat->user_ticks + stat->system_ticks) : std::nullopt;
+  });
+}
+
+Task<bool> IsInPageFault(pid_t thread) {
+  co_return (co_await PollSystemCall(thread, /*uses_worker=*/true)).number == SystemCall::kNone;
+}
+
+Task<bool> HasPendingSignal(pid_t thread) {
+  const std::string status = co_await RunBlocking([thread] { return ReadProcFile(thread, "status"); });
+  const auto get_mask = [&](std::string_view field) { return ParseSignalMask(status, field).value_or(0); };
+  co_return status.empty() || ((get_mask("SigPnd") | get_mask("ShdPnd")) & ~get_mask("SigBlk")) != 0;
+}
+
+Duration GetThreadAge(pid_t thread) {
+  const std::optional<TaskStat> stat = ParseTaskStat(ReadProcFile(thread, "stat"));
+  if (!stat) return Duration::max();
+  timespec uptime = {};
+  clock_gettime(CLOCK_BOOTTIME, &uptime);
+  return std::chrono::seconds(uptime.tv_sec) + Duration(uptime.tv_nsec) -
+         Duration(1s) / sysconf(_SC_CLK_TCK) * stat->start_tick;
+}
+
+}  // namespace firn

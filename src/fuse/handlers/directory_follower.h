@@ -1,0 +1,58 @@
+#pragma once
+
+#include <filesystem>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "client/expiring_map.h"
+#include "fuse/handlers/mount_context.h"
+#include "io/future.h"
+#include "io/task_scope.h"
+
+namespace firn {
+
+// The kernel answers getcwd, resolves `..`, checks renames for loops and keeps the locks of directories without a
+// request, from its dentries. So when another mount moves a directory that is in use here, as a working directory or
+// through a descriptor, this class moves its dentry too. It is idle while no directory is in use.
+class DirectoryFollower {
+ public:
+  explicit DirectoryFollower(MountContext& context);
+  DirectoryFollower(const DirectoryFollower&) = delete;
+  ~DirectoryFollower() { context_.kernel_cache.SetNameObserver({}); }
+
+  // For a request with which a thread may begin to use `node`. If another node of that directory is in use, it moves
+  // that one to the path, replies ESTALE and returns true. The kernel then repeats the call, so that all processes
+  // share one node. The request holds no kernel lock, and waits for the move for at most kMoveTimeout.
+  Task<bool> RedirectToUsedNode(Request& request, Node node);
+
+ private:
+  static constexpr Duration kMoveTimeout = 1s;
+  static constexpr Duration kMaxCallDuration = 60s;
+  static constexpr size_t kMaxThreadCount = 4096;
+
+  Task<> CheckUsedDirectories();
+  // Whether the names above `node` no longer lead to it. False if that is unknown. `current_nodes` caches the results.
+  Task<bool> HasMoved(Node node, absl::flat_hash_set<Node>& current_nodes);
+  // Whether another node of the same directory is in use at its current path. Only one node can have a name.
+  Task<bool> IsNameTaken(Node node, absl::flat_hash_set<Node>& current_nodes);
+
+  // Returns whether `node` has reached its path within kMoveTimeout.
+  Task<bool> FollowDirectory(Node node);
+  Task<> MoveToPath(Node node, TimePoint deadline);
+  Task<Result<std::filesystem::path>> FindPath(Fid directory);
+  Task<Result<std::string>> FindName(Fid parent, Fid directory);
+
+  MountContext& context_;
+  Client& client_;
+  NodeTable& nodes_;
+  DirectoryUses& uses_;
+  const Caller superuser_;
+  absl::flat_hash_set<EntryKey> checked_names_;  // Those of the last check, by FID.
+  Future<bool> has_revoked_name_;
+  absl::flat_hash_map<Node, Future<bool>> running_moves_;
+  ExpiringMap<pid_t, bool> redirected_threads_{kMaxThreadCount, kMaxCallDuration};
+  TaskScope moves_;
+  TaskScope checker_;
+};
+
+}  // namespace firn

@@ -1,0 +1,88 @@
+#include "fuse/handlers/directory_handlers.h"
+
+#include "common/permissions.h"
+
+namespace firn {
+
+Task<> DirectoryHandlers::Open(fuse_req_t handle, Node node, fuse_file_info info) {
+  const Fid fid = context_.nodes.GetFid(node);
+  Request request(handle, "opendir", fid);
+  const Status status = co_await context_.client.CheckAccess(request.GetCaller(), fid, kReadAccess);
+  if (!status.ok()) co_return context_.stale_retries.ReplyToPathRequest(request, status);
+  if (co_await follower_.RedirectToUsedNode(request, node)) co_return;
+  info.fh = ++last_handle_;
+  streams_[info.fh] =
+      std::make_shared<DirectoryStream>(context_.client, fid, request.GetCaller().GetLoadedCredentials());
+  if (fuse_reply_open(request.TakeHandle(), &info) == 0) co_return context_.directory_uses.RecordOpen(node);
+  streams_.erase(info.fh);
+}
+
+Task<> DirectoryHandlers::Read(fuse_req_t handle, Node node, uint64_t directory, uint64_t offset, size_t max_size,
+                               bool include_attributes) {
+  const std::shared_ptr<DirectoryStream> stream = streams_.at(directory);
+  Request request(handle, "readdir", stream->GetFid());
+  request.HoldLocks(context_.lock_queues, {stream->GetFid()}, /*is_exclusive=*/false);
+  const auto listing = include_attributes ? Client::Listing::kPrefetch : Client::Listing::kLazyPrefetch;
+  const auto entries = co_await stream->Read(offset, listing, request.GetCaller().timeout);
+  // The kernel too answers ENOENT for a removed directory, and libc takes that for its end.
+  if (!entries.ok()) co_return request.Reply(entries.code() == pb::STALE ? pb::NOT_FOUND : entries.status());
+
+  if (include_attributes) context_.kernel_cache.BeginReply(request.GetThread());
+  std::vector<char> buffer(max_size);
+  size_t size = 0;
+  for (const DirectoryPage::Entry& entry : *entries) {
+    const size_t entry_size =
+        AddEntry(request, node, entry, ++offset, std::span(buffer).subspan(size), include_attributes);
+    if (entry_size == 0) break;
+    size += entry_size;
+  }
+  fuse_reply_buf(request.TakeHandle(), buffer.data(), size);
+}
+
+size_t DirectoryHandlers::AddEntry(Request& request, Node parent, const DirectoryPage::Entry& entry,
+                                   uint64_t next_offset, std::span<char> buffer, bool include_attributes) {
+  fuse_entry_param parameters = {};  // With node id 0, the kernel takes only the name, inode number and type.
+  parameters.attr.st_ino = entry.fid;
+  parameters.attr.st_mode = entry.type;
+  const auto offset = static_cast<off_t>(next_offset);
+  size_t size = 0;
+  if (include_attributes) {
+    // The kernel must get every node that MakeEntry counts.
+    if (fuse_add_direntry_plus(request.GetHandle(), nullptr, 0, entry.name.c_str(), nullptr, 0) > buffer.size())
+      return 0;
+    // The page may be old, so the attributes come from the lease cache.
+    const auto inode = context_.client.FindCachedEntry(request.GetCaller(), context_.nodes.GetFid(parent), entry.name);
+    if (inode && inode->attributes.fid() == entry.fid && !context_.NeedsPreparation(*inode)) {
+      parameters = context_.MakeEntry({parent, entry.name}, *inode);
+    }
+    size = fuse_add_direntry_plus(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters,
+                                  offset);
+  } else {
+    size = fuse_add_direntry(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters.attr,
+                             offset);
+  }
+  return size <= buffer.size() ? size : 0;
+}
+
+Task<> DirectoryHandlers::Release(fuse_req_t handle, Node node, uint64_t directory) {
+  context_.directory_uses.RecordRelease(node);
+  streams_.erase(directory);
+  if (ioctl_handler_ != nullptr) ioctl_handler_->ReleaseHandle(directory);
+  fuse_reply_err(handle, 0);
+  co_return;
+}
+
+Task<> DirectoryHandlers::ServeIoctl(fuse_req_t handle, IoctlRequest ioctl, bool is_directory) {
+  Request request(handle, "ioctl", ioctl.fid);
+  if (!is_directory || ioctl_handler_ == nullptr || !ioctl_handler_->IsKnownCommand(ioctl.command)) {
+    co_return request.ReplyErrno(ENOTTY);
+  }
+  ioctl.caller = request.GetCaller().GetCredentials();
+  const auto output = co_await request.RunInterruptibly(ioctl_handler_->HandleIoctl(std::move(ioctl)),
+                                                        Request::Interruption::kAnySignal);
+  if (!output) co_return;
+  if (!output->ok()) co_return request.Reply(output->status());
+  fuse_reply_ioctl(request.TakeHandle(), 0, (*output)->data(), (*output)->size());
+}
+
+}  // namespace firn

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "fuse/handlers/directory_follower.h"
+#include "fuse/handlers/directory_stream.h"
+#include "fuse/handlers/ioctl_handler.h"
+#include "fuse/handlers/mount_context.h"
+
+namespace firn {
+
+// Serves the requests on open directories. The parameters are those of fuse_lowlevel_ops.
+class DirectoryHandlers {
+ public:
+  // `ioctl_handler` may be null.
+  DirectoryHandlers(MountContext& context, DirectoryFollower& follower, IoctlHandler* ioctl_handler)
+      : context_(context), follower_(follower), ioctl_handler_(ioctl_handler) {}
+
+  Task<> Open(fuse_req_t handle, Node node, fuse_file_info info);
+  Task<> Read(fuse_req_t handle, Node node, uint64_t directory, uint64_t offset, size_t max_size,
+              bool include_attributes);
+  Task<> Release(fuse_req_t handle, Node node, uint64_t directory);
+  // `ioctl` lacks only its caller.
+  Task<> ServeIoctl(fuse_req_t handle, IoctlRequest ioctl, bool is_directory);
+
+ private:
+  // Returns the entry's size, or 0 if it does not fit in `buffer`.
+  size_t AddEntry(Request& request, Node parent, const DirectoryPage::Entry& entry, uint64_t next_offset,
+                  std::span<char> buffer, bool include_attributes);
+
+  MountContext& context_;
+  DirectoryFollower& follower_;
+  IoctlHandler* ioctl_handler_;
+  absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> streams_;
+  uint64_t last_handle_ = 0;
+};
+
+}  // namespace firn

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "fuse/callers/fault_suspender.h"
+#include "fuse/callers/file_position_guard.h"
+#include "fuse/handlers/mount_context.h"
+#include "runtime/worker_pool.h"
+
+namespace firn {
+
+// Serves the requests on open files. The parameters are those of fuse_lowlevel_ops.
+//
+// A file that is released when it is opened gets a direct-I/O handle, whose reads hold no kernel lock and so may wait
+// for a restore. Every other read of released data starts the restore and fails at once; for a page fault,
+// FaultSuspender turns that failure into a wait.
+class FileHandlers {
+ public:
+  explicit FileHandlers(MountContext& context) : context_(context), client_(context.client) {}
+
+  Task<> Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info);
+  Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
+  Task<> Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length);
+  // `data` is valid until the task first suspends.
+  Task<> Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data);
+  // Serves close(2), which also ends the fcntl locks of `lock_owner`.
+  Task<> Flush(fuse_req_t handle, FileHandle file, uint64_t lock_owner);
+  Task<> Sync(fuse_req_t handle, FileHandle file);
+  Task<> RefuseCopy(fuse_req_t handle, FileHandle source);
+  Task<> Release(fuse_req_t handle, FileHandle file);
+
+  // See MountOptions::allow_shared_mmap.
+  void PreferPageCache() { prefers_page_cache_ = true; }
+
+ private:
+  // A write(2) with O_APPEND of which further requests may follow.
+  struct IncompleteAppend {
+    pid_t thread = 0;
+    uint64_t next_offset = 0;
+    std::optional<uint64_t> remaining_length;  // Unset if the length of the system call is unknown.
+  };
+  struct OpenFile {
+    Fid fid = 0;
+    uint64_t open_version = 0;
+    bool is_direct = false;
+    bool was_released = false;
+    bool has_written = false;
+    std::optional<IncompleteAppend> append;
+    FilePositionGuard position_guard;
+  };
+
+  // Checks access, and truncates for O_TRUNC.
+  Task<Result<OpenedFile>> OpenExisting(const Caller& caller, Fid fid, int flags);
+  Task<Result<OpenedFile>> CreateOrOpen(const Caller& caller, Fid parent, const std::string& name, mode_t mode,
+                                        int flags);
+  bool NeedsDirectIo(const pb::Attributes& attributes, int flags);
+  void AddFile(const OpenedFile& file, fuse_file_info& info);
+  // Fails with INVALID_ARGUMENT if the kernel has not advanced the position; see FilePositionGuard.
+  Task<Status> CheckFilePosition(const Request& request, FileHandle file, uint64_t offset);
+  Task<Status> WriteData(const Request& request, const fuse_file_info& info, uint64_t offset, std::string_view data);
+  Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
+  void SendReadReply(fuse_req_t handle, std::string data);
+  Task<Status> CommitWrites(const Request& request, FileHandle file);
+  Task<> CloseFile(FileHandle file);
+
+  MountContext& context_;
+  Client& client_;
+  FaultSuspender faults_{client_};
+  absl::flat_hash_map<FileHandle, OpenFile> files_;
+  bool prefers_page_cache_ = false;
+  WorkerPool reply_threads_{"firn-reply", 8};
+};
+
+}  // namespace firn

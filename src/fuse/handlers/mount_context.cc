@@ -1,0 +1,104 @@
+#include "fuse/handlers/mount_context.h"
+
+#include <sys/stat.h>
+
+#include "fuse/handlers/special_file_access.h"
+
+namespace firn {
+namespace {
+
+constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+constexpr uint64_t kStatBlockSize = 512;
+
+// Programs size their buffers by st_blksize, and each write is a request.
+constexpr blksize_t kPreferredIoSize = 128 * kKiB;
+
+timespec ToTimespec(WallTime time) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time)).count();
+  return {.tv_sec = seconds, .tv_nsec = (time % kNanosecondsPerSecond + kNanosecondsPerSecond) % kNanosecondsPerSecond};
+}
+
+struct stat ToStat(const pb::Attributes& attributes) {
+  struct stat status = {};
+  status.st_ino = attributes.fid();
+  status.st_mode = attributes.mode();
+  status.st_nlink = attributes.link_count();
+  status.st_uid = attributes.uid();
+  status.st_gid = attributes.gid();
+  status.st_rdev = attributes.device();
+  status.st_size = static_cast<off_t>(attributes.size());
+  status.st_blksize = kPreferredIoSize;
+  // Released data counts: with fewer blocks, tar and cp would copy it as a hole.
+  const uint64_t hole_bytes = std::max<int64_t>(attributes.hole_bytes(), 0);
+  status.st_blocks = static_cast<blkcnt_t>((attributes.size() - hole_bytes + kStatBlockSize - 1) / kStatBlockSize);
+  status.st_atim = ToTimespec(attributes.atime());
+  status.st_mtim = ToTimespec(attributes.mtime());
+  status.st_ctim = ToTimespec(attributes.ctime());
+  return status;
+}
+
+}  // namespace
+
+Task<> MountContext::PrepareReply(InodeInfo& inode) {
+  if (!NeedsPreparation(inode)) co_return;
+  inode.attributes_expiry = inode.name_expiry = {};
+  co_await page_cache.DropStaleLastPage(inode.attributes.fid(), inode.attributes.size());
+}
+
+fuse_entry_param MountContext::MakeEntry(const EntryKey& key, const InodeInfo& inode, pid_t thread) {
+  const Fid fid = inode.attributes.fid();
+  const Node node = S_ISDIR(inode.attributes.mode()) ? dentry_mover.AddDirectory(thread, key, fid) : fid;
+  page_cache.RecordSize(inode.attributes);
+  fuse_entry_param entry = {};
+  entry.ino = ToNodeId(node);
+  entry.attr = ToStat(inode.attributes);
+  // A directory that was only traversed may lack its link count, and the kernel takes 0 for a removed inode.
+  entry.attr.st_nlink = std::max<nlink_t>(entry.attr.st_nlink, 1);
+  entry.attr_timeout = NodeTable::IsAlias(node) ? 0 : kernel_cache.GrantAttributes(inode);
+  // A cached alias would hide the name from DentryMover.
+  const bool is_temporary = S_ISDIR(inode.attributes.mode()) && directory_uses.FindOtherUsedNode(node) != 0;
+  if (!is_temporary && !IsOpenedByKernel(inode.attributes.mode())) {
+    entry.entry_timeout = kernel_cache.GrantEntry(key, inode);
+  }
+  if (entry.entry_timeout > 0) rename_loops.RecordCachedEntry(key.first);
+  return entry;
+}
+
+Task<> MountContext::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode) {
+  if (!inode.ok()) {
+    dentries.RecordLookup(request.GetThread(), {.key = std::move(key)});
+    co_return request.Reply(inode.status());
+  }
+  if (IsOpenedByKernel(inode->attributes.mode()) && request.IsLookup()) {
+    if (!co_await MayLookUpSpecialFile(request, inode->attributes)) co_return request.Reply(pb::ACCESS_DENIED);
+    inode->attributes_expiry = {};  // The lease may have been revoked meanwhile.
+  }
+  if (NeedsPreparation(*inode)) co_await PrepareReply(*inode);
+  kernel_cache.BeginReply(request.GetThread());
+  const fuse_entry_param entry = MakeEntry(key, *inode, request.GetThread());
+  const Node node = ToNode(entry.ino);
+  dentries.RecordLookup(request.GetThread(), {std::move(key), node, inode->attributes.fid(),
+                                              S_ISDIR(inode->attributes.mode()) ? 0 : inode->attributes.link_count()});
+  if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes.Forget(node, 1);
+}
+
+void MountContext::ReplyPlaceholder(Request& request, EntryKey key, const pb::Attributes& attributes) {
+  const Node node = nodes.AddPlaceholder(attributes.fid());
+  fuse_entry_param entry = {};
+  entry.ino = ToNodeId(node);
+  entry.attr = ToStat(attributes);
+  entry.attr.st_nlink = 1;
+  dentries.RecordLookup(request.GetThread(), {.key = std::move(key), .node = node});
+  if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes.Forget(node, 1);
+}
+
+Task<> MountContext::ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode) {
+  if (!inode.ok()) co_return stale_retries.Reply(request, inode.status());
+  if (NeedsPreparation(*inode)) co_await PrepareReply(*inode);
+  page_cache.RecordSize(inode->attributes);
+  const struct stat status = ToStat(inode->attributes);
+  kernel_cache.BeginReply(request.GetThread());
+  fuse_reply_attr(request.TakeHandle(), &status, NodeTable::IsAlias(node) ? 0 : kernel_cache.GrantAttributes(*inode));
+}
+
+}  // namespace firn

@@ -1,0 +1,187 @@
+#include "fuse/handlers/namespace_handlers.h"
+
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include "common/permissions.h"
+
+namespace firn {
+namespace {
+
+constexpr uint64_t kFreeInodeCount = uint64_t{1} << 40;
+constexpr Duration kEmptinessCheckTimeout = 1s;
+
+// Times outside the years 1678 to 2261 are clamped, as on other file systems with a limited range.
+WallTime ToWallTime(const timespec& time) {
+  constexpr int64_t kMaxSeconds = std::chrono::floor<std::chrono::seconds>(Duration::max()).count() - 1;
+  return Duration(std::chrono::seconds(std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds))).count() +
+         time.tv_nsec;
+}
+
+pb::SetAttributes ToChange(Fid fid, const struct stat& values, int selected_fields) {
+  const auto is_selected = [&](int field) { return (selected_fields & field) != 0; };
+  pb::SetAttributes change;
+  change.set_fid(fid);
+  if (is_selected(FUSE_SET_ATTR_MODE)) change.set_mode(values.st_mode & ALLPERMS);
+  if (is_selected(FUSE_SET_ATTR_UID)) change.set_uid(values.st_uid);
+  if (is_selected(FUSE_SET_ATTR_GID)) change.set_gid(values.st_gid);
+  if (is_selected(FUSE_SET_ATTR_SIZE)) change.set_size(values.st_size);
+  change.set_set_atime_to_now(is_selected(FUSE_SET_ATTR_ATIME_NOW));
+  change.set_set_mtime_to_now(is_selected(FUSE_SET_ATTR_MTIME_NOW));
+  if (is_selected(FUSE_SET_ATTR_ATIME) && !change.set_atime_to_now()) change.set_atime(ToWallTime(values.st_atim));
+  if (is_selected(FUSE_SET_ATTR_MTIME) && !change.set_mtime_to_now()) change.set_mtime(ToWallTime(values.st_mtim));
+  return change;
+}
+
+Result<InodeInfo> ToUnleasedInode(Result<pb::Attributes> attributes) {
+  FIRN_RETURN_IF_ERROR(attributes);
+  return InodeInfo{.attributes = std::move(*attributes)};
+}
+
+}  // namespace
+
+Task<> NamespaceHandlers::Lookup(fuse_req_t handle, EntryKey key) {
+  const Fid parent = context_.nodes.GetFid(key.first);
+  Request request(handle, "lookup", parent);
+  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/false);
+  const pid_t thread = request.GetThread();
+  if (context_.dentry_mover.IsOwnThread(thread)) co_return co_await LookupForDentryMover(request, std::move(key));
+  auto action = RenameLoopGuard::Action::kNone;
+  if (context_.rename_loops.RecordLookup(thread, key))
+    action = co_await context_.rename_loops.ChooseAction(thread, key);
+  if (action == RenameLoopGuard::Action::kRetry) co_return request.ReplyErrno(ESTALE);
+  const bool is_retried_name = context_.dentries.FindRetry(thread, key.second) != nullptr;
+  if (is_retried_name) co_await context_.kernel_cache.PrepareToEndGrant(key, thread);
+  Result<InodeInfo> inode = MapRemovedParent(co_await context_.stale_retries.Lookup(request, parent, key.second));
+  if (inode.ok() && is_retried_name) inode->name_expiry = {};
+  if (auto check = inode.ok() ? CheckForPlaceholder(thread, key, inode->attributes, action) : std::nullopt) {
+    if (co_await *check) co_return context_.ReplyPlaceholder(request, std::move(key), inode->attributes);
+    inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
+  }
+  co_await context_.ReplyEntry(request, std::move(key), std::move(inode));
+}
+
+// Needs no permission, follows no symbolic link, and lets the kernel cache nothing.
+Task<> NamespaceHandlers::LookupForDentryMover(Request& request, EntryKey key) {
+  Caller superuser;
+  superuser.timeout = request.GetCaller().timeout;
+  Result<InodeInfo> inode =
+      co_await client_.LookupForTraversal(superuser, context_.nodes.GetFid(key.first), key.second);
+  if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};
+  if (inode.ok() && !S_ISDIR(inode->attributes.mode())) co_return request.ReplyErrno(ENOTDIR);
+  co_await context_.ReplyEntry(request, std::move(key), std::move(inode));
+}
+
+std::optional<Task<bool>> NamespaceHandlers::CheckForPlaceholder(pid_t thread, const EntryKey& key,
+                                                                 const pb::Attributes& attributes,
+                                                                 RenameLoopGuard::Action action) {
+  const DentryTracker::Change* retry = context_.dentries.FindRetry(thread, key.second);
+  const bool is_removed_name = retry != nullptr && retry->removed == key;
+  if (S_ISDIR(attributes.mode())) {
+    if (action == RenameLoopGuard::Action::kPlaceholder) return IsRenaming(thread);
+    const bool is_target = action == RenameLoopGuard::Action::kPlaceholderIfEmpty || (is_removed_name && retry->source);
+    return is_target ? std::optional(IsReplacingDirectory(thread, key.second, attributes.fid())) : std::nullopt;
+  }
+  if (is_removed_name) return IsRemoving(thread);
+  if (context_.dentries.WasSeenUnderOtherName(thread, key, attributes.fid())) return IsRenaming(thread);
+  return std::nullopt;
+}
+
+// getcwd does not work in a directory whose dentry a placeholder has replaced. So one that will stay gets none.
+Task<bool> NamespaceHandlers::IsReplacingDirectory(pid_t thread, std::string name, Fid directory) {
+  if (!co_await IsRenaming(thread)) co_return false;
+  Caller superuser;
+  superuser.timeout = kEmptinessCheckTimeout;
+  const auto page = co_await client_.ReadDirectory(superuser, directory, "", Client::Listing::kNames, /*limit=*/1);
+  if (!page.ok() || page->entries.empty()) co_return true;
+  if (DentryTracker::Change* retry = context_.dentries.FindRetry(thread, name)) retry->non_empty_target = directory;
+  co_return false;
+}
+
+Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Node node, bool has_open_file) {
+  const Fid fid = context_.nodes.GetFid(node);
+  Request request(handle, "getattr", fid);
+  Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), fid);
+  // A read that reaches the end of the file asks for the size, and fails with the error of this request.
+  if (has_open_file && inode.code() == pb::UNAVAILABLE) co_return request.ReplyToDataRequest(inode.status());
+  co_await context_.ReplyAttributes(request, node, std::move(inode));
+}
+
+Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Node node, struct stat values, int selected_fields,
+                                        bool has_open_file) {
+  const Fid fid = context_.nodes.GetFid(node);
+  Request request(handle, "setattr", fid);
+  request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  pb::SetAttributes change = ToChange(fid, values, selected_fields);
+  change.set_is_open_for_writing(has_open_file && change.has_size());
+  // After a failed AIO or io_uring write the kernel truncates the file to the size that it has cached, which would
+  // remove what other mounts have added. It ignores this error.
+  const bool follows_failed_write = change.has_size() && context_.page_cache.RecordTruncate(fid);
+  if (follows_failed_write && co_await IsInAsynchronousIo(request.GetThread())) co_return request.ReplyErrno(EIO);
+  KernelCache::Suspension suspension(context_.kernel_cache, request.GetThread());
+  suspension.AddPermissions(fid, change.has_mode() && (change.mode() & kSearchBits) != kSearchBits);
+  if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();
+  Result<pb::Attributes> attributes = co_await client_.SetAttributes(request.GetCaller(), std::move(change));
+  co_await context_.ReplyAttributes(request, node, ToUnleasedInode(std::move(attributes)));
+}
+
+Task<> NamespaceHandlers::CheckAccess(fuse_req_t handle, Node node, int access_bits) {
+  const Fid fid = context_.nodes.GetFid(node);
+  Request request(handle, "access", fid);
+  const pid_t thread = request.GetThread();
+  if (context_.dentry_mover.IsOwnThread(thread)) {
+    context_.dentry_mover.RecordAccess(thread, node);
+    co_return request.ReplyErrno(0);
+  }
+  const Status status = co_await client_.CheckAccess(request.GetCaller(), fid, access_bits & (R_OK | W_OK | X_OK));
+  if (status.ok() && access_bits == X_OK) {
+    if (co_await follower_.RedirectToUsedNode(request, node)) co_return;
+    context_.directory_uses.RecordSearchAccess(thread, node);
+  }
+  context_.stale_retries.Reply(request, status);
+}
+
+Task<> NamespaceHandlers::ReadSymlink(fuse_req_t handle, Fid fid) {
+  Request request(handle, "readlink", fid);
+  const Result<std::string> target = co_await client_.ReadSymlink(request.GetCaller(), fid);
+  if (!target.ok()) co_return request.Reply(target.status());
+  fuse_reply_readlink(request.TakeHandle(), target->c_str());
+}
+
+Task<> NamespaceHandlers::GetStatistics(fuse_req_t handle) {
+  Request request(handle, "statfs", kRootFid);
+  const Result<FileSystemStatistics> statistics = co_await client_.GetStatistics();
+  if (!statistics.ok()) co_return request.Reply(statistics.status());
+  struct statvfs reply = {};
+  reply.f_bsize = reply.f_frsize = kPageSize;
+  reply.f_blocks = statistics->total_bytes / kPageSize;
+  reply.f_bfree = reply.f_bavail = statistics->available_bytes / kPageSize;
+  reply.f_files = statistics->inode_count + kFreeInodeCount;
+  reply.f_ffree = reply.f_favail = kFreeInodeCount;
+  reply.f_namemax = kMaxNameLength;
+  fuse_reply_statfs(request.TakeHandle(), &reply);
+}
+
+Task<> NamespaceHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, dev_t device, std::string target) {
+  const Fid parent = context_.nodes.GetFid(key.first);
+  const std::string& name = key.second;
+  Request request(handle, S_ISDIR(mode) ? "mkdir" : S_ISLNK(mode) ? "symlink" : "mknod", parent);
+  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  const Caller& caller = request.GetCaller();
+  Task<Result<pb::Attributes>> creation = S_ISDIR(mode)   ? client_.CreateDirectory(caller, parent, name, mode)
+                                          : S_ISLNK(mode) ? client_.CreateSymlink(caller, parent, name, target)
+                                                          : client_.CreateNode(caller, parent, name, mode, device);
+  Result<pb::Attributes> attributes = co_await creation;
+  co_await context_.ReplyEntry(request, key, MapRemovedParent(ToUnleasedInode(std::move(attributes))));
+}
+
+Task<> NamespaceHandlers::Link(fuse_req_t handle, Fid fid, EntryKey key) {
+  const Fid parent = context_.nodes.GetFid(key.first);
+  Request request(handle, "link", parent);
+  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  Result<pb::Attributes> attributes = co_await client_.Link(request.GetCaller(), fid, parent, key.second);
+  if (attributes.code() == pb::STALE) co_return context_.stale_retries.ReplyToPathRequest(request, attributes.status());
+  co_await context_.ReplyEntry(request, key, ToUnleasedInode(std::move(attributes)));
+}
+
+}  // namespace firn

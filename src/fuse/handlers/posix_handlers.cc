@@ -1,0 +1,161 @@
+#include "fuse/handlers/posix_handlers.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/xattr.h>
+
+#include <algorithm>
+
+#include "common/permissions.h"
+#include "common/xattrs.h"
+
+namespace firn {
+namespace {
+
+pb::FileLock MakeLock(const fuse_file_info& info, bool is_shared, bool is_exclusive, pid_t pid) {
+  pb::FileLock lock;
+  lock.set_owner(info.lock_owner);
+  lock.set_type(is_exclusive ? pb::LOCK_EXCLUSIVE : is_shared ? pb::LOCK_SHARED : pb::LOCK_NONE);
+  lock.set_end(kLockEndOfFile);
+  lock.set_pid(pid);
+  return lock;
+}
+
+void ReplyWithinSize(Request& request, std::string_view data, size_t max_size) {
+  if (max_size == 0) {
+    fuse_reply_xattr(request.TakeHandle(), data.size());
+  } else if (data.size() > max_size) {
+    request.ReplyErrno(ERANGE);
+  } else {
+    fuse_reply_buf(request.TakeHandle(), data.data(), data.size());
+  }
+}
+
+}  // namespace
+
+pb::FileLock ConvertRecordLock(const fuse_file_info& info, const struct flock& lock) {
+  pb::FileLock result = MakeLock(info, lock.l_type == F_RDLCK, lock.l_type == F_WRLCK, lock.l_pid);
+  result.set_begin(lock.l_start);
+  if (lock.l_len != 0) result.set_end(result.begin() + lock.l_len);
+  return result;
+}
+
+pb::FileLock ConvertFlock(fuse_req_t request, const fuse_file_info& info, int operation) {
+  pb::FileLock lock =
+      MakeLock(info, (operation & LOCK_SH) != 0, (operation & LOCK_EX) != 0, fuse_req_ctx(request)->pid);
+  lock.set_is_flock(true);
+  return lock;
+}
+
+Task<> PosixHandlers::TestLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock) {
+  Request request(handle, "getlk", fid);
+  const Result<pb::FileLock> conflict = co_await client_.TestLock(file, std::move(lock));
+  if (!conflict.ok()) co_return request.ReplyToDataRequest(conflict.status());
+  struct flock reply = {};
+  reply.l_type = conflict->type() == pb::LOCK_NONE ? F_UNLCK : conflict->type() == pb::LOCK_SHARED ? F_RDLCK : F_WRLCK;
+  reply.l_start = static_cast<off_t>(conflict->begin());
+  reply.l_len = conflict->end() == kLockEndOfFile ? 0 : static_cast<off_t>(conflict->end() - conflict->begin());
+  reply.l_pid = static_cast<pid_t>(conflict->pid());
+  fuse_reply_lock(request.TakeHandle(), &reply);
+}
+
+Task<Status> PosixHandlers::Revalidate(FileHandle file, const pb::Attributes& attributes) {
+  PageCache& pages = context_.page_cache;
+  co_await pages.Revalidate(attributes.fid(), attributes.data_version());
+  // All handles of a released file bypass the page cache, and with it the kernel's size.
+  if (attributes.is_released() || pages.HasConfirmedSize(attributes)) co_return Status();
+  const uint64_t offset = attributes.size() - 1;
+  const Result<std::string> last_byte = co_await client_.Read(file, offset, 1, RestoreMode::kFail);
+  FIRN_CO_RETURN_IF_ERROR(last_byte);
+  if (!last_byte->empty()) co_await pages.RaiseSize(attributes.fid(), offset, last_byte->front());
+  co_return Status();
+}
+
+Task<Result<LockResult>> PosixHandlers::ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait) {
+  if (lock.type() != pb::LOCK_EXCLUSIVE && client_.MayHoldLocks(file)) co_await context_.page_cache.WriteBack(fid);
+  const bool is_unlock = lock.type() == pb::LOCK_NONE;
+  const Result<LockResult> result = co_await client_.SetLock(file, std::move(lock), will_wait);
+  if (result.ok() && result->is_granted && !is_unlock)
+    FIRN_CO_RETURN_IF_ERROR(co_await Revalidate(file, result->attributes));
+  co_return result;
+}
+
+// Only the wait ends at any signal: a change that was sent cannot be withdrawn.
+Task<> PosixHandlers::SetLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock, bool should_wait) {
+  using enum Request::Interruption;
+  Request request(handle, lock.is_flock() ? "flock" : "setlk", fid);
+  while (true) {
+    const auto result = co_await request.RunInterruptibly(ChangeLock(fid, file, lock, should_wait), kTerminationSignal);
+    if (!result) co_return;
+    if (!result->ok() || (*result)->is_granted) co_return request.ReplyToDataRequest(result->status());
+    if (!should_wait) co_return request.ReplyErrno(EWOULDBLOCK);
+    const std::optional<Status> waited = co_await request.RunInterruptibly(client_.WaitForLock(file, lock), kAnySignal);
+    if (!waited) co_return;
+    if (!waited->ok()) co_return request.ReplyToDataRequest(*waited);
+  }
+}
+
+Task<> PosixHandlers::GetXattr(fuse_req_t handle, Fid fid, std::string name, size_t max_size) {
+  Request request(handle, "getxattr", fid);
+  const Result<std::string> value = co_await client_.GetXattr(request.GetCaller(), fid, name);
+  if (!value.ok()) co_return context_.stale_retries.Reply(request, value.status());
+  ReplyWithinSize(request, *value, max_size);
+}
+
+Task<> PosixHandlers::ListXattrs(fuse_req_t handle, Fid fid, size_t max_size) {
+  Request request(handle, "listxattr", fid);
+  const Result<std::vector<std::string>> names = co_await client_.ListXattrs(request.GetCaller(), fid);
+  if (!names.ok()) co_return context_.stale_retries.Reply(request, names.status());
+  std::string list;
+  for (const std::string& name : *names) list.append(name).push_back('\0');
+  ReplyWithinSize(request, list, max_size);
+}
+
+Task<> PosixHandlers::SetXattr(fuse_req_t handle, Fid fid, std::string name, std::optional<std::string> value,
+                               int flags) {
+  Request request(handle, value ? "setxattr" : "removexattr", fid);
+  request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  KernelCache::Suspension suspension(context_.kernel_cache, request.GetThread());
+  suspension.AddPermissions(fid, name == kAccessAclName && value && !GrantsSearchToEveryone(*value));
+  if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();
+  pb::SetXattr change;
+  change.set_fid(fid);
+  change.set_name(std::move(name));
+  if (value) change.set_value(std::move(*value));
+  change.set_must_be_absent((flags & XATTR_CREATE) != 0);
+  change.set_must_exist((flags & XATTR_REPLACE) != 0);
+  const Status status = co_await client_.SetXattr(request.GetCaller(), std::move(change));
+  context_.stale_retries.Reply(request, status);
+}
+
+Task<> PosixHandlers::Seek(fuse_req_t handle, Fid fid, FileHandle file, off_t offset, int whence) {
+  Request request(handle, "lseek", fid);
+  request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  if (request.IsRejected()) co_return request.ReplyToDataRequest(pb::UNAVAILABLE);
+  co_await context_.page_cache.WriteBack(fid, GetNow() + kRequestTimeout / 2);
+  const auto found =
+      co_await client_.FindRange(file, offset, whence == SEEK_DATA ? RangeKind::kData : RangeKind::kHole);
+  if (!found.ok()) co_return request.ReplyToDataRequest(found.status());
+  if (!found->has_value()) co_return request.ReplyErrno(ENXIO);
+  fuse_reply_lseek(request.TakeHandle(), static_cast<off_t>(**found));
+}
+
+Task<> PosixHandlers::Allocate(fuse_req_t handle, Fid fid, FileHandle file, int mode, uint64_t offset,
+                               uint64_t length) {
+  Request request(handle, "fallocate", fid);
+  request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  if (request.IsRejected()) co_return request.ReplyToDataRequest(pb::UNAVAILABLE);
+  pb::Allocate change;
+  change.set_offset(offset);
+  change.set_length(length);
+  change.set_keep_size((mode & FALLOC_FL_KEEP_SIZE) != 0);
+  change.set_punch_hole((mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0);
+  if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) {
+    const Result<FileSystemStatistics> statistics = co_await client_.GetStatistics();
+    if (!statistics.ok()) co_return request.ReplyToDataRequest(statistics.status());
+    if (length > statistics->available_bytes) co_return request.ReplyErrno(ENOSPC);
+  }
+  request.ReplyToDataRequest(co_await client_.Allocate(file, std::move(change)));
+}
+
+}  // namespace firn

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "fuse/handlers/mount_context.h"
+
+namespace firn {
+
+// Serves file locks, extended attributes and holes. The parameters are those of fuse_lowlevel_ops.
+class PosixHandlers {
+ public:
+  explicit PosixHandlers(MountContext& context) : context_(context), client_(context.client) {}
+
+  Task<> TestLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock);
+  Task<> SetLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock, bool should_wait);
+
+  // A `max_size` of 0 asks for the size of the reply.
+  Task<> GetXattr(fuse_req_t handle, Fid fid, std::string name, size_t max_size);
+  Task<> ListXattrs(fuse_req_t handle, Fid fid, size_t max_size);
+  // Removes the attribute if `value` is unset.
+  Task<> SetXattr(fuse_req_t handle, Fid fid, std::string name, std::optional<std::string> value, int flags);
+
+  Task<> Seek(fuse_req_t handle, Fid fid, FileHandle file, off_t offset, int whence);
+  Task<> Allocate(fuse_req_t handle, Fid fid, FileHandle file, int mode, uint64_t offset, uint64_t length);
+
+ private:
+  // Brings the kernel's pages and size up to `attributes`.
+  Task<Status> Revalidate(FileHandle file, const pb::Attributes& attributes);
+  Task<Result<LockResult>> ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait);
+
+  MountContext& context_;
+  Client& client_;
+};
+
+pb::FileLock ConvertRecordLock(const fuse_file_info& info, const struct flock& lock);
+pb::FileLock ConvertFlock(fuse_req_t request, const fuse_file_info& info, int operation);
+
+}  // namespace firn

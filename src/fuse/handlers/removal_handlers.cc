@@ -1,0 +1,89 @@
+#include "fuse/handlers/removal_handlers.h"
+
+#include <cstdio>
+
+namespace firn {
+
+Task<> RemovalHandlers::Remove(fuse_req_t handle, EntryKey key, bool is_directory) {
+  const Fid parent = context_.nodes.GetFid(key.first);
+  Request request(handle, is_directory ? "rmdir" : "unlink", parent);
+  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  Task<Status> mutation = is_directory ? RemoveDirectory(request, parent, key.second)
+                                       : client_.Unlink(request.GetCaller(), parent, key.second);
+  co_await Apply(request, {.removed = key}, std::move(mutation));
+}
+
+Task<> RemovalHandlers::Rename(fuse_req_t handle, EntryKey source, EntryKey target, unsigned flags) {
+  const Fid source_parent = context_.nodes.GetFid(source.first);
+  const Fid target_parent = context_.nodes.GetFid(target.first);
+  Request request(handle, "rename", source_parent);
+  if ((flags & ~RENAME_NOREPLACE) != 0) co_return request.ReplyErrno(EINVAL);
+  if (source_parent == target_parent) {
+    request.HoldLocks(context_.lock_queues, {source_parent}, /*is_exclusive=*/true);
+  } else {
+    request.HoldLocks(context_.lock_queues, {source_parent, target_parent, LockQueueMonitor::kRenameLock},
+                      /*is_exclusive=*/true);
+  }
+  Task<Status> mutation = client_.Rename(request.GetCaller(), source_parent, source.second, target_parent,
+                                         target.second, (flags & RENAME_NOREPLACE) != 0);
+  co_await Apply(request, {.removed = target, .source = source}, std::move(mutation));
+}
+
+Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> mutation) {
+  if (request.IsRejected()) co_return request.Reply(pb::UNAVAILABLE);
+  const pid_t thread = request.GetThread();
+  const DentryTracker::Attempt attempt = context_.dentries.EndRetry(thread, change);
+  if (!attempt.may_be_last && NeedsNewLookups(thread, change)) co_return RequestRetry(request, std::move(change));
+
+  const auto find_lookup = [&](const EntryKey& key) {
+    const DentryTracker::LookupResult* lookup = context_.dentries.FindLookup(thread, key);
+    return lookup != nullptr ? *lookup : DentryTracker::LookupResult();
+  };
+  const DentryTracker::LookupResult removed = find_lookup(change.removed);
+  const Node moved_node = change.source ? find_lookup(*change.source).node : 0;
+  request.SetExpectedInode(removed.fid);
+  if (attempt.may_be_first && removed.file_link_count > 1) co_return RequestRetry(request, std::move(change));
+  if (attempt.may_be_first && removed.file_link_count == 1) request.ExpectLastLink();
+
+  KernelCache::Suspension suspension(context_.kernel_cache, thread);
+  suspension.AddName(change.removed);
+  if (change.source) suspension.AddName(*change.source);
+  if (suspension.HasCachedEntries()) co_await suspension.InvalidateEntries();
+
+  const Status status = co_await mutation;
+  if (status.code() == pb::ENTRY_CHANGED) {
+    // The kernel will not repeat the call again, which then takes effect at the time of its lookups.
+    if (removed.fid != 0 && removed.fid == attempt.non_empty_target) co_return request.ReplyErrno(ENOTEMPTY);
+    co_return RequestRetry(request, std::move(change));
+  }
+  if (status.ok() && change.source) context_.nodes.RecordRename(moved_node, *change.source, change.removed);
+  if (status.ok() && !change.source) context_.nodes.RecordRemoval(change.removed);
+  request.Reply(MapRemovedParent(status));
+}
+
+bool RemovalHandlers::NeedsNewLookups(pid_t thread, const Change& change) {
+  return !context_.dentries.HasSeenAllNames(thread, change) || context_.kernel_cache.IsCached(change.removed) ||
+         (change.source && context_.kernel_cache.IsCached(*change.source));
+}
+
+void RemovalHandlers::RequestRetry(Request& request, Change change) {
+  context_.dentries.BeginRetry(request.GetThread(), std::move(change));
+  request.ReplyErrno(ESTALE);
+}
+
+// If another directory has taken the name, the one that the kernel saw was moved or removed during this call. In the
+// first case the name was absent for a moment, and in the second the kernel may mark that directory as dead.
+Task<Status> RemovalHandlers::RemoveDirectory(Request& request, Fid parent, std::string name) {
+  const Caller& caller = request.GetCaller();
+  const TimePoint deadline = GetNow() + caller.timeout;
+  const Status status = co_await client_.RemoveDirectory(caller, parent, name);
+  if (status.code() != pb::ENTRY_CHANGED) co_return status;
+  request.SetDeadline(deadline);
+  const Result<InodeInfo> seen = co_await client_.GetAttributes(caller, caller.expected_inode);
+  if (seen.code() != pb::STALE) co_return seen.ok() ? Status(pb::NOT_FOUND) : seen.status();
+  request.SetExpectedInode(0);
+  request.SetDeadline(deadline);
+  co_return co_await client_.RemoveDirectory(caller, parent, name);
+}
+
+}  // namespace firn

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "fuse/handlers/mount_context.h"
+
+namespace firn {
+
+// Serves the requests that remove a name: unlink, rmdir and rename. The parameters are those of fuse_lowlevel_ops.
+//
+// Such a call holds the lock that the invalidation of its dentries needs, so other threads would find a cached name
+// after the change has committed. Its first request therefore fails with ESTALE. The kernel then repeats the call with
+// new lookups, whose replies end the caching. See journal/directory-nodes.md.
+class RemovalHandlers {
+ public:
+  explicit RemovalHandlers(MountContext& context) : context_(context), client_(context.client) {}
+
+  Task<> Remove(fuse_req_t handle, EntryKey key, bool is_directory);
+  Task<> Rename(fuse_req_t handle, EntryKey source, EntryKey target, unsigned flags);
+
+ private:
+  using Change = DentryTracker::Change;
+
+  // Runs `mutation` once the kernel caches none of the names of `change`, and replies.
+  Task<> Apply(Request& request, Change change, Task<Status> mutation);
+  bool NeedsNewLookups(pid_t thread, const Change& change);
+  void RequestRetry(Request& request, Change change);
+  Task<Status> RemoveDirectory(Request& request, Fid parent, std::string name);
+
+  MountContext& context_;
+  Client& client_;
+};
+
+}  // namespace firn

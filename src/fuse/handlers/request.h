@@ -1,0 +1,93 @@
+#pragma once
+
+#include <initializer_list>
+#include <optional>
+#include <string_view>
+
+#include <absl/container/inlined_vector.h>
+
+#include "client/caller.h"
+#include "common/result.h"
+#include "fuse/kernel/fuse_api.h"
+#include "fuse/kernel/lock_queue_monitor.h"
+#include "io/task_scope.h"
+
+namespace firn {
+
+// The part of the session's user data that a Request reads.
+struct SessionData {
+  bool root_squash = false;
+};
+
+// One request of the kernel, which gets exactly one reply. If its task is cancelled, that reply is ENOTCONN.
+class Request {
+ public:
+  // Selects the signals that end a wait.
+  enum class Interruption { kAnySignal, kTerminationSignal };
+
+  // `operation` and `fid` are for the log.
+  Request(fuse_req_t request, const char* operation, Fid fid);
+  Request(const Request&) = delete;
+  ~Request();
+
+  const Caller& GetCaller() const { return caller_; }
+  void SetExpectedInode(Fid fid) { caller_.expected_inode = fid; }
+  void ExpectLastLink() { caller_.expects_last_link = true; }
+  // Shortens the caller's timeout.
+  void SetDeadline(TimePoint deadline) { caller_.timeout = std::max(deadline - GetNow(), Duration(1)); }
+  pid_t GetThread() const { return thread_; }
+  bool IsLookup() const { return std::string_view(operation_) == "lookup"; }
+  fuse_req_t GetHandle() const { return request_; }
+
+  // Declares the kernel locks that the system call holds. If their queues are overdue, the caller's timeout shrinks:
+  // a mutation then fails without being sent, and a lookup succeeds only if it is fast.
+  void HoldLocks(LockQueueMonitor& monitor, std::initializer_list<Fid> locks, bool is_exclusive);
+  bool IsRejected() const { return caller_.timeout == Duration::zero(); }
+
+  // For passing to one of the fuse_reply functions.
+  fuse_req_t TakeHandle();
+
+  // These log an error that does not follow from the arguments of the call.
+  void Reply(const Status& status);
+  // For file data. Never EAGAIN, which programs take for the end of the file.
+  void ReplyToDataRequest(const Status& status);
+  void ReplyErrno(int error_number) { fuse_reply_err(TakeHandle(), error_number); }
+
+  // Runs `task`. If a signal interrupts the system call, it cancels the task, replies EINTR and returns nothing.
+  template <typename T>
+  Task<std::optional<T>> RunInterruptibly(Task<T> task, Interruption interruption) {
+    std::optional<T> result;
+    TaskScope scope;
+    scope.Spawn(StoreAndNotify(std::move(task), result));
+    if (!result) co_await WaitForResultOrSignal(scope, interruption);
+    scope.CancelAll();
+    if (!result) ReplyErrno(EINTR);
+    co_return result;
+  }
+
+ private:
+  template <typename T>
+  Task<> StoreAndNotify(Task<T> task, std::optional<T>& result) {
+    result.emplace(co_await task);
+    woken_.NotifyAll();
+  }
+  Task<> WaitForResultOrSignal(const TaskScope& scope, Interruption interruption);
+  LockQueueMonitor::Call GetCall() const { return {locks_, thread_, is_exclusive_, start_time_}; }
+
+  fuse_req_t request_;
+  const char* operation_;
+  const Fid fid_;
+  const pid_t thread_;
+  Caller caller_;
+
+  LockQueueMonitor* monitor_ = nullptr;
+  absl::InlinedVector<Fid, 3> locks_;
+  bool is_exclusive_ = false;
+  bool has_failed_ = false;
+  TimePoint start_time_;
+
+  bool is_interrupted_ = false;
+  Notifier woken_;
+};
+
+}  // namespace firn

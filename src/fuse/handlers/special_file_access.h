@@ -1,0 +1,18 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include "fuse/handlers/request.h"
+
+// The kernel opens a FIFO and connects to a socket without a request to the mount, and without default_permissions it
+// checks no permission either. So their names are never cached, and the lookup before the open makes the check. See
+// journal/special-files.md.
+namespace firn {
+
+constexpr bool IsOpenedByKernel(uint32_t mode) { return S_ISFIFO(mode) || S_ISSOCK(mode); }
+
+// False if the system call behind the lookup `request` would use the FIFO or socket in a way that `attributes` forbid.
+// True if the mount may not read which call that is.
+Task<bool> MayLookUpSpecialFile(const Request& request, const pb::Attributes& attributes);
+
+}  // namespace firn

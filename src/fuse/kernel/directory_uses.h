@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "fuse/kernel/working_directories.h"
+#include "io/notifier.h"
+
+namespace firn {
+
+// The nodes of the directories that are in use on this mount: open, or the working directory of a process.
+class DirectoryUses {
+ public:
+  explicit DirectoryUses(const NodeTable& nodes) : nodes_(nodes) {}
+
+  void RecordOpen(Node node);
+  void RecordRelease(Node node);
+  // For a request that may come from chdir. The kernel does not report the end of that use.
+  void RecordSearchAccess(pid_t thread, Node node);
+  void RecordRemoval(Node node) { uses_.erase(node); }
+
+  // Ends the uses of the directories in which no process works any more.
+  Task<> RefreshWorkingDirectories(const std::filesystem::path& mount_point);
+
+  bool IsUsed(Node node) const { return uses_.contains(node) && nodes_.Contains(node); }
+  // As of the last refresh; see WorkingDirectory.
+  bool IsUnhashed(Node node) const;
+  // Another node of the same directory that is in use, or 0.
+  Node FindOtherUsedNode(Node node) const;
+  std::vector<Node> ListNodes() const;
+
+  Task<> WaitForUse();
+
+ private:
+  struct Use {
+    int open_count = 0;
+    std::optional<WorkingDirectory> working_directory;
+    bool has_new_thread = false;  // Since the last refresh began.
+
+    bool HasEnded() const { return open_count == 0 && !working_directory; }
+  };
+
+  Use& AddUse(Node node);
+
+  const NodeTable& nodes_;
+  absl::flat_hash_map<Node, Use> uses_;
+  Notifier use_added_;
+};
+
+}  // namespace firn

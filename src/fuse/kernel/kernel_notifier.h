@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+
+#include "fuse/kernel/fuse_api.h"
+#include "runtime/worker_pool.h"
+
+namespace firn {
+
+// Sends invalidations to the kernel. Those that can wait for a kernel lock run on other threads, because the holder
+// of that lock may be waiting for this event loop. Each returns 0 or an errno.
+class KernelNotifier {
+ public:
+  explicit KernelNotifier(fuse_session* session) : session_(session) {}
+
+  // Never blocks.
+  int InvalidateAttributes(Fid fid);
+
+  // Unhashes the dentry. Until its next lookup, getcwd fails in the directory that it named.
+  Task<int> InvalidateEntry(Fid parent, std::string name, TimePoint deadline);
+
+  // Only ends the dentry's validity. A reply that the kernel has not processed yet undoes it.
+  Task<int> ExpireEntry(Fid parent, std::string name, TimePoint deadline);
+
+  // A `length` of 0 means up to the end.
+  Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length = 0);
+
+  // Puts a byte into the page cache, and raises the kernel's size to include it.
+  Task<int> StoreByte(Fid fid, uint64_t offset, char byte);
+
+  // The mount must answer requests until this returns.
+  Task<> WaitUntilIdle() { return jobs_.WaitUntilAtMost(0); }
+
+ private:
+  static constexpr size_t kMaxThreadCount = 64;
+
+  // Returns ETIMEDOUT at `deadline`, while `notify` goes on.
+  Task<int> RunOnWorker(Function<int()> notify, TimePoint deadline);
+  Task<> RunJob(Function<int()> notify, Future<int> result);
+
+  fuse_session* session_;
+  WorkerPool workers_{"firn-notify", kMaxThreadCount};
+  TaskScope jobs_;
+};
+
+}  // namespace firn

@@ -1,0 +1,99 @@
+#include "fuse/kernel/node_table.h"
+
+namespace firn {
+
+absl::InlinedVector<Node, 1> NodeTable::ListNodes(Fid fid) const {
+  absl::InlinedVector<Node, 1> nodes = {fid};
+  for (auto alias = aliases_.lower_bound({fid, 0}); alias != aliases_.end() && alias->first == fid; ++alias) {
+    nodes.push_back(alias->second);
+  }
+  return nodes;
+}
+
+const EntryKey* NodeTable::FindLocation(Node node) const {
+  const auto position = nodes_.find(node);
+  return position != nodes_.end() && position->second.location.first != 0 ? &position->second.location : nullptr;
+}
+
+absl::InlinedVector<Node, 1> NodeTable::FindNodes(const EntryKey& key) const {
+  absl::InlinedVector<Node, 1> nodes;
+  for (auto entry = nodes_by_key_.lower_bound({key, 0}); entry != nodes_by_key_.end() && entry->first.first == key;
+       ++entry) {
+    nodes.push_back(entry->second);
+  }
+  return nodes;
+}
+
+Node NodeTable::AddAlias(Fid fid) {
+  Node alias = 0;
+  do {
+    alias = MakeFid(GetShard(fid), kAliasBits + ++alias_count_ % kAliasCount);
+  } while (!nodes_.try_emplace(alias, Record{.fid = fid}).second);
+  aliases_.emplace(fid, alias);
+  return alias;
+}
+
+Node NodeTable::AddDirectory(const EntryKey& key, Fid fid) {
+  Node& node = nodes_by_key_[{key, fid}];
+  if (node == 0) {
+    node = nodes_.contains(fid) ? AddAlias(fid) : fid;
+    nodes_[node] = {.fid = fid, .key = key, .location = key};
+  }
+  ++nodes_.at(node).lookup_count;
+  return node;
+}
+
+Node NodeTable::AddPlaceholder(Fid fid) {
+  const Node node = AddAlias(fid);
+  ++nodes_.at(node).lookup_count;
+  return node;
+}
+
+void NodeTable::Forget(Node node, uint64_t lookup_count) {
+  const auto position = nodes_.find(node);
+  if (position == nodes_.end()) return;
+  Record& record = position->second;
+  record.lookup_count -= std::min(lookup_count, record.lookup_count);
+  if (record.lookup_count > 0) return;
+  ClearKey(record);
+  aliases_.erase({record.fid, node});
+  nodes_.erase(position);
+}
+
+void NodeTable::RecordRemoval(const EntryKey& key) {
+  auto position = nodes_by_key_.lower_bound({key, 0});
+  while (position != nodes_by_key_.end() && position->first.first == key) {
+    nodes_.at(position->second).key.reset();
+    position = nodes_by_key_.erase(position);
+  }
+}
+
+void NodeTable::RecordRename(Node moved_node, const EntryKey& source, const EntryKey& target) {
+  const auto moved = nodes_.find(moved_node);
+  const bool is_known = moved != nodes_.end() && moved->second.key == source;
+  RecordRemoval(source);
+  RecordRemoval(target);
+  if (!is_known) return;
+  moved->second.key = moved->second.location = target;
+  nodes_by_key_[{target, moved->second.fid}] = moved_node;
+}
+
+void NodeTable::BeginMove(Node node, const EntryKey& key) {
+  Record& record = nodes_.at(node);
+  ++record.lookup_count;
+  if (record.key != key) ClearKey(record);
+}
+
+void NodeTable::EndMove(Node node, const EntryKey& key) {
+  Record& record = nodes_.at(node);
+  ClearKey(record);
+  if (const Node replaced = std::exchange(nodes_by_key_[{key, record.fid}], node)) nodes_.at(replaced).key.reset();
+  record.key = record.location = key;
+}
+
+void NodeTable::ClearKey(Record& record) {
+  if (record.key) nodes_by_key_.erase({*record.key, record.fid});
+  record.key.reset();
+}
+
+}  // namespace firn

@@ -1,0 +1,103 @@
+#include "fuse/kernel/rename_loop_guard.h"
+
+#include "fuse/callers/thread_status.h"
+
+namespace firn {
+namespace {
+
+// After it, an ancestor counts as a former one.
+constexpr Duration kVerificationTimeout = 1s;
+
+}  // namespace
+
+bool RenameLoopGuard::RecordLookup(pid_t thread, const EntryKey& key) {
+  const Nodes ancestors = ListUnconfirmedAncestors(key.first);
+  for (const Node ancestor : ancestors) source_ancestors_.Update(ancestor) = GetNow() + kMaxCallDuration;
+  return !ancestors.empty() || FindRetriedTargetParent(thread, key) != 0 || MayBeAboveSource(key);
+}
+
+void RenameLoopGuard::RecordCachedEntry(Node parent) {
+  for (const Node node : ListPathNodes(parent)) {
+    if (node != parent) source_ancestors_.Update(node) = GetNow() + kMaxCallDuration;
+  }
+}
+
+Task<RenameLoopGuard::Action> RenameLoopGuard::ChooseAction(pid_t thread, EntryKey key) {
+  const std::optional<RenamedNames> names = co_await ReadRenamedNames(thread);
+  if (!names) co_return Action::kNone;
+  if (key.second == names->source) {
+    for (const Node node : nodes_.FindNodes(key)) {
+      if (co_await IsFormerAncestor(node, FindRetriedTargetParent(thread, key))) co_return Action::kPlaceholder;
+    }
+  }
+  if (key.second != names->target) co_return Action::kNone;
+  if (co_await BeginRetryOfSource(thread, names->source, key)) co_return Action::kRetry;
+  co_return MayBeAboveSource(key) ? Action::kPlaceholderIfEmpty : Action::kNone;
+}
+
+Task<bool> RenameLoopGuard::BeginRetryOfSource(pid_t thread, const std::string& source_name, const EntryKey& target) {
+  for (const Node ancestor : ListUnconfirmedAncestors(target.first)) {
+    const EntryKey* location = nodes_.FindLocation(ancestor);
+    if (location == nullptr || location->second != source_name) continue;
+    const EntryKey source = *location;
+    // A repeated call uses no cached dentry, and the kernel does not repeat it again.
+    const DentryTracker::Change* retry = dentries_.FindRetry(thread, target.second);
+    const bool may_be_cached = retry == nullptr || retry->removed != target;
+    const DentryTracker::LookupResult* lookup = dentries_.FindLookup(thread, source);
+    const bool may_be_source = may_be_cached || (lookup != nullptr && lookup->node == ancestor);
+    if (!may_be_source || !co_await IsFormerAncestor(ancestor, target.first)) continue;
+    dentries_.BeginRetry(thread, {.removed = target, .source = source});
+    co_return true;
+  }
+  co_return false;
+}
+
+RenameLoopGuard::Nodes RenameLoopGuard::ListPathNodes(Node node) const {
+  Nodes nodes;
+  for (const EntryKey* location = nullptr; (location = nodes_.FindLocation(node)) != nullptr; node = location->first) {
+    if (nodes.size() == NodeTable::kMaxDepth) break;
+    nodes.push_back(node);
+  }
+  return nodes;
+}
+
+RenameLoopGuard::Nodes RenameLoopGuard::ListUnconfirmedAncestors(Node node) {
+  Nodes nodes = ListPathNodes(node);
+  size_t index = 0;
+  for (; index + 1 < nodes.size(); ++index) {
+    const std::string& name = nodes_.FindLocation(nodes[index])->second;
+    if (client_.FindLeasedName(nodes_.GetFid(nodes[index + 1]), name) != nodes_.GetFid(nodes[index])) break;
+  }
+  nodes.erase(nodes.begin(), nodes.begin() + std::min(index + 1, nodes.size()));
+  return nodes;
+}
+
+Task<bool> RenameLoopGuard::IsFormerAncestor(Node ancestor, Node node) {
+  const Nodes nodes = ListPathNodes(node);
+  if (std::ranges::find(nodes, ancestor) == nodes.end()) co_return false;
+  const TimePoint deadline = GetNow() + kVerificationTimeout;
+  for (size_t index = 0; nodes[index] != ancestor; ++index) {
+    if (!nodes_.Contains(nodes[index]) || !nodes_.Contains(nodes[index + 1]) || GetNow() >= deadline) co_return true;
+    const Fid fid = nodes_.GetFid(nodes[index]);
+    const std::string name = nodes_.FindLocation(nodes[index])->second;
+    Caller superuser;
+    superuser.timeout = deadline - GetNow();
+    const auto inode = co_await client_.LookupForTraversal(superuser, nodes_.GetFid(nodes[index + 1]), name);
+    if (!inode.ok() || inode->attributes.fid() != fid) co_return true;
+  }
+  co_return false;
+}
+
+bool RenameLoopGuard::MayBeAboveSource(const EntryKey& key) {
+  return std::ranges::any_of(nodes_.FindNodes(key), [this](Node node) {
+    const TimePoint* expiry = source_ancestors_.Find(node);
+    return expiry != nullptr && GetNow() < *expiry;
+  });
+}
+
+Node RenameLoopGuard::FindRetriedTargetParent(pid_t thread, const EntryKey& key) {
+  const DentryTracker::Change* retry = dentries_.FindRetry(thread, key.second);
+  return retry != nullptr && retry->source == key ? retry->removed.first : 0;
+}
+
+}  // namespace firn

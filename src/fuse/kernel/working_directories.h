@@ -1,0 +1,24 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fuse/kernel/node_table.h"
+#include "io/task.h"
+
+namespace firn {
+
+struct WorkingDirectory {
+  pid_t thread = 0;          // One of the threads that work in it.
+  bool is_unhashed = false;  // The kernel has dropped the dentry's name, so getcwd fails.
+};
+using WorkingDirectories = absl::flat_hash_map<Node, WorkingDirectory>;
+
+// Returns those of `candidates` in which any process works, as far as /proc shows. It examines all processes only if a
+// candidate's own thread has left it, and causes no request to the mount.
+Task<WorkingDirectories> FindWorkingDirectories(std::filesystem::path mount_point, WorkingDirectories candidates);
+
+}  // namespace firn
