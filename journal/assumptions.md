@@ -63,3 +63,52 @@ No fault found on the server. What correctness rests on, and a change could brea
   The simulator's order check rightly skips its prepares, which wait for no intent. This was read, not run.
 
 On the client, repeating a commit after its session had expired was a fault; see `client-file-io.md`.
+
+## Second review
+
+2027-01-08, by another model that wrote none of the code. It covered what was added since: direct I/O for writers, the
+removal handlers, the reads of `/proc`, inline extents, sliced writes, admission control and the store's options. The
+kernel source was `fs/fuse/file.c`, `fs/exec.c` and `lock_trace` from Linux 6; the experiments ran on Linux 7.3.
+
+### Direct I/O for writers
+
+Giving writers direct handles fixed one wrong answer, and moved them to a path of the kernel that does less.
+
+| Assumption | Source | Verdict |
+| --- | --- | --- |
+| The kernel follows a write under `O_SYNC` with an fsync request | `fuse_cache_write_iter`, `fuse_direct_write_iter` | **False** for a direct handle. The write returned with its data in the mount's buffer, for 2 s. Fixed: the mount commits if the request has `O_DSYNC`. All eight new test cases failed before. |
+| Only an application truncates | An experiment | **False.** After a failed AIO or io_uring write the kernel truncates to its cached size. That removed 8 bytes that another mount had committed. Fixed, with a test, unless the mount cannot see the thread in `/proc`. |
+| The kernel advances the file position | An experiment | **False** for io_uring at offset -1: two writes of 4 bytes left a file of 4. No reply can change that; see `io-uring.md`. |
+| A direct read ignores the kernel's size | An experiment | True for `read`, **false** for io_uring, which saw none of another mount's append. Close-to-open allows it. |
+| The kernel writes dirty mapped pages before a direct write | `fuse_direct_io` | True in the source read. A kernel without that step could overwrite the write with an older page. It would need `--allow-shared-mmap`; not run. |
+
+### Can an acknowledgement block?
+
+It waits for `ReplyMonitor`, which reads `/proc`. `syscall` takes `exec_update_lock`, as does `stat` on some kernels, and
+`execve` holds that lock while it closes files, which waits for the mount.
+
+| Read | Verdict |
+| --- | --- |
+| The monitor's, on a worker | It cannot stop the event loop. But a cycle was possible: the flush of an `execve` waits for its commit, that for the revocation, that for the probe, and that for the `execve`. The 3 s timer would end it. The probe now reads `status` first, which takes no such lock; only a thread that is runnable at that moment can still cause the delay. |
+| On the loop, of a thread that waits for its reply | Safe. `execve` takes the lock only after all other threads have exited, which this one cannot. |
+| On the loop, after a page-fill read of released data | **A deadlock of the whole mount on Linux 6.** Read-ahead does not block its thread, which the mount polled for 1 s, and which may call `execve`. Now on a worker. |
+
+So an acknowledgement depends on the kernel, but never beyond a timer on the loop. I expected the test of the deadlock to
+fail, and it passed: the stack of the process showed that Linux 7.3 flushes before it takes the lock. Both findings
+therefore rest on the source alone.
+
+### libfuse 3.14
+
+Built without conda, on Linux 7.3; no kernel older than 6.6 was available. Of 295 system tests, 283 passed, and 12 failed
+with the documented `ENODEV` of `MAP_SHARED`. These now skip there. By hand, git, lld, executables, private mappings and
+SQLite with a rollback journal work. SQLite in WAL mode fails with "disk I/O error". With `--allow-shared-mmap` it works,
+as do all shared mappings of resident files. The build's message named only released files, and was corrected.
+
+### Read without a finding
+
+| Subject | What it rests on |
+| --- | --- |
+| Sliced writes | `sync_file_range` consumes a writeback error, which the code reports. A file has one `WriteAndSync` at a time, so no other sync can miss it. |
+| Inline extents | The largest response, 256 archive claims of 64 KiB, is half the message limit. A client caches 2,048 layouts for each shard. |
+| Admission control, the store's options, the TLS stream, the removal handlers | The code of Firn alone; the libraries' sources were not opened again. |
+| The guards for moved directories, rename loops and the file position | Every read of a caller's memory is on a worker and has a timeout. The position guard misses repeats for 1 s after a negative check, and a stale entry for a registered file can make it refuse a valid write. |

@@ -74,3 +74,46 @@ No change below alters behaviour.
 
 A second search for repeated lines found 97 pairs, none equal to the letter. The 40 largest are lists of fields, options
 or constants, two implementations of one interface over different messages, and two tests of one race. None was merged.
+
+## Second review
+
+2027-01-08, by another model that wrote none of the product. It read most of `fuse/` and `cli/`, and parts of `runtime/`,
+`client/`, `cluster/`, `admin/` and `meta/`; not `raft/`, `mover/` or `archive/`. The search for repeated lines found 28
+pairs in `src/`, none equal to the letter, and most of them lists of constants. The real repeats were too short for it.
+
+| Finding | Outcome |
+| --- | --- |
+| `fuse/` had grown to 60 files in one directory (finding 2), and `request.cc` included the dispatcher above it. | Now `callers/`, `kernel/` and `handlers/`, in an order that `check_includes.py` enforces; it caught a planted include. There is still no model of the kernel. |
+| `/proc/PID/stat` and the signal masks were parsed in `fuse/` and again in `cli/`. | `runtime/proc_files`. |
+| Issuing a node's certificate was written three times, and the check for the reserved name twice. | One function each. |
+| `cluster_command.cc` also queried and formatted the process list. | `local_cluster/process_list`. |
+| Metaphors in names: book, borrow, steer, note, sighting. | Schedule, acquire, reconcile, track, lookup result. |
+| `cluster/placement.h` holds queries of the configuration, while placement is in `cluster_map`. | Left: a new name would touch 30 files. |
+| Findings 1, 6, 7 and 9 | Left, for the reasons above. |
+
+### The manual and the input files
+
+Every link, option, configuration key and metric name in `docs/` was compared with the product. The commands for a local
+cluster, membership, import and the recovery of an index and a catalog were run, and the deployment on loopback addresses
+from the unpacked package, without systemd. Wrong were the wire version, the default of `--meta-threads` in `--help`, the
+meaning of `pinned_until`, the unmount of a dead mount, a missing step of the import, and the storage figures, which were
+of an earlier design.
+
+| Input | Variants | Same result | Refused with the cause | Empty, and treated so |
+| --- | --- | --- | --- | --- |
+| Path list | 12 | 9 | 2 | 1 |
+| Manifest | 59 | 18 | 39 | 2 |
+| Configuration | 29 | 14 | 15 | |
+
+None was misread. One message, for `format_version = "1"`, did not name its cause until it was corrected.
+
+### The three weakest points
+
+1. **The mount infers what the kernel is doing.** It reads its callers' system calls and memory, answers `ESTALE` to get
+   another lookup, and stops threads with `ptrace`. That depends on kernel internals that differ between versions, is
+   tested on one kernel and outside the simulator, and falls back silently for callers that `/proc` does not show.
+   Every fault of this review was there.
+2. **A restart costs availability.** With one of three replicas down, restarting a second stops the shard until the first
+   returns or an operator decides. Shard 1 also holds the drive scheduler and the directory-move lock.
+3. **The archive is a simulation.** No real tape has tested its interface, volumes are never repacked, and the read-back
+   that permits a release goes through the page cache.
