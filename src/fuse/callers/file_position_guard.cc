@@ -11,7 +11,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
-#include "fuse/thread_status.h"
+#include "fuse/callers/thread_status.h"
 #include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
