@@ -8,7 +8,7 @@
 
 namespace firn {
 
-struct WorkerPool::Worker {
+struct WorkerPool::Worker : std::enable_shared_from_this<Worker> {
   explicit Worker(Duration poll_duration) : poller(poll_duration) {}
 
   AdaptivePoller poller;
@@ -16,10 +16,14 @@ struct WorkerPool::Worker {
   Function<void()> job;
   std::condition_variable wakeup;
   std::thread thread;
+  std::thread predecessor;  // The thread that exited before this one.
 };
 
-WorkerPool::WorkerPool(std::string name, size_t max_thread_count, Duration poll_duration)
-    : name_(std::move(name)), max_thread_count_(max_thread_count), poll_duration_(poll_duration) {}
+WorkerPool::WorkerPool(std::string name, size_t max_thread_count, Duration poll_duration, Duration idle_timeout)
+    : name_(std::move(name)),
+      max_thread_count_(max_thread_count),
+      poll_duration_(poll_duration),
+      idle_timeout_(idle_timeout) {}
 
 WorkerPool::~WorkerPool() {
   {
@@ -31,28 +35,31 @@ WorkerPool::~WorkerPool() {
     }
   }
   for (const auto& worker : workers_) worker->thread.join();
+  if (exited_thread_.joinable()) exited_thread_.join();
 }
 
 void WorkerPool::Submit(Function<void()> job) {
   std::unique_lock lock(mutex_);
   if (!idle_workers_.empty()) {
-    Worker& worker = *idle_workers_.back();
+    // The worker may run the job and exit before the notification.
+    const std::shared_ptr<Worker> worker = idle_workers_.back()->shared_from_this();
     idle_workers_.pop_back();
-    worker.job = std::move(job);
-    worker.is_signaled = true;
+    worker->job = std::move(job);
+    worker->is_signaled = true;
     lock.unlock();
-    worker.wakeup.notify_one();
+    worker->wakeup.notify_one();
     return;
   }
   queued_jobs_.push_back(std::move(job));
   if (workers_.size() < max_thread_count_) {
-    Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(poll_duration_));
-    worker.thread = StartThread(name_, [this, &worker] { RunWorker(worker); });
+    Worker& worker = *workers_.emplace_back(std::make_shared<Worker>(poll_duration_));
+    worker.thread = StartThread(name_, [this, owner = worker.shared_from_this()] { RunWorker(*owner); });
   }
 }
 
 void WorkerPool::RunWorker(Worker& worker) {
   while (Function<void()> job = TakeJob(worker)) job();
+  if (worker.predecessor.joinable()) worker.predecessor.join();
 }
 
 Function<void()> WorkerPool::TakeJob(Worker& worker) {
@@ -70,9 +77,17 @@ Function<void()> WorkerPool::TakeJob(Worker& worker) {
   const auto is_signaled = [&] { return worker.is_signaled.load(); };
   worker.poller.Wait(is_signaled, [&] {
     std::unique_lock lock(mutex_);
-    worker.wakeup.wait(lock, is_signaled);
+    while (!worker.wakeup.wait_for(lock, idle_timeout_, is_signaled)) {
+      if (workers_.size() > 1) return RemoveIdleWorker(worker);
+    }
   });
   return std::exchange(worker.job, nullptr);
+}
+
+void WorkerPool::RemoveIdleWorker(Worker& worker) {
+  worker.predecessor = std::exchange(exited_thread_, std::move(worker.thread));
+  std::erase(idle_workers_, &worker);
+  std::erase(workers_, worker.shared_from_this());
 }
 
 WorkerPool& GetSharedWorkerPool() {

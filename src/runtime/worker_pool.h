@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -12,10 +13,12 @@
 namespace firn {
 
 // Threads for blocking calls, started on demand. The most recently used thread gets the next job, because it may still
-// be polling and so need no wakeup. Destruction waits for all submitted jobs.
+// be polling and so need no wakeup. A thread exits after `idle_timeout` without a job, which frees its stack and its
+// allocator cache, unless it is the only one. Destruction waits for all submitted jobs.
 class WorkerPool {
  public:
-  WorkerPool(std::string name, size_t max_thread_count, Duration poll_duration = Duration::zero());
+  WorkerPool(std::string name, size_t max_thread_count, Duration poll_duration = Duration::zero(),
+             Duration idle_timeout = 10s);
   ~WorkerPool();
 
   // Any thread may call.
@@ -41,16 +44,20 @@ class WorkerPool {
   struct Worker;
 
   void RunWorker(Worker& worker);
-  // Returns an empty function once the pool stops.
+  // Returns an empty function if the thread must exit.
   Function<void()> TakeJob(Worker& worker);
+  // The caller holds `mutex_`.
+  void RemoveIdleWorker(Worker& worker);
 
   const std::string name_;
   const size_t max_thread_count_;
   const Duration poll_duration_;
+  const Duration idle_timeout_;
   std::mutex mutex_;
   std::deque<Function<void()>> queued_jobs_;
-  std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<std::shared_ptr<Worker>> workers_;
   std::vector<Worker*> idle_workers_;
+  std::thread exited_thread_;  // Joined by the next thread that exits, or by the destructor.
   bool is_stopping_ = false;
 };
 

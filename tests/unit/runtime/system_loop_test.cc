@@ -162,6 +162,31 @@ TEST(WorkerPoolTest, RunsJobsConcurrentlyAndQueuesTheRest) {
   EXPECT_EQ(finished_count, 10'000);
 }
 
+TEST(WorkerPoolTest, IdleThreadsExitExceptForOne) {
+  constexpr int kThreadCount = 8;
+  static std::atomic<int> live_count = 0;
+  struct ThreadCounter {
+    ThreadCounter() { ++live_count; }
+    ~ThreadCounter() { --live_count; }
+  };
+  {
+    WorkerPool pool("test", kThreadCount, Duration::zero(), /*idle_timeout=*/1ms);
+    for (int round = 0; round < 20; ++round) {
+      const auto all_started = std::make_shared<std::latch>(kThreadCount + 1);
+      for (int index = 0; index < kThreadCount; ++index) {
+        pool.Submit([all_started] {
+          thread_local const ThreadCounter counter;
+          all_started->arrive_and_wait();
+        });
+      }
+      all_started->arrive_and_wait();
+      while (live_count > 1) std::this_thread::sleep_for(1ms);
+      EXPECT_EQ(live_count, 1);
+    }
+  }
+  EXPECT_EQ(live_count, 0);
+}
+
 Task<> WaitOnWorker(WorkerPool& pool, std::latch& latch, bool& has_resumed) {
   has_resumed = co_await pool.Run([&latch] { return latch.wait(), true; });
 }
