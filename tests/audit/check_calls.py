@@ -60,11 +60,17 @@ class CallChecker:
         elif call.operation == "increment" and call.error == "EIO":
             is_allowed = any(fault.end - fault.start > SESSION_TIMEOUT for fault in own_faults)
         elif call.operation == "firn":
-            is_allowed = is_mount_dead or is_command_result_allowed(call, faults, is_outage)
+            is_allowed = is_mount_dead or is_command_result_allowed(call, is_outage or self.may_refuse_release(call))
         else:
             is_allowed = call.error is None or self.is_race_error(call, calls_of_group)
         if not is_allowed:
             yield Violation("A3", f"no fault or race allows the outcome of {call}")
+
+    def may_refuse_release(self, call: Call) -> bool:
+        return "release" in call.arguments["command"] and any(
+            fault.start - self.clock_error < call.end and call.start < get_release_refusal_end(fault)
+            for fault in self.faults
+        )
 
     def is_race_error(self, call: Call, calls_of_group: list[Call]) -> bool:
         if call.operation in ("rename", "rmdir") and call.error == "ESTALE":
@@ -79,6 +85,27 @@ class CallChecker:
             # Only the removal of a released file allows it. check_hsm.py checks that the file is gone for good.
             return any(other.operation in ("unlink", "rename") for other in earlier_calls)
         return False
+
+
+def list_fault_events(events: list[Call]) -> list[Call]:
+    """Gives each fault the argument `repair_end` if a `recovery` event follows it."""
+    faults: list[Call] = []
+    for event in events:
+        if event.operation == "fault":
+            faults.append(event)
+        elif event.operation == "recovery":
+            faults[-1].arguments["repair_end"] = event.end
+    return faults
+
+
+def get_release_refusal_end(fault: Call) -> float:
+    """docs/hsm.md names two refusals that outlast a fault. No other effect lasts longer."""
+    arguments = fault.arguments
+    if arguments["kind"] in ("wipe", "roll_back") and arguments["target"] == "archive":
+        return max(fault.end + RECOVERY_TIME, arguments.get("repair_end", 0))
+    if arguments["kind"] in ("kill_all", "power_loss") and arguments.get("mounts"):
+        return fault.end + RECOVERY_TIME + SESSION_TIMEOUT  # The new leaders wait for the dead mounts' sessions.
+    return fault.end + RECOVERY_TIME
 
 
 def is_within_limit(call: Call, fault: Call) -> bool:
@@ -101,13 +128,12 @@ def check_duration(call: Call, paused_time: float, is_outage: bool) -> Iterator[
         yield Violation(promise, f"took {call.end - call.start:.1f} s, limit {limit} s: {call}")
 
 
-def is_command_result_allowed(call: Call, faults: list[Call], is_outage: bool) -> bool:
+def is_command_result_allowed(call: Call, is_retryable: bool) -> bool:
     if call.error or call.result["status"] not in (0, 1, 75):
         return False
     command = call.arguments["command"]
     if call.result["status"] == 0 or command[0] in ("status", "fsck"):
         return True  # check_hsm.py judges the last of these reports.
-    is_retryable = is_outage or (bool(faults) and command[1] == "release")
     if call.result["status"] == 75:
         return is_retryable
     # Nothing races with the commands of a restore batch.

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from audit import check_hsm, locks
-from audit.check_calls import CHECKED_CALLS, RECOVERY_TIME, RESTORE_TIME_LIMIT, check_calls
+from audit.check_calls import CHECKED_CALLS, RESTORE_TIME_LIMIT, check_calls, get_release_refusal_end, list_fault_events
 from audit.check_content import check_content
 from audit.check_names import check_names
 from audit.check_resources import check_resources, summarize_resources
@@ -70,7 +70,7 @@ def check_group_files(faults: list[Call], clock_error: float, end_time: float, i
     if not calls or (group != EVENT_GROUP and any(call.end > end_time for call in calls)):
         return Report()
     last_end = max(call.start + RESTORE_TIME_LIMIT if call.end == math.inf else call.end for call in calls)
-    faults = [f for f in faults if calls[0].start < f.end + RECOVERY_TIME and f.start - clock_error < last_end]
+    faults = [f for f in faults if calls[0].start < get_release_refusal_end(f) and f.start - clock_error < last_end]
     counts = Counter((call.operation, call.error) for call in calls)
     report = Report(check_group(group, calls, faults, clock_error), counts, events=select_events(group, calls))
     report.update_slowest_calls(calls)
@@ -84,7 +84,7 @@ def check_history(directories: list[Path], clock_error: float = 0, is_partial: b
     """
     end_time = time.time() - PARTIAL_CHECK_DELAY if is_partial else math.inf
     files = list_group_files(directories)
-    faults = [call for call in read_calls(files.get(EVENT_GROUP, [])) if call.operation == "fault"]
+    faults = list_fault_events(read_calls(files.get(EVENT_GROUP, [])))
     report = Report()
     with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool:
         for part in pool.imap(functools.partial(check_group_files, faults, clock_error, end_time), files.items()):

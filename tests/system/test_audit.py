@@ -5,6 +5,7 @@ import dataclasses
 import pytest
 
 from audit import content, local_run
+from audit.check_calls import check_calls, list_fault_events
 from audit.check_hsm import check_completeness, check_counters, check_removals, check_reports
 from audit.check_resources import GROWTH_LIMITS, check_resources
 from audit.checker import check_group, check_history, summarize_report
@@ -146,6 +147,15 @@ PLANTED_FAULTS = {
 @pytest.mark.parametrize(("promise", "name", "fields"), PLANTED_FAULTS.values(), ids=PLANTED_FAULTS)
 def test_checker_finds_planted_fault(promise, name, fields):
     assert list_violated_promises(**{name: fields}) == {promise}
+
+
+@pytest.mark.parametrize(
+    ("target", "time", "expected"), [("archive", 19, []), ("archive", 21, ["A3"]), ("data", 19, ["A3"])]
+)
+def test_checker_accepts_refused_release_only_until_archive_is_rebuilt(target, time, expected):
+    events = [Call("fault", 0, 1, {"kind": "wipe", "target": target, "scope": "server"}), Call("recovery", 1, 20)]
+    release = Call("firn", time, time, {"command": ["hsm", "release"]}, {"status": 75})
+    assert [violation.promise for violation in check_calls([release], list_fault_events(events), 0)] == expected
 
 
 def test_checker_finds_lost_request():
