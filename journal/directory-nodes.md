@@ -116,3 +116,7 @@ does so before its check. If the ancestor's name then leads to another dentry, t
 | Ask only if a name above the parent has no lease, read the two names from the caller's memory, and verify the path | Chosen |
 
 All six new cases of `test_moved_directories.py` got the wrong error before.
+
+An audit of directory races alone (372,000 calls) then found a wrong `ENOENT` that this change had made likely. In
+`rename("b", "b")` the source got a placeholder and the target its real node, which the kernel marked as dead after a rename
+that replaced nothing. Two nodes of one parent could already cause that. Such a target now always gets a placeholder.

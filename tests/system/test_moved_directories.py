@@ -162,3 +162,15 @@ def test_former_ancestor_can_be_replaced_from_an_outdated_descriptor(directories
         time.sleep(delay)
         os.rename("source", second / "outer", src_dir_fd=inner)
     assert (first / "outer").stat().st_ino == (second / "outer").stat().st_ino == inode
+
+
+def test_directory_stays_usable_after_a_rename_to_its_own_name(directories):
+    """The kernel has two inodes for the parent and for the child, so it does not see that nothing is replaced."""
+    first, second = directories[:2]
+    (first / "old/child/entry").mkdir(parents=True)
+    with open_directory(second / "old", os.O_PATH) as parent:
+        os.rename(first / "old", first / "new")
+        with open_directory(second / "new/child", os.O_PATH) as child:
+            os.rename("child", second / "new/child", src_dir_fd=parent)
+            os.mkdir("created", dir_fd=child)
+    assert (first / "new/child/created").is_dir()

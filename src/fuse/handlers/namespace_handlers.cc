@@ -78,7 +78,8 @@ std::optional<Task<bool>> NamespaceHandlers::CheckForPlaceholder(pid_t thread, c
   const DentryTracker::Change* retry = context_.dentries.FindRetry(thread, key.second);
   const bool is_removed_name = retry != nullptr && retry->removed == key;
   if (S_ISDIR(attributes.mode())) {
-    if (action == RenameLoopGuard::Action::kPlaceholder) return IsRenaming(thread);
+    const bool is_own_target = is_removed_name && retry->source && context_.nodes.IsSameName(*retry->source, key);
+    if (is_own_target || action == RenameLoopGuard::Action::kPlaceholder) return IsRenaming(thread);
     const bool is_target = action == RenameLoopGuard::Action::kPlaceholderIfEmpty || (is_removed_name && retry->source);
     return is_target ? std::optional(IsReplacingDirectory(thread, key.second, attributes.fid())) : std::nullopt;
   }

@@ -41,6 +41,9 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   };
   const DentryTracker::LookupResult removed = find_lookup(change.removed);
   const Node moved_node = change.source ? find_lookup(*change.source).node : 0;
+  // A rename to its own name replaces nothing, but the kernel would mark the target as dead.
+  const bool keeps_target = change.source && context_.nodes.IsSameName(*change.source, change.removed);
+  if (keeps_target && removed.fid != 0) co_return RequestRetry(request, std::move(change));
   request.SetExpectedInode(removed.fid);
   if (attempt.may_be_first && removed.file_link_count > 1) co_return RequestRetry(request, std::move(change));
   if (attempt.may_be_first && removed.file_link_count == 1) request.ExpectLastLink();

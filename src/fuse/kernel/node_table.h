@@ -32,6 +32,13 @@ class NodeTable {
 
   Fid GetFid(Node node) const { return IsAlias(node) ? nodes_.at(node).fid : node; }
 
+  // Whether both keys are one name of one directory, perhaps through different nodes.
+  bool IsSameName(const EntryKey& first, const EntryKey& second) const {
+    const auto is_known = [this](Node node) { return !IsAlias(node) || Contains(node); };
+    return first.second == second.second && is_known(first.first) && is_known(second.first) &&
+           GetFid(first.first) == GetFid(second.first);
+  }
+
   // Whether the kernel has `node`, for a directory other than the root or an alias.
   bool Contains(Node node) const { return nodes_.contains(node); }
   // The name under which lookups return `node`.
