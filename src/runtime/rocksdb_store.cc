@@ -5,17 +5,18 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
+#include <rocksdb/experimental.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/perf_context.h>
 #include <rocksdb/sst_partitioner.h>
 #include <rocksdb/table.h>
-#include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_buffer_manager.h>
 
 #include "common/limits.h"
 #include "runtime/caching_store.h"
 #include "runtime/rocksdb_file_system.h"
+#include "runtime/tombstone_policy.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
@@ -55,7 +56,8 @@ Status ConvertStatus(const rocksdb::Status& status, const std::string& path) {
 // An open database. Snapshots and jobs share it with the store.
 class Database {
  public:
-  explicit Database(rocksdb::DB* db) : db_(db) {}
+  Database(rocksdb::DB* db, std::shared_ptr<TombstonePolicy> tombstones)
+      : db_(db), tombstones_(std::move(tombstones)), max_flush_bytes_(db->GetOptions().write_buffer_size) {}
 
   rocksdb::DB& GetDb() { return *db_; }
 
@@ -87,8 +89,9 @@ class Database {
       iterator->Next();
     }
     Check(iterator->status());
-    if (snapshot == nullptr) {
-      RecordSkippedKeys(rocksdb::get_perf_context()->internal_delete_skipped_count - previous_skip_count);
+    const uint64_t skip_count = rocksdb::get_perf_context()->internal_delete_skipped_count - previous_skip_count;
+    if (snapshot == nullptr && skip_count > kCheapSkipCount) {
+      RecordSkippedKeys(skip_count, begin, iterator->Valid() ? iterator->key() : upper_bound);
     }
   }
 
@@ -106,6 +109,7 @@ class Database {
     unchecked_bytes_ = 0;
     const uint64_t file_bytes = GetProperty(rocksdb::DB::Properties::kLiveSstFilesSize);
     const uint64_t flush_bytes = std::max(kMinFlushBytes, kMemoryTableBytesPerFileByte * file_bytes);
+    tombstones_->SetStoreIsLarge(flush_bytes > max_flush_bytes_);
     if (GetProperty(rocksdb::DB::Properties::kCurSizeActiveMemTable) >= flush_bytes) StartFlush();
   }
 
@@ -116,12 +120,19 @@ class Database {
   }
 
  private:
-  // The head of a queue collects tombstones in the memory table, where no compaction reaches them.
-  void RecordSkippedKeys(uint64_t count) {
-    if (count > kCheapSkipCount) skip_count_ += count;
+  // The head of a queue collects tombstones in the memory table and in flushed files that wait for a compaction.
+  // The `count` skipped keys lie between `begin` and `end`. An empty `end` is unbounded.
+  void RecordSkippedKeys(uint64_t count, rocksdb::Slice begin, rocksdb::Slice end) {
+    skip_count_ += count;
     if (skip_count_ < kSkipCountPerFlush) return;
     skip_count_ = 0;
-    StartFlush();
+    if (GetProperty(rocksdb::DB::Properties::kNumEntriesActiveMemTable) > 0) {
+      tombstones_->MarkNextFlush();
+      StartFlush();
+    } else {
+      rocksdb::experimental::SuggestCompactRange(db_.get(), &begin, end.empty() ? nullptr : &end)
+          .PermitUncheckedError();
+    }
   }
 
   void StartFlush() {
@@ -133,6 +144,8 @@ class Database {
   }
 
   const std::unique_ptr<rocksdb::DB> db_;
+  const std::shared_ptr<TombstonePolicy> tombstones_;
+  const uint64_t max_flush_bytes_;
   uint64_t skip_count_ = 0;
   uint64_t unchecked_bytes_ = 0;
   std::mutex sync_mutex_;
@@ -166,7 +179,8 @@ class RocksDbSnapshot final : public KeyValueReader {
 
 class RocksDbStore final : public KeyValueStore {
  public:
-  RocksDbStore(rocksdb::DB* db, StoreOptions options) : database_(std::make_shared<Database>(db)), options_(options) {}
+  RocksDbStore(std::shared_ptr<Database> database, StoreOptions options)
+      : database_(std::move(database)), options_(options) {}
 
   std::optional<std::string> Get(std::string_view key) const override { return database_->Get(nullptr, key); }
   void Scan(std::string_view begin, std::string_view end, Visitor visitor) const override {
@@ -267,8 +281,6 @@ void SetCompactionOptions(rocksdb::Options& options) {
   options.max_compaction_bytes = 96 * kMiB;
   options.max_background_jobs = 8;
   options.bytes_per_sync = kMiB;  // Spreads the writeback, so that it does not delay the log's syncs.
-  // Compacts a file in which half of any 2,048 consecutive entries are tombstones.
-  options.table_properties_collector_factories.push_back(rocksdb::NewCompactOnDeletionCollectorFactory(2048, 1024));
   // A write stall blocks an event loop, so it comes only when compaction is far behind.
   options.max_write_buffer_number = 8;
   options.level0_slowdown_writes_trigger = 48;
@@ -307,6 +319,8 @@ Result<std::unique_ptr<KeyValueStore>> RocksDbFactory::OpenStore(const std::file
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(GetTableOptions(block_cache_->blocks)));
   const auto cache_sizer = std::make_shared<CacheSizer>(block_cache_);
   options.listeners.push_back(cache_sizer);
+  const auto tombstones = std::make_shared<TombstonePolicy>();
+  options.table_properties_collector_factories.push_back(tombstones);
   options.write_buffer_manager = write_buffers_;
   options.write_buffer_size = std::clamp(memory_limit_ / 32, kMiB, 128 * kMiB);
   options.memtable_whole_key_filtering = true;
@@ -316,7 +330,8 @@ Result<std::unique_ptr<KeyValueStore>> RocksDbFactory::OpenStore(const std::file
   rocksdb::DB* db = nullptr;
   FIRN_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, path, &db), path));
   cache_sizer->Measure(*db);
-  std::unique_ptr<KeyValueStore> store = std::make_unique<RocksDbStore>(db, store_options);
+  std::unique_ptr<KeyValueStore> store =
+      std::make_unique<RocksDbStore>(std::make_shared<Database>(db, tombstones), store_options);
   if (store_options.has_own_log) return store;
   return AddStoreCache(std::move(store), memory_limit_ / kCacheShareDivisor);
 }
