@@ -40,6 +40,8 @@ class Caller {
   // Nonzero, and unique among the running calls, for a system call that the kernel forwarded. The kernel updates its
   // own caches for such a call, and holds the locks that an invalidation would need.
   uint64_t kernel_call_id = 0;
+  // The thread that made the system call, or 0 if it is unknown.
+  uint32_t thread_id = 0;
   // Unless 0, Unlink, RemoveDirectory and Rename remove no other inode than this one, and fail with ENTRY_CHANGED
   // instead.
   Fid expected_inode = 0;

@@ -13,8 +13,14 @@ void DirectoryPlacement::RecordDirectory(Fid parent, Fid directory) {
   if (depth < kSpreadDepth) depths_.Update(directory) = depth;
 }
 
-ShardId DirectoryPlacement::ChooseShard(Fid parent) {
-  if (GetDepth(parent) >= kSpreadDepth && GetRandom() % kDeepSpreadInterval != 0) return GetShard(parent);
+bool DirectoryPlacement::RecordCreation(Fid parent, uint32_t thread_id) {
+  const Creation previous = std::exchange(last_creations_.Update(parent), {thread_id, GetNow()});
+  return previous.thread_id != 0 && previous.thread_id != thread_id && GetNow() <= previous.time + kParallelJobInterval;
+}
+
+ShardId DirectoryPlacement::ChooseShard(Fid parent, uint32_t thread_id) {
+  const bool should_spread = GetDepth(parent) < kSpreadDepth || RecordCreation(parent, thread_id);
+  if (!should_spread && GetRandom() % kDeepSpreadInterval != 0) return GetShard(parent);
   return kFirstShard + next_shard_index_++ % maps_.GetMap().open_shard_count();
 }
 

@@ -29,7 +29,7 @@ Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, p
   entry.set_name(create.name());
   entry.set_type(create.mode() & S_IFMT);
   if (S_ISDIR(entry.type()) && create.directory_shard() == 0)
-    create.set_directory_shard(placement_.ChooseShard(parent));
+    create.set_directory_shard(placement_.ChooseShard(parent, caller.thread_id));
   sessions_.PrepareCredentials(caller, parent, kModifyAccess);
   if ((create.mode() & S_ISGID) != 0) caller.GetCredentials();
   create.set_umask(caller.umask);

@@ -43,6 +43,7 @@ Request::Request(fuse_req_t request, const char* operation, Fid fid)
       thread_(fuse_req_ctx(request)->pid),
       caller_(MakeCaller(request)) {
   caller_.kernel_call_id = reinterpret_cast<uintptr_t>(request);
+  caller_.thread_id = thread_;
 }
 
 Request::~Request() {

@@ -99,6 +99,19 @@ TEST_F(NamespaceTest, TopLevelsAreSpreadAndDeepDirectoriesMostlyStay) {
   EXPECT_LE(count_moved(Run(first_, first_->LookupPath(root_, "0/0/0"))->attributes.fid()), 5);
 }
 
+TEST_F(NamespaceTest, DeepSiblingsOfDifferentThreadsAreSpread) {
+  Fid parent = kRootFid;
+  for (int depth = 0; depth < 5; ++depth)
+    parent = Run(first_, first_->CreateDirectory(root_, parent, "d", 0755))->fid();
+  int moved_count = 0;
+  Caller caller = root_;
+  for (caller.thread_id = 1; caller.thread_id <= 41; ++caller.thread_id) {
+    const Fid fid = Run(first_, first_->CreateDirectory(caller, parent, std::to_string(caller.thread_id), 0755))->fid();
+    moved_count += caller.thread_id > 1 && GetShard(fid) != GetShard(parent);
+  }
+  EXPECT_EQ(moved_count, 20);
+}
+
 TEST_F(NamespaceTest, RemoveBatchHandlesEntriesOfAnyShard) {
   for (int index = 0; index < 300; ++index) CreateFile(first_, std::to_string(index));
   CreateDirectory(first_, "remote", 2);
