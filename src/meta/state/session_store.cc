@@ -7,8 +7,9 @@ namespace firn::meta {
 
 void SessionStore::Reload() {
   sessions_.clear();
+  session_ids_.clear();
   state_.ScanPrefix(MakeKey(Table::kSession), [this](std::string_view key, std::string_view value) {
-    sessions_[GetKeyInteger(key, 0)].record = ParseStored<pb::SessionRecord>(value);
+    AddRecord(GetKeyInteger(key, 0), ParseStored<pb::SessionRecord>(value));
     return true;
   });
   state_.ScanPrefix(MakeKey(Table::kReply), [this](std::string_view key, std::string_view value) {
@@ -22,21 +23,23 @@ void SessionStore::Reload() {
 
 uint64_t SessionStore::FindOpenedSession(const pb::OpenSessionRequest& request) const {
   if (request.request_id() == 0) return 0;
-  for (const auto& [session_id, session] : sessions_) {
-    const pb::SessionRecord& record = session.record;
-    if (record.client_id() == request.client_id() && record.open_request_id() == request.request_id())
-      return session_id;
-  }
-  return 0;
+  const auto position = session_ids_.find({request.client_id(), request.request_id()});
+  return position == session_ids_.end() ? 0 : position->second;
+}
+
+void SessionStore::AddRecord(uint64_t session_id, pb::SessionRecord record) {
+  session_ids_.try_emplace({record.client_id(), record.open_request_id()}, session_id);
+  sessions_[session_id].record = std::move(record);
 }
 
 void SessionStore::Open(const pb::OpenSessionRequest& request) {
   if (FindOpenedSession(request) != 0) return;
-  pb::SessionRecord& record = sessions_[state_.entry_index()].record;
+  pb::SessionRecord record;
   record.set_client_id(request.client_id());
   record.set_client_name(request.client_name());
   record.set_open_request_id(request.request_id());
   state_.Put(MakeKey(Table::kSession, state_.entry_index()), record.SerializeAsString());
+  AddRecord(state_.entry_index(), std::move(record));
 }
 
 void SessionStore::Close(uint64_t session_id) {
@@ -44,6 +47,7 @@ void SessionStore::Close(uint64_t session_id) {
   if (session == sessions_.end()) return;
   DropRepliesBelow(session_id, session->second, std::numeric_limits<uint64_t>::max());
   state_.Delete(MakeKey(Table::kSession, session_id));
+  session_ids_.erase({session->second.record.client_id(), session->second.record.open_request_id()});
   sessions_.erase(session);
 }
 

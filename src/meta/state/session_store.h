@@ -39,10 +39,12 @@ class SessionStore {
   void StoreResult(const pb::MutateCommand& command, const pb::CommandResult& result);
 
  private:
+  void AddRecord(uint64_t session_id, pb::SessionRecord record);
   void DropRepliesBelow(uint64_t session_id, Session& session, uint64_t request_id);
 
   ShardState& state_;
   std::map<uint64_t, Session> sessions_;
+  absl::btree_map<std::pair<uint64_t, uint64_t>, uint64_t> session_ids_;  // By client_id and open_request_id.
 };
 
 }  // namespace firn::meta

@@ -1,7 +1,6 @@
 #include "meta/txn/intent_table.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "meta/state/lease_keys.h"
 
@@ -9,6 +8,7 @@ namespace firn::meta {
 
 void IntentTable::Reload() {
   holders_.clear();
+  indexes_.clear();
   intents_.clear();
   state_.ScanPrefix(MakeKey(Table::kIntent), [this](std::string_view key, std::string_view value) {
     Insert(GetKeyInteger(key, 0), ParseStored<pb::PrepareRequest>(value));
@@ -27,39 +27,46 @@ void IntentTable::Finish(uint64_t index, bool commit) {
   const auto intent = intents_.find(index);
   if (intent == intents_.end()) return;
   if (commit) ApplySteps(state_, intent->second.steps(), intent->second.facts());
-  for (const Fid fid : GetLockedFids(intent->second.steps())) {
-    const auto [begin, end] = holders_.equal_range(fid);
-    holders_.erase(std::find_if(begin, end, [index](const auto& holder) { return holder.second.index == index; }));
+  for (const pb::Step& step : intent->second.steps()) {
+    for (const HolderKey& key : GetHolderKeys(step)) {
+      const auto [begin, end] = holders_.equal_range(key);
+      holders_.erase(std::find_if(begin, end, [index](const auto& holder) { return holder.second.index == index; }));
+    }
   }
+  indexes_.erase(GetIdentity(intent->second));
   intents_.erase(intent);
   state_.Delete(MakeKey(Table::kIntent, index));
 }
 
 uint64_t IntentTable::FindDuplicate(const pb::PrepareRequest& request) const {
-  const auto get_identity = [](const pb::PrepareRequest& prepare) {
-    const pb::TransactionId& id = prepare.transaction();
-    return std::tuple(id.shard(), id.term(), id.sequence(), prepare.part());
-  };
-  for (const auto& [index, intent] : intents_) {
-    if (get_identity(intent) == get_identity(request)) return index;
-  }
-  return 0;
+  const auto position = indexes_.find(GetIdentity(request));
+  return position == indexes_.end() ? 0 : position->second;
+}
+
+uint64_t IntentTable::FindOldestHolder(const HolderKey& key) const {
+  const auto holder = holders_.lower_bound(key);
+  return holder != holders_.end() && holder->first == key ? holder->second.index : 0;
 }
 
 uint64_t IntentTable::FindConflict(const Steps& steps) const {
   for (const pb::Step& step : steps) {
     const std::optional<Lock> lock = GetLock(step);
     if (!lock) continue;
-    for (auto [holder, end] = holders_.equal_range(lock->fid); holder != end; ++holder) {
-      const std::string_view held_name = GetLock(*holder->second.step)->name;
-      if (lock->name.empty() || held_name.empty() || lock->name == held_name) return holder->second.index;
+    uint64_t index = FindOldestHolder({lock->fid, std::nullopt});
+    if (index != 0 && !lock->name.empty()) {
+      index = FindOldestHolder({lock->fid, std::string_view()});
+      if (index == 0) index = FindOldestHolder({lock->fid, lock->name});
     }
+    if (index != 0) return index;
   }
   return 0;
 }
 
 uint64_t IntentTable::FindOverlap(const pb::Lease& lease) const {
-  for (auto [holder, end] = holders_.equal_range(lease.fid()); holder != end; ++holder) {
+  const bool depends_on_all_names = lease.name().empty() && (lease.bits() & (pb::LEASE_LIST | pb::LEASE_ATTR)) != 0;
+  HolderKey key(lease.fid(), lease.name());
+  if (depends_on_all_names) key.second.reset();
+  for (auto [holder, end] = holders_.equal_range(key); holder != end; ++holder) {
     std::vector<pb::Lease> changed_leases;
     AppendChangedLeases(*holder->second.step, changed_leases);
     for (const pb::Lease& changed : changed_leases) {
@@ -97,10 +104,22 @@ std::optional<IntentTable::Lock> IntentTable::GetLock(const pb::Step& step) {
   }
 }
 
+IntentTable::Identity IntentTable::GetIdentity(const pb::PrepareRequest& prepare) {
+  const pb::TransactionId& id = prepare.transaction();
+  return {id.shard(), id.term(), id.sequence(), prepare.part()};
+}
+
+std::vector<IntentTable::HolderKey> IntentTable::GetHolderKeys(const pb::Step& step) {
+  const std::optional<Lock> lock = GetLock(step);
+  if (!lock) return {};
+  return {{lock->fid, lock->name}, {lock->fid, std::nullopt}};
+}
+
 void IntentTable::Insert(uint64_t index, pb::PrepareRequest prepared) {
   const pb::PrepareRequest& intent = intents_[index] = std::move(prepared);
+  indexes_.emplace(GetIdentity(intent), index);
   for (const pb::Step& step : intent.steps()) {
-    if (const std::optional<Lock> lock = GetLock(step)) holders_.emplace(lock->fid, Holder{index, &step});
+    for (const HolderKey& key : GetHolderKeys(step)) holders_.emplace(key, Holder{index, &step});
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include <absl/container/btree_map.h>
@@ -52,12 +53,20 @@ class IntentTable {
     const pb::Step* step;  // Points into intents_.
   };
 
+  // Each holder has two keys: one with the name of its lock, and one without, which finds all locks on the FID.
+  using HolderKey = std::pair<Fid, std::optional<std::string_view>>;
+  using Identity = std::tuple<ShardId, uint64_t, uint64_t, uint32_t>;
+
+  static Identity GetIdentity(const pb::PrepareRequest& prepare);
   static std::optional<Lock> GetLock(const pb::Step& step);
+  static std::vector<HolderKey> GetHolderKeys(const pb::Step& step);
+  uint64_t FindOldestHolder(const HolderKey& key) const;
   void Insert(uint64_t index, pb::PrepareRequest prepared);
 
   ShardState& state_;
   std::map<uint64_t, pb::PrepareRequest> intents_;
-  absl::btree_multimap<Fid, Holder> holders_;
+  absl::btree_map<Identity, uint64_t> indexes_;
+  absl::btree_multimap<HolderKey, Holder> holders_;
 };
 
 }  // namespace firn::meta
