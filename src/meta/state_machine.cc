@@ -10,6 +10,9 @@
 namespace firn::meta {
 namespace {
 
+// Fewer names are read one by one, because a scan cannot use the Bloom filters.
+constexpr int kMinPrefetchCount = 4;
+
 // Writes that were made under a lock must not land after another client may have taken it.
 bool HasLostLocks(const pb::MutateCommand& command) {
   const pb::Mutation& mutation = command.mutation();
@@ -155,6 +158,10 @@ void ShardStateMachine::ApplyCommitWrite(const pb::Credentials& caller, const pb
 
 void ShardStateMachine::ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch,
                                          pb::MutateResponse& response) {
+  // A batch is usually one page of a listing.
+  if (batch.entries_size() >= kMinPrefetchCount) {
+    state_.PrefetchEntries(batch.parent(), batch.entries(0).name(), batch.entries_size());
+  }
   for (const pb::DirectoryEntry& entry : batch.entries()) {
     Result<Plan> plan = PlanRemove(batch.parent(), entry);
     pb::CommandResult result;

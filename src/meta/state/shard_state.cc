@@ -67,6 +67,7 @@ Effects ShardState::FinishEntry(WriteBatch& batch) {
   if (std::exchange(is_header_changed_, false)) batch.Put(MakeKey(Table::kHeader), header_.SerializeAsString());
   for (auto& [key, value] : writes_) value ? batch.Put(key, std::move(*value)) : batch.Delete(key);
   writes_.clear();
+  prefetched_.clear();
   store_.Write(batch);
   return std::exchange(effects_, {});
 }
@@ -77,8 +78,10 @@ pb::ShardHeader& ShardState::mutable_header() {
 }
 
 std::optional<std::string> ShardState::Get(std::string_view key) const {
-  const auto write = writes_.find(ToOverlayKey(key));
-  return write == writes_.end() ? store_.Get(key) : write->second;
+  for (const Overlay* overlay : {&writes_, &prefetched_}) {
+    if (const auto record = overlay->find(ToOverlayKey(key)); record != overlay->end()) return record->second;
+  }
+  return store_.Get(key);
 }
 
 void ShardState::Scan(std::string_view begin, std::string_view end, KeyValueReader::Visitor visitor) const {
@@ -154,6 +157,14 @@ void ShardState::ScanEntries(Fid parent, std::string_view after_name,
          pb::DirectoryEntry entry = DecodeEntry(key, value);
          return visitor(entry);
        });
+}
+
+void ShardState::PrefetchEntries(Fid parent, std::string_view first_name, int count) {
+  store_.Scan(MakeKey(Table::kEntry, parent, first_name), GetPrefixEnd(MakeKey(Table::kEntry, parent)),
+              [&](std::string_view key, std::string_view value) {
+                prefetched_.emplace_hint(prefetched_.end(), key, value);
+                return --count > 0;
+              });
 }
 
 void ShardState::PutEntry(Fid parent, const pb::DirectoryEntry& entry) {

@@ -70,6 +70,8 @@ class ShardState {
   std::optional<pb::DirectoryEntry> GetEntry(Fid parent, std::string_view name) const;
   // Visits the entries with names above `after_name` until the visitor returns false.
   void ScanEntries(Fid parent, std::string_view after_name, FunctionRef<bool(pb::DirectoryEntry&)> visitor) const;
+  // Reads up to `count` entries from `first_name` on with one scan, for the GetEntry calls of the current log entry.
+  void PrefetchEntries(Fid parent, std::string_view first_name, int count);
   void PutEntry(Fid parent, const pb::DirectoryEntry& entry);
   void DeleteEntry(Fid parent, std::string_view name);
   static pb::DirectoryEntry DecodeEntry(std::string_view key, std::string_view value);
@@ -90,6 +92,7 @@ class ShardState {
   WallTime entry_time_ = 0;
   bool is_header_changed_ = false;
   Overlay writes_;
+  Overlay prefetched_;  // Hidden by writes_.
   std::map<ChunkId, int64_t> chunk_reference_deltas_;
   Effects effects_;
 };
