@@ -16,7 +16,7 @@ firn_add_module(common firn_proto spdlog::spdlog absl::flat_hash_map absl::flat_
 firn_add_module(io firn_common)
 firn_add_module(rpc firn_io)
 firn_add_module(cluster firn_rpc PkgConfig::tomlplusplus)
-firn_add_module(runtime firn_cluster Boost::headers OpenSSL::SSL RocksDB::rocksdb Threads::Threads)
+firn_add_module(runtime firn_cluster Boost::headers OpenSSL::SSL ${rocksdb_library} Threads::Threads)
 firn_add_module(raft firn_cluster)
 firn_add_module(storage firn_cluster)
 firn_add_module(data firn_storage)

@@ -6,9 +6,15 @@ find_package(absl REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
-# RocksDB::rocksdb is the static library. In the shared one, each thread-local access calls the dynamic linker.
-find_package(RocksDB REQUIRED)
 find_package(GTest REQUIRED)
+
+# The static library is faster: in the shared one, each thread-local access calls the dynamic linker. The sanitizers
+# need the shared one to tell its uninstrumented code apart.
+find_package(RocksDB REQUIRED)
+set(rocksdb_library RocksDB::rocksdb)
+if(FIRN_SANITIZER)
+  set(rocksdb_library RocksDB::rocksdb-shared)
+endif()
 
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
