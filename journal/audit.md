@@ -278,3 +278,55 @@ use one rule for both, so that every host gets its turn. The commit has no test.
 
 After the last two changes to the product (the router, and repairs from drained nodes), a local run of 150 s with seed 777
 on bc7e670 found no violation.
+
+# The third audit
+
+2027-01-08, by a model that wrote neither the product nor the earlier audits. It fixed finding 21 itself.
+
+## Promises and the checks that cover them
+
+| Promise | Source | Checked as |
+| --- | --- | --- |
+| Namespace calls end within 30 s, and within 10 s and without an error under one fault; only reads of released data wait | Requirements, guarantees, mount | A1 to A3 on every call, now also under the main job's mix in directories that are being restored |
+| Release only after durable, verified copies; a restore returns the archived bytes | Requirements, hsm | H1 sees only the reported state. The real check is D1 after wipes, rollbacks and power losses of archive nodes |
+| A restore that races an unlink or rename has one outcome | Requirements, hsm | H2, H4, N1, D1 |
+| Acknowledged names, attributes, data and requests survive every fault | Requirements, guarantees, replication | N1, N2, D1, D2 and H3, by reads during the race, 120 s later, and for the first directories at the end of the run. **New:** a removed tree never returns |
+| No purge before the unlink is durable | Requirements, hsm | A purge delay of 1 ms with power loss, and then D1 and G1 |
+| A crashed mover's work is swapped once and leaks nothing | Requirements | H4 and G1. **New:** an empty cluster has deleted its segment and volume files |
+| Stale leases do not pile up; memory, descriptors and disk use are bounded | Requirements, locking, replication, storage | **New:** G3 |
+| File locks exclude across mounts and failovers, data is coherent under them, and a mount that lost one gets `EIO` | README, posix | **New:** D3, A3 |
+| Extended attributes are coherent and durable | posix | **New:** N1 |
+| A working directory follows a move on another mount; no wrong `EINVAL` or `ENOTEMPTY` below it | mount | **New:** A1 on `getcwd`, N1 on renames into and out of held directories |
+| Redundancy returns without an operator | guarantees, storage | A4: within 60 s of every fault |
+| Not by this tool: the three failure scenarios at full size, tiering and `ENOSPC`, corrupt disks, membership, import, certificates and ACLs, mappings, holes, large appends, overload, speed | | The system tests of those names, the simulator and the benchmarks |
+
+## Can it detect violations?
+
+Besides the planted histories of `test_audit.py`, defects were planted in the product and run on real mounts.
+
+| Planted defects | Run | Reported |
+| --- | --- | --- |
+| Permission and layout leases not revoked; an unlink keeps the archive copy | 50 s | N1 11, D1 203, D2 1,259, D3 2,185, G1 2 |
+| A retry is applied again; a write keeps a running archive attempt | 50 s, 10 faults of metadata servers | D1 1. **The repeated retry was missed** |
+| The same | 70 s, 8 kills of metadata servers | D1 32, N1 1 (`EEXIST` from a create of a new name) |
+| The shard leaks 2 KB for each mutation and a descriptor for every 500; empty volumes are not deleted | 1,295 s, all faults | G3 for that memory (410 to 736 MiB), those descriptors (589 to 863) and that disk use (683 to 1,177 MiB); G1 |
+
+In the last run only the processes that were never restarted showed the leaks. The other archive node, which was wiped
+every few minutes, passed. The limits of G3 were written before the first run and have not changed.
+
+## Findings
+
+**19 again, now fixed.** The first rehearsal met the wrong `EINVAL` once in 120,000 renames. The descriptors were about
+1.3 s old, and the call had queued for 1.1 s on the mount's rename lock. The manual called it a limit, but it is a wrong
+answer under default settings. `directory-nodes.md` has the fix. The workloads now rename into and out of held directories.
+
+**21. Fixed: worker threads never exited.** A pool kept the threads of its largest burst, up to 256, and each fault gave a
+chance of a larger burst. In 20 minutes an archive node grew from 23 to 199 threads and from about 60 to 100 MiB. A thread
+now exits after 10 idle seconds.
+
+## Mistakes in the audit
+
+- A process that had waited on one mount used descriptors of another that had been killed and restarted meanwhile, and got
+  `ENOTCONN` outside the fault (12 times in the first rehearsal). Idle handles are now reopened. The check is unchanged.
+- The checker allowed a refused release for 5 s after a fault. The manual allows it until the archive copy is rebuilt, which
+  took longer with more data, and for 30 s after mounts died together with the servers. The checker now uses these conditions.

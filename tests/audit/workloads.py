@@ -154,30 +154,38 @@ def work_in_open_directory(client: Client, generator: random.Random) -> None:
     """Keeps a directory open, like a working directory, while race_on_directories moves and removes it."""
     group = get_group("tree")
     with client.enter_group(group) as root:
-        parent, _ = choose_tree_entry(client, generator, client.look_up(root, group))
-        work_in_directory(client, generator, parent)
+        top = client.look_up(root, group)
+        parent, _ = choose_tree_entry(client, generator, top)
+        work_in_directory(client, generator, top, parent)
 
 
 def work_in_working_directory(client: Client, generator: random.Random) -> None:
     """Unlike a directory that only O_PATH refers to, these must follow their moves on other mounts."""
     group = get_group("tree")
     with client.enter_group(group) as root:
-        entry = choose_tree_entry(client, generator, client.look_up(root, group))
+        top = client.look_up(root, group)
+        entry = choose_tree_entry(client, generator, top)
         if generator.random() < 0.3:
-            work_in_directory(client, generator, client.open_file(*entry, os.O_RDONLY | os.O_DIRECTORY))
+            work_in_directory(client, generator, top, client.open_file(*entry, os.O_RDONLY | os.O_DIRECTORY))
             return
         with client.enter_directory(*entry) as directory:
-            work_in_directory(client, generator, directory)
+            work_in_directory(client, generator, top, directory)
             client.wait_until_working_path_is_current(directory)
 
 
-def work_in_directory(client: Client, generator: random.Random, parent: Handle) -> None:
+def work_in_directory(client: Client, generator: random.Random, top: Handle, parent: Handle) -> None:
+    def move_in_or_out(entry: tuple[Handle, str]) -> None:
+        """The kernel checks such a rename for a loop, with what may be the former ancestors of `parent`."""
+        source, target = generator.sample((entry, choose_tree_entry(client, generator, top)), 2)
+        client.rename_entry(*source, *target, may_replace=True)
+
     for _ in range(20):
         source, target = ((parent, name) for name in generator.sample(SUBDIRECTORY_NAMES, 2))
         steps: list[tuple[float, Callable[[], object]]] = [
             (1, functools.partial(client.make_directory, *source)),
             (1, functools.partial(client.remove_directory, *source)),
             (1, functools.partial(client.rename_entry, *source, *target, may_replace=True)),
+            (0.5, functools.partial(move_in_or_out, source)),
             (6, functools.partial(client.stat_entry, *source)),
             (1, functools.partial(client.list_directory, parent)),
         ]
