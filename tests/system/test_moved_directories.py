@@ -137,10 +137,10 @@ def test_working_directory_recovers_its_name_after_a_move_and_its_reversal(direc
 
 
 @pytest.mark.parametrize("delay", [0, 1.5], ids=["cached", "expired"])
-@pytest.mark.parametrize("target_name", ["outer", "target"])
+@pytest.mark.parametrize("target_name", ["outer", "target", "existing"])
 def test_former_ancestor_can_be_moved_below_an_outdated_descriptor(directories, delay, target_name):
     first, second = directories[:2]
-    (first / "outer/inner/child").mkdir(parents=True)
+    (first / "outer/inner/child/existing").mkdir(parents=True)
     with open_directory(second / "outer/inner/child", os.O_PATH) as child:
         with raises_errno(errno.EINVAL):
             os.rename(second / "outer", target_name, dst_dir_fd=child)
@@ -174,3 +174,14 @@ def test_directory_stays_usable_after_a_rename_to_its_own_name(directories):
             os.rename("child", second / "new/child", src_dir_fd=parent)
             os.mkdir("created", dir_fd=child)
     assert (first / "new/child/created").is_dir()
+
+
+@pytest.mark.parametrize("target", ["job", "renamed", "other/job", "other/other"])
+def test_entry_with_the_name_of_a_former_ancestor_can_be_renamed(directories, target):
+    first, second = directories[:2]
+    for name in ("job/inner/job", "job/inner/other"):
+        (first / name).mkdir(parents=True)
+    with open_directory(second / "job/inner", os.O_PATH) as inner:
+        os.rename(first / "job/inner", first / "inner")
+        os.rename("job", target, src_dir_fd=inner, dst_dir_fd=inner)
+    assert (first / "inner" / target).is_dir()

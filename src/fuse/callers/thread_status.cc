@@ -1,11 +1,11 @@
 #include "fuse/callers/thread_status.h"
 
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstdint>
-#include <fstream>
 #include <optional>
 
 #include <absl/strings/numbers.h>
@@ -24,7 +24,6 @@ constexpr uint64_t kNonFatalByDefault = ToSignalBit(SIGCHLD) | ToSignalBit(SIGCO
                                         ToSignalBit(SIGTTIN) | ToSignalBit(SIGTTOU);
 
 constexpr Duration kSleepTimeout = 1s;
-constexpr Duration kMemoryReadTimeout = 1s;
 
 Task<SystemCall> PollSystemCall(pid_t thread, bool uses_worker) {
   const auto read_text = [thread] { return ReadProcFile(thread, "syscall"); };
@@ -47,23 +46,6 @@ Task<SystemCall> PollSystemCall(pid_t thread, bool uses_worker) {
   co_return is_valid ? call : SystemCall();
 }
 
-// The addresses of the source and the target, if `call` is a rename.
-std::optional<std::pair<uint64_t, uint64_t>> GetRenamedPaths(const SystemCall& call) {
-#ifdef SYS_rename
-  if (call.number == SYS_rename) return std::pair(call.arguments[0], call.arguments[1]);
-#endif
-  if (call.number != SYS_renameat && call.number != SYS_renameat2) return std::nullopt;
-  return std::pair(call.arguments[1], call.arguments[3]);
-}
-
-std::string ReadLastComponent(pid_t thread, uint64_t path_address) {
-  std::ifstream memory(fmt::format("/proc/{}/mem", thread));
-  std::string path;
-  std::getline(memory.seekg(static_cast<std::streamoff>(path_address)), path, '\0');
-  const std::vector<std::string> components = absl::StrSplit(path, '/', absl::SkipEmpty());
-  return components.empty() ? "" : components.back();
-}
-
 }  // namespace
 
 Task<SystemCall> ReadSystemCall(pid_t thread) { return PollSystemCall(thread, /*uses_worker=*/false); }
@@ -79,16 +61,18 @@ bool HasTerminationSignalInStatus(std::string_view status) {
 
 bool HasTerminationSignal(pid_t thread) { return HasTerminationSignalInStatus(ReadProcFile(thread, "status")); }
 
-Task<bool> IsRenaming(pid_t thread) { co_return GetRenamedPaths(co_await ReadSystemCall(thread)).has_value(); }
-
-// The read waits for the lock of the thread's address space, which a page fault on this mount may hold.
-Task<std::optional<RenamedNames>> ReadRenamedNames(pid_t thread) {
-  const auto paths = GetRenamedPaths(co_await ReadSystemCall(thread));
-  if (!paths) co_return std::nullopt;
-  co_return co_await RunBlockingUntil(GetNow() + kMemoryReadTimeout, [thread, paths = *paths] {
-    return RenamedNames{ReadLastComponent(thread, paths.first), ReadLastComponent(thread, paths.second)};
-  });
+Task<std::optional<std::pair<PathArgument, PathArgument>>> ReadRenameArguments(pid_t thread) {
+  const auto [number, arguments] = co_await ReadSystemCall(thread);
+#ifdef SYS_rename
+  if (number == SYS_rename)
+    co_return std::pair(PathArgument{AT_FDCWD, arguments[0]}, PathArgument{AT_FDCWD, arguments[1]});
+#endif
+  if (number != SYS_renameat && number != SYS_renameat2) co_return std::nullopt;
+  co_return std::pair(PathArgument{static_cast<int>(arguments[0]), arguments[1]},
+                      PathArgument{static_cast<int>(arguments[2]), arguments[3]});
 }
+
+Task<bool> IsRenaming(pid_t thread) { co_return (co_await ReadRenameArguments(thread)).has_value(); }
 
 Task<bool> IsRemoving(pid_t thread) {
   const int number = (co_await ReadSystemCall(thread)).number;

@@ -47,13 +47,12 @@ Task<bool> IsEnteringPath(pid_t thread);
 // Whether the thread runs a request of Linux AIO or io_uring. False if that is unknown.
 Task<bool> IsInAsynchronousIo(pid_t thread);
 
-// The last components of the two paths of a rename.
-struct RenamedNames {
-  std::string source;
-  std::string target;
+struct PathArgument {
+  int directory = 0;  // A descriptor, or AT_FDCWD.
+  uint64_t address = 0;
 };
-// Unset unless the thread is blocked in a rename system call, or if the names are unknown after 1 s.
-Task<std::optional<RenamedNames>> ReadRenamedNames(pid_t thread);
+// The source and the target, if the thread is blocked in a rename system call.
+Task<std::optional<std::pair<PathArgument, PathArgument>>> ReadRenameArguments(pid_t thread);
 
 // The length of the write(2) or pwrite(2) in which the thread is blocked. Unset for other calls, or if it is unknown.
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread);

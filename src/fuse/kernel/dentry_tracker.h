@@ -48,6 +48,8 @@ class DentryTracker {
 
   // Null unless `key` is one of the last two names that `thread` has looked up. Valid until the next change.
   const LookupResult* FindLookup(pid_t thread, const EntryKey& key);
+  // Whether `thread` has looked up any name since its last BeginRetry.
+  bool HasLookups(pid_t thread) { return lookups_.Find(thread) != nullptr; }
   bool HasSeenAllNames(pid_t thread, const Change& change);
 
   // Whether the last name other than `key` that `thread` has looked up had the inode `fid`.

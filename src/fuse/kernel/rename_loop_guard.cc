@@ -1,7 +1,5 @@
 #include "fuse/kernel/rename_loop_guard.h"
 
-#include "fuse/callers/thread_status.h"
-
 namespace firn {
 namespace {
 
@@ -25,27 +23,29 @@ void RenameLoopGuard::RecordCachedEntry(Node parent) {
 Task<RenameLoopGuard::Action> RenameLoopGuard::ChooseAction(pid_t thread, EntryKey key) {
   const std::optional<RenamedNames> names = co_await ReadRenamedNames(thread);
   if (!names) co_return Action::kNone;
-  if (key.second == names->source) {
+  if (names->source.MayBe(key)) {
     for (const Node node : nodes_.FindNodes(key)) {
       if (co_await IsFormerAncestor(node, FindRetriedTargetParent(thread, key))) co_return Action::kPlaceholder;
     }
   }
-  if (key.second != names->target) co_return Action::kNone;
-  if (co_await BeginRetryOfSource(thread, names->source, key)) co_return Action::kRetry;
+  const bool is_source = names->source.parent != 0 && names->source.MayBe(key);
+  if (is_source || !names->target.MayBe(key)) co_return Action::kNone;
+  if (!names->is_target_name_traversed && co_await BeginRetryOfSource(thread, names->source, key))
+    co_return Action::kRetry;
   co_return MayBeAboveSource(key) ? Action::kPlaceholderIfEmpty : Action::kNone;
 }
 
-Task<bool> RenameLoopGuard::BeginRetryOfSource(pid_t thread, const std::string& source_name, const EntryKey& target) {
+Task<bool> RenameLoopGuard::BeginRetryOfSource(pid_t thread, const RenamedName& name, const EntryKey& target) {
+  // The kernel repeats a call only once, and the repeat's lookup of the source has decided. But after ESTALE from a
+  // revalidation it only looks up the target again.
+  const DentryTracker::Change* retry = dentries_.FindRetry(thread, target.second);
+  const bool is_same_call = retry != nullptr && retry->removed == target && retry->source && name.MayBe(*retry->source);
+  if (is_same_call && dentries_.HasLookups(thread)) co_return false;
   for (const Node ancestor : ListUnconfirmedAncestors(target.first)) {
     const EntryKey* location = nodes_.FindLocation(ancestor);
-    if (location == nullptr || location->second != source_name) continue;
+    if (location == nullptr || !name.MayBe(*location)) continue;
     const EntryKey source = *location;
-    // A repeated call uses no cached dentry, and the kernel does not repeat it again.
-    const DentryTracker::Change* retry = dentries_.FindRetry(thread, target.second);
-    const bool may_be_cached = retry == nullptr || retry->removed != target;
-    const DentryTracker::LookupResult* lookup = dentries_.FindLookup(thread, source);
-    const bool may_be_source = may_be_cached || (lookup != nullptr && lookup->node == ancestor);
-    if (!may_be_source || !co_await IsFormerAncestor(ancestor, target.first)) continue;
+    if (!co_await IsFormerAncestor(ancestor, target.first)) continue;
     dentries_.BeginRetry(thread, {.removed = target, .source = source});
     co_return true;
   }

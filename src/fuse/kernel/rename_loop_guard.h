@@ -2,6 +2,7 @@
 
 #include "client/client.h"
 #include "fuse/kernel/dentry_tracker.h"
+#include "fuse/kernel/renamed_names.h"
 
 namespace firn {
 
@@ -42,7 +43,7 @@ class RenameLoopGuard {
   bool MayBeAboveSource(const EntryKey& key);
   // The parent of the target, if `thread` may be repeating a rename of `key`. Otherwise 0.
   Node FindRetriedTargetParent(pid_t thread, const EntryKey& key);
-  Task<bool> BeginRetryOfSource(pid_t thread, const std::string& source_name, const EntryKey& target);
+  Task<bool> BeginRetryOfSource(pid_t thread, const RenamedName& name, const EntryKey& target);
 
   Client& client_;
   const NodeTable& nodes_;

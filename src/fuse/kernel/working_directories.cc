@@ -21,20 +21,11 @@ dev_t GetDevice(const std::filesystem::path& path) {
   return makedev(status.stx_dev_major, status.stx_dev_minor);
 }
 
-// After its header, the file handle of a FUSE inode has the high and the low half of the node id, and the generation.
-Node GetNode(const std::filesystem::path& path) {
-  constexpr size_t kHeaderWordCount = sizeof(file_handle) / sizeof(uint32_t);
-  std::array<uint32_t, kHeaderWordCount + 3> words = {3 * sizeof(uint32_t)};
-  auto* handle = reinterpret_cast<file_handle*>(words.data());
-  if (int mount_id = 0; name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount_id, AT_SYMLINK_FOLLOW) != 0) return 0;
-  return ToNode(uint64_t{words[kHeaderWordCount]} << 32 | words[kHeaderWordCount + 1]);
-}
-
 WorkingDirectories ExamineProcesses(dev_t mount_device, const WorkingDirectories& candidates) {
   WorkingDirectories directories;
   const auto examine_thread = [&](pid_t thread) {
     const std::filesystem::path link = fmt::format("/proc/{}/cwd", thread);
-    const Node node = GetDevice(link) == mount_device ? GetNode(link) : 0;
+    const Node node = GetDevice(link) == mount_device ? GetNodeOfPath(link) : 0;
     if (!candidates.contains(node) || directories.contains(node)) return;
     std::error_code error;
     directories[node] = {.thread = thread, .is_unhashed = read_symlink(link, error).native().ends_with(" (deleted)")};
@@ -50,6 +41,15 @@ WorkingDirectories ExamineProcesses(dev_t mount_device, const WorkingDirectories
 }
 
 }  // namespace
+
+// After its header, the file handle of a FUSE inode has the high and the low half of the node id, and the generation.
+Node GetNodeOfPath(const std::filesystem::path& path) {
+  constexpr size_t kHeaderWordCount = sizeof(file_handle) / sizeof(uint32_t);
+  std::array<uint32_t, kHeaderWordCount + 3> words = {3 * sizeof(uint32_t)};
+  auto* handle = reinterpret_cast<file_handle*>(words.data());
+  if (int mount_id = 0; name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount_id, AT_SYMLINK_FOLLOW) != 0) return 0;
+  return ToNode(uint64_t{words[kHeaderWordCount]} << 32 | words[kHeaderWordCount + 1]);
+}
 
 Task<WorkingDirectories> FindWorkingDirectories(std::filesystem::path mount_point, WorkingDirectories candidates) {
   return RunBlocking([mount_point = std::move(mount_point), candidates = std::move(candidates)] {

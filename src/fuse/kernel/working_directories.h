@@ -11,6 +11,9 @@
 
 namespace firn {
 
+// The node to which a link in /proc leads, if it leads into this mount. Blocks, but causes no request to the mount.
+Node GetNodeOfPath(const std::filesystem::path& path);
+
 struct WorkingDirectory {
   pid_t thread = 0;          // One of the threads that work in it.
   bool is_unhashed = false;  // The kernel has dropped the dentry's name, so getcwd fails.

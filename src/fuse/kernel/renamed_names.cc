@@ -1,0 +1,47 @@
+#include "fuse/kernel/renamed_names.h"
+
+#include <fcntl.h>
+
+#include <fstream>
+
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include "fuse/callers/thread_status.h"
+#include "fuse/kernel/working_directories.h"
+#include "runtime/worker_pool.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kMemoryReadTimeout = 1s;
+
+// Appends the other components of the path to `traversed_names`.
+RenamedName ReadName(pid_t thread, PathArgument argument, std::vector<std::string>& traversed_names) {
+  std::ifstream memory(fmt::format("/proc/{}/mem", thread));
+  std::string path;
+  std::getline(memory.seekg(static_cast<std::streamoff>(argument.address)), path, '\0');
+  const std::vector<std::string> components =
+      absl::StrSplit(path, '/', [](auto name) { return !name.empty() && name != "."; });
+  if (components.empty()) return {};
+  traversed_names.insert(traversed_names.end(), components.begin(), components.end() - 1);
+  if (components.size() > 1 || path.starts_with('/')) return {.name = components.back()};
+  const std::string link = argument.directory == AT_FDCWD ? "cwd" : fmt::format("fd/{}", argument.directory);
+  return {.parent = GetNodeOfPath(fmt::format("/proc/{}/{}", thread, link)), .name = components.back()};
+}
+
+}  // namespace
+
+// The read waits for the lock of the thread's address space, which a page fault on this mount may hold.
+Task<std::optional<RenamedNames>> ReadRenamedNames(pid_t thread) {
+  const auto paths = co_await ReadRenameArguments(thread);
+  if (!paths) co_return std::nullopt;
+  co_return co_await RunBlockingUntil(GetNow() + kMemoryReadTimeout, [thread, paths = *paths] {
+    std::vector<std::string> traversed_names;
+    RenamedNames names{ReadName(thread, paths.first, traversed_names), ReadName(thread, paths.second, traversed_names)};
+    names.is_target_name_traversed = std::ranges::count(traversed_names, names.target.name) > 0;
+    return names;
+  });
+}
+
+}  // namespace firn
