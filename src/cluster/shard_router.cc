@@ -67,7 +67,10 @@ Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
       co_return error;
   }
 
-  if (GetLeader(call.shard) == call.node) {  // Otherwise another call has already moved on.
+  // A former leader names its successor at the next attempt, and still leads its other shards. Guessing would cost
+  // each client a TLS handshake with a follower of each of them.
+  const bool has_term_ended = error.code() == pb::TIMED_OUT && error.detail() == kTermEnded;
+  if (!has_term_ended && GetLeader(call.shard) == call.node) {  // Otherwise another call has already moved on.
     if (error.code() == pb::NOT_LEADER && error.detail() != 0 && error.detail() != call.node) {
       const auto leader = static_cast<NodeId>(error.detail());
       GetLeader(call.shard) = leader;

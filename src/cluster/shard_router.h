@@ -13,6 +13,8 @@ namespace firn {
 class ShardRouter {
  public:
   static constexpr Duration kDefaultAttemptTimeout = 1s;
+  // The detail of a TIMED_OUT from a live node whose term has ended during the request.
+  static constexpr uint64_t kTermEnded = 1;
 
   ShardRouter(Network& network, const ClusterConfig& config) : network_(network), maps_(network, config) {}
 

@@ -47,7 +47,8 @@ class LeaderDispatcher {
   static Task<> RunInTerm(Target& target, Handler handler, CallContext context, Request request,
                           Future<Result<Response>> future) {
     const absl::Cleanup report_cancellation = [&future] {
-      if (!future.IsReady()) future.Set(Status(pb::TIMED_OUT, "the leader's term ended during the request"));
+      if (future.IsReady()) return;
+      future.Set(Status(pb::TIMED_OUT, "the leader's term ended during the request", ShardRouter::kTermEnded));
     };
     future.Set(co_await std::invoke(handler, target, context, request));
   }

@@ -77,6 +77,14 @@ TEST_F(ShardRouterTest, ReachesEveryReplicaAfterFailuresOfAnyKind) {
   EXPECT_THAT(network.called_nodes, ElementsAre(1, 2, 3, 1, 2));
 }
 
+TEST_F(ShardRouterTest, AsksAFormerLeaderForItsSuccessorAndKeepsItsOtherRoutes) {
+  EXPECT_TRUE(Call({{pb::NOT_LEADER, "", 1}, {}}, 2).ok());
+  EXPECT_TRUE(Call({{pb::TIMED_OUT, "", ShardRouter::kTermEnded}, {pb::NOT_LEADER, "", 3}, {}}).ok());
+  EXPECT_THAT(network.called_nodes, ElementsAre(1, 1, 3));
+  EXPECT_TRUE(Call({Status()}, 2).ok());
+  EXPECT_THAT(network.called_nodes, ElementsAre(1));
+}
+
 TEST_F(ShardRouterTest, DoesNotRetryADefiniteError) {
   EXPECT_EQ(Call({pb::NOT_FOUND, {}}).code(), pb::NOT_FOUND);
   EXPECT_EQ(Call({Status()}, 99).code(), pb::STALE);
