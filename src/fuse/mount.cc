@@ -62,7 +62,8 @@ UniqueDescriptor CatchTerminationSignals() {
 class MountServer {
  public:
   MountServer(MountOptions& options, Network& network, fuse_session* session, Dispatcher& dispatcher)
-      : session_(session),
+      : network_(network),
+        session_(session),
         dispatcher_(dispatcher),
         notifier_(session),
         kernel_cache_(notifier_, nodes_, options.cache_file_names),
@@ -70,8 +71,12 @@ class MountServer {
         client_(network, options.config, AddObserver(options.client)),
         context_{options.config, absolute(options.mount_point), client_, nodes_, kernel_cache_, page_cache_} {
     if (options.create_ioctl_handler) ioctl_handler_ = options.create_ioctl_handler(client_, network, options.config);
+    network_.SetAgeSource([this] { return context_.lock_queues.GetBacklogAge(GetNow()); });
   }
-  ~MountServer() { free(buffer_.mem); }
+  ~MountServer() {
+    network_.SetAgeSource(nullptr);
+    free(buffer_.mem);
+  }
 
   Task<> Serve(int signal_descriptor) {
     dispatcher_.handlers.emplace(context_, ioctl_handler_.get());
@@ -105,6 +110,7 @@ class MountServer {
     }
   }
 
+  Network& network_;
   fuse_session* session_;
   Dispatcher& dispatcher_;
   KernelNotifier notifier_;

@@ -33,11 +33,13 @@ Result<size_t> GetFrameSize(std::string_view bytes) {
 
 Status VisitFrame(std::string_view frame, FrameDecoder::Visitor visitor) {
   frame.remove_prefix(sizeof(uint32_t));
-  const FrameHeader header{.kind = static_cast<FrameKind>(ConsumeBigEndian<uint8_t>(frame)),
-                           .method = ConsumeBigEndian<MethodId>(frame),
-                           .lane_key = ConsumeBigEndian<uint32_t>(frame),
-                           .call_id = ConsumeBigEndian<uint64_t>(frame),
-                           .max_timeout_ms = ConsumeBigEndian<uint32_t>(frame)};
+  FrameHeader header{.kind = static_cast<FrameKind>(ConsumeBigEndian<uint8_t>(frame)),
+                     .method = ConsumeBigEndian<MethodId>(frame),
+                     .lane_key = ConsumeBigEndian<uint32_t>(frame),
+                     .call_id = ConsumeBigEndian<uint64_t>(frame)};
+  const auto age_and_timeout = ConsumeBigEndian<uint32_t>(frame);
+  header.age = age_and_timeout >> kFrameTimeoutBits;
+  header.max_timeout_ms = age_and_timeout & kMaxFrameTimeoutMs;
   return visitor(header, frame);
 }
 
@@ -49,7 +51,7 @@ void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_size, char* o
   output = StoreBigEndian(output, header.method);
   output = StoreBigEndian(output, header.lane_key);
   output = StoreBigEndian(output, header.call_id);
-  StoreBigEndian(output, header.max_timeout_ms);
+  StoreBigEndian(output, uint32_t{header.age} << kFrameTimeoutBits | header.max_timeout_ms);
 }
 
 std::string EncodeFrame(const FrameHeader& header, std::string_view payload) {

@@ -12,8 +12,11 @@
 // The messages inside a TLS connection; see docs/formats/wire.md.
 namespace firn {
 
-inline constexpr uint32_t kWireVersion = 2;
+inline constexpr uint32_t kWireVersion = 3;
 inline constexpr size_t kFrameHeaderSize = 23;
+inline constexpr int kFrameTimeoutBits = 24;
+inline constexpr uint32_t kMaxFrameTimeoutMs = (1U << kFrameTimeoutBits) - 1;
+inline constexpr Duration kFrameAgeUnit = 50ms;
 
 enum class FrameKind : uint8_t { kHello = 1, kRequest, kOneWay, kResponse, kError, kKeepalive, kProgress };
 
@@ -23,6 +26,7 @@ struct FrameHeader {
   uint32_t lane_key = 0;
   uint64_t call_id = 0;
   uint32_t max_timeout_ms = 0;  // Nonzero for a queueable request: how long its caller waits at most.
+  uint8_t age = 0;              // Of a queueable request, in kFrameAgeUnit.
 
   bool operator==(const FrameHeader&) const = default;
 };

@@ -52,6 +52,7 @@ struct CallOptions {
   // A repeat would then only add to its load.
   Duration max_timeout{0};
   MethodKind kind = MethodKind::kImmediate;
+  Duration age{0};  // Set by the network; see Network::SetAgeSource.
 };
 
 // The authenticated sender of a request.
@@ -59,6 +60,7 @@ struct CallContext {
   Role role = kClientRole;
   NodeId node = 0;  // 0 for a client.
   uint32_t lane_key = 0;
+  Duration queue_time{0};  // How long this node has queued the request.
 };
 
 // Measures the requests of one Network. It must not influence them.
@@ -110,7 +112,15 @@ class Network {
   RequestObserver* GetObserver() const { return observer_; }
   void SetObserver(RequestObserver* observer) { observer_ = observer; }
 
+  // `get_age` tells how long work that depends on this endpoint's calls has already waited. A busy server counts that
+  // as time spent in its queue. It changes no timeout. Null removes the source.
+  void SetAgeSource(Function<Duration()> get_age) { get_age_ = std::move(get_age); }
+
+ protected:
+  Duration GetAge() { return get_age_ ? get_age_() : Duration::zero(); }
+
  private:
+  Function<Duration()> get_age_;
   RequestObserver* observer_ = nullptr;
   std::shared_ptr<const pb::ClusterMap> cluster_map_;
   Notifier cluster_map_changed_;

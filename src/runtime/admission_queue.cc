@@ -30,13 +30,13 @@ bool AdmissionQueue::TryAdmit() {
   return true;
 }
 
-void AdmissionQueue::Push(Flow& flow, TimePoint deadline, Callback callback) {
+void AdmissionQueue::Push(Flow& flow, TimePoint deadline, Duration age, Callback callback) {
   Request& request = flow.requests_.emplace_back();
   request.flow = &flow;
   request.position = std::prev(flow.requests_.end());
   request.deadline = deadline;
   // The limit keeps a request with a long timeout from starving.
-  request.priority = std::min(deadline, loop_.GetNow() + kRequestTimeout) +
+  request.priority = std::min(deadline, loop_.GetNow() + kRequestTimeout) - age +
                      static_cast<int64_t>(flow.requests_.size()) * kPenaltyPerWaitingRequest;
   request.callback = std::move(callback);
   waiting_requests_.insert(request);

@@ -13,7 +13,7 @@ namespace firn {
 // sockets, so the loop goes on reading: Raft messages, polls and acknowledgements pass any backlog.
 //
 // The earliest deadline goes first, so an operation that takes several requests waits only once. The requests of a
-// connection that has many waiting count as later. See journal/overload.md.
+// connection that has many waiting count as later, and a request counts as earlier by its age. See journal/overload.md.
 class AdmissionQueue {
  public:
   // Starts the request, or refuses it if `is_admitted` is false. It must not destroy a Flow.
@@ -49,7 +49,7 @@ class AdmissionQueue {
 
   // Whether a request that has just arrived may start at once. Otherwise the caller passes it to Push.
   bool TryAdmit();
-  void Push(Flow& flow, TimePoint deadline, Callback callback);
+  void Push(Flow& flow, TimePoint deadline, Duration age, Callback callback);
 
  private:
   void StartTimeSlice();

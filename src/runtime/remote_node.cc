@@ -28,7 +28,8 @@ void RemoteNode::Call(MethodId method, uint32_t lane_key, const google::protobuf
                      get_deadline(options.max_timeout), options.kind == MethodKind::kLongPoll};
   FrameHeader header{FrameKind::kRequest, method, lane_key, call_id};
   if (options.kind == MethodKind::kQueueable) {
-    header.max_timeout_ms = std::clamp<int64_t>(options.max_timeout / 1ms, 1, std::numeric_limits<uint32_t>::max());
+    header.max_timeout_ms = std::clamp<int64_t>(options.max_timeout / 1ms, 1, kMaxFrameTimeoutMs);
+    header.age = std::clamp<int64_t>(options.age / kFrameAgeUnit, 0, std::numeric_limits<uint8_t>::max());
   }
   const Status status = Submit(header, request, kMaxQueuedRequestSize);
   if (!status.ok()) FailCall(call_id, status.code(), status.message());

@@ -119,18 +119,20 @@ void TcpNetwork::InboundConnection::ScheduleProgressReport(Duration delay) {
 
 void TcpNetwork::InboundConnection::Enqueue(const FrameHeader& header, std::string_view payload, Responder responder) {
   const Duration timeout = std::chrono::milliseconds(header.max_timeout_ms);
-  const TimePoint deadline = loop_.GetNow() + timeout - std::min(kServiceMargin, timeout / 2);
-  auto callback = [this, header, payload = std::string(payload),
+  const TimePoint arrival_time = loop_.GetNow();
+  const TimePoint deadline = arrival_time + timeout - std::min(kServiceMargin, timeout / 2);
+  auto callback = [this, header, arrival_time, payload = std::string(payload),
                    responder = std::move(responder)](bool is_admitted) mutable {
     if (is_admitted) {
-      network_.RunHandler(header.method, {caller_.role, caller_.node, header.lane_key}, payload, std::move(responder));
+      const CallContext context{caller_.role, caller_.node, header.lane_key, loop_.GetNow() - arrival_time};
+      network_.RunHandler(header.method, context, payload, std::move(responder));
     } else {
       responder({pb::OVERLOADED,
                  fmt::format("the request could not start within its timeout of {} ms", header.max_timeout_ms)},
                 nullptr);
     }
   };
-  network_.admission_queue_.Push(flow_, deadline, std::move(callback));
+  network_.admission_queue_.Push(flow_, deadline, header.age * kFrameAgeUnit, std::move(callback));
 }
 
 Status TcpNetwork::InboundConnection::HandleFrame(const FrameHeader& header, std::string_view payload) {
@@ -159,6 +161,7 @@ void TcpNetwork::InboundConnection::HandleClose(const Status& reason) {
 
 void TcpNetwork::Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request,
                       CallOptions options, ResponseCallback callback) {
+  options.age = GetAge();
   GetRemoteNode(destination.node).Call(method, destination.lane_key, request, options, std::move(callback));
 }
 

@@ -59,6 +59,13 @@ TimePoint LockQueueMonitor::GetAcquisitionTime(const Call& call, Fid lock) {
   return call.start_time - directory_wait;
 }
 
+// A queue gets as much time to drain as it has waited.
+void LockQueueMonitor::RecordBacklog(Duration age, TimePoint now) {
+  if (now + age <= backlog_end_) return;
+  backlog_age_ = age;
+  backlog_end_ = now + std::min(age, kMaxWait);
+}
+
 bool LockQueueMonitor::Admit(const Call& call) {
   bool is_overdue = false;
   bool is_rejecting = false;
@@ -91,6 +98,7 @@ void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_
     if (queue == nullptr) continue;
     queue->running_count = std::max(queue->running_count - 1, 0);  // The request may be older than the queue.
     queue->last_end = end_time;
+    if (is_slow) RecordBacklog(queue->slow_time - queue->baseline, end_time);
     if (end_time - acquisition_time >= kLongWait) queue->recovery_end = has_failed ? TimePoint() : end_time + kMaxWait;
     if (call.is_exclusive || has_failed) queue->call_ends[call.thread] = queue->slow_time;
   }

@@ -38,6 +38,11 @@ class LockQueueMonitor {
   bool Admit(const Call& call);
   void RecordEnd(const Call& call, TimePoint end_time, bool has_failed);
 
+  // How long calls may have queued behind recent slow requests. The mount's requests carry this age, so that a queue
+  // on a kernel lock waits for a shard's backlog once, and not once for each call. All requests do, because the
+  // lookups of a rename hold the rename lock but look like any others.
+  Duration GetBacklogAge(TimePoint now) const { return now < backlog_end_ ? backlog_age_ : Duration::zero(); }
+
  private:
   // Durations are readings of `slow_time`.
   struct Queue {
@@ -61,10 +66,13 @@ class LockQueueMonitor {
   Queue* FindQueue(Fid lock);
   // When the call may have started to hold `lock`. A rename holds the rename lock while it waits for its directories.
   TimePoint GetAcquisitionTime(const Call& call, Fid lock);
+  void RecordBacklog(Duration age, TimePoint now);
 
   Function<Duration(pid_t thread)> get_thread_age_;
   absl::flat_hash_map<Fid, Queue> queues_;  // Only locks that a slow request held recently.
   TimePoint next_sweep_time_;
+  Duration backlog_age_{};
+  TimePoint backlog_end_;
 };
 
 }  // namespace firn

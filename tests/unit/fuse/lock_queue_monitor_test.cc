@@ -95,5 +95,20 @@ TEST_F(LockQueueMonitorTest, DrainedQueueAdmitsAgain) {
   EXPECT_EQ(admitted_count_, 19);
 }
 
+TEST(LockBacklogTest, AgeAddsUpBehindALockAndEndsAfterAsLongAgain) {
+  LockQueueMonitor monitor([](pid_t /*thread*/) { return Duration(1h); });
+  const Fid lock = kRootFid;
+  TimePoint now = TimePoint() + 1h;
+  EXPECT_EQ(monitor.GetBacklogAge(now), 0s);
+  for (const pid_t thread : {1, 2}) {
+    const LockQueueMonitor::Call call{{&lock, 1}, thread, /*is_exclusive=*/true, now};
+    EXPECT_TRUE(monitor.Admit(call));
+    now += 1s;
+    monitor.RecordEnd(call, now, /*has_failed=*/false);
+  }
+  EXPECT_EQ(monitor.GetBacklogAge(now + 1s), 2s);
+  EXPECT_EQ(monitor.GetBacklogAge(now + 2s), 0s);
+}
+
 }  // namespace
 }  // namespace firn

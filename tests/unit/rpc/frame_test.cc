@@ -18,7 +18,7 @@ TEST(FrameTest, HeaderHasTheDocumentedLayout) {
 }
 
 TEST(FrameTest, DecodesForEverySplitOfTheStream) {
-  const Frames expected = {{{FrameKind::kRequest, 1, 2, 3}, "first"},
+  const Frames expected = {{{FrameKind::kRequest, 1, 2, 3, kMaxFrameTimeoutMs, 200}, "first"},
                            {{FrameKind::kKeepalive}, ""},
                            {{FrameKind::kResponse, 0, 0, ~uint64_t{0}}, std::string(70, '\0')},
                            {{FrameKind::kOneWay, 9, 8}, ""}};

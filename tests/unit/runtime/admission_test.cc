@@ -6,6 +6,7 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/admission_queue.h"
 #include "support/echo_cluster.h"
 
 namespace firn {
@@ -47,6 +48,23 @@ class AdmissionTest : public testing::Test {
   std::map<ErrorCode, int> outcome_counts;
   TaskScope calls;
 };
+
+TEST(AdmissionQueueTest, AgeCountsAsTimeInTheQueue) {
+  SystemLoop loop;
+  AdmissionQueue queue;
+  AdmissionQueue::Flow flow;
+  ASSERT_TRUE(queue.TryAdmit());
+  std::string start_order;
+  const TimePoint now = GetNow();
+  queue.Push(flow, now + 5s, /*age=*/0s, [&](bool) { start_order += 'a'; });
+  queue.Push(flow, now + 7s, /*age=*/0s, [&](bool) { start_order += 'c'; });
+  queue.Push(flow, now + 9s, /*age=*/3s, [&](bool) { start_order += 'b'; });
+  const auto wait_until_started = [&]() -> Task<> {
+    while (start_order.size() < 3) co_await Sleep(1ms);
+  };
+  loop.RunUntilComplete(wait_until_started());
+  EXPECT_EQ(start_order, "abc");
+}
 
 TEST_F(AdmissionTest, QueuedCallsOutlastTheirAttemptTimeout) {
   constexpr int kCallCount = 2 * kAttemptTimeout / kWorkDuration;
