@@ -48,6 +48,10 @@ LeaseCache::LeaseCache(size_t capacity, Duration lease_duration)
       own_directories_(lease_duration) {}
 
 const LeaseCache::Name* LeaseCache::FindName(Fid parent, std::string_view name) {
+  return GetNow() < session_expiry_ ? FindLeasedName(parent, name) : nullptr;
+}
+
+const LeaseCache::Name* LeaseCache::FindLeasedName(Fid parent, std::string_view name) {
   const Name* entry = FindHint(parent, name);
   if (entry == nullptr || entry->expiry <= GetNow()) return nullptr;
   if (entry->fid != 0) return entry;
@@ -57,22 +61,25 @@ const LeaseCache::Name* LeaseCache::FindName(Fid parent, std::string_view name) 
 
 const pb::Attributes* LeaseCache::FindPermissions(Fid fid, TimePoint* expiry) {
   const Inode* inode = inodes_.Find(fid);
-  if (inode == nullptr || inode->permissions_expiry <= GetNow()) return nullptr;
-  if (expiry != nullptr) *expiry = inode->permissions_expiry;
+  if (inode == nullptr) return nullptr;
+  const TimePoint permissions_expiry = std::min(inode->permissions_expiry, session_expiry_);
+  if (permissions_expiry <= GetNow()) return nullptr;
+  if (expiry != nullptr) *expiry = permissions_expiry;
   return &inode->attributes;
 }
 
 std::optional<InodeInfo> LeaseCache::FindInode(Fid fid, uint32_t required_bits) {
   const Inode* inode = inodes_.Find(fid);
   if (inode == nullptr) return std::nullopt;
-  const TimePoint expiry = std::min(inode->attributes_expiry, inode->permissions_expiry);
-  if (((required_bits & pb::LEASE_ATTR) != 0 ? expiry : inode->permissions_expiry) <= GetNow()) return std::nullopt;
+  const TimePoint permissions_expiry = std::min(inode->permissions_expiry, session_expiry_);
+  const TimePoint expiry = std::min(inode->attributes_expiry, permissions_expiry);
+  if (((required_bits & pb::LEASE_ATTR) != 0 ? expiry : permissions_expiry) <= GetNow()) return std::nullopt;
   return InodeInfo{.attributes = inode->attributes, .attributes_expiry = expiry};
 }
 
 std::shared_ptr<const LayoutWindow> LeaseCache::FindLayout(Fid fid, uint64_t offset) {
   const Layouts* layouts = layouts_.Find(fid);
-  if (layouts == nullptr || layouts->expiry <= GetNow()) return nullptr;
+  if (layouts == nullptr || std::min(layouts->expiry, session_expiry_) <= GetNow()) return nullptr;
   const auto next = layouts->windows.upper_bound(offset);
   if (next == layouts->windows.begin() || std::prev(next)->second->layout.end() <= offset) return nullptr;
   return std::prev(next)->second;
@@ -88,7 +95,7 @@ const LeaseCache::Name* LeaseCache::FindHint(Fid parent, std::string_view name) 
 }
 
 void LeaseCache::StoreHint(Fid parent, const pb::DirectoryEntry& entry) {
-  if (FindName(parent, entry.name()) == nullptr) StoreName(parent, entry, TimePoint());
+  if (FindLeasedName(parent, entry.name()) == nullptr) StoreName(parent, entry, TimePoint());
 }
 
 void LeaseCache::EraseName(Fid parent, std::string_view name) { names_.Erase(MakeNameKey(parent, name)); }
@@ -111,7 +118,7 @@ void LeaseCache::Store(const pb::LookupRequest& request, const pb::LookupRespons
   Inode* directory = StoreInode(response.parent_permissions(), parent_bits & pb::LEASE_PERM, expiry);
   if (!response.has_entry()) {
     if ((parent_bits & pb::LEASE_LIST) != 0) own_directories_.RecordGrant(parent, response.is_parent_empty(), expiry);
-    if (FindName(parent, request.name()) != nullptr) return;
+    if (FindLeasedName(parent, request.name()) != nullptr) return;
     Name& name = names_.Update(MakeNameKey(parent, request.name()));
     name = {.miss_count = name.miss_count + 1};
     if (directory == nullptr || (parent_bits & pb::LEASE_LIST) == 0) return;
@@ -217,6 +224,7 @@ void LeaseCache::Clear() {
   inodes_.Clear();
   layouts_.Clear();
   own_directories_.Clear();
+  session_expiry_ = {};
   recent_revocations_.clear();
   highest_sequence_ = highest_discarded_sequence_ = 0;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <memory>
@@ -38,7 +39,8 @@ class LeaseCache {
 
   LeaseCache(size_t capacity, Duration lease_duration);
 
-  // Pointers are valid until the cache next changes. All of these return nothing without a current lease.
+  // Pointers are valid until the cache next changes. All of these return nothing without a current lease and
+  // a current session lease.
   const Name* FindName(Fid parent, std::string_view name);
   const pb::Attributes* FindPermissions(Fid fid, TimePoint* expiry = nullptr);
   std::optional<InodeInfo> FindInode(Fid fid, uint32_t required_bits = kAttributeLeases);
@@ -53,6 +55,8 @@ class LeaseCache {
   void EraseLayout(Fid fid) { layouts_.Erase(fid); }
 
   OwnDirectories& GetOwnDirectories() { return own_directories_; }
+
+  void RenewSessionLease(TimePoint expiry) { session_expiry_ = std::max(session_expiry_, expiry); }
 
   // Removes the leases from `grant` that a revocation has overtaken.
   void RemoveRevokedLeases(pb::LeaseGrant& grant) const;
@@ -81,6 +85,8 @@ class LeaseCache {
     TimePoint expiry;
   };
 
+  // Ignores the session lease.
+  const Name* FindLeasedName(Fid parent, std::string_view name);
   Inode* StoreInode(const pb::Attributes& attributes, uint32_t bits, TimePoint expiry);
   void StoreName(Fid parent, const pb::DirectoryEntry& entry, TimePoint expiry);
   void StoreLayout(const pb::GetInodeResponse& response, TimePoint expiry);
@@ -90,6 +96,7 @@ class LeaseCache {
   ExpiringMap<Fid, Layouts> layouts_;
   OwnDirectories own_directories_;
   uint64_t last_listing_id_ = 0;
+  TimePoint session_expiry_;
 
   std::deque<pb::Revocation> recent_revocations_;
   uint64_t highest_sequence_ = 0;

@@ -49,11 +49,13 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uin
   request.set_request_id(request_id);
   request.set_lowest_live_request_id(*live_request_ids_.begin());
 
-  Result<pb::MutateResponse> response = co_await Call(methods::kMutate, request, deadline);
+  SendTimes send_times;
+  Result<pb::MutateResponse> response = co_await Call(methods::kMutate, request, deadline, send_times);
   if (!response.ok()) co_return response;
   write_epoch_ = std::max(write_epoch_, response->write_epoch());
   max_inline_file_size_ = response->max_inline_file_size();
-  ObserveTerm(response->term());
+  RenewSessionLease(request.session().session_id(), response->term(), send_times.latest,
+                    response->session_duration_ms());
   if (response->term() != term_ || request.session().session_id() != id_) co_return response;
 
   // The invalidations belong to the session, so that they are acknowledged even if this task is cancelled.
@@ -93,11 +95,18 @@ bool Session::HandleFailure(uint64_t session_id, Status& error, bool is_mutation
   return false;
 }
 
-TimePoint Session::AcceptGrant(uint64_t session_id, pb::LeaseGrant& grant, TimePoint send_time) {
-  ObserveTerm(grant.term());
-  if (session_id != id_ || grant.term() != term_ || term_ != announced_term_) grant.clear_leases();
+bool Session::RenewSessionLease(uint64_t session_id, uint64_t term, TimePoint send_time, uint64_t duration_ms) {
+  ObserveTerm(term);
+  if (session_id != id_ || term != term_ || term_ != announced_term_) return false;
+  cache_.RenewSessionLease(send_time + std::chrono::milliseconds(duration_ms) - kLeaseMargin);
+  return true;
+}
+
+TimePoint Session::AcceptGrant(uint64_t session_id, pb::LeaseGrant& grant, SendTimes send_times) {
+  if (!RenewSessionLease(session_id, grant.term(), send_times.latest, grant.session_duration_ms()))
+    grant.clear_leases();
   cache_.RemoveRevokedLeases(grant);
-  return send_time + std::chrono::milliseconds(grant.duration_ms()) - kLeaseMargin;
+  return send_times.first + std::chrono::milliseconds(grant.duration_ms()) - kLeaseMargin;
 }
 
 void Session::FillHeader(pb::SessionHeader& header) {

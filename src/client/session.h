@@ -88,13 +88,22 @@ class Session {
     Session& session_;
   };
 
+  // When the first and the latest attempt of a request were sent.
+  struct SendTimes {
+    TimePoint first = GetNow();
+    TimePoint latest;
+  };
+
   template <typename Request, typename Response>
-  Task<Result<Response>> Call(Method<Request, Response> method, Request& request, TimePoint deadline);
+  Task<Result<Response>> Call(Method<Request, Response> method, Request& request, TimePoint deadline,
+                              SendTimes& send_times);
   Task<Status> BeginAttempt(pb::SessionHeader& header, TimePoint deadline);
   // Returns true if the request is to be sent again in a new session.
   bool HandleFailure(uint64_t session_id, Status& error, bool is_mutation, TimePoint start_time);
-  // Removes the leases that may not be used, and returns the expiry of the others.
-  TimePoint AcceptGrant(uint64_t session_id, pb::LeaseGrant& grant, TimePoint send_time);
+  // For a response from the leader of `term`. Returns false if the cache belongs to another session or term.
+  bool RenewSessionLease(uint64_t session_id, uint64_t term, TimePoint send_time, uint64_t duration_ms);
+  // Renews the session lease, removes the leases that may not be used, and returns the expiry of the others.
+  TimePoint AcceptGrant(uint64_t session_id, pb::LeaseGrant& grant, SendTimes send_times);
   void FillHeader(pb::SessionHeader& header);
   void ObserveTerm(uint64_t term);
   void MarkExpired(uint64_t session_id);
@@ -140,35 +149,36 @@ class Session {
 };
 
 template <typename Request, typename Response>
-Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& request, TimePoint deadline) {
+Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& request, TimePoint deadline,
+                                     SendTimes& send_times) {
   const Usage usage(*this);
-  const TimePoint start_time = GetNow();
   constexpr bool kIsMutation = std::is_same_v<Request, pb::MutateRequest>;
-  const auto update_age = [&] {
-    if constexpr (kIsMutation) request.set_age_ms(ToMilliseconds(GetNow() - start_time));
+  const auto record_attempt = [&] {
+    send_times.latest = GetNow();
+    if constexpr (kIsMutation) request.set_age_ms(ToMilliseconds(send_times.latest - send_times.first));
   };
   while (true) {
     Status error = co_await BeginAttempt(*request.mutable_session(), deadline);
     if (error.ok()) {
       Result<Response> response = co_await context_.router.Call(shard_, method, request, deadline,
-                                                                ShardRouter::kDefaultAttemptTimeout, update_age);
+                                                                ShardRouter::kDefaultAttemptTimeout, record_attempt);
       is_reachable_ |= response.ok();
       if (response.ok()) co_return response;
       error = response.status();
     }
-    if (!HandleFailure(request.session().session_id(), error, kIsMutation, start_time)) co_return error;
+    if (!HandleFailure(request.session().session_id(), error, kIsMutation, send_times.first)) co_return error;
   }
 }
 
 template <typename Request, typename Response>
 Task<Result<Response>> Session::Read(Method<Request, Response> method, Request& request, TimePoint deadline) {
-  const TimePoint send_time = GetNow();
-  Result<Response> response = co_await Call(method, request, deadline);
+  SendTimes send_times;
+  Result<Response> response = co_await Call(method, request, deadline, send_times);
   if (!response.ok()) co_return response;
   if constexpr (std::is_same_v<Response, pb::GetInodeResponse>) {
     write_epoch_ = std::max(write_epoch_, response->write_epoch());
   }
-  cache_.Store(request, *response, AcceptGrant(request.session().session_id(), *response->mutable_grant(), send_time));
+  cache_.Store(request, *response, AcceptGrant(request.session().session_id(), *response->mutable_grant(), send_times));
   co_return response;
 }
 

@@ -40,6 +40,9 @@ struct ClusterConfig {
   Duration leader_balancing_delay = 30s;  // A shard that is healthy for this long returns to its preferred leader.
 
   Duration lease_duration = 3s;
+  // A client uses its leases only for this long after its last request to their shard, so a new leader waits no longer
+  // for it. A value of lease_duration or more saves up to one read a second for each session. See journal/failover.md.
+  Duration session_lease_duration = 1s;
   Duration purge_delay = 7 * 24h;
   Duration restore_timeout = 0s;  // 0 waits without limit.
   bool restore_on_open = false;

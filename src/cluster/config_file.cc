@@ -43,6 +43,7 @@ void VisitFields(auto& config, auto visit) {
   visit("replacement_delay", config.replacement_delay);
   visit("leader_balancing_delay", config.leader_balancing_delay);
   visit("lease_duration", config.lease_duration);
+  visit("session_lease_duration", config.session_lease_duration);
   visit("purge_delay", config.purge_delay);
   visit("restore_timeout", config.restore_timeout);
   visit("restore_on_open", config.restore_on_open);
@@ -250,6 +251,7 @@ Status ValidateConfig(const ClusterConfig& config) {
   FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_size", config.wal_segment_size, 4 * kKiB, kGiB));
   FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_limit", config.wal_segment_limit, 2));
   FIRN_RETURN_IF_ERROR(RequireRange("lease_duration", config.lease_duration, 1ms, 24h));
+  FIRN_RETURN_IF_ERROR(RequireRange("session_lease_duration", config.session_lease_duration, 1ms, 24h));
   FIRN_RETURN_IF_ERROR(RequireRange("high_watermark_percent", config.high_watermark_percent, 2, 99));
   FIRN_RETURN_IF_ERROR(
       RequireRange("low_watermark_percent", config.low_watermark_percent, 1, config.high_watermark_percent - 1));

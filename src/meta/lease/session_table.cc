@@ -11,7 +11,7 @@ constexpr Duration kMinSessionTimeout = 30s;
 constexpr Duration kRedeliveryInterval = 500ms;
 
 // Polls get longer with the number of sessions, so that a shard answers about 250 a second without news. The price:
-// clients notice a silent leader later, and the next one waits for their leases to expire.
+// clients notice a silent leader later, and the next one waits for their session leases to expire.
 constexpr Duration kPollDurationPerSession = 4ms;
 
 // A session that owes an acknowledgement for this long gets no further lease, so that a client that hears but cannot
@@ -22,6 +22,12 @@ constexpr Duration kOverdueAge = 1500ms;
 // completions queue behind seconds of them, and all leaders of the process hand over as if the disk were stuck.
 constexpr Duration kResumeInterval = 1ms;
 constexpr size_t kResumeBatchSize = 128;  // Enough to get as much of the loop as new requests do.
+
+// How much the clocks of a client and a server may drift apart within `duration`.
+Duration GetMaxDrift(Duration duration) { return duration / 50; }
+
+// How long a server must assume that a lease of `duration` is in use.
+Duration AddServerMargin(Duration duration) { return duration + GetMaxDrift(duration) + 10ms; }
 
 Duration ClampPollDuration(Duration duration) {
   return std::clamp(duration, kLongPollDuration, kMaxSessionPollDuration);
@@ -36,8 +42,12 @@ uint32_t GetBitsKeptByRequester(const pb::Lease& changed) {
 
 }  // namespace
 
-SessionTable::SessionTable(uint64_t term, Duration lease_duration, const SessionStore& store)
-    : term_(term), lease_duration_(lease_duration), grace_period_end_(GetNow() + GetServerLeaseDuration()) {
+SessionTable::SessionTable(uint64_t term, Duration lease_duration, Duration session_lease_duration,
+                           const SessionStore& store)
+    : term_(term),
+      lease_duration_(lease_duration),
+      session_lease_duration_(std::min(session_lease_duration, lease_duration)),
+      grace_period_end_(GetNow() + AddServerMargin(session_lease_duration_)) {
   for (const auto& [session_id, stored] : store.GetSessions()) {
     Session& session = sessions_[session_id];
     session.record = stored.record;
@@ -45,9 +55,6 @@ SessionTable::SessionTable(uint64_t term, Duration lease_duration, const Session
   }
   detached_count_ = sessions_.size();
 }
-
-// Longer than what the client is told, because their clocks may run at different rates.
-Duration SessionTable::GetServerLeaseDuration() const { return lease_duration_ + lease_duration_ / 50 + 10ms; }
 
 void SessionTable::AddSession(uint64_t session_id, const pb::SessionRecord& record) {
   if (!record.client_name().empty()) {
@@ -148,20 +155,24 @@ void SessionTable::TakeNews(Session& session, pb::PollResponse& response) {
   session.has_news = false;
 }
 
-void SessionTable::Grant(const pb::SessionHeader& header, std::span<pb::Lease> offered, pb::LeaseGrant& grant) {
+void SessionTable::Grant(const pb::SessionHeader& header, Duration wait_time, std::span<pb::Lease> offered,
+                         pb::LeaseGrant& grant) {
   const Session* session = FindSession(header.session_id());
-  if (session == nullptr || !session->is_attached) return;
+  if (session == nullptr) return;
+  grant.set_term(term_);  // Also tells a client to attach whose poll is still with a silent leader.
+  // Without wait_time, a shard that queues requests for a second would disable the caches that relieve it.
+  grant.set_session_duration_ms(ToMilliseconds(wait_time - GetMaxDrift(wait_time) + session_lease_duration_));
+  if (!session->is_attached) return;
   const TimePoint now = GetNow();
   if (!session->revocations.empty() && now - session->revocations.begin()->second.issue_time > kOverdueAge) return;
 
-  grant.set_term(term_);
   grant.set_revocation_sequence(session->last_sequence);
   grant.set_duration_ms(ToMilliseconds(lease_duration_));
   std::vector<std::shared_ptr<PendingChange>> changes;
   for (pb::Lease& lease : offered) {
     lease.set_bits(lease.bits() & header.requested_lease_bits());
     lease.set_bits(lease.bits() & ~barrier_.FindChanges(lease, changes));
-    lease.set_bits(leases_.Add(header.session_id(), lease, now, now + GetServerLeaseDuration()));
+    lease.set_bits(leases_.Add(header.session_id(), lease, now, now + AddServerMargin(lease_duration_)));
     if (lease.bits() != 0) *grant.add_leases() = std::move(lease);
   }
 }
@@ -246,7 +257,7 @@ std::vector<uint64_t> SessionTable::Expire() {
   const TimePoint now = GetNow();
   leases_.RemoveExpired(now);
   // Both timeouts exceed a lease, so a later leader need not wait for a session that has ended.
-  const Duration short_timeout = GetServerLeaseDuration() + kLongPollDuration;
+  const Duration short_timeout = AddServerMargin(lease_duration_) + kLongPollDuration;
   const Duration timeout = std::max(kMinSessionTimeout, 2 * lease_duration_);
 
   std::vector<uint64_t> expired_sessions;

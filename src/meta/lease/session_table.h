@@ -31,7 +31,7 @@ class SessionTable {
   };
 
   // The sessions in `store` may hold leases and handles from earlier terms until they attach.
-  SessionTable(uint64_t term, Duration lease_duration, const SessionStore& store);
+  SessionTable(uint64_t term, Duration lease_duration, Duration session_lease_duration, const SessionStore& store);
 
   void AddSession(uint64_t session_id, const pb::SessionRecord& record);
   void RemoveSession(uint64_t session_id);
@@ -41,8 +41,11 @@ class SessionTable {
 
   Task<Result<pb::PollResponse>> Poll(const pb::PollRequest& request);
 
-  // Grants those of `offered` that the session has requested and that no pending change covers.
-  void Grant(const pb::SessionHeader& header, std::span<pb::Lease> offered, pb::LeaseGrant& grant);
+  // Grants those of `offered` that the session has requested and that no pending change covers, and renews the
+  // session lease. The request reached this node at least `wait_time` ago.
+  void Grant(const pb::SessionHeader& header, Duration wait_time, std::span<pb::Lease> offered, pb::LeaseGrant& grant);
+
+  Duration GetSessionLeaseDuration() const { return session_lease_duration_; }
 
   // Revokes the leases on `changed` for an entry that has just been applied. Returns null if no cache can contradict
   // the entry or what it has `read`.
@@ -61,6 +64,7 @@ class SessionTable {
   // False until no lease of an earlier term can still be in use.
   bool IsGracePeriodOver() const { return detached_count_ == 0 || GetNow() >= grace_period_end_; }
   Task<> WaitForGracePeriod();
+  size_t GetDetachedCount() const { return detached_count_; }
 
   // False until every session has reasserted its handles or has ended.
   bool AreHandlesKnown() const { return detached_count_ == 0; }
@@ -107,12 +111,12 @@ class SessionTable {
   void ExpediteRevocations(uint64_t session_id, uint64_t first_sequence, uint64_t last_sequence);
   void FinishRevocation(Session& session, uint64_t sequence);
   static void TakeNews(Session& session, pb::PollResponse& response);
-  Duration GetServerLeaseDuration() const;
   Task<> ResumeWaiters();
   static void MarkProbablyDead(Session& session);
 
   const uint64_t term_;
   const Duration lease_duration_;
+  const Duration session_lease_duration_;
   const TimePoint grace_period_end_;
   std::map<uint64_t, Session> sessions_;
   size_t detached_count_ = 0;

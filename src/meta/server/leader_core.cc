@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "common/retry_delays.h"
 #include "meta/state/lease_keys.h"
@@ -21,9 +22,19 @@ constexpr Duration kMaxYieldDuration = 100ms;
 }  // namespace
 
 LeaderCore::LeaderCore(const ShardResources& resources, uint64_t term)
-    : resources_(resources), term_(term), sessions_(term, GetConfig().lease_duration, GetStoredSessions()) {
+    : resources_(resources),
+      term_(term),
+      sessions_(term, GetConfig().lease_duration, GetConfig().session_lease_duration, GetStoredSessions()) {
+  if (!sessions_.IsGracePeriodOver()) tasks_.Spawn(LogGracePeriod());
   tasks_.Spawn(CreateRootDirectory());
   tasks_.Spawn(ExpireSessions());
+}
+
+Task<> LeaderCore::LogGracePeriod() {
+  const TimePoint start_time = GetNow();
+  co_await sessions_.WaitForGracePeriod();
+  spdlog::info("shard {}: the grace period ended after {} ms, with {} sessions not attached", GetShardId(),
+               ToMilliseconds(GetNow() - start_time), sessions_.GetDetachedCount());
 }
 
 bool LeaderCore::HasRootDirectory() const {

@@ -72,6 +72,7 @@ class LeaderCore final : public LeaderContext {
   void HandleApplied(uint64_t index, const pb::Command& command, ShardStateMachine::Outcome& outcome);
 
  private:
+  Task<> LogGracePeriod();
   bool HasRootDirectory() const;
   Task<> CreateRootDirectory();
   Task<> ExpireSessions();

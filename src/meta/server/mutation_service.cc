@@ -61,6 +61,7 @@ Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*co
   response.set_max_inline_file_size(GetMaxInlineFileSize());
   response.set_write_epoch(core_.GetAppliedIndex());
   response.set_term(core_.GetTerm());
+  response.set_session_duration_ms(ToMilliseconds(sessions.GetSessionLeaseDuration()));
   co_return std::move(response);
 }
 

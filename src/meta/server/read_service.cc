@@ -13,16 +13,22 @@
 namespace firn::meta {
 
 template <typename Request, typename Response>
-Task<Result<Response>> ReadService::Serve(const Request& request,
+Task<Result<Response>> ReadService::Serve(const CallContext& context, const Request& request,
                                           Status (ReadService::*build)(const Request&, Footprint&, Response&) const) {
   SessionTable& sessions = core_.GetSessions();
   const uint64_t session_id = request.session().session_id();
-  const TimePoint deadline = GetNow() + kRequestTimeout;
+  const TimePoint start_time = GetNow();
+  const TimePoint deadline = start_time + kRequestTimeout;
+  TimePoint read_time;
   Response response;
   Footprint footprint;
   Status status;
   for (bool has_waited = false;; has_waited = true) {
-    if (!core_.CanServeReads()) FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitUntilReadsCanBeServed());
+    // The session lease counts from read_time. It precedes the check of the leadership, and so any later leader's
+    // start.
+    for (read_time = GetNow(); !core_.CanServeReads(); read_time = GetNow()) {
+      FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitUntilReadsCanBeServed());
+    }
     if (session_id != 0 && !sessions.Touch(request.session())) co_return pb::SESSION_EXPIRED;
     status = (this->*build)(request, footprint, response);
     if (const uint64_t intent = FindBlockingIntent(footprint); intent != 0) {
@@ -39,7 +45,7 @@ Task<Result<Response>> ReadService::Serve(const Request& request,
   if (status.ok() && session_id != 0) {
     const pb::Handle& handle = footprint.opened_handle;
     if (handle.fid() != 0) sessions.GetHandles().Open(session_id, handle.fid(), handle.sequence());
-    GrantLeases(request.session(), footprint, *response.mutable_grant());
+    GrantLeases(request.session(), context.queue_time + (read_time - start_time), footprint, *response.mutable_grant());
   }
   std::vector<std::shared_ptr<PendingChange>> changes;
   for (const pb::Lease& lease : footprint.read) sessions.GetBarrier().FindChanges(lease, changes);
@@ -48,18 +54,18 @@ Task<Result<Response>> ReadService::Serve(const Request& request,
   co_return response;
 }
 
-Task<Result<pb::LookupResponse>> ReadService::Lookup(const CallContext& /*context*/, const pb::LookupRequest& request) {
-  return Serve(request, &ReadService::BuildLookup);
+Task<Result<pb::LookupResponse>> ReadService::Lookup(const CallContext& context, const pb::LookupRequest& request) {
+  return Serve(context, request, &ReadService::BuildLookup);
 }
 
-Task<Result<pb::GetInodeResponse>> ReadService::GetInode(const CallContext& /*context*/,
+Task<Result<pb::GetInodeResponse>> ReadService::GetInode(const CallContext& context,
                                                          const pb::GetInodeRequest& request) {
-  return Serve(request, &ReadService::BuildInode);
+  return Serve(context, request, &ReadService::BuildInode);
 }
 
-Task<Result<pb::ReadDirectoryResponse>> ReadService::ReadDirectory(const CallContext& /*context*/,
+Task<Result<pb::ReadDirectoryResponse>> ReadService::ReadDirectory(const CallContext& context,
                                                                    const pb::ReadDirectoryRequest& request) {
-  return Serve(request, &ReadService::BuildListing);
+  return Serve(context, request, &ReadService::BuildListing);
 }
 
 uint64_t ReadService::FindBlockingIntent(const Footprint& footprint) const {
@@ -69,10 +75,11 @@ uint64_t ReadService::FindBlockingIntent(const Footprint& footprint) const {
   return 0;
 }
 
-void ReadService::GrantLeases(const pb::SessionHeader& header, Footprint& footprint, pb::LeaseGrant& grant) {
+void ReadService::GrantLeases(const pb::SessionHeader& header, Duration wait_time, Footprint& footprint,
+                              pb::LeaseGrant& grant) {
   std::erase_if(footprint.offered,
                 [this](const pb::Lease& lease) { return core_.GetIntents().FindOverlap(lease) != 0; });
-  core_.GetSessions().Grant(header, footprint.offered, grant);
+  core_.GetSessions().Grant(header, wait_time, footprint.offered, grant);
 }
 
 Result<pb::Attributes> ReadService::ReadDirectoryInode(Fid fid, const pb::Credentials& caller,

@@ -33,7 +33,7 @@ class ReadService {
   // Runs `build` until it reads nothing that an intent covers, grants leases, and then delays the response until the
   // changes that it reveals are visible to all clients.
   template <typename Request, typename Response>
-  Task<Result<Response>> Serve(const Request& request,
+  Task<Result<Response>> Serve(const CallContext& context, const Request& request,
                                Status (ReadService::*build)(const Request&, Footprint&, Response&) const);
 
   Status BuildLookup(const pb::LookupRequest& request, Footprint& footprint, pb::LookupResponse& response) const;
@@ -43,7 +43,7 @@ class ReadService {
 
   Result<pb::Attributes> ReadDirectoryInode(Fid fid, const pb::Credentials& caller, uint32_t access_bits) const;
   uint64_t FindBlockingIntent(const Footprint& footprint) const;
-  void GrantLeases(const pb::SessionHeader& header, Footprint& footprint, pb::LeaseGrant& grant);
+  void GrantLeases(const pb::SessionHeader& header, Duration wait_time, Footprint& footprint, pb::LeaseGrant& grant);
 
   LeaderCore& core_;
   TieringService& tiering_;

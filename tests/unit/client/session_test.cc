@@ -76,6 +76,7 @@ TEST_F(SessionTest, GrantThatARevocationOvertookIsIgnored) {
 
 TEST_F(SessionTest, ResponseWithExpiredLeaseDoesNotReplaceLeasedAttributes) {
   LeaseCache cache(10, 3s);
+  cache.RenewSessionLease(GetNow() + 1s);
   pb::GetInodeRequest request;
   request.set_fid(kRootFid);
   pb::GetInodeResponse response;
@@ -103,6 +104,31 @@ TEST_F(SessionTest, FailoverDoesNotSurfaceAndKeepsHandles) {
   EXPECT_OK(Run(first_, first_->Close(handle)));
   world_.RunFor(3s);
   EXPECT_EQ(GetShardStatus(kFirstShard).counters().orphans(), 0);
+}
+
+TEST_F(SessionTest, OneReadRenewsTheSessionLeaseForAllLeases) {
+  for (const char* name : {"a", "b"}) CreateFile(second_, name);
+  for (const char* name : {"a", "b"}) EXPECT_OK(Run(first_, first_->Lookup(root_, kRootFid, name)));
+  world_.RunFor(config_.session_lease_duration);
+  EXPECT_EQ(CountRequests(first_, first_->Lookup(root_, kRootFid, "a")), 1);
+  EXPECT_EQ(CountRequests(first_, first_->Lookup(root_, kRootFid, "b")), 0);
+}
+
+TEST_F(SessionTest, NewLeaderWaitsOnlyForTheSessionLeaseOfASilentClient) {
+  const Fid fid = CreateFile(second_, "name");
+  sim::Process& leader = GetLeader(kFirstShard);
+  const TimePoint start_time = GetNow();
+  const InodeInfo cached = *Run(first_, first_->Lookup(root_, kRootFid, "name"));
+  world_.GetFabric().Isolate(*first_.process);
+  leader.Crash();
+  EXPECT_OK(Run(second_, second_->Unlink(root_, kRootFid, "name")));
+  EXPECT_LT(GetNow() - start_time, 2s);
+  EXPECT_LT(std::max(cached.name_expiry, cached.attributes_expiry), GetNow());
+
+  Caller caller;
+  caller.timeout = 10ms;  // Both calls start before the leases themselves expire.
+  EXPECT_EQ(Run(first_, first_->Lookup(caller, kRootFid, "name")).code(), pb::UNAVAILABLE);
+  EXPECT_EQ(Run(first_, first_->GetAttributes(caller, fid)).code(), pb::UNAVAILABLE);
 }
 
 TEST_F(SessionTest, MutationWhoseResponseIsLostIsAppliedOnce) {

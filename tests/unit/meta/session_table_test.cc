@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kTerm = 7;
 constexpr Duration kLeaseDuration = 3s;
+constexpr Duration kSessionLeaseDuration = 1s;
 constexpr uint64_t kHolder = 1;
 constexpr uint64_t kWriter = 2;
 constexpr Fid kFile = MakeFid(kFirstShard, 2);
@@ -36,7 +37,7 @@ class SessionTableTest : public testing::Test {
 
   uint32_t Grant(uint64_t session_id, pb::Lease lease) {
     pb::LeaseGrant grant;
-    table.Grant(MakeHeader(session_id), {&lease, 1}, grant);
+    table.Grant(MakeHeader(session_id), /*wait_time=*/0s, {&lease, 1}, grant);
     return grant.leases().empty() ? 0 : grant.leases(0).bits();
   }
 
@@ -71,7 +72,7 @@ class SessionTableTest : public testing::Test {
   sim::MemoryStore store;
   ShardState state{kFirstShard, store};
   SessionStore stored_sessions{state};
-  SessionTable table{kTerm, kLeaseDuration, stored_sessions};
+  SessionTable table{kTerm, kLeaseDuration, kSessionLeaseDuration, stored_sessions};
 };
 
 TEST_F(SessionTableTest, ChangeRevokesOnlyItsBits) {
@@ -245,9 +246,18 @@ TEST_F(SessionTableTest, SessionInALongPollGetsTimeToAnswerWhenItsNameIsTaken) {
   EXPECT_EQ(table.Expire(), std::vector{kFirst});
 }
 
+TEST_F(SessionTableTest, SessionLeaseCoversSlightlyLessThanTheWaitAtTheServer) {
+  constexpr Duration kWaitTime = 5s;
+  pb::LeaseGrant grant;
+  table.Grant(MakeHeader(kHolder), kWaitTime, {}, grant);
+  const Duration remaining_time = std::chrono::milliseconds(grant.session_duration_ms()) - kWaitTime;
+  EXPECT_GT(remaining_time, kSessionLeaseDuration / 2);
+  EXPECT_LT(remaining_time, kSessionLeaseDuration);
+}
+
 TEST_F(SessionTableTest, BacklogOfTheGracePeriodResumesGradually) {
   stored_sessions.Open({});
-  SessionTable new_table(kTerm + 1, kLeaseDuration, stored_sessions);
+  SessionTable new_table(kTerm + 1, kLeaseDuration, kSessionLeaseDuration, stored_sessions);
   TaskScope waiters;
   for (int index = 0; index < 10'000; ++index) waiters.Spawn(new_table.WaitForGracePeriod());
   while (!new_table.IsGracePeriodOver()) world.RunFor(1ms);
