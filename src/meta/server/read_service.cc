@@ -19,6 +19,7 @@ Task<Result<Response>> ReadService::Serve(const CallContext& context, const Requ
   const uint64_t session_id = request.session().session_id();
   const TimePoint start_time = GetNow();
   const TimePoint deadline = start_time + kRequestTimeout;
+  const uint64_t start_index = core_.GetAppliedIndex();
   TimePoint read_time;
   Response response;
   Footprint footprint;
@@ -31,7 +32,7 @@ Task<Result<Response>> ReadService::Serve(const CallContext& context, const Requ
     }
     if (session_id != 0 && !sessions.Touch(request.session())) co_return pb::SESSION_EXPIRED;
     status = (this->*build)(request, footprint, response);
-    if (const uint64_t intent = FindBlockingIntent(footprint); intent != 0) {
+    if (const uint64_t intent = FindBlockingIntent(footprint, start_index); intent != 0) {
       FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitForIntent(intent, deadline, has_waited));
     } else if (sessions.GetHandles().IsReserved(footprint.opened_handle.fid())) {
       if (!co_await sessions.GetHandles().GetChangeNotifier().Wait(deadline)) co_return pb::UNAVAILABLE;
@@ -68,9 +69,9 @@ Task<Result<pb::ReadDirectoryResponse>> ReadService::ReadDirectory(const CallCon
   return Serve(context, request, &ReadService::BuildListing);
 }
 
-uint64_t ReadService::FindBlockingIntent(const Footprint& footprint) const {
+uint64_t ReadService::FindBlockingIntent(const Footprint& footprint, uint64_t start_index) const {
   for (const pb::Lease& lease : footprint.read) {
-    if (const uint64_t intent = core_.GetIntents().FindOverlap(lease); intent != 0) return intent;
+    if (const uint64_t intent = core_.GetIntents().FindOverlap(lease, start_index); intent != 0) return intent;
   }
   return 0;
 }

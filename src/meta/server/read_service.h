@@ -42,7 +42,7 @@ class ReadService {
                       pb::ReadDirectoryResponse& response) const;
 
   Result<pb::Attributes> ReadDirectoryInode(Fid fid, const pb::Credentials& caller, uint32_t access_bits) const;
-  uint64_t FindBlockingIntent(const Footprint& footprint) const;
+  uint64_t FindBlockingIntent(const Footprint& footprint, uint64_t start_index) const;
   void GrantLeases(const pb::SessionHeader& header, Duration wait_time, Footprint& footprint, pb::LeaseGrant& grant);
 
   LeaderCore& core_;

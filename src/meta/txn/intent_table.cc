@@ -1,10 +1,21 @@
 #include "meta/txn/intent_table.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "meta/state/lease_keys.h"
 
 namespace firn::meta {
+namespace {
+
+// Such a step changes no attribute of the parent but its times.
+bool ChangesFileName(const pb::Step& step) {
+  if (step.has_remove_entry()) return !S_ISDIR(step.remove_entry().entry().type());
+  return step.has_add_entry() && !S_ISDIR(step.add_entry().entry().type());
+}
+
+}  // namespace
 
 void IntentTable::Reload() {
   holders_.clear();
@@ -62,11 +73,13 @@ uint64_t IntentTable::FindConflict(const Steps& steps) const {
   return 0;
 }
 
-uint64_t IntentTable::FindOverlap(const pb::Lease& lease) const {
+uint64_t IntentTable::FindOverlap(const pb::Lease& lease, uint64_t start_index) const {
   const bool depends_on_all_names = lease.name().empty() && (lease.bits() & (pb::LEASE_LIST | pb::LEASE_ATTR)) != 0;
+  const bool reads_only_attributes = (lease.bits() & ~kStatBits) == 0;
   HolderKey key(lease.fid(), lease.name());
   if (depends_on_all_names) key.second.reset();
   for (auto [holder, end] = holders_.equal_range(key); holder != end; ++holder) {
+    if (reads_only_attributes && holder->second.index > start_index && ChangesFileName(*holder->second.step)) continue;
     std::vector<pb::Lease> changed_leases;
     AppendChangedLeases(*holder->second.step, changed_leases);
     for (const pb::Lease& changed : changed_leases) {

@@ -38,7 +38,11 @@ class IntentTable {
 
   // An intent that may change something that `lease` covers. Its transaction may already have been acknowledged, so
   // a read must wait for it.
-  uint64_t FindOverlap(const pb::Lease& lease) const;
+  //
+  // Intents after `start_index`, the applied index at the read's start, are concurrent with the read. Their effect on a
+  // directory's times is ignored, or overlapping renames would starve its stat. Any other effect counts, because the
+  // read could show a later change without it.
+  uint64_t FindOverlap(const pb::Lease& lease, uint64_t start_index = UINT64_MAX) const;
 
   // The inodes and directories that `steps` lock.
   static std::vector<Fid> GetLockedFids(const Steps& steps);

@@ -44,6 +44,15 @@ class OneRoundCommitTest : public ClientTest {
 
   Task<Status> Rename() { return first_->Rename(root_, source_directory, "file", target_directory, "file"); }
 
+  Task<Status> RenameNumberedFiles(int count) {
+    for (int index = 0; index < count; ++index) {
+      const std::string name = std::to_string(index);
+      FIRN_CO_RETURN_IF_ERROR(co_await first_->Rename(root_, source_directory, name, target_directory, name));
+      co_await Sleep(50ms);
+    }
+    co_return Status();
+  }
+
   // The client dies too, so that no retry completes the rename.
   void CrashCoordinatorAndClient() {
     ASSERT_TRUE(world_.RunUntil([this] { return coordinator != nullptr; }, 10s));
@@ -80,6 +89,23 @@ TEST_F(OneRoundCommitTest, StagedRenameWithoutTheOtherIntentIsAborted) {
   EXPECT_FALSE(result->has_value());
   EXPECT_EQ(FindFile(source_directory), file);
   EXPECT_EQ(FindFile(target_directory), 0);
+}
+
+TEST_F(OneRoundCommitTest, OverlappingRenamesDoNotStarveTheStatOfTheirDirectory) {
+  static constexpr Duration kIntentDuration = 400ms;
+  constexpr int kRenameCount = 300;
+  filter_ = nullptr;
+  for (int index = 0; index < kRenameCount; ++index) CreateFile(first_, std::to_string(index), {}, source_directory);
+  world_.GetFabric().SetDelayFunction([](const sim::Message& message) {
+    return message.method == methods::kFinishIntent.id ? kIntentDuration : Duration::zero();
+  });
+  const auto renames = world_.Start(*first_.process, RenameNumberedFiles(kRenameCount));
+  world_.RunFor(1s);
+  const TimePoint start_time = GetNow();
+  EXPECT_OK(Run(second_, second_->GetAttributes(root_, source_directory)));
+  EXPECT_LT(GetNow() - start_time, 2 * kIntentDuration);
+  ASSERT_TRUE(world_.RunUntil([&] { return renames->has_value(); }, 60s));
+  EXPECT_OK(renames->value_or(pb::TIMED_OUT));
 }
 
 }  // namespace
