@@ -99,6 +99,10 @@ class Network {
   // An empty `handler` unregisters. A method without a handler answers UNAVAILABLE, as while the process starts.
   virtual void SetHandler(MethodId method, RequestHandler handler) = 0;
 
+  // Tells the queue of a busy node that requests which arrived at `arrival_time` are resuming. For a moment it then
+  // starts no younger ones.
+  virtual void YieldToBacklog(TimePoint /*arrival_time*/) {}
+
   // The newest cluster map that this endpoint has learned, or null. It gives the addresses of added nodes. Use it
   // through cluster/map_client.h.
   const std::shared_ptr<const pb::ClusterMap>& GetClusterMap() const { return cluster_map_; }

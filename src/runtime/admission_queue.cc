@@ -25,9 +25,9 @@ void AdmissionQueue::Flow::RefuseExpired(TimePoint time) {
 }
 
 bool AdmissionQueue::TryAdmit() {
-  if (timer_ != 0) return waiting_requests_.empty() && loop_.GetNow() < slice_end_;
-  StartTimeSlice();
-  return true;
+  const TimePoint now = loop_.GetNow();
+  if (timer_ == 0) StartTimeSlice();
+  return waiting_requests_.empty() && now >= hold_end_ && now < slice_end_;
 }
 
 void AdmissionQueue::Push(Flow& flow, TimePoint deadline, Duration age, Callback callback) {
@@ -42,6 +42,16 @@ void AdmissionQueue::Push(Flow& flow, TimePoint deadline, Duration age, Callback
   waiting_requests_.insert(request);
 }
 
+void AdmissionQueue::HoldLaterRequests(TimePoint deadline, TimePoint end_time) {
+  hold_priority_ = deadline;
+  hold_end_ = end_time;
+}
+
+bool AdmissionQueue::CanStartNextRequest() const {
+  return !waiting_requests_.empty() &&
+         (waiting_requests_.begin()->priority <= hold_priority_ || loop_.GetNow() >= hold_end_);
+}
+
 void AdmissionQueue::StartTimeSlice() {
   const TimePoint now = loop_.GetNow();
   slice_end_ = now + kTimeSlice;
@@ -53,11 +63,12 @@ void AdmissionQueue::StartTimeSlice() {
 
 void AdmissionQueue::RunWaitingRequests() {
   StartTimeSlice();
-  do {
+  while (CanStartNextRequest()) {
     Request& request = *waiting_requests_.begin();
     request.callback(/*is_admitted=*/true);
     request.flow->requests_.erase(request.position);
-  } while (!waiting_requests_.empty() && loop_.GetNow() < slice_end_);
+    if (loop_.GetNow() >= slice_end_) break;
+  }
 }
 
 }  // namespace firn

@@ -51,13 +51,19 @@ class AdmissionQueue {
   bool TryAdmit();
   void Push(Flow& flow, TimePoint deadline, Duration age, Callback callback);
 
+  // Until `end_time`, starts no request that would go after one with `deadline`.
+  void HoldLaterRequests(TimePoint deadline, TimePoint end_time);
+
  private:
+  bool CanStartNextRequest() const;
   void StartTimeSlice();
   void RunWaitingRequests();
 
   EventLoop& loop_ = EventLoop::GetCurrent();
   boost::intrusive::multiset<Request, boost::intrusive::constant_time_size<false>> waiting_requests_;
   TimePoint slice_end_;
+  TimePoint hold_priority_;
+  TimePoint hold_end_;
   EventLoop::TimerId timer_ = 0;  // Fires after the loop's next I/O. Never 0 while a request waits.
 };
 

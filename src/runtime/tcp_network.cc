@@ -15,6 +15,8 @@ constexpr Duration kProgressInterval = 500ms;
 // A request leaves the queue with at least this much of its caller's timeout left, or half of a short one. Otherwise
 // its work would be wasted, and its caller would not know whether it was applied.
 constexpr Duration kServiceMargin = 1s;
+// Longer than one batch of a backlog takes.
+constexpr Duration kYieldDuration = 50ms;
 
 }  // namespace
 
@@ -175,6 +177,10 @@ void TcpNetwork::SetHandler(MethodId method, RequestHandler handler) {
   } else {
     handlers_.erase(method);
   }
+}
+
+void TcpNetwork::YieldToBacklog(TimePoint arrival_time) {
+  admission_queue_.HoldLaterRequests(arrival_time + kRequestTimeout - kServiceMargin, GetNow() + kYieldDuration);
 }
 
 void TcpNetwork::SetClusterMap(SharedMap map) {

@@ -23,6 +23,7 @@ class TcpNetwork final : public Network {
             ResponseCallback callback) override;
   void Send(Destination destination, MethodId method, const google::protobuf::MessageLite& message) override;
   void SetHandler(MethodId method, RequestHandler handler) override;
+  void YieldToBacklog(TimePoint arrival_time) override;
   void SetClusterMap(SharedMap map) override;
 
   // Runs this network's handler of `method` on an empty request, as if a client had sent it.

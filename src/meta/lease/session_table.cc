@@ -21,7 +21,7 @@ constexpr Duration kOverdueAge = 1500ms;
 // The requests that waited for the grace period resume in batches, each after the last has run. Otherwise the log's
 // completions queue behind seconds of them, and all leaders of the process hand over as if the disk were stuck.
 constexpr Duration kResumeInterval = 1ms;
-constexpr size_t kResumeBatchSize = 128;  // Enough to get as much of the loop as new requests do.
+constexpr size_t kResumeBatchSize = 128;
 
 // How much the clocks of a client and a server may drift apart within `duration`.
 Duration GetMaxDrift(Duration duration) { return duration / 50; }
@@ -282,9 +282,9 @@ std::vector<uint64_t> SessionTable::Expire() {
 
 Task<> SessionTable::WaitForGracePeriod() {
   if (IsGracePeriodOver()) co_return;
-  if (waiter_count_++ % kResumeBatchSize == 0) waiter_batches_.emplace_back();
+  if (waiter_count_++ % kResumeBatchSize == 0) waiter_batches_.push_back({.start_time = GetNow()});
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(ResumeWaiters());
-  co_await waiter_batches_.back().Wait();
+  co_await waiter_batches_.back().resumed.Wait();
 }
 
 Task<> SessionTable::ResumeWaiters() {
@@ -295,6 +295,7 @@ Task<> SessionTable::ResumeWaiters() {
   while (!waiter_batches_.empty()) {
     waiter_batches_.pop_front();
     if (waiter_batches_.empty()) break;
+    if (report_backlog_) report_backlog_(waiter_batches_.front().start_time);
     const Future<bool> has_resumed;
     EventLoop::GetCurrent().Post([has_resumed] { has_resumed.Set(true); });
     co_await has_resumed.Take();

@@ -64,6 +64,8 @@ class SessionTable {
   // False until no lease of an earlier term can still be in use.
   bool IsGracePeriodOver() const { return detached_count_ == 0 || GetNow() >= grace_period_end_; }
   Task<> WaitForGracePeriod();
+  // After the grace period, `callback` gets the start of the oldest wait whenever a batch has yet to resume.
+  void SetBacklogCallback(Function<void(TimePoint)> callback) { report_backlog_ = std::move(callback); }
   size_t GetDetachedCount() const { return detached_count_; }
 
   // False until every session has reasserted its handles or has ended.
@@ -105,6 +107,11 @@ class SessionTable {
     void AnnounceNews();
   };
 
+  struct WaiterBatch {
+    TimePoint start_time;
+    Notifier resumed;
+  };
+
   Session* FindSession(uint64_t session_id);
   void Attach(Session& session);
   void AddRevocation(Session& session, PendingRevocation revocation, const Requester& requester);
@@ -121,8 +128,9 @@ class SessionTable {
   std::map<uint64_t, Session> sessions_;
   size_t detached_count_ = 0;
   Notifier all_attached_;
-  std::deque<Notifier> waiter_batches_;  // The tasks that wait for the end of the grace period.
+  std::deque<WaiterBatch> waiter_batches_;  // The tasks that wait for the end of the grace period.
   size_t waiter_count_ = 0;
+  Function<void(TimePoint)> report_backlog_;
   uint64_t revocation_count_ = 0;
   LeaseTable leases_;
   HandleTable handles_;

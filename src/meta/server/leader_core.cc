@@ -25,6 +25,7 @@ LeaderCore::LeaderCore(const ShardResources& resources, uint64_t term)
     : resources_(resources),
       term_(term),
       sessions_(term, GetConfig().lease_duration, GetConfig().session_lease_duration, GetStoredSessions()) {
+  sessions_.SetBacklogCallback([this](TimePoint arrival_time) { GetNetwork().YieldToBacklog(arrival_time); });
   if (!sessions_.IsGracePeriodOver()) tasks_.Spawn(LogGracePeriod());
   tasks_.Spawn(CreateRootDirectory());
   tasks_.Spawn(ExpireSessions());

@@ -258,12 +258,16 @@ TEST_F(SessionTableTest, SessionLeaseCoversSlightlyLessThanTheWaitAtTheServer) {
 TEST_F(SessionTableTest, BacklogOfTheGracePeriodResumesGradually) {
   stored_sessions.Open({});
   SessionTable new_table(kTerm + 1, kLeaseDuration, kSessionLeaseDuration, stored_sessions);
+  const TimePoint start_time = GetNow();
+  TimePoint reported_time = kNoDeadline;
+  new_table.SetBacklogCallback([&](TimePoint time) { reported_time = time; });
   TaskScope waiters;
   for (int index = 0; index < 10'000; ++index) waiters.Spawn(new_table.WaitForGracePeriod());
   while (!new_table.IsGracePeriodOver()) world.RunFor(1ms);
   world.RunFor(20ms);
   EXPECT_GT(waiters.GetTaskCount(), 5000);
   EXPECT_LT(waiters.GetTaskCount(), 9000);
+  EXPECT_EQ(reported_time, start_time);
   world.RunFor(1s);
   EXPECT_EQ(waiters.GetTaskCount(), 0);
 }

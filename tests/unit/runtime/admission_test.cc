@@ -49,21 +49,41 @@ class AdmissionTest : public testing::Test {
   TaskScope calls;
 };
 
-TEST(AdmissionQueueTest, AgeCountsAsTimeInTheQueue) {
+class AdmissionQueueTest : public testing::Test {
+ protected:
+  void Push(char name, Duration timeout, Duration age = 0s) {
+    queue.Push(flow, start_time + timeout, age, [this, name](bool /*is_admitted*/) { start_order += name; });
+  }
+
+  Task<> WaitUntilStarted(size_t count) const {
+    while (start_order.size() < count) co_await Sleep(1ms);
+  }
+
   SystemLoop loop;
+  const TimePoint start_time = GetNow();
   AdmissionQueue queue;
   AdmissionQueue::Flow flow;
-  ASSERT_TRUE(queue.TryAdmit());
   std::string start_order;
-  const TimePoint now = GetNow();
-  queue.Push(flow, now + 5s, /*age=*/0s, [&](bool) { start_order += 'a'; });
-  queue.Push(flow, now + 7s, /*age=*/0s, [&](bool) { start_order += 'c'; });
-  queue.Push(flow, now + 9s, /*age=*/3s, [&](bool) { start_order += 'b'; });
-  const auto wait_until_started = [&]() -> Task<> {
-    while (start_order.size() < 3) co_await Sleep(1ms);
-  };
-  loop.RunUntilComplete(wait_until_started());
+};
+
+TEST_F(AdmissionQueueTest, AgeCountsAsTimeInTheQueue) {
+  queue.TryAdmit();
+  Push('a', 5s);
+  Push('c', 7s);
+  Push('b', 9s, /*age=*/3s);
+  loop.RunUntilComplete(WaitUntilStarted(3));
   EXPECT_EQ(start_order, "abc");
+}
+
+TEST_F(AdmissionQueueTest, HoldDelaysOnlyLaterRequests) {
+  queue.HoldLaterRequests(start_time + 6s, kNoDeadline);
+  EXPECT_FALSE(queue.TryAdmit());
+  Push('b', 7s);
+  Push('a', 9s, /*age=*/4s);
+  loop.RunUntilComplete(WaitUntilStarted(1));
+  EXPECT_EQ(start_order, "a");
+  queue.HoldLaterRequests(start_time + 6s, GetNow() + 1ms);
+  loop.RunUntilComplete(WaitUntilStarted(2));
 }
 
 TEST_F(AdmissionTest, QueuedCallsOutlastTheirAttemptTimeout) {
