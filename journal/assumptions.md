@@ -113,4 +113,5 @@ as do all shared mappings of resident files. The build's message named only rele
 | A `Flush` for a sync, beside one that does not wait | `FlushMemTable`, of a later RocksDB than 7.8, waits for all immutable memory tables, also if the active one is empty. |
 | The listener that sizes the block cache | `listener.h` of 7.8: callbacks hold no lock of the database, so they may read a property. |
 | Admission control, the TLS stream, the removal handlers | The code of Firn alone; the libraries' sources were not opened again. |
+| The session lease | Each use of a client's cache, and each timeout for the kernel, passes through a function that checks it. Own directories rely on the check of the parent's permissions. |
 | The guards for moved directories, rename loops and the file position | Every read of a caller's memory is on a worker and has a timeout. The position guard misses repeats for 1 s after a negative check, and a stale entry for a registered file can make it refuse a valid write. |

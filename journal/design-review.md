@@ -89,6 +89,7 @@ pairs in `src/`, none equal to the letter, and most of them lists of constants. 
 | `cluster_command.cc` also queried and formatted the process list. | `local_cluster/process_list`. |
 | Metaphors in names: book, borrow, steer, note, sighting. | Schedule, acquire, reconcile, track, lookup result. |
 | `cluster/placement.h` holds queries of the configuration, while placement is in `cluster_map`. | Left: a new name would touch 30 files. |
+| "Room" and "overdraft" in the client's byte budgets. | Left: those files were being changed for speed. |
 | Findings 1, 6, 7 and 9 | Left, for the reasons above. |
 
 ### The manual and the input files
