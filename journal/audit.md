@@ -330,3 +330,5 @@ now exits after 10 idle seconds.
   `ENOTCONN` outside the fault (12 times in the first rehearsal). Idle handles are now reopened. The check is unchanged.
 - The checker allowed a refused release for 5 s after a fault. The manual allows it until the archive copy is rebuilt, which
   took longer with more data, and for 30 s after mounts died together with the servers. The checker now uses these conditions.
+  A second model read the change: it is **less strict** in these two cases and in no other, and acceptable, because the manual
+  had both before. The first covers every file, not only those whose copy is lost, for at most the 60 s of A4.

@@ -158,6 +158,13 @@ def test_checker_accepts_refused_release_only_until_archive_is_rebuilt(target, t
     assert [violation.promise for violation in check_calls([release], list_fault_events(events), 0)] == expected
 
 
+@pytest.mark.parametrize(("time", "expected"), [(35, []), (37, ["A3"])])
+def test_checker_accepts_refused_release_only_until_dead_sessions_end(time, expected):
+    fault = Call("fault", 0, 1, {"kind": "kill_all", "target": "all", "scope": "outage", "mounts": ["host:/mnt"]})
+    release = Call("firn", time, time, {"command": ["hsm", "release"]}, {"status": 75})
+    assert [violation.promise for violation in check_calls([release], [fault], 0)] == expected
+
+
 def test_checker_finds_lost_request():
     assert list_violated_promises("restores", state={"result": make_state(released=True)}) == {"H3"}
 
