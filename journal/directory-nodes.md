@@ -120,3 +120,9 @@ All six new cases of `test_moved_directories.py` got the wrong error before.
 An audit of directory races alone (372,000 calls) then found a wrong `ENOENT` that this change had made likely. In
 `rename("b", "b")` the source got a placeholder and the target its real node, which the kernel marked as dead after a rename
 that replaced nothing. Two nodes of one parent could already cause that. Such a target now always gets a placeholder.
+
+The next such audit had one `ESTALE` from a rename, probably because an ancestor moved between the two lookups of the
+repeat. `EINVAL` is right then, so the repeat is never failed. Reading the code for that showed that a source with the
+target's name was taken for the target, which a test confirmed. I also expected the kernel to swallow the `ESTALE` of an
+existing target's revalidation, and the commit message says that it did. That test passed before the change too, so it is
+only a precaution. The third audit (357,000 calls, 25,000 renames) found nothing.
