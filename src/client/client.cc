@@ -105,6 +105,11 @@ std::optional<InodeInfo> Client::FindCachedEntry(const Caller& caller, Fid paren
 }
 
 Fid Client::FindLeasedName(Fid parent, std::string_view name) {
+  const LeaseCache::Name* entry = parts_->sessions.GetCache(parent).FindLeasedName(parent, name);
+  return entry != nullptr ? entry->fid : 0;
+}
+
+Fid Client::FindCurrentName(Fid parent, std::string_view name) {
   const LeaseCache::Name* entry = parts_->sessions.GetCache(parent).FindName(parent, name);
   return entry != nullptr ? entry->fid : 0;
 }

@@ -45,6 +45,8 @@ class Client {
   std::optional<InodeInfo> FindCachedEntry(const Caller& caller, Fid parent, std::string_view name);
 
   // The FID of a name that a lease covers, or 0. Sends no request and checks no permission.
+  Fid FindCurrentName(Fid parent, std::string_view name);
+  // The same without a session lease: a change of the name causes a revocation, unless the leader has changed.
   Fid FindLeasedName(Fid parent, std::string_view name);
 
   // Resolves `path` from the directory `start`. Follows no symbolic link.

@@ -47,6 +47,8 @@ class LeaseCache {
   std::shared_ptr<const LayoutWindow> FindLayout(Fid fid, uint64_t offset);
   const std::string* FindSymlinkTarget(Fid fid);
 
+  // Ignores the session lease, so the result can be outdated after a change of leader.
+  const Name* FindLeasedName(Fid parent, std::string_view name);
   // What the name referred to when last seen, with or without a lease. Good enough for the FID that a mutation
   // expects, because the shard checks it.
   const Name* FindHint(Fid parent, std::string_view name);
@@ -85,8 +87,6 @@ class LeaseCache {
     TimePoint expiry;
   };
 
-  // Ignores the session lease.
-  const Name* FindLeasedName(Fid parent, std::string_view name);
   Inode* StoreInode(const pb::Attributes& attributes, uint32_t bits, TimePoint expiry);
   void StoreName(Fid parent, const pb::DirectoryEntry& entry, TimePoint expiry);
   void StoreLayout(const pb::GetInodeResponse& response, TimePoint expiry);

@@ -69,10 +69,11 @@ Task<bool> DirectoryFollower::HasMoved(Node node, absl::flat_hash_set<Node>& cur
     const Fid fid = nodes_.GetFid(node);
     const Fid parent = nodes_.GetFid(key->first);
     checked_names_.emplace(parent, key->second);
+    checked_nodes.push_back(std::exchange(node, key->first));
+    if (client_.FindLeasedName(parent, key->second) == fid) continue;
     const auto inode = co_await client_.LookupForTraversal(superuser_, parent, key->second);
     if (!inode.ok()) co_return inode.code() == pb::NOT_FOUND || inode.code() == pb::STALE;
     if (inode->attributes.fid() != fid) co_return true;
-    checked_nodes.push_back(std::exchange(node, key->first));
   }
   current_nodes.insert(checked_nodes.begin(), checked_nodes.end());
   co_return false;

@@ -66,7 +66,7 @@ RenameLoopGuard::Nodes RenameLoopGuard::ListUnconfirmedAncestors(Node node) {
   size_t index = 0;
   for (; index + 1 < nodes.size(); ++index) {
     const std::string& name = nodes_.FindLocation(nodes[index])->second;
-    if (client_.FindLeasedName(nodes_.GetFid(nodes[index + 1]), name) != nodes_.GetFid(nodes[index])) break;
+    if (client_.FindCurrentName(nodes_.GetFid(nodes[index + 1]), name) != nodes_.GetFid(nodes[index])) break;
   }
   nodes.erase(nodes.begin(), nodes.begin() + std::min(index + 1, nodes.size()));
   return nodes;
