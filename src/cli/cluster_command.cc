@@ -114,7 +114,7 @@ ExitStatus RunDown(const ClusterArguments& arguments) {
   Result<LocalCluster> cluster = OpenExistingCluster(arguments.directory);
   if (!cluster.ok()) return ReportUsageError(cluster.status());
   if (const Status lock = cluster->Lock(); !lock.ok()) return ReportStatus(lock);
-  return ReportStatus(LocalCluster::StopProcesses(cluster->ListProcesses()));
+  return ReportStatus(LocalCluster::StopProcesses(cluster->ListProcesses(/*includes_removed_nodes=*/true)));
 }
 
 ExitStatus RunStatus(const ClusterArguments& arguments) {

@@ -179,3 +179,11 @@ def test_status_explains_a_waiting_shard_and_force_election_ends_the_wait(cluste
     cluster.run_firn("force-election", *config, "--without", "meta-2", "--as", "meta-0")
     assert cluster.get_status()["unreachable_nodes"] == ["meta-2"]
     assert (cluster.mounts[1] / "file").read_text() == "content"
+
+
+def test_down_stops_a_removed_node(cluster):
+    pid = cluster.get_process("mover-0").pid
+    for command in ("drain", "remove"):
+        cluster.run_firn("node", command, "--config", cluster.directory / "firn.toml", "mover-0")
+    cluster.stop_all()
+    assert has_exited(pid)

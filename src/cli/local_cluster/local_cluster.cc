@@ -124,11 +124,11 @@ std::filesystem::path LocalCluster::GetPidPath(std::string_view name) const {
   return directory_ / "run" / fmt::format("{}.pid", name);
 }
 
-std::vector<LocalProcess> LocalCluster::ListProcesses() const {
+std::vector<LocalProcess> LocalCluster::ListProcesses(bool includes_removed_nodes) const {
   std::vector<LocalProcess> processes;
   processes.reserve(config_.nodes.size() + mount_count_);
   for (const NodeConfig& node : config_.nodes) {
-    if (!node.is_removed) processes.push_back({node, directory_ / "data" / node.name});
+    if (includes_removed_nodes || !node.is_removed) processes.push_back({node, directory_ / "data" / node.name});
   }
   for (uint32_t index = 0; index < mount_count_; ++index) {
     processes.push_back(

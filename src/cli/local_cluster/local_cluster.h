@@ -36,7 +36,7 @@ class LocalCluster {
   uint32_t GetMountCount() const { return mount_count_; }
 
   // The nodes, then the mounts.
-  std::vector<LocalProcess> ListProcesses() const;
+  std::vector<LocalProcess> ListProcesses(bool includes_removed_nodes = false) const;
 
   // Creates the directory if it is absent, waits for other commands that change the cluster, and reloads its state.
   // The methods below need this lock.
