@@ -108,3 +108,9 @@ rocksdb::Env* GetRocksDbEnvironment() {
 // NOLINTNEXTLINE(bugprone-reserved-identifier)
 extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\nrace:libzstd.so\n"; }
 #endif
+
+#if __has_feature(address_sanitizer)
+// Matches only glibc's record of a thread_local destructor. Each of RocksDB's pool threads still has one at exit.
+// NOLINTNEXTLINE(bugprone-reserved-identifier)
+extern "C" const char* __lsan_default_suppressions() { return "leak:__cxa_thread_atexit_impl\n"; }
+#endif

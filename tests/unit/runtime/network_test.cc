@@ -278,6 +278,9 @@ TEST_F(NetworkTest, CallbackMayDestroyTheNetwork) {
 }
 
 TEST_F(NetworkTest, AcceptSurvivesExhaustedDescriptors) {
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "the vptr check opens a pipe, and reports a valid object if no descriptor is free";
+#endif
   StartServer();
   const std::unique_ptr<Network> established = cluster.CreateClientFactory().CreateNetwork();
   ASSERT_TRUE(loop.RunUntilComplete(CallNode(*established, {1, 0}, kEcho, {}, kTimeout)).ok());
