@@ -18,3 +18,20 @@ counts as deep.
 
 The choice is by reasoning; the alternatives have not been measured yet. `Client::CreateDirectory` takes an explicit
 shard for that comparison.
+
+## The directories of a parallel job
+
+2027-01-08. mdtest gives each rank a directory at depth 4, so one shard's event loop served nearly the whole job.
+
+| Option | Outcome |
+| --- | --- |
+| Spread depth 4 too | Fits this benchmark's paths and no others |
+| The shard spreads siblings that come from different sessions | Also sees one rank on each machine, but two attempts of one request could get different plans |
+| The mount spreads a directory if another thread made a sibling in the last 100 ms | Chosen. tar, `cp -r` and git make their directories on one thread, and keep them local |
+
+With 64 processes, unlink became 2.5 times as fast and stat 1.5 times (`throughput-limits.md`). The costs:
+
+- The metadata servers' CPU time for that job rose from 15 to 24 s.
+- A shell loop looks like a parallel job. 200 `mkdir` commands took 1.84 s (1.62 to 1.84) instead of 1.42 (1.40 to 1.51), and
+  199 `mv` commands between those directories 2.23 s (2.04 to 2.37) instead of 1.73 (1.71 to 1.92), on a loaded machine.
+- Each mount's first directory stays, so a job with one rank on each machine gains nothing.

@@ -43,3 +43,26 @@ after 500,000. That stops the cost from growing with the memory table, but the l
 
 **Range deletions are passed through.** Turning short ranges into point deletions was written and removed again: the
 only caller deletes a whole shard. A caller that deletes many small ranges should delete keys instead.
+
+## Which flushes are compacted at once
+
+2027-01-08. A file was marked for compaction if half of any 2,048 consecutive entries were tombstones. Deleted actions and
+replies put such a run into most flushes. A flushed file spans all tables, so its compaction rewrites the whole next level.
+
+| Option | Outcome |
+| --- | --- |
+| Never mark | Scans of a queue or an emptied directory would stay slow without bound |
+| Never mark a flush | A small store's flush threshold follows its files' size, so kept tombstones would raise its memory |
+| Mark a flush in a small store, or after scans have skipped 500,000 keys; deeper files as before | Chosen: 27% less CPU time for a million restores (`throughput-limits.md`) |
+
+The first two were rejected on paper. With an empty memory table there is nothing to flush, so the files in the scanned
+range are marked instead. That range ends at the last key visited, or one scan could rewrite a table (`scale.md`). The
+stores of 100 million files were not measured again. Memory over the second million files of `test_many_clients.py
+--full-size` changed by +1.7%, -1.7% and +1.7%.
+
+## The static library
+
+Debian's `librocksdb.a` has the same assertions as the shared library, but its thread-local accesses need no call of
+`__tls_get_addr`, which had 3 to 6% of a metadata server's samples. Together with the policy above, it made `firn rm -r` 15%
+faster, with 17% less CPU time. The price: a fix in Debian's RocksDB reaches Firn only with a new build. Sanitizer builds
+keep the shared library, which a suppression names.

@@ -17,3 +17,6 @@ knowledge without any code for that case. In the unit test, 100 creates over 10 
 The first version passed 600 seeds and gave a wrong answer in one of the next thousand. Renewing an old entry of the
 `ExpiringMap` evicted it first, and so replaced its names with an empty set. The planted bug that ignores revocations
 fails seed 2.
+
+By itself, it raises the creates of mdtest with 64 processes from 23,500 a second (21,200 to 29,400) to 33,300 (31,300 to
+34,800): three alternating runs on an idle machine.

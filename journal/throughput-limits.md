@@ -37,7 +37,7 @@ give only 38,600 against 37,200. On a loaded machine compaction was 51% of the s
 each flush holds a dense run of deleted actions, which marks it for compaction, which rewrites the small store. The flush
 threshold has since been raised, and this benchmark not repeated. Next: mark a flush only when scans skip many keys.
 
-`firn rm -r` fell from 148,500 to 78,900 a second over the same changes. The cause is unknown.
+`firn rm -r` fell from 148,500 to 78,900 a second over the same changes. The last section has the causes.
 
 A large file costs 14 ms of the data nodes' CPU time and 3 MiB of disk writes for each MiB. The disk allows 875 MiB/s,
 about two default drives, so the bulk restore rows use slow drives.
@@ -77,3 +77,74 @@ Unexplained: unlink reaches 10,400 a second with 16 processes and 8,000 files, b
 
 `firn rm -r` fell from 148,500 to 85,400 files a second. Going back from 4 to 8 metadata threads gives 105,500, so that
 default, chosen for the main job, explains about a third of the loss. The rest is not bisected.
+
+## Causes of the regressions
+
+2027-01-08. An idle machine with 32 cores; medians of three alternating runs, with the range. Profiles are from a loaded
+machine. Each series had its own virtual machine, so compare only within a table.
+
+### `firn rm -r`
+
+| 200,000 files | Files a second | Metadata CPU time, s |
+| --- | --- | --- |
+| Commit `2a0ef48`, which had given 148,500 | 146,800 (142,600 to 152,200) | 24.2 |
+| Before | 89,300 (79,300 to 93,900) | 25.2 |
+| Before, with 8 metadata threads and no flush below 16 MiB | 135,800 (131,300 to 141,900) | 24.0 |
+| Before, with static RocksDB and the tombstone policy (`key_value_store.md`): kept | 103,100 (91,300 to 106,100) | 21.0 |
+| That, with 256 tasks in the walk instead of 64 | 145,000 (136,400 to 150,700) | 16.9 |
+
+Two deliberate changes together explain 81% of the loss: 4 threads, for the main job, and early flushes, for level memory
+(`server-memory.md`). The threads alone were a third, above. The CPU time hardly differs, so presumably the flushes move
+work onto the event loops, which then read files instead of the memory table. Both changes stay.
+
+256 tasks were rejected. They put four times as many batches ahead of other users' requests, in `hsm restore -r` too. And
+less CPU time for the same files suggests that part of the gain is orphan collection that happens after the command.
+
+Reading each name by itself was 15% of the event loops' samples, so a batch now reads its names with one scan. That came
+after this series, and was not timed.
+
+### The coordinator
+
+| 1 million restores, 4 threads, static RocksDB | Draining, a second | With queueing | Metadata CPU time, us |
+| --- | --- | --- | --- |
+| Tombstones mark every flush | 59,100 (58,800 to 69,100) | 47,300 (46,500 to 55,200) | 310 (277 to 318) |
+| The tombstone policy | 64,600 (61,600 to 66,800) | 51,200 (49,200 to 53,200) | 226 (216 to 234) |
+
+The deletion trigger cost 27% of the CPU time. Its effect on the rate is within the noise, because cores are idle. The
+first row is already far from the earlier 37,200 and 571 us: it has the raised flush threshold and the static library,
+which were not timed apart. With the shared library and the old trigger, compaction had 36% of the samples, the event loops 34%, and the
+write-back workers 25%. A write buffer of 2 MiB instead of 512 KiB, to merge a claim with its completion, gave 231 us
+against 239 (loaded machine, one run), and was not kept.
+
+### mdtest
+
+The first guesses were the store's cache and the revocations. Samples by thread showed instead that one event loop had
+72% of all loops' samples: the ranks' directories are at depth 4, so nearly all were on their parent's shard.
+`directory-placement.md` has the remedy. The run with 16 processes was not repeated.
+
+| 64 processes, 32,000 files | create | stat | unlink |
+| --- | --- | --- | --- |
+| Before | 23,600 (22,200 to 25,600) | 56,700 (51,800 to 67,800) | 13,700 (13,400 to 15,100) |
+| Directories spread | 28,300 (20,900 to 33,700) | 86,600 (81,600 to 90,300) | 34,500 (34,400 to 35,000) |
+| And static RocksDB with the tombstone policy | 33,300 (31,300 to 34,800) | 81,700 (76,400 to 82,900) | 34,100 (31,200 to 35,500) |
+| That, without `own-directories.md` | 23,500 (21,200 to 29,400) | 90,800 (80,500 to 95,500) | 34,900 (32,500 to 35,600) |
+
+Each run had a new cluster, and a phase lasts only 0.3 to 2.4 s. The first row is 1.5 to 2 times the earlier series, for no
+known reason, so these figures must not be compared with that series' MooseFS.
+
+### 3,000 clients on 32 cores
+
+| Operations a second | 60,000 offered | 150,000 offered | p99 at 30,000, ms |
+| --- | --- | --- | --- |
+| Before | 49,300 (46,800 to 51,100) | 36,900 (33,400 to 37,700) | 306 (86 to 909) |
+| Intents and sessions indexed | 55,200 (52,600 to 56,900) | 41,800 (35,600 to 45,300) | 190 (76 to 218) |
+| That with 8 metadata threads, one run | 56,300 | 45,300 | 35 |
+
+Each request in a directory visited all of its intents, each prepare all intents of the shard, and each new session all
+sessions. Intents pile up when a shard is behind, so requests cost most under overload.
+
+The target stays missed: 55,200 is 19% of the roofline, 286,000 a second for 32 cores at 112 us. **The limit is one
+thread.** In all seven runs, under overload one event loop was 99 to 100% busy, while all loops together used 7 to 8 cores and the generator
+10 to 11. The busiest directory gets 13% of the load, so its shard gets about 24%, and a thread for each shard gains little.
+The loops' largest cost is `send`, a third of the samples, because each reply has its own connection. Half of the roofline
+needs that shard 2.6 times as fast. Not tried: TLS and socket I/O on other threads than the shard's.
