@@ -34,6 +34,16 @@ class Target:
         return Client(mount, self.executable, HistoryWriter(self.history_directory, label))
 
 
+class WorkerProcess(multiprocessing.Process):
+    """Has the exit status 0 if and only if its target returns."""
+
+    def run(self) -> None:
+        super().run()
+        # pytest-xdist may run tests on a thread that `threading` did not start. In a child of such a thread,
+        # Python 3.11 fails during its shutdown, silently and with the status 1.
+        os._exit(0)
+
+
 def run_worker(target: Target, mount: Path, workload: workloads.Workload, seed: str, stop_event: Event) -> None:
     client = target.create_client(mount, workload.run_step.__name__)
     next_mount = target.mounts[(target.mounts.index(mount) + 1) % len(target.mounts)]
@@ -72,7 +82,7 @@ def run_workloads(target: Target, profile: str, seed: int, removes_old_groups: b
     # Write ids come from the generators, and must differ between hosts and between runs on one file system.
     prefix = f"{seed} {os.uname().nodename} {workloads.get_group(profile)}"
     processes = [
-        multiprocessing.Process(
+        WorkerProcess(
             target=run_worker,
             args=(target, mount, workload, f"{prefix} {mount} {workload.run_step.__name__} {index}", stop_event),
         )
@@ -81,11 +91,11 @@ def run_workloads(target: Target, profile: str, seed: int, removes_old_groups: b
         for index in range(workload.processes_per_mount)
     ]
     processes += [
-        multiprocessing.Process(target=measure_stalls, args=(target.history_directory, resource, stop_event))
+        WorkerProcess(target=measure_stalls, args=(target.history_directory, resource, stop_event))
         for resource in ("processor", "disk")
     ]
     processes += [
-        multiprocessing.Process(target=run_remover, args=(target, index, stop_event))
+        WorkerProcess(target=run_remover, args=(target, index, stop_event))
         for index in range(REMOVAL_PROCESS_COUNT if removes_old_groups else 0)
     ]
     writer = HistoryWriter(target.history_directory, "load")
