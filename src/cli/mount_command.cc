@@ -19,6 +19,7 @@ struct MountArguments {
   ClusterFiles files;
   std::string mount_point;
   bool cache_file_names = false;
+  bool colocate_directories = false;
   bool allow_shared_mmap = false;
   MonitoringOptions monitoring;
   int ready_descriptor = -1;
@@ -48,7 +49,7 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
   return ReportStatus(RunMount({.config = *config,
                                 .credentials = credentials,
                                 .mount_point = mount_point,
-                                .client = {.name = name},
+                                .client = {.name = name, .colocate_directories = arguments.colocate_directories},
                                 .cache_file_names = arguments.cache_file_names,
                                 .allow_shared_mmap = arguments.allow_shared_mmap,
                                 .request_observer = *exporter ? &(*exporter)->AddLoop() : nullptr,
@@ -63,6 +64,8 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
   CLI::App& command = *app.add_subcommand("mount", "Mount the file system");
   command.add_option("MOUNT_POINT", arguments->mount_point, "An existing directory")->required();
   AddConfigOptions(command, arguments->files)->required();
+  command.add_flag("--colocate-directories", arguments->colocate_directories,
+                   "Do not spread the directories of a parallel job over the shards");
   command.add_flag("--cache-file-names", arguments->cache_file_names,
                    "Faster repeated stat; an unlink or rename on another mount may wait up to 1 s");
   command.add_flag("--allow-shared-mmap", arguments->allow_shared_mmap,

@@ -64,7 +64,7 @@ struct Client::Parts {
   const std::unique_ptr<ChunkClient> own_chunks;
   ChunkClient* const chunks = own_chunks ? own_chunks.get() : options.chunks;
   SessionPool sessions{router, config, options};
-  DirectoryPlacement placement{router.GetMapClient()};
+  DirectoryPlacement placement{router.GetMapClient(), options.colocate_directories};
   NamespaceReader reader{sessions, placement};
   NamespaceWriter writer{sessions, reader, placement};
   XattrReader xattrs{sessions, reader};

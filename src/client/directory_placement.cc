@@ -19,7 +19,8 @@ bool DirectoryPlacement::RecordCreation(Fid parent, uint32_t thread_id) {
 }
 
 ShardId DirectoryPlacement::ChooseShard(Fid parent, uint32_t thread_id) {
-  const bool should_spread = GetDepth(parent) < kSpreadDepth || RecordCreation(parent, thread_id);
+  const bool should_spread =
+      GetDepth(parent) < kSpreadDepth || (!colocate_directories_ && RecordCreation(parent, thread_id));
   if (!should_spread && GetRandom() % kDeepSpreadInterval != 0) return GetShard(parent);
   return kFirstShard + next_shard_index_++ % maps_.GetMap().open_shard_count();
 }

@@ -10,7 +10,8 @@ namespace firn {
 // Siblings that different threads create together go round all shards too: the ranks of a parallel job will fill them.
 class DirectoryPlacement {
  public:
-  explicit DirectoryPlacement(const MapClient& maps) : maps_(maps) {}
+  DirectoryPlacement(const MapClient& maps, bool colocate_directories)
+      : maps_(maps), colocate_directories_(colocate_directories) {}
 
   // The depth of a directory is known only from the lookups that led to it.
   void RecordDirectory(Fid parent, Fid directory);
@@ -36,6 +37,7 @@ class DirectoryPlacement {
   bool RecordCreation(Fid parent, uint32_t thread_id);
 
   const MapClient& maps_;
+  const bool colocate_directories_;  // See ClientOptions.
   uint64_t next_shard_index_ = GetRandom();
   ExpiringMap<Fid, int> depths_{kMaxTopDirectories, 24h};
   ExpiringMap<Fid, Creation> last_creations_{kMaxRecentParents, kParallelJobInterval};

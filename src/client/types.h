@@ -32,6 +32,10 @@ struct ClientOptions {
   uint64_t write_buffer_size = 256 * kMiB;  // Uncommitted bytes of all files.
   uint64_t read_ahead_size = 256 * kMiB;    // Prefetched bytes of all files.
   Duration idle_session_timeout = 60s;
+  // Keeps the directories of a parallel job on their parent's shard. Shell loops of mkdir and mv then take about a
+  // quarter less time. Off, because one shard then serves the whole job. Turn it on where no parallel job runs; see
+  // journal/directory-placement.md.
+  bool colocate_directories = false;
   CacheObserver* observer = nullptr;  // Must outlive the client.
   ChunkClient* chunks = nullptr;      // Replaces the default one. Must outlive the client.
 };
