@@ -11,6 +11,10 @@ namespace {
 // Removals come in bursts, and a segment that empties within this delay needs no compaction.
 constexpr Duration kMaintenanceDelay = 2s;
 constexpr size_t kReclaimBatchSize = 256;
+// A pass paces its removals for at most this long, and only while the disk has more space than writers can fill
+// meanwhile.
+constexpr Duration kMaxPacingDuration = 25s;
+constexpr uint64_t kMinSpaceForPacing = 32 * kGiB;
 constexpr uint64_t kMaxVerifiedPageBytes = 16 * kMiB;
 
 std::string FormatChunkId(const ChunkId& id) { return fmt::format("{:x}:{}:{:x}", id.fid, id.epoch, id.nonce); }
@@ -203,6 +207,9 @@ Task<> ChunkStore::RunMaintenance() {
 // Removes the empty segments and compacts the sparse ones. Every pass syncs the index,
 // which also bounds the replay after a power loss.
 Task<Status> ChunkStore::ReclaimSegments() {
+  const Result<DiskSpace> space = co_await space_guard_.GetUsableSpace();
+  const bool is_paced = space.ok() && space->available_bytes >= kMinSpaceForPacing;
+  const TimePoint pacing_deadline = is_paced ? GetNow() + kMaxPacingDuration : TimePoint();
   Status compaction_status;
   SegmentId cursor = 0;
   do {
@@ -218,7 +225,7 @@ Task<Status> ChunkStore::ReclaimSegments() {
         (record.live_bytes() == 0 ? empty_segments : sparse_segments).push_back(segment);
       }
     }
-    FIRN_CO_RETURN_IF_ERROR(co_await RemoveSegments(std::move(empty_segments)));
+    FIRN_CO_RETURN_IF_ERROR(co_await RemoveSegments(std::move(empty_segments), pacing_deadline));
     for (SegmentId segment : sparse_segments) {
       if (Status status = co_await CompactSegment(segment); !status.ok()) compaction_status = std::move(status);
     }
@@ -226,10 +233,10 @@ Task<Status> ChunkStore::ReclaimSegments() {
   co_return compaction_status;
 }
 
-Task<Status> ChunkStore::RemoveSegments(std::vector<SegmentId> segments) {
+Task<Status> ChunkStore::RemoveSegments(std::vector<SegmentId> segments, TimePoint pacing_deadline) {
   // The index must not name a removed file after a crash.
   FIRN_CO_RETURN_IF_ERROR(co_await index_->Sync());
-  FIRN_CO_RETURN_IF_ERROR(co_await files_.Remove(segments));
+  FIRN_CO_RETURN_IF_ERROR(co_await files_.Remove(segments, pacing_deadline));
   for (SegmentId segment : segments) index_->RemoveSegment(segment);
   co_return Status();
 }

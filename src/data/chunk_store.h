@@ -54,7 +54,7 @@ class ChunkStore {
   void ScheduleMaintenance();
   Task<> RunMaintenance();
   Task<Status> ReclaimSegments();
-  Task<Status> RemoveSegments(std::vector<SegmentId> segments);
+  Task<Status> RemoveSegments(std::vector<SegmentId> segments, TimePoint pacing_deadline = {});
   Task<Status> CompactSegment(SegmentId segment);
 
   std::unique_ptr<ChunkIndex> index_;

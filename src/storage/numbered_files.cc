@@ -1,16 +1,19 @@
 #include "storage/numbered_files.h"
 
+#include <algorithm>
 #include <charconv>
 #include <optional>
 #include <tuple>
 
 #include "io/event_loop.h"
+#include "io/notifier.h"
 
 namespace firn {
 namespace {
 
 constexpr int kDirectoryShift = 12;
 constexpr size_t kMaxOpenFiles = 256;
+constexpr int kRemovalPauseFactor = 9;  // As a multiple of the time that the removal took.
 
 std::optional<uint64_t> ParseNumber(const std::string& name) {
   uint64_t number = 0;
@@ -95,12 +98,16 @@ Task<Status> NumberedFiles::RemoveName(uint64_t number) {
   co_return status;
 }
 
-Task<Status> NumberedFiles::Remove(std::vector<uint64_t> numbers) {
+Task<Status> NumberedFiles::Remove(std::vector<uint64_t> numbers, TimePoint pacing_deadline) {
   std::set<std::string> directories;
   for (uint64_t number : numbers) {
+    const TimePoint start = GetNow();
     const Status status = co_await RemoveName(number);
     if (!status.ok() && status.code() != pb::NOT_FOUND) co_return status;
     directories.insert(GetDirectory(number));
+    if (const TimePoint now = GetNow(); now < pacing_deadline) {
+      co_await SleepUntil(std::min(now + kRemovalPauseFactor * (now - start), pacing_deadline));
+    }
   }
   for (const std::string& directory : directories) {
     const Status status = co_await disk_.SyncDirectory(directory);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/disk.h"
+#include "io/event_loop.h"
 
 namespace firn {
 
@@ -35,8 +36,9 @@ class NumberedFiles {
   // The size of what the name refers to now, bypassing the open files; 0 if it is absent.
   Task<Result<uint64_t>> GetSize(uint64_t number);
 
-  // Durable. Succeeds for absent files.
-  Task<Status> Remove(std::vector<uint64_t> numbers);
+  // Durable. Succeeds for absent files. Until `pacing_deadline` it pauses after each file, because freeing blocks can
+  // occupy the device and delay the syncs of a log. See journal/restore-interference.md.
+  Task<Status> Remove(std::vector<uint64_t> numbers, TimePoint pacing_deadline = {});
 
  private:
   virtual Disk::OpenMode GetOpenMode(uint64_t /*number*/) const { return Disk::OpenMode::kExisting; }

@@ -62,6 +62,22 @@ TEST_F(ChunkStoreTest, SpaceReturnsAfterRemoval) {
   EXPECT_EQ(GetNodeStatus(*nodes[0]).bytes_used(), 0);
 }
 
+TEST_F(ChunkStoreTest, RemovalIsPacedForABoundedTimeUnlessSpaceIsLow) {
+  constexpr uint64_t kChunkCount = 60;
+  WriteCommitted(1, kChunkCount, kMiB);
+  world.RunFor(5s);
+  sim::SimDisk& large_disk = nodes[0]->GetDisk();
+  sim::SimDisk& small_disk = nodes[1]->GetDisk();
+  large_disk.GetConditions().latency = small_disk.GetConditions().latency = 100ms;
+  small_disk.GetConditions().capacity_bytes = 16 * kGiB;
+  for (uint64_t number = 1; number <= kChunkCount; ++number) shard.Remove(MakeId(number));
+  world.RunFor(12s);
+  EXPECT_TRUE(small_disk.ListAllFiles().empty());
+  EXPECT_GT(large_disk.ListAllFiles().size(), kChunkCount / 2);
+  world.RunFor(23s);
+  EXPECT_TRUE(large_disk.ListAllFiles().empty());
+}
+
 TEST_F(ChunkStoreTest, ChunkRemovedDuringItsCompactionStaysRemoved) {
   WriteCommitted(1, 10, 10 * kKiB);
   sim::SimDisk& disk = nodes[0]->GetDisk();
