@@ -60,9 +60,13 @@ struct BlockingFile {
   Status WriteAndSync(uint64_t offset, std::string_view data) const {
     const bool prepares_log = offset == 0 && data.find_first_not_of('\0') == data.npos;
     const size_t step = prepares_log ? kPageSize : kMaxSliceSize;
-    for (size_t start = 0; start < data.size(); start += step) {
-      FIRN_RETURN_IF_ERROR(Write(offset + start, data.substr(start, step)));
-      if (!prepares_log && start + step < data.size()) FIRN_RETURN_IF_ERROR(WriteBack(offset + start, step));
+    while (!data.empty()) {
+      // A slice ends at a multiple of `step` in the file, so that no page is written back twice.
+      const std::string_view slice = data.substr(0, step - offset % step);
+      data.remove_prefix(slice.size());
+      FIRN_RETURN_IF_ERROR(Write(offset, slice));
+      if (!prepares_log && !data.empty()) FIRN_RETURN_IF_ERROR(WriteBack(offset, slice.size()));
+      offset += slice.size();
     }
     return Sync();
   }
