@@ -25,7 +25,7 @@ class ChunkUploader {
   bool RecordWrite(uint64_t byte_count);
 
  private:
-  static constexpr uint64_t kMaxBytesInFlight = 16 * kMaxChunkSize;
+  static constexpr uint64_t kMaxBytesInFlight = 32 * kMaxChunkSize;
 
   Task<> CheckCapacity();
 
