@@ -164,6 +164,18 @@ def test_former_ancestor_can_be_replaced_from_an_outdated_descriptor(directories
     assert (first / "outer").stat().st_ino == (second / "outer").stat().st_ino == inode
 
 
+def test_former_ancestor_can_be_renamed_to_its_own_name(directories):
+    """The kernel has two inodes for `inner`, and believes that the target is above the source's."""
+    first, second = directories[:2]
+    (first / "outer/inner").mkdir(parents=True)
+    (first / "outer/entry").mkdir()
+    with open_directory(second / "outer/inner", os.O_PATH) as inner:
+        os.rename(first / "outer/inner", first / "inner")
+        os.rename(second / "outer", second / "inner/outer")
+        os.rename("outer", second / "inner/outer", src_dir_fd=inner)
+    assert (second / "inner/outer/entry").is_dir()
+
+
 def test_directory_stays_usable_after_a_rename_to_its_own_name(directories):
     """The kernel has two inodes for the parent and for the child, so it does not see that nothing is replaced."""
     first, second = directories[:2]

@@ -32,7 +32,10 @@ Task<RenameLoopGuard::Action> RenameLoopGuard::ChooseAction(pid_t thread, EntryK
   if (is_source || !names->target.MayBe(key)) co_return Action::kNone;
   if (!names->is_target_name_traversed && co_await BeginRetryOfSource(thread, names->source, key))
     co_return Action::kRetry;
-  co_return MayBeAboveSource(key) ? Action::kPlaceholderIfEmpty : Action::kNone;
+  if (!MayBeAboveSource(key)) co_return Action::kNone;
+  // A rename to its own name succeeds even if the directory has entries.
+  const bool is_own_name = nodes_.IsSameName({names->source.parent, names->source.name}, key);
+  co_return is_own_name ? Action::kPlaceholder : Action::kPlaceholderIfEmpty;
 }
 
 Task<bool> RenameLoopGuard::BeginRetryOfSource(pid_t thread, const RenamedName& name, const EntryKey& target) {
