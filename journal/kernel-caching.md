@@ -83,3 +83,4 @@ with the caller at `SCHED_IDLE` beside a busy loop, 24 renames showed no stale n
 After a term change the mount attaches only once its dentries have expired, which blocks behind its own waiting calls
 for up to 1.1 s. With a leader killed under 8 busy threads the slowest call took 0.48, 0.66 and 0.02 s, so I left it.
 Granting no timeouts from the moment a connection breaks would overlap that wait with the election.
+(The session lease of failover.md has since had that effect.)

@@ -78,6 +78,7 @@ before had left restored or replaced files; importing the directories again foun
 What remains: on the mounts, the seconds in which the shard works off its backlog add up behind the kernel's locks, and 11
 calls were rejected. Handing the lease table to the next leader would remove the backlog of a planned transfer, but not
 that of a failure. Serving requests that hold a kernel lock first is untried.
+(failover.md continues from here.)
 
 ## On separate machines
 

@@ -29,3 +29,5 @@ to 2,000, or 0.14 for each operation.
 same workload, against 248,000 before, on other machines. See scale.md for the cause.
 
 The 0.27 polls for each operation of the main job on a few mounts are revocations too, and this does not change them.
+
+(A silent failure has since come to cost 1 s instead of a lease duration; see failover.md.)

@@ -1,0 +1,100 @@
+# Failover: where the seconds went
+
+2027-01-08. Two targets were missed: a call of up to 3.08 s after a leader was killed under 4 mounts, and 14.6 s with
+`EAGAIN` on the mounts after a power loss under 3,000 clients. "Old" is commit `4583fb5`. Timelines come from temporary log lines.
+
+## Four mounts, a killed leader
+
+2,000 operations a second on a loaded machine, one run each. Seconds after the kill, over the three shards that it led:
+
+| | Old | With the session lease |
+| --- | --- | --- |
+| Leader elected | 0.42 to 0.48 | 0.41 to 0.50 |
+| All mounts have found it | 0.45 to 0.58 | 0.45 to 0.55 |
+| The last mount has dropped its kernel dentries, which ends the grace period | 1.08 to 1.44 | 0.96 to 1.00 |
+| Slowest stat, create or unlink | 1.50 | 1.10 |
+| Slowest rename | 1.84 | 1.58 |
+
+The election was a third of the outage. A mount's leases stayed valid during it, so it went on granting kernel timeouts of
+1 s. It then could not invalidate those dentries, because lookups that waited for the new leader held their directories'
+locks. Nearly all slow requests were such lookups, not transactions. The slowest rename takes another 0.3 to 0.5 s,
+presumably behind the mount's rename lock.
+
+At 12,000 a second on an idle machine, alternating, with the command of docs/main-job.md. Slowest call in s:
+
+| Before | | After | |
+| --- | --- | --- | --- |
+| Old | 1.33, 1.44, 1.77 | The five changes below, before a rebase | 1.34, 1.43, 1.49 |
+| `8a77e79` | 1.66, 1.64, 1.75 | `d156054`, which adds only those | 1.26, 1.41, 1.46 |
+
+**The 2.03 and 3.08 s did not reproduce.** The run of 3.08 s had a p50 of 678 ms, so it was probably saturated on the two
+remaining nodes. That was not confirmed.
+
+## 3,000 clients, a power loss
+
+The reduced cluster of docs/scale.md. At 10,000 operations a second and the usual Zipf exponent, the old code passed, with
+7.3 s: only 7,000 calls waited for the busiest shard. An exponent of 1.3 gives 15,000, near the 17,000 of the full size.
+Old, in a run of 30 s:
+
+| Seconds after the fault | |
+| --- | --- |
+| 0.5 | Leader elected |
+| 3.6 | The grace period ends by its timer. Half of the sessions have not attached: their polls of 5 s are still with the dead node. |
+| 3.6 to 13.5 | The 15,000 waiting requests resume, at 1,500 a second, because younger ones get most of the event loop |
+| 15 to 19 | 24,000 requests are queued. Each call under a kernel lock waits for that queue again. |
+
+| Option | Verdict |
+| --- | --- |
+| A session lease of 1 s: leases are usable only that long after the shard's last answer | Chosen. It bounds the grace period whatever the clients do, and also ends the kernel's timeouts 1 s after the failure. |
+| Leases of 1 s | The same bound, but each cached item is fetched three times as often, instead of one item for each session. Not built. |
+| Announce the new leader through the other shards' polls | One dead client, or one that uses only that shard, still costs 3 s. Not built. |
+| Hand the lease table over in a planned transfer | No help after a failure. A transfer under this load now costs 0.8 to 1.1 s. Not built. |
+| Do not return leadership to a cold node | The return shows as a dip of 2 s in the completions, and takes load off the successor. Not built. |
+| Serve mounts first | Means nothing where all clients are mounts. |
+| Count the wait behind a kernel lock as time in the queue | Chosen |
+| Resume the backlog before younger requests | Chosen |
+
+Runs of 30 s and of 95 s. The hosts took up to 45% of single machines' processor time, and differ between the three clusters.
+
+| Cluster | Build | Successor's loop leads another shard | Mounts: failed, slowest call | Library: failed, slowest operation |
+| --- | --- | --- | --- | --- |
+| 1, 30 s | Old | yes | 107, 33.6 s | 694, 17.7 s |
+| | Session lease, ages, redirection | no | 0, 5.6 s | 1, 10.0 s |
+| 2, 95 s | Old | yes | 14, 14.7 s | 0, 9.3 s |
+| | Also the stat and backlog changes | no | 0, 7.3 s | 0, 5.9 s |
+| | Old | no | 125, 19.4 s | 4, 10.0 s |
+| | Also the stat and backlog changes | yes | 81, 23.8 s | 5,328, 15.9 s |
+| 3, 95 s | Also intents indexed by name, and other commits | no | 0, 3.8 s | 0, 4.2 s |
+| | The same | yes | not run | 0, 11.6 s |
+| | The same | yes | not run | 0, 13.5 s |
+
+In the last two, the script started the campaigns before the mounts existed.
+
+### Each change by itself
+
+| Change | Gain |
+| --- | --- |
+| Session lease | Grace period from 3.07 to 1.03 s, and 6,500 instead of 15,000 requests waiting at its end |
+| A stat ignores younger file renames | The one failure on cluster 1 was a path through the busiest directory, whose intents overlapped and, by inference, outlasted the 100 ms for which new ones yield. A unit test with intents of 400 ms fails without the change. |
+| Ages, the backlog's order, and asking a former leader for its successor | Not measured apart |
+
+**Costs.** A session that has been quiet for 0.9 s needs one request before it uses its cache, and a dead leader's cached
+names are served for 0.9 s instead of 2.9. At first only reads renewed the session lease, which brought lookups back into a
+client's own directories; a unit test found that. The main job at 12,000 a second without a restore had a p99 of 7.8, 7.1 and
+8.2 ms at `8a77e79`, and 11.9, 6.9 and 6.5 ms at `d156054`. The extra lookups of thousands of nearly idle clients were not measured.
+
+**The simulator barely covers the session lease.** A client that ignores it passes 1,000 seeds. With a session lease of 250 ms
+and leases of 3 s it fails 7 of 1,000, while the real client passes 3,000. Two unit tests catch it.
+
+## What remains: two leaders on one event loop
+
+A shard's event loop is its number modulo `meta_thread_count`. On one of the two followers, the busiest shard shares its loop with
+a shard that this node leads. When that follower won, the loop was offered more than it serves, until the other shard's
+replica had moved away 45 s later. No order of a queue helps then.
+
+The new code fell behind in all three such runs and the old in one of two, so it may have lost capacity. A direct test says
+otherwise: 3,000 clients saturating 3 shards on 3 machines got 16,300, 15,500 and 15,200 operations a second from the old
+code, alternating with 18,300, 17,700 and 18,300 from cluster 3's build. That test had no restore and no path lookups.
+
+A longer election timeout on a busy loop was not built: both shards of the lost node got the same successor in most
+runs, so the logs seem to decide, not the timer. Next: a transfer to a follower that reports a free loop.
