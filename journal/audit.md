@@ -281,7 +281,8 @@ on bc7e670 found no violation.
 
 # The third audit
 
-2027-01-08, by a model that wrote neither the product nor the earlier audits. It fixed finding 21 itself.
+2027-01-08, by a model that wrote neither the product nor the earlier audits. It fixed findings 21 and 23 itself, so those
+fixes have had no independent reader.
 
 ## Promises and the checks that cover them
 
@@ -323,6 +324,14 @@ answer under default settings. `directory-nodes.md` has the fix. The workloads n
 **21. Fixed: worker threads never exited.** A pool kept the threads of its largest burst, up to 256, and each fault gave a
 chance of a larger burst. In 20 minutes an archive node grew from 23 to 199 threads and from about 60 to 100 MiB. A thread
 now exits after 10 idle seconds.
+
+**22. Fixed: the first fix of 19 was incomplete.** A run without faults had 2 wrong `EINVAL` and 2 `ESTALE` in 226,000
+renames. 8a77e79 had meanwhile changed those cases. With only the directory workloads, and eight times as many renames through
+held directories, the build before it had 6 violations in 15,700 renames, and one after it only finding 23 in 39,800.
+
+**23. Fixed: a rename of a directory to its own name returned `ENOTEMPTY`,** if the source's parent was an outdated descriptor
+below it. The new test fails on the old code. The same stress then had no violation in 43,900 renames, which is too few to
+exclude further cases of that rarity. The fix needs a source path of one component.
 
 ## Mistakes in the audit
 
