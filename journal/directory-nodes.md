@@ -124,5 +124,10 @@ that replaced nothing. Two nodes of one parent could already cause that. Such a 
 The next such audit had one `ESTALE` from a rename, probably because an ancestor moved between the two lookups of the
 repeat. `EINVAL` is right then, so the repeat is never failed. Reading the code for that showed that a source with the
 target's name was taken for the target, which a test confirmed. I also expected the kernel to swallow the `ESTALE` of an
-existing target's revalidation, and the commit message says that it did. That test passed before the change too, so it is
-only a precaution. The third audit (357,000 calls, 25,000 renames) found nothing.
+existing target's revalidation. My test of that passed before the change too, but the independent audit of the older build
+had two wrong `EINVAL`s with an existing target. My third audit (357,000 calls, 25,000 renames) found nothing.
+
+The independent one found one more in 40,000 renames: `ENOTEMPTY` for a former ancestor renamed to its own name. So the
+guard needed three corrections within an hour, each for a call that I had not thought of. By reading, two cases still get
+the kernel's `EINVAL`: a target whose name is also a directory on either path, and a thread whose previous rename to the
+same target ended in its repeat without a request.
