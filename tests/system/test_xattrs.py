@@ -13,6 +13,7 @@ from support.errors import get_errno, raises_errno
 from support.files import KIB
 from support.marks import requires_root
 from support.users import GROUP_MEMBER, OTHER_USER, OWNER
+from support.waiting import map_in_parallel
 
 NOBODY_ID = 65534
 
@@ -139,3 +140,10 @@ def test_root_squash(cluster):
     assert get_errno(os.setxattr, mount / "file", "trusted.key", b"") == errno.EPERM
     assert cluster.run_firn("rm", "-r", mount / "private", check=False).returncode != 0
     assert (mount / "private").exists()
+
+
+def test_outage_is_not_reported_as_missing_support(cluster):
+    """The mount rejects the calls that queue behind the first. Copy tools would ignore EOPNOTSUPP."""
+    with (cluster.mounts[0] / "file").open("w") as file, cluster.pause(*cluster.list_processes("meta")):
+        errors = map_in_parallel(lambda _: get_errno(os.setxattr, file.fileno(), "user.name", b"value"), range(4), 4)
+    assert set(errors) == {errno.ETIMEDOUT}

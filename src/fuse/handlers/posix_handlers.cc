@@ -125,6 +125,8 @@ Task<> PosixHandlers::SetXattr(fuse_req_t handle, Fid fid, std::string name, std
   change.set_must_be_absent((flags & XATTR_CREATE) != 0);
   change.set_must_exist((flags & XATTR_REPLACE) != 0);
   const Status status = co_await client_.SetXattr(request.GetCaller(), std::move(change));
+  // The kernel turns EAGAIN from setxattr into EOPNOTSUPP, which copy tools ignore.
+  if (value && status.code() == pb::UNAVAILABLE) co_return request.ReplyToDataRequest(status);
   context_.stale_retries.Reply(request, status);
 }
 
