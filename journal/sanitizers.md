@@ -3,7 +3,7 @@
 The first run of the suite under AddressSanitizer with UBSan, and under ThreadSanitizer, was at commit `05c7d29`, with
 clang 19. The 32 cores had a load average of 110 to 200, and 10 system tests ran at a time on each build. No limit of a
 test was changed. Reports went to files (`log_path`), to catch those of short commands too. So a report did not by
-itself fail a system test, and the files were read afterwards. The last two sections cover later runs.
+itself fail a system test, and the files were read afterwards. The sections after the findings cover later runs.
 
 ## What ran
 
@@ -95,3 +95,60 @@ That run also gave the `memset` race with both stacks. Two of RocksDB's compacti
 turn, and the atomic operations that hand it over are in the uninstrumented library. `libzstd` is now suppressed like
 `librocksdb`; the test was not repeated. That this is the report seen earlier is likely but not certain, since one party
 there was a lane's thread.
+
+## All suites on 4583fb5
+
+The load average was 70 to 190 on 32 cores. No limit was changed, and no failed test was repeated to make it pass.
+
+| | `address,undefined` | `thread` |
+| --- | --- | --- |
+| 14 unit test executables and `sim_determinism` | 14 pass; `runtime_test` reports a leak (1) | All pass |
+| 440 system tests: not `load`, not `test_specs.py` | 439 pass, pjdfstest is skipped | The same |
+| 38 `load` tests | All pass | 36 pass; (3) and (4) fail |
+
+ThreadSanitizer reported nothing, so the suppression of `libzstd` has now run.
+
+1. **LeakSanitizer: 4 records of 32 bytes from `__cxa_thread_atexit_impl`,** in one of three whole runs of `runtime_test`.
+   glibc allocates one for each `thread_local` with a destructor. In a trace of the store's tests all came from RocksDB, whose pool
+   threads are still alive during the check. Why four were unreachable that once was not found. They are suppressed; memory
+   that a `thread_local` owns is still checked.
+2. **UBSan: an "invalid vptr" in `AcceptSurvivesExhaustedDescriptors`,** whenever the network tests ran alone. On a miss in its cache
+   the check opens a pipe, and the test has left no descriptor. A program of three lines gives the same report. That build
+   now skips the test.
+3. **A rename of 12.0 s** in `test_killed_mount_loses_nothing_acknowledged`, against a limit of 10 s. Other calls took at most 3.4 s,
+   the dead mount's lease. The median rename took 48 ms, while each mount gets one every 29 ms and the kernel passes them one at a time.
+   That is the queue seen above, in a test that passed on quiet machines.
+4. **The audit counted all its 58 processes as crashed,** also the four that never use Firn. None hung or printed a traceback, and
+   the history had no other violation. Python 3.11 gives the status 1 to every child of a thread that `threading` did not start (reproduced),
+   and execnet 1.9 runs a pytest worker on such a thread if its main thread is still busy (read from its source, not observed). The workers
+   now exit before Python's shutdown.
+
+**The memory limit under `thread`.** `test_unlinked_files_leave_no_leases_and_no_memory` passed under both builds. A further run
+read `__sanitizer_get_current_allocated_bytes` in each metadata server after both rounds:
+
+| MiB | Server 1 | Server 2 | Server 3 |
+| --- | --- | --- | --- |
+| Resident | 238, then 249 | 230, then 226 | 221, then 218 |
+| Allocated by Firn and its libraries | 38.4, then 36.7 | 32.5, then 31.6 | 32.5, then 31.2 |
+
+Firn's heap is a seventh of the resident size, and shrank while that grew by 11 MiB, mostly in the sanitizer's shadow memory and allocator.
+The earlier growth of 13.5% did not recur, so it was not itself measured.
+
+## All suites on aefb571
+
+At a lowered priority, with a load average of 60 to 130. No race, memory error or undefined behaviour was reported.
+
+| | `address,undefined` | `thread` |
+| --- | --- | --- |
+| Unit test executables and `sim_determinism` | All pass | All pass |
+| 508 system tests | 507 pass, 1 is skipped | The same, with 70 teardown errors |
+| 38 `load` tests | 37 pass | 36 pass, with 38 teardown errors |
+
+- **The teardown errors are reports of a thread leak.** Idle workers now exit, each joins the previous one, and a server ends with
+  `_exit`, so the last of each pool is never joined. The system tests now set `report_thread_leaks=0`. Eleven of the 70 were
+  repeated with that, and passed.
+- **Open: `test_killed_mount_loses_nothing_acknowledged` failed under both builds,** with renames of 12.7 and 17.7 s. Their medians
+  were 57 and 72 ms, and other calls took at most 4.2 s. That fits the kernel's queue of renames, but it has now failed three of four
+  times, and this commit has not run on a quiet machine.
+- **Open: the memory limit failed under `thread`.** The three servers grew by 11.0, 6.1 and 4.6%. That run did not record the
+  heap, so the sanitizer's memory is the likely cause, not a proven one.

@@ -232,3 +232,12 @@ with a wrong answer.** In seed 8001893 a stat gave the size 7,564, which the fil
 the size 3,439, had been overtaken by a truncate to 157. It reset the size that the client's writer knew, and a buffered append of
 4,125 bytes was added to that. The data was right, since the shard places an append. The writer now ignores attributes with
 an older `data_version` than it has seen. `DelayedAttributesDoNotChangeTheSizeAfterABufferedAppend` fails without that.
+
+## 100,000 new seeds on aefb571
+
+Seeds 9,000,001 to 9,100,000 **all passed**, in 350 s on the same number of machines: 88 million calls and 1.4 million faults.
+The 11 planted bugs in files that had changed since 78ecc8b were each caught within 55 seeds. The other 16 were not run.
+
+**A gap.** A client that ignores the end of its session lease passes 1,000 seeds, because no scenario changes
+`session_lease_duration`. With that at 250 ms and `lease_duration` at 3 s, the bug fails 7 of 1,000 seeds and the real code passes 3,000.
+`DrawConfig` should draw that value. It does not yet, because a new draw changes every seed, and the run above could not be repeated.

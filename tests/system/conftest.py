@@ -1,6 +1,7 @@
 """Fixtures of the system tests. docs/testing.md describes them."""
 
 import contextlib
+import os
 import platform
 import re
 import shutil
@@ -21,6 +22,11 @@ LOG_LINE_COUNT = 30
 REPORT_LINE_COUNT = 120
 WATCHDOG_DELAY = 5
 LIVE_CLUSTERS = []
+
+
+def pytest_configure():
+    # A worker pool joins an exited thread only when the next one exits, and a server ends without destructors.
+    os.environ["TSAN_OPTIONS"] = f"report_thread_leaks=0 {os.environ.get('TSAN_OPTIONS', '')}"
 
 
 def get_timeout(item):
