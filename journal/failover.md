@@ -97,4 +97,46 @@ otherwise: 3,000 clients saturating 3 shards on 3 machines got 16,300, 15,500 an
 code, alternating with 18,300, 17,700 and 18,300 from cluster 3's build. That test had no restore and no path lookups.
 
 A longer election timeout on a busy loop was not built: both shards of the lost node got the same successor in most
-runs, so the logs seem to decide, not the timer. Next: a transfer to a follower that reports a free loop.
+runs, so the logs seem to decide, not the timer.
+
+## One event loop for each shard: out of descriptors
+
+The remedy without code: `meta_thread_count = 13` for 12 shards and the map. Commit `aefb571`, a fourth cluster of the same
+size, the same load and faults, and all 72 mounts loaded. **It failed, with more errors than any run with 5 loops.**
+
+| | Failed calls | Dropped arrivals | Slowest |
+| --- | --- | --- | --- |
+| Mounts | 15,384 of 167,771: `EAGAIN`, `ETIMEDOUT` | 60,518 | 14.9 s; 55.7 s from the scheduled arrival |
+| Library | 14,510 in 950,192 operations: `UNAVAILABLE`, `TIMED_OUT` | 346 | 10.1 s |
+
+The restore took 105 s instead of about 33. The library clients verified 257,108 files, and 11 campaigns theirs, without a wrong
+answer. The twelfth aborted on an `EAGAIN`, which it reports as one wrong answer, and verified nothing.
+
+There was only one run of the three planned: the cluster idled after it and used up the machine time.
+
+| Seconds after the fault | The successor, which has 6 replicas | Its descriptors |
+| --- | --- | --- |
+| Before | Leads 2 shards | 6,980 |
+| 0.5 | Wins both shards of the lost node; their grace periods end at 1.5 | 7,316 |
+| 4.7 | | 14,998 |
+| 7.1 | First `cannot accept a connection`, at seven eighths of the limit of 20,000 | 17,500 |
+| 22 | Wins the election of shard 3, whose leader's replica has just moved to the added node | 17,500 |
+| 29 | The mounts log their first failed call. The most frequent messages name shard 3. | |
+| 95 | Last refusal, after the end of the load | Peak: 17,596 |
+
+Four leaderships explain 12,300 connections. The rest are presumably to its followers, which a client tries after a timeout.
+The other follower of the lost shards won neither, and still rose from 6,991 to 13,874 in 5 s. The other four initial servers
+that stayed up peaked at 9,548 to 15,181. [scale.md](scale.md) records the same failure. Closing unused connections after a
+minute or two, added since, is too slow for it.
+
+The event loops did have spare capacity: from 4 to 13 s after the fault, the successor's four leaders used 74, 55, 50 and 39% of a
+core, and the library clients completed 9,000 to 13,000 operations a second. That does not prove the remedy at a higher limit,
+all the less because this successor is the follower on which the busiest shard has its own loop among 5 too. On the other follower, the two
+shards that would share a loop used 82% and 57% as leaders before the fault. These shares include polling.
+
+| Next, none of them tried | Expected effect |
+| --- | --- |
+| The same run with a limit of 100,000 open files | Decides whether configuration is enough. These machines' hard limit is 20,000. |
+| With few loops, a transfer to a follower that reports a free loop | No more connections |
+| Ask for a shard's leader over any open connection to the node | No connections to followers' loops |
+| A server that refuses connections does not stand for election, and transfers leaderships | Would have kept shard 3 reachable |
