@@ -333,3 +333,19 @@ def test_open_file_can_be_linked_after_a_link_on_another_mount_raced_with_its_re
             link(0)
         for descriptor in descriptors:
             os.close(descriptor)
+
+
+def test_directory_that_keeps_being_replaced_can_always_be_opened(directories):
+    first, second = directories[:2]
+    (first / "name").mkdir()
+
+    def replace_directory():
+        for _ in range(100):
+            (first / "new").mkdir()
+            os.rename(first / "new", first / "name")
+
+    with ThreadPoolExecutor(1) as executor:
+        replacements = executor.submit(replace_directory)
+        while not replacements.done():
+            os.close(os.open(second / "name", os.O_RDONLY | os.O_DIRECTORY))
+        replacements.result()

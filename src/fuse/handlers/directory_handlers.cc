@@ -3,13 +3,28 @@
 #include "common/permissions.h"
 
 namespace firn {
+namespace {
+
+// Whether any inode has the name under which the kernel found `node`.
+Task<bool> IsNameInUse(MountContext& context, const Caller& caller, Node node) {
+  const EntryKey* location = context.nodes.FindLocation(node);
+  if (location == nullptr || (location->first != kRootFid && !context.nodes.Contains(location->first))) co_return false;
+  const EntryKey key = *location;
+  co_return (co_await context.client.LookupForTraversal(caller, context.nodes.GetFid(key.first), key.second)).ok();
+}
+
+}  // namespace
 
 Task<> DirectoryHandlers::Open(fuse_req_t handle, Node node, fuse_file_info info) {
   const Fid fid = context_.nodes.GetFid(node);
   Request request(handle, "opendir", fid);
   const Status status = co_await context_.client.CheckAccess(request.GetCaller(), fid, kReadAccess);
-  if (!status.ok()) co_return context_.stale_retries.ReplyToPathRequest(request, status);
-  if (co_await follower_.RedirectToUsedNode(request, node)) co_return;
+  // The kernel does not repeat a call twice, and ENOENT would be wrong if a rename has replaced the directory. So the
+  // call takes effect at its lookup, and opens a directory that is now removed and shows no entry.
+  const bool is_replaced = status.code() == pb::STALE && context_.stale_retries.IsRetrying(request.GetThread()) &&
+                           co_await IsNameInUse(context_, request.GetCaller(), node);
+  if (!status.ok() && !is_replaced) co_return context_.stale_retries.ReplyToPathRequest(request, status);
+  if (!is_replaced && co_await follower_.RedirectToUsedNode(request, node)) co_return;
   info.fh = ++last_handle_;
   streams_[info.fh] =
       std::make_shared<DirectoryStream>(context_.client, fid, request.GetCaller().GetLoadedCredentials());
