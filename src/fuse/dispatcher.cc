@@ -32,9 +32,7 @@ void HandleUnmappableDirectFiles(Dispatcher& dispatcher) {
         "--allow-shared-mmap without Linux 6.6 and libfuse 3.17: while another mount changes the size of a file, a "
         "write through O_RDWR can store zeros");
   } else {
-    spdlog::warn(
-        "without Linux 6.6 and libfuse 3.17, MAP_SHARED fails with ENODEV on a file that is open for writing, is "
-        "released, or has just changed its size; see --allow-shared-mmap");
+    spdlog::warn("without Linux 6.6 and libfuse 3.17, MAP_SHARED fails with ENODEV; see --allow-shared-mmap");
   }
 }
 
@@ -65,6 +63,7 @@ void Initialize(void* data, fuse_conn_info* connection) {
       FUSE_MAJOR_VERSION, FUSE_MINOR_VERSION);
 #endif
   if (!can_map_direct_files) HandleUnmappableDirectFiles(GetDispatcher(data));
+  if (static_cast<Dispatcher*>(data)->cache_file_data) static_cast<Dispatcher*>(data)->handlers->files.CacheFileData();
   connection->max_write = kMaxFuseWriteSize;
   connection->max_background = kMaxBackgroundRequests;
   connection->congestion_threshold = kMaxBackgroundRequests * 3 / 4;

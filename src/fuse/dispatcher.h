@@ -34,6 +34,7 @@ struct Dispatcher : SessionData {
   std::optional<RequestHandlers> handlers;  // While it is empty, requests fail with ENOTCONN.
   Function<void()> on_initialized;
   bool cache_file_names = false;
+  bool cache_file_data = false;
   bool allow_shared_mmap = false;
 };
 

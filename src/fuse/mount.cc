@@ -133,6 +133,7 @@ Status RunMount(MountOptions options) {
   const UniqueDescriptor signals = CatchTerminationSignals();
   Dispatcher dispatcher{.on_initialized = std::move(options.on_ready),
                         .cache_file_names = options.cache_file_names,
+                        .cache_file_data = options.cache_file_data,
                         .allow_shared_mmap = options.allow_shared_mmap};
   dispatcher.root_squash = options.config.root_squash;
   const Result<SessionPointer> session = MountSession(options.mount_point, dispatcher);

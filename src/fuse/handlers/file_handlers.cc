@@ -57,11 +57,12 @@ Task<Result<OpenedFile>> FileHandlers::CreateOrOpen(const Caller& caller, Fid pa
 }
 
 // An append lands at an offset that the kernel does not know. Any other cached write is sent from its pages, in which
-// the kernel zeroes the bytes after the end of the file when a reply to another thread changes the size.
+// the kernel zeroes the bytes after the end of the file when a reply to another thread changes the size. A cached
+// read can return those zeros.
 bool FileHandlers::NeedsDirectIo(const pb::Attributes& attributes, int flags) {
   if (attributes.is_released() || (flags & O_APPEND) != 0 || (flags & O_ACCMODE) == O_WRONLY) return true;
   return !prefers_page_cache_ &&
-         ((flags & O_ACCMODE) == O_RDWR || context_.page_cache.IsBeingChanged(attributes.fid()));
+         (!caches_file_data_ || (flags & O_ACCMODE) == O_RDWR || context_.page_cache.IsBeingChanged(attributes.fid()));
 }
 
 void FileHandlers::AddFile(const OpenedFile& file, fuse_file_info& info) {

@@ -29,6 +29,8 @@ class FileHandlers {
 
   // See MountOptions::allow_shared_mmap.
   void PreferPageCache() { prefers_page_cache_ = true; }
+  // See MountOptions::cache_file_data.
+  void CacheFileData() { caches_file_data_ = true; }
 
  private:
   // A write(2) with O_APPEND of which further requests may follow.
@@ -66,6 +68,7 @@ class FileHandlers {
   FaultSuspender faults_{client_};
   absl::flat_hash_map<FileHandle, OpenFile> files_;
   bool prefers_page_cache_ = false;
+  bool caches_file_data_ = false;
   WorkerPool reply_threads_{"firn-reply", 8};
 };
 
