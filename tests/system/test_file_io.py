@@ -243,3 +243,30 @@ def test_failed_asynchronous_write_keeps_the_data_of_another_mount(directories):
         assert other_path.read_bytes() == content[:10]
     finally:
         os.close(descriptor)
+
+
+def test_reader_gets_no_zeros_while_two_mounts_append(directories):
+    """Replies to stat can reach the kernel out of order, which then zeroes the end of a cached page."""
+    paths = [directory / "log" for directory in directories[:2]]
+    paths[1].write_bytes(b"x" * 100)
+    end_time = time.monotonic() + 8
+
+    def append_records(path):
+        while time.monotonic() < end_time:
+            with path.open("ab") as file:
+                file.write(b"x" * 700)
+
+    def read_size():
+        while time.monotonic() < end_time:
+            paths[0].stat()
+
+    def read_tail():
+        offset = 0
+        while time.monotonic() < end_time:
+            data = os.pread(reader.fileno(), MIB, offset)
+            assert b"\0" not in data
+            offset = max(offset, offset + len(data) - 5000)
+
+    appenders = [lambda path=path: append_records(path) for path in paths]
+    with paths[0].open("rb") as reader:
+        map_in_parallel(lambda function: function(), [read_tail, *appenders, *[read_size] * 4], 7)
