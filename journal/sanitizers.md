@@ -152,3 +152,12 @@ At a lowered priority, with a load average of 60 to 130. No race, memory error o
   times, and this commit has not run on a quiet machine.
 - **Open: the memory limit failed under `thread`.** The three servers grew by 11.0, 6.1 and 4.6%. That run did not record the
   heap, so the sanitizer's memory is the likely cause, not a proven one.
+
+## The two open tests on idle machines
+
+Commit `e271105`, each run alone on 8 cores.
+
+- `test_killed_mount_loses_nothing_acknowledged` passed 3 of 3 times under each build, so its failures above came with the load.
+- The memory limit under `thread` failed 2 of 2 times, now with the heap recorded. Resident memory grew by 6 to 26%, while
+  the heap of all six servers shrank, by 1.5 to 4.3% from 28 to 30 MB. So the growth is not in Firn's live allocations. The test is
+  unchanged and still fails there; in a sanitizer build it should assert on the heap.
