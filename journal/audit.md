@@ -281,8 +281,7 @@ on bc7e670 found no violation.
 
 # The third audit
 
-2027-01-08, by a model that wrote neither the product nor the earlier audits. It fixed findings 21 and 23 itself, so those
-fixes have had no independent reader.
+2027-01-08, by a model that wrote neither the product nor the earlier audits. It wrote the fixes of findings 21 and 23 to 25 itself.
 
 ## Promises and the checks that cover them
 
@@ -333,6 +332,26 @@ held directories, the build before it had 6 violations in 15,700 renames, and on
 below it. The new test fails on the old code. The same stress then had no violation in 43,900 renames, which is too few to
 exclude further cases of that rarity. The fix needs a source path of one component.
 
+**24. Fixed: `setxattr` returned `EOPNOTSUPP` in a partition.** The mount answered `EAGAIN`, which the kernel's
+`__vfs_setxattr_noperm` turns into that. It now answers `ETIMEDOUT`.
+
+**25. Fixed: opening a directory gave `ENOENT` while another mount renamed over its name.** Fix 15 answers `ENOENT` in a
+repeated call whose inode is gone, which is wrong if the name existed throughout. Such a call now opens the removed directory.
+By the code, the `fstat` in libc's `opendir` then gives `ESTALE`, as for any directory that another mount has removed.
+
+**26. Fixed for `read`: a reader got zeros in place of appended bytes.** The audit saw one corrupt record in 196,000 reads of
+logs; the stored data was right. A directed test needs no fault: two mounts append, and on one of them a process follows the
+file through the page cache while others call `stat`. The mechanism is not established. The guess is that the kernel zeroes
+the rest of a page when it applies an old size, after the mount has dropped that page.
+
+| Option | Reads with zeros | Cost |
+| --- | --- | --- |
+| Unchanged | 17 of 10,900 | |
+| Without `EXPLICIT_INVAL_DATA` | 1 of 6,600, beside 3 of 6,900 unchanged | Rejected |
+| Direct I/O for read-only descriptors too | 0 of 12,500, and 0 of 18,800 as committed | Chosen. In one run on a loaded machine, a repeated read fell from 1.4 to 0.53 GB/s in blocks of 1 MiB, and from 1.3 to 0.14 GB/s in blocks of 4 KiB |
+
+Mappings, `sendfile`, `splice` and `--cache-file-data` still use the page cache, and so keep this defect.
+
 ## Mistakes in the audit
 
 - A process that had waited on one mount used descriptors of another that had been killed and restarted meanwhile, and got
@@ -341,3 +360,44 @@ exclude further cases of that rarity. The fix needs a source path of one compone
   took longer with more data, and for 30 s after mounts died together with the servers. The checker now uses these conditions.
   A second model read the change: it is **less strict** in these two cases and in no other, and acceptable, because the manual
   had both before. The first covers every file, not only those whose copy is lost, for at most the 60 s of A4.
+
+## Runs of the third audit
+
+The local runs had 3 mounts and up to about 70 client processes, at a load average of 60 to 150 on 32 cores. The machines were
+3 servers of 4 cores and 2 clients of 4 or 6 cores, with 4 mounts. Their clocks were assumed to agree within 50 ms.
+
+| Run | Commit | Load | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Local, seed 401 | 4583fb5 | 30 min | 4.1 million | 210 | 15: findings 19 (1) and 21 (2), and the audit's 12 `ENOTCONN` |
+| Local, seed 404 | 89db04d | 28 min | 4.8 million | 196 | None; 38 refused releases under the earlier checker |
+| Local, seed 405 | c0a76dd | 22 min | 4.6 million | None | 4: finding 22 |
+| Local, seed 406, `fast_races` | 4214906 | 7 min | 1.3 million | 52 | None |
+| **Local, seed 410** | aefb571 | **60 min** | 10.9 million | 489 | **3: findings 25 and 26, and G3 below** |
+| Machines 6 | aefb571 | 18 min | 2.7 million | Power loss: 5 of one server, 9 of all servers, 2 of all machines, 1 of a client. 6 partitions, 8 wipes, 8 rollbacks, 5 kills, 5 pauses | 1: finding 24 |
+| Local, seed 411 | aefb571 with fix 24 | 17 min | 3.1 million | 135 | None |
+| Machines 7 | aefb571 with fixes 24 and 25 | 200 s | 412,000 | 4 partitions; power loss of one server, and of all | None |
+| Machines 8 | ba7fd3d, with all fixes | 200 s | 366,000 | The same | None |
+| Local, seed 412 | ba7fd3d | 10 min | 1.8 million | 81 | None |
+
+**No run of an hour has been free of violations, and none was made after the last three fixes.** Findings 25 and 26 each
+appeared once in that hour, so the shorter runs say little about them; their directed tests are the evidence. No run lost an
+acknowledged name, byte or request, or left anything behind.
+
+In the hour, 3.3 million calls were of the main job's workload. That is about 900 a second, far below the rate that the
+benchmark holds. 1.4 million restores completed and none failed. The slowest namespace call took 9.55 s under a single fault,
+close to the limit of 10 s, and 13.2 s in an outage, apart from calls on a paused mount. The slowest recovery took 13.6 s. The
+controls recorded no stall of the machine. The check took about 2 minutes.
+
+| Medians in the quarters of 44 minutes without a restart | Memory, MiB | Descriptors | Disk, MiB |
+| --- | --- | --- | --- |
+| Metadata server | 145, 173, 181, 186 | 341, 341, 337, 343 | 85, 88, 90, 91 |
+| Data node | 79, 86, 88, 92 | 127, 132, 124, 137 | 447, 451, 447, 455 |
+| Archive node | 57, 64, 67, 68 | 103, 106, 103, 110 | 821, 827, 803, 887 |
+| Mover | 35, 35, 35, 35 | 26, 26, 25, 26 | |
+| Mount | 42, 44, 48, 50 | 48, 54, 51, 56 | |
+
+Leases were 4,826, 5,048, 4,839 and 5,024. All of these are within the limits, but **memory was still rising** by 4 to 13 MiB in
+22 minutes. Caches that are still filling would explain that, and so would a slow leak; only a longer run can tell.
+
+G3 reported the threads of another mount: 15, 15, 14, 21, against a limit of 20.5. That mount had 17 processes in the period,
+and the one that was never restarted had 20, 21, 17, 17. So it is probably noise. The limit was not changed.
