@@ -22,7 +22,8 @@ The audit's reader got zeros for appended bytes. Three choices were open: docume
 changed files, or bypass it always. The second only narrows the window, so the third is the default, and `--cache-file-data`
 keeps the old way. It is expensive. On a loaded machine, one run each, `dd bs=4k` read 107 MB/s and then 111 again,
 against 425 and 1,600 with the cache. Mappings and `sendfile` must still use those pages, so by inference they can still see
-the zeros. A fix that orders the sizes which the kernel applies would cover them and bring the cache back.
+the zeros. The mechanism is unproven: the guess is that the kernel applies an older size late. If so, ordering those sizes would
+cover mappings and bring the cache back.
 
 ## The three weakest points
 
