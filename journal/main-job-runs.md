@@ -122,3 +122,40 @@ moosefs-durable held=4000 wrong=0 failed=0 stale=0 slowest=4369 2000=0.87/3.65/7
 cephfs held=0 wrong=0 failed=0 stale=0 slowest=3745 100=5.80/28.2/58.2 300=3.32/11.4/35.6 1000=4.61/21.6/74.0 2000=10.6/443/3745 exit=0 t=33
 firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=3075 12800=678/2118/3235 restore=18.3/13.8 files=3845/155/0 exit=0 t=30
 ```
+
+## Third measurement
+
+2027-01-08, commit `aefb571`, 32 cores, medians of three runs. Firn held 12,000/s with the restore (14,000, 12,000, none) and 17,000
+without; default MooseFS 17,000 and durable 4,000. The unchanged baseline did worse too (10,000, none, none), so host and code
+are not separated. Time `17014d0`, the pacing of removals, against its parent next.
+
+The other rows of that series, not yet in `docs/`: killed leader 1.48 s (worst 1.91); bulk restores 91.6 and 97.7%; blocked reader
+3.03 s; coordinator 62,600/s draining and 49,500 with queueing; `firn rm -r` 108,700/s against MooseFS's 3,149; 3,000 clients 44,000/s;
+writes 457 and 503 MiB/s with 1 and 4 jobs (MooseFS 410 with 1; 0.83 times CephFS with 4); cold reads 951 and 2,376 MiB/s
+(MooseFS 611 and 1,679), still through the page cache.
+
+```text
+baseline held=10000 wrong=0 failed=0 stale=0 slowest=222 2000=1.44/11.2/24.8 4000=1.32/10.1/56.1 5000=0.99/6.68/21.1 6000=1.06/9.05/41.2 7000=0.94/8.01/28.8 8000=1.00/12.2/59.3 9000=0.92/8.83/43.7 10000=0.94/9.98/46.1 11000=1.03/10.8/39.2 12000=1.01/11.5/38.8 14000=1.21/23.7/121 16000=1.27/32.6/222 restore=70.7/66.1 files=19434/566/0 stat=0.50/4.55/10.4/20.2 create=2.19/8.68/18.1/24.8 rename=3.28/17.8/32.5/46.1 unlink=2.40/10.4/18.0/23.7 all=0.94/9.98/21.0/46.1 start_delay=0.06/0.45/1.62/6.66 exit=0 t=110
+firn held=14000 wrong=0 failed=0 stale=0 slowest=2385 4000=0.88/27.6/96.3 10000=1.05/72.5/328 12000=1.32/269/734 13000=1.03/11.6/39.7 14000=1.00/9.13/121 15000=1.09/51.7/547 16000=1.24/43.5/415 17000=2.22/426/2385 18000=1.64/116/880 20000=1.62/324/1155 22000=1.63/529/951 24000=161/833/1288 restore=74.6/66.3 files=19408/592/0 stat=0.46/5.08/13.0/53.1 create=2.24/9.69/23.8/62.4 rename=2.80/16.9/105/121 unlink=2.17/9.39/27.2/60.5 all=1.00/9.13/36.9/121 start_delay=0.06/0.36/2.51/5.49 exit=0 t=110
+moosefs held=17000 wrong=0 failed=0 stale=0 slowest=1117 4000=0.69/2.55/5.39 10000=0.78/3.13/11.5 12000=0.80/3.18/10.0 13000=0.86/3.79/23.0 14000=0.84/3.65/12.6 15000=0.92/4.32/14.0 16000=0.96/4.95/16.2 17000=1.07/6.04/18.9 18000=1.27/15.0/74.6 20000=1.56/19.0/119 22000=1.71/38.2/222 24000=2.87/665/1120 exit=0 t=77
+firn-no-restore held=17000 wrong=0 failed=0 stale=0 slowest=609 4000=0.68/3.39/29.0 10000=0.59/3.24/8.70 12000=0.67/4.06/11.3 13000=0.66/4.06/13.2 14000=0.70/5.12/25.5 15000=0.73/4.88/15.2 16000=0.91/16.5/241 17000=0.92/6.45/120 18000=1.03/10.9/132 20000=1.07/10.8/152 22000=1.32/63.4/609 24000=1.49/144/422 exit=0 t=81
+moosefs-durable held=4000 wrong=0 failed=0 stale=0 slowest=4254 2000=0.87/3.52/6.42 3000=1.00/4.51/9.34 4000=1.25/6.36/12.9 5000=1.90/20.7/160 7000=114/1458/4254 exit=0 t=33
+cephfs held=0 wrong=0 failed=0 stale=0 slowest=6852 100=5.04/24.9/75.2 300=3.09/11.6/30.3 1000=4.83/56.1/156 2000=19.2/3774/6852 exit=0 t=30
+firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=1907 11200=2.96/850/1907 restore=17.5/14.2 files=3860/140/0 exit=0 t=28
+
+baseline held=0 wrong=0 failed=0 stale=0 slowest=3078 2000=1.80/21.1/79.1 4000=1.47/12.6/60.0 5000=1.08/11.5/108 6000=1.25/12.6/33.3 7000=1.30/14.9/61.1 8000=1.33/26.7/126 9000=4.51/1409/2052 10000=9.15/1383/1834 11000d=346/2592/3534 12000d=1430/3485/4035 14000d=1184/2441/2959 16000de=548/2278/2536 restore=68.9/65.9 files=19423/577/0 exit=0 t=112
+firn held=12000 wrong=0 failed=0 stale=0 slowest=1763 4000=1.05/10.6/38.5 10000=0.99/8.37/25.1 12000=0.99/9.43/104 13000=1.09/10.6/92.7 14000=1.30/13.5/99.4 15000=1.53/167/764 16000=1.43/18.1/135 17000=2.63/466/1763 18000=1.83/439/770 20000=1.59/94.7/447 22000=5.22/627/1363 24000=96.8/796/1447 restore=73.1/66.1 files=19446/554/0 stat=0.47/5.09/12.4/47.2 create=2.44/10.6/19.6/42.7 rename=2.99/15.1/57.6/104 unlink=2.35/9.57/17.1/46.4 all=0.99/9.43/21.4/104 start_delay=0.06/0.40/2.61/6.65 exit=0 t=122
+moosefs held=17000 wrong=0 failed=0 stale=0 slowest=1417 4000=0.73/2.75/5.57 10000=0.82/3.33/16.6 12000=0.85/3.46/8.60 13000=0.88/3.76/9.82 14000=0.89/4.11/12.8 15000=0.97/4.74/13.2 16000=1.08/6.09/27.4 17000=1.17/6.76/20.6 18000=1.27/18.3/136 20000=1.59/19.4/137 22000=2.52/706/1417 24000=152/756/1263 exit=0 t=77
+firn-no-restore held=17000 wrong=0 failed=0 stale=0 slowest=682 4000=0.76/3.61/31.3 10000=0.63/3.61/10.6 12000=0.75/7.54/77.8 13000=0.75/7.28/110 14000=0.77/8.87/160 15000=1.04/85.7/682 16000=0.99/17.0/180 17000=0.96/8.27/67.4 18000=0.99/23.5/236 20000=1.09/11.9/165 22000=1.23/27.1/270 24000=1.30/82.6/356 exit=0 t=82
+moosefs-durable held=4000 wrong=0 failed=0 stale=0 slowest=3750 2000=0.75/2.80/4.55 3000=0.88/4.28/9.99 4000=1.11/5.39/13.0 5000=1.94/14.4/41.9 7000=115/2078/3758 exit=0 t=33
+cephfs held=300 wrong=0 failed=0 stale=0 slowest=2925 100=4.85/30.4/131 300=2.97/9.81/28.8 1000=4.11/19.7/80.5 2000=8.21/143/2925 exit=0 t=29
+firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=1393 9600=1.23/852/1420 restore=18.3/14.1 files=3863/137/0 exit=0 t=28
+
+baseline held=0 wrong=0 failed=0 stale=0 slowest=3095 2000=1.55/17.8/56.7 4000=1.40/13.1/62.7 5000=1.17/10.9/35.6 6000=1.37/14.9/75.1 7000=1.13/11.7/30.5 8000=1.38/166/932 9000=2.19/952/1802 10000d=349/2737/3213 11000d=859/2953/3437 12000=1.77/109/507 14000=1.69/459/1153 16000=219/1405/1869 restore=75.0/66.2 files=19407/593/0 exit=0 t=112
+firn held=0 wrong=0 failed=0 stale=0 slowest=2041 4000=0.95/16.6/50.5 10000=1.03/44.0/235 12000=1.20/27.5/171 13000=1.04/11.9/102 14000=1.07/10.6/86.7 15000=1.86/280/1031 16000=1.23/10.3/145 17000=1.42/31.0/191 18000=2.03/371/2041 20000=2.52/602/878 22000=306/906/1820 24000=333/1164/2473 restore=80.8/66.5 files=19440/560/0 exit=0 t=129
+moosefs held=17000 wrong=0 failed=0 stale=0 slowest=699 4000=0.70/2.73/5.71 10000=0.78/3.00/7.30 12000=0.80/3.24/8.08 13000=0.85/3.65/9.10 14000=0.91/4.19/13.6 15000=0.96/4.86/16.0 16000=1.03/5.25/23.6 17000=1.16/6.86/24.9 18000=1.26/25.7/265 20000=1.51/15.8/113 22000=1.73/66.4/513 24000=1.94/318/699 exit=0 t=77
+firn-no-restore held=18000 wrong=0 failed=0 stale=0 slowest=1883 4000=0.83/3.92/20.9 10000=0.76/4.49/15.8 12000=0.87/6.19/77.4 13000=0.95/8.44/109 14000=1.12/18.0/289 15000=1.14/8.49/34.3 16000=1.35/28.2/235 17000=0.95/7.00/73.8 18000=1.05/7.58/29.6 20000=1.24/37.4/307 22000=2.09/348/1429 24000=4.73/463/1883 exit=0 t=84
+moosefs-durable held=4000 wrong=0 failed=0 stale=0 slowest=4041 2000=0.97/4.02/7.35 3000=1.13/5.34/12.6 4000=1.47/8.02/23.0 5000=2.36/35.6/212 7000=247/1872/4042 exit=0 t=33
+cephfs held=0 wrong=0 failed=0 stale=0 slowest=634 100=4.84/24.0/634 300=2.92/10.9/38.8 1000=4.12/20.1/64.1 2000=8.04/120/270 exit=0 t=27
+firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=1475 12000=1.82/933/1820 restore=20.3/13.7 files=3865/135/0 exit=0 t=30
+```

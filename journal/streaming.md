@@ -48,3 +48,31 @@ its pages was 37% of the samples. Dropping a chunk from it on the two replicas t
 files of 4 MiB, and 1,620 of those with `O_DIRECT` (one run each). So a file for each chunk allows 685 MiB/s, which is
 about the target itself, and Firn reaches 70% of that. Not tried: appending large chunks to shared segments, and
 serializing a chunk once for its three replicas.
+
+## Four writers, again
+
+2027-01-08. No thread limits them: in a run of 2.2 s, the mount's main loop and each transfer thread used 0.7 s at most,
+and each loop of a data node about 0.4 s. The disk had requests in flight for 83 to 92% of the time, and moved only
+1,350 to 1,550 MiB/s meanwhile. It was also given 52 MiB more than the replicas' size: a chunk follows its header, so each
+slice of 256 KiB rewrote the last page of the slice before.
+
+1 GiB, idle, three alternating runs, each variant by itself:
+
+| Variant | MiB/s | CPU time of the machine, s | Kept |
+| --- | --- | --- | --- |
+| Before | 443, 388, 423 | 17.9 | |
+| Slices aligned in the file | 466, 440, 485 | 17.8 | yes |
+| No slices | 465, 460, 464 | 17.1 | no: no better than aligned ones |
+| No limit of 64 MiB in flight, which leaves the buffer's 256 MiB | 469, 504, 509 | 19.1 | as 128 MiB |
+| jemalloc's `oversize_threshold:0`, which halves the page faults | 471, 431, 444 | 16.1 | no |
+| That with huge pages, which leave 4% of the page faults | 412, 441, 449 | 16.3 | no |
+| `O_DIRECT` from a huge page, in slices of 1 MiB | 456, 449, 470 | 18.3 | no |
+| `fallocate` before the write | 391, 418, 425 | 17.4 | no |
+| No slices, no limit, and both allocator options | 570, 624, 539 | 16.0 | no |
+
+Wrong guess: that copies and page faults, a fifth of the profile, were the limit. The allocator options save a tenth of the
+CPU time, and their gain in rate is within the noise. They would also apply to the metadata servers, whose memory must stay level.
+
+**The limit is the depth of the disk's queue, and it is a trade-off.** The last row gains 35%, by queueing up to 576 MiB
+at the device. A log's sync on that disk could then wait 0.3 s (computed, not measured). With slices and 128 MiB in
+flight, the queue holds 24 MiB at most.
