@@ -10,6 +10,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fuse/dispatcher.h"
+#include "fuse/request_router.h"
 #include "fuse/threaded_chunk_client.h"
 #include "runtime/runtime.h"
 
@@ -106,7 +107,7 @@ class MountServer {
         stop_requested_.Set(true);
         return device_watch_.reset();
       }
-      fuse_session_process_buf(session_, &buffer_);
+      RouteRequest(session_, buffer_);
     }
   }
 
