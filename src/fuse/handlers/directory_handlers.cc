@@ -45,9 +45,9 @@ Task<> DirectoryHandlers::Read(fuse_req_t handle, Node node, uint64_t directory,
   if (include_attributes) context_.kernel_cache.BeginReply(request.GetThread());
   std::vector<char> buffer(max_size);
   size_t size = 0;
-  for (const DirectoryPage::Entry& entry : *entries) {
+  for (const DirectoryStream::Entry& entry : *entries) {
     const size_t entry_size =
-        AddEntry(request, node, entry, ++offset, std::span(buffer).subspan(size), include_attributes);
+        AddEntry(request, node, entry, entry.offset + 1, std::span(buffer).subspan(size), include_attributes);
     if (entry_size == 0) break;
     size += entry_size;
   }

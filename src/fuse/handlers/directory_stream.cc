@@ -2,46 +2,105 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+
 namespace firn {
 namespace {
 
 constexpr uint32_t kFirstPageSize = 256;
 constexpr uint32_t kPageEntryCount = 1024;
+constexpr uint64_t kFirstNameOffset = 2;
+
+// Appends the length of the prefix that `name` shares with `previous_name`, the rest of it, and a NUL.
+void EncodeName(std::string_view name, std::string_view previous_name, std::string& output) {
+  const size_t shared_length = std::ranges::mismatch(name, previous_name).in1 - name.begin();
+  output.append(1, static_cast<char>(shared_length)).append(name.substr(shared_length)).append(1, '\0');
+}
+
+std::vector<std::string> DecodeNames(std::string_view input, std::string name) {
+  std::vector<std::string> names;
+  while (!input.empty()) {
+    const size_t end = input.find('\0', 1);
+    name.replace(static_cast<uint8_t>(input.front()), std::string::npos, input.substr(1, end - 1));
+    names.push_back(name);
+    input.remove_prefix(end + 1);
+  }
+  return names;
+}
 
 }  // namespace
 
-Task<Result<std::span<const DirectoryPage::Entry>>> DirectoryStream::Read(uint64_t offset, Client::Listing listing,
-                                                                          Duration timeout) {
+Task<Result<std::span<const DirectoryStream::Entry>>> DirectoryStream::Read(uint64_t offset, Client::Listing listing,
+                                                                            Duration timeout) {
   opener_.timeout = timeout;
-  if (offset == 0 || page_starts_.empty()) {
-    page_ = {};
-    page_offset_ = 0;
-    page_starts_ = {{0, ""}};
+  if (offset == 0 || records_.empty()) {
+    records_.clear();
+    last_name_.clear();
+    end_offset_ = kFirstNameOffset;
+    FIRN_CO_RETURN_IF_ERROR(co_await FetchNextPage(listing));
   }
-  if (offset < page_offset_) {
-    FIRN_CO_RETURN_IF_ERROR(co_await FetchPage(std::prev(page_starts_.upper_bound(offset))->first, listing));
+  while (true) {
+    if (offset >= page_begin_ && offset < page_end_) {
+      const auto first = std::ranges::lower_bound(page_, offset, {}, &Entry::offset);
+      if (first != page_.end()) co_return std::span<const Entry>(first, page_.end());
+      offset = page_end_;
+    } else if (offset < end_offset_) {
+      const auto record = std::prev(records_.upper_bound(std::max(offset, kFirstNameOffset)));
+      FIRN_CO_RETURN_IF_ERROR(co_await RefetchPage(*record, listing));
+    } else if (is_complete_) {
+      co_return std::span<const Entry>();
+    } else {
+      FIRN_CO_RETURN_IF_ERROR(co_await FetchNextPage(listing));
+    }
   }
-  while (offset >= page_offset_ + page_.entries.size() && !page_.is_last_page) {
-    FIRN_CO_RETURN_IF_ERROR(co_await FetchPage(page_offset_ + page_.entries.size(), listing));
-  }
-  const std::span<const DirectoryPage::Entry> entries(page_.entries);
-  co_return entries.subspan(std::min<uint64_t>(offset - page_offset_, entries.size()));
 }
 
-Task<Status> DirectoryStream::FetchPage(uint64_t offset, Client::Listing listing) {
-  const std::string after_name = page_starts_.at(offset);
-  Result<DirectoryPage> page = co_await client_.ReadDirectory(opener_, fid_, after_name, listing,
-                                                              offset == 0 ? kFirstPageSize : kPageEntryCount);
+void DirectoryStream::SetPage(uint64_t offset, std::vector<Entry> entries, uint64_t end_offset, Fid parent) {
+  page_ = std::move(entries);
+  page_begin_ = offset == kFirstNameOffset ? 0 : offset;
+  page_end_ = end_offset;
+  if (page_begin_ != 0) return;
+  page_.insert(page_.begin(),
+               {{{.name = ".", .fid = fid_, .type = S_IFDIR}, 0}, {{.name = "..", .fid = parent, .type = S_IFDIR}, 1}});
+}
+
+Task<Status> DirectoryStream::FetchNextPage(Client::Listing listing) {
+  Result<DirectoryPage> page = co_await client_.ReadDirectory(opener_, fid_, last_name_, listing,
+                                                              records_.empty() ? kFirstPageSize : kPageEntryCount);
   FIRN_CO_RETURN_IF_ERROR(page);
-  page_ = std::move(*page);
-  page_offset_ = offset;
-  const std::string last_name = page_.entries.empty() ? after_name : page_.entries.back().name;
-  if (offset == 0) {
-    page_.entries.insert(page_.entries.begin(), {{.name = ".", .fid = fid_, .type = S_IFDIR},
-                                                 {.name = "..", .fid = page_.parent, .type = S_IFDIR}});
+  const uint64_t offset = end_offset_;
+  PageRecord& record = records_[offset] = {.after_name = last_name_};
+  std::vector<Entry> entries;
+  entries.reserve(page->entries.size());
+  for (DirectoryPage::Entry& entry : page->entries) {
+    EncodeName(entry.name, last_name_, record.encoded_names);
+    last_name_ = entry.name;
+    entries.push_back({std::move(entry), end_offset_++});
   }
-  page_starts_[offset + page_.entries.size()] = last_name;
+  is_complete_ = page->is_last_page;
+  SetPage(offset, std::move(entries), end_offset_, page->parent);
   co_return Status();
+}
+
+Task<Status> DirectoryStream::RefetchPage(const PageRecords::value_type& record, Client::Listing listing) {
+  const uint64_t offset = record.first;
+  std::string after_name = record.second.after_name;
+  const std::vector<std::string> names = DecodeNames(record.second.encoded_names, after_name);
+  std::vector<Entry> entries;
+  while (true) {
+    Result<DirectoryPage> page = co_await client_.ReadDirectory(opener_, fid_, after_name, listing, kPageEntryCount);
+    FIRN_CO_RETURN_IF_ERROR(page);
+    for (DirectoryPage::Entry& entry : page->entries) {
+      after_name = entry.name;
+      const auto name = std::ranges::lower_bound(names, entry.name);
+      if (name != names.end() && *name == entry.name)
+        entries.push_back({std::move(entry), offset + (name - names.begin())});
+    }
+    if (page->is_last_page || names.empty() || after_name >= names.back()) {
+      SetPage(offset, std::move(entries), offset + names.size(), page->parent);
+      co_return Status();
+    }
+  }
 }
 
 }  // namespace firn
