@@ -79,6 +79,12 @@ void FileCommand::PrintSummary(std::string_view outcome) const {
   std::cerr << line << '\n';
 }
 
+void FileCommand::PrintSkippedSymlinks() const {
+  if (skipped_symlink_count_ != 0) {
+    PrintError(fmt::format("symbolic links skipped: {}; -L follows them", skipped_symlink_count_));
+  }
+}
+
 void FileCommand::PrintMissingPaths() const {
   if (missing_path_indexes_.empty()) return;
   PrintError(fmt::format("{} of {} paths did not exist, first {}; names must match in letter case and Unicode form",
@@ -125,7 +131,18 @@ void FileCommand::QueueResolvedPath(size_t index, const Status& error_if_repeate
   std::filesystem::path canonical = std::filesystem::canonical(paths_[index], error);
   if (!error && std::filesystem::is_directory(canonical, error)) canonical /= ".";
   if (error) return ReportFailure(paths_[index], Status(pb::NOT_FOUND, error.message()));
+  if (follows_symlinks_ && !symlink_targets_.insert(canonical).second) return;
   QueuePath(index, canonical);
+}
+
+void FileCommand::QueueNestedSymlink(std::string path) {
+  if (!follows_symlinks_) {
+    ++skipped_symlink_count_;
+    return;
+  }
+  paths_.push_back(std::move(path));
+  is_resolved_.push_back(false);
+  QueueResolvedPath(paths_.size() - 1, Status());
 }
 
 Status FileCommand::SubmitTargets(const std::string& directory_path, const Targets& targets) {
@@ -196,6 +213,8 @@ void FileCommand::HandleEvent(const pb::FileEvent& event) {
     missing_path_indexes_.push_back(event.target_index());
   } else if (event.has_error()) {
     ReportFailure(GetDisplayPath(event), Status(event.error(), event.error_message()));
+  } else if (event.has_is_symlink() && !event.relative_path().empty()) {
+    QueueNestedSymlink(GetDisplayPath(event));
   } else if (event.has_is_symlink()) {
     QueueResolvedPath(event.target_index(), Status(pb::INVALID_ARGUMENT, "Not a regular file"));
   } else if (options_.files().is_recursive()) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,7 +23,13 @@ class FileCommand {
 
   FileCommand(pb::FileJobOptions options, std::vector<std::string> paths, Printer print = {});
 
+  // Also follows the symbolic links inside trees. Call before Run.
+  void FollowSymlinks() { follows_symlinks_ = true; }
+
   ExitStatus Run();
+
+  // If Run has skipped symbolic links inside trees, prints their count.
+  void PrintSkippedSymlinks() const;
 
   // If standard error is a terminal, prints the counts of files, such as "12 OUTCOME, 1 failed".
   void PrintSummary(std::string_view outcome) const;
@@ -35,6 +42,7 @@ class FileCommand {
 
   void QueuePath(size_t index, std::string path);
   void QueueResolvedPath(size_t index, const Status& error_if_repeated);
+  void QueueNestedSymlink(std::string path);
   Status SubmitTargets(const std::string& directory_path, const Targets& targets);
   void RejectTargets(const Targets& targets, const Status& error);
   Status SubmitBatch(const MountDirectory& directory, const pb::TargetBatch& batch);
@@ -56,6 +64,9 @@ class FileCommand {
   std::map<dev_t, size_t> first_path_indexes_;
   std::multimap<size_t, pb::FileEvent> deferred_events_;
   std::vector<size_t> missing_path_indexes_;
+  bool follows_symlinks_ = false;
+  std::set<std::string> symlink_targets_;  // Each is visited once, so a loop of links ends.
+  uint64_t skipped_symlink_count_ = 0;
   uint64_t failure_count_ = 0;
   bool has_permanent_failure_ = false;
 };

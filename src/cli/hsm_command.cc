@@ -16,6 +16,7 @@ namespace {
 
 struct HsmArguments {
   PathArguments paths;
+  bool follows_symlinks = false;
   bool wait = false;
   bool is_json = false;
   std::string pin_duration = "0";
@@ -103,6 +104,10 @@ void PrintFlags(const std::string& path, const pb::FileEvent& event) {
   std::cout << fmt::format("{:19}  {}\n", flags.empty() ? "-" : absl::StrJoin(flags, ","), EscapeName(path));
 }
 
+void AddFollowOption(CLI::App& command, HsmArguments& arguments) {
+  command.add_flag("-L,--dereference", arguments.follows_symlinks, "With -r, follow the symbolic links in the trees");
+}
+
 ExitStatus RunState(const HsmArguments& arguments, const FileCommand::Printer& print, bool includes_directories) {
   Result<std::vector<std::string>> paths = CollectPaths(arguments.paths);
   if (!paths.ok()) return ReportUsageError(paths.status());
@@ -110,7 +115,9 @@ ExitStatus RunState(const HsmArguments& arguments, const FileCommand::Printer& p
   options.mutable_state();
   options.set_includes_directories(includes_directories);
   options.set_is_recursive(arguments.paths.is_recursive);
-  return FileCommand(options, *std::move(paths), print).Run();
+  FileCommand command(options, *std::move(paths), print);
+  if (arguments.follows_symlinks) command.FollowSymlinks();
+  return command.Run();
 }
 
 ExitStatus RunFlagChange(const HsmArguments& arguments, bool is_set) {
@@ -160,7 +167,9 @@ ExitStatus RunVerb(const VerbCommand& verb, const HsmArguments& arguments) {
   options.set_wait(arguments.wait);
   options.mutable_hsm_parameters()->set_pin_duration_ms(ToMilliseconds(*pin_duration));
   FileCommand command(options, *std::move(paths));
+  if (arguments.follows_symlinks) command.FollowSymlinks();
   const ExitStatus exit_status = command.Run();
+  command.PrintSkippedSymlinks();
   command.PrintSummary(arguments.wait ? verb.wait_summary : verb.summary);
   return exit_status;
 }
@@ -173,6 +182,7 @@ void AddHsmCommand(CLI::App& app, ExitStatus& exit_status) {
   for (const VerbCommand& verb : kVerbCommands) {
     CLI::App& command = *hsm.add_subcommand(verb.name, verb.description);
     AddPathOptions(command, arguments->paths);
+    AddFollowOption(command, *arguments);
     if (verb.wait_summary != nullptr)
       command.add_flag("--wait", arguments->wait, "Return once all requests have ended");
     if (verb.verb == pb::HSM_RESTORE) {
@@ -192,6 +202,7 @@ Examples:
 
   CLI::App& state = *hsm.add_subcommand("state", "Show whether files are archived and released");
   AddPathOptions(state, arguments->paths);
+  AddFollowOption(state, *arguments);
   state.add_flag("--json", arguments->is_json, "Print one JSON object a line");
   state.footer(R"(Never starts a restore. `dirty` means that the file has changed since it was archived.
 

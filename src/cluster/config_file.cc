@@ -14,10 +14,12 @@
 
 #include "cluster/placement.h"
 #include "cluster/units.h"
+#include "common/escape.h"
 
 namespace firn {
 namespace {
 
+constexpr size_t kMaxQuotedLineLength = 200;
 constexpr uint32_t kConfigVersion = 1;
 constexpr std::string_view kVersionKey = "format_version";
 constexpr std::string_view kNodesKey = "nodes";
@@ -275,7 +277,14 @@ Result<ClusterConfig> ParseConfig(std::string_view text, std::string_view source
     Result<ClusterConfig> config = ReadConfig(toml::parse(text));
     return config.ok() ? config : MakeError(fmt::format("{}: {}", source_name, config.status().message()));
   } catch (const toml::parse_error& error) {
-    return MakeError(fmt::format("{}: line {}: {}", source_name, error.source().begin.line, error.description()));
+    const uint32_t line_number = error.source().begin.line;
+    std::istringstream stream{std::string(text)};
+    std::string line;
+    for (uint32_t count = 0; count < line_number; ++count) std::getline(stream, line);
+    const bool has_typographic_quote = line.find("\u201c") != line.npos || line.find("\u2018") != line.npos;
+    return MakeError(
+        fmt::format("{}: line {}: {}: {}", source_name, line_number, EscapeName(line.substr(0, kMaxQuotedLineLength)),
+                    has_typographic_quote ? "replace the typographic quotes with \"" : error.description()));
   }
 }
 

@@ -28,11 +28,11 @@ class RegularFileOperation : public FileOperation {
  protected:
   JobContext& GetContext() { return context_; }
 
-  // Files of other types are skipped silently unless the user has named them.
+  // The command follows or counts symbolic links. Special files are skipped silently unless the user has named them.
   void KeepRegularFiles(std::vector<WalkEntry>& files) {
     std::erase_if(files, [this](const WalkEntry& file) {
       if (file.entry.type == S_IFREG || file.entry.type == S_IFDIR) return false;
-      if (file.path.IsTarget() && file.entry.type == S_IFLNK) {
+      if (file.entry.type == S_IFLNK) {
         pb::FileEvent event;
         event.mutable_is_symlink();
         context_.output.AddFileEvent(file.path, std::move(event));

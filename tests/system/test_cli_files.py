@@ -69,6 +69,19 @@ def test_named_symlinks_and_the_mount_root_are_followed(shared_cluster, director
     assert str(path) in list_paths(shared_cluster, "-r", shared_cluster.mounts[0])
 
 
+def test_symlinks_in_a_tree_are_counted_or_followed(shared_cluster, directory):
+    paths = create_files(directory, "data/file", "data/sub/file")
+    shared_cluster.archive_and_release(directory / "data")
+    (directory / "links").mkdir()
+    for name, target in {"file": "../data/file", "sub": "../data/sub", "loop": "."}.items():
+        (directory / "links" / name).symlink_to(target)
+    result = shared_cluster.run_firn("hsm", "restore", "-r", "--wait", directory / "links")
+    assert "symbolic links skipped: 3; -L follows them" in result.stderr
+    assert all(shared_cluster.get_state(path)["released"] for path in paths)
+    assert shared_cluster.run_firn("hsm", "restore", "-rL", "--wait", directory / "links").stderr == ""
+    assert not any(shared_cluster.get_state(path)["released"] for path in paths)
+
+
 def test_each_bad_path_is_named_and_the_others_are_processed(shared_cluster, directory, tmp_path):
     (good,) = create_files(directory, "good")
     (local,) = create_files(tmp_path, "local")

@@ -151,6 +151,8 @@ def test_ambiguous_manifest_gets_its_cause(shared_cluster, directory):
     rows = write_volumes(shared_cluster, {f"{directory.name}/a": b"data"})
     for text, options, message in [
         (format_manifest(rows, ","), {}, "separated by tabs"),
+        ("Tape inventory\t\t\t\n" + format_manifest(rows), {}, "if the line is a title"),
+        ("name\0\t1\n", {}, "a NUL byte; save the file as UTF-8 text"),
         (format_manifest([["path", "size", "gid", "uid"], *rows]), {}, 'column 3 of the header is "gid"'),
         (format_manifest(rows), {"encoding": "utf-16"}, "UTF-16"),
         (format_manifest(rows)[:-2], {"is_piped": True}, "may be truncated"),

@@ -152,7 +152,7 @@ def run_mount_helper(cluster, directory, options):
 @requires_root
 def test_mount_helper_mounts_read_only(shared_cluster, tmp_path):
     (shared_cluster.mounts[0] / "file").write_text("content")
-    with run_mount_helper(shared_cluster, tmp_path, "ro,_netdev,nofail,log_format=json") as result:
+    with run_mount_helper(shared_cluster, tmp_path, "ro,_netdev,nofail,log_format=json,colocate_directories") as result:
         assert (result.returncode, result.stderr) == (0, "")
         assert (tmp_path / "mount point/file").read_text() == "content"
         with raises_errno(errno.EROFS):

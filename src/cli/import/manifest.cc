@@ -120,6 +120,10 @@ Result<bool> ManifestReader::ReadLine() {
 Status ManifestReader::ParseLine(std::vector<ManifestBatch>& batches) {
   SplitFields(line_, fields_);
   if (fields_.size() == 1 && (line_.empty() || line_.starts_with('#'))) return {};
+  if (fields_.size() == 1 && line_.find('\t') != std::string::npos) {
+    return MakeError(
+        fmt::format("\"{}\" is the only field; if the line is a title, start it with #", EscapeName(fields_[0])));
+  }
   if (fields_.size() == 1) {
     return MakeError(
         "the fields must be separated by tabs, not by commas, semicolons or spaces; a comment starts with #");

@@ -82,7 +82,8 @@ TEST(ConfigFileTest, ErrorNamesTheKeyAndValue) {
         "archive_bandwidth = \"0B\"", "archive_drive_count = 0", "format_version = 2"}) {
     EXPECT_THAT(GetErrorWithLine(line), HasSubstr(line + ": "));
   }
-  EXPECT_THAT(GetErrorWithLine("shard_count 4"), HasSubstr("file: line 2: "));
+  EXPECT_THAT(GetErrorWithLine("shard_count 4"), HasSubstr("file: line 2: shard_count 4: "));
+  EXPECT_THAT(GetErrorWithLine("purge_delay = \u201c7d\u201d"), HasSubstr("typographic quotes"));
 }
 
 TEST(ConfigFileTest, ChecksTheNodes) {
