@@ -13,6 +13,7 @@ namespace firn {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr const char* kNulProblem = "a NUL byte; save the file as UTF-8 text";
 
 bool PathExists(const std::string& path) {
   std::error_code error;
@@ -36,8 +37,8 @@ Status ReadPathList(std::istream& input, const PathArguments& arguments, std::ve
   size_t number = 1;
   for (std::string path; std::getline(input, path, arguments.is_nul_separated ? '\0' : '\n'); ++number) {
     const char* problem = arguments.is_nul_separated ? nullptr : NormalizeLine(path);
-    if (problem != nullptr && path.ends_with('\0') && input.eof() && number == 1)
-      problem = "a NUL byte; use -0 for a NUL-separated list of paths";
+    if (problem == kNulProblem)
+      problem = "a NUL byte; save it as UTF-8, or use -0 if it is a NUL-separated list of paths";
     if (problem == nullptr && !arguments.is_nul_separated) problem = FindTableSyntax(path);
     if (arguments.is_nul_separated && input.eof() && path.ends_with('\n')) {
       // `echo` adds a newline after the last NUL.
@@ -59,7 +60,7 @@ const char* NormalizeLine(std::string& line) {
   if (line.starts_with("\xFF\xFE") || line.starts_with("\xFE\xFF")) {
     return "the list starts with a UTF-16 byte-order mark; save it as UTF-8";
   }
-  if (line.find('\0') != std::string::npos) return "a NUL byte; save the file as UTF-8 text";
+  if (line.find('\0') != std::string::npos) return kNulProblem;
   line.erase(line.find_last_not_of('\r') + 1);
   if (line.find('\r') != std::string::npos) {
     return "a carriage return inside the line; save the list with LF or CRLF line endings";
