@@ -41,6 +41,8 @@ std::vector<std::string> MakeDirectoryPaths(const std::string& root, size_t coun
   return paths;
 }
 
+bool IsLeafPath(const std::string& path) { return path.find("/v20") != std::string::npos; }
+
 std::string MakeFileName(uint64_t serial_number) {
   const uint64_t bits = MixBits(serial_number);
   return fmt::format("{}_{}_{}_{}_r1i1p1f1_gn_{:08}.nc", kVariables[bits % 4], kTables[bits / 4 % 4],

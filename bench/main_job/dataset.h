@@ -13,6 +13,8 @@ using Random = std::mt19937_64;
 // Distinct leaf directories of 4 to 8 components, the first of which is `root`. None is an ancestor of another.
 std::vector<std::string> MakeDirectoryPaths(const std::string& root, size_t count, Random& random);
 
+bool IsLeafPath(const std::string& path);
+
 // Distinct serial numbers give distinct names.
 std::string MakeFileName(uint64_t serial_number);
 

@@ -29,6 +29,8 @@ int WriteContent(int descriptor, const File& file) {
   return 0;
 }
 
+}  // namespace
+
 // A short read before the end of the file counts as a difference, because applications take it for the end.
 std::optional<std::string> CompareBlocks(int descriptor, const File& file) {
   for (uint64_t offset = 0; offset < file.size; offset += kMiB) {
@@ -41,8 +43,6 @@ std::optional<std::string> CompareBlocks(int descriptor, const File& file) {
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 int CreateFile(Mount mount, const std::string& path, const File& file) {
   const int descriptor = openat(mount.descriptor, path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);

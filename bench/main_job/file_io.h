@@ -18,6 +18,7 @@ int CreateFile(Mount mount, const std::string& path, const File& file);
 
 // Each returns how the file system differs from `file`, or nothing if they agree.
 std::optional<std::string> CompareAttributes(const struct stat& attributes, const File& file);
+std::optional<std::string> CompareBlocks(int descriptor, const File& file);
 std::optional<std::string> CompareContent(Mount mount, const std::string& path, const File& file);
 
 // The names in a directory without "." and "..". A name that readdir repeats is repeated.

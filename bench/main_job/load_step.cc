@@ -8,6 +8,8 @@
 #include <thread>
 #include <vector>
 
+#include "identity.h"
+
 namespace firn::campaign {
 namespace {
 
@@ -106,6 +108,7 @@ StepResult RunLoadStep(const Options& options, Workload& workload, double rate, 
   workers.reserve(options.thread_count);
   for (Samples& samples : samples_by_worker) {
     workers.emplace_back([&, seed = seed_source()] {
+      if (options.protected_level_count > 0) BecomeProjectMember();
       Random random(seed);
       start_signal.wait();
       samples = RunWorker(workload, schedule, random, is_stop_requested);

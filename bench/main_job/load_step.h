@@ -26,7 +26,7 @@ struct StepResult {
   LatencySummary start_delay;      // From the scheduled arrival to the start of the call: the generator's own share.
   double slowest_call_ms = 0;      // Without the start delay.
   uint64_t dropped_count = 0;      // Arrivals that never ran: every mount was dead, or the step ended in a backlog.
-  bool is_held = false;            // Nothing was dropped and p99 is under the limit.
+  bool is_held = false;            // Nothing was dropped and p99 is under the limit, however short the step.
   bool is_during_restore = false;  // The restore was still running at the end of the step.
 };
 

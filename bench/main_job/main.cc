@@ -21,6 +21,7 @@ namespace {
 
 constexpr auto kReconnectTimeout = 60s;
 constexpr auto kStaleCacheLifetime = 2s;
+constexpr double kConfirmationRateFactor = 0.88;
 
 std::atomic<bool> is_stop_requested = false;
 
@@ -47,7 +48,7 @@ Status PrepareTree(const Options& options, Model& model, BulkRestore& restore) {
   FIRN_RETURN_IF_ERROR(mounts.ConnectAll(0s));
   PrintProgress(fmt::format("Writing {} files, {} MiB, into {} directories through {} mounts", options.file_count,
                             options.total_bytes / kMiB, options.directory_count, mounts.size()));
-  FIRN_RETURN_IF_ERROR(CreateDirectories(model, mounts));
+  FIRN_RETURN_IF_ERROR(CreateDirectories(options, model, mounts));
   FIRN_RETURN_IF_ERROR(CreateDatasetFiles(options, model, mounts));
   if (options.restore) {
     PrintProgress("Archiving and releasing them");
@@ -62,15 +63,22 @@ void RunLoad(Workload& workload, const BulkRestore& restore, Report& report) {
   const size_t step_count =
       options.rates.empty() ? std::ceil(options.duration_seconds / options.step_seconds) : options.rates.size();
   const Seconds step_duration(options.duration_seconds / step_count);
+  const auto run_step = [&](double rate, Seconds duration) {
+    StepResult step = RunLoadStep(options, workload, rate, duration, is_stop_requested);
+    step.is_during_restore = options.restore && restore.IsRunning();
+    PrintProgress(FormatStep(step));
+    report.steps.push_back(step);
+    return step.is_held;
+  };
   RateSearch search(options.initial_rate);
   PrintProgress("Load started");
   for (size_t index = 0; index < step_count && !is_stop_requested; ++index) {
-    const double rate = options.rates.empty() ? search.rate() : options.rates[index];
-    StepResult step = RunLoadStep(options, workload, rate, step_duration, is_stop_requested);
-    step.is_during_restore = options.restore && restore.IsRunning();
-    search.RecordStep(step.is_held);
-    PrintProgress(FormatStep(step));
-    report.steps.push_back(step);
+    search.RecordStep(run_step(options.rates.empty() ? search.rate() : options.rates[index], step_duration));
+  }
+  double rate = search.held_rate();
+  for (size_t count = options.GetConfirmationCount(); count > 0 && rate > 0 && !is_stop_requested; --count) {
+    if (run_step(rate, Seconds(options.hold_seconds))) break;
+    rate = std::round(rate * kConfirmationRateFactor);
   }
   report.dataset_rename_count = workload.dataset_rename_count();
   report.dataset_removal_count = workload.dataset_removal_count();
@@ -85,7 +93,10 @@ Status MeasureAndVerify(Model& model, BulkRestore& restore, Report& report) {
     FIRN_RETURN_IF_ERROR(restore.Start());
   }
   Workload workload(options, model, mounts, report.findings);
+  std::optional<BlockedReaders> readers;
+  if (options.restore) readers.emplace(options, model, mounts, restore, report.findings);
   RunLoad(workload, restore, report);
+  if (readers) report.readers = readers->Finish();
 
   FIRN_RETURN_IF_ERROR(mounts.ConnectAll(options.tolerate_faults ? kReconnectTimeout : 0s));
   if (options.restore) {

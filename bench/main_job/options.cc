@@ -1,7 +1,10 @@
 #include "options.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <filesystem>
+#include <iostream>
 #include <map>
 #include <random>
 
@@ -43,6 +46,11 @@ void AddWorkloadOptions(CLI::App& app, Options& options) {
   app.add_option("--cross-directory-share", options.cross_directory_share, "Share of renames that change directory")
       ->check(CLI::Range(0.0, 1.0));
   AddSize(app, "--create-size", options.max_create_size, "Each create writes up to this many bytes");
+  app.add_option("--protected-levels", options.protected_level_count,
+                 "Top levels of the tree that only a group may search; above 0, a member makes the calls (needs root)")
+      ->default_str("2 with --cluster as root, else 0");
+  app.add_option("--blocked-readers", options.blocked_reader_count, "Threads that read files during the restore")
+      ->default_str("16 with --cluster, else 0");
   app.add_option("--seed", options.seed, "Seed of the tree and the data")->default_str("random");
 }
 
@@ -53,8 +61,9 @@ void AddLoadOptions(CLI::App& app, Options& options) {
       ->delimiter(',')
       ->check(positive)
       ->default_str("search");
-  AddDuration(app, "--duration", options.duration_seconds, "Whole measurement")->check(positive);
+  AddDuration(app, "--duration", options.duration_seconds, "Of the search, or of all given rates")->check(positive);
   AddDuration(app, "--step-duration", options.step_seconds, "One step of the search")->check(positive);
+  AddDuration(app, "--hold-duration", options.hold_seconds, "A rate is held only by a step this long")->check(positive);
   app.add_option("--initial-rate", options.initial_rate, "First step of the search")->check(positive);
   AddDuration(app, "--p99-limit", options.p99_limit_seconds, "A rate is held if its p99 is lower")->check(positive);
   app.add_option("--threads", options.thread_count, "Most calls in flight")->check(CLI::Range(1, 16384));
@@ -97,10 +106,16 @@ std::optional<int> ParseOptions(int argument_count, char** arguments, Options& o
     return app.exit(error) == 0 ? 0 : kUsageExitStatus;
   }
 
+  if (options.protected_level_count > 0 && geteuid() != 0) {
+    std::cerr << "--protected-levels needs root\n";
+    return kUsageExitStatus;
+  }
   if (options.cluster_directory.empty()) return std::nullopt;
+  if (app.count("--protected-levels") == 0 && geteuid() == 0) options.protected_level_count = 2;
+  if (app.count("--blocked-readers") == 0) options.blocked_reader_count = 16;
   if (restore->count() == 0) options.restore = true;
   if (options.drive_bandwidth == 0) {
-    const double drive_seconds = options.drive_count * options.duration_seconds * kRestoreDurationFactor;
+    const double drive_seconds = options.drive_count * options.GetMaxLoadSeconds() * kRestoreDurationFactor;
     options.drive_bandwidth = std::max<uint64_t>(options.total_bytes / drive_seconds / kKiB, 1) * kKiB;
   }
   return std::nullopt;

@@ -28,11 +28,14 @@ struct Options {
   double cross_directory_share = 0.25;
   uint64_t max_create_size = 0;
   uint64_t seed = 0;
+  size_t protected_level_count = 0;  // Above 0, an unprivileged user makes the calls.
+  size_t blocked_reader_count = 0;
 
   std::vector<double> rates;  // Empty selects the search.
   double initial_rate = 2000;
-  double duration_seconds = 60;
+  double duration_seconds = 45;
   double step_seconds = 5;
+  double hold_seconds = 30;
   double p99_limit_seconds = 0.010;
   size_t thread_count = 512;
 
@@ -45,6 +48,10 @@ struct Options {
   bool tolerate_faults = false;
   bool stop_before_load = false;
   std::string json_path;
+
+  // A search whose steps are too short to count is followed by up to this many steps of hold_seconds.
+  size_t GetConfirmationCount() const { return rates.empty() && step_seconds < hold_seconds ? 3 : 0; }
+  double GetMaxLoadSeconds() const { return duration_seconds + GetConfirmationCount() * hold_seconds; }
 };
 
 // Returns the exit status if the program must end, after printing the help or a usage error.

@@ -1,6 +1,7 @@
 #include "population.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -8,6 +9,7 @@
 #include <set>
 
 #include "file_io.h"
+#include "identity.h"
 #include "parallel.h"
 
 namespace firn::campaign {
@@ -30,9 +32,21 @@ Status CreateFiles(std::vector<File> files, Model& model, const MountSet& mounts
   });
 }
 
+Status SetPermissions(const Options& options, Mount mount, const std::string& path) {
+  if (options.protected_level_count == 0) return {};
+  const bool is_protected = std::cmp_less(std::ranges::count(path, '/'), options.protected_level_count);
+  const mode_t mode = (is_protected ? 0750 : 0755) | (IsLeafPath(path) ? S_IWGRP : 0);
+  if (fchownat(mount.descriptor, path.c_str(), -1, kProjectGroup, 0) != 0 ||
+      fchmodat(mount.descriptor, path.c_str(), mode, 0) != 0) {
+    return MakeErrnoStatus(errno, "setting the permissions of " + path);
+  }
+  return {};
+}
+
 }  // namespace
 
-Status CreateDirectories(const Model& model, const MountSet& mounts) {
+Status CreateDirectories(const Options& options, const Model& model, const MountSet& mounts) {
+  FIRN_RETURN_IF_ERROR(SetPermissions(options, mounts.GetMount(0), model.root()));
   std::map<size_t, std::set<std::string>> paths_by_depth;
   for (size_t index = 0; index < model.directory_count(); ++index) {
     for (std::filesystem::path path = model.GetDirectoryPath(index); path != model.root(); path = path.parent_path()) {
@@ -42,8 +56,10 @@ Status CreateDirectories(const Model& model, const MountSet& mounts) {
   for (const auto& [depth, path_set] : paths_by_depth) {
     const std::vector<std::string> paths(path_set.begin(), path_set.end());
     FIRN_RETURN_IF_ERROR(RunInParallel(paths.size(), [&](size_t index) -> Status {
-      if (mkdirat(mounts.GetMount(index).descriptor, paths[index].c_str(), 0755) == 0) return {};
-      return MakeErrnoStatus(errno, "mkdir " + paths[index]);
+      const Mount mount = mounts.GetMount(index);
+      if (mkdirat(mount.descriptor, paths[index].c_str(), 0755) != 0)
+        return MakeErrnoStatus(errno, "mkdir " + paths[index]);
+      return SetPermissions(options, mount, paths[index]);
     }));
   }
   return {};

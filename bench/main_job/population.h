@@ -7,7 +7,7 @@
 namespace firn::campaign {
 
 // Creates the directories below the root of `model`, which must exist.
-Status CreateDirectories(const Model& model, const MountSet& mounts);
+Status CreateDirectories(const Options& options, const Model& model, const MountSet& mounts);
 
 // Each creates the initial files of one kind and adds them to `model`. Dataset files are spread evenly over the
 // directories; scratch files follow the load.

@@ -12,6 +12,7 @@ class RateSearch {
   explicit RateSearch(double initial_rate) : rate_(initial_rate) {}
 
   double rate() const { return rate_; }
+  double held_rate() const { return held_rate_; }
 
   void RecordStep(bool is_held) {
     constexpr double kMinRate = 100;  // Below it, a step has too few calls for a p99.

@@ -11,21 +11,24 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencySummary, count, p50_ms, p99_ms, p999_m
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreCounters, completed, cancelled, failed, bytes_read, volume_mounts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreResult, counters, volume_count, duration_seconds, limit_seconds,
                                    largest_file_seconds, largest_volume_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReaderResult, read_count, slowest_read_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VerificationResult, file_count, byte_count, unknown_outcome_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StepResult, offered_rate, achieved_rate, duration_seconds, all, start_delay,
                                    slowest_call_ms, dropped_count, is_held, is_during_restore)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Options, mounts, cluster_options, directory_count, file_count, total_bytes,
                                    zipf_exponent, cross_directory_share, max_create_size, seed, duration_seconds,
-                                   p99_limit_seconds, thread_count, restore, drive_count, mount_latency_seconds,
-                                   drive_bandwidth, allow_stale, tolerate_faults)
+                                   hold_seconds, protected_level_count, blocked_reader_count, p99_limit_seconds,
+                                   thread_count, restore, drive_count, mount_latency_seconds, drive_bandwidth,
+                                   allow_stale, tolerate_faults)
 
 namespace {
 
-// The held step with the highest rate, or null. A step that outlasted the restore does not count.
+// The held step with the highest rate, or null. A short step does not count, nor one that outlasted the restore.
 const StepResult* FindBestStep(const Report& report) {
   const StepResult* best = nullptr;
   for (const StepResult& step : report.steps) {
-    const bool counts = step.is_held && step.is_during_restore == report.options.restore;
+    const bool counts = step.is_held && step.duration_seconds >= report.options.hold_seconds &&
+                        step.is_during_restore == report.options.restore;
     if (counts && (best == nullptr || step.offered_rate > best->offered_rate)) best = &step;
   }
   return best;
@@ -59,6 +62,11 @@ std::string FormatRestore(const Report& report) {
                       restore.counters.volume_mounts, restore.volume_count);
   text += fmt::format("  The largest file takes one drive {:.1f} s, and the largest volume two drives {:.1f} s\n",
                       restore.largest_file_seconds, restore.largest_volume_seconds);
+  if (report.readers.read_count > 0) {
+    text += fmt::format("  {} readers read {} files meanwhile, the slowest in {:.1f} s\n",
+                        report.options.blocked_reader_count, report.readers.read_count,
+                        report.readers.slowest_read_seconds);
+  }
   if (restore.limit_seconds == 0) return text;
   return text + fmt::format("  Archive limit {:.1f} s ({} drives at {:.1f} MiB/s, {} s per mount): {:.0f}% reached\n",
                             restore.limit_seconds, report.options.drive_count,
@@ -97,8 +105,8 @@ std::string FormatText(const Report& report) {
   const StepResult* best = FindBestStep(report);
   std::string text;
   if (!report.steps.empty()) text += FormatLatencies(best != nullptr ? *best : report.steps.back());
-  text += fmt::format("Rate held at p99 < {:g} ms{}: {}\n", report.options.p99_limit_seconds * 1000,
-                      report.options.restore ? " during the restore" : "",
+  text += fmt::format("Rate held for {:g} s at p99 < {:g} ms{}: {}\n", report.options.hold_seconds,
+                      report.options.p99_limit_seconds * 1000, report.options.restore ? " during the restore" : "",
                       best != nullptr ? fmt::format("{:.0f} operations/s", best->offered_rate) : "none");
   if (report.restore) text += FormatRestore(report);
   return text + FormatFindings(report) + (HasPassed(report) ? "PASSED\n" : "FAILED\n");
@@ -113,6 +121,7 @@ std::string FormatJson(const Report& report) {
       {"steps", report.steps},
       {"dataset_rename_count", report.dataset_rename_count},
       {"dataset_removal_count", report.dataset_removal_count},
+      {"readers", report.readers},
       {"verification", report.verification},
       {"wrong_answer_count", report.findings.wrong_answer_count},
       {"wrong_answer_examples", report.findings.wrong_answer_examples},

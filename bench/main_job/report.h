@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "blocked_readers.h"
 #include "bulk_restore.h"
 #include "findings.h"
 #include "load_step.h"
@@ -17,6 +18,7 @@ struct Report {
   uint64_t dataset_rename_count = 0;
   uint64_t dataset_removal_count = 0;
   std::optional<RestoreResult> restore;
+  ReaderResult readers;
   VerificationResult verification;
   Findings findings;
 };

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from support.marks import requires_root
 from support.processes import is_stopped
 from support.waiting import wait_until
 
@@ -52,6 +53,22 @@ def test_correct_file_system_passes_with_documented_mix(run_campaign):
     assert step["stat"]["count"] / step["all"]["count"] == pytest.approx(0.6, abs=0.05)
     assert all(step[operation]["count"] > 0 for operation in ("create", "rename", "unlink"))
     assert 0 < report["dataset_removal_count"] <= 20
+
+
+def test_short_steps_hold_no_rate_until_a_long_one_confirms_it(run_campaign):
+    arguments = ["--step-duration=500ms", "--hold-duration=1500ms", "--initial-rate=200", "--p99-limit=20s"]
+    report = run_campaign(lambda paths: None, *arguments)
+    assert [step["offered_rate"] for step in report["steps"]] == [200, 400, 400]
+    assert report["steps"][-1]["duration_seconds"] >= 1.5
+    assert report["held_rate"] == 400
+
+
+@requires_root
+def test_group_member_makes_the_calls_below_protected_directories(run_campaign, tmp_path):
+    assert run_campaign(lambda paths: None, "--rate=2000", "--protected-levels=2")["passed"]
+    (root,) = (tmp_path / "mount").iterdir()
+    assert {path.stat().st_mode & 0o777 for path in (root, *root.iterdir())} == {0o750}
+    assert any(path.stat().st_uid != 0 for path in root.rglob("*.nc"))
 
 
 @pytest.mark.parametrize(

@@ -41,7 +41,12 @@ def get_rate(request, is_full_size, measured_rates):
         if rate := request.config.getoption("fault_rate"):
             return rate
         if is_full_size and not measured_rates:
-            options = LOAD_OPTIONS | {"duration": "12s", "step_duration": "1.5s", "initial_rate": 1000}
+            options = LOAD_OPTIONS | {
+                "duration": "12s",
+                "step_duration": "1.5s",
+                "hold_duration": "1.5s",
+                "initial_rate": 1000,
+            }
             campaign = Campaign(cluster, cluster.mounts[:2], **options)
             cluster.restart_all(archive_bandwidth=campaign.compute_bandwidth(16))
             campaign.start_load()
