@@ -47,13 +47,48 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found corrupted data; check its disk"
           runbook: runbook.md#a-dead-node
+      - alert: FirnDataLost
+        expr: firn_data_lost_chunks > 0 or firn_archive_lost_copies > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} copies that no node can rebuild; run firn fsck"
+          runbook: runbook.md#a-dead-node
       - alert: FirnFastTierNearlyFull
+        expr: sum(max by (shard) (firn_shard_resident_bytes)) / max(firn_shard_fast_tier_capacity > 0) > 0.95
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "The fast tier is {{ $value | humanizePercentage }} full"
+          runbook: runbook.md#a-full-tier
+      - alert: FirnDataDiskNearlyFull
         expr: firn_data_available_bytes / firn_data_total_bytes < 0.05
         for: 10m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
           runbook: runbook.md#a-full-tier
+      - alert: FirnArchiveNodeNearlyFull
+        expr: firn_archive_available_bytes / firn_archive_total_bytes < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its archive space left"
+          runbook: runbook.md#a-full-tier
+      - alert: FirnArchivesFailing
+        expr: delta(sum(max by (shard) (last_over_time(firn_shard_archives_failed_total[1h])))[1h:1m]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations:
+          summary: "Archives have failed in the last hour, so their files cannot be released"
+          runbook: runbook.md#a-full-tier
+      - alert: FirnNoMover
+        expr: max(firn_shard_active_movers{shard="1"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No mover runs, so nothing is archived or restored"
+          runbook: runbook.md#a-slow-restore
       - alert: FirnReaderWaiting
         expr: firn_shard_oldest_reader_wait_seconds > 1800
         for: 1m

@@ -5,9 +5,11 @@
 #include "admin/stop_safety.h"
 #include "archive/archive_methods.h"
 #include "cluster/config_file.h"
+#include "cluster/hsm_methods.h"
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"
 #include "cluster/shard_router.h"
+#include "cluster/units.h"
 #include "data/data_methods.h"
 #include "io/task_scope.h"
 
@@ -34,12 +36,17 @@ Task<> QueryNode(Network& network, Method<pb::Empty, Response> method, pb::NodeR
   }
 }
 
-Task<pb::NodeReport> CollectNodeReport(Network& network, NodeConfig node) {
+pb::NodeReport MakeNodeReport(const NodeConfig& node) {
   pb::NodeReport report;
   report.set_id(node.id);
   report.set_name(node.name);
   report.set_role(std::string(GetRoleName(node.role)));
   report.set_address(node.address);
+  return report;
+}
+
+Task<pb::NodeReport> CollectNodeReport(Network& network, NodeConfig node) {
+  pb::NodeReport report = MakeNodeReport(node);
   if (node.role == kMetaRole) {
     co_await QueryNode(network, methods::kGetMetaNodeStatus, report, &pb::NodeReport::mutable_meta);
   } else if (node.role == kDataRole) {
@@ -103,6 +110,17 @@ Task<std::vector<pb::NodeReport>> CollectServerReports(Network& network, const C
   }
 }
 
+// Movers serve no requests, so they are listed only if the scheduler's shard has answered.
+void AddMoverReports(const pb::ClusterMap& map, pb::StatusReport& report) {
+  const pb::ShardReport& scheduler = report.shards(kSchedulerShard - kFirstShard);
+  if (!scheduler.has_status()) return;
+  for (NodeId id : GetNodesWithRole(map, kMoverRole)) {
+    pb::NodeReport& mover = *report.add_nodes() = MakeNodeReport(ToNodeConfig(*FindNode(map, id)));
+    if (!Contains(scheduler.status().silent_movers(), id)) continue;
+    mover.set_error(fmt::format("no request to the scheduler for over {}", FormatDuration(kClaimTimeout)));
+  }
+}
+
 }  // namespace
 
 Task<std::vector<pb::NodeReport>> CollectNodeReports(Network& network, const ClusterConfig& config,
@@ -141,6 +159,7 @@ Task<pb::StatusReport> CollectStatus(Network& network, const ClusterConfig& conf
     pb::NodeReport& added = *report.add_nodes() = node;
     added.set_is_safe_to_restart(node.has_meta() && CheckSafeToStop(*map, nodes, {node.id()}).ok());
   }
+  AddMoverReports(*map, report);
   co_return report;
 }
 

@@ -96,21 +96,24 @@ class ArchiveServer final : public Service {
     status.set_bytes_stored(summary.bytes_stored());
     status.set_volume_count(summary.volume_count());
     status.set_pending_repairs(repairer_.GetPendingCount());
+    status.set_lost_copies(repairer_.GetLostCount());
     status.set_is_reconciling(unreconciled_shard_count_ > 0);
     status.set_copies_repaired(repairer_.GetRepairedCount());
     status.set_bad_copies_found(store_->GetBadCopyCount());
     status.set_bytes_scrubbed(scrubber_.GetScrubbedBytes());
     status.set_total_bytes(space_.total_bytes);
     status.set_available_bytes(space_.available_bytes);
+    space_requested_.NotifyAll();
     co_return status;
   }
 
   // Not in GetNodeStatus, which the scheduler uses to detect failures and which must not wait for a busy disk.
+  // Each call of it starts the next measurement, because the scheduler also places copies by these figures.
   Task<> MeasureSpace() {
     while (true) {
       if (const Result<DiskSpace> space = co_await store_->GetSpaceGuard().GetUsableSpace(); space.ok())
         space_ = *space;
-      co_await Sleep(kSpaceMeasurementInterval);
+      co_await space_requested_.Wait(GetNow() + kSpaceMeasurementInterval);
     }
   }
 
@@ -190,8 +193,9 @@ class ArchiveServer final : public Service {
   Evacuator evacuator_;
   MapFollower map_follower_;
   ScanPacer pacer_{kReconciledRecordsPerSecond};
-  TaskScope tasks_;
   DiskSpace space_;
+  Notifier space_requested_;
+  TaskScope tasks_;
   RpcServer server_;
 };
 

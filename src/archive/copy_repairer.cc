@@ -115,6 +115,7 @@ Task<> CopyRepairer::RunRepairs() {
       spdlog::error("no archive node has an intact copy of {} objects, among them one of FID {:#x}", missing_ids.size(),
                     missing_ids.front().fid);
       for (const ObjectId& id : missing_ids) {
+        losses_.Add(id);
         objects_.erase(id);
         takeovers_.erase(id);
       }

@@ -9,6 +9,7 @@
 #include "archive/archive_client.h"
 #include "cluster/shard_router.h"
 #include "storage/due_queue.h"
+#include "storage/loss_tracker.h"
 
 namespace firn {
 
@@ -29,6 +30,7 @@ class CopyRepairer {
 
   uint64_t GetPendingCount() const { return objects_.size(); }
   uint64_t GetRepairedCount() const { return repaired_count_; }
+  uint64_t GetLostCount() const { return losses_.GetCount(); }
 
  private:
   // By node and volume.
@@ -60,6 +62,7 @@ class CopyRepairer {
   std::map<ObjectId, CopyToRead> objects_;  // Queued or in progress.
   std::map<ObjectId, Takeover> takeovers_;  // For some of objects_.
   DueQueue<ObjectId> queue_;
+  LossTracker<ObjectId> losses_{router_, [this](const ObjectId& id) { return !NeedsRebuild(id); }};
   uint64_t repaired_count_ = 0;
   TaskScope tasks_;
 };

@@ -63,6 +63,11 @@ std::vector<pb::NodeReport> ClusterOperator::CollectReports() {
   return Run(CollectNodeReports(*network_, config_, GetServers(*GetMap())));
 }
 
+std::vector<pb::NodeReport> ClusterOperator::CollectAllReports() {
+  const pb::StatusReport report = Run(CollectStatus(*network_, config_));
+  return {report.nodes().begin(), report.nodes().end()};
+}
+
 Result<Network*> ClusterOperator::GetPrivilegedNetwork() {
   if (privileged_network_) return privileged_network_.get();
   std::string name = certificate_name_;

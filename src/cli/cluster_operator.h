@@ -29,6 +29,8 @@ class ClusterOperator {
   Result<NodeId> FindNodeId(const std::string& name) const;
   bool IsNameUsed(std::string_view name) const;
   std::vector<pb::NodeReport> CollectReports();
+  // Includes the movers, and so may wait for an election.
+  std::vector<pb::NodeReport> CollectAllReports();
 
   Result<Network*> GetPrivilegedNetwork();
   Status ChangeCluster(const pb::ChangeClusterRequest& request);

@@ -58,7 +58,7 @@ class QueuePrinter {
                    {"age_seconds", static_cast<double>(status.age_ms()) / 1000},
                    {"position", is_running ? Json() : Json(entry.position())},
                    {"size", status.size()},
-                   {"volume", status.volumes().empty() ? Json() : Json(status.volumes(0))},
+                   {"volume", status.locations().empty() ? Json() : Json(status.locations(0).volume())},
                    {"mover", is_running ? Json(entry.mover_name()) : Json()},
                    {"attempt", status.attempt()},
                    {"last_error", FormatErrorAsJson(status.error())},
@@ -77,7 +77,7 @@ class QueuePrinter {
     std::cout << fmt::format(kRowFormat, is_running ? "-" : std::to_string(entry.position()),
                              GetActionName(status.action()), GetStatusName(status), GetUserName(status.uid()),
                              fmt::format("{}s", status.age_ms() / 1000), FormatApproximateSize(status.size()),
-                             status.volumes().empty() ? "-" : std::to_string(status.volumes(0)),
+                             status.locations().empty() ? "-" : std::to_string(status.locations(0).volume()),
                              is_running ? entry.mover_name() : "-", status.attempt(), path);
   }
 

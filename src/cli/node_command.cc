@@ -68,7 +68,7 @@ Status RemoveNode(ClusterOperator& cluster, const NodeArguments& arguments) {
 
 Status ListNodes(ClusterOperator& cluster, const NodeArguments& arguments) {
   const SharedMap map = cluster.GetMap();
-  const Json list = FormatNodeList(*map, cluster.CollectReports());
+  const Json list = FormatNodeList(*map, cluster.CollectAllReports());
   arguments.is_json ? PrintJson(list) : PrintNodeList(list);
   return {};
 }

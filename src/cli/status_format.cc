@@ -6,6 +6,10 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
+#include "admin/wait_reason.h"
+#include "cluster/config_file.h"
+#include "cluster/fast_tier_usage.h"
+#include "cluster/placement.h"
 #include "cluster/units.h"
 
 namespace firn {
@@ -43,11 +47,6 @@ Json SumFields(const google::protobuf::RepeatedPtrField<Report>& reports, Getter
     }
   }
   return sums;
-}
-
-std::string GetNodeName(const pb::StatusReport& report, uint32_t id) {
-  const auto node = std::ranges::find(report.nodes(), id, &pb::NodeReport::id);
-  return node == report.nodes().end() ? fmt::format("node {}", id) : node->name();
 }
 
 uint64_t GetHighestAppliedIndex(const pb::StatusReport& report, uint32_t shard) {
@@ -115,14 +114,27 @@ Json FormatArchive(const pb::StatusReport& report, const Json& counters) {
   return archive;
 }
 
+// In bytes of file data, as `df` shows them.
+Json FormatFastTier(const pb::StatusReport& report) {
+  FastTierUsage usage;
+  for (const pb::ShardReport& shard : report.shards()) usage.AddShard(shard.has_status() ? &shard.status() : nullptr);
+  const Json disks = SumFields(report.nodes(), &pb::NodeReport::data);
+  const auto node_count =
+      static_cast<size_t>(std::ranges::count(report.nodes(), GetRoleName(kDataRole), &pb::NodeReport::role));
+  const size_t replica_count = std::clamp<size_t>(node_count, 1, kReplicaCount);
+  return {{"capacity", usage.LimitTotalBytes(disks["total_bytes"].get<uint64_t>() / replica_count)},
+          {"resident_bytes", usage.GetResidentBytes()},
+          {"available_bytes", usage.LimitAvailableBytes(disks["available_bytes"].get<uint64_t>() / replica_count)}};
+}
+
 // Null if no shard has a request.
 Json FormatOldestWait(const pb::StatusReport& report) {
   Json oldest;
   for (const pb::ShardReport& shard : report.shards()) {
     const pb::ShardStatus& status = shard.status();
-    if (status.oldest_wait_reason().empty()) continue;
+    if (!status.has_oldest_request()) continue;
     if (!oldest.is_null() && oldest["age_ms"] >= status.oldest_wait_ms()) continue;
-    oldest = {{"age_ms", status.oldest_wait_ms()}, {"reason", status.oldest_wait_reason()}};
+    oldest = {{"age_ms", status.oldest_wait_ms()}, {"reason", DescribeWaitReason(report, status.oldest_request())}};
   }
   return oldest;
 }
@@ -136,6 +148,7 @@ std::string FormatBytes(const Json& value) { return FormatApproximateSize(value.
 
 void PrintTotals(const Json& status) {
   const Json& hsm = status["hsm"];
+  const Json& fast_tier = status["fast_tier"];
   const Json& archive = status["archive"];
   const auto format_outcomes = [&hsm](const std::string& kind) {
     return fmt::format("{} completed, {} cancelled, {} failed", hsm[kind + "_completed"].dump(),
@@ -152,8 +165,9 @@ void PrintTotals(const Json& status) {
       {"Archives", format_outcomes("archives")},
       {"Leases", fmt::format("{} granted, {} revocations sent", status["locks"]["granted"].dump(),
                              status["locks"]["revocations_sent"].dump())},
-      {"Fast tier", fmt::format("{} used and {} available on all replicas", FormatBytes(status["data"]["bytes_used"]),
-                                FormatBytes(status["data"]["available_bytes"]))},
+      {"Fast tier", fmt::format("{} resident and {} available of {}; {} on all replicas",
+                                FormatBytes(fast_tier["resident_bytes"]), FormatBytes(fast_tier["available_bytes"]),
+                                FormatBytes(fast_tier["capacity"]), FormatBytes(status["data"]["bytes_used"]))},
       {"Archive", fmt::format("{} objects, {} stored, {} read, {} volume mounts", archive["objects"].dump(),
                               FormatBytes(archive["bytes_stored"]), FormatBytes(archive["bytes_read"]),
                               archive["volume_mounts"].dump())}};
@@ -161,6 +175,11 @@ void PrintTotals(const Json& status) {
     rows.push_back({"Drives", fmt::format("{} of {} busy; {} a mount, {}/s each", busy_count, archive["drives"].size(),
                                           FormatDuration(Duration(limits["mount_latency_ns"].get<int64_t>())),
                                           FormatBytes(limits["bandwidth"]))});
+  }
+  if (status["data"]["lost_chunks"] != 0 || archive["lost_copies"] != 0) {
+    rows.push_back(
+        {"LOST", fmt::format("{} chunk replicas and {} archive copies cannot be rebuilt; `firn fsck` lists them",
+                             status["data"]["lost_chunks"].dump(), archive["lost_copies"].dump())});
   }
   PrintTable(rows);
 }
@@ -193,16 +212,18 @@ void PrintDrives(const Json& drives) {
   PrintTable(rows);
 }
 
-std::string DescribeStorage(const auto& node, uint64_t item_count, std::string_view items) {
-  return fmt::format("{} of {} available, {} {}, {} to repair", FormatApproximateSize(node.available_bytes()),
-                     FormatApproximateSize(node.total_bytes()), item_count, items, node.pending_repairs());
+std::string DescribeStorage(const auto& node, uint64_t item_count, std::string_view items, uint64_t lost_count) {
+  return fmt::format("{} of {} available, {} {}, {} to repair, {} lost", FormatApproximateSize(node.available_bytes()),
+                     FormatApproximateSize(node.total_bytes()), item_count, items, node.pending_repairs(), lost_count);
 }
 
 std::string DescribeNode(const pb::NodeReport& node) {
   if (node.has_error()) return "unreachable: " + node.error();
   if (node.has_meta()) return node.is_safe_to_restart() ? "safe to restart" : "not safe to restart: a shard would stop";
-  if (node.has_data()) return DescribeStorage(node.data(), node.data().chunk_count(), "chunks");
-  return DescribeStorage(node.archive(), node.archive().copy_count(), "copies");
+  if (node.has_data())
+    return DescribeStorage(node.data(), node.data().chunk_count(), "chunks", node.data().lost_chunks());
+  if (!node.has_archive()) return "running";
+  return DescribeStorage(node.archive(), node.archive().copy_count(), "copies", node.archive().lost_copies());
 }
 
 }  // namespace
@@ -226,6 +247,7 @@ Json FormatStatusAsJson(const pb::StatusReport& report) {
                    {"revocations_sent", leaders["revocations_sent"]},
                    {"open_handles", leaders["open_handles"]},
                    {"sessions", leaders["sessions"]}}},
+                 {"fast_tier", FormatFastTier(report)},
                  {"data", SumFields(report.nodes(), &pb::NodeReport::data)},
                  {"archive", FormatArchive(report, counters)},
                  {"cluster_id", report.cluster_id()},

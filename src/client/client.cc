@@ -6,6 +6,7 @@
 
 #include "client/open_files.h"
 #include "client/xattr_reader.h"
+#include "cluster/fast_tier_usage.h"
 #include "common/xattrs.h"
 
 namespace firn {
@@ -153,16 +154,20 @@ Task<Result<FileSystemStatistics>> Client::GetStatistics() {
   if (GetNow() < parts_->statistics_expiry) co_return parts_->statistics;
   const auto capacity = co_await parts_->chunks->GetCapacity(GetNow() + kRequestTimeout);
   FIRN_CO_RETURN_IF_ERROR(capacity);
-  FileSystemStatistics statistics{capacity->total_bytes, capacity->available_bytes};
 
   const pb::Empty request;
   std::vector<Task<Result<pb::ShardStatus>>> calls;
   for (ShardId shard = kFirstShard; parts_->router.HasShard(shard); ++shard) {
     calls.push_back(parts_->router.Call(shard, methods::kGetShardStatus, request, GetNow() + kInodeCountTimeout));
   }
+  FileSystemStatistics statistics;
+  FastTierUsage usage;
   for (const Result<pb::ShardStatus>& status : co_await WhenAll(std::move(calls))) {
+    usage.AddShard(status.ok() ? &*status : nullptr);
     if (status.ok()) statistics.inode_count += status->counters().files() + status->counters().directories();
   }
+  statistics.total_bytes = usage.LimitTotalBytes(capacity->total_bytes);
+  statistics.available_bytes = usage.LimitAvailableBytes(capacity->available_bytes);
   parts_->statistics_expiry = GetNow() + kStatisticsLifetime;
   co_return parts_->statistics = statistics;
 }

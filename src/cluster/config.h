@@ -58,6 +58,8 @@ struct ClusterConfig {
   uint64_t fast_tier_capacity = 0;  // Bytes of file data. 0 selects what the data nodes' disks hold.
   uint32_t high_watermark_percent = 85;
   uint32_t low_watermark_percent = 70;
+  uint32_t pin_limit_percent = 50;       // Of the capacity, for all pinned files.
+  uint32_t user_pin_limit_percent = 25;  // For the pins of one user other than the superuser.
   Duration archive_quiet_time = 30min;
   Duration restore_grace_time = 1min;
   uint64_t min_release_size = 64 * kKiB;  // A power of two.

@@ -56,6 +56,8 @@ void VisitFields(auto& config, auto visit) {
   visit("fast_tier_capacity", config.fast_tier_capacity);
   visit("high_watermark_percent", config.high_watermark_percent);
   visit("low_watermark_percent", config.low_watermark_percent);
+  visit("pin_limit_percent", config.pin_limit_percent);
+  visit("user_pin_limit_percent", config.user_pin_limit_percent);
   visit("archive_quiet_time", config.archive_quiet_time);
   visit("restore_grace_time", config.restore_grace_time);
   visit("min_release_size", config.min_release_size);
@@ -257,6 +259,8 @@ Status ValidateConfig(const ClusterConfig& config) {
   FIRN_RETURN_IF_ERROR(RequireRange("high_watermark_percent", config.high_watermark_percent, 2, 99));
   FIRN_RETURN_IF_ERROR(
       RequireRange("low_watermark_percent", config.low_watermark_percent, 1, config.high_watermark_percent - 1));
+  FIRN_RETURN_IF_ERROR(RequireRange("pin_limit_percent", config.pin_limit_percent, 0, 100));
+  FIRN_RETURN_IF_ERROR(RequireRange("user_pin_limit_percent", config.user_pin_limit_percent, 0, 100));
   FIRN_RETURN_IF_ERROR(Require(std::has_single_bit(config.min_release_size), "min_release_size",
                                config.min_release_size, "expected a power of two"));
   FIRN_RETURN_IF_ERROR(Require(config.max_inline_file_size <= kMaxInlineFileSize, "max_inline_file_size",

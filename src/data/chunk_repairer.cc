@@ -116,6 +116,7 @@ Task<Status> ChunkRepairer::ReportLostChunks(ShardId shard, const std::vector<Ch
     // A copy that an I/O error marked as bad may be readable again.
     if ((co_await store_.Read(ids[index], 0, 0)).ok()) continue;
     Cancel(ids[index]);  // That read has scheduled it again.
+    losses_.Add(ids[index]);
     *report.add_chunks() = ids[index].ToProto();
   }
   if (report.chunks().empty()) co_return Status();

@@ -7,6 +7,7 @@
 #include "data/chunk_store.h"
 #include "data/replica_reader.h"
 #include "storage/due_queue.h"
+#include "storage/loss_tracker.h"
 
 namespace firn {
 
@@ -28,6 +29,7 @@ class ChunkRepairer {
 
   uint64_t GetPendingCount() const { return queue_.GetSize() + repairs_.GetTaskCount(); }
   uint64_t GetRepairedCount() const { return repaired_count_; }
+  uint64_t GetLostCount() const { return losses_.GetCount(); }
 
  private:
   Task<> RunRepairs();
@@ -46,6 +48,7 @@ class ChunkRepairer {
   DueQueue<ChunkId> queue_;
   std::set<ChunkId> chunks_in_progress_;
   DueQueue<ChunkId> lost_chunks_;
+  LossTracker<ChunkId> losses_{router_, [this](const ChunkId& id) { return store_.HasIntactChunk(id); }};
   uint64_t repaired_count_ = 0;
   TaskScope repairs_;
   TaskScope tasks_;

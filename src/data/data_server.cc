@@ -159,6 +159,7 @@ class DataServer final : public Service {
     Result<pb::DataNodeStatus> status = co_await store_->GetStatus();
     FIRN_CO_RETURN_IF_ERROR(status);
     status->set_pending_repairs(repairer_.GetPendingCount());
+    status->set_lost_chunks(repairer_.GetLostCount());
     status->set_chunks_repaired(repairer_.GetRepairedCount());
     status->set_bytes_scrubbed(scrubbed_bytes_);
     for (const ShardFollower& follower : followers_) {

@@ -1,11 +1,16 @@
 """`firn status` and `firn fsck` on real processes."""
 
+import errno
 import json
 import os
 import threading
 from pathlib import Path
 
-from support.files import KIB, create_tree, write_file
+import pytest
+
+from support.disk_faults import corrupt_stored_copies, find_stored_copies
+from support.errors import raises_errno
+from support.files import KIB, MIB, create_tree, write_file
 from support.waiting import call_within, start_call, wait_until
 
 
@@ -40,6 +45,51 @@ def test_status_names_a_paused_node_and_the_restarts_that_are_unsafe(cluster):
         assert cluster.get_status()["unreachable_nodes"] == ["meta-1"]
 
 
+def test_status_and_node_list_show_a_dead_mover(cluster):
+    def list_reachable_movers():
+        listing = cluster.run_firn("node", "list", "--json", "--config", cluster.directory / "firn.toml").stdout
+        return {node["name"]: node["reachable"] for node in json.loads(listing)["nodes"] if node["role"] == "mover"}
+
+    assert list_reachable_movers() == {"mover-0": True, "mover-1": True}
+    mover = cluster.get_process("mover-1")
+    cluster.kill(mover)
+    wait_until(lambda: cluster.get_status()["unreachable_nodes"] == ["mover-1"], "the detection")
+    assert list_reachable_movers() == {"mover-0": True, "mover-1": False}
+    cluster.start(mover)
+    wait_until(lambda: cluster.get_status()["unreachable_nodes"] == [], "the mover's return")
+
+
+@pytest.mark.parametrize(("role", "field"), [("archive", "lost_copies"), ("data", "lost_chunks")])
+def test_status_counts_lost_data_until_its_file_is_deleted(cluster, role, field):
+    path = cluster.mounts[0] / "file"
+    content = write_file(path, 60 * KIB)
+    if role == "archive":
+        cluster.archive_and_release(path)
+    nodes = cluster.list_processes(role)
+    wait_until(lambda: all(find_stored_copies(node, content) for node in nodes), "all copies")
+    for node in nodes:
+        corrupt_stored_copies(node, content)
+    with raises_errno(errno.EIO):
+        (cluster.mounts[1] / "file").read_bytes()
+    wait_until(lambda: cluster.get_status()[role][field] == len(nodes), "the count of lost copies")
+    assert "cannot be rebuilt" in cluster.run_firn("status", cluster.mounts[0]).stdout
+    path.unlink()
+    wait_until(lambda: cluster.get_status()[role][field] == 0, "the end of the loss", timeout=60)
+
+
+@pytest.mark.cluster_options(fast_tier_capacity="64MiB")
+def test_statfs_and_status_show_the_configured_capacity(cluster):
+    def get_space():
+        statistics = os.statvfs(cluster.mounts[1])
+        return statistics.f_blocks * statistics.f_frsize, statistics.f_bavail * statistics.f_frsize
+
+    assert get_space() == (64 * MIB, 64 * MIB)
+    create_tree(cluster.mounts, "tree", file_count=10, file_size=MIB, files_per_directory=2)
+    wait_until(lambda: get_space() == (64 * MIB, 54 * MIB), "the new usage")
+    expected = {"capacity": 64 * MIB, "resident_bytes": 10 * MIB, "available_bytes": 54 * MIB}
+    assert expected.items() <= cluster.get_status()["fast_tier"].items()
+
+
 def test_status_shows_the_oldest_wait(cluster):
     for name in ("older", "newer"):
         cluster.create_released_file(name, 64 * KIB)
@@ -51,11 +101,18 @@ def test_status_shows_the_oldest_wait(cluster):
     reader = cluster.start_blocked_reader(cluster.mounts[0] / "newer")
 
     state = cluster.get_state(cluster.mounts[0] / "older")
-    reason = cluster.get_status()["hsm"]["oldest_wait"]["reason"]
-    assert f"restore of FID {state['fid']} for uid {os.getuid()} waits for a drive" in reason
-    assert str(state["volume"]) in reason
-    assert reason in cluster.run_firn("status", cluster.mounts[0]).stdout
+    prefix = f"the restore of FID {state['fid']} for uid {os.getuid()} waits for "
+
+    def wait_for_reason(suffix):
+        wait_until(lambda: cluster.get_status()["hsm"]["oldest_wait"]["reason"] == prefix + suffix, suffix)
+        assert prefix + suffix in cluster.run_firn("status", cluster.mounts[0]).stdout
+
+    wait_for_reason("a mover; no answer from mover-0, mover-1")
+    archive_nodes = cluster.list_processes("archive")
+    cluster.kill(*archive_nodes)
     cluster.start(movers[0])
+    wait_for_reason("an archive node; no answer from archive-0, archive-1")
+    cluster.start(archive_nodes[0])
     reader.result(timeout=60)
     wait_until(lambda: cluster.get_status()["hsm"]["oldest_wait"] is None, "the end of the wait")
 

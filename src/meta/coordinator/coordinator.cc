@@ -37,6 +37,11 @@ class ShardCoordinator final : public Coordinator {
     return objects_.ConfirmCopies(std::move(fids), kArchiveCopyCount);
   }
 
+  void ReportStatus(pb::ShardStatus& status) override {
+    ReportOldestWait(context_.GetState(), claims_.index(), status);
+    if (scheduler_) scheduler_->ReportMovers(status);
+  }
+
   ActionIndex& GetActionIndex() override { return claims_.index(); }
   size_t AdmitRestores(size_t max_count) override { return claims_.AdmitRestores(max_count); }
 

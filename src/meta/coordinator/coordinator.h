@@ -22,6 +22,9 @@ class Coordinator {
   // Asks the archive nodes about the copies of the files in a release request. One check for each file.
   virtual Task<std::vector<pb::ReleaseCheck>> ConfirmArchiveCopies(const pb::Hsm& request) = 0;
 
+  // Adds the oldest request and, on the scheduler's shard, the state of the movers.
+  virtual void ReportStatus(pb::ShardStatus& status) = 0;
+
   // For the tiering policy. AdmitRestores is that of the index, and also tells the scheduler.
   virtual ActionIndex& GetActionIndex() = 0;
   virtual size_t AdmitRestores(size_t max_count) = 0;

@@ -1,7 +1,5 @@
 #include "meta/coordinator/file_status.h"
 
-#include <fmt/format.h>
-
 #include "meta/coordinator/execute.h"
 #include "meta/state/policy_index.h"
 
@@ -25,7 +23,7 @@ void DescribeAction(const pb::Action& action, uint64_t now_ms, pb::HsmFileStatus
   status.set_size(action.size());
   status.set_attempt(action.attempt());
   status.set_mover(action.mover());
-  for (const pb::ArchiveLocation& location : action.locations()) status.add_volumes(location.volume());
+  *status.mutable_locations() = action.locations();
   status.set_has_blocked_reader(action.has_blocked_reader());
   status.set_is_by_policy(action.is_by_policy() && action.restore_id() == 0);
 }
@@ -37,21 +35,13 @@ pb::HsmFileStatus DescribeFile(const ShardState& state, const ActionIndex& index
   if (!inode) return status;
   const uint64_t now_ms = ToEpochMilliseconds(GetWallTime());
   status.set_flags(inode->hsm_flags());
-  if (inode->tiering().pin_end_ms() > now_ms) status.set_pin_end_ms(inode->tiering().pin_end_ms());
+  if (inode->tiering().grace_end_ms() > now_ms) status.set_pin_end_ms(inode->tiering().grace_end_ms());
   status.set_error(GetLastFailure(*inode));
   if (inode->attributes().action() == pb::ACTION_NONE) return status;
   DescribeAction(GetAction(state, fid).value_or(pb::Action()), now_ms, status);
   status.set_is_waiting_for_space(index.IsWaitingForSpace(fid));
   *status.mutable_name_hint() = inode->tiering().name_hint();
   return status;
-}
-
-std::string DescribeWaitReason(const pb::HsmFileStatus& file) {
-  if (file.mover() != 0) return fmt::format("the mover with node id {}, in attempt {}", file.mover(), file.attempt());
-  if (file.is_waiting_for_space()) return "space in the fast tier";
-  if (file.error() != pb::OK) return fmt::format("a retry after {}", pb::ErrorCode_Name(file.error()));
-  if (file.volumes().empty()) return "a drive on each of two archive nodes";
-  return fmt::format("a drive for volume {}", fmt::join(file.volumes(), " or "));
 }
 
 }  // namespace
@@ -64,9 +54,7 @@ void ReportOldestWait(const ShardState& state, const ActionIndex& index, pb::Sha
     if (has_blocked_reader) status.set_oldest_reader_wait_ms(file.age_ms());
     if (file.age_ms() < status.oldest_wait_ms()) continue;
     status.set_oldest_wait_ms(file.age_ms());
-    status.set_oldest_wait_reason(fmt::format("the {} of FID {} for uid {} waits for {}",
-                                              file.action() == pb::ACTION_RESTORE ? "restore" : "archive", *fid,
-                                              file.uid(), DescribeWaitReason(file)));
+    *status.mutable_oldest_request() = file;
   }
 }
 

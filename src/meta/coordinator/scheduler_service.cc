@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/hsm_methods.h"
 #include "cluster/placement.h"
 
 namespace firn::meta::hsm {
@@ -14,7 +15,7 @@ constexpr Duration kMaxSchedulingInterval = 250ms;
 constexpr Duration kNodeStatusInterval = 250ms;
 constexpr Duration kNodeStatusTimeout = 2s;
 
-bool HasNews(const pb::PollAssignmentsRequest& request, const pb::PollAssignmentsResponse& response) {
+bool HasChangedAssignments(const pb::PollAssignmentsRequest& request, const pb::PollAssignmentsResponse& response) {
   return std::ranges::any_of(response.assignments(), [&](const pb::Assignment& assignment) {
     const auto known = std::ranges::find(request.assignments(), assignment.id(), &pb::Assignment::id);
     return known == request.assignments().end() ? assignment.id() > request.highest_assignment_id()
@@ -56,13 +57,25 @@ void SchedulerService::HandleReport(pb::DemandReport report) {
 
 Task<pb::PollAssignmentsResponse> SchedulerService::PollAssignments(NodeId mover,
                                                                     const pb::PollAssignmentsRequest& request) {
+  poll_times_[mover] = GetNow();
   scheduler_.HandlePoll(mover, request, GetNow());
   RequestScheduling();
   const TimePoint deadline = GetNow() + kLongPollDuration;
   while (true) {
     pb::PollAssignmentsResponse response = scheduler_.GetAssignments(mover);
-    if (HasNews(request, response) || GetNow() >= deadline) co_return response;
+    if (HasChangedAssignments(request, response) || GetNow() >= deadline) co_return response;
     co_await scheduled_.Wait(deadline);
+  }
+}
+
+void SchedulerService::ReportMovers(pb::ShardStatus& status) const {
+  for (NodeId mover : GetNodesWithRole(maps_.GetMap(), kMoverRole)) {
+    const auto poll = poll_times_.find(mover);
+    if (GetNow() - (poll == poll_times_.end() ? start_time_ : poll->second) > kClaimTimeout) {
+      status.add_silent_movers(mover);
+    } else {
+      status.set_active_movers(status.active_movers() + 1);
+    }
   }
 }
 

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <map>
+
 #include "archive/archive_client.h"
 #include "cluster/map_client.h"
 #include "io/task_scope.h"
 #include "meta/coordinator/drive_scheduler.h"
+#include "proto/meta_admin.pb.h"
 
 namespace firn::meta::hsm {
 
@@ -16,6 +19,9 @@ class SchedulerService {
   void HandleReport(pb::DemandReport report);
   Task<pb::PollAssignmentsResponse> PollAssignments(NodeId mover, const pb::PollAssignmentsRequest& request);
 
+  // A mover is silent once it has not polled for kClaimTimeout of this term.
+  void ReportMovers(pb::ShardStatus& status) const;
+
  private:
   Task<> FollowMap();
   Task<> RunScheduler();
@@ -27,6 +33,8 @@ class SchedulerService {
   ArchiveClient& archive_;
   DriveScheduler scheduler_;
   uint64_t next_assignment_id_;
+  const TimePoint start_time_ = GetNow();
+  std::map<NodeId, TimePoint> poll_times_;
   bool has_new_input_ = false;
   Notifier input_changed_;
   Notifier scheduled_;

@@ -1,6 +1,5 @@
 #include "meta/server/inspection_service.h"
 
-#include "meta/coordinator/file_status.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/inode_encoding.h"
 
@@ -66,7 +65,8 @@ Task<Result<pb::ShardStatus>> InspectionService::GetShardStatus(const CallContex
   status.set_leader(core_.GetEnvironment().node);
   status.set_pending_transactions(core_.GetIntents().GetIntents().size());
   core_.GetSessions().ReportStatus(status);
-  hsm::ReportOldestWait(core_.GetState(), actions_, status);
+  coordinator_.ReportStatus(status);
+  tiering_.ReportStatus(status);
   co_return status;
 }
 

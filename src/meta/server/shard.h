@@ -30,7 +30,7 @@ struct Leader {
   MutationService mutations{core, transactions, releases, tiering};
   OrphanCollector orphans{core};
   ChunkService chunks{core};
-  InspectionService inspection{core, coordinator->GetActionIndex()};
+  InspectionService inspection{core, *coordinator, tiering};
   TaskScope request_tasks;
 };
 

@@ -69,8 +69,13 @@ bool TieringService::AdmitWrite(uint64_t session_id, const pb::CommitWrite& comm
 }
 
 uint64_t TieringService::GetWriteRateLimit() const {
-  return hsm::GetWriteRateLimit(config_, std::max(directive_.capacity(), config_.fast_tier_capacity),
-                                directive_.other_used_bytes() + GetUsedBytes(), directive_.writer_count());
+  return hsm::GetWriteRateLimit(config_, GetCapacity(), directive_.other_used_bytes() + GetUsedBytes(),
+                                directive_.writer_count());
+}
+
+void TieringService::ReportStatus(pb::ShardStatus& status) const {
+  status.set_fast_tier_capacity(GetCapacity());
+  status.set_other_resident_bytes(directive_.other_resident_bytes());
 }
 
 Task<> TieringService::Run() {

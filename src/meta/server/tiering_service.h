@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <set>
 #include <vector>
@@ -27,6 +28,8 @@ class TieringService {
   // For MutateResponse.write_rate_limit.
   uint64_t GetWriteRateLimit() const;
 
+  void ReportStatus(pb::ShardStatus& status) const;
+
  private:
   Task<> Run();
   Task<> WaitForNextRound();
@@ -43,6 +46,8 @@ class TieringService {
   Task<> AdmitRestores();
   Task<bool> ExecutePolicyCommand(pb::PolicyCommand policy);
 
+  // 0 while it is unknown.
+  uint64_t GetCapacity() const { return std::max(directive_.capacity(), config_.fast_tier_capacity); }
   uint64_t GetResidentBytes() const { return core_.GetState().header().counters().resident_bytes(); }
   uint64_t GetUsedBytes() const { return GetResidentBytes() + actions_.GetAdmittedBytes(); }
   bool IsOpen(Fid fid) { return core_.GetSessions().GetHandles().IsOpen(fid); }

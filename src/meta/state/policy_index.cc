@@ -57,7 +57,7 @@ std::optional<PolicyKey> GetPolicyKey(const pb::Inode& inode) {
   }
   if ((inode.hsm_flags() & pb::HSM_NO_RELEASE) != 0 || attributes.is_released()) return std::nullopt;
   return PolicyKey{static_cast<uint8_t>(std::bit_width(attributes.size())),
-                   std::max(tiering.use_time_ms(), tiering.pin_end_ms()), attributes.fid()};
+                   std::max(tiering.use_time_ms(), tiering.grace_end_ms()), attributes.fid()};
 }
 
 void UpdatePolicyIndex(ShardState& state, const pb::Inode& previous, pb::Inode& inode) {
@@ -75,7 +75,7 @@ void UpdatePolicyIndex(ShardState& state, const pb::Inode& previous, pb::Inode& 
 void ExtendPin(const ShardState& state, pb::Inode& inode, uint64_t duration_ms) {
   if (duration_ms == 0) return;
   const uint64_t end_ms = ToEpochMilliseconds(state.entry_time()) + duration_ms;
-  inode.mutable_tiering()->set_pin_end_ms(std::max(inode.tiering().pin_end_ms(), end_ms));
+  inode.mutable_tiering()->set_grace_end_ms(std::max(inode.tiering().grace_end_ms(), end_ms));
 }
 
 void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name) {
