@@ -9,30 +9,32 @@
 
 namespace firn {
 
-// A map that evicts the least recently updated entry when it is full, and entries that were not updated for
-// `retention`. Each update does a bounded amount of eviction, so that no call stalls.
+// A map whose entries expire `retention` after their last update. When it is full, it evicts the least recently updated
+// entry. Each update frees a bounded number of expired entries, so that no call stalls.
 template <typename Key, typename Value>
 class ExpiringMap {
  public:
   ExpiringMap(size_t capacity, Duration retention) : capacity_(capacity), retention_(retention) {}
 
-  // The result is valid until the next call that changes the map.
+  // Null if `key` is absent or has expired. The result is valid until the next call that changes the map.
   template <typename LookupKey>
   Value* Find(const LookupKey& key) {
     const auto position = index_.find(key);
-    return position == index_.end() ? nullptr : &position->second->value;
+    return position == index_.end() || position->second->expiry < GetNow() ? nullptr : &position->second->value;
   }
 
-  // Returns the value that Find would, or inserts a default value if `key` is absent.
+  // Restarts the retention of `key`. Returns the value that Find would, or else a new default value.
   Value& Update(const Key& key) {
+    const TimePoint now = GetNow();
+    EvictExpiredAt(now, 2);
     auto [position, is_new] = index_.try_emplace(key);
     if (is_new) {
       position->second = entries_.insert(entries_.end(), Entry{.key = key});
     } else {
+      if (position->second->expiry < now) position->second->value = Value();
       entries_.splice(entries_.end(), entries_, position->second);
     }
-    entries_.back().eviction_time = GetNow() + retention_;
-    EvictExpired(2);
+    entries_.back().expiry = now + retention_;
     if (entries_.size() > std::max<size_t>(capacity_, 1)) Erase(entries_.front().key);
     return entries_.back().value;
   }
@@ -42,25 +44,27 @@ class ExpiringMap {
     if (auto node = index_.extract(key)) entries_.erase(node.mapped());
   }
 
-  void EvictExpired(size_t max_count) {
-    for (; max_count > 0 && !entries_.empty() && entries_.front().eviction_time < GetNow(); --max_count) {
-      Erase(entries_.front().key);
-    }
-  }
+  void EvictExpired(size_t max_count) { EvictExpiredAt(GetNow(), max_count); }
 
   void Clear() {
     index_.clear();
     entries_.clear();
   }
 
+  // Includes expired entries that have yet to be evicted.
   size_t GetSize() const { return entries_.size(); }
 
  private:
   struct Entry {
     Key key;
     Value value{};
-    TimePoint eviction_time;
+    TimePoint expiry;
   };
+
+  void EvictExpiredAt(TimePoint now, size_t max_count) {
+    for (; max_count > 0 && !entries_.empty() && entries_.front().expiry < now; --max_count)
+      Erase(entries_.front().key);
+  }
 
   size_t capacity_;
   Duration retention_;

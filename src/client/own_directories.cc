@@ -44,8 +44,9 @@ void OwnDirectories::RecordGrant(Fid directory, bool is_empty, TimePoint expiry)
   Directory* known = directories_.Find(directory);
   if (known == nullptr) return;
   if (known->expiry <= GetNow() && !is_empty) return directories_.Erase(directory);
-  known->expiry = std::max(known->expiry, expiry);
-  directories_.Update(directory);
+  Directory renewed = std::move(*known);  // The entry may expire before the update.
+  renewed.expiry = std::max(renewed.expiry, expiry);
+  directories_.Update(directory) = std::move(renewed);
 }
 
 void OwnDirectories::Revoke(const pb::Revocation& revocation) {

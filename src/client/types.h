@@ -40,8 +40,8 @@ struct ClientOptions {
   ChunkClient* chunks = nullptr;      // Replaces the default one. Must outlive the client.
 };
 
-// The client treats a lease as expired this long before the server does. The margin covers clock drift, and the
-// delay until a cache above the client starts its own timer.
+// The client treats a lease as expired this long before the server does. The margin covers the delay until a cache
+// above the client starts its own timer. The server has already allowed for clock drift.
 inline constexpr Duration kLeaseMargin = 100ms;
 
 // An inode as a read found it. The times say until when a CacheObserver may keep a part; they are in the past if no

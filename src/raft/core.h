@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "common/clock_drift.h"
 #include "common/function.h"
 #include "common/limits.h"
 #include "common/result.h"
@@ -20,8 +21,7 @@ inline constexpr Duration kHeartbeatInterval = 100ms;
 // A follower grants no vote for this long after a leader's message.
 inline constexpr Duration kMinElectionTimeout = 400ms;
 inline constexpr Duration kMaxElectionTimeout = 600ms;
-// Shorter than kMinElectionTimeout by the tolerated difference of clock rates.
-inline constexpr Duration kReadLeaseDuration = kMinElectionTimeout * 85 / 100;
+inline constexpr Duration kReadLeaseDuration = ShortenByClockDrift(kMinElectionTimeout);
 // A leader that has not heard from a majority for this long steps down.
 inline constexpr Duration kQuorumTimeout = 1s;
 // A leader whose own write takes this long hands over to a follower whose disk is ahead.

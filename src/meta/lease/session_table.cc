@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/clock_drift.h"
 #include "io/future.h"
 
 namespace firn::meta {
@@ -23,11 +24,8 @@ constexpr Duration kOverdueAge = 1500ms;
 constexpr Duration kResumeInterval = 1ms;
 constexpr size_t kResumeBatchSize = 128;
 
-// How much the clocks of a client and a server may drift apart within `duration`.
-Duration GetMaxDrift(Duration duration) { return duration / 50; }
-
-// How long a server must assume that a lease of `duration` is in use.
-Duration AddServerMargin(Duration duration) { return duration + GetMaxDrift(duration) + 10ms; }
+// How long a server must assume that a lease of `duration` is in use. The margin covers the granularity of timers.
+Duration AddServerMargin(Duration duration) { return duration + 10ms; }
 
 Duration ClampPollDuration(Duration duration) {
   return std::clamp(duration, kLongPollDuration, kMaxSessionPollDuration);
@@ -161,13 +159,13 @@ void SessionTable::Grant(const pb::SessionHeader& header, Duration wait_time, st
   if (session == nullptr) return;
   grant.set_term(term_);  // Also tells a client to attach whose poll is still with a silent leader.
   // Without wait_time, a shard that queues requests for a second would disable the caches that relieve it.
-  grant.set_session_duration_ms(ToMilliseconds(wait_time - GetMaxDrift(wait_time) + session_lease_duration_));
+  grant.set_session_duration_ms(ToMilliseconds(ShortenByClockDrift(wait_time + session_lease_duration_)));
   if (!session->is_attached) return;
   const TimePoint now = GetNow();
   if (!session->revocations.empty() && now - session->revocations.begin()->second.issue_time > kOverdueAge) return;
 
   grant.set_revocation_sequence(session->last_sequence);
-  grant.set_duration_ms(ToMilliseconds(lease_duration_));
+  grant.set_duration_ms(ToMilliseconds(ShortenByClockDrift(lease_duration_)));
   std::vector<std::shared_ptr<PendingChange>> changes;
   for (pb::Lease& lease : offered) {
     lease.set_bits(lease.bits() & header.requested_lease_bits());

@@ -7,6 +7,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/clock_drift.h"
 #include "common/mutation_routing.h"
 #include "meta/state/lease_keys.h"
 
@@ -61,7 +62,7 @@ Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*co
   response.set_max_inline_file_size(GetMaxInlineFileSize());
   response.set_write_epoch(core_.GetAppliedIndex());
   response.set_term(core_.GetTerm());
-  response.set_session_duration_ms(ToMilliseconds(sessions.GetSessionLeaseDuration()));
+  response.set_session_duration_ms(ToMilliseconds(ShortenByClockDrift(sessions.GetSessionLeaseDuration())));
   co_return std::move(response);
 }
 

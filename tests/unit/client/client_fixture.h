@@ -39,7 +39,7 @@ class ClientTest : public testing::Test {
     data_nodes_ = world_.AddNodes(config_, kDataRole, StartDataServer);
     world_.AddNodes(config_, kArchiveRole, StartArchiveServer);
     movers_ = world_.AddNodes(config_, kMoverRole, StartMover);
-    StartClient(first_, "first", first_options_);
+    StartClient(first_, "first", first_options_, first_clock_);
     StartClient(second_, "second", {});
     world_.GetFabric().SetFilter([this](const sim::Message& message) {
       for (Host* host : {&first_, &second_}) {
@@ -50,11 +50,11 @@ class ClientTest : public testing::Test {
     world_.RunFor(5s);
   }
 
-  // Changes config_ or first_options_ before the cluster starts.
+  // Changes config_, first_options_ or first_clock_ before the cluster starts.
   virtual void Configure() {}
 
-  void StartClient(Host& host, std::string name, ClientOptions options) {
-    host.process = &world_.AddClient(std::move(name));
+  void StartClient(Host& host, std::string name, ClientOptions options, sim::ProcessClock clock = {}) {
+    host.process = &world_.AddProcess({.name = std::move(name), .clock = clock});
     host.client = &host.process->Own(host.process->Invoke(
         [&] { return std::make_unique<Client>(host.process->GetNetwork(), config_, std::move(options)); }));
   }
@@ -126,6 +126,7 @@ class ClientTest : public testing::Test {
   Function<bool(const sim::Message&)> filter_;  // Drops a message by returning false.
   ClusterConfig config_ = sim::MakeClusterConfig();
   ClientOptions first_options_;
+  sim::ProcessClock first_clock_;
   Host first_;
   Host second_;
   const Caller root_;

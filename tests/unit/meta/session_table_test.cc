@@ -246,13 +246,11 @@ TEST_F(SessionTableTest, SessionInALongPollGetsTimeToAnswerWhenItsNameIsTaken) {
   EXPECT_EQ(table.Expire(), std::vector{kFirst});
 }
 
-TEST_F(SessionTableTest, SessionLeaseCoversSlightlyLessThanTheWaitAtTheServer) {
+TEST_F(SessionTableTest, SessionLeaseCoversTheWaitAtTheServerLessTheClockDrift) {
   constexpr Duration kWaitTime = 5s;
   pb::LeaseGrant grant;
   table.Grant(MakeHeader(kHolder), kWaitTime, {}, grant);
-  const Duration remaining_time = std::chrono::milliseconds(grant.session_duration_ms()) - kWaitTime;
-  EXPECT_GT(remaining_time, kSessionLeaseDuration / 2);
-  EXPECT_LT(remaining_time, kSessionLeaseDuration);
+  EXPECT_EQ(grant.session_duration_ms(), ToMilliseconds(kWaitTime + kSessionLeaseDuration) * 85 / 100);
 }
 
 TEST_F(SessionTableTest, BacklogOfTheGracePeriodResumesGradually) {
