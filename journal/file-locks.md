@@ -24,9 +24,10 @@ workers to five mutations each.
 
 - An `fcntl` lock ends at FLUSH, which names the process. The mount keeps the set of owners that may hold a lock, so the
   close of an unlocked file is a hash lookup.
-- Read-only opens are `noflush`, which saves a request on each close, and open file description locks get no unlock at
-  all. Both end at RELEASE, through the handles that each owner used. An owner with another such handle still open keeps
-  its locks: too long is safe, too short is not.
+- Open file description locks get no unlock at all. They end at RELEASE, through the handles that each owner used.
+- Read-only opens were `noflush` at first, which saves a request on each close. Then a lock survived the close of a
+  duplicate, or of another descriptor of the file (xfstests generic/478). The flag is chosen at open, before anyone
+  knows whether the process will lock the file, so it had to go. The request costs no round trip to a shard.
 - RELEASE is sent after `close` has returned. A job that closes an HDF5 file on one node and opens it on the next would
   find it locked. So a refusal by another mount's lock waits up to 200 ms for its release.
 - `flock` conversions drop the old lock first, as Linux does. Otherwise two upgrades deadlock.
@@ -36,6 +37,34 @@ workers to five mutations each.
 A mount that is paused for 30 s loses its session and its locks, but still has buffered writes, and commits were
 repeated in a new session. Those would land on top of the next holder's. A commit now names the session that holds the
 file's locks and is refused in any other.
+
+## Mapped files
+
+SQLite in WAL mode keeps its index in a shared mapping, and guards parts of one page with different byte-range locks.
+Four writers on three mounts lost commits without any error: each kernel has its own copy of the page and writes back
+all of it. No flush at the locks can repair that, because two mounts legitimately hold locks at the same time.
+
+| Option | Result |
+| --- | --- |
+| Refuse shared writable mappings | FUSE is not asked at `mmap`, and programs on one mount need them. |
+| Recognize the name `*-shm` | Leaves LMDB and every other such program. |
+| Always fail a second mount's range lock | Breaks programs that lock one record at a time, which can simply wait. |
+| Widen a mapping mount's range locks to the file (chosen) | Such programs take turns. SQLite holds one lock for the life of a connection, so other mounts get its own busy errors. |
+
+How the mount learns of a mapping:
+
+| Sign | Result |
+| --- | --- |
+| The file has cached pages and is open for writing | Also true after a lock has raised the size, so MPI-IO's ranks would take turns. |
+| A writeback arrives | Exact but late: two mounts can dirty the page before either has written it back. |
+| `/proc/PID/maps` | Unavailable in a PID namespace, and can wait for a page fault on this mount. |
+| A page fill through an `O_RDWR` descriptor, or a writeback (chosen) | `mmap` of a direct handle drops the pages, so the first access always fills one. `sendfile` looks the same, which costs only concurrency. |
+
+Three details came from following SQLite's steps. Two mounts can both take the lifetime lock before either has mapped
+the file, so the first lock *after* a mapping decides, and the loser gets `ENOLCK`: it holds a lock, and waiting could
+deadlock. The last connection checkpoints at close without any lock on the index, so a refusal drops the mount's pages.
+And SQLite closes the index before the log, whose writes are still buffered under `synchronous=normal`, so the last
+unlock of a mapped file first commits all of the mount's writes.
 
 ## Bugs that tests found
 

@@ -280,6 +280,8 @@ Task<Result<std::string>> Client::Read(FileHandle handle, uint64_t offset, uint6
 
 Task<Status> Client::WaitUntilResident(FileHandle handle) { return parts_->files.WaitUntilResident(handle); }
 
+void Client::SetWriter(FileHandle handle, const Caller& caller) { parts_->files.SetWriter(handle, caller); }
+
 Task<Status> Client::Write(FileHandle handle, uint64_t offset, std::string_view data) {
   return parts_->files.Write(handle, offset, data, /*is_incomplete=*/false);
 }
@@ -313,6 +315,8 @@ Task<Result<pb::FileLock>> Client::TestLock(FileHandle handle, pb::FileLock lock
 }
 
 Task<> Client::UnlockProcess(FileHandle handle, uint64_t owner) { return parts_->files.UnlockProcess(handle, owner); }
+
+void Client::RecordMapping(FileHandle handle) { parts_->files.RecordMapping(handle); }
 
 bool Client::MayHoldLocks(FileHandle handle, std::optional<uint64_t> owner) {
   return parts_->files.MayHoldLocks(handle, owner);

@@ -118,6 +118,10 @@ class Client {
   // Waits until no part of the file is released. Errors are those of Read.
   Task<Status> WaitUntilResident(FileHandle handle);
 
+  // Writes and allocations through `handle` are made as `caller` from now on, instead of as its opener. That decides
+  // whether they remove the setuid and setgid bits.
+  void SetWriter(FileHandle handle, const Caller& caller);
+
   // Buffers `data`, which is committed within a few seconds. Waits for buffer space and, while the fast tier is nearly
   // full, for up to 0.5 s more; never for a mover. An error may belong to an earlier write. `data` is not used after
   // the task's first suspension.
@@ -155,6 +159,10 @@ class Client {
 
   // Releases the fcntl locks of `owner`, as close(2) does. If the shard is out of reach, that happens after the return.
   Task<> UnlockProcess(FileHandle handle, uint64_t owner);
+
+  // The file may be changed through a shared mapping. Until its last close, this client's fcntl locks on parts of it
+  // exclude those of all other clients. An owner that already has a lock gets NO_LOCKS instead of waiting for that.
+  void RecordMapping(FileHandle handle);
 
   // False if no owner has a lock on the file or, with `owner`, if that one has no fcntl lock. Sends no request.
   bool MayHoldLocks(FileHandle handle, std::optional<uint64_t> owner = std::nullopt);

@@ -38,6 +38,7 @@ Future<Result<LockResult>> FileLocks::Enqueue(pb::FileLock lock) {
   if (const auto owner = owners_.find({lock.owner(), lock.is_flock()}); owner != owners_.end()) {
     ++owner->second.queued_count;
     lock.set_fid(fid_);
+    lock.set_is_file_mapped(is_mapped_);
     changes_.push_back({std::move(lock), result});
   } else {
     result.Set(LockResult());
@@ -60,6 +61,8 @@ Task<> FileLocks::SendChanges(std::shared_ptr<void> /*file*/) {
 Task<Result<LockResult>> FileLocks::SendChange(const pb::FileLock& lock, bool& is_holder) {
   // A failure of these writes is reported by their handles.
   std::ignore = co_await writer_.Flush(kNoDeadline);
+  // The mapping may index other files, such as SQLite's write-ahead log, and the next holder may be on another mount.
+  if (is_mapped_ && IsFullUnlock(lock) && !lock.is_flock()) co_await flush_all_files_();
   pb::Mutation mutation;
   *mutation.mutable_set_lock()->mutable_lock() = lock;
   mutation.mutable_set_lock()->set_lock_session_id(session_id_);
@@ -100,6 +103,7 @@ Task<Result<pb::TestLockResponse>> FileLocks::Test(pb::FileLock lock, Duration w
   const TimePoint deadline = GetNow() + kFileIoTimeout;
   if (!co_await WaitUntilSent(deadline)) co_return Status(pb::TIMED_OUT, "an earlier change of a lock is pending");
   lock.set_fid(fid_);
+  lock.set_is_file_mapped(is_mapped_);
   pb::TestLockRequest request;
   request.set_session_id(context_.sessions.GetSession(fid_).GetId());
   *request.mutable_lock() = std::move(lock);

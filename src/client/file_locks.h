@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <memory>
 #include <utility>
@@ -19,7 +20,10 @@ namespace firn {
 // take a lock after the unlock that was meant to follow it.
 class FileLocks {
  public:
-  FileLocks(FileContext& context, Fid fid, FileWriter& writer) : context_(context), fid_(fid), writer_(writer) {}
+  FileLocks(FileContext& context, Fid fid, FileWriter& writer, std::function<Task<>()> flush_all_files)
+      : context_(context), fid_(fid), writer_(writer), flush_all_files_(std::move(flush_all_files)) {}
+
+  void RecordMapping() { is_mapped_ = true; }
 
   // These only queue changes, which SendChanges sends. `file` must keep this object alive.
   Future<Result<LockResult>> Set(FileHandle handle, pb::FileLock lock);
@@ -58,10 +62,12 @@ class FileLocks {
   FileContext& context_;
   const Fid fid_;
   FileWriter& writer_;
+  const std::function<Task<>()> flush_all_files_;
   absl::btree_map<OwnerKey, Owner> owners_;
   std::list<Change> changes_;
   uint64_t session_id_ = 0;  // The session that holds the locks; 0 if no owner is a holder.
   bool is_sending_ = false;
+  bool is_mapped_ = false;
   Notifier change_sent_;
 };
 

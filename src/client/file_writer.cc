@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/content_change.h"
 #include "common/permissions.h"
 
 namespace firn {
@@ -49,11 +50,12 @@ Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint
     co_return Status();
   }
   uncommitted_end_ = std::max(GetUncommittedEnd(), start + data.size());
-  last_write_time_ = GetWallTime();
-  writer_ = writer;
+  if (IsClean() || !IsSuperuser(writer)) writer_ = writer;
 
   const uint64_t client_ticket = context_.write_budget.Charge(data.size());
   Batch& batch = GetOpenBatch(!offset);
+  batch.write_time = std::max(GetWallTime(), min_write_time_);
+  min_write_time_ = batch.write_time + 1;
   const size_t previous_range_count = batch.range_count;
   AddData(batch, offset.value_or(batch.byte_count), data);
   const uint64_t file_ticket =
@@ -113,26 +115,29 @@ bool FileWriter::HasUncommittedData(uint64_t offset, uint64_t length) const {
   });
 }
 
-void FileWriter::RecordCommittedSize(const pb::Attributes& attributes) {
+void FileWriter::RecordCommittedState(const pb::Attributes& attributes) {
   if (attributes.data_version() < known_data_version_) return;  // Responses can arrive out of order.
   known_data_version_ = attributes.data_version();
   known_size_ = attributes.size();
+  min_write_time_ = std::max(min_write_time_, GetMinWriteTime(attributes));
 }
 
 void FileWriter::ApplyUncommittedWrites(pb::Attributes& attributes) {
-  RecordCommittedSize(attributes);
+  RecordCommittedState(attributes);
   if (attributes.data_version() < last_commit_.data_version()) {  // A commit has overtaken the read.
     attributes.set_size(last_commit_.size());
     attributes.set_hole_bytes(last_commit_.hole_bytes());
     attributes.set_mtime(last_commit_.mtime());
+    attributes.set_ctime(std::max(attributes.ctime(), last_commit_.ctime()));
     attributes.set_data_version(last_commit_.data_version());
   }
   if (IsClean()) return;
   attributes.set_size(std::max(attributes.size(), uncommitted_end_));
   attributes.clear_hole_bytes();
-  if (!IsSuperuser(writer_)) attributes.set_mode(RemovePrivilegeBits(attributes.mode()));
-  attributes.set_mtime(last_write_time_);
-  attributes.set_ctime(std::max(attributes.ctime(), last_write_time_));
+  if (!IsSuperuser(writer_)) attributes.set_mode(attributes.mode() & ~GetPrivilegeBits(writer_, attributes));
+  // The read may have overtaken the response to the last commit.
+  const WallTime write_time = batches_.back().write_time;
+  if (attributes.mtime() != write_time) ApplyWriteTime(write_time, GetWallTime(), attributes);
   attributes.set_is_dirty(attributes.is_archived());
 }
 
@@ -265,6 +270,7 @@ Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
   pb::CommitWrite& commit = *mutation.mutable_commit_write();
   commit.set_fid(fid_);
   commit.set_is_append(batch.is_append);
+  commit.set_write_time(batch.write_time);
   commit.set_lock_session_id(lock_session_id_);
   *commit.mutable_name_hint() = name_hint_;
   for (const Chunk& chunk : batch.chunks) {
@@ -288,7 +294,7 @@ Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
 
 void FileWriter::RecordCommit(const Batch& batch, const pb::Attributes& attributes) {
   last_commit_ = attributes;
-  RecordCommittedSize(attributes);
+  RecordCommittedState(attributes);
   uncommitted_end_ = known_size_;  // Other clients may have appended or truncated.
   for (const Batch& later : batches_) {
     if (&later == &batch) continue;

@@ -77,6 +77,7 @@ class FileWriter {
     uint64_t byte_count = 0;
     uint64_t end = 0;  // Of its ranges.
     size_t range_count = 0;
+    WallTime write_time = 0;  // Of its last write.
     TimePoint seal_time;
     std::list<Chunk> chunks;
     TaskScope stores;
@@ -97,14 +98,14 @@ class FileWriter {
   Task<> StoreChunk(Chunk& chunk);
   Result<pb::Mutation> BuildCommit(const Batch& batch) const;
   void RecordCommit(const Batch& batch, const pb::Attributes& attributes);
-  void RecordCommittedSize(const pb::Attributes& attributes);
+  void RecordCommittedState(const pb::Attributes& attributes);
 
   static constexpr uint64_t kMaxBufferedBytes = 64 * kMiB;
 
   FileContext& context_;
   const Fid fid_;
   const pb::HsmFile name_hint_;
-  pb::Credentials writer_;
+  pb::Credentials writer_;  // Root only if no other user has uncommitted writes, whose commit removes privilege bits.
   uint64_t lock_session_id_ = 0;
   ByteBudget file_budget_{kMaxBufferedBytes};
 
@@ -115,7 +116,7 @@ class FileWriter {
   uint64_t known_size_ = 0;        // At known_data_version_.
   uint64_t known_data_version_ = 0;
   uint64_t uncommitted_end_ = 0;
-  WallTime last_write_time_ = 0;
+  WallTime min_write_time_ = 0;
   pb::Attributes last_commit_;
   size_t fragment_count_ = 0;
 

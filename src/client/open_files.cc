@@ -44,8 +44,9 @@ Result<std::shared_ptr<OpenFiles::Handle>> OpenFiles::FindHandle(FileHandle hand
 OpenedFile OpenFiles::AddHandle(const Caller& caller, std::shared_ptr<File> file, pb::Attributes attributes,
                                 bool is_writable) {
   file->writer.ApplyUncommittedWrites(attributes);
-  handles_[++last_handle_] =
-      std::make_shared<Handle>(*this, std::move(file), caller.GetLoadedCredentials(), is_writable);
+  const bool needs_groups = is_writable && (attributes.mode() & S_ISGID) != 0;  // See GetPrivilegeBits.
+  handles_[++last_handle_] = std::make_shared<Handle>(
+      *this, std::move(file), needs_groups ? caller.GetCredentials() : caller.GetLoadedCredentials(), is_writable);
   return {last_handle_, std::move(attributes)};
 }
 
@@ -127,6 +128,11 @@ Task<Status> OpenFiles::WaitUntilResident(FileHandle handle) {
   co_return co_await (*state)->reader.WaitUntilResident();
 }
 
+void OpenFiles::SetWriter(FileHandle handle, const Caller& caller) {
+  Handle& state = *handles_.at(handle);
+  if (caller.GetLoadedCredentials().uid() != state.GetWriter().uid()) state.writer = caller.GetCredentials();
+}
+
 Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset, std::string_view data,
                               bool is_incomplete) {
   const auto found = FindHandle(handle);
@@ -139,7 +145,7 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   state.has_written = true;
   const uint64_t size = data.size();
   const bool may_not_fit = context_.uploader.RecordWrite(size) || context_.pacer.IsAtMinimumRate();
-  FIRN_CO_RETURN_IF_ERROR(co_await writer.Write(state.credentials, offset, data, is_incomplete));
+  FIRN_CO_RETURN_IF_ERROR(co_await writer.Write(state.GetWriter(), offset, data, is_incomplete));
   const TimePoint resume_time = context_.pacer.ScheduleWrite(size);
   // A pause inside an append could let its first parts commit alone.
   if (!is_incomplete && resume_time > GetNow()) co_await SleepUntil(resume_time);

@@ -21,6 +21,7 @@ class OpenFiles {
   Task<Result<OpenedFile>> Open(const Caller& caller, Fid fid, uint32_t access_bits, TimePoint deadline);
   Task<Result<std::string>> Read(FileHandle handle, uint64_t offset, uint64_t length, RestoreMode restore_mode);
   Task<Status> WaitUntilResident(FileHandle handle);
+  void SetWriter(FileHandle handle, const Caller& caller);
   // Appends if `offset` is unset.
   Task<Status> Write(FileHandle handle, std::optional<uint64_t> offset, std::string_view data, bool is_incomplete);
   Task<Status> Flush(FileHandle handle);
@@ -33,6 +34,7 @@ class OpenFiles {
   Task<Status> WaitForLock(FileHandle handle, pb::FileLock lock);
   Task<Result<pb::FileLock>> TestLock(FileHandle handle, pb::FileLock lock);
   Task<> UnlockProcess(FileHandle handle, uint64_t owner);
+  void RecordMapping(FileHandle handle);
   bool MayHoldLocks(FileHandle handle, std::optional<uint64_t> owner);
 
   // These leave the failure of a write to be reported by its handle.
@@ -56,17 +58,20 @@ class OpenFiles {
     OpenFiles& owner;
     const Fid fid;
     FileWriter writer;
-    FileLocks locks{owner.context_, fid, writer};
+    FileLocks locks{owner.context_, fid, writer, [this] { return owner.FlushAllFiles(kNoDeadline); }};
   };
   struct Handle {
     Handle(OpenFiles& owner, std::shared_ptr<File> open_file, pb::Credentials opener, bool is_writable);
 
     const std::shared_ptr<File> file;
     const pb::Credentials credentials;
+    std::optional<pb::Credentials> writer;  // Set if the last write was not the opener's.
     const bool is_writable;
     bool has_written = false;
     uint64_t reported_error_count;
     FileReader reader;
+
+    const pb::Credentials& GetWriter() const { return writer ? *writer : credentials; }
   };
 
   std::shared_ptr<File> FindFile(Fid fid);

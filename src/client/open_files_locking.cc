@@ -55,6 +55,8 @@ Task<> OpenFiles::UnlockProcess(FileHandle handle, uint64_t owner) {
   co_await file->locks.WaitUntilSent(GetNow() + kRequestTimeout / 2);
 }
 
+void OpenFiles::RecordMapping(FileHandle handle) { handles_.at(handle)->file->locks.RecordMapping(); }
+
 bool OpenFiles::MayHoldLocks(FileHandle handle, std::optional<uint64_t> owner) {
   const auto state = handles_.find(handle);
   if (state == handles_.end()) return false;

@@ -46,7 +46,7 @@ Task<Status> OpenFiles::Allocate(FileHandle handle, pb::Allocate request) {
   request.set_fid(file.fid);
   pb::Mutation mutation;
   *mutation.mutable_allocate() = std::move(request);
-  auto response = co_await context_.sessions.Mutate(Caller((*state)->credentials), std::move(mutation), deadline);
+  auto response = co_await context_.sessions.Mutate(Caller((*state)->GetWriter()), std::move(mutation), deadline);
   FIRN_CO_RETURN_IF_ERROR(response);
   file.writer.ApplyUncommittedWrites(*response->mutable_attributes());
   co_return Status();

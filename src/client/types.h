@@ -78,9 +78,6 @@ struct OpenedFile {
   pb::Attributes attributes;
 };
 
-// The end of a lock that extends to any future end of the file.
-inline constexpr uint64_t kLockEndOfFile = uint64_t{1} << 63;
-
 struct LockResult {
   bool is_granted = true;
   bool is_conflict_remote = false;  // Another client holds the lock.

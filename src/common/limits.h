@@ -15,6 +15,7 @@ inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxSymlinkLength = 4095;
 inline constexpr uint32_t kMaxLinkCount = 65000;
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 50;
+inline constexpr uint64_t kLockEndOfFile = uint64_t{1} << 63;  // Extends a lock to any future end of the file.
 inline constexpr uint64_t kMaxChunkSize = 4 * kMiB;
 inline constexpr uint64_t kMaxInlineFileSize = 64 * kKiB;
 inline constexpr uint64_t kMaxMessageSize = 32 * kMiB;

@@ -61,8 +61,6 @@ bool GrantsSearchToEveryone(std::string_view acl) {
                              [](const AclEntry& entry) { return (entry.access_bits & kExecuteAccess) != 0; });
 }
 
-uint32_t RemovePrivilegeBits(uint32_t mode) { return mode & ~(S_ISUID | ((mode & S_IXGRP) != 0 ? S_ISGID : 0)); }
-
 void CopyPermissions(const pb::Attributes& source, pb::Attributes& destination) {
   destination.set_fid(source.fid());
   destination.set_mode(source.mode());

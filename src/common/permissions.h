@@ -24,9 +24,6 @@ inline constexpr uint32_t kSearchBits = 0111;  // Of a mode.
 bool IsSearchableByEveryone(const pb::Attributes& directory);
 bool GrantsSearchToEveryone(std::string_view acl);
 
-// `mode` without the setuid bit, and without a setgid bit that applies to execution.
-uint32_t RemovePrivilegeBits(uint32_t mode);
-
 // Copies the FID and the fields that LEASE_PERM covers.
 void CopyPermissions(const pb::Attributes& source, pb::Attributes& destination);
 

@@ -31,7 +31,7 @@ void ShardStateMachine::Reload() {
 }
 
 ShardStateMachine::Outcome ShardStateMachine::Apply(uint64_t index, pb::Command& command, WriteBatch& batch) {
-  state_.BeginEntry(index, command.time());
+  state_.BeginEntry(index, command.time(), command.version());
   pb::CommandResult result = ApplyCommand(command);
   return {std::move(result), state_.FinishEntry(batch)};
 }

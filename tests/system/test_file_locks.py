@@ -1,5 +1,6 @@
 """flock and fcntl locks between two mounts."""
 
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -33,6 +34,18 @@ import fcntl, signal, sys
 signal.signal(signal.SIGALRM, lambda *_: sys.exit(42))
 signal.alarm(1)
 getattr(fcntl, sys.argv[2])(open(sys.argv[1], "r+b"), fcntl.LOCK_EX)
+"""
+INSERT_ROWS = """
+import contextlib, sqlite3, sys
+commit_count = 0
+for _ in range(int(sys.argv[1])):
+    connection = sqlite3.connect(sys.argv[3], timeout=2, isolation_level=None)
+    with contextlib.closing(connection), contextlib.suppress(sqlite3.OperationalError):
+        connection.execute("pragma synchronous=normal")
+        for _ in range(int(sys.argv[2])):
+            connection.execute("insert into rows values(randomblob(1500))")
+            commit_count += 1
+print(commit_count)
 """
 
 
@@ -110,6 +123,15 @@ def test_ranges_split_and_merge(directories):
         assert not try_lock(fcntl.lockf, second, fcntl.LOCK_EX, 11, 40)
         first_path.open("rb").close()  # Any close ends the locks of the process.
         assert try_lock(fcntl.lockf, second)
+
+
+def test_close_of_any_read_only_descriptor_ends_locks(directories):
+    first_path, second_path = create_shared_file(directories)
+    with first_path.open("rb") as first, open_unbuffered(second_path) as second:
+        for descriptor in (os.dup(first.fileno()), os.open(first_path, os.O_RDONLY)):
+            fcntl.lockf(first, fcntl.LOCK_SH)
+            os.close(descriptor)
+            assert get_conflict(second, 0, 0)[0] == fcntl.F_UNLCK
 
 
 def test_open_file_description_lock_ends_with_last_descriptor(directories):
@@ -194,6 +216,50 @@ def test_shared_mapping_is_coherent_under_lock(directories):
     paths = create_shared_file(directories, b"0" * 8)
     map_in_parallel(increment_mapped_counter, paths)
     assert int(paths[0].read_bytes()) == 100
+
+
+@requires_shared_mappings
+def test_mapped_counters_in_one_page_lose_no_update_under_range_locks(directories):
+    def increment_mapped_counter(index):
+        counter = slice(8 * index, 8 * index + 8)
+        with open_unbuffered(paths[index]) as file, mmap.mmap(file.fileno(), 16) as mapping:
+            assert mapping[counter] == b"0" * 8
+            for _ in range(50):
+                fcntl.lockf(file, fcntl.LOCK_EX, 8, counter.start)
+                mapping[counter] = b"%08d" % (int(mapping[counter]) + 1)
+                fcntl.lockf(file, fcntl.LOCK_UN, 8, counter.start)
+
+    paths = create_shared_file(directories, b"0" * 16)
+    map_in_parallel(increment_mapped_counter, range(2))
+    assert paths[0].read_bytes() == b"00000050" * 2
+
+
+@requires_shared_mappings
+def test_holder_gets_error_instead_of_waiting_for_mapping_on_other_mount(directories):
+    first_path, second_path = create_shared_file(directories, b"0" * 16)
+    with open_unbuffered(first_path) as first, open_unbuffered(second_path) as second:
+        fcntl.lockf(second, fcntl.LOCK_SH, 1, 0)
+        with mmap.mmap(first.fileno(), 16) as mapping:
+            mapping[1] = 1
+            fcntl.lockf(first, fcntl.LOCK_EX, 1, 1)
+            with raises_errno(errno.ENOLCK):
+                call_within(CALL_TIMEOUT, fcntl.lockf, second, fcntl.LOCK_EX, 1, 2)
+        assert try_lock(fcntl.lockf, second, fcntl.LOCK_EX, 1, 2)
+
+
+@requires_shared_mappings
+@pytest.mark.parametrize(("connection_count", "row_count"), [(1, 200), (15, 3)], ids=["long_lived", "short_lived"])
+def test_sqlite_in_wal_mode_loses_no_commit(shared_cluster, directories, connection_count, row_count):
+    paths = create_shared_file(directories)
+    with contextlib.closing(sqlite3.connect(paths[0])) as connection:
+        connection.executescript("pragma journal_mode=wal; create table rows(value)")
+    command = [sys.executable, "-c", INSERT_ROWS, str(connection_count), str(row_count)]
+    writers = [shared_cluster.spawn(*command, path, stdout=subprocess.PIPE) for path in paths * 2]
+    commit_count = sum(int(writer.communicate()[0]) for writer in writers)
+    with contextlib.closing(sqlite3.connect(paths[1])) as connection:
+        assert connection.execute("select count(*) from rows").fetchone() == (commit_count,)
+        assert connection.execute("pragma integrity_check").fetchone() == ("ok",)
+    assert commit_count >= row_count
 
 
 def test_sqlite_transactions_from_two_mounts(directories):

@@ -73,7 +73,6 @@ void FileHandlers::AddFile(const OpenedFile& file, fuse_file_info& info) {
   info.fh = file.handle;
   info.direct_io = is_direct;
   info.keep_cache = context_.page_cache.RecordOpen(file.attributes);
-  info.noflush = (info.flags & O_ACCMODE) == O_RDONLY && !client_.MayHoldLocks(file.handle);
   if ((info.flags & O_ACCMODE) == O_RDWR) context_.page_cache.RecordMappableOpen(file.attributes.fid());
 }
 
@@ -124,6 +123,7 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
   const bool is_page_fill = info.lock_owner == 0;
   if (is_page_fill && faults_.HasRestoreFailed(request.GetThread(), info.fh)) co_return request.ReplyErrno(EIO);
   if (is_page_fill) context_.page_cache.RecordPageFill(state.fid, state.open_version);
+  if (is_page_fill && (info.flags & O_ACCMODE) == O_RDWR) client_.RecordMapping(info.fh);
 
   std::optional<Result<std::string>> data;
   if (state.is_direct && !is_page_fill) {
@@ -193,7 +193,12 @@ Task<Status> FileHandlers::Append(FileHandle file, pid_t thread, uint64_t offset
 Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data) {
   const Fid fid = files_.at(info.fh).fid;
   Request request(handle, "write", fid);
-  if (info.writepage == 0) request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  if (info.writepage == 0) {
+    request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+    client_.SetWriter(info.fh, request.GetCaller());
+  } else {
+    client_.RecordMapping(info.fh);
+  }
   const Status status = request.IsRejected() ? pb::UNAVAILABLE : co_await WriteData(request, info, offset, data);
   if (status.ok()) {
     fuse_reply_write(request.TakeHandle(), data.size());

@@ -75,6 +75,8 @@ Task<Result<LockResult>> PosixHandlers::ChangeLock(Fid fid, FileHandle file, pb:
   if (lock.type() != pb::LOCK_EXCLUSIVE && client_.MayHoldLocks(file)) co_await context_.page_cache.WriteBack(fid);
   const bool is_unlock = lock.type() == pb::LOCK_NONE;
   const Result<LockResult> result = co_await client_.SetLock(file, std::move(lock), will_wait);
+  // The holder goes on changing the file, and SQLite reads its mapping again at close without asking for a lock.
+  if (!result.ok() || result->is_conflict_remote) co_await context_.page_cache.WriteBack(fid);
   if (result.ok() && result->is_granted && !is_unlock)
     FIRN_CO_RETURN_IF_ERROR(co_await Revalidate(file, result->attributes));
   co_return result;
@@ -157,6 +159,7 @@ Task<> PosixHandlers::Allocate(fuse_req_t handle, Fid fid, FileHandle file, int 
     if (!statistics.ok()) co_return request.ReplyToDataRequest(statistics.status());
     if (length > statistics->available_bytes) co_return request.ReplyErrno(ENOSPC);
   }
+  client_.SetWriter(file, request.GetCaller());
   request.ReplyToDataRequest(co_await client_.Allocate(file, std::move(change)));
 }
 

@@ -19,7 +19,11 @@ ErrorCode Allocate(ShardState& state, const pb::Credentials& caller, const pb::A
   const bool does_grow = !request.keep_size() && end > attributes.size();
   if (request.punch_hole()) RemoveExtents(state, inode, request.offset(), end);
   if (does_grow) attributes.set_size(end);
-  if (request.punch_hole() || does_grow) RecordContentChange(state, caller, inode);
+  if (request.punch_hole() || does_grow) {
+    RecordContentChange(state, caller, inode);
+  } else if (state.entry_version() >= pb::COMMAND_VERSION_STRICT_PRIVILEGES) {
+    RecordModification(state, caller, attributes);
+  }
   return pb::OK;
 }
 

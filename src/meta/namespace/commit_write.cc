@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/content_change.h"
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/hsm/transitions.h"
@@ -44,12 +45,27 @@ void ShortenReleasedRange(const ShardState& state, pb::Inode& inode) {
 
 }  // namespace
 
-void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode) {
+uint32_t GetUnprivilegedMode(const ShardState& state, const pb::Credentials& caller, const pb::Attributes& attributes) {
+  const bool is_strict = state.entry_version() >= pb::COMMAND_VERSION_STRICT_PRIVILEGES;
+  return attributes.mode() & ~GetPrivilegeBits(is_strict ? caller : pb::Credentials::default_instance(), attributes);
+}
+
+void RecordModification(const ShardState& state, const pb::Credentials& caller, pb::Attributes& attributes,
+                        std::optional<WallTime> write_time) {
+  if (write_time) {
+    ApplyWriteTime(*write_time, state.entry_time(), attributes);
+  } else {
+    attributes.set_mtime(state.entry_time());
+    attributes.set_ctime(state.entry_time());
+  }
+  if (!IsSuperuser(caller)) attributes.set_mode(GetUnprivilegedMode(state, caller, attributes));
+}
+
+void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode,
+                         std::optional<WallTime> write_time) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   attributes.set_data_version(attributes.data_version() + 1);
-  attributes.set_mtime(state.entry_time());
-  attributes.set_ctime(state.entry_time());
-  if (!IsSuperuser(caller)) attributes.set_mode(RemovePrivilegeBits(attributes.mode()));
+  RecordModification(state, caller, attributes, write_time);
   ShortenReleasedRange(state, inode);
   hsm::HandleContentChange(state, inode);
 }
@@ -76,7 +92,9 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
     attributes.set_size(std::max(attributes.size(), extent.offset() + extent.length()));
   }
   if (!inode.tiering().has_name_hint()) SetNameHint(inode, request.name_hint().parent(), request.name_hint().name());
-  if (!is_compaction && !request.extents().empty()) RecordContentChange(state, caller, inode);
+  if (is_compaction || request.extents().empty()) return pb::OK;
+  RecordContentChange(state, caller, inode,
+                      request.has_write_time() ? std::optional(request.write_time()) : std::nullopt);
   return pb::OK;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "meta/state/shard_state.h"
 
 // Operations on one inode. Each changes `inode` and its extents, or fails and changes nothing. The caller stores it.
@@ -15,7 +17,15 @@ ErrorCode Allocate(ShardState& state, const pb::Credentials& caller, const pb::A
 
 ErrorCode SetXattr(ShardState& state, const pb::Credentials& caller, const pb::SetXattr& request, pb::Inode& inode);
 
-// What follows a write or a truncate: a new data_version, times and HSM state.
-void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode);
+// The mode without the privilege bits that a change by `caller` removes.
+uint32_t GetUnprivilegedMode(const ShardState& state, const pb::Credentials& caller, const pb::Attributes& attributes);
+
+// What follows every call that may change the content: new times and, unless `caller` is root, no privilege bits.
+void RecordModification(const ShardState& state, const pb::Credentials& caller, pb::Attributes& attributes,
+                        std::optional<WallTime> write_time = std::nullopt);
+
+// The same with a new data_version and HSM state, for a call that has changed the content.
+void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode,
+                         std::optional<WallTime> write_time = std::nullopt);
 
 }  // namespace firn::meta

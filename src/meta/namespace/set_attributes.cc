@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/content_change.h"
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/inode_operations.h"
@@ -31,15 +32,18 @@ ErrorCode CheckOwnership(const pb::Credentials& caller, const pb::SetAttributes&
   if (request.has_uid() || request.has_gid() || request.has_atime() || request.has_mtime()) return pb::NOT_PERMITTED;
   if (request.has_mode()) {
     // Before a write, the kernel removes the privilege bits with the writer's credentials.
-    const uint32_t unprivileged_mode = RemovePrivilegeBits(attributes.mode());
+    // Its FUSE module keeps any setgid bit that does not apply to execution.
+    const uint32_t kernel_mode = attributes.mode() & ~GetPrivilegeBits({}, attributes);
     const bool only_removes_privileges =
-        unprivileged_mode != attributes.mode() && (request.mode() & ALLPERMS) == (unprivileged_mode & ALLPERMS);
+        kernel_mode != attributes.mode() && (request.mode() & ALLPERMS) == (kernel_mode & ALLPERMS);
     if (!can_write || !only_removes_privileges) return pb::NOT_PERMITTED;
   }
   return (request.set_atime_to_now() || request.set_mtime_to_now()) && !can_write ? pb::ACCESS_DENIED : pb::OK;
 }
 
-void SetOwnerAndMode(const pb::Credentials& caller, const pb::SetAttributes& request, pb::Attributes& attributes) {
+void SetOwnerAndMode(const ShardState& state, const pb::Credentials& caller, const pb::SetAttributes& request,
+                     pb::Attributes& attributes) {
+  const uint32_t unprivileged_mode = GetUnprivilegedMode(state, caller, attributes);  // Depends on the old group.
   if (request.has_uid()) attributes.set_uid(request.uid());
   if (request.has_gid()) attributes.set_gid(request.gid());
   if (request.has_mode()) {
@@ -47,17 +51,12 @@ void SetOwnerAndMode(const pb::Credentials& caller, const pb::SetAttributes& req
     if (!IsSuperuser(caller) && !IsGroupMember(caller, attributes.gid())) permissions &= ~S_ISGID;
     attributes.set_mode((attributes.mode() & S_IFMT) | permissions);
   } else if ((request.has_uid() || request.has_gid()) && !S_ISDIR(attributes.mode())) {
-    attributes.set_mode(RemovePrivilegeBits(attributes.mode()));
+    attributes.set_mode(unprivileged_mode);
   }
 }
 
 void Truncate(ShardState& state, const pb::Credentials& caller, uint64_t size, pb::Inode& inode) {
-  if (size == inode.attributes().size()) {
-    pb::Attributes& attributes = *inode.mutable_attributes();
-    attributes.set_mtime(state.entry_time());
-    if (!IsSuperuser(caller)) attributes.set_mode(RemovePrivilegeBits(attributes.mode()));
-    return;
-  }
+  if (size == inode.attributes().size()) return RecordModification(state, caller, *inode.mutable_attributes());
   RemoveExtentsFrom(state, inode, size);
   inode.set_released_length(std::min(inode.released_length(), size));
   inode.mutable_attributes()->set_size(size);
@@ -72,7 +71,7 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
   if (const ErrorCode error = CheckTruncate(caller, request, attributes); error != pb::OK) return error;
   if (const ErrorCode error = CheckOwnership(caller, request, attributes); error != pb::OK) return error;
 
-  SetOwnerAndMode(caller, request, attributes);
+  SetOwnerAndMode(state, caller, request, attributes);
   if (request.has_size()) Truncate(state, caller, request.size(), inode);
   if (request.has_atime()) attributes.set_atime(request.atime());
   if (request.has_mtime()) attributes.set_mtime(request.mtime());

@@ -84,6 +84,7 @@ Task<> LeaderCore::WaitForRevocations(pb::Lease lease) {
 Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, TimePoint deadline) {
   for (bool has_waited = false;; has_waited = true) {
     command.set_time(GetWallTime());
+    command.set_version(pb::CommandVersion_MAX);
     const Result<uint64_t> index = resources_.replica.Propose(command.SerializeAsString());
     if (!index.ok()) co_return index.status();
     Applied applied = co_await proposals_[*index].Take();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/limits.h"
+
 namespace firn::meta {
 namespace {
 
@@ -19,9 +21,15 @@ void AddPart(pb::LockRecord& record, const pb::FileLock& lock, uint64_t begin, u
   part.set_end(end);
 }
 
+// Locks on the whole file already keep a writer's mapping apart from all others.
+bool IsPartialLock(const pb::FileLock& lock) {
+  return lock.type() != pb::LOCK_NONE && (lock.begin() != 0 || lock.end() < kLockEndOfFile);
+}
+
 // `record` with `lock` in place of what it had on that range. Adjacent ranges of one type are merged.
 pb::LockRecord ReplaceRange(const pb::LockRecord& record, const pb::FileLock& lock) {
   pb::LockRecord result;
+  result.set_is_file_mapped(record.is_file_mapped() || (lock.is_file_mapped() && IsPartialLock(lock)));
   for (const pb::FileLock& held : record.locks()) AddPart(result, held, 0, lock.begin());
   AddPart(result, lock, 0, UINT64_MAX);
   for (const pb::FileLock& held : record.locks()) AddPart(result, held, lock.end(), UINT64_MAX);
@@ -52,20 +60,41 @@ void LockStore::Reload() {
   });
 }
 
-std::optional<pb::FileLock> LockStore::FindConflict(uint64_t session_id, const pb::FileLock& lock) const {
-  if (lock.type() == pb::LOCK_NONE) return std::nullopt;
+template <typename Predicate>
+std::optional<pb::FileLock> LockStore::FindLock(uint64_t session_id, const pb::FileLock& lock,
+                                                Predicate is_conflict) const {
   const OwnerKey own_key = MakeOwnerKey(session_id, lock);
   for (auto entry = records_.lower_bound({lock.fid(), 0, false, 0});
        entry != records_.end() && std::get<0>(entry->first) == lock.fid(); ++entry) {
     if (entry->first == own_key) continue;
+    const bool is_remote = std::get<1>(entry->first) != session_id;
     for (const pb::FileLock& held : entry->second.locks()) {
-      if (!AreLocksInConflict(held, lock)) continue;
+      if (!is_conflict(is_remote, entry->second, held)) continue;
       pb::FileLock conflict = held;
-      if (std::get<1>(entry->first) != session_id) conflict.clear_pid();
+      if (is_remote) conflict.clear_pid();
       return conflict;
     }
   }
   return std::nullopt;
+}
+
+std::optional<pb::FileLock> LockStore::FindMappingConflict(uint64_t session_id, const pb::FileLock& lock) const {
+  if (!IsPartialLock(lock)) return std::nullopt;
+  return FindLock(session_id, lock, [&](bool is_remote, const pb::LockRecord& record, const pb::FileLock& held) {
+    // The pages of this mapping could overwrite what the holder of an exclusive lock writes.
+    const bool may_be_overwritten = lock.is_file_mapped() && !held.is_flock() && held.type() == pb::LOCK_EXCLUSIVE;
+    return is_remote && (record.is_file_mapped() || may_be_overwritten);
+  });
+}
+
+std::optional<pb::FileLock> LockStore::FindConflict(uint64_t session_id, const pb::FileLock& lock) const {
+  if (lock.type() == pb::LOCK_NONE) return std::nullopt;
+  std::optional<pb::FileLock> conflict =
+      FindLock(session_id, lock, [&](bool /*is_remote*/, const pb::LockRecord& /*record*/, const pb::FileLock& held) {
+        return AreLocksInConflict(held, lock);
+      });
+  if (conflict || records_.contains(MakeOwnerKey(session_id, lock))) return conflict;
+  return FindMappingConflict(session_id, lock);
 }
 
 Result<pb::LockOutcome> LockStore::Set(uint64_t session_id, const pb::FileLock& lock) {
@@ -77,6 +106,8 @@ Result<pb::LockOutcome> LockStore::Set(uint64_t session_id, const pb::FileLock& 
     *outcome.mutable_conflict() = std::move(*conflict);
     // As on a local file system, a conversion first drops the flock. Otherwise two upgrades would deadlock.
     if (lock.is_flock()) StoreRecord(key, {});
+  } else if (FindMappingConflict(session_id, lock)) {
+    return pb::NO_LOCKS;
   } else {
     const auto held = records_.find(key);
     const pb::LockRecord& previous = held == records_.end() ? pb::LockRecord::default_instance() : held->second;

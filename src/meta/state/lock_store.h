@@ -23,10 +23,12 @@ class LockStore {
   // Builds the mirror from the store.
   void Reload();
 
-  // Another owner's lock that excludes `lock`. Its pid is 0 unless it belongs to the same session.
+  // Another owner's lock that excludes `lock`. Its pid is 0 unless it belongs to the same session. Because of a mapping
+  // (see pb::LockRecord), that can be a lock on another range, provided that the owner of `lock` holds none.
   std::optional<pb::FileLock> FindConflict(uint64_t session_id, const pb::FileLock& lock) const;
 
-  // Replaces the owner's locks on the range of `lock`, unless another owner's lock is in conflict.
+  // Replaces the owner's locks on the range of `lock`, unless another owner's lock is in conflict. An owner that
+  // holds a lock gets NO_LOCKS for a conflict of mappings: waiting could deadlock where a local disk would not.
   Result<pb::LockOutcome> Set(uint64_t session_id, const pb::FileLock& lock);
 
   void RemoveSession(uint64_t session_id);
@@ -35,6 +37,10 @@ class LockStore {
   using OwnerKey = std::tuple<Fid, uint64_t, bool, uint64_t>;  // The file, the session, is_flock and the owner.
 
   static OwnerKey MakeOwnerKey(uint64_t session_id, const pb::FileLock& lock);
+  // The first lock of another owner on the file for which `is_conflict(is_remote, record, lock)` holds.
+  template <typename Predicate>
+  std::optional<pb::FileLock> FindLock(uint64_t session_id, const pb::FileLock& lock, Predicate is_conflict) const;
+  std::optional<pb::FileLock> FindMappingConflict(uint64_t session_id, const pb::FileLock& lock) const;
   // An empty `record` removes the owner.
   void StoreRecord(const OwnerKey& key, pb::LockRecord record);
 

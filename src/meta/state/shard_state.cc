@@ -57,9 +57,10 @@ void ShardState::Reload() {
   header_ = GetRecord<pb::ShardHeader>(MakeKey(Table::kHeader)).value_or(initial_header);
 }
 
-void ShardState::BeginEntry(uint64_t index, WallTime time) {
+void ShardState::BeginEntry(uint64_t index, WallTime time, pb::CommandVersion version) {
   entry_index_ = index;
   entry_time_ = time;
+  entry_version_ = version;
 }
 
 Effects ShardState::FinishEntry(WriteBatch& batch) {

@@ -34,7 +34,7 @@ class ShardState {
   // Reads the header again after the store's content was replaced.
   void Reload();
 
-  void BeginEntry(uint64_t index, WallTime time);
+  void BeginEntry(uint64_t index, WallTime time, pb::CommandVersion version);
   // Adds the entry's changes to `batch` and writes it.
   Effects FinishEntry(WriteBatch& batch);
 
@@ -42,6 +42,7 @@ class ShardState {
   // Of the entry being applied. The index is unique, so it serves as an id and as an epoch.
   uint64_t entry_index() const { return entry_index_; }
   WallTime entry_time() const { return entry_time_; }
+  pb::CommandVersion entry_version() const { return entry_version_; }
 
   const pb::ShardHeader& header() const { return header_; }
   pb::ShardHeader& mutable_header();
@@ -90,6 +91,7 @@ class ShardState {
 
   uint64_t entry_index_ = 0;
   WallTime entry_time_ = 0;
+  pb::CommandVersion entry_version_ = pb::COMMAND_VERSION_INITIAL;
   bool is_header_changed_ = false;
   Overlay writes_;
   Overlay prefetched_;  // Hidden by writes_.

@@ -25,6 +25,7 @@ class StateMachineFixture : public testing::Test {
 
   pb::CommandResult Apply(pb::Command command) {
     command.set_time(static_cast<WallTime>(1000 + last_index));
+    command.set_version(command_version);
     WriteBatch batch;
     ShardStateMachine::Outcome outcome = machine.Apply(++last_index, command, batch);
     effects = std::move(outcome.effects);
@@ -77,6 +78,7 @@ class StateMachineFixture : public testing::Test {
   sim::MemoryStore store;
   ShardStateMachine machine{kFirstShard, store};
   Effects effects;
+  pb::CommandVersion command_version = pb::CommandVersion_MAX;
   uint64_t last_index = 0;
   uint64_t session_id = 0;
   uint64_t last_request_id = 0;

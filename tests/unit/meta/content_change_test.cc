@@ -1,0 +1,53 @@
+#include "state_machine_fixture.h"
+
+namespace firn::meta {
+namespace {
+
+constexpr uint32_t kOtherUid = 7;
+
+class ContentChangeTest : public StateMachineFixture {
+ protected:
+  pb::Attributes Write(Fid fid, std::optional<WallTime> write_time) {
+    pb::Command command = MakeRequest(kOtherUid);
+    pb::CommitWrite& commit = *command.mutable_mutate()->mutable_mutation()->mutable_commit_write();
+    commit.set_fid(fid);
+    if (write_time) commit.set_write_time(*write_time);
+    commit.add_extents()->set_length(1);
+    commit.mutable_extents(0)->set_inline_data("x");
+    EXPECT_EQ(Apply(command).error(), pb::OK);
+    return GetInode(fid).attributes();
+  }
+
+  pb::Attributes AllocateWithinSize(Fid fid) {
+    pb::Command command = MakeRequest(kOtherUid);
+    pb::Allocate& request = *command.mutable_mutate()->mutable_mutation()->mutable_allocate();
+    request.set_fid(fid);
+    request.set_length(1);
+    request.set_keep_size(true);
+    EXPECT_EQ(Apply(command).error(), pb::OK);
+    return GetInode(fid).attributes();
+  }
+};
+
+TEST_F(ContentChangeTest, WriteTimeIsBoundedByEarlierWritesAndTheShardsClock) {
+  const Fid fid = Create(kRootFid, "file");
+  EXPECT_EQ(Write(fid, 5000).mtime(), 5000);
+  EXPECT_EQ(Write(fid, 10).mtime(), 5001);
+  const WallTime one_day = std::chrono::nanoseconds(24h).count();
+  EXPECT_LT(Write(fid, one_day).ctime(), std::chrono::nanoseconds(2s).count());
+}
+
+TEST_F(ContentChangeTest, EntriesOfTheInitialVersionKeepTheirEffect) {
+  const Fid fid = Create(kRootFid, "file", S_IFREG | 06666);
+  const pb::Attributes created = GetInode(fid).attributes();
+  command_version = pb::COMMAND_VERSION_INITIAL;
+  EXPECT_EQ(AllocateWithinSize(fid).SerializeAsString(), created.SerializeAsString());
+  const pb::Attributes written = Write(fid, std::nullopt);
+  EXPECT_EQ(written.mode(), S_IFREG | 02666);
+  EXPECT_EQ(written.mtime(), machine.GetState().entry_time());
+  command_version = pb::CommandVersion_MAX;
+  EXPECT_EQ(AllocateWithinSize(fid).mode(), S_IFREG | 0666);
+}
+
+}  // namespace
+}  // namespace firn::meta
