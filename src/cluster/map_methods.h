@@ -16,6 +16,14 @@ inline constexpr Method<pb::Heartbeat, pb::GetClusterMapResponse> kHeartbeat{701
 // Returns the map that includes the change.
 inline constexpr Method<pb::ChangeClusterRequest, pb::ClusterMap> kChangeCluster{702, "ChangeCluster", kMetaRole};
 
+// Metadata nodes exchange their health, on lane key 0.
+inline constexpr Method<pb::NodeHealth, pb::NodeHealth> kProbePeer{710, "ProbePeer", kMetaRole};
+
+// A ShardRouter sends the first to a follower, which sends the second to the leader. The lane key is the group, and
+// each call has the kind of the method that it carries.
+inline constexpr Method<pb::ForwardRequest, pb::ForwardResponse> kForward{711, "Forward", kNodeRoles | kClientRole};
+inline constexpr Method<pb::ForwardRequest, pb::ForwardResponse> kServeForwarded{712, "ServeForwarded", kMetaRole};
+
 constexpr bool IsMapMethod(MethodId id) { return id / 100 == kGetClusterMap.id / 100; }
 
 }  // namespace firn::methods

@@ -34,6 +34,57 @@ void ShardRouter::SkipNode(ShardId shard, NodeId node) {
   });
 }
 
+// A silent node would cost each of its shards a timeout of its own, one after the other if the calls are serial. If the
+// node is alive after all, this costs them one redirection.
+void ShardRouter::AvoidNode(NodeId node) {
+  reachability_.MarkUnreachable(node);
+  for (ShardId shard = 0; shard <= GetShardCount(GetMap()); ++shard) SkipNode(shard, node);
+}
+
+void ShardRouter::ChooseRoute(CallState& call) {
+  call.node = GetLeader(call.shard);
+  call.follower = 0;
+  if (reachability_.CheckReachable(call.node)) return;
+  std::vector<NodeId> followers = GetGroupHosts(GetMap(), call.shard);
+  std::erase_if(followers, [this](NodeId node) { return !reachability_.CheckReachable(node); });
+  if (!followers.empty()) call.follower = followers[GetRandom() % followers.size()];
+}
+
+void ShardRouter::UpdateRoute(const CallState& call, const Status& error) {
+  // A former leader names its successor at the next attempt, and still leads its other shards. Guessing would cost
+  // each client a TLS handshake with a follower of each of them.
+  if (error.code() == pb::TIMED_OUT && error.detail() == kTermEnded) return;
+  const bool is_silent = error.code() == pb::TIMED_OUT || error.code() == pb::UNREACHABLE;
+  if (is_silent && call.follower != 0) return AvoidNode(call.follower);
+  if (GetLeader(call.shard) != call.node) return;  // Another call has already moved on.
+  if (error.code() == pb::NOT_LEADER && error.detail() != 0 && error.detail() != call.node) {
+    const auto leader = static_cast<NodeId>(error.detail());
+    GetLeader(call.shard) = leader;
+    if (!Contains(GetGroupHosts(GetMap(), call.shard), leader)) maps_.StartRefresh();
+  } else if (is_silent) {
+    AvoidNode(call.node);
+  } else {
+    SkipNode(call.shard, call.node);
+  }
+}
+
+Task<Result<pb::ForwardResponse>> ShardRouter::ForwardRequest(const CallState& call, MethodId method, MethodKind kind,
+                                                              const google::protobuf::MessageLite& request,
+                                                              Duration timeout) {
+  const Duration max_timeout = call.deadline - GetNow();
+  const auto encode_timeout = [](Duration duration) { return std::clamp<int64_t>(duration / 1ms, 0, UINT32_MAX); };
+  pb::ForwardRequest forwarded;
+  forwarded.set_leader(call.node);
+  forwarded.set_method(method);
+  request.SerializeToString(forwarded.mutable_payload());
+  forwarded.set_kind(static_cast<uint32_t>(kind));
+  forwarded.set_timeout_ms(encode_timeout(timeout));
+  forwarded.set_max_timeout_ms(encode_timeout(max_timeout));
+  auto forward_method = methods::kForward;
+  forward_method.kind = kind;
+  co_return co_await CallNode(network_, {call.follower, call.shard}, forward_method, forwarded, timeout, max_timeout);
+}
+
 Task<Status> ShardRouter::FindShard(ShardId shard, TimePoint deadline) {
   bool is_latest = shard < kFirstShard;
   while (!HasShard(shard)) {
@@ -67,22 +118,7 @@ Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
       co_return error;
   }
 
-  // A former leader names its successor at the next attempt, and still leads its other shards. Guessing would cost
-  // each client a TLS handshake with a follower of each of them.
-  const bool has_term_ended = error.code() == pb::TIMED_OUT && error.detail() == kTermEnded;
-  if (!has_term_ended && GetLeader(call.shard) == call.node) {  // Otherwise another call has already moved on.
-    if (error.code() == pb::NOT_LEADER && error.detail() != 0 && error.detail() != call.node) {
-      const auto leader = static_cast<NodeId>(error.detail());
-      GetLeader(call.shard) = leader;
-      if (!Contains(GetGroupHosts(GetMap(), call.shard), leader)) maps_.StartRefresh();
-    } else if (error.code() == pb::TIMED_OUT || error.code() == pb::UNREACHABLE) {
-      // A silent node would cost each of its shards a timeout of its own, one after the other if the calls are serial.
-      // If the node is alive after all, this costs them one redirection.
-      for (ShardId shard = 0; shard <= GetShardCount(GetMap()); ++shard) SkipNode(shard, call.node);
-    } else {
-      SkipNode(call.shard, call.node);
-    }
-  }
+  UpdateRoute(call, error);
   if (call.failure_count == 0) call.first_failure_time = GetNow();
   if (GetNow() - call.first_failure_time >= kMapRefreshDelay) maps_.StartRefresh();
 

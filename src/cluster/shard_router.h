@@ -5,15 +5,17 @@
 
 #include "cluster/map_client.h"
 #include "cluster/map_methods.h"
+#include "cluster/reachability.h"
 #include "rpc/method.h"
 
 namespace firn {
 
-// Sends requests to the leaders of shards, and follows leadership and replicas as they move.
+// Sends requests to the leaders of shards, and follows leadership and replicas as they move. A leader that this
+// endpoint cannot reach is called through one of its followers.
 class ShardRouter {
  public:
   static constexpr Duration kDefaultAttemptTimeout = 1s;
-  // The detail of a TIMED_OUT from a live node whose term has ended during the request.
+  // The detail of a TIMED_OUT from a live node whose term, or whose forwarded call, has ended during the request.
   static constexpr uint64_t kTermEnded = 1;
 
   ShardRouter(Network& network, const ClusterConfig& config) : network_(network), maps_(network, config) {}
@@ -32,17 +34,22 @@ class ShardRouter {
       FIRN_CO_RETURN_IF_ERROR(co_await FindShard(shard, deadline));
     CallState call{.shard = shard, .deadline = deadline};
     while (true) {
-      call.node = GetLeader(shard);
+      ChooseRoute(call);
       const TimePoint now = GetNow();
       maps_.RecordUse(now);
       if (update_request) update_request();
       const Duration timeout = std::min(attempt_timeout, deadline - now);
-      Result<Response> result =
-          co_await CallNode(network_, {call.node, shard}, method, request, timeout, deadline - now);
+      Task<Result<Response>> attempt =
+          call.follower == 0 ? CallNode(network_, {call.node, shard}, method, request, timeout, deadline - now)
+                             : CallThroughFollower(call, method, request, timeout);
+      Result<Response> result = co_await attempt;
       if (result.ok()) co_return result;
       FIRN_CO_RETURN_IF_ERROR(co_await PrepareRetry(call, result.status()));
     }
   }
+
+  // Stops calling `node` directly until it answers a probe, as after a call to it that has timed out.
+  void AvoidNode(NodeId node);
 
   // Whether the known map has `shard`. A FID may name a shard that was added since.
   bool HasShard(ShardId shard) const { return shard >= kFirstShard && shard <= GetShardCount(GetMap()); }
@@ -59,11 +66,28 @@ class ShardRouter {
     ShardId shard;
     TimePoint deadline;
     NodeId node = 0;
+    NodeId follower = 0;  // If set, the attempt goes through this node.
     int failure_count = 0;
     TimePoint first_failure_time;
     bool may_have_applied = false;
   };
 
+  template <typename Request, typename Response>
+  Task<Result<Response>> CallThroughFollower(const CallState& call, Method<Request, Response> method,
+                                             const Request& request, Duration timeout) {
+    const Result<pb::ForwardResponse> forwarded =
+        co_await ForwardRequest(call, method.id, method.kind, request, timeout);
+    FIRN_CO_RETURN_IF_ERROR(forwarded);
+    Response response;
+    if (response.ParseFromString(forwarded->payload())) co_return response;
+    co_return Status(pb::CORRUPTED, fmt::format("malformed forwarded response to {}", method.name));
+  }
+  Task<Result<pb::ForwardResponse>> ForwardRequest(const CallState& call, MethodId method, MethodKind kind,
+                                                   const google::protobuf::MessageLite& request, Duration timeout);
+
+  // Sets the node and the follower of the next attempt.
+  void ChooseRoute(CallState& call);
+  void UpdateRoute(const CallState& call, const Status& error);
   NodeId& GetLeader(ShardId shard);
   // Moves on to the next replica of `shard` if `node` is the one to try.
   void SkipNode(ShardId shard, NodeId node);
@@ -73,6 +97,7 @@ class ShardRouter {
 
   Network& network_;
   MapClient maps_;
+  ReachabilityTable reachability_{network_};
   std::vector<NodeId> leaders_;                                     // By group: the node to try next.
   std::map<std::pair<ShardId, NodeId>, uint64_t> failure_numbers_;  // Orders the last failures of the replicas.
   uint64_t failure_count_ = 0;

@@ -7,6 +7,7 @@
 
 #include "io/future.h"
 #include "meta/leader_context.h"
+#include "meta/request_forwarder.h"
 #include "rpc/server.h"
 
 namespace firn::meta {
@@ -23,15 +24,18 @@ class LeaderDispatcher {
   // Fails with NOT_LEADER if this node does not lead `shard`.
   using RouteFinder = std::function<Result<Route>(ShardId shard)>;
 
-  LeaderDispatcher(RpcServer& server, RouteFinder find_route) : server_(server), find_route_(std::move(find_route)) {}
+  LeaderDispatcher(RpcServer& server, RequestForwarder& forwarder, RouteFinder find_route)
+      : server_(server), forwarder_(forwarder), find_route_(std::move(find_route)) {}
 
   // `handler` is callable as Task<Result<Response>>(Target&, const CallContext&, Request&), for example a member
   // function. If the term ends first, the handler is cancelled and the caller gets TIMED_OUT.
   template <typename Request, typename Response, typename Handler>
   void Register(Method<Request, Response> method, Handler handler) {
-    server_.Register(method, [find_route = find_route_, handler](const CallContext& context, Request& request) {
+    const auto dispatch = [find_route = find_route_, handler](const CallContext& context, Request& request) {
       return Dispatch<Response>(find_route(context.lane_key), handler, context, request);
-    });
+    };
+    server_.Register(method, dispatch);
+    forwarder_.Register(method, dispatch);
   }
 
  private:
@@ -54,6 +58,7 @@ class LeaderDispatcher {
   }
 
   RpcServer& server_;
+  RequestForwarder& forwarder_;
   RouteFinder find_route_;
 };
 

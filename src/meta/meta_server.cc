@@ -6,6 +6,7 @@
 #include "cluster/lane_runner.h"
 #include "cluster/map_follower.h"
 #include "cluster/meta_methods.h"
+#include "meta/membership/health_monitor.h"
 #include "meta/server/meta_lane.h"
 
 namespace firn {
@@ -35,6 +36,7 @@ class MetaServer final : public Service {
       // Other lanes are already running, and their objects cannot be destroyed from this thread.
       if (!status.ok()) AbortProcess(status.ToString());
     }
+    health_.emplace(environment_, *host_, [this](const meta::HealthView& view) { DistributeHealth(view); });
     lanes_.front()->GetServer().Register(
         methods::kGetMetaNodeStatus,
         [this](const CallContext& /*context*/, pb::Empty& /*request*/) { return GetNodeStatus(); });
@@ -57,6 +59,12 @@ class MetaServer final : public Service {
     }
   }
 
+  void DistributeHealth(const meta::HealthView& view) {
+    for (size_t index = 0; index < lanes_.size(); ++index) {
+      environment_.lanes[index].loop->Post([this, index, view] { lanes_[index]->SetHealth(view); });
+    }
+  }
+
   Task<> FillHeartbeat(pb::Heartbeat& heartbeat) {
     Result<pb::MetaNodeStatus> status = co_await GetNodeStatus();
     heartbeat.mutable_replicas()->Swap(status->mutable_replicas());
@@ -66,6 +74,7 @@ class MetaServer final : public Service {
 
   Task<Result<pb::MetaNodeStatus>> GetNodeStatus() {
     pb::MetaNodeStatus status;
+    *status.mutable_health() = health_->GetHealth();
     for (size_t index = 0; index < lanes_.size(); ++index) {
       for (pb::ReplicaStatus& replica : co_await runner_.RunOnLane(index, GetLaneStatus(index))) {
         *status.add_replicas() = std::move(replica);
@@ -78,6 +87,7 @@ class MetaServer final : public Service {
   std::unique_ptr<raft::Host> host_;
   std::vector<std::unique_ptr<meta::MetaLane>> lanes_;  // Each is touched only by its own event loop.
   LaneRunner runner_{environment_};
+  std::optional<meta::HealthMonitor> health_;
   std::optional<MapFollower> follower_;
 };
 

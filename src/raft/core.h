@@ -26,6 +26,8 @@ inline constexpr Duration kReadLeaseDuration = ShortenByClockDrift(kMinElectionT
 inline constexpr Duration kQuorumTimeout = 1s;
 // A leader whose own write takes this long hands over to a follower whose disk is ahead.
 inline constexpr Duration kStuckDiskTimeout = 2s;
+// An impaired replica stands for election no sooner than this after a leader's message.
+inline constexpr Duration kImpairedElectionTimeout = 1500ms;
 inline constexpr uint64_t kMaxUncommittedBytes = 16 * kMiB;
 
 struct CoreOptions {
@@ -69,6 +71,8 @@ class Core {
   void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer, TimePoint now);
   void SetElectionFloor(LogPosition position) { election_floor_ = position; }
   Status TransferLeadership(NodeId target, TimePoint now);
+  Status Resign(NodeId target, TimePoint now);
+  void SetImpaired(bool is_impaired) { is_impaired_ = is_impaired; }
   Status ForceElection(std::vector<NodeId> lost_voters, TimePoint now);
 
   // Outputs.
@@ -241,6 +245,7 @@ class Core {
   bool is_current_ = false;
   bool is_installing_;
   bool is_disk_full_ = false;
+  bool is_impaired_ = false;
   TimePoint next_tick_;
   std::vector<OutgoingMessage> messages_;
 
@@ -262,6 +267,7 @@ class Core {
   TimePoint vote_embargo_end_ = TimePoint::min();  // Upholds the leader's read lease.
   TimePoint pre_vote_embargo_end_ = TimePoint::min();
   TimePoint election_deadline_;
+  TimePoint impaired_election_deadline_;
   int postponement_count_ = 0;
   uint64_t round_ = 0;
   uint64_t vote_round_ = 0;
@@ -282,6 +288,7 @@ class Core {
   TimePoint start_up_end_ = TimePoint::min();  // Until then, leadership moves to the preferred voter.
   NodeId transfer_target_ = 0;
   TimePoint transfer_deadline_;
+  bool is_resigning_ = false;  // The leader steps down at transfer_deadline_.
 };
 
 }  // namespace firn::raft

@@ -24,6 +24,7 @@ LogPosition GetLastPosition(const pb::VoteRequest& request) { return {request.la
 
 void Core::ResetElectionTimer(TimePoint now) {
   election_deadline_ = now + GetRandomDuration(kMinElectionTimeout, kMaxElectionTimeout);
+  impaired_election_deadline_ = now + kImpairedElectionTimeout;
   postponement_count_ = 0;
 }
 
@@ -39,6 +40,7 @@ void Core::HandleElectionTimer(TimePoint now) {
   election_deadline_ = now + GetRandomDuration(kMinRetryInterval, kMaxRetryInterval);
   // A candidate keeps its term until a pre-vote succeeds, so an election can outlast the timeout on slow disks.
   if (state_ == State::kCandidate) BroadcastVoteRequest(/*is_pre_vote=*/false);
+  if (is_impaired_ && now < impaired_election_deadline_) return;
   if (CanCampaign() && IsTermDurable() && now >= pre_vote_embargo_end_) StartPreVote(now);
 }
 

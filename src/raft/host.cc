@@ -23,6 +23,7 @@ class ProcessHost final : public Host {
   }
 
   Task<> DeleteLog(GroupId group) override { return wal_->DeleteGroup(group); }
+  std::optional<Duration> TakeWriteDelay() override { return wal_->GetWriteTimer().TakeDelay(GetNow()); }
 
  private:
   Environment& environment_;

@@ -41,6 +41,7 @@ void Core::BecomeLeader(TimePoint now) {
   first_pre_vote_round_ = 0;
   lost_voters_.clear();
   transfer_target_ = 0;
+  is_resigning_ = false;
   start_up_end_ = is_cold_start ? now + kStartUpDuration : TimePoint::min();
   term_start_index_ = log_.GetLastIndex() + 1;
   UpdatePeers(now);
@@ -161,6 +162,7 @@ Result<uint64_t> Core::ChangeMembership(NodeId node, MemberRole role) {
 
 Status Core::TransferLeadership(NodeId target, TimePoint now) {
   if (!IsLeader()) return {pb::NOT_LEADER, "", leader_};
+  if (is_resigning_) return {};
   if (target == options_.node || !IsVoter(target)) {
     return {pb::INVALID_ARGUMENT, fmt::format("target {} is not another voter of shard {}", target, options_.group)};
   }
@@ -171,6 +173,12 @@ Status Core::TransferLeadership(NodeId target, TimePoint now) {
   transfer_target_ = target;
   transfer_deadline_ = now + kTransferTimeout;
   peer.needs_heartbeat = true;
+  return {};
+}
+
+Status Core::Resign(NodeId target, TimePoint now) {
+  FIRN_RETURN_IF_ERROR(TransferLeadership(target, now));
+  is_resigning_ = true;
   return {};
 }
 
@@ -194,7 +202,9 @@ void Core::AdvanceTransfer(TimePoint now) {
   }
   const Peer& peer = peers_.at(transfer_target_);
   // Waiting for the commit gives every accepted proposal a known outcome.
-  if (peer.is_current && peer.matched_index == log_.GetLastIndex() && commit_index_ == log_.GetLastIndex()) {
+  const bool has_caught_up =
+      peer.is_current && peer.matched_index == log_.GetLastIndex() && commit_index_ == log_.GetLastIndex();
+  if (has_caught_up || (is_resigning_ && now >= transfer_deadline_)) {
     // The message can arrive at any later time and overrides the followers' embargo, so the lease must end for good.
     AddMessage(transfer_target_).mutable_timeout_now();
     BecomeFollower(now);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -53,6 +54,12 @@ class Replica {
   // within a second. Fails with NOT_LEADER, INVALID_ARGUMENT, or UNAVAILABLE if `target` is not current.
   virtual Status TransferLeadership(NodeId target) = 0;
 
+  // As TransferLeadership, but StopLeading follows within a second even if `target` has not caught up.
+  virtual Status Resign(NodeId target) = 0;
+
+  // An impaired replica stands for election only after the others have had time to win.
+  virtual void SetImpaired(bool is_impaired) = 0;
+
   // Proposes to give `node` the role `role`, and returns the entry's index: the change is final once GetAppliedIndex
   // reaches it in the same term. A new node starts its replica with the group's original `initial_voters`, joins as a
   // learner, and can become a voter once it is current. The leader cannot change its own role. Fails with NOT_LEADER,
@@ -99,6 +106,10 @@ class Host {
 
   // Runs on the group's lane, while it has no replica. Drops its log records, after which it can be started again.
   virtual Task<> DeleteLog(GroupId group) = 0;
+
+  // Runs on any lane. How long the log's last write took, or the one in progress has taken if that is longer. Unset
+  // if there has been no write since the previous call.
+  virtual std::optional<Duration> TakeWriteDelay() = 0;
 };
 
 }  // namespace firn::raft

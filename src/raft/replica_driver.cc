@@ -80,6 +80,11 @@ Status ReplicaDriver::TransferLeadership(NodeId target) {
   return core_->TransferLeadership(target, GetNow());
 }
 
+Status ReplicaDriver::Resign(NodeId target) {
+  ScheduleFlush();
+  return core_->Resign(target, GetNow());
+}
+
 Result<uint64_t> ReplicaDriver::ChangeMembership(NodeId node, MemberRole role) {
   if (!IsLeading()) return MakeNotLeaderError();
   ScheduleFlush();

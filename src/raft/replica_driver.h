@@ -22,6 +22,8 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   bool HasReadLease() override { return IsLeading() && core_->HasReadLease(GetNow()); }
   Task<Status> WaitForReadLease(TimePoint deadline) override;
   Status TransferLeadership(NodeId target) override;
+  Status Resign(NodeId target) override;
+  void SetImpaired(bool is_impaired) override { core_->SetImpaired(is_impaired); }
   Result<uint64_t> ChangeMembership(NodeId node, MemberRole role) override;
   pb::Membership GetMembership() const override { return core_->GetMembership(); }
   void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer) override;

@@ -63,7 +63,9 @@ void WriteAheadLog::StartWriting(size_t lane_index) {
 Task<> WriteAheadLog::WriteQueuedRecords(size_t lane_index) {
   while (std::optional<Write> write = PrepareWrite()) {
     const Segment& segment = write->segment;
+    write_timer_.RecordStart(GetNow());
     const Status status = co_await segment.file->WriteAndSync(segment.end_offset, std::move(write->bytes));
+    write_timer_.RecordEnd(GetNow());
     // A retry could succeed although the kernel has dropped the dirty pages.
     if (!status.ok()) AbortProcess(fmt::format("cannot write {}: {}", segment.path, status.ToString()));
     CompleteWrite(*write, lane_index);

@@ -14,6 +14,7 @@
 #include "io/task_scope.h"
 #include "raft/log.h"
 #include "raft/wal_format.h"
+#include "raft/write_timer.h"
 
 namespace firn::raft {
 
@@ -50,6 +51,8 @@ class WriteAheadLog {
 
   // True while the last segment is in use and no other can be created. Its space is needed for full states.
   bool IsFull() const { return is_full_.load(std::memory_order_relaxed); }
+
+  WriteTimer& GetWriteTimer() { return write_timer_; }
 
  private:
   struct Segment {
@@ -100,6 +103,7 @@ class WriteAheadLog {
 
   Environment& environment_;
   std::atomic<bool> is_full_ = false;
+  WriteTimer write_timer_;
 
   std::mutex mutex_;  // Guards the members of this paragraph. Never held across a suspension or a listener's call.
   std::map<GroupId, Group> groups_;

@@ -8,6 +8,17 @@
 
 namespace firn {
 
+// Fails if the caller's role may not call `method`, or if `payload` is malformed.
+template <typename Request, typename Response>
+Status DecodeRequest(Method<Request, Response> method, const CallContext& context, std::string_view payload,
+                     Request& request) {
+  if ((method.allowed_roles & context.role) == 0) {
+    return {pb::NOT_PERMITTED, fmt::format("the caller's role may not call {}", method.name)};
+  }
+  if (request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return {};
+  return {pb::INVALID_ARGUMENT, fmt::format("malformed {} request", method.name)};
+}
+
 // Checks roles, decodes requests and runs each handler as a task. Destroying the server unregisters its methods and
 // cancels the handlers in progress, so declare it after the members that they use.
 class RpcServer {
@@ -41,10 +52,8 @@ class RpcServer {
     network_.SetHandler(method.id, [method, consumer](const CallContext& context, std::string_view payload,
                                                       Network::Responder responder) {
       Request request;
-      if ((method.allowed_roles & context.role) == 0) {
-        responder(Status(pb::NOT_PERMITTED, fmt::format("the caller's role may not call {}", method.name)), nullptr);
-      } else if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
-        responder(Status(pb::INVALID_ARGUMENT, fmt::format("malformed {} request", method.name)), nullptr);
+      if (const Status status = DecodeRequest(method, context, payload, request); !status.ok()) {
+        responder(status, nullptr);
       } else {
         consumer(context, std::move(request), std::move(responder));
       }

@@ -30,6 +30,12 @@ Task<Status> ReplicaHost::Start(SharedMap map) {
 void ReplicaHost::SetMap(SharedMap map) {
   map_ = std::move(map);
   map_changed_.NotifyAll();
+  goal_changed_.NotifyAll();
+}
+
+void ReplicaHost::SetHealth(HealthView health) {
+  health_ = std::move(health);
+  goal_changed_.NotifyAll();
 }
 
 HostedReplica* ReplicaHost::Find(ShardId group) const {
@@ -101,8 +107,10 @@ Task<> ReplicaHost::ReconcileGroups() {
       const pb::GroupPlacement& placement = map_->groups(static_cast<int>(group));
       is_changing |= ReconcileMembership(entry, placement);
       ReconcileLeadership(entry, placement);
+      entry.replica->GetReplica().SetImpaired(health_.is_impaired);
+      if (health_.is_impaired) ResignToHealthyVoter(group, entry.replica->GetReplica());
     }
-    co_await map_changed_.Wait(GetNow() + (is_changing ? kChangeStepInterval : kIdleStepInterval));
+    co_await goal_changed_.Wait(GetNow() + (is_changing ? kChangeStepInterval : kIdleStepInterval));
   }
 }
 
@@ -120,13 +128,26 @@ bool ReplicaHost::ReconcileMembership(Entry& entry, const pb::GroupPlacement& pl
 void ReplicaHost::ReconcileLeadership(Entry& entry, const pb::GroupPlacement& placement) {
   raft::Replica& replica = entry.replica->GetReplica();
   const TimePoint now = GetNow();
-  entry.healthy_since = replica.AreAllVotersCurrent() ? std::min(entry.healthy_since, now) : kNoDeadline;
+  const bool is_healthy = replica.AreAllVotersCurrent() && health_.healthy_peers.contains(placement.voters(0));
+  entry.healthy_since = is_healthy ? std::min(entry.healthy_since, now) : kNoDeadline;
   const Duration delay = environment_.config.leader_balancing_delay;
   if (delay == 0s || placement.is_changing() || placement.voters(0) == environment_.node) return;
   if (entry.healthy_since > now - delay || now < next_transfer_time_ || !entry.replica->IsTransferCheap()) return;
   if (!replica.TransferLeadership(placement.voters(0)).ok()) return;
   entry.healthy_since = kNoDeadline;
   next_transfer_time_ = now + kMinTransferInterval;
+}
+
+void ReplicaHost::ResignToHealthyVoter(ShardId group, raft::Replica& replica) {
+  if (replica.GetLeaderHint() != environment_.node) return;
+  const pb::Membership membership = replica.GetMembership();
+  std::vector<NodeId> targets;
+  std::ranges::copy_if(membership.voters(), std::back_inserter(targets),
+                       [this](NodeId node) { return health_.healthy_peers.contains(node); });
+  // The groups start at different targets, so that no successor gets them all.
+  for (size_t offset = 0; offset < targets.size(); ++offset) {
+    if (replica.Resign(targets[(group + offset) % targets.size()]).ok()) return;
+  }
 }
 
 }  // namespace firn::meta

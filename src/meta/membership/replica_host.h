@@ -7,6 +7,7 @@
 
 #include "cluster/cluster_map.h"
 #include "io/task_scope.h"
+#include "meta/membership/health_view.h"
 #include "raft/replica.h"
 
 namespace firn::meta {
@@ -24,7 +25,8 @@ class HostedReplica {
 inline std::string GetStorePath(ShardId group) { return fmt::format("shard-{}", group); }
 
 // Keeps the replicas of one lane as the cluster map describes them: starts and deletes replicas, and moves the
-// membership and the leadership of the groups that they lead toward the map.
+// membership and the leadership of the groups that they lead toward the map. An impaired node gives its
+// leaderships up.
 class ReplicaHost {
  public:
   using Starter = Function<Task<Result<std::unique_ptr<HostedReplica>>>(raft::ReplicaOptions)>;
@@ -36,6 +38,7 @@ class ReplicaHost {
   // could delete a replica that has joined its group.
   Task<Status> Start(SharedMap map);
   void SetMap(SharedMap map);
+  void SetHealth(HealthView health);
 
   // Null if `group` has no replica here.
   HostedReplica* Find(ShardId group) const;
@@ -55,6 +58,7 @@ class ReplicaHost {
   // Returns true if the membership is not yet that of `placement`.
   bool ReconcileMembership(Entry& entry, const pb::GroupPlacement& placement);
   void ReconcileLeadership(Entry& entry, const pb::GroupPlacement& placement);
+  void ResignToHealthyVoter(ShardId group, raft::Replica& replica);
   std::vector<ShardId> ListGroups(const pb::ClusterMap& map, bool is_assigned) const;
 
   const Environment& environment_;
@@ -62,10 +66,12 @@ class ReplicaHost {
   raft::Host& host_;
   Starter start_replica_;
   SharedMap map_;
+  HealthView health_;
   std::map<ShardId, Entry> replicas_;
   std::set<ShardId> absent_groups_;  // Known to have nothing on this disk.
   TimePoint next_transfer_time_;
   Notifier map_changed_;
+  Notifier goal_changed_;  // The map or the health.
   TaskScope tasks_;
 };
 

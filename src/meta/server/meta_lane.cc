@@ -16,6 +16,11 @@ MetaLane::MetaLane(const Environment& environment, size_t index, raft::Host& hos
                   if (options.group == kMapGroup) return MapGroup::Start(environment_, host, std::move(options));
                   return Shard::Start(environment_, network_, router_, host, std::move(options));
                 }),
+      forwarder_(network_,
+                 [this](ShardId group) {
+                   HostedReplica* replica = replicas_.Find(group);
+                   return replica == nullptr ? 0 : replica->GetReplica().GetLeaderHint();
+                 }),
       server_(network_) {
   RegisterMethods();
   RegisterMapMethods();
@@ -31,6 +36,12 @@ void MetaLane::SetMap(SharedMap map) {
   replicas_.SetMap(std::move(map));
 }
 
+void MetaLane::SetHealth(HealthView health) {
+  // Each lane's router would otherwise learn of a silent node by a timeout of its own.
+  for (const NodeId node : health.silent_peers) router_.AvoidNode(node);
+  replicas_.SetHealth(std::move(health));
+}
+
 bool MetaLane::HasLatestMap() {
   HostedReplica* group = replicas_.Find(kMapGroup);
   return group != nullptr && group->GetReplica().HasReadLease();
@@ -38,7 +49,7 @@ bool MetaLane::HasLatestMap() {
 
 void MetaLane::RegisterMapMethods() {
   using Route = LeaderDispatcher<MapLeader>::Route;
-  LeaderDispatcher<MapLeader> dispatcher(server_, [this](ShardId /*group*/) -> Result<Route> {
+  LeaderDispatcher<MapLeader> dispatcher(server_, forwarder_, [this](ShardId /*group*/) -> Result<Route> {
     auto* group = static_cast<MapGroup*>(replicas_.Find(kMapGroup));
     if (group == nullptr) return pb::NOT_LEADER;
     const Result<MapLeader*> leader = group->GetLeader();
@@ -52,7 +63,7 @@ void MetaLane::RegisterMapMethods() {
 template <typename Component, typename Selector>
 LeaderDispatcher<Component> MetaLane::MakeDispatcher(Selector get_component) {
   using Route = typename LeaderDispatcher<Component>::Route;
-  return {server_, [this, get_component](ShardId id) -> Result<Route> {
+  return {server_, forwarder_, [this, get_component](ShardId id) -> Result<Route> {
             auto* shard = id == kMapGroup ? nullptr : static_cast<Shard*>(replicas_.Find(id));
             if (shard == nullptr) return pb::NOT_LEADER;
             const Result<Leader*> leader = shard->GetLeader();

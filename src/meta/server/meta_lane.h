@@ -15,6 +15,7 @@ class MetaLane {
   // As those of ReplicaHost.
   Task<Status> StartShards(SharedMap map);
   void SetMap(SharedMap map);
+  void SetHealth(HealthView health);
 
   // True while this lane leads group 0 and has its read lease.
   bool HasLatestMap();
@@ -32,6 +33,7 @@ class MetaLane {
   Network& network_;
   ShardRouter router_;
   ReplicaHost replicas_;
+  RequestForwarder forwarder_;
   RpcServer server_;
 };
 

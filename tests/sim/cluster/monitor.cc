@@ -63,6 +63,7 @@ Monitor::Monitor(World& world, const ClusterConfig& config, uint32_t max_shard_c
 void Monitor::ObserveRequest(const Message& message) {
   const Role source = message.source.GetRole();
   const Role target = message.target.GetRole();
+  if (const auto* request = MatchRequest(message, methods::kForward)) return ObserveForwardedRequest(message, *request);
   // A node answers GetClusterMap from memory, and no request waits for the other map methods.
   if (methods::IsMapMethod(message.method)) return;
   if (source == kMoverRole && target == kMetaRole && message.method / 100 != methods::kComplete.id / 100) {
@@ -76,6 +77,18 @@ void Monitor::ObserveRequest(const Message& message) {
   if (const auto* request = MatchRequest(message, methods::kPurgeObjects)) {
     for (const pb::ObjectId& object : request->ids()) CheckPurge(ObjectId::FromProto(object));
   }
+}
+
+// Observes the request that `forwarded` carries, as if its caller had sent it to the leader.
+void Monitor::ObserveForwardedRequest(const Message& message, const pb::ForwardRequest& forwarded) {
+  pb::MutateRequest mutate;
+  pb::PrepareRequest prepare;
+  google::protobuf::MessageLite* body = nullptr;
+  if (forwarded.method() == methods::kMutate.id) body = &mutate;
+  if (forwarded.method() == methods::kPrepare.id) body = &prepare;
+  FIRN_CHECK(body == nullptr || body->ParseFromString(forwarded.payload()));
+  ObserveRequest({message.source, message.target, static_cast<MethodId>(forwarded.method()), message.lane_key, body,
+                  nullptr, forwarded.payload()});
 }
 
 void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& request) {

@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "proto/cluster.pb.h"
 #include "sim/cluster/attribute_model.h"
 #include "sim/cluster/content_model.h"
 #include "sim/cluster/shard_mirror.h"
@@ -45,6 +46,7 @@ class Monitor {
   using TransactionKey = std::tuple<ShardId, uint64_t /*term*/, uint64_t /*sequence*/>;
 
   void ObserveRequest(const Message& message);
+  void ObserveForwardedRequest(const Message& message, const pb::ForwardRequest& forwarded);
   void ObserveMutation(const Message& message, const pb::MutateRequest& request);
   void CheckIntentOrder(ShardId shard, const pb::PrepareRequest& request);
   void CheckPollResponse(const Message& message);

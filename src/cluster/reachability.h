@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "io/task_scope.h"
+#include "rpc/network.h"
+
+namespace firn {
+
+// The servers that one endpoint has failed to reach, until they answer a probe. An unused entry causes no traffic.
+class ReachabilityTable {
+ public:
+  explicit ReachabilityTable(Network& network) : network_(network) {}
+
+  // Probes `node` at once, so that a node that was only busy is reachable again after one round trip.
+  void MarkUnreachable(NodeId node);
+
+  // Returns false while `node` is marked, and then probes it at a bounded rate.
+  bool CheckReachable(NodeId node) { return entries_.empty() || CheckEntry(node); }
+
+ private:
+  struct Entry {
+    TimePoint failure_time;
+    bool is_probing = false;
+  };
+
+  bool CheckEntry(NodeId node);
+  Task<> ProbeNode(NodeId node);
+
+  Network& network_;
+  std::map<NodeId, Entry> entries_;
+  TaskScope probes_;
+};
+
+}  // namespace firn

@@ -1,0 +1,157 @@
+#include "meta/membership/health_monitor.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/map_methods.h"
+
+namespace firn::meta {
+namespace {
+
+// Random, because a fixed interval could stay in phase with a periodic stall, such as that of a CPU quota.
+constexpr Duration kMinSampleInterval = 50ms;
+constexpr Duration kMaxSampleInterval = 150ms;
+// Only an answer gives a sample, so that a partition is not taken for a slow network once it has healed.
+constexpr Duration kProbeTimeout = 10s;
+constexpr Duration kReportLifetime = 5s;
+// A count, not a time, so that a pause of this process is not blamed on its peers.
+constexpr int kSilentProbeCount = 5;
+// An idle disk keeps its verdict for this long.
+constexpr Duration kWriteSampleLifetime = 5min;
+
+// Returns by how much the current loop was late to end the interval.
+Task<Duration> SleepForSampleInterval() {
+  const TimePoint deadline = GetNow() + GetRandomDuration(kMinSampleInterval, kMaxSampleInterval);
+  co_await SleepUntil(deadline);
+  co_return GetNow() - deadline;
+}
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(Environment& environment, raft::Host& host, Function<void(const HealthView&)> publish_view)
+    : environment_(environment),
+      network_(*environment.lanes.front().network),
+      host_(host),
+      publish_view_(std::move(publish_view)),
+      loop_delays_(environment.lanes.size()),
+      runner_(environment),
+      server_(network_) {
+  server_.Register(methods::kProbePeer, std::bind_front(&HealthMonitor::AnswerProbe, this));
+  for (size_t index = 0; index < environment.lanes.size(); ++index) tasks_.Spawn(SampleLoopDelay(index));
+  tasks_.Spawn(RunProbes());
+}
+
+Task<> HealthMonitor::RunProbes() {
+  while (true) {
+    UpdatePeerSet();
+    SampleDiskDelay();
+    UpdateImpairment(UpdateDelays());
+    UpdateView();
+    for (const auto& [node, peer] : peers_) tasks_.Spawn(ProbePeer(node));
+    co_await SleepForSampleInterval();
+  }
+}
+
+Task<> HealthMonitor::ProbePeer(NodeId node) {
+  int& unanswered_count = peers_.at(node).unanswered_count;
+  unanswered_count = std::min(unanswered_count + 1, kSilentProbeCount);
+  const TimePoint start_time = GetNow();
+  const Result<pb::NodeHealth> report =
+      co_await CallNode(network_, {node, 0}, methods::kProbePeer, health_, kProbeTimeout);
+  const auto peer = peers_.find(node);
+  if (!report.ok() || peer == peers_.end()) co_return;
+  StoreReport(node, *report);
+  peer->second.round_trips.AddSample(GetNow() - start_time);
+}
+
+Task<> HealthMonitor::SampleLoopDelay(size_t lane_index) {
+  while (true) loop_delays_[lane_index].AddSample(co_await runner_.RunOnLane(lane_index, SleepForSampleInterval()));
+}
+
+Task<Result<pb::NodeHealth>> HealthMonitor::AnswerProbe(const CallContext& context, const pb::NodeHealth& report) {
+  StoreReport(context.node, report);
+  co_return health_;
+}
+
+void HealthMonitor::StoreReport(NodeId node, const pb::NodeHealth& report) {
+  const auto peer = peers_.find(node);
+  if (peer == peers_.end()) return;
+  peer->second.health = report;
+  peer->second.report_time = GetNow();
+  peer->second.unanswered_count = 0;
+}
+
+void HealthMonitor::UpdatePeerSet() {
+  if (map_ == network_.GetClusterMap()) return;
+  map_ = network_.GetClusterMap();
+  std::set<NodeId> nodes;
+  for (ShardId group = kMapGroup; group <= GetShardCount(*map_); ++group) {
+    const std::vector<NodeId> hosts = GetGroupHosts(*map_, group);
+    if (Contains(hosts, environment_.node)) nodes.insert(hosts.begin(), hosts.end());
+  }
+  nodes.erase(environment_.node);
+  std::erase_if(peers_, [&nodes](const auto& item) { return !nodes.contains(item.first); });
+  for (const NodeId node : nodes) peers_.try_emplace(node);
+}
+
+void HealthMonitor::SampleDiskDelay() {
+  if (const std::optional<Duration> delay = host_.TakeWriteDelay()) {
+    write_delays_.AddSample(*delay);
+    last_write_time_ = GetNow();
+  } else if (GetNow() - last_write_time_ > kWriteSampleLifetime) {
+    write_delays_.Clear();
+  }
+}
+
+LoopDelays HealthMonitor::UpdateDelays() {
+  std::vector<Duration> round_trips;
+  for (auto& [node, peer] : peers_) {
+    if (peer.report_time + kReportLifetime < GetNow()) peer.round_trips.Clear();
+    if (const std::optional<Duration> mean = peer.round_trips.GetMean()) round_trips.push_back(*mean);
+  }
+  std::vector<Duration> lane_delays;
+  for (const DelayWindow& window : loop_delays_) {
+    if (const std::optional<Duration> mean = window.GetMean()) lane_delays.push_back(*mean);
+  }
+  health_.Clear();
+  // The lower median, so that one slow peer of two does not count against this node.
+  std::ranges::sort(round_trips);
+  if (!round_trips.empty()) health_.set_network_delay_us(round_trips[(round_trips.size() - 1) / 2] / 1us);
+  if (const std::optional<Duration> median = write_delays_.GetMedian()) health_.set_disk_delay_us(*median / 1us);
+  if (lane_delays.empty()) return {};
+  // Load delays the loops of busy shards, whereas a lack of CPU time delays all of them.
+  health_.set_cpu_delay_us(std::ranges::min(lane_delays) / 1us);
+  return {.first_lane = lane_delays.front(), .maximum = std::ranges::max(lane_delays)};
+}
+
+void HealthMonitor::UpdateImpairment(LoopDelays loop_delays) {
+  std::vector<const pb::NodeHealth*> reports;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.report_time + kReportLifetime < GetNow()) continue;
+    reports.push_back(&peer.health);
+    if (peer.health.impairment() != pb::IMPAIRMENT_NONE) health_.add_slow_peers(node);
+  }
+  filter_.AddObservation(FindSlowResource(health_, loop_delays, reports), GetNow());
+  health_.set_impairment(filter_.GetVerdict());
+}
+
+void HealthMonitor::UpdateView() {
+  HealthView view{.is_impaired = health_.impairment() != pb::IMPAIRMENT_NONE};
+  for (const auto& [node, peer] : peers_) {
+    if (peer.unanswered_count >= kSilentProbeCount) view.silent_peers.insert(node);
+    if (peer.report_time + kReportLifetime >= GetNow() && peer.health.impairment() == pb::IMPAIRMENT_NONE) {
+      view.healthy_peers.insert(node);
+    }
+  }
+  if (view == view_) return;
+  if (view.is_impaired && !view_.is_impaired) {
+    spdlog::warn("this node leaves leadership to its peers: {}", health_.ShortDebugString());
+  } else if (!view.is_impaired && view_.is_impaired) {
+    spdlog::info("this node may lead again");
+  }
+  view_ = std::move(view);
+  publish_view_(view_);
+}
+
+}  // namespace firn::meta

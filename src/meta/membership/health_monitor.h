@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "cluster/lane_runner.h"
+#include "meta/membership/health_view.h"
+#include "meta/membership/slowness.h"
+#include "raft/replica.h"
+#include "rpc/server.h"
+
+namespace firn::meta {
+
+// Measures this node's network, disk and CPU delays, and exchanges them with the nodes with which it shares a group.
+// Each node judges only itself. Runs on the first lane.
+class HealthMonitor {
+ public:
+  // `publish_view` gets each change of the view.
+  HealthMonitor(Environment& environment, raft::Host& host, Function<void(const HealthView&)> publish_view);
+
+  const pb::NodeHealth& GetHealth() const { return health_; }
+
+ private:
+  struct Peer {
+    DelayWindow round_trips;
+    pb::NodeHealth health;
+    TimePoint report_time = TimePoint::min();
+    int unanswered_count = 0;  // The probes that were sent since its last report.
+  };
+
+  Task<> RunProbes();
+  Task<> ProbePeer(NodeId node);
+  Task<> SampleLoopDelay(size_t lane_index);
+  Task<Result<pb::NodeHealth>> AnswerProbe(const CallContext& context, const pb::NodeHealth& report);
+  void StoreReport(NodeId node, const pb::NodeHealth& report);
+  void UpdatePeerSet();
+  void SampleDiskDelay();
+  // Returns the delays that are not part of health_.
+  LoopDelays UpdateDelays();
+  void UpdateImpairment(LoopDelays loop_delays);
+  void UpdateView();
+
+  const Environment& environment_;
+  Network& network_;
+  raft::Host& host_;
+  Function<void(const HealthView&)> publish_view_;
+  SharedMap map_;  // The map from which peers_ was computed.
+  std::map<NodeId, Peer> peers_;
+  std::vector<DelayWindow> loop_delays_;  // By lane.
+  DelayWindow write_delays_;
+  TimePoint last_write_time_;
+  SlownessFilter filter_;
+  pb::NodeHealth health_;
+  HealthView view_;
+  LaneRunner runner_;
+  TaskScope tasks_;
+  RpcServer server_;
+};
+
+}  // namespace firn::meta

@@ -1,0 +1,96 @@
+#include "meta/membership/slowness.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace firn::meta {
+namespace {
+
+constexpr size_t kMinSampleCount = 5;
+constexpr Duration kMaxSample = 250ms;
+
+// A delay is slow above kSlowFactor times that of the peers, plus a margin that is too small to be worth a transfer.
+constexpr int kSlowFactor = 4;
+constexpr Duration kNetworkMargin = 5ms;
+constexpr Duration kDiskMargin = 20ms;
+constexpr Duration kCpuMargin = 10ms;
+
+// Longer than the samples of one stall stay in a DelayWindow.
+constexpr Duration kRequiredEvidence = 4s;
+constexpr Duration kMaxEvidencePerObservation = 250ms;
+constexpr Duration kMinHoldDuration = 10s;
+constexpr Duration kMaxHoldDuration = 10min;
+
+// The upper one of two middle values.
+template <typename Value>
+Value GetUpperMedian(std::vector<Value> values) {
+  const auto middle = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+struct Metric {
+  pb::Impairment impairment;
+  bool (pb::NodeHealth::*has_value)() const;
+  uint32_t (pb::NodeHealth::*get_microseconds)() const;
+  Duration margin;
+};
+
+bool IsSlow(const Metric& metric, const pb::NodeHealth& own, const std::vector<const pb::NodeHealth*>& peers) {
+  std::vector<Duration> peer_delays;
+  for (const pb::NodeHealth* peer : peers) {
+    if (!(peer->*metric.has_value)()) continue;
+    peer_delays.emplace_back(std::chrono::microseconds((peer->*metric.get_microseconds)()));
+  }
+  return !peer_delays.empty() && std::chrono::microseconds((own.*metric.get_microseconds)()) >
+                                     metric.margin + kSlowFactor * GetUpperMedian(std::move(peer_delays));
+}
+
+}  // namespace
+
+void DelayWindow::AddSample(Duration delay) { samples_.push_back(std::clamp<Duration>(delay, 0s, kMaxSample)); }
+
+std::optional<Duration> DelayWindow::GetMean() const {
+  if (samples_.size() < kMinSampleCount) return std::nullopt;
+  return std::accumulate(samples_.begin(), samples_.end(), Duration()) / std::ssize(samples_);
+}
+
+std::optional<Duration> DelayWindow::GetMedian() const {
+  if (samples_.size() < kMinSampleCount) return std::nullopt;
+  return GetUpperMedian<Duration>({samples_.begin(), samples_.end()});
+}
+
+pb::Impairment FindSlowResource(const pb::NodeHealth& own, LoopDelays loop_delays,
+                                const std::vector<const pb::NodeHealth*>& peers) {
+  using Health = pb::NodeHealth;
+  // A busy loop delays probes and the completions of writes. A transfer would only take that delay along.
+  for (const Metric& metric :
+       {Metric{pb::IMPAIRMENT_SLOW_CPU, &Health::has_cpu_delay_us, &Health::cpu_delay_us, kCpuMargin},
+        Metric{pb::IMPAIRMENT_SLOW_NETWORK, &Health::has_network_delay_us, &Health::network_delay_us,
+               kNetworkMargin + kSlowFactor * loop_delays.first_lane},
+        Metric{pb::IMPAIRMENT_SLOW_DISK, &Health::has_disk_delay_us, &Health::disk_delay_us,
+               kDiskMargin + kSlowFactor * loop_delays.maximum}}) {
+    if (IsSlow(metric, own, peers)) return metric.impairment;
+  }
+  return pb::IMPAIRMENT_NONE;
+}
+
+void SlownessFilter::AddObservation(pb::Impairment observed, TimePoint now) {
+  const Duration interval = std::min(now - std::exchange(observation_time_, now), kMaxEvidencePerObservation);
+  const bool is_slow = observed != pb::IMPAIRMENT_NONE;
+  evidence_ = std::clamp<Duration>(evidence_ + (is_slow ? interval : -interval / 2), 0s, kRequiredEvidence);
+  if (!is_slow) {
+    if (now - slow_time_ >= hold_duration_) verdict_ = pb::IMPAIRMENT_NONE;
+    return;
+  }
+  if (verdict_ == pb::IMPAIRMENT_NONE) {
+    if (evidence_ < kRequiredEvidence) return;
+    const bool is_relapse = now - slow_time_ < hold_duration_ + kMaxHoldDuration;
+    hold_duration_ = is_relapse ? std::clamp(2 * hold_duration_, kMinHoldDuration, kMaxHoldDuration) : kMinHoldDuration;
+  }
+  verdict_ = observed;
+  slow_time_ = now;
+}
+
+}  // namespace firn::meta
