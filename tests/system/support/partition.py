@@ -1,9 +1,11 @@
-"""Network partitions between the processes of one cluster."""
+"""Network partitions and slow links between the processes of one cluster."""
 
 import contextlib
 import os
 import subprocess
+import sys
 
+from support import slow_link
 from support.waiting import wait_until
 
 # Packet filters cannot match a PID, but they can match the group of the process that opened a socket.
@@ -26,13 +28,35 @@ def restart_isolatable(cluster, process):
     cluster.start_all()
 
 
-@contextlib.contextmanager
 def cut_off(cluster, process):
     """Silently drops all that `process` sends, and all that is sent to its address."""
     assert os.stat(f"/proc/{process.pid}").st_gid == ISOLATED_GID
     rules = [f"meta skgid {ISOLATED_GID} counter drop"]
     if process.address:
         rules.append(f"tcp dport {process.address.rpartition(':')[2]} counter drop")
+    return drop_packets(cluster, rules)
+
+
+def cut_off_from_group(cluster, server):
+    """Silently drops what the processes of ISOLATED_GID send to `server`."""
+    port = server.address.rpartition(":")[2]
+    return drop_packets(cluster, [f"meta skgid {ISOLATED_GID} tcp dport {port} counter drop"])
+
+
+@contextlib.contextmanager
+def slow_down_link(cluster, process, delay=0.0, bits_per_second=float("inf"), loss_rate=0.0):
+    """Applies to all that `process` sends."""
+    assert os.stat(f"/proc/{process.pid}").st_gid == ISOLATED_GID
+    command = [*cluster.launcher, sys.executable, slow_link.__file__, ISOLATED_GID, delay, bits_per_second, loss_rate]
+    relay = cluster.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    assert relay.stdout.readline() == "ready\n"
+    yield
+    relay.stdin.close()
+    assert relay.wait() == 0
+
+
+@contextlib.contextmanager
+def drop_packets(cluster, rules):
     chain = "chain output { type filter hook output priority 0; " + "; ".join(rules) + "; }"
     assert cluster.launcher, "the packet filter of the machine must stay untouched"
     nft = [*cluster.launcher, "nft"]
