@@ -15,6 +15,8 @@ struct CertificateArguments {
   std::vector<std::string> names;
   std::string validity = FormatDuration(kMaxCertificateValidity);
   bool renews = false;
+  bool adds_authority = false;
+  bool removes_old_authorities = false;
 };
 
 Result<Duration> ParseValidity(const std::string& text) {
@@ -47,6 +49,20 @@ Result<std::vector<std::string>> RenewCertificates(const ClusterFiles& files, co
   return names;
 }
 
+Status ChangeAuthorities(const CertificateArguments& arguments, const ClusterConfig& config) {
+  const std::filesystem::path directory = arguments.files.GetCertificateDirectory();
+  if (arguments.adds_authority) {
+    FIRN_RETURN_IF_ERROR(AddAuthority(directory, config.cluster_id));
+    fmt::print("Added an authority. Install ca.crt on every machine, and only then run --renew.\n");
+    return {};
+  }
+  std::vector<std::string> names;
+  for (const NodeConfig& holder : ListCertificateHolders(config)) names.push_back(holder.name);
+  FIRN_RETURN_IF_ERROR(RemoveOldAuthorities(directory, names));
+  fmt::print("Removed the old authorities. Install ca.crt on every machine, so that it refuses their certificates.\n");
+  return {};
+}
+
 Status PrintCertificates(const ClusterFiles& files, const std::vector<NodeConfig>& holders,
                          const std::vector<std::string>& issued_names) {
   std::vector<std::vector<std::string>> rows = {{"CERTIFICATE", "EXPIRES", "STATE"}};
@@ -66,6 +82,9 @@ Status PrintCertificates(const ClusterFiles& files, const std::vector<NodeConfig
 ExitStatus RunCertificates(const CertificateArguments& arguments) {
   const Result<ClusterConfig> config = LoadConfig(arguments.files.config_path);
   if (!config.ok()) return ReportUsageError(config.status());
+  if (arguments.adds_authority || arguments.removes_old_authorities) {
+    return ReportStatus(ChangeAuthorities(arguments, *config));
+  }
   const Result<Duration> validity = ParseValidity(arguments.validity);
   if (!validity.ok()) return ReportUsageError(validity.status());
   const Result<std::vector<NodeConfig>> holders = SelectHolders(*config, arguments.names);
@@ -85,11 +104,22 @@ void AddCertificatesCommand(CLI::App& app, ExitStatus& exit_status) {
   AddConfigOptions(command, arguments->files)->required();
   CLI::Option* renew = command.add_flag("--renew", arguments->renews, "Replace certificates and keys; needs ca.key");
   command.add_option("NAME", arguments->names, "Renew only these: node names, or client")->needs(renew);
-  command.add_option("--valid-for", arguments->validity, "Of new certificates (default: 20 years)")
-      ->type_name("DURATION");
+  CLI::Option* validity =
+      command.add_option("--valid-for", arguments->validity, "Of new certificates (default: 20 years)")
+          ->type_name("DURATION");
+  CLI::Option* add_authority = command
+                                   .add_flag("--add-authority", arguments->adds_authority,
+                                             "Append a new authority to ca.crt, and replace ca.key with its key")
+                                   ->excludes(renew, validity);
+  command
+      .add_flag("--remove-old-authorities", arguments->removes_old_authorities,
+                "Keep only the authority of ca.key in ca.crt")
+      ->excludes(renew, validity, add_authority);
   command.footer(R"(Writes ca.crt and ca.key, NAME.crt and NAME.key for each node, and client.crt and client.key for
 mounts. Without --renew, existing files are kept. Copy ca.crt and one pair to each machine, and keep ca.key private.
-A process loads its pair when it starts. An old certificate stays valid until it expires.
+A running process loads changed files within 2 s. An old certificate stays valid until it expires or its authority is
+removed. To revoke all keys, run --add-authority, --renew and --remove-old-authorities, and install the changed files
+on every machine after each step.
 
 Examples:
   firn certificates --config firn.toml --valid-for 730d

@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "cluster/config_file.h"
 #include "common/escape.h"
+#include "runtime/credential_store.h"
 
 namespace firn {
 namespace {
@@ -55,13 +56,13 @@ Result<std::unique_ptr<MetricsExporter>> StartMonitoring(const MonitoringOptions
   if (options.log_format == "json") spdlog::set_formatter(std::make_unique<JsonLogFormatter>(name, role));
 
   if (options.metrics_address.empty()) return std::unique_ptr<MetricsExporter>();
-  const Result<std::chrono::sys_seconds> expiry_time = ReadExpiryTime(credentials);
-  FIRN_RETURN_IF_ERROR(expiry_time);
+  const Result<std::shared_ptr<const CredentialStore>> store = CredentialStore::Open(credentials);
+  FIRN_RETURN_IF_ERROR(store);
   return MetricsExporter::Create({.address = options.metrics_address,
                                   .name = name,
                                   .role = std::string(role),
                                   .version = FIRN_VERSION,
-                                  .certificate_expiry_time = *expiry_time});
+                                  .credentials = *store});
 }
 
 }  // namespace firn

@@ -40,6 +40,22 @@ void AddConstant(prometheus::Registry& registry, const char* name, const char* h
 
 double ToUnixSeconds(auto time) { return std::chrono::duration<double>(time.time_since_epoch()).count(); }
 
+class CertificateMetrics final : public prometheus::Collectable {
+ public:
+  explicit CertificateMetrics(std::shared_ptr<const CredentialStore> store) : store_(std::move(store)) {}
+
+  std::vector<prometheus::MetricFamily> Collect() const override {
+    prometheus::Registry registry;
+    AddConstant(registry, "firn_certificate_expiry_time_seconds",
+                "When the loaded certificate or its authority expires", {},
+                ToUnixSeconds(store_->GetCredentials()->expiry_time));
+    return registry.Collect();
+  }
+
+ private:
+  const std::shared_ptr<const CredentialStore> store_;
+};
+
 }  // namespace
 
 Result<std::unique_ptr<MetricsExporter>> MetricsExporter::Create(const Options& options) {
@@ -56,9 +72,9 @@ Result<std::unique_ptr<MetricsExporter>> MetricsExporter::Create(const Options& 
               {{"name", options.name}, {"role", options.role}, {"version", options.version}}, 1);
   AddConstant(registry, "firn_start_time_seconds", "When the process started", {},
               ToUnixSeconds(std::chrono::system_clock::now()));
-  AddConstant(registry, "firn_certificate_expiry_time_seconds", "When the loaded certificate or its authority expires",
-              {}, ToUnixSeconds(options.certificate_expiry_time));
   exporter->exposer_->RegisterCollectable(exporter->registry_);
+  exporter->certificate_ = std::make_shared<CertificateMetrics>(options.credentials);
+  exporter->exposer_->RegisterCollectable(exporter->certificate_);
   return exporter;
 }
 

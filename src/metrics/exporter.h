@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <memory>
 #include <string>
 #include <vector>
@@ -16,6 +15,7 @@ class Registry;
 
 namespace firn {
 
+class CredentialStore;
 class ServerHost;
 
 // Serves a process's Prometheus metrics over HTTP, on threads of its own. docs/monitoring.md lists them.
@@ -26,7 +26,7 @@ class MetricsExporter {
     std::string name;
     std::string role;
     std::string version;
-    std::chrono::sys_seconds certificate_expiry_time;
+    std::shared_ptr<const CredentialStore> credentials;
   };
 
   static Result<std::unique_ptr<MetricsExporter>> Create(const Options& options);
@@ -43,6 +43,7 @@ class MetricsExporter {
 
   std::shared_ptr<prometheus::Registry> registry_;
   std::vector<std::unique_ptr<RequestObserver>> observers_;
+  std::shared_ptr<prometheus::Collectable> certificate_;
   std::shared_ptr<prometheus::Collectable> status_;
   std::unique_ptr<prometheus::Exposer> exposer_;
 };

@@ -92,7 +92,8 @@ Result<Hello> DecodeHello(std::string_view payload) {
   Hello hello{ConsumeBigEndian<uint32_t>(payload), ConsumeBigEndian<uint32_t>(payload), std::string(payload)};
   if (hello.version == kWireVersion) return hello;
   return Status(pb::NOT_SUPPORTED,
-                fmt::format("wire version {} is not the supported version {}", hello.version, kWireVersion));
+                fmt::format("the caller has wire version {} and the server has wire version {}; upgrade the older one",
+                            hello.version, kWireVersion));
 }
 
 std::string EncodeError(const Status& error) {

@@ -30,8 +30,8 @@ enum Role : uint32_t {
 
 using MethodId = uint16_t;
 
-// Where a request goes. The node handles it on event loop number `lane_key % loop_count`, with no handoff between
-// threads. For a metadata server the lane key is the shard id. A data node serves the reading and writing of chunks
+// Where a request goes. The node handles it on event loop number `lane_key % loop_count`.
+// For a metadata server the lane key is the shard id. A data node serves the reading and writing of chunks
 // under any key, and clients spread large transfers over the keys from 1 to kTransferLaneCount.
 struct Destination {
   NodeId node = 0;
@@ -102,6 +102,10 @@ class Network {
   // Tells the queue of a busy node that requests which arrived at `arrival_time` are resuming. For a moment it then
   // starts no younger ones.
   virtual void YieldToBacklog(TimePoint /*arrival_time*/) {}
+
+  // False while this node has no file descriptors for further connections, so that a new client cannot reach it. It
+  // makes a few system calls, so call it periodically and not for each request.
+  virtual bool CanAcceptClients() const { return true; }
 
   // The newest cluster map that this endpoint has learned, or null. It gives the addresses of added nodes. Use it
   // through cluster/map_client.h.

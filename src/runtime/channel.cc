@@ -64,7 +64,7 @@ Task<Status> Channel::OpenConnection() {
   FIRN_CO_RETURN_IF_ERROR(address);
   Result<UniqueDescriptor> socket = StartConnect(*address);
   FIRN_CO_RETURN_IF_ERROR(socket);
-  connection_ = std::make_shared<Connection>(*std::move(socket), context_.tls.get(), TlsStream::Side::kCaller);
+  connection_ = std::make_shared<Connection>(*std::move(socket), context_, TlsStream::Side::kCaller);
   connection_->Attach(*this);
   connection_->QueueFrame({.kind = FrameKind::kHello, .lane_key = lane_key_},
                           EncodeHello({.cluster_id = context_.config.cluster_id}));

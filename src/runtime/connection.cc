@@ -17,6 +17,9 @@ constexpr size_t kMaxQueuedResponseSize = 64 * kMiB;
 // bytes that get no response: one-way messages, or a part of a large message on a slow link.
 constexpr Duration kMaxAcceptorSilence = 500ms;
 
+// No bytes are accepted from a peer whose certificate was last checked longer ago than this.
+constexpr Duration kPeerCheckInterval = 1s;
+
 }  // namespace
 
 void Connection::Attach(Owner& owner) {
@@ -73,7 +76,25 @@ void Connection::HandleEvent() {
   }
 }
 
+// Since the handshake, the certificate may have expired, or its authority or its node may have been removed.
+Status Connection::RecheckPeer() {
+  const TimePoint now = GetNow();
+  if (now < peer_check_time_ + kPeerCheckInterval) return {};
+  peer_check_time_ = now;
+  if (!stream_.IsHandshakeDone()) return {};
+  if (std::shared_ptr credentials = context_.credentials->GetCredentials(); credentials != checked_credentials_) {
+    peer_expiry_time_ = GetExpiryTime(stream_.GetPeerCertificate(), credentials->authorities);
+    checked_credentials_ = std::move(credentials);
+  }
+  if (!peer_expiry_time_) return {pb::NOT_PERMITTED, "the authority of the peer's certificate is no longer trusted"};
+  if (*peer_expiry_time_ < std::chrono::system_clock::now()) {
+    return {pb::NOT_PERMITTED, "the peer's certificate has expired"};
+  }
+  return context_.CheckIdentity(GetPeerIdentity());
+}
+
 Status Connection::Receive() {
+  FIRN_RETURN_IF_ERROR(RecheckPeer());
   bool has_request = false;
   const Result<size_t> size = stream_.Receive([&](std::string_view plaintext) {
     return decoder_.Decode(plaintext, [&](const FrameHeader& header, std::string_view payload) {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "rpc/frame.h"
+#include "runtime/network_context.h"
 #include "runtime/system_loop.h"
 #include "runtime/tls_stream.h"
 
@@ -26,9 +27,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     ~Owner() = default;
   };
 
-  // Create it with std::make_shared. The socket may still be connecting.
-  Connection(UniqueDescriptor socket, SSL_CTX* context, TlsStream::Side side)
-      : stream_(std::move(socket), context, side), side_(side) {}
+  // Create it with std::make_shared. The socket may still be connecting. `context` must outlive every owner.
+  Connection(UniqueDescriptor socket, const NetworkContext& context, TlsStream::Side side)
+      : context_(context),
+        stream_(std::move(socket), context.credentials->GetCredentials()->tls.get(), side),
+        side_(side) {}
 
   // Starts I/O on the current loop. `owner` must call Detach before it is destroyed.
   void Attach(Owner& owner);
@@ -43,7 +46,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Includes the bytes that wait in the socket, because a busy loop may be seconds behind.
   uint64_t GetReceivedSize() const { return received_size_ + GetUnreadSize(); }
   size_t GetUnreadSize() const;
-  Result<Identity> GetPeerIdentity() const { return stream_.GetPeerIdentity(); }
+  Result<Identity> GetPeerIdentity() const { return ReadIdentity(stream_.GetPeerCertificate()); }
 
  private:
   // Plaintext in [begin, end) awaits encryption.
@@ -57,12 +60,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Queues `header` and returns the space for its payload.
   char* AppendFrame(const FrameHeader& header, size_t payload_size);
   void HandleEvent();
+  Status RecheckPeer();
   Status Receive();
   void Flush();
   Status Transmit();
   bool ShouldReceive() const;
   void Close(const Status& reason);
 
+  const NetworkContext& context_;
   TlsStream stream_;
   const TlsStream::Side side_;
   FrameDecoder decoder_;
@@ -73,6 +78,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t received_size_ = 0;
   TimePoint keepalive_time_ = kNoDeadline;  // From then on, received bytes are answered with a keepalive.
   bool is_flush_posted_ = false;
+
+  TimePoint peer_check_time_ = GetNow();
+  std::shared_ptr<const Credentials> checked_credentials_;  // Their authorities gave peer_expiry_time_.
+  std::optional<std::chrono::sys_seconds> peer_expiry_time_;
 };
 
 }  // namespace firn

@@ -90,7 +90,7 @@ Task<> Listener::PauseAccepting() {
 
 Task<> Listener::Authenticate(UniqueDescriptor socket) {
   const std::string address = GetPeerAddress(socket.Get());
-  auto connection = std::make_shared<Connection>(std::move(socket), context_.tls.get(), TlsStream::Side::kAcceptor);
+  auto connection = std::make_shared<Connection>(std::move(socket), context_, TlsStream::Side::kAcceptor);
   std::optional<Result<CallContext>> caller;
   {
     const Handshake handshake(context_, *connection);

@@ -19,14 +19,12 @@ void ProcessMap::Update(SharedMap map) {
 
 Result<std::shared_ptr<const NetworkContext>> NetworkContext::Create(const ClusterConfig& config,
                                                                      const CredentialPaths& credentials) {
-  Result<OpenSslPointer<SSL_CTX>> tls = CreateTlsContext(credentials);
-  FIRN_RETURN_IF_ERROR(tls);
-  NetworkContext context{.config = config, .tls = *std::move(tls)};
-  const Result<Identity> identity = ReadIdentity(SSL_CTX_get0_certificate(context.tls.get()));
-  if (const Status status = context.CheckIdentity(identity); !status.ok()) {
+  const Result<std::shared_ptr<const CredentialStore>> store = CredentialStore::Open(credentials);
+  FIRN_RETURN_IF_ERROR(store);
+  NetworkContext context{.config = config, .credentials = *store, .identity = (*store)->GetCredentials()->identity};
+  if (const Status status = context.CheckIdentity(context.identity); !status.ok()) {
     return Status(status.code(), fmt::format("{}: {}", credentials.certificate.native(), status.message()));
   }
-  context.identity = *identity;
   return std::make_shared<const NetworkContext>(std::move(context));
 }
 

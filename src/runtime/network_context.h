@@ -6,7 +6,7 @@
 
 #include "cluster/cluster_map.h"
 #include "rpc/frame.h"
-#include "runtime/openssl.h"
+#include "runtime/credential_store.h"
 
 namespace firn {
 
@@ -37,7 +37,7 @@ struct NetworkContext {
   Result<Hello> CheckHello(const FrameHeader& header, std::string_view payload) const;
 
   ClusterConfig config;
-  OpenSslPointer<SSL_CTX> tls;
+  std::shared_ptr<const CredentialStore> credentials;
   Identity identity;
   // For the acceptor. It is long, because one caller may run thousands of handshakes on one thread.
   Duration handshake_timeout = 30s;

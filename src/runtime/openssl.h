@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string_view>
+#include <vector>
 
 #include <openssl/ssl.h>
 
@@ -28,7 +30,20 @@ Status TakeOpenSslError(ErrorCode code, std::string_view context);
 // Reads the subject of a certificate that IssueCertificate has written. Does not verify the signature.
 Result<Identity> ReadIdentity(const X509* certificate);
 
-// A context for both ends of mutual TLS 1.3.
-Result<OpenSslPointer<SSL_CTX>> CreateTlsContext(const CredentialPaths& paths);
+using CertificateList = std::vector<OpenSslPointer<X509>>;
+
+// When `certificate` or its issuer expires, whichever is first. No value unless one of `authorities` has signed it.
+std::optional<std::chrono::sys_seconds> GetExpiryTime(X509* certificate, const CertificateList& authorities);
+
+// The content of a process's credential files.
+struct Credentials {
+  OpenSslPointer<SSL_CTX> tls;  // For both ends of mutual TLS 1.3.
+  CertificateList authorities;
+  Identity identity;
+  std::chrono::sys_seconds expiry_time;
+};
+
+// Fails unless the key belongs to the certificate, and the certificate is valid.
+Result<Credentials> LoadCredentials(const CredentialPaths& paths);
 
 }  // namespace firn

@@ -157,7 +157,9 @@ Status TcpNetwork::InboundConnection::HandleFrame(const FrameHeader& header, std
 }
 
 void TcpNetwork::InboundConnection::HandleClose(const Status& reason) {
-  if (reason.code() == pb::CORRUPTED) spdlog::warn("connection from node {}: {}", caller_.node, reason.message());
+  if (reason.code() == pb::CORRUPTED || reason.code() == pb::NOT_PERMITTED) {
+    spdlog::warn("connection from node {}: {}", caller_.node, reason.message());
+  }
   network_.inbound_connections_.erase(shared_from_this());
 }
 

@@ -22,7 +22,7 @@ class TlsStream {
   int GetDescriptor() const { return socket_.Get(); }
   bool IsHandshakeDone() const { return SSL_is_init_finished(session_.get()) == 1; }
   // The handshake has verified the certificate against the authority.
-  Result<Identity> GetPeerIdentity() const { return ReadIdentity(SSL_get0_peer_certificate(session_.get())); }
+  X509* GetPeerCertificate() const { return SSL_get0_peer_certificate(session_.get()); }
 
   // Reads from the socket once, advances the handshake and passes the plaintext to `consumer`, whose error it returns.
   // Returns the number of bytes read.

@@ -83,8 +83,8 @@ class EchoCluster {
     FIRN_CHECK(CreateAuthority(directory_.GetPath(), config.cluster_id).ok());
   }
 
-  CredentialPaths Issue(const Identity& identity) {
-    return *IssueCertificate(directory_.GetPath(), fmt::format("holder-{}", ++certificate_count_), identity);
+  CredentialPaths Issue(const Identity& identity, Duration validity = kMaxCertificateValidity) {
+    return *IssueCertificate(directory_.GetPath(), fmt::format("holder-{}", ++certificate_count_), identity, validity);
   }
 
   ServerOptions GetServerOptions(NodeId node, uint32_t lane_count = 1) {

@@ -47,7 +47,7 @@ class HandshakeTest : public testing::Test {
   }
 
   std::string ExchangeAs(const Identity& identity, const std::vector<std::string>& frames) {
-    return Exchange(CreateTlsContext(cluster.Issue(identity))->get(), frames);
+    return Exchange(LoadCredentials(cluster.Issue(identity))->tls.get(), frames);
   }
 
   Status CallWithConfig(const ClusterConfig& config, const CredentialPaths& credentials, NodeId node) {
@@ -75,14 +75,14 @@ TEST_F(HandshakeTest, RefusesAPeerWithoutCertificate) {
 }
 
 TEST_F(HandshakeTest, RefusesTls12) {
-  const OpenSslPointer<SSL_CTX> context = *CreateTlsContext(cluster.Issue(client));
+  const OpenSslPointer<SSL_CTX> context = std::move(LoadCredentials(cluster.Issue(client))->tls);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_max_proto_version(context.get(), TLS1_2_VERSION);
   EXPECT_THAT(Exchange(context.get(), {hello}), HasSubstr("protocol version"));
 }
 
 TEST_F(HandshakeTest, RefusesACertificateOfAnotherAuthority) {
-  EXPECT_THAT(Exchange(CreateTlsContext(EchoCluster().Issue(client))->get(), {hello}), HasSubstr("unknown ca"));
+  EXPECT_THAT(Exchange(LoadCredentials(EchoCluster().Issue(client))->tls.get(), {hello}), HasSubstr("unknown ca"));
 }
 
 TEST_F(HandshakeTest, RefusesAnotherCluster) {
@@ -99,7 +99,7 @@ TEST_F(HandshakeTest, RefusesARoleThatDiffersFromTheConfiguration) {
 
 TEST_F(HandshakeTest, RefusesAnotherWireVersion) {
   EXPECT_THAT(ExchangeAs(client, {EncodeFrame({FrameKind::kHello}, EncodeHello({77, 0, cluster_id}))}),
-              HasSubstr("wire version 77"));
+              HasSubstr(fmt::format("wire version 77 and the server has wire version {}", kWireVersion)));
 }
 
 TEST_F(HandshakeTest, ClosesOnAProtocolViolation) {
@@ -110,7 +110,7 @@ TEST_F(HandshakeTest, ClosesOnAProtocolViolation) {
 }
 
 TEST_F(HandshakeTest, ClosesAConnectionThatNeverStartsItsHandshake) {
-  const NetworkContext context{.tls = *CreateTlsContext(cluster.Issue(client)), .handshake_timeout = 50ms};
+  const NetworkContext context{.credentials = *CredentialStore::Open(cluster.Issue(client)), .handshake_timeout = 50ms};
   const UniqueDescriptor listening_socket = *Listen(cluster.config.nodes[1].address);
   LoopThread thread;
   auto listener =

@@ -133,7 +133,7 @@ TEST_F(NetworkTest, ClientClosesAnUnusedConnectionButNotOneWithACall) {
   const CredentialPaths credentials = cluster.Issue({cluster.config.cluster_id});
   network = std::make_unique<TcpNetwork>(
       std::make_shared<NetworkContext>(NetworkContext{.config = cluster.config,
-                                                      .tls = *CreateTlsContext(credentials),
+                                                      .credentials = *CredentialStore::Open(credentials),
                                                       .identity = {cluster.config.cluster_id},
                                                       .idle_connection_timeout = 50ms}));
   const size_t descriptor_count = CountDescriptors();
