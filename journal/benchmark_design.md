@@ -41,3 +41,23 @@ the end; a half-applied rename matches neither.
 
 With unlinks aimed at released files at a fixed share, a faster file system would delete its dataset and finish the
 restore sooner. Removals of dataset files therefore follow the clock: 5% over the measurement at any rate.
+
+## A stricter held rate, and a realistic caller
+
+2027-01-08. The held rate was the best of many steps of 5 s, even if a lower one had missed. That rewards luck: one binary
+"held" 11,000, 18,000 and 14,000/s in three runs. Now a rate counts only after 30 s at that rate.
+
+The load also ran as root below directories of mode 0755, with nobody waiting for a restore. It now has 16 blocked
+readers, and its caller is a member of the group that owns two levels of mode 0750. Idle machine, 4,000 files, steps of 3 s,
+three alternating runs, before any speed work:
+
+| p99 in ms | Root, 0755 | Group member, two levels of 0750 |
+| --- | --- | --- |
+| Firn at 4,000/s | 5.1, 4.6, 4.2 | 10.3, 7.9, 7.9 |
+| Firn at 8,000/s | 3.9, 4.1, 3.8 | 79, 53, 335 |
+| Default MooseFS at 20,000/s | 9.0, 9.2, 8.5 | 2.9, 2.5, 2.7 |
+| Default MooseFS at 24,000/s | 548, 665, 577 | 3.5, 3.1, 3.6 |
+
+Two surprises. Firn lost two thirds of its rate: it read the caller's groups from `/proc` for each request, and the kernel may
+not cache a name below a directory that not everyone can search. And MooseFS got *faster*, so every earlier ratio
+understated the peer. The likely cause, not checked, is that it caches the groups of ordinary users but not root's.
