@@ -59,7 +59,7 @@ class ChunkInventory : public Inventory {
     FIRN_CO_RETURN_IF_ERROR(response);
     std::vector<StorageItem> items;
     for (const auto& chunk : response->chunks())
-      items.push_back({.id = ToItemId(chunk.id()), .is_bad = chunk.is_bad()});
+      items.push_back({.id = ToItemId(chunk.id()), .is_bad = chunk.is_bad(), .is_quarantined = chunk.is_quarantined()});
     co_return MakePage(std::move(items), response->is_last_page());
   }
 
@@ -108,8 +108,10 @@ class ObjectInventory : public Inventory {
     FIRN_CO_RETURN_IF_ERROR(response);
     std::vector<StorageItem> items;
     for (const auto& copy : response->copies()) {
-      items.push_back(
-          {.id = ToItemId(copy.id()), .size_and_checksum = {copy.size(), copy.checksum()}, .is_bad = copy.is_bad()});
+      items.push_back({.id = ToItemId(copy.id()),
+                       .size_and_checksum = {copy.size(), copy.checksum()},
+                       .is_bad = copy.is_bad(),
+                       .is_quarantined = copy.is_quarantined()});
     }
     co_return MakePage(std::move(items), response->is_last_page());
   }
@@ -130,6 +132,7 @@ Task<> CheckChunks(FsckContext& context) {
   ChunkInventory inventory(context);
   const StorageCounts counts = co_await CompareInventories(context, inventory);
   context.GetReport().set_scanned_chunks(counts.referenced);
+  context.GetReport().set_quarantined_chunks(counts.quarantined);
   context.GetReport().set_leaked_chunks(counts.leaked);
   context.GetReport().set_missing_chunks(counts.missing);
 }
@@ -138,6 +141,7 @@ Task<> CheckArchiveObjects(FsckContext& context) {
   ObjectInventory inventory(context);
   const StorageCounts counts = co_await CompareInventories(context, inventory);
   context.GetReport().set_scanned_archive_objects(counts.referenced);
+  context.GetReport().set_quarantined_archive_objects(counts.quarantined);
   context.GetReport().set_leaked_archive_objects(counts.leaked);
   context.GetReport().set_missing_archive_objects(counts.missing);
 }

@@ -83,6 +83,11 @@ Task<pb::ShardReport> CollectShardReport(ShardRouter& router, const pb::ClusterM
   if (2 * std::ssize(reachable) > map.groups(static_cast<int>(shard)).voters_size()) {
     Result<pb::ShardStatus> status =
         co_await router.Call(shard, methods::kGetShardStatus, {}, GetNow() + kRequestTimeout);
+    if (status.ok() && !status->history_conflict().empty()) {
+      report.set_is_halted(true);
+      report.set_wait_reason(status->history_conflict());
+      co_return report;
+    }
     if (status.ok()) {
       *report.mutable_status() = *std::move(status);
       co_return report;

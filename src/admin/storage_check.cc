@@ -131,7 +131,11 @@ class ShardComparison {
     while (node.next_item != nullptr && node.next_item->id < end_id) {
       Suspect suspect{*node.next_item, false};
       SetNextItem(node, co_await node.cursor.Advance());
-      FIRN_CO_RETURN_IF_ERROR(co_await AddSuspect(node, std::move(suspect)));
+      if (suspect.item.is_quarantined) {
+        ++counts_.quarantined;
+      } else {
+        FIRN_CO_RETURN_IF_ERROR(co_await AddSuspect(node, std::move(suspect)));
+      }
     }
     co_return Status();
   }
@@ -169,7 +173,7 @@ class ShardComparison {
     for (Suspect& suspect : std::exchange(node.suspects, {})) {
       const Result<const StorageItem*> stored = co_await cursor.Seek(suspect.item.id);
       if (!stored.ok()) co_return FailNode(node, stored.status());
-      const bool is_present = *stored != nullptr && (*stored)->id == suspect.item.id;
+      const bool is_present = *stored != nullptr && (*stored)->id == suspect.item.id && !(*stored)->is_quarantined;
       if (suspect.is_referenced ? !IsIntactCopy(*stored, suspect.item) : is_present) {
         node.suspects.push_back(std::move(suspect));
       }

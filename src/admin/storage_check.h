@@ -18,7 +18,8 @@ struct StorageItem {
   ItemId id;
   std::pair<uint64_t, uint64_t> size_and_checksum;  // Zero where the shard does not know them.
   std::vector<NodeId> nodes;                        // Of a referenced item: those that must store it.
-  bool is_bad = false;                              // Of a stored item.
+  bool is_bad = false;
+  bool is_quarantined = false;  // Of a stored item.
 };
 
 struct ItemPage {
@@ -42,6 +43,7 @@ class Inventory {
 struct StorageCounts {
   uint64_t referenced = 0;
   uint64_t leaked = 0;
+  uint64_t quarantined = 0;
   uint64_t missing = 0;
 };
 

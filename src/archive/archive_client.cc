@@ -39,8 +39,10 @@ class SimulatedLibraryClient final : public ArchiveClient {
     co_return std::vector(response->results().begin(), response->results().end());
   }
 
-  Task<Status> PurgeObjects(NodeId node, std::vector<ObjectId> ids, Duration timeout) override {
-    pb::ObjectIds request;
+  Task<Status> PurgeObjects(NodeId node, std::vector<ObjectId> ids, pb::HistoryPosition position,
+                            Duration timeout) override {
+    pb::PurgeObjectsRequest request;
+    *request.mutable_position() = std::move(position);
     for (const ObjectId& id : ids) *request.add_ids() = id.ToProto();
     co_return (co_await CallNode(network_, {node}, methods::kPurgeObjects, request, timeout)).status();
   }

@@ -104,8 +104,10 @@ class ArchiveClient {
                                                                   Duration timeout) = 0;
 
   // Durably removes the node's copies of `ids` (at most kMaxBatchSize), present or not, and refuses later copies
-  // with these ids. Needs no drive.
-  virtual Task<Status> PurgeObjects(NodeId node, std::vector<ObjectId> ids, Duration timeout) = 0;
+  // with these ids. They belong to one shard, whose `position` must continue the history that the node has seen.
+  // Needs no drive.
+  virtual Task<Status> PurgeObjects(NodeId node, std::vector<ObjectId> ids, pb::HistoryPosition position,
+                                    Duration timeout) = 0;
 
   // The drives with their mounted volumes, the limits and the statistics.
   virtual Task<Result<pb::ArchiveNodeStatus>> GetNodeStatus(NodeId node, Duration timeout) = 0;

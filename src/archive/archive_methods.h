@@ -25,7 +25,7 @@ inline constexpr Method<pb::FlushCopiesRequest, pb::CopyResults> kFlushCopies{50
 inline constexpr Method<pb::ObjectIds, pb::Empty> kReportBadCopies{506, "ReportBadCopies", kDriveRoles};
 
 inline constexpr Method<pb::ConfirmCopiesRequest, pb::CopyResults> kConfirmCopies{510, "ConfirmCopies", kCatalogRoles};
-inline constexpr Method<pb::ObjectIds, pb::Empty> kPurgeObjects{511, "PurgeObjects", kMetaRole};
+inline constexpr Method<pb::PurgeObjectsRequest, pb::Empty> kPurgeObjects{511, "PurgeObjects", kMetaRole};
 inline constexpr Method<pb::Empty, pb::ArchiveNodeStatus> kGetArchiveNodeStatus{512, "GetArchiveNodeStatus",
                                                                                 kCatalogRoles};
 inline constexpr Method<pb::ListCopiesRequest, pb::ListCopiesResponse> kListCopies{513, "ListCopies", kClientRole};

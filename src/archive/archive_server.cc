@@ -9,6 +9,7 @@
 #include "archive/volume_scrubber.h"
 #include "cluster/map_follower.h"
 #include "cluster/placement.h"
+#include "storage/quarantine.h"
 #include "storage/scan_pacer.h"
 #include "storage/shard_calls.h"
 
@@ -24,7 +25,7 @@ constexpr Duration kMaxReconciliationInterval = 6h;
 constexpr int kReconciliationPauseFactor = 10;
 // Of all shards together: a comparison of 1.5 billion objects takes 17 hours.
 constexpr int64_t kReconciledRecordsPerSecond = 50'000;
-// A copy from a mover that is later still is dropped by an inventory comparison.
+// A copy from a mover that is later still is quarantined by an inventory comparison.
 constexpr Duration kTombstoneLifetime = 7 * 24h;
 constexpr Duration kTombstonePagePause = 100ms;
 
@@ -33,6 +34,11 @@ class ArchiveServer final : public Service {
   ArchiveServer(Environment& environment, Network& network, std::unique_ptr<VolumeStore> store)
       : store_(std::move(store)),
         router_(network, environment.config),
+        history_(store_->GetCatalog().GetStore(), {.prefix = Catalog::kCopyPrefix, .index_multiplier = 2}, network,
+                 environment.config),
+        quarantine_(
+            store_->GetCatalog().GetStore(), environment.config.purge_delay,
+            [this](ShardId shard, std::vector<ObjectId> ids) { return PurgeExpiredCopies(shard, std::move(ids)); }),
         drive_service_(network, environment.config, GetDriveCount(environment.config, environment.node), *store_),
         repairer_(network, environment.config, environment.node, *store_, drive_service_.GetDrives(), router_),
         scrubber_(environment.node, *store_, drive_service_.GetDrives()),
@@ -46,9 +52,7 @@ class ArchiveServer final : public Service {
     server_.Register(methods::kPurgeObjects, [this](const CallContext&, auto& request) { return Purge(request); });
     server_.Register(methods::kGetArchiveNodeStatus, [this](const CallContext&, auto&) { return GetNodeStatus(); });
     server_.Register(methods::kGetVolumeSize, [this](const CallContext&, auto& request) { return GetSize(request); });
-    server_.Register(methods::kListCopies, [this](const CallContext&, auto& request) {
-      return store_->ListCopies(ObjectId::FromProto(request.after()));
-    });
+    server_.Register(methods::kListCopies, [this](const CallContext&, auto& request) { return ListCopies(request); });
     tasks_.Spawn(FollowMap());
     tasks_.Spawn(MeasureSpace());
     tasks_.Spawn(RunTombstoneExpiry());
@@ -73,11 +77,25 @@ class ArchiveServer final : public Service {
     co_return response;
   }
 
-  Task<Result<pb::Empty>> Purge(const pb::ObjectIds& request) {
+  Task<Result<pb::Empty>> Purge(const pb::PurgeObjectsRequest& request) {
+    if (request.ids().empty()) co_return pb::Empty();
     std::vector<ObjectId> ids(request.ids_size());
     std::ranges::transform(request.ids(), ids.begin(), &ObjectId::FromProto);
+    const ShardId shard = GetShard(ids.front().fid);
+    if (!router_.HasShard(shard) || !co_await history_.Confirm(shard, request.position())) {
+      co_return Status(pb::UNAVAILABLE, fmt::format("this node has not confirmed the history of shard {}", shard));
+    }
+    quarantine_.Release(ids);
     FIRN_CO_RETURN_IF_ERROR(co_await store_->PurgeObjects(std::move(ids)));
     co_return pb::Empty();
+  }
+
+  Task<Result<pb::ListCopiesResponse>> ListCopies(const pb::ListCopiesRequest& request) {
+    Result<pb::ListCopiesResponse> page = co_await store_->ListCopies(ObjectId::FromProto(request.after()));
+    FIRN_CO_RETURN_IF_ERROR(page);
+    for (auto& copy : *page->mutable_copies())
+      copy.set_is_quarantined(quarantine_.Contains(ObjectId::FromProto(copy.id())));
+    co_return page;
   }
 
   Task<Result<pb::VolumeSizeResponse>> GetSize(const pb::VolumeSizeRequest& request) {
@@ -98,6 +116,7 @@ class ArchiveServer final : public Service {
     status.set_pending_repairs(repairer_.GetPendingCount());
     status.set_lost_copies(repairer_.GetLostCount());
     status.set_is_reconciling(unreconciled_shard_count_ > 0);
+    status.set_quarantined_copies(quarantine_.GetItemCount());
     status.set_copies_repaired(repairer_.GetRepairedCount());
     status.set_bad_copies_found(store_->GetBadCopyCount());
     status.set_bytes_scrubbed(scrubber_.GetScrubbedBytes());
@@ -120,6 +139,7 @@ class ArchiveServer final : public Service {
   Task<> FollowMap() {
     for (ShardId shard = kFirstShard;; ++shard) {
       while (!router_.HasShard(shard)) co_await router_.GetMapClient().WaitForNewerMap(router_.GetMap().version());
+      history_.Follow(shard);
       ++unreconciled_shard_count_;
       tasks_.Spawn(RunReconciliation(shard));
     }
@@ -129,36 +149,61 @@ class ArchiveServer final : public Service {
     for (Duration interval = kFirstReconciliationInterval;;
          interval = std::min(2 * interval, kMaxReconciliationInterval)) {
       const TimePoint start = GetNow();
-      if (const Status status = co_await DropGarbage(shard); !status.ok()) {
+      const uint64_t restart_count = history_.GetRestartCount(shard);
+      if (const Status status = co_await CheckStoredCopies(shard); !status.ok()) {
         spdlog::error("cannot check the stored copies of shard {}: {}", shard, status.ToString());
       }
       co_await FindMissingCopies(shard);
       const Duration busy_time = GetNow() - start;
       if (interval == kFirstReconciliationInterval) --unreconciled_shard_count_;
-      co_await Sleep(std::max(interval, kReconciliationPauseFactor * busy_time));
+      // Metadata that was replaced may name other copies.
+      co_await history_.WaitForRestart(shard, restart_count,
+                                       GetNow() + std::max(interval, kReconciliationPauseFactor * busy_time));
     }
   }
 
-  // Listing also finds the copies whose volume files are missing or truncated.
-  Task<Status> DropGarbage(ShardId shard) {
+  // Listing also finds the copies whose volume files are missing or truncated. An inventory deletes nothing,
+  // because only a purge record proves that a copy is not needed.
+  Task<Status> CheckStoredCopies(ShardId shard) {
     for (ObjectId cursor{.fid = MakeFid(shard, 0)};;) {
       const Result<pb::ListCopiesResponse> page = co_await store_->ListCopies(cursor);
       FIRN_CO_RETURN_IF_ERROR(page);
-      pb::CheckObjectsRequest request;
+      std::vector<ObjectId> ids;
       for (const pb::ListCopiesResponse::Copy& copy : page->copies()) {
-        if (GetShard(copy.id().fid()) == shard) *request.add_objects() = copy.id();
+        if (GetShard(copy.id().fid()) == shard) ids.push_back(ObjectId::FromProto(copy.id()));
       }
-      if (request.objects().empty()) co_return Status();
-      const pb::CheckObjectsResponse response =
-          co_await CallUntilAnswered(router_, shard, methods::kCheckObjects, request);
-      std::vector<ObjectId> garbage;
-      for (int index = 0; index < request.objects_size(); ++index) {
-        cursor = ObjectId::FromProto(request.objects(index));
-        if (GetVerdict(response, index) == pb::VERDICT_GARBAGE) garbage.push_back(cursor);
-      }
-      if (!garbage.empty()) FIRN_CO_RETURN_IF_ERROR(co_await store_->PurgeObjects(std::move(garbage)));
-      co_await pacer_.PayForRecords(request.objects_size());
-      if (page->is_last_page() || request.objects_size() < page->copies_size()) co_return Status();
+      if (ids.empty()) co_return Status();
+      quarantine_.Add(co_await FindUnnamedCopies(shard, ids));
+      co_await pacer_.PayForRecords(std::ssize(ids));
+      if (page->is_last_page() || std::cmp_less(ids.size(), page->copies_size())) co_return Status();
+      cursor = ids.back();
+    }
+  }
+
+  // Returns the stored copies among `ids` that the shard does not name, and releases the others from the quarantine.
+  Task<std::vector<ObjectId>> FindUnnamedCopies(ShardId shard, const std::vector<ObjectId>& ids) {
+    pb::CheckObjectsRequest request;
+    for (const ObjectId& id : ids) *request.add_objects() = id.ToProto();
+    const pb::CheckObjectsResponse response =
+        co_await CallUntilConfirmed(router_, history_, shard, methods::kCheckObjects, request);
+    std::vector<ObjectId> unnamed_ids;
+    std::vector<ObjectId> other_ids;
+    for (size_t index = 0; index < ids.size(); ++index) {
+      const bool is_unnamed =
+          GetVerdict(response, index) == pb::VERDICT_GARBAGE && store_->GetCatalog().FindCopy(ids[index]);
+      (is_unnamed ? unnamed_ids : other_ids).push_back(ids[index]);
+    }
+    quarantine_.Release(other_ids);
+    co_return unnamed_ids;
+  }
+
+  Task<> PurgeExpiredCopies(ShardId shard, std::vector<ObjectId> ids) {
+    ids = co_await FindUnnamedCopies(shard, ids);
+    if (ids.empty()) co_return;
+    spdlog::warn("purging {} copies of shard {} whose quarantine has ended", ids.size(), shard);
+    quarantine_.Release(ids);
+    if (const Status status = co_await store_->PurgeObjects(std::move(ids)); !status.ok()) {
+      spdlog::error("cannot purge copies of shard {}: {}", shard, status.ToString());
     }
   }
 
@@ -186,6 +231,8 @@ class ArchiveServer final : public Service {
 
   std::unique_ptr<VolumeStore> store_;
   ShardRouter router_;
+  HistoryTracker history_;
+  Quarantine<ObjectId> quarantine_;
   DriveService drive_service_;
   CopyRepairer repairer_;
   VolumeScrubber scrubber_;

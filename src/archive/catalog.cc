@@ -9,7 +9,6 @@ namespace {
 
 constexpr char kEmptyVolumePrefix = 'e';
 constexpr char kVolumePrefix = 'm';
-constexpr char kCopyPrefix = 'o';
 constexpr char kPositionPrefix = 'p';
 constexpr char kTombstonePrefix = 't';
 

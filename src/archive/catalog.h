@@ -23,11 +23,15 @@ struct CatalogEntry {
 // only after its read-back. Changes are durable after Sync.
 class Catalog {
  public:
+  static constexpr char kCopyPrefix = 'o';
+
   static Task<Result<std::unique_ptr<Catalog>>> Open(Disk& disk);
   Catalog(std::unique_ptr<KeyValueStore> store, pb::CatalogRecord summary)
       : store_(std::move(store)), summary_(std::move(summary)) {}
 
   const pb::CatalogRecord& GetSummary() const { return summary_; }
+  // For the records of HistoryTracker and Quarantine.
+  KeyValueStore& GetStore() { return *store_; }
   // Does nothing if all changes are durable.
   Task<Status> Sync();
 

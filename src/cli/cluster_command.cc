@@ -45,7 +45,9 @@ Status StartCluster(LocalCluster& cluster, const UpOptions& options) {
   const bool was_down = std::ranges::none_of(processes, &LocalProcess::IsAlive);
   Status status = cluster.StartProcesses(processes);
   if (status.ok()) status = cluster.WaitUntilServing();
-  if (!status.ok() && was_down) ReportStatus(LocalCluster::StopProcesses(cluster.ListProcesses()));
+  // `firn status` and `firn accept-history` need the processes of a cluster that is halted.
+  if (!status.ok() && status.code() != pb::CORRUPTED && was_down)
+    ReportStatus(LocalCluster::StopProcesses(cluster.ListProcesses()));
   return status;
 }
 

@@ -23,6 +23,7 @@ class ClusterOperator {
 
   ClusterOperator(ClusterFiles files, ClusterConfig config, std::string certificate_name);
 
+  const ClusterConfig& GetConfig() const { return config_; }
   SharedMap GetMap() const { return maps_->GetSharedMap(); }
   // Fails with UNAVAILABLE unless the leader of group 0 answers within kRequestTimeout.
   Status FetchLatestMap();

@@ -19,6 +19,7 @@ void AddStatusCommand(CLI::App& app, ExitStatus& exit_status);
 void AddFsckCommand(CLI::App& app, ExitStatus& exit_status);
 void AddNodeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddShardCommand(CLI::App& app, ExitStatus& exit_status);
+void AddAcceptHistoryCommand(CLI::App& app, ExitStatus& exit_status);
 void AddForceElectionCommand(CLI::App& app, ExitStatus& exit_status);
 
 }  // namespace firn

@@ -38,6 +38,11 @@ void PrintReportAsText(const pb::FsckReport& report) {
   for (const auto& [name, count] : counts.items()) {
     if (count != 0) std::cout << name << ": " << count << '\n';
   }
+  if (report.quarantined_chunks() + report.quarantined_archive_objects() != 0) {
+    std::cout << fmt::format(
+        "{} chunk replicas and {} archive copies are in quarantine until purge_delay has passed.\n",
+        report.quarantined_chunks(), report.quarantined_archive_objects());
+  }
   if (IsClean(report)) std::cout << "No fault found.\n";
 }
 

@@ -18,9 +18,10 @@ int main(int argument_count, char** arguments) {
   app.get_formatter()->column_width(38);
 
   ExitStatus exit_status = ExitStatus::kSuccess;
-  for (const auto add_command : {AddHsmCommand, AddRemoveCommand, AddImportCommand, AddStatusCommand, AddFsckCommand,
-                                 AddClusterCommand, AddMountCommand, AddServerCommands, AddCertificatesCommand,
-                                 AddNodeCommand, AddShardCommand, AddForceElectionCommand, AddCompletionCommand}) {
+  for (const auto add_command :
+       {AddHsmCommand, AddRemoveCommand, AddImportCommand, AddStatusCommand, AddFsckCommand, AddClusterCommand,
+        AddMountCommand, AddServerCommands, AddCertificatesCommand, AddNodeCommand, AddShardCommand,
+        AddForceElectionCommand, AddAcceptHistoryCommand, AddCompletionCommand}) {
     add_command(app, exit_status);
   }
   app.footer(R"(Example:

@@ -47,6 +47,8 @@ ExitStatus RunStatus(const StatusArguments& arguments) {
   } else {
     PrintStatusAsText(*report);
   }
+  const auto halted = std::ranges::find_if(report->shards(), &pb::ShardReport::is_halted);
+  if (halted != report->shards().end()) return ReportStatus(Status(pb::CORRUPTED, halted->wait_reason()));
   const auto waiting_count = std::ranges::count_if(report->shards(), &pb::ShardReport::has_wait_reason);
   if (waiting_count == 0) return ExitStatus::kSuccess;
   PrintError(
@@ -65,7 +67,7 @@ void AddStatusCommand(CLI::App& app, ExitStatus& exit_status) {
   command.add_flag("--json", arguments->is_json, "Print one JSON object");
   AddConfigOptions(command, arguments->files)->excludes(mount);
   command.footer(R"(With --config it asks the servers directly, which needs the client certificate but no mount.
-Exits with 75 if a shard does not serve.
+Exits with 75 if a shard does not serve, and with 1 if one is halted and needs an operator.
 
 Examples:
   firn status /mnt/firn

@@ -76,7 +76,8 @@ Json FormatReplica(const pb::StatusReport& report, uint32_t node_id, uint32_t sh
 }
 
 Json FormatShard(const pb::StatusReport& report, const pb::ShardReport& shard) {
-  Json object = {{"id", shard.shard()}, {"leader", nullptr}, {"wait_reason", shard.wait_reason()}};
+  Json object = {
+      {"id", shard.shard()}, {"leader", nullptr}, {"wait_reason", shard.wait_reason()}, {"halted", shard.is_halted()}};
   if (shard.has_status()) {
     object.update(FormatScalars(shard.status()));
     object.update(FormatScalars(shard.status().counters()));
@@ -180,6 +181,11 @@ void PrintTotals(const Json& status) {
     rows.push_back(
         {"LOST", fmt::format("{} chunk replicas and {} archive copies cannot be rebuilt; `firn fsck` lists them",
                              status["data"]["lost_chunks"].dump(), archive["lost_copies"].dump())});
+  }
+  if (status["data"]["quarantined_chunks"] != 0 || archive["quarantined_copies"] != 0) {
+    rows.push_back(
+        {"Quarantine", fmt::format("{} chunk replicas and {} archive copies that no shard names",
+                                   status["data"]["quarantined_chunks"].dump(), archive["quarantined_copies"].dump())});
   }
   PrintTable(rows);
 }

@@ -37,6 +37,9 @@ inline constexpr Method<pb::CheckObjectsRequest, pb::CheckObjectsResponse> kChec
                                                                                          kArchiveRole | kClientRole};
 inline constexpr Method<pb::RelocateObjectsRequest, pb::Empty> kRelocateObjects{227, "RelocateObjects", kArchiveRole};
 inline constexpr Method<pb::ReportLostChunksRequest, pb::Empty> kReportLostChunks{228, "ReportLostChunks", kDataRole};
+inline constexpr Method<pb::HistoryClaim, pb::FollowHistoryResponse> kFollowHistory{235, "FollowHistory",
+                                                                                    kDataRole | kArchiveRole};
+inline constexpr Method<pb::Empty, pb::AcceptHistoryResponse> kAcceptHistory{236, "AcceptHistory", kMetaRole};
 
 // Any metadata node answers this, on lane key 0, whether or not it leads a shard.
 inline constexpr Method<pb::Empty, pb::MetaNodeStatus> kGetMetaNodeStatus{240, "GetMetaNodeStatus", kClientRole};

@@ -7,11 +7,12 @@
 namespace firn {
 namespace {
 
-constexpr char kChunkPrefix = 'c';
 constexpr char kSparsePrefix = 'r';
 constexpr char kSegmentPrefix = 's';
 
-std::string MakeChunkKey(const ChunkId& id) { return MakeRecordKey(kChunkPrefix, id.fid, id.epoch, id.nonce); }
+std::string MakeChunkKey(const ChunkId& id) {
+  return MakeRecordKey(ChunkIndex::kChunkPrefix, id.fid, id.epoch, id.nonce);
+}
 
 uint64_t GetStoredSize(const pb::ChunkRecord& record) { return GetChunkHeaderSize(record.length()) + record.length(); }
 

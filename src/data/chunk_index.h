@@ -17,10 +17,14 @@ using SegmentId = uint64_t;
 // made: the segments are the log, and recovery replays those that the index may not cover.
 class ChunkIndex {
  public:
+  static constexpr char kChunkPrefix = 'c';
+
   static Task<Result<std::unique_ptr<ChunkIndex>>> Open(Disk& disk);
   ChunkIndex(std::unique_ptr<KeyValueStore> store, pb::ChunkStoreRecord summary);
 
   const pb::ChunkStoreRecord& GetSummary() const { return summary_; }
+  // For the records of HistoryTracker and Quarantine.
+  KeyValueStore& GetStore() { return *store_; }
   Task<Status> Sync() { return store_->Sync(); }
 
   std::optional<pb::ChunkRecord> FindChunk(const ChunkId& id) const;

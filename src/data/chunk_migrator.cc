@@ -13,8 +13,9 @@ constexpr Duration kIdleInterval = 5s;
 
 }  // namespace
 
-ChunkMigrator::ChunkMigrator(Network& network, NodeId node, ChunkStore& store, MapClient& maps)
-    : network_(network), node_(node), store_(store), maps_(maps) {
+ChunkMigrator::ChunkMigrator(Network& network, NodeId node, ChunkStore& store, const Quarantine<ChunkId>& quarantine,
+                             MapClient& maps)
+    : network_(network), node_(node), store_(store), quarantine_(quarantine), maps_(maps) {
   tasks_.Spawn(RunPasses());
 }
 
@@ -49,7 +50,8 @@ Task<bool> ChunkMigrator::RunPass() {
     std::vector<ChunkId> misplaced_ids;
     for (const pb::ListStoredChunksResponse::Chunk& chunk : page->chunks()) {
       cursor = ChunkId::FromProto(chunk.id());
-      if (IsMisplaced(cursor)) misplaced_ids.push_back(cursor);
+      // No other node fetches a chunk that the shard does not name.
+      if (IsMisplaced(cursor) && !quarantine_.Contains(cursor)) misplaced_ids.push_back(cursor);
     }
     if (!co_await DropCopiedChunks(misplaced_ids)) is_complete = false;
     if (page->is_last_page()) co_return is_complete;

@@ -5,6 +5,7 @@
 #include "cluster/map_client.h"
 #include "data/chunk_store.h"
 #include "data/data_methods.h"
+#include "storage/quarantine.h"
 
 namespace firn {
 
@@ -12,7 +13,8 @@ namespace firn {
 // repairers fetch them. Both sides must have the same placement, or each could delete its copy because of the other's.
 class ChunkMigrator {
  public:
-  ChunkMigrator(Network& network, NodeId node, ChunkStore& store, MapClient& maps);
+  ChunkMigrator(Network& network, NodeId node, ChunkStore& store, const Quarantine<ChunkId>& quarantine,
+                MapClient& maps);
 
   // Call after each write, which may have been placed by another map.
   void TrackChunk(const ChunkId& id);
@@ -33,6 +35,7 @@ class ChunkMigrator {
   Network& network_;
   const NodeId node_;
   ChunkStore& store_;
+  const Quarantine<ChunkId>& quarantine_;
   MapClient& maps_;
   uint64_t settled_version_ = 0;
   bool needs_pass_ = false;

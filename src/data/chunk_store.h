@@ -29,12 +29,15 @@ class ChunkStore {
   // Not durable at once: a crash may bring the chunks back. Their space returns within seconds.
   void Remove(const std::vector<ChunkId>& ids);
 
+  bool HasChunk(const ChunkId& id) const { return index_->FindChunk(id).has_value(); }
   // Present and not known to be bad.
   bool HasIntactChunk(const ChunkId& id) const;
 
   // Up to `limit` chunks above `after`, each checked against the size of its file or, with `verify_content`, read.
   // A page with `verify_content` ends early after some MiB.
   Task<Result<pb::ListStoredChunksResponse>> List(ChunkId after, size_t limit, bool verify_content);
+
+  KeyValueStore& GetIndexStore() { return index_->GetStore(); }
 
   ChunkId GetScrubCursor() const { return ChunkId::FromProto(index_->GetSummary().scrub_cursor()); }
   void SetScrubCursor(const ChunkId& id) { index_->SetScrubCursor(id); }

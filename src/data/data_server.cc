@@ -34,9 +34,14 @@ class DataServer final : public Service {
   DataServer(Environment& environment, uint64_t stored_map_version, std::unique_ptr<ChunkStore> store)
       : store_(std::move(store)),
         router_(*environment.lanes.front().network, environment.config),
+        history_(store_->GetIndexStore(), {.prefix = ChunkIndex::kChunkPrefix, .index_multiplier = 1},
+                 *environment.lanes.front().network, environment.config),
+        quarantine_(
+            store_->GetIndexStore(), environment.config.purge_delay,
+            [this](ShardId shard, std::vector<ChunkId> ids) { return CollectExpiredChunks(shard, std::move(ids)); }),
         repairer_(*environment.lanes.front().network, environment.node, *store_, router_,
                   [this](std::vector<ChunkWrite> writes) { return StoreChunks(std::move(writes)); }),
-        migrator_(*environment.lanes.front().network, environment.node, *store_, router_.GetMapClient()),
+        migrator_(*environment.lanes.front().network, environment.node, *store_, quarantine_, router_.GetMapClient()),
         map_follower_(environment, stored_map_version,
                       {[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); }}),
         server_(*environment.lanes.front().network),
@@ -49,9 +54,8 @@ class DataServer final : public Service {
     server_.Register(methods::kWriteChunks, [this](const CallContext&, auto& request) { return WriteChunks(request); });
     server_.Register(methods::kReadChunk, [this](const CallContext&, auto& request) { return ReadChunk(request); });
     server_.Register(methods::kGetDataNodeStatus, [this](const CallContext&, auto&) { return GetNodeStatus(); });
-    server_.Register(methods::kListStoredChunks, [this](const CallContext&, auto& request) {
-      return store_->List(ChunkId::FromProto(request.after()), kListPageSize, request.verify_content());
-    });
+    server_.Register(methods::kListStoredChunks,
+                     [this](const CallContext&, auto& request) { return ListChunks(request); });
     tasks_.Spawn(RunScrubber());
   }
 
@@ -86,7 +90,7 @@ class DataServer final : public Service {
 
   void AddFollowers() {
     while (followers_.size() < GetShardCount(router_.GetMap())) {
-      followers_.emplace_back(kFirstShard + followers_.size(), router_, *store_, repairer_);
+      followers_.emplace_back(kFirstShard + followers_.size(), router_, *store_, repairer_, history_, quarantine_);
     }
   }
 
@@ -155,12 +159,27 @@ class DataServer final : public Service {
     co_return response;
   }
 
+  Task<Result<pb::ListStoredChunksResponse>> ListChunks(const pb::ListStoredChunksRequest& request) {
+    Result<pb::ListStoredChunksResponse> page =
+        co_await store_->List(ChunkId::FromProto(request.after()), kListPageSize, request.verify_content());
+    FIRN_CO_RETURN_IF_ERROR(page);
+    for (auto& chunk : *page->mutable_chunks())
+      chunk.set_is_quarantined(quarantine_.Contains(ChunkId::FromProto(chunk.id())));
+    co_return page;
+  }
+
+  Task<> CollectExpiredChunks(ShardId shard, std::vector<ChunkId> ids) {
+    if (shard - kFirstShard < followers_.size())
+      co_await followers_[shard - kFirstShard].CollectExpiredChunks(std::move(ids));
+  }
+
   Task<Result<pb::DataNodeStatus>> GetNodeStatus() {
     Result<pb::DataNodeStatus> status = co_await store_->GetStatus();
     FIRN_CO_RETURN_IF_ERROR(status);
     status->set_pending_repairs(repairer_.GetPendingCount());
     status->set_lost_chunks(repairer_.GetLostCount());
     status->set_chunks_repaired(repairer_.GetRepairedCount());
+    status->set_quarantined_chunks(quarantine_.GetItemCount());
     status->set_bytes_scrubbed(scrubbed_bytes_);
     for (const ShardFollower& follower : followers_) {
       status->set_unconfirmed_chunks(status->unconfirmed_chunks() + follower.GetUnconfirmedCount());
@@ -200,6 +219,8 @@ class DataServer final : public Service {
 
   std::unique_ptr<ChunkStore> store_;
   ShardRouter router_;
+  HistoryTracker history_;
+  Quarantine<ChunkId> quarantine_;
   ChunkRepairer repairer_;
   std::deque<ShardFollower> followers_;
   uint64_t reconciled_placement_version_ = 0;  // The followers have started to compare inventories under it.

@@ -19,10 +19,10 @@ constexpr size_t kInventoryPageSize = 1024;
 
 }  // namespace
 
-ShardFollower::ShardFollower(ShardId shard, ShardRouter& router, ChunkStore& store, ChunkRepairer& repairer)
-    : shard_(shard), router_(router), store_(store), repairer_(repairer) {
-  tasks_.Spawn(FollowEvents());
-  tasks_.Spawn(RunCollection());
+ShardFollower::ShardFollower(ShardId shard, ShardRouter& router, ChunkStore& store, ChunkRepairer& repairer,
+                             HistoryTracker& history, Quarantine<ChunkId>& quarantine)
+    : shard_(shard), router_(router), store_(store), repairer_(repairer), history_(history), quarantine_(quarantine) {
+  tasks_.Spawn(FollowRestarts());
 }
 
 void ShardFollower::TrackChunk(const ChunkId& id) { unconfirmed_.Schedule(id, GetNow() + kFenceDelay); }
@@ -32,20 +32,41 @@ void ShardFollower::RequestReconciliation() {
   repairs_skipped_.NotifyAll();
 }
 
-// The position in the event log is not stored, because the disk that held it may have been rolled back or damaged.
+// A cold start may hide a rollback that lost only changes which this node had not seen yet. So everything starts again,
+// and no earlier chunk is deleted on a verdict before it has been in quarantine.
+Task<> ShardFollower::FollowRestarts() {
+  while (true) {
+    const uint64_t restart_count = history_.GetRestartCount(shard_);
+    TaskScope tasks;
+    if (history_.GetRecord(shard_).has_position()) {
+      tasks.Spawn(FollowEvents());
+      tasks.Spawn(RunCollection());
+    }
+    co_await history_.WaitForRestart(shard_, restart_count);
+    unconfirmed_.Clear();
+  }
+}
+
 Task<> ShardFollower::FollowEvents() {
   while (true) {
     is_reconciling_ = true;
     const pb::ListChunksResponse start = co_await CallUntilAnswered(router_, shard_, methods::kListChunks, {});
+    const pb::HistoryRecord& record = history_.GetRecord(shard_);
     pb::ReadChunkEventsRequest request;
-    request.set_sequence(start.next_event_sequence());
+    request.set_sequence(record.has_next_chunk_event() ? record.next_chunk_event() : start.next_event_sequence());
     TaskScope reconciliation;
-    reconciliation.Spawn(RunReconciliation());
     while (true) {
+      // The events that this node has missed come first, because they explain most of what the inventory would find.
+      if (reconciliation.GetTaskCount() == 0 && request.sequence() >= start.next_event_sequence()) {
+        reconciliation.Spawn(RunReconciliation());
+      }
       const pb::ReadChunkEventsResponse response =
-          co_await CallUntilAnswered(router_, shard_, methods::kReadChunkEvents, request);
-      if (response.is_trimmed()) break;
+          co_await CallUntilConfirmed(router_, history_, shard_, methods::kReadChunkEvents, request);
       ApplyEvents(response);
+      if (!record.has_next_chunk_event() || record.next_chunk_event() != response.next_sequence()) {
+        history_.UpdateRecord(shard_, [&](auto& updated) { updated.set_next_chunk_event(response.next_sequence()); });
+      }
+      if (response.is_trimmed()) break;
       request.set_sequence(response.next_sequence());
       if (response.events_size() < kFullPageSize) co_await Sleep(kEventPollInterval);
     }
@@ -59,6 +80,7 @@ void ShardFollower::ApplyEvents(const pb::ReadChunkEventsResponse& response) {
   for (const pb::ChunkEvent& event : response.events()) {
     const ChunkId id = ChunkId::FromProto(event.chunk());
     unconfirmed_.Cancel(id);
+    quarantine_.Release({id});
     if (event.is_removed()) {
       repairer_.Cancel(id);
       removed_chunks.push_back(id);
@@ -76,34 +98,57 @@ void ShardFollower::ApplyEvents(const pb::ReadChunkEventsResponse& response) {
 Task<> ShardFollower::RunCollection() {
   while (true) {
     const std::vector<ChunkId> ids = co_await unconfirmed_.TakeDue(kMaxBatchSize);
-    co_await CheckChunks(ids, /*fence=*/true);
+    co_await CheckChunks(ids, CheckKind::kUnconfirmed);
     if (ids.size() < kMaxBatchSize) co_await Sleep(kCollectionInterval);
   }
 }
 
-Task<> ShardFollower::CheckChunks(const std::vector<ChunkId>& ids, bool fence) {
+Task<> ShardFollower::CheckChunks(std::vector<ChunkId> ids, CheckKind kind) {
+  const uint64_t restart_count = history_.GetRestartCount(shard_);
   pb::CheckChunksRequest request;
-  request.set_fence(fence);
+  request.set_fence(kind != CheckKind::kInventory);
   for (const ChunkId& id : ids) *request.add_chunks() = id.ToProto();
-  const pb::CheckChunksResponse response = co_await CallUntilAnswered(router_, shard_, methods::kCheckChunks, request);
-  std::vector<ChunkId> garbage;
+  const pb::CheckChunksResponse response =
+      co_await CallUntilConfirmed(router_, history_, shard_, methods::kCheckChunks, request);
+  if (restart_count != history_.GetRestartCount(shard_)) co_return;  // The next inventory finds these chunks.
+  const pb::HistoryRecord& record = history_.GetRecord(shard_);
+  const bool may_be_lost =
+      kind == CheckKind::kInventory && record.inventoried_cold_branch() != record.position().cold_branch();
+  std::vector<ChunkId> live_ids;
+  std::vector<ChunkId> unexplained_ids;
+  std::vector<ChunkId> garbage_ids;
   for (size_t index = 0; index < ids.size(); ++index) {
+    const ChunkId& id = ids[index];
     const pb::Verdict verdict = GetVerdict(response, index);
-    if (verdict == pb::VERDICT_GARBAGE) {
-      repairer_.Cancel(ids[index]);
-      garbage.push_back(ids[index]);
-    } else if (verdict != pb::VERDICT_LIVE && !unconfirmed_.Contains(ids[index])) {
-      TrackChunk(ids[index]);
+    if (verdict == pb::VERDICT_LIVE) {
+      live_ids.push_back(id);
+    } else if (may_be_lost && !unconfirmed_.Contains(id)) {
+      if (store_.HasChunk(id)) unexplained_ids.push_back(id);
+    } else if (kind != CheckKind::kExpired && quarantine_.Contains(id)) {
+      continue;
+    } else if (verdict == pb::VERDICT_GARBAGE) {
+      repairer_.Cancel(id);
+      garbage_ids.push_back(id);
+    } else if (!unconfirmed_.Contains(id)) {
+      TrackChunk(id);
     }
   }
-  store_.Remove(garbage);
+  quarantine_.Add(unexplained_ids);
+  quarantine_.Release(live_ids);
+  quarantine_.Release(garbage_ids);
+  store_.Remove(garbage_ids);
+  if (kind == CheckKind::kExpired && !garbage_ids.empty()) {
+    spdlog::warn("deleted {} chunks of shard {} whose quarantine has ended", garbage_ids.size(), shard_);
+  }
 }
 
 Task<> ShardFollower::RunReconciliation() {
   while (true) {
     is_reconciling_ = true;
     has_skipped_repairs_ = false;
+    const uint64_t cold_branch = history_.GetRecord(shard_).position().cold_branch();
     co_await CheckStoredChunks();
+    history_.UpdateRecord(shard_, [&](pb::HistoryRecord& record) { record.set_inventoried_cold_branch(cold_branch); });
     co_await FindMissingChunks();
     is_reconciling_ = has_skipped_repairs_;
     if (!has_skipped_repairs_) co_await repairs_skipped_.Wait(GetNow() + kReconciliationInterval);
@@ -138,7 +183,7 @@ Task<> ShardFollower::CheckStoredChunks() {
       if (GetShard(chunk.id().fid()) == shard_) ids.push_back(ChunkId::FromProto(chunk.id()));
     }
     if (ids.empty()) co_return;
-    co_await CheckChunks(ids, /*fence=*/false);
+    co_await CheckChunks(ids, CheckKind::kInventory);
     co_await pacer_.PayForRecords(std::ssize(ids));
     if (page->is_last_page() || std::cmp_less(ids.size(), page->chunks_size())) co_return;
     cursor = ids.back();

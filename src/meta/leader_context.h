@@ -21,6 +21,10 @@ class LeaderContext {
   // On success the state is current until the task next suspends. Call it before answering from GetState.
   virtual Task<Status> ConfirmLeadership() = 0;
 
+  // Fails with UNAVAILABLE unless the term has its branch, and the storage nodes agree with the history. Until then the
+  // shard answers no request, and proposes only history commands.
+  virtual Status CheckHistory() const = 0;
+
   // Proposes `command` at once, and returns its result as soon as it is applied. An error means that it was not
   // proposed. Leases that it invalidates are revoked in the background, and reads of those keys wait for that.
   virtual Task<Result<pb::CommandResult>> Execute(pb::Command command) = 0;

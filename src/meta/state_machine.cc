@@ -5,6 +5,7 @@
 #include "meta/namespace/inode_operations.h"
 #include "meta/namespace/plan.h"
 #include "meta/state/garbage.h"
+#include "meta/state/history.h"
 #include "meta/state/lease_keys.h"
 
 namespace firn::meta {
@@ -70,6 +71,10 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       break;
     case pb::Command::kHsm:
       hsm::ApplyCommand(state_, command.hsm(), *result.mutable_hsm());
+      break;
+    case pb::Command::kHistory:
+      CreateRootDirectory(state_);  // The first entry of a new shard begins a branch.
+      ApplyHistoryCommand(state_, command.history());
       break;
     case pb::Command::KIND_NOT_SET:
       AbortProcess(fmt::format("entry {} of shard {} has a command that this version does not know",

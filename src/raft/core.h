@@ -103,6 +103,7 @@ class Core {
   uint64_t GetTerm() const { return term_; }
   // On the leader, the index of the first entry of its term.
   uint64_t GetTermStartIndex() const { return term_start_index_; }
+  uint64_t GetPredecessorTerm() const { return predecessor_term_; }
   NodeId GetLeader() const { return leader_; }
   const Log& GetLog() const { return log_; }
   const pb::Membership& GetMembership() const { return memberships_.rbegin()->second; }
@@ -283,6 +284,7 @@ class Core {
 
   std::map<NodeId, Peer> peers_;
   uint64_t term_start_index_ = 0;
+  uint64_t predecessor_term_ = 0;  // See Replica::GetPredecessorTerm.
   TimePoint last_send_time_ = TimePoint::min();
   TimePoint lease_end_ = TimePoint::min();
   TimePoint start_up_end_ = TimePoint::min();  // Until then, leadership moves to the preferred voter.

@@ -44,6 +44,7 @@ void Core::BecomeLeader(TimePoint now) {
   is_resigning_ = false;
   start_up_end_ = is_cold_start ? now + kStartUpDuration : TimePoint::min();
   term_start_index_ = log_.GetLastIndex() + 1;
+  predecessor_term_ = is_cold_start ? 0 : log_.GetLast().term;
   UpdatePeers(now);
 
   // The last round of the election has confirmed this leader for every incarnation that voted before it.

@@ -80,6 +80,10 @@ class Replica {
   // True on a leader whose voters all answer and have caught up.
   virtual bool AreAllVotersCurrent() = 0;
 
+  // On the leader, the term of the log entry before its own first one. It is 0 if all who elected it had restarted, in
+  // which case nothing proves that their disks are the right ones.
+  virtual uint64_t GetPredecessorTerm() const = 0;
+
   virtual uint64_t GetAppliedIndex() const = 0;
   virtual NodeId GetLeaderHint() const = 0;
   virtual pb::ReplicaStatus GetStatus() const = 0;

@@ -30,6 +30,11 @@ class DueQueue {
     due_times_.erase(entry);
   }
 
+  void Clear() {
+    due_times_.clear();
+    order_.clear();
+  }
+
   bool Contains(const Key& key) const { return due_times_.contains(key); }
   size_t GetSize() const { return order_.size(); }
 

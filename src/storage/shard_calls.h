@@ -7,6 +7,7 @@
 #include "cluster/meta_methods.h"
 #include "cluster/shard_router.h"
 #include "common/retry_delays.h"
+#include "storage/history_tracker.h"
 
 // Background work of data and archive nodes has no caller to fail to, so it waits for a shard as long as it takes.
 namespace firn {
@@ -22,6 +23,16 @@ Task<Response> CallUntilAnswered(ShardRouter& router, ShardId shard, Method<Requ
     if (response.ok()) co_return *std::move(response);
     if (is_first) spdlog::warn("retrying {} on shard {}: {}", method.name, shard, response.status().ToString());
     co_await Sleep(kBackgroundRetryDelay);
+  }
+}
+
+// For a response on which something may be deleted: it also comes from the history that this node has seen.
+template <typename Request, typename Response>
+Task<Response> CallUntilConfirmed(ShardRouter& router, HistoryTracker& history, ShardId shard,
+                                  Method<Request, Response> method, const std::type_identity_t<Request>& request) {
+  while (true) {
+    Response response = co_await CallUntilAnswered(router, shard, method, request);
+    if (co_await history.Confirm(shard, response.position())) co_return response;
   }
 }
 

@@ -70,6 +70,8 @@ Task<Status> WaitForLeaders(Network& network, const ClusterConfig& config) {
   const TimePoint deadline = GetNow() + kStartTimeout;
   while (true) {
     const pb::StatusReport report = co_await CollectStatus(network, config);
+    const auto halted = std::ranges::find_if(report.shards(), &pb::ShardReport::is_halted);
+    if (halted != report.shards().end()) co_return Status(pb::CORRUPTED, halted->wait_reason());
     const auto waiting = std::ranges::find_if_not(report.shards(), &pb::ShardReport::has_status);
     if (waiting == report.shards().end()) co_return Status();
     if (GetNow() >= deadline) {

@@ -90,6 +90,7 @@ Task<Result<pb::CheckObjectsResponse>> ObjectService::CheckObjects(const pb::Che
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("objects", request.objects_size()));
   FIRN_CO_RETURN_IF_ERROR(co_await context_.ConfirmLeadership());
   pb::CheckObjectsResponse response;
+  *response.mutable_position() = context_.GetState().header().history().position();
   for (const pb::ObjectId& object : request.objects()) {
     // A verdict of garbage for another shard's object would destroy it.
     if (GetShard(object.fid()) != context_.GetState().shard()) {

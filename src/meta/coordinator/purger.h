@@ -9,6 +9,8 @@ namespace firn::meta::hsm {
 
 // Executes a shard's purge records for one term. It reads them from the applied state, so an object is never purged
 // before the unlink that frees it is durable. A record stays until every archive node has confirmed.
+// The delay runs on the shard's purge clock, which the leaders advance by monotonic time, so no wall clock can shorten
+// or extend it.
 class Purger {
  public:
   Purger(LeaderContext& context, ArchiveClient& archive);
@@ -19,6 +21,7 @@ class Purger {
     std::string next_cursor;
   };
 
+  Task<> AdvanceClock(Duration tick);
   Task<> Run(PurgeQueue queue, Duration delay);
   Batch ReadDueRecords(PurgeQueue queue, const std::string& cursor, Duration delay) const;
   Task<Status> Purge(pb::HsmCommand command);

@@ -5,6 +5,7 @@
 #include "cluster/placement.h"
 #include "common/limits.h"
 #include "meta/state/archive_state.h"
+#include "meta/state/history.h"
 #include "meta/state/layout.h"
 #include "meta/state/policy_index.h"
 
@@ -55,7 +56,7 @@ FileActions::FileActions(ShardState& state, pb::Inode& inode)
 uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
   if (action_.restore_id() == 0) {
     AbandonAttempt();  // A running archive goes back to the queue, behind the restore.
-    action_.set_restore_id(MakeActionId(state_.entry_index(), pb::ACTION_RESTORE));
+    action_.set_restore_id(MakeActionId(GetUniqueEntryIndex(state_), pb::ACTION_RESTORE));
     action_.set_restore_uid(uid);
     action_.set_request_time_ms(ToEpochMilliseconds(state_.entry_time()));
     action_.set_size(inode_.hsm().object().size());
@@ -67,7 +68,7 @@ uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
 
 uint64_t FileActions::QueueArchive(uint32_t uid, const pb::HsmFile& file) {
   if (action_.archive_id() != 0) return action_.archive_id();
-  action_.set_archive_id(MakeActionId(state_.entry_index(), pb::ACTION_ARCHIVE));
+  action_.set_archive_id(MakeActionId(GetUniqueEntryIndex(state_), pb::ACTION_ARCHIVE));
   action_.set_archive_uid(uid);
   if (action_.restore_id() == 0) action_.set_request_time_ms(ToEpochMilliseconds(state_.entry_time()));
   action_.set_parent(file.parent());

@@ -67,6 +67,7 @@ void AddPurgeRecord(ShardState& state, PurgeQueue queue, const pb::ObjectId& obj
   pb::PurgeRecord record;
   *record.mutable_object() = object;
   record.set_time(state.entry_time());
+  record.set_purge_clock_ns(state.header().purge_clock_ns());
   std::string key = MakeKey(Table::kPurge, static_cast<uint8_t>(queue), state.entry_index(), object.fid(),
                             object.action_id(), object.attempt());
   state.Put(MakePurgeIndexKey(object), key);

@@ -43,8 +43,10 @@ Task<Result<pb::ReadChunkEventsResponse>> ChunkService::ReadEvents(const CallCon
     co_await Sleep(kEventBatchDelay);
   }
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  FIRN_CO_RETURN_IF_ERROR(core_.CheckHistory());
 
   pb::ReadChunkEventsResponse response;
+  *response.mutable_position() = state.header().history().position();
   if (request.sequence() < state.header().first_chunk_event() ||
       request.sequence() > state.header().next_chunk_event()) {
     response.set_is_trimmed(true);
@@ -73,8 +75,12 @@ Task<Result<pb::CheckChunksResponse>> ChunkService::CheckChunks(const CallContex
   }
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
   pb::CheckChunksResponse response;
+  *response.mutable_position() = core_.GetState().header().history().position();
   for (const pb::ChunkId& chunk : request.chunks()) {
-    response.add_verdicts(GetChunkVerdict(core_.GetState(), ChunkId::FromProto(chunk)));
+    // Only a history that was given up can have issued this epoch. No entry can fence it, or commit it.
+    const bool is_from_lost_history = response.position().generation() > 0 && chunk.epoch() > core_.GetAppliedIndex();
+    response.add_verdicts(is_from_lost_history ? pb::VERDICT_GARBAGE
+                                               : GetChunkVerdict(core_.GetState(), ChunkId::FromProto(chunk)));
   }
   co_return response;
 }

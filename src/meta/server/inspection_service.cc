@@ -61,6 +61,10 @@ Task<Result<pb::ShardStatus>> InspectionService::GetShardStatus(const CallContex
                                                                 const pb::Empty& /*request*/) {
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
   pb::ShardStatus status;
+  if (const Status history = core_.CheckHistory(); !history.ok()) {
+    if (core_.GetState().header().history().conflicts().empty()) co_return history;
+    status.set_history_conflict(history.message());
+  }
   *status.mutable_counters() = core_.GetState().header().counters();
   status.set_leader(core_.GetEnvironment().node);
   status.set_pending_transactions(core_.GetIntents().GetIntents().size());
@@ -74,6 +78,7 @@ Task<Result<pb::ShardStatus>> InspectionService::GetShardStatus(const CallContex
 Task<Result<pb::ScanShardResponse>> InspectionService::ScanShard(const CallContext& /*context*/,
                                                                  const pb::ScanShardRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  FIRN_CO_RETURN_IF_ERROR(core_.CheckHistory());
   const ShardState& state = core_.GetState();
   const std::string begin = request.cursor().empty() ? MakeKey(Table::kInode) : request.cursor();
   const auto table = static_cast<Table>(begin.front());

@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/retry_delays.h"
+#include "meta/state/history.h"
 #include "meta/state/lease_keys.h"
 
 namespace firn::meta {
@@ -27,7 +28,6 @@ LeaderCore::LeaderCore(const ShardResources& resources, uint64_t term)
       sessions_(term, GetConfig().lease_duration, GetConfig().session_lease_duration, GetStoredSessions()) {
   sessions_.SetBacklogCallback([this](TimePoint arrival_time) { GetNetwork().YieldToBacklog(arrival_time); });
   if (!sessions_.IsGracePeriodOver()) tasks_.Spawn(LogGracePeriod());
-  tasks_.Spawn(CreateRootDirectory());
   tasks_.Spawn(ExpireSessions());
 }
 
@@ -38,16 +38,12 @@ Task<> LeaderCore::LogGracePeriod() {
                ToMilliseconds(GetNow() - start_time), sessions_.GetDetachedCount());
 }
 
-bool LeaderCore::HasRootDirectory() const {
-  return GetShardId() != kFirstShard || GetState().header().last_fid_sequence() != 0;
-}
-
-Task<> LeaderCore::CreateRootDirectory() {
-  pb::Command command;
-  command.mutable_create_root();
-  while (!HasRootDirectory()) {
-    if (!(co_await Execute(command)).ok()) co_await Sleep(kLeaderRetryDelay);
-  }
+Status LeaderCore::CheckHistory() const {
+  const pb::ShardHistory& history = GetState().header().history();
+  if (!history.conflicts().empty()) return {pb::UNAVAILABLE, DescribeConflicts(GetState(), resources_.router.GetMap())};
+  if (has_branch_ && !history.is_unverified()) return {};
+  return {pb::UNAVAILABLE,
+          fmt::format("shard {} waits for a data or archive node to confirm its history", GetShardId())};
 }
 
 Task<Status> LeaderCore::ConfirmLeadership() {
@@ -58,13 +54,10 @@ Task<Status> LeaderCore::ConfirmLeadership() {
   co_return Status();
 }
 
-bool LeaderCore::CanServeReads() {
-  return sessions_.IsGracePeriodOver() && HasRootDirectory() && resources_.replica.HasReadLease();
-}
+bool LeaderCore::CanServeReads() { return sessions_.IsGracePeriodOver() && resources_.replica.HasReadLease(); }
 
 Task<Status> LeaderCore::WaitUntilReadsCanBeServed() {
   co_await sessions_.WaitForGracePeriod();
-  while (!HasRootDirectory()) co_await Sleep(kLeaderRetryDelay);
   co_return co_await ConfirmLeadership();
 }
 
@@ -83,6 +76,7 @@ Task<> LeaderCore::WaitForRevocations(pb::Lease lease) {
 
 Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, TimePoint deadline) {
   for (bool has_waited = false;; has_waited = true) {
+    if (!command.has_history()) FIRN_CO_RETURN_IF_ERROR(CheckHistory());
     command.set_time(GetWallTime());
     command.set_version(pb::CommandVersion_MAX);
     const Result<uint64_t> index = resources_.replica.Propose(command.SerializeAsString());

@@ -38,6 +38,7 @@ class LeaderCore final : public LeaderContext {
   uint64_t GetTerm() const override { return term_; }
   const ShardState& GetState() const override { return resources_.state_machine.GetState(); }
   Task<Status> ConfirmLeadership() override;
+  Status CheckHistory() const override;
   Task<Result<pb::CommandResult>> Execute(pb::Command command) override;
   Task<> WaitForRevocations(pb::Lease lease) override;
 
@@ -48,6 +49,8 @@ class LeaderCore final : public LeaderContext {
   const SessionStore& GetStoredSessions() const { return resources_.state_machine.GetSessions(); }
   SessionTable& GetSessions() { return sessions_; }
   uint64_t GetAppliedIndex() const { return resources_.replica.GetAppliedIndex(); }
+
+  void SetHasBranch(bool has_branch) { has_branch_ = has_branch; }
 
   // Whether a read may be answered now. Unlike ConfirmLeadership, it also requires the end of the grace period.
   bool CanServeReads();
@@ -73,13 +76,12 @@ class LeaderCore final : public LeaderContext {
 
  private:
   Task<> LogGracePeriod();
-  bool HasRootDirectory() const;
-  Task<> CreateRootDirectory();
   Task<> ExpireSessions();
   Task<> CloseSession(uint64_t session_id);
 
   const ShardResources resources_;
   const uint64_t term_;
+  bool has_branch_ = false;
   SessionTable sessions_;
   std::map<uint64_t, Future<Applied>> proposals_;  // By log index.
   std::map<uint64_t, Notifier> intent_ends_;       // By intent.

@@ -68,6 +68,10 @@ LeaderDispatcher<Component> MetaLane::MakeDispatcher(Selector get_component) {
             if (shard == nullptr) return pb::NOT_LEADER;
             const Result<Leader*> leader = shard->GetLeader();
             if (!leader.ok()) return leader.status();
+            // These two say why the shard does not serve, and check the history themselves where they must.
+            if constexpr (!std::is_same_v<Component, HistoryService> && !std::is_same_v<Component, InspectionService>) {
+              FIRN_RETURN_IF_ERROR((*leader)->core.CheckHistory());
+            }
             return Route{&std::invoke(get_component, **leader), &(*leader)->request_tasks};
           }};
 }
@@ -97,6 +101,10 @@ void MetaLane::RegisterMethods() {
   chunks.Register(methods::kListChunks, &ChunkService::ListChunks);
   chunks.Register(methods::kReadChunkEvents, &ChunkService::ReadEvents);
   chunks.Register(methods::kCheckChunks, &ChunkService::CheckChunks);
+
+  auto history = MakeDispatcher<HistoryService>(&Leader::history);
+  history.Register(methods::kFollowHistory, &HistoryService::Follow);
+  history.Register(methods::kAcceptHistory, &HistoryService::Accept);
 
   auto inspection = MakeDispatcher<InspectionService>(&Leader::inspection);
   inspection.Register(methods::kGetShardStatus, &InspectionService::GetShardStatus);

@@ -4,6 +4,7 @@
 
 #include "meta/membership/replica_host.h"
 #include "meta/server/chunk_service.h"
+#include "meta/server/history_service.h"
 #include "meta/server/inspection_service.h"
 #include "meta/server/lock_service.h"
 #include "meta/server/mutation_service.h"
@@ -16,9 +17,11 @@ namespace firn::meta {
 
 // Everything that exists only while this node leads a shard. Each member uses only the ones above it.
 struct Leader {
-  Leader(const ShardResources& resources, uint64_t term) : core(resources, term) {}
+  Leader(const ShardResources& resources, uint64_t term)
+      : core(resources, term), history(core, resources.replica.GetPredecessorTerm()) {}
 
   LeaderCore core;
+  HistoryService history;
   std::unique_ptr<hsm::Coordinator> coordinator = hsm::Coordinator::Create(core);
   TransactionCoordinator transactions{core};
   TransactionParticipant participant{core};

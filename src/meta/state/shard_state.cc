@@ -65,7 +65,13 @@ void ShardState::BeginEntry(uint64_t index, WallTime time, pb::CommandVersion ve
 
 Effects ShardState::FinishEntry(WriteBatch& batch) {
   FinishChunkReferences();
-  if (std::exchange(is_header_changed_, false)) batch.Put(MakeKey(Table::kHeader), header_.SerializeAsString());
+  if (std::exchange(is_header_changed_, false)) {
+    if (header_.has_history()) {
+      pb::HistoryPosition& position = *header_.mutable_history()->mutable_position();
+      position.set_change_count(position.change_count() + 1);
+    }
+    batch.Put(MakeKey(Table::kHeader), header_.SerializeAsString());
+  }
   for (auto& [key, value] : writes_) value ? batch.Put(key, std::move(*value)) : batch.Delete(key);
   writes_.clear();
   prefetched_.clear();

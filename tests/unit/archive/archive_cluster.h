@@ -18,6 +18,7 @@ namespace firn {
 class FakeObjectShard {
  public:
   explicit FakeObjectShard(Network& network) : server_(network) {
+    ServeConstantHistory(server_);
     server_.Register(methods::kListObjects, [this](const CallContext&, auto& request) { return List(request); });
     server_.Register(methods::kCheckObjects, [this](const CallContext&, auto& request) { return Check(request); });
     server_.Register(methods::kRelocateObjects, [this](const CallContext&, auto& request) { return Move(request); });
@@ -100,6 +101,7 @@ struct ArchiveCluster {
     config.archive_drive_count = 2 * drives_per_node;
     config.archive_bandwidth = 16 * kMiB;
     config.archive_volume_size = volume_size;
+    config.purge_delay = 1s;
     return config;
   }
 
@@ -184,7 +186,8 @@ struct ArchiveCluster {
   void Purge(NodeId node, const ObjectSizes& sizes) {
     std::vector<ObjectId> ids;
     for (const auto& [number, size] : sizes) ids.push_back(MakeObjectId(number));
-    ASSERT_TRUE(world.Run(meta, ArchiveClient::Create(meta.GetNetwork(), config)->PurgeObjects(node, ids, 1s)).ok());
+    ASSERT_TRUE(
+        world.Run(meta, ArchiveClient::Create(meta.GetNetwork(), config)->PurgeObjects(node, ids, {}, 1s)).ok());
   }
   pb::ArchiveNodeStatus GetNodeStatus(NodeId node) { return *RunOnMover(client.GetNodeStatus(node, 1s)); }
 

@@ -19,6 +19,7 @@ namespace firn {
 class FakeChunkShard {
  public:
   explicit FakeChunkShard(Network& network) : server_(network) {
+    ServeConstantHistory(server_);
     server_.Register(methods::kListChunks, [this](const CallContext&, auto& request) { return List(request); });
     server_.Register(methods::kReadChunkEvents, [this](const CallContext&, auto& request) { return Poll(request); });
     server_.Register(methods::kCheckChunks, [this](const CallContext&, auto& request) { return Check(request); });

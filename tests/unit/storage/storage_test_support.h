@@ -5,6 +5,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/meta_methods.h"
+#include "rpc/server.h"
 #include "sim/runtime/world.h"
 
 namespace firn {
@@ -32,6 +34,18 @@ inline int CorruptStoredBytes(sim::SimDisk& disk, std::string_view bytes) {
     ++count;
   }
   return count;
+}
+
+// Lets a fake shard have a history that never changes: the default position.
+inline void ServeConstantHistory(RpcServer& server) {
+  server.Register(methods::kFollowHistory,
+                  [](const CallContext&, pb::HistoryClaim& claim) -> Task<Result<pb::FollowHistoryResponse>> {
+                    if (claim.has_position()) co_await Sleep(kLongPollDuration);
+                    pb::FollowHistoryResponse response;
+                    response.mutable_position();
+                    response.set_is_continuous(claim.has_position());
+                    co_return response;
+                  });
 }
 
 inline void RestartWithImage(sim::Process& process, sim::DiskImage image) {

@@ -1,0 +1,39 @@
+#include <iostream>
+
+#include "admin/accept_history.h"
+#include "cli/cluster_operator.h"
+#include "cli/commands.h"
+#include "cli/config_options.h"
+
+namespace firn {
+namespace {
+
+ExitStatus RunAcceptHistory(const ClusterFiles& files) {
+  const auto cluster = ClusterOperator::Connect(files);
+  if (!cluster.ok()) return ReportOperatorError(cluster.status());
+  const Result<Network*> network = (*cluster)->GetPrivilegedNetwork();
+  if (!network.ok()) return ReportStatus(network.status());
+  const Result<std::vector<ShardId>> shards = (*cluster)->Run(AcceptHistory(**network, (*cluster)->GetConfig()));
+  if (!shards.ok()) return ReportStatus(shards.status());
+  for (ShardId shard : *shards) std::cout << fmt::format("Shard {} serves its present metadata.\n", shard);
+  if (shards->empty()) std::cout << "No shard is halted.\n";
+  return ExitStatus::kSuccess;
+}
+
+}  // namespace
+
+void AddAcceptHistoryCommand(CLI::App& app, ExitStatus& exit_status) {
+  auto files = std::make_shared<ClusterFiles>();
+  CLI::App& command = *app.add_subcommand("accept-history", "Let halted shards continue with older or empty metadata");
+  AddConfigOptions(command, *files)->required();
+  command.footer(
+      R"(A shard halts when a data or archive node has seen changes that its metadata lacks. If the right metadata
+disks still exist, restart the metadata nodes on them instead. This command gives those changes up. Chunks and archive
+copies that only they named are deleted after purge_delay. Unmount all clients first. Needs a metadata node's key.
+
+Example:
+  firn accept-history --config /etc/firn/firn.toml)");
+  command.callback([files, &exit_status] { exit_status = RunAcceptHistory(*files); });
+}
+
+}  // namespace firn

@@ -1,0 +1,124 @@
+#include "meta/server/history_service.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "common/retry_delays.h"
+#include "meta/state/history.h"
+
+namespace firn::meta {
+namespace {
+
+// How long a cold start waits for the other storage nodes once one has reported. A later report still halts the shard.
+constexpr Duration kReportTimeout = 2s;
+
+}  // namespace
+
+// A predecessor that logged no branch may have been elected in a cold start.
+HistoryService::HistoryService(LeaderCore& core, uint64_t predecessor_term) : core_(core) {
+  tasks_.Spawn(RunStart(/*is_cold=*/predecessor_term == 0 || predecessor_term != GetHistory().branch_term()));
+}
+
+Task<Status> HistoryService::Execute(pb::HistoryCommand history_command) {
+  pb::Command command;
+  *command.mutable_history() = std::move(history_command);
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));
+  history_changed_.NotifyAll();
+  co_return Status();
+}
+
+Task<> HistoryService::RunStart(bool is_cold) {
+  pb::HistoryCommand command;
+  command.mutable_begin_branch()->set_branch(branch_);
+  command.mutable_begin_branch()->set_term(core_.GetTerm());
+  command.mutable_begin_branch()->set_is_cold(is_cold);
+  while (true) {
+    // After a failover, other entries need only follow this one in the log. A refused proposal does not suspend.
+    core_.SetHasBranch(!is_cold);
+    if ((co_await Execute(command)).ok()) break;
+    core_.SetHasBranch(false);
+    co_await Sleep(kLeaderRetryDelay);
+  }
+  core_.SetHasBranch(true);
+  if (!GetHistory().conflicts().empty()) spdlog::error("{}", core_.CheckHistory().message());
+  if (!GetHistory().is_unverified()) co_return;
+  co_await WaitForReports();
+  command.set_finish_verification(true);
+  while (!(co_await Execute(command)).ok()) co_await Sleep(kLeaderRetryDelay);
+}
+
+Task<> HistoryService::WaitForReports() {
+  const auto is_awaited = [this](const pb::MapNode& node) {
+    return (node.role() == kDataRole || node.role() == kArchiveRole) && !reported_nodes_.contains(node.id()) &&
+           HoldsData(core_.GetRouter().GetMap(), node.id());
+  };
+  TimePoint deadline = kNoDeadline;
+  while (GetNow() < deadline && std::ranges::any_of(core_.GetRouter().GetMap().nodes(), is_awaited)) {
+    if (!reported_nodes_.empty()) deadline = std::min(deadline, GetNow() + kReportTimeout);
+    co_await node_reported_.Wait(deadline);
+  }
+}
+
+Task<Status> HistoryService::WaitForBranch() {
+  const TimePoint deadline = GetNow() + kLongPollDuration;
+  while (GetHistory().position().branch() != branch_) {
+    if (!co_await history_changed_.Wait(deadline)) co_return Status(pb::UNAVAILABLE, "the term has no branch yet");
+  }
+  co_return co_await core_.ConfirmLeadership();
+}
+
+Task<Status> HistoryService::RecordClaim(NodeId node, const pb::HistoryClaim& claim) {
+  const auto& conflicts = GetHistory().conflicts();
+  const auto conflict = std::ranges::find(conflicts, node, &pb::HistoryConflict::node);
+  const bool is_known = conflict != conflicts.end();
+  // A claim is judged once, because the log of a halted shard still grows with each election.
+  if (is_known && conflict->claim().SerializeAsString() == claim.SerializeAsString()) co_return Status();
+  pb::HistoryCommand command;
+  if (IsConflicting(core_.GetState(), core_.GetAppliedIndex(), claim)) {
+    command.mutable_add_conflict()->set_node(node);
+    *command.mutable_add_conflict()->mutable_claim() = claim;
+    FIRN_CO_RETURN_IF_ERROR(co_await Execute(command));
+    spdlog::error("{}", core_.CheckHistory().message());
+  } else if (is_known) {
+    command.set_remove_conflict(node);
+    FIRN_CO_RETURN_IF_ERROR(co_await Execute(command));
+    spdlog::warn("shard {}: node {} no longer contradicts the history", core_.GetShardId(), node);
+  }
+  co_return Status();
+}
+
+Task<Result<pb::FollowHistoryResponse>> HistoryService::Follow(const CallContext& context,
+                                                               const pb::HistoryClaim& claim) {
+  FIRN_CO_RETURN_IF_ERROR(co_await WaitForBranch());
+  FIRN_CO_RETURN_IF_ERROR(co_await RecordClaim(context.node, claim));
+  if (reported_nodes_.insert(context.node).second) node_reported_.NotifyAll();
+  if (claim.position().branch() == branch_ || !core_.CheckHistory().ok()) {
+    co_await history_changed_.Wait(GetNow() + kLongPollDuration);
+  }
+  pb::FollowHistoryResponse response;
+  if (const Status status = core_.CheckHistory(); status.ok()) {
+    *response.mutable_position() = GetHistory().position();
+    response.set_is_continuous(claim.has_position() && ContainsPosition(core_.GetState(), claim.position()));
+  } else if (!GetHistory().conflicts().empty()) {
+    response.set_conflict(status.message());
+  }
+  co_return response;
+}
+
+Task<Result<pb::AcceptHistoryResponse>> HistoryService::Accept(const CallContext& /*context*/,
+                                                               const pb::Empty& /*request*/) {
+  FIRN_CO_RETURN_IF_ERROR(co_await WaitForBranch());
+  // The reports tell which FIDs and generations the lost history has used.
+  if (GetHistory().is_unverified()) co_return Status(pb::UNAVAILABLE, core_.CheckHistory().message());
+  pb::AcceptHistoryResponse response;
+  response.set_was_halted(!GetHistory().conflicts().empty());
+  if (!response.was_halted()) co_return response;
+  pb::HistoryCommand command;
+  command.set_accept(true);
+  FIRN_CO_RETURN_IF_ERROR(co_await Execute(command));
+  spdlog::warn("shard {}: an operator has accepted the history", core_.GetShardId());
+  co_return response;
+}
+
+}  // namespace firn::meta

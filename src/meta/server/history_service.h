@@ -1,0 +1,35 @@
+#pragma once
+
+#include <set>
+
+#include "meta/server/leader_core.h"
+
+namespace firn::meta {
+
+// Begins the term's branch of the history, and halts the shard while a storage node has seen changes that it lacks.
+// After a cold start the shard serves only once the storage nodes have reported. See docs/history.md.
+class HistoryService {
+ public:
+  // `predecessor_term` is that of raft::Replica::GetPredecessorTerm.
+  HistoryService(LeaderCore& core, uint64_t predecessor_term);
+
+  Task<Result<pb::FollowHistoryResponse>> Follow(const CallContext& context, const pb::HistoryClaim& claim);
+  Task<Result<pb::AcceptHistoryResponse>> Accept(const CallContext& context, const pb::Empty& request);
+
+ private:
+  const pb::ShardHistory& GetHistory() const { return core_.GetState().header().history(); }
+  Task<Status> Execute(pb::HistoryCommand history_command);
+  Task<> RunStart(bool is_cold);
+  Task<> WaitForReports();
+  Task<Status> WaitForBranch();
+  Task<Status> RecordClaim(NodeId node, const pb::HistoryClaim& claim);
+
+  LeaderCore& core_;
+  const uint64_t branch_ = GetRandom() | 1;
+  std::set<NodeId> reported_nodes_;
+  Notifier node_reported_;
+  Notifier history_changed_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::meta

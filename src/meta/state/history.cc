@@ -1,0 +1,103 @@
+#include "meta/state/history.h"
+
+#include <algorithm>
+
+#include <fmt/format.h>
+
+#include "cluster/cluster_map.h"
+
+namespace firn::meta {
+namespace {
+
+// The lost history may have issued FIDs that no storage node has seen.
+constexpr uint64_t kSkippedFidCount = uint64_t{1} << 32;
+constexpr int kEntryIndexBits = 48;
+
+void BeginBranch(ShardState& state, const pb::HistoryCommand::BeginBranch& begin) {
+  pb::ShardHistory& history = *state.mutable_header().mutable_history();
+  pb::HistoryPosition& position = *history.mutable_position();
+  if (position.branch() != 0) state.Put(MakeKey(Table::kBranch, position.branch()), position.SerializeAsString());
+  position.set_branch(begin.branch());
+  history.set_branch_term(begin.term());
+  if (!begin.is_cold()) return;
+  position.set_cold_branch(begin.branch());
+  history.set_is_unverified(true);
+}
+
+void RemoveConflict(ShardState& state, NodeId node) {
+  auto& conflicts = *state.mutable_header().mutable_history()->mutable_conflicts();
+  const auto conflict = std::ranges::find(conflicts, node, &pb::HistoryConflict::node);
+  if (conflict != conflicts.end()) conflicts.erase(conflict);
+}
+
+void AcceptHistory(ShardState& state) {
+  pb::ShardHeader& header = state.mutable_header();
+  pb::ShardHistory& history = *header.mutable_history();
+  uint32_t generation = history.position().generation();
+  uint64_t fid_sequence = header.last_fid_sequence();
+  for (const pb::HistoryConflict& conflict : history.conflicts()) {
+    generation = std::max(generation, conflict.claim().position().generation());
+    fid_sequence = std::max(fid_sequence, conflict.claim().highest_fid_sequence());
+  }
+  history.mutable_position()->set_generation(generation + 1);
+  header.set_last_fid_sequence(fid_sequence + kSkippedFidCount);
+  history.clear_conflicts();
+  history.set_is_unverified(false);
+}
+
+}  // namespace
+
+void ApplyHistoryCommand(ShardState& state, const pb::HistoryCommand& command) {
+  switch (command.kind_case()) {
+    case pb::HistoryCommand::kBeginBranch:
+      return BeginBranch(state, command.begin_branch());
+    case pb::HistoryCommand::kFinishVerification:
+      return state.mutable_header().mutable_history()->set_is_unverified(false);
+    case pb::HistoryCommand::kAddConflict:
+      RemoveConflict(state, command.add_conflict().node());
+      *state.mutable_header().mutable_history()->add_conflicts() = command.add_conflict();
+      return;
+    case pb::HistoryCommand::kRemoveConflict:
+      return RemoveConflict(state, command.remove_conflict());
+    case pb::HistoryCommand::kAccept:
+      return AcceptHistory(state);
+    case pb::HistoryCommand::KIND_NOT_SET:
+      AbortProcess(fmt::format("entry {} of shard {} has a history command that this version does not know",
+                               state.entry_index(), state.shard()));
+  }
+}
+
+bool ContainsPosition(const ShardState& state, const pb::HistoryPosition& position) {
+  const pb::HistoryPosition& current = state.header().history().position();
+  const std::optional<pb::HistoryPosition> branch_end =
+      position.branch() == current.branch()
+          ? current
+          : state.GetRecord<pb::HistoryPosition>(MakeKey(Table::kBranch, position.branch()));
+  return branch_end && position.change_count() <= branch_end->change_count();
+}
+
+bool IsConflicting(const ShardState& state, uint64_t applied_index, const pb::HistoryClaim& claim) {
+  if (claim.position().generation() < state.header().history().position().generation()) return false;
+  if (claim.has_position()) return !ContainsPosition(state, claim.position());
+  return claim.highest_fid_sequence() > state.header().last_fid_sequence() || claim.log_index() > applied_index;
+}
+
+std::string DescribeConflicts(const ShardState& state, const pb::ClusterMap& map) {
+  std::vector<std::string> names;
+  for (const pb::HistoryConflict& conflict : state.header().history().conflicts()) {
+    const pb::MapNode* node = FindNode(map, conflict.node());
+    names.push_back(node != nullptr ? node->name() : fmt::format("node {}", conflict.node()));
+  }
+  std::ranges::sort(names);
+  return fmt::format(
+      "shard {} is halted: its metadata is empty, old or from another history, and lacks changes seen by {}. Nothing "
+      "is deleted meanwhile. Restart the metadata nodes on the right disks, or give those changes up with "
+      "`firn accept-history`",
+      state.shard(), fmt::join(names, ", "));
+}
+
+uint64_t GetUniqueEntryIndex(const ShardState& state) {
+  return (uint64_t{state.header().history().position().generation()} << kEntryIndexBits) + state.entry_index();
+}
+
+}  // namespace firn::meta

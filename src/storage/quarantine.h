@@ -1,0 +1,131 @@
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include <spdlog/spdlog.h>
+
+#include "common/ids.h"
+#include "common/limits.h"
+#include "io/task_scope.h"
+#include "proto/history.pb.h"
+#include "storage/record_store.h"
+
+namespace firn {
+
+// The chunks or copies that no shard names, although no committed record has removed them. They stay readable for
+// `delay` of the node's running time, so a wall clock that is ahead cannot shorten it. `Id` is ChunkId or ObjectId.
+template <typename Id>
+class Quarantine {
+ public:
+  // Gets expired items of one shard. It releases them, and deletes those that are still garbage.
+  using ExpiryHandler = Function<Task<>(ShardId, std::vector<Id>)>;
+
+  Quarantine(KeyValueStore& store, Duration delay, ExpiryHandler handle_expiry)
+      : store_(store),
+        delay_(delay),
+        handle_expiry_(std::move(handle_expiry)),
+        summary_(FindRecord<pb::QuarantineRecord>(store, kClockKey).value_or(pb::QuarantineRecord())),
+        clock_origin_(GetNow() - Duration(summary_.clock_ns())) {
+    tasks_.Spawn(RunExpiry());
+  }
+
+  uint64_t GetItemCount() const { return summary_.item_count(); }
+  bool Contains(const Id& id) const { return GetItemCount() > 0 && store_.Get(MakeKey(id)).has_value(); }
+
+  // Both take distinct ids, and skip those that need no change.
+  void Add(std::vector<Id> ids) {
+    std::erase_if(ids, [this](const Id& id) { return Contains(id); });
+    if (ids.empty()) return;
+    std::string start_time;
+    AppendBigEndian(start_time, static_cast<uint64_t>(GetClock().count()));
+    WriteBatch batch;
+    std::vector<std::string> names;
+    for (const Id& id : ids) {
+      batch.Put(MakeKey(id), start_time);
+      const auto& [fid, index, number] = id;
+      names.push_back(fmt::format("{:#x}:{}:{:#x}", fid, index, number));
+    }
+    summary_.set_item_count(GetItemCount() + ids.size());
+    Commit(std::move(batch));
+    spdlog::warn("shard {} does not name {} stored items, which stay in quarantine for purge_delay: {}",
+                 GetShard(ids.front().fid), ids.size(), fmt::join(names, " "));
+  }
+
+  void Release(const std::vector<Id>& ids) {
+    WriteBatch batch;
+    for (const Id& id : ids) {
+      if (Contains(id)) batch.Delete(MakeKey(id));
+    }
+    if (batch.operations.empty()) return;
+    summary_.set_item_count(GetItemCount() - batch.operations.size());
+    Commit(std::move(batch));
+  }
+
+ private:
+  static constexpr char kItemPrefix = 'q';
+  static constexpr std::string_view kClockKey = "Q";
+  static constexpr Duration kMinTickInterval = 1s;
+  static constexpr Duration kMaxTickInterval = 1min;
+
+  static std::string MakeKey(const Id& id) {
+    const auto& [fid, index, number] = id;
+    return MakeRecordKey(kItemPrefix, fid, index, number);
+  }
+
+  static Id ParseKey(std::string_view key) {
+    Id id;
+    auto& [fid, index, number] = id;
+    fid = ConsumeBigEndian<Fid>(key);
+    index = ConsumeBigEndian<uint64_t>(key);
+    number = ConsumeBigEndian<std::remove_reference_t<decltype(number)>>(key);
+    return id;
+  }
+
+  Duration GetClock() const { return GetNow() - clock_origin_; }
+
+  void Commit(WriteBatch batch) {
+    summary_.set_clock_ns(GetClock().count());
+    batch.Put(std::string(kClockKey), summary_.SerializeAsString());
+    store_.Write(batch);
+  }
+
+  Task<> RunExpiry() {
+    for (Duration earliest_start = 0s;;) {
+      co_await Sleep(std::clamp(delay_ / 8, kMinTickInterval, kMaxTickInterval));
+      if (GetItemCount() == 0) continue;
+      Commit({});
+      if (GetClock() - earliest_start >= delay_) earliest_start = co_await ExpireItems();
+    }
+  }
+
+  // Returns a lower bound of the start times of the remaining items.
+  Task<Duration> ExpireItems() {
+    Duration earliest_start = GetClock();
+    for (std::string cursor(1, kItemPrefix);;) {
+      std::map<ShardId, std::vector<Id>> expired_ids;
+      size_t item_count = 0;
+      ScanAfter(store_, std::string(cursor), kMaxBatchSize, [&](std::string_view key, std::string_view value) {
+        const Id id = ParseKey(key);
+        const Duration start_time(ConsumeBigEndian<uint64_t>(value));
+        earliest_start = std::min(earliest_start, start_time);
+        if (GetClock() - start_time >= delay_) expired_ids[GetShard(id.fid)].push_back(id);
+        cursor = MakeKey(id);
+        ++item_count;
+      });
+      if (item_count == 0) co_return earliest_start;
+      for (auto& [shard, ids] : expired_ids) co_await handle_expiry_(shard, std::move(ids));
+      co_await Sleep(10ms);
+    }
+  }
+
+  KeyValueStore& store_;
+  const Duration delay_;
+  ExpiryHandler handle_expiry_;
+  pb::QuarantineRecord summary_;
+  const TimePoint clock_origin_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn
