@@ -119,6 +119,13 @@ groups:
         annotations:
           summary: "The 99th percentile of changes on {{ $labels.instance }} is {{ $value }} s"
           runbook: runbook.md#a-dead-node
+      - alert: FirnSlowClient
+        expr: max by (client) (firn_shard_slow_clients) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The client {{ $labels.client }} answers late, and gets no leases"
+          runbook: runbook.md#a-slow-client
       - alert: FirnCertificateExpiring
         expr: firn_certificate_expiry_time_seconds - time() < 30 * 86400
         for: 0m

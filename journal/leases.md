@@ -11,7 +11,7 @@ or its reply reveals the first one.
 **How to keep that linear?** Behind a dead client, a directory with 10,000 changes a second has 30,000 pending entries,
 each overlapping all earlier ones through the directory's times. Each key therefore remembers only its latest pending
 entry, which depends on the one before. Completion and destruction both walk that chain without recursion (the unit test
-uses 100,000).
+uses 100,000). Changes of different names no longer form such a chain; see `slow-clients.md`.
 
 **Should a read wait and then read, or read and then wait?** Waiting for a quiet moment starves `stat` of a busy
 directory, where some change is always pending. So a read takes its answer at once, grants no lease on pending keys, and

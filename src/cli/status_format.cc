@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iostream>
+#include <set>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
@@ -140,6 +141,14 @@ Json FormatOldestWait(const pb::StatusReport& report) {
   return oldest;
 }
 
+std::set<std::string> ListSlowClients(const pb::StatusReport& report) {
+  std::set<std::string> names;
+  for (const pb::ShardReport& shard : report.shards()) {
+    names.insert(shard.status().slow_clients().begin(), shard.status().slow_clients().end());
+  }
+  return names;
+}
+
 std::string DescribeWait(const Json& wait) {
   if (wait.is_null()) return "none";
   return fmt::format("{:.1f} s: {}", wait["age_ms"].get<double>() / 1000, wait["reason"].get<std::string>());
@@ -172,6 +181,9 @@ void PrintTotals(const Json& status) {
       {"Archive", fmt::format("{} objects, {} stored, {} read, {} volume mounts", archive["objects"].dump(),
                               FormatBytes(archive["bytes_stored"]), FormatBytes(archive["bytes_read"]),
                               archive["volume_mounts"].dump())}};
+  for (const Json& name : status["slow_clients"]) {
+    rows.push_back({"Slow client", name.get<std::string>() + " answers late, and gets no leases"});
+  }
   if (const Json& limits = archive["limits"]; !limits.is_null()) {
     rows.push_back({"Drives", fmt::format("{} of {} busy; {} a mount, {}/s each", busy_count, archive["drives"].size(),
                                           FormatDuration(Duration(limits["mount_latency_ns"].get<int64_t>())),
@@ -256,6 +268,7 @@ Json FormatStatusAsJson(const pb::StatusReport& report) {
                  {"fast_tier", FormatFastTier(report)},
                  {"data", SumFields(report.nodes(), &pb::NodeReport::data)},
                  {"archive", FormatArchive(report, counters)},
+                 {"slow_clients", ListSlowClients(report)},
                  {"cluster_id", report.cluster_id()},
                  {"unreachable_nodes", Json::array()}};
   for (const pb::ShardReport& shard : report.shards()) status["shards"].push_back(FormatShard(report, shard));

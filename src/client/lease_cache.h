@@ -47,7 +47,7 @@ class LeaseCache {
   std::shared_ptr<const LayoutWindow> FindLayout(Fid fid, uint64_t offset);
   const std::string* FindSymlinkTarget(Fid fid);
 
-  // Ignores the session lease, so the result can be outdated after a change of leader.
+  // Ignores the session lease, so the result can be outdated if the client has been out of reach of the leader.
   const Name* FindLeasedName(Fid parent, std::string_view name);
   // What the name referred to when last seen, with or without a lease. Good enough for the FID that a mutation
   // expects, because the shard checks it.

@@ -72,7 +72,10 @@ Task<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveName(const C
     if (S_ISDIR(hint->type)) lease_bits = pb::LEASE_LOOKUP | directory_bits;
     if (hint->miss_count >= kMissesBeforeListLease) lease_bits |= pb::LEASE_LIST;
   }
-  Result<pb::LookupResponse> response = co_await SendLookup(caller, parent, name, lease_bits, deadline);
+  pb::LookupRequest request;
+  request.mutable_session()->set_requested_lease_bits(lease_bits);
+  request.set_is_traversal(directory_bits == pb::LEASE_PERM);
+  Result<pb::LookupResponse> response = co_await SendLookup(caller, parent, name, request, deadline);
   FIRN_CO_RETURN_IF_ERROR(response);
   ResolvedName child{response->entry().fid(), response->entry().type()};
   if (response->has_attributes()) child.attributes = std::move(*response->mutable_attributes());
@@ -81,13 +84,13 @@ Task<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveName(const C
 }
 
 Task<Result<pb::LookupResponse>> NamespaceReader::SendLookup(const Caller& caller, Fid parent, std::string_view name,
-                                                             uint32_t lease_bits, TimePoint deadline) {
+                                                             pb::LookupRequest& request, TimePoint deadline) {
   if (name.size() > kMaxNameLength) co_return pb::NAME_TOO_LONG;
-  pb::LookupRequest request;
-  request.mutable_session()->set_requested_lease_bits(lease_bits);
   request.set_parent(parent);
   request.set_name(name.data(), name.size());
-  if (lease_bits != pb::LEASE_NONE) sessions_.GetCache(parent).GetOwnDirectories().PrepareLookup(request);
+  if (request.session().requested_lease_bits() != pb::LEASE_NONE) {
+    sessions_.GetCache(parent).GetOwnDirectories().PrepareLookup(request);
+  }
   sessions_.PrepareCredentials(caller, parent, kExecuteAccess);
   co_return co_await sessions_.Read(caller, parent, methods::kLookup, request, deadline);
 }
@@ -114,7 +117,9 @@ std::optional<InodeInfo> NamespaceReader::FindCachedEntry(const Caller& caller, 
 
 Task<Result<pb::DirectoryEntry>> NamespaceReader::FetchEntry(const Caller& caller, Fid parent, std::string_view name,
                                                              TimePoint deadline) {
-  Result<pb::LookupResponse> response = co_await SendLookup(caller, parent, name, pb::LEASE_NONE, deadline);
+  pb::LookupRequest request;
+  request.set_is_traversal(true);
+  Result<pb::LookupResponse> response = co_await SendLookup(caller, parent, name, request, deadline);
   FIRN_CO_RETURN_IF_ERROR(response);
   response->mutable_entry()->set_name(name.data(), name.size());
   co_return std::move(*response->mutable_entry());
@@ -126,6 +131,7 @@ Task<Result<pb::GetInodeResponse>> NamespaceReader::FetchInode(Fid fid, uint32_t
   pb::GetInodeRequest request;
   request.mutable_session()->set_requested_lease_bits(lease_bits);
   request.set_fid(fid);
+  request.set_needs_only_permissions(lease_bits == pb::LEASE_PERM);
   if (layout_offset) request.set_layout_offset(*layout_offset);
   co_return co_await sessions_.GetSession(fid).Read(methods::kGetInode, request, deadline);
 }

@@ -46,8 +46,9 @@ class NamespaceReader {
   std::optional<Result<ResolvedName>> ResolveCachedName(const Caller& caller, Fid parent, std::string_view name);
   Task<Result<ResolvedName>> ResolveName(const Caller& caller, Fid parent, std::string_view name,
                                          uint32_t directory_bits, TimePoint deadline);
+  // `request` has the options.
   Task<Result<pb::LookupResponse>> SendLookup(const Caller& caller, Fid parent, std::string_view name,
-                                              uint32_t lease_bits, TimePoint deadline);
+                                              pb::LookupRequest& request, TimePoint deadline);
   TimePoint GetNameExpiry(Fid parent, std::string_view name, Fid fid);
   Task<Status> FetchMissingAttributes(DirectoryPage& page, TimePoint deadline);
   void PrefetchRemoteSubdirectories(Fid parent, const DirectoryPage& page);

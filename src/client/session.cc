@@ -258,7 +258,7 @@ Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay
   const uint64_t session_id = id_;
   const uint64_t term = term_;
   cache_.Revoke(revocation);
-  if (CacheObserver* observer = context_.options.observer) {
+  if (CacheObserver* observer = context_.options.observer; observer != nullptr && revocation.has_lease()) {
     const auto call = context_.kernel_call_ids.find(revocation.own_request_id());
     co_await observer->InvalidateLease(std::move(*revocation.mutable_lease()),
                                        call == context_.kernel_call_ids.end() ? 0 : call->second);

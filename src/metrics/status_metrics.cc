@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 #include <optional>
+#include <set>
 
 #include <absl/strings/ascii.h>
 
@@ -100,6 +101,20 @@ class Scrape {
       if (!status) continue;
       AddFields("firn_shard_", *status, MakeShardLabels(shard));
       AddFields("firn_shard_", status->counters(), MakeShardLabels(shard));
+      AddSlowClients(shard, *status);
+    }
+  }
+
+  void AddSlowClients(ShardId shard, const pb::ShardStatus& status) {
+    Labels labels = MakeShardLabels(shard);
+    const auto add_sample = [&](double value) {
+      AddSample("firn_shard_slow_clients", "Clients that get no leases because they answer late", labels, value);
+    };
+    if (status.slow_clients().empty()) add_sample(0);
+    for (const std::string& name : std::set(status.slow_clients().begin(), status.slow_clients().end())) {
+      labels = MakeShardLabels(shard);
+      labels.push_back({"client", name});
+      add_sample(1);
     }
   }
 

@@ -37,6 +37,9 @@ BUGS = {
     "layout_lease_not_revoked": ("meta/state/shard_state.cc", "pb::LEASE_LAYOUT | pb::LEASE_ATTR;", "pb::LEASE_ATTR;"),
     "own_directory_not_revoked": ("client/lease_cache.cc", "own_directories_.Revoke(revocation);", ""),
     "no_grace_period": ("meta/lease/session_table.h", "return detached_count_ == 0 ||", "return true ||"),
+    "session_lease_ignored": ("client/lease_cache.h", "std::max(session_expiry_, expiry);", "expiry + 1h;"),
+    "renewal_before_acknowledgement": ("meta/lease/revocation_queue.cc", "released_count_ > 0 || end <= now", "false"),
+    "directory_revocation_ignored": ("meta/lease/change_barrier.cc", "else if (each.revocations)", "else if (false)"),
     "read_not_delayed": (
         "meta/server/read_service.cc",
         "co_await PendingChange::WaitUntilVisible(change);",

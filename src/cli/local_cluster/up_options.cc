@@ -109,6 +109,8 @@ void UpOptions::AddTo(CLI::App& command) {
               "A read of released data fails with ETIMEDOUT after this time; 0 waits without limit");
   AddQuantity(command, "--purge-delay", &ClusterConfig::purge_delay, "Time that the archive keeps a deleted file");
   AddQuantity(command, "--lease-duration", &ClusterConfig::lease_duration, "Time that a client may cache metadata");
+  AddQuantity(command, "--session-lease-duration", &ClusterConfig::session_lease_duration,
+              "The longest time that a call waits for a silent client");
   AddQuantity(command, "--replacement-delay", &ClusterConfig::replacement_delay,
               "A node that is silent for this time is replaced by a spare; 0 never replaces");
   AddQuantity(command, "--leader-balancing-delay", &ClusterConfig::leader_balancing_delay,

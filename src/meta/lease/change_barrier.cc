@@ -1,12 +1,21 @@
 #include "meta/lease/change_barrier.h"
 
-#include <utility>
+#include <algorithm>
+
+#include "common/checksum.h"
 
 namespace firn::meta {
 namespace {
 
-void ForEachBit(uint32_t bits, FunctionRef<void(uint32_t)> visitor) {
-  for (; bits != 0; bits &= bits - 1) visitor(bits & -bits);
+// What a change of a name changes in its directory.
+constexpr uint32_t kCommutativeBits = pb::LEASE_LIST | pb::LEASE_ATTR;
+
+template <typename Visitor>
+void ForEachKey(const pb::Lease& lease, Visitor visitor) {
+  for (uint32_t bits = lease.bits(); bits != 0; bits &= bits - 1) {
+    const uint32_t bit = bits & -bits;
+    visitor(std::pair<Fid, uint64_t>(lease.fid(), bit == pb::LEASE_LOOKUP ? ComputeHash(lease.name()) : bit), bit);
+  }
 }
 
 }  // namespace
@@ -35,22 +44,85 @@ void PendingChange::Expedite() {
   if (expedite_) std::exchange(expedite_, nullptr)();
 }
 
-bool ChangeBarrier::Add(const std::shared_ptr<PendingChange>& change, std::span<const pb::Lease> changed,
+void ChangeBarrier::ChangeSet::Add(std::shared_ptr<PendingChange> change) {
+  if (changes_.size() == changes_.capacity()) {
+    RemoveVisibleChanges();
+    changes_.reserve(2 * changes_.size());
+  }
+  changes_.push_back(std::move(change));
+}
+
+void ChangeBarrier::ChangeSet::RemoveVisibleChanges() {
+  const auto visible = std::ranges::remove_if(changes_, &PendingChange::IsVisible);
+  changes_.erase(visible.begin(), visible.end());
+}
+
+std::shared_ptr<PendingChange> ChangeBarrier::ChangeSet::Join() {
+  RemoveVisibleChanges();
+  if (changes_.size() > 1) {
+    const auto joined = std::make_shared<PendingChange>();
+    for (const std::shared_ptr<PendingChange>& change : changes_) AddPredecessor(joined, *change);
+    changes_ = {joined};
+  }
+  return changes_.empty() ? nullptr : changes_.front();
+}
+
+ChangeBarrier::ChangedLeases ChangeBarrier::ClassifyChanges(std::span<const pb::Lease> changed) {
+  absl::InlinedVector<Fid, 2> directories;
+  for (const pb::Lease& lease : changed) {
+    if (lease.bits() == pb::LEASE_LOOKUP && std::ranges::count(directories, lease.fid()) == 0) {
+      directories.push_back(lease.fid());
+    }
+  }
+  ChangedLeases result;
+  for (const pb::Lease& lease : changed) {
+    result.push_back({.lease = &lease,
+                      .is_commutative = (lease.bits() & ~kCommutativeBits) == 0 &&
+                                        std::ranges::count(directories, lease.fid()) != 0});
+  }
+  return result;
+}
+
+void ChangeBarrier::AddPredecessor(const std::shared_ptr<PendingChange>& change, PendingChange& predecessor) {
+  if (!predecessor.successors_.empty() && predecessor.successors_.back() == change) return;
+  predecessor.successors_.push_back(change);
+  predecessor.Expedite();
+  ++change->blocker_count_;
+}
+
+void ChangeBarrier::AddPredecessors(const std::shared_ptr<PendingChange>& change, const pb::Lease& lease,
+                                    ChangeSet KeyState::* blockers) {
+  ForEachKey(lease, [&](const PendingChange::Key& key, uint32_t /*bit*/) {
+    const auto state = keys_.find(key);
+    if (state == keys_.end()) return;
+    if (const auto predecessor = (state->second.*blockers).Join()) AddPredecessor(change, *predecessor);
+  });
+}
+
+bool ChangeBarrier::Add(const std::shared_ptr<PendingChange>& change, const ChangedLeases& changed,
                         std::span<const pb::Lease> read) {
-  std::vector<std::shared_ptr<PendingChange>> predecessors;
-  for (const pb::Lease& lease : changed) FindChanges(lease, predecessors);
-  for (const pb::Lease& lease : read) FindChanges(lease, predecessors);
-  for (const std::shared_ptr<PendingChange>& predecessor : predecessors) {
-    if (!predecessor->successors_.empty() && predecessor->successors_.back() == change) continue;
-    predecessor->successors_.push_back(change);
-    predecessor->Expedite();
-    ++change->blocker_count_;
+  if (!IsEmpty()) {
+    for (const pb::Lease& lease : read) AddPredecessors(change, lease, &KeyState::read_blockers);
+    for (const ChangedLease& each : changed) {
+      AddPredecessors(change, *each.lease,
+                      each.is_commutative ? &KeyState::commutative_blockers : &KeyState::read_blockers);
+    }
   }
   if (change->IsVisible()) return false;
 
-  for (const pb::Lease& lease : changed) {
-    ForEachBit(lease.bits(), [&](uint32_t bit) {
-      latest_changes_.insert_or_assign(change->keys_.emplace_back(lease.fid(), bit, lease.name()), change);
+  for (const ChangedLease& each : changed) {
+    ForEachKey(*each.lease, [&](const PendingChange::Key& key, uint32_t bit) {
+      change->keys_.push_back(key);
+      KeyState& state = keys_[key];
+      ++state.pending_count;
+      if (!each.is_commutative) {  // The change is a successor of all earlier ones, so it stands for them.
+        state.read_blockers.Clear();
+        state.commutative_blockers.Clear();
+        if ((bit & kCommutativeBits) != 0) state.commutative_blockers.Add(change);
+      } else if (each.revocations) {
+        state.commutative_blockers.Add(each.revocations);
+      }
+      state.read_blockers.Add(change);
     });
   }
   return true;
@@ -58,33 +130,37 @@ bool ChangeBarrier::Add(const std::shared_ptr<PendingChange>& change, std::span<
 
 void ChangeBarrier::FinishRevocation(const std::shared_ptr<PendingChange>& change, bool is_in_reply) {
   --(is_in_reply ? change->in_reply_count_ : change->blocker_count_);
-  // Behind a dead client, a busy directory forms a chain of thousands of changes, so this must not recurse.
-  std::vector<std::shared_ptr<PendingChange>> worklist = {change};
+  // Behind a dead client, a busy file forms a chain of thousands of changes, so this must not recurse.
+  absl::InlinedVector<std::shared_ptr<PendingChange>, 4> worklist = {change};
   for (size_t index = 0; index < worklist.size(); ++index) {
     const std::shared_ptr<PendingChange> current = worklist[index];
     if (current->blocker_count_ == 0) current->progress_.NotifyAll();
     if (!current->IsVisible()) continue;
-    for (const PendingChange::Key& key : std::exchange(current->keys_, {})) {
-      const auto latest = latest_changes_.find(key);
-      if (latest != latest_changes_.end() && latest->second == current) latest_changes_.erase(latest);
+    for (const PendingChange::Key& key : current->keys_) {
+      const auto state = keys_.find(key);
+      if (--state->second.pending_count == 0) keys_.erase(state);
     }
+    current->keys_.clear();
     for (std::shared_ptr<PendingChange>& successor : std::exchange(current->successors_, {})) {
       if (--successor->blocker_count_ == 0) worklist.push_back(std::move(successor));
     }
   }
 }
 
-uint32_t ChangeBarrier::FindChanges(const pb::Lease& lease,
-                                    std::vector<std::shared_ptr<PendingChange>>& changes) const {
+uint32_t ChangeBarrier::GetPendingBits(const pb::Lease& lease) const {
   if (IsEmpty()) return 0;
   uint32_t pending_bits = 0;
-  ForEachBit(lease.bits(), [&](uint32_t bit) {
-    const auto latest = latest_changes_.find(PendingChange::Key(lease.fid(), bit, lease.name()));
-    if (latest == latest_changes_.end()) return;
-    pending_bits |= bit;
-    if (changes.empty() || changes.back() != latest->second) changes.push_back(latest->second);
-  });
+  ForEachKey(lease,
+             [&](const PendingChange::Key& key, uint32_t bit) { pending_bits |= keys_.contains(key) ? bit : 0; });
   return pending_bits;
+}
+
+std::shared_ptr<PendingChange> ChangeBarrier::JoinChanges(std::span<const pb::Lease> leases) {
+  if (std::ranges::all_of(leases, [this](const pb::Lease& lease) { return GetPendingBits(lease) == 0; }))
+    return nullptr;
+  auto joined = std::make_shared<PendingChange>();
+  for (const pb::Lease& lease : leases) AddPredecessors(joined, lease, &KeyState::read_blockers);
+  return joined;
 }
 
 }  // namespace firn::meta

@@ -2,11 +2,11 @@
 
 #include <memory>
 #include <span>
-#include <string>
-#include <tuple>
+#include <utility>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "common/ids.h"
 #include "io/notifier.h"
@@ -15,7 +15,8 @@
 
 namespace firn::meta {
 
-// An applied log entry that some client's cache may still contradict. No reply may reveal it yet.
+// An applied log entry, a part of one or a set of them, that some client's cache may still contradict. No reply may
+// reveal it yet.
 class PendingChange {
  public:
   ~PendingChange();
@@ -33,14 +34,15 @@ class PendingChange {
 
  private:
   friend class ChangeBarrier;
-  using Key = std::tuple<Fid, uint32_t, std::string>;  // With a single lease bit.
+  // A FID with one lease bit, or with the hash of a name. A collision only adds a wait.
+  using Key = std::pair<Fid, uint64_t>;
 
   bool IsVisible() const { return blocker_count_ == 0 && in_reply_count_ == 0; }
   void Expedite();
 
   int blocker_count_ = 0;  // Unacknowledged revocations and pending predecessors.
   int in_reply_count_ = 0;
-  std::vector<Key> keys_;
+  absl::InlinedVector<Key, 8> keys_;
   std::vector<std::shared_ptr<PendingChange>> successors_;
   Function<void()> expedite_;
   Notifier progress_;
@@ -49,22 +51,60 @@ class PendingChange {
 // Implements "commit first, revoke second, delay only the reply". A change is pending until its revocations have been
 // acknowledged or have expired, and so is every later change that read or changed one of its keys. The delays overlap,
 // and nothing is locked meanwhile.
+//
+// The exception is that changes of different names in one directory commute, although each changes the directory's
+// listing and times. Such a change waits for the others' revocations of those two keys, and not for the rest of theirs.
+// See journal/leases.md.
 class ChangeBarrier {
  public:
-  bool IsEmpty() const { return latest_changes_.empty(); }
+  struct ChangedLease {
+    const pb::Lease* lease = nullptr;
+    bool is_commutative = false;
+    std::shared_ptr<PendingChange> revocations;  // If it is commutative: counts the revocations of this lease alone.
+  };
+  using ChangedLeases = absl::InlinedVector<ChangedLease, 8>;
+
+  static ChangedLeases ClassifyChanges(std::span<const pb::Lease> changed);
+
+  bool IsEmpty() const { return keys_.empty(); }
 
   // Registers `change`, whose revocations have been added. Returns whether it is pending.
-  bool Add(const std::shared_ptr<PendingChange>& change, std::span<const pb::Lease> changed,
-           std::span<const pb::Lease> read);
+  bool Add(const std::shared_ptr<PendingChange>& change, const ChangedLeases& changed, std::span<const pb::Lease> read);
 
   void FinishRevocation(const std::shared_ptr<PendingChange>& change, bool is_in_reply);
 
-  // Appends the pending changes that a read of `lease` reveals, and returns the bits that they cover.
-  uint32_t FindChanges(const pb::Lease& lease, std::vector<std::shared_ptr<PendingChange>>& changes) const;
+  // The bits of `lease` that a pending change covers.
+  uint32_t GetPendingBits(const pb::Lease& lease) const;
+
+  // Stands for the pending changes that a read of `leases` reveals. Null if there are none.
+  std::shared_ptr<PendingChange> JoinChanges(std::span<const pb::Lease> leases);
 
  private:
-  // The latest change of a key is a successor of the earlier ones, so it stands for all of them.
-  absl::flat_hash_map<PendingChange::Key, std::shared_ptr<PendingChange>> latest_changes_;
+  // Pending changes that can become visible in any order.
+  class ChangeSet {
+   public:
+    void Add(std::shared_ptr<PendingChange> change);
+    void Clear() { changes_.clear(); }
+    // Replaces the members by one change that stands for all, so that each is visited once. Null if all are visible.
+    std::shared_ptr<PendingChange> Join();
+
+   private:
+    void RemoveVisibleChanges();
+
+    absl::InlinedVector<std::shared_ptr<PendingChange>, 1> changes_;
+  };
+
+  struct KeyState {
+    size_t pending_count = 0;
+    ChangeSet read_blockers;
+    ChangeSet commutative_blockers;  // What a commutative change of the key waits for.
+  };
+
+  static void AddPredecessor(const std::shared_ptr<PendingChange>& change, PendingChange& predecessor);
+  void AddPredecessors(const std::shared_ptr<PendingChange>& change, const pb::Lease& lease,
+                       ChangeSet KeyState::* blockers);
+
+  absl::flat_hash_map<PendingChange::Key, KeyState> keys_;
 };
 
 }  // namespace firn::meta

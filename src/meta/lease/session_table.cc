@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "common/clock_drift.h"
 #include "io/future.h"
 
@@ -9,23 +11,19 @@ namespace firn::meta {
 namespace {
 
 constexpr Duration kMinSessionTimeout = 30s;
-constexpr Duration kRedeliveryInterval = 500ms;
 
-// Polls get longer with the number of sessions, so that a shard answers about 250 a second without news. The price:
+// Polls get longer with the number of sessions, so that a shard answers about 250 a second without an event. The price:
 // clients notice a silent leader later, and the next one waits for their session leases to expire.
 constexpr Duration kPollDurationPerSession = 4ms;
 
-// A session that owes an acknowledgement for this long gets no further lease, so that a client that hears but cannot
-// answer delays others for one lease duration at most.
-constexpr Duration kOverdueAge = 1500ms;
+constexpr size_t kMaxProbesPerCheck = 64;
+constexpr Duration kMaxQueueTime = SessionTable::kExpiryInterval / 2;
+constexpr Duration kOverloadDuration = 1s;
 
 // The requests that waited for the grace period resume in batches, each after the last has run. Otherwise the log's
 // completions queue behind seconds of them, and all leaders of the process hand over as if the disk were stuck.
 constexpr Duration kResumeInterval = 1ms;
 constexpr size_t kResumeBatchSize = 128;
-
-// How long a server must assume that a lease of `duration` is in use. The margin covers the granularity of timers.
-Duration AddServerMargin(Duration duration) { return duration + 10ms; }
 
 Duration ClampPollDuration(Duration duration) {
   return std::clamp(duration, kLongPollDuration, kMaxSessionPollDuration);
@@ -45,13 +43,14 @@ SessionTable::SessionTable(uint64_t term, Duration lease_duration, Duration sess
     : term_(term),
       lease_duration_(lease_duration),
       session_lease_duration_(std::min(session_lease_duration, lease_duration)),
-      grace_period_end_(GetNow() + AddServerMargin(session_lease_duration_)) {
-  for (const auto& [session_id, stored] : store.GetSessions()) {
-    Session& session = sessions_[session_id];
-    session.record = stored.record;
-    session.last_contact = GetNow();
-  }
+      grace_period_end_(GetNow() + RevocationQueue::AddServerMargin(session_lease_duration_)) {
+  for (const auto& [session_id, stored] : store.GetSessions()) InsertSession(session_id, stored.record);
   detached_count_ = sessions_.size();
+}
+
+SessionTable::Session& SessionTable::InsertSession(uint64_t session_id, const pb::SessionRecord& record) {
+  Session session{.revocations = {barrier_, session_lease_duration_}, .record = record, .last_contact = GetNow()};
+  return sessions_.emplace(session_id, std::move(session)).first->second;
 }
 
 void SessionTable::AddSession(uint64_t session_id, const pb::SessionRecord& record) {
@@ -60,9 +59,7 @@ void SessionTable::AddSession(uint64_t session_id, const pb::SessionRecord& reco
       if (other.record.client_name() == record.client_name()) MarkProbablyDead(other);
     }
   }
-  Session& session = sessions_[session_id];
-  session.record = record;
-  session.last_contact = GetNow();
+  Session& session = InsertSession(session_id, record);
   session.is_attached = true;
   session.is_probably_dead = true;  // The request may be a duplicate whose response nobody reads.
 }
@@ -71,7 +68,7 @@ void SessionTable::AddSession(uint64_t session_id, const pb::SessionRecord& reco
 void SessionTable::MarkProbablyDead(Session& session) {
   if (std::exchange(session.is_probably_dead, true)) return;
   session.last_contact = std::min(GetNow(), session.last_contact + session.poll_duration - kLongPollDuration);
-  session.AnnounceNews();
+  session.NotifyPendingEvents();
 }
 
 void SessionTable::RemoveSession(uint64_t session_id) {
@@ -79,7 +76,8 @@ void SessionTable::RemoveSession(uint64_t session_id) {
   if (position == sessions_.end()) return;
   Session& session = position->second;
   Attach(session);
-  while (!session.revocations.empty()) FinishRevocation(session, session.revocations.begin()->first);
+  session.revocations.AcknowledgeAll();
+  if (session.probes.IsSlow()) --slow_count_;
   handles_.CloseAll(session_id);
   leases_.RemoveSession(session_id, GetNow());
   sessions_.erase(position);
@@ -100,12 +98,13 @@ bool SessionTable::Touch(const pb::SessionHeader& header) {
   session->last_contact = GetNow();
   session->is_probably_dead = false;
   if (header.term() == term_) {
-    for (const uint64_t sequence : header.acknowledged_sequences()) FinishRevocation(*session, sequence);
+    for (const uint64_t sequence : header.acknowledged_sequences()) session->revocations.Acknowledge(sequence);
   }
   return true;
 }
 
-Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request) {
+Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request, Duration queue_time) {
+  if (queue_time > kMaxQueueTime) overload_end_ = GetNow() + kOverloadDuration;
   const uint64_t session_id = request.session().session_id();
   if (!Touch(request.session())) co_return pb::SESSION_EXPIRED;
   pb::PollResponse response;
@@ -126,51 +125,59 @@ Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request
   session->poll_wakeup.NotifyAll();
   session->poll_duration = ClampPollDuration(std::chrono::milliseconds(request.wait_ms()));
   const TimePoint deadline = GetNow() + session->poll_duration;
-  while (!session->has_news && GetNow() < deadline) {
+  while (!session->has_pending_events && GetNow() < deadline) {
     co_await session->poll_wakeup.Wait(deadline);
     session = FindSession(session_id);
     if (session == nullptr) co_return pb::SESSION_EXPIRED;
     if (session->poll_count != poll_number) co_return response;
   }
-  TakeNews(*session, response);
+  TakePendingEvents(*session, response);
   co_return response;
 }
 
-void SessionTable::Session::AnnounceNews() {
-  has_news = true;
+void SessionTable::Session::NotifyPendingEvents() {
+  has_pending_events = true;
   poll_wakeup.NotifyAll();
 }
 
-void SessionTable::TakeNews(Session& session, pb::PollResponse& response) {
-  const TimePoint now = GetNow();
-  for (auto& [sequence, revocation] : session.revocations) {
-    if (revocation.next_delivery_time > now) continue;
-    revocation.next_delivery_time = now + kRedeliveryInterval;
-    *response.add_revocations() = revocation.message;
-  }
+std::string SessionTable::Session::GetClientName() const {
+  return record.client_name().empty() ? fmt::format("{:016x}", record.client_id()) : record.client_name();
+}
+
+void SessionTable::TakePendingEvents(Session& session, pb::PollResponse& response) {
+  session.revocations.DeliverDueRevocations(GetNow(), response);
   response.mutable_queried_handles()->Add(session.queried_handles.begin(), session.queried_handles.end());
   session.queried_handles.clear();
-  session.has_news = false;
+  session.has_pending_events = false;
+}
+
+uint64_t SessionTable::RenewSessionLease(Session& session, Duration wait_time) {
+  const Duration duration = IsSlow(session) ? 0s : session.revocations.RenewSessionLease(GetNow());
+  // Without wait_time, a shard that queues requests for a second would disable the caches that relieve it.
+  return duration == 0s ? 0 : ToMilliseconds(ShortenByClockDrift(wait_time + duration));
+}
+
+uint64_t SessionTable::RenewSessionLease(uint64_t session_id) {
+  Session* session = FindSession(session_id);
+  return session == nullptr ? 0 : RenewSessionLease(*session, /*wait_time=*/0s);
 }
 
 void SessionTable::Grant(const pb::SessionHeader& header, Duration wait_time, std::span<pb::Lease> offered,
                          pb::LeaseGrant& grant) {
-  const Session* session = FindSession(header.session_id());
+  Session* session = FindSession(header.session_id());
   if (session == nullptr) return;
   grant.set_term(term_);  // Also tells a client to attach whose poll is still with a silent leader.
-  // Without wait_time, a shard that queues requests for a second would disable the caches that relieve it.
-  grant.set_session_duration_ms(ToMilliseconds(ShortenByClockDrift(wait_time + session_lease_duration_)));
-  if (!session->is_attached) return;
-  const TimePoint now = GetNow();
-  if (!session->revocations.empty() && now - session->revocations.begin()->second.issue_time > kOverdueAge) return;
+  grant.set_session_duration_ms(RenewSessionLease(*session, wait_time));
+  if (!session->is_attached || grant.session_duration_ms() == 0) return;
 
-  grant.set_revocation_sequence(session->last_sequence);
+  grant.set_revocation_sequence(session->revocations.GetLastSequence());
   grant.set_duration_ms(ToMilliseconds(ShortenByClockDrift(lease_duration_)));
-  std::vector<std::shared_ptr<PendingChange>> changes;
+  const TimePoint now = GetNow();
   for (pb::Lease& lease : offered) {
     lease.set_bits(lease.bits() & header.requested_lease_bits());
-    lease.set_bits(lease.bits() & ~barrier_.FindChanges(lease, changes));
-    lease.set_bits(leases_.Add(header.session_id(), lease, now, now + AddServerMargin(lease_duration_)));
+    lease.set_bits(lease.bits() & ~barrier_.GetPendingBits(lease));
+    lease.set_bits(
+        leases_.Add(header.session_id(), lease, now, now + RevocationQueue::AddServerMargin(lease_duration_)));
     if (lease.bits() != 0) *grant.add_leases() = std::move(lease);
   }
 }
@@ -180,73 +187,64 @@ std::shared_ptr<PendingChange> SessionTable::Revoke(std::span<const pb::Lease> c
   const TimePoint now = GetNow();
   auto change = std::make_shared<PendingChange>();
   const Session* own_session = FindSession(requester.session_id);
-  const uint64_t own_sequence_before = own_session != nullptr ? own_session->last_sequence : 0;
+  const uint64_t own_sequence_before = own_session != nullptr ? own_session->revocations.GetLastSequence() : 0;
 
-  for (const pb::Lease& lease : changed) {
-    leases_.Revoke(lease, now, [&](uint64_t session_id, uint32_t bits, TimePoint expiry) -> uint32_t {
+  ChangeBarrier::ChangedLeases changed_leases = ChangeBarrier::ClassifyChanges(changed);
+  for (ChangeBarrier::ChangedLease& each : changed_leases) {
+    leases_.Revoke(*each.lease, now, [&](uint64_t session_id, uint32_t bits, TimePoint expiry) -> uint32_t {
       if (session_id == requester.exempt_session_id) return bits;
       Session* session = FindSession(session_id);
       if (session == nullptr) return 0;  // It dropped its leases before it closed, or they ran out before it expired.
-      PendingRevocation revocation{
-          .issue_time = now, .lease_expiry = expiry, .is_in_reply = session == own_session, .change = change};
-      *revocation.message.mutable_lease() = lease;
+      const bool is_own = session == own_session;
+      RevocationQueue::Revocation revocation{.lease_expiry = expiry, .is_in_reply = is_own, .changes = {change}};
+      if (each.is_commutative) {
+        if (!each.revocations) each.revocations = std::make_shared<PendingChange>();
+        revocation.changes.push_back(each.revocations);
+      }
+      *revocation.message.mutable_lease() = *each.lease;
       revocation.message.mutable_lease()->set_bits(bits);
-      const uint32_t kept_bits = session == own_session ? bits & GetBitsKeptByRequester(lease) : 0;
+      const uint32_t kept_bits = is_own ? bits & GetBitsKeptByRequester(*each.lease) : 0;
       revocation.message.set_kept_bits(kept_bits);
-      AddRevocation(*session, std::move(revocation), requester);
+      if (session->record.client_id() == requester.origin.client_id()) {
+        revocation.message.set_own_request_id(requester.origin.request_id());
+      }
+      session->revocations.Add(std::move(revocation), now);
+      if (!is_own) session->NotifyPendingEvents();
+      ++revocation_count_;
       return kept_bits;
     });
   }
 
-  if (own_session != nullptr && own_session->last_sequence != own_sequence_before) {
-    change->SetExpediteCallback([this, session_id = requester.session_id, first = own_sequence_before + 1,
-                                 last = own_session->last_sequence] { ExpediteRevocations(session_id, first, last); });
+  if (own_session != nullptr && own_session->revocations.GetLastSequence() != own_sequence_before) {
+    const auto expedite = [this, session_id = requester.session_id, first = own_sequence_before + 1,
+                           last = own_session->revocations.GetLastSequence()] {
+      ExpediteRevocations(session_id, first, last);
+    };
+    change->SetExpediteCallback(expedite);
+    for (const ChangeBarrier::ChangedLease& each : changed_leases) {
+      if (each.revocations) each.revocations->SetExpediteCallback(expedite);
+    }
   }
-  return barrier_.Add(change, changed, read) ? change : nullptr;
-}
-
-void SessionTable::AddRevocation(Session& session, PendingRevocation revocation, const Requester& requester) {
-  revocation.message.set_sequence(++session.last_sequence);
-  if (session.record.client_id() == requester.origin.client_id()) {
-    revocation.message.set_own_request_id(requester.origin.request_id());
-  }
-  revocation.next_delivery_time = revocation.issue_time + (revocation.is_in_reply ? kRedeliveryInterval : 0ms);
-  revocation.change->AddRevocation(revocation.is_in_reply);
-  if (!revocation.is_in_reply) session.AnnounceNews();
-  session.revocations.emplace(session.last_sequence, std::move(revocation));
-  ++revocation_count_;
+  return barrier_.Add(change, changed_leases, read) ? change : nullptr;
 }
 
 void SessionTable::ExpediteRevocations(uint64_t session_id, uint64_t first_sequence, uint64_t last_sequence) {
   Session* session = FindSession(session_id);
-  if (session == nullptr) return;
-  for (auto revocation = session->revocations.lower_bound(first_sequence);
-       revocation != session->revocations.end() && revocation->first <= last_sequence; ++revocation) {
-    revocation->second.next_delivery_time = GetNow();
-    session->AnnounceNews();
+  if (session != nullptr && session->revocations.Expedite(first_sequence, last_sequence, GetNow())) {
+    session->NotifyPendingEvents();
   }
 }
 
 void SessionTable::AddOwnRevocations(uint64_t session_id, uint64_t request_id, pb::MutateResponse& response) {
   const auto session = sessions_.find(session_id);
-  if (session == sessions_.end()) return;
-  for (const auto& [sequence, revocation] : session->second.revocations) {
-    if (revocation.message.own_request_id() == request_id) *response.add_revocations() = revocation.message;
-  }
-}
-
-void SessionTable::FinishRevocation(Session& session, uint64_t sequence) {
-  const auto revocation = session.revocations.find(sequence);
-  if (revocation == session.revocations.end()) return;
-  barrier_.FinishRevocation(revocation->second.change, revocation->second.is_in_reply);
-  session.revocations.erase(revocation);
+  if (session != sessions_.end()) session->second.revocations.DeliverOwnRevocations(request_id, response);
 }
 
 void SessionTable::QueryHandles(Fid fid) {
   for (const uint64_t session_id : handles_.GetHolders(fid)) {
     if (Session* session = FindSession(session_id)) {
       session->queried_handles.insert(fid);
-      session->AnnounceNews();
+      session->NotifyPendingEvents();
     }
   }
 }
@@ -254,28 +252,50 @@ void SessionTable::QueryHandles(Fid fid) {
 std::vector<uint64_t> SessionTable::Expire() {
   const TimePoint now = GetNow();
   leases_.RemoveExpired(now);
+  if (now >= overload_end_) ProbeLateClients(now);
   // Both timeouts exceed a lease, so a later leader need not wait for a session that has ended.
-  const Duration short_timeout = AddServerMargin(lease_duration_) + kLongPollDuration;
+  const Duration short_timeout = RevocationQueue::AddServerMargin(lease_duration_) + kLongPollDuration;
   const Duration timeout = std::max(kMinSessionTimeout, 2 * lease_duration_);
 
   std::vector<uint64_t> expired_sessions;
   for (auto& [session_id, session] : sessions_) {
-    std::vector<uint64_t> lapsed_sequences;
-    for (const auto& [sequence, revocation] : session.revocations) {
-      if (revocation.lease_expiry <= now) {
-        lapsed_sequences.push_back(sequence);
-      } else if (revocation.next_delivery_time <= now) {
-        session.AnnounceNews();
-      }
-    }
-    for (const uint64_t sequence : lapsed_sequences) FinishRevocation(session, sequence);
-
+    if (session.revocations.Expire(now)) session.NotifyPendingEvents();
     if (!session.is_expired && now - session.last_contact > (session.is_probably_dead ? short_timeout : timeout)) {
       session.is_expired = true;
       expired_sessions.push_back(session_id);
     }
   }
   return expired_sessions;
+}
+
+void SessionTable::ProbeLateClients(TimePoint now) {
+  size_t probe_count = 0;
+  for (auto& [session_id, session] : sessions_) {
+    if (session.probe_sequence != 0) {
+      CheckProbe(session);
+    } else if (!session.probes.IsProbing() && session.revocations.HasRevocationDueBefore(now - kExpiryInterval)) {
+      session.probes.StartProbing();
+    }
+    if (session.probes.IsProbing() && session.probe_sequence == 0 && probe_count++ < kMaxProbesPerCheck) {
+      session.probe_sequence = session.revocations.Add({}, now);
+      session.NotifyPendingEvents();
+    }
+  }
+}
+
+void SessionTable::CheckProbe(Session& session) {
+  const bool was_slow = session.probes.IsSlow();
+  const bool is_late = session.revocations.Contains(session.probe_sequence);
+  if (!is_late) session.probe_sequence = 0;
+  session.probes.RecordCheck(is_late);
+  if (session.probes.IsSlow() == was_slow) return;
+  if (was_slow) {
+    --slow_count_;
+    spdlog::info("client {} answers in time again", session.GetClientName());
+  } else {
+    ++slow_count_;
+    spdlog::warn("client {} takes over {} ms to answer", session.GetClientName(), ToMilliseconds(kExpiryInterval));
+  }
 }
 
 Task<> SessionTable::WaitForGracePeriod() {
@@ -319,6 +339,9 @@ void SessionTable::ReportStatus(pb::ShardStatus& status) const {
   status.set_revocations_sent(revocation_count_);
   status.set_sessions(sessions_.size());
   status.set_open_handles(handles_.GetHandleCount());
+  for (const auto& [session_id, session] : sessions_) {
+    if (IsSlow(session)) status.add_slow_clients(session.GetClientName());
+  }
 }
 
 }  // namespace firn::meta

@@ -6,7 +6,6 @@
 #include <span>
 #include <vector>
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "common/limits.h"
@@ -15,6 +14,8 @@
 #include "meta/lease/change_barrier.h"
 #include "meta/lease/handle_table.h"
 #include "meta/lease/lease_table.h"
+#include "meta/lease/probe_history.h"
+#include "meta/lease/revocation_queue.h"
 #include "meta/state/session_store.h"
 
 namespace firn::meta {
@@ -30,22 +31,27 @@ class SessionTable {
     uint64_t exempt_session_id = 0;  // This session keeps its leases.
   };
 
+  // How often Expire runs, and so the time that a client has to answer a probe.
+  static constexpr Duration kExpiryInterval = 100ms;
+
   // The sessions in `store` may hold leases and handles from earlier terms until they attach.
   SessionTable(uint64_t term, Duration lease_duration, Duration session_lease_duration, const SessionStore& store);
 
   void AddSession(uint64_t session_id, const pb::SessionRecord& record);
   void RemoveSession(uint64_t session_id);
 
-  // Notes that the session is alive and takes its acknowledgements. Returns false if it has ended.
+  // Records that the session is alive and takes its acknowledgements. Returns false if it has ended.
   bool Touch(const pb::SessionHeader& header);
 
-  Task<Result<pb::PollResponse>> Poll(const pb::PollRequest& request);
+  // The request has waited on this node for `queue_time`.
+  Task<Result<pb::PollResponse>> Poll(const pb::PollRequest& request, Duration queue_time = {});
 
   // Grants those of `offered` that the session has requested and that no pending change covers, and renews the
   // session lease. The request reached this node at least `wait_time` ago.
   void Grant(const pb::SessionHeader& header, Duration wait_time, std::span<pb::Lease> offered, pb::LeaseGrant& grant);
 
-  Duration GetSessionLeaseDuration() const { return session_lease_duration_; }
+  // For a mutation that has just arrived. Returns its response's session_duration_ms.
+  uint64_t RenewSessionLease(uint64_t session_id);
 
   // Revokes the leases on `changed` for an entry that has just been applied. Returns null if no cache can contradict
   // the entry or what it has `read`.
@@ -58,7 +64,8 @@ class SessionTable {
   // Asks the sessions with a handle for `fid` to report its close at once.
   void QueryHandles(Fid fid);
 
-  // Expires leases and revocations. Returns the sessions that have timed out; the caller closes them in the log.
+  // Expires leases and revocations, and probes late clients. Returns the sessions that have timed out; the caller
+  // closes them in the log.
   std::vector<uint64_t> Expire();
 
   // False until no lease of an earlier term can still be in use.
@@ -73,7 +80,7 @@ class SessionTable {
   Task<bool> WaitUntilHandlesAreKnown(TimePoint deadline);
 
   bool HasSession(uint64_t session_id) const { return sessions_.contains(session_id); }
-  const ChangeBarrier& GetBarrier() const { return barrier_; }
+  ChangeBarrier& GetBarrier() { return barrier_; }
   HandleTable& GetHandles() { return handles_; }
   // False if a session is silent, so that the next leader would wait for its leases to expire.
   bool AreAllSessionsPolling() const;
@@ -81,30 +88,23 @@ class SessionTable {
   void ReportStatus(pb::ShardStatus& status) const;
 
  private:
-  struct PendingRevocation {
-    pb::Revocation message;
-    TimePoint issue_time;
-    TimePoint next_delivery_time;
-    TimePoint lease_expiry;
-    bool is_in_reply = false;
-    std::shared_ptr<PendingChange> change;
-  };
-
   struct Session {
+    RevocationQueue revocations;
     pb::SessionRecord record;
     TimePoint last_contact;
     bool is_attached = false;
     bool is_probably_dead = false;  // Never used, or another client has taken its name.
     bool is_expired = false;
-    uint64_t last_sequence = 0;
     uint64_t poll_count = 0;
     Duration poll_duration = kLongPollDuration;  // Of the latest poll.
-    bool has_news = false;
-    absl::btree_map<uint64_t, PendingRevocation> revocations;
+    bool has_pending_events = false;
+    ProbeHistory probes;
+    uint64_t probe_sequence = 0;  // Of the probe that the next check looks for, or 0.
     absl::btree_set<Fid> queried_handles;
     Notifier poll_wakeup;
 
-    void AnnounceNews();
+    void NotifyPendingEvents();
+    std::string GetClientName() const;
   };
 
   struct WaiterBatch {
@@ -112,12 +112,16 @@ class SessionTable {
     Notifier resumed;
   };
 
+  Session& InsertSession(uint64_t session_id, const pb::SessionRecord& record);
   Session* FindSession(uint64_t session_id);
   void Attach(Session& session);
-  void AddRevocation(Session& session, PendingRevocation revocation, const Requester& requester);
+  uint64_t RenewSessionLease(Session& session, Duration wait_time);
   void ExpediteRevocations(uint64_t session_id, uint64_t first_sequence, uint64_t last_sequence);
-  void FinishRevocation(Session& session, uint64_t sequence);
-  static void TakeNews(Session& session, pb::PollResponse& response);
+  static void TakePendingEvents(Session& session, pb::PollResponse& response);
+  void ProbeLateClients(TimePoint now);
+  void CheckProbe(Session& session);
+  // If most clients answer late, the fault is this node's.
+  bool IsSlow(const Session& session) const { return session.probes.IsSlow() && 2 * slow_count_ <= sessions_.size(); }
   Task<> ResumeWaiters();
   static void MarkProbablyDead(Session& session);
 
@@ -125,7 +129,10 @@ class SessionTable {
   const Duration lease_duration_;
   const Duration session_lease_duration_;
   const TimePoint grace_period_end_;
+  ChangeBarrier barrier_;
   std::map<uint64_t, Session> sessions_;
+  size_t slow_count_ = 0;
+  TimePoint overload_end_;  // Until then a late answer may have waited in this node's queue.
   size_t detached_count_ = 0;
   Notifier all_attached_;
   std::deque<WaiterBatch> waiter_batches_;  // The tasks that wait for the end of the grace period.
@@ -134,7 +141,6 @@ class SessionTable {
   uint64_t revocation_count_ = 0;
   LeaseTable leases_;
   HandleTable handles_;
-  ChangeBarrier barrier_;
   TaskScope tasks_;
 };
 

@@ -14,7 +14,6 @@
 namespace firn::meta {
 namespace {
 
-constexpr Duration kExpiryInterval = 100ms;
 constexpr Duration kReadLeaseTimeout = 500ms;
 
 // Bounded, so that holding back a transaction is never an edge in a cycle of waits.
@@ -68,10 +67,9 @@ Task<Result<pb::CommandResult>> LeaderCore::Execute(pb::Command command) {
 }
 
 Task<> LeaderCore::WaitForRevocations(pb::Lease lease) {
-  std::vector<std::shared_ptr<PendingChange>> changes;
-  sessions_.GetBarrier().FindChanges(lease, changes);
+  std::shared_ptr<PendingChange> change = sessions_.GetBarrier().JoinChanges({&lease, 1});
   co_await sessions_.WaitForGracePeriod();
-  for (const std::shared_ptr<PendingChange>& change : changes) co_await PendingChange::WaitUntilVisible(change);
+  co_await PendingChange::WaitUntilVisible(std::move(change));
 }
 
 Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, TimePoint deadline) {
@@ -155,7 +153,7 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
 
 Task<> LeaderCore::ExpireSessions() {
   while (true) {
-    co_await Sleep(kExpiryInterval);
+    co_await Sleep(SessionTable::kExpiryInterval);
     for (const uint64_t session_id : sessions_.Expire()) tasks_.Spawn(CloseSession(session_id));
   }
 }

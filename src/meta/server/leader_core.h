@@ -11,7 +11,7 @@
 
 namespace firn::meta {
 
-// What a shard lends to its leader for one term.
+// What a shard provides to its leader for one term.
 struct ShardResources {
   const Environment& environment;
   Network& network;

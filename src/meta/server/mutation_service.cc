@@ -7,7 +7,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "common/clock_drift.h"
 #include "common/mutation_routing.h"
 #include "meta/state/lease_keys.h"
 
@@ -38,6 +37,7 @@ Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*co
   SessionTable& sessions = core_.GetSessions();
   sessions.Touch(request.session());  // Whether the session still exists is decided in the log.
   const uint64_t session_id = request.session().session_id();
+  const uint64_t session_duration_ms = sessions.RenewSessionLease(session_id);
   const uint64_t handle_sequence = request.mutation().create().handle_sequence();
 
   pb::Command command;
@@ -57,12 +57,12 @@ Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*co
   if (!sessions.IsGracePeriodOver()) co_await sessions.WaitForGracePeriod();
   if (applied->change) co_await PendingChange::WaitUntilReplyIsSafe(applied->change);
   if (applied->result.error() != pb::OK) co_return applied->result.error();
-  if (applied->change) sessions.AddOwnRevocations(session_id, request.request_id(), response);
+  sessions.AddOwnRevocations(session_id, request.request_id(), response);
   if (mutate.mutation().has_commit_write()) response.set_write_rate_limit(tiering_.GetWriteRateLimit());
   response.set_max_inline_file_size(GetMaxInlineFileSize());
   response.set_write_epoch(core_.GetAppliedIndex());
   response.set_term(core_.GetTerm());
-  response.set_session_duration_ms(ToMilliseconds(ShortenByClockDrift(sessions.GetSessionLeaseDuration())));
+  response.set_session_duration_ms(session_duration_ms);
   co_return std::move(response);
 }
 

@@ -13,8 +13,8 @@
 namespace firn::meta {
 
 template <typename Request, typename Response>
-Task<Result<Response>> ReadService::Serve(const CallContext& context, const Request& request,
-                                          Status (ReadService::*build)(const Request&, Footprint&, Response&) const) {
+Task<Result<Response>> ReadService::ServeRead(const CallContext& context, const Request& request,
+                                              Status (ReadService::*build)(const Request&, ReadSet&, Response&) const) {
   SessionTable& sessions = core_.GetSessions();
   const uint64_t session_id = request.session().session_id();
   const TimePoint start_time = GetNow();
@@ -22,7 +22,7 @@ Task<Result<Response>> ReadService::Serve(const CallContext& context, const Requ
   const uint64_t start_index = core_.GetAppliedIndex();
   TimePoint read_time;
   Response response;
-  Footprint footprint;
+  ReadSet read_set;
   Status status;
   for (bool has_waited = false;; has_waited = true) {
     // The session lease counts from read_time. It precedes the check of the leadership, and so any later leader's
@@ -31,56 +31,54 @@ Task<Result<Response>> ReadService::Serve(const CallContext& context, const Requ
       FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitUntilReadsCanBeServed());
     }
     if (session_id != 0 && !sessions.Touch(request.session())) co_return pb::SESSION_EXPIRED;
-    status = (this->*build)(request, footprint, response);
-    if (const uint64_t intent = FindBlockingIntent(footprint, start_index); intent != 0) {
+    status = (this->*build)(request, read_set, response);
+    if (const uint64_t intent = FindBlockingIntent(read_set, start_index); intent != 0) {
       FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitForIntent(intent, deadline, has_waited));
-    } else if (sessions.GetHandles().IsReserved(footprint.opened_handle.fid())) {
+    } else if (sessions.GetHandles().IsReserved(read_set.opened_handle.fid())) {
       if (!co_await sessions.GetHandles().GetChangeNotifier().Wait(deadline)) co_return pb::UNAVAILABLE;
     } else {
       break;
     }
     response.Clear();
-    footprint = {};
+    read_set = {};
   }
 
   if (status.ok() && session_id != 0) {
-    const pb::Handle& handle = footprint.opened_handle;
+    const pb::Handle& handle = read_set.opened_handle;
     if (handle.fid() != 0) sessions.GetHandles().Open(session_id, handle.fid(), handle.sequence());
-    GrantLeases(request.session(), context.queue_time + (read_time - start_time), footprint, *response.mutable_grant());
+    GrantLeases(request.session(), context.queue_time + (read_time - start_time), read_set, *response.mutable_grant());
   }
-  std::vector<std::shared_ptr<PendingChange>> changes;
-  for (const pb::Lease& lease : footprint.read) sessions.GetBarrier().FindChanges(lease, changes);
-  for (const std::shared_ptr<PendingChange>& change : changes) co_await PendingChange::WaitUntilVisible(change);
+  if (auto change = sessions.GetBarrier().JoinChanges(read_set.read)) co_await PendingChange::WaitUntilVisible(change);
   if (!status.ok()) co_return status;
   co_return response;
 }
 
 Task<Result<pb::LookupResponse>> ReadService::Lookup(const CallContext& context, const pb::LookupRequest& request) {
-  return Serve(context, request, &ReadService::BuildLookup);
+  return ServeRead(context, request, &ReadService::BuildLookup);
 }
 
 Task<Result<pb::GetInodeResponse>> ReadService::GetInode(const CallContext& context,
                                                          const pb::GetInodeRequest& request) {
-  return Serve(context, request, &ReadService::BuildInode);
+  return ServeRead(context, request, &ReadService::BuildInode);
 }
 
 Task<Result<pb::ReadDirectoryResponse>> ReadService::ReadDirectory(const CallContext& context,
                                                                    const pb::ReadDirectoryRequest& request) {
-  return Serve(context, request, &ReadService::BuildListing);
+  return ServeRead(context, request, &ReadService::BuildListing);
 }
 
-uint64_t ReadService::FindBlockingIntent(const Footprint& footprint, uint64_t start_index) const {
-  for (const pb::Lease& lease : footprint.read) {
+uint64_t ReadService::FindBlockingIntent(const ReadSet& read_set, uint64_t start_index) const {
+  for (const pb::Lease& lease : read_set.read) {
     if (const uint64_t intent = core_.GetIntents().FindOverlap(lease, start_index); intent != 0) return intent;
   }
   return 0;
 }
 
-void ReadService::GrantLeases(const pb::SessionHeader& header, Duration wait_time, Footprint& footprint,
+void ReadService::GrantLeases(const pb::SessionHeader& header, Duration wait_time, ReadSet& read_set,
                               pb::LeaseGrant& grant) {
-  std::erase_if(footprint.offered,
+  std::erase_if(read_set.offered,
                 [this](const pb::Lease& lease) { return core_.GetIntents().FindOverlap(lease) != 0; });
-  core_.GetSessions().Grant(header, wait_time, footprint.offered, grant);
+  core_.GetSessions().Grant(header, wait_time, read_set.offered, grant);
 }
 
 Result<pb::Attributes> ReadService::ReadDirectoryInode(Fid fid, const pb::Credentials& caller,
@@ -92,9 +90,9 @@ Result<pb::Attributes> ReadService::ReadDirectoryInode(Fid fid, const pb::Creden
   return std::move(*inode->mutable_attributes());
 }
 
-Status ReadService::BuildLookup(const pb::LookupRequest& request, Footprint& footprint,
+Status ReadService::BuildLookup(const pb::LookupRequest& request, ReadSet& read_set,
                                 pb::LookupResponse& response) const {
-  footprint.ReadAndOffer(MakeInodeLease(request.parent(), pb::LEASE_PERM));
+  read_set.ReadAndOffer(MakeInodeLease(request.parent(), pb::LEASE_PERM));
   const Result<pb::Attributes> parent = ReadDirectoryInode(request.parent(), request.caller(), kExecuteAccess);
   FIRN_RETURN_IF_ERROR(parent);
   FIRN_RETURN_IF_ERROR(ValidateName(request.name()));
@@ -103,14 +101,15 @@ Status ReadService::BuildLookup(const pb::LookupRequest& request, Footprint& foo
   const pb::Lease name_lease = MakeNameLease(request.parent(), request.name());
   std::optional<pb::DirectoryEntry> entry = core_.GetState().GetEntry(request.parent(), request.name());
   if (!entry) {
-    footprint.read.push_back(name_lease);
-    footprint.offered.push_back(MakeInodeLease(request.parent(), pb::LEASE_LIST));
+    read_set.read.push_back(name_lease);
+    read_set.offered.push_back(MakeInodeLease(request.parent(), pb::LEASE_LIST));
     if (request.check_emptiness()) response.set_is_parent_empty(IsDirectoryEmpty(core_.GetState(), request.parent()));
     return {};
   }
-  footprint.ReadAndOffer(name_lease);
+  read_set.ReadAndOffer(name_lease);
   if (GetShard(entry->fid()) == core_.GetShardId()) {
-    footprint.ReadAndOffer(MakeInodeLease(entry->fid(), kStatBits));
+    const bool needs_only_permissions = request.is_traversal() && S_ISDIR(entry->type());
+    read_set.AddInode(entry->fid(), kStatBits, needs_only_permissions);
     if (std::optional<pb::Inode> inode = core_.GetState().GetInode(entry->fid())) {
       response.set_allocated_attributes(inode->release_attributes());
     }
@@ -119,10 +118,10 @@ Status ReadService::BuildLookup(const pb::LookupRequest& request, Footprint& foo
   return {};
 }
 
-Status ReadService::BuildInode(const pb::GetInodeRequest& request, Footprint& footprint,
+Status ReadService::BuildInode(const pb::GetInodeRequest& request, ReadSet& read_set,
                                pb::GetInodeResponse& response) const {
   const uint32_t layout_bit = request.has_layout_offset() ? pb::LEASE_LAYOUT : pb::LEASE_NONE;
-  footprint.ReadAndOffer(MakeInodeLease(request.fid(), kStatBits | layout_bit));
+  read_set.AddInode(request.fid(), kStatBits | layout_bit, request.needs_only_permissions());
   std::optional<pb::Inode> inode = core_.GetState().GetInode(request.fid());
   if (!inode) return pb::STALE;
 
@@ -133,8 +132,8 @@ Status ReadService::BuildInode(const pb::GetInodeRequest& request, Footprint& fo
     }
     if (!HasAccess(request.caller(), inode->attributes(), request.access_bits())) return pb::ACCESS_DENIED;
     tiering_.RecordUse(*inode);
-    footprint.opened_handle.set_fid(request.fid());
-    footprint.opened_handle.set_sequence(request.handle_sequence());
+    read_set.opened_handle.set_fid(request.fid());
+    read_set.opened_handle.set_sequence(request.handle_sequence());
   }
   if (request.include_xattrs()) *response.mutable_xattrs() = ReadXattrs(core_.GetState(), inode->attributes());
   if (request.has_layout_offset()) {
@@ -147,12 +146,12 @@ Status ReadService::BuildInode(const pb::GetInodeRequest& request, Footprint& fo
   return {};
 }
 
-Status ReadService::BuildListing(const pb::ReadDirectoryRequest& request, Footprint& footprint,
+Status ReadService::BuildListing(const pb::ReadDirectoryRequest& request, ReadSet& read_set,
                                  pb::ReadDirectoryResponse& response) const {
-  footprint.ReadAndOffer(MakeInodeLease(request.fid(), pb::LEASE_PERM));
+  read_set.ReadAndOffer(MakeInodeLease(request.fid(), pb::LEASE_PERM));
   Result<pb::Attributes> directory = ReadDirectoryInode(request.fid(), request.caller(), kReadAccess);
   FIRN_RETURN_IF_ERROR(directory);
-  footprint.ReadAndOffer(MakeInodeLease(request.fid(), pb::LEASE_LIST));
+  read_set.ReadAndOffer(MakeInodeLease(request.fid(), pb::LEASE_LIST));
 
   const int limit = request.limit() == 0 ? kMaxBatchSize : std::min<uint32_t>(request.limit(), kMaxBatchSize);
   response.set_is_last_page(true);
@@ -166,13 +165,13 @@ Status ReadService::BuildListing(const pb::ReadDirectoryRequest& request, Footpr
   if (HasAccess(request.caller(), *directory, kExecuteAccess)) {
     for (const pb::DirectoryEntry& entry : response.entries()) {
       if (!request.include_attributes() && !(includes_subdirectories && S_ISDIR(entry.type()))) continue;
-      footprint.offered.push_back(MakeNameLease(request.fid(), entry.name()));
+      read_set.offered.push_back(MakeNameLease(request.fid(), entry.name()));
       if (GetShard(entry.fid()) != core_.GetShardId()) continue;
       // A child with an intent is left out, so that a listing does not wait for the transactions in its subdirectories.
       const pb::Lease inode_lease = MakeInodeLease(entry.fid(), kStatBits);
       std::optional<pb::Inode> inode = core_.GetState().GetInode(entry.fid());
       if (!inode || core_.GetIntents().FindOverlap(inode_lease) != 0) continue;
-      footprint.ReadAndOffer(inode_lease);
+      read_set.ReadAndOffer(inode_lease);
       response.mutable_attributes()->AddAllocated(inode->release_attributes());
     }
   }

@@ -4,6 +4,7 @@
 
 #include "meta/server/leader_core.h"
 #include "meta/server/tiering_service.h"
+#include "meta/state/lease_keys.h"
 
 namespace firn::meta {
 
@@ -19,7 +20,7 @@ class ReadService {
 
  private:
   // What a response depends on, and what may be granted with it.
-  struct Footprint {
+  struct ReadSet {
     std::vector<pb::Lease> read;
     std::vector<pb::Lease> offered;
     pb::Handle opened_handle;
@@ -28,22 +29,28 @@ class ReadService {
       read.push_back(lease);
       offered.push_back(lease);
     }
+
+    // A path through a directory does not depend on its times, which every change of a name in it sets.
+    void AddInode(Fid fid, uint32_t bits, bool needs_only_permissions) {
+      read.push_back(MakeInodeLease(fid, needs_only_permissions ? uint32_t{pb::LEASE_PERM} : bits));
+      offered.push_back(MakeInodeLease(fid, bits));
+    }
   };
 
   // Runs `build` until it reads nothing that an intent covers, grants leases, and then delays the response until the
   // changes that it reveals are visible to all clients.
   template <typename Request, typename Response>
-  Task<Result<Response>> Serve(const CallContext& context, const Request& request,
-                               Status (ReadService::*build)(const Request&, Footprint&, Response&) const);
+  Task<Result<Response>> ServeRead(const CallContext& context, const Request& request,
+                                   Status (ReadService::*build)(const Request&, ReadSet&, Response&) const);
 
-  Status BuildLookup(const pb::LookupRequest& request, Footprint& footprint, pb::LookupResponse& response) const;
-  Status BuildInode(const pb::GetInodeRequest& request, Footprint& footprint, pb::GetInodeResponse& response) const;
-  Status BuildListing(const pb::ReadDirectoryRequest& request, Footprint& footprint,
+  Status BuildLookup(const pb::LookupRequest& request, ReadSet& read_set, pb::LookupResponse& response) const;
+  Status BuildInode(const pb::GetInodeRequest& request, ReadSet& read_set, pb::GetInodeResponse& response) const;
+  Status BuildListing(const pb::ReadDirectoryRequest& request, ReadSet& read_set,
                       pb::ReadDirectoryResponse& response) const;
 
   Result<pb::Attributes> ReadDirectoryInode(Fid fid, const pb::Credentials& caller, uint32_t access_bits) const;
-  uint64_t FindBlockingIntent(const Footprint& footprint, uint64_t start_index) const;
-  void GrantLeases(const pb::SessionHeader& header, Duration wait_time, Footprint& footprint, pb::LeaseGrant& grant);
+  uint64_t FindBlockingIntent(const ReadSet& read_set, uint64_t start_index) const;
+  void GrantLeases(const pb::SessionHeader& header, Duration wait_time, ReadSet& read_set, pb::LeaseGrant& grant);
 
   LeaderCore& core_;
   TieringService& tiering_;

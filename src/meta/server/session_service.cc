@@ -24,10 +24,10 @@ Task<Result<pb::Empty>> SessionService::Close(const CallContext& /*context*/, co
   co_return pb::Empty();
 }
 
-Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& /*context*/, const pb::PollRequest& request) {
+Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& context, const pb::PollRequest& request) {
   // A deposed leader must not call a newer session expired, or make its client attach to an older term.
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
-  co_return co_await core_.GetSessions().Poll(request);
+  co_return co_await core_.GetSessions().Poll(request, context.queue_time);
 }
 
 }  // namespace firn::meta

@@ -32,7 +32,8 @@ FaultInjector::FaultInjector(RunContext& context, Workload& workload)
     : context_(context), workload_(workload), world_(context.world), random_(world_.GetRandom()) {
   for (const NodeConfig& node : context.scenario.config.nodes) servers_.push_back(&world_.GetNode(node.id));
   supervisor_.Spawn(SuperviseServers());
-  world_.GetFabric().SetDelayFunction([this](const Message& message) { return GetStallDelay(message); });
+  world_.GetFabric().SetDelayFunction(
+      [this](const Message& message) { return GetStallDelay(message) + GetSlowClientDelay(message); });
   context.monitor.SetMessageListener([this](const Message& message) { ObserveMessage(message); });
 }
 
@@ -342,7 +343,7 @@ Task<> FaultInjector::FailClient() {
     faulty_clients_.erase(index);
     process.IsRunning() ? workload_.GetApplication(index).SetFaulty(false) : workload_.StartClient(index);
   };
-  switch (random_.GetBelow(3)) {
+  switch (random_.GetBelow(4)) {
     case 0:
       LogFault("power loss", process);
       process.Crash();
@@ -351,10 +352,33 @@ Task<> FaultInjector::FailClient() {
     case 1:
       co_await KeepPaused(process, DrawDuration());
       break;
+    case 2:
+      co_await KeepClientSlow(process);
+      break;
     default:
       LogFault("isolation", process);
       co_await KeepBlocked({&process}, servers_, /*is_one_way=*/false);
   }
+}
+
+// As over TCP, a lost packet is a late message.
+Task<> FaultInjector::KeepClientSlow(const Process& process) {
+  const SlowClient slowness{.delay = random_.ChooseOneOf<Duration>({150ms, 500ms, 2s}),
+                            .probability = random_.ChooseOneOf({0.3, 1.0}),
+                            .receives_late = random_.Draw(0.5)};
+  LogFault(fmt::format("{} of the messages {} ms late", slowness.probability, ToMilliseconds(slowness.delay)), process);
+  slow_clients_[&process] = slowness;
+  const absl::Cleanup undo = [&] { slow_clients_.erase(&process); };
+  co_await Sleep(DrawDuration());
+}
+
+Duration FaultInjector::GetSlowClientDelay(const Message& message) {
+  for (const Process* process : {&message.source, &message.target}) {
+    const auto client = slow_clients_.find(process);
+    if (client == slow_clients_.end() || client->second.receives_late != (process == &message.target)) continue;
+    if (random_.Draw(client->second.probability)) return client->second.delay;
+  }
+  return 0ns;
 }
 
 Task<> FaultInjector::FreezeArchive() {

@@ -47,6 +47,12 @@ class FaultInjector {
     Duration jitter{};
   };
 
+  struct SlowClient {
+    Duration delay{};
+    double probability = 0;
+    bool receives_late = false;  // Otherwise it sends late.
+  };
+
   Task<> InjectSequentially();
   Task<> InjectConcurrently();
   Task<> SuperviseServers();
@@ -71,6 +77,8 @@ class FaultInjector {
   Task<> ReplaceDisk();
   Task<> CorruptDisk();
   Task<> FailClient();
+  Task<> KeepClientSlow(const Process& process);
+  Duration GetSlowClientDelay(const Message& message);
   Task<> FreezeArchive();
 
   bool IsSpared(const Process& server) const;
@@ -93,6 +101,7 @@ class FaultInjector {
   std::multiset<NodeId> held_down_nodes_;
   std::set<NodeId> corrupted_meta_nodes_;
   std::set<size_t> faulty_clients_;
+  std::map<const Process*, SlowClient> slow_clients_;
   std::list<Stall> stalls_;
   std::set<MethodId> seen_methods_;
   MethodId awaited_method_ = 0;

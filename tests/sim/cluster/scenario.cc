@@ -4,11 +4,12 @@
 #include <tuple>
 
 #include "cluster/config_file.h"
+#include "common/clock_drift.h"
 
 namespace firn::sim {
 namespace {
 
-// Two clocks differ by at most 0.1%, which is twice what NTP may slew.
+// Two servers' clocks differ by at most 0.1%, which is twice what NTP may slew.
 constexpr int64_t kMaxDrift = 500;
 
 ClusterConfig DrawConfig(Random& random) {
@@ -21,6 +22,7 @@ ClusterConfig DrawConfig(Random& random) {
   config.wal_segment_limit = random.ChooseOneOf({4, 16});
   config.raft_retained_bytes = random.ChooseOneOf({4 * kKiB, 32 * kKiB, 16 * kMiB});
   config.lease_duration = random.ChooseOneOf<Duration>({500ms, 1s, 3s, 3s});
+  config.session_lease_duration = random.ChooseOneOf<Duration>({150ms, 250ms, 250ms, 1s, 1s, 3s});
   config.purge_delay = random.ChooseOneOf<Duration>({0s, 1s, 5s});
   config.restore_timeout = random.ChooseOneOf<Duration>({0s, 0s, 0s, 2s});
   config.archive_drive_count = random.ChooseOneOf({2, 4, 8});
@@ -157,6 +159,15 @@ ProcessClock DrawClock(const Scenario& scenario, Random& random) {
   return {.monotonic_offset = random.GetDuration(-59min, 100h),
           .drift = static_cast<int64_t>(random.GetBetween(0, 2 * kMaxDrift)) - kMaxDrift,
           .wall_offset = random.GetDuration(-1s, 1s)};
+}
+
+// A slow clock is the danger for a lease's holder.
+ProcessClock DrawClientClock(const Scenario& scenario, Random& random) {
+  ProcessClock clock = DrawClock(scenario, random);
+  if (scenario.has_clock_skew && random.Draw(0.3)) {
+    clock.drift = -(int64_t{1} << ProcessClock::kDriftBits) * (kMaxClockDriftPercent - 1) / 100;
+  }
+  return clock;
 }
 
 std::string Scenario::ToString() const {

@@ -62,5 +62,6 @@ Scenario DrawScenario(Random& random);
 // the slowest disks and network, while the operator moves leaders.
 void MaximizeContention(Random& random, Scenario& scenario);
 ProcessClock DrawClock(const Scenario& scenario, Random& random);
+ProcessClock DrawClientClock(const Scenario& scenario, Random& random);
 
 }  // namespace firn::sim

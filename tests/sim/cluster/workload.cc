@@ -51,7 +51,7 @@ Task<Fid> Workload::CreateFile(Application& application, size_t append_count) {
 void Workload::Start() {
   for (size_t index = 0; index < clients_.size(); ++index) {
     clients_[index].process = &context_.world.AddProcess(
-        {.name = fmt::format("client{}", index + 1), .clock = DrawClock(context_.scenario, random_)});
+        {.name = fmt::format("client{}", index + 1), .clock = DrawClientClock(context_.scenario, random_)});
     StartClient(index);
   }
 }

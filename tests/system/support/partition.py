@@ -51,8 +51,8 @@ def slow_down_link(cluster, process, delay=0.0, bits_per_second=float("inf"), lo
     relay = cluster.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     assert relay.stdout.readline() == "ready\n"
     yield
-    relay.stdin.close()
-    assert relay.wait() == 0
+    relay.communicate()
+    assert relay.returncode == 0
 
 
 @contextlib.contextmanager

@@ -100,19 +100,94 @@ TEST_F(SessionTableTest, BothNamesOfARenameAndWhatFollowsWaitForTheHolderOfOne) 
   EXPECT_TRUE(table.GetBarrier().IsEmpty());
 }
 
-TEST_F(SessionTableTest, DeadHolderDelaysALongChainOfChangesByOneLeaseDuration) {
-  const pb::Lease listing = MakeInodeLease(kRootFid, pb::LEASE_LIST);
-  Grant(kHolder, listing);
+TEST_F(SessionTableTest, DeadHolderDelaysALongChainOfChangesByOneSessionLease) {
+  const pb::Lease layout = MakeInodeLease(kFile, pb::LEASE_LAYOUT);
+  Grant(kHolder, layout);
   std::shared_ptr<PendingChange> last_change;
-  for (int count = 0; count < 100'000; ++count) last_change = Change({listing});
+  for (int count = 0; count < 100'000; ++count) last_change = Change({layout});
   const auto reply = world.Start(PendingChange::WaitUntilReplyIsSafe(last_change));
-  world.RunFor(kLeaseDuration);
+  world.RunFor(kSessionLeaseDuration);
   table.Expire();
-  world.RunFor(100ms);
+  world.RunFor(20ms);
   EXPECT_FALSE(reply->has_value());
   table.Expire();
   world.RunFor(1ms);
   EXPECT_TRUE(reply->has_value());
+}
+
+TEST_F(SessionTableTest, RequestsOfAHolderThatDoesNotAcknowledgeDoNotProlongTheWait) {
+  const pb::Lease name = MakeNameLease(kRootFid, "name");
+  Grant(kHolder, name);
+  const auto reply = world.Start(PendingChange::WaitUntilReplyIsSafe(Change({name})));
+  world.RunFor(600ms);
+  EXPECT_NEAR(table.RenewSessionLease(kHolder), 400 * 85 / 100, 1);
+  world.RunFor(420ms);
+  table.Expire();
+  world.RunFor(1ms);
+  EXPECT_TRUE(reply->has_value());
+}
+
+TEST_F(SessionTableTest, LapsedSessionLeaseDelaysNothingAndIsRenewedOnlyAfterTheAcknowledgement) {
+  const pb::Lease name = MakeNameLease(kRootFid, "name");
+  Grant(kHolder, name);
+  world.RunFor(kSessionLeaseDuration + 20ms);
+  EXPECT_EQ(Change({name}), nullptr);
+  EXPECT_EQ(table.RenewSessionLease(kHolder), 0);
+  EXPECT_EQ(Grant(kHolder, name), 0);
+  Acknowledge(kHolder, Poll(kHolder).revocations(0).sequence());
+  EXPECT_EQ(Grant(kHolder, name), pb::LEASE_LOOKUP);
+}
+
+TEST_F(SessionTableTest, ChangeOfAnotherNameWaitsOnlyForTheRevocationsOfTheDirectory) {
+  constexpr uint64_t kDirectoryHolder = 3;
+  table.AddSession(kDirectoryHolder, {});
+  const pb::Lease cached = MakeNameLease(kRootFid, "cached");
+  const pb::Lease times = MakeInodeLease(kRootFid, pb::LEASE_ATTR);
+  Grant(kHolder, cached);
+  Grant(kDirectoryHolder, times);
+  Change({cached, times});
+  const auto create = world.Start(PendingChange::WaitUntilReplyIsSafe(Change({MakeNameLease(kRootFid, "new"), times})));
+  const auto stat = world.Start(PendingChange::WaitUntilVisible(table.GetBarrier().JoinChanges({&times, 1})));
+  world.RunFor(10ms);
+  EXPECT_FALSE(create->has_value());
+  Acknowledge(kDirectoryHolder, 1);
+  EXPECT_TRUE(create->has_value());
+  EXPECT_FALSE(stat->has_value());
+
+  const auto set_times = world.Start(PendingChange::WaitUntilReplyIsSafe(Change({times})));
+  const auto later =
+      world.Start(PendingChange::WaitUntilReplyIsSafe(Change({MakeNameLease(kRootFid, "later"), times})));
+  world.RunFor(10ms);
+  EXPECT_FALSE(set_times->has_value() || later->has_value());
+  Acknowledge(kHolder, 1);
+  EXPECT_TRUE(stat->has_value() && set_times->has_value() && later->has_value());
+  EXPECT_TRUE(table.GetBarrier().IsEmpty());
+}
+
+TEST_F(SessionTableTest, ClientsAreNotSlowIfMostOfThemOrTheQueueAre) {
+  const auto count_slow_clients = [&](Duration queue_time) {
+    for (int check = 0; check < 10; ++check) {
+      pb::PollRequest attach;
+      *attach.mutable_session() = MakeHeader(kWriter);
+      attach.set_is_attach(true);
+      EXPECT_TRUE(world.Run(table.Poll(attach, queue_time)).ok());
+      world.RunFor(SessionTable::kExpiryInterval);
+      table.Expire();
+    }
+    pb::ShardStatus status;
+    table.ReportStatus(status);
+    return status.slow_clients_size();
+  };
+  const pb::Lease name = MakeNameLease(kRootFid, "name");
+  Grant(kHolder, name);
+  Change({name});
+  EXPECT_EQ(count_slow_clients(/*queue_time=*/200ms), 0);
+  count_slow_clients(0s);
+  EXPECT_EQ(count_slow_clients(0s), 1);
+  const pb::Lease other_name = MakeNameLease(kRootFid, "other");
+  Grant(kWriter, other_name);
+  table.Revoke({&other_name, 1}, {}, {});
+  EXPECT_EQ(count_slow_clients(0s), 0);
 }
 
 TEST_F(SessionTableTest, RequestersOwnLeaseDelaysOthersButNotItsReply) {

@@ -1,0 +1,62 @@
+# Paused and slow clients
+
+2027-01-08. A paused mount that cached one name stalled every call in that directory for 3 s. A mount that sent 500 ms late
+left the others 17% of their rate, and one that lost 30% of its packets 37%. There were three separate causes.
+
+## The wait was the lease, not the session lease
+
+A client stops using its cache 1 s after the shard's last answer, but the shard did not track that time, and waited for the
+3 s of the lease. It cannot simply stop waiting after 1 s: the client's next request would renew the session lease and make
+the revoked lease usable again.
+
+| Option | Verdict |
+| --- | --- |
+| No renewal while any revocation is unacknowledged | A busy mount always has one, so it would never have a cache |
+| The renewal names a revocation sequence, and the client applies it once it has received all up to that | Needs gapless sequences, but the shard forgets a revocation when its lease expires |
+| Drop the whole cache when the session lease lapses | Every quiet second would cost a client its cache |
+| The session lease runs from the oldest unacknowledged revocation instead of from now, and is not renewed at all once a change has gone ahead | Chosen. It needs no new message and no change in the client |
+
+A side effect: a change never waits for a client that has been idle for 1 s. `specs/session_leases.pml` checks the rule, and
+finds a counterexample without either half of it.
+
+## All calls of a directory formed one chain
+
+Every create changes its directory's times and listing, so each waited for the one before, and so for the paused client's
+name. The path walk waited too, because the lookup of the directory returned its times.
+
+Changes of different names commute: nobody can observe their order, because a read of the times or the listing waits for
+all of them. What a create needs from an earlier unlink is only that the unlink's revocations *of the directory* are
+complete, since that took those leases out of the table. Those revocations are now counted apart. A change of the
+directory's times that does not commute, such as `utimensat`, still orders everything before and after it.
+
+A key therefore has a set of pending changes instead of a latest one. A reader replaces the set by one change that succeeds
+all members, which keeps the work linear. A lookup for a path walk now reads only the permissions of a directory.
+
+With a paused mount that caches one name, which another mount unlinks (one run on a loaded machine):
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| The unlink | 3 | 1.02 |
+| `stat` of another name | 3 | 0.00 |
+| Create of another name | 3 | 0.81 if the paused mount also caches the directory's times, as after its first lookup; otherwise no wait |
+
+## A slow client kept getting leases
+
+Each of its leases costs the next writer a slow round trip. The old rule refused leases only while an acknowledgement was
+1.5 s overdue, which a client that is 500 ms late never is.
+
+| How to tell that a client is slow | Verdict |
+| --- | --- |
+| By the delay of its acknowledgements | A healthy mount's acknowledgement can wait 1 s for a kernel lock. And without leases there are no acknowledgements, so recovery could only be tested at the other clients' expense |
+| By the client's own measurement | A paused client measures nothing |
+| By probes that need no kernel work, started by a late acknowledgement | Chosen. Healthy and idle clients get no probes |
+
+5 late checks of 32 make a client slow, so that one scheduling delay does not. It recovers after 32 timely ones: at 30% loss
+that happens by chance once in 90,000 tries. Under overload every probe would be late, and removing all caches would add to
+the overload. So checks pause while polls wait over 50 ms in the shard's queue, and nobody counts as slow if most clients are.
+
+## Clock drift
+
+Raft's read lease tolerated a 15% difference of clock rates, as documented, but leases only 6%. Either the server waits 18%
+longer or the client uses 15% less. The client does, because the server's wait is on the path of every failover. The price is
+that a session's cache lasts 0.75 s instead of 0.9 s after its last request.

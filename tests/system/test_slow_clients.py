@@ -1,0 +1,70 @@
+"""A paused or slow mount delays only the calls that depend on its cache, and only for its session lease."""
+
+import itertools
+import time
+
+import pytest
+
+from support import partition
+from support.marks import requires_root
+from support.waiting import call_within, start_call, wait_until
+
+LEASE_SECONDS = 8
+SESSION_LEASE_SECONDS = 3
+
+
+def list_slow_clients(cluster):
+    return cluster.get_status(mount_index=1)["slow_clients"]
+
+
+@pytest.mark.cluster_options(
+    lease_duration=f"{LEASE_SECONDS}s", session_lease_duration=f"{SESSION_LEASE_SECONDS}s", mounts=3
+)
+def test_paused_mount_delays_only_calls_on_its_name_and_only_for_its_session_lease(cluster):
+    paused, remover, other = (mount / "directory" for mount in cluster.mounts)
+    remover.mkdir()
+    for name in ("cached", "unrelated"):
+        (remover / name).touch()
+    (paused / "cached").stat()
+    (remover / "revokes the lease on the times of the directory").touch()
+    with cluster.pause(cluster.get_process("mount-0")):
+        start_time = time.monotonic()
+        removal = start_call((remover / "cached").unlink)
+        wait_until(lambda: cluster.get_status(mount_index=2)["files"] == 2, "the commit", interval=0.01)
+        (other / "unrelated").stat()
+        (other / "new").touch()
+        assert not removal.done()
+        removal.result(timeout=LEASE_SECONDS)
+        assert time.monotonic() - start_time < SESSION_LEASE_SECONDS + 2
+    assert not (paused / "cached").exists()
+
+
+@requires_root
+@pytest.mark.parametrize("fault", [{"delay": 0.5}, {"loss_rate": 0.3}], ids=["late", "lossy"])
+def test_slow_mount_is_named_and_gets_no_leases_until_it_recovers(stopped_cluster, fault):
+    cluster = stopped_cluster
+    partition.create_network_namespace(cluster)
+    cluster.start_all()
+    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    slow_path, path = (mount / "file" for mount in cluster.mounts[:2])
+    path.touch()
+    modes = itertools.cycle([0o600, 0o644])
+
+    def count_revocations():
+        """Changes the file after the slow mount has read it. Returns the number of revocations sent to that mount."""
+        call_within(30, slow_path.stat)
+        count = cluster.get_status(mount_index=1)["locks"]["revocations_sent"]
+        mode = next(modes)
+        path.chmod(mode)
+        count = cluster.get_status(mount_index=1)["locks"]["revocations_sent"] - count
+        assert call_within(30, slow_path.stat).st_mode & 0o777 == mode
+        return count - 1  # The lookup before the chmod always takes a lease.
+
+    with partition.slow_down_link(cluster, cluster.get_process("mount-0"), **fault):
+        (name,) = wait_until(lambda: count_revocations() and list_slow_clients(cluster), "a slow client", timeout=60)
+        assert name.endswith(f":{cluster.mounts[0]}")
+        assert name in cluster.run_firn("status", cluster.mounts[1]).stdout
+        count_revocations()  # Of the last lease that it was granted.
+        assert count_revocations() == 0
+    wait_until(count_revocations, "a lease after the recovery")
+    assert not list_slow_clients(cluster)
