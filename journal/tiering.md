@@ -69,3 +69,27 @@ The simulator's first high watermark, eight of the largest writes, gave only 52 
 writes, and a slightly larger share of seeds, there are about 650 in 300.
 
 Of the Lustre behaviours, one needed a fix apart from the new flags: archive and release were accepted on a read-only mount.
+
+## `ENOSPC` while archives were about to free space
+
+Four writers put 130 files of 3.7 MiB through a tier of 200 MiB, with volumes of 32 MiB and mounts of 2 s. 74 files failed.
+The rate limit alone cannot prevent that: it has a floor for each mount and delays a write by 0.5 s at most. And an archive
+batch was 200 MiB, so its first file was releasable only after six mounts.
+
+A batch now ends at the size of a volume. A commit that does not fit gets `SPACE_PENDING`, and the client repeats it for
+up to 8 s from the sealing of its batch, which keeps every `write` and `fsync` inside its own deadline. Its size counts as demand,
+so that a tier below its high watermark frees space for it too. The shard answers `NO_SPACE` at once if nothing can be
+freed or the archive is stalled. With both changes the same run had no error; the slowest file took 2.4 s (loaded machine, one run).
+Holding the commit on the server was rejected for the reason above: the router would repeat it.
+
+## Limits on pins
+
+One user with read access could pin the whole tier for 30 days, and nobody could see who had. A pin now has an owner, and each
+shard keeps durable totals by user, derived in `PutInode` like the queues. A pin must now end with a log entry, so pinned
+files have a second key in a queue ordered by the end of their first pin.
+
+The limits are global. A share for each shard fails as it does for space. Checking against the last directive fails too: a
+recursive request reaches all shards within one report interval, and each would grant the whole limit. So a leader reports a
+request as pinned before it proposes it, and waits for the answer. Of two concurrent requests at least one sees the other.
+The remaining allowance goes into the log entry, because the state machine has no configuration. The price is up to two
+report intervals of 50 ms for each batch, and that a request above the limit may be granted less than the limit.

@@ -17,14 +17,20 @@ constexpr Duration kMinPassPause = 1s;  // The pause is also at least as long as
 NodeId FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node) {
   if (map.archive_placement_version() == 0) return 0;
   std::vector<NodeId> candidates(map.archive_nodes().begin(), map.archive_nodes().end());
-  for (const pb::ArchiveLocation& location : object.locations()) std::erase(candidates, location.node());
+  std::vector<NodeId> holders;
+  for (const pb::ArchiveLocation& location : object.locations()) {
+    if (std::erase(candidates, location.node()) > 0) holders.push_back(location.node());
+  }
   for (const pb::ArchiveLocation& location : object.locations()) {
     if (Contains(map.archive_nodes(), location.node()) || candidates.empty()) continue;
     std::string volume;
     AppendBigEndian(volume, location.volume());
-    const NodeId target = std::ranges::max(candidates, {}, [&](NodeId other) { return ComputeHash(volume, other); });
+    const NodeId target = std::ranges::max(candidates, {}, [&](NodeId other) {
+      return std::pair(CountDomainConflicts(map, other, holders) == 0, ComputeHash(volume, other));
+    });
     if (target == node) return location.node();
     std::erase(candidates, target);
+    holders.push_back(target);
   }
   return 0;
 }

@@ -17,7 +17,7 @@ constexpr uint64_t kScanBufferSize = 4 * kMiB;
 
 std::string EncodeCopyHeader(const pb::CopyDescriptor& descriptor) {
   std::string header(kMagic);
-  AppendBigEndian(header, kVolumeFormatVersion);
+  AppendBigEndian(header, descriptor.has_sparse() ? kSparseCopyFormatVersion : kVolumeFormatVersion);
   AppendBigEndian(header, static_cast<uint32_t>(descriptor.ByteSizeLong()));
   descriptor.AppendToString(&header);
   AppendBigEndian(header, ComputeCrc32c(header));
@@ -40,9 +40,10 @@ Result<CopyHeader> DecodeCopyHeader(std::string_view bytes) {
   CopyHeader header{.size = static_cast<uint32_t>(kFixedHeaderSize + descriptor_size)};
   std::string_view checksum = input.substr(descriptor_size);
   if (ConsumeBigEndian<uint32_t>(checksum) != ComputeCrc32c(bytes.substr(0, header.size - 4))) return make_error();
-  if (version != kVolumeFormatVersion) {
-    return Status(pb::NOT_SUPPORTED, fmt::format("archive copy has format version {}, but this build reads only {}",
-                                                 version, kVolumeFormatVersion));
+  if (version != kVolumeFormatVersion && version != kSparseCopyFormatVersion) {
+    return Status(pb::NOT_SUPPORTED,
+                  fmt::format("archive copy has format version {}, but this build reads only {} and {}", version,
+                              kVolumeFormatVersion, kSparseCopyFormatVersion));
   }
   if (!header.descriptor.ParseFromArray(input.data(), static_cast<int>(descriptor_size))) return make_error();
   if (header.descriptor.size() > kMaxFileSize) return make_error();

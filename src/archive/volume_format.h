@@ -15,6 +15,8 @@
 namespace firn {
 
 inline constexpr uint32_t kVolumeFormatVersion = 1;
+// Of the header of a sparse object, whose content a reader of version 1 would take for the file's.
+inline constexpr uint32_t kSparseCopyFormatVersion = 2;
 inline constexpr uint64_t kCopyTrailerSize = 8;
 inline constexpr uint64_t kMaxDescriptorSize = 1024;
 

@@ -150,7 +150,8 @@ Status FileCommand::SubmitTargets(const std::string& directory_path, const Targe
   const Result<MountDirectory> directory = OpenDirectoryOrAncestor(directory_path, *batch.mutable_subdirectory());
   FIRN_RETURN_IF_ERROR(directory);
   const pb::FileJobOptions& job = options_.files();
-  const bool is_change = job.has_remove() || (job.has_hsm() && job.hsm() != pb::HSM_RESTORE);
+  const bool is_change =
+      job.has_remove() || (job.has_hsm() && job.hsm() != pb::HSM_RESTORE && job.hsm() != pb::HSM_UNPIN);
   if (directory->is_read_only && is_change) return {pb::NOT_PERMITTED, "Read-only file system"};
   if (!jobs_.contains(directory->device)) {
     Result<ControlJob> job = ControlJob::Start(*directory, options_);

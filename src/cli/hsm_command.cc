@@ -1,5 +1,6 @@
 #include <array>
 #include <iostream>
+#include <map>
 
 #include <absl/strings/str_join.h>
 
@@ -7,6 +8,7 @@
 #include "cli/file_command.h"
 #include "cli/hsm_queue_command.h"
 #include "cli/path_list.h"
+#include "cli/user_names.h"
 #include "cluster/units.h"
 #include "common/escape.h"
 #include "common/limits.h"
@@ -43,6 +45,8 @@ constexpr auto kVerbCommands = std::to_array<VerbCommand>({
      "resident or queued", "resident"},
     {pb::HSM_CANCEL, "cancel", "Cancel queued and running requests",
      "Waiting readers fail with ECANCELED. A later read starts a new restore.", "without a request now", nullptr},
+    {pb::HSM_UNPIN, "unpin", "Remove the pins of `firn hsm restore --pin`",
+     "Removes the caller's own pins; root removes those of all users. Queued restores go on.", "unpinned", nullptr},
 });
 
 constexpr auto kFlagNames = std::to_array<std::pair<const char*, uint32_t>>(
@@ -54,6 +58,11 @@ std::vector<std::string> ListFlags(const pb::HsmFileStatus& status) {
     if ((status.flags() & bit) != 0) names.emplace_back(name);
   }
   return names;
+}
+
+// The end of each user's pin, in the order of the uids.
+std::map<uint32_t, uint64_t> ListPins(const pb::HsmFileStatus& status) {
+  return {status.pin_end_ms_by_uid().begin(), status.pin_end_ms_by_uid().end()};
 }
 
 // The attributes were read before the status, and they decide whether there is an action.
@@ -81,6 +90,9 @@ void PrintStateAsJson(const std::string& path, const pb::FileEvent& event) {
                  {"flags", ListFlags(status)}};
   if (state.archive_volume() != 0) object["volume"] = state.archive_volume();
   if (status.pin_end_ms() != 0) object["pinned_until"] = status.pin_end_ms() / 1000;
+  for (const auto& [uid, end_ms] : ListPins(status)) {
+    object["pins"].push_back({{"user", GetUserName(uid)}, {"uid", uid}, {"until", end_ms / 1000}});
+  }
   SetJsonPath(object, path);
   PrintJson(object);
 }
@@ -94,6 +106,7 @@ void PrintStateAsText(const std::string& path, const pb::FileEvent& event) {
   }
   if (GetRequestStatus(event) != "none") flags.emplace_back(GetRequestStatus(event));
   if (event.hsm_status().pin_end_ms() != 0) flags.emplace_back("pinned");
+  for (const auto& [uid, end_ms] : ListPins(event.hsm_status())) flags.back() += ":" + GetUserName(uid);
   std::ranges::copy(ListFlags(event.hsm_status()), std::back_inserter(flags));
   std::cout << fmt::format("{:27} {:>10}  {}\n", absl::StrJoin(flags, ","), FormatApproximateSize(state.size()),
                            EscapeName(path));

@@ -1,15 +1,14 @@
 #include "cli/hsm_queue_command.h"
 
-#include <pwd.h>
 #include <sys/stat.h>
 
 #include <filesystem>
 #include <iostream>
-#include <map>
 
 #include <absl/strings/escaping.h>
 
 #include "cli/control_client.h"
+#include "cli/user_names.h"
 #include "cluster/units.h"
 #include "common/escape.h"
 
@@ -82,17 +81,7 @@ class QueuePrinter {
   }
 
  private:
-  const std::string& GetUserName(uint32_t uid) {
-    const auto [position, is_new] = user_names_.try_emplace(uid);
-    if (is_new) {
-      const passwd* user = getpwuid(uid);  // NOLINT(concurrency-mt-unsafe): the command has one thread.
-      position->second = user != nullptr ? EscapeName(user->pw_name) : std::to_string(uid);
-    }
-    return position->second;
-  }
-
   const std::filesystem::path mount_point_;
-  std::map<uint32_t, std::string> user_names_;
 };
 
 Status PrintQueue(const QueueArguments& arguments) {

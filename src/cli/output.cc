@@ -32,6 +32,8 @@ std::string DescribeError(const Status& status) {
       return "No verified archive copy of the current content; run `firn hsm archive --wait` first";
     case pb::BUSY:
       return "Device or resource busy: the file is open or has a request in progress";
+    case pb::PIN_LIMIT_EXCEEDED:
+      return "The pin exceeds the limit for one user or for all; see `firn status` and `firn hsm unpin`";
     case pb::CORRUPTED:
       return "Checksum mismatch";
     default:

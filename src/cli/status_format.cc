@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <iostream>
+#include <map>
 #include <set>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include "admin/wait_reason.h"
+#include "cli/user_names.h"
 #include "cluster/config_file.h"
 #include "cluster/fast_tier_usage.h"
 #include "cluster/placement.h"
@@ -116,8 +118,19 @@ Json FormatArchive(const pb::StatusReport& report, const Json& counters) {
   return archive;
 }
 
+Json FormatPins(const pb::StatusReport& report) {
+  std::map<uint32_t, uint64_t> totals;
+  for (const pb::ShardReport& shard : report.shards()) {
+    for (const auto& [uid, byte_count] : shard.status().pinned_bytes_by_uid()) totals[uid] += byte_count;
+  }
+  Json pins = Json::array();
+  for (const auto& [uid, byte_count] : totals)
+    pins.push_back({{"user", GetUserName(uid)}, {"uid", uid}, {"bytes", byte_count}});
+  return pins;
+}
+
 // In bytes of file data, as `df` shows them.
-Json FormatFastTier(const pb::StatusReport& report) {
+Json FormatFastTier(const pb::StatusReport& report, const Json& counters) {
   FastTierUsage usage;
   for (const pb::ShardReport& shard : report.shards()) usage.AddShard(shard.has_status() ? &shard.status() : nullptr);
   const Json disks = SumFields(report.nodes(), &pb::NodeReport::data);
@@ -126,7 +139,9 @@ Json FormatFastTier(const pb::StatusReport& report) {
   const size_t replica_count = std::clamp<size_t>(node_count, 1, kReplicaCount);
   return {{"capacity", usage.LimitTotalBytes(disks["total_bytes"].get<uint64_t>() / replica_count)},
           {"resident_bytes", usage.GetResidentBytes()},
-          {"available_bytes", usage.LimitAvailableBytes(disks["available_bytes"].get<uint64_t>() / replica_count)}};
+          {"available_bytes", usage.LimitAvailableBytes(disks["available_bytes"].get<uint64_t>() / replica_count)},
+          {"pinned_bytes", counters["pinned_bytes"]},
+          {"pins", FormatPins(report)}};
 }
 
 // Null if no shard has a request.
@@ -188,6 +203,13 @@ void PrintTotals(const Json& status) {
     rows.push_back({"Drives", fmt::format("{} of {} busy; {} a mount, {}/s each", busy_count, archive["drives"].size(),
                                           FormatDuration(Duration(limits["mount_latency_ns"].get<int64_t>())),
                                           FormatBytes(limits["bandwidth"]))});
+  }
+  if (fast_tier["pinned_bytes"] != 0) {
+    std::vector<std::string> shares;
+    for (const Json& pin : fast_tier["pins"])
+      shares.push_back(pin["user"].get<std::string>() + " " + FormatBytes(pin["bytes"]));
+    rows.push_back(
+        {"Pinned", fmt::format("{}: {}", FormatBytes(fast_tier["pinned_bytes"]), absl::StrJoin(shares, ", "))});
   }
   if (status["data"]["lost_chunks"] != 0 || archive["lost_copies"] != 0) {
     rows.push_back(
@@ -265,7 +287,7 @@ Json FormatStatusAsJson(const pb::StatusReport& report) {
                    {"revocations_sent", leaders["revocations_sent"]},
                    {"open_handles", leaders["open_handles"]},
                    {"sessions", leaders["sessions"]}}},
-                 {"fast_tier", FormatFastTier(report)},
+                 {"fast_tier", FormatFastTier(report, counters)},
                  {"data", SumFields(report.nodes(), &pb::NodeReport::data)},
                  {"archive", FormatArchive(report, counters)},
                  {"slow_clients", ListSlowClients(report)},

@@ -11,6 +11,12 @@ namespace {
 constexpr uint64_t kBatchSize = 4 * kMaxChunkSize;
 constexpr Duration kCommitDelay = 2s;
 
+// From its sealing, a batch waits this long for space that the tiering policy is freeing. A write or a flush that waits
+// for the batch must get its NO_SPACE, and not time out first.
+constexpr Duration kSpaceTimeout = 8s;
+constexpr Duration kSpaceRetryDelay = 200ms;
+static_assert(kSpaceTimeout + kSpaceRetryDelay < kRequestTimeout);
+
 // A series of incomplete appends stays in one batch up to this size. It cannot wait for buffer space, which only its
 // own commit may free, so all such series together may exceed the client's limit by kMaxOverdraft.
 constexpr uint64_t kMaxAtomicAppendSize = 256 * kMiB;
@@ -187,6 +193,7 @@ void FileWriter::SealBatch() {
   has_incomplete_append_ = is_flush_waiting_ = false;
   Batch& batch = batches_.back();
   if (std::exchange(batch.is_sealed, true)) return;
+  batch.seal_time = GetNow();
   batch.is_inline = CanStoreInline(batch);
   if (!batch.is_inline) SealChunk(batch);
   sealed_.NotifyAll();
@@ -229,6 +236,11 @@ Task<Status> FileWriter::CommitBatch(Batch& batch) {
       context_.pacer.SetRateLimit(response->write_rate_limit());
       RecordCommit(batch, response->attributes());
       co_return Status();
+    }
+    if (response.code() == pb::SPACE_PENDING) {
+      if (GetNow() >= batch.seal_time + kSpaceTimeout) co_return pb::NO_SPACE;
+      co_await Sleep(kSpaceRetryDelay);
+      continue;
     }
     // Repeating an applied commit would add an append twice, or overwrite what another client has written since.
     if (response.code() == pb::TIMED_OUT) {

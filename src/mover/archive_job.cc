@@ -14,21 +14,6 @@ constexpr Duration kMaxDriveRetryDelay = 50ms;
 
 using FlushResult = Result<std::vector<VolumeWriter::FlushedCopy>>;
 
-pb::CopyDescriptor MakeDescriptor(const pb::Claim& claim) {
-  const pb::Attributes& attributes = claim.archive().attributes();
-  pb::CopyDescriptor descriptor;
-  *descriptor.mutable_id() = claim.attempt();
-  descriptor.set_size(attributes.size());
-  descriptor.set_parent(claim.archive().parent());
-  descriptor.set_name(claim.archive().name());
-  descriptor.set_uid(attributes.uid());
-  descriptor.set_gid(attributes.gid());
-  descriptor.set_mode(attributes.mode());
-  descriptor.set_mtime(attributes.mtime());
-  descriptor.set_data_version(attributes.data_version());
-  return descriptor;
-}
-
 // Appends the same files to one drive of each of the assignment's nodes.
 class ArchiveJob {
  public:
@@ -39,23 +24,25 @@ class ArchiveJob {
     const Status status = co_await CopyFiles();
     // Only a full archive counts as a failure of the files. After any other error they are queued again.
     if (status.code() == pb::NO_SPACE) {
-      for (auto& [id, copy] : unflushed_copies_) copy.claim->Fail(pb::NO_SPACE);
+      for (auto& [id, copy] : unflushed_copies_) copy.file->GetClaim().Fail(pb::NO_SPACE);
     }
     co_return status;
   }
 
  private:
   struct UnflushedCopy {
-    std::shared_ptr<ActiveClaim> claim;
+    std::shared_ptr<ClaimedFile> file;
     pb::ArchiveObject object;
   };
 
   Task<Status> CopyFiles() {
-    const uint64_t flush_size = GetTransferSize(context_.config, kFlushInterval);
+    // No file can be released before its flush, so a batch should not wait for several mounts.
+    const uint64_t flush_size =
+        std::min(GetTransferSize(context_.config, kFlushInterval), context_.config.archive_volume_size);
     uint64_t unflushed_bytes = 0;
     while (std::optional<ArchiveSource::Piece> piece = co_await source_.ReadNext()) {
-      const pb::CopyDescriptor descriptor = MakeDescriptor(piece->claim->message());
-      unflushed_copies_.try_emplace(ObjectId::FromProto(descriptor.id()), UnflushedCopy{piece->claim});
+      const pb::CopyDescriptor& descriptor = piece->file->GetDescriptor();
+      unflushed_copies_.try_emplace(ObjectId::FromProto(descriptor.id()), UnflushedCopy{piece->file});
       unflushed_bytes += piece->data.size();
       if (writers_.empty()) FIRN_CO_RETURN_IF_ERROR(co_await OpenWriters());
       for (size_t index = 1; index < writers_.size(); ++index) {
@@ -105,7 +92,7 @@ class ArchiveJob {
 
   void RecordCopy(const VolumeWriter::FlushedCopy& flushed) {
     const auto iterator = unflushed_copies_.find(flushed.id);
-    if (iterator == unflushed_copies_.end() || iterator->second.claim->HasEnded()) return;
+    if (iterator == unflushed_copies_.end() || iterator->second.file->GetClaim().HasEnded()) return;
     pb::ArchiveObject& object = iterator->second.object;
     if (flushed.status.ok() && (object.locations().empty() || object.checksum() == flushed.checksum)) {
       object.set_checksum(flushed.checksum);
@@ -117,15 +104,17 @@ class ArchiveJob {
 
   void CompleteArchive(UnflushedCopy& copy) const {
     if (static_cast<size_t>(copy.object.locations_size()) != writers_.size()) {
-      copy.claim->Fail(pb::CORRUPTED);
+      copy.file->GetClaim().Fail(pb::CORRUPTED);
       return;
     }
     // One order for all objects, so that those on the same volumes form one demand.
     std::ranges::sort(*copy.object.mutable_locations(), {}, &pb::ArchiveLocation::node);
-    copy.object.set_size(copy.claim->message().archive().attributes().size());
+    const pb::CopyDescriptor& descriptor = copy.file->GetDescriptor();
+    copy.object.set_size(descriptor.size());
+    if (descriptor.has_sparse()) *copy.object.mutable_sparse() = descriptor.sparse();
     pb::Completion completion;
     *completion.mutable_archived() = std::move(copy.object);
-    copy.claim->Complete(std::move(completion));
+    copy.file->GetClaim().Complete(std::move(completion));
   }
 
   JobContext context_;

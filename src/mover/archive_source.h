@@ -4,16 +4,16 @@
 #include <memory>
 #include <optional>
 
-#include "mover/job.h"
+#include "mover/claimed_file.h"
 
 namespace firn::mover {
 
 // Claims the archives of one assignment and reads their content from the data nodes, a bounded distance ahead.
 class ArchiveSource {
  public:
-  // Up to kMaxChunkSize bytes of a file. An empty file has one piece.
+  // Up to kMaxChunkSize bytes of an object. An empty object has one piece.
   struct Piece {
-    std::shared_ptr<ActiveClaim> claim;
+    std::shared_ptr<ClaimedFile> file;
     std::string data;
     bool is_last = false;
   };
@@ -26,7 +26,7 @@ class ArchiveSource {
 
  private:
   struct PendingPiece {
-    std::shared_ptr<ActiveClaim> claim;
+    std::shared_ptr<ClaimedFile> file;
     uint64_t size = 0;
     bool is_last = false;
     Future<std::string> data;
@@ -35,7 +35,6 @@ class ArchiveSource {
   Task<> ClaimFiles();
   Task<> StartReads(std::shared_ptr<ActiveClaim> claim);
   Task<> ReadPiece(PendingPiece piece, uint64_t offset);
-  Task<Result<std::string>> ReadRange(const pb::Claim& claim, uint64_t offset, uint64_t size, bool is_layout_stale);
   bool ShouldSkip(ActiveClaim& claim) const;
 
   JobContext context_;

@@ -12,6 +12,7 @@ constexpr Duration kClaimCallTimeout = 3s;
 constexpr Duration kCompleteAttemptTimeout = 2s;
 constexpr Duration kCompletionBatchingDelay = 1ms;
 constexpr size_t kMaxCompleteCallsInFlight = 8;
+constexpr size_t kMaxCompletionBatchBytes = 16 * kKiB;  // Only the ranges of sparse files reach it.
 constexpr size_t kMaxQueuedCompletions = 1024;
 
 // From this attempt on, an action keeps its drive. Otherwise frequent readers could starve a large file.
@@ -117,7 +118,9 @@ Task<> ClaimTracker::SendCompletions(ShardId shard) {
     if (state.completions.size() < kMaxCompletionsPerEntry) co_await Sleep(kCompletionBatchingDelay);
     co_await calls.WaitUntilAtMost(kMaxCompleteCallsInFlight - 1);
     pb::CompletionList request;
-    while (!state.completions.empty() && request.completions_size() < kMaxCompletionsPerEntry) {
+    for (size_t byte_count = 0; !state.completions.empty() && request.completions_size() < kMaxCompletionsPerEntry &&
+                                byte_count < kMaxCompletionBatchBytes;) {
+      byte_count += state.completions.front().ByteSizeLong();
       *request.add_completions() = std::move(state.completions.front());
       state.completions.pop_front();
     }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/sparse_map.h"
+
 namespace firn::mover {
 namespace {
 
@@ -24,6 +26,10 @@ void CompleteIfDurable(TemporaryFile& file) {
   if (!file.is_verified || file.pending_write_count > 0) return;
   pb::Completion completion;
   *completion.mutable_restored() = file.content;
+  if (!file.encoded_lengths.empty() &&
+      !completion.mutable_restored()->mutable_ranges()->ParseFromString(file.encoded_lengths)) {
+    completion.set_error(pb::CORRUPTED);
+  }
   file.claim->Complete(std::move(completion));
 }
 
@@ -32,7 +38,8 @@ void CompleteIfDurable(TemporaryFile& file) {
 TemporaryFile::TemporaryFile(std::unique_ptr<ActiveClaim> restore_claim) : claim(std::move(restore_claim)) {
   content.set_first_nonce(GetRandom());
   content.set_chunk_size(kMaxChunkSize);
-  content.set_length(claim->message().restore().released_length());
+  const pb::Claim::Restore& restore = claim->message().restore();
+  content.set_length(std::min(restore.released_length(), GetDataSize(restore.object())));
 }
 
 Task<> TemporaryFileWriter::WaitForCapacity() {
@@ -42,6 +49,10 @@ Task<> TemporaryFileWriter::WaitForCapacity() {
 
 void TemporaryFileWriter::AddPiece(const std::shared_ptr<TemporaryFile>& file, CopyPiece piece) {
   if (file->claim->HasEnded()) return;
+  const uint64_t data_size = GetDataSize(file->claim->message().restore().object());
+  if (piece.offset + piece.data.size() > data_size) {
+    file->encoded_lengths.append(piece.data, data_size - std::min(data_size, piece.offset));
+  }
   // The bytes of a truncated file beyond its length were read only for the checksum.
   const uint64_t length = file->content.length();
   piece.data.resize(std::min<uint64_t>(piece.data.size(), length - std::min(length, piece.offset)));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "archive/archive_client.h"
 #include "data/chunk_client.h"
@@ -14,6 +15,7 @@ struct TemporaryFile {
 
   std::unique_ptr<ActiveClaim> claim;
   pb::RestoredContent content;
+  std::string encoded_lengths;  // The end of a sparse object.
   int pending_write_count = 0;
   bool is_verified = false;  // All pieces have been read, and they match the inode's checksum.
 };

@@ -6,9 +6,12 @@ import os
 import subprocess
 import tempfile
 
+import pytest
+
 from support.errors import get_errno, raises_errno
 from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
 from support.marks import requires_shared_mappings
+from support.waiting import wait_until
 
 BLOCK_SIZE = 512
 
@@ -42,6 +45,65 @@ def test_holes_are_found_and_take_no_blocks(directories, tmp_path):
     assert second.stat().st_blocks == 12 * KIB // BLOCK_SIZE
     subprocess.run(["cp", second, tmp_path / "copy"], check=True)
     assert_same_bytes((tmp_path / "copy").read_bytes(), first.read_bytes())
+
+
+SPARSE_LAYOUTS = {
+    "only_holes": (MIB, []),
+    "terabyte": (1 << 40, [(0, 5), (1 << 39, (1 << 39) + 5)]),
+    "across_chunks": (64 * MIB, [(KIB, 3 * MIB), (9 * MIB + 1, 19 * MIB), (60 * MIB, 64 * MIB)]),
+    "many_ranges": (5000 * MIB, [(index * MIB, index * MIB + 1000) for index in range(5000)]),
+}
+
+
+def write_ranges(path, size, ranges):
+    with path.open("wb", buffering=0) as file:
+        file.truncate(size)
+        for start, end in ranges:
+            os.pwrite(file.fileno(), make_content(start, end - start), start)
+
+
+def assert_ranges_hold_their_content(path, ranges):
+    with path.open("rb", buffering=0) as file:
+        for start, end in ranges:
+            assert_same_bytes(os.pread(file.fileno(), end - start, start), make_content(start, end - start))
+
+
+@pytest.mark.cluster_options(archive_quiet_time="300ms")
+def test_archive_omits_holes_and_a_restore_keeps_them(cluster):
+    first, second = cluster.mounts
+    for name, (size, ranges) in SPARSE_LAYOUTS.items():
+        write_ranges(first / name, size, ranges)
+    wait_until(lambda: cluster.get_state(first / "terabyte")["archived"], "the archive by policy")
+    cluster.archive_and_release(first)
+    data_size = sum(end - start for _, ranges in SPARSE_LAYOUTS.values() for start, end in ranges)
+    assert cluster.get_status()["archive"]["bytes_stored"] < 2 * (data_size + MIB)
+
+    # The second node rebuilds its copies, and then is the only one to read from.
+    nodes = cluster.list_processes("archive")
+    cluster.kill(nodes[1])
+    cluster.wipe(nodes[1])
+    cluster.start(nodes[1])
+    cluster.assert_fsck_passes()
+    cluster.kill(nodes[0])
+    cluster.run_firn("hsm", "restore", "-r", "--wait", first)
+    for name, (size, ranges) in SPARSE_LAYOUTS.items():
+        assert ((second / name).stat().st_size, list_data_ranges(second / name)) == (size, ranges)
+        assert_ranges_hold_their_content(second / name, ranges)
+    cluster.start(nodes[0])
+    cluster.assert_fsck_passes()
+
+
+def test_released_sparse_file_takes_writes_and_truncation(shared_cluster, directories):
+    first, second = (directory / "file" for directory in directories)
+    write_ranges(first, *SPARSE_LAYOUTS["across_chunks"])
+    expected = bytearray(first.read_bytes()[: 10 * MIB])
+    shared_cluster.archive_and_release(first)
+    with first.open("r+b", buffering=0) as file:
+        file.truncate(10 * MIB)
+        os.pwrite(file.fileno(), b"overlay", 3 * MIB - 3)
+    expected[3 * MIB - 3 : 3 * MIB + 4] = b"overlay"
+    assert_same_bytes(second.read_bytes(), bytes(expected))
+    assert list_data_ranges(second) == [(KIB, 3 * MIB + 4), (9 * MIB + 1, 10 * MIB)]
 
 
 def test_holes_are_found_across_layout_windows(directory):

@@ -8,7 +8,7 @@ import pytest
 
 from support.errors import raises_errno
 from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
-from support.users import OTHER_USER, OWNER
+from support.users import GROUP_MEMBER, OTHER_USER, OWNER
 from support.waiting import map_in_parallel, wait_until
 
 SMALL_TIER = {"fast_tier_capacity": "32MiB", "archive_quiet_time": "300ms", "restore_grace_time": "1s"}
@@ -119,6 +119,72 @@ def test_writer_gets_enospc_instead_of_waiting_for_a_paused_archive(cluster):
     with cluster.pause_archive(), raises_errno(errno.ENOSPC):
         fill_tier()
     wait_until(lambda: len(list_names(cluster, cluster.mounts[0], "released")) >= 3, "releases")
+
+
+@pytest.mark.cluster_options(fast_tier_capacity="16MiB", archive_mount_latency="2s")
+def test_writer_waits_for_space_that_archives_are_freeing(cluster):
+    # Even at the minimum rate, the writers fill the tier before the first volume is mounted.
+    def write_files(writer_index):
+        for index in range(3):
+            write_file(cluster.mounts[writer_index % 2] / f"file{writer_index}_{index}", 3 * MIB)
+
+    map_in_parallel(write_files, range(4), thread_count=4)
+    assert cluster.get_status()["fast_tier"]["resident_bytes"] <= 16 * MIB
+
+
+def test_full_archive_nodes_leave_new_copies_to_added_ones(cluster, disk_faults):
+    full_nodes = cluster.list_processes("archive")
+    write_file(cluster.mounts[0] / "file", MIB)
+    with disk_faults.inject("available", 0, *full_nodes):
+        result = cluster.run_firn("hsm", "archive", "--wait", cluster.mounts[0] / "file", check=False)
+        assert (result.returncode, "No space left" in result.stderr) == (1, True)
+        for _ in range(2):
+            cluster.run_firn("cluster", "add", "--dir", cluster.directory, "archive")
+        cluster.archive_and_release(cluster.mounts[0] / "file")
+    assert [node["copy_count"] for node in cluster.get_status()["nodes"] if node["role"] == "archive"] == [0, 0, 1, 1]
+
+
+@pytest.mark.cluster_options(fast_tier_capacity="16MiB")
+def test_pins_are_limited_attributed_and_removable(cluster, run_firn_as):
+    root = cluster.mounts[0]
+    trees = [root / f"tree{index}" for index in range(3)]
+    for tree in trees:
+        for index in range(6):  # The directories are on several shards.
+            (tree / str(index)).mkdir(parents=True)
+            write_file(tree / f"{index}/file", MIB)
+        cluster.archive_and_release(tree)
+
+    def pin_tree(user, tree):
+        return run_firn_as(user, "hsm", "restore", "-r", "--wait", "--pin", "3d", tree)
+
+    def get_pinned_sizes():
+        return {pin["uid"]: pin["bytes"] for pin in cluster.get_status()["fast_tier"]["pins"]}
+
+    def pin_each_file(user, tree):
+        return [pin_tree(user, directory).returncode for directory in sorted(tree.iterdir())]
+
+    result = pin_tree(OWNER, trees[0])
+    assert (result.returncode, "limit" in result.stderr) == (1, True)
+    assert get_pinned_sizes().get(OWNER.uid, 0) <= 4 * MIB
+    assert run_firn_as(OWNER, "hsm", "unpin", "-r", trees[0]).returncode == 0
+    assert get_pinned_sizes() == {}
+
+    assert pin_each_file(OWNER, trees[0]) == pin_each_file(OTHER_USER, trees[1]) == [0, 0, 0, 0, 1, 1]
+    assert pin_tree(GROUP_MEMBER, trees[2] / "0").returncode == 1
+    assert pin_tree(GROUP_MEMBER, trees[0] / "0").returncode == 0
+    assert get_pinned_sizes() == {OWNER.uid: 4 * MIB, OTHER_USER.uid: 4 * MIB, GROUP_MEMBER.uid: MIB}
+    assert cluster.get_status()["fast_tier"]["pinned_bytes"] == 8 * MIB
+    assert f"{OTHER_USER.uid} 4" in cluster.run_firn("status", root).stdout
+    assert [pin["uid"] for pin in cluster.get_state(trees[0] / "0/file")["pins"]] == [OWNER.uid, GROUP_MEMBER.uid]
+
+    assert run_firn_as(GROUP_MEMBER, "hsm", "unpin", "-r", root).returncode == 0
+    (trees[1] / "0/file").unlink()
+    cluster.run_firn("hsm", "release", trees[1] / "1/file")
+    assert get_pinned_sizes() == {OWNER.uid: 4 * MIB, OTHER_USER.uid: 2 * MIB}
+    cluster.run_firn("hsm", "unpin", "-r", root)
+    cluster.run_firn("hsm", "restore", "--pin", "2s", trees[0] / "0/file")
+    wait_until(lambda: cluster.get_status()["fast_tier"]["pinned_bytes"] == 0, "the end of the pin")
+    cluster.assert_fsck_passes()
 
 
 def test_reading_in_name_order_prefetches_a_bounded_number_of_files(shared_cluster, directory):

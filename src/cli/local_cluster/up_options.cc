@@ -121,6 +121,9 @@ void UpOptions::AddTo(CLI::App& command) {
            "Percent of the capacity above which files are released");
   AddCount(command, "--low-watermark", &ClusterConfig::low_watermark_percent,
            "Percent of the capacity at which releases stop");
+  AddCount(command, "--pin-limit", &ClusterConfig::pin_limit_percent, "Percent of the capacity that may be pinned");
+  AddCount(command, "--user-pin-limit", &ClusterConfig::user_pin_limit_percent,
+           "Percent of the capacity that one user may pin");
   AddQuantity(command, "--archive-quiet-time", &ClusterConfig::archive_quiet_time,
               "A file is archived once it has not changed for this long");
   AddQuantity(command, "--restore-grace-time", &ClusterConfig::restore_grace_time,

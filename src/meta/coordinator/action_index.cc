@@ -139,7 +139,9 @@ void ActionIndex::ListDemands(TimePoint now, size_t limit, pb::DemandReport& rep
       pb::Demand& demand = *report.add_demands();
       demand.set_uid(uid);
       demand.set_has_blocked_reader(priority == Priority::kBlockedReader);
-      demand.set_byte_count(demands_.at({priority, uid, volumes}).byte_count);
+      const Demand& totals = demands_.at({priority, uid, volumes});
+      demand.set_byte_count(totals.byte_count);
+      demand.set_max_action_size(totals.max_action_size);
       demand.set_age_ms(ToMilliseconds(now - std::get<2>(*iterator)));
       for (const auto& [node, id] : volumes) {
         pb::Volume& volume = *demand.add_volumes();
@@ -237,6 +239,7 @@ void ActionIndex::Enqueue(Fid fid, Entry& entry, TimePoint now) {
   if (is_new) demands_by_age_.emplace(entry.priority, entry.uid, now, std::get<2>(iterator->first));
   ++iterator->second.action_count;
   iterator->second.byte_count += entry.size;
+  iterator->second.max_action_size = std::max(iterator->second.max_action_size, entry.size);
   ++demand_version_;
 }
 

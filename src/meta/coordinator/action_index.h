@@ -95,6 +95,7 @@ class ActionIndex {
   struct Demand {
     uint64_t action_count = 0;
     uint64_t byte_count = 0;
+    uint64_t max_action_size = 0;  // Since start_time.
     TimePoint start_time;
   };
   using AgeKey = std::tuple<bool /*has a blocked reader*/, uint64_t /*action id*/, Fid>;

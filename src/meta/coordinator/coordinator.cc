@@ -70,7 +70,10 @@ class ShardCoordinator final : public Coordinator {
 
   Task<Result<pb::SpaceDirective>> Handle(NodeId, pb::SpaceReport& request) {
     FIRN_CO_RETURN_IF_ERROR(CheckScheduler());
-    co_return space_.HandleReport(std::move(request), GetShardCount(context_.GetRouter().GetMap()), GetNow());
+    Result<pb::SpaceDirective> directive =
+        space_.HandleReport(std::move(request), GetShardCount(context_.GetRouter().GetMap()), GetNow());
+    if (directive.ok() && directive->is_reclaiming()) directive->set_is_archive_stalled(scheduler_->IsArchiveStalled());
+    co_return directive;
   }
 
   Task<Result<pb::Empty>> Handle(NodeId, pb::CapacityReport& request) {

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "cluster/placement.h"
+#include "meta/coordinator/copy_placement.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -36,9 +37,20 @@ DriveScheduler::DriveScheduler(const ClusterConfig& config)
   }
 }
 
-void DriveScheduler::SetNode(NodeId node, int drive_count, bool takes_copies) {
+void DriveScheduler::SetNode(NodeId node, int drive_count, bool takes_copies, std::string domain) {
+  nodes_[node].domain = std::move(domain);
   nodes_[node].drive_count = drive_count;
   nodes_[node].takes_copies = takes_copies;
+}
+
+bool DriveScheduler::CanArchive() const {
+  size_t node_count = 0;
+  size_t reachable_count = 0;
+  for (const auto& [id, node] : nodes_) {
+    node_count += node.takes_copies ? 1 : 0;
+    reachable_count += node.takes_copies && node.is_reachable ? 1 : 0;
+  }
+  return !HasWork() || reachable_count >= std::min(kArchiveCopyCount, node_count);
 }
 
 void DriveScheduler::AbortArchivesToLeavingNodes() {
@@ -183,6 +195,7 @@ std::vector<DriveScheduler::Candidate> DriveScheduler::MergeDemands(TimePoint no
       if (is_new) candidates.push_back({&demand, archive_shard});
       Candidate& candidate = candidates[iterator->second];
       candidate.byte_count += demand.byte_count();
+      candidate.max_action_size = std::max(candidate.max_action_size, demand.max_action_size());
       candidate.age = std::max(candidate.age, std::chrono::milliseconds(demand.age_ms()) + (now - report.time));
     }
   }
@@ -227,37 +240,38 @@ std::optional<DriveScheduler::Rank> DriveScheduler::GetRank(const Candidate& can
 
 std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& candidate, Rank rank, const Usage& usage,
                                                            TimePoint now) const {
-  std::vector<std::tuple<int /*cost*/, NodeId, uint64_t /*volume*/>> options;
+  pb::Assignment assignment;
+  assignment.set_uid(candidate.demand->uid());
+  if (candidate.archive_shard != 0) {
+    std::vector<CopyTarget> targets;
+    for (const auto& [id, node] : nodes_) {
+      if (!node.takes_copies) continue;
+      targets.push_back({id, node.domain, node.is_reachable, node.available_bytes, GetDriveCost(id, rank, usage, now)});
+    }
+    for (NodeId node : ChooseCopyNodes(targets, candidate.max_action_size)) assignment.add_nodes(node);
+    assignment.set_archive_shard(candidate.archive_shard);
+  } else if (const std::optional<pb::Volume> volume = ChooseVolume(candidate, rank, usage, now)) {
+    assignment.add_nodes(volume->node());
+    assignment.set_restore_volume(volume->id());
+  }
+  return assignment.nodes().empty() ? std::nullopt : std::optional(std::move(assignment));
+}
+
+std::optional<pb::Volume> DriveScheduler::ChooseVolume(const Candidate& candidate, Rank rank, const Usage& usage,
+                                                       TimePoint now) const {
+  std::optional<pb::Volume> best;
+  int best_cost = 0;
   for (const pb::Volume& volume : candidate.demand->volumes()) {
     const Target target{volume.id(), 0, 0};
     if (GetCount(usage.target_drives, target) > 0 || usage.ending_targets.contains(target)) continue;
-    const std::optional<int> cost = GetDriveCost(volume.node(), rank, usage, now);
-    if (cost)
-      options.emplace_back(*cost < 0 && IsMounted(volume) ? kMountedVolumeCost + *cost : *cost, volume.node(),
-                           volume.id());
+    std::optional<int> cost = GetDriveCost(volume.node(), rank, usage, now);
+    if (!cost) continue;
+    if (*cost < 0 && IsMounted(volume)) *cost += kMountedVolumeCost;
+    if (best && best_cost <= *cost) continue;
+    best = volume;
+    best_cost = *cost;
   }
-  const bool is_archive = candidate.archive_shard != 0;
-  size_t writable_count = 0;
-  for (const auto& [node, state] : nodes_) {
-    if (!state.takes_copies) continue;
-    ++writable_count;
-    const std::optional<int> cost = is_archive ? GetDriveCost(node, rank, usage, now) : std::nullopt;
-    if (cost) options.emplace_back(*cost, node, 0);
-  }
-  const size_t node_count = is_archive ? std::min(kArchiveCopyCount, writable_count) : 1;
-  if (options.empty() || options.size() < node_count) return std::nullopt;
-  std::ranges::sort(options);
-
-  pb::Assignment assignment;
-  assignment.set_uid(candidate.demand->uid());
-  for (size_t index = 0; index < node_count; ++index) assignment.add_nodes(std::get<1>(options[index]));
-  std::ranges::sort(*assignment.mutable_nodes());
-  if (is_archive) {
-    assignment.set_archive_shard(candidate.archive_shard);
-  } else {
-    assignment.set_restore_volume(std::get<2>(options.front()));
-  }
-  return assignment;
+  return best;
 }
 
 // No value if work of `rank` can get no drive of `node`.

@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "cluster/config.h"
@@ -21,17 +22,20 @@ class DriveScheduler {
   explicit DriveScheduler(const ClusterConfig& config);
 
   // Adds or updates an archive node. One that takes no copies is only read, and its running archives are aborted.
-  void SetNode(NodeId node, int drive_count, bool takes_copies);
+  void SetNode(NodeId node, int drive_count, bool takes_copies, std::string domain);
 
   void HandleReport(pb::DemandReport report, TimePoint now);
   void HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& request, TimePoint now);
   void HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes);
+  void HandleNodeSpace(NodeId node, uint64_t available_bytes) { nodes_[node].available_bytes = available_bytes; }
 
   // Starts and preempts assignments. New ones get ids from `next_id` on.
   void Schedule(TimePoint now, uint64_t& next_id);
 
   pb::PollAssignmentsResponse GetAssignments(NodeId mover) const;
   bool HasWork() const { return !reports_.empty() || !assignments_.empty(); }
+  // False if there is work and too few archive nodes answer for an archive.
+  bool CanArchive() const;
   size_t GetMoverCount() const { return movers_.size(); }
 
  private:
@@ -61,6 +65,8 @@ class DriveScheduler {
     int drive_count = 0;
     bool takes_copies = true;
     bool is_reachable = true;
+    std::string domain;
+    uint64_t available_bytes = ~uint64_t{0};
     std::set<uint64_t> mounted_volumes;
   };
   // The demands of all shards for the same user, priority and volumes.
@@ -68,6 +74,7 @@ class DriveScheduler {
     const pb::Demand* demand = nullptr;
     ShardId archive_shard = 0;
     uint64_t byte_count = 0;
+    uint64_t max_action_size = 0;
     Duration age = 0s;
   };
   // The assignments, and the work that waits for a draining one, during one call of Schedule.
@@ -94,6 +101,8 @@ class DriveScheduler {
   std::optional<Rank> GetRank(const Candidate& candidate, const Usage& usage, TimePoint now) const;
   std::optional<pb::Assignment> ChooseDrives(const Candidate& candidate, Rank rank, const Usage& usage,
                                              TimePoint now) const;
+  std::optional<pb::Volume> ChooseVolume(const Candidate& candidate, Rank rank, const Usage& usage,
+                                         TimePoint now) const;
   std::optional<int> GetDriveCost(NodeId node, Rank rank, const Usage& usage, TimePoint now) const;
   std::optional<uint64_t> FindPreemptionVictim(NodeId node, Rank rank, TimePoint now) const;
   bool IsMounted(const pb::Volume& volume) const;

@@ -1,7 +1,7 @@
 #include "meta/coordinator/file_status.h"
 
 #include "meta/coordinator/execute.h"
-#include "meta/state/policy_index.h"
+#include "meta/state/pins.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -35,7 +35,10 @@ pb::HsmFileStatus DescribeFile(const ShardState& state, const ActionIndex& index
   if (!inode) return status;
   const uint64_t now_ms = ToEpochMilliseconds(GetWallTime());
   status.set_flags(inode->hsm_flags());
-  if (inode->tiering().grace_end_ms() > now_ms) status.set_pin_end_ms(inode->tiering().grace_end_ms());
+  if (GetPinEnd(*inode) > now_ms) status.set_pin_end_ms(GetPinEnd(*inode));
+  for (const pb::Pin& pin : inode->tiering().pins()) {
+    if (pin.end_ms() > now_ms) (*status.mutable_pin_end_ms_by_uid())[pin.uid()] = pin.end_ms();
+  }
   status.set_error(GetLastFailure(*inode));
   if (inode->attributes().action() == pb::ACTION_NONE) return status;
   DescribeAction(GetAction(state, fid).value_or(pb::Action()), now_ms, status);

@@ -42,7 +42,8 @@ Task<> SchedulerService::FollowMap() {
     for (const pb::MapNode& node : map->nodes()) {
       if (node.role() != kArchiveRole) continue;
       const uint32_t drive_count = node.state() == pb::NODE_REMOVED ? 0 : GetDriveCount(config_, node.id());
-      scheduler_.SetNode(node.id(), static_cast<int>(drive_count), Contains(map->archive_nodes(), node.id()));
+      scheduler_.SetNode(node.id(), static_cast<int>(drive_count), Contains(map->archive_nodes(), node.id()),
+                         node.domain());
       if (monitored_nodes.insert(node.id()).second) tasks_.Spawn(MonitorNode(node.id()));
     }
     RequestScheduling();
@@ -79,6 +80,12 @@ void SchedulerService::ReportMovers(pb::ShardStatus& status) const {
   }
 }
 
+bool SchedulerService::IsArchiveStalled() const {
+  pb::ShardStatus status;
+  ReportMovers(status);
+  return status.active_movers() == 0 || !scheduler_.CanArchive();
+}
+
 Task<> SchedulerService::RunScheduler() {
   // The movers' first polls tell which drives the previous scheduler has assigned.
   const TimePoint discovery_deadline = GetNow() + kMoverDiscoveryTimeout;
@@ -103,6 +110,8 @@ Task<> SchedulerService::MonitorNode(NodeId node) {
     std::set<uint64_t> mounted_volumes;
     if (status.ok()) {
       for (const pb::DriveStatus& drive : status->drives()) mounted_volumes.insert(drive.volume());
+      // A node that has just started may not have measured its disk yet.
+      if (status->total_bytes() != 0) scheduler_.HandleNodeSpace(node, status->available_bytes());
     }
     scheduler_.HandleNodeStatus(node, status.ok(), std::move(mounted_volumes));
     RequestScheduling();

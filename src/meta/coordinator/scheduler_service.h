@@ -21,6 +21,8 @@ class SchedulerService {
 
   // A mover is silent once it has not polled for kClaimTimeout of this term.
   void ReportMovers(pb::ShardStatus& status) const;
+  // True if no archive can complete, for lack of a mover or of archive nodes.
+  bool IsArchiveStalled() const;
 
  private:
   Task<> FollowMap();

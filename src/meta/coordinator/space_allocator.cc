@@ -16,6 +16,14 @@ constexpr Duration kReleaseLatency = 2s;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
+// Adds the total of `pinned`, and its amounts for the users of the pin requests in `report`.
+void AddPinnedBytes(const pb::PinnedBytes& pinned, const pb::SpaceReport& report, pb::PinnedBytes& sum) {
+  sum.set_total(sum.total() + pinned.total());
+  for (const auto& [uid, byte_count] : pinned.by_uid()) {
+    if (std::ranges::count(report.pinning_uids(), uid) > 0) (*sum.mutable_by_uid())[uid] += byte_count;
+  }
+}
+
 }  // namespace
 
 // At the high watermark the writers together get the archive's rate, or less if that would fill the tier before the
@@ -45,15 +53,19 @@ Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, 
   }
 
   DropExpiredReports(now);
+  uint64_t refused_write_bytes = 0;
   for (const auto& [id, other] : shards_) {
+    refused_write_bytes = std::max(refused_write_bytes, other.report.refused_write_bytes());
     directive.set_writer_count(directive.writer_count() + other.report.writer_count());
     if (&other == &shard) continue;
     directive.set_other_used_bytes(directive.other_used_bytes() + other.report.used_bytes());
     directive.set_other_resident_bytes(directive.other_resident_bytes() + other.report.resident_bytes());
+    AddPinnedBytes(other.report.pinned(), shard.report, *directive.mutable_other_pinned());
   }
   const uint64_t used_bytes = directive.other_used_bytes() + shard.report.used_bytes();
   const Shard* first_waiter = FindFirstWaiter();
-  const uint64_t demand_bytes = used_bytes + (first_waiter != nullptr ? first_waiter->report.backlog().next_size() : 0);
+  const uint64_t demand_bytes =
+      used_bytes + refused_write_bytes + (first_waiter != nullptr ? first_waiter->report.backlog().next_size() : 0);
   UpdateReclaiming(demand_bytes, now);
   const bool is_exhausted = exhaustion_time_ && now >= *exhaustion_time_ + kExhaustionDelay;
   shard.used_bytes_limit = GetUsedBytesLimit(shard, first_waiter, is_exhausted);
@@ -75,6 +87,7 @@ void SpaceAllocator::DropExpiredReports(TimePoint now) {
     if (now < shard.report_time + kReportTimeout) continue;
     shard.report.clear_writer_count();
     shard.report.clear_backlog();
+    shard.report.clear_refused_write_bytes();
     shard.report.clear_candidates();
     shard.report.clear_has_more_candidates();
     shard.report.set_is_reclaiming(true);

@@ -25,7 +25,7 @@ void ApplyCompletion(ShardState& state, const pb::Completion& completion, uint64
   if (!IsCurrentAttempt(actions.action(), completion.attempt())) return;
   if (completion.has_restored()) {
     actions.CompleteRestore(completion.restored());
-    ExtendPin(state, *inode, restore_grace_ms);
+    ExtendGraceTime(state, *inode, restore_grace_ms);
   } else if (completion.has_archived()) {
     actions.CompleteArchive(completion.archived());
   } else if (completion.has_bad_copy()) {

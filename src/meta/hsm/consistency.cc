@@ -1,4 +1,5 @@
 // The checks that fsck runs on the coordinator's records.
+#include "common/sparse_map.h"
 #include "meta/hsm/records.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/policy_index.h"
@@ -23,7 +24,8 @@ std::vector<std::string> FindInconsistencies(const ShardState& state, const pb::
   require(kind != pb::ACTION_ARCHIVE || !attributes.is_released(), "a released file has an archive but no restore");
   require(attributes.is_released() || inode.released_length() == 0, "a resident file has a nonzero released_length");
   require(!is_linked || !attributes.is_released() || hsm.has_object(), "a released file has no archive object");
-  require(!is_linked || inode.released_length() <= hsm.object().size(), "released_length exceeds the object's size");
+  require(!is_linked || inode.released_length() <= GetFileSize(hsm.object()),
+          "released_length exceeds the object's size");
   require(is_restoring == (hsm.temporary_epoch() != 0), "temporary_epoch disagrees with the action record");
   require(!is_restoring || state.Get(MakeKey(Table::kTemporaryFile, attributes.fid(), hsm.temporary_epoch())),
           "a running restore has no temporary file");

@@ -4,6 +4,7 @@
 
 #include "cluster/placement.h"
 #include "common/limits.h"
+#include "common/sparse_map.h"
 #include "meta/state/archive_state.h"
 #include "meta/state/history.h"
 #include "meta/state/layout.h"
@@ -12,9 +13,10 @@
 namespace firn::meta::hsm {
 namespace {
 
-bool IsValidContent(const pb::RestoredContent& content, const pb::Inode& inode) {
+bool HasValidRuns(const pb::RestoredContent& content, const pb::Inode& inode) {
   if (content.chunk_size() == 0 || content.chunk_size() > kMaxChunkSize) return false;
-  if (content.length() < inode.released_length() || content.length() > inode.hsm().object().size()) return false;
+  const uint64_t data_size = GetDataSize(inode.hsm().object());
+  if (content.length() < std::min(inode.released_length(), data_size) || content.length() > data_size) return false;
   const uint64_t chunk_count = (content.length() + content.chunk_size() - 1) / content.chunk_size();
   uint64_t next_index = 0;
   for (const pb::RestoredContent::ChunkRun& run : content.runs()) {
@@ -23,6 +25,26 @@ bool IsValidContent(const pb::RestoredContent& content, const pb::Inode& inode) 
     next_index = run.first_index() + run.count();
   }
   return true;
+}
+
+// The extents of the temporary file of `inode`. No value if `content` does not match the inode's object.
+std::optional<std::vector<pb::Extent>> BuildExtents(const pb::RestoredContent& content, const pb::Inode& inode) {
+  if (!HasValidRuns(content, inode)) return std::nullopt;
+  std::vector<pb::Extent> extents;
+  pb::Extent extent;
+  extent.mutable_chunk()->set_fid(inode.attributes().fid());
+  extent.mutable_chunk()->set_epoch(inode.hsm().temporary_epoch());
+  for (const pb::RestoredContent::ChunkRun& run : content.runs()) {
+    for (uint64_t index = run.first_index(); index < run.first_index() + run.count(); ++index) {
+      extent.set_offset(index * content.chunk_size());
+      extent.set_length(std::min(content.chunk_size(), content.length() - extent.offset()));
+      extent.mutable_chunk()->set_nonce(content.first_nonce() + index);
+      extents.push_back(extent);
+    }
+  }
+  if (!inode.hsm().object().has_sparse()) return extents;
+  const std::optional<SparseMap> map = SparseMap::Decode(content.ranges(), inode.hsm().object().sparse());
+  return map ? std::optional(map->UnpackExtents(extents)) : std::nullopt;
 }
 
 void ReplaceLocation(google::protobuf::RepeatedPtrField<pb::ArchiveLocation>& locations,
@@ -111,35 +133,20 @@ pb::Claim FileActions::StartAttempt(NodeId mover) {
 }
 
 void FileActions::CompleteRestore(const pb::RestoredContent& content) {
-  if (GetCurrentKind(action_) != pb::ACTION_RESTORE || !IsValidContent(content, inode_)) {
+  const std::optional<std::vector<pb::Extent>> extents = BuildExtents(content, inode_);
+  if (GetCurrentKind(action_) != pb::ACTION_RESTORE || !extents) {
     FailAttempt(pb::IO_ERROR);
     return;
   }
-  SwapLayout(content);
+  FillReleasedRange(state_, inode_, *extents);
   FinishRestore(state_, inode_);
   // The restore has verified the imported copy. An archive replaces it by a copy on each node.
   if (IsArchivedAndClean(inode_) && LacksSecondCopy(inode_)) QueueArchive(action_.restore_uid(), pb::HsmFile());
   ClearRestore();
 }
 
-void FileActions::SwapLayout(const pb::RestoredContent& content) {
-  std::vector<pb::Extent> extents;
-  pb::Extent extent;
-  extent.mutable_chunk()->set_fid(fid_);
-  extent.mutable_chunk()->set_epoch(inode_.hsm().temporary_epoch());
-  for (const pb::RestoredContent::ChunkRun& run : content.runs()) {
-    for (uint64_t index = run.first_index(); index < run.first_index() + run.count(); ++index) {
-      extent.set_offset(index * content.chunk_size());
-      extent.set_length(std::min(content.chunk_size(), content.length() - extent.offset()));
-      extent.mutable_chunk()->set_nonce(content.first_nonce() + index);
-      extents.push_back(extent);
-    }
-  }
-  FillReleasedRange(state_, inode_, extents);
-}
-
 void FileActions::CompleteArchive(const pb::ArchiveObject& object) {
-  if (GetCurrentKind(action_) != pb::ACTION_ARCHIVE || object.size() != inode_.attributes().size() ||
+  if (GetCurrentKind(action_) != pb::ACTION_ARCHIVE || GetFileSize(object) != inode_.attributes().size() ||
       object.locations().empty()) {
     FailAttempt(pb::IO_ERROR);
     return;
@@ -177,7 +184,7 @@ void FileActions::FailAttempt(ErrorCode error) {
   if (error == pb::CANCELED || error == pb::UNAVAILABLE) return;
   action_.set_failure_count(action_.failure_count() + 1);
   if (action_.failure_count() < kMaxFailureCount) return;
-  EndAll(error == pb::BUSY || error == pb::NO_SPACE ? error : pb::IO_ERROR);
+  EndAll(error == pb::BUSY || error == pb::NO_SPACE || error == pb::FILE_TOO_LARGE ? error : pb::IO_ERROR);
 }
 
 void FileActions::EndUnneededRestore() {

@@ -48,7 +48,6 @@ class FileActions {
   pb::ObjectId GetAttemptId() const;
   void AbandonAttempt();
   void ClearRestore();
-  void SwapLayout(const pb::RestoredContent& content);
 
   ShardState& state_;
   pb::Inode& inode_;

@@ -1,7 +1,7 @@
 // The transitions that the tiering policy proposes. Each item checks again what made the leader select it.
 #include "meta/hsm/file_actions.h"
 #include "meta/hsm/transitions.h"
-#include "meta/state/policy_index.h"
+#include "meta/state/pins.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -31,7 +31,7 @@ void ApplyRelease(ShardState& state, Fid fid, const pb::ReleaseCheck& check, con
     state.mutable_counters().set_policy_releases(state.header().counters().policy_releases() + 1);
   } else if (error == pb::NOT_ARCHIVED) {
     // Until its copy is rebuilt, the file would stay the first candidate.
-    ExtendPin(state, *inode, command.retry_delay_ms());
+    ExtendGraceTime(state, *inode, command.retry_delay_ms());
     state.PutInode(*inode);
   }
 }
@@ -40,6 +40,13 @@ void RecordUse(ShardState& state, Fid fid) {
   std::optional<pb::Inode> inode = state.GetInode(fid);
   if (!inode || inode->resident_bytes() == 0) return;
   inode->mutable_tiering()->set_use_time_ms(ToEpochMilliseconds(state.entry_time()));
+  state.PutInode(*inode);
+}
+
+void RemoveExpiredPins(ShardState& state, Fid fid) {
+  std::optional<pb::Inode> inode = state.GetInode(fid);
+  if (!inode) return;
+  RemovePins(*inode, [&](const pb::Pin& pin) { return pin.end_ms() <= ToEpochMilliseconds(state.entry_time()); });
   state.PutInode(*inode);
 }
 
@@ -57,6 +64,7 @@ void RefuseRestore(ShardState& state, const pb::ActionReference& restore) {
 
 void ApplyPolicyCommand(ShardState& state, const pb::PolicyCommand& command) {
   for (const Fid fid : command.used_fids()) RecordUse(state, fid);
+  for (const Fid fid : command.expired_pin_fids()) RemoveExpiredPins(state, fid);
   for (const Fid fid : command.archive_fids()) ApplyArchive(state, fid, command.cutoff_ms());
   for (int index = 0; index < std::min(command.release().files_size(), command.release_checks_size()); ++index) {
     ApplyRelease(state, command.release().files(index).fid(), command.release_checks(index), command);

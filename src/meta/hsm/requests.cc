@@ -6,7 +6,7 @@
 #include "meta/hsm/file_actions.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/archive_state.h"
-#include "meta/state/policy_index.h"
+#include "meta/state/pins.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -20,6 +20,7 @@ ErrorCode CheckRequest(const pb::MutateCommand& command, const pb::Inode& inode)
   if (S_ISDIR(attributes.mode())) return pb::IS_DIRECTORY;
   if (!S_ISREG(attributes.mode())) return pb::INVALID_ARGUMENT;
   if (attributes.link_count() == 0) return pb::STALE;
+  if (request.verb() == pb::HSM_UNPIN) return pb::OK;
   const bool is_allowed = request.verb() == pb::HSM_RESTORE
                               ? request.has_blocked_reader() || HasAccess(caller, attributes, kReadAccess)
                               : IsOwnerOrSuperuser(caller, attributes) || HasAccess(caller, attributes, kWriteAccess);
@@ -38,9 +39,25 @@ uint64_t RequestArchive(ShardState& state, pb::Inode& inode, uint32_t uid, const
   return action_id;
 }
 
+// Returns false if the limits refuse the pin. The caller stores the inode.
+bool RequestPin(const ShardState& state, pb::Inode& inode, const pb::MutateCommand& command, const pb::HsmFile& file) {
+  const auto duration_ms = std::min<uint64_t>(file.pin_duration_ms(), ToMilliseconds(kMaxPinDuration));
+  if (duration_ms != 0 && command.has_pin_limits()) {
+    return AddPin(state, inode, command.caller().uid(), duration_ms, command.pin_limits());
+  }
+  ExtendGraceTime(state, inode, duration_ms);  // A pin in a stored entry without limits has no owner.
+  return true;
+}
+
+void RequestUnpin(ShardState& state, pb::Inode& inode, const pb::Credentials& caller) {
+  if (GetPinEnd(inode) == 0) return;
+  RemovePins(inode, [&](const pb::Pin& pin) { return IsSuperuser(caller) || pin.uid() == caller.uid(); });
+  if (IsSuperuser(caller)) inode.mutable_tiering()->clear_grace_end_ms();
+  state.PutInode(inode);
+}
+
 uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, const pb::HsmFile& file,
                         bool has_blocked_reader) {
-  ExtendPin(state, inode, std::min<uint64_t>(file.pin_duration_ms(), ToMilliseconds(kMaxPinDuration)));
   if (!inode.attributes().is_released()) {
     if (file.pin_duration_ms() != 0) state.PutInode(inode);
     return 0;
@@ -93,6 +110,10 @@ pb::ItemResult ApplyItem(ShardState& state, const pb::MutateCommand& command, in
       result.set_action_id(RequestArchive(state, *inode, command.caller().uid(), request.files(index)));
       break;
     case pb::HSM_RESTORE:
+      if (!RequestPin(state, *inode, command, request.files(index))) {
+        result.set_error(pb::PIN_LIMIT_EXCEEDED);
+        break;
+      }
       result.set_action_id(
           RequestRestore(state, *inode, command.caller().uid(), request.files(index), request.has_blocked_reader()));
       break;
@@ -101,6 +122,9 @@ pb::ItemResult ApplyItem(ShardState& state, const pb::MutateCommand& command, in
       break;
     case pb::HSM_CANCEL:
       RequestCancel(state, *inode);
+      break;
+    case pb::HSM_UNPIN:
+      RequestUnpin(state, *inode, command.caller());
       break;
     case pb::HSM_CHANGE_FLAGS:
       ChangeFlags(state, *inode, request.files(index));

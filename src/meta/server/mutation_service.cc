@@ -24,6 +24,12 @@ bool AddsRecords(const pb::Mutation& mutation) {
          mutation.set_xattr().has_value() || mutation.has_import_files();
 }
 
+bool ChangesPins(const pb::Hsm& request) {
+  const auto has_pin = [](const pb::HsmFile& file) { return file.pin_duration_ms() != 0; };
+  return request.verb() == pb::HSM_UNPIN ||
+         (request.verb() == pb::HSM_RESTORE && std::ranges::any_of(request.files(), has_pin));
+}
+
 }  // namespace
 
 MutationService::MutationService(LeaderCore& core, TransactionCoordinator& transactions, ReleaseService& releases,
@@ -98,12 +104,11 @@ Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command,
         command, releases_.CheckAndPropose(mutation.hsm(), *mutate.mutable_release_checks(), command,
                                            std::chrono::milliseconds(age_ms)));
   }
+  if (ChangesPins(mutation.hsm())) co_return co_await tiering_.ProposePinChange(command);
 
   // Even an error goes through the log, because an earlier attempt of this request may have succeeded.
+  if (mutation.has_commit_write()) mutate.set_error(tiering_.AdmitWrite(mutate.session_id(), mutation.commit_write()));
   if (is_disk_nearly_full_ && AddsRecords(mutation)) mutate.set_error(pb::NO_SPACE);
-  if (mutation.has_commit_write() && !tiering_.AdmitWrite(mutate.session_id(), mutation.commit_write())) {
-    mutate.set_error(pb::NO_SPACE);
-  }
   if (mutation.has_create() || mutation.has_link() || mutation.has_remove() || mutation.has_rename()) {
     Result<Plan> plan = MakePlan(mutate);
     if (plan.code() == pb::STALE && plan.status().detail() != 0) {

@@ -6,6 +6,7 @@
 #include "cluster/hsm_methods.h"
 #include "meta/coordinator/execute.h"
 #include "meta/coordinator/space_allocator.h"
+#include "meta/state/pins.h"
 
 namespace firn::meta {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kBusyRoundInterval = 50ms;
 constexpr Duration kIdleRoundInterval = 1s;
 constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReleaseRetryDelay = 1s;
+constexpr Duration kPinReportTimeout = 300ms;
+constexpr Duration kRefusalLifetime = 500ms;  // Exceeds the interval at which a client repeats a commit.
 constexpr Duration kWriterWindow = 3s;
 constexpr Duration kPageInterval = 100us;
 
@@ -23,6 +26,7 @@ constexpr size_t kAdmissionsPerPage = 512;
 constexpr size_t kMaxQueuedArchiveCount = 8192;
 // Admitted restores while the capacity is unknown: for a few seconds after the first shard has changed its leader.
 constexpr uint64_t kProvisionalRestoreBytes = 4 * kGiB;
+constexpr size_t kMaxExpiredPinsPerRound = 8192;
 constexpr size_t kMaxUsedFileCount = 16384;
 constexpr int kUseTimeStepsPerQuietTime = 30;
 
@@ -36,7 +40,8 @@ TieringService::TieringService(LeaderCore& core, hsm::Coordinator& coordinator, 
       coordinator_(coordinator),
       actions_(coordinator.GetActionIndex()),
       releases_(releases),
-      use_time_resolution_(std::min<Duration>(config_.archive_quiet_time / kUseTimeStepsPerQuietTime, 1min)) {
+      use_time_resolution_(std::min<Duration>(config_.archive_quiet_time / kUseTimeStepsPerQuietTime, 1min)),
+      pin_reservations_(config_, core.GetState()) {
   actions_.SetRestoreAllowance(0);
   tasks_.Spawn(Run());
 }
@@ -59,13 +64,46 @@ void TieringService::AddUsedFile(Fid fid, uint64_t stored_time_ms) {
   if (is_outdated && used_fids_.size() < kMaxUsedFileCount) used_fids_.insert(fid);
 }
 
-bool TieringService::AdmitWrite(uint64_t session_id, const pb::CommitWrite& commit) {
-  if (commit.has_compacted_layout_generation()) return true;
+ErrorCode TieringService::AdmitWrite(uint64_t session_id, const pb::CommitWrite& commit) {
+  if (commit.has_compacted_layout_generation()) return pb::OK;
   writer_sessions_.insert(session_id);
-  uint64_t resident_bytes = directive_.other_resident_bytes() + GetResidentBytes();
-  for (const pb::Extent& extent : commit.extents()) resident_bytes += extent.length();
+  uint64_t byte_count = 0;
+  for (const pb::Extent& extent : commit.extents()) byte_count += extent.length();
   // Without a configured capacity, the data nodes refuse the chunks that do not fit.
-  return config_.fast_tier_capacity == 0 || resident_bytes <= config_.fast_tier_capacity;
+  const uint64_t capacity = config_.fast_tier_capacity;
+  if (capacity == 0 || directive_.other_resident_bytes() + GetResidentBytes() + byte_count <= capacity) return pb::OK;
+  if (byte_count > capacity) return pb::NO_SPACE;
+  refused_write_bytes_ = std::max(refused_write_bytes_, byte_count);
+  refusal_expiry_ = GetNow() + kRefusalLifetime;
+  input_changed_.NotifyAll();
+  return directive_.is_exhausted() || directive_.is_archive_stalled() ? pb::NO_SPACE : pb::SPACE_PENDING;
+}
+
+Task<Result<LeaderCore::Applied>> TieringService::ProposePinChange(pb::Command& command) {
+  std::optional<PinReservations::Reservation> reservation;
+  if (command.mutate().mutation().hsm().verb() == pb::HSM_RESTORE) {
+    reservation.emplace(pin_reservations_, command.mutate());
+    if (!co_await WaitForDirective(kRequestTimeout / 2)) {
+      co_return Status(pb::UNAVAILABLE, "the capacity of the fast tier and the pins of other shards are not known");
+    }
+    *command.mutable_mutate()->mutable_pin_limits() = reservation->ComputeLimits(directive_);
+  }
+  Result<LeaderCore::Applied> applied = co_await core_.Propose(command, GetNow() + kRequestTimeout);
+  reservation.reset();
+  // The caller's next request, on any shard, should be checked against the new totals.
+  co_await WaitForDirective(kPinReportTimeout);
+  co_return applied;
+}
+
+Task<bool> TieringService::WaitForDirective(Duration timeout) {
+  const uint64_t report = awaited_report_ = report_count_ + 1;
+  const TimePoint deadline = GetNow() + timeout;
+  awaited_report_deadline_ = std::max(awaited_report_deadline_, deadline);
+  input_changed_.NotifyAll();
+  while (answered_report_ < report) {
+    if (!co_await directive_received_.Wait(deadline)) co_return false;
+  }
+  co_return true;
 }
 
 uint64_t TieringService::GetWriteRateLimit() const {
@@ -76,6 +114,7 @@ uint64_t TieringService::GetWriteRateLimit() const {
 void TieringService::ReportStatus(pb::ShardStatus& status) const {
   status.set_fast_tier_capacity(GetCapacity());
   status.set_other_resident_bytes(directive_.other_resident_bytes());
+  *status.mutable_pinned_bytes_by_uid() = ReadPinTotals(core_.GetState()).by_uid();
 }
 
 Task<> TieringService::Run() {
@@ -83,12 +122,15 @@ Task<> TieringService::Run() {
   while (true) {
     co_await StoreUseTimes();
     co_await QueueArchives();
+    co_await RemoveExpiredPins();
     pb::SpaceReport report = BuildReport();
     std::vector<PolicyKey> candidates = directive_.is_reclaiming() ? AddCandidates(report) : std::vector<PolicyKey>();
     Result<pb::SpaceDirective> directive =
         co_await core_.GetRouter().Call(kSchedulerShard, methods::kReportSpace, report, GetNow() + kReportTimeout);
     if (directive.ok()) {
       directive_ = *std::move(directive);
+      if (directive_.capacity() != 0) answered_report_ = report_count_;
+      directive_received_.NotifyAll();
       if (release_task_.GetTaskCount() == 0) {
         release_task_.Spawn(ReleaseFiles(std::move(candidates), directive_.release_cutoff_ms()));
       }
@@ -106,7 +148,9 @@ Task<> TieringService::WaitForNextRound() {
     const uint64_t used_bytes = GetUsedBytes();
     const uint64_t change = std::max(used_bytes, reported_used_bytes_) - std::min(used_bytes, reported_used_bytes_);
     if (directive_.is_reclaiming() && !directive_.is_exhausted()) return true;
-    return actions_.HasBacklog() || (directive_.capacity() != 0 && change > directive_.capacity() / 1000);
+    if (answered_report_ < awaited_report_ && GetNow() < awaited_report_deadline_) return true;
+    return refused_write_bytes_ != 0 || actions_.HasBacklog() ||
+           (directive_.capacity() != 0 && change > directive_.capacity() / 1000);
   };
   while (!is_busy() && co_await input_changed_.Wait(deadline)) {
   }
@@ -123,6 +167,10 @@ pb::SpaceReport TieringService::BuildReport() {
   report.set_resident_bytes(GetResidentBytes());
   report.set_writer_count(std::max(previous_writer_count_, writer_sessions_.size()));
   *report.mutable_backlog() = actions_.GetBacklog(GetNow());
+  if (GetNow() >= refusal_expiry_) refused_write_bytes_ = 0;
+  report.set_refused_write_bytes(refused_write_bytes_);
+  pin_reservations_.FillReport(report, GetCapacity());
+  ++report_count_;
   return report;
 }
 
@@ -135,7 +183,7 @@ std::vector<PolicyKey> TieringService::AddCandidates(pb::SpaceReport& report) {
   // Keys in the near future are those of files that have just been restored.
   uint64_t end_ms = now_ms + ToMilliseconds(config_.restore_grace_time);
   std::vector<PolicyKey> keys;
-  for (uint8_t queue = std::bit_width(config_.min_release_size); queue < kPolicyQueueCount; ++queue) {
+  for (uint8_t queue = std::bit_width(config_.min_release_size); queue < kPinQueue; ++queue) {
     std::ranges::copy(ScanQueue(queue, end_ms, kFilesPerEntry, is_unused), std::back_inserter(keys));
     std::ranges::sort(keys, {}, [](const PolicyKey& key) { return std::pair(key.time_ms, key.fid); });
     if (keys.size() < kFilesPerEntry) continue;
@@ -197,6 +245,17 @@ Task<> TieringService::QueueArchives() {
     const auto is_due = [&](const PolicyKey& key) { return key.time_ms <= quiet_ms || !IsOpen(key.fid); };
     const std::vector<PolicyKey> keys = ScanQueue(kArchiveQueue, command.cutoff_ms(), kFilesPerEntry, is_due);
     for (const PolicyKey& key : keys) command.add_archive_fids(key.fid);
+    if (keys.empty() || !co_await ExecutePolicyCommand(std::move(command)) || keys.size() < kFilesPerEntry) break;
+  }
+}
+
+Task<> TieringService::RemoveExpiredPins() {
+  // Bounded, because the round's report is due.
+  for (size_t count = 0; count < kMaxExpiredPinsPerRound; count += kFilesPerEntry) {
+    pb::PolicyCommand command;
+    const std::vector<PolicyKey> keys =
+        ScanQueue(kPinQueue, GetNowMs(), kFilesPerEntry, [](const PolicyKey&) { return true; });
+    for (const PolicyKey& key : keys) command.add_expired_pin_fids(key.fid);
     if (keys.empty() || !co_await ExecutePolicyCommand(std::move(command)) || keys.size() < kFilesPerEntry) break;
   }
 }

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "meta/server/pin_reservations.h"
 #include "meta/server/release_service.h"
 #include "meta/state/policy_index.h"
 #include "proto/tiering.pb.h"
@@ -22,8 +23,12 @@ class TieringService {
   // Notes an open. Use times reach the log in batches, and those not yet written are lost with the term.
   void RecordUse(const pb::Inode& inode);
 
-  // Counts the session as a writer. Returns false if `commit` does not fit into the fast tier.
-  bool AdmitWrite(uint64_t session_id, const pb::CommitWrite& commit);
+  // Counts the session as a writer. If `commit` does not fit into the fast tier, returns SPACE_PENDING while the policy
+  // may still free that space, and otherwise NO_SPACE.
+  ErrorCode AdmitWrite(uint64_t session_id, const pb::CommitWrite& commit);
+
+  // For a request that adds or removes pins. Fails with UNAVAILABLE if it adds some and the limits are unknown.
+  Task<Result<LeaderCore::Applied>> ProposePinChange(pb::Command& command);
 
   // For MutateResponse.write_rate_limit.
   uint64_t GetWriteRateLimit() const;
@@ -33,6 +38,8 @@ class TieringService {
  private:
   Task<> Run();
   Task<> WaitForNextRound();
+  // Waits until a report that is built after this call has been answered, with a capacity.
+  Task<bool> WaitForDirective(Duration timeout);
   pb::SpaceReport BuildReport();
   // Returns the files that it has listed in `report`.
   std::vector<PolicyKey> AddCandidates(pb::SpaceReport& report);
@@ -42,6 +49,7 @@ class TieringService {
 
   Task<> StoreUseTimes();
   Task<> QueueArchives();
+  Task<> RemoveExpiredPins();
   Task<> ReleaseFiles(std::vector<PolicyKey> candidates, uint64_t cutoff_ms);
   Task<> AdmitRestores();
   Task<bool> ExecutePolicyCommand(pb::PolicyCommand policy);
@@ -60,7 +68,15 @@ class TieringService {
   ReleaseService& releases_;
   const Duration use_time_resolution_;
 
+  PinReservations pin_reservations_;
   pb::SpaceDirective directive_;
+  uint64_t report_count_ = 0;
+  uint64_t answered_report_ = 0;  // The value of report_count_ for the last directive with a capacity.
+  uint64_t awaited_report_ = 0;
+  TimePoint awaited_report_deadline_;
+  Notifier directive_received_;
+  uint64_t refused_write_bytes_ = 0;
+  TimePoint refusal_expiry_;  // Until then, refused_write_bytes_ is reported.
   // No key of the queue has a lower time. Scans start here, and so do not pass the same deleted keys again and again.
   std::array<uint64_t, kPolicyQueueCount> min_times_ms_{};
   std::set<Fid> used_fids_;

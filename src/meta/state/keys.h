@@ -31,7 +31,8 @@ enum class Table : char {
   kTemporaryFile = 'T',
   kPurge = 'P',
   kPurgeByObject = 'Q',
-  kPolicy = 'U',  // See meta/state/policy_index.h.
+  kPolicy = 'U',    // See meta/state/policy_index.h.
+  kPinTotal = 'N',  // uid, in 8 bytes -> bytes that the user has pinned
 };
 
 inline void AppendKeyPart(std::string& key, std::unsigned_integral auto part) { AppendBigEndian(key, part); }

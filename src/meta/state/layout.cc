@@ -4,6 +4,8 @@
 #include <limits>
 #include <vector>
 
+#include "common/extents.h"
+
 namespace firn::meta {
 namespace {
 
@@ -50,17 +52,8 @@ void CountExtent(ShardState& state, pb::Inode& inode, const pb::Extent& extent, 
 
 // Stores the part of `extent` that lies in [begin, end), if there is one.
 void InsertPart(ShardState& state, pb::Inode& inode, pb::Extent extent, uint64_t begin, uint64_t end) {
-  begin = std::max(begin, extent.offset());
-  end = std::min(end, GetEnd(extent));
-  if (begin >= end) return;
-  if (extent.has_chunk()) {
-    extent.set_chunk_offset(extent.chunk_offset() + begin - extent.offset());
-  } else {
-    extent.mutable_inline_data()->erase(end - extent.offset()).erase(0, begin - extent.offset());
-  }
-  extent.set_offset(begin);
-  extent.set_length(end - begin);
-  state.Put(MakeKey(Table::kExtent, inode.attributes().fid(), end), extent.SerializeAsString());
+  if (!ClipExtent(extent, begin, end)) return;
+  state.Put(MakeKey(Table::kExtent, inode.attributes().fid(), GetEnd(extent)), extent.SerializeAsString());
   CountExtent(state, inode, extent, 1);
 }
 

@@ -5,19 +5,21 @@
 
 #include "common/limits.h"
 #include "meta/state/archive_state.h"
+#include "meta/state/pins.h"
 
 namespace firn::meta {
 namespace {
 
-static_assert(std::bit_width(kMaxFileSize) < kPolicyQueueCount);
+static_assert(std::bit_width(kMaxFileSize) < kPinQueue);
 
-// An archive copy stores holes as zeros, so one byte at a large offset could otherwise fill the archive.
+// Such a file has no key in a store that only entries before COMMAND_VERSION_SPARSE_ARCHIVES have changed.
 bool IsMostlyHoles(const pb::Inode& inode) {
   constexpr uint64_t kMaxExpansion = 16;
   return inode.attributes().size() > kMaxExpansion * (inode.resident_bytes() + inode.released_length() + kMaxChunkSize);
 }
 
-void UpdateTieringState(uint64_t now_ms, const pb::Inode& previous, pb::Inode& inode) {
+void UpdateTieringState(const ShardState& state, const pb::Inode& previous, pb::Inode& inode) {
+  const uint64_t now_ms = ToEpochMilliseconds(state.entry_time());
   const pb::Attributes& before = previous.attributes();
   const pb::Attributes& after = inode.attributes();
   const bool has_action = after.action() != pb::ACTION_NONE;
@@ -26,6 +28,8 @@ void UpdateTieringState(uint64_t now_ms, const pb::Inode& previous, pb::Inode& i
     return;
   }
   pb::TieringState& tiering = *inode.mutable_tiering();
+  tiering.set_allows_sparse_archive(IsMostlyHoles(inode) &&
+                                    state.entry_version() >= pb::COMMAND_VERSION_SPARSE_ARCHIVES);
   const bool has_changed = before.data_version() != after.data_version();
   if (has_changed) tiering.set_change_time_ms(now_ms);
   if (has_changed || before.is_released() != after.is_released()) tiering.set_use_time_ms(now_ms);
@@ -36,6 +40,14 @@ void UpdateTieringState(uint64_t now_ms, const pb::Inode& previous, pb::Inode& i
     tiering.clear_change_time_ms();
     tiering.clear_name_hint();
   }
+}
+
+void MoveKey(ShardState& state, const std::optional<PolicyKey>& old_key, const std::optional<PolicyKey>& new_key) {
+  if (old_key == new_key) return;
+  if (old_key) state.Delete(old_key->Encode());
+  if (!new_key) return;
+  state.Put(new_key->Encode(), {});
+  state.effects().new_policy_times.emplace_back(new_key->queue, new_key->time_ms);
 }
 
 }  // namespace
@@ -52,27 +64,24 @@ std::optional<PolicyKey> GetPolicyKey(const pb::Inode& inode) {
   }
   const pb::TieringState& tiering = inode.tiering();
   if (!IsArchivedAndClean(inode)) {
-    if ((inode.hsm_flags() & pb::HSM_NO_ARCHIVE) != 0 || IsMostlyHoles(inode)) return std::nullopt;
+    if ((inode.hsm_flags() & pb::HSM_NO_ARCHIVE) != 0 || (IsMostlyHoles(inode) && !tiering.allows_sparse_archive()))
+      return std::nullopt;
     return PolicyKey{kArchiveQueue, tiering.change_time_ms(), attributes.fid()};
   }
   if ((inode.hsm_flags() & pb::HSM_NO_RELEASE) != 0 || attributes.is_released()) return std::nullopt;
   return PolicyKey{static_cast<uint8_t>(std::bit_width(attributes.size())),
-                   std::max(tiering.use_time_ms(), tiering.grace_end_ms()), attributes.fid()};
+                   std::max(tiering.use_time_ms(), GetPinEnd(inode)), attributes.fid()};
 }
 
 void UpdatePolicyIndex(ShardState& state, const pb::Inode& previous, pb::Inode& inode) {
   if (inode.resident_bytes() == 0 && !inode.has_tiering()) return;
-  UpdateTieringState(ToEpochMilliseconds(state.entry_time()), previous, inode);
-  const std::optional<PolicyKey> old_key = GetPolicyKey(previous);
-  const std::optional<PolicyKey> new_key = GetPolicyKey(inode);
-  if (old_key == new_key) return;
-  if (old_key) state.Delete(old_key->Encode());
-  if (!new_key) return;
-  state.Put(new_key->Encode(), {});
-  state.effects().new_policy_times.emplace_back(new_key->queue, new_key->time_ms);
+  UpdateTieringState(state, previous, inode);
+  MoveKey(state, GetPolicyKey(previous), GetPolicyKey(inode));
+  MoveKey(state, GetPinKey(previous), GetPinKey(inode));
+  UpdatePinTotals(state, previous, inode);
 }
 
-void ExtendPin(const ShardState& state, pb::Inode& inode, uint64_t duration_ms) {
+void ExtendGraceTime(const ShardState& state, pb::Inode& inode, uint64_t duration_ms) {
   if (duration_ms == 0) return;
   const uint64_t end_ms = ToEpochMilliseconds(state.entry_time()) + duration_ms;
   inode.mutable_tiering()->set_grace_end_ms(std::max(inode.tiering().grace_end_ms(), end_ms));

@@ -6,14 +6,16 @@
 
 #include "meta/state/shard_state.h"
 
-// The tiering policy's queues in a shard's store. Only a named file with resident data has a key, and only one.
+// The tiering policy's queues in a shard's store. Only a named file with resident data or a pin has keys.
 namespace firn::meta {
 
 // Files whose content is not archived, by the time of their last change. Each higher queue holds the archived files
 // whose size has that many bits, by the time of their last use or the end of their pin. So a scan for files to release
 // never passes a file that is too small or pinned.
 inline constexpr uint8_t kArchiveQueue = 0;
-inline constexpr uint8_t kPolicyQueueCount = 52;
+// Pinned files, by the end of their earliest pin. A file has this key in addition to the other.
+inline constexpr uint8_t kPinQueue = 52;
+inline constexpr uint8_t kPolicyQueueCount = kPinQueue + 1;
 
 // After an archive has failed or was cancelled, or a release has found a copy missing.
 inline constexpr Duration kPolicyRetryDelay = 1min;
@@ -36,7 +38,7 @@ std::optional<PolicyKey> GetPolicyKey(const pb::Inode& inode);
 void UpdatePolicyIndex(ShardState& state, const pb::Inode& previous, pb::Inode& inode);
 
 // Keeps the policy from releasing `inode` for at least `duration_ms`. The caller stores the inode.
-void ExtendPin(const ShardState& state, pb::Inode& inode, uint64_t duration_ms);
+void ExtendGraceTime(const ShardState& state, pb::Inode& inode, uint64_t duration_ms);
 
 // Records a name of `inode`, for as long as it has an action or unarchived data. Ignores a `parent` of 0.
 void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name);

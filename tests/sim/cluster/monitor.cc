@@ -4,12 +4,14 @@
 #include <cstring>
 
 #include "archive/archive_methods.h"
+#include "archive/volume_format.h"
 #include "cluster/cluster_map.h"
 #include "cluster/hsm_methods.h"
 #include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"
 #include "common/checksum.h"
+#include "common/coding.h"
 #include "meta/txn/methods.h"
 #include "sim/cluster/scenario.h"
 #include "sim/cluster/violation.h"
@@ -29,11 +31,37 @@ std::optional<ObjectId> GetNamedObject(const std::optional<pb::Inode>& inode) {
   return object;
 }
 
-bool HasDurableBytes(SimDisk& disk, const std::string& bytes) {
-  return std::ranges::any_of(disk.TakeImage().files, [&bytes](const auto& file) {
+// Decodes a sparse object without the product's SparseMap.
+std::string ExpandSparseObject(std::string_view bytes, uint64_t data_size) {
+  const auto lengths = ParseStored<pb::RangeLengths>(bytes.substr(data_size));
+  std::string content;
+  for (int index = 0; index < lengths.lengths_size(); ++index) {
+    if (index % 2 == 0) {
+      content.append(lengths.lengths(index), '\0');
+    } else {
+      content.append(bytes.substr(0, lengths.lengths(index)));
+      bytes.remove_prefix(std::min(bytes.size(), lengths.lengths(index)));
+    }
+  }
+  return content;
+}
+
+// Whether `volume` has bytes that match the checksum of `object` and hold `content`.
+bool HasCopy(std::string_view volume, const pb::ArchiveObject& object, const std::string& content) {
+  if (!object.has_sparse()) return memmem(volume.data(), volume.size(), content.data(), content.size()) != nullptr;
+  const std::string trailer = EncodeCopyTrailer(object.checksum());
+  for (size_t end = volume.find(trailer, object.size()); end != volume.npos; end = volume.find(trailer, end + 1)) {
+    const std::string_view bytes = volume.substr(end - object.size(), object.size());
+    if (ComputeHash(bytes) == object.checksum() && ExpandSparseObject(bytes, object.sparse().data_size()) == content)
+      return true;
+  }
+  return false;
+}
+
+bool HasDurableCopy(SimDisk& disk, const pb::ArchiveObject& object, const std::string& content) {
+  return std::ranges::any_of(disk.TakeImage().files, [&](const auto& file) {
     const PagedBytes& durable = file.second.GetDurable();
-    const std::string content = durable.Read(0, durable.GetSize());
-    return memmem(content.data(), content.size(), bytes.data(), bytes.size()) != nullptr;
+    return HasCopy(durable.Read(0, durable.GetSize()), object, content);
   });
 }
 
@@ -246,11 +274,12 @@ void Monitor::CheckRelease(const pb::Inode& inode) {
   const Fid fid = inode.attributes().fid();
   released_files_.insert(fid);
   const std::string& content = contents_.GetLatest(fid);
-  if (inode.hsm().object().checksum() != ComputeHash(content)) {
+  const pb::ArchiveObject& object = inode.hsm().object();
+  if (!object.has_sparse() && object.checksum() != ComputeHash(content)) {
     ReportViolation("file {} was released with the archive copy of other content", FormatFid(fid));
   }
   const size_t copy_count = std::ranges::count_if(ListAllNodes(config_, kArchiveRole), [&](NodeId node) {
-    return HasDurableBytes(world_.GetNode(node).GetDisk(), content);
+    return HasDurableCopy(world_.GetNode(node).GetDisk(), object, content);
   });
   if (!content.empty() && copy_count < kArchiveCopyCount - (is_archive_damaged_ ? 1 : 0)) {
     ReportViolation("file {} was released with {} durable archive copies", FormatFid(fid), copy_count);

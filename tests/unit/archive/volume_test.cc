@@ -142,7 +142,7 @@ TEST(VolumeFormatTest, HeaderRejectsEveryBitFlipAndUnknownVersion) {
     EXPECT_EQ(DecodeCopyHeader(damaged).code(), pb::CORRUPTED);
   }
   std::string newer = header.substr(0, header.size() - 4);
-  newer[7] = 2;
+  newer[7] = kSparseCopyFormatVersion + 1;
   AppendBigEndian(newer, ComputeCrc32c(newer));
   EXPECT_EQ(DecodeCopyHeader(newer).code(), pb::NOT_SUPPORTED);
 }

@@ -32,7 +32,7 @@ TEST_F(TransferTest, RestoresFilesAroundTheChunkSize) {
 
 TEST_F(TransferTest, ZeroChunksBecomeHoles) {
   const Files files = CreateFiles(1, 1);
-  WriteFile(files[0].fid(), 3 * kMaxChunkSize, "end");
+  WriteFile(files[0].fid(), 1, std::string(3 * kMaxChunkSize - 1, '\0') + "end");
   const std::string expected = *world.Run(ReadFile(files[0].fid()));
   ArchiveAndRelease(files);
   std::set<uint64_t> chunk_indexes;

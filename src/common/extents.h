@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "proto/common.pb.h"
+
+namespace firn {
+
+// Reduces `extent` to its part in [begin, end). Returns false, and changes nothing, if there is no such part.
+inline bool ClipExtent(pb::Extent& extent, uint64_t begin, uint64_t end) {
+  begin = std::max(begin, extent.offset());
+  end = std::min(end, extent.offset() + extent.length());
+  if (begin >= end) return false;
+  if (extent.has_chunk()) {
+    extent.set_chunk_offset(extent.chunk_offset() + begin - extent.offset());
+  } else {
+    extent.mutable_inline_data()->erase(end - extent.offset()).erase(0, begin - extent.offset());
+  }
+  extent.set_offset(begin);
+  extent.set_length(end - begin);
+  return true;
+}
+
+}  // namespace firn
