@@ -57,8 +57,8 @@ How the mount learns of a mapping:
 | --- | --- |
 | The file has cached pages and is open for writing | Also true after a lock has raised the size, so MPI-IO's ranks would take turns. |
 | A writeback arrives | Exact but late: two mounts can dirty the page before either has written it back. |
-| `/proc/PID/maps` | Unavailable in a PID namespace, and can wait for a page fault on this mount. |
-| A page fill through an `O_RDWR` descriptor, or a writeback (chosen) | `mmap` of a direct handle drops the pages, so the first access always fills one. `sendfile` looks the same, which costs only concurrency. |
+| A page fill through an `O_RDWR` descriptor, or a writeback (chosen for direct handles) | `mmap` of a direct handle drops the pages, so the first access always fills one. `sendfile` looks the same, which costs only concurrency. On a cached handle every `read` does too. |
+| `/proc/PID/maps` of the caller of `fcntl` (chosen for cached handles) | Read on a worker, and only if the file has cached pages and an `O_RDWR` descriptor. A caller that the mount cannot see, or an answer that takes over 1 s, counts as a mapping. |
 
 Three details came from following SQLite's steps. Two mounts can both take the lifetime lock before either has mapped
 the file, so the first lock *after* a mapping decides, and the loser gets `ENOLCK`: it holds a lock, and waiting could

@@ -19,9 +19,7 @@ struct MountArguments {
   ClusterFiles files;
   std::string mount_point;
   bool cache_file_names = false;
-  bool cache_file_data = false;
   bool colocate_directories = false;
-  bool allow_shared_mmap = false;
   MonitoringOptions monitoring;
   int ready_descriptor = -1;
 };
@@ -52,8 +50,6 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
                                 .mount_point = mount_point,
                                 .client = {.name = name, .colocate_directories = arguments.colocate_directories},
                                 .cache_file_names = arguments.cache_file_names,
-                                .cache_file_data = arguments.cache_file_data,
-                                .allow_shared_mmap = arguments.allow_shared_mmap,
                                 .request_observer = *exporter ? &(*exporter)->AddLoop() : nullptr,
                                 .create_ioctl_handler = CreateControlHandler,
                                 .on_ready = std::move(on_ready)}));
@@ -70,10 +66,6 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
                    "Do not spread the directories of a parallel job over the shards");
   command.add_flag("--cache-file-names", arguments->cache_file_names,
                    "Faster repeated stat; an unlink or rename on another mount may wait up to 1 s");
-  command.add_flag("--cache-file-data", arguments->cache_file_data,
-                   "Faster repeated reads; unsafe if files are read while another mount extends them");
-  command.add_flag("--allow-shared-mmap", arguments->allow_shared_mmap,
-                   "For Linux before 6.6; unsafe if two mounts change one file at a time");
   AddMonitoringOptions(command, arguments->monitoring);
   AddReadyOption(command, arguments->ready_descriptor);
   command.footer(R"(Runs in the foreground until it is unmounted or receives SIGTERM or SIGINT.

@@ -25,17 +25,6 @@ void SetCapability(fuse_conn_info& connection, uint32_t capability, bool is_enab
 #endif
 }
 
-void HandleUnmappableDirectFiles(Dispatcher& dispatcher) {
-  if (dispatcher.allow_shared_mmap) {
-    dispatcher.handlers->files.PreferPageCache();
-    spdlog::warn(
-        "--allow-shared-mmap without Linux 6.6 and libfuse 3.17: while another mount changes the size of a file, a "
-        "write through O_RDWR can store zeros");
-  } else {
-    spdlog::warn("without Linux 6.6 and libfuse 3.17, MAP_SHARED fails with ENODEV; see --allow-shared-mmap");
-  }
-}
-
 // The settings under which no call blocks in the kernel behind a restore; see docs/mount.md.
 void Initialize(void* data, fuse_conn_info* connection) {
   for (const uint32_t capability : {FUSE_CAP_ASYNC_DIO, FUSE_CAP_AUTO_INVAL_DATA, FUSE_CAP_WRITEBACK_CACHE}) {
@@ -52,18 +41,14 @@ void Initialize(void* data, fuse_conn_info* connection) {
   }
 #if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
   SetCapability(*connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP, true);
-  const bool can_map_direct_files = (connection->capable_ext & FUSE_CAP_DIRECT_IO_ALLOW_MMAP) != 0;
   // Without it the kernel asks for security.capability before each write.
   SetCapability(*connection, FUSE_CAP_HANDLE_KILLPRIV_V2, true);
 #else
-  const bool can_map_direct_files = false;
   spdlog::warn(
       "built with libfuse {}.{}: lookups in one directory run one at a time, and a failover takes up to 1 s longer; "
       "libfuse 3.17 has neither limit",
       FUSE_MAJOR_VERSION, FUSE_MINOR_VERSION);
 #endif
-  if (!can_map_direct_files) HandleUnmappableDirectFiles(GetDispatcher(data));
-  if (static_cast<Dispatcher*>(data)->cache_file_data) static_cast<Dispatcher*>(data)->handlers->files.CacheFileData();
   connection->max_write = kMaxFuseWriteSize;
   connection->max_background = kMaxBackgroundRequests;
   connection->congestion_threshold = kMaxBackgroundRequests * 3 / 4;

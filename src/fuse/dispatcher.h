@@ -34,8 +34,6 @@ struct Dispatcher : SessionData {
   std::optional<RequestHandlers> handlers;  // While it is empty, requests fail with ENOTCONN.
   Function<void()> on_initialized;
   bool cache_file_names = false;
-  bool cache_file_data = false;
-  bool allow_shared_mmap = false;
 };
 
 // An operation that is absent here (tmpfile, poll) gets ENOSYS once, and the kernel then handles it without a request.

@@ -132,10 +132,7 @@ Status RunMount(MountOptions options) {
   const Result<ClientNetworkFactory> factory = ClientNetworkFactory::Create(options.config, options.credentials);
   FIRN_RETURN_IF_ERROR(factory);
   const UniqueDescriptor signals = CatchTerminationSignals();
-  Dispatcher dispatcher{.on_initialized = std::move(options.on_ready),
-                        .cache_file_names = options.cache_file_names,
-                        .cache_file_data = options.cache_file_data,
-                        .allow_shared_mmap = options.allow_shared_mmap};
+  Dispatcher dispatcher{.on_initialized = std::move(options.on_ready), .cache_file_names = options.cache_file_names};
   dispatcher.root_squash = options.config.root_squash;
   const Result<SessionPointer> session = MountSession(options.mount_point, dispatcher);
   FIRN_RETURN_IF_ERROR(session);

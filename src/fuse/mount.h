@@ -20,13 +20,6 @@ struct MountOptions {
   // but an unlink or rename on another mount waits for this mount's directory lock, for up to a second. Turn it on for
   // mounts whose files rarely change; see journal/kernel-caching.md.
   bool cache_file_names = false;
-  // Serves read-only descriptors from the page cache, which makes repeated reads several times as fast. Off, because a
-  // reader can get zeros for bytes that another mount has just appended. Turn it on if no file is read while it grows.
-  // See journal/audit.md.
-  bool cache_file_data = false;
-  // Keeps MAP_SHARED working where the kernel cannot map a file that is open for direct I/O. Off, because a cached
-  // write can lose data. Turn it on if no two mounts change one file at a time. See journal/audit.md, finding 16.
-  bool allow_shared_mmap = false;
 
   // Optional. It must outlive RunMount.
   RequestObserver* request_observer = nullptr;

@@ -160,6 +160,7 @@ def test_page_fault_fails_at_once_and_starts_restore(cluster):
     assert_same_bytes(map_file(path).stdout, content[: MIB // 2])
 
 
+@pytest.mark.cluster_options(no_restore_on_fault=True)
 def test_sendfile_fails_at_once_and_read_on_same_descriptor_waits(cluster):
     content = cluster.create_released_file("file", MIB)
     path, copy_path = cluster.mounts[0] / "file", cluster.scratch_directory / "copy"

@@ -158,7 +158,7 @@ def test_large_reads_survive_closing_other_descriptors_during_their_prefetch(dir
 
     def read_part(index):
         # O_APPEND bypasses the page cache, so each descriptor starts transfers that its close cancels.
-        descriptor = os.open(directories[1] / "file", os.O_RDONLY | os.O_APPEND)
+        descriptor = os.open(directories[1] / "file", os.O_RDWR | os.O_APPEND)
         try:
             for offset in range(index % 40 * MIB, (index % 40 + 4) * MIB, MIB):
                 assert_same_bytes(os.pread(descriptor, MIB, offset), content[offset : offset + MIB])

@@ -1,6 +1,5 @@
 """A page fault on released data waits for the restore, and no other call blocks behind it."""
 
-import errno
 import os
 import signal
 import subprocess
@@ -36,15 +35,7 @@ def copy_mapping(_):
 (content,) = set(concurrent.futures.ThreadPoolExecutor(16).map(copy_mapping, range(16)))
 sys.stdout.buffer.write(content)
 """
-WRITE_FROM_MAPPING = (
-    MAP_FILE
-    + """
-try:
-    os.write(os.open(sys.argv[3], os.O_WRONLY | os.O_CREAT), mapping)
-except OSError as error:
-    sys.exit(error.errno)
-"""
-)
+WRITE_FROM_MAPPING = MAP_FILE + "os.write(os.open('output', os.O_WRONLY | os.O_CREAT), mapping)"
 # The kernel reads ahead in the background, so the thread runs on. The execve then flushes the second file.
 READ_AHEAD_AND_EXECUTE = """
 import os, sys, time
@@ -107,15 +98,14 @@ def test_threads_of_unprivileged_user_wait_together(cluster):
 
 
 @requires_shared_mappings
-def test_fault_within_system_call_fails_at_once(cluster):
-    """The writer holds the lock of its destination, so it may not wait."""
-    cluster.create_released_file("file", MIB)
+def test_write_from_a_mapping_waits_without_the_lock_of_its_destination(cluster):
+    content = cluster.create_released_file("file", MIB)
     mount = cluster.mounts[0]
     with cluster.pause_archive():
-        command = [sys.executable, "-c", WRITE_FROM_MAPPING, mount / "file", "MAP_SHARED", mount / "output"]
-        assert subprocess.run(command, timeout=10).returncode == errno.EFAULT
-        call_within(CALL_TIMEOUT, os.unlink, mount / "output")
-        cluster.wait_until_restoring(mount / "file")
+        writer = start_mapper(cluster, mount / "file", script=WRITE_FROM_MAPPING, cwd=mount)
+        call_within(CALL_TIMEOUT, os.rename, mount / "output", mount / "renamed")
+    assert writer.wait(30) == 0
+    assert_same_bytes((mount / "renamed").read_bytes(), content)
 
 
 def test_mount_answers_while_a_thread_that_reads_ahead_calls_execve(cluster):

@@ -5,7 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fuse/callers/thread_status.h"
+#include "fuse/callers/system_call_restart.h"
 
 namespace firn {
 namespace {
@@ -29,47 +29,70 @@ std::optional<int> PollThread(pid_t thread) {
 }  // namespace
 
 Task<bool> FaultSuspender::Suspend(pid_t thread, FileHandle file) {
-  if (!co_await IsInPageFault(thread)) co_return false;
+  const SystemCall call = co_await ReadSystemCallOnWorker(thread);
+  if (call.number != SystemCall::kNone && !IsRestartable(call)) co_return false;
   const Future<bool> is_interrupted;
-  tasks_.Spawn(TraceThread(thread, file, is_interrupted));
+  if (traced_threads_.insert(thread).second) {
+    tasks_.Spawn(TraceThread(thread, file, call, is_interrupted));
+  } else {
+    tasks_.Spawn(ConfirmTracing(thread, is_interrupted));
+  }
   co_return (co_await is_interrupted.TakeUntil(GetNow() + kAttachTimeout)).value_or(false);
 }
 
-Task<> FaultSuspender::TraceThread(pid_t thread, FileHandle file, Future<bool> is_interrupted) {
+Task<> FaultSuspender::TraceThread(pid_t thread, FileHandle file, SystemCall call, Future<bool> is_interrupted) {
   const bool is_attached = co_await tracer_.Run([thread] { return InterruptThread(thread); });
   is_interrupted.Set(is_attached);
-  if (is_attached) co_await HoldThread(thread, file);
-}
-
-bool FaultSuspender::HasRestoreFailed(pid_t thread, FileHandle file) {
-  const TimePoint* expiry = failure_expiries_.Find(std::pair(thread, file));
-  return expiry != nullptr && GetNow() < *expiry;
-}
-
-// The thread runs again for any signal, and faults again afterwards if it survives. If the mount exits, the kernel
-// detaches it.
-Task<> FaultSuspender::HoldThread(pid_t thread, FileHandle file) {
-  std::optional<int> status;
-  while (!(status = PollThread(thread))) co_await Sleep(kStatePollInterval);
-  if (!WIFSTOPPED(*status)) co_return;
-  const intptr_t intercepted_signal = *status >> 16 == PTRACE_EVENT_STOP ? 0 : WSTOPSIG(*status);
-
-  Notifier finished;
-  TaskScope restore;
-  if (intercepted_signal == 0) restore.Spawn(WaitUntilResident(thread, file, finished));
-  while (restore.GetTaskCount() > 0 && !co_await HasPendingSignal(thread)) {
-    if (PollThread(thread)) co_return;
-    if (restore.GetTaskCount() > 0) co_await finished.Wait(GetNow() + kSignalPollInterval);
-  }
-  const auto detach = [=] { return ptrace(PTRACE_DETACH, thread, nullptr, intercepted_signal) == 0; };
+  const std::optional<intptr_t> signal_number = is_attached ? co_await HoldThread(thread, file, call) : std::nullopt;
+  traced_threads_.erase(thread);
+  if (!signal_number) co_return;
+  const auto detach = [=] { return ptrace(PTRACE_DETACH, thread, nullptr, *signal_number) == 0; };
   // A thread that is being killed cannot be detached.
   while (!co_await tracer_.Run(detach) && !PollThread(thread)) co_await Sleep(kStatePollInterval);
 }
 
+// One fault or call reads a page up to three times before the thread stops.
+Task<> FaultSuspender::ConfirmTracing(pid_t thread, Future<bool> is_interrupted) {
+  is_interrupted.Set(
+      co_await tracer_.Run([thread] { return ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr) == 0; }));
+}
+
+Status FaultSuspender::GetRestoreError(pid_t thread, FileHandle file) {
+  const auto* failure = failures_.Find(std::pair(thread, file));
+  return failure != nullptr && GetNow() < failure->first ? failure->second : Status();
+}
+
+// The thread runs again for any signal, and faults again afterwards if it survives. If the mount exits, the kernel
+// detaches it.
+Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, FileHandle file, SystemCall call) {
+  std::optional<int> status;
+  while (!(status = PollThread(thread))) co_await Sleep(kStatePollInterval);
+  if (!WIFSTOPPED(*status)) co_return std::nullopt;
+  const intptr_t intercepted_signal = *status >> 16 == PTRACE_EVENT_STOP ? 0 : WSTOPSIG(*status);
+
+  Notifier finished;
+  TaskScope restore;
+  const bool is_in_call = call.number != SystemCall::kNone;
+  // A call that has transferred some bytes returns their count, and the next one waits.
+  const bool has_failed = is_in_call && co_await tracer_.Run([=] { return HasFailedInPageFill(thread, call); });
+  if (intercepted_signal == 0 && (has_failed || !is_in_call)) restore.Spawn(WaitUntilResident(thread, file, finished));
+  while (restore.GetTaskCount() > 0 && !co_await HasPendingSignal(thread)) {
+    if (PollThread(thread)) co_return std::nullopt;
+    if (restore.GetTaskCount() > 0) co_await finished.Wait(GetNow() + kSignalPollInterval);
+  }
+  if (has_failed) {
+    // As for a waiting read(2), only a request to terminate interrupts the call.
+    const bool is_terminated = intercepted_signal == SIGINT || intercepted_signal == SIGTERM ||
+                               co_await RunBlocking([thread] { return HasTerminationSignal(thread); });
+    co_await tracer_.Run([=] { return is_terminated ? SetCallError(thread, EINTR) : RestartCall(thread, call); });
+  }
+  co_return intercepted_signal;
+}
+
 Task<> FaultSuspender::WaitUntilResident(pid_t thread, FileHandle file, Notifier& finished) {
   if (const Status status = co_await client_.WaitUntilResident(file); !status.ok()) {
-    spdlog::info("a page fault of thread {} gets SIGBUS: {}", thread, status.ToString());
-    failure_expiries_.Update({thread, file}) = GetNow() + kFailureLifetime;
+    spdlog::info("the restore for which thread {} has waited failed: {}", thread, status.ToString());
+    failures_.Update({thread, file}) = {GetNow() + kFailureLifetime, status};
   }
   finished.NotifyAll();
 }

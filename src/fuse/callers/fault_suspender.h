@@ -1,36 +1,46 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "client/client.h"
 #include "client/expiring_map.h"
+#include "fuse/callers/thread_status.h"
 #include "io/task_scope.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
 
-// Makes a page fault on released data wait for the restore without holding any kernel lock. The read still fails at
-// once, but the thread has been asked to stop with PTRACE_INTERRUPT, so the kernel abandons the fault instead of
-// raising SIGBUS. When the thread is detached it repeats the instruction. See journal/page-faults.md.
+// Makes a read of released data into the page cache wait for the restore without holding any kernel lock. The read
+// still fails at once, but the thread has been asked to stop with PTRACE_INTERRUPT. The kernel then abandons a page
+// fault instead of raising SIGBUS, and the thread repeats the instruction when it is detached. A system call such as
+// sendfile that has failed without effect is restarted. See journal/page-faults.md.
 class FaultSuspender {
  public:
   explicit FaultSuspender(Client& client) : client_(client) {}
 
-  // Call it before failing a page-fill read by `thread`. Returns false unless that is a fault in user mode and the
-  // thread can be traced.
+  // The error of such a read. It makes copy tools fall back to read(2) if the thread cannot be traced.
+  static constexpr int kErrorNumber = EINVAL;
+
+  // Call it before failing a read by `thread`. Returns false unless that is a fault in user mode or a system call that
+  // can be restarted, and the thread can be traced.
   Task<bool> Suspend(pid_t thread, FileHandle file);
 
-  // Whether the restore for which `thread` has just waited failed. Its repeated fault must then get SIGBUS.
-  bool HasRestoreFailed(pid_t thread, FileHandle file);
+  // The error of the restore for which `thread` has just waited. Its repeated read must then fail.
+  Status GetRestoreError(pid_t thread, FileHandle file);
 
  private:
   static constexpr size_t kMaxFailureCount = 65536;
   static constexpr Duration kFailureLifetime = 1s;
 
-  Task<> TraceThread(pid_t thread, FileHandle file, Future<bool> is_interrupted);
-  Task<> HoldThread(pid_t thread, FileHandle file);
+  Task<> TraceThread(pid_t thread, FileHandle file, SystemCall call, Future<bool> is_interrupted);
+  Task<> ConfirmTracing(pid_t thread, Future<bool> is_interrupted);
+  // Returns the signal to deliver at the detach, or 0. Unset if the thread has exited.
+  Task<std::optional<intptr_t>> HoldThread(pid_t thread, FileHandle file, SystemCall call);
   Task<> WaitUntilResident(pid_t thread, FileHandle file, Notifier& finished);
 
   Client& client_;
-  ExpiringMap<std::pair<pid_t, FileHandle>, TimePoint> failure_expiries_{kMaxFailureCount, kFailureLifetime};
+  absl::flat_hash_set<pid_t> traced_threads_;
+  ExpiringMap<std::pair<pid_t, FileHandle>, std::pair<TimePoint, Status>> failures_{kMaxFailureCount, kFailureLifetime};
   // Not the event loop: PTRACE_SEIZE waits for an execve in the same process, which may be waiting for this mount.
   WorkerPool tracer_{"firn-tracer", 1};
   TaskScope tasks_;

@@ -96,6 +96,11 @@ Task<bool> IsInAsynchronousIo(pid_t thread) {
   co_return number == SYS_io_submit || number == SYS_io_uring_enter;
 }
 
+Task<bool> MayBeWriting(pid_t thread) {
+  const int number = (co_await ReadSystemCall(thread)).number;
+  co_return number != SYS_truncate&& number != SYS_ftruncate;
+}
+
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
   const SystemCall call = co_await ReadSystemCall(thread);
   co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.arguments[2]) : std::nullopt;
@@ -110,9 +115,7 @@ Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread) {
   });
 }
 
-Task<bool> IsInPageFault(pid_t thread) {
-  co_return (co_await PollSystemCall(thread, /*uses_worker=*/true)).number == SystemCall::kNone;
-}
+Task<SystemCall> ReadSystemCallOnWorker(pid_t thread) { return PollSystemCall(thread, /*uses_worker=*/true); }
 
 Task<bool> HasPendingSignal(pid_t thread) {
   const std::string status = co_await RunBlocking([thread] { return ReadProcFile(thread, "status"); });

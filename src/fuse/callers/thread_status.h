@@ -14,7 +14,8 @@
 //
 // The event loop may read these files only while that thread waits for its reply. Otherwise the read can wait for this
 // mount: `syscall` and `stat` for an execve that flushes a file, and `status` for the writeback of the mappings of a
-// process that exits. GetCpuTicksIfRunnable, IsInPageFault and HasPendingSignal use a worker, and suit any thread.
+// process that exits. GetCpuTicksIfRunnable, ReadSystemCallOnWorker and HasPendingSignal use a worker, and suit any
+// thread.
 namespace firn {
 
 struct SystemCall {
@@ -23,7 +24,7 @@ struct SystemCall {
   static constexpr int kRunning = -3;     // The thread has not blocked in time.
 
   int number = kUnreadable;
-  std::array<uint64_t, 4> arguments = {};
+  std::array<uint64_t, 6> arguments = {};
 };
 
 // The system call in which the thread is blocked.
@@ -47,6 +48,9 @@ Task<bool> IsEnteringPath(pid_t thread);
 // Whether the thread runs a request of Linux AIO or io_uring. False if that is unknown.
 Task<bool> IsInAsynchronousIo(pid_t thread);
 
+// Whether the thread is in any call other than truncate(2) or ftruncate(2). Also true if that is unknown.
+Task<bool> MayBeWriting(pid_t thread);
+
 struct PathArgument {
   int directory = 0;  // A descriptor, or AT_FDCWD.
   uint64_t address = 0;
@@ -60,8 +64,8 @@ Task<std::optional<uint64_t>> GetWriteLength(pid_t thread);
 // The CPU time of the thread in clock ticks, if it is running or waiting for a CPU. Unset otherwise, or if unknown.
 Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread);
 
-// Whether the thread is blocked outside any system call. False if that is unknown.
-Task<bool> IsInPageFault(pid_t thread);
+// As ReadSystemCall, for a thread that may not be waiting for a reply.
+Task<SystemCall> ReadSystemCallOnWorker(pid_t thread);
 
 // Whether any signal that the thread does not block is pending. Also true if that is unknown.
 Task<bool> HasPendingSignal(pid_t thread);

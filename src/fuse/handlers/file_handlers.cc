@@ -56,29 +56,35 @@ Task<Result<OpenedFile>> FileHandlers::CreateOrOpen(const Caller& caller, Fid pa
   co_return pb::STALE;  // Makes the kernel repeat its lookup.
 }
 
-// An append lands at an offset that the kernel does not know. Any other cached write is sent from its pages, in which
-// the kernel zeroes the bytes after the end of the file when a reply to another thread changes the size. A cached
-// read can return those zeros.
-bool FileHandlers::NeedsDirectIo(const pb::Attributes& attributes, int flags) {
-  if (attributes.is_released() || (flags & O_APPEND) != 0 || (flags & O_ACCMODE) == O_WRONLY) return true;
-  return !prefers_page_cache_ &&
-         (!caches_file_data_ || (flags & O_ACCMODE) == O_RDWR || context_.page_cache.IsBeingChanged(attributes.fid()));
-}
-
-void FileHandlers::AddFile(const OpenedFile& file, fuse_file_info& info) {
-  context_.page_cache.RecordSize(file.attributes);
-  const bool is_direct = NeedsDirectIo(file.attributes, info.flags);
-  files_[file.handle] = {file.attributes.fid(), file.attributes.data_version(), is_direct,
-                         file.attributes.is_released()};
+Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fuse_file_info& info, ReplyKind kind) {
+  const int access_mode = info.flags & O_ACCMODE;
+  const bool was_released = file.attributes.is_released();
+  // An append lands at an offset that the kernel does not know.
+  const bool is_appending = access_mode != O_RDONLY && (info.flags & O_APPEND) != 0;
+  const PageCache::Handle cache = {.open_version = file.attributes.data_version(),
+                                   .is_direct = is_appending || (was_released && access_mode != O_WRONLY),
+                                   .is_readable = access_mode != O_WRONLY,
+                                   .is_writable = access_mode != O_RDONLY};
+  const bool is_sole_writer = (info.flags & (O_TRUNC | O_EXCL)) != 0;
+  files_[file.handle] = {.fid = file.attributes.fid(),
+                         .cache = cache,
+                         .was_released = was_released,
+                         .append_check_time = is_sole_writer ? GetNow() + kAppendCheckInterval : TimePoint()};
+  const Result<bool> keeps_pages =
+      co_await context_.page_cache.PrepareOpen(file.attributes, cache, kind, request.GetThread());
+  if (!keeps_pages.ok()) {
+    co_await CloseFile(file.handle);
+    co_return keeps_pages.status();
+  }
   info.fh = file.handle;
-  info.direct_io = is_direct;
-  info.keep_cache = context_.page_cache.RecordOpen(file.attributes);
-  if ((info.flags & O_ACCMODE) == O_RDWR) context_.page_cache.RecordMappableOpen(file.attributes.fid());
+  info.direct_io = cache.is_direct;
+  info.keep_cache = *keeps_pages;
+  co_return Status();
 }
 
 Task<> FileHandlers::CloseFile(FileHandle file) {
   const OpenFile state = files_.extract(file).mapped();
-  context_.page_cache.RecordClose(state.fid, state.open_version);
+  context_.page_cache.RecordClose(state.fid, state.cache);
   const Status status = co_await client_.Close(file);
   if (!status.ok()) spdlog::warn("writes to FID {:#x} failed after its close: {}", state.fid, status.ToString());
 }
@@ -87,12 +93,11 @@ Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
   const Fid parent = context_.nodes.GetFid(key.first);
   Request request(handle, "create", parent);
   request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
-  const Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, key.second, mode, info.flags);
+  Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, key.second, mode, info.flags);
   if (!file.ok()) co_return request.Reply(file.status());
-  InodeInfo inode{.attributes = file->attributes};
-  co_await context_.PrepareReply(inode);
-  AddFile(*file, info);
-  const fuse_entry_param entry = context_.MakeEntry(key, inode);
+  const Status status = co_await AddFile(request, *file, info, ReplyKind::kCreate);
+  if (!status.ok()) co_return request.Reply(status);
+  const fuse_entry_param entry = context_.MakeEntry(key, InodeInfo{.attributes = file->attributes});
   if (fuse_reply_create(request.TakeHandle(), &entry, &info) != 0) co_await CloseFile(file->handle);
 }
 
@@ -112,39 +117,56 @@ Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
     }
     file->attributes.set_is_released(false);
   }
-  AddFile(*file, info);
+  const ReplyKind kind = (info.flags & O_TRUNC) != 0 ? ReplyKind::kTruncate : ReplyKind::kLookup;
+  const Status status = co_await AddFile(request, *file, info, kind);
+  if (!status.ok()) co_return request.Reply(status);
   if (fuse_reply_open(request.TakeHandle(), &info) != 0) co_await CloseFile(file->handle);
 }
 
 Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length) {
-  const OpenFile state = files_.at(info.fh);
-  Request request(handle, "read", state.fid);
-  // Only a direct read has a lock owner. The others fill the page cache (mmap, sendfile, splice) with pages locked.
-  const bool is_page_fill = info.lock_owner == 0;
-  if (is_page_fill && faults_.HasRestoreFailed(request.GetThread(), info.fh)) co_return request.ReplyErrno(EIO);
-  if (is_page_fill) context_.page_cache.RecordPageFill(state.fid, state.open_version);
-  if (is_page_fill && (info.flags & O_ACCMODE) == O_RDWR) client_.RecordMapping(info.fh);
+  Request request(handle, "read", files_.at(info.fh).fid);
+  // Only a direct read has a lock owner. The others fill the page cache, with pages locked.
+  co_await (info.lock_owner == 0 ? FillPages(request, info.fh, offset, length)
+                                 : ReadDirectly(request, info.fh, offset, length));
+}
 
-  std::optional<Result<std::string>> data;
-  if (state.is_direct && !is_page_fill) {
-    data = co_await request.RunInterruptibly(client_.Read(info.fh, offset, length, RestoreMode::kWait),
-                                             Request::Interruption::kTerminationSignal);
-    if (!data) co_return;
-    const bool needs_check = data->ok() && files_.at(info.fh).position_guard.RecordTransfer(offset, (*data)->size());
-    const Status position = needs_check ? co_await CheckFilePosition(request, info.fh, offset) : Status();
-    if (!position.ok()) co_return request.Reply(position);
-  } else {
-    data = co_await client_.Read(info.fh, offset, length, RestoreMode::kFail);
-  }
-  if (data->code() == pb::NOT_RESIDENT) {
-    // After a failed read-ahead, the kernel reads the one page that is needed.
-    if (length == kPageSize &&
-        !(context_.config.restore_on_fault && co_await faults_.Suspend(request.GetThread(), info.fh))) {
-      spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", state.fid);
+// After a failed read-ahead, the kernel reads the one page that is needed.
+Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offset, size_t length) {
+  const Fid fid = files_.at(file).fid;
+  const TimePoint receive_time = GetNow();
+  const bool is_read_ahead = length > GetPageSize();
+  const Status restore_error = faults_.GetRestoreError(request.GetThread(), file);
+  if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
+  const PageCache::Handle cache = files_.at(file).cache;
+  context_.page_cache.RecordPageFill(fid, cache);
+  if (cache.is_direct && cache.is_writable) client_.RecordMapping(file);
+
+  Result<std::string> data = co_await client_.Read(file, offset, length, RestoreMode::kFail);
+  if (data.code() == pb::NOT_RESIDENT) {
+    if (!is_read_ahead && !(context_.config.restore_on_fault && co_await faults_.Suspend(request.GetThread(), file))) {
+      spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", fid);
     }
-    co_return request.ReplyErrno(EINVAL);  // Makes copy tools fall back to read(2).
+    co_return request.ReplyErrno(FaultSuspender::kErrorNumber);
   }
+  if (!data.ok()) co_return request.ReplyToDataRequest(data.status());
+  if (data->size() < length && !co_await context_.page_cache.PrepareShortFill(fid, offset + data->size(), is_read_ahead,
+                                                                              request.GetThread(), receive_time)) {
+    if (!is_read_ahead && context_.config.restore_on_fault) co_await faults_.Suspend(request.GetThread(), file);
+    co_return request.ReplyErrno(ESTALE);
+  }
+  SendReadReply(request.TakeHandle(), std::move(*data));
+}
+
+Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length) {
+  std::optional<Result<std::string>> data = co_await request.RunInterruptibly(
+      client_.Read(file, offset, length, RestoreMode::kWait), Request::Interruption::kTerminationSignal);
+  if (!data) co_return;
   if (!data->ok()) co_return request.ReplyToDataRequest(data->status());
+  OpenFile& state = files_.at(file);
+  if (state.cache.is_direct && state.position_guard.RecordTransfer(offset, (*data)->size())) {
+    const Status position = co_await CheckFilePosition(request, file, offset);
+    if (!position.ok()) co_return request.Reply(position);
+  }
   SendReadReply(request.TakeHandle(), std::move(**data));
 }
 
@@ -168,90 +190,6 @@ void FileHandlers::SendReadReply(fuse_req_t handle, std::string data) {
   }
   fuse_req_interrupt_func(handle, nullptr, nullptr);  // The handle now outlives its Request.
   reply_threads_.Submit([handle, data = std::move(data)] { fuse_reply_buf(handle, data.data(), data.size()); });
-}
-
-// The kernel splits a larger write(2) into requests of the maximum number of pages, and marks none as the last.
-Task<Status> FileHandlers::Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data) {
-  const std::optional<IncompleteAppend> previous = std::exchange(files_.at(file).append, std::nullopt);
-  if (data.size() + kPageSize <= kMaxFuseWriteSize) co_return co_await client_.Append(file, data);
-
-  std::string copy;
-  std::optional<uint64_t> length;
-  if (previous && previous->thread == thread && previous->next_offset == offset) length = previous->remaining_length;
-  if (!length) {
-    data = copy = data;
-    length = co_await GetWriteLength(thread);
-  }
-  const bool is_incomplete = !length || *length > data.size();
-  if (is_incomplete) {
-    files_.at(file).append = {thread, offset + data.size(),
-                              length ? std::optional(*length - data.size()) : std::nullopt};
-  }
-  co_return co_await client_.Append(file, data, is_incomplete);
-}
-
-Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data) {
-  const Fid fid = files_.at(info.fh).fid;
-  Request request(handle, "write", fid);
-  if (info.writepage == 0) {
-    request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
-    client_.SetWriter(info.fh, request.GetCaller());
-  } else {
-    client_.RecordMapping(info.fh);
-  }
-  const Status status = request.IsRejected() ? pb::UNAVAILABLE : co_await WriteData(request, info, offset, data);
-  if (status.ok()) {
-    fuse_reply_write(request.TakeHandle(), data.size());
-  } else {
-    context_.page_cache.RecordFailedWrite(fid);
-    request.ReplyToDataRequest(status);
-  }
-}
-
-Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_info& info, uint64_t offset,
-                                     std::string_view data) {
-  OpenFile& state = files_.at(info.fh);
-  const Fid fid = state.fid;
-  const bool is_append = (info.flags & O_APPEND) != 0 && info.writepage == 0;
-  const bool is_direct = state.is_direct && info.writepage == 0;
-  state.has_written = true;
-  std::string copy;
-  if (is_direct && !is_append && state.position_guard.RecordTransfer(offset, data.size())) {
-    data = copy = data;
-    FIRN_CO_RETURN_IF_ERROR(co_await CheckFilePosition(request, info.fh, offset));
-  }
-  context_.page_cache.RecordWrite(fid, is_append ? 0 : offset + data.size(), is_direct);
-  if (is_append) {
-    FIRN_CO_RETURN_IF_ERROR(co_await Append(info.fh, request.GetThread(), offset, data));
-    co_await context_.page_cache.DropPagesForAppend(fid);
-    const std::optional<IncompleteAppend>& append = files_.at(info.fh).append;
-    if (append && append->remaining_length) co_return Status();
-  } else {
-    FIRN_CO_RETURN_IF_ERROR(co_await client_.Write(info.fh, offset, data));
-    if (is_direct) co_await context_.page_cache.DropOverwrittenPages(fid, offset, data.size());
-  }
-  // The kernel follows only a cached write with an fsync request. O_SYNC includes O_DSYNC.
-  co_return is_direct && (info.flags & O_DSYNC) != 0 ? co_await CommitWrites(request, info.fh) : Status();
-}
-
-Task<> FileHandlers::Flush(fuse_req_t handle, FileHandle file, uint64_t lock_owner) {
-  const OpenFile state = files_.at(file);
-  Request request(handle, "close", state.fid);
-  const Status status = state.has_written ? co_await CommitWrites(request, file) : Status();
-  if (client_.MayHoldLocks(file, lock_owner)) co_await client_.UnlockProcess(file, lock_owner);
-  request.ReplyToDataRequest(status);
-}
-
-Task<> FileHandlers::Sync(fuse_req_t handle, FileHandle file) {
-  Request request(handle, "fsync", files_.at(file).fid);
-  request.ReplyToDataRequest(co_await CommitWrites(request, file));
-}
-
-Task<Status> FileHandlers::CommitWrites(const Request& request, FileHandle file) {
-  const std::optional<IncompleteAppend> append = files_.at(file).append;
-  // Only the appending thread shows by this call that its write(2) has ended. The flush reports any error.
-  if (append && append->thread == request.GetThread()) std::ignore = co_await Append(file, append->thread, 0, {});
-  co_return co_await client_.Flush(file);
 }
 
 // After EOPNOTSUPP the kernel copies through the page cache, which fails for a released file. After EINVAL cp falls

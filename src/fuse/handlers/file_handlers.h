@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "fuse/callers/fault_suspender.h"
 #include "fuse/callers/file_position_guard.h"
 #include "fuse/handlers/mount_context.h"
@@ -9,8 +11,8 @@ namespace firn {
 
 // Serves the requests on open files. The parameters are those of fuse_lowlevel_ops.
 //
-// A file that is released when it is opened gets a direct-I/O handle, whose reads hold no kernel lock and so may wait
-// for a restore. Every other read of released data starts the restore and fails at once; for a page fault,
+// A file that is released when it is opened for reading gets a direct-I/O handle, whose reads hold no kernel lock and
+// so may wait for a restore. A read of released data into the page cache starts the restore and fails at once, and
 // FaultSuspender turns that failure into a wait.
 class FileHandlers {
  public:
@@ -27,12 +29,9 @@ class FileHandlers {
   Task<> RefuseCopy(fuse_req_t handle, FileHandle source);
   Task<> Release(fuse_req_t handle, FileHandle file);
 
-  // See MountOptions::allow_shared_mmap.
-  void PreferPageCache() { prefers_page_cache_ = true; }
-  // See MountOptions::cache_file_data.
-  void CacheFileData() { caches_file_data_ = true; }
-
  private:
+  static constexpr Duration kAppendCheckInterval = 1s;
+
   // A write(2) with O_APPEND of which further requests may follow.
   struct IncompleteAppend {
     pid_t thread = 0;
@@ -41,23 +40,29 @@ class FileHandlers {
   };
   struct OpenFile {
     Fid fid = 0;
-    uint64_t open_version = 0;
-    bool is_direct = false;
+    PageCache::Handle cache;
     bool was_released = false;
     bool has_written = false;
     std::optional<IncompleteAppend> append;
-    FilePositionGuard position_guard;
+    FilePositionGuard position_guard;  // Only for direct I/O.
+    // A request does not show RWF_APPEND. From this time on, a write at the kernel's size is checked for it.
+    TimePoint append_check_time;
+    bool uses_append_flag = false;
   };
 
   // Checks access, and truncates for O_TRUNC.
   Task<Result<OpenedFile>> OpenExisting(const Caller& caller, Fid fid, int flags);
   Task<Result<OpenedFile>> CreateOrOpen(const Caller& caller, Fid parent, const std::string& name, mode_t mode,
                                         int flags);
-  bool NeedsDirectIo(const pb::Attributes& attributes, int flags);
-  void AddFile(const OpenedFile& file, fuse_file_info& info);
+  // `kind` is that of PageCache::PrepareOpen. Closes `file` if it fails.
+  Task<Status> AddFile(const Request& request, OpenedFile& file, fuse_file_info& info, ReplyKind kind);
+  Task<> FillPages(Request& request, FileHandle file, uint64_t offset, size_t length);
+  Task<> ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length);
   // Fails with INVALID_ARGUMENT if the kernel has not advanced the position; see FilePositionGuard.
   Task<Status> CheckFilePosition(const Request& request, FileHandle file, uint64_t offset);
   Task<Status> WriteData(const Request& request, const fuse_file_info& info, uint64_t offset, std::string_view data);
+  Task<Status> WriteDirtyPages(FileHandle file, uint64_t offset, std::string_view data);
+  Task<bool> HasAppendFlag(const Request& request, FileHandle file, uint64_t offset);
   Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
   void SendReadReply(fuse_req_t handle, std::string data);
   Task<Status> CommitWrites(const Request& request, FileHandle file);
@@ -67,8 +72,8 @@ class FileHandlers {
   Client& client_;
   FaultSuspender faults_{client_};
   absl::flat_hash_map<FileHandle, OpenFile> files_;
-  bool prefers_page_cache_ = false;
-  bool caches_file_data_ = false;
+  absl::flat_hash_set<Fid> committing_fids_;  // For which WriteDirtyPages is waiting for a commit.
+  Notifier pages_committed_;
   WorkerPool reply_threads_{"firn-reply", 8};
 };
 

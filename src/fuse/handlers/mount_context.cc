@@ -39,16 +39,14 @@ struct stat ToStat(const pb::Attributes& attributes) {
 
 }  // namespace
 
-Task<> MountContext::PrepareReply(InodeInfo& inode) {
-  if (!NeedsPreparation(inode)) co_return;
+Task<Status> MountContext::PrepareReply(InodeInfo& inode, ReplyKind kind, pid_t thread) {
   inode.attributes_expiry = inode.name_expiry = {};
-  co_await page_cache.DropStaleLastPage(inode.attributes.fid(), inode.attributes.size());
+  return page_cache.PrepareReply(inode.attributes, kind, thread);
 }
 
 fuse_entry_param MountContext::MakeEntry(const EntryKey& key, const InodeInfo& inode, pid_t thread) {
   const Fid fid = inode.attributes.fid();
   const Node node = S_ISDIR(inode.attributes.mode()) ? dentry_mover.AddDirectory(thread, key, fid) : fid;
-  page_cache.RecordSize(inode.attributes);
   fuse_entry_param entry = {};
   entry.ino = ToNodeId(node);
   entry.attr = ToStat(inode.attributes);
@@ -73,7 +71,8 @@ Task<> MountContext::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo
     if (!co_await MayLookUpSpecialFile(request, inode->attributes)) co_return request.Reply(pb::ACCESS_DENIED);
     inode->attributes_expiry = {};  // The lease may have been revoked meanwhile.
   }
-  if (NeedsPreparation(*inode)) co_await PrepareReply(*inode);
+  const ReplyKind kind = request.IsLookup() ? ReplyKind::kLookup : ReplyKind::kLocked;
+  if (NeedsPreparation(*inode, kind)) std::ignore = co_await PrepareReply(*inode, kind, request.GetThread());
   kernel_cache.BeginReply(request.GetThread());
   const fuse_entry_param entry = MakeEntry(key, *inode, request.GetThread());
   const Node node = ToNode(entry.ino);
@@ -92,10 +91,12 @@ void MountContext::ReplyPlaceholder(Request& request, EntryKey key, const pb::At
   if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes.Forget(node, 1);
 }
 
-Task<> MountContext::ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode) {
+Task<> MountContext::ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode, ReplyKind kind) {
   if (!inode.ok()) co_return stale_retries.Reply(request, inode.status());
-  if (NeedsPreparation(*inode)) co_await PrepareReply(*inode);
-  page_cache.RecordSize(inode->attributes);
+  if (NeedsPreparation(*inode, kind)) {
+    const Status status = co_await PrepareReply(*inode, kind, request.GetThread());
+    if (!status.ok()) co_return request.ReplyToDataRequest(status);
+  }
   const struct stat status = ToStat(inode->attributes);
   kernel_cache.BeginReply(request.GetThread());
   fuse_reply_attr(request.TakeHandle(), &status, NodeTable::IsAlias(node) ? 0 : kernel_cache.GrantAttributes(*inode));

@@ -35,8 +35,10 @@ struct MountContext {
   DirectoryUses directory_uses{nodes};
 
   // Must precede a reply with `inode`. If it has to wait, the leases may be revoked meanwhile, so it clears them.
-  bool NeedsPreparation(const InodeInfo& inode) { return page_cache.HasStaleLastPage(inode.attributes); }
-  Task<> PrepareReply(InodeInfo& inode);
+  bool NeedsPreparation(const InodeInfo& inode, ReplyKind kind = ReplyKind::kLookup) {
+    return page_cache.NeedsPreparation(inode.attributes, kind);
+  }
+  Task<Status> PrepareReply(InodeInfo& inode, ReplyKind kind, pid_t thread);
 
   // Follows KernelCache::BeginReply, unless `inode` has no lease. The reply must be sent without suspending.
   fuse_entry_param MakeEntry(const EntryKey& key, const InodeInfo& inode, pid_t thread = 0);
@@ -44,7 +46,7 @@ struct MountContext {
   Task<> ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode);
   // Shows `attributes` under a node of their own; see DentryTracker.
   void ReplyPlaceholder(Request& request, EntryKey key, const pb::Attributes& attributes);
-  Task<> ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode);
+  Task<> ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode, ReplyKind kind);
 };
 
 }  // namespace firn

@@ -8,6 +8,7 @@
 namespace firn {
 namespace {
 
+constexpr uint64_t kStatisticsBlockSize = 4096;
 constexpr uint64_t kFreeInodeCount = uint64_t{1} << 40;
 constexpr Duration kEmptinessCheckTimeout = 1s;
 
@@ -105,7 +106,8 @@ Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Node node, bool has_o
   Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), fid);
   // A read that reaches the end of the file asks for the size, and fails with the error of this request.
   if (has_open_file && inode.code() == pb::UNAVAILABLE) co_return request.ReplyToDataRequest(inode.status());
-  co_await context_.ReplyAttributes(request, node, std::move(inode));
+  co_await context_.ReplyAttributes(request, node, std::move(inode),
+                                    has_open_file ? ReplyKind::kFileSize : ReplyKind::kStatus);
 }
 
 Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Node node, struct stat values, int selected_fields,
@@ -115,15 +117,16 @@ Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Node node, struct sta
   request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
   pb::SetAttributes change = ToChange(fid, values, selected_fields);
   change.set_is_open_for_writing(has_open_file && change.has_size());
-  // After a failed AIO or io_uring write the kernel truncates the file to the size that it has cached, which would
-  // remove what other mounts have added. It ignores this error.
+  // After a failed O_DIRECT, AIO or io_uring write the kernel truncates the file to the size that it has cached, which
+  // would remove what other mounts have added. It ignores this error.
   const bool follows_failed_write = change.has_size() && context_.page_cache.RecordTruncate(fid);
-  if (follows_failed_write && co_await IsInAsynchronousIo(request.GetThread())) co_return request.ReplyErrno(EIO);
+  if (follows_failed_write && co_await MayBeWriting(request.GetThread())) co_return request.ReplyErrno(EIO);
   KernelCache::Suspension suspension(context_.kernel_cache, request.GetThread());
   suspension.AddPermissions(fid, change.has_mode() && (change.mode() & kSearchBits) != kSearchBits);
   if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();
+  const ReplyKind kind = change.has_size() ? ReplyKind::kTruncate : ReplyKind::kLocked;
   Result<pb::Attributes> attributes = co_await client_.SetAttributes(request.GetCaller(), std::move(change));
-  co_await context_.ReplyAttributes(request, node, ToUnleasedInode(std::move(attributes)));
+  co_await context_.ReplyAttributes(request, node, ToUnleasedInode(std::move(attributes)), kind);
 }
 
 Task<> NamespaceHandlers::CheckAccess(fuse_req_t handle, Node node, int access_bits) {
@@ -154,9 +157,9 @@ Task<> NamespaceHandlers::GetStatistics(fuse_req_t handle) {
   const Result<FileSystemStatistics> statistics = co_await client_.GetStatistics();
   if (!statistics.ok()) co_return request.Reply(statistics.status());
   struct statvfs reply = {};
-  reply.f_bsize = reply.f_frsize = kPageSize;
-  reply.f_blocks = statistics->total_bytes / kPageSize;
-  reply.f_bfree = reply.f_bavail = statistics->available_bytes / kPageSize;
+  reply.f_bsize = reply.f_frsize = kStatisticsBlockSize;
+  reply.f_blocks = statistics->total_bytes / kStatisticsBlockSize;
+  reply.f_bfree = reply.f_bavail = statistics->available_bytes / kStatisticsBlockSize;
   reply.f_files = statistics->inode_count + kFreeInodeCount;
   reply.f_ffree = reply.f_favail = kFreeInodeCount;
   reply.f_namemax = kMaxNameLength;

@@ -8,6 +8,7 @@
 
 #include "common/permissions.h"
 #include "common/xattrs.h"
+#include "fuse/callers/shared_mappings.h"
 
 namespace firn {
 namespace {
@@ -59,26 +60,14 @@ Task<> PosixHandlers::TestLock(fuse_req_t handle, Fid fid, FileHandle file, pb::
   fuse_reply_lock(request.TakeHandle(), &reply);
 }
 
-Task<Status> PosixHandlers::Revalidate(FileHandle file, const pb::Attributes& attributes) {
-  PageCache& pages = context_.page_cache;
-  co_await pages.Revalidate(attributes.fid(), attributes.data_version());
-  // All handles of a released file bypass the page cache, and with it the kernel's size.
-  if (attributes.is_released() || pages.HasConfirmedSize(attributes)) co_return Status();
-  const uint64_t offset = attributes.size() - 1;
-  const Result<std::string> last_byte = co_await client_.Read(file, offset, 1, RestoreMode::kFail);
-  FIRN_CO_RETURN_IF_ERROR(last_byte);
-  if (!last_byte->empty()) co_await pages.RaiseSize(attributes.fid(), offset, last_byte->front());
-  co_return Status();
-}
-
 Task<Result<LockResult>> PosixHandlers::ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait) {
-  if (lock.type() != pb::LOCK_EXCLUSIVE && client_.MayHoldLocks(file)) co_await context_.page_cache.WriteBack(fid);
+  if (lock.type() != pb::LOCK_EXCLUSIVE && client_.MayHoldLocks(file))
+    std::ignore = co_await context_.page_cache.WriteBack(fid);
   const bool is_unlock = lock.type() == pb::LOCK_NONE;
   const Result<LockResult> result = co_await client_.SetLock(file, std::move(lock), will_wait);
   // The holder goes on changing the file, and SQLite reads its mapping again at close without asking for a lock.
-  if (!result.ok() || result->is_conflict_remote) co_await context_.page_cache.WriteBack(fid);
-  if (result.ok() && result->is_granted && !is_unlock)
-    FIRN_CO_RETURN_IF_ERROR(co_await Revalidate(file, result->attributes));
+  if (!result.ok() || result->is_conflict_remote) std::ignore = co_await context_.page_cache.WriteBack(fid);
+  if (result.ok() && result->is_granted && !is_unlock) co_await context_.page_cache.Revalidate(result->attributes);
   co_return result;
 }
 
@@ -86,6 +75,10 @@ Task<Result<LockResult>> PosixHandlers::ChangeLock(Fid fid, FileHandle file, pb:
 Task<> PosixHandlers::SetLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock, bool should_wait) {
   using enum Request::Interruption;
   Request request(handle, lock.is_flock() ? "flock" : "setlk", fid);
+  if (!lock.is_flock() && lock.type() != pb::LOCK_NONE && context_.page_cache.MayHaveDirtyPages(fid) &&
+      co_await MayHaveWritableMapping(request.GetThread(), fid)) {
+    client_.RecordMapping(file);
+  }
   while (true) {
     const auto result = co_await request.RunInterruptibly(ChangeLock(fid, file, lock, should_wait), kTerminationSignal);
     if (!result) co_return;
@@ -136,7 +129,7 @@ Task<> PosixHandlers::Seek(fuse_req_t handle, Fid fid, FileHandle file, off_t of
   Request request(handle, "lseek", fid);
   request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
   if (request.IsRejected()) co_return request.ReplyToDataRequest(pb::UNAVAILABLE);
-  co_await context_.page_cache.WriteBack(fid, GetNow() + kRequestTimeout / 2);
+  std::ignore = co_await context_.page_cache.WriteBack(fid, GetNow() + kRequestTimeout / 2);
   const auto found =
       co_await client_.FindRange(file, offset, whence == SEEK_DATA ? RangeKind::kData : RangeKind::kHole);
   if (!found.ok()) co_return request.ReplyToDataRequest(found.status());

@@ -24,8 +24,6 @@ class PosixHandlers {
   Task<> Allocate(fuse_req_t handle, Fid fid, FileHandle file, int mode, uint64_t offset, uint64_t length);
 
  private:
-  // Brings the kernel's pages and size up to `attributes`.
-  Task<Status> Revalidate(FileHandle file, const pb::Attributes& attributes);
   Task<Result<LockResult>> ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait);
 
   MountContext& context_;

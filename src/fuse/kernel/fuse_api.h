@@ -2,6 +2,7 @@
 
 #define FUSE_USE_VERSION 312
 #include <fuse_lowlevel.h>
+#include <unistd.h>
 
 #include "common/ids.h"
 
@@ -12,6 +13,7 @@ constexpr Fid ToNode(fuse_ino_t id) { return id == FUSE_ROOT_ID ? kRootFid : id;
 constexpr fuse_ino_t ToNodeId(Fid node) { return node == kRootFid ? FUSE_ROOT_ID : node; }
 
 inline constexpr size_t kMaxFuseWriteSize = 1 << 20;
-inline constexpr size_t kPageSize = 4096;
+
+inline size_t GetPageSize() { return static_cast<size_t>(getpagesize()); }
 
 }  // namespace firn

@@ -1,8 +1,29 @@
 #include "fuse/kernel/kernel_notifier.h"
 
+#include <linux/fuse.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <array>
+
 namespace firn {
+namespace {
+
+// FUSE_NOTIFY_STORE raises the size before it copies the data. The null buffer fails that copy, so no cached byte
+// changes and the file's last byte need not be read. libfuse would log the EFAULT. Returns 0 or a negative errno.
+int RaiseSize(fuse_session* session, Fid fid, uint64_t min_size) {
+  if (min_size == 0) return 0;
+  fuse_notify_store_out store = {.nodeid = ToNodeId(fid), .offset = min_size - 1, .size = 1};
+  fuse_out_header header = {.len = sizeof(fuse_out_header) + sizeof store + 1, .error = FUSE_NOTIFY_STORE};
+  const std::array<iovec, 3> parts = {{{&header, sizeof header}, {&store, sizeof store}, {nullptr, 1}}};
+  // Not writev(3): the sanitizers' wrapper would check the buffer.
+  return syscall(SYS_writev, fuse_session_fd(session), parts.data(), parts.size()) >= 0 || errno == EFAULT ? 0 : -errno;
+}
+
+}  // namespace
 
 int KernelNotifier::InvalidateAttributes(Fid fid) {
+  inode_observer_(fid);
   return -fuse_lowlevel_notify_inval_inode(session_, ToNodeId(fid), -1, 0);
 }
 
@@ -28,6 +49,7 @@ Task<int> KernelNotifier::ExpireEntry([[maybe_unused]] Fid parent, [[maybe_unuse
 }
 
 Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length) {
+  inode_observer_(fid);
   return RunOnWorker(
       [session = session_, fid, offset, length] {
         return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(offset),
@@ -36,14 +58,22 @@ Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint de
       deadline);
 }
 
-Task<int> KernelNotifier::StoreByte(Fid fid, uint64_t offset, char byte) {
+Task<int> KernelNotifier::UpdateFile(Fid fid, std::optional<uint64_t> stale_offset, uint64_t min_size) {
   return RunOnWorker(
-      [session = session_, fid, offset, byte]() mutable {
-        fuse_bufvec data = {.count = 1, .buf = {{.size = 1, .mem = &byte}}};
-        return fuse_lowlevel_notify_store(session, ToNodeId(fid), static_cast<off_t>(offset), &data, {});
+      [session = session_, fid, stale_offset, min_size] {
+        const auto drop_pages = [&](uint64_t offset, off_t length) {
+          return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(offset), length);
+        };
+        const int result = stale_offset ? drop_pages(*stale_offset, 0) : 0;
+        if (result != 0 || min_size == 0) return result;
+        const int store_result = RaiseSize(session, fid, min_size);
+        // The store leaves an empty page, which the kernel would exclude from its read-ahead.
+        return store_result != 0 ? store_result : drop_pages(min_size - 1, 1);
       },
       kNoDeadline);
 }
+
+int KernelNotifier::RaiseSizeOfClosedFile(Fid fid, uint64_t min_size) { return -RaiseSize(session_, fid, min_size); }
 
 Task<int> KernelNotifier::RunOnWorker(Function<int()> notify, TimePoint deadline) {
   const Future<int> result;

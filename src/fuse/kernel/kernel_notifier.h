@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "fuse/kernel/fuse_api.h"
@@ -13,6 +14,9 @@ class KernelNotifier {
  public:
   explicit KernelNotifier(fuse_session* session) : session_(session) {}
 
+  // `observer` learns of each notification after which the kernel discards the sizes in replies to earlier requests.
+  void SetInodeObserver(Function<void(Fid)> observer) { inode_observer_ = std::move(observer); }
+
   // Never blocks.
   int InvalidateAttributes(Fid fid);
 
@@ -25,8 +29,10 @@ class KernelNotifier {
   // A `length` of 0 means up to the end.
   Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length = 0);
 
-  // Puts a byte into the page cache, and raises the kernel's size to include it.
-  Task<int> StoreByte(Fid fid, uint64_t offset, char byte);
+  // Drops the pages from `stale_offset` on, if it is set, and then raises the kernel's size to at least `min_size`.
+  Task<int> UpdateFile(Fid fid, std::optional<uint64_t> stale_offset, uint64_t min_size);
+  // Blocks if the page before `min_size` is locked.
+  int RaiseSizeOfClosedFile(Fid fid, uint64_t min_size);
 
   // The mount must answer requests until this returns.
   Task<> WaitUntilIdle() { return jobs_.WaitUntilAtMost(0); }
@@ -39,6 +45,7 @@ class KernelNotifier {
   Task<> RunJob(Function<int()> notify, Future<int> result);
 
   fuse_session* session_;
+  Function<void(Fid)> inode_observer_ = [](Fid /*fid*/) {};
   WorkerPool workers_{"firn-notify", kMaxThreadCount};
   TaskScope jobs_;
 };

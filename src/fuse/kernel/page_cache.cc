@@ -1,138 +1,144 @@
+// The part of PageCache that follows opens, page fills and writes.
 #include "fuse/kernel/page_cache.h"
-
-#include <sys/stat.h>
 
 namespace firn {
 namespace {
 
-// The invalidation waits for running reads and writes of these pages, and its caller may hold a directory's lock.
+// An invalidation waits for running reads of its pages, while the write holds the inode's lock.
 constexpr Duration kInvalidationTimeout = 1s;
-
-// Longer than the kernel caches a name, so that a later open begins with a lookup.
-constexpr Duration kSizeSettleDuration = 1200ms;
+// A cached write keeps its last page locked until the reply, unless that page is valid.
+constexpr Duration kLockedPageTimeout = 2ms;
 
 }  // namespace
 
-bool PageCache::RecordOpen(const pb::Attributes& attributes) {
-  OpenFile& file = open_files_[attributes.fid()];
-  if (const uint64_t* closed_version = closed_versions_.Find(attributes.fid())) {
-    file.cached_version = *closed_version;
-    file.has_pages = true;
-    closed_versions_.Erase(attributes.fid());
+PageCache::PageCache(KernelNotifier& notifier) : notifier_(notifier) {
+  notifier.SetInodeObserver([this](Fid fid) { RecordSizeEvent(fid); });
+}
+
+PageCache::File* PageCache::FindFile(Fid fid) {
+  const auto file = open_files_.find(fid);
+  return file != open_files_.end() ? &file->second : closed_files_.Find(fid);
+}
+
+Task<Result<bool>> PageCache::PrepareOpen(pb::Attributes& attributes, Handle handle, ReplyKind kind, pid_t thread) {
+  const Fid fid = attributes.fid();
+  const bool is_first = !open_files_.contains(fid);
+  if (is_first) {
+    File* closed = closed_files_.Find(fid);
+    File& file = open_files_[fid] = closed != nullptr ? std::move(*closed) : File{.size_version = handle.open_version};
+    closed_files_.Erase(fid);
+    ConfirmThread(file, thread);
+    // Nothing reads or writes the pages of a closed file, so this does not block. The reply has them dropped.
+    if (!file.is_updating && file.resizing_replies.empty() && file.size_version <= handle.open_version) {
+      const bool keeps_pages = file.cached_version == handle.open_version;
+      if (kind == ReplyKind::kLookup && !keeps_pages) notifier_.RaiseSizeOfClosedFile(fid, attributes.size());
+      file.min_size = attributes.size();
+      ApplyReducedSize(file);
+      file.max_size = std::max(file.max_size, file.min_size);
+      file.size_version = handle.open_version;
+    }
   }
-  if (file.open_count++ == 0) file.size = file.confirmed_size = attributes.size();
-  if (file.cached_version == attributes.data_version()) return true;
-  file.cached_version = kUnknownVersion;
-  file.pending_version = attributes.data_version();
-  return false;
+  const bool is_cached_writer = handle.is_writable && !handle.is_direct;
+  File* file = &open_files_.at(fid);
+  ++file->open_count;
+  file->cached_writer_count += is_cached_writer ? 1 : 0;
+  file->has_reader |= handle.is_readable;
+  file->may_have_dirty_pages |= handle.is_readable && handle.is_writable;
+  ConfirmThread(*file, thread);
+
+  if (is_cached_writer && file->min_size < file->max_size) co_await WaitForResizingReplies(fid);
+  if (kind != ReplyKind::kLookup) {
+    FIRN_CO_RETURN_IF_ERROR(co_await PrepareReply(attributes, kind, thread));
+  } else if (!co_await Synchronize(fid, attributes.size(), handle.open_version, /*drops_stale_pages=*/false,
+                                   GetNow() + kRequestTimeout / 2)) {
+    co_return Status(pb::TIMED_OUT, "slow reads keep the kernel's pages of the file locked");
+  }
+  file = &open_files_.at(fid);
+  if (file->cached_version == handle.open_version) co_return true;
+  file->cached_version = kUnknownVersion;
+  file->pending_version = handle.open_version;
+  co_return false;
 }
 
-PageCache::OpenFile& PageCache::ConfirmOpen(Fid fid, uint64_t open_version) {
-  OpenFile& file = open_files_.at(fid);
+void PageCache::ConfirmOpen(File& file, uint64_t open_version) {
   if (file.pending_version == open_version) file.cached_version = open_version;
-  return file;
 }
 
-void PageCache::RecordPageFill(Fid fid, uint64_t open_version) { ConfirmOpen(fid, open_version).has_pages = true; }
-
-void PageCache::RecordClose(Fid fid, uint64_t open_version) {
-  OpenFile& file = ConfirmOpen(fid, open_version);
+void PageCache::RecordClose(Fid fid, const Handle& handle) {
+  File& file = open_files_.at(fid);
+  ConfirmOpen(file, handle.open_version);
+  file.cached_writer_count -= handle.is_writable && !handle.is_direct ? 1 : 0;
   if (--file.open_count > 0) return;
-  if (file.has_pages && file.cached_version != kUnknownVersion) closed_versions_.Update(fid) = file.cached_version;
+  file.min_size = std::max(file.min_size, std::exchange(file.written_end, 0));
+  ApplyReducedSize(file);
+  file.has_reader = file.may_have_dirty_pages = file.was_written = file.has_failed_write = false;
+  if (file.has_pages || file.is_updating) closed_files_.Update(fid) = std::move(file);
   open_files_.erase(fid);
 }
 
-void PageCache::RecordWrite(Fid fid, uint64_t end, bool is_direct) {
-  OpenFile& file = open_files_.at(fid);
+void PageCache::RecordPageFill(Fid fid, const Handle& handle) {
+  File& file = open_files_.at(fid);
+  ConfirmOpen(file, handle.open_version);
+  file.has_pages = true;
+}
+
+bool PageCache::MayBeKernelSize(Fid fid, uint64_t offset) const {
+  const File& file = open_files_.at(fid);
+  return std::max(file.min_size, file.written_end) <= offset && offset <= file.max_size;
+}
+
+bool PageCache::NeedsWriteBack(Fid fid, const Write& write) const {
+  return write.is_direct && !write.is_append && MayHaveDirtyPages(fid);
+}
+
+bool PageCache::MayHaveDirtyPages(Fid fid) const {
+  const File& file = open_files_.at(fid);
+  return file.has_pages && file.may_have_dirty_pages;
+}
+
+void PageCache::BeginWrite(Fid fid, const Write& write) {
+  File& file = open_files_.at(fid);
+  std::erase_if(file.resizing_replies, [](const ResizingReply& reply) { return reply.precedes_writes; });
   file.cached_version = file.pending_version = kUnknownVersion;
-  file.size = std::max(file.size, end);
-  file.confirmed_size = std::max(file.confirmed_size, end);
-  file.has_pages |= !is_direct;
-  file.was_changed = true;
+  file.has_pages |= !write.is_direct && file.has_reader;
+  file.was_written = true;
+  file.reduced_size.reset();
   file.has_failed_write = false;
-  if (ReportedSize* reported = reported_sizes_.Find(fid)) reported->size = std::max(reported->size, end);
+  file.has_write_gap = write.offset > file.max_size;
+  file.writing_thread = write.thread;
+  file.written_end = std::max(file.written_end, write.offset + write.length);
+  file.max_size = std::max(file.max_size, file.written_end);
+}
+
+// The kernel then raises its size, which exposes the padding of a cached page where another mount may have written.
+Task<> PageCache::FinishWrite(Fid fid, Write write) {
+  const File& file = open_files_.at(fid);
+  if (!file.has_pages) co_return;
+  const TimePoint deadline = GetNow() + (write.is_direct ? kInvalidationTimeout : kLockedPageTimeout);
+  if (write.is_append || file.has_write_gap) {
+    co_await notifier_.InvalidatePages(fid, std::min(file.min_size, write.offset), deadline);
+  } else if (write.is_direct) {
+    // Not every kernel drops these pages itself.
+    co_await notifier_.InvalidatePages(fid, write.offset, deadline, write.length);
+  }
+}
+
+void PageCache::RecordFailedWrite(Fid fid) {
+  File& file = open_files_.at(fid);
+  file.has_failed_write = true;
+  file.written_end = 0;
 }
 
 bool PageCache::RecordTruncate(Fid fid) {
   const auto file = open_files_.find(fid);
-  if (file == open_files_.end()) return false;
-  file->second.was_changed = true;
-  return std::exchange(file->second.has_failed_write, false);
-}
-
-void PageCache::RecordSize(const pb::Attributes& attributes) {
-  if (!S_ISREG(attributes.mode())) return;
-  const ReportedSize* previous = reported_sizes_.Find(attributes.fid());
-  if (previous != nullptr && previous->size == attributes.size()) return;
-  const TimePoint settle_time = previous != nullptr ? GetNow() + kSizeSettleDuration : TimePoint();
-  reported_sizes_.Update(attributes.fid()) = {attributes.size(), settle_time};
-}
-
-bool PageCache::IsBeingChanged(Fid fid) {
-  const auto file = open_files_.find(fid);
-  const ReportedSize* reported = reported_sizes_.Find(fid);
-  return (file != open_files_.end() && file->second.was_changed) ||
-         (reported != nullptr && GetNow() < reported->settle_time);
-}
-
-Task<> PageCache::DropOverwrittenPages(Fid fid, uint64_t offset, uint64_t length) {
-  const OpenFile& file = open_files_.at(fid);
-  // If only this descriptor is open and it cannot be mapped, the next open drops the pages.
-  const bool may_be_read = file.open_count > 1 || file.may_have_dirty_pages;
-  if (file.has_pages && may_be_read)
-    co_await notifier_.InvalidatePages(fid, offset, GetNow() + kInvalidationTimeout, length);
-}
-
-Task<> PageCache::DropPagesForAppend(Fid fid) {
-  const OpenFile file = open_files_.at(fid);
-  if (!file.has_pages) co_return;
-  co_await notifier_.InvalidatePages(fid, file.size / kPageSize * kPageSize, GetNow() + kInvalidationTimeout);
+  return file != open_files_.end() && std::exchange(file->second.has_failed_write, false);
 }
 
 // The kernel writes a dirty page before it drops it.
-Task<> PageCache::WriteBack(Fid fid, TimePoint deadline) {
-  const OpenFile& file = open_files_.at(fid);
-  if (file.has_pages && file.may_have_dirty_pages) co_await notifier_.InvalidatePages(fid, 0, deadline);
-}
-
-Task<> PageCache::Revalidate(Fid fid, uint64_t data_version) {
-  OpenFile& file = open_files_.at(fid);
-  if (file.cached_version == data_version) co_return;
-  file.cached_version = kUnknownVersion;
-  file.pending_version = data_version;
-  if (file.has_pages) co_await notifier_.InvalidatePages(fid, 0, kNoDeadline);
-  ConfirmOpen(fid, data_version);
-}
-
-bool PageCache::HasConfirmedSize(const pb::Attributes& attributes) const {
-  return open_files_.at(attributes.fid()).confirmed_size >= attributes.size();
-}
-
-Task<> PageCache::RaiseSize(Fid fid, uint64_t last_offset, char last_byte) {
-  if (open_files_.at(fid).confirmed_size > last_offset) co_return;  // A write has overtaken the byte.
-  open_files_.at(fid).has_pages = true;
-  co_await notifier_.StoreByte(fid, last_offset, last_byte);
-  // A write may have raced the store.
-  co_await notifier_.InvalidatePages(fid, last_offset, kNoDeadline);
-  OpenFile& file = open_files_.at(fid);
-  file.size = std::max(file.size, last_offset + 1);
-  file.confirmed_size = std::max(file.confirmed_size, last_offset + 1);
-}
-
-bool PageCache::HasStaleLastPage(const pb::Attributes& attributes) const {
-  const auto file = open_files_.find(attributes.fid());
-  return file != open_files_.end() && file->second.size != attributes.size();
-}
-
-Task<> PageCache::DropStaleLastPage(Fid fid, uint64_t new_size) {
-  open_files_.at(fid).confirmed_size = std::min(open_files_.at(fid).confirmed_size, new_size);
-  const OpenFile file = open_files_.at(fid);
-  if (file.has_pages) {
-    // After a shrink, any page may be from before a truncate and rewrite.
-    const uint64_t offset = new_size > file.size ? file.size / kPageSize * kPageSize : 0;
-    co_await notifier_.InvalidatePages(fid, offset, GetNow() + kInvalidationTimeout);
-  }
-  if (const auto current = open_files_.find(fid); current != open_files_.end()) current->second.size = new_size;
+Task<Status> PageCache::WriteBack(Fid fid, TimePoint deadline, uint64_t offset, uint64_t length) {
+  if (!MayHaveDirtyPages(fid)) co_return Status();
+  if (co_await notifier_.InvalidatePages(fid, offset, deadline, length) != ETIMEDOUT) co_return Status();
+  co_return Status(pb::TIMED_OUT, "the kernel has not written back the dirty pages of the file");
 }
 
 }  // namespace firn

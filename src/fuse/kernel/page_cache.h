@@ -1,84 +1,158 @@
 #pragma once
 
+#include <vector>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "client/expiring_map.h"
+#include "common/limits.h"
+#include "common/result.h"
 #include "fuse/kernel/kernel_notifier.h"
 
 namespace firn {
 
-// Tracks which version of each file the kernel's page cache holds.
+// How the kernel treats the size in a reply with attributes.
+enum class ReplyKind {
+  // It discards these three if they race an invalidation, a write or another reply.
+  kLookup,
+  kStatus,    // A GETATTR whose caller gets the attributes of the reply in any case.
+  kFileSize,  // A GETATTR of read(2) or lseek(2), which then use the kernel's size.
+  // It always applies these.
+  kCreate,
+  kLocked,    // The caller holds the inode's lock: a SETATTR or a LINK.
+  kTruncate,  // The same, and the caller has changed the size.
+};
+
+// Keeps the kernel's size and cached pages of regular files coherent with the shard.
+//
+// When a reply changes the size, the calling thread later zeroes the cached page after that size, although the file may
+// have grown again or a write may be sending that page. So the size is raised by notifications, never by replies; it is
+// not raised while a reply that lowers it is being processed; and no reply lowers it while a cached read or write
+// may be running. See journal/page-cache.md.
 class PageCache {
  public:
-  explicit PageCache(KernelNotifier& notifier) : notifier_(notifier) {}
+  struct Handle {
+    uint64_t open_version = 0;
+    bool is_direct = false;
+    bool is_readable = false;
+    bool is_writable = false;
+  };
+  struct Write {
+    pid_t thread = 0;
+    uint64_t offset = 0;  // For an append, the kernel's size.
+    uint64_t length = 0;
+    bool is_direct = false;
+    bool is_append = false;
+  };
 
-  // Returns whether the kernel may keep its pages. If not, it drops them after it has the reply.
-  bool RecordOpen(const pb::Attributes& attributes);
-  // A page-fill read or a close shows that the kernel has finished the open that saw `open_version`.
-  void RecordPageFill(Fid fid, uint64_t open_version);
-  void RecordClose(Fid fid, uint64_t open_version);
-  // `end` is 0 for an append, whose offset only the shard knows.
-  void RecordWrite(Fid fid, uint64_t end, bool is_direct);
-  void RecordFailedWrite(Fid fid) { open_files_.at(fid).has_failed_write = true; }
+  explicit PageCache(KernelNotifier& notifier);
+
+  // ---- Replies with attributes
+
+  bool NeedsPreparation(const pb::Attributes& attributes, ReplyKind kind);
+  // The reply to `thread` must follow without a suspension. May replace the size in `attributes` by a newer one.
+  Task<Status> PrepareReply(pb::Attributes& attributes, ReplyKind kind, pid_t thread);
+
+  // ---- Open files
+
+  // Returns whether the kernel may keep its pages. If not, it drops them after it has the reply. `kind` is kCreate,
+  // kTruncate for O_TRUNC, or else kLookup. RecordClose must follow, also after a failure.
+  Task<Result<bool>> PrepareOpen(pb::Attributes& attributes, Handle handle, ReplyKind kind, pid_t thread);
+  void RecordFlush(Fid fid, pid_t thread) { ConfirmThread(open_files_.at(fid), thread); }
+  void RecordClose(Fid fid, const Handle& handle);
+
+  // Precedes a read into the page cache.
+  void RecordPageFill(Fid fid, const Handle& handle);
+  // Precedes a short reply to it, which ends at `end`. The kernel pads the pages with zeros and lowers its size to
+  // `end`, unless an invalidation races the read. Returns false if the read must fail, because a reader might then see
+  // those zeros. The kernel repeats a failed read-ahead page by page.
+  Task<bool> PrepareShortFill(Fid fid, uint64_t end, bool is_read_ahead, pid_t thread, TimePoint receive_time);
+
+  // Whether a write with RWF_APPEND could have `offset`.
+  bool MayBeKernelSize(Fid fid, uint64_t offset) const;
+  // Before Linux 6.6 a direct write leaves dirty pages in place, whose writeback would then undo it.
+  bool NeedsWriteBack(Fid fid, const Write& write) const;
+  // These enclose a write other than a writeback.
+  void BeginWrite(Fid fid, const Write& write);
+  Task<> FinishWrite(Fid fid, Write write);
+  void RecordWriteBack(Fid fid) { open_files_.at(fid).was_written = true; }
+  void RecordFailedWrite(Fid fid);
   // Returns whether the previous change to the file on this mount was a write that failed.
   bool RecordTruncate(Fid fid);
-  // For all attributes that the kernel gets.
-  void RecordSize(const pb::Attributes& attributes);
 
-  // The kernel ignores the size in a reply that races a change by this mount, an invalidation or another reply. A
-  // reader that opens a changing file would stop at a size from before the last close, unless it bypasses the page
-  // cache.
-  bool IsBeingChanged(Fid fid);
-  // Follows a direct write, before which not every kernel drops the pages that other descriptors and mappings use.
-  Task<> DropOverwrittenPages(Fid fid, uint64_t offset, uint64_t length);
-  // The kernel extends the size by itself after an append, which exposes the padding of a cached last page.
-  Task<> DropPagesForAppend(Fid fid);
-
-  // The file can now be changed through a shared mapping, which the mount does not see until the kernel writes back.
-  void RecordMappableOpen(Fid fid) { open_files_.at(fid).may_have_dirty_pages = true; }
-
-  // These have the kernel write its dirty pages, or drop its pages unless they are of `data_version`.
-  Task<> WriteBack(Fid fid, TimePoint deadline = kNoDeadline);
-  Task<> Revalidate(Fid fid, uint64_t data_version);
-
-  // The kernel discards a reply with attributes that races a write or an invalidation, and then ends reads at its old
-  // size. Storing the file's last byte is the one way to raise that size for certain.
-  bool HasConfirmedSize(const pb::Attributes& attributes) const;
-  Task<> RaiseSize(Fid fid, uint64_t last_offset, char last_byte);
-
-  // When another mount extends an open file, the kernel would show the zeros that pad its cached last page as data.
-  // That page must be dropped before a reply reports the new size.
-  bool HasStaleLastPage(const pb::Attributes& attributes) const;
-  Task<> DropStaleLastPage(Fid fid, uint64_t new_size);
+  // Whether the file has cached pages and was opened so that it can be mapped for writing.
+  bool MayHaveDirtyPages(Fid fid) const;
+  // Has the kernel write its dirty pages. A `length` of 0 means up to the end.
+  Task<Status> WriteBack(Fid fid, TimePoint deadline = kNoDeadline, uint64_t offset = 0, uint64_t length = 0);
+  // Brings all pages and the size of an open file up to `attributes`, as a file lock requires.
+  Task<> Revalidate(pb::Attributes attributes);
 
  private:
   static constexpr uint64_t kUnknownVersion = UINT64_MAX;
-  static constexpr size_t kMaxClosedFiles = 65536;
-  static constexpr size_t kMaxRecordedSizes = 16384;
+  static constexpr size_t kMaxClosedFileCount = 65536;
 
-  struct OpenFile {
-    int open_count = 0;
+  // A reply that can lower the kernel's size, and that `thread` may still be processing.
+  struct ResizingReply {
+    pid_t thread;
+    TimePoint send_time;
+    bool precedes_writes;  // The kernel sends no write before it has processed the reply.
+  };
+
+  // An open file, or a closed one with cached pages.
+  struct File {
+    // The kernel's size is in this range. A cached page that ends in padding is not before the one of `min_size`.
+    uint64_t min_size = 0;
+    uint64_t max_size = 0;
+    uint64_t size_version = 0;  // The newest data version that a reply has carried.
+    uint64_t shrink_count = 0;
+    std::vector<ResizingReply> resizing_replies;
+    bool is_updating = false;
+    bool is_notifying = false;  // The update has begun to send its notifications.
+    TimePoint last_event_time;
+    TimePoint update_resume_time;          // Until then a failed read is expected to be repeated.
+    std::optional<uint64_t> reduced_size;  // The kernel's size after resizing_replies, if no event has raced them.
+
     uint64_t cached_version = kUnknownVersion;
     uint64_t pending_version = kUnknownVersion;  // Becomes cached_version once the kernel has dropped its pages.
-    uint64_t size = 0;
-    uint64_t confirmed_size = 0;  // The kernel's size is at least this.
-    bool has_pages = false;
-    bool was_changed = false;  // By this mount, since the first open.
+    bool has_pages = false;                      // That a reader can see.
+
+    int open_count = 0;
+    int cached_writer_count = 0;
+    bool has_reader = false;
     bool may_have_dirty_pages = false;
+    bool was_written = false;
     bool has_failed_write = false;
+    bool has_write_gap = false;  // The running write begins after max_size.
+    // The kernel raises its size to written_end before the last write returns to writing_thread.
+    pid_t writing_thread = 0;
+    uint64_t written_end = 0;
   };
 
-  struct ReportedSize {
-    uint64_t size = 0;
-    TimePoint settle_time;  // Until then the kernel may have an earlier size.
-  };
+  File* FindFile(Fid fid);
+  // After an invalidation or a reply with attributes, the kernel discards the sizes in replies to earlier requests.
+  void RecordSizeEvent(Fid fid);
+  // A request of `thread` shows that the kernel has finished its earlier ones.
+  static void ConfirmThread(File& file, pid_t thread);
+  // A page fill or a close shows that the kernel has finished the open that saw `open_version`.
+  static void ConfirmOpen(File& file, uint64_t open_version);
+  static void ApplyReducedSize(File& file);
+  static void RecordShrink(File& file, uint64_t size);
+  static void AddResizingReply(File& file, pid_t thread, bool precedes_writes);
+  static bool HasStalePages(const File& file, uint64_t data_version);
 
-  OpenFile& ConfirmOpen(Fid fid, uint64_t open_version);
+  // Waits until the kernel's size is at least `size`, and no page from before `data_version` is cached if
+  // `drops_stale_pages`. Returns false at `deadline`.
+  Task<bool> Synchronize(Fid fid, uint64_t size, uint64_t data_version, bool drops_stale_pages, TimePoint deadline);
+  Task<> RunUpdate(Fid fid, uint64_t size, uint64_t data_version, bool drops_all_pages);
+  Task<> WaitForResizingReplies(Fid fid);
+  // Whether a conditional reply may lower the size.
+  Task<Result<bool>> MayShrink(Fid fid, ReplyKind kind, pid_t thread);
 
   KernelNotifier& notifier_;
-  absl::flat_hash_map<Fid, OpenFile> open_files_;
-  ExpiringMap<Fid, uint64_t> closed_versions_{kMaxClosedFiles, 24h};
-  ExpiringMap<Fid, ReportedSize> reported_sizes_{kMaxRecordedSizes, 24h};
+  absl::flat_hash_map<Fid, File> open_files_;
+  ExpiringMap<Fid, File> closed_files_{kMaxClosedFileCount, 24h};
+  Notifier updated_;
+  TaskScope updates_;
 };
 
 }  // namespace firn

@@ -1,0 +1,40 @@
+#include "fuse/callers/reply_progress.h"
+
+#include "io/notifier.h"
+#include "runtime/proc_files.h"
+#include "runtime/worker_pool.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kHiddenThreadDelay = 100ms;
+constexpr Duration kPollInterval = 500us;
+// One tick can be the rounding of a few microseconds.
+constexpr uint64_t kMinCpuTicks = 2;
+
+// Unset if the thread has exited or is neither running nor waiting for a lock. `stat` would wait for an execve.
+std::optional<uint64_t> ReadTicksOfBusyThread(pid_t thread) {
+  const std::string status = ReadProcFile(thread, "status");
+  if (status.find("\nState:\tD") != std::string::npos) return 0;
+  if (status.find("\nState:\tR") == std::string::npos) return std::nullopt;
+  const std::optional<TaskStat> stat = ParseTaskStat(ReadProcFile(thread, "stat"));
+  return stat ? std::optional(1 + stat->user_ticks + stat->system_ticks) : std::nullopt;
+}
+
+}  // namespace
+
+Task<> WaitUntilReplyIsProcessed(pid_t thread, TimePoint send_time, TimePoint deadline) {
+  if (thread == 0) {
+    co_await SleepUntil(send_time + kHiddenThreadDelay);
+    co_return;
+  }
+  for (uint64_t first_ticks = 0; GetNow() < deadline; co_await Sleep(kPollInterval)) {
+    const std::optional<uint64_t> ticks = (co_await RunBlockingUntil(deadline, [thread] {
+                                            return ReadTicksOfBusyThread(thread);
+                                          })).value_or(std::nullopt);
+    if (!ticks || (first_ticks != 0 && *ticks >= first_ticks + kMinCpuTicks)) break;
+    if (first_ticks == 0) first_ticks = *ticks;
+  }
+}
+
+}  // namespace firn

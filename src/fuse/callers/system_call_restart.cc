@@ -1,0 +1,93 @@
+#include "fuse/callers/system_call_restart.h"
+
+#include <elf.h>
+#include <sys/ptrace.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/user.h>
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+#if defined(__x86_64__)
+constexpr bool kCanRestart = true;
+using Registers = user_regs_struct;
+auto& GetResult(Registers& registers) { return registers.rax; }
+bool IsAfterCall(const Registers& registers, const SystemCall& call) {
+  return std::cmp_equal(registers.orig_rax, call.number) && registers.rdi == call.arguments[0] &&
+         registers.rsi == call.arguments[1];
+}
+void RewindCall(Registers& registers, const SystemCall& call) {
+  registers.rax = call.number;
+  registers.rip -= 2;  // The length of `syscall`.
+}
+#elif defined(__aarch64__)
+constexpr bool kCanRestart = true;
+using Registers = user_regs_struct;
+auto& GetResult(Registers& registers) { return registers.regs[0]; }
+bool IsAfterCall(const Registers& registers, const SystemCall& call) {
+  return std::cmp_equal(registers.regs[8], call.number) && registers.regs[1] == call.arguments[1] &&
+         registers.regs[2] == call.arguments[2];
+}
+void RewindCall(Registers& registers, const SystemCall& call) {
+  registers.regs[0] = call.arguments[0];
+  registers.pc -= 4;  // The length of `svc`.
+}
+#else
+constexpr bool kCanRestart = false;
+using Registers = uint64_t;
+auto& GetResult(Registers& registers) { return registers; }
+bool IsAfterCall(const Registers& /*registers*/, const SystemCall& /*call*/) { return false; }
+void RewindCall(Registers& /*registers*/, const SystemCall& /*call*/) {}
+#endif
+
+// A 32-bit process has a smaller set of registers.
+bool ReadRegisters(pid_t thread, Registers& registers) {
+  iovec buffer = {&registers, sizeof registers};
+  return ptrace(PTRACE_GETREGSET, thread, NT_PRSTATUS, &buffer) == 0 && buffer.iov_len == sizeof registers;
+}
+
+bool WriteRegisters(pid_t thread, Registers registers) {
+  iovec buffer = {&registers, sizeof registers};
+  return ptrace(PTRACE_SETREGSET, thread, NT_PRSTATUS, &buffer) == 0;
+}
+
+bool IsRead(const SystemCall& call) {
+  constexpr std::array kNumbers = {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2};
+  return std::ranges::find(kNumbers, call.number) != kNumbers.end();
+}
+
+}  // namespace
+
+bool IsRestartable(const SystemCall& call) {
+  constexpr std::array kNumbers = {SYS_sendfile, SYS_splice,   SYS_copy_file_range, SYS_vmsplice,
+                                   SYS_write,    SYS_pwrite64, SYS_writev,          SYS_pwritev,
+                                   SYS_pwritev2, SYS_sendto,   SYS_sendmsg};
+  return kCanRestart && (IsRead(call) || std::ranges::find(kNumbers, call.number) != kNumbers.end());
+}
+
+// A read that fails with EFAULT may have consumed a datagram.
+bool HasFailedInPageFill(pid_t thread, const SystemCall& call) {
+  Registers registers = {};
+  if (!ReadRegisters(thread, registers) || !IsAfterCall(registers, call)) return false;
+  const int64_t error_number = -static_cast<int64_t>(GetResult(registers));
+  return error_number == EINVAL || error_number == ESTALE || (error_number == EFAULT && !IsRead(call));
+}
+
+bool SetCallError(pid_t thread, int error_number) {
+  Registers registers = {};
+  if (!ReadRegisters(thread, registers)) return false;
+  GetResult(registers) = -static_cast<int64_t>(error_number);
+  return WriteRegisters(thread, registers);
+}
+
+bool RestartCall(pid_t thread, const SystemCall& call) {
+  Registers registers = {};
+  if (!ReadRegisters(thread, registers)) return false;
+  RewindCall(registers, call);
+  return WriteRegisters(thread, registers);
+}
+
+}  // namespace firn

@@ -1,0 +1,133 @@
+// The part of FileHandlers that writes and commits data.
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "fuse/handlers/file_handlers.h"
+
+namespace firn {
+
+// The kernel splits a larger write(2) into requests of the maximum number of pages, and marks none as the last. It can
+// split a cached one after any page.
+Task<Status> FileHandlers::Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data) {
+  const std::optional<IncompleteAppend> previous = std::exchange(files_.at(file).append, std::nullopt);
+  const bool may_be_split =
+      data.size() + GetPageSize() > kMaxFuseWriteSize ||
+      (!files_.at(file).cache.is_direct && !data.empty() && (offset + data.size()) % GetPageSize() == 0);
+  if (!may_be_split) co_return co_await client_.Append(file, data);
+
+  std::string copy;
+  std::optional<uint64_t> length;
+  if (previous && previous->thread == thread && previous->next_offset == offset) length = previous->remaining_length;
+  if (!length) {
+    data = copy = data;
+    length = co_await GetWriteLength(thread);
+  }
+  const bool is_incomplete = !length || *length > data.size();
+  if (is_incomplete) {
+    files_.at(file).append = {thread, offset + data.size(),
+                              length ? std::optional(*length - data.size()) : std::nullopt};
+  }
+  co_return co_await client_.Append(file, data, is_incomplete);
+}
+
+Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data) {
+  const Fid fid = files_.at(info.fh).fid;
+  Request request(handle, "write", fid);
+  files_.at(info.fh).has_written = true;
+  Status status = pb::UNAVAILABLE;
+  if (info.writepage != 0) {
+    status = co_await WriteDirtyPages(info.fh, offset, data);
+  } else {
+    request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+    client_.SetWriter(info.fh, request.GetCaller());
+    if (!request.IsRejected()) status = co_await WriteData(request, info, offset, data);
+    if (!status.ok()) context_.page_cache.RecordFailedWrite(fid);
+  }
+  if (!status.ok()) co_return request.ReplyToDataRequest(status);
+  fuse_reply_write(request.TakeHandle(), data.size());
+}
+
+// A mapping outlives its descriptor, so no FLUSH need follow. Writebacks that arrive during a commit share the next.
+Task<Status> FileHandlers::WriteDirtyPages(FileHandle file, uint64_t offset, std::string_view data) {
+  const Fid fid = files_.at(file).fid;
+  context_.page_cache.RecordWriteBack(fid);
+  client_.RecordMapping(file);
+  FIRN_CO_RETURN_IF_ERROR(co_await client_.Write(file, offset, data));
+  if (committing_fids_.contains(fid)) co_await pages_committed_.Wait();
+  committing_fids_.insert(fid);
+  const Status status = co_await client_.Flush(file);
+  if (committing_fids_.erase(fid) > 0) pages_committed_.NotifyAll();
+  co_return status;
+}
+
+Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_info& info, uint64_t offset,
+                                     std::string_view data) {
+  PageCache& pages = context_.page_cache;
+  OpenFile& state = files_.at(info.fh);
+  const Fid fid = state.fid;
+  PageCache::Write write = {.thread = request.GetThread(),
+                            .offset = offset,
+                            .length = data.size(),
+                            .is_direct = state.cache.is_direct,
+                            .is_append = (info.flags & O_APPEND) != 0};
+  const bool checks_position =
+      write.is_direct && !write.is_append && state.position_guard.RecordTransfer(offset, data.size());
+  const bool checks_append_flag = !write.is_append && (state.uses_append_flag || GetNow() >= state.append_check_time) &&
+                                  (state.append || pages.MayBeKernelSize(fid, offset));
+  std::string copy;
+  if (checks_position || checks_append_flag || pages.NeedsWriteBack(fid, write)) data = copy = data;
+  if (checks_position) FIRN_CO_RETURN_IF_ERROR(co_await CheckFilePosition(request, info.fh, offset));
+  if (checks_append_flag) write.is_append = co_await HasAppendFlag(request, info.fh, offset);
+  if (pages.NeedsWriteBack(fid, write)) {
+    FIRN_CO_RETURN_IF_ERROR(co_await pages.WriteBack(fid, GetNow() + kRequestTimeout / 2, offset, data.size()));
+  }
+
+  pages.BeginWrite(fid, write);
+  FIRN_CO_RETURN_IF_ERROR(
+      co_await (write.is_append ? Append(info.fh, write.thread, offset, data) : client_.Write(info.fh, offset, data)));
+  co_await pages.FinishWrite(fid, write);
+  const std::optional<IncompleteAppend>& append = files_.at(info.fh).append;
+  if (write.is_append && append && append->remaining_length) co_return Status();
+  // The kernel follows only a cached write with an fsync request. O_SYNC includes O_DSYNC.
+  co_return write.is_direct && (info.flags & O_DSYNC) != 0 ? co_await CommitWrites(request, info.fh) : Status();
+}
+
+// The caller is inspected only if another mount has changed the size, or if the descriptor has used the flag before.
+Task<bool> FileHandlers::HasAppendFlag(const Request& request, FileHandle file, uint64_t offset) {
+  if (!files_.at(file).uses_append_flag) {
+    Caller caller;
+    caller.timeout = kAppendCheckInterval;
+    const Result<InodeInfo> inode = co_await client_.GetAttributes(caller, files_.at(file).fid);
+    files_.at(file).append_check_time = GetNow() + kAppendCheckInterval;
+    if (inode.ok() && inode->attributes.size() == offset) co_return false;
+  }
+  const SystemCall call = co_await ReadSystemCall(request.GetThread());
+  const bool has_flag = call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0;
+  files_.at(file).uses_append_flag |= has_flag;
+  co_return has_flag;
+}
+
+Task<> FileHandlers::Flush(fuse_req_t handle, FileHandle file, uint64_t lock_owner) {
+  const OpenFile state = files_.at(file);
+  Request request(handle, "close", state.fid);
+  context_.page_cache.RecordFlush(state.fid, request.GetThread());
+  const Status status = state.has_written ? co_await CommitWrites(request, file) : Status();
+  if (client_.MayHoldLocks(file, lock_owner)) co_await client_.UnlockProcess(file, lock_owner);
+  request.ReplyToDataRequest(status);
+}
+
+Task<> FileHandlers::Sync(fuse_req_t handle, FileHandle file) {
+  Request request(handle, "fsync", files_.at(file).fid);
+  request.ReplyToDataRequest(co_await CommitWrites(request, file));
+}
+
+Task<Status> FileHandlers::CommitWrites(const Request& request, FileHandle file) {
+  files_.at(file).append_check_time = {};
+  const std::optional<IncompleteAppend> append = files_.at(file).append;
+  // Only the appending thread shows by this call that its write(2) has ended. The flush reports any error.
+  if (append && append->thread == request.GetThread()) std::ignore = co_await Append(file, append->thread, 0, {});
+  co_return co_await client_.Flush(file);
+}
+
+}  // namespace firn

@@ -1,0 +1,246 @@
+// The part of PageCache that passes changes of the size and of the data version to the kernel.
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include "fuse/callers/reply_progress.h"
+#include "fuse/callers/thread_status.h"
+#include "fuse/kernel/page_cache.h"
+
+namespace firn {
+namespace {
+
+// An update waits for running reads of the pages that it drops. A lookup holds a directory's lock meanwhile.
+constexpr Duration kLockedUpdateTimeout = 1s;
+constexpr Duration kUpdateTimeout = kRequestTimeout / 2;
+
+// A thread can take this long to process a reply, because it waits for a page that is being read.
+constexpr Duration kMaxReplyProcessingTime = 2 * kRequestTimeout;
+
+// A request that arrives this long after an event is taken to have been made after it.
+constexpr Duration kRequestDelay = 10ms;
+constexpr Duration kReadRetryTimeout = 20ms;
+
+bool IsConditional(ReplyKind kind) {
+  return kind == ReplyKind::kLookup || kind == ReplyKind::kStatus || kind == ReplyKind::kFileSize;
+}
+
+}  // namespace
+
+void PageCache::ConfirmThread(File& file, pid_t thread) {
+  const auto is_processed = [&](const ResizingReply& reply) {
+    return (thread != 0 && reply.thread == thread) || reply.send_time + kMaxReplyProcessingTime < GetNow();
+  };
+  std::erase_if(file.resizing_replies, is_processed);
+  if (thread != 0 && file.writing_thread == thread) {
+    file.min_size = std::max(file.min_size, std::exchange(file.written_end, 0));
+  }
+}
+
+void PageCache::RecordSizeEvent(Fid fid) {
+  if (File* file = FindFile(fid)) {
+    file->last_event_time = GetNow();
+    file->reduced_size.reset();
+  }
+}
+
+Task<bool> PageCache::PrepareShortFill(Fid fid, uint64_t end, bool is_read_ahead, pid_t thread,
+                                       TimePoint receive_time) {
+  File& file = open_files_.at(fid);
+  ConfirmThread(file, thread);
+  if (file.resizing_replies.empty()) ApplyReducedSize(file);
+  if (end >= file.max_size) co_return true;
+  if (end < std::max(file.min_size, file.written_end)) RecordShrink(file, end);
+  if (!is_read_ahead && !file.is_notifying && (!file.reduced_size || *file.reduced_size == end) &&
+      receive_time >= file.last_event_time + kRequestDelay) {
+    AddResizingReply(file, thread, /*precedes_writes=*/false);
+    file.reduced_size = end;
+    file.last_event_time = GetNow();
+    file.update_resume_time = {};
+    co_return true;
+  }
+  const TimePoint settle_time = std::max(GetNow(), file.last_event_time + kRequestDelay);
+  file.update_resume_time = settle_time + kReadRetryTimeout;
+  co_await SleepUntil(settle_time);
+  if (open_files_.at(fid).reduced_size) co_await WaitForResizingReplies(fid);
+  co_return false;
+}
+
+void PageCache::ApplyReducedSize(File& file) {
+  if (file.reduced_size) file.max_size = *std::exchange(file.reduced_size, std::nullopt);
+}
+
+void PageCache::RecordShrink(File& file, uint64_t size) {
+  file.min_size = std::min(file.min_size, size);
+  file.written_end = 0;
+  file.reduced_size.reset();
+  ++file.shrink_count;
+}
+
+void PageCache::AddResizingReply(File& file, pid_t thread, bool precedes_writes) {
+  const ResizingReply reply = {thread, GetNow(), precedes_writes};
+  const auto previous = std::ranges::find(file.resizing_replies, thread, &ResizingReply::thread);
+  if (previous != file.resizing_replies.end()) {
+    *previous = reply;
+  } else {
+    file.resizing_replies.push_back(reply);
+  }
+}
+
+// This mount's own commits change the version too, and leave its pages valid.
+bool PageCache::HasStalePages(const File& file, uint64_t data_version) {
+  return file.open_count > 0 && file.has_pages && !file.was_written && file.cached_version != data_version &&
+         file.pending_version != data_version;
+}
+
+bool PageCache::NeedsPreparation(const pb::Attributes& attributes, ReplyKind kind) {
+  File* file = S_ISREG(attributes.mode()) ? FindFile(attributes.fid()) : nullptr;
+  if (file == nullptr) return false;
+  const bool needs_preparation = !IsConditional(kind) || file->is_updating || file->min_size != attributes.size() ||
+                                 file->max_size != attributes.size() ||
+                                 file->size_version != attributes.data_version() ||
+                                 HasStalePages(*file, attributes.data_version());
+  if (!needs_preparation) RecordSizeEvent(attributes.fid());
+  return needs_preparation;
+}
+
+Task<Status> PageCache::PrepareReply(pb::Attributes& attributes, ReplyKind kind, pid_t thread) {
+  const Fid fid = attributes.fid();
+  const uint64_t size = attributes.size();
+  const uint64_t version = attributes.data_version();
+  File* file = FindFile(fid);
+  if (file == nullptr) co_return Status();
+  ConfirmThread(*file, thread);
+
+  bool may_shrink = !IsConditional(kind);
+  if (size < file->max_size && version >= file->size_version) {
+    // Any page may be from before a truncate and rewrite.
+    if (size < file->min_size) file->was_written = false;
+    if (size < std::max(file->min_size, file->written_end)) RecordShrink(*file, size);
+    const Result<bool> is_allowed = co_await MayShrink(fid, kind, thread);
+    FIRN_CO_RETURN_IF_ERROR(is_allowed);
+    may_shrink = *is_allowed;
+  }
+  // An invalidation would make the kernel discard a lower size. It drops the pages itself after a truncate.
+  const bool drops_stale_pages = kind == ReplyKind::kStatus || (IsConditional(kind) && !may_shrink);
+  const bool holds_no_lock = kind == ReplyKind::kStatus || kind == ReplyKind::kFileSize;
+  const bool is_synchronized =
+      co_await Synchronize(fid, kind == ReplyKind::kTruncate ? 0 : size, version, drops_stale_pages,
+                           GetNow() + (holds_no_lock ? kUpdateTimeout : kLockedUpdateTimeout));
+  if (!is_synchronized && kind == ReplyKind::kFileSize) {
+    co_return Status(pb::TIMED_OUT, "slow reads keep the kernel's pages of the file locked");
+  }
+
+  file = FindFile(fid);
+  if (file == nullptr) co_return Status();
+  const bool is_current = is_synchronized && version >= file->size_version;
+  const bool is_undisturbed = GetNow() >= file->last_event_time + kRequestDelay;
+  RecordSizeEvent(fid);
+  if (!IsConditional(kind)) {
+    if (kind != ReplyKind::kTruncate && (!is_current || !may_shrink)) {
+      attributes.set_size(is_synchronized ? file->max_size : file->min_size);
+    }
+    RecordShrink(*file, attributes.size());
+    file->min_size = file->max_size = attributes.size();
+    AddResizingReply(*file, thread, /*precedes_writes=*/true);
+  } else if (!is_current || size > file->min_size || (size < file->max_size && !may_shrink)) {
+    notifier_.InvalidateAttributes(fid);  // Makes the kernel discard the reply.
+  } else if (size < file->max_size) {
+    AddResizingReply(*file, thread, /*precedes_writes=*/false);
+    if (is_undisturbed) file->reduced_size = size;
+  }
+  co_return Status();
+}
+
+Task<Result<bool>> PageCache::MayShrink(Fid fid, ReplyKind kind, pid_t thread) {
+  const File& file = *FindFile(fid);
+  const bool has_writer = file.cached_writer_count > 0;
+  const bool has_reader = file.open_count > 0 && file.has_pages;
+  if (kind == ReplyKind::kLocked || kind == ReplyKind::kTruncate || (!has_writer && !has_reader)) co_return true;
+  if (kind == ReplyKind::kCreate) co_return file.open_count == 1;
+  if (kind != ReplyKind::kFileSize) co_return false;
+  // lseek(2) holds the inode's lock, which excludes writes. read(2) learns the size from its page fill.
+  const int number = (co_await ReadSystemCall(thread)).number;
+  if (number != SystemCall::kUnreadable) co_return number == SYS_lseek;
+  if (!has_writer) co_return true;
+  co_return Status(pb::STALE, "another mount has truncated a file that is open for writing, and the caller is hidden");
+}
+
+Task<bool> PageCache::Synchronize(Fid fid, uint64_t size, uint64_t data_version, bool drops_stale_pages,
+                                  TimePoint deadline) {
+  bool has_updated = false;
+  for (File* file = FindFile(fid); file != nullptr; file = FindFile(fid)) {
+    if (file->is_updating) {
+      if (!co_await updated_.Wait(deadline)) co_return false;
+      continue;
+    }
+    const bool is_shrinking = file->reduced_size || GetNow() < file->update_resume_time;
+    if (has_updated && !is_shrinking) break;
+    // If a newer version has overtaken this one, its size is in the kernel.
+    const bool is_current = data_version >= file->size_version;
+    file->size_version = std::max(file->size_version, data_version);
+    const bool drops_all_pages = is_current && drops_stale_pages && HasStalePages(*file, data_version);
+    if ((!is_current || size <= file->min_size) && !drops_all_pages && !is_shrinking) break;
+    has_updated = file->is_updating = true;
+    updates_.Spawn(RunUpdate(fid, is_current ? size : 0, data_version, drops_all_pages));
+  }
+  co_return true;
+}
+
+Task<> PageCache::RunUpdate(Fid fid, uint64_t size, uint64_t data_version, bool drops_all_pages) {
+  const uint64_t shrink_count = FindFile(fid)->shrink_count;
+  File* file = FindFile(fid);
+  // An invalidation or a larger size must not overtake a reply that lowers the size.
+  while (file != nullptr && (!file->resizing_replies.empty() || GetNow() < file->update_resume_time)) {
+    if (GetNow() < file->update_resume_time) co_await SleepUntil(file->update_resume_time);
+    co_await WaitForResizingReplies(fid);
+    file = FindFile(fid);
+  }
+  if (file != nullptr) ApplyReducedSize(*file);
+  const bool is_growth = file != nullptr && size > file->min_size;
+  if (file != nullptr && (is_growth || drops_all_pages)) {
+    const std::optional<uint64_t> stale_offset = drops_all_pages ? 0 : file->min_size;
+    if (file->has_pages) file->cached_version = kUnknownVersion;
+    if (drops_all_pages) file->pending_version = data_version;
+    file->max_size = std::max(file->max_size, size);
+    file->is_notifying = true;
+    const int error_number =
+        co_await notifier_.UpdateFile(fid, file->has_pages ? stale_offset : std::nullopt, is_growth ? size : 0);
+    RecordSizeEvent(fid);
+    if (error_number == ENOENT) closed_files_.Erase(fid);
+    file = FindFile(fid);
+  }
+  if (file != nullptr) {
+    file->is_updating = file->is_notifying = false;
+    file->max_size = std::max(file->max_size, size);
+    if (drops_all_pages) ConfirmOpen(*file, data_version);
+    if (file->shrink_count == shrink_count) file->min_size = std::max(file->min_size, size);
+  }
+  updated_.NotifyAll();
+}
+
+Task<> PageCache::WaitForResizingReplies(Fid fid) {
+  if (FindFile(fid) == nullptr) co_return;
+  const std::vector<ResizingReply> replies = FindFile(fid)->resizing_replies;
+  for (const ResizingReply& reply : replies) {
+    co_await WaitUntilReplyIsProcessed(reply.thread, reply.send_time, reply.send_time + kMaxReplyProcessingTime);
+    File* file = FindFile(fid);
+    if (file == nullptr) co_return;
+    const auto current = std::ranges::find(file->resizing_replies, reply.thread, &ResizingReply::thread);
+    if (current != file->resizing_replies.end() && current->send_time == reply.send_time) {
+      file->resizing_replies.erase(current);
+    }
+  }
+}
+
+Task<> PageCache::Revalidate(pb::Attributes attributes) {
+  File& file = open_files_.at(attributes.fid());
+  file.was_written = false;
+  if (file.cached_version != attributes.data_version()) file.pending_version = kUnknownVersion;
+  // A newer version may be unknown to the lock's reply, but the pages must be dropped in any case.
+  const bool is_overtaken = attributes.data_version() < file.size_version;
+  if (is_overtaken && file.has_pages) co_await notifier_.InvalidatePages(attributes.fid(), 0, kNoDeadline);
+  co_await Synchronize(attributes.fid(), attributes.size(), attributes.data_version(), /*drops_stale_pages=*/true,
+                       kNoDeadline);
+}
+
+}  // namespace firn
