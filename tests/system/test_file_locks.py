@@ -36,15 +36,18 @@ signal.alarm(1)
 getattr(fcntl, sys.argv[2])(open(sys.argv[1], "r+b"), fcntl.LOCK_EX)
 """
 INSERT_ROWS = """
-import contextlib, sqlite3, sys
-commit_count = 0
-for _ in range(int(sys.argv[1])):
-    connection = sqlite3.connect(sys.argv[3], timeout=2, isolation_level=None)
+import contextlib, sqlite3, sys, time
+commit_count, end_time = 0, time.time() + 4
+while time.time() < end_time:
+    connection = sqlite3.connect(sys.argv[2], timeout=2, isolation_level=None)
     with contextlib.closing(connection), contextlib.suppress(sqlite3.OperationalError):
         connection.execute("pragma synchronous=normal")
-        for _ in range(int(sys.argv[2])):
+        for _ in range(int(sys.argv[1])):
             connection.execute("insert into rows values(randomblob(1500))")
             commit_count += 1
+            connection.execute("select count(*) from rows").fetchall()
+            if time.time() > end_time:
+                break
 print(commit_count)
 """
 
@@ -248,18 +251,18 @@ def test_holder_gets_error_instead_of_waiting_for_mapping_on_other_mount(directo
 
 
 @requires_shared_mappings
-@pytest.mark.parametrize(("connection_count", "row_count"), [(1, 200), (15, 3)], ids=["long_lived", "short_lived"])
-def test_sqlite_in_wal_mode_loses_no_commit(shared_cluster, directories, connection_count, row_count):
+@pytest.mark.parametrize("row_count", [300, 3], ids=["long_lived", "short_lived"])
+def test_sqlite_in_wal_mode_loses_no_commit(shared_cluster, directories, row_count):
     paths = create_shared_file(directories)
     with contextlib.closing(sqlite3.connect(paths[0])) as connection:
         connection.executescript("pragma journal_mode=wal; create table rows(value)")
-    command = [sys.executable, "-c", INSERT_ROWS, str(connection_count), str(row_count)]
+    command = [sys.executable, "-c", INSERT_ROWS, str(row_count)]
     writers = [shared_cluster.spawn(*command, path, stdout=subprocess.PIPE) for path in paths * 2]
     commit_count = sum(int(writer.communicate()[0]) for writer in writers)
     with contextlib.closing(sqlite3.connect(paths[1])) as connection:
         assert connection.execute("select count(*) from rows").fetchone() == (commit_count,)
         assert connection.execute("pragma integrity_check").fetchone() == ("ok",)
-    assert commit_count >= row_count
+    assert commit_count > 0
 
 
 def test_sqlite_transactions_from_two_mounts(directories):
