@@ -91,6 +91,7 @@ def manage_cluster(request, options):
     scratch_directory.chmod(0o755)
     binary_directory = request.config.getoption("build_directory").resolve() / "bin"
     cluster = Cluster(binary_directory, scratch_directory, DEFAULT_OPTIONS | options)
+    cluster.isolates_mounts = request.config.getoption("isolate_mounts")
     failure_count = request.session.testsfailed
     LIVE_CLUSTERS.append(cluster)
     try:

@@ -49,6 +49,8 @@ class Cluster:
         self.mounts = []
         # Prepended to the `firn cluster` commands, for example to enter a network namespace.
         self.launcher = []
+        # Each mount runs in its own PID namespace, from which it sees no caller.
+        self.isolates_mounts = False
         # Names of the processes that the test has killed or expects to abort.
         self.expected_down = set()
         self.expected_aborts = set()
@@ -77,6 +79,11 @@ class Cluster:
         self._is_up = True
         self.expected_down.clear()
         self.mounts = [Path(mount) for mount in self._get_cluster_status()["mounts"]]
+        for process in self.list_processes("mount") if self.isolates_mounts else ():
+            if os.readlink(f"/proc/{process.pid}/ns/pid") == os.readlink("/proc/self/ns/pid"):
+                os.kill(process.pid, signal.SIGTERM)
+                wait_until(lambda pid=process.pid: has_exited(pid), f"exit of {process.name}")
+                self.start(process)
 
     def stop_all(self):
         self._is_up = False
@@ -100,7 +107,8 @@ class Cluster:
 
     def start(self, process, **subprocess_options):
         arguments = ("cluster", "start", "--dir", self.directory, process.name)
-        self.run_firn(*arguments, launcher=self.launcher, **subprocess_options)
+        isolation = ["unshare", "--pid"] if self.isolates_mounts and process.role == "mount" else []
+        self.run_firn(*arguments, launcher=[*self.launcher, *isolation], **subprocess_options)
         self.expected_down.discard(process.name)
         return self.get_process(process.name)
 
