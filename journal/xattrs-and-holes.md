@@ -43,3 +43,17 @@ all attributes, would stop it. The same goes for `ls -l`, unless the kernel eval
 The first run failed 18 checks. Three were ours: a write by another user clears the setuid bit at its commit, and
 `fstat` showed the bit while the write was still buffered. The other 15 open a FIFO without permission, which the kernel
 does without any request; `special-files.md` has the remedy.
+
+## Holes in released ranges
+
+Below `released_length`, a byte without an extent is the archive copy's, so punching a hole there was refused with
+`EOPNOTSUPP`. A program that has probed the feature on another file takes that for a failure, as fsx does.
+
+| Option | Against |
+| --- | --- |
+| Restore first | The kernel holds the inode's lock, so an unlink would wait for the restore. |
+| Write zeros | A hole of 1 TiB would fill the fast tier. |
+| An extent without data (chosen) | A third kind of extent |
+
+Such an extent hides the archive copy as a write does, so the swap needs no new rule. It is removed when the restore
+ends or `released_length` falls below it. So the mover, which archives only resident files, never meets one.

@@ -7,6 +7,9 @@
 
 namespace firn {
 
+// A hole that hides a part of the archive copy. Such extents exist only below the file's released_length.
+inline bool IsHoleExtent(const pb::Extent& extent) { return !extent.has_chunk() && extent.inline_data().empty(); }
+
 // Reduces `extent` to its part in [begin, end). Returns false, and changes nothing, if there is no such part.
 inline bool ClipExtent(pb::Extent& extent, uint64_t begin, uint64_t end) {
   begin = std::max(begin, extent.offset());
@@ -14,7 +17,7 @@ inline bool ClipExtent(pb::Extent& extent, uint64_t begin, uint64_t end) {
   if (begin >= end) return false;
   if (extent.has_chunk()) {
     extent.set_chunk_offset(extent.chunk_offset() + begin - extent.offset());
-  } else {
+  } else if (!IsHoleExtent(extent)) {
     extent.mutable_inline_data()->erase(end - extent.offset()).erase(0, begin - extent.offset());
   }
   extent.set_offset(begin);

@@ -5,6 +5,7 @@
 
 #include "cluster/map_client.h"
 #include "cluster/placement.h"
+#include "common/extents.h"
 #include "common/retry_delays.h"
 #include "data/replica_reader.h"
 #include "data/replica_writer.h"
@@ -53,7 +54,7 @@ class ReplicatedChunkClient final : public ChunkClient {
     for (const pb::Extent& extent : extents) {
       const uint64_t begin = std::max(offset, extent.offset());
       const uint64_t end = std::min(offset + length, extent.offset() + extent.length());
-      if (begin >= end) continue;
+      if (begin >= end || IsHoleExtent(extent)) continue;
       if (!extent.has_chunk()) {
         output.resize(length);
         output.replace(begin - offset, end - begin, extent.inline_data(), begin - extent.offset(), end - begin);

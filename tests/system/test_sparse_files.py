@@ -130,11 +130,30 @@ def test_stub_has_no_holes(shared_cluster, directory):
     shared_cluster.archive_and_release(path)
     assert path.stat().st_blocks == MIB // BLOCK_SIZE
     assert list_data_ranges(path) == [(0, MIB)]
-    assert run_fallocate(path, "--punch-hole", "--length", KIB) != 0
     os.truncate(path, 2 * MIB)
     assert list_data_ranges(path) == [(0, MIB)]
     assert shared_cluster.get_state(path)["released"]
     assert_same_bytes(path.read_bytes(), b"content".ljust(2 * MIB, b"\0"))
+
+
+@pytest.mark.parametrize(
+    ("holes", "stays_released"),
+    [([(5, 100), (50, 5000), (MIB - 9, 99)], True), ([(KIB, 9), (500, MIB), (0, 500)], False)],
+    ids=["parts", "whole_file"],
+)
+def test_holes_are_punched_in_released_file(shared_cluster, directories, holes, stays_released):
+    first, second = (directory / "file" for directory in directories)
+    expected = bytearray(write_file(first, MIB))
+    shared_cluster.archive_and_release(first)
+    for offset, length in holes:
+        assert run_fallocate(first, "--punch-hole", "--offset", offset, "--length", length) == 0
+        expected[offset : offset + length] = bytes(min(length, MIB - offset))
+    assert shared_cluster.get_state(first)["released"] == stays_released
+    shared_cluster.assert_fsck_passes()
+    assert_same_bytes(second.read_bytes(), bytes(expected))
+    assert list_data_ranges(second) == ([(0, 5), (5050, MIB - 9)] if stays_released else [])
+    shared_cluster.archive_and_release(second)
+    assert_same_bytes(first.read_bytes(), bytes(expected))
 
 
 def test_fallocate_gives_same_content_as_local_disk(directories, tmp_path):

@@ -12,16 +12,17 @@ ErrorCode Allocate(ShardState& state, const pb::Credentials& caller, const pb::A
   pb::Attributes& attributes = *inode.mutable_attributes();
   if (!S_ISREG(attributes.mode()) || request.length() == 0) return pb::INVALID_ARGUMENT;
   if (request.offset() > kMaxFileSize || request.length() > kMaxFileSize - request.offset()) return pb::FILE_TOO_LARGE;
-  // Below released_length, a range without an extent is the archive copy's and not a hole.
-  if (request.punch_hole() && request.offset() < inode.released_length()) return pb::NOT_SUPPORTED;
+  const bool is_initial_version = state.entry_version() == pb::COMMAND_VERSION_INITIAL;
+  if (is_initial_version && request.punch_hole() && request.offset() < inode.released_length())
+    return pb::NOT_SUPPORTED;
 
   const uint64_t end = request.offset() + request.length();
   const bool does_grow = !request.keep_size() && end > attributes.size();
-  if (request.punch_hole()) RemoveExtents(state, inode, request.offset(), end);
+  if (request.punch_hole()) PunchHole(state, inode, request.offset(), end);
   if (does_grow) attributes.set_size(end);
   if (request.punch_hole() || does_grow) {
     RecordContentChange(state, caller, inode);
-  } else if (state.entry_version() >= pb::COMMAND_VERSION_STRICT_PRIVILEGES) {
+  } else if (!is_initial_version) {
     RecordModification(state, caller, attributes);
   }
   return pb::OK;

@@ -31,18 +31,6 @@ ErrorCode CheckExtent(const ShardState& state, const pb::Inode& inode, const pb:
   return extent.chunk().epoch() < inode.min_write_epoch() ? pb::EPOCH_FENCED : pb::OK;
 }
 
-// Lowers released_length past the extents that cover its end, so that a file that is overwritten completely no longer
-// counts as released.
-void ShortenReleasedRange(const ShardState& state, pb::Inode& inode) {
-  while (inode.released_length() != 0) {
-    const uint64_t last_offset = inode.released_length() - 1;
-    const pb::Layout layout = ReadLayout(state, inode, last_offset, 1);
-    if (layout.extents().empty() || layout.extents(0).offset() > last_offset) return;
-    inode.set_released_length(layout.extents(0).offset());
-  }
-  inode.mutable_attributes()->set_is_released(false);
-}
-
 }  // namespace
 
 uint32_t GetUnprivilegedMode(const ShardState& state, const pb::Credentials& caller, const pb::Attributes& attributes) {

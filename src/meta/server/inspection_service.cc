@@ -1,5 +1,6 @@
 #include "meta/server/inspection_service.h"
 
+#include "common/extents.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/inode_encoding.h"
 
@@ -21,13 +22,14 @@ void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vect
     if (extent.has_chunk() && !state.Get(MakeKey(Table::kChunk, ChunkId::FromProto(extent.chunk())))) {
       errors.push_back(fmt::format("the extent at offset {} has no chunk record", extent.offset()));
     }
-    if (extent.inline_data().size() != (extent.has_chunk() ? 0 : extent.length())) {
+    const bool is_hole = IsHoleExtent(extent) && extent.offset() + extent.length() <= inode.released_length();
+    if (extent.inline_data().size() != (extent.has_chunk() || is_hole ? 0 : extent.length())) {
       errors.push_back(fmt::format("the extent at offset {} has length {} and {} bytes of inline data", extent.offset(),
                                    extent.length(), extent.inline_data().size()));
     }
     previous_end = extent.offset() + extent.length();
     ++extent_count;
-    resident_bytes += extent.length();
+    if (!is_hole) resident_bytes += extent.length();
     return true;
   });
   if (extent_count != inode.extent_count()) {

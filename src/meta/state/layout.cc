@@ -40,6 +40,7 @@ std::vector<pb::Extent> FindOverlappingExtents(const ShardState& state, const pb
 void CountExtent(ShardState& state, pb::Inode& inode, const pb::Extent& extent, int sign) {
   const int64_t delta = sign * static_cast<int64_t>(extent.length());
   inode.set_extent_count(inode.extent_count() + sign);
+  if (IsHoleExtent(extent)) return;
   inode.set_resident_bytes(inode.resident_bytes() + delta);
   pb::ShardCounters& counters = state.mutable_counters();
   counters.set_resident_bytes(counters.resident_bytes() + delta);
@@ -107,16 +108,34 @@ void FillReleasedRange(ShardState& state, pb::Inode& inode, const std::vector<pb
     }
     InsertPart(state, inode, extent, gap_begin, end);
   }
+  for (const pb::Extent& written : written_extents) {
+    if (IsHoleExtent(written)) RemoveRange(state, inode, written.offset(), GetEnd(written));
+  }
   IncreaseGeneration(inode);
 }
 
-void RemoveExtents(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t end) {
+void ShortenReleasedRange(ShardState& state, pb::Inode& inode) {
+  while (inode.released_length() != 0) {
+    const uint64_t last_offset = inode.released_length() - 1;
+    const std::vector<pb::Extent> extents = FindOverlappingExtents(state, inode, last_offset, last_offset + 1);
+    if (extents.empty()) return;
+    inode.set_released_length(extents[0].offset());
+    if (IsHoleExtent(extents[0])) RemoveRange(state, inode, extents[0].offset(), GetEnd(extents[0]));
+  }
+  inode.mutable_attributes()->set_is_released(false);
+}
+
+void PunchHole(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t end) {
   RemoveRange(state, inode, begin, end);
+  pb::Extent hole;
+  hole.set_length(inode.released_length());
+  InsertPart(state, inode, hole, begin, end);
   IncreaseGeneration(inode);
 }
 
 void RemoveExtentsFrom(ShardState& state, pb::Inode& inode, uint64_t offset) {
-  RemoveExtents(state, inode, offset, kMaxOffset);
+  RemoveRange(state, inode, offset, kMaxOffset);
+  IncreaseGeneration(inode);
 }
 
 }  // namespace firn::meta

@@ -18,9 +18,13 @@ void OverwriteRange(ShardState& state, pb::Inode& inode, const pb::Extent& exten
 // of the layout swap. The caller then clears released_length and is_released.
 void FillReleasedRange(ShardState& state, pb::Inode& inode, const std::vector<pb::Extent>& extents);
 
-// Remove all extents, or parts of them, in a range or from `offset` on. They change neither the size nor
+// Lowers released_length past the extents that cover its end, so that a file that is overwritten completely no longer
+// counts as released.
+void ShortenReleasedRange(ShardState& state, pb::Inode& inode);
+
+// Make [begin, end) read as zeros, or remove all extents from `offset` on. They change neither the size nor
 // released_length.
-void RemoveExtents(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t end);
+void PunchHole(ShardState& state, pb::Inode& inode, uint64_t begin, uint64_t end);
 void RemoveExtentsFrom(ShardState& state, pb::Inode& inode, uint64_t offset);
 
 }  // namespace firn::meta
