@@ -110,9 +110,8 @@ Fid Client::FindLeasedName(Fid parent, std::string_view name) {
   return entry != nullptr ? entry->fid : 0;
 }
 
-Fid Client::FindCurrentName(Fid parent, std::string_view name) {
-  const LeaseCache::Name* entry = parts_->sessions.GetCache(parent).FindName(parent, name);
-  return entry != nullptr ? entry->fid : 0;
+TimePoint Client::GetNameExpiry(Fid parent, std::string_view name, Fid fid) {
+  return parts_->reader.GetNameExpiry(parent, name, fid, /*is_for_everyone=*/false);
 }
 
 Task<Result<InodeInfo>> Client::LookupPath(const Caller& caller, std::string_view path, Fid start) {

@@ -44,9 +44,9 @@ class Client {
   // The result of Lookup if leases cover it. Sends no request.
   std::optional<InodeInfo> FindCachedEntry(const Caller& caller, Fid parent, std::string_view name);
 
-  // The FID of a name that a lease covers, or 0. Sends no request and checks no permission.
-  Fid FindCurrentName(Fid parent, std::string_view name);
-  // The same without a session lease: a change of the name causes a revocation, unless the leader has changed.
+  // Until when leases guarantee that `name` has `fid`. Sends no request and checks no permission.
+  TimePoint GetNameExpiry(Fid parent, std::string_view name, Fid fid);
+  // The FID of a name whose change causes a revocation unless the leader has changed, or 0. The same applies.
   Fid FindLeasedName(Fid parent, std::string_view name);
 
   // Resolves `path` from the directory `start`. Follows no symbolic link.

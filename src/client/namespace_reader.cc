@@ -9,7 +9,7 @@ namespace firn {
 namespace {
 
 // Every create starts with a lookup of an absent name, and would revoke a LEASE_LIST. So only a name that keeps being
-// looked up in vain gets one.
+// looked up without success gets one.
 constexpr uint32_t kMissesBeforeListLease = 2;
 
 constexpr size_t kMaxConcurrentPrefetches = 32;
@@ -95,11 +95,11 @@ Task<Result<pb::LookupResponse>> NamespaceReader::SendLookup(const Caller& calle
   co_return co_await sessions_.Read(caller, parent, methods::kLookup, request, deadline);
 }
 
-TimePoint NamespaceReader::GetNameExpiry(Fid parent, std::string_view name, Fid fid) {
+TimePoint NamespaceReader::GetNameExpiry(Fid parent, std::string_view name, Fid fid, bool is_for_everyone) {
   LeaseCache& cache = sessions_.GetCache(parent);
   TimePoint permissions_expiry;
   const pb::Attributes* permissions = cache.FindPermissions(parent, &permissions_expiry);
-  if (permissions == nullptr || !IsSearchableByEveryone(*permissions)) return {};
+  if (permissions == nullptr || (is_for_everyone && !IsSearchableByEveryone(*permissions))) return {};
   const LeaseCache::Name* entry = cache.FindName(parent, name);
   return entry != nullptr && entry->fid == fid ? std::min(entry->expiry, permissions_expiry) : TimePoint();
 }

@@ -33,6 +33,9 @@ class NamespaceReader {
   Task<Result<DirectoryPage>> ReadDirectory(const Caller& caller, Fid fid, std::string_view after_name,
                                             Client::Listing listing, uint32_t limit, TimePoint deadline);
 
+  // With `is_for_everyone`, the result is in the past unless every user may search `parent`.
+  TimePoint GetNameExpiry(Fid parent, std::string_view name, Fid fid, bool is_for_everyone = true);
+
   void CancelPrefetches() { prefetches_.CancelAll(); }
 
  private:
@@ -49,7 +52,6 @@ class NamespaceReader {
   // `request` has the options.
   Task<Result<pb::LookupResponse>> SendLookup(const Caller& caller, Fid parent, std::string_view name,
                                               pb::LookupRequest& request, TimePoint deadline);
-  TimePoint GetNameExpiry(Fid parent, std::string_view name, Fid fid);
   Task<Status> FetchMissingAttributes(DirectoryPage& page, TimePoint deadline);
   void PrefetchRemoteSubdirectories(Fid parent, const DirectoryPage& page);
   Task<> PrefetchInode(Fid fid);

@@ -9,20 +9,24 @@
 namespace firn {
 namespace {
 
+bool HasUnknownGroups(const pb::Credentials& caller) {
+  return caller.groups_size() == 1 && caller.groups(0) == kUnknownGroups;
+}
+
 // For a caller who is not the owner. The group bits of the mode are the ACL's mask.
 bool HasAclAccess(const pb::Credentials& caller, const pb::Attributes& attributes, uint32_t access_bits) {
   using enum AclEntry::Tag;
   const auto is_granted = [access_bits](uint32_t bits) { return (bits & access_bits) == access_bits; };
   const uint32_t mask = attributes.mode() >> 3;
-  bool has_matching_group = false;
+  bool may_have_denying_group = false;
   for (const AclEntry& entry : ParseAcl(attributes.access_acl())) {
     if (entry.tag == kUser && entry.id == caller.uid()) return is_granted(entry.access_bits & mask);
     if (entry.tag != kOwningGroup && entry.tag != kGroup) continue;
-    if (!IsGroupMember(caller, entry.tag == kGroup ? entry.id : attributes.gid())) continue;
-    if (is_granted(entry.access_bits & mask)) return true;
-    has_matching_group = true;
+    const bool is_member = IsGroupMember(caller, entry.tag == kGroup ? entry.id : attributes.gid());
+    if (is_member && is_granted(entry.access_bits & mask)) return true;
+    may_have_denying_group |= is_member || (HasUnknownGroups(caller) && !is_granted(entry.access_bits & mask));
   }
-  return !has_matching_group && is_granted(attributes.mode());
+  return !may_have_denying_group && is_granted(attributes.mode());
 }
 
 }  // namespace
@@ -47,6 +51,8 @@ bool HasAccess(const pb::Credentials& caller, const pb::Attributes& attributes, 
     return HasAclAccess(caller, attributes, access_bits);
   } else if (IsGroupMember(caller, attributes.gid())) {
     shift = 3;
+  } else if (HasUnknownGroups(caller) && ((mode >> 3) & access_bits) != access_bits) {
+    return false;
   }
   return ((mode >> shift) & access_bits) == access_bits;
 }

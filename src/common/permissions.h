@@ -11,6 +11,10 @@ inline constexpr uint32_t kReadAccess = 4;
 inline constexpr uint32_t kWriteAccess = 2;
 inline constexpr uint32_t kExecuteAccess = 1;
 
+// As the only supplementary group: the groups are unknown, so HasAccess grants only what it would for any. No gid has
+// this value.
+inline constexpr uint32_t kUnknownGroups = ~uint32_t{0};
+
 inline bool IsSuperuser(const pb::Credentials& caller) { return caller.uid() == 0; }
 bool IsGroupMember(const pb::Credentials& caller, uint32_t gid);
 bool IsOwnerOrSuperuser(const pb::Credentials& caller, const pb::Attributes& attributes);

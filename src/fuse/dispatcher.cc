@@ -69,6 +69,7 @@ void Dispatch(fuse_req_t request, Arguments&&... arguments) {
   handlers->tasks.Spawn(((*handlers).*group.*method)(request, std::forward<Arguments>(arguments)...));
 }
 
+constexpr auto kLookups = &RequestHandlers::lookups;
 constexpr auto kNames = &RequestHandlers::names;
 constexpr auto kRemovals = &RequestHandlers::removals;
 constexpr auto kFiles = &RequestHandlers::files;
@@ -91,7 +92,7 @@ void Forget(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
 void AddNamespaceOperations(fuse_lowlevel_ops& operations) {
   using Names = NamespaceHandlers;
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
-    Dispatch<kNames, &Names::Lookup>(request, MakeKey(parent, name));
+    Dispatch<kLookups, &LookupHandler::Lookup>(request, MakeKey(parent, name));
   };
   operations.getattr = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
     Dispatch<kNames, &Names::GetAttributes>(request, ToNode(node), info != nullptr);
@@ -135,6 +136,7 @@ void AddFileOperations(fuse_lowlevel_ops& operations) {
     Dispatch<kFiles, &FileHandlers::Create>(request, MakeKey(parent, name), mode, *info);
   };
   operations.open = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
+    if (NodeTable::IsAlias(node)) return Dispatch<kLookups, &LookupHandler::RefuseOpen>(request, GetFid(request, node));
     Dispatch<kFiles, &FileHandlers::Open>(request, GetFid(request, node), *info);
   };
   operations.read = [](fuse_req_t request, fuse_ino_t /*node*/, size_t length, off_t offset, fuse_file_info* info) {

@@ -2,6 +2,7 @@
 
 #include "fuse/handlers/directory_handlers.h"
 #include "fuse/handlers/file_handlers.h"
+#include "fuse/handlers/lookup_handler.h"
 #include "fuse/handlers/namespace_handlers.h"
 #include "fuse/handlers/posix_handlers.h"
 #include "fuse/handlers/removal_handlers.h"
@@ -13,14 +14,18 @@ struct RequestHandlers {
   RequestHandlers(MountContext& context, IoctlHandler* ioctl_handler)
       : nodes(context.nodes),
         follower(context),
+        guard(context.client, context.nodes, context.kernel_cache),
+        lookups(context, context.client, context.nodes, context.kernel_cache, context.dentry_mover, guard),
         names(context, follower),
-        removals(context),
+        removals(context.client, context.nodes, context.kernel_cache, guard),
         files(context),
         directories(context, follower, ioctl_handler),
         posix(context) {}
 
   NodeTable& nodes;
   DirectoryFollower follower;
+  LookupGuard guard;
+  LookupHandler lookups;
   NamespaceHandlers names;
   RemovalHandlers removals;
   FileHandlers files;

@@ -9,6 +9,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "fuse/callers/caller_visibility.h"
 #include "fuse/dispatcher.h"
 #include "fuse/request_router.h"
 #include "fuse/threaded_chunk_client.h"
@@ -72,7 +73,7 @@ class MountServer {
         client_(network, options.config, AddObserver(options.client)),
         context_{options.config, absolute(options.mount_point), client_, nodes_, kernel_cache_, page_cache_} {
     if (options.create_ioctl_handler) ioctl_handler_ = options.create_ioctl_handler(client_, network, options.config);
-    network_.SetAgeSource([this] { return context_.lock_queues.GetBacklogAge(GetNow()); });
+    network_.SetAgeSource([this] { return dispatcher_.lock_queues.GetBacklogAge(GetNow()); });
   }
   ~MountServer() {
     network_.SetAgeSource(nullptr);
@@ -134,6 +135,7 @@ Status RunMount(MountOptions options) {
   const UniqueDescriptor signals = CatchTerminationSignals();
   Dispatcher dispatcher{.on_initialized = std::move(options.on_ready), .cache_file_names = options.cache_file_names};
   dispatcher.root_squash = options.config.root_squash;
+  dispatcher.can_inspect_callers = CheckCallerVisibility();
   const Result<SessionPointer> session = MountSession(options.mount_point, dispatcher);
   FIRN_RETURN_IF_ERROR(session);
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session->get()); };

@@ -1,19 +1,22 @@
 """What the kernel caches for a mount never outlives a change: dentries, attributes and pages."""
 
+import contextlib
 import errno
 import os
+import subprocess
 import time
 
 import pytest
 
 from support.errors import get_errno, raises_errno
 from support.files import KIB, MIB
+from support.marks import requires_root
 from support.users import OTHER_USER
 from support.waiting import start_call
 
 pytestmark = pytest.mark.xdist_group("kernel_caches")
 
-# Past the time after a reply in which the mount unhashes a dentry instead of expiring it.
+# Past the time after a reply in which the kernel may not have processed it.
 SETTLE_TIME = 0.15
 
 
@@ -40,6 +43,44 @@ def test_failed_rmdir_leaves_cached_names_revocable(directories):
             (first / str(index)).rmdir()
         (second / str(index)).chmod(0o700)
         assert OTHER_USER.call(get_errno, os.stat, first / f"{index}/child") == errno.EACCES
+
+
+@contextlib.contextmanager
+def bind_mount(source, mount_point):
+    subprocess.run(["mount", "--bind", source, mount_point], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["umount", mount_point], capture_output=True)
+
+
+@requires_root
+def test_failed_rmdir_keeps_the_mounts_below_the_directory(directories, tmp_path):
+    first, second = directories
+    (tmp_path / "marker").touch()
+    with contextlib.ExitStack() as mounts:
+        for index in range(8):  # Some of these are on another shard than their parent.
+            (first / f"{index}/bound").mkdir(parents=True)
+            mounts.enter_context(bind_mount(tmp_path, second / f"{index}/bound"))
+        time.sleep(1.2)  # Each stat below then renews the kernel's dentry just before the rmdir.
+        for index in range(8):
+            (second / f"{index}/bound/marker").stat()
+            with raises_errno(errno.ENOTEMPTY):
+                (first / str(index)).rmdir()
+            assert (second / f"{index}/bound/marker").exists()
+
+
+@requires_root
+def test_denied_lookup_keeps_the_mounts_below_the_directory(directory, tmp_path):
+    """Older kernels drop a dentry after most errors from its revalidation."""
+    (tmp_path / "marker").touch()
+    for name in ("private/job/bound", "private/other"):
+        (directory / name).mkdir(parents=True)
+    (directory / "private").chmod(0o700)
+    with bind_mount(tmp_path, directory / "private/job/bound"):
+        assert OTHER_USER.call(get_errno, os.stat, directory / "private/other") == errno.EACCES
+        assert OTHER_USER.call(get_errno, os.stat, directory / "private/job") in (errno.EACCES, errno.ENOMEM)
+        assert (directory / "private/job/bound/marker").exists()
 
 
 def test_open_descriptor_sees_new_attributes(directories):

@@ -1,6 +1,5 @@
 """POSIX namespace semantics within and across shards, and coherence between mounts."""
 
-import ctypes
 import errno
 import os
 import stat
@@ -10,20 +9,13 @@ import time
 import pytest
 
 from support.errors import get_errno, raises_errno
+from support.rename import rename_noreplace
 from support.waiting import map_in_parallel, start_call
 
 pytestmark = pytest.mark.xdist_group("namespace")
 
 # An inode number is a FID, whose upper bits are its shard.
 SHARD_SHIFT = 48
-AT_FDCWD = -100
-RENAME_NOREPLACE = 1
-LIBC = ctypes.CDLL(None, use_errno=True)
-
-
-def rename_without_replacing(source, target):
-    if LIBC.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), RENAME_NOREPLACE) != 0:
-        raise OSError(ctypes.get_errno(), "renameat2")
 
 
 def create_exclusively(path):
@@ -127,8 +119,8 @@ def test_rename_noreplace(directory_pair):
     (source / "file").write_bytes(b"source")
     (target / "file").write_bytes(b"target")
     with raises_errno(errno.EEXIST):
-        rename_without_replacing(source / "file", target / "file")
-    rename_without_replacing(source / "file", target / "absent")
+        rename_noreplace(source / "file", target / "file")
+    rename_noreplace(source / "file", target / "absent")
     assert [(target / name).read_bytes() for name in ("file", "absent")] == [b"target", b"source"]
 
 
@@ -199,7 +191,7 @@ def test_exactly_one_concurrent_rename_noreplace_succeeds(directories):
             (directory / f"{index}.{mount_index}").mkdir()
             (directory / f"{index}.{mount_index}/file").touch()
             renames.append((directory / f"{index}.{mount_index}/file", directory / str(index)))
-        results = map_in_parallel(lambda paths: get_errno(rename_without_replacing, *paths), renames)
+        results = map_in_parallel(lambda paths: get_errno(rename_noreplace, *paths), renames)
         assert sorted(results) == [0, errno.EEXIST]
 
 
@@ -304,3 +296,20 @@ def test_recursive_removal_stays_inside_tree(shared_cluster, directories, uses_f
     assert not any((directory / "tree").exists() for directory in directories)
     assert (second / "outside/file").read_bytes() == b"kept"
     assert (second / "outside/file").stat().st_nlink == 1
+
+
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["same_mount", "other_mount"])
+@pytest.mark.parametrize("operation", ["rename", "rmdir"])
+def test_open_directory_has_no_links_after_its_removal(directories, operation, mount_index):
+    for name in ("source", "target"):
+        (directories[0] / name).mkdir(0o750)
+    descriptor = os.open(directories[0] / "target", os.O_RDONLY)
+    before = os.fstat(descriptor)
+    parent = directories[mount_index]
+    if operation == "rename":
+        os.rename(parent / "source", parent / "target")
+    else:
+        os.rmdir(parent / "target")
+    after = os.fstat(descriptor)
+    os.close(descriptor)
+    assert (after.st_nlink, after.st_ino, after.st_mode) == (0, before.st_ino, before.st_mode)

@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from support.errors import get_errno, raises_errno
+from support.rename import rename_noreplace
 
 UNLINK_AT_IDLE_PRIORITY = (
     "import os, sys; os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0)); os.unlink(sys.argv[1]); os._exit(0)"
@@ -54,6 +55,32 @@ def test_only_one_of_two_equal_renames_succeeds(directories, has_target):
         successes = race(lambda: claim_job(directories[0], 0), lambda delay=delay: claim_job(directories[1], delay))
         assert successes.count(True) == 1, f"round {index}"
         (directories[0] / "claimed/job").unlink()
+
+
+@pytest.mark.parametrize("target_name", ["renamed", "claimed/job"])
+@pytest.mark.parametrize("is_same_inode", [True, False], ids=["same_inode", "new_inode"])
+def test_rename_noreplace_reports_no_target_that_appeared_after_the_source_had_gone(
+    directories, target_name, is_same_inode
+):
+    first, second = directories[:2]
+    for name in ("queued", "claimed"):
+        (first / name).mkdir()
+
+    def move_source():
+        if is_same_inode:
+            os.rename(first / "queued/job", first / target_name)
+        else:
+            os.unlink(first / "queued/job")
+            (first / target_name).touch()
+
+    def claim_job(delay):
+        time.sleep(delay)
+        rename_noreplace(second / "queued/job", second / target_name)
+
+    for index in range(200):
+        (first / "queued/job").touch()
+        assert race(move_source, partial(claim_job, index % 40 * 0.0001)).count(True) == 1, f"round {index}"
+        (first / target_name).unlink()
 
 
 def race_escape_with_replacement(directories, index, create_inode, open_flags, delay):

@@ -1,13 +1,18 @@
 """The 30 s bound at its worst: calls in one directory queue on a kernel lock that the mount cannot see."""
 
+import collections
+import contextlib
 import errno
 import os
+import signal
+import threading
+import time
 from pathlib import Path
 
 import pytest
 
 from support.errors import get_errno
-from support.waiting import call_within, map_in_parallel
+from support.waiting import call_within, map_in_parallel, start_call
 
 CALL_TIMEOUT = 30
 CALLER_COUNT = 200
@@ -84,3 +89,61 @@ def test_every_caller_gets_answer_on_slow_disks(cluster, disk_faults):
     assert errno.ETIMEDOUT not in error_numbers, "a majority was reachable, so each outcome must be definite"
     assert_outcomes_match(second, error_numbers)
     cluster.assert_fsck_passes()
+
+
+@contextlib.contextmanager
+def throttle_metadata_servers(cluster, stop_duration, run_duration):
+    """Stops and continues the servers in a cycle, so that they are slow but miss no heartbeat."""
+    pids = [process.pid for process in cluster.list_processes("meta")]
+    is_done = threading.Event()
+
+    def run_cycles():
+        while not is_done.is_set():
+            for signal_number, duration in ((signal.SIGSTOP, stop_duration), (signal.SIGCONT, run_duration)):
+                for pid in pids:
+                    os.kill(pid, signal_number)
+                time.sleep(duration)
+
+    cycles = start_call(run_cycles)
+    try:
+        yield
+    finally:
+        is_done.set()
+        cycles.result()
+
+
+def test_concurrent_lookups_on_slow_servers_cause_no_failure(cluster):
+    """Thread 0 is idle until the others have kept the directory busy for longer than any call may queue."""
+    directory = cluster.mounts[0]
+    end_time = time.monotonic() + 14
+
+    def make_calls(index):
+        time.sleep(index * 0.013 or 12)
+        outcomes = collections.Counter()
+        while (now := time.monotonic()) < end_time:
+            outcomes[get_errno(os.stat if index else os.unlink, directory / f"absent-{index}-{now}")] += 1
+        return outcomes
+
+    with throttle_metadata_servers(cluster, 0.1, 0.002):
+        outcomes = sum(map_in_parallel(make_calls, range(9)), collections.Counter())
+    assert set(outcomes) == {errno.ENOENT}, outcomes
+
+
+@pytest.mark.parametrize("operation", ["rename", "unlink"])
+def test_calls_that_end_after_a_slow_lookup_return_in_time(cluster, operation):
+    """The lookups hold the rename lock or the directory's, and no later request shows that."""
+    root = cluster.mounts[0]
+    caller_count = 400
+    for index in range(caller_count if operation == "rename" else 0):
+        (root / str(index)).mkdir()
+    time.sleep(4)  # The leases on the new directories expire.
+
+    def make_timed_call(index):
+        if operation == "rename":
+            return call_within(CALL_TIMEOUT, get_errno, os.rename, root / f"{index}/absent", root / f"target{index}")
+        return call_within(CALL_TIMEOUT, get_errno, os.unlink, root / f"absent{index}")
+
+    with throttle_metadata_servers(cluster, 0.15, 0.002):
+        error_numbers = map_in_parallel(make_timed_call, range(caller_count), caller_count)
+    assert errno.ENOENT in error_numbers
+    assert set(error_numbers) <= {errno.ENOENT, errno.EAGAIN}

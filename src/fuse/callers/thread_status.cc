@@ -6,7 +6,10 @@
 
 #include <csignal>
 #include <cstdint>
+#include <cstdio>
+#include <iterator>
 #include <optional>
+#include <sstream>
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -48,6 +51,47 @@ Task<SystemCall> PollSystemCall(pid_t thread, bool uses_worker) {
 
 }  // namespace
 
+bool SystemCall::IsRename() const {
+#ifdef SYS_rename
+  if (number == SYS_rename) return true;
+#endif
+  return number == SYS_renameat || number == SYS_renameat2;
+}
+
+bool SystemCall::IsRenameNoReplace() const { return number == SYS_renameat2 && (arguments[4] & RENAME_NOREPLACE) != 0; }
+
+bool SystemCall::IsRemoval() const {
+#ifdef SYS_unlink
+  if (number == SYS_unlink || number == SYS_rmdir) return true;
+#endif
+  return number == SYS_unlinkat || IsRename();
+}
+
+bool SystemCall::LocksParent() const {
+  switch (number) {
+#ifdef SYS_open
+    case SYS_open:
+      return (arguments[1] & O_CREAT) != 0;
+    case SYS_creat:
+    case SYS_mkdir:
+    case SYS_mknod:
+    case SYS_link:
+    case SYS_symlink:
+#endif
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_linkat:
+    case SYS_symlinkat:
+    case SYS_bind:
+    case SYS_openat2:  // Its flags are not in a register.
+      return true;
+    case SYS_openat:
+      return (arguments[2] & O_CREAT) != 0;
+    default:
+      return IsRemoval();
+  }
+}
+
 Task<SystemCall> ReadSystemCall(pid_t thread) { return PollSystemCall(thread, /*uses_worker=*/false); }
 
 bool HasTerminationSignalInStatus(std::string_view status) {
@@ -72,14 +116,12 @@ Task<std::optional<std::pair<PathArgument, PathArgument>>> ReadRenameArguments(p
                       PathArgument{static_cast<int>(arguments[2]), arguments[3]});
 }
 
-Task<bool> IsRenaming(pid_t thread) { co_return (co_await ReadRenameArguments(thread)).has_value(); }
-
-Task<bool> IsRemoving(pid_t thread) {
-  const int number = (co_await ReadSystemCall(thread)).number;
-#ifdef SYS_unlink
-  if (number == SYS_unlink) co_return true;
-#endif
-  co_return number == SYS_unlinkat || co_await IsRenaming(thread);
+std::optional<std::vector<uint32_t>> ReadGroups(pid_t thread) {
+  const std::string status = ReadProcFile(thread, "status");
+  const std::vector<std::string> parts = absl::StrSplit(status, "\nGroups:\t");
+  if (parts.size() != 2) return std::nullopt;
+  std::istringstream line(parts[1].substr(0, parts[1].find('\n')));
+  return std::vector<uint32_t>(std::istream_iterator<uint32_t>(line), {});
 }
 
 Task<bool> IsEnteringPath(pid_t thread) {
@@ -106,13 +148,9 @@ Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
   co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.arguments[2]) : std::nullopt;
 }
 
-Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread) {
-  return RunBlocking([thread]() -> std::optional<uint64_t> {
-    // `status` does not wait for an execve, whose flush may be waiting for the revocation that waits for this result.
-    if (ReadProcFile(thread, "status").find("\nState:\tR") == std::string::npos) return std::nullopt;
-    const std::optional<TaskStat> stat = ParseTaskStat(ReadProcFile(thread, "stat"));
-    return stat && stat->state == 'R' ? std::optional(stat->user_ticks + stat->system_ticks) : std::nullopt;
-  });
+Task<bool> MayBeRunnable(pid_t thread, TimePoint deadline) {
+  const auto status = co_await RunBlockingUntil(deadline, [thread] { return ReadProcFile(thread, "status"); });
+  co_return !status || status->find("\nState:\tR") != std::string::npos;
 }
 
 Task<SystemCall> ReadSystemCallOnWorker(pid_t thread) { return PollSystemCall(thread, /*uses_worker=*/true); }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/time.h"
 #include "io/task.h"
@@ -14,7 +15,7 @@
 //
 // The event loop may read these files only while that thread waits for its reply. Otherwise the read can wait for this
 // mount: `syscall` and `stat` for an execve that flushes a file, and `status` for the writeback of the mappings of a
-// process that exits. GetCpuTicksIfRunnable, ReadSystemCallOnWorker and HasPendingSignal use a worker, and suit any
+// process that exits. MayBeRunnable, ReadSystemCallOnWorker and HasPendingSignal use a worker, and suit any
 // thread.
 namespace firn {
 
@@ -25,6 +26,14 @@ struct SystemCall {
 
   int number = kUnreadable;
   std::array<uint64_t, 6> arguments = {};
+
+  bool IsUnknown() const { return number == kUnreadable || number == kRunning; }
+  bool IsRename() const;
+  bool IsRenameNoReplace() const;
+  // A rename, unlink or rmdir.
+  bool IsRemoval() const;
+  // Whether the call looks up its last name under the exclusive lock of the parent.
+  bool LocksParent() const;
 };
 
 // The system call in which the thread is blocked.
@@ -36,13 +45,10 @@ bool HasTerminationSignal(pid_t thread);
 // The same from the text of /proc/PID/status.
 bool HasTerminationSignalInStatus(std::string_view status);
 
-// Whether the thread is blocked in a rename system call. False if that is unknown.
-Task<bool> IsRenaming(pid_t thread);
+// The supplementary groups. Unset if they are unknown.
+std::optional<std::vector<uint32_t>> ReadGroups(pid_t thread);
 
-// The same for a rename or an unlink.
-Task<bool> IsRemoving(pid_t thread);
-
-// The same for a chdir or an open.
+// Whether the thread is blocked in a chdir or an open. False if that is unknown.
 Task<bool> IsEnteringPath(pid_t thread);
 
 // Whether the thread runs a request of Linux AIO or io_uring. False if that is unknown.
@@ -61,8 +67,8 @@ Task<std::optional<std::pair<PathArgument, PathArgument>>> ReadRenameArguments(p
 // The length of the write(2) or pwrite(2) in which the thread is blocked. Unset for other calls, or if it is unknown.
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread);
 
-// The CPU time of the thread in clock ticks, if it is running or waiting for a CPU. Unset otherwise, or if unknown.
-Task<std::optional<uint64_t>> GetCpuTicksIfRunnable(pid_t thread);
+// False if the thread sleeps or is gone, and that is known by `deadline`.
+Task<bool> MayBeRunnable(pid_t thread, TimePoint deadline);
 
 // As ReadSystemCall, for a thread that may not be waiting for a reply.
 Task<SystemCall> ReadSystemCallOnWorker(pid_t thread);

@@ -15,22 +15,25 @@ constexpr size_t kCheckBatchSize = 256;
 }  // namespace
 
 DirectoryFollower::DirectoryFollower(MountContext& context)
-    : context_(context), client_(context.client), nodes_(context.nodes), uses_(context.directory_uses) {
-  context_.kernel_cache.SetNameObserver([this](const EntryKey& name) {
-    if (checked_names_.contains(name)) has_revoked_name_.Set(true);
-  });
+    : context_(context),
+      client_(context.client),
+      nodes_(context.nodes),
+      uses_(context.directory_uses),
+      observer_(context.kernel_cache, [this](const EntryKey& name, bool /*is_own_change*/) {
+        if (checked_names_.contains(name)) has_revoked_name_.Set(true);
+      }) {
   checker_.Spawn(CheckUsedDirectories());
 }
 
 Task<bool> DirectoryFollower::RedirectToUsedNode(Request& request, Node node) {
-  const pid_t thread = request.GetThread();
-  // The kernel repeats a call only once.
-  const bool is_repeat = redirected_threads_.Find(thread) != nullptr || context_.stale_retries.IsRetrying(thread);
-  redirected_threads_.Erase(thread);
-  const Node used_node = is_repeat || uses_.IsUsed(node) ? 0 : uses_.FindOtherUsedNode(node);
-  if (used_node == 0 || !co_await IsEnteringPath(thread) || !co_await FollowDirectory(used_node)) co_return false;
-  redirected_threads_.Update(thread);
-  context_.stale_retries.Reply(request, pb::STALE);
+  CallRecord& call = request.GetCall();
+  // The kernel retries a call only once.
+  const bool is_retry = std::exchange(call.is_redirected, false) || call.MayBeInInodeRetry();
+  const Node used_node = is_retry || uses_.IsUsed(node) ? 0 : uses_.FindOtherUsedNode(node);
+  if (used_node == 0 || !co_await IsEnteringPath(call.GetThread()) || !co_await FollowDirectory(used_node))
+    co_return false;
+  call.is_redirected = true;
+  request.ReplyToInodeRequest(pb::STALE);
   co_return true;
 }
 
@@ -47,7 +50,7 @@ Task<> DirectoryFollower::CheckUsedDirectories() {
       if (++check_count % kCheckBatchSize == 0) co_await Sleep(1ms);
       if (!uses_.IsUnhashed(node) && !co_await HasMoved(node, current_nodes)) continue;
       if (!uses_.IsUsed(node) || co_await IsNameTaken(node, current_nodes)) continue;
-      // The second check takes note of the new names.
+      // The second check records the new names.
       if (co_await FollowDirectory(node)) co_await HasMoved(node, current_nodes);
     }
   }

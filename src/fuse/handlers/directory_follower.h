@@ -4,7 +4,6 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "client/expiring_map.h"
 #include "fuse/handlers/mount_context.h"
 #include "io/future.h"
 #include "io/task_scope.h"
@@ -18,7 +17,6 @@ class DirectoryFollower {
  public:
   explicit DirectoryFollower(MountContext& context);
   DirectoryFollower(const DirectoryFollower&) = delete;
-  ~DirectoryFollower() { context_.kernel_cache.SetNameObserver({}); }
 
   // For a request with which a thread may begin to use `node`. If another node of that directory is in use, it moves
   // that one to the path, replies ESTALE and returns true. The kernel then repeats the call, so that all processes
@@ -27,8 +25,6 @@ class DirectoryFollower {
 
  private:
   static constexpr Duration kMoveTimeout = 1s;
-  static constexpr Duration kMaxCallDuration = 60s;
-  static constexpr size_t kMaxThreadCount = 4096;
 
   Task<> CheckUsedDirectories();
   // Whether the names above `node` no longer lead to it. False if that is unknown. `current_nodes` caches the results.
@@ -50,7 +46,7 @@ class DirectoryFollower {
   absl::flat_hash_set<EntryKey> checked_names_;  // Those of the last check, by FID.
   Future<bool> has_revoked_name_;
   absl::flat_hash_map<Node, Future<bool>> running_moves_;
-  ExpiringMap<pid_t, bool> redirected_threads_{kMaxThreadCount, kMaxCallDuration};
+  KernelCache::NameObserver observer_;
   TaskScope moves_;
   TaskScope checker_;
 };

@@ -21,9 +21,9 @@ Task<> DirectoryHandlers::Open(fuse_req_t handle, Node node, fuse_file_info info
   const Status status = co_await context_.client.CheckAccess(request.GetCaller(), fid, kReadAccess);
   // The kernel does not repeat a call twice, and ENOENT would be wrong if a rename has replaced the directory. So the
   // call takes effect at its lookup, and opens a directory that is now removed and shows no entry.
-  const bool is_replaced = status.code() == pb::STALE && context_.stale_retries.IsRetrying(request.GetThread()) &&
+  const bool is_replaced = status.code() == pb::STALE && request.GetCall().MayBeInInodeRetry() &&
                            co_await IsNameInUse(context_, request.GetCaller(), node);
-  if (!status.ok() && !is_replaced) co_return context_.stale_retries.ReplyToPathRequest(request, status);
+  if (!status.ok() && !is_replaced) co_return request.ReplyToPathRequest(status);
   if (!is_replaced && co_await follower_.RedirectToUsedNode(request, node)) co_return;
   info.fh = ++last_handle_;
   streams_[info.fh] =
@@ -36,13 +36,12 @@ Task<> DirectoryHandlers::Read(fuse_req_t handle, Node node, uint64_t directory,
                                bool include_attributes) {
   const std::shared_ptr<DirectoryStream> stream = streams_.at(directory);
   Request request(handle, "readdir", stream->GetFid());
-  request.HoldLocks(context_.lock_queues, {stream->GetFid()}, /*is_exclusive=*/false);
+  request.HoldLocks({stream->GetFid()}, LockMode::kShared);
   const auto listing = include_attributes ? Client::Listing::kPrefetch : Client::Listing::kLazyPrefetch;
   const auto entries = co_await stream->Read(offset, listing, request.GetCaller().timeout);
   // The kernel too answers ENOENT for a removed directory, and libc takes that for its end.
   if (!entries.ok()) co_return request.Reply(entries.code() == pb::STALE ? pb::NOT_FOUND : entries.status());
 
-  if (include_attributes) context_.kernel_cache.BeginReply(request.GetThread());
   std::vector<char> buffer(max_size);
   size_t size = 0;
   for (const DirectoryStream::Entry& entry : *entries) {
@@ -68,7 +67,7 @@ size_t DirectoryHandlers::AddEntry(Request& request, Node parent, const Director
     // The page may be old, so the attributes come from the lease cache.
     const auto inode = context_.client.FindCachedEntry(request.GetCaller(), context_.nodes.GetFid(parent), entry.name);
     if (inode && inode->attributes.fid() == entry.fid && !context_.NeedsPreparation(*inode)) {
-      parameters = context_.MakeEntry({parent, entry.name}, *inode);
+      parameters = context_.MakeEntry(request.GetCall(), {parent, entry.name}, *inode);
     }
     size = fuse_add_direntry_plus(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters,
                                   offset);

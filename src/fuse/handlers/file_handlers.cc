@@ -92,20 +92,20 @@ Task<> FileHandlers::CloseFile(FileHandle file) {
 Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info) {
   const Fid parent = context_.nodes.GetFid(key.first);
   Request request(handle, "create", parent);
-  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  request.HoldLocks({parent}, LockMode::kExclusive);
   Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, key.second, mode, info.flags);
   if (!file.ok()) co_return request.Reply(file.status());
   const Status status = co_await AddFile(request, *file, info, ReplyKind::kCreate);
   if (!status.ok()) co_return request.Reply(status);
-  const fuse_entry_param entry = context_.MakeEntry(key, InodeInfo{.attributes = file->attributes});
+  const fuse_entry_param entry = context_.MakeEntry(request.GetCall(), key, InodeInfo{.attributes = file->attributes});
   if (fuse_reply_create(request.TakeHandle(), &entry, &info) != 0) co_await CloseFile(file->handle);
 }
 
 Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   Request request(handle, "open", fid);
-  if ((info.flags & O_TRUNC) != 0) request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  if ((info.flags & O_TRUNC) != 0) request.HoldLocks({fid}, LockMode::kExclusive);
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
-  if (!file.ok()) co_return context_.stale_retries.Reply(request, file.status());
+  if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());
 
   if (context_.config.restore_on_open && file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY) {
     const std::optional<Status> restored = co_await request.RunInterruptibly(client_.WaitUntilResident(file->handle),

@@ -39,7 +39,7 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
   if (info.writepage != 0) {
     status = co_await WriteDirtyPages(info.fh, offset, data);
   } else {
-    request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+    request.HoldLocks({fid}, LockMode::kExclusive);
     client_.SetWriter(info.fh, request.GetCaller());
     if (!request.IsRejected()) status = co_await WriteData(request, info, offset, data);
     if (!status.ok()) context_.page_cache.RecordFailedWrite(fid);

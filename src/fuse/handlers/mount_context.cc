@@ -44,9 +44,9 @@ Task<Status> MountContext::PrepareReply(InodeInfo& inode, ReplyKind kind, pid_t 
   return page_cache.PrepareReply(inode.attributes, kind, thread);
 }
 
-fuse_entry_param MountContext::MakeEntry(const EntryKey& key, const InodeInfo& inode, pid_t thread) {
+fuse_entry_param MountContext::MakeEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode) {
   const Fid fid = inode.attributes.fid();
-  const Node node = S_ISDIR(inode.attributes.mode()) ? dentry_mover.AddDirectory(thread, key, fid) : fid;
+  const Node node = S_ISDIR(inode.attributes.mode()) ? dentry_mover.AddDirectory(call.GetThread(), key, fid) : fid;
   fuse_entry_param entry = {};
   entry.ino = ToNodeId(node);
   entry.attr = ToStat(inode.attributes);
@@ -56,15 +56,15 @@ fuse_entry_param MountContext::MakeEntry(const EntryKey& key, const InodeInfo& i
   // A cached alias would hide the name from DentryMover.
   const bool is_temporary = S_ISDIR(inode.attributes.mode()) && directory_uses.FindOtherUsedNode(node) != 0;
   if (!is_temporary && !IsOpenedByKernel(inode.attributes.mode())) {
-    entry.entry_timeout = kernel_cache.GrantEntry(key, inode);
+    entry.entry_timeout = kernel_cache.GrantEntry(call, key, inode);
   }
-  if (entry.entry_timeout > 0) rename_loops.RecordCachedEntry(key.first);
+  nodes.RecordStatus(node, entry.attr);
   return entry;
 }
 
 Task<> MountContext::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode) {
   if (!inode.ok()) {
-    dentries.RecordLookup(request.GetThread(), {.key = std::move(key)});
+    request.GetCall().RecordLookup({.key = std::move(key)});
     co_return request.Reply(inode.status());
   }
   if (IsOpenedByKernel(inode->attributes.mode()) && request.IsLookup()) {
@@ -73,11 +73,15 @@ Task<> MountContext::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo
   }
   const ReplyKind kind = request.IsLookup() ? ReplyKind::kLookup : ReplyKind::kLocked;
   if (NeedsPreparation(*inode, kind)) std::ignore = co_await PrepareReply(*inode, kind, request.GetThread());
-  kernel_cache.BeginReply(request.GetThread());
-  const fuse_entry_param entry = MakeEntry(key, *inode, request.GetThread());
+  const fuse_entry_param entry = MakeEntry(request.GetCall(), key, *inode);
   const Node node = ToNode(entry.ino);
-  dentries.RecordLookup(request.GetThread(), {std::move(key), node, inode->attributes.fid(),
-                                              S_ISDIR(inode->attributes.mode()) ? 0 : inode->attributes.link_count()});
+  const pb::Attributes& attributes = inode->attributes;
+  const bool is_leased = client.FindLeasedName(nodes.GetFid(key.first), key.second) == attributes.fid();
+  request.GetCall().RecordLookup({.key = std::move(key),
+                                  .node = node,
+                                  .fid = attributes.fid(),
+                                  .file_link_count = S_ISDIR(attributes.mode()) ? 0 : attributes.link_count(),
+                                  .leased_time = is_leased ? GetNow() : TimePoint()});
   if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes.Forget(node, 1);
 }
 
@@ -87,18 +91,18 @@ void MountContext::ReplyPlaceholder(Request& request, EntryKey key, const pb::At
   entry.ino = ToNodeId(node);
   entry.attr = ToStat(attributes);
   entry.attr.st_nlink = 1;
-  dentries.RecordLookup(request.GetThread(), {.key = std::move(key), .node = node});
+  request.GetCall().RecordLookup({.key = std::move(key), .node = node});
   if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes.Forget(node, 1);
 }
 
 Task<> MountContext::ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode, ReplyKind kind) {
-  if (!inode.ok()) co_return stale_retries.Reply(request, inode.status());
+  if (!inode.ok()) co_return request.ReplyToInodeRequest(inode.status());
   if (NeedsPreparation(*inode, kind)) {
     const Status status = co_await PrepareReply(*inode, kind, request.GetThread());
     if (!status.ok()) co_return request.ReplyToDataRequest(status);
   }
   const struct stat status = ToStat(inode->attributes);
-  kernel_cache.BeginReply(request.GetThread());
+  nodes.RecordStatus(node, status);
   fuse_reply_attr(request.TakeHandle(), &status, NodeTable::IsAlias(node) ? 0 : kernel_cache.GrantAttributes(*inode));
 }
 

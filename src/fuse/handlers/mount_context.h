@@ -1,15 +1,11 @@
 #pragma once
 
 #include "client/client.h"
-#include "fuse/callers/thread_status.h"
 #include "fuse/handlers/request.h"
-#include "fuse/handlers/stale_retries.h"
 #include "fuse/kernel/dentry_mover.h"
-#include "fuse/kernel/dentry_tracker.h"
 #include "fuse/kernel/directory_uses.h"
 #include "fuse/kernel/kernel_cache.h"
 #include "fuse/kernel/page_cache.h"
-#include "fuse/kernel/rename_loop_guard.h"
 
 namespace firn {
 
@@ -27,10 +23,6 @@ struct MountContext {
   NodeTable& nodes;
   KernelCache& kernel_cache;
   PageCache& page_cache;
-  LockQueueMonitor lock_queues{GetThreadAge};
-  StaleRetries stale_retries{client};
-  DentryTracker dentries;
-  RenameLoopGuard rename_loops{client, nodes, dentries};
   DentryMover dentry_mover{nodes};
   DirectoryUses directory_uses{nodes};
 
@@ -40,11 +32,11 @@ struct MountContext {
   }
   Task<Status> PrepareReply(InodeInfo& inode, ReplyKind kind, pid_t thread);
 
-  // Follows KernelCache::BeginReply, unless `inode` has no lease. The reply must be sent without suspending.
-  fuse_entry_param MakeEntry(const EntryKey& key, const InodeInfo& inode, pid_t thread = 0);
+  // The reply must be sent without suspending.
+  fuse_entry_param MakeEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode);
 
   Task<> ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode);
-  // Shows `attributes` under a node of their own; see DentryTracker.
+  // Shows `attributes` under a node of their own; see LookupGuard.
   void ReplyPlaceholder(Request& request, EntryKey key, const pb::Attributes& attributes);
   Task<> ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode, ReplyKind kind);
 };

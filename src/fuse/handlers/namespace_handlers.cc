@@ -10,7 +10,6 @@ namespace {
 
 constexpr uint64_t kStatisticsBlockSize = 4096;
 constexpr uint64_t kFreeInodeCount = uint64_t{1} << 40;
-constexpr Duration kEmptinessCheckTimeout = 1s;
 
 // Times outside the years 1678 to 2261 are clamped, as on other file systems with a limited range.
 WallTime ToWallTime(const timespec& time) {
@@ -41,69 +40,16 @@ Result<InodeInfo> ToUnleasedInode(Result<pb::Attributes> attributes) {
 
 }  // namespace
 
-Task<> NamespaceHandlers::Lookup(fuse_req_t handle, EntryKey key) {
-  const Fid parent = context_.nodes.GetFid(key.first);
-  Request request(handle, "lookup", parent);
-  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/false);
-  const pid_t thread = request.GetThread();
-  if (context_.dentry_mover.IsOwnThread(thread)) co_return co_await LookupForDentryMover(request, std::move(key));
-  auto action = RenameLoopGuard::Action::kNone;
-  if (context_.rename_loops.RecordLookup(thread, key))
-    action = co_await context_.rename_loops.ChooseAction(thread, key);
-  if (action == RenameLoopGuard::Action::kRetry) co_return request.ReplyErrno(ESTALE);
-  const bool is_retried_name = context_.dentries.FindRetry(thread, key.second) != nullptr;
-  if (is_retried_name) co_await context_.kernel_cache.PrepareToEndGrant(key, thread);
-  Result<InodeInfo> inode = MapRemovedParent(co_await context_.stale_retries.Lookup(request, parent, key.second));
-  if (inode.ok() && is_retried_name) inode->name_expiry = {};
-  if (auto check = inode.ok() ? CheckForPlaceholder(thread, key, inode->attributes, action) : std::nullopt) {
-    if (co_await *check) co_return context_.ReplyPlaceholder(request, std::move(key), inode->attributes);
-    inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
-  }
-  co_await context_.ReplyEntry(request, std::move(key), std::move(inode));
-}
-
-// Needs no permission, follows no symbolic link, and lets the kernel cache nothing.
-Task<> NamespaceHandlers::LookupForDentryMover(Request& request, EntryKey key) {
-  Caller superuser;
-  superuser.timeout = request.GetCaller().timeout;
-  Result<InodeInfo> inode =
-      co_await client_.LookupForTraversal(superuser, context_.nodes.GetFid(key.first), key.second);
-  if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};
-  if (inode.ok() && !S_ISDIR(inode->attributes.mode())) co_return request.ReplyErrno(ENOTDIR);
-  co_await context_.ReplyEntry(request, std::move(key), std::move(inode));
-}
-
-std::optional<Task<bool>> NamespaceHandlers::CheckForPlaceholder(pid_t thread, const EntryKey& key,
-                                                                 const pb::Attributes& attributes,
-                                                                 RenameLoopGuard::Action action) {
-  const DentryTracker::Change* retry = context_.dentries.FindRetry(thread, key.second);
-  const bool is_removed_name = retry != nullptr && retry->removed == key;
-  if (S_ISDIR(attributes.mode())) {
-    const bool is_own_target = is_removed_name && retry->source && context_.nodes.IsSameName(*retry->source, key);
-    if (is_own_target || action == RenameLoopGuard::Action::kPlaceholder) return IsRenaming(thread);
-    const bool is_target = action == RenameLoopGuard::Action::kPlaceholderIfEmpty || (is_removed_name && retry->source);
-    return is_target ? std::optional(IsReplacingDirectory(thread, key.second, attributes.fid())) : std::nullopt;
-  }
-  if (is_removed_name) return IsRemoving(thread);
-  if (context_.dentries.WasSeenUnderOtherName(thread, key, attributes.fid())) return IsRenaming(thread);
-  return std::nullopt;
-}
-
-// getcwd does not work in a directory whose dentry a placeholder has replaced. So one that will stay gets none.
-Task<bool> NamespaceHandlers::IsReplacingDirectory(pid_t thread, std::string name, Fid directory) {
-  if (!co_await IsRenaming(thread)) co_return false;
-  Caller superuser;
-  superuser.timeout = kEmptinessCheckTimeout;
-  const auto page = co_await client_.ReadDirectory(superuser, directory, "", Client::Listing::kNames, /*limit=*/1);
-  if (!page.ok() || page->entries.empty()) co_return true;
-  if (DentryTracker::Change* retry = context_.dentries.FindRetry(thread, name)) retry->non_empty_target = directory;
-  co_return false;
-}
-
 Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Node node, bool has_open_file) {
   const Fid fid = context_.nodes.GetFid(node);
   Request request(handle, "getattr", fid);
   Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), fid);
+  if (const struct stat* last_status = inode.code() == pb::STALE ? context_.nodes.FindStatus(node) : nullptr) {
+    struct stat status = *last_status;  // A removed directory can still be open, or a working directory.
+    status.st_nlink = 0;
+    fuse_reply_attr(request.TakeHandle(), &status, /*attr_timeout=*/0);
+    co_return;
+  }
   // A read that reaches the end of the file asks for the size, and fails with the error of this request.
   if (has_open_file && inode.code() == pb::UNAVAILABLE) co_return request.ReplyToDataRequest(inode.status());
   co_await context_.ReplyAttributes(request, node, std::move(inode),
@@ -114,14 +60,14 @@ Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Node node, struct sta
                                         bool has_open_file) {
   const Fid fid = context_.nodes.GetFid(node);
   Request request(handle, "setattr", fid);
-  request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  request.HoldLocks({fid}, LockMode::kExclusive);
   pb::SetAttributes change = ToChange(fid, values, selected_fields);
   change.set_is_open_for_writing(has_open_file && change.has_size());
   // After a failed O_DIRECT, AIO or io_uring write the kernel truncates the file to the size that it has cached, which
   // would remove what other mounts have added. It ignores this error.
   const bool follows_failed_write = change.has_size() && context_.page_cache.RecordTruncate(fid);
   if (follows_failed_write && co_await MayBeWriting(request.GetThread())) co_return request.ReplyErrno(EIO);
-  KernelCache::Suspension suspension(context_.kernel_cache, request.GetThread());
+  KernelCache::Suspension suspension(context_.kernel_cache, request.GetCall());
   suspension.AddPermissions(fid, change.has_mode() && (change.mode() & kSearchBits) != kSearchBits);
   if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();
   const ReplyKind kind = change.has_size() ? ReplyKind::kTruncate : ReplyKind::kLocked;
@@ -142,7 +88,7 @@ Task<> NamespaceHandlers::CheckAccess(fuse_req_t handle, Node node, int access_b
     if (co_await follower_.RedirectToUsedNode(request, node)) co_return;
     context_.directory_uses.RecordSearchAccess(thread, node);
   }
-  context_.stale_retries.Reply(request, status);
+  request.ReplyToInodeRequest(status);
 }
 
 Task<> NamespaceHandlers::ReadSymlink(fuse_req_t handle, Fid fid) {
@@ -170,7 +116,7 @@ Task<> NamespaceHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, d
   const Fid parent = context_.nodes.GetFid(key.first);
   const std::string& name = key.second;
   Request request(handle, S_ISDIR(mode) ? "mkdir" : S_ISLNK(mode) ? "symlink" : "mknod", parent);
-  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  request.HoldLocks({parent}, LockMode::kExclusive);
   const Caller& caller = request.GetCaller();
   Task<Result<pb::Attributes>> creation = S_ISDIR(mode)   ? client_.CreateDirectory(caller, parent, name, mode)
                                           : S_ISLNK(mode) ? client_.CreateSymlink(caller, parent, name, target)
@@ -182,9 +128,9 @@ Task<> NamespaceHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, d
 Task<> NamespaceHandlers::Link(fuse_req_t handle, Fid fid, EntryKey key) {
   const Fid parent = context_.nodes.GetFid(key.first);
   Request request(handle, "link", parent);
-  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  request.HoldLocks({parent}, LockMode::kExclusive);
   Result<pb::Attributes> attributes = co_await client_.Link(request.GetCaller(), fid, parent, key.second);
-  if (attributes.code() == pb::STALE) co_return context_.stale_retries.ReplyToPathRequest(request, attributes.status());
+  if (attributes.code() == pb::STALE) co_return request.ReplyToPathRequest(attributes.status());
   co_await context_.ReplyEntry(request, key, ToUnleasedInode(std::move(attributes)));
 }
 

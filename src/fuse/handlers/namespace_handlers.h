@@ -5,13 +5,12 @@
 
 namespace firn {
 
-// Serves the requests that read or add names, and those on attributes. The parameters are those of fuse_lowlevel_ops.
+// Serves the requests that add names, and those on attributes. The parameters are those of fuse_lowlevel_ops.
 class NamespaceHandlers {
  public:
   NamespaceHandlers(MountContext& context, DirectoryFollower& follower)
       : context_(context), client_(context.client), follower_(follower) {}
 
-  Task<> Lookup(fuse_req_t handle, EntryKey key);
   Task<> GetAttributes(fuse_req_t handle, Node node, bool has_open_file);
   Task<> SetAttributes(fuse_req_t handle, Node node, struct stat values, int selected_fields, bool has_open_file);
   Task<> CheckAccess(fuse_req_t handle, Node node, int access_bits);
@@ -23,12 +22,6 @@ class NamespaceHandlers {
   Task<> Link(fuse_req_t handle, Fid fid, EntryKey key);
 
  private:
-  Task<> LookupForDentryMover(Request& request, EntryKey key);
-  // Whether the kernel would draw a wrong conclusion from the real node of `attributes`. Unset if it cannot.
-  std::optional<Task<bool>> CheckForPlaceholder(pid_t thread, const EntryKey& key, const pb::Attributes& attributes,
-                                                RenameLoopGuard::Action action);
-  Task<bool> IsReplacingDirectory(pid_t thread, std::string name, Fid directory);
-
   MountContext& context_;
   Client& client_;
   DirectoryFollower& follower_;

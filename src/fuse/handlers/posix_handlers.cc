@@ -93,14 +93,14 @@ Task<> PosixHandlers::SetLock(fuse_req_t handle, Fid fid, FileHandle file, pb::F
 Task<> PosixHandlers::GetXattr(fuse_req_t handle, Fid fid, std::string name, size_t max_size) {
   Request request(handle, "getxattr", fid);
   const Result<std::string> value = co_await client_.GetXattr(request.GetCaller(), fid, name);
-  if (!value.ok()) co_return context_.stale_retries.Reply(request, value.status());
+  if (!value.ok()) co_return request.ReplyToInodeRequest(value.status());
   ReplyWithinSize(request, *value, max_size);
 }
 
 Task<> PosixHandlers::ListXattrs(fuse_req_t handle, Fid fid, size_t max_size) {
   Request request(handle, "listxattr", fid);
   const Result<std::vector<std::string>> names = co_await client_.ListXattrs(request.GetCaller(), fid);
-  if (!names.ok()) co_return context_.stale_retries.Reply(request, names.status());
+  if (!names.ok()) co_return request.ReplyToInodeRequest(names.status());
   std::string list;
   for (const std::string& name : *names) list.append(name).push_back('\0');
   ReplyWithinSize(request, list, max_size);
@@ -109,8 +109,8 @@ Task<> PosixHandlers::ListXattrs(fuse_req_t handle, Fid fid, size_t max_size) {
 Task<> PosixHandlers::SetXattr(fuse_req_t handle, Fid fid, std::string name, std::optional<std::string> value,
                                int flags) {
   Request request(handle, value ? "setxattr" : "removexattr", fid);
-  request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
-  KernelCache::Suspension suspension(context_.kernel_cache, request.GetThread());
+  request.HoldLocks({fid}, LockMode::kExclusive);
+  KernelCache::Suspension suspension(context_.kernel_cache, request.GetCall());
   suspension.AddPermissions(fid, name == kAccessAclName && value && !GrantsSearchToEveryone(*value));
   if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();
   pb::SetXattr change;
@@ -122,12 +122,12 @@ Task<> PosixHandlers::SetXattr(fuse_req_t handle, Fid fid, std::string name, std
   const Status status = co_await client_.SetXattr(request.GetCaller(), std::move(change));
   // The kernel turns EAGAIN from setxattr into EOPNOTSUPP, which copy tools ignore.
   if (value && status.code() == pb::UNAVAILABLE) co_return request.ReplyToDataRequest(status);
-  context_.stale_retries.Reply(request, status);
+  request.ReplyToInodeRequest(status);
 }
 
 Task<> PosixHandlers::Seek(fuse_req_t handle, Fid fid, FileHandle file, off_t offset, int whence) {
   Request request(handle, "lseek", fid);
-  request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  request.HoldLocks({fid}, LockMode::kExclusive);
   if (request.IsRejected()) co_return request.ReplyToDataRequest(pb::UNAVAILABLE);
   std::ignore = co_await context_.page_cache.WriteBack(fid, GetNow() + kRequestTimeout / 2);
   const auto found =
@@ -140,7 +140,7 @@ Task<> PosixHandlers::Seek(fuse_req_t handle, Fid fid, FileHandle file, off_t of
 Task<> PosixHandlers::Allocate(fuse_req_t handle, Fid fid, FileHandle file, int mode, uint64_t offset,
                                uint64_t length) {
   Request request(handle, "fallocate", fid);
-  request.HoldLocks(context_.lock_queues, {fid}, /*is_exclusive=*/true);
+  request.HoldLocks({fid}, LockMode::kExclusive);
   if (request.IsRejected()) co_return request.ReplyToDataRequest(pb::UNAVAILABLE);
   pb::Allocate change;
   change.set_offset(offset);

@@ -5,24 +5,23 @@
 namespace firn {
 
 Task<> RemovalHandlers::Remove(fuse_req_t handle, EntryKey key, bool is_directory) {
-  const Fid parent = context_.nodes.GetFid(key.first);
+  const Fid parent = nodes_.GetFid(key.first);
   Request request(handle, is_directory ? "rmdir" : "unlink", parent);
-  request.HoldLocks(context_.lock_queues, {parent}, /*is_exclusive=*/true);
+  request.HoldLocks({parent}, LockMode::kExclusive);
   Task<Status> mutation = is_directory ? RemoveDirectory(request, parent, key.second)
                                        : client_.Unlink(request.GetCaller(), parent, key.second);
   co_await Apply(request, {.removed = key}, std::move(mutation));
 }
 
 Task<> RemovalHandlers::Rename(fuse_req_t handle, EntryKey source, EntryKey target, unsigned flags) {
-  const Fid source_parent = context_.nodes.GetFid(source.first);
-  const Fid target_parent = context_.nodes.GetFid(target.first);
+  const Fid source_parent = nodes_.GetFid(source.first);
+  const Fid target_parent = nodes_.GetFid(target.first);
   Request request(handle, "rename", source_parent);
   if ((flags & ~RENAME_NOREPLACE) != 0) co_return request.ReplyErrno(EINVAL);
   if (source_parent == target_parent) {
-    request.HoldLocks(context_.lock_queues, {source_parent}, /*is_exclusive=*/true);
+    request.HoldLocks({source_parent}, LockMode::kExclusive);
   } else {
-    request.HoldLocks(context_.lock_queues, {source_parent, target_parent, LockQueueMonitor::kRenameLock},
-                      /*is_exclusive=*/true);
+    request.HoldLocks({source_parent, target_parent, LockQueueMonitor::kRenameLock}, LockMode::kExclusive);
   }
   Task<Status> mutation = client_.Rename(request.GetCaller(), source_parent, source.second, target_parent,
                                          target.second, (flags & RENAME_NOREPLACE) != 0);
@@ -31,24 +30,28 @@ Task<> RemovalHandlers::Rename(fuse_req_t handle, EntryKey source, EntryKey targ
 
 Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> mutation) {
   if (request.IsRejected()) co_return request.Reply(pb::UNAVAILABLE);
-  const pid_t thread = request.GetThread();
-  const DentryTracker::Attempt attempt = context_.dentries.EndRetry(thread, change);
-  if (!attempt.may_be_last && NeedsNewLookups(thread, change)) co_return RequestRetry(request, std::move(change));
+  CallRecord& call = request.GetCall();
+  const CallRecord::Attempt attempt = call.EndRetry(change);
+  if (!attempt.may_be_last && NeedsNewLookups(call, change)) co_return RequestRetry(request, std::move(change));
 
   const auto find_lookup = [&](const EntryKey& key) {
-    const DentryTracker::LookupResult* lookup = context_.dentries.FindLookup(thread, key);
-    return lookup != nullptr ? *lookup : DentryTracker::LookupResult();
+    const CallRecord::LookupResult* lookup = call.FindLookup(key);
+    return lookup != nullptr ? *lookup : CallRecord::LookupResult();
   };
-  const DentryTracker::LookupResult removed = find_lookup(change.removed);
-  const Node moved_node = change.source ? find_lookup(*change.source).node : 0;
+  const CallRecord::LookupResult removed = find_lookup(change.removed);
+  Node moved_node = change.source ? find_lookup(*change.source).node : 0;
+  if (change.source && !call.IsVisible()) {
+    const auto candidates = nodes_.FindNodes(*change.source);
+    if (candidates.size() == 1) moved_node = candidates.front();
+  }
   // A rename to its own name replaces nothing, but the kernel would mark the target as dead.
-  const bool keeps_target = change.source && context_.nodes.IsSameName(*change.source, change.removed);
+  const bool keeps_target = change.source && nodes_.IsSameName(*change.source, change.removed);
   if (keeps_target && removed.fid != 0) co_return RequestRetry(request, std::move(change));
   request.SetExpectedInode(removed.fid);
   if (attempt.may_be_first && removed.file_link_count > 1) co_return RequestRetry(request, std::move(change));
   if (attempt.may_be_first && removed.file_link_count == 1) request.ExpectLastLink();
 
-  KernelCache::Suspension suspension(context_.kernel_cache, thread);
+  KernelCache::Suspension suspension(kernel_cache_, call);
   suspension.AddName(change.removed);
   if (change.source) suspension.AddName(*change.source);
   if (suspension.HasCachedEntries()) co_await suspension.InvalidateEntries();
@@ -59,18 +62,19 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
     if (removed.fid != 0 && removed.fid == attempt.non_empty_target) co_return request.ReplyErrno(ENOTEMPTY);
     co_return RequestRetry(request, std::move(change));
   }
-  if (status.ok() && change.source) context_.nodes.RecordRename(moved_node, *change.source, change.removed);
-  if (status.ok() && !change.source) context_.nodes.RecordRemoval(change.removed);
+  if (status.ok() && change.source) nodes_.RecordRename(moved_node, *change.source, change.removed);
+  if (status.ok() && !change.source) nodes_.RecordRemoval(change.removed);
+  if (status.ok()) guard_.RecordChange(call, change);
   request.Reply(MapRemovedParent(status));
 }
 
-bool RemovalHandlers::NeedsNewLookups(pid_t thread, const Change& change) {
-  return !context_.dentries.HasSeenAllNames(thread, change) || context_.kernel_cache.IsCached(change.removed) ||
-         (change.source && context_.kernel_cache.IsCached(*change.source));
+bool RemovalHandlers::NeedsNewLookups(const CallRecord& call, const Change& change) const {
+  return !call.HasLookedUpAllNames(change) || kernel_cache_.IsCached(change.removed) ||
+         (change.source && kernel_cache_.IsCached(*change.source));
 }
 
 void RemovalHandlers::RequestRetry(Request& request, Change change) {
-  context_.dentries.BeginRetry(request.GetThread(), std::move(change));
+  request.GetCall().BeginRetry(std::move(change));
   request.ReplyErrno(ESTALE);
 }
 

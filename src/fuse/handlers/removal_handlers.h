@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/handlers/mount_context.h"
+#include "fuse/kernel/lookup_guard.h"
 
 namespace firn {
 
@@ -11,22 +12,25 @@ namespace firn {
 // new lookups, whose replies end the caching. See journal/directory-nodes.md.
 class RemovalHandlers {
  public:
-  explicit RemovalHandlers(MountContext& context) : context_(context), client_(context.client) {}
+  RemovalHandlers(Client& client, NodeTable& nodes, KernelCache& kernel_cache, LookupGuard& guard)
+      : client_(client), nodes_(nodes), kernel_cache_(kernel_cache), guard_(guard) {}
 
   Task<> Remove(fuse_req_t handle, EntryKey key, bool is_directory);
   Task<> Rename(fuse_req_t handle, EntryKey source, EntryKey target, unsigned flags);
 
  private:
-  using Change = DentryTracker::Change;
+  using Change = CallRecord::Change;
 
   // Runs `mutation` once the kernel caches none of the names of `change`, and replies.
   Task<> Apply(Request& request, Change change, Task<Status> mutation);
-  bool NeedsNewLookups(pid_t thread, const Change& change);
-  void RequestRetry(Request& request, Change change);
+  bool NeedsNewLookups(const CallRecord& call, const Change& change) const;
+  static void RequestRetry(Request& request, Change change);
   Task<Status> RemoveDirectory(Request& request, Fid parent, std::string name);
 
-  MountContext& context_;
   Client& client_;
+  NodeTable& nodes_;
+  KernelCache& kernel_cache_;
+  LookupGuard& guard_;
 };
 
 }  // namespace firn

@@ -2,30 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
-#include "fuse/callers/thread_status.h"
-
 namespace firn {
 namespace {
 
-constexpr Duration kOverdueLookupTimeout = 25ms;
+// Programs take a failed stat for an absent file, and shared holders delay a queue only once.
+constexpr Duration kOverdueSharedTimeout = 2s;
 constexpr Duration kSignalPollInterval = 100ms;
 
-std::vector<uint32_t> ReadGroups(fuse_req_t request) {
-  std::vector<gid_t> groups(64);
-  while (true) {
-    const int count = fuse_req_getgroups(request, static_cast<int>(groups.size()), groups.data());
-    const bool is_complete = std::cmp_less_equal(count, groups.size());
-    groups.resize(std::max(count, 0));
-    if (is_complete) return groups;
-  }
-}
-
-Caller MakeCaller(fuse_req_t request) {
+Caller MakeCaller(const fuse_ctx& context, bool root_squash, CallRecord& call) {
   constexpr uint32_t kNobodyId = 65534;
-  const fuse_ctx& context = *fuse_req_ctx(request);
-  const bool is_squashed = context.uid == 0 && static_cast<SessionData*>(fuse_req_userdata(request))->root_squash;
-  Caller caller = is_squashed ? Caller(kNobodyId, kNobodyId)
-                              : Caller(context.uid, context.gid, [request] { return ReadGroups(request); });
+  const auto load_groups = [&call, uid = context.uid, gid = context.gid] { return call.GetGroups(uid, gid); };
+  Caller caller =
+      context.uid == 0 && root_squash ? Caller(kNobodyId, kNobodyId) : Caller(context.uid, context.gid, load_groups);
   caller.umask = context.umask;
   return caller;
 }
@@ -40,26 +28,45 @@ Request::Request(fuse_req_t request, const char* operation, Fid fid)
     : request_(request),
       operation_(operation),
       fid_(fid),
-      thread_(fuse_req_ctx(request)->pid),
-      caller_(MakeCaller(request)) {
+      session_(*static_cast<SessionData*>(fuse_req_userdata(request))),
+      call_(session_.calls.GetRecord(session_.can_inspect_callers ? fuse_req_ctx(request)->pid : 0)),
+      caller_(MakeCaller(*fuse_req_ctx(request), session_.root_squash, *call_)) {
   caller_.kernel_call_id = reinterpret_cast<uintptr_t>(request);
-  caller_.thread_id = thread_;
+  caller_.thread_id = fuse_req_ctx(request)->pid;
 }
 
 Request::~Request() {
   if (request_ != nullptr) ReplyErrno(ENOTCONN);
 }
 
-void Request::HoldLocks(LockQueueMonitor& monitor, std::initializer_list<Fid> locks, bool is_exclusive) {
-  monitor_ = &monitor;
+void Request::HoldLocks(std::initializer_list<Fid> locks, LockMode mode) {
   locks_ = locks;
-  is_exclusive_ = is_exclusive;
-  start_time_ = GetNow();
-  if (!monitor.Admit(GetCall())) caller_.timeout = is_exclusive ? Duration::zero() : kOverdueLookupTimeout;
+  lock_mode_ = mode;
+  if (!session_.lock_queues.Admit(GetLockUse())) {
+    caller_.timeout = mode == LockMode::kShared ? kOverdueSharedTimeout : Duration::zero();
+  } else if (mode == LockMode::kExclusive) {
+    call_->may_hold_exclusive_lock = false;
+  }
+}
+
+Task<> Request::HoldLookupLocks(Fid parent) {
+  // A further lookup under the same lock follows at once.
+  const Duration idle_time = call_->may_hold_exclusive_lock ? Duration::max() : idle_time_;
+  const bool is_inspected = call_->IsVisible() && session_.lock_queues.MayHaveQueued(idle_time, start_time_);
+  call_->may_hold_exclusive_lock = false;
+  if (is_inspected) {
+    const SystemCall system_call = co_await ReadSystemCall(GetThread());
+    call_->may_hold_exclusive_lock = system_call.LocksParent();
+    if (system_call.IsRename() || system_call.IsUnknown()) {
+      co_return HoldLocks({parent, LockQueueMonitor::kRenameLock}, LockMode::kExclusiveLookup);
+    }
+  }
+  const bool is_exclusive = call_->may_hold_exclusive_lock || !kHasParallelLookups;
+  HoldLocks({parent}, is_exclusive ? LockMode::kExclusiveLookup : LockMode::kShared);
 }
 
 fuse_req_t Request::TakeHandle() {
-  if (monitor_ != nullptr) monitor_->RecordEnd(GetCall(), GetNow(), has_failed_);
+  if (!locks_.empty()) session_.lock_queues.RecordEnd(GetLockUse(), GetNow(), has_failed_);
   return std::exchange(request_, nullptr);
 }
 
@@ -67,7 +74,7 @@ void Request::Reply(const Status& status) {
   const int error_number = ToErrno(status.code());
   has_failed_ = IsUnexpected(error_number);
   if (has_failed_) {
-    spdlog::warn("{} on FID {:#x} by thread {} failed with {}{}: {}", operation_, fid_, thread_,
+    spdlog::warn("{} on FID {:#x} by thread {} failed with {}{}: {}", operation_, fid_, caller_.thread_id,
                  strerrorname_np(error_number), caller_.timeout < kRequestTimeout ? " behind slow requests" : "",
                  status.ToString());
   }
@@ -76,9 +83,21 @@ void Request::Reply(const Status& status) {
 
 void Request::ReplyToDataRequest(const Status& status) {
   if (status.code() == pb::STALE || status.code() == pb::CANCELED) {
-    spdlog::info("{} on FID {:#x} by thread {} failed: {}", operation_, fid_, thread_, status.ToString());
+    spdlog::info("{} on FID {:#x} by thread {} failed: {}", operation_, fid_, caller_.thread_id, status.ToString());
   }
   Reply(status.code() == pb::UNAVAILABLE ? Status(pb::TIMED_OUT, status.message()) : status);
+}
+
+void Request::ReplyToInodeRequest(const Status& status) {
+  if (status.code() == pb::STALE) call_->BeginInodeRetry();
+  Reply(status);
+}
+
+void Request::ReplyToPathRequest(const Status& status) {
+  if (status.code() != pb::STALE || !call_->IsVisible() || !call_->MayBeInInodeRetry())
+    return ReplyToInodeRequest(status);
+  call_->EndInodeRetry();
+  Reply(pb::NOT_FOUND);
 }
 
 // The kernel reports only the first signal, so after one that does not end the wait the others are polled for.
@@ -90,7 +109,7 @@ Task<> Request::WaitForResultOrSignal(const TaskScope& scope, Interruption inter
   };
   fuse_req_interrupt_func(request_, on_interrupt, this);
   while (scope.GetTaskCount() > 0) {
-    if (is_interrupted_ && (interruption == Interruption::kAnySignal || HasTerminationSignal(thread_))) break;
+    if (is_interrupted_ && (interruption == Interruption::kAnySignal || HasTerminationSignal(GetThread()))) break;
     co_await woken_.Wait(is_interrupted_ ? GetNow() + kSignalPollInterval : kNoDeadline);
   }
 }

@@ -8,15 +8,20 @@
 
 #include "client/caller.h"
 #include "common/result.h"
+#include "fuse/callers/call_record.h"
+#include "fuse/callers/thread_status.h"
 #include "fuse/kernel/fuse_api.h"
 #include "fuse/kernel/lock_queue_monitor.h"
 #include "io/task_scope.h"
 
 namespace firn {
 
-// The part of the session's user data that a Request reads.
+// The part of the session's user data that a Request uses.
 struct SessionData {
   bool root_squash = false;
+  bool can_inspect_callers = true;  // See CheckCallerVisibility.
+  CallTable calls;
+  LockQueueMonitor lock_queues{GetThreadAge};
 };
 
 // One request of the kernel, which gets exactly one reply. If its task is cancelled, that reply is ENOTCONN.
@@ -35,13 +40,17 @@ class Request {
   void ExpectLastLink() { caller_.expects_last_link = true; }
   // Shortens the caller's timeout.
   void SetDeadline(TimePoint deadline) { caller_.timeout = std::max(deadline - GetNow(), Duration(1)); }
-  pid_t GetThread() const { return thread_; }
+  // 0 if /proc does not show the caller.
+  pid_t GetThread() const { return call_->GetThread(); }
+  CallRecord& GetCall() const { return *call_; }
   bool IsLookup() const { return std::string_view(operation_) == "lookup"; }
   fuse_req_t GetHandle() const { return request_; }
 
   // Declares the kernel locks that the system call holds. If their queues are overdue, the caller's timeout shrinks:
-  // a mutation then fails without being sent, and a lookup succeeds only if it is fast.
-  void HoldLocks(LockQueueMonitor& monitor, std::initializer_list<Fid> locks, bool is_exclusive);
+  // a mutation then fails without being sent, and so does the lookup for one unless leases cover it.
+  void HoldLocks(std::initializer_list<Fid> locks, LockMode mode);
+  // The same for a lookup in `parent`, which inspects the caller if it may come from a long queue.
+  Task<> HoldLookupLocks(Fid parent);
   bool IsRejected() const { return caller_.timeout == Duration::zero(); }
 
   // For passing to one of the fuse_reply functions.
@@ -51,6 +60,10 @@ class Request {
   void Reply(const Status& status);
   // For file data. Never EAGAIN, which programs take for the end of the file.
   void ReplyToDataRequest(const Status& status);
+  // For a request on an inode that another mount may have removed. After ESTALE, the kernel retries a call on a path.
+  void ReplyToInodeRequest(const Status& status);
+  // The same for a request that only a call on a path makes. In the retry, ENOENT replaces ESTALE.
+  void ReplyToPathRequest(const Status& status);
   void ReplyErrno(int error_number) { fuse_reply_err(TakeHandle(), error_number); }
 
   // Runs `task`. If a signal interrupts the system call, it cancels the task, replies EINTR and returns nothing.
@@ -72,19 +85,20 @@ class Request {
     woken_.NotifyAll();
   }
   Task<> WaitForResultOrSignal(const TaskScope& scope, Interruption interruption);
-  LockQueueMonitor::Call GetCall() const { return {locks_, thread_, is_exclusive_, start_time_}; }
+  LockQueueMonitor::Call GetLockUse() const { return {locks_, GetThread(), lock_mode_, start_time_, idle_time_}; }
 
   fuse_req_t request_;
   const char* operation_;
   const Fid fid_;
-  const pid_t thread_;
+  SessionData& session_;
+  const std::shared_ptr<CallRecord> call_;
+  const TimePoint start_time_ = GetNow();
+  const Duration idle_time_ = call_->RecordRequest(start_time_);
   Caller caller_;
 
-  LockQueueMonitor* monitor_ = nullptr;
   absl::InlinedVector<Fid, 3> locks_;
-  bool is_exclusive_ = false;
+  LockMode lock_mode_ = LockMode::kShared;
   bool has_failed_ = false;
-  TimePoint start_time_;
 
   bool is_interrupted_ = false;
   Notifier woken_;

@@ -37,7 +37,7 @@ std::optional<uint32_t> GetOpenAccess(uint64_t flags) {
   return mode == O_RDONLY ? kReadAccess : mode == O_WRONLY ? kWriteAccess : kReadWriteAccess;
 }
 
-// Unset if the registers do not show it, as for openat2, io_uring and the calls of 32-bit programs.
+// Unset if the registers do not show it, as for openat2, io_uring, 32-bit programs and callers that /proc hides.
 std::optional<uint32_t> GetRequiredAccess(const SystemCall& call) {
   switch (call.number) {
 #ifdef SYS_open
@@ -63,7 +63,6 @@ Task<bool> MayLookUpSpecialFile(const Request& request, const pb::Attributes& at
   const Caller& caller = request.GetCaller();
   if (caller.HasAccess(attributes, kReadWriteAccess)) co_return true;
   const SystemCall call = co_await ReadSystemCall(request.GetThread());
-  if (call.number == SystemCall::kUnreadable) co_return true;
   const std::optional<uint32_t> access_bits = GetRequiredAccess(call);
   // The owner could change the mode anyway.
   if (!access_bits) co_return IsOwnerOrSuperuser(caller.GetLoadedCredentials(), attributes);

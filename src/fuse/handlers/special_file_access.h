@@ -12,7 +12,7 @@ namespace firn {
 constexpr bool IsOpenedByKernel(uint32_t mode) { return S_ISFIFO(mode) || S_ISSOCK(mode); }
 
 // False if the system call behind the lookup `request` would use the FIFO or socket in a way that `attributes` forbid.
-// True if the mount may not read which call that is.
+// A call that the mount cannot identify needs read and write permission, unless it is the owner's.
 Task<bool> MayLookUpSpecialFile(const Request& request, const pb::Attributes& attributes);
 
 }  // namespace firn

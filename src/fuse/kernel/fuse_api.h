@@ -12,6 +12,9 @@ namespace firn {
 constexpr Fid ToNode(fuse_ino_t id) { return id == FUSE_ROOT_ID ? kRootFid : id; }
 constexpr fuse_ino_t ToNodeId(Fid node) { return node == kRootFid ? FUSE_ROOT_ID : node; }
 
+// Older versions of libfuse do not pass on PARALLEL_DIROPS, so the kernel serializes the lookups in a directory.
+inline constexpr bool kHasParallelLookups = FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17);
+
 inline constexpr size_t kMaxFuseWriteSize = 1 << 20;
 
 inline size_t GetPageSize() { return static_cast<size_t>(getpagesize()); }

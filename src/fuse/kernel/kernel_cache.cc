@@ -11,9 +11,6 @@ constexpr Duration kMaxKernelTimeout = 1s;
 constexpr Duration kRetryInterval = 1ms;
 constexpr Duration kBlockedInvalidationTime = 2 * kLeaseMargin;
 
-// A thread that never runs must not keep the mount from attaching to a new leader.
-constexpr Duration kLateReplyTimeout = 3s;
-
 }  // namespace
 
 KernelCache::Suspension::~Suspension() {
@@ -39,24 +36,12 @@ void KernelCache::Suspension::AddPermissions(Fid fid, bool may_deny_search) {
 Task<> KernelCache::Suspension::InvalidateEntries() {
   TaskScope invalidations;
   for (EntryKey& key : std::exchange(cached_keys_, {})) {
-    invalidations.Spawn(cache_.InvalidateEntry(std::move(key), /*may_unhash=*/false));
+    invalidations.Spawn(cache_.InvalidateEntry(std::move(key)));
   }
   co_await invalidations.WaitUntilAtMost(0);
 }
 
-KernelCache::KernelCache(KernelNotifier& notifier, const NodeTable& nodes, bool cache_file_names)
-    : notifier_(notifier),
-      nodes_(nodes),
-      cache_file_names_(cache_file_names),
-      replies_(GetCpuTicksIfRunnable,
-               [this](ReplyMonitor::Grants grants) { return InvalidateLateGrants(std::move(grants)); }) {}
-
-void KernelCache::BeginReply(pid_t thread) {
-  reply_thread_ = thread;
-  reply_grants_ = &replies_.AddReply(thread);
-}
-
-double KernelCache::Extend(Grant& grant, TimePoint lease_expiry) {
+double KernelCache::ExtendGrant(Grant& grant, TimePoint lease_expiry) {
   grant.reply_time = GetNow();
   const Duration timeout = std::clamp(lease_expiry - grant.reply_time, Duration::zero(), kMaxKernelTimeout);
   grant.expiry = std::max(grant.expiry, grant.reply_time + timeout);
@@ -66,11 +51,10 @@ double KernelCache::Extend(Grant& grant, TimePoint lease_expiry) {
 double KernelCache::GrantAttributes(const InodeInfo& inode) {
   if (inode.attributes_expiry <= GetNow()) return 0;
   RemoveEndedGrants();
-  reply_grants_->attributes.push_back(inode.attributes.fid());
-  return Extend(attributes_[inode.attributes.fid()], inode.attributes_expiry);
+  return ExtendGrant(attributes_[inode.attributes.fid()], inode.attributes_expiry);
 }
 
-double KernelCache::GrantEntry(const EntryKey& key, const InodeInfo& inode) {
+double KernelCache::GrantEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode) {
   const bool is_directory = S_ISDIR(inode.attributes.mode());
   if (!cache_file_names_ && !is_directory) return 0;
   const Fid parent = nodes_.GetFid(key.first);
@@ -78,16 +62,17 @@ double KernelCache::GrantEntry(const EntryKey& key, const InodeInfo& inode) {
     if (is_directory) RecordContention(inode.attributes.fid(), *end_time);
     return 0;
   }
-  // The mount can neither tell the threads outside its PID namespace apart, nor see them process a reply.
-  if (reply_thread_ == 0 || inode.name_expiry <= GetNow()) return 0;
+  // A removal ends the caching through a retry, which needs a record for each thread.
+  if (!call.IsVisible() || inode.name_expiry <= GetNow()) return 0;
   if (suspended_names_.contains({parent, key.second}) || suspended_names_.contains({parent, ""})) return 0;
   RemoveEndedGrants();
   Entry& entry = entries_[key];
-  if (entry.is_ending && GetNow() < entry.GetEndTime()) return 0;
-  entry.is_ending = false;
+  if (GetNow() < entry.next_grant_time) return 0;
   entry.ending_thread = 0;
-  reply_grants_->entries.push_back(key);
-  return Extend(entry, inode.name_expiry);
+  entry.earlier_settle_time = entry.GetConfirmedSettleTime();
+  entry.call = call.shared_from_this();
+  entry.request_count = call.GetRequestCount();
+  return ExtendGrant(entry, inode.name_expiry);
 }
 
 bool KernelCache::IsCached(const EntryKey& key) const {
@@ -97,10 +82,9 @@ bool KernelCache::IsCached(const EntryKey& key) const {
 
 Task<> KernelCache::PrepareToEndGrant(EntryKey key, pid_t thread) {
   Entry& entry = entries_[key];
-  entry.is_ending = true;
-  entry.expiry = std::max(entry.expiry, GetNow());
+  entry.next_grant_time = std::max(entry.expiry, GetNow()) + kLeaseMargin;
   const TimePoint reply_time = entry.reply_time;
-  if (!co_await replies_.WaitForRepliesOfOthers(key, thread, entry.GetEndTime())) co_return;
+  co_await WaitUntilSettled(entry);
   const auto current = entries_.find(key);
   if (current != entries_.end() && current->second.reply_time == reply_time) current->second.ending_thread = thread;
 }
@@ -111,7 +95,7 @@ void KernelCache::RemoveEndedGrants() {
   next_sweep_time_ = now + kMaxKernelTimeout;
   const auto has_ended = [now](const auto& entry) { return entry.second.GetEndTime() <= now; };
   absl::erase_if(attributes_, has_ended);
-  absl::erase_if(entries_, has_ended);
+  absl::erase_if(entries_, [&](const auto& entry) { return has_ended(entry) && entry.second.next_grant_time <= now; });
 }
 
 void KernelCache::RecordContention(Fid directory, TimePoint end_time) {
@@ -152,13 +136,16 @@ std::vector<EntryKey> KernelCache::FindEntries(Fid directory, std::string_view n
 
 Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) {
   const bool is_name = (lease.bits() & pb::LEASE_LOOKUP) != 0;
-  if (is_name && name_observer_) name_observer_({lease.fid(), lease.name()});
+  if (is_name) {
+    const EntryKey name(lease.fid(), lease.name());
+    for (NameObserver::Callback& callback : name_callbacks_) callback(name, kernel_call_id != 0);
+  }
   const bool keeps_permissions = kernel_call_id != 0 && changed_permissions_.contains(lease.fid());
   TaskScope invalidations;
   if ((lease.bits() & (pb::LEASE_ATTR | pb::LEASE_PERM)) != 0) invalidations.Spawn(InvalidateAttributes(lease.fid()));
   if (is_name || ((lease.bits() & pb::LEASE_PERM) != 0 && !keeps_permissions)) {
     for (EntryKey& key : FindEntries(lease.fid(), lease.name())) {
-      invalidations.Spawn(InvalidateEntry(std::move(key), is_name));
+      invalidations.Spawn(InvalidateEntry(std::move(key)));
     }
   }
   if (is_name && FindContentionEnd(lease.fid())) RecordContention(lease.fid(), GetNow() + kContentionDuration);
@@ -166,8 +153,6 @@ Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) {
   if (invalidations.GetTaskCount() > 0) contention_timer.Spawn(RecordContentionLater(lease.fid()));
   co_await invalidations.WaitUntilAtMost(0);
   contention_timer.CancelAll();
-  const TimePoint deadline = GetNow() + kLateReplyTimeout;
-  for (const Node node : nodes_.ListNodes(lease.fid())) co_await replies_.WaitForLateReplies(node, node, deadline);
 }
 
 Task<> KernelCache::InvalidateShard(ShardId shard) {
@@ -177,21 +162,10 @@ Task<> KernelCache::InvalidateShard(ShardId shard) {
   }
   TaskScope invalidations;
   for (EntryKey& key : ListEntries(MakeFid(shard, 0), MakeFid(shard + 1, 0) - 1)) {
-    invalidations.Spawn(InvalidateEntry(std::move(key), /*may_unhash=*/false));
+    invalidations.Spawn(InvalidateEntry(std::move(key)));
   }
   for (const Fid fid : fids) invalidations.Spawn(InvalidateAttributes(fid));
   co_await invalidations.WaitUntilAtMost(0);
-  co_await replies_.WaitForLateReplies(MakeFid(shard, 0), MakeFid(shard + 1, 0) - 1, GetNow() + kLateReplyTimeout);
-}
-
-// The kernel has processed the reply, so nothing undoes these invalidations.
-Task<> KernelCache::InvalidateLateGrants(ReplyMonitor::Grants grants) {
-  const TimePoint end_time = GetNow() + kMaxKernelTimeout + kLeaseMargin;
-  for (const Fid fid : grants.attributes) notifier_.InvalidateAttributes(fid);
-  for (const auto& [parent, name] : grants.entries) {
-    const int error_number = co_await notifier_.ExpireEntry(parent, name, end_time);
-    if (error_number != 0 && error_number != ENOENT) co_await SleepUntil(end_time);
-  }
 }
 
 Task<> KernelCache::InvalidateAttributes(Fid fid) {
@@ -205,17 +179,20 @@ Task<> KernelCache::InvalidateAttributes(Fid fid) {
   if (current != attributes_.end() && current->second.reply_time == grant.reply_time) attributes_.erase(current);
 }
 
-Task<> KernelCache::InvalidateEntry(EntryKey key, bool may_unhash) {
+Task<> KernelCache::WaitUntilSettled(Entry entry) {
+  const TimePoint settle_time = entry.GetConfirmedSettleTime();
+  // A reply makes its thread runnable, so one that sleeps or has exited has processed it.
+  const bool is_last_reply_pending = std::max(GetNow(), entry.earlier_settle_time) < settle_time &&
+                                     co_await MayBeRunnable(entry.call->GetThread(), settle_time);
+  const TimePoint end_time = is_last_reply_pending ? entry.GetConfirmedSettleTime() : entry.earlier_settle_time;
+  if (GetNow() < end_time) co_await SleepUntil(end_time);
+}
+
+Task<> KernelCache::InvalidateEntry(EntryKey key) {
   if (!IsCached(key)) co_return;
-  const Grant grant = entries_.at(key);
-  const auto& [parent, name] = key;
-  int error_number = ENOSYS;
-  if (!may_unhash && GetNow() < grant.GetSettleTime()) co_await SleepUntil(grant.GetSettleTime());
-  if (GetNow() >= grant.GetSettleTime())
-    error_number = co_await notifier_.ExpireEntry(parent, name, grant.GetEndTime());
-  if (error_number == ENOSYS && may_unhash) {
-    error_number = co_await notifier_.InvalidateEntry(parent, name, grant.GetEndTime());
-  }
+  const Entry grant = entries_.at(key);
+  co_await WaitUntilSettled(grant);
+  const int error_number = co_await notifier_.ExpireEntry(key.first, key.second, grant.GetEndTime());
   if (error_number != 0 && error_number != ENOENT) co_await SleepUntil(grant.GetEndTime());
   const auto current = entries_.find(key);
   if (current != entries_.end() && current->second.reply_time == grant.reply_time) entries_.erase(current);

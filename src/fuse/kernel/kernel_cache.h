@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <string>
 #include <vector>
 
@@ -9,9 +10,9 @@
 
 #include "client/client.h"
 #include "client/expiring_map.h"
+#include "fuse/callers/call_record.h"
 #include "fuse/kernel/kernel_notifier.h"
 #include "fuse/kernel/node_table.h"
-#include "fuse/kernel/reply_monitor.h"
 
 namespace firn {
 
@@ -20,10 +21,10 @@ namespace firn {
 // See journal/kernel-caching.md.
 class KernelCache final : public CacheObserver {
  public:
-  // While it exists, the kernel gets no timeout for the dentries that a running request of `thread` will change.
+  // While it exists, the kernel gets no timeout for the dentries that a running request of `call` will change.
   class Suspension {
    public:
-    Suspension(KernelCache& cache, pid_t thread) : cache_(cache), thread_(thread) {}
+    Suspension(KernelCache& cache, const CallRecord& call) : cache_(cache), thread_(call.GetThread()) {}
     Suspension(const Suspension&) = delete;
     ~Suspension();
 
@@ -44,23 +45,33 @@ class KernelCache final : public CacheObserver {
     std::vector<EntryKey> cached_keys_;
   };
 
-  KernelCache(KernelNotifier& notifier, const NodeTable& nodes, bool cache_file_names);
+  // While it exists, its function gets each name whose lease is revoked, with the FID of its directory.
+  class NameObserver {
+   public:
+    using Callback = Function<void(const EntryKey& name, bool is_own_change)>;
 
-  // Precedes the grants of a reply to `thread`. The reply must be sent without suspending in between.
-  void BeginReply(pid_t thread);
+    NameObserver(KernelCache& cache, Callback callback)
+        : callbacks_(cache.name_callbacks_), position_(callbacks_.insert(callbacks_.end(), std::move(callback))) {}
+    NameObserver(const NameObserver&) = delete;
+    ~NameObserver() { callbacks_.erase(position_); }
 
-  // Each returns the timeout in seconds for that reply.
+   private:
+    std::list<Callback>& callbacks_;
+    const std::list<Callback>::iterator position_;
+  };
+
+  KernelCache(KernelNotifier& notifier, const NodeTable& nodes, bool cache_file_names)
+      : notifier_(notifier), nodes_(nodes), cache_file_names_(cache_file_names) {}
+
+  // Each returns the timeout in seconds for a reply, which must be sent without suspending.
   double GrantAttributes(const InodeInfo& inode);
-  double GrantEntry(const EntryKey& key, const InodeInfo& inode);
+  double GrantEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode);
 
   // Whether the kernel may use the dentry without a lookup.
   bool IsCached(const EntryKey& key) const;
 
   // Precedes the reply to a lookup of `key` by `thread`, and makes it the last one to set the dentry's timeout, to 0.
   Task<> PrepareToEndGrant(EntryKey key, pid_t thread);
-
-  // `observer` gets each name whose lease is revoked, with the FID of its directory. It may be empty.
-  void SetNameObserver(Function<void(const EntryKey&)> observer) { name_observer_ = std::move(observer); }
 
   Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) override;
   Task<> InvalidateShard(ShardId shard) override;
@@ -73,17 +84,26 @@ class KernelCache final : public CacheObserver {
     TimePoint reply_time;
     TimePoint expiry;
 
-    // By these times the kernel has processed the reply, and has dropped what it cached. ReplyMonitor
-    // handles the replies for which that is not confirmed.
+    // By these times the kernel has processed the reply, and has dropped what it cached.
     TimePoint GetSettleTime() const { return reply_time + kLeaseMargin; }
     TimePoint GetEndTime() const { return expiry + kLeaseMargin; }
   };
   struct Entry : Grant {
-    pid_t ending_thread = 0;  // The dentry is invalid once this thread has made its next request.
-    bool is_ending = false;
+    pid_t ending_thread = 0;    // The dentry is invalid once this thread has made its next request.
+    TimePoint next_grant_time;  // Set by PrepareToEndGrant.
+    // The request that got the last grant. Its thread processes the reply before it makes another one.
+    std::shared_ptr<const CallRecord> call;
+    uint64_t request_count = 0;
+    TimePoint earlier_settle_time;  // Of the replies before the last.
+
+    TimePoint GetConfirmedSettleTime() const {
+      return call && call->GetRequestCount() == request_count ? GetSettleTime() : earlier_settle_time;
+    }
   };
 
-  double Extend(Grant& grant, TimePoint lease_expiry);
+  static double ExtendGrant(Grant& grant, TimePoint lease_expiry);
+  // Returns once the kernel has processed the replies that have granted `entry`.
+  static Task<> WaitUntilSettled(Entry entry);
   void RemoveEndedGrants();
   // A change waits until the dentry's timeout if its invalidation blocks, and these waits add up in the queue for the
   // directory's lock. So after one of them, no dentry in or below `directory` is cached while its names keep changing.
@@ -96,9 +116,7 @@ class KernelCache final : public CacheObserver {
   std::vector<EntryKey> FindEntries(Fid directory, std::string_view name) const;
 
   Task<> InvalidateAttributes(Fid fid);
-  // `may_unhash` allows the faster way, at the price that KernelNotifier::InvalidateEntry names.
-  Task<> InvalidateEntry(EntryKey key, bool may_unhash);
-  Task<> InvalidateLateGrants(ReplyMonitor::Grants grants);
+  Task<> InvalidateEntry(EntryKey key);
 
   KernelNotifier& notifier_;
   const NodeTable& nodes_;
@@ -108,11 +126,8 @@ class KernelCache final : public CacheObserver {
   absl::btree_multiset<EntryKey> suspended_names_;  // By FID, as for FindEntries.
   absl::btree_multiset<Fid> changed_permissions_;
   ExpiringMap<Fid, TimePoint> contention_ends_{kMaxContendedDirectoryCount, kContentionDuration};
-  Function<void(const EntryKey&)> name_observer_;
+  std::list<NameObserver::Callback> name_callbacks_;
   TimePoint next_sweep_time_;
-  pid_t reply_thread_ = 0;
-  ReplyMonitor::Grants* reply_grants_ = nullptr;
-  ReplyMonitor replies_;
 };
 
 }  // namespace firn

@@ -27,14 +27,6 @@ int KernelNotifier::InvalidateAttributes(Fid fid) {
   return -fuse_lowlevel_notify_inval_inode(session_, ToNodeId(fid), -1, 0);
 }
 
-Task<int> KernelNotifier::InvalidateEntry(Fid parent, std::string name, TimePoint deadline) {
-  return RunOnWorker(
-      [session = session_, parent, name = std::move(name)] {
-        return fuse_lowlevel_notify_inval_entry(session, ToNodeId(parent), name.c_str(), name.size());
-      },
-      deadline);
-}
-
 Task<int> KernelNotifier::ExpireEntry([[maybe_unused]] Fid parent, [[maybe_unused]] std::string name,
                                       [[maybe_unused]] TimePoint deadline) {
 #if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)

@@ -20,10 +20,8 @@ class KernelNotifier {
   // Never blocks.
   int InvalidateAttributes(Fid fid);
 
-  // Unhashes the dentry. Until its next lookup, getcwd fails in the directory that it named.
-  Task<int> InvalidateEntry(Fid parent, std::string name, TimePoint deadline);
-
-  // Only ends the dentry's validity. A reply that the kernel has not processed yet undoes it.
+  // Ends the dentry's validity. A reply that the kernel has not processed yet undoes it. ENOSYS before Linux 6.2.
+  // The older notification is not used: it unhashes the dentry, which detaches all mounts below it.
   Task<int> ExpireEntry(Fid parent, std::string name, TimePoint deadline);
 
   // A `length` of 0 means up to the end.

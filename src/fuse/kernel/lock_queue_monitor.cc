@@ -5,7 +5,11 @@
 namespace firn {
 namespace {
 
-constexpr Duration kSlowRequestDuration = 20ms;
+// With three faster requests in each call, it takes 2,000 waiting threads to reach 30 s.
+constexpr Duration kSlowRequestDuration = 5ms;
+
+// A faster request says nothing about the backlog of a shard.
+constexpr Duration kMinBacklogAge = 20ms;
 
 // The kernel wakes a waiter at once, so a lock that saw no request for this long has no queue.
 constexpr Duration kDrainedAfter = 100ms;
@@ -20,8 +24,13 @@ constexpr Duration kSweepInterval = 10s;
 
 }  // namespace
 
+bool LockQueueMonitor::Queue::IsDrained(TimePoint time) const {
+  return running_count == 0 && time - std::max(last_end, last_shared_end) > kDrainedAfter;
+}
+
 void LockQueueMonitor::Queue::RecordStart(TimePoint acquisition_time) {
-  if (running_count++ == 0 && acquisition_time - last_end > kDrainedAfter) baseline = slow_time;
+  if (IsDrained(acquisition_time)) baseline = slow_time;
+  ++running_count;
 }
 
 Duration LockQueueMonitor::Queue::GetMaxWait(pid_t thread) const {
@@ -61,12 +70,23 @@ TimePoint LockQueueMonitor::GetAcquisitionTime(const Call& call, Fid lock) {
 
 // A queue gets as much time to drain as it has waited.
 void LockQueueMonitor::RecordBacklog(Duration age, TimePoint now) {
-  if (now + age <= backlog_end_) return;
+  if (age < kMinBacklogAge || now + age <= backlog_end_) return;
   backlog_age_ = age;
   backlog_end_ = now + std::min(age, kMaxWait);
 }
 
+bool LockQueueMonitor::MayHaveQueued(Duration idle_time, TimePoint now) const {
+  if (now < all_locks_.rejection_end) return true;
+  const Duration max_wait = std::min(all_locks_.slow_time - all_locks_.baseline, 2 * kLongWait);
+  return idle_time >= kLongWait && max_wait - (now - all_locks_.last_slow_end) >= kLongWait;
+}
+
 bool LockQueueMonitor::Admit(const Call& call) {
+  if (call.mode == LockMode::kShared) {
+    const Queue* queue = FindQueue(call.locks.front());
+    return queue == nullptr || queue->IsDrained(call.start_time) ||
+           std::min(call.idle_time, queue->GetMaxWait(call.thread)) < kMaxWait;
+  }
   bool is_overdue = false;
   bool is_rejecting = false;
   for (const Fid lock : call.locks) {
@@ -74,21 +94,34 @@ bool LockQueueMonitor::Admit(const Call& call) {
     if (queue == nullptr) continue;
     is_rejecting |= call.start_time < queue->rejection_end;
     queue->RecordStart(GetAcquisitionTime(call, lock));
+    // A mutation follows its own lookups at once, however long its call has waited.
+    if (call.mode == LockMode::kExclusiveLookup && call.idle_time < kMaxWait) continue;
     // A series of short-lived processes looks like a queue, but none has waited longer than it has existed.
     if (queue->GetMaxWait(call.thread) > kLongWait && !queue->call_ends.contains(call.thread)) {
       queue->call_ends[call.thread] = queue->slow_time - std::min(queue->slow_time, get_thread_age_(call.thread));
     }
-    if (call.is_exclusive) queue->RecordAcquisition(call.thread);
+    if (call.mode == LockMode::kExclusive) queue->RecordAcquisition(call.thread);
     const bool is_recovering = call.start_time < queue->recovery_end;
     is_overdue |= queue->GetMaxWait(call.thread) >= (is_recovering ? kMaxWaitAfterRecovery : kMaxWait);
   }
   if (!is_overdue) return !is_rejecting;
-  for (const Fid lock : call.locks) queues_[lock].rejection_end = call.start_time + kRejectionDuration;
+  all_locks_.rejection_end = call.start_time + kRejectionDuration;
+  for (const Fid lock : call.locks) queues_[lock].rejection_end = all_locks_.rejection_end;
   return false;
 }
 
 void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_failed) {
   const bool is_slow = end_time - call.start_time >= kSlowRequestDuration;
+  if (is_slow) {
+    all_locks_.RecordSlowRequest(call.start_time, end_time);
+    RecordBacklog(end_time - call.start_time, end_time);
+  }
+  if (call.mode == LockMode::kShared) {
+    // The shared holders that follow an exclusive one can keep the rest of its queue waiting.
+    Queue* queue = FindQueue(call.locks.front());
+    if (queue != nullptr && call.start_time < queue->last_end + kDrainedAfter) queue->last_shared_end = end_time;
+    return;
+  }
   if (!is_slow && queues_.empty()) return;
   // In reverse, because the rename lock's acquisition time depends on the directories' state before this request.
   for (auto lock = call.locks.rbegin(); lock != call.locks.rend(); ++lock) {
@@ -98,9 +131,11 @@ void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_
     if (queue == nullptr) continue;
     queue->running_count = std::max(queue->running_count - 1, 0);  // The request may be older than the queue.
     queue->last_end = end_time;
-    if (is_slow) RecordBacklog(queue->slow_time - queue->baseline, end_time);
+    if (end_time - call.start_time >= kMinBacklogAge) {
+      RecordBacklog(queue->slow_time - queue->baseline, end_time);
+    }
     if (end_time - acquisition_time >= kLongWait) queue->recovery_end = has_failed ? TimePoint() : end_time + kMaxWait;
-    if (call.is_exclusive || has_failed) queue->call_ends[call.thread] = queue->slow_time;
+    if (call.mode == LockMode::kExclusive || has_failed) queue->call_ends[call.thread] = queue->slow_time;
   }
 
   if (end_time < next_sweep_time_) return;

@@ -12,9 +12,17 @@
 
 namespace firn {
 
+// How a request holds the kernel locks of its system call.
+enum class LockMode {
+  kShared,           // Or not at all. The kernel admits all shared waiters at once, so they form no queue.
+  kExclusiveLookup,  // A lookup for a call that changes the directory. More requests may follow under the same lock.
+  kExclusive,        // The last request under the lock.
+};
+
 // Bounds how long a system call can queue on a kernel lock, where the mount cannot see it. For each lock, it adds up
-// the time for which slow requests have held it since the call can have started. Once a call may have waited for
-// kMaxWait, all requests under that lock are to fail at once until the queue has drained. See journal/lock-queues.md.
+// the time for which slow requests have held it exclusively since the call can have started. Once a call may have
+// waited for kMaxWait, all requests under that lock are to fail at once until the queue has drained. See
+// journal/lock-queues.md.
 class LockQueueMonitor {
  public:
   // A lock is named by its inode's FID, or is the mount's lock for renames between directories.
@@ -27,14 +35,19 @@ class LockQueueMonitor {
   struct Call {
     std::span<const Fid> locks;  // kRenameLock is last.
     pid_t thread = 0;
-    bool is_exclusive = false;  // A mutation. A lookup holds its lock shared, or not at all.
+    LockMode mode = LockMode::kShared;
     TimePoint start_time;
+    Duration idle_time = Duration::max();  // Since the thread's previous request.
   };
 
   explicit LockQueueMonitor(Function<Duration(pid_t thread)> get_thread_age)
       : get_thread_age_(std::move(get_thread_age)) {}
 
-  // Returns false if the request is to fail at once. RecordEnd follows in either case.
+  // Whether a thread that has made no request for `idle_time` can have spent a long time in a queue. A lookup does not
+  // show its locks, and only then are they worth finding out.
+  bool MayHaveQueued(Duration idle_time, TimePoint now) const;
+
+  // Returns false if the request is overdue. RecordEnd follows in either case.
   bool Admit(const Call& call);
   void RecordEnd(const Call& call, TimePoint end_time, bool has_failed);
 
@@ -49,7 +62,8 @@ class LockQueueMonitor {
     Duration slow_time{};  // How long slow requests have held the lock.
     Duration baseline{};   // No waiting call started before this.
     TimePoint last_slow_end;
-    TimePoint last_end;
+    TimePoint last_end;  // Of an exclusive request.
+    TimePoint last_shared_end;
     int running_count = 0;
     TimePoint rejection_end;
     TimePoint recovery_end;                          // Until then, kMaxWaitAfterRecovery applies.
@@ -57,6 +71,7 @@ class LockQueueMonitor {
     pid_t last_thread = 0;
     int repeat_count = 0;  // Further consecutive mutations of last_thread.
 
+    bool IsDrained(TimePoint time) const;
     void RecordStart(TimePoint acquisition_time);
     Duration GetMaxWait(pid_t thread) const;
     void RecordAcquisition(pid_t thread);
@@ -70,6 +85,7 @@ class LockQueueMonitor {
 
   Function<Duration(pid_t thread)> get_thread_age_;
   absl::flat_hash_map<Fid, Queue> queues_;  // Only locks that a slow request held recently.
+  Queue all_locks_;                         // Counts every slow request, shared or not.
   TimePoint next_sweep_time_;
   Duration backlog_age_{};
   TimePoint backlog_end_;

@@ -49,6 +49,16 @@ Node NodeTable::AddPlaceholder(Fid fid) {
   return node;
 }
 
+void NodeTable::RecordStatus(Node node, const struct stat& status) {
+  if (!S_ISDIR(status.st_mode)) return;
+  if (const auto position = nodes_.find(node); position != nodes_.end()) position->second.status = status;
+}
+
+const struct stat* NodeTable::FindStatus(Node node) const {
+  const auto position = nodes_.find(node);
+  return position != nodes_.end() && S_ISDIR(position->second.status.st_mode) ? &position->second.status : nullptr;
+}
+
 void NodeTable::Forget(Node node, uint64_t lookup_count) {
   const auto position = nodes_.find(node);
   if (position == nodes_.end()) return;

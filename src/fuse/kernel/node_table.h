@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <optional>
 #include <string>
 #include <utility>
@@ -30,12 +32,13 @@ class NodeTable {
 
   static bool IsAlias(Node node) { return (node & kAliasBits) == kAliasBits; }
 
+  // False for an alias that the kernel has forgotten, which GetFid does not accept.
+  bool IsKnown(Node node) const { return !IsAlias(node) || Contains(node); }
   Fid GetFid(Node node) const { return IsAlias(node) ? nodes_.at(node).fid : node; }
 
   // Whether both keys are one name of one directory, perhaps through different nodes.
   bool IsSameName(const EntryKey& first, const EntryKey& second) const {
-    const auto is_known = [this](Node node) { return !IsAlias(node) || Contains(node); };
-    return first.second == second.second && is_known(first.first) && is_known(second.first) &&
+    return first.second == second.second && IsKnown(first.first) && IsKnown(second.first) &&
            GetFid(first.first) == GetFid(second.first);
   }
 
@@ -56,6 +59,10 @@ class NodeTable {
   Node AddDirectory(const EntryKey& key, Fid fid);
   // A node that no other lookup returns, so that what the kernel concludes about it has no effect.
   Node AddPlaceholder(Fid fid);
+
+  // The last attributes that the kernel has got for the directory `node`. The shards keep no removed directory.
+  void RecordStatus(Node node, const struct stat& status);
+  const struct stat* FindStatus(Node node) const;
 
   void Forget(Node node, uint64_t lookup_count);
 
@@ -79,6 +86,7 @@ class NodeTable {
     uint64_t lookup_count = 0;
     std::optional<EntryKey> key;  // Unset if no lookup may return the node again.
     EntryKey location;            // The last value of `key`.
+    struct stat status = {};
   };
 
   Node AddAlias(Fid fid);

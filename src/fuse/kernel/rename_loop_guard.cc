@@ -3,53 +3,90 @@
 namespace firn {
 namespace {
 
-// After it, an ancestor counts as a former one.
-constexpr Duration kVerificationTimeout = 1s;
+// For any lookup, which must not depend on the shards above its parent, and for one that belongs to a rename.
+constexpr Duration kLookupVerificationTimeout = 100ms;
+constexpr Duration kRenameVerificationTimeout = 1s;
+
+// How long the result of a verification is used if no lease covers it.
+constexpr Duration kCurrentPathLifetime = kLeaseMargin / 2;
+constexpr Duration kOutdatedPathLifetime = 1s;
+
+// Covers the kernel's timeouts of the dentries below a moved directory, which become a source without a lookup.
+constexpr Duration kCachedSourceLifetime = 2s;
 
 }  // namespace
 
-bool RenameLoopGuard::RecordLookup(pid_t thread, const EntryKey& key) {
-  const Nodes ancestors = ListUnconfirmedAncestors(key.first);
-  for (const Node ancestor : ancestors) source_ancestors_.Update(ancestor) = GetNow() + kMaxCallDuration;
-  return !ancestors.empty() || FindRetriedTargetParent(thread, key) != 0 || MayBeAboveSource(key);
-}
+RenameLoopGuard::RenameLoopGuard(Client& client, const NodeTable& nodes, KernelCache& kernel_cache)
+    : client_(client), nodes_(nodes), observer_(kernel_cache, [this](const EntryKey& name, bool is_own_change) {
+        RecordRevocation(name, is_own_change);
+      }) {}
 
-void RenameLoopGuard::RecordCachedEntry(Node parent) {
-  for (const Node node : ListPathNodes(parent)) {
-    if (node != parent) source_ancestors_.Update(node) = GetNow() + kMaxCallDuration;
+void RenameLoopGuard::RecordRevocation(const EntryKey& name, bool is_own_change) {
+  for (const Node parent : nodes_.ListNodes(name.first)) {
+    if (nodes_.FindNodes({parent, name.second}).empty()) continue;
+    paths_.Clear();
+    if (!is_own_change) RecordFormerAncestors(ListPathNodes(parent), kCachedSourceLifetime);
   }
 }
 
-Task<RenameLoopGuard::Action> RenameLoopGuard::ChooseAction(pid_t thread, EntryKey key) {
-  const std::optional<RenamedNames> names = co_await ReadRenamedNames(thread);
+bool RenameLoopGuard::HasCurrentPath(Node node) {
+  const TimePoint now = GetNow();
+  if (const PathState* path = paths_.Find(node); path != nullptr && now < path->expiry) return path->is_current;
+  const Nodes nodes = ListPathNodes(node);
+  TimePoint expiry = now + kMaxCallDuration;
+  for (size_t index = 0; index + 1 < nodes.size(); ++index) {
+    const std::string& name = nodes_.FindLocation(nodes[index])->second;
+    expiry =
+        std::min(expiry, client_.GetNameExpiry(nodes_.GetFid(nodes[index + 1]), name, nodes_.GetFid(nodes[index])));
+  }
+  if (now < expiry) paths_.Update(node) = {.is_current = true, .expiry = expiry};
+  return now < expiry;
+}
+
+bool RenameLoopGuard::MayBeFormerAncestor(const EntryKey& key) {
+  if (former_ancestor_expiries_.GetSize() == 0) return false;
+  former_ancestor_expiries_.EvictExpired(1);
+  return std::ranges::any_of(nodes_.FindNodes(key), [this](Node node) {
+    const TimePoint* expiry = former_ancestor_expiries_.Find(node);
+    return expiry != nullptr && GetNow() < *expiry;
+  });
+}
+
+Task<RenameLoopGuard::Action> RenameLoopGuard::ChooseAction(CallRecord& call, EntryKey key) {
+  if (!NeedsCheck(key)) co_return Action::kNone;
+  if (const PathState* path = paths_.Find(key.first); path == nullptr || GetNow() >= path->expiry) {
+    const bool is_current = (co_await ListFormerAncestors(key.first, kLookupVerificationTimeout)).empty();
+    if (is_current && !MayBeFormerAncestor(key)) co_return Action::kNone;
+  }
+  const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
   if (!names) co_return Action::kNone;
-  if (names->source.MayBe(key)) {
-    for (const Node node : nodes_.FindNodes(key)) {
-      if (co_await IsFormerAncestor(node, FindRetriedTargetParent(thread, key))) co_return Action::kPlaceholder;
+  const CallRecord::Change* retry = call.FindRetry(key.second);
+  if (names->source.MayBe(key) && retry != nullptr && retry->source == key) {
+    for (const Node ancestor : co_await ListFormerAncestors(retry->removed.first, kRenameVerificationTimeout)) {
+      if (nodes_.FindKey(ancestor) == key) co_return Action::kPlaceholder;
     }
   }
   const bool is_source = names->source.parent != 0 && names->source.MayBe(key);
   if (is_source || !names->target.MayBe(key)) co_return Action::kNone;
-  if (!names->is_target_name_traversed && co_await BeginRetryOfSource(thread, names->source, key))
+  if (!names->is_target_name_traversed && co_await BeginRetryOfSource(call, names->source, key)) {
     co_return Action::kRetry;
-  if (!MayBeAboveSource(key)) co_return Action::kNone;
+  }
+  if (!MayBeFormerAncestor(key)) co_return Action::kNone;
   // A rename to its own name succeeds even if the directory has entries.
   const bool is_own_name = nodes_.IsSameName({names->source.parent, names->source.name}, key);
   co_return is_own_name ? Action::kPlaceholder : Action::kPlaceholderIfEmpty;
 }
 
-Task<bool> RenameLoopGuard::BeginRetryOfSource(pid_t thread, const RenamedName& name, const EntryKey& target) {
-  // The kernel repeats a call only once, and the repeat's lookup of the source has decided. But after ESTALE from a
-  // revalidation it only looks up the target again.
-  const DentryTracker::Change* retry = dentries_.FindRetry(thread, target.second);
+Task<bool> RenameLoopGuard::BeginRetryOfSource(CallRecord& call, const RenamedName& name, const EntryKey& target) {
+  // The kernel retries a call only once, and the retry's lookup of the source has decided. But after ESTALE from a
+  // revalidation it may only look up the target again.
+  const CallRecord::Change* retry = call.FindRetry(target.second);
   const bool is_same_call = retry != nullptr && retry->removed == target && retry->source && name.MayBe(*retry->source);
-  if (is_same_call && dentries_.HasLookups(thread)) co_return false;
-  for (const Node ancestor : ListUnconfirmedAncestors(target.first)) {
+  if (is_same_call && call.HasLookups()) co_return false;
+  for (const Node ancestor : co_await ListFormerAncestors(target.first, kRenameVerificationTimeout)) {
     const EntryKey* location = nodes_.FindLocation(ancestor);
     if (location == nullptr || !name.MayBe(*location)) continue;
-    const EntryKey source = *location;
-    if (!co_await IsFormerAncestor(ancestor, target.first)) continue;
-    dentries_.BeginRetry(thread, {.removed = target, .source = source});
+    call.BeginRetry({.removed = target, .source = *location});
     co_return true;
   }
   co_return false;
@@ -64,43 +101,30 @@ RenameLoopGuard::Nodes RenameLoopGuard::ListPathNodes(Node node) const {
   return nodes;
 }
 
-RenameLoopGuard::Nodes RenameLoopGuard::ListUnconfirmedAncestors(Node node) {
+Task<RenameLoopGuard::Nodes> RenameLoopGuard::ListFormerAncestors(Node node, Duration timeout) {
   Nodes nodes = ListPathNodes(node);
+  const TimePoint deadline = GetNow() + timeout;
   size_t index = 0;
   for (; index + 1 < nodes.size(); ++index) {
-    const std::string& name = nodes_.FindLocation(nodes[index])->second;
-    if (client_.FindCurrentName(nodes_.GetFid(nodes[index + 1]), name) != nodes_.GetFid(nodes[index])) break;
-  }
-  nodes.erase(nodes.begin(), nodes.begin() + std::min(index + 1, nodes.size()));
-  return nodes;
-}
-
-Task<bool> RenameLoopGuard::IsFormerAncestor(Node ancestor, Node node) {
-  const Nodes nodes = ListPathNodes(node);
-  if (std::ranges::find(nodes, ancestor) == nodes.end()) co_return false;
-  const TimePoint deadline = GetNow() + kVerificationTimeout;
-  for (size_t index = 0; nodes[index] != ancestor; ++index) {
-    if (!nodes_.Contains(nodes[index]) || !nodes_.Contains(nodes[index + 1]) || GetNow() >= deadline) co_return true;
+    if (!nodes_.Contains(nodes[index]) || !nodes_.Contains(nodes[index + 1]) || GetNow() >= deadline) break;
     const Fid fid = nodes_.GetFid(nodes[index]);
     const std::string name = nodes_.FindLocation(nodes[index])->second;
     Caller superuser;
     superuser.timeout = deadline - GetNow();
     const auto inode = co_await client_.LookupForTraversal(superuser, nodes_.GetFid(nodes[index + 1]), name);
-    if (!inode.ok() || inode->attributes.fid() != fid) co_return true;
+    if (!inode.ok() || inode->attributes.fid() != fid) break;
   }
-  co_return false;
+  nodes.erase(nodes.begin(), nodes.begin() + std::min(index + 1, nodes.size()));
+  paths_.Update(node) = {nodes.empty(), GetNow() + (nodes.empty() ? kCurrentPathLifetime : kOutdatedPathLifetime)};
+  RecordFormerAncestors(nodes, kMaxCallDuration);
+  co_return nodes;
 }
 
-bool RenameLoopGuard::MayBeAboveSource(const EntryKey& key) {
-  return std::ranges::any_of(nodes_.FindNodes(key), [this](Node node) {
-    const TimePoint* expiry = source_ancestors_.Find(node);
-    return expiry != nullptr && GetNow() < *expiry;
-  });
-}
-
-Node RenameLoopGuard::FindRetriedTargetParent(pid_t thread, const EntryKey& key) {
-  const DentryTracker::Change* retry = dentries_.FindRetry(thread, key.second);
-  return retry != nullptr && retry->source == key ? retry->removed.first : 0;
+void RenameLoopGuard::RecordFormerAncestors(std::span<const Node> ancestors, Duration duration) {
+  for (const Node ancestor : ancestors) {
+    TimePoint& expiry = former_ancestor_expiries_.Update(ancestor);
+    expiry = std::max(expiry, GetNow() + duration);
+  }
 }
 
 }  // namespace firn

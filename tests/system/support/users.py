@@ -24,6 +24,7 @@ class User:
             return executor.submit(function, *arguments).result()
 
 
+ROOT = User(0, 0)
 OWNER = User(60001, 60001)
 GROUP_MEMBER = User(60002, 60002, groups=(OWNER.gid,))
 OTHER_USER = User(60003, 60003)

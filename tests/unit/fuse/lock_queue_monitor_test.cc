@@ -25,7 +25,7 @@ class LockQueueMonitorTest : public testing::Test {
     while (!queue.empty()) {
       Waiter waiter = queue.front();
       queue.pop_front();
-      const LockQueueMonitor::Call call{locks_, waiter.thread, true, now_};
+      const LockQueueMonitor::Call call{locks_, waiter.thread, LockMode::kExclusive, now_};
       const bool is_admitted = monitor_.Admit(call);
       now_ += is_admitted ? request_duration : 200us;
       monitor_.RecordEnd(call, now_, !is_admitted);
@@ -95,13 +95,46 @@ TEST_F(LockQueueMonitorTest, DrainedQueueAdmitsAgain) {
   EXPECT_EQ(admitted_count_, 19);
 }
 
+TEST_F(LockQueueMonitorTest, SharedLookupsFormNoQueue) {
+  for (int index = 0; index < 1000; ++index) {
+    const LockQueueMonitor::Call call{locks_, ++last_thread_, LockMode::kShared, now_};
+    ASSERT_TRUE(monitor_.Admit(call));
+    monitor_.RecordEnd(call, now_ += 30ms, /*has_failed=*/false);
+  }
+  RunThreads(1, 1, 30ms, false);
+  EXPECT_EQ(rejected_count_, 0);
+}
+
+TEST_F(LockQueueMonitorTest, LookupsInDifferentDirectoriesQueueOnTheRenameLock) {
+  const TimePoint start_time = now_;
+  for (pid_t thread = 1; thread <= 800; ++thread) {
+    const std::array<Fid, 2> locks = {kRootFid + thread, LockQueueMonitor::kRenameLock};
+    const bool is_inspected = monitor_.MayHaveQueued(now_ - start_time, now_);
+    const LockQueueMonitor::Call call{std::span(locks).first(is_inspected ? 2 : 1), thread,
+                                      is_inspected ? LockMode::kExclusiveLookup : LockMode::kShared, now_,
+                                      now_ - start_time};
+    const bool is_admitted = monitor_.Admit(call);
+    monitor_.RecordEnd(call, now_ += is_admitted ? 150ms : 2ms, !is_admitted);
+  }
+  EXPECT_LE(now_ - start_time, 13s);
+}
+
+TEST_F(LockQueueMonitorTest, OnlyAnIdleThreadBehindSlowRequestsIsInspected) {
+  RunThreads(1000, 1, 1ms, false);
+  EXPECT_FALSE(monitor_.MayHaveQueued(Duration::max(), now_));
+  RunThreads(3, 1, 500ms, false);
+  EXPECT_TRUE(monitor_.MayHaveQueued(2s, now_));
+  EXPECT_FALSE(monitor_.MayHaveQueued(100ms, now_));
+  EXPECT_FALSE(monitor_.MayHaveQueued(Duration::max(), now_ + 2s));
+}
+
 TEST(LockBacklogTest, AgeAddsUpBehindALockAndEndsAfterAsLongAgain) {
   LockQueueMonitor monitor([](pid_t /*thread*/) { return Duration(1h); });
   const Fid lock = kRootFid;
   TimePoint now = TimePoint() + 1h;
   EXPECT_EQ(monitor.GetBacklogAge(now), 0s);
   for (const pid_t thread : {1, 2}) {
-    const LockQueueMonitor::Call call{{&lock, 1}, thread, /*is_exclusive=*/true, now};
+    const LockQueueMonitor::Call call{{&lock, 1}, thread, LockMode::kExclusive, now};
     EXPECT_TRUE(monitor.Admit(call));
     now += 1s;
     monitor.RecordEnd(call, now, /*has_failed=*/false);

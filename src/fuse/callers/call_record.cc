@@ -1,0 +1,62 @@
+#include "fuse/callers/call_record.h"
+
+#include "common/permissions.h"
+#include "fuse/callers/thread_status.h"
+
+namespace firn {
+namespace {
+
+// Bounds the delay of a setgroups(2) that changes neither the uid nor the gid.
+constexpr Duration kGroupsLifetime = 1s;
+
+}  // namespace
+
+Duration CallRecord::RecordRequest(TimePoint now) {
+  const TimePoint previous_time = std::exchange(request_time_, now);
+  return request_count_++ == 0 ? Duration::max() : now - previous_time;
+}
+
+const std::vector<uint32_t>& CallRecord::GetGroups(uid_t uid, gid_t gid) {
+  if (GetNow() >= groups_.expiry || groups_.identity != std::pair(uid, gid)) {
+    groups_ = {{uid, gid}, GetNow() + kGroupsLifetime, ReadGroups(thread_).value_or(std::vector{kUnknownGroups})};
+  }
+  return groups_.ids;
+}
+
+void CallRecord::RecordLookup(LookupResult lookup) {
+  if (!IsVisible()) return;
+  if (last_lookup_.key != lookup.key) std::swap(last_lookup_, lookup_of_previous_name_);
+  last_lookup_ = std::move(lookup);
+}
+
+const CallRecord::LookupResult* CallRecord::FindLookup(const EntryKey& key) const {
+  if (last_lookup_.key == key) return &last_lookup_;
+  return lookup_of_previous_name_.key == key ? &lookup_of_previous_name_ : nullptr;
+}
+
+bool CallRecord::HasLookedUpAllNames(const Change& change) const {
+  return FindLookup(change.removed) != nullptr && (!change.source || FindLookup(*change.source) != nullptr);
+}
+
+void CallRecord::BeginRetry(Change change) {
+  ClearLookups();
+  if (IsVisible()) retried_change_ = std::move(change);
+}
+
+CallRecord::Change* CallRecord::FindRetry(std::string_view name) {
+  if (!retried_change_) return nullptr;
+  Change& change = *retried_change_;
+  return change.removed.second == name || (change.source && change.source->second == name) ? &change : nullptr;
+}
+
+// A retry uses no cached dentry, so it has looked up all of its names.
+CallRecord::Attempt CallRecord::EndRetry(const Change& change) {
+  const Change* retry = FindRetry(change.removed.second);
+  Attempt attempt{.may_be_last = !IsVisible() || (retry != nullptr && HasLookedUpAllNames(change))};
+  attempt.may_be_first = !attempt.may_be_last || (retry != nullptr && retry->removed != change.removed);
+  if (retry != nullptr && change.source) attempt.non_empty_target = retry->non_empty_target;
+  retried_change_.reset();
+  return attempt;
+}
+
+}  // namespace firn

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/expiring_map.h"
+#include "fuse/kernel/node_table.h"
+
+namespace firn {
+
+// What the mount knows about the current system call of one thread. FUSE does not mark the requests that belong to one
+// call, so the record outlives the call, and a user of it must tolerate data from an earlier one.
+//
+// All callers that /proc does not show share the record of thread 0, which stores no lookups and no retries.
+class CallRecord : public std::enable_shared_from_this<CallRecord> {
+ public:
+  struct LookupResult {
+    EntryKey key;
+    Node node = 0;                 // 0 if the name was absent.
+    Fid fid = 0;                   // Also 0 for a placeholder.
+    uint32_t file_link_count = 0;  // 0 for a directory or a placeholder.
+    TimePoint leased_time;         // When the name was found under a lease, if it was.
+  };
+
+  // The names of an unlink, rmdir or rename.
+  struct Change {
+    EntryKey removed;
+    std::optional<EntryKey> source;  // Of a rename, whose target is `removed`.
+    Fid non_empty_target = 0;        // A directory with entries that the retry has found under `removed`.
+  };
+
+  // After ESTALE the kernel retries a call once. This is what is known about the attempt that has sent a request.
+  struct Attempt {
+    bool may_be_last = false;
+    // Both can be true: a retry that ends without a request leaves its Change, which a later call may match.
+    bool may_be_first = true;
+    Fid non_empty_target = 0;  // See Change.
+  };
+
+  // Less than the time for which a release waits for a close.
+  static constexpr Duration kInodeRetryDuration = 500ms;
+
+  explicit CallRecord(pid_t thread) : thread_(thread) {}
+
+  pid_t GetThread() const { return thread_; }
+  bool IsVisible() const { return thread_ != 0; }
+
+  // Counts a request that arrives at `now`, and returns the time since the previous one or Duration::max().
+  Duration RecordRequest(TimePoint now);
+  TimePoint GetRequestTime() const { return request_time_; }
+  uint64_t GetRequestCount() const { return request_count_; }
+
+  // The supplementary groups of the thread while it has `uid` and `gid`; at most 1 s old. kUnknownGroups alone if /proc
+  // does not show them. The thread must be waiting for a reply.
+  const std::vector<uint32_t>& GetGroups(uid_t uid, gid_t gid);
+
+  // ---- The last two names that the thread has looked up. A result is valid until the next change of the record.
+
+  void RecordLookup(LookupResult lookup);
+  void ClearLookups() { last_lookup_ = lookup_of_previous_name_ = {}; }
+  const LookupResult* FindLookup(const EntryKey& key) const;
+  // The last lookup of a name other than `key`.
+  const LookupResult& GetLookupBefore(const EntryKey& key) const {
+    return last_lookup_.key != key ? last_lookup_ : lookup_of_previous_name_;
+  }
+  bool HasLookups() const { return last_lookup_.key.first != 0; }
+  bool HasLookedUpAllNames(const Change& change) const;
+
+  // ---- The retry of a call that changes names.
+
+  // For a request that fails with ESTALE. Clears the lookups.
+  void BeginRetry(Change change);
+  // The change that the thread may be retrying, if `name` is one of its names. The kernel may have found other parents.
+  Change* FindRetry(std::string_view name);
+  bool IsRetryOfRemoval(const EntryKey& key) const { return retried_change_ && retried_change_->removed == key; }
+  // For the request that makes `change`.
+  Attempt EndRetry(const Change& change);
+
+  // ---- The retry of a call whose inode another mount has removed after the lookup.
+
+  void BeginInodeRetry() { inode_retry_end_ = GetNow() + kInodeRetryDuration; }
+  void EndInodeRetry() { inode_retry_end_ = {}; }
+  bool MayBeInInodeRetry() const { return GetNow() < inode_retry_end_; }
+
+  // The last inspected lookup held an exclusive kernel lock, and no mutation has been admitted since.
+  bool may_hold_exclusive_lock = false;
+  // DirectoryFollower has failed the last open or chdir with ESTALE.
+  bool is_redirected = false;
+  // The last request was a lookup of this name, and has failed with ESTALE.
+  std::optional<EntryKey> stale_lookup;
+
+ private:
+  struct Groups {
+    std::pair<uid_t, gid_t> identity;
+    TimePoint expiry;
+    std::vector<uint32_t> ids;
+  };
+
+  const pid_t thread_;
+  uint64_t request_count_ = 0;
+  TimePoint request_time_;
+  Groups groups_;
+  // The kernel looks up a name twice if it has an outdated dentry, and the answers can differ.
+  LookupResult last_lookup_;
+  LookupResult lookup_of_previous_name_;
+  std::optional<Change> retried_change_;
+  TimePoint inode_retry_end_;
+};
+
+// The records of the threads that have made a request recently.
+class CallTable {
+ public:
+  std::shared_ptr<CallRecord> GetRecord(pid_t thread) {
+    std::shared_ptr<CallRecord>& record = records_.Update(thread);
+    if (!record) record = std::make_shared<CallRecord>(thread);
+    return record;
+  }
+
+ private:
+  static constexpr Duration kRetention = 60s;  // Longer than a namespace call lasts.
+  static constexpr size_t kMaxThreadCount = 16384;
+
+  ExpiringMap<pid_t, std::shared_ptr<CallRecord>> records_{kMaxThreadCount, kRetention};
+};
+
+}  // namespace firn

@@ -1,0 +1,82 @@
+#include "fuse/handlers/lookup_handler.h"
+
+#include <sys/stat.h>
+
+#include <spdlog/spdlog.h>
+
+namespace firn {
+
+Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
+  const Fid parent = nodes_.GetFid(key.first);
+  Request request(handle, "lookup", parent);
+  CallRecord& call = request.GetCall();
+  co_await request.HoldLookupLocks(parent);
+  if (dentry_mover_.IsOwnThread(call.GetThread())) co_return co_await LookupForDentryMover(request, std::move(key));
+
+  // The retry of a removal ends the kernel's caching of its names; see RemovalHandlers.
+  const bool is_retried_name = call.FindRetry(key.second) != nullptr;
+  if (is_retried_name) co_await kernel_cache_.PrepareToEndGrant(key, call.GetThread());
+
+  Result<InodeInfo> inode = MapRemovedParent(
+      co_await (call.MayBeInInodeRetry() ? LookupAndPin(request.GetCaller(), parent, key.second)
+                                         : client_.LookupForTraversal(request.GetCaller(), parent, key.second)));
+  if (!inode.ok() && inode.code() != pb::NOT_FOUND) co_return co_await ReplyError(request, key, inode.status());
+  if (inode.ok() && is_retried_name) inode->name_expiry = {};
+
+  const pb::Attributes* attributes = inode.ok() ? &inode->attributes : nullptr;
+  if (guard_.NeedsCheck(call, key, attributes)) {
+    const LookupGuard::Reply reply = co_await guard_.ChooseReply(call, key, attributes);
+    if (reply == LookupGuard::Reply::kStale) co_return request.ReplyErrno(ESTALE);
+    if (reply == LookupGuard::Reply::kPlaceholder) co_return context_.ReplyPlaceholder(request, key, *attributes);
+    if (reply == LookupGuard::Reply::kAbsent) inode = pb::NOT_FOUND;
+    if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
+  }
+  co_await context_.ReplyEntry(request, std::move(key), std::move(inode));
+}
+
+Task<> LookupHandler::RefuseOpen(fuse_req_t handle, Fid fid) {
+  Request(handle, "open", fid).ReplyToInodeRequest(pb::STALE);
+  co_return;
+}
+
+// Needs no permission, follows no symbolic link, and lets the kernel cache nothing.
+Task<> LookupHandler::LookupForDentryMover(Request& request, EntryKey key) {
+  Caller superuser;
+  superuser.timeout = request.GetCaller().timeout;
+  Result<InodeInfo> inode = co_await client_.LookupForTraversal(superuser, nodes_.GetFid(key.first), key.second);
+  if (!inode.ok() && inode.code() != pb::NOT_FOUND) co_return co_await ReplyError(request, key, inode.status());
+  if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};
+  if (inode.ok() && !S_ISDIR(inode->attributes.mode())) co_return request.ReplyErrno(ENOTDIR);
+  co_await context_.ReplyEntry(request, std::move(key), std::move(inode));
+}
+
+Task<Result<InodeInfo>> LookupHandler::LookupAndPin(const Caller& caller, Fid parent, std::string_view name) {
+  const TimePoint deadline = GetNow() + caller.timeout;
+  do {
+    Result<InodeInfo> inode = co_await client_.LookupForTraversal(caller, parent, name);
+    if (!inode.ok() || !S_ISREG(inode->attributes.mode())) co_return inode;
+    const Result<OpenedFile> pin = co_await client_.Open(caller, inode->attributes.fid(), /*access_bits=*/0);
+    if (pin.code() == pb::STALE) continue;
+    FIRN_CO_RETURN_IF_ERROR(pin);
+    pins_.Spawn(CloseLater(pin->handle));
+    co_return InodeInfo{.attributes = pin->attributes};
+  } while (GetNow() < deadline);
+  co_return Status(pb::UNAVAILABLE, "the file keeps being replaced");
+}
+
+Task<> LookupHandler::CloseLater(FileHandle handle) {
+  co_await Sleep(CallRecord::kInodeRetryDuration);
+  std::ignore = co_await client_.Close(handle);
+}
+
+// For an error that leaves the name in place. ENOMEM is the one that detaches no mount and that no program retries.
+Task<> LookupHandler::ReplyError(Request& request, EntryKey key, Status status) {
+  if (!KeepsDentryAfterError() && co_await submounts_.MayBeAtOrBelow(key.second)) {
+    spdlog::warn("lookup by thread {} fails with ENOMEM, because this kernel would detach a mount after: {}",
+                 request.GetThread(), status.ToString());
+    co_return request.ReplyErrno(ENOMEM);
+  }
+  co_await context_.ReplyEntry(request, std::move(key), std::move(status));
+}
+
+}  // namespace firn

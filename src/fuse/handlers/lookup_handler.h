@@ -1,0 +1,44 @@
+#pragma once
+
+#include "fuse/handlers/mount_context.h"
+#include "fuse/kernel/lookup_guard.h"
+#include "fuse/kernel/submounts.h"
+
+namespace firn {
+
+// Serves lookup requests. The parameters are those of fuse_lowlevel_ops.
+class LookupHandler {
+ public:
+  LookupHandler(MountContext& context, Client& client, const NodeTable& nodes, KernelCache& kernel_cache,
+                DentryMover& dentry_mover, LookupGuard& guard)
+      : context_(context),
+        client_(client),
+        nodes_(nodes),
+        kernel_cache_(kernel_cache),
+        dentry_mover_(dentry_mover),
+        guard_(guard) {}
+
+  Task<> Lookup(fuse_req_t handle, EntryKey key);
+
+  // Serves the open of a placeholder, whose kernel inode would have a page cache of its own. The retry gets the file.
+  Task<> RefuseOpen(fuse_req_t handle, Fid fid);
+
+ private:
+  Task<> LookupForDentryMover(Request& request, EntryKey key);
+  // Another mount can replace a file between the lookup and the next request of one call, and the kernel retries only
+  // once. So the lookups of that retry hold the file open for a moment, which keeps its inode alive.
+  Task<Result<InodeInfo>> LookupAndPin(const Caller& caller, Fid parent, std::string_view name);
+  Task<> CloseLater(FileHandle handle);
+  Task<> ReplyError(Request& request, EntryKey key, Status status);
+
+  MountContext& context_;
+  Client& client_;
+  const NodeTable& nodes_;
+  KernelCache& kernel_cache_;
+  DentryMover& dentry_mover_;
+  LookupGuard& guard_;
+  Submounts submounts_;
+  TaskScope pins_;
+};
+
+}  // namespace firn

@@ -1,0 +1,115 @@
+#include "fuse/kernel/lookup_guard.h"
+
+#include <sys/stat.h>
+
+#include "fuse/callers/thread_status.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kEmptinessCheckTimeout = 1s;
+
+// Between the two lookups of a rename. A longer gap makes a difference only between two errors: ENOENT and EEXIST.
+constexpr Duration kMaxLookupGap = 10ms;
+
+// One call looks up a name twice if the kernel has an outdated dentry for it.
+constexpr int kMaxLookupsOfOneName = 2;
+
+// If the caller may not be renaming, the placeholder must not be usable. The kernel opens other types by itself.
+bool CanRefuseOpen(const pb::Attributes& attributes) {
+  return S_ISREG(attributes.mode()) || S_ISLNK(attributes.mode());
+}
+
+}  // namespace
+
+bool LookupGuard::NeedsCheck(const CallRecord& call, const EntryKey& key, const pb::Attributes* attributes) {
+  if (!call.IsVisible()) return attributes != nullptr && RecordInvisibleLookup(key, *attributes);
+  if (call.stale_lookup || loops_.NeedsCheck(key)) return true;
+  return attributes != nullptr && (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()));
+}
+
+Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes) {
+  if (!call.IsVisible()) co_return Reply::kPlaceholder;
+  // After ESTALE from a revalidation, the kernel looks up the name again instead of retrying the call.
+  if (std::exchange(call.stale_lookup, {}) == key) co_return Reply::kStale;
+  const RenameLoopGuard::Action action = co_await loops_.ChooseAction(call, key);
+  if (action == RenameLoopGuard::Action::kRetry) co_return Reply::kStale;
+  if (attributes == nullptr) co_return Reply::kResult;
+
+  const Fid fid = attributes->fid();
+  const bool is_removed_name = call.IsRetryOfRemoval(key);
+  const bool has_lost_source = MayHaveLostSource(call, key, fid);
+  const SystemCall system_call =
+      is_removed_name || has_lost_source ? co_await ReadSystemCall(call.GetThread()) : SystemCall();
+  if (has_lost_source && system_call.IsRenameNoReplace()) {
+    co_return co_await ChooseReplyForExistingTarget(call, key, S_ISDIR(attributes->mode()));
+  }
+  if (S_ISDIR(attributes->mode())) {
+    co_return co_await NeedsDirectoryPlaceholder(call, key, fid, action) ? Reply::kPlaceholder : Reply::kResult;
+  }
+  if (!is_removed_name && !(has_lost_source && call.GetLookupBefore(key).fid == fid)) co_return Reply::kResult;
+  const bool needs_placeholder =
+      system_call.IsUnknown() ? CanRefuseOpen(*attributes) && !call.MayBeInInodeRetry() : system_call.IsRemoval();
+  co_return needs_placeholder ? Reply::kPlaceholder : Reply::kResult;
+}
+
+void LookupGuard::RecordChange(CallRecord& call, const CallRecord::Change& change) {
+  call.ClearLookups();
+  if (!call.IsVisible() && change.source) invisible_renames_.Update(*change.source) = change.removed;
+}
+
+bool LookupGuard::MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid) {
+  const CallRecord::LookupResult& previous = call.GetLookupBefore(key);
+  const bool is_relevant = previous.fid == fid || call.GetRequestTime() < previous.leased_time + kMaxLookupGap;
+  return is_relevant && !IsCurrentName(previous.key, previous.fid);
+}
+
+bool LookupGuard::IsCurrentName(const EntryKey& key, Fid fid) {
+  return nodes_.IsKnown(key.first) && client_.FindLeasedName(nodes_.GetFid(key.first), key.second) == fid;
+}
+
+// A rename holds the lock of the target's parent, so only a revalidation by another thread can precede its lookups.
+bool LookupGuard::RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes) {
+  if (!CanRefuseOpen(attributes)) return false;
+  LastName& last = invisible_lookups_.Update(attributes.fid());
+  invisible_renames_.Erase(key);
+  const EntryKey* own_target = invisible_renames_.Find(last.key);
+  const bool is_expected = last.key.first == 0 || last.key == key || (own_target != nullptr && *own_target == key);
+  const bool has_moved = !is_expected && !IsCurrentName(last.key, attributes.fid());
+  if (has_moved && last.placeholder_count++ < kMaxLookupsOfOneName) return true;
+  last = {.key = key};
+  return false;
+}
+
+Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key,
+                                                                   bool is_directory) {
+  const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
+  const EntryKey source = call.GetLookupBefore(key).key;
+  if (!names || !names->source.MayBe(source) || !names->target.MayBe(key)) co_return Reply::kResult;
+  // With equal names, this can be the source's lookup after one of an earlier call. A retry starts without those. An
+  // absent directory would also lose the mounts below it.
+  const bool is_target = !names->source.MayBe(key) || call.IsRetryOfRemoval(key);
+  if (is_target && !is_directory && !names->is_target_name_traversed) co_return Reply::kAbsent;
+  call.BeginRetry({.removed = key, .source = source});
+  call.stale_lookup = key;
+  co_return Reply::kStale;
+}
+
+Task<bool> LookupGuard::NeedsDirectoryPlaceholder(CallRecord& call, const EntryKey& key, Fid fid,
+                                                  RenameLoopGuard::Action action) {
+  if (action == RenameLoopGuard::Action::kPlaceholder) co_return true;
+  const std::optional<EntryKey> source = call.IsRetryOfRemoval(key) ? call.FindRetry(key.second)->source : std::nullopt;
+  if (!source && action != RenameLoopGuard::Action::kPlaceholderIfEmpty) co_return false;
+  if (!(co_await ReadSystemCall(call.GetThread())).IsRename()) co_return false;
+  if (source && nodes_.IsSameName(*source, key)) co_return true;
+
+  // getcwd does not work in a directory whose dentry a placeholder has replaced. So one that will stay gets none.
+  Caller superuser;
+  superuser.timeout = kEmptinessCheckTimeout;
+  const auto page = co_await client_.ReadDirectory(superuser, fid, "", Client::Listing::kNames, /*limit=*/1);
+  if (!page.ok() || page->entries.empty()) co_return true;
+  if (CallRecord::Change* retry = call.FindRetry(key.second)) retry->non_empty_target = fid;
+  co_return false;
+}
+
+}  // namespace firn

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "fuse/kernel/rename_loop_guard.h"
+
+namespace firn {
+
+// The kernel looks up the names of a rename, unlink or rmdir one after the other, and acts on those dentries as if no
+// other mount could change them meanwhile. This class chooses the replies that prevent its wrong conclusions:
+//  - If another mount moves a file from the source to the target between the lookups, both have one inode, and the
+//    kernel reports success without a request. Such a lookup gets a placeholder instead.
+//  - With RENAME_NOREPLACE it reports EEXIST, although both names may never have existed at once. If the source has
+//    changed, the target is reported as absent, so that the shards decide.
+//  - After a success the kernel marks the directory that it saw under the removed name as dead, or lowers the link
+//    count of the file, wherever that is now. So the change must remove exactly that inode, or fail with ESTALE, after
+//    which the kernel retries the call once. The name then gets a placeholder, so that any inode may be removed.
+//  - The kernel's link count may already include the removal, or lack another mount's link, and at 0 it refuses to link
+//    the file. So the removal of any link but the last also goes through a placeholder.
+// See journal/audit.md.
+class LookupGuard {
+ public:
+  enum class Reply { kResult, kPlaceholder, kAbsent, kStale };
+
+  LookupGuard(Client& client, const NodeTable& nodes, KernelCache& kernel_cache)
+      : client_(client), nodes_(nodes), loops_(client, nodes, kernel_cache) {}
+
+  // Follows each lookup of `key`. `attributes` is null if the name is absent. True only in a retry or after another
+  // call has changed a name, and when the leases above `key` need a renewal.
+  bool NeedsCheck(const CallRecord& call, const EntryKey& key, const pb::Attributes* attributes);
+  // Can inspect the caller. Never kPlaceholder for an absent name.
+  Task<Reply> ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes);
+
+  // For a change that `call` has applied, so that its effects are not taken for another mount's.
+  void RecordChange(CallRecord& call, const CallRecord::Change& change);
+
+ private:
+  static constexpr Duration kMaxCallDuration = 30s;
+  static constexpr size_t kMaxFileCount = 65536;
+
+  // Replaces the lookups of CallRecord for the callers that /proc does not show.
+  struct LastName {
+    EntryKey key;
+    int placeholder_count = 0;  // Since the file has moved away from `key`.
+  };
+
+  // Whether the thread's previous lookup can be that of a rename's source, and that name has changed since.
+  bool MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid);
+  // The same for an invisible caller. Each true result counts as a placeholder.
+  bool RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes);
+  bool IsCurrentName(const EntryKey& key, Fid fid);
+  // For a RENAME_NOREPLACE that may have lost its source. kResult if `key` is not its target.
+  static Task<Reply> ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, bool is_directory);
+  Task<bool> NeedsDirectoryPlaceholder(CallRecord& call, const EntryKey& key, Fid fid, RenameLoopGuard::Action action);
+
+  Client& client_;
+  const NodeTable& nodes_;
+  RenameLoopGuard loops_;
+  ExpiringMap<Fid, LastName> invisible_lookups_{kMaxFileCount, kMaxCallDuration};
+  ExpiringMap<EntryKey, EntryKey> invisible_renames_{kMaxFileCount, kMaxCallDuration};  // Targets by source.
+};
+
+}  // namespace firn

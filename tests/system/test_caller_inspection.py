@@ -1,0 +1,144 @@
+"""What the mount reads about its callers in /proc, and what it does if /proc does not show them."""
+
+import contextlib
+import errno
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from support.errors import get_errno
+from support.marks import requires_root
+from support.users import GROUP_MEMBER, OTHER_USER, OWNER, ROOT
+
+pytestmark = [requires_root, pytest.mark.xdist_group("caller_inspection")]
+
+
+@contextlib.contextmanager
+def trace_opens(pid, output_path):
+    command = ["strace", "--follow-forks", "--trace=openat", "--output", output_path, "--attach", str(pid)]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert "attached" in tracer.stderr.readline()
+            yield
+        finally:
+            tracer.send_signal(signal.SIGINT)
+            tracer.stderr.read()
+
+
+def make_ordinary_calls(directory, round_count):
+    for index in range(round_count):
+        created, renamed = directory / f"left/{index}", directory / f"right/{index}"
+        created.touch(exist_ok=False)
+        created.stat()
+        created.rename(renamed)
+        renamed.stat()
+        renamed.unlink()
+
+
+def test_ordinary_calls_of_a_group_member_read_only_the_groups(shared_cluster, directory, tmp_path):
+    """The kernel caches no name in a directory of mode 0750, so each call looks up its whole path."""
+    job = directory / "project/user/job"
+    for path in (job.parent.parent, job.parent, job, job / "left", job / "right"):
+        path.mkdir()
+        os.chown(path, OWNER.uid, OWNER.gid)
+        path.chmod(0o770 if path.parent == job else 0o750)
+    with trace_opens(shared_cluster.list_processes("mount")[0].pid, tmp_path / "trace"):
+        start_time = time.monotonic()
+        GROUP_MEMBER.call(make_ordinary_calls, job, 200)
+        duration = time.monotonic() - start_time
+    opens = [line for line in (tmp_path / "trace").read_text().splitlines() if "/task/" in line]
+    # Once a second for the groups. On a busy machine, slow replies can start a check for a queue.
+    assert 1 <= len(opens) <= 2 * duration + 3, opens[:20]
+
+
+def list_errors_around_loss_of_group(path):
+    os.setgroups([OWNER.gid])
+    os.setegid(OTHER_USER.gid)
+    os.seteuid(OTHER_USER.uid)
+    first_error = get_errno(path.read_bytes)
+    os.seteuid(0)
+    os.setgroups([])
+    os.seteuid(OTHER_USER.uid)
+    time.sleep(1)
+    return first_error, get_errno(path.read_bytes)
+
+
+def test_change_of_groups_takes_effect_within_a_second(directory):
+    path = directory / "file"
+    path.touch(0o640)
+    os.chown(path, OWNER.uid, OWNER.gid)
+    assert ROOT.call(list_errors_around_loss_of_group, path) == (0, errno.EACCES)
+
+
+@pytest.fixture(params=[["--mount-proc"], []], ids=["own_proc", "foreign_proc"])
+def isolated_mount(request, shared_cluster, directory, tmp_path):
+    """Makes `directory` the working directory, through a mount in a child PID namespace. Returns the mount's log."""
+    mount_point = tmp_path / "mount"
+    mount_point.mkdir()
+    command = ["unshare", "--pid", "--fork", *request.param, shared_cluster.binary_directory / "firn", "mount"]
+    command += [mount_point, "--config", shared_cluster.directory / "firn.toml", "--ready-fd", 1]
+    with open(tmp_path / "log", "w") as log:
+        launcher = shared_cluster.spawn(*command, stdout=subprocess.PIPE, stderr=log)
+    assert launcher.stdout.readline() == b"\n"
+    pid = int(Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text())
+    try:
+        with contextlib.chdir(f"/proc/{pid}/root{mount_point}/{directory.name}"):
+            yield tmp_path / "log"
+    finally:
+        os.kill(pid, signal.SIGTERM)
+        launcher.communicate(timeout=30)
+
+
+def open_fifo(path):
+    os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+
+
+def test_invisible_caller_is_denied_what_depends_on_its_groups(isolated_mount, directory):
+    assert "supplementary groups" in isolated_mount.read_text()
+    for mode in (0o604, 0o640, 0o644):
+        (directory / f"{mode:o}").touch()
+        os.mkfifo(directory / f"fifo{mode:o}")
+    os.mkdir(directory / "707")
+    for name in os.listdir(directory):
+        os.chown(directory / name, OWNER.uid, OWNER.gid)
+        os.chmod(directory / name, int(name[-3:], 8))
+    (directory / "acl").touch()
+    subprocess.run(["setfacl", "--set", f"u::rw,g::r,g:{OWNER.gid}:-,o::r", directory / "acl"], check=True)
+
+    for name, expected in (("604", errno.EACCES), ("640", errno.EACCES), ("acl", errno.EACCES), ("644", 0)):
+        assert GROUP_MEMBER.call(get_errno, Path(name).read_bytes) == expected, name
+    assert GROUP_MEMBER.call(get_errno, os.mkdir, "707/new") == errno.EACCES
+    assert OWNER.call(get_errno, Path("640").read_bytes) == 0
+    assert OTHER_USER.call(get_errno, open_fifo, "fifo640") == errno.EACCES
+    assert OWNER.call(get_errno, open_fifo, "fifo640") == 0
+
+
+@pytest.mark.usefixtures("isolated_mount")
+def test_only_one_of_two_equal_renames_succeeds_for_an_invisible_caller(directory):
+    def rename_job(parent, delay):
+        time.sleep(delay)
+        return get_errno(os.rename, parent / "queued", parent / "claimed")
+
+    with ThreadPoolExecutor(2) as executor:
+        for index in range(200):
+            (directory / "queued").write_text(str(index))
+            error_numbers = executor.map(rename_job, (directory, Path()), (0, index % 40 * 0.0001))
+            assert sorted(error_numbers) == [0, errno.ENOENT], f"round {index}"
+            assert Path("claimed").read_text() == str(index)
+            (directory / "claimed").unlink()
+
+
+@pytest.mark.usefixtures("isolated_mount")
+def test_invisible_caller_keeps_its_working_directory_across_its_own_rename():
+    os.mkdir("old")
+    parent = os.open(".", os.O_PATH)
+    os.chdir("old")
+    os.rename("old", "new", src_dir_fd=parent, dst_dir_fd=parent)
+    os.stat("new", dir_fd=parent)
+    os.close(parent)
+    assert os.readlink("/proc/self/cwd").endswith("/new")
