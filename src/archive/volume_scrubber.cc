@@ -72,7 +72,7 @@ Task<Result<std::string>> VolumeScrubber::ReadThroughDrive(DriveLease& lease, ui
   FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(lease));
   drives_.ScheduleTransfer(lease, offset, length);
   FIRN_CO_RETURN_IF_ERROR(co_await DrivePool::WaitUntil(lease, drives_.GetCompletionTime(lease)));
-  co_return co_await store_.GetFiles().Read(lease.volume, offset, length);
+  co_return co_await store_.GetFiles().Read(lease.volume, offset, length, ReadSource::kMedium);
 }
 
 }  // namespace firn

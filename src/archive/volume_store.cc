@@ -80,8 +80,9 @@ pb::ArchiveLocation VolumeStore::GetLocation(const pb::CopyRecord& record) const
 }
 
 VolumeScanner VolumeStore::CreateScanner(VolumeId volume, uint64_t end_offset) {
-  return {volume, end_offset,
-          [this, volume](uint64_t offset, uint64_t length) { return files_.Read(volume, offset, length); }};
+  return {volume, end_offset, [this, volume](uint64_t offset, uint64_t length) {
+            return files_.Read(volume, offset, length, ReadSource::kMedium);
+          }};
 }
 
 std::vector<VolumeId> VolumeStore::GetIdleVolumes() const {

@@ -32,6 +32,7 @@ class VolumeStore {
   NumberedFiles& GetFiles() { return files_; }
   SpaceGuard& GetSpaceGuard() { return space_guard_; }
   pb::ArchiveLocation GetLocation(const pb::CopyRecord& record) const;
+  // It reads the medium, so the range must have been synced.
   VolumeScanner CreateScanner(VolumeId volume, uint64_t end_offset);
 
   // An open volume is either idle, or held by one writer. A held one is never reclaimed.

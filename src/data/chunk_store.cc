@@ -100,17 +100,19 @@ Task<Result<std::string>> ChunkStore::Read(ChunkId id, uint64_t offset, uint64_t
       co_return Status(pb::INVALID_ARGUMENT, fmt::format("offset {} and length {} exceed the {} bytes of chunk {}",
                                                          offset, length, record->length(), FormatChunkId(id)));
     }
-    Result<std::string> data = co_await ReadRecord(*record, offset, length == 0 ? record->length() - offset : length);
+    Result<std::string> data =
+        co_await ReadRecord(*record, offset, length == 0 ? record->length() - offset : length, ReadSource::kCache);
     if (data.ok() || MarkBad(id, record->segment(), data.status())) co_return data;
   }
 }
 
-Task<Result<std::string>> ChunkStore::ReadRecord(const pb::ChunkRecord& record, uint64_t offset, uint64_t length) {
+Task<Result<std::string>> ChunkStore::ReadRecord(const pb::ChunkRecord& record, uint64_t offset, uint64_t length,
+                                                 ReadSource source) {
   const uint64_t first_block = offset / kChunkBlockSize;
   const uint64_t begin = first_block * kChunkBlockSize;
   const uint64_t end =
       std::min<uint64_t>(record.length(), ((offset + length - 1) / kChunkBlockSize + 1) * kChunkBlockSize);
-  Result<std::string> data = co_await files_.Read(record.segment(), record.offset() + begin, end - begin);
+  Result<std::string> data = co_await files_.Read(record.segment(), record.offset() + begin, end - begin, source);
   FIRN_CO_RETURN_IF_ERROR(data);
   if (!VerifyBlocks(record, first_block, *data)) {
     co_return Status(pb::CORRUPTED,
@@ -162,7 +164,7 @@ Task<Result<pb::ListStoredChunksResponse>> ChunkStore::List(ChunkId after, size_
     if (file_sizes[record.segment()] < record.offset() + record.length()) {
       status = Status(pb::CORRUPTED, fmt::format("{} is missing or truncated", files_.GetPath(record.segment())));
     } else if (verify_content) {
-      status = (co_await ReadRecord(record, 0, record.length())).status();
+      status = (co_await ReadRecord(record, 0, record.length(), ReadSource::kMedium)).status();
       verified_bytes += record.length();
     }
     pb::ListStoredChunksResponse::Chunk& chunk = *page.add_chunks();

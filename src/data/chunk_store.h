@@ -33,7 +33,8 @@ class ChunkStore {
   // Present and not known to be bad.
   bool HasIntactChunk(const ChunkId& id) const;
 
-  // Up to `limit` chunks above `after`, each checked against the size of its file or, with `verify_content`, read.
+  // Up to `limit` chunks above `after`, each checked against the size of its file or, with `verify_content`, read
+  // from the medium.
   // A page with `verify_content` ends early after some MiB.
   Task<Result<pb::ListStoredChunksResponse>> List(ChunkId after, size_t limit, bool verify_content);
 
@@ -50,7 +51,8 @@ class ChunkStore {
   Task<Status> ReplaySegment(SegmentId segment);
   Task<Result<std::vector<SegmentEntry>>> ReadSegment(SegmentId segment, uint64_t offset, std::string& bytes);
 
-  Task<Result<std::string>> ReadRecord(const pb::ChunkRecord& record, uint64_t offset, uint64_t length);
+  Task<Result<std::string>> ReadRecord(const pb::ChunkRecord& record, uint64_t offset, uint64_t length,
+                                       ReadSource source);
   // Does nothing and returns false if the chunk has left `segment` meanwhile.
   bool MarkBad(const ChunkId& id, SegmentId segment, const Status& cause);
 

@@ -19,6 +19,8 @@ class File {
 
   // Short only at the end of the file.
   virtual Task<Result<std::string>> Read(uint64_t offset, uint64_t length) = 0;
+  // As Read, but past the page cache, so that it shows what a power loss would leave. For synced data.
+  virtual Task<Result<std::string>> ReadFromMedium(uint64_t offset, uint64_t length) = 0;
   virtual Task<Status> Write(uint64_t offset, std::string data) = 0;
 
   // fdatasync. After a failure, the writes since the last successful sync may be lost even if a later sync succeeds.

@@ -21,6 +21,7 @@ constexpr size_t kMaxLogWriteSize = 256 * kKiB;
 constexpr size_t kLogThreadCount = 16;
 constexpr size_t kBulkThreadCount = 64;
 constexpr size_t kPageSize = 4 * kKiB;
+constexpr size_t kDirectAlignment = 4 * kKiB;  // A multiple of the logical block sizes of disks.
 // A log's sync waits for all that is queued at the device, so a larger write goes there one slice at a time.
 constexpr size_t kMaxSliceSize = 256 * kKiB;
 
@@ -48,6 +49,31 @@ struct BlockingFile {
       if (count == 0) data.resize(read_size);
       read_size += count;
     }
+    return data;
+  }
+
+  // Direct I/O, because POSIX_FADV_DONTNEED keeps a folio that the range covers only in part, and evicts hot data.
+  Result<std::string> ReadFromMedium(uint64_t offset, uint64_t length) const {
+    const UniqueDescriptor direct(open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+    // A file system without direct I/O, such as tmpfs, has no medium behind its cache.
+    if (!direct.IsOpen()) return errno == EINVAL ? Read(offset, length) : CheckCall(-1, "open", path);
+    const Result<uint64_t> size = GetSize();
+    FIRN_RETURN_IF_ERROR(size);
+    length = std::min(length, *size - std::min(offset, *size));
+    const uint64_t head_size = offset % kDirectAlignment;
+    const uint64_t aligned_size = (head_size + length + kDirectAlignment - 1) / kDirectAlignment * kDirectAlignment;
+    std::string data(aligned_size + kDirectAlignment, '\0');
+    const size_t padding_size = -reinterpret_cast<uintptr_t>(data.data()) % kDirectAlignment;
+    uint64_t read_size = 0;
+    while (read_size < head_size + length) {
+      const ssize_t count = pread(direct.Get(), &data[padding_size + read_size], aligned_size - read_size,
+                                  static_cast<off_t>(offset - head_size + read_size));
+      if (count < 0) return CheckCall(-1, "read", path);
+      read_size += count;
+      if (count == 0 || count % kDirectAlignment != 0) break;  // The end of the file.
+    }
+    data.resize(padding_size + std::clamp(read_size, head_size, head_size + length));
+    data.erase(0, padding_size + head_size);
     return data;
   }
 
@@ -100,6 +126,10 @@ class LocalFile final : public File {
 
   Task<Result<std::string>> Read(uint64_t offset, uint64_t length) override {
     return pools_.bulk.Run([file = file_, offset, length] { return file->Read(offset, length); });
+  }
+
+  Task<Result<std::string>> ReadFromMedium(uint64_t offset, uint64_t length) override {
+    return pools_.bulk.Run([file = file_, offset, length] { return file->ReadFromMedium(offset, length); });
   }
 
   Task<Status> Write(uint64_t offset, std::string data) override {

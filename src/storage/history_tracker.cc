@@ -91,7 +91,7 @@ pb::HistoryClaim HistoryTracker::MakeClaim(ShardId shard) {
   pb::HistoryClaim claim;
   const uint64_t sequence = FindHighestFidSequence(store_, item_key_format_.prefix, shard);
   claim.set_highest_fid_sequence(sequence);
-  if (GetRecord(shard).has_position()) return claim;
+  if (GetRecord(shard).position().change_count() > 0) return claim;
   size_t item_count = 0;
   ScanItems(store_, item_key_format_.prefix, shard, sequence - std::min(sequence, kSampledFidCount),
             [&](uint64_t number) {

@@ -73,11 +73,13 @@ Task<Result<std::shared_ptr<File>>> NumberedFiles::Open(uint64_t number) {
   co_return file;
 }
 
-Task<Result<std::string>> NumberedFiles::Read(uint64_t number, uint64_t offset, uint64_t length) {
+Task<Result<std::string>> NumberedFiles::Read(uint64_t number, uint64_t offset, uint64_t length, ReadSource source) {
   const Result<std::shared_ptr<File>> file = co_await Open(number);
   if (file.code() == pb::NOT_FOUND) co_return Status(pb::CORRUPTED, fmt::format("{} is missing", GetPath(number)));
   FIRN_CO_RETURN_IF_ERROR(file);
-  Result<std::string> data = co_await (*file)->Read(offset, length);
+  Task<Result<std::string>> read =
+      source == ReadSource::kMedium ? (*file)->ReadFromMedium(offset, length) : (*file)->Read(offset, length);
+  Result<std::string> data = co_await read;
   if (!data.ok() || data->size() == length) co_return data;
   co_return Status(pb::CORRUPTED, fmt::format("{} ends before offset {}", GetPath(number), offset + length));
 }

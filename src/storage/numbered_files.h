@@ -12,6 +12,8 @@
 
 namespace firn {
 
+enum class ReadSource { kCache, kMedium /* See File::ReadFromMedium. */ };
+
 // Files that are named by a number: ROOT/HHHHHHHHHHHHH/HHHHHHHHHHHHHHHH in hexadecimal, 4,096 to a directory.
 // Keeps a bounded number of them open.
 class NumberedFiles {
@@ -31,7 +33,8 @@ class NumberedFiles {
   Task<Result<std::shared_ptr<File>>> Open(uint64_t number);
 
   // Exactly `length` bytes. Fails with CORRUPTED if the file is absent or too short.
-  Task<Result<std::string>> Read(uint64_t number, uint64_t offset, uint64_t length);
+  Task<Result<std::string>> Read(uint64_t number, uint64_t offset, uint64_t length,
+                                 ReadSource source = ReadSource::kCache);
 
   // The size of what the name refers to now, bypassing the open files; 0 if it is absent.
   Task<Result<uint64_t>> GetSize(uint64_t number);

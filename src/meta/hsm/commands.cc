@@ -78,7 +78,8 @@ void ApplyCommand(ShardState& state, const pb::HsmCommand& command, pb::HsmResul
   for (const auto& item : command.release_lost_files().items()) ApplyLostChunk(state, item);
   for (const auto& object : command.forget_objects().objects()) ForgetObject(state, object);
   if (command.has_advance_purge_clock_ns()) {
-    state.mutable_header().set_purge_clock_ns(state.header().purge_clock_ns() + command.advance_purge_clock_ns());
+    state.mutable_uncounted_header().set_purge_clock_ns(state.header().purge_clock_ns() +
+                                                        command.advance_purge_clock_ns());
   }
   ApplyPolicyCommand(state, command.policy());
 }

@@ -45,7 +45,7 @@ void MapGroup::Reload() {
 }
 
 void MapGroup::StartLeading(uint64_t /*term*/) {
-  leader_ = std::make_unique<MapLeader>(environment_.config, *replica_, map_);
+  leader_ = std::make_unique<MapLeader>(environment_.config, *environment_.lanes.front().network, *replica_, map_);
 }
 
 void MapGroup::SetMap(pb::ClusterMap map) {

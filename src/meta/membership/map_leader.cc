@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/map_client.h"
+#include "cluster/map_methods.h"
 #include "meta/membership/operator_changes.h"
 
 namespace firn::meta {
@@ -14,8 +16,8 @@ constexpr Duration kLivenessTimeout = 5s;
 
 }  // namespace
 
-MapLeader::MapLeader(const ClusterConfig& config, raft::Replica& replica, SharedMap map)
-    : config_(config), replica_(replica) {
+MapLeader::MapLeader(const ClusterConfig& config, Network& network, raft::Replica& replica, SharedMap map)
+    : config_(config), network_(network), replica_(replica) {
   HandleAppliedMap(std::move(map));
   tasks_.Spawn(RunPlanner());
 }
@@ -62,10 +64,13 @@ ClusterHealth MapLeader::AssessHealth() const {
 }
 
 Task<Status> MapLeader::UpdateMap(const pb::ChangeClusterRequest& change) {
+  FIRN_CO_RETURN_IF_ERROR(co_await RecoverNewerMap());
   while (map_->version() < proposed_version_ || !replica_.HasReadLease()) {
     if (map_->version() < proposed_version_) co_await map_applied_.Wait();
     FIRN_CO_RETURN_IF_ERROR(co_await replica_.WaitForReadLease(GetNow() + kLongPollDuration));
   }
+  if (network_.GetClusterMap()->version() > map_->version())
+    co_return Status(pb::UNAVAILABLE, "a node has a newer cluster map");
   const ClusterHealth health = AssessHealth();
   pb::ClusterMap next = *map_;
   next.set_version(map_->version() + 1);
@@ -77,9 +82,31 @@ Task<Status> MapLeader::UpdateMap(const pb::ChangeClusterRequest& change) {
   next.set_version(map_->version());
   if (next.SerializeAsString() == map_->SerializeAsString()) co_return Status();
 
-  const uint64_t version = map_->version() + 1;
-  next.set_version(version);
-  FIRN_CO_RETURN_IF_ERROR(replica_.Propose(next.SerializeAsString()));
+  next.set_version(map_->version() + 1);
+  co_return co_await CommitMap(next);
+}
+
+// Nodes have a newer map only if group 0 runs on empty or old disks. Planning from the older map would issue their
+// versions again with other content, and could make them drop replicas and chunks.
+Task<Status> MapLeader::RecoverNewerMap() {
+  const auto get_version = [](const auto& contact) { return contact.second.heartbeat.map_version(); };
+  const auto newest = std::ranges::max_element(contacts_, {}, get_version);
+  if (newest != contacts_.end() && get_version(*newest) > network_.GetClusterMap()->version()) {
+    auto response = co_await CallNode(network_, {newest->first}, methods::kGetClusterMap, {}, kLongPollDuration);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    AdoptMap(network_, *response);
+  }
+  const SharedMap known_map = network_.GetClusterMap();
+  if (known_map->version() <= std::max(map_->version(), proposed_version_) || !replica_.HasReadLease())
+    co_return Status();
+  spdlog::warn("group 0 has version {} of the cluster map, and continues with the nodes' version {}", map_->version(),
+               known_map->version());
+  co_return co_await CommitMap(*known_map);
+}
+
+Task<Status> MapLeader::CommitMap(const pb::ClusterMap& map) {
+  const uint64_t version = map.version();
+  FIRN_CO_RETURN_IF_ERROR(replica_.Propose(map.SerializeAsString()));
   proposed_version_ = version;
   while (map_->version() < version) co_await map_applied_.Wait();
   co_return Status();

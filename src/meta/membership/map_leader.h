@@ -9,10 +9,10 @@
 namespace firn::meta {
 
 // The leader of group 0 for one term. It collects the nodes' heartbeats and commits what the planner and the operator
-// change, one map at a time. It calls no node, and keeps nothing that a successor needs.
+// change, one map at a time. It keeps nothing that a successor needs.
 class MapLeader {
  public:
-  MapLeader(const ClusterConfig& config, raft::Replica& replica, SharedMap map);
+  MapLeader(const ClusterConfig& config, Network& network, raft::Replica& replica, SharedMap map);
 
   Task<Result<pb::GetClusterMapResponse>> HandleHeartbeat(const CallContext& context, pb::Heartbeat& heartbeat);
   Task<Result<pb::ClusterMap>> ChangeCluster(const CallContext& context, pb::ChangeClusterRequest& request);
@@ -29,9 +29,12 @@ class MapLeader {
   ClusterHealth AssessHealth() const;
   // Applies `change` and then the planner to the latest map, and commits the result if it differs.
   Task<Status> UpdateMap(const pb::ChangeClusterRequest& change);
+  Task<Status> RecoverNewerMap();
+  Task<Status> CommitMap(const pb::ClusterMap& map);
   Task<> RunPlanner();
 
   const ClusterConfig& config_;
+  Network& network_;
   raft::Replica& replica_;
   SharedMap map_;
   uint64_t proposed_version_ = 0;

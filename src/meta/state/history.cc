@@ -14,9 +14,10 @@ constexpr uint64_t kSkippedFidCount = uint64_t{1} << 32;
 constexpr int kEntryIndexBits = 48;
 
 void BeginBranch(ShardState& state, const pb::HistoryCommand::BeginBranch& begin) {
-  pb::ShardHistory& history = *state.mutable_header().mutable_history();
+  pb::ShardHistory& history = *state.mutable_uncounted_header().mutable_history();
   pb::HistoryPosition& position = *history.mutable_position();
-  if (position.branch() != 0) state.Put(MakeKey(Table::kBranch, position.branch()), position.SerializeAsString());
+  if (position.change_count() > 0 && position.change_branch() == position.branch())
+    state.Put(MakeKey(Table::kBranch, position.branch()), position.SerializeAsString());
   position.set_branch(begin.branch());
   history.set_branch_term(begin.term());
   if (!begin.is_cold()) return;
@@ -25,7 +26,7 @@ void BeginBranch(ShardState& state, const pb::HistoryCommand::BeginBranch& begin
 }
 
 void RemoveConflict(ShardState& state, NodeId node) {
-  auto& conflicts = *state.mutable_header().mutable_history()->mutable_conflicts();
+  auto& conflicts = *state.mutable_uncounted_header().mutable_history()->mutable_conflicts();
   const auto conflict = std::ranges::find(conflicts, node, &pb::HistoryConflict::node);
   if (conflict != conflicts.end()) conflicts.erase(conflict);
 }
@@ -52,10 +53,10 @@ void ApplyHistoryCommand(ShardState& state, const pb::HistoryCommand& command) {
     case pb::HistoryCommand::kBeginBranch:
       return BeginBranch(state, command.begin_branch());
     case pb::HistoryCommand::kFinishVerification:
-      return state.mutable_header().mutable_history()->set_is_unverified(false);
+      return state.mutable_uncounted_header().mutable_history()->set_is_unverified(false);
     case pb::HistoryCommand::kAddConflict:
       RemoveConflict(state, command.add_conflict().node());
-      *state.mutable_header().mutable_history()->add_conflicts() = command.add_conflict();
+      *state.mutable_uncounted_header().mutable_history()->add_conflicts() = command.add_conflict();
       return;
     case pb::HistoryCommand::kRemoveConflict:
       return RemoveConflict(state, command.remove_conflict());
@@ -68,17 +69,18 @@ void ApplyHistoryCommand(ShardState& state, const pb::HistoryCommand& command) {
 }
 
 bool ContainsPosition(const ShardState& state, const pb::HistoryPosition& position) {
+  if (position.change_count() == 0) return true;
   const pb::HistoryPosition& current = state.header().history().position();
   const std::optional<pb::HistoryPosition> branch_end =
-      position.branch() == current.branch()
+      position.change_branch() == current.branch()
           ? current
-          : state.GetRecord<pb::HistoryPosition>(MakeKey(Table::kBranch, position.branch()));
+          : state.GetRecord<pb::HistoryPosition>(MakeKey(Table::kBranch, position.change_branch()));
   return branch_end && position.change_count() <= branch_end->change_count();
 }
 
 bool IsConflicting(const ShardState& state, uint64_t applied_index, const pb::HistoryClaim& claim) {
   if (claim.position().generation() < state.header().history().position().generation()) return false;
-  if (claim.has_position()) return !ContainsPosition(state, claim.position());
+  if (claim.position().change_count() > 0) return !ContainsPosition(state, claim.position());
   return claim.highest_fid_sequence() > state.header().last_fid_sequence() || claim.log_index() > applied_index;
 }
 

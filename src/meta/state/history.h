@@ -10,7 +10,7 @@ namespace firn::meta {
 
 void ApplyHistoryCommand(ShardState& state, const pb::HistoryCommand& command);
 
-// Whether the shard has passed through `position`.
+// Whether the shard has all the changes up to `position`.
 bool ContainsPosition(const ShardState& state, const pb::HistoryPosition& position);
 
 // Whether `claim` proves that the shard has lost changes, and no operator has accepted that.

@@ -12,7 +12,7 @@ namespace firn::meta {
 // The first byte of each key in a shard's store. Integers in keys are big-endian. Part of the stored format.
 enum class Table : char {
   kHeader = 'H',      // -> ShardHeader
-  kBranch = 'B',      // branch id -> the HistoryPosition at which it ended
+  kBranch = 'B',      // branch id -> the HistoryPosition at which it ended, if it has a change
   kInode = 'i',       // fid -> Inode
   kEntry = 'e',       // parent, name -> fid, type
   kExtent = 'x',      // fid, end offset -> Extent

@@ -65,13 +65,12 @@ void ShardState::BeginEntry(uint64_t index, WallTime time, pb::CommandVersion ve
 
 Effects ShardState::FinishEntry(WriteBatch& batch) {
   FinishChunkReferences();
-  if (std::exchange(is_header_changed_, false)) {
-    if (header_.has_history()) {
-      pb::HistoryPosition& position = *header_.mutable_history()->mutable_position();
-      position.set_change_count(position.change_count() + 1);
-    }
-    batch.Put(MakeKey(Table::kHeader), header_.SerializeAsString());
+  if (std::exchange(is_history_changed_, false)) {
+    pb::HistoryPosition& position = *header_.mutable_history()->mutable_position();
+    position.set_change_count(position.change_count() + 1);
+    position.set_change_branch(position.branch());
   }
+  if (std::exchange(is_header_changed_, false)) batch.Put(MakeKey(Table::kHeader), header_.SerializeAsString());
   for (auto& [key, value] : writes_) value ? batch.Put(key, std::move(*value)) : batch.Delete(key);
   writes_.clear();
   prefetched_.clear();
@@ -80,6 +79,11 @@ Effects ShardState::FinishEntry(WriteBatch& batch) {
 }
 
 pb::ShardHeader& ShardState::mutable_header() {
+  is_history_changed_ = header_.has_history();
+  return mutable_uncounted_header();
+}
+
+pb::ShardHeader& ShardState::mutable_uncounted_header() {
   is_header_changed_ = true;
   return header_;
 }

@@ -45,7 +45,10 @@ class ShardState {
   pb::CommandVersion entry_version() const { return entry_version_; }
 
   const pb::ShardHeader& header() const { return header_; }
+  // Counts the entry as a change of the history, which storage nodes insist on once they have seen it.
   pb::ShardHeader& mutable_header();
+  // For a change whose loss would harm nothing.
+  pb::ShardHeader& mutable_uncounted_header();
   pb::ShardCounters& mutable_counters() { return *mutable_header().mutable_counters(); }
   Effects& effects() { return effects_; }
 
@@ -93,6 +96,7 @@ class ShardState {
   WallTime entry_time_ = 0;
   pb::CommandVersion entry_version_ = pb::COMMAND_VERSION_INITIAL;
   bool is_header_changed_ = false;
+  bool is_history_changed_ = false;
   Overlay writes_;
   Overlay prefetched_;  // Hidden by writes_.
   std::map<ChunkId, int64_t> chunk_reference_deltas_;

@@ -16,7 +16,6 @@ struct RunContext {
   History& history;
   Monitor& monitor;
   int last_client_id = 0;
-  bool has_future_timestamps = false;
 };
 
 // Runs `task` for a random short time, and cancels it if it has not finished by then.

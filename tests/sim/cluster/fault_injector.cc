@@ -265,8 +265,6 @@ Task<> FaultInjector::JumpWallClock() {
   const Duration offset = random_.GetDuration(-limit, limit);
   LogFault(fmt::format("wall clock jump of {} ms", ToMilliseconds(offset)), process);
   process.JumpWallClock(offset);
-  // A purge that was stamped by a clock ahead is late by as much, which is allowed, but the final check cannot await.
-  if (offset > 2s) context_.has_future_timestamps = true;
   const absl::Cleanup undo = [&] { process.JumpWallClock(-offset); };
   co_await Sleep(DrawDuration());
 }

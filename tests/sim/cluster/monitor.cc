@@ -73,7 +73,7 @@ Monitor::Monitor(World& world, const ClusterConfig& config, uint32_t max_shard_c
   for (const NodeId node : ListAllNodes(config, kMetaRole)) {
     world.GetNode(node).GetDisk().SetStoreObserver([this](const std::string& path, const WriteBatch& batch) {
       const ShardId group = std::stoi(path.substr(path.rfind('-') + 1));
-      if (group != kMapGroup) ObserveBatch(group, batch);
+      if (group != kMapGroup && !ignores_stores_) ObserveBatch(group, batch);
     });
   }
   world.GetFabric().SetFilter([this](const Message& message) {

@@ -31,6 +31,9 @@ class Monitor {
   // A restore may then fail with NO_SPACE.
   void NoteFullDisk() { was_disk_full_ = true; }
 
+  // While the metadata nodes run on disks that will be discarded.
+  void SetIgnoresStores(bool ignores_stores) { ignores_stores_ = ignores_stores; }
+
   const ShardMirror& GetMirror(ShardId shard) const { return mirrors_[shard - kFirstShard]; }
   const AttributeModel& GetAttributes() const { return attributes_; }
   const ContentModel& GetContents() const { return contents_; }
@@ -86,6 +89,7 @@ class Monitor {
   uint64_t compaction_count_ = 0;
   bool is_archive_damaged_ = false;
   bool was_disk_full_ = false;
+  bool ignores_stores_ = false;
 };
 
 }  // namespace firn::sim

@@ -13,6 +13,7 @@
 #include "mover/capacity_reporter.h"
 #include "mover/mover.h"
 #include "sim/cluster/fault_injector.h"
+#include "sim/cluster/history_faults.h"
 #include "sim/cluster/linearizability.h"
 #include "sim/cluster/operator.h"
 #include "sim/cluster/promises.h"
@@ -59,6 +60,7 @@ class Simulation {
     RunWithTimeout(workload_.PrepareFiles(inspector_), "the preparation");
 
     const TimePoint fault_start = world_.GetNow();
+    HistoryFaults history_faults(context_, workload_);
     workload_.Start();
     injector_.Start();
     operator_.Start();
@@ -69,6 +71,10 @@ class Simulation {
     if (scenario_.fault_profile == FaultProfile::kUnlimited && world_.GetRandom().Draw(0.3))
       injector_.RestartAllServers();
     WaitForQuiescence();
+    if (scenario_.fault_profile == FaultProfile::kUnlimited && world_.GetRandom().Draw(0.3)) {
+      history_faults.RunOnWrongMetadata();
+      WaitForQuiescence();
+    }
     const TimePoint fault_end = world_.GetNow();
 
     WaitForRepairs();
@@ -231,9 +237,6 @@ class Simulation {
   }
 
   void CheckForLeaks() {
-    if (context_.has_future_timestamps) {
-      for (const NodeConfig& node : config_.nodes) world_.GetNode(node.id).JumpWallClock(365 * 24h);
-    }
     using enum meta::Table;
     WaitUntil(
         [this] {

@@ -43,6 +43,11 @@ class SimDisk::SimFile final : public File {
     });
   }
 
+  Task<Result<std::string>> ReadFromMedium(uint64_t offset, uint64_t length) override {
+    if (disk_.conditions_.is_medium_unreadable) co_return disk_.DrawError(1, "read");
+    co_return co_await Read(offset, length);
+  }
+
   Task<Status> Write(uint64_t offset, std::string data) override {
     return disk_.RunAfter<Status>(GetLatency(), [file = *this, offset, data = std::move(data)]() mutable {
       return file.WriteNow(offset, std::move(data));

@@ -23,6 +23,7 @@ struct DiskConditions {
   double read_error_probability = 0;
   double write_error_probability = 0;
   double sync_error_probability = 0;
+  bool is_medium_unreadable = false;  // Only ReadFromMedium fails, as if the page cache held every file.
 
   // A write that would make the sizes of all files exceed this fails with NO_SPACE. Stores are not counted.
   uint64_t capacity_bytes = 1024 * kGiB;

@@ -26,6 +26,14 @@ TEST_F(CopyRepairTest, ScrubbingRepairsCopyThatNobodyReads) {
   ExpectConsistent();
 }
 
+TEST_F(CopyRepairTest, ReadBackAndScrubberReadTheMedium) {
+  Archive({{1, 1000}});
+  nodes[0]->GetDisk().GetConditions().is_medium_unreadable = true;
+  EXPECT_EQ(RunOnMover(WriteCopies(kFirstNode, {{2, 1000}}))->front().status.code(), pb::CORRUPTED);
+  world.RunFor(70s);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).bad_copies_found(), 1);
+}
+
 TEST_F(CopyRepairTest, TwoBadCopiesAreNeitherReturnedNorRebuiltForever) {
   Archive({{1, 1000}});
   for (sim::Process* node : nodes) ASSERT_EQ(CorruptStoredBytes(node->GetDisk(), MakeContent(1, 16)), 1);

@@ -87,6 +87,13 @@ TEST_F(ChunkRepairTest, ScrubbingRepairsCopyThatNobodyReads) {
   ExpectAllNodesHold(MakeNumbers(1, 50));
 }
 
+TEST_F(ChunkRepairTest, ScrubberReadsTheMedium) {
+  WriteCommitted(1, 1, 10 * kKiB);
+  nodes[2]->GetDisk().GetConditions().is_medium_unreadable = true;
+  world.RunFor(30s);
+  EXPECT_EQ(GetNodeStatus(*nodes[2]).bad_chunks_found(), 1);
+}
+
 TEST_F(ChunkRepairTest, ChunkIsReportedLostOnlyWhenEveryReplicaHasAnswered) {
   WriteCommitted(1, 2, 1000);
   for (sim::Process* node : nodes) ASSERT_EQ(CorruptStoredBytes(node->GetDisk(), MakeContent(1, 16)), 1);

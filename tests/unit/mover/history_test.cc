@@ -1,0 +1,284 @@
+// Metadata that is empty, old or from another history, and wall clocks that are wrong. See docs/history.md.
+#include "admin/accept_history.h"
+#include "admin/fsck.h"
+#include "admin/status.h"
+#include "cluster/map_methods.h"
+#include "cluster/meta_methods.h"
+#include "cluster/shard_router.h"
+#include "unit/mover/hsm_cluster.h"
+
+namespace firn::mover {
+namespace {
+
+constexpr uint64_t kFileSize = 20 * kKiB;
+
+class HistoryTest : public HsmClusterTest {
+ protected:
+  using Images = std::vector<sim::DiskImage>;
+
+  struct StoredCounts {
+    uint64_t chunks = 0;
+    uint64_t copies = 0;
+    uint64_t quarantined_chunks = 0;
+    uint64_t quarantined_copies = 0;
+    bool operator==(const StoredCounts&) const = default;
+  };
+
+  HistoryTest() {
+    config.purge_delay = 10min;
+    config.archive_quiet_time = 100 * 24h;
+  }
+
+  static Images TakeImages(const std::vector<sim::Process*>& nodes) {
+    Images images;
+    for (sim::Process* node : nodes) images.push_back(node->GetDisk().TakeImage());
+    return images;
+  }
+
+  // Without `images` the disks are empty. Returns the images that it has replaced.
+  Images ReplaceDisks(const std::vector<sim::Process*>& nodes, Images images = {}) {
+    for (sim::Process* node : nodes) node->Crash();
+    const Images replaced_images = TakeImages(nodes);
+    images.resize(nodes.size());
+    for (size_t index = 0; index < nodes.size(); ++index) nodes[index]->GetDisk().RestoreImage(images[index]);
+    for (sim::Process* node : nodes) node->Start();
+    return replaced_images;
+  }
+
+  Images ReplaceMetadata(Images images = {}) {
+    client.reset();
+    Images replaced_images = ReplaceDisks(meta_nodes, std::move(images));
+    client = std::make_unique<Client>(world.GetNetwork(), config);
+    world.RunFor(45s);  // The earlier client's sessions end.
+    return replaced_images;
+  }
+
+  // Three resident and three released files.
+  Files CreateMixedFiles() {
+    Files files = CreateFiles(kShardCount, kFileSize);
+    std::ranges::copy(CreateReleasedFiles(kShardCount, kFileSize), std::back_inserter(files));
+    world.RunFor(5s);
+    return files;
+  }
+
+  void Unlink(const Files& files) {
+    for (const pb::HsmFile& file : files)
+      ASSERT_TRUE(world.Run(client->Unlink(caller, file.parent(), file.name())).ok());
+  }
+
+  void ExpectReadable(const Files& files) {
+    for (const pb::HsmFile& file : files)
+      EXPECT_TRUE(*world.Run(ReadFile(file.fid())) == MakeContent(file.fid(), kFileSize));
+  }
+
+  std::vector<ShardId> ListHaltedShards() {
+    std::vector<ShardId> shards;
+    const pb::StatusReport report = world.Run(CollectStatus(world.GetNetwork(), config));
+    for (const pb::ShardReport& shard : report.shards()) {
+      if (shard.is_halted()) shards.push_back(shard.shard());
+    }
+    return shards;
+  }
+
+  StoredCounts CountStoredItems() {
+    StoredCounts counts;
+    const pb::StatusReport report = world.Run(CollectStatus(world.GetNetwork(), config));
+    for (const pb::NodeReport& node : report.nodes()) {
+      counts.chunks += node.data().chunk_count();
+      counts.copies += node.archive().copy_count();
+      counts.quarantined_chunks += node.data().quarantined_chunks();
+      counts.quarantined_copies += node.archive().quarantined_copies();
+    }
+    return counts;
+  }
+
+  bool IsFsckClean() { return IsClean(world.Run(RunFsck(world.GetNetwork(), config, {}))); }
+
+  void Accept() {
+    ASSERT_TRUE(world.Run(operator_process, AcceptHistory(operator_process.GetNetwork(), config)).ok());
+    world.RunFor(20s);
+  }
+
+  std::vector<sim::Process*> ListStorageNodes() {
+    std::vector<sim::Process*> nodes = data_nodes;
+    nodes.insert(nodes.end(), archive_nodes.begin(), archive_nodes.end());
+    return nodes;
+  }
+
+  void JumpWallClocks(const std::vector<sim::Process*>& nodes, Duration offset) {
+    for (sim::Process* node : nodes) node->JumpWallClock(offset);
+  }
+
+  sim::Process& operator_process = world.AddProcess({.name = "operator", .role = kMetaRole});
+  const std::vector<ShardId> all_shards = {1, 2, 3};
+};
+
+TEST_F(HistoryTest, EmptyMetadataHaltsAndDeletesNothing) {
+  StartCluster();
+  const Files files = CreateMixedFiles();
+  const StoredCounts counts = CountStoredItems();
+  Images right_images = ReplaceMetadata();
+  world.RunFor(2 * config.purge_delay);
+  EXPECT_EQ(ListHaltedShards(), all_shards);
+  EXPECT_EQ(world.Run(client->CreateDirectory(caller, kRootFid, "new", 0777)).code(), pb::UNAVAILABLE);
+  EXPECT_FALSE(IsFsckClean());
+  EXPECT_EQ(CountStoredItems(), counts);
+  ReplaceMetadata(std::move(right_images));
+  ExpectReadable(files);
+  EXPECT_TRUE(IsFsckClean());
+}
+
+TEST_F(HistoryTest, ShardDoesNotServeAfterAColdStartUntilAStorageNodeHasReported) {
+  StartCluster();
+  CreateMixedFiles();
+  for (sim::Process* node : ListStorageNodes()) node->Crash();
+  ReplaceMetadata();
+  EXPECT_EQ(world.Run(client->CreateDirectory(caller, kRootFid, "new", 0777)).code(), pb::UNAVAILABLE);
+  archive_nodes[0]->Start();
+  world.RunFor(5s);
+  EXPECT_EQ(ListHaltedShards(), all_shards);
+}
+
+TEST_F(HistoryTest, OnlyTheShardThatLacksChangesHalts) {
+  StartCluster();
+  const Files files = CreateMixedFiles();
+  Images old_images = TakeImages(meta_nodes);
+  Unlink({files[1]});
+  world.RunFor(5s);
+  Images right_images = ReplaceMetadata(std::move(old_images));
+  EXPECT_EQ(ListHaltedShards(), std::vector{GetShard(files[1].fid())});
+  ReplaceMetadata(std::move(right_images));
+  EXPECT_TRUE(ListHaltedShards().empty());
+}
+
+// The only node that has seen the later changes returns after the old history has grown beyond them.
+TEST_F(HistoryTest, DivergedHistoryIsRefusedHoweverLongItHasGrown) {
+  StartCluster();
+  CreateMixedFiles();
+  const std::vector<sim::Process*> old_nodes = {data_nodes[0], data_nodes[1], data_nodes[2], archive_nodes[0]};
+  const Images old_metadata = TakeImages(meta_nodes);
+  const Images old_storage = TakeImages(old_nodes);
+  CreateMixedFiles();
+  const uint64_t copy_count = world.Run(archive->GetNodeStatus(archive_nodes[1]->GetNodeId(), 1s))->copy_count();
+  archive_nodes[1]->Crash();
+  for (sim::Process* node : meta_nodes) node->Crash();
+  ReplaceDisks(old_nodes, old_storage);
+  for (sim::Process* node : meta_nodes) node->Start();
+  ReplaceMetadata(old_metadata);
+  Unlink(CreateFiles(100, kFileSize));
+
+  archive_nodes[1]->Start();
+  world.RunFor(2 * config.purge_delay);
+  EXPECT_EQ(ListHaltedShards(), all_shards);
+  EXPECT_EQ(world.Run(archive->GetNodeStatus(archive_nodes[1]->GetNodeId(), 1s))->copy_count(), copy_count);
+}
+
+TEST_F(HistoryTest, AcceptedRollbackQuarantinesForThePurgeDelayAndIssuesNewFids) {
+  StartCluster();
+  const Files old_files = CreateMixedFiles();
+  StoredCounts expected_counts = CountStoredItems();
+  Images old_images = TakeImages(meta_nodes);
+  const Files lost_files = CreateMixedFiles();
+  ReplaceMetadata(std::move(old_images));
+  Accept();
+  EXPECT_TRUE(IsFsckClean());
+  JumpWallClocks(ListStorageNodes(), 30 * 24h);
+  for (sim::Process* node : ListStorageNodes()) node->Restart();
+  world.RunFor(config.purge_delay - 2min);
+  EXPECT_EQ(CountStoredItems(), (StoredCounts{18, 12, 9, 6}));
+  world.RunFor(5min);
+  EXPECT_EQ(CountStoredItems(), expected_counts);
+  for (const pb::HsmFile& file : CreateFiles(12, kFileSize)) {
+    EXPECT_EQ(std::ranges::count(lost_files, file.fid(), &pb::HsmFile::fid), 0);
+  }
+  ExpectReadable(old_files);
+}
+
+TEST_F(HistoryTest, AcceptanceDoesNotCoverALaterRollback) {
+  StartCluster();
+  CreateMixedFiles();
+  ReplaceMetadata();
+  Accept();
+  Images accepted_images = TakeImages(meta_nodes);
+  CreateMixedFiles();
+  ReplaceMetadata(std::move(accepted_images));
+  EXPECT_EQ(ListHaltedShards(), all_shards);
+}
+
+// The data nodes store the chunks, but learn nothing of their commits.
+TEST_F(HistoryTest, ChunksOfAnUnnoticedRollbackAreQuarantined) {
+  StartCluster();
+  const Files files = CreateFiles(kShardCount, kFileSize);
+  world.RunFor(5s);
+  Images old_images = TakeImages(meta_nodes);
+  for (sim::Process* node : ListStorageNodes()) {
+    for (sim::Process* meta_node : meta_nodes) world.GetFabric().Block(*meta_node, *node);
+  }
+  WriteFile(files[0].fid(), kFileSize, std::string(kFileSize, 'x'));
+  for (sim::Process* meta_node : meta_nodes) meta_node->Crash();
+  for (sim::Process* node : ListStorageNodes()) {
+    node->Restart();
+    for (sim::Process* meta_node : meta_nodes) world.GetFabric().Unblock(*meta_node, *node);
+  }
+  client.reset();
+  Images right_images = TakeImages(meta_nodes);
+  for (size_t index = 0; index < meta_nodes.size(); ++index) {
+    meta_nodes[index]->GetDisk().RestoreImage(old_images[index]);
+    meta_nodes[index]->Start();
+  }
+  world.RunFor(config.purge_delay / 2);
+  EXPECT_TRUE(ListHaltedShards().empty());
+  EXPECT_EQ(CountStoredItems(), (StoredCounts{12, 0, 3, 0}));
+  ReplaceMetadata(std::move(right_images));
+  EXPECT_EQ(CountStoredItems(), (StoredCounts{12, 0, 0, 0}));
+  EXPECT_EQ(*world.Run(ReadFile(files[0].fid())), MakeContent(files[0].fid(), kFileSize) + std::string(kFileSize, 'x'));
+}
+
+TEST_F(HistoryTest, NodeThatMissedRemovalsDeletesThemAtOnceAfterAColdStart) {
+  StartCluster();
+  const Files files = CreateFiles(6, kFileSize);
+  world.RunFor(5s);
+  data_nodes[0]->Crash();
+  Unlink(files);
+  world.RunFor(5s);
+  for (sim::Process* node : meta_nodes) node->Restart();
+  data_nodes[0]->Start();
+  world.RunFor(10s);
+  EXPECT_EQ(CountStoredItems(), StoredCounts());
+}
+
+TEST_F(HistoryTest, OldClusterMapIsReplacedByTheNewestThatANodeHas) {
+  StartCluster();
+  Images old_images = TakeImages(meta_nodes);
+  ShardRouter router(operator_process.GetNetwork(), config);
+  const auto set_shard_count = [&](uint32_t shard_count) {
+    pb::ChangeClusterRequest request;
+    request.set_shard_count(shard_count);
+    return *world.Run(operator_process, router.Call(kMapGroup, methods::kChangeCluster, request, kNoDeadline));
+  };
+  set_shard_count(kShardCount + 1);
+  world.RunFor(10s);
+  const uint64_t version = set_shard_count(kShardCount + 1).version();
+  ReplaceMetadata(std::move(old_images));
+  EXPECT_GT(set_shard_count(kShardCount + 2).version(), version);
+}
+
+TEST_F(HistoryTest, WallClockNeitherAdvancesNorDelaysPurges) {
+  StartCluster();
+  const Files early_files = CreateReleasedFiles(kShardCount, kFileSize);
+  const Files skewed_files = CreateReleasedFiles(kShardCount, kFileSize);
+  const Files late_files = CreateReleasedFiles(kShardCount, kFileSize);
+  Unlink(early_files);
+  JumpWallClocks(meta_nodes, 24h);
+  Unlink(skewed_files);
+  world.RunFor(12s);
+  JumpWallClocks(meta_nodes, -24h);
+  Unlink(late_files);
+  world.RunFor(config.purge_delay - 20s);
+  EXPECT_EQ(CountStoredItems().copies, 18);
+  world.RunFor(1min);
+  EXPECT_EQ(CountStoredItems().copies, 0);
+}
+
+}  // namespace
+}  // namespace firn::mover
