@@ -9,22 +9,26 @@
 
 namespace firn {
 
-// The handlers of one mount, and the tasks of its running requests.
+// The handlers of one mount, and the tasks of its running requests. Each handler gets only the components that it uses.
 struct RequestHandlers {
-  RequestHandlers(MountContext& context, IoctlHandler* ioctl_handler)
-      : nodes(context.nodes),
-        follower(context),
-        guard(context.client, context.nodes, context.kernel_cache),
-        lookups(context, context.client, context.nodes, context.kernel_cache, context.dentry_mover, guard),
-        names(context, follower),
-        removals(context.client, context.nodes, context.kernel_cache, guard),
-        files(context),
-        directories(context, follower, ioctl_handler),
-        posix(context) {}
+  // `ioctl_handler` may be null.
+  RequestHandlers(const ClusterConfig& config, std::filesystem::path mount_point, Client& client, NodeTable& node_table,
+                  KernelCache& kernel_cache, PageCache& page_cache, IoctlHandler* ioctl_handler)
+      : nodes(node_table),
+        follower(client, nodes, kernel_cache, std::move(mount_point)),
+        guard(client, nodes, kernel_cache),
+        replier(client, nodes, kernel_cache, page_cache, follower),
+        lookups(client, nodes, kernel_cache, follower, guard, replier),
+        names(client, nodes, kernel_cache, page_cache, follower, replier),
+        removals(client, nodes, kernel_cache, guard),
+        files(config, client, nodes, page_cache, replier),
+        directories(client, nodes, follower, replier, ioctl_handler),
+        posix(client, kernel_cache, page_cache) {}
 
   NodeTable& nodes;
   DirectoryFollower follower;
   LookupGuard guard;
+  InodeReplier replier;
   LookupHandler lookups;
   NamespaceHandlers names;
   RemovalHandlers removals;

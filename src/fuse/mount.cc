@@ -64,14 +64,14 @@ UniqueDescriptor CatchTerminationSignals() {
 class MountServer {
  public:
   MountServer(MountOptions& options, Network& network, fuse_session* session, Dispatcher& dispatcher)
-      : network_(network),
+      : options_(options),
+        network_(network),
         session_(session),
         dispatcher_(dispatcher),
         notifier_(session),
         kernel_cache_(notifier_, nodes_, options.cache_file_names),
         page_cache_(notifier_),
-        client_(network, options.config, AddObserver(options.client)),
-        context_{options.config, absolute(options.mount_point), client_, nodes_, kernel_cache_, page_cache_} {
+        client_(network, options.config, AddObserver(options.client)) {
     if (options.create_ioctl_handler) ioctl_handler_ = options.create_ioctl_handler(client_, network, options.config);
     network_.SetAgeSource([this] { return dispatcher_.lock_queues.GetBacklogAge(GetNow()); });
   }
@@ -81,7 +81,8 @@ class MountServer {
   }
 
   Task<> Serve(int signal_descriptor) {
-    dispatcher_.handlers.emplace(context_, ioctl_handler_.get());
+    dispatcher_.handlers.emplace(options_.config, absolute(options_.mount_point), client_, nodes_, kernel_cache_,
+                                 page_cache_, ioctl_handler_.get());
     device_watch_.emplace(fuse_session_fd(session_), [this] { ReceiveRequests(); });
     {
       const DescriptorWatch signal_watch(signal_descriptor, [this] { stop_requested_.Set(true); });
@@ -112,6 +113,7 @@ class MountServer {
     }
   }
 
+  const MountOptions& options_;
   Network& network_;
   fuse_session* session_;
   Dispatcher& dispatcher_;
@@ -120,7 +122,6 @@ class MountServer {
   KernelCache kernel_cache_;
   PageCache page_cache_;
   Client client_;
-  MountContext context_;
   std::unique_ptr<IoctlHandler> ioctl_handler_;
   fuse_buf buffer_ = {};
   Future<bool> stop_requested_;

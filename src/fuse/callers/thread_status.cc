@@ -148,11 +148,6 @@ Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
   co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.arguments[2]) : std::nullopt;
 }
 
-Task<bool> MayBeRunnable(pid_t thread, TimePoint deadline) {
-  const auto status = co_await RunBlockingUntil(deadline, [thread] { return ReadProcFile(thread, "status"); });
-  co_return !status || status->find("\nState:\tR") != std::string::npos;
-}
-
 Task<SystemCall> ReadSystemCallOnWorker(pid_t thread) { return PollSystemCall(thread, /*uses_worker=*/true); }
 
 Task<bool> HasPendingSignal(pid_t thread) {

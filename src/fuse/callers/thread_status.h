@@ -15,7 +15,7 @@
 //
 // The event loop may read these files only while that thread waits for its reply. Otherwise the read can wait for this
 // mount: `syscall` and `stat` for an execve that flushes a file, and `status` for the writeback of the mappings of a
-// process that exits. MayBeRunnable, ReadSystemCallOnWorker and HasPendingSignal use a worker, and suit any
+// process that exits. ReadSystemCallOnWorker and HasPendingSignal use a worker, and suit any
 // thread.
 namespace firn {
 
@@ -66,9 +66,6 @@ Task<std::optional<std::pair<PathArgument, PathArgument>>> ReadRenameArguments(p
 
 // The length of the write(2) or pwrite(2) in which the thread is blocked. Unset for other calls, or if it is unknown.
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread);
-
-// False if the thread sleeps or is gone, and that is known by `deadline`.
-Task<bool> MayBeRunnable(pid_t thread, TimePoint deadline);
 
 // As ReadSystemCall, for a thread that may not be waiting for a reply.
 Task<SystemCall> ReadSystemCallOnWorker(pid_t thread);

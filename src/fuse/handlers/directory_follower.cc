@@ -14,12 +14,12 @@ constexpr size_t kCheckBatchSize = 256;
 
 }  // namespace
 
-DirectoryFollower::DirectoryFollower(MountContext& context)
-    : context_(context),
-      client_(context.client),
-      nodes_(context.nodes),
-      uses_(context.directory_uses),
-      observer_(context.kernel_cache, [this](const EntryKey& name, bool /*is_own_change*/) {
+DirectoryFollower::DirectoryFollower(Client& client, NodeTable& nodes, KernelCache& kernel_cache,
+                                     std::filesystem::path mount_point)
+    : client_(client),
+      nodes_(nodes),
+      mount_point_(std::move(mount_point)),
+      observer_(kernel_cache, [this](const EntryKey& name, bool /*is_own_change*/) {
         if (checked_names_.contains(name)) has_revoked_name_.Set(true);
       }) {
   checker_.Spawn(CheckUsedDirectories());
@@ -43,7 +43,7 @@ Task<> DirectoryFollower::CheckUsedDirectories() {
     co_await has_revoked_name_.TakeUntil(GetNow() + kCheckInterval);
     has_revoked_name_ = {};
     checked_names_.clear();
-    co_await uses_.RefreshWorkingDirectories(context_.mount_point);
+    co_await uses_.RefreshWorkingDirectories(mount_point_);
     absl::flat_hash_set<Node> current_nodes = {kRootFid};
     size_t check_count = 0;
     for (const Node node : uses_.ListNodes()) {
@@ -96,7 +96,7 @@ Task<> DirectoryFollower::MoveToPath(Node node, TimePoint deadline) {
   bool is_moved = false;
   const Result<std::filesystem::path> path = co_await FindPath(fid);
   while (path.ok() && nodes_.Contains(node)) {
-    const int error_number = co_await context_.dentry_mover.MoveDentry(node, context_.mount_point / *path);
+    const int error_number = co_await dentry_mover_.MoveDentry(node, mount_point_ / *path);
     is_moved = error_number == 0;
     if (error_number != ESTALE || GetNow() >= deadline) break;
     co_await Sleep(kMoveRetryInterval);

@@ -4,7 +4,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "fuse/handlers/mount_context.h"
+#include "fuse/handlers/request.h"
+#include "fuse/kernel/dentry_mover.h"
+#include "fuse/kernel/directory_uses.h"
+#include "fuse/kernel/kernel_cache.h"
 #include "io/future.h"
 #include "io/task_scope.h"
 
@@ -15,13 +18,24 @@ namespace firn {
 // through a descriptor, this class moves its dentry too. It is idle while no directory is in use.
 class DirectoryFollower {
  public:
-  explicit DirectoryFollower(MountContext& context);
+  DirectoryFollower(Client& client, NodeTable& nodes, KernelCache& kernel_cache, std::filesystem::path mount_point);
   DirectoryFollower(const DirectoryFollower&) = delete;
 
   // For a request with which a thread may begin to use `node`. If another node of that directory is in use, it moves
   // that one to the path, replies ESTALE and returns true. The kernel then repeats the call, so that all processes
   // share one node. The request holds no kernel lock, and waits for the move for at most kMoveTimeout.
   Task<bool> RedirectToUsedNode(Request& request, Node node);
+
+  // See DirectoryUses.
+  void RecordOpen(Node node) { uses_.RecordOpen(node); }
+  void RecordRelease(Node node) { uses_.RecordRelease(node); }
+  void RecordSearchAccess(pid_t thread, Node node) { uses_.RecordSearchAccess(thread, node); }
+  bool HasOtherUsedNode(Node node) const { return uses_.FindOtherUsedNode(node) != 0; }
+
+  // See DentryMover.
+  bool IsOwnThread(pid_t thread) { return dentry_mover_.IsOwnThread(thread); }
+  Node AddDirectory(pid_t thread, const EntryKey& key, Fid fid) { return dentry_mover_.AddDirectory(thread, key, fid); }
+  void RecordOwnAccess(pid_t thread, Node node) { dentry_mover_.RecordAccess(thread, node); }
 
  private:
   static constexpr Duration kMoveTimeout = 1s;
@@ -38,10 +52,11 @@ class DirectoryFollower {
   Task<Result<std::filesystem::path>> FindPath(Fid directory);
   Task<Result<std::string>> FindName(Fid parent, Fid directory);
 
-  MountContext& context_;
   Client& client_;
   NodeTable& nodes_;
-  DirectoryUses& uses_;
+  const std::filesystem::path mount_point_;
+  DirectoryUses uses_{nodes_};
+  DentryMover dentry_mover_{nodes_};
   const Caller superuser_;
   absl::flat_hash_set<EntryKey> checked_names_;  // Those of the last check, by FID.
   Future<bool> has_revoked_name_;

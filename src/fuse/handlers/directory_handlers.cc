@@ -6,29 +6,28 @@ namespace firn {
 namespace {
 
 // Whether any inode has the name under which the kernel found `node`.
-Task<bool> IsNameInUse(MountContext& context, const Caller& caller, Node node) {
-  const EntryKey* location = context.nodes.FindLocation(node);
-  if (location == nullptr || (location->first != kRootFid && !context.nodes.Contains(location->first))) co_return false;
+Task<bool> IsNameInUse(Client& client, const NodeTable& nodes, const Caller& caller, Node node) {
+  const EntryKey* location = nodes.FindLocation(node);
+  if (location == nullptr || (location->first != kRootFid && !nodes.Contains(location->first))) co_return false;
   const EntryKey key = *location;
-  co_return (co_await context.client.LookupForTraversal(caller, context.nodes.GetFid(key.first), key.second)).ok();
+  co_return (co_await client.LookupForTraversal(caller, nodes.GetFid(key.first), key.second)).ok();
 }
 
 }  // namespace
 
 Task<> DirectoryHandlers::Open(fuse_req_t handle, Node node, fuse_file_info info) {
-  const Fid fid = context_.nodes.GetFid(node);
+  const Fid fid = nodes_.GetFid(node);
   Request request(handle, "opendir", fid);
-  const Status status = co_await context_.client.CheckAccess(request.GetCaller(), fid, kReadAccess);
+  const Status status = co_await client_.CheckAccess(request.GetCaller(), fid, kReadAccess);
   // The kernel does not repeat a call twice, and ENOENT would be wrong if a rename has replaced the directory. So the
   // call takes effect at its lookup, and opens a directory that is now removed and shows no entry.
   const bool is_replaced = status.code() == pb::STALE && request.GetCall().MayBeInInodeRetry() &&
-                           co_await IsNameInUse(context_, request.GetCaller(), node);
+                           co_await IsNameInUse(client_, nodes_, request.GetCaller(), node);
   if (!status.ok() && !is_replaced) co_return request.ReplyToPathRequest(status);
   if (!is_replaced && co_await follower_.RedirectToUsedNode(request, node)) co_return;
   info.fh = ++last_handle_;
-  streams_[info.fh] =
-      std::make_shared<DirectoryStream>(context_.client, fid, request.GetCaller().GetLoadedCredentials());
-  if (fuse_reply_open(request.TakeHandle(), &info) == 0) co_return context_.directory_uses.RecordOpen(node);
+  streams_[info.fh] = std::make_shared<DirectoryStream>(client_, fid, request.GetCaller().GetLoadedCredentials());
+  if (fuse_reply_open(request.TakeHandle(), &info) == 0) co_return follower_.RecordOpen(node);
   streams_.erase(info.fh);
 }
 
@@ -65,9 +64,9 @@ size_t DirectoryHandlers::AddEntry(Request& request, Node parent, const Director
     if (fuse_add_direntry_plus(request.GetHandle(), nullptr, 0, entry.name.c_str(), nullptr, 0) > buffer.size())
       return 0;
     // The page may be old, so the attributes come from the lease cache.
-    const auto inode = context_.client.FindCachedEntry(request.GetCaller(), context_.nodes.GetFid(parent), entry.name);
-    if (inode && inode->attributes.fid() == entry.fid && !context_.NeedsPreparation(*inode)) {
-      parameters = context_.MakeEntry(request.GetCall(), {parent, entry.name}, *inode);
+    const auto inode = client_.FindCachedEntry(request.GetCaller(), nodes_.GetFid(parent), entry.name);
+    if (inode && inode->attributes.fid() == entry.fid && !replier_.NeedsPreparation(*inode)) {
+      parameters = replier_.MakeEntry(request.GetCall(), {parent, entry.name}, *inode);
     }
     size = fuse_add_direntry_plus(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters,
                                   offset);
@@ -79,7 +78,7 @@ size_t DirectoryHandlers::AddEntry(Request& request, Node parent, const Director
 }
 
 Task<> DirectoryHandlers::Release(fuse_req_t handle, Node node, uint64_t directory) {
-  context_.directory_uses.RecordRelease(node);
+  follower_.RecordRelease(node);
   streams_.erase(directory);
   if (ioctl_handler_ != nullptr) ioctl_handler_->ReleaseHandle(directory);
   fuse_reply_err(handle, 0);

@@ -2,8 +2,8 @@
 
 #include "fuse/handlers/directory_follower.h"
 #include "fuse/handlers/directory_stream.h"
+#include "fuse/handlers/inode_replier.h"
 #include "fuse/handlers/ioctl_handler.h"
-#include "fuse/handlers/mount_context.h"
 
 namespace firn {
 
@@ -11,8 +11,9 @@ namespace firn {
 class DirectoryHandlers {
  public:
   // `ioctl_handler` may be null.
-  DirectoryHandlers(MountContext& context, DirectoryFollower& follower, IoctlHandler* ioctl_handler)
-      : context_(context), follower_(follower), ioctl_handler_(ioctl_handler) {}
+  DirectoryHandlers(Client& client, const NodeTable& nodes, DirectoryFollower& follower, InodeReplier& replier,
+                    IoctlHandler* ioctl_handler)
+      : client_(client), nodes_(nodes), follower_(follower), replier_(replier), ioctl_handler_(ioctl_handler) {}
 
   Task<> Open(fuse_req_t handle, Node node, fuse_file_info info);
   Task<> Read(fuse_req_t handle, Node node, uint64_t directory, uint64_t offset, size_t max_size,
@@ -26,8 +27,10 @@ class DirectoryHandlers {
   size_t AddEntry(Request& request, Node parent, const DirectoryPage::Entry& entry, uint64_t next_offset,
                   std::span<char> buffer, bool include_attributes);
 
-  MountContext& context_;
+  Client& client_;
+  const NodeTable& nodes_;
   DirectoryFollower& follower_;
+  InodeReplier& replier_;
   IoctlHandler* ioctl_handler_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> streams_;
   uint64_t last_handle_ = 0;

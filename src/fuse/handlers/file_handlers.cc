@@ -70,8 +70,7 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
                          .cache = cache,
                          .was_released = was_released,
                          .append_check_time = is_sole_writer ? GetNow() + kAppendCheckInterval : TimePoint()};
-  const Result<bool> keeps_pages =
-      co_await context_.page_cache.PrepareOpen(file.attributes, cache, kind, request.GetThread());
+  const Result<bool> keeps_pages = co_await page_cache_.PrepareOpen(file.attributes, cache, kind, request.GetThread());
   if (!keeps_pages.ok()) {
     co_await CloseFile(file.handle);
     co_return keeps_pages.status();
@@ -84,20 +83,20 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
 
 Task<> FileHandlers::CloseFile(FileHandle file) {
   const OpenFile state = files_.extract(file).mapped();
-  context_.page_cache.RecordClose(state.fid, state.cache);
+  page_cache_.RecordClose(state.fid, state.cache);
   const Status status = co_await client_.Close(file);
   if (!status.ok()) spdlog::warn("writes to FID {:#x} failed after its close: {}", state.fid, status.ToString());
 }
 
 Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info) {
-  const Fid parent = context_.nodes.GetFid(key.first);
+  const Fid parent = nodes_.GetFid(key.first);
   Request request(handle, "create", parent);
   request.HoldLocks({parent}, LockMode::kExclusive);
   Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, key.second, mode, info.flags);
   if (!file.ok()) co_return request.Reply(file.status());
   const Status status = co_await AddFile(request, *file, info, ReplyKind::kCreate);
   if (!status.ok()) co_return request.Reply(status);
-  const fuse_entry_param entry = context_.MakeEntry(request.GetCall(), key, InodeInfo{.attributes = file->attributes});
+  const fuse_entry_param entry = replier_.MakeEntry(request.GetCall(), key, InodeInfo{.attributes = file->attributes});
   if (fuse_reply_create(request.TakeHandle(), &entry, &info) != 0) co_await CloseFile(file->handle);
 }
 
@@ -107,7 +106,7 @@ Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
   if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());
 
-  if (context_.config.restore_on_open && file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY) {
+  if (config_.restore_on_open && file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY) {
     const std::optional<Status> restored = co_await request.RunInterruptibly(client_.WaitUntilResident(file->handle),
                                                                              Request::Interruption::kTerminationSignal);
     if (!restored || !restored->ok()) {
@@ -138,20 +137,20 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
   const Status restore_error = faults_.GetRestoreError(request.GetThread(), file);
   if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
   const PageCache::Handle cache = files_.at(file).cache;
-  context_.page_cache.RecordPageFill(fid, cache);
+  page_cache_.RecordPageFill(fid, cache);
   if (cache.is_direct && cache.is_writable) client_.RecordMapping(file);
 
   Result<std::string> data = co_await client_.Read(file, offset, length, RestoreMode::kFail);
   if (data.code() == pb::NOT_RESIDENT) {
-    if (!is_read_ahead && !(context_.config.restore_on_fault && co_await faults_.Suspend(request.GetThread(), file))) {
+    if (!is_read_ahead && !(config_.restore_on_fault && co_await faults_.Suspend(request.GetThread(), file))) {
       spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", fid);
     }
     co_return request.ReplyErrno(FaultSuspender::kErrorNumber);
   }
   if (!data.ok()) co_return request.ReplyToDataRequest(data.status());
-  if (data->size() < length && !co_await context_.page_cache.PrepareShortFill(fid, offset + data->size(), is_read_ahead,
-                                                                              request.GetThread(), receive_time)) {
-    if (!is_read_ahead && context_.config.restore_on_fault) co_await faults_.Suspend(request.GetThread(), file);
+  if (data->size() < length && !co_await page_cache_.PrepareShortFill(fid, offset + data->size(), is_read_ahead,
+                                                                      request.GetThread(), receive_time)) {
+    if (!is_read_ahead && config_.restore_on_fault) co_await faults_.Suspend(request.GetThread(), file);
     co_return request.ReplyErrno(ESTALE);
   }
   SendReadReply(request.TakeHandle(), std::move(*data));

@@ -4,7 +4,7 @@
 
 #include "fuse/callers/fault_suspender.h"
 #include "fuse/callers/file_position_guard.h"
-#include "fuse/handlers/mount_context.h"
+#include "fuse/handlers/inode_replier.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
@@ -16,7 +16,9 @@ namespace firn {
 // FaultSuspender turns that failure into a wait.
 class FileHandlers {
  public:
-  explicit FileHandlers(MountContext& context) : context_(context), client_(context.client) {}
+  FileHandlers(const ClusterConfig& config, Client& client, const NodeTable& nodes, PageCache& page_cache,
+               InodeReplier& replier)
+      : config_(config), client_(client), nodes_(nodes), page_cache_(page_cache), replier_(replier) {}
 
   Task<> Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info);
   Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
@@ -68,8 +70,11 @@ class FileHandlers {
   Task<Status> CommitWrites(const Request& request, FileHandle file);
   Task<> CloseFile(FileHandle file);
 
-  MountContext& context_;
+  const ClusterConfig& config_;
   Client& client_;
+  const NodeTable& nodes_;
+  PageCache& page_cache_;
+  InodeReplier& replier_;
   FaultSuspender faults_{client_};
   absl::flat_hash_map<FileHandle, OpenFile> files_;
   absl::flat_hash_set<Fid> committing_fids_;  // For which WriteDirtyPages is waiting for a commit.

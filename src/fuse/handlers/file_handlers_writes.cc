@@ -42,7 +42,7 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
     request.HoldLocks({fid}, LockMode::kExclusive);
     client_.SetWriter(info.fh, request.GetCaller());
     if (!request.IsRejected()) status = co_await WriteData(request, info, offset, data);
-    if (!status.ok()) context_.page_cache.RecordFailedWrite(fid);
+    if (!status.ok()) page_cache_.RecordFailedWrite(fid);
   }
   if (!status.ok()) co_return request.ReplyToDataRequest(status);
   fuse_reply_write(request.TakeHandle(), data.size());
@@ -51,7 +51,7 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
 // A mapping outlives its descriptor, so no FLUSH need follow. Writebacks that arrive during a commit share the next.
 Task<Status> FileHandlers::WriteDirtyPages(FileHandle file, uint64_t offset, std::string_view data) {
   const Fid fid = files_.at(file).fid;
-  context_.page_cache.RecordWriteBack(fid);
+  page_cache_.RecordWriteBack(fid);
   client_.RecordMapping(file);
   FIRN_CO_RETURN_IF_ERROR(co_await client_.Write(file, offset, data));
   if (committing_fids_.contains(fid)) co_await pages_committed_.Wait();
@@ -63,7 +63,7 @@ Task<Status> FileHandlers::WriteDirtyPages(FileHandle file, uint64_t offset, std
 
 Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_info& info, uint64_t offset,
                                      std::string_view data) {
-  PageCache& pages = context_.page_cache;
+  PageCache& pages = page_cache_;
   OpenFile& state = files_.at(info.fh);
   const Fid fid = state.fid;
   PageCache::Write write = {.thread = request.GetThread(),
@@ -111,7 +111,7 @@ Task<bool> FileHandlers::HasAppendFlag(const Request& request, FileHandle file, 
 Task<> FileHandlers::Flush(fuse_req_t handle, FileHandle file, uint64_t lock_owner) {
   const OpenFile state = files_.at(file);
   Request request(handle, "close", state.fid);
-  context_.page_cache.RecordFlush(state.fid, request.GetThread());
+  page_cache_.RecordFlush(state.fid, request.GetThread());
   const Status status = state.has_written ? co_await CommitWrites(request, file) : Status();
   if (client_.MayHoldLocks(file, lock_owner)) co_await client_.UnlockProcess(file, lock_owner);
   request.ReplyToDataRequest(status);

@@ -11,7 +11,7 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   Request request(handle, "lookup", parent);
   CallRecord& call = request.GetCall();
   co_await request.HoldLookupLocks(parent);
-  if (dentry_mover_.IsOwnThread(call.GetThread())) co_return co_await LookupForDentryMover(request, std::move(key));
+  if (follower_.IsOwnThread(call.GetThread())) co_return co_await LookupForDentryMover(request, std::move(key));
 
   // The retry of a removal ends the kernel's caching of its names; see RemovalHandlers.
   const bool is_retried_name = call.FindRetry(key.second) != nullptr;
@@ -27,11 +27,11 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   if (guard_.NeedsCheck(call, key, attributes)) {
     const LookupGuard::Reply reply = co_await guard_.ChooseReply(call, key, attributes);
     if (reply == LookupGuard::Reply::kStale) co_return request.ReplyErrno(ESTALE);
-    if (reply == LookupGuard::Reply::kPlaceholder) co_return context_.ReplyPlaceholder(request, key, *attributes);
+    if (reply == LookupGuard::Reply::kPlaceholder) co_return replier_.ReplyPlaceholder(request, key, *attributes);
     if (reply == LookupGuard::Reply::kAbsent) inode = pb::NOT_FOUND;
     if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
   }
-  co_await context_.ReplyEntry(request, std::move(key), std::move(inode));
+  co_await replier_.ReplyEntry(request, std::move(key), std::move(inode));
 }
 
 Task<> LookupHandler::RefuseOpen(fuse_req_t handle, Fid fid) {
@@ -47,7 +47,7 @@ Task<> LookupHandler::LookupForDentryMover(Request& request, EntryKey key) {
   if (!inode.ok() && inode.code() != pb::NOT_FOUND) co_return co_await ReplyError(request, key, inode.status());
   if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};
   if (inode.ok() && !S_ISDIR(inode->attributes.mode())) co_return request.ReplyErrno(ENOTDIR);
-  co_await context_.ReplyEntry(request, std::move(key), std::move(inode));
+  co_await replier_.ReplyEntry(request, std::move(key), std::move(inode));
 }
 
 Task<Result<InodeInfo>> LookupHandler::LookupAndPin(const Caller& caller, Fid parent, std::string_view name) {
@@ -76,7 +76,7 @@ Task<> LookupHandler::ReplyError(Request& request, EntryKey key, Status status) 
                  request.GetThread(), status.ToString());
     co_return request.ReplyErrno(ENOMEM);
   }
-  co_await context_.ReplyEntry(request, std::move(key), std::move(status));
+  co_await replier_.ReplyEntry(request, std::move(key), std::move(status));
 }
 
 }  // namespace firn

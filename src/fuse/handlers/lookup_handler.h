@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/handlers/mount_context.h"
+#include "fuse/handlers/inode_replier.h"
 #include "fuse/kernel/lookup_guard.h"
 #include "fuse/kernel/submounts.h"
 
@@ -9,14 +9,14 @@ namespace firn {
 // Serves lookup requests. The parameters are those of fuse_lowlevel_ops.
 class LookupHandler {
  public:
-  LookupHandler(MountContext& context, Client& client, const NodeTable& nodes, KernelCache& kernel_cache,
-                DentryMover& dentry_mover, LookupGuard& guard)
-      : context_(context),
-        client_(client),
+  LookupHandler(Client& client, const NodeTable& nodes, KernelCache& kernel_cache, DirectoryFollower& follower,
+                LookupGuard& guard, InodeReplier& replier)
+      : client_(client),
         nodes_(nodes),
         kernel_cache_(kernel_cache),
-        dentry_mover_(dentry_mover),
-        guard_(guard) {}
+        follower_(follower),
+        guard_(guard),
+        replier_(replier) {}
 
   Task<> Lookup(fuse_req_t handle, EntryKey key);
 
@@ -31,12 +31,12 @@ class LookupHandler {
   Task<> CloseLater(FileHandle handle);
   Task<> ReplyError(Request& request, EntryKey key, Status status);
 
-  MountContext& context_;
   Client& client_;
   const NodeTable& nodes_;
   KernelCache& kernel_cache_;
-  DentryMover& dentry_mover_;
+  DirectoryFollower& follower_;
   LookupGuard& guard_;
+  InodeReplier& replier_;
   Submounts submounts_;
   TaskScope pins_;
 };

@@ -41,10 +41,10 @@ Result<InodeInfo> ToUnleasedInode(Result<pb::Attributes> attributes) {
 }  // namespace
 
 Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Node node, bool has_open_file) {
-  const Fid fid = context_.nodes.GetFid(node);
+  const Fid fid = nodes_.GetFid(node);
   Request request(handle, "getattr", fid);
   Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), fid);
-  if (const struct stat* last_status = inode.code() == pb::STALE ? context_.nodes.FindStatus(node) : nullptr) {
+  if (const struct stat* last_status = inode.code() == pb::STALE ? nodes_.FindStatus(node) : nullptr) {
     struct stat status = *last_status;  // A removed directory can still be open, or a working directory.
     status.st_nlink = 0;
     fuse_reply_attr(request.TakeHandle(), &status, /*attr_timeout=*/0);
@@ -52,41 +52,41 @@ Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Node node, bool has_o
   }
   // A read that reaches the end of the file asks for the size, and fails with the error of this request.
   if (has_open_file && inode.code() == pb::UNAVAILABLE) co_return request.ReplyToDataRequest(inode.status());
-  co_await context_.ReplyAttributes(request, node, std::move(inode),
+  co_await replier_.ReplyAttributes(request, node, std::move(inode),
                                     has_open_file ? ReplyKind::kFileSize : ReplyKind::kStatus);
 }
 
 Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Node node, struct stat values, int selected_fields,
                                         bool has_open_file) {
-  const Fid fid = context_.nodes.GetFid(node);
+  const Fid fid = nodes_.GetFid(node);
   Request request(handle, "setattr", fid);
   request.HoldLocks({fid}, LockMode::kExclusive);
   pb::SetAttributes change = ToChange(fid, values, selected_fields);
   change.set_is_open_for_writing(has_open_file && change.has_size());
   // After a failed O_DIRECT, AIO or io_uring write the kernel truncates the file to the size that it has cached, which
   // would remove what other mounts have added. It ignores this error.
-  const bool follows_failed_write = change.has_size() && context_.page_cache.RecordTruncate(fid);
+  const bool follows_failed_write = change.has_size() && page_cache_.RecordTruncate(fid);
   if (follows_failed_write && co_await MayBeWriting(request.GetThread())) co_return request.ReplyErrno(EIO);
-  KernelCache::Suspension suspension(context_.kernel_cache, request.GetCall());
+  KernelCache::Suspension suspension(kernel_cache_, request.GetCall());
   suspension.AddPermissions(fid, change.has_mode() && (change.mode() & kSearchBits) != kSearchBits);
   if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();
   const ReplyKind kind = change.has_size() ? ReplyKind::kTruncate : ReplyKind::kLocked;
   Result<pb::Attributes> attributes = co_await client_.SetAttributes(request.GetCaller(), std::move(change));
-  co_await context_.ReplyAttributes(request, node, ToUnleasedInode(std::move(attributes)), kind);
+  co_await replier_.ReplyAttributes(request, node, ToUnleasedInode(std::move(attributes)), kind);
 }
 
 Task<> NamespaceHandlers::CheckAccess(fuse_req_t handle, Node node, int access_bits) {
-  const Fid fid = context_.nodes.GetFid(node);
+  const Fid fid = nodes_.GetFid(node);
   Request request(handle, "access", fid);
   const pid_t thread = request.GetThread();
-  if (context_.dentry_mover.IsOwnThread(thread)) {
-    context_.dentry_mover.RecordAccess(thread, node);
+  if (follower_.IsOwnThread(thread)) {
+    follower_.RecordOwnAccess(thread, node);
     co_return request.ReplyErrno(0);
   }
   const Status status = co_await client_.CheckAccess(request.GetCaller(), fid, access_bits & (R_OK | W_OK | X_OK));
   if (status.ok() && access_bits == X_OK) {
     if (co_await follower_.RedirectToUsedNode(request, node)) co_return;
-    context_.directory_uses.RecordSearchAccess(thread, node);
+    follower_.RecordSearchAccess(thread, node);
   }
   request.ReplyToInodeRequest(status);
 }
@@ -113,7 +113,7 @@ Task<> NamespaceHandlers::GetStatistics(fuse_req_t handle) {
 }
 
 Task<> NamespaceHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, dev_t device, std::string target) {
-  const Fid parent = context_.nodes.GetFid(key.first);
+  const Fid parent = nodes_.GetFid(key.first);
   const std::string& name = key.second;
   Request request(handle, S_ISDIR(mode) ? "mkdir" : S_ISLNK(mode) ? "symlink" : "mknod", parent);
   request.HoldLocks({parent}, LockMode::kExclusive);
@@ -122,16 +122,16 @@ Task<> NamespaceHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, d
                                           : S_ISLNK(mode) ? client_.CreateSymlink(caller, parent, name, target)
                                                           : client_.CreateNode(caller, parent, name, mode, device);
   Result<pb::Attributes> attributes = co_await creation;
-  co_await context_.ReplyEntry(request, key, MapRemovedParent(ToUnleasedInode(std::move(attributes))));
+  co_await replier_.ReplyEntry(request, key, MapRemovedParent(ToUnleasedInode(std::move(attributes))));
 }
 
 Task<> NamespaceHandlers::Link(fuse_req_t handle, Fid fid, EntryKey key) {
-  const Fid parent = context_.nodes.GetFid(key.first);
+  const Fid parent = nodes_.GetFid(key.first);
   Request request(handle, "link", parent);
   request.HoldLocks({parent}, LockMode::kExclusive);
   Result<pb::Attributes> attributes = co_await client_.Link(request.GetCaller(), fid, parent, key.second);
   if (attributes.code() == pb::STALE) co_return request.ReplyToPathRequest(attributes.status());
-  co_await context_.ReplyEntry(request, key, ToUnleasedInode(std::move(attributes)));
+  co_await replier_.ReplyEntry(request, key, ToUnleasedInode(std::move(attributes)));
 }
 
 }  // namespace firn

@@ -62,12 +62,12 @@ Task<> PosixHandlers::TestLock(fuse_req_t handle, Fid fid, FileHandle file, pb::
 
 Task<Result<LockResult>> PosixHandlers::ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait) {
   if (lock.type() != pb::LOCK_EXCLUSIVE && client_.MayHoldLocks(file))
-    std::ignore = co_await context_.page_cache.WriteBack(fid);
+    std::ignore = co_await page_cache_.WriteBack(fid);
   const bool is_unlock = lock.type() == pb::LOCK_NONE;
   const Result<LockResult> result = co_await client_.SetLock(file, std::move(lock), will_wait);
   // The holder goes on changing the file, and SQLite reads its mapping again at close without asking for a lock.
-  if (!result.ok() || result->is_conflict_remote) std::ignore = co_await context_.page_cache.WriteBack(fid);
-  if (result.ok() && result->is_granted && !is_unlock) co_await context_.page_cache.Revalidate(result->attributes);
+  if (!result.ok() || result->is_conflict_remote) std::ignore = co_await page_cache_.WriteBack(fid);
+  if (result.ok() && result->is_granted && !is_unlock) co_await page_cache_.Revalidate(result->attributes);
   co_return result;
 }
 
@@ -75,7 +75,7 @@ Task<Result<LockResult>> PosixHandlers::ChangeLock(Fid fid, FileHandle file, pb:
 Task<> PosixHandlers::SetLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock, bool should_wait) {
   using enum Request::Interruption;
   Request request(handle, lock.is_flock() ? "flock" : "setlk", fid);
-  if (!lock.is_flock() && lock.type() != pb::LOCK_NONE && context_.page_cache.MayHaveDirtyPages(fid) &&
+  if (!lock.is_flock() && lock.type() != pb::LOCK_NONE && page_cache_.MayHaveDirtyPages(fid) &&
       co_await MayHaveWritableMapping(request.GetThread(), fid)) {
     client_.RecordMapping(file);
   }
@@ -110,7 +110,7 @@ Task<> PosixHandlers::SetXattr(fuse_req_t handle, Fid fid, std::string name, std
                                int flags) {
   Request request(handle, value ? "setxattr" : "removexattr", fid);
   request.HoldLocks({fid}, LockMode::kExclusive);
-  KernelCache::Suspension suspension(context_.kernel_cache, request.GetCall());
+  KernelCache::Suspension suspension(kernel_cache_, request.GetCall());
   suspension.AddPermissions(fid, name == kAccessAclName && value && !GrantsSearchToEveryone(*value));
   if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();
   pb::SetXattr change;
@@ -129,7 +129,7 @@ Task<> PosixHandlers::Seek(fuse_req_t handle, Fid fid, FileHandle file, off_t of
   Request request(handle, "lseek", fid);
   request.HoldLocks({fid}, LockMode::kExclusive);
   if (request.IsRejected()) co_return request.ReplyToDataRequest(pb::UNAVAILABLE);
-  std::ignore = co_await context_.page_cache.WriteBack(fid, GetNow() + kRequestTimeout / 2);
+  std::ignore = co_await page_cache_.WriteBack(fid, GetNow() + kRequestTimeout / 2);
   const auto found =
       co_await client_.FindRange(file, offset, whence == SEEK_DATA ? RangeKind::kData : RangeKind::kHole);
   if (!found.ok()) co_return request.ReplyToDataRequest(found.status());

@@ -2,14 +2,17 @@
 
 #include <optional>
 
-#include "fuse/handlers/mount_context.h"
+#include "fuse/handlers/request.h"
+#include "fuse/kernel/kernel_cache.h"
+#include "fuse/kernel/page_cache.h"
 
 namespace firn {
 
 // Serves file locks, extended attributes and holes. The parameters are those of fuse_lowlevel_ops.
 class PosixHandlers {
  public:
-  explicit PosixHandlers(MountContext& context) : context_(context), client_(context.client) {}
+  PosixHandlers(Client& client, KernelCache& kernel_cache, PageCache& page_cache)
+      : client_(client), kernel_cache_(kernel_cache), page_cache_(page_cache) {}
 
   Task<> TestLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock);
   Task<> SetLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock, bool should_wait);
@@ -26,8 +29,9 @@ class PosixHandlers {
  private:
   Task<Result<LockResult>> ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait);
 
-  MountContext& context_;
   Client& client_;
+  KernelCache& kernel_cache_;
+  PageCache& page_cache_;
 };
 
 pb::FileLock ConvertRecordLock(const fuse_file_info& info, const struct flock& lock);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/handlers/mount_context.h"
+#include "fuse/handlers/inode_replier.h"
 #include "fuse/kernel/lookup_guard.h"
 
 namespace firn {

@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "fuse/callers/thread_status.h"
+#include "fuse/callers/reply_progress.h"
 
 namespace firn {
 namespace {
@@ -180,12 +180,10 @@ Task<> KernelCache::InvalidateAttributes(Fid fid) {
 }
 
 Task<> KernelCache::WaitUntilSettled(Entry entry) {
-  const TimePoint settle_time = entry.GetConfirmedSettleTime();
-  // A reply makes its thread runnable, so one that sleeps or has exited has processed it.
-  const bool is_last_reply_pending = std::max(GetNow(), entry.earlier_settle_time) < settle_time &&
-                                     co_await MayBeRunnable(entry.call->GetThread(), settle_time);
-  const TimePoint end_time = is_last_reply_pending ? entry.GetConfirmedSettleTime() : entry.earlier_settle_time;
-  if (GetNow() < end_time) co_await SleepUntil(end_time);
+  if (std::max(GetNow(), entry.earlier_settle_time) < entry.GetConfirmedSettleTime()) {
+    co_await WaitUntilReplyIsProcessed(entry.call->GetThread(), entry.reply_time, entry.GetSettleTime());
+  }
+  if (GetNow() < entry.earlier_settle_time) co_await SleepUntil(entry.earlier_settle_time);
 }
 
 Task<> KernelCache::InvalidateEntry(EntryKey key) {

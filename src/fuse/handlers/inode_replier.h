@@ -1,9 +1,8 @@
 #pragma once
 
 #include "client/client.h"
+#include "fuse/handlers/directory_follower.h"
 #include "fuse/handlers/request.h"
-#include "fuse/kernel/dentry_mover.h"
-#include "fuse/kernel/directory_uses.h"
 #include "fuse/kernel/kernel_cache.h"
 #include "fuse/kernel/page_cache.h"
 
@@ -15,22 +14,17 @@ Outcome MapRemovedParent(Outcome outcome) {
   return outcome.code() == pb::STALE ? Outcome(pb::NOT_FOUND) : std::move(outcome);
 }
 
-// What the request handlers of one mount share, and the replies that carry attributes.
-struct MountContext {
-  const ClusterConfig& config;
-  std::filesystem::path mount_point;
-  Client& client;
-  NodeTable& nodes;
-  KernelCache& kernel_cache;
-  PageCache& page_cache;
-  DentryMover dentry_mover{nodes};
-  DirectoryUses directory_uses{nodes};
+// Makes the replies that carry an inode's attributes, and records what each lets the kernel cache.
+class InodeReplier {
+ public:
+  InodeReplier(Client& client, NodeTable& nodes, KernelCache& kernel_cache, PageCache& page_cache,
+               DirectoryFollower& follower)
+      : client_(client), nodes_(nodes), kernel_cache_(kernel_cache), page_cache_(page_cache), follower_(follower) {}
 
-  // Must precede a reply with `inode`. If it has to wait, the leases may be revoked meanwhile, so it clears them.
+  // Whether a reply with `inode` has to wait for PageCache.
   bool NeedsPreparation(const InodeInfo& inode, ReplyKind kind = ReplyKind::kLookup) {
-    return page_cache.NeedsPreparation(inode.attributes, kind);
+    return page_cache_.NeedsPreparation(inode.attributes, kind);
   }
-  Task<Status> PrepareReply(InodeInfo& inode, ReplyKind kind, pid_t thread);
 
   // The reply must be sent without suspending.
   fuse_entry_param MakeEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode);
@@ -39,6 +33,16 @@ struct MountContext {
   // Shows `attributes` under a node of their own; see LookupGuard.
   void ReplyPlaceholder(Request& request, EntryKey key, const pb::Attributes& attributes);
   Task<> ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode, ReplyKind kind);
+
+ private:
+  // If it has to wait, the leases may be revoked meanwhile, so it clears them.
+  Task<Status> PrepareReply(InodeInfo& inode, ReplyKind kind, pid_t thread);
+
+  Client& client_;
+  NodeTable& nodes_;
+  KernelCache& kernel_cache_;
+  PageCache& page_cache_;
+  DirectoryFollower& follower_;
 };
 
 }  // namespace firn

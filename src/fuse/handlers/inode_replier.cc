@@ -1,4 +1,4 @@
-#include "fuse/handlers/mount_context.h"
+#include "fuse/handlers/inode_replier.h"
 
 #include <sys/stat.h>
 
@@ -39,30 +39,30 @@ struct stat ToStat(const pb::Attributes& attributes) {
 
 }  // namespace
 
-Task<Status> MountContext::PrepareReply(InodeInfo& inode, ReplyKind kind, pid_t thread) {
+Task<Status> InodeReplier::PrepareReply(InodeInfo& inode, ReplyKind kind, pid_t thread) {
   inode.attributes_expiry = inode.name_expiry = {};
-  return page_cache.PrepareReply(inode.attributes, kind, thread);
+  return page_cache_.PrepareReply(inode.attributes, kind, thread);
 }
 
-fuse_entry_param MountContext::MakeEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode) {
+fuse_entry_param InodeReplier::MakeEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode) {
   const Fid fid = inode.attributes.fid();
-  const Node node = S_ISDIR(inode.attributes.mode()) ? dentry_mover.AddDirectory(call.GetThread(), key, fid) : fid;
+  const Node node = S_ISDIR(inode.attributes.mode()) ? follower_.AddDirectory(call.GetThread(), key, fid) : fid;
   fuse_entry_param entry = {};
   entry.ino = ToNodeId(node);
   entry.attr = ToStat(inode.attributes);
   // A directory that was only traversed may lack its link count, and the kernel takes 0 for a removed inode.
   entry.attr.st_nlink = std::max<nlink_t>(entry.attr.st_nlink, 1);
-  entry.attr_timeout = NodeTable::IsAlias(node) ? 0 : kernel_cache.GrantAttributes(inode);
-  // A cached alias would hide the name from DentryMover.
-  const bool is_temporary = S_ISDIR(inode.attributes.mode()) && directory_uses.FindOtherUsedNode(node) != 0;
+  entry.attr_timeout = NodeTable::IsAlias(node) ? 0 : kernel_cache_.GrantAttributes(inode);
+  // A cached alias would hide the name from DirectoryFollower.
+  const bool is_temporary = S_ISDIR(inode.attributes.mode()) && follower_.HasOtherUsedNode(node);
   if (!is_temporary && !IsOpenedByKernel(inode.attributes.mode())) {
-    entry.entry_timeout = kernel_cache.GrantEntry(call, key, inode);
+    entry.entry_timeout = kernel_cache_.GrantEntry(call, key, inode);
   }
-  nodes.RecordStatus(node, entry.attr);
+  nodes_.RecordStatus(node, entry.attr);
   return entry;
 }
 
-Task<> MountContext::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode) {
+Task<> InodeReplier::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode) {
   if (!inode.ok()) {
     request.GetCall().RecordLookup({.key = std::move(key)});
     co_return request.Reply(inode.status());
@@ -76,34 +76,34 @@ Task<> MountContext::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo
   const fuse_entry_param entry = MakeEntry(request.GetCall(), key, *inode);
   const Node node = ToNode(entry.ino);
   const pb::Attributes& attributes = inode->attributes;
-  const bool is_leased = client.FindLeasedName(nodes.GetFid(key.first), key.second) == attributes.fid();
+  const bool is_leased = client_.FindLeasedName(nodes_.GetFid(key.first), key.second) == attributes.fid();
   request.GetCall().RecordLookup({.key = std::move(key),
                                   .node = node,
                                   .fid = attributes.fid(),
                                   .file_link_count = S_ISDIR(attributes.mode()) ? 0 : attributes.link_count(),
                                   .leased_time = is_leased ? GetNow() : TimePoint()});
-  if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes.Forget(node, 1);
+  if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes_.Forget(node, 1);
 }
 
-void MountContext::ReplyPlaceholder(Request& request, EntryKey key, const pb::Attributes& attributes) {
-  const Node node = nodes.AddPlaceholder(attributes.fid());
+void InodeReplier::ReplyPlaceholder(Request& request, EntryKey key, const pb::Attributes& attributes) {
+  const Node node = nodes_.AddPlaceholder(attributes.fid());
   fuse_entry_param entry = {};
   entry.ino = ToNodeId(node);
   entry.attr = ToStat(attributes);
   entry.attr.st_nlink = 1;
   request.GetCall().RecordLookup({.key = std::move(key), .node = node});
-  if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes.Forget(node, 1);
+  if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes_.Forget(node, 1);
 }
 
-Task<> MountContext::ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode, ReplyKind kind) {
+Task<> InodeReplier::ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode, ReplyKind kind) {
   if (!inode.ok()) co_return request.ReplyToInodeRequest(inode.status());
   if (NeedsPreparation(*inode, kind)) {
     const Status status = co_await PrepareReply(*inode, kind, request.GetThread());
     if (!status.ok()) co_return request.ReplyToDataRequest(status);
   }
   const struct stat status = ToStat(inode->attributes);
-  nodes.RecordStatus(node, status);
-  fuse_reply_attr(request.TakeHandle(), &status, NodeTable::IsAlias(node) ? 0 : kernel_cache.GrantAttributes(*inode));
+  nodes_.RecordStatus(node, status);
+  fuse_reply_attr(request.TakeHandle(), &status, NodeTable::IsAlias(node) ? 0 : kernel_cache_.GrantAttributes(*inode));
 }
 
 }  // namespace firn
