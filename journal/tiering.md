@@ -82,6 +82,11 @@ so that a tier below its high watermark frees space for it too. The shard answer
 freed or the archive is stalled. With both changes the same run had no error; the slowest file took 2.4 s (loaded machine, one run).
 Holding the commit on the server was rejected for the reason above: the router would repeat it.
 
+That left the default configuration, in which the disks are the limit: with data disks of 300 MiB, 107 of 200 files still failed.
+The measured capacity included the disks' reserve, so the high watermark was 7 MiB below a full disk, and a refused chunk
+failed before any shard was asked. The capacity now excludes the reserve, and a client whose chunk is refused asks its shard
+whether space is being freed. Then none failed, and the slowest file took 3.2 s.
+
 ## Limits on pins
 
 One user with read access could pin the whole tier for 30 days, and nobody could see who had. A pin now has an owner, and each

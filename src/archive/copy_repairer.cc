@@ -54,7 +54,7 @@ CopyRepairer::CopyRepairer(Network& network, const ClusterConfig& config, NodeId
 void CopyRepairer::CheckObject(const pb::ArchiveObject& object) {
   const auto location = std::ranges::find(object.locations(), node_, &pb::ArchiveLocation::node);
   if (location == object.locations().end()) {
-    if (const NodeId replaced_node = FindReplacedNode(router_.GetMap(), object, node_)) {
+    if (const NodeId replaced_node = FindReplacedNode(router_.GetMap(), object, node_, full_nodes_)) {
       takeovers_[ObjectId::FromProto(object.id())] = {replaced_node, object};
       Schedule(ObjectId::FromProto(object.id()), object.size(), object.checksum());
     }
@@ -78,6 +78,25 @@ void CopyRepairer::Schedule(const ObjectId& id, uint64_t size, uint64_t checksum
   if (objects_.try_emplace(id, CopyToRead{.id = id, .size = size, .checksum = checksum}).second) {
     queue_.Schedule(id, GetNow());
   }
+}
+
+Task<> CopyRepairer::RefreshFullNodes() {
+  const SharedMap map = router_.GetMapClient().GetSharedMap();
+  for (const NodeId node : map->archive_nodes()) {
+    const Result<pb::ArchiveNodeStatus> status = co_await peers_->GetNodeStatus(node, kPeerTimeout);
+    if (!status.ok()) continue;
+    if (status->available_bytes() < std::min(kMaxRebuildBytes, status->total_bytes() / 20)) {
+      full_nodes_.insert(node);
+    } else {
+      full_nodes_.erase(node);
+    }
+  }
+}
+
+bool CopyRepairer::IsTakenOverElsewhere(const ObjectId& id) const {
+  const auto takeover = takeovers_.find(id);
+  return takeover != takeovers_.end() &&
+         FindReplacedNode(router_.GetMap(), takeover->second.object, node_, full_nodes_) == 0;
 }
 
 Task<> CopyRepairer::WaitForCapacity() {
@@ -226,14 +245,14 @@ Task<Status> CopyRepairer::TransferCopies(std::unique_ptr<VolumeReader> reader, 
 Task<> CopyRepairer::FinishRepairs(std::vector<ObjectId> ids) {
   std::map<ShardId, std::vector<pb::RelocateObjectsRequest>> requests;
   for (const ObjectId& id : ids) {
-    if (NeedsRebuild(id)) {
+    if (NeedsRebuild(id) && !IsTakenOverElsewhere(id)) {
       queue_.Schedule(id, GetNow() + kRepairRetryDelay);
       continue;
     }
     objects_.erase(id);
     const auto takeover = takeovers_.extract(id);
     const std::optional<pb::CopyRecord> record = store_.GetCatalog().FindCopy(id);
-    if (!record || !router_.HasShard(GetShard(id.fid))) continue;
+    if (!record || record->is_bad() || !router_.HasShard(GetShard(id.fid))) continue;
     std::vector<pb::RelocateObjectsRequest>& batches = requests[GetShard(id.fid)];
     if (batches.empty() || batches.back().relocations_size() == kMaxBatchSize) batches.emplace_back();
     pb::RelocateObjectsRequest::Relocation& relocation = *batches.back().add_relocations();

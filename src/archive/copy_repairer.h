@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,9 @@ class CopyRepairer {
   void CheckObject(const pb::ArchiveObject& object);
   void RepairBadCopy(const CatalogEntry& copy);
 
+  // Asks the archive nodes in use, this one too, whether they have space to take over copies.
+  Task<> RefreshFullNodes();
+
   // Backpressure for callers that check many objects.
   Task<> WaitForCapacity();
 
@@ -44,6 +48,7 @@ class CopyRepairer {
 
   void Schedule(const ObjectId& id, uint64_t size, uint64_t checksum);
   bool NeedsRebuild(const ObjectId& id) const;
+  bool IsTakenOverElsewhere(const ObjectId& id) const;
   Task<> RunRepairs();
   // Removes from `ids` those that it adds to `sources`. Returns whether `peer` has answered for all.
   Task<bool> FindSources(NodeId peer, std::vector<ObjectId>& ids, SourceMap& sources);
@@ -61,6 +66,7 @@ class CopyRepairer {
   std::unique_ptr<ArchiveClient> peers_;
   std::map<ObjectId, CopyToRead> objects_;  // Queued or in progress.
   std::map<ObjectId, Takeover> takeovers_;  // For some of objects_.
+  std::set<NodeId> full_nodes_;
   DueQueue<ObjectId> queue_;
   LossTracker<ObjectId> losses_{router_, [this](const ObjectId& id) { return !NeedsRebuild(id); }};
   uint64_t repaired_count_ = 0;

@@ -14,7 +14,8 @@ constexpr Duration kMinPassPause = 1s;  // The pause is also at least as long as
 
 }  // namespace
 
-NodeId FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node) {
+NodeId FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node,
+                        const std::set<NodeId>& full_nodes) {
   if (map.archive_placement_version() == 0) return 0;
   std::vector<NodeId> candidates(map.archive_nodes().begin(), map.archive_nodes().end());
   std::vector<NodeId> holders;
@@ -26,7 +27,8 @@ NodeId FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& obje
     std::string volume;
     AppendBigEndian(volume, location.volume());
     const NodeId target = std::ranges::max(candidates, {}, [&](NodeId other) {
-      return std::pair(CountDomainConflicts(map, other, holders) == 0, ComputeHash(volume, other));
+      return std::tuple(CountDomainConflicts(map, other, holders) == 0, !full_nodes.contains(other),
+                        ComputeHash(volume, other));
     });
     if (target == node) return location.node();
     std::erase(candidates, target);
@@ -54,6 +56,7 @@ Task<> Evacuator::RunPasses() {
     }
     if (std::exchange(awaited_version, version) != version) co_await Sleep(kCompletionDelay);
     const TimePoint start = GetNow();
+    co_await repairer_.RefreshFullNodes();
     bool is_complete = true;
     for (ShardId shard = kFirstShard; shard <= router_.GetMap().open_shard_count(); ++shard) {
       if (!co_await EvacuateShard(shard)) is_complete = false;

@@ -1,13 +1,16 @@
 #pragma once
 
+#include <set>
+
 #include "archive/copy_repairer.h"
 
 // How the archive nodes in use take over the copies of nodes that have left.
 namespace firn {
 
-// The node whose copy of `object` `node` must take over, or 0. All nodes with the same map agree, and the copies of
-// one volume go to the same node, so that they stay together.
-NodeId FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node);
+// The node whose copy of `object` `node` must take over, or 0. All nodes with the same map and `full_nodes` agree.
+// They prefer another failure domain than that of the other copy, then a node with space, and keep a volume together.
+NodeId FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node,
+                        const std::set<NodeId>& full_nodes);
 
 // While the map has leaving archive nodes, lists the objects of all shards and has `repairer` rebuild this node's
 // share, until no inode names a copy on a node that is not in use.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "cluster/meta_methods.h"
 #include "common/retry_delays.h"
 
 namespace firn {
@@ -12,6 +13,7 @@ constexpr Duration kCapacityCheckInterval = 2s;
 }  // namespace
 
 Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::string> data) {
+  const TimePoint space_deadline = GetNow() + kSpaceTimeout;
   const uint64_t ticket = bytes_in_flight_.Charge(data->size());
   const absl::Cleanup release = [this, size = data->size()] { bytes_in_flight_.Release(size); };
   co_await bytes_in_flight_.WaitForRoom(ticket, kNoDeadline);
@@ -22,9 +24,22 @@ Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::s
     const Status status = co_await chunks_.WriteSharedChunk(id, data, GetNow() + kRequestTimeout);
     has_failed_for_space_ = status.code() == pb::NO_SPACE;
     if (status.ok()) co_return id;
+    if (has_failed_for_space_ && co_await WaitForDiskSpace(fid, data->size(), space_deadline)) continue;
     if (status.code() != pb::UNAVAILABLE && status.code() != pb::TIMED_OUT) co_return status;
     co_await Sleep(kForegroundRetryDelay);
   }
+}
+
+// Polls the capacity, because a repeated write would send the data each time and leave it on any node that has space.
+Task<bool> ChunkUploader::WaitForDiskSpace(Fid fid, uint64_t byte_count, TimePoint deadline) {
+  while (GetNow() < deadline) {
+    const auto shard = co_await sessions_.GetRouter().Call(GetShard(fid), methods::kGetShardStatus, {}, deadline);
+    if (!shard.ok() || !shard->is_freeing_space()) break;
+    co_await Sleep(kSpaceRetryDelay);
+    const auto capacity = co_await chunks_.GetCapacity(deadline);
+    if (capacity.ok() && capacity->available_bytes >= byte_count) co_return true;
+  }
+  co_return false;
 }
 
 Task<Status> ChunkUploader::RefreshEpoch(Fid fid) {

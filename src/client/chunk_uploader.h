@@ -9,13 +9,20 @@
 
 namespace firn {
 
+// How long written data waits for space that the tiering policy is freeing. A write or a flush that waits for the data
+// must get its NO_SPACE, and not time out first.
+inline constexpr Duration kSpaceTimeout = 8s;
+inline constexpr Duration kSpaceRetryDelay = 200ms;
+static_assert(kSpaceTimeout + kSpaceRetryDelay < kRequestTimeout);
+
 // Stores new chunks under current epochs, and tracks whether the data nodes are running out of space.
 class ChunkUploader {
  public:
   ChunkUploader(ChunkClient& chunks, SessionPool& sessions, NamespaceReader& reader, uint64_t write_buffer_size)
       : chunks_(chunks), sessions_(sessions), reader_(reader), write_buffer_size_(write_buffer_size) {}
 
-  // Retries until the chunk is durable or has failed for good, as with NO_SPACE.
+  // Retries until the chunk is durable or has failed permanently. Fails with NO_SPACE if the disks are full and
+  // the tiering policy does not free enough of them within kSpaceTimeout.
   Task<Result<ChunkId>> Store(Fid fid, std::shared_ptr<const std::string> data);
 
   // After EPOCH_FENCED: makes later calls of Store use an epoch that is not fenced.
@@ -28,6 +35,7 @@ class ChunkUploader {
   static constexpr uint64_t kMaxBytesInFlight = 32 * kMaxChunkSize;
 
   Task<> CheckCapacity();
+  Task<bool> WaitForDiskSpace(Fid fid, uint64_t byte_count, TimePoint deadline);
 
   ChunkClient& chunks_;
   SessionPool& sessions_;

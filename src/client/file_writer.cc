@@ -11,12 +11,6 @@ namespace {
 constexpr uint64_t kBatchSize = 4 * kMaxChunkSize;
 constexpr Duration kCommitDelay = 2s;
 
-// From its sealing, a batch waits this long for space that the tiering policy is freeing. A write or a flush that waits
-// for the batch must get its NO_SPACE, and not time out first.
-constexpr Duration kSpaceTimeout = 8s;
-constexpr Duration kSpaceRetryDelay = 200ms;
-static_assert(kSpaceTimeout + kSpaceRetryDelay < kRequestTimeout);
-
 // A series of incomplete appends stays in one batch up to this size. It cannot wait for buffer space, which only its
 // own commit may free, so all such series together may exceed the client's limit by kMaxOverdraft.
 constexpr uint64_t kMaxAtomicAppendSize = 256 * kMiB;

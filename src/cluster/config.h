@@ -66,6 +66,10 @@ struct ClusterConfig {
   uint32_t prefetch_file_count = 32;
 
   uint32_t archive_drive_count = 8;  // Over all archive nodes.
+  // The share of the drives for which blocked readers go before bulk restores. 100 gives them every drive at once:
+  // their waits are shortest, but many readers then leave bulk restores little but mounts. Choose it if nobody stages
+  // data in bulk. See journal/drive-thrashing.md.
+  uint32_t reader_drive_percent = 25;
   Duration archive_mount_latency = 2s;
   uint64_t archive_bandwidth = 400 * kMiB;  // Bytes per second and drive.
   Duration archive_full_seek_time = 1s;     // From one end of a volume to the other.

@@ -63,6 +63,7 @@ void VisitFields(auto& config, auto visit) {
   visit("min_release_size", config.min_release_size);
   visit("prefetch_file_count", config.prefetch_file_count);
   visit("archive_drive_count", config.archive_drive_count);
+  visit("reader_drive_percent", config.reader_drive_percent);
   visit("archive_mount_latency", config.archive_mount_latency);
   visit("archive_bandwidth", config.archive_bandwidth);
   visit("archive_full_seek_time", config.archive_full_seek_time);
@@ -259,6 +260,7 @@ Status ValidateConfig(const ClusterConfig& config) {
   FIRN_RETURN_IF_ERROR(RequireRange("high_watermark_percent", config.high_watermark_percent, 2, 99));
   FIRN_RETURN_IF_ERROR(
       RequireRange("low_watermark_percent", config.low_watermark_percent, 1, config.high_watermark_percent - 1));
+  FIRN_RETURN_IF_ERROR(RequireRange("reader_drive_percent", config.reader_drive_percent, 1, 100));
   FIRN_RETURN_IF_ERROR(RequireRange("pin_limit_percent", config.pin_limit_percent, 0, 100));
   FIRN_RETURN_IF_ERROR(RequireRange("user_pin_limit_percent", config.user_pin_limit_percent, 0, 100));
   FIRN_RETURN_IF_ERROR(Require(std::has_single_bit(config.min_release_size), "min_release_size",

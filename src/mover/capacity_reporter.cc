@@ -7,6 +7,7 @@
 #include "cluster/placement.h"
 #include "data/data_methods.h"
 #include "io/task_scope.h"
+#include "storage/space_guard.h"
 
 namespace firn::mover {
 namespace {
@@ -26,7 +27,8 @@ Task<uint64_t> MeasureCapacity(Network& network, std::vector<NodeId> nodes) {
     if (!status.ok() || status->total_bytes() == 0) continue;
     if (smallest_size == 0 || status->total_bytes() < smallest_size) smallest_size = status->total_bytes();
   }
-  co_return smallest_size* std::max(nodes.size(), kReplicaCount) / kReplicaCount;
+  const uint64_t usable_size = smallest_size - SpaceGuard::ComputeReserve(smallest_size);
+  co_return usable_size* std::max(nodes.size(), kReplicaCount) / kReplicaCount;
 }
 
 }  // namespace

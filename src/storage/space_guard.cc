@@ -10,6 +10,8 @@ constexpr Duration kEstimateLifetime = 200ms;  // Other processes may fill the s
 
 }  // namespace
 
+uint64_t SpaceGuard::ComputeReserve(uint64_t disk_size) { return std::min(disk_size / kReserveDivisor, kMaxReserve); }
+
 Task<Status> SpaceGuard::Admit(uint64_t bytes) {
   if (GetNow() >= estimate_expiry_ || estimated_bytes_ < bytes) {
     estimate_expiry_ = GetNow() + kEstimateLifetime;
@@ -28,7 +30,7 @@ Task<Status> SpaceGuard::Admit(uint64_t bytes) {
 Task<Result<DiskSpace>> SpaceGuard::GetUsableSpace() {
   Result<DiskSpace> space = co_await disk_.GetSpace();
   FIRN_CO_RETURN_IF_ERROR(space);
-  reserve_ = std::min(space->total_bytes / kReserveDivisor, kMaxReserve);
+  reserve_ = ComputeReserve(space->total_bytes);
   space->available_bytes -= std::min(space->available_bytes, reserve_);
   co_return space;
 }

@@ -13,6 +13,8 @@ class SpaceGuard {
  public:
   static constexpr uint64_t kMaxReserve = 1 * kGiB;
 
+  static uint64_t ComputeReserve(uint64_t disk_size);
+
   explicit SpaceGuard(Disk& disk) : disk_(disk) {}
 
   // Accounts for `bytes` that are about to be written, or fails with NO_SPACE. Usually does not suspend.

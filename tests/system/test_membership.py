@@ -29,7 +29,7 @@ def run_command(cluster, command, verb, *arguments, **options):
 
 
 def add_node(cluster, role, *arguments):
-    cluster.run_firn("cluster", "add", "--dir", cluster.directory, role, *arguments)
+    cluster.run_firn("cluster", "add", "--dir", cluster.directory, role, *arguments, launcher=cluster.launcher)
 
 
 def list_nodes(cluster):
@@ -107,6 +107,27 @@ def test_added_shards_hold_files_that_survive_archive_and_restart(cluster):
     cluster.archive_and_release(cluster.mounts[0])
     cluster.restart_all()
     assert_tree_content(cluster.mounts[1], paths, FILE_SIZE)
+    cluster.assert_fsck_passes()
+
+
+def test_drained_archive_node_is_replaced_by_one_with_space_in_another_domain(stopped_cluster, disk_faults):
+    cluster = stopped_cluster
+    cluster.start_all(archive_volume_size="1KiB", archive_mount_latency="10ms", archive_seek_time="0s")
+    add_node(cluster, "archive", "--domain", "first")
+    retire_node(cluster, "archive-1")
+    create_tree(cluster.mounts, "tree", 12, FILE_SIZE)
+    cluster.archive_and_release(cluster.mounts[0] / "tree")
+    for domain in ("first", "second", "third"):
+        add_node(cluster, "archive", "--domain", domain)
+
+    def list_archive_nodes():
+        return {node["name"]: node for node in cluster.get_status()["nodes"] if node["role"] == "archive"}
+
+    with disk_faults.inject("available", 0, cluster.get_process("archive-4")):
+        wait_until(lambda: list_archive_nodes()["archive-4"]["available_bytes"] == 0, "a full node")
+        retire_node(cluster, "archive-0")
+        copy_counts = {name: node["copy_count"] for name, node in list_archive_nodes().items()}
+    assert copy_counts == {"archive-2": 12, "archive-3": 0, "archive-4": 0, "archive-5": 12}
     cluster.assert_fsck_passes()
 
 

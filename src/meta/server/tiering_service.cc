@@ -17,6 +17,7 @@ constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReleaseRetryDelay = 1s;
 constexpr Duration kPinReportTimeout = 300ms;
 constexpr Duration kRefusalLifetime = 500ms;  // Exceeds the interval at which a client repeats a commit.
+constexpr Duration kChunkRemovalTime = 10s;
 constexpr Duration kWriterWindow = 3s;
 constexpr Duration kPageInterval = 100us;
 
@@ -76,7 +77,7 @@ ErrorCode TieringService::AdmitWrite(uint64_t session_id, const pb::CommitWrite&
   refused_write_bytes_ = std::max(refused_write_bytes_, byte_count);
   refusal_expiry_ = GetNow() + kRefusalLifetime;
   input_changed_.NotifyAll();
-  return directive_.is_exhausted() || directive_.is_archive_stalled() ? pb::NO_SPACE : pb::SPACE_PENDING;
+  return CanFreeSpace() ? pb::SPACE_PENDING : pb::NO_SPACE;
 }
 
 Task<Result<LeaderCore::Applied>> TieringService::ProposePinChange(pb::Command& command) {
@@ -115,6 +116,10 @@ void TieringService::ReportStatus(pb::ShardStatus& status) const {
   status.set_fast_tier_capacity(GetCapacity());
   status.set_other_resident_bytes(directive_.other_resident_bytes());
   *status.mutable_pinned_bytes_by_uid() = ReadPinTotals(core_.GetState()).by_uid();
+  // Chunks that are not committed yet can fill the disks before the usage has reached the high watermark.
+  const bool is_nearly_full =
+      directive_.other_used_bytes() + GetUsedBytes() > GetCapacity() / 100 * config_.low_watermark_percent;
+  status.set_is_freeing_space(GetCapacity() != 0 && CanFreeSpace() && (is_nearly_full || GetNow() < reclamation_end_));
 }
 
 Task<> TieringService::Run() {
@@ -130,6 +135,7 @@ Task<> TieringService::Run() {
     if (directive.ok()) {
       directive_ = *std::move(directive);
       if (directive_.capacity() != 0) answered_report_ = report_count_;
+      if (directive_.is_reclaiming()) reclamation_end_ = GetNow() + kChunkRemovalTime;
       directive_received_.NotifyAll();
       if (release_task_.GetTaskCount() == 0) {
         release_task_.Spawn(ReleaseFiles(std::move(candidates), directive_.release_cutoff_ms()));

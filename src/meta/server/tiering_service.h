@@ -56,6 +56,7 @@ class TieringService {
 
   // 0 while it is unknown.
   uint64_t GetCapacity() const { return std::max(directive_.capacity(), config_.fast_tier_capacity); }
+  bool CanFreeSpace() const { return !directive_.is_exhausted() && !directive_.is_archive_stalled(); }
   uint64_t GetResidentBytes() const { return core_.GetState().header().counters().resident_bytes(); }
   uint64_t GetUsedBytes() const { return GetResidentBytes() + actions_.GetAdmittedBytes(); }
   bool IsOpen(Fid fid) { return core_.GetSessions().GetHandles().IsOpen(fid); }
@@ -75,6 +76,7 @@ class TieringService {
   uint64_t awaited_report_ = 0;
   TimePoint awaited_report_deadline_;
   Notifier directive_received_;
+  TimePoint reclamation_end_;  // Of the last reclamation, including the time that the data nodes take.
   uint64_t refused_write_bytes_ = 0;
   TimePoint refusal_expiry_;  // Until then, refused_write_bytes_ is reported.
   // No key of the queue has a lower time. Scans start here, and so do not pass the same deleted keys again and again.
