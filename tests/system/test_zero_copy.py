@@ -35,7 +35,16 @@ output, input = os.pipe()
 while remaining_count:
     remaining_count -= os.splice(output, target, os.splice(source, input, remaining_count))
 """
-SCRIPTS = {"sendfile": SENDFILE, "splice": SPLICE, "shutil": "shutil.copyfile(sys.argv[1], sys.argv[2])"}
+COPY_FILE_RANGE = """
+while remaining_count:
+    remaining_count -= os.copy_file_range(source, target, remaining_count)
+"""
+SCRIPTS = {
+    "sendfile": SENDFILE,
+    "copy_file_range": COPY_FILE_RANGE,
+    "splice": SPLICE,
+    "shutil": "shutil.copyfile(sys.argv[1], sys.argv[2])",
+}
 
 
 def start_copy(cluster, path, script=SENDFILE):

@@ -191,11 +191,19 @@ void FileHandlers::SendReadReply(fuse_req_t handle, std::string data) {
   reply_threads_.Submit([handle, data = std::move(data)] { fuse_reply_buf(handle, data.data(), data.size()); });
 }
 
-// After EOPNOTSUPP the kernel copies through the page cache, which fails for a released file. After EINVAL cp falls
-// back to read(2). ENOSYS would turn this request off for all files.
+// After EOPNOTSUPP the kernel copies through the page cache; ENOSYS would turn this request off for all files. A
+// released source is refused before its first byte, because cp falls back to read(2) only then.
 Task<> FileHandlers::RefuseCopy(fuse_req_t handle, FileHandle source) {
-  fuse_reply_err(handle, files_.at(source).was_released ? EINVAL : EOPNOTSUPP);
-  co_return;
+  const OpenFile& state = files_.at(source);
+  Request request(handle, "copy_file_range", state.fid);
+  if (!state.was_released) co_return request.ReplyErrno(EOPNOTSUPP);
+  const Status restore_error = faults_.GetRestoreError(request.GetThread(), source);
+  if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
+  const Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), state.fid);
+  if (!inode.ok()) co_return request.ReplyToDataRequest(inode.status());
+  if (!inode->attributes.is_released()) co_return request.ReplyErrno(EOPNOTSUPP);
+  if (context_.config.restore_on_fault) co_await faults_.Suspend(request.GetThread(), source);
+  request.ReplyErrno(FaultSuspender::kErrorNumber);
 }
 
 Task<> FileHandlers::Release(fuse_req_t handle, FileHandle file) {
