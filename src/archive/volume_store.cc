@@ -42,7 +42,7 @@ Task<Status> VolumeStore::Recover() {
   co_return co_await catalog_->Sync();
 }
 
-// Catalogues the intact copies that follow the known ones. Those that nothing names are dropped as garbage later.
+// Catalogues the intact copies that follow the known ones. Those that nothing names are quarantined later.
 Task<Status> VolumeStore::RecoverVolume(VolumeId volume) {
   const std::optional<pb::VolumeRecord> record = catalog_->FindVolume(volume);
   const Result<std::shared_ptr<File>> file = co_await files_.Open(volume);

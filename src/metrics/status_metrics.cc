@@ -98,7 +98,7 @@ class Scrape {
     }
     for (auto& [shard, query] : queries) {
       const auto status = WaitForResponse(std::move(query));
-      if (!status) continue;
+      if (!status || !status->history_conflict().empty()) continue;  // A halted shard does not serve.
       AddFields("firn_shard_", *status, MakeShardLabels(shard));
       AddFields("firn_shard_", status->counters(), MakeShardLabels(shard));
       AddSlowClients(shard, *status);

@@ -1,4 +1,6 @@
 // The transitions that the tiering policy proposes. Each item checks again what made the leader select it.
+#include <algorithm>
+
 #include "meta/hsm/file_actions.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/pins.h"
@@ -50,6 +52,17 @@ void RemoveExpiredPins(ShardState& state, Fid fid) {
   state.PutInode(*inode);
 }
 
+void CorrectTimes(ShardState& state, Fid fid) {
+  std::optional<pb::Inode> inode = state.GetInode(fid);
+  if (!inode || !inode->has_tiering()) return;
+  const uint64_t now_ms = ToEpochMilliseconds(state.entry_time());
+  pb::TieringState& tiering = *inode->mutable_tiering();
+  tiering.set_change_time_ms(std::min(tiering.change_time_ms(), now_ms));
+  tiering.set_use_time_ms(std::min(tiering.use_time_ms(), now_ms));
+  tiering.set_grace_end_ms(std::min(tiering.grace_end_ms(), now_ms));
+  state.PutInode(*inode);
+}
+
 void RefuseRestore(ShardState& state, const pb::ActionReference& restore) {
   std::optional<pb::Inode> inode = state.GetInode(restore.fid());
   if (!inode) return;
@@ -65,6 +78,7 @@ void RefuseRestore(ShardState& state, const pb::ActionReference& restore) {
 void ApplyPolicyCommand(ShardState& state, const pb::PolicyCommand& command) {
   for (const Fid fid : command.used_fids()) RecordUse(state, fid);
   for (const Fid fid : command.expired_pin_fids()) RemoveExpiredPins(state, fid);
+  for (const Fid fid : command.future_fids()) CorrectTimes(state, fid);
   for (const Fid fid : command.archive_fids()) ApplyArchive(state, fid, command.cutoff_ms());
   for (int index = 0; index < std::min(command.release().files_size(), command.release_checks_size()); ++index) {
     ApplyRelease(state, command.release().files(index).fid(), command.release_checks(index), command);

@@ -9,6 +9,7 @@
 #include "meta/server/lock_service.h"
 #include "meta/server/mutation_service.h"
 #include "meta/server/orphan_collector.h"
+#include "meta/server/policy_time_corrector.h"
 #include "meta/server/read_service.h"
 #include "meta/server/session_service.h"
 #include "meta/server/transaction_participant.h"
@@ -31,6 +32,7 @@ struct Leader {
   ReadService reads{core, tiering};
   LockService locks{core};
   MutationService mutations{core, transactions, releases, tiering};
+  PolicyTimeCorrector time_corrector{core};
   OrphanCollector orphans{core};
   ChunkService chunks{core};
   InspectionService inspection{core, *coordinator, tiering};

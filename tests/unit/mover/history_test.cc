@@ -280,5 +280,15 @@ TEST_F(HistoryTest, WallClockNeitherAdvancesNorDelaysPurges) {
   EXPECT_EQ(CountStoredItems().copies, 0);
 }
 
+TEST_F(HistoryTest, FilesWrittenUnderAClockThatIsAheadAreArchivedInTime) {
+  config.archive_quiet_time = 1min;
+  StartCluster();
+  JumpWallClocks(meta_nodes, 24h);
+  const Files files = CreateFiles(500, kFileSize);
+  JumpWallClocks(meta_nodes, -24h);
+  world.RunFor(3min);
+  EXPECT_EQ(SumCounter(&pb::ShardCounters::archives_completed), files.size());
+}
+
 }  // namespace
 }  // namespace firn::mover
