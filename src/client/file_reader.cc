@@ -92,7 +92,7 @@ Task<Result<std::string>> FileReader::ReadWindow(uint64_t offset, uint64_t end, 
     } else if (restore_mode == RestoreMode::kWait) {
       FIRN_CO_RETURN_IF_ERROR(co_await WaitForRestore(progress));
     } else {
-      restores_.StartRestore(writer_.GetNameHint(), credentials_);
+      if (restore_mode == RestoreMode::kFail) restores_.StartRestore(writer_.GetNameHint(), credentials_);
       co_return pb::NOT_RESIDENT;
     }
     context_.sessions.GetCache(fid_).EraseLayout(fid_);
@@ -145,8 +145,7 @@ Task<Status> FileReader::WaitForRestore(Progress& progress) {
   if (outcome.ok() || outcome.code() == pb::STALE || outcome.code() == pb::CANCELED || outcome.code() == pb::NO_SPACE) {
     progress.restore_error = outcome;
   } else {
-    const ErrorCode code = outcome.code() == pb::NO_SPACE ? pb::NO_SPACE : pb::IO_ERROR;
-    progress.restore_error = Status(code, "the restore failed: " + outcome.ToString());
+    progress.restore_error = Status(pb::IO_ERROR, "the restore failed: " + outcome.ToString());
   }
   co_return Status();
 }

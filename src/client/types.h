@@ -86,10 +86,11 @@ struct LockResult {
 
 enum class RangeKind { kData, kHole };
 
-// What a read does when it meets released data. It requests the restore in both cases.
+// What a read does when it meets released data.
 enum class RestoreMode {
-  kWait,  // Waits for the restore.
-  kFail,  // Fails with NOT_RESIDENT.
+  kWait,  // Requests the restore and waits for it.
+  kFail,  // Requests the restore and fails with NOT_RESIDENT.
+  kSkip,  // Only fails with NOT_RESIDENT.
 };
 
 }  // namespace firn

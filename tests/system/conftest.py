@@ -2,8 +2,6 @@
 
 import contextlib
 import os
-import platform
-import re
 import shutil
 import subprocess
 import tempfile
@@ -16,6 +14,7 @@ pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster  # noqa: E402
 from support.disk_faults import DiskFaults  # noqa: E402
+from support.marks import KERNEL_VERSION  # noqa: E402
 
 DEFAULT_OPTIONS = {"archive_mount_latency": "100ms", "purge_delay": "1s"}
 LOG_LINE_COUNT = 30
@@ -42,9 +41,8 @@ def pytest_collection_modifyitems(items):
 def pytest_runtest_setup(item):
     if not item.get_closest_marker("shared_mappings"):
         return
-    kernel_version = [int(number) for number in re.findall(r"\d+", platform.release())]
     libraries = subprocess.check_output(["ldd", item.config.getoption("build_directory") / "bin/firn"], text=True)
-    if kernel_version < [6, 6] or "libfuse3.so.3 " in libraries:
+    if KERNEL_VERSION < (6, 6) or "libfuse3.so.3 " in libraries:
         pytest.skip("needs Linux 6.6 and libfuse 3.17")
 
 

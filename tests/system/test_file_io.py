@@ -13,7 +13,6 @@ import pytest
 
 from support.aio import write_with_aio
 from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
-from support.marks import requires_shared_mappings
 from support.waiting import map_in_parallel
 
 pytestmark = pytest.mark.xdist_group("file_io")
@@ -111,7 +110,6 @@ def test_hole_in_large_file_reads_as_zeros(directories):
         assert os.pread(file.fileno(), 100, offset - 10) == bytes(10) + b"end"
 
 
-@requires_shared_mappings
 def test_shared_mapping_is_written_back(directories):
     expected = bytearray(write_file(directories[0] / "file", MIB))
     with (directories[0] / "file").open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
@@ -193,7 +191,6 @@ def test_write_is_intact_while_a_stat_learns_of_a_truncation(directories, access
             os.close(descriptor)
 
 
-@requires_shared_mappings
 def test_open_reader_sees_writes_of_its_own_mount(directory):
     path = directory / "file"
     content = write_file(path, 64 * KIB)

@@ -16,7 +16,6 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.files import assert_same_bytes, make_content
-from support.marks import requires_shared_mappings
 from support.waiting import call_within, map_in_parallel, start_call
 
 CALL_TIMEOUT = 5
@@ -207,7 +206,6 @@ def test_reader_under_lock_sees_growth_while_its_mount_writes(directories):
             writer.result(30)
 
 
-@requires_shared_mappings
 def test_shared_mapping_is_coherent_under_lock(directories):
     def increment_mapped_counter(path):
         with open_unbuffered(path) as file, mmap.mmap(file.fileno(), 8) as mapping:
@@ -221,7 +219,6 @@ def test_shared_mapping_is_coherent_under_lock(directories):
     assert int(paths[0].read_bytes()) == 100
 
 
-@requires_shared_mappings
 def test_mapped_counters_in_one_page_lose_no_update_under_range_locks(directories):
     def increment_mapped_counter(index):
         counter = slice(8 * index, 8 * index + 8)
@@ -237,7 +234,6 @@ def test_mapped_counters_in_one_page_lose_no_update_under_range_locks(directorie
     assert paths[0].read_bytes() == b"00000050" * 2
 
 
-@requires_shared_mappings
 def test_holder_gets_error_instead_of_waiting_for_mapping_on_other_mount(directories):
     first_path, second_path = create_shared_file(directories, b"0" * 16)
     with open_unbuffered(first_path) as first, open_unbuffered(second_path) as second:
@@ -250,7 +246,6 @@ def test_holder_gets_error_instead_of_waiting_for_mapping_on_other_mount(directo
         assert try_lock(fcntl.lockf, second, fcntl.LOCK_EX, 1, 2)
 
 
-@requires_shared_mappings
 @pytest.mark.parametrize("row_count", [300, 3], ids=["long_lived", "short_lived"])
 def test_sqlite_in_wal_mode_loses_no_commit(shared_cluster, directories, row_count):
     paths = create_shared_file(directories)

@@ -1,6 +1,7 @@
-"""io_uring on descriptors that bypass the page cache, whose file position some kernels do not advance."""
+"""io_uring at the file position, which some kernels do not advance for a descriptor that bypasses the page cache."""
 
 import errno
+import os
 
 import pytest
 
@@ -39,3 +40,30 @@ def test_explicit_offsets_may_repeat(directory):
         for content in (b"aaa", b"bbb"):
             assert ring.write(file.fileno(), content, 0) == 3
             assert ring.read(file.fileno(), 3, 0) == content
+
+
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
+def test_file_position_advances_on_a_resident_file(directory, mode):
+    with IoUring() as ring, (directory / "file").open(mode, buffering=0) as file:
+        file.write(b"head")
+        if file.readable():
+            assert os.pread(file.fileno(), 4, 0) == b"head"
+        assert [ring.write(file.fileno(), record, FILE_POSITION) for record in (b"aaaa", b"bbbb")] == [4, 4]
+    with IoUring() as ring, (directory / "file").open("rb", buffering=0) as file:
+        assert [ring.read(file.fileno(), 4, FILE_POSITION) for _ in range(4)] == [b"head", b"aaaa", b"bbbb", b""]
+
+
+def test_file_position_never_repeats_silently_on_a_released_file(shared_cluster, directory):
+    path = directory / "file"
+    path.write_bytes(b"head")
+    shared_cluster.archive_and_release(path)
+    with IoUring() as ring, path.open("r+b", buffering=0) as file:
+        assert file.read() == b"head"
+        assert os.pread(file.fileno(), 4, 0) == b"head"
+        records = [
+            record
+            for record in (b"aaaa", b"bbbb", b"cccc")
+            if get_errno(ring.write, file.fileno(), record, FILE_POSITION) == 0
+        ]
+    assert records
+    assert path.read_bytes() == b"".join([b"head", *records])

@@ -12,6 +12,7 @@ import time
 import pytest
 
 from support.files import KIB, MIB, append_bytes, assert_same_bytes, write_file
+from support.marks import KERNEL_VERSION, requires_root
 from support.waiting import map_in_parallel
 
 pytestmark = pytest.mark.xdist_group("page_cache")
@@ -145,6 +146,7 @@ def test_open_descriptor_follows_a_truncate_and_rewrite(directories, mode):
             assert_same_bytes(os.pread(file.fileno(), MIB, 0), content)
 
 
+@pytest.mark.skipif(KERNEL_VERSION < (6, 16), reason="munmap does not wait for the reply to a writeback")
 def test_mapping_is_committed_when_its_process_exits(directories):
     writer_path, path = (directory / "file" for directory in directories[:2])
     writer_path.write_bytes(bytes(100000))
@@ -180,3 +182,13 @@ def test_append_flag_keeps_the_records_of_another_mount(directories):
     finally:
         for descriptor in descriptors:
             os.close(descriptor)
+
+
+@requires_root
+def test_position_after_an_append_includes_the_records_of_another_mount(directories):
+    with (directories[0] / "file").open("ab", buffering=0) as first, (directories[1] / "file").open("ab", 0) as second:
+        for index, file in enumerate([first, second] * 3):
+            assert file.write(b"abcd") == 4
+            os.fsync(file.fileno())
+            assert file.tell() == 4 * (index + 1)
+    assert (directories[0] / "file").read_bytes() == b"abcd" * 6

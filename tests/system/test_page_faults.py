@@ -97,12 +97,11 @@ def test_threads_of_unprivileged_user_wait_together(cluster):
     assert_same_bytes(mapper.communicate(timeout=30)[0], content)
 
 
-@requires_shared_mappings
 def test_write_from_a_mapping_waits_without_the_lock_of_its_destination(cluster):
     content = cluster.create_released_file("file", MIB)
     mount = cluster.mounts[0]
     with cluster.pause_archive():
-        writer = start_mapper(cluster, mount / "file", script=WRITE_FROM_MAPPING, cwd=mount)
+        writer = start_mapper(cluster, mount / "file", "MAP_PRIVATE", WRITE_FROM_MAPPING, cwd=mount)
         call_within(CALL_TIMEOUT, os.rename, mount / "output", mount / "renamed")
     assert writer.wait(30) == 0
     assert_same_bytes((mount / "renamed").read_bytes(), content)

@@ -10,7 +10,6 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
-from support.marks import requires_shared_mappings
 from support.waiting import wait_until
 
 BLOCK_SIZE = 512
@@ -114,7 +113,6 @@ def test_holes_are_found_across_layout_windows(directory):
     assert list_data_ranges(directory / "file") == expected_ranges
 
 
-@requires_shared_mappings
 def test_dirty_mapped_page_is_data(directory):
     with (directory / "file").open("w+b") as file:
         file.truncate(MIB)

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -66,10 +67,11 @@ def test_copy_waits_for_the_restore(cluster, resident_size):
         for name, content in contents.items():
             overwrite_prefix(second / name, content[:resident_size])
         processes = [start_copy(cluster, first / name, script) for name, script in SCRIPTS.items()]
-        for process in processes:
-            process.send_signal(signal.SIGUSR1)
         with pytest.raises(subprocess.TimeoutExpired):
             processes[0].wait(1)
+        for process in processes:
+            process.send_signal(signal.SIGUSR1)
+        time.sleep(0.3)
         assert [process.poll() for process in processes] == [None] * len(processes)
     assert [process.wait(30) for process in processes] == [0] * len(processes)
     for name, content in contents.items():
@@ -98,6 +100,20 @@ def test_no_call_blocks_behind_sendfile(cluster):
         assert process.poll() is None
     assert process.wait(30) == 0
     assert_same_bytes((second / "output").read_bytes(), content[:SIZE])
+
+
+def test_waiting_splice_does_not_lock_its_pipe(cluster):
+    content = cluster.create_released_file("file", SIZE)
+    output_descriptor, input_descriptor = os.pipe()
+    with open(output_descriptor, "rb", buffering=0) as output, open(input_descriptor, "wb", buffering=0) as pipe:
+        with cluster.pause_archive():
+            command = [sys.executable, "-c", "import os, sys; os.splice(os.open(sys.argv[1], os.O_RDONLY), 1, 100)"]
+            process = cluster.spawn(*command, cluster.mounts[0] / "file", stdout=pipe)
+            cluster.wait_until_restoring(cluster.mounts[0] / "file")
+            call_within(CALL_TIMEOUT, pipe.write, b"first")
+            assert call_within(CALL_TIMEOUT, output.read, 100) == b"first"
+        assert process.wait(30) == 0
+        assert output.read(100) == content[:100]
 
 
 def test_sendfile_ends_as_a_read_would(cluster):

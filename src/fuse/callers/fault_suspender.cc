@@ -28,9 +28,9 @@ std::optional<int> PollThread(pid_t thread) {
 
 }  // namespace
 
-Task<bool> FaultSuspender::Suspend(pid_t thread, FileHandle file) {
+Task<bool> FaultSuspender::StopThread(pid_t thread, std::optional<FileHandle> file, bool allows_faults) {
   const SystemCall call = co_await ReadSystemCallOnWorker(thread);
-  if (call.number != SystemCall::kNone && !IsRestartable(call)) co_return false;
+  if (!(allows_faults && call.number == SystemCall::kNone) && !IsRestartable(call)) co_return false;
   const Future<bool> is_interrupted;
   if (traced_threads_.insert(thread).second) {
     tasks_.Spawn(TraceThread(thread, file, call, is_interrupted));
@@ -40,7 +40,8 @@ Task<bool> FaultSuspender::Suspend(pid_t thread, FileHandle file) {
   co_return (co_await is_interrupted.TakeUntil(GetNow() + kAttachTimeout)).value_or(false);
 }
 
-Task<> FaultSuspender::TraceThread(pid_t thread, FileHandle file, SystemCall call, Future<bool> is_interrupted) {
+Task<> FaultSuspender::TraceThread(pid_t thread, std::optional<FileHandle> file, SystemCall call,
+                                   Future<bool> is_interrupted) {
   const bool is_attached = co_await tracer_.Run([thread] { return InterruptThread(thread); });
   is_interrupted.Set(is_attached);
   const std::optional<intptr_t> signal_number = is_attached ? co_await HoldThread(thread, file, call) : std::nullopt;
@@ -64,7 +65,8 @@ Status FaultSuspender::GetRestoreError(pid_t thread, FileHandle file) {
 
 // The thread runs again for any signal, and faults again afterwards if it survives. If the mount exits, the kernel
 // detaches it.
-Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, FileHandle file, SystemCall call) {
+Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, std::optional<FileHandle> file,
+                                                         SystemCall call) {
   std::optional<int> status;
   while (!(status = PollThread(thread))) co_await Sleep(kStatePollInterval);
   if (!WIFSTOPPED(*status)) co_return std::nullopt;
@@ -75,15 +77,17 @@ Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, FileHandl
   const bool is_in_call = call.number != SystemCall::kNone;
   // A call that has transferred some bytes returns their count, and the next one waits.
   const bool has_failed = is_in_call && co_await tracer_.Run([=] { return HasFailedInPageFill(thread, call); });
-  if (intercepted_signal == 0 && (has_failed || !is_in_call)) restore.Spawn(WaitUntilResident(thread, file, finished));
+  if (file && intercepted_signal == 0 && (has_failed || !is_in_call)) {
+    restore.Spawn(WaitUntilResident(thread, *file, finished));
+  }
   while (restore.GetTaskCount() > 0 && !co_await HasPendingSignal(thread)) {
     if (PollThread(thread)) co_return std::nullopt;
     if (restore.GetTaskCount() > 0) co_await finished.Wait(GetNow() + kSignalPollInterval);
   }
   if (has_failed) {
     // As for a waiting read(2), only a request to terminate interrupts the call.
-    const bool is_terminated = intercepted_signal == SIGINT || intercepted_signal == SIGTERM ||
-                               co_await RunBlocking([thread] { return HasTerminationSignal(thread); });
+    const bool is_terminated = file && (intercepted_signal == SIGINT || intercepted_signal == SIGTERM ||
+                                        co_await RunBlocking([thread] { return HasTerminationSignal(thread); }));
     co_await tracer_.Run([=] { return is_terminated ? SetCallError(thread, EINTR) : RestartCall(thread, call); });
   }
   co_return intercepted_signal;

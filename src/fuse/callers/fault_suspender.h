@@ -23,7 +23,11 @@ class FaultSuspender {
 
   // Call it before failing a read by `thread`. Returns false unless that is a fault in user mode or a system call that
   // can be restarted, and the thread can be traced.
-  Task<bool> Suspend(pid_t thread, FileHandle file);
+  Task<bool> Suspend(pid_t thread, FileHandle file) { return StopThread(thread, file, /*allows_faults=*/true); }
+
+  // Call it before failing a request with ESTALE. The thread then repeats its page fault or its system call at once.
+  // Returns false if it cannot. Unless `allows_faults`, the thread must be in a system call.
+  Task<bool> Restart(pid_t thread, bool allows_faults) { return StopThread(thread, std::nullopt, allows_faults); }
 
   // The error of the restore for which `thread` has just waited. Its repeated read must then fail.
   Status GetRestoreError(pid_t thread, FileHandle file);
@@ -32,10 +36,12 @@ class FaultSuspender {
   static constexpr size_t kMaxFailureCount = 65536;
   static constexpr Duration kFailureLifetime = 1s;
 
-  Task<> TraceThread(pid_t thread, FileHandle file, SystemCall call, Future<bool> is_interrupted);
+  // The thread waits until `file` is resident, if that is set.
+  Task<bool> StopThread(pid_t thread, std::optional<FileHandle> file, bool allows_faults);
+  Task<> TraceThread(pid_t thread, std::optional<FileHandle> file, SystemCall call, Future<bool> is_interrupted);
   Task<> ConfirmTracing(pid_t thread, Future<bool> is_interrupted);
   // Returns the signal to deliver at the detach, or 0. Unset if the thread has exited.
-  Task<std::optional<intptr_t>> HoldThread(pid_t thread, FileHandle file, SystemCall call);
+  Task<std::optional<intptr_t>> HoldThread(pid_t thread, std::optional<FileHandle> file, SystemCall call);
   Task<> WaitUntilResident(pid_t thread, FileHandle file, Notifier& finished);
 
   Client& client_;

@@ -66,16 +66,16 @@ bool SearchSubmissionQueues(pid_t thread, Fid fid, uint64_t offset, bool is_asyn
 
 }  // namespace
 
-bool FilePositionGuard::RecordTransfer(uint64_t offset, uint64_t length) {
+bool FilePositionGuard::RecordTransfer(uint64_t offset, uint64_t length, bool is_write) {
   const bool is_repeat = begin_offset_ <= offset && offset < end_offset_;
   if (offset != end_offset_) begin_offset_ = offset;
   end_offset_ = offset + length;
-  return is_repeat && GetNow() >= next_check_time_;
+  return is_repeat && (is_write || GetNow() >= next_read_check_time_);
 }
 
-// Programs that seek back all the time are checked once in each interval.
+// The reads of a program that seeks back all the time are checked once in each interval.
 void FilePositionGuard::RecordCheck(bool is_stuck) {
-  if (!is_stuck) next_check_time_ = GetNow() + kCheckInterval;
+  if (!is_stuck) next_read_check_time_ = GetNow() + kCheckInterval;
 }
 
 // The search waits for the lock of the thread's address space, which a page fault on this mount may hold.

@@ -8,20 +8,20 @@
 
 namespace firn {
 
-// Some kernels do not advance the file position after an io_uring request with offset -1 on a direct-I/O handle. Each
-// write would then overwrite the previous one, and reads would never reach the end. No reply can advance the position,
-// so the mount refuses such a repeat. See journal/io-uring.md.
+// Some kernels do not advance the file position after an io_uring request with offset -1 on a direct-I/O handle, such
+// as that of a released file. Each write would then overwrite the previous one, and reads would never reach the end. No
+// reply can advance the position, so the mount refuses such a repeat. See journal/io-uring.md.
 class FilePositionGuard {
  public:
   // Records a request of one handle, and returns whether HasStuckFilePosition must be asked about it.
-  bool RecordTransfer(uint64_t offset, uint64_t length);
+  bool RecordTransfer(uint64_t offset, uint64_t length, bool is_write);
   void RecordCheck(bool is_stuck);
 
  private:
   // The range of the latest consecutive requests.
   uint64_t begin_offset_ = 0;
   uint64_t end_offset_ = 0;
-  TimePoint next_check_time_;
+  TimePoint next_read_check_time_;
 };
 
 // Whether a submission queue of `thread` has a read or write at the position of a descriptor of `fid`, and that

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <spdlog/spdlog.h>
 
@@ -150,19 +151,33 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
   if (!data.ok()) co_return request.ReplyToDataRequest(data.status());
   if (data->size() < length && !co_await page_cache_.PrepareShortFill(fid, offset + data->size(), is_read_ahead,
                                                                       request.GetThread(), receive_time)) {
-    if (!is_read_ahead && config_.restore_on_fault) co_await faults_.Suspend(request.GetThread(), file);
+    if (!is_read_ahead && config_.restore_on_fault)
+      co_await faults_.Restart(request.GetThread(), /*allows_faults=*/true);
     co_return request.ReplyErrno(ESTALE);
   }
   SendReadReply(request.TakeHandle(), std::move(*data));
 }
 
 Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length) {
-  std::optional<Result<std::string>> data = co_await request.RunInterruptibly(
-      client_.Read(file, offset, length, RestoreMode::kWait), Request::Interruption::kTerminationSignal);
+  using enum Request::Interruption;
+  auto data =
+      co_await request.RunInterruptibly(client_.Read(file, offset, length, RestoreMode::kSkip), kTerminationSignal);
+  if (data && data->code() == pb::NOT_RESIDENT) {
+    // Some kernels serve these calls by a direct read, during which they keep the caller's pipe locked.
+    const pid_t thread = request.GetThread();
+    const int call_number = config_.restore_on_fault ? (co_await ReadSystemCall(thread)).number : SystemCall::kNone;
+    if (call_number == SYS_splice || call_number == SYS_sendfile) {
+      const Status restore_error = faults_.GetRestoreError(thread, file);
+      if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
+      if (co_await faults_.Suspend(thread, file)) co_return request.ReplyErrno(FaultSuspender::kErrorNumber);
+    }
+    data =
+        co_await request.RunInterruptibly(client_.Read(file, offset, length, RestoreMode::kWait), kTerminationSignal);
+  }
   if (!data) co_return;
   if (!data->ok()) co_return request.ReplyToDataRequest(data->status());
   OpenFile& state = files_.at(file);
-  if (state.cache.is_direct && state.position_guard.RecordTransfer(offset, (*data)->size())) {
+  if (state.cache.is_direct && state.position_guard.RecordTransfer(offset, (*data)->size(), /*is_write=*/false)) {
     const Status position = co_await CheckFilePosition(request, file, offset);
     if (!position.ok()) co_return request.Reply(position);
   }

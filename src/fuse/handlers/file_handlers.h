@@ -47,7 +47,7 @@ class FileHandlers {
     bool has_written = false;
     std::optional<IncompleteAppend> append;
     FilePositionGuard position_guard;  // Only for direct I/O.
-    // A request does not show RWF_APPEND. From this time on, a write at the kernel's size is checked for it.
+    // From this time on, a write at the kernel's size checks whether another mount has appended.
     TimePoint append_check_time;
     bool uses_append_flag = false;
   };
@@ -64,6 +64,10 @@ class FileHandlers {
   Task<Status> CheckFilePosition(const Request& request, FileHandle file, uint64_t offset);
   Task<Status> WriteData(const Request& request, const fuse_file_info& info, uint64_t offset, std::string_view data);
   Task<Status> WriteDirtyPages(FileHandle file, uint64_t offset, std::string_view data);
+  // The shard's attributes, if they show that the file does not end at `kernel_size`. Sets append_check_time.
+  Task<Result<std::optional<pb::Attributes>>> FindOtherSize(FileHandle file, uint64_t kernel_size);
+  // Returns true if the caller is going to repeat its O_APPEND write, after the kernel's size has been raised.
+  Task<bool> RestartStaleAppend(const Request& request, FileHandle file, uint64_t offset);
   Task<bool> HasAppendFlag(const Request& request, FileHandle file, uint64_t offset);
   Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
   void SendReadReply(fuse_req_t handle, std::string data);

@@ -35,17 +35,25 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
   const Fid fid = files_.at(info.fh).fid;
   Request request(handle, "write", fid);
   files_.at(info.fh).has_written = true;
+  const size_t length = data.size();
   Status status = pb::UNAVAILABLE;
   if (info.writepage != 0) {
     status = co_await WriteDirtyPages(info.fh, offset, data);
   } else {
     request.HoldLocks({fid}, LockMode::kExclusive);
     client_.SetWriter(info.fh, request.GetCaller());
+    const OpenFile& state = files_.at(info.fh);
+    std::string copy;
+    if ((info.flags & O_APPEND) != 0 && state.cache.is_direct && !state.append && GetNow() >= state.append_check_time &&
+        config_.restore_on_fault && !request.IsRejected()) {
+      data = copy = data;
+      if (co_await RestartStaleAppend(request, info.fh, offset)) co_return request.ReplyErrno(ESTALE);
+    }
     if (!request.IsRejected()) status = co_await WriteData(request, info, offset, data);
     if (!status.ok()) page_cache_.RecordFailedWrite(fid);
   }
   if (!status.ok()) co_return request.ReplyToDataRequest(status);
-  fuse_reply_write(request.TakeHandle(), data.size());
+  fuse_reply_write(request.TakeHandle(), length);
 }
 
 // A mapping outlives its descriptor, so no FLUSH need follow. Writebacks that arrive during a commit share the next.
@@ -71,10 +79,11 @@ Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_inf
                             .length = data.size(),
                             .is_direct = state.cache.is_direct,
                             .is_append = (info.flags & O_APPEND) != 0};
-  const bool checks_position =
-      write.is_direct && !write.is_append && state.position_guard.RecordTransfer(offset, data.size());
-  const bool checks_append_flag = !write.is_append && (state.uses_append_flag || GetNow() >= state.append_check_time) &&
-                                  (state.append || pages.MayBeKernelSize(fid, offset));
+  const bool checks_position = write.is_direct && !write.is_append &&
+                               state.position_guard.RecordTransfer(offset, data.size(), /*is_write=*/true);
+  const bool is_check_due = GetNow() >= state.append_check_time;
+  const bool checks_append_flag =
+      !write.is_append && (state.uses_append_flag || (is_check_due && pages.MayBeKernelSize(fid, offset)));
   std::string copy;
   if (checks_position || checks_append_flag || pages.NeedsWriteBack(fid, write)) data = copy = data;
   if (checks_position) FIRN_CO_RETURN_IF_ERROR(co_await CheckFilePosition(request, info.fh, offset));
@@ -93,14 +102,30 @@ Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_inf
   co_return write.is_direct && (info.flags & O_DSYNC) != 0 ? co_await CommitWrites(request, info.fh) : Status();
 }
 
-// The caller is inspected only if another mount has changed the size, or if the descriptor has used the flag before.
+Task<Result<std::optional<pb::Attributes>>> FileHandlers::FindOtherSize(FileHandle file, uint64_t kernel_size) {
+  Caller caller;
+  caller.timeout = kAppendCheckInterval;
+  Result<InodeInfo> inode = co_await client_.GetAttributes(caller, files_.at(file).fid);
+  // An outage must not slow down every write.
+  files_.at(file).append_check_time = GetNow() + (inode.ok() ? kAppendCheckInterval : kRequestTimeout);
+  FIRN_CO_RETURN_IF_ERROR(inode);
+  co_return inode->attributes.size() == kernel_size ? std::nullopt : std::optional(std::move(inode->attributes));
+}
+
+// The data lands at the end in any case, but the kernel derives the new file position from its own size.
+Task<bool> FileHandlers::RestartStaleAppend(const Request& request, FileHandle file, uint64_t offset) {
+  const auto attributes = co_await FindOtherSize(file, offset);
+  if (!attributes.ok() || !*attributes || (*attributes)->size() < offset) co_return false;
+  co_return co_await page_cache_.RaiseSize(**attributes) &&
+      co_await faults_.Restart(request.GetThread(), /*allows_faults=*/false);
+}
+
+// A request does not show RWF_APPEND. The caller is inspected only if another mount has changed the size, or if the
+// descriptor has used the flag before.
 Task<bool> FileHandlers::HasAppendFlag(const Request& request, FileHandle file, uint64_t offset) {
   if (!files_.at(file).uses_append_flag) {
-    Caller caller;
-    caller.timeout = kAppendCheckInterval;
-    const Result<InodeInfo> inode = co_await client_.GetAttributes(caller, files_.at(file).fid);
-    files_.at(file).append_check_time = GetNow() + kAppendCheckInterval;
-    if (inode.ok() && inode->attributes.size() == offset) co_return false;
+    const auto attributes = co_await FindOtherSize(file, offset);
+    if (attributes.ok() && !*attributes) co_return false;
   }
   const SystemCall call = co_await ReadSystemCall(request.GetThread());
   const bool has_flag = call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0;

@@ -84,6 +84,8 @@ class PageCache {
   bool MayHaveDirtyPages(Fid fid) const;
   // Has the kernel write its dirty pages. A `length` of 0 means up to the end.
   Task<Status> WriteBack(Fid fid, TimePoint deadline = kNoDeadline, uint64_t offset = 0, uint64_t length = 0);
+  // Raises the kernel's size to that in `attributes`. Returns false after 1 s.
+  Task<bool> RaiseSize(const pb::Attributes& attributes);
   // Brings all pages and the size of an open file up to `attributes`, as a file lock requires.
   Task<> Revalidate(pb::Attributes attributes);
 

@@ -232,6 +232,11 @@ Task<> PageCache::WaitForResizingReplies(Fid fid) {
   }
 }
 
+Task<bool> PageCache::RaiseSize(const pb::Attributes& attributes) {
+  return Synchronize(attributes.fid(), attributes.size(), attributes.data_version(), /*drops_stale_pages=*/false,
+                     GetNow() + kLockedUpdateTimeout);
+}
+
 Task<> PageCache::Revalidate(pb::Attributes attributes) {
   File& file = open_files_.at(attributes.fid());
   file.was_written = false;

@@ -1,11 +1,15 @@
 """Marks that several test modules share."""
 
 import os
+import platform
+import re
 
 import pytest
 
+KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", platform.release())[:2])
+
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-# conftest.py skips these tests where MAP_SHARED fails with ENODEV; see docs/mount.md.
+# conftest.py skips these tests where MAP_SHARED of a released file fails with ENODEV; see docs/mount.md.
 requires_shared_mappings = pytest.mark.shared_mappings
 
 
