@@ -14,7 +14,7 @@ add_subdirectory(proto)
 firn_add_module(common firn_proto spdlog::spdlog absl::flat_hash_map absl::flat_hash_set absl::btree
                 PkgConfig::isal PkgConfig::xxhash)
 firn_add_module(io firn_common)
-firn_add_module(rpc firn_io)
+firn_add_module(rpc firn_io Boost::headers)
 firn_add_module(cluster firn_rpc PkgConfig::tomlplusplus)
 firn_add_module(runtime firn_cluster Boost::headers OpenSSL::SSL ${rocksdb_library} Threads::Threads)
 firn_add_module(raft firn_cluster)

@@ -22,7 +22,7 @@ Result<size_t> GetFrameSize(std::string_view bytes) {
   if (bytes.size() < kFrameHeaderSize) return kFrameHeaderSize;
   const auto payload_size = ConsumeBigEndian<uint32_t>(bytes);
   const auto kind = static_cast<FrameKind>(ConsumeBigEndian<uint8_t>(bytes));
-  if (kind < FrameKind::kHello || kind > FrameKind::kProgress) {
+  if (kind < FrameKind::kHello || kind > FrameKind::kLaneStall) {
     return Status(pb::CORRUPTED, fmt::format("unknown frame kind {}", static_cast<int>(kind)));
   }
   if (payload_size > kMaxMessageSize) {
@@ -58,6 +58,33 @@ std::string EncodeFrame(const FrameHeader& header, std::string_view payload) {
   std::string frame(kFrameHeaderSize, '\0');
   EncodeFrameHeader(header, payload.size(), frame.data());
   return frame.append(payload);
+}
+
+void FrameSink::QueueFrame(const FrameHeader& header, std::string_view payload) {
+  std::ranges::copy(payload, AppendFrame(header, payload.size()));
+}
+
+void FrameSink::QueueMessage(const FrameHeader& header, const google::protobuf::MessageLite& message, size_t size) {
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(AppendFrame(header, size)));
+}
+
+void FrameSink::QueueResponse(uint64_t call_id, const Status& status, const google::protobuf::MessageLite* response) {
+  if (!status.ok()) return QueueFrame({.kind = FrameKind::kError, .call_id = call_id}, EncodeError(status));
+  const size_t size = response->ByteSizeLong();
+  if (size > kMaxMessageSize) {
+    return QueueResponse(
+        call_id, {pb::IO_ERROR, fmt::format("response size {} exceeds the limit {}", size, kMaxMessageSize)}, nullptr);
+  }
+  QueueMessage({.kind = FrameKind::kResponse, .call_id = call_id}, *response, size);
+}
+
+FrameHeader MakeRequestHeader(MethodId method, uint32_t lane_key, uint64_t call_id, const CallOptions& options) {
+  FrameHeader header{FrameKind::kRequest, method, lane_key, call_id};
+  if (options.kind == MethodKind::kQueueable) {
+    header.max_timeout_ms = std::clamp<int64_t>(options.max_timeout / 1ms, 1, kMaxFrameTimeoutMs);
+    header.age = std::clamp<int64_t>(options.age / kFrameAgeUnit, 0, UINT8_MAX);
+  }
+  return header;
 }
 
 Status FrameDecoder::Decode(std::string_view bytes, Visitor visitor) {

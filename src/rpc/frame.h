@@ -18,7 +18,20 @@ inline constexpr int kFrameTimeoutBits = 24;
 inline constexpr uint32_t kMaxFrameTimeoutMs = (1U << kFrameTimeoutBits) - 1;
 inline constexpr Duration kFrameAgeUnit = 50ms;
 
-enum class FrameKind : uint8_t { kHello = 1, kRequest, kOneWay, kResponse, kError, kKeepalive, kProgress };
+// The lane key in the hello of a shared connection, which carries a client's requests to all lanes of a node.
+inline constexpr uint32_t kAllLanes = UINT32_MAX;
+
+enum class FrameKind : uint8_t {
+  kHello = 1,
+  kRequest,
+  kOneWay,
+  kResponse,
+  kError,
+  kKeepalive,
+  kProgress,
+  kDirectOffer,
+  kLaneStall
+};
 
 struct FrameHeader {
   FrameKind kind = FrameKind::kKeepalive;
@@ -31,9 +44,27 @@ struct FrameHeader {
   bool operator==(const FrameHeader&) const = default;
 };
 
+FrameHeader MakeRequestHeader(MethodId method, uint32_t lane_key, uint64_t call_id, const CallOptions& options);
+
 // Writes kFrameHeaderSize bytes to `output`.
 void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_size, char* output);
 std::string EncodeFrame(const FrameHeader& header, std::string_view payload);
+
+// A queue of outgoing frames.
+class FrameSink {
+ public:
+  // Queues `header` and returns the space for its payload, which is valid until the next call.
+  virtual char* AppendFrame(const FrameHeader& header, size_t payload_size) = 0;
+
+  void QueueFrame(const FrameHeader& header, std::string_view payload = {});
+  // `size` is the result of the latest call of message.ByteSizeLong().
+  void QueueMessage(const FrameHeader& header, const google::protobuf::MessageLite& message, size_t size);
+  // Queues a response or an error frame. `response` is null exactly when `status` is an error.
+  void QueueResponse(uint64_t call_id, const Status& status, const google::protobuf::MessageLite* response);
+
+ protected:
+  ~FrameSink() = default;
+};
 
 // Splits a byte stream into frames. Copies only a frame that spans several calls of Decode.
 class FrameDecoder {

@@ -20,8 +20,11 @@ constexpr Duration kLivenessInterval = 500ms;
 constexpr int kIntervalsBeforeKeepalive = 3;  // Longer than kLongPollDuration.
 constexpr int kIntervalsBeforeClose = 8;
 
-constexpr Duration kProgressTimeout = 1s;  // Twice the acceptor's interval.
 constexpr Duration kUnreadDataDelay = 50ms;
+
+// For each direct_connection_interval. It is above the polls of an idle session, and below the rate that earns an
+// offer.
+constexpr size_t kMinDirectUseCount = 20;
 
 constexpr uint32_t kMaxLaneCount = 65536;
 
@@ -32,12 +35,11 @@ std::string DescribeNode(const NetworkContext& context, NodeId node) {
   return !config ? fmt::format("node {}", node) : fmt::format("{} at {}", config->name, config->address);
 }
 
-Status Channel::EnsureConnecting(uint32_t lane_key) {
+Status Channel::EnsureConnecting() {
   if (state_ == State::kEstablished) return {};
   const TimePoint now = loop_.GetNow();
   if (state_ == State::kDisconnected && now >= connect_time_) {
     state_ = State::kConnecting;
-    lane_key_ = lane_key;
     connect_time_ = now;
     ExpectResponse();
     tasks_.Spawn(Connect());
@@ -66,8 +68,7 @@ Task<Status> Channel::OpenConnection() {
   FIRN_CO_RETURN_IF_ERROR(socket);
   connection_ = std::make_shared<Connection>(*std::move(socket), context_, TlsStream::Side::kCaller);
   connection_->Attach(*this);
-  connection_->QueueFrame({.kind = FrameKind::kHello, .lane_key = lane_key_},
-                          EncodeHello({.cluster_id = context_.config.cluster_id}));
+  connection_->QueueFrame({.kind = FrameKind::kHello, .lane_key = lane_key_}, context_.EncodeOwnHello(0));
   co_return Status();
 }
 
@@ -78,8 +79,11 @@ Status Channel::HandleFrame(const FrameHeader& header, std::string_view payload)
   } else if (header.kind == FrameKind::kError) {
     owner_.HandleResponse(header.call_id, DecodeError(payload));
   } else if (header.kind == FrameKind::kProgress) {
-    progress_call_id_ = header.call_id;
-    progress_time_ = loop_.GetNow();
+    progress_reports_[header.lane_key % progress_reports_.size()] = {header.call_id, loop_.GetNow()};
+  } else if (header.kind == FrameKind::kDirectOffer && lane_key_ == kAllLanes) {
+    owner_.HandleDirectOffer(header.lane_key);
+  } else if (header.kind == FrameKind::kLaneStall && lane_key_ == kAllLanes) {
+    owner_.HandleLaneStall(*this, header.lane_key);
   } else {
     return {pb::CORRUPTED, fmt::format("unexpected frame kind {}", static_cast<int>(header.kind))};
   }
@@ -98,6 +102,9 @@ Status Channel::FinishHandshake(const FrameHeader& header, std::string_view payl
     return {pb::CORRUPTED, fmt::format("invalid lane count {}", hello->lane_count)};
   }
   state_ = State::kEstablished;
+  progress_reports_.assign(lane_key_ == kAllLanes ? hello->lane_count : 1, {});
+  use_count_ = 0;
+  is_draining_ = false;
   backoff_ = 0s;
   last_error_.clear();
   // Servers are few, and a new connection between two would delay an election.
@@ -132,8 +139,11 @@ void Channel::Disconnect() {
 }
 
 void Channel::ScheduleIdleCheck() {
-  idle_timer_ = loop_.StartTimer(loop_.GetNow() + context_.idle_connection_timeout, [this] {
-    if (std::exchange(is_used_, false) || owner_.HasPendingCalls(*this, /*counts_long_polls=*/true)) {
+  const bool is_direct = lane_key_ != kAllLanes;
+  const Duration interval = is_direct ? context_.direct_connection_interval : context_.idle_connection_timeout;
+  idle_timer_ = loop_.StartTimer(loop_.GetNow() + interval, [this, is_direct] {
+    is_draining_ = is_direct && use_count_ < kMinDirectUseCount;
+    if (std::exchange(use_count_, 0) > 0 || owner_.HasPendingCalls(*this, /*counts_long_polls=*/true)) {
       ScheduleIdleCheck();
     } else {
       Disconnect();
@@ -141,9 +151,10 @@ void Channel::ScheduleIdleCheck() {
   });
 }
 
-TimePoint Channel::GetExtendedDeadline(uint64_t call_id) const {
+TimePoint Channel::GetExtendedDeadline(uint32_t lane_key, uint64_t call_id) const {
   const TimePoint now = loop_.GetNow();
-  if (call_id <= progress_call_id_ && now < progress_time_ + kProgressTimeout) return progress_time_ + kProgressTimeout;
+  const TimePoint deadline = progress_reports_[lane_key % progress_reports_.size()].GetExtendedDeadline(call_id);
+  if (deadline > now) return deadline;
   return connection_ && connection_->GetUnreadSize() > 0 ? now + kUnreadDataDelay : now;
 }
 
@@ -166,6 +177,7 @@ void Channel::CheckLiveness() {
     if (silent_interval_count_ >= kIntervalsBeforeKeepalive) connection_->QueueFrame({.kind = FrameKind::kKeepalive});
   }
   ExpectResponse();
+  if (!has_received) owner_.HandleSilence();
 }
 
 }  // namespace firn

@@ -2,8 +2,10 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "io/task_scope.h"
+#include "rpc/progress_report.h"
 #include "runtime/connection.h"
 #include "runtime/network_context.h"
 
@@ -12,8 +14,8 @@ namespace firn {
 // The name and address of `node`, for messages.
 std::string DescribeNode(const NetworkContext& context, NodeId node);
 
-// The calling end of successive connections to one lane of a node: connects on demand, verifies the peer, backs off
-// after failures and closes a connection that is unused or whose peer is silent.
+// The calling end of successive connections to a node, either direct to one lane or shared by all: connects on demand,
+// verifies the peer, backs off after failures and closes a connection that is unused or whose peer is silent.
 class Channel final : private Connection::Owner {
  public:
   // Its methods run only from the loop, never inside a method of the channel.
@@ -24,30 +26,40 @@ class Channel final : private Connection::Owner {
     virtual void HandleResponse(uint64_t call_id, Result<std::string_view> result) = 0;
     // An attempt to connect has failed, or the connection is closed.
     virtual void HandleFailure(Channel& channel) = 0;
+    // The peer has sent nothing for an interval in which an answer was expected.
+    virtual void HandleSilence() = 0;
+    virtual void HandleDirectOffer(uint32_t lane) = 0;
+    virtual void HandleLaneStall(Channel& channel, uint32_t lane) = 0;
     virtual bool HasPendingCalls(const Channel& channel, bool counts_long_polls) const = 0;
 
    protected:
     ~Owner() = default;
   };
 
-  Channel(const NetworkContext& context, NodeId node, Owner& owner) : context_(context), node_(node), owner_(owner) {}
+  // `lane_key` is kAllLanes for a shared channel.
+  Channel(const NetworkContext& context, NodeId node, uint32_t lane_key, Owner& owner)
+      : context_(context), node_(node), lane_key_(lane_key), owner_(owner) {}
   ~Channel() { Disconnect(); }
 
-  // Starts to connect to the lane of `lane_key` if there is no connection. Fails with UNREACHABLE if a message should
-  // not wait for one, because the node is known to be down.
-  Status EnsureConnecting(uint32_t lane_key);
+  // Starts to connect if there is no connection. Fails with UNREACHABLE if a message should not wait for one, because
+  // the node is known to be down.
+  Status EnsureConnecting();
+
+  // A client's direct channel drains when it is hardly used: it takes no further frames, and closes after its calls.
+  bool AcceptsFrames() const { return state_ == State::kEstablished && !is_draining_; }
+  void StopDraining() { is_draining_ = false; }
 
   // Null until the handshake has finished.
   Connection* GetEstablishedConnection() { return state_ == State::kEstablished ? connection_.get() : nullptr; }
 
   // Call after queueing a frame.
-  void RecordUse() { is_used_ = true; }
+  void RecordUse() { ++use_count_; }
   // Starts the detection of silence.
   void ExpectResponse();
 
   // Until when the call `call_id`, which was sent on the present connection, is worth waiting for although its timeout
-  // has passed: the peer has reported progress, or this loop has yet to read what the peer sent.
-  TimePoint GetExtendedDeadline(uint64_t call_id) const;
+  // has passed: the lane of `lane_key` has reported progress, or this loop has yet to read what the peer sent.
+  TimePoint GetExtendedDeadline(uint32_t lane_key, uint64_t call_id) const;
 
   uint32_t GetLaneKey() const { return lane_key_; }
   const std::string& GetLastError() const { return last_error_; }
@@ -67,22 +79,21 @@ class Channel final : private Connection::Owner {
 
   const NetworkContext& context_;
   const NodeId node_;
+  const uint32_t lane_key_;
   Owner& owner_;
   EventLoop& loop_ = EventLoop::GetCurrent();
   State state_ = State::kDisconnected;
-  uint32_t lane_key_ = 0;
   std::shared_ptr<Connection> connection_;
 
   std::string last_error_;
   Duration backoff_{0};     // Zero unless the latest attempt to connect has failed.
   TimePoint connect_time_;  // The start of the current attempt, or the earliest start of the next.
 
-  // From the latest progress frame.
-  uint64_t progress_call_id_ = 0;
-  TimePoint progress_time_;
+  std::vector<ProgressReport> progress_reports_;  // Indexed by lane. A direct channel has one.
 
   EventLoop::TimerId idle_timer_ = 0;
-  bool is_used_ = false;  // Since the last idle check.
+  size_t use_count_ = 0;  // Since the last idle check.
+  bool is_draining_ = false;
 
   EventLoop::TimerId liveness_timer_ = 0;
   uint64_t checked_received_size_ = 0;

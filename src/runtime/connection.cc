@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 namespace firn {
 namespace {
 
@@ -33,14 +35,6 @@ void Connection::Detach() {
   watch_.reset();
 }
 
-void Connection::QueueFrame(const FrameHeader& header, std::string_view payload) {
-  std::ranges::copy(payload, AppendFrame(header, payload.size()));
-}
-
-void Connection::QueueMessage(const FrameHeader& header, const google::protobuf::MessageLite& message, size_t size) {
-  message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(AppendFrame(header, size)));
-}
-
 char* Connection::AppendFrame(const FrameHeader& header, size_t payload_size) {
   const size_t frame_size = kFrameHeaderSize + payload_size;
   if (queue_.empty() || queue_.back().capacity - queue_.back().end < frame_size) {
@@ -51,14 +45,21 @@ char* Connection::AppendFrame(const FrameHeader& header, size_t payload_size) {
   queue_.back().end += frame_size;
   queued_size_ += frame_size;
   EncodeFrameHeader(header, payload_size, frame);
-
-  if (!std::exchange(is_flush_posted_, true)) {
-    EventLoop::GetCurrent().PostWhenIdle([self = shared_from_this()] {
-      self->is_flush_posted_ = false;
-      self->Flush();
-    });
-  }
+  ScheduleFlush();
   return frame + kFrameHeaderSize;
+}
+
+void Connection::SetPaused(bool is_paused) {
+  is_paused_ = is_paused;
+  ScheduleFlush();
+}
+
+void Connection::ScheduleFlush() {
+  if (std::exchange(is_flush_posted_, true)) return;
+  EventLoop::GetCurrent().PostWhenIdle([self = shared_from_this()] {
+    self->is_flush_posted_ = false;
+    self->Flush();
+  });
 }
 
 size_t Connection::GetUnreadSize() const {
@@ -99,9 +100,10 @@ Status Connection::Receive() {
   const Result<size_t> size = stream_.Receive([&](std::string_view plaintext) {
     return decoder_.Decode(plaintext, [&](const FrameHeader& header, std::string_view payload) {
       has_request |= header.kind == FrameKind::kRequest;
-      if (header.kind != FrameKind::kKeepalive)
-        return owner_ == nullptr ? Status() : owner_->HandleFrame(header, payload);
+      if (owner_ == nullptr) return Status();
+      if (header.kind != FrameKind::kKeepalive) return owner_->HandleFrame(header, payload);
       keepalive_time_ = TimePoint();
+      owner_->HandleKeepalive();
       return Status();
     });
   });
@@ -138,7 +140,7 @@ Status Connection::Transmit() {
 
 // A caller always reads. If both sides could stop, they could wait for each other.
 bool Connection::ShouldReceive() const {
-  return side_ == TlsStream::Side::kCaller || queued_size_ < kMaxQueuedResponseSize;
+  return side_ == TlsStream::Side::kCaller || (!is_paused_ && queued_size_ < kMaxQueuedResponseSize);
 }
 
 void Connection::Close(const Status& reason) {
@@ -148,6 +150,17 @@ void Connection::Close(const Status& reason) {
   Owner& owner = *owner_;
   Detach();
   owner.HandleClose(reason);
+}
+
+Status CheckRequestKind(const FrameHeader& header) {
+  if (header.kind == FrameKind::kRequest || header.kind == FrameKind::kOneWay) return {};
+  return {pb::CORRUPTED, fmt::format("unexpected frame kind {}", static_cast<int>(header.kind))};
+}
+
+void LogInboundClose(const CallContext& caller, const Status& reason) {
+  if (reason.code() != pb::CORRUPTED && reason.code() != pb::NOT_PERMITTED) return;
+  spdlog::warn("connection from {}: {}", caller.role == kClientRole ? "a client" : fmt::format("node {}", caller.node),
+               reason.message());
 }
 
 }  // namespace firn

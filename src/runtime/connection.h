@@ -13,13 +13,14 @@ namespace firn {
 
 // Frames over a TlsStream, driven by one event loop at a time. All frames queued in one iteration of the loop leave
 // together.
-class Connection : public std::enable_shared_from_this<Connection> {
+class Connection final : public FrameSink, public std::enable_shared_from_this<Connection> {
  public:
   // Its methods run only from the loop, never inside a method of the connection. They may call Detach.
   class Owner {
    public:
     // An error closes the connection.
     virtual Status HandleFrame(const FrameHeader& header, std::string_view payload) = 0;
+    virtual void HandleKeepalive() {}
     // The connection is already detached.
     virtual void HandleClose(const Status& reason) = 0;
 
@@ -38,9 +39,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Stops I/O. Another loop may attach the connection once this loop has run its idle callbacks.
   void Detach();
 
-  void QueueFrame(const FrameHeader& header, std::string_view payload = {});
-  // `size` is the result of the latest call of message.ByteSizeLong().
-  void QueueMessage(const FrameHeader& header, const google::protobuf::MessageLite& message, size_t size);
+  char* AppendFrame(const FrameHeader& header, size_t payload_size) override;
+
+  // A paused acceptor leaves further bytes in its socket, so TCP slows the caller down.
+  void SetPaused(bool is_paused);
 
   size_t GetQueuedSize() const { return queued_size_; }
   // Includes the bytes that wait in the socket, because a busy loop may be seconds behind.
@@ -57,8 +59,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     size_t end = 0;
   };
 
-  // Queues `header` and returns the space for its payload.
-  char* AppendFrame(const FrameHeader& header, size_t payload_size);
+  void ScheduleFlush();
   void HandleEvent();
   Status RecheckPeer();
   Status Receive();
@@ -78,10 +79,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t received_size_ = 0;
   TimePoint keepalive_time_ = kNoDeadline;  // From then on, received bytes are answered with a keepalive.
   bool is_flush_posted_ = false;
+  bool is_paused_ = false;
 
   TimePoint peer_check_time_ = GetNow();
   std::shared_ptr<const Credentials> checked_credentials_;  // Their authorities gave peer_expiry_time_.
   std::optional<std::chrono::sys_seconds> peer_expiry_time_;
 };
+
+// Fails unless a caller may send a frame of this kind after its hello.
+Status CheckRequestKind(const FrameHeader& header);
+
+// Logs the end of an accepted connection if `reason` needs an operator.
+void LogInboundClose(const CallContext& caller, const Status& reason);
 
 }  // namespace firn

@@ -1,7 +1,5 @@
 #include "runtime/listener.h"
 
-#include <sys/resource.h>
-
 #include <cerrno>
 
 #include <spdlog/spdlog.h>
@@ -15,14 +13,6 @@ namespace {
 constexpr size_t kMaxHandshakeCount = 1024;
 constexpr Duration kAcceptPause = 20ms;
 constexpr Duration kWarningInterval = 1s;
-
-// Connections leave an eighth of the descriptors to the disk and to outgoing connections. The kernel assigns the
-// lowest free number.
-bool IsReservedDescriptor(int descriptor) {
-  rlimit limit{};
-  return getrlimit(RLIMIT_NOFILE, &limit) == 0 &&
-         static_cast<rlim_t>(descriptor) >= limit.rlim_cur - limit.rlim_cur / 8;
-}
 
 // Owns a connection until its hello has arrived.
 class Handshake final : private Connection::Owner {
@@ -39,6 +29,9 @@ class Handshake final : private Connection::Owner {
     const Result<Identity> peer = connection_.GetPeerIdentity();
     Status status = context_.CheckIdentity(peer);
     if (status.ok()) status = context_.CheckHello(header, payload).status();
+    if (status.ok() && header.lane_key == kAllLanes && peer->role != kClientRole) {
+      status = {pb::NOT_PERMITTED, "only a client may open a shared connection"};
+    }
     if (status.ok()) {
       connection_.Detach();
       caller_.Set(CallContext{peer->role, peer->node, header.lane_key});

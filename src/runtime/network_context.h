@@ -36,13 +36,20 @@ struct NetworkContext {
   // Decodes the first frame of a connection, and checks its version and cluster.
   Result<Hello> CheckHello(const FrameHeader& header, std::string_view payload) const;
 
+  // The payload of this process's hello. A caller passes a `lane_count` of 0.
+  std::string EncodeOwnHello(uint32_t lane_count) const {
+    return EncodeHello({.lane_count = lane_count, .cluster_id = config.cluster_id});
+  }
+
   ClusterConfig config;
   std::shared_ptr<const CredentialStore> credentials;
   Identity identity;
   // For the acceptor. It is long, because one caller may run thousands of handshakes on one thread.
   Duration handshake_timeout = 30s;
-  // A client closes a connection that it has not used for between one and two times this.
+  // A client closes a shared connection that it has not used for between one and two times this.
   Duration idle_connection_timeout = 60s;
+  // A client gives up a direct connection that it has hardly used in an interval of this length.
+  Duration direct_connection_interval = 5s;
   std::shared_ptr<ProcessMap> map = std::make_shared<ProcessMap>();
 };
 

@@ -1,7 +1,6 @@
 #include "runtime/remote_node.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace firn {
 namespace {
@@ -12,7 +11,11 @@ constexpr size_t kMaxQueuedOneWaySize = 64 * kMiB;
 
 }  // namespace
 
-RemoteNode::RemoteNode(const NetworkContext& context, NodeId node) : context_(context), node_(node), channels_(1) {}
+RemoteNode::RemoteNode(const NetworkContext& context, NodeId node)
+    : context_(context), node_(node), direct_channels_(1) {
+  if (context.identity.role != kClientRole) return;
+  shared_channel_ = std::make_unique<Channel>(context, node, kAllLanes, static_cast<Channel::Owner&>(*this));
+}
 
 RemoteNode::~RemoteNode() {
   for (const auto& [call_id, call] : calls_) loop_.CancelTimer(call.timer);
@@ -22,16 +25,10 @@ void RemoteNode::Call(MethodId method, uint32_t lane_key, const google::protobuf
                       CallOptions options, Network::ResponseCallback callback) {
   const uint64_t call_id = next_call_id_++;
   const TimePoint now = loop_.GetNow();
-  const auto get_deadline = [now](Duration timeout) { return now + std::min(timeout, kNoDeadline - now); };
   calls_[call_id] = {std::move(callback),
-                     loop_.StartTimer(get_deadline(options.timeout), [this, call_id] { ExpireCall(call_id); }),
-                     get_deadline(options.max_timeout), options.kind == MethodKind::kLongPoll};
-  FrameHeader header{FrameKind::kRequest, method, lane_key, call_id};
-  if (options.kind == MethodKind::kQueueable) {
-    header.max_timeout_ms = std::clamp<int64_t>(options.max_timeout / 1ms, 1, kMaxFrameTimeoutMs);
-    header.age = std::clamp<int64_t>(options.age / kFrameAgeUnit, 0, std::numeric_limits<uint8_t>::max());
-  }
-  const Status status = Submit(header, request, kMaxQueuedRequestSize);
+                     loop_.StartTimer(AddTimeout(now, options.timeout), [this, call_id] { ExpireCall(call_id); }),
+                     AddTimeout(now, options.max_timeout), lane_key, options.kind == MethodKind::kLongPoll};
+  const Status status = Submit(MakeRequestHeader(method, lane_key, call_id, options), request, kMaxQueuedRequestSize);
   if (!status.ok()) FailCall(call_id, status.code(), status.message());
 }
 
@@ -45,8 +42,8 @@ Status RemoteNode::Submit(const FrameHeader& header, const google::protobuf::Mes
   if (size > kMaxMessageSize) {
     return {pb::INVALID_ARGUMENT, fmt::format("request size {} exceeds the limit {}", size, kMaxMessageSize)};
   }
-  Channel& channel = GetChannel(header.lane_key);
-  FIRN_RETURN_IF_ERROR(channel.EnsureConnecting(header.lane_key));
+  Channel& channel = SelectChannel(header.lane_key);
+  FIRN_RETURN_IF_ERROR(channel.EnsureConnecting());
   Connection* connection = channel.GetEstablishedConnection();
   if ((connection != nullptr ? connection->GetQueuedSize() : waiting_size_) >= max_queued_size) {
     return {pb::UNREACHABLE, "the send queue is full"};
@@ -61,14 +58,21 @@ Status RemoteNode::Submit(const FrameHeader& header, const google::protobuf::Mes
   return {};
 }
 
-Channel& RemoteNode::GetChannel(uint32_t lane_key) {
-  std::unique_ptr<Channel>& channel = channels_[lane_key % channels_.size()];
-  if (!channel) channel = std::make_unique<Channel>(context_, node_, static_cast<Channel::Owner&>(*this));
+Channel& RemoteNode::SelectChannel(uint32_t lane_key) {
+  if (!shared_channel_) return GetDirectChannel(lane_key);
+  const std::unique_ptr<Channel>& direct = direct_channels_[lane_key % direct_channels_.size()];
+  return direct && direct->AcceptsFrames() ? *direct : *shared_channel_;
+}
+
+Channel& RemoteNode::GetDirectChannel(uint32_t lane_key) {
+  std::unique_ptr<Channel>& channel = direct_channels_[lane_key % direct_channels_.size()];
+  if (!channel) channel = std::make_unique<Channel>(context_, node_, lane_key, static_cast<Channel::Owner&>(*this));
   return *channel;
 }
 
 void RemoteNode::RecordTransmission(const FrameHeader& header, Channel& channel) {
   channel.RecordUse();
+  if (shared_channel_) shared_channel_->RecordUse();  // It stays open for when a direct connection ends.
   if (header.kind == FrameKind::kRequest) {
     PendingCall& call = calls_.at(header.call_id);
     call.channel = &channel;
@@ -81,8 +85,8 @@ void RemoteNode::RecordTransmission(const FrameHeader& header, Channel& channel)
 void RemoteNode::DispatchWaitingFrames() {
   std::erase_if(waiting_frames_, [this](const WaitingFrame& frame) {
     if (!IsAbandoned(frame)) {
-      Channel& channel = GetChannel(frame.header.lane_key);
-      if (const Status status = channel.EnsureConnecting(frame.header.lane_key); !status.ok()) {
+      Channel& channel = SelectChannel(frame.header.lane_key);
+      if (const Status status = channel.EnsureConnecting(); !status.ok()) {
         FailCall(frame.header.call_id, status.code(), status.message());
       } else if (Connection* connection = channel.GetEstablishedConnection()) {
         connection->QueueFrame(frame.header, frame.payload);
@@ -106,7 +110,8 @@ void RemoteNode::ExpireCall(uint64_t call_id) {
   PendingCall& call = calls_.at(call_id);
   const bool may_be_sent = call.channel != nullptr;
   if (may_be_sent) {
-    const TimePoint deadline = std::min(call.latest_deadline, call.channel->GetExtendedDeadline(call_id));
+    const TimePoint deadline =
+        std::min(call.latest_deadline, call.channel->GetExtendedDeadline(call.lane_key, call_id));
     if (deadline > loop_.GetNow()) {
       call.timer = loop_.StartTimer(deadline, [this, call_id] { ExpireCall(call_id); });
       return;
@@ -143,11 +148,11 @@ void RemoteNode::CompleteCall(uint64_t call_id, Result<std::string_view> result)
 }
 
 void RemoteNode::HandleEstablished(Channel& channel, uint32_t lane_count) {
-  if (lane_count != channels_.size()) {
+  if (lane_count != direct_channels_.size()) {
     // Any other connection leads to an earlier process of the node, or was chosen by the wrong lane count.
-    for (std::unique_ptr<Channel>& previous : std::exchange(channels_, decltype(channels_)(lane_count))) {
+    for (std::unique_ptr<Channel>& previous : std::exchange(direct_channels_, decltype(direct_channels_)(lane_count))) {
       if (previous.get() == &channel) {
-        channels_[channel.GetLaneKey() % lane_count] = std::move(previous);
+        direct_channels_[channel.GetLaneKey() % lane_count] = std::move(previous);
       } else if (previous) {
         FailSentCalls(*previous, "the node has restarted");
       }
@@ -163,6 +168,25 @@ void RemoteNode::HandleResponse(uint64_t call_id, Result<std::string_view> resul
 void RemoteNode::HandleFailure(Channel& channel) {
   FailSentCalls(channel, channel.GetLastError());
   DispatchWaitingFrames();
+}
+
+// If the whole node is silent, the shared connection then closes with the direct one, and not a timeout later.
+void RemoteNode::HandleSilence() {
+  if (shared_channel_ && shared_channel_->AcceptsFrames()) shared_channel_->ExpectResponse();
+}
+
+void RemoteNode::HandleDirectOffer(uint32_t lane) {
+  Channel& channel = GetDirectChannel(lane);
+  channel.StopDraining();
+  std::ignore = channel.EnsureConnecting();
+}
+
+void RemoteNode::HandleLaneStall(Channel& channel, uint32_t lane) {
+  for (const auto& [call_id, call] : calls_) {
+    if (call.channel == &channel && call.lane_key % direct_channels_.size() == lane) {
+      FailCall(call_id, pb::TIMED_OUT, fmt::format("event loop {} is stalled", lane));
+    }
+  }
 }
 
 bool RemoteNode::HasPendingCalls(const Channel& channel, bool counts_long_polls) const {

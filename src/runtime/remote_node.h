@@ -10,7 +10,8 @@
 
 namespace firn {
 
-// One network's calls to one node, over a Channel for each of that node's lanes.
+// One network's calls to one node. A server has a direct Channel to each lane that it calls. A client has one shared
+// Channel, and a direct one only while a lane that has offered it is in frequent use.
 class RemoteNode final : private Channel::Owner {
  public:
   RemoteNode(const NetworkContext& context, NodeId node);
@@ -25,6 +26,7 @@ class RemoteNode final : private Channel::Owner {
     Network::ResponseCallback callback;
     EventLoop::TimerId timer = 0;
     TimePoint latest_deadline;
+    uint32_t lane_key = 0;
     bool is_long_poll = false;
     Channel* channel = nullptr;  // Null unless the request may have been sent.
   };
@@ -35,7 +37,8 @@ class RemoteNode final : private Channel::Owner {
   };
 
   Status Submit(const FrameHeader& header, const google::protobuf::MessageLite& message, size_t max_queued_size);
-  Channel& GetChannel(uint32_t lane_key);
+  Channel& SelectChannel(uint32_t lane_key);
+  Channel& GetDirectChannel(uint32_t lane_key);
   void RecordTransmission(const FrameHeader& header, Channel& channel);
   void DispatchWaitingFrames();
   bool IsAbandoned(const WaitingFrame& frame) const;
@@ -47,13 +50,17 @@ class RemoteNode final : private Channel::Owner {
   void HandleEstablished(Channel& channel, uint32_t lane_count) override;
   void HandleResponse(uint64_t call_id, Result<std::string_view> result) override;
   void HandleFailure(Channel& channel) override;
+  void HandleSilence() override;
+  void HandleDirectOffer(uint32_t lane) override;
+  void HandleLaneStall(Channel& channel, uint32_t lane) override;
   bool HasPendingCalls(const Channel& channel, bool counts_long_polls) const override;
 
   const NetworkContext& context_;
   const NodeId node_;
   EventLoop& loop_ = EventLoop::GetCurrent();
+  std::unique_ptr<Channel> shared_channel_;  // Null in a server.
   // Indexed by lane, and created on first use. Until a handshake tells the node's lane count, it is taken to be 1.
-  std::vector<std::unique_ptr<Channel>> channels_;
+  std::vector<std::unique_ptr<Channel>> direct_channels_;
   std::vector<WaitingFrame> waiting_frames_;
   size_t waiting_size_ = 0;
   absl::flat_hash_map<uint64_t, PendingCall> calls_;

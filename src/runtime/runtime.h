@@ -23,6 +23,8 @@ struct ServerOptions {
   CredentialPaths credentials;
   // 0 selects 1 or, for a metadata server, meta_thread_count or a count from the machine's cores.
   uint32_t lane_count = 0;
+  // The threads that serve shared connections. 0 selects a count from the role and the machine's cores.
+  uint32_t io_thread_count = 0;
   // Runs on the calling thread before on_ready. From then on the host lives until the process exits.
   Function<void(ServerHost& host)> on_started;
   // Runs on the first lane once the service has started and accepts requests.

@@ -11,6 +11,7 @@ namespace firn {
 namespace {
 
 constexpr size_t kMaxListenerCount = 4;
+constexpr uint32_t kMaxIoThreadCount = 4;
 
 uint32_t GetLaneCount(const ServerOptions& options, Role role) {
   if (options.lane_count != 0) return options.lane_count;
@@ -19,6 +20,12 @@ uint32_t GetLaneCount(const ServerOptions& options, Role role) {
   if (options.config.meta_thread_count != 0) return options.config.meta_thread_count;
   // The other cores serve the log, compaction and the kernel's network stack.
   return std::clamp(std::thread::hardware_concurrency() / 2, 1U, options.config.shard_count);
+}
+
+uint32_t GetIoThreadCount(const ServerOptions& options, Role role) {
+  if (options.io_thread_count != 0) return options.io_thread_count;
+  if (role != kMetaRole && role != kDataRole) return 1;  // Clients ask the other roles only for their status.
+  return std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaxIoThreadCount);
 }
 
 }  // namespace
@@ -47,21 +54,37 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
   host->socket_ = *std::move(socket);
   host->disk_ = CreateLocalDisk(options.data_directory, options.config.store_memory_limit);
   host->environment_ = {.config = options.config, .node = node->id, .disk = host->disk_.get()};
-  host->StartLanes(GetLaneCount(options, node->role));
+  host->StartThreads(GetLaneCount(options, node->role), GetIoThreadCount(options, node->role));
   host->StartListeners();
   return host;
 }
 
 ServerHost::~ServerHost() {
   for (auto& listener : listeners_) listener.thread->RunFunction([&] { listener.object.reset(); });
+  for (auto& io_thread : io_threads_) io_thread.thread->RunFunction([&] { io_thread.object.reset(); });
   for (auto& lane : lanes_) lane.thread->RunFunction([&] { lane.object.reset(); });
 }
 
-void ServerHost::StartLanes(uint32_t lane_count) {
+void ServerHost::StartThreads(uint32_t lane_count, uint32_t io_thread_count) {
+  for (uint32_t index = 0; index < io_thread_count; ++index) {
+    io_threads_.emplace_back(std::make_unique<LoopThread>(fmt::format("firn-io-{}", index)));
+  }
+  std::vector<std::vector<LanePipes>> pipes_by_io_thread(io_thread_count);
   for (uint32_t index = 0; index < lane_count; ++index) {
     auto& lane = lanes_.emplace_back(std::make_unique<LoopThread>(fmt::format("firn-lane-{}", index)));
-    lane.object = lane.thread->RunFunction([this] { return std::make_unique<TcpNetwork>(context_); });
-    environment_.lanes.push_back({&lane.thread->GetLoop(), lane.object.get()});
+    std::vector<LanePipes> pipes;
+    for (uint32_t io_index = 0; io_index < io_thread_count; ++io_index) {
+      pipes.push_back({std::make_shared<FramePipe>(lane.thread->GetLoop()),
+                       std::make_shared<FramePipe>(io_threads_[io_index].thread->GetLoop())});
+      pipes_by_io_thread[io_index].push_back(pipes.back());
+    }
+    lane.object =
+        lane.thread->RunFunction([&] { return std::make_unique<LaneEndpoint>(context_, index, lane_count, pipes); });
+    environment_.lanes.push_back({&lane.thread->GetLoop(), &lane.object->network});
+  }
+  for (uint32_t index = 0; index < io_thread_count; ++index) {
+    io_threads_[index].object = io_threads_[index].thread->RunFunction(
+        [&] { return std::make_unique<ConnectionMultiplexer>(*context_, pipes_by_io_thread[index]); });
   }
 }
 
@@ -75,11 +98,16 @@ void ServerHost::StartListeners() {
 }
 
 void ServerHost::HandOver(std::shared_ptr<Connection> connection, const CallContext& caller) {
-  const auto lane_count = static_cast<uint32_t>(lanes_.size());
-  auto& lane = lanes_[caller.lane_key % lane_count];
-  lane.thread->GetLoop().Post([&lane, connection = std::move(connection), caller, lane_count] {
-    lane.object->AdoptConnection(connection, caller, lane_count);
-  });
+  if (caller.lane_key == kAllLanes) {
+    auto& io_thread = io_threads_[shared_connection_count_++ % io_threads_.size()];
+    io_thread.thread->GetLoop().Post(
+        [&io_thread, connection = std::move(connection)] { io_thread.object->AdoptConnection(connection); });
+  } else {
+    auto& lane = lanes_[caller.lane_key % lanes_.size()];
+    lane.thread->GetLoop().Post([&lane, connection = std::move(connection), caller] {
+      lane.object->acceptor.AdoptConnection(connection, caller);
+    });
+  }
 }
 
 }  // namespace firn

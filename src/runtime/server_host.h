@@ -1,8 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
+#include "runtime/connection_multiplexer.h"
+#include "runtime/lane_acceptor.h"
 #include "runtime/listener.h"
 #include "runtime/runtime.h"
 #include "runtime/tcp_network.h"
@@ -20,7 +23,8 @@ class ServerHost {
 
   Environment& GetEnvironment() { return environment_; }
   LoopThread& GetLaneThread(size_t index) { return *lanes_[index].thread; }
-  TcpNetwork& GetLaneNetwork(size_t index) { return *lanes_[index].object; }
+  TcpNetwork& GetLaneNetwork(size_t index) { return lanes_[index].object->network; }
+  LoopThread& GetIoThread(size_t index) { return *io_threads_[index].thread; }
 
  private:
   template <typename T>
@@ -29,8 +33,17 @@ class ServerHost {
     std::unique_ptr<T> object;
   };
 
+  struct LaneEndpoint {
+    LaneEndpoint(const std::shared_ptr<const NetworkContext>& context, uint32_t lane, uint32_t lane_count,
+                 const std::vector<LanePipes>& pipes)
+        : network(context), acceptor(*context, network.GetDispatcher(), lane, lane_count, pipes) {}
+
+    TcpNetwork network;
+    LaneAcceptor acceptor;
+  };
+
   ServerHost() = default;
-  void StartLanes(uint32_t lane_count);
+  void StartThreads(uint32_t lane_count, uint32_t io_thread_count);
   void StartListeners();
   void HandOver(std::shared_ptr<Connection> connection, const CallContext& caller);
 
@@ -39,7 +52,9 @@ class ServerHost {
   UniqueDescriptor socket_;
   std::unique_ptr<Disk> disk_;
   Environment environment_;
-  std::vector<ThreadWith<TcpNetwork>> lanes_;
+  std::vector<ThreadWith<LaneEndpoint>> lanes_;
+  std::vector<ThreadWith<ConnectionMultiplexer>> io_threads_;
+  std::atomic<size_t> shared_connection_count_ = 0;  // Since the start.
   std::vector<ThreadWith<Listener>> listeners_;
 };
 

@@ -3,6 +3,8 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <array>
 #include <cerrno>
@@ -76,6 +78,18 @@ Result<UniqueDescriptor> Listen(const std::string& address) {
     return MakeErrnoStatus(errno, "cannot listen on " + address);
   }
   return socket;
+}
+
+// The kernel assigns the lowest free number, so all lower ones are in use.
+bool IsReservedDescriptor(int descriptor) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 &&
+         static_cast<rlim_t>(descriptor) >= limit.rlim_cur - limit.rlim_cur / 8;
+}
+
+bool CanOpenConnection() {
+  const UniqueDescriptor probe(eventfd(0, EFD_CLOEXEC));
+  return probe.IsOpen() && !IsReservedDescriptor(probe.Get());
 }
 
 std::string GetPeerAddress(int socket) {

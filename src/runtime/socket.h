@@ -25,6 +25,12 @@ Result<UniqueDescriptor> StartConnect(const SocketAddress& address);
 
 Result<UniqueDescriptor> Listen(const std::string& address);
 
+// Accepted connections leave an eighth of the process's descriptors to the disk and to outgoing connections.
+bool IsReservedDescriptor(int descriptor);
+
+// Whether the next descriptor that the kernel would assign exists and is not reserved.
+bool CanOpenConnection();
+
 // The numeric address of the other end, for messages.
 std::string GetPeerAddress(int socket);
 

@@ -1,6 +1,8 @@
 """Thousands of library clients, each with its own connections and sessions."""
 
 import math
+import os
+import time
 
 import pytest
 
@@ -75,3 +77,25 @@ def test_main_job_from_two_processes(cluster):
         assert all(step["summary"][name]["count"] > 0 for name in ("stat", "create", "rename", "unlink"))
     assert cluster.get_status()["files"] == 0
     cluster.assert_fsck_passes()
+
+
+@pytest.mark.load
+def test_failover_needs_one_descriptor_for_each_client(stopped_cluster, is_full_size):
+    """Each client uses every shard, and each shard has its own event loop."""
+    cluster = stopped_cluster
+    client_count, shard_count = (3000 if is_full_size else 500), 8
+    descriptor_limit = 2 * client_count + 400
+    cluster.launcher = ["prlimit", f"--nofile={descriptor_limit}"]
+    cluster.start_all(shards=shard_count, meta_threads=shard_count + 1)
+    options = {"clients": client_count, "threads": 2, "rate": 1000, "step_seconds": 10, "directories": 100}
+    load = start_call(ClientLoad(cluster, "mix", **options).wait_for_report)
+    wait_until(lambda: cluster.get_status()["locks"]["sessions"] >= client_count * shard_count, "all sessions", 120)
+
+    servers = cluster.list_processes("meta")
+    with cluster.pause(cluster.find_leader()):
+        time.sleep(6)
+        descriptor_counts = [len(os.listdir(f"/proc/{server.pid}/fd")) for server in servers]
+    print(f"descriptors: {descriptor_counts}")
+    assert not load.result()["failed_call_counts"]
+    assert max(descriptor_counts) < client_count + 600
+    assert not any("cannot accept a connection" in log for log in cluster.read_logs().values())

@@ -2,15 +2,17 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "rpc/network.h"
+#include "rpc/progress_report.h"
+#include "rpc/request_dispatcher.h"
 #include "sim/runtime/scheduler.h"
 
 namespace firn::sim {
@@ -26,6 +28,13 @@ struct NetworkConditions {
   // A delayed message takes up to `max_delay` longer, and later messages overtake it.
   double delay_probability = 0;
   Duration max_delay = 100ms;
+};
+
+// How servers treat queueable requests. By default they start each at once and no timeout is extended, which gives the
+// protocols the most repeats.
+struct QueueConditions {
+  Duration request_cost{0};  // A lane starts at most one queueable request of a client in this time.
+  bool reports_progress = false;
 };
 
 // A request, one-way message or response at the time when it is sent.
@@ -48,6 +57,7 @@ class Fabric {
   explicit Fabric(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   NetworkConditions& GetConditions() { return conditions_; }
+  QueueConditions& GetQueueConditions() { return queue_conditions_; }
 
   // `filter` sees every message, and drops it by returning false.
   void SetFilter(Function<bool(const Message&)> filter) { filter_ = std::move(filter); }
@@ -77,9 +87,11 @@ class Fabric {
 
   // Runs `deliver` on `loop` when the message arrives, unless it is lost.
   void Transmit(const Message& message, size_t payload_size, SimLoop& loop, Function<void()> deliver);
+  void TransmitUnfiltered(const Message& message, SimLoop& loop, Function<void()> deliver);
 
   Scheduler& scheduler_;
   NetworkConditions conditions_;
+  QueueConditions queue_conditions_;
   Function<bool(const Message&)> filter_;
   Function<Duration(const Message&)> get_delay_;
   absl::flat_hash_map<NodeId, Process*> nodes_;
@@ -93,12 +105,18 @@ class Fabric {
 // The endpoint of one lane.
 class SimNetwork final : public Network {
  public:
-  SimNetwork(Fabric& fabric, Process& process, SimLoop& loop) : fabric_(fabric), process_(process), loop_(loop) {}
+  SimNetwork(Fabric& fabric, Process& process, SimLoop& loop)
+      : fabric_(fabric), process_(process), loop_(loop), dispatcher_(std::in_place, loop) {}
 
   void Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request, CallOptions options,
             ResponseCallback callback) override;
   void Send(Destination destination, MethodId method, const google::protobuf::MessageLite& message) override;
   void SetHandler(MethodId method, RequestHandler handler) override;
+  void YieldToBacklog(TimePoint arrival_time) override { dispatcher_->YieldToBacklog(arrival_time); }
+  bool CanAcceptClients() const override { return can_accept_clients_; }
+
+  // Changes only the result of CanAcceptClients.
+  void SetCanAcceptClients(bool can_accept_clients) { can_accept_clients_ = can_accept_clients; }
 
   // Fails the calls in flight to `node`, as a connection reset does.
   void BreakConnections(NodeId node);
@@ -107,33 +125,37 @@ class SimNetwork final : public Network {
   void Reset();
 
  private:
+  class Flow;
+
   struct PendingCall {
     ResponseCallback callback;
     EventLoop::TimerId timer;
     NodeId node;
+    TimePoint latest_deadline;
+    ProgressReport progress_report;
   };
   struct Request {
     SimNetwork* caller;
-    uint64_t call_id;  // 0 for a one-way message.
-    MethodId method;
-    uint32_t lane_key;
+    FrameHeader header;
     std::string payload;
     bool is_duplicated;
   };
 
   Process* FindRunningNode(NodeId node) const;
-  void SendRequest(Process& target, uint32_t lane_key, MethodId method, const google::protobuf::MessageLite& body,
-                   uint64_t call_id);
-  void HandleRequest(std::shared_ptr<const Request> request);
+  void SendRequest(Process& target, const FrameHeader& header, const google::protobuf::MessageLite& body);
+  void HandleRequest(const std::shared_ptr<const Request>& request);
   void SendResponse(const Request& request, TimePoint start_time, const Status& status,
                     const google::protobuf::MessageLite* body);
+  void ExpireCall(uint64_t call_id);
   void FailCallLater(uint64_t call_id, Status status);
   void FinishCall(uint64_t call_id, Result<std::string_view> result);
 
   Fabric& fabric_;
   Process& process_;
   SimLoop& loop_;
-  absl::btree_map<MethodId, std::shared_ptr<RequestHandler>> handlers_;
+  std::optional<RequestDispatcher> dispatcher_;  // Never empty. A restart replaces it.
+  std::vector<std::pair<const SimNetwork*, std::shared_ptr<Flow>>> flow_by_caller_;
+  bool can_accept_clients_ = true;
   std::map<uint64_t, PendingCall> pending_calls_;
   uint64_t last_call_id_ = 0;
 };

@@ -6,7 +6,7 @@
 
 #include <gmock/gmock.h>
 
-#include "runtime/admission_queue.h"
+#include "rpc/admission_queue.h"
 #include "support/echo_cluster.h"
 
 namespace firn {
@@ -61,7 +61,7 @@ class AdmissionQueueTest : public testing::Test {
 
   SystemLoop loop;
   const TimePoint start_time = GetNow();
-  AdmissionQueue queue;
+  AdmissionQueue queue{loop};
   AdmissionQueue::Flow flow;
   std::string start_order;
 };

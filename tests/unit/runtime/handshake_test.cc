@@ -97,6 +97,14 @@ TEST_F(HandshakeTest, RefusesARoleThatDiffersFromTheConfiguration) {
   EXPECT_THAT(ExchangeAs({cluster_id, kClientRole, 2}, {hello}), HasSubstr("client node 2, which is not in the"));
 }
 
+TEST_F(HandshakeTest, RefusesASharedConnectionOfANode) {
+  const std::string shared_hello =
+      EncodeFrame({.kind = FrameKind::kHello, .lane_key = kAllLanes}, EncodeHello({.cluster_id = cluster_id}));
+  EXPECT_EQ(ExchangeAs(client, {shared_hello, request}), "accepted");
+  EXPECT_THAT(ExchangeAs(client, {shared_hello, shared_hello}), HasSubstr("closed"));
+  EXPECT_THAT(ExchangeAs({cluster_id, kMetaRole, 2}, {shared_hello}), HasSubstr("only a client may"));
+}
+
 TEST_F(HandshakeTest, RefusesAnotherWireVersion) {
   EXPECT_THAT(ExchangeAs(client, {EncodeFrame({FrameKind::kHello}, EncodeHello({77, 0, cluster_id}))}),
               HasSubstr(fmt::format("wire version 77 and the server has wire version {}", kWireVersion)));

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <latch>
+#include <thread>
 
 #include <gmock/gmock.h>
 
@@ -26,21 +27,63 @@ Task<> SleepFor(Duration duration) { co_await Sleep(duration); }
 
 size_t CountDescriptors() { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); }
 
-// Blocks a lane until it is destroyed. To a caller that looks like a partition: the connection is open and silent.
-class LanePause {
+// Blocks a thread until it is destroyed. To a caller that looks like a partition: the connection is open and silent.
+class ThreadPause {
  public:
-  explicit LanePause(EchoServer& server) {
-    server.GetHost().GetLaneThread(0).GetLoop().Post([resumed = resumed_] { resumed->wait(); });
+  explicit ThreadPause(LoopThread& thread) {
+    thread.GetLoop().Post([paused = paused_, resumed = resumed_] {
+      paused->count_down();
+      resumed->wait();
+    });
+    paused_->wait();
   }
-  ~LanePause() { resumed_->count_down(); }
+  ~ThreadPause() { resumed_->count_down(); }
 
  private:
+  std::shared_ptr<std::latch> paused_ = std::make_shared<std::latch>(1);
   std::shared_ptr<std::latch> resumed_ = std::make_shared<std::latch>(1);
 };
 
 class NetworkTest : public testing::Test {
  protected:
-  void StartServer(uint32_t lane_count = 1) { server.emplace(cluster.GetServerOptions(1, lane_count)); }
+  void StartServer(uint32_t lane_count = 1) {
+    ServerOptions options = cluster.GetServerOptions(1, lane_count);
+    options.io_thread_count = 1;
+    server.emplace(options);
+  }
+
+  // Replaces `network` by a client's whose context has passed through `edit`.
+  void RecreateNetwork(FunctionRef<void(NetworkContext&)> edit) {
+    NetworkContext context = **NetworkContext::Create(cluster.config, cluster.Issue({cluster.config.cluster_id}));
+    edit(context);
+    network = std::make_unique<TcpNetwork>(std::make_shared<NetworkContext>(std::move(context)));
+  }
+
+  // Calls lane 0 from each of `callers` until the process has `descriptor_count` descriptors.
+  void CallUntilDescriptorCount(const std::vector<Network*>& callers, size_t descriptor_count, Duration pause = 0s) {
+    const TimePoint deadline = GetNow() + 30s;
+    do {
+      ASSERT_LT(GetNow(), deadline) << CountDescriptors() << " descriptors, expected " << descriptor_count;
+      std::vector<Task<Result<Bytes>>> calls;
+      const Bytes request;
+      for (size_t index = 0; index < callers.size() * (pause == 0s ? 20 : 1); ++index) {
+        calls.push_back(CallNode(*callers[index % callers.size()], {1, 0}, kEcho, request, kTimeout));
+      }
+      for (const Result<Bytes>& response : loop.RunUntilComplete(WhenAll(std::move(calls)))) ASSERT_TRUE(response.ok());
+      loop.RunUntilComplete(SleepFor(pause));
+    } while (CountDescriptors() != descriptor_count);
+  }
+
+  // Makes the client busy until lane 0 serves it while the I/O thread is paused.
+  void WaitForDirectConnection() {
+    const TimePoint deadline = GetNow() + 30s;
+    while (true) {
+      ASSERT_LT(GetNow(), deadline);
+      for (int index = 0; index < 50; ++index) ASSERT_TRUE(Call(kEcho).ok());
+      const ThreadPause pause(server->GetHost().GetIoThread(0));
+      if (Call(kEcho, "", 200ms).ok()) return;
+    }
+  }
 
   void RegisterCustom(auto handler) {
     server->RunOnEachLane([&](RpcServer& rpc, size_t /*lane*/) { rpc.Register(kCustom, handler); });
@@ -119,23 +162,142 @@ TEST_F(NetworkTest, ReturnsTheErrorOfTheHandler) {
   EXPECT_EQ(status.detail(), 7);
 }
 
-TEST_F(NetworkTest, UsesOneConnectionPerLane) {
+TEST_F(NetworkTest, ClientUsesOneConnectionForAllLanes) {
   StartServer(3);
   RegisterLaneQuery();
   const size_t descriptor_count = CountDescriptors();
   ExpectRouting(3);
+  EXPECT_EQ(CountDescriptors() - descriptor_count, 2);
+}
+
+TEST_F(NetworkTest, NodeUsesADirectConnectionForEachLane) {
+  StartServer(3);
+  network = ClientNetworkFactory::Create(cluster.config, cluster.GetServerOptions(2).credentials)->CreateNetwork();
+  const size_t descriptor_count = CountDescriptors();
+  const ThreadPause pause(server->GetHost().GetIoThread(0));
+  for (uint32_t lane_key = 0; lane_key < 6; ++lane_key)
+    EXPECT_TRUE(loop.RunUntilComplete(StartCall(kEcho, "", lane_key)).ok());
   EXPECT_EQ(CountDescriptors() - descriptor_count, 2 * 3);
+}
+
+TEST_F(NetworkTest, ClientHasADirectConnectionOnlyWhileItIsBusy) {
+  StartServer(2);
+  RecreateNetwork([](NetworkContext& context) { context.direct_connection_interval = 300ms; });
+  const size_t descriptor_count = CountDescriptors();
+  for (int round = 0; round < 2; ++round) {
+    WaitForDirectConnection();
+    CallUntilDescriptorCount({network.get()}, descriptor_count + 2, /*pause=*/100ms);
+  }
+}
+
+TEST_F(NetworkTest, DirectConnectionsOfClientsAreBounded) {
+  constexpr size_t kClientCount = 2 * LaneAcceptor::kMaxDirectClientCount;
+  StartServer();
+  const ClientNetworkFactory factory = cluster.CreateClientFactory();
+  const size_t expected_count = CountDescriptors() + 2 * (kClientCount + LaneAcceptor::kMaxDirectClientCount);
+  std::vector<std::unique_ptr<Network>> networks(kClientCount);
+  std::vector<Network*> callers;
+  for (std::unique_ptr<Network>& client : networks) callers.push_back((client = factory.CreateNetwork()).get());
+  for (const TimePoint end_time = GetNow() + 1s; GetNow() < end_time;)
+    CallUntilDescriptorCount(callers, expected_count);
+
+  networks.clear();  // Frees their slots.
+  WaitForDirectConnection();
+}
+
+TEST_F(NetworkTest, StalledLaneFailsOnlyItsOwnCalls) {
+  StartServer(2);
+  RegisterCustom([](const CallContext&, Bytes& request) { return EchoAfter(6s, request); });
+  WaitUntilReachable();
+  {
+    const ThreadPause pause(server->GetHost().GetLaneThread(0));
+    std::vector<Task<Result<Bytes>>> calls;
+    calls.push_back(StartCall(kEcho, "", /*lane_key=*/0));
+    calls.push_back(StartCall(kCustom, "slow", /*lane_key=*/1));
+    const std::vector<Result<Bytes>> responses = loop.RunUntilComplete(WhenAll(std::move(calls)));
+    EXPECT_EQ(responses[0].code(), pb::TIMED_OUT);
+    EXPECT_THAT(responses[0].status().message(), HasSubstr("event loop 0 is stalled"));
+    EXPECT_TRUE(responses[1].ok());
+    EXPECT_EQ(Call(kEcho).code(), pb::UNAVAILABLE);
+  }
+  WaitUntilReachable();
+}
+
+TEST_F(NetworkTest, LaneThatStallsAfterStartingARequestFailsIt) {
+  StartServer();
+  std::optional<ThreadPause> pause;
+  RegisterCustom([&](const CallContext&, Bytes& request) {
+    loop.Post([&] { pause.emplace(server->GetHost().GetLaneThread(0)); });
+    return EchoAfter(1h, request);
+  });
+  EXPECT_THAT(Call(kCustom).status().message(), HasSubstr("event loop 0 is stalled"));
+}
+
+TEST_F(NetworkTest, BacklogOfAStalledLaneIsBoundedAndDoesNotBlockTheOthers) {
+  StartServer(2);
+  server->RunOnEachLane([this](RpcServer& rpc, size_t /*lane*/) {
+    rpc.RegisterOneWay(kCustom, [this](const CallContext&, Bytes&) { ++request_count; });
+  });
+  WaitUntilReachable();
+  {
+    const ThreadPause pause(server->GetHost().GetLaneThread(0));
+    for (int index = 0; index < 60; ++index) network->Send({1, 0}, kCustom.id, MakeBytes(std::string(kMiB, 'x')));
+    EXPECT_TRUE(loop.RunUntilComplete(StartCall(kEcho, "", /*lane_key=*/1)).ok());
+  }
+  WaitUntilReachable();
+  EXPECT_THAT(request_count.load(), testing::AllOf(testing::Gt(0), testing::Le(33)));
+}
+
+TEST_F(NetworkTest, SlowLaneDelaysItsCallersWithoutRefusingThem) {
+  StartServer();
+  RegisterCustom([](const CallContext&, Bytes&) {
+    std::this_thread::sleep_for(5ms);
+    return Return(Bytes());
+  });
+  std::vector<Task<Result<Bytes>>> calls;
+  calls.reserve(150);
+  for (int index = 0; index < 150; ++index) calls.push_back(StartCall(kCustom, std::string(kMiB, 'x')));
+  for (const Result<Bytes>& response : loop.RunUntilComplete(WhenAll(std::move(calls)))) {
+    EXPECT_TRUE(response.ok()) << response.status().ToString();
+  }
+}
+
+TEST_F(NetworkTest, ProgressOfOneLaneDoesNotExtendTheCallsOfAnother) {
+  StartServer(2);
+  constexpr Method<Bytes, Bytes> kQueueable{kCustom.id, kCustom.name, kClientRole, MethodKind::kQueueable};
+  RegisterCustom([](const CallContext&, Bytes& request) { return EchoAfter(3s, request); });
+  WaitUntilReachable();
+  const ThreadPause pause(server->GetHost().GetLaneThread(0));
+  const Bytes request;
+  std::vector<Task<Result<Bytes>>> calls;
+  for (const uint32_t lane_key : {0, 1})
+    calls.push_back(CallNode(*network, {1, lane_key}, kQueueable, request, 1s, kTimeout));
+  const std::vector<Result<Bytes>> responses = loop.RunUntilComplete(WhenAll(std::move(calls)));
+  EXPECT_THAT(responses[0].status().message(), HasSubstr("no response in time"));
+  EXPECT_TRUE(responses[1].ok());
+}
+
+TEST_F(NetworkTest, ServerShutsDownUnderLoad) {
+  for (int round = 0; round < 10; ++round) {
+    StartServer(3);
+    WaitUntilReachable();
+    int pending_count = 3000;
+    for (uint32_t lane_key = 0; lane_key < 3000; ++lane_key) {
+      network->Call({1, lane_key}, kEcho.id, Bytes(), {kTimeout}, [&](Result<std::string_view> /*payload*/) {
+        server.reset();
+        if (--pending_count == 0) loop.Stop();
+      });
+    }
+    const TimePoint start = GetNow();
+    loop.Run();
+    EXPECT_LT(GetNow() - start, 10s);
+  }
 }
 
 TEST_F(NetworkTest, ClientClosesAnUnusedConnectionButNotOneWithACall) {
   StartServer();
   RegisterCustom([](const CallContext&, Bytes& request) { return EchoAfter(500ms, request); });
-  const CredentialPaths credentials = cluster.Issue({cluster.config.cluster_id});
-  network = std::make_unique<TcpNetwork>(
-      std::make_shared<NetworkContext>(NetworkContext{.config = cluster.config,
-                                                      .credentials = *CredentialStore::Open(credentials),
-                                                      .identity = {cluster.config.cluster_id},
-                                                      .idle_connection_timeout = 50ms}));
+  RecreateNetwork([](NetworkContext& context) { context.idle_connection_timeout = 50ms; });
   const size_t descriptor_count = CountDescriptors();
   EXPECT_TRUE(Call({kCustom.id, kCustom.name, kClientRole, MethodKind::kLongPoll}).ok());
   const TimePoint deadline = GetNow() + 10s;
@@ -202,7 +364,7 @@ TEST_F(NetworkTest, UnreachableRequestIsNeverDelivered) {
   StartServer();
   RegisterCustom([this](const CallContext&, Bytes&) { return ++request_count, Return(Bytes()); });
   {
-    const LanePause pause(*server);
+    const ThreadPause pause(server->GetHost().GetIoThread(0));
     EXPECT_EQ(Call(kCustom, "", 100ms).code(), pb::UNREACHABLE);
   }
   WaitUntilReachable();
@@ -238,7 +400,7 @@ TEST_F(NetworkTest, SilentConnectionIsReplaced) {
   StartServer();
   WaitUntilReachable();
   {
-    const LanePause pause(*server);
+    const ThreadPause pause(server->GetHost().GetIoThread(0));
     const TimePoint start = GetNow();
     const Status status = Call(kEcho).status();
     EXPECT_EQ(status.code(), pb::TIMED_OUT);
@@ -292,7 +454,10 @@ TEST_F(NetworkTest, AcceptSurvivesExhaustedDescriptors) {
   const ErrorCode new_connection_code = Call(kEcho, "", 200ms).code();
   const ErrorCode old_connection_code =
       loop.RunUntilComplete(CallNode(*established, {1, 0}, kEcho, {}, kTimeout)).code();
+  const bool could_accept_clients = server->GetHost().GetLaneNetwork(0).CanAcceptClients();
   setrlimit(RLIMIT_NOFILE, &original);
+  EXPECT_FALSE(could_accept_clients);
+  EXPECT_TRUE(server->GetHost().GetLaneNetwork(0).CanAcceptClients());
   EXPECT_EQ(new_connection_code, pb::UNREACHABLE);
   EXPECT_EQ(old_connection_code, pb::OK);
   WaitUntilReachable();

@@ -43,7 +43,7 @@ class AdmissionQueue {
     std::list<Request> requests_;
   };
 
-  AdmissionQueue() = default;
+  explicit AdmissionQueue(EventLoop& loop) : loop_(loop) {}
   AdmissionQueue(const AdmissionQueue&) = delete;
   ~AdmissionQueue() { loop_.CancelTimer(timer_); }
 
@@ -54,14 +54,22 @@ class AdmissionQueue {
   // Until `end_time`, starts no request that would go after one with `deadline`.
   void HoldLaterRequests(TimePoint deadline, TimePoint end_time);
 
+  // Counts each start as taking `cost` longer than the clock shows. Virtual time stands still while a request starts,
+  // so without this no simulated lane would have a queue.
+  void SetRequestCost(Duration cost) { request_cost_ = cost; }
+
  private:
   bool CanStartNextRequest() const;
+  void ChargeRequest(TimePoint now);
   void StartTimeSlice();
+  void ScheduleNextSlice(TimePoint time);
   void RunWaitingRequests();
 
-  EventLoop& loop_ = EventLoop::GetCurrent();
+  EventLoop& loop_;
   boost::intrusive::multiset<Request, boost::intrusive::constant_time_size<false>> waiting_requests_;
+  Duration request_cost_{0};
   TimePoint slice_end_;
+  TimePoint next_slice_time_;  // The earliest.
   TimePoint hold_priority_;
   TimePoint hold_end_;
   EventLoop::TimerId timer_ = 0;  // Fires after the loop's next I/O. Never 0 while a request waits.

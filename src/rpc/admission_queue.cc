@@ -1,4 +1,4 @@
-#include "runtime/admission_queue.h"
+#include "rpc/admission_queue.h"
 
 #include <algorithm>
 
@@ -14,6 +14,9 @@ constexpr Duration kTimeSlice = 4ms;
 // Above the cost of a request, so a connection with a backlog of its own does not delay the others.
 constexpr Duration kPenaltyPerWaitingRequest = 1ms;
 
+// While all waiting requests are held, one that is not held waits at most this long.
+constexpr Duration kHoldCheckInterval = 1ms;
+
 }  // namespace
 
 void AdmissionQueue::Flow::RefuseExpired(TimePoint time) {
@@ -27,7 +30,9 @@ void AdmissionQueue::Flow::RefuseExpired(TimePoint time) {
 bool AdmissionQueue::TryAdmit() {
   const TimePoint now = loop_.GetNow();
   if (timer_ == 0) StartTimeSlice();
-  return waiting_requests_.empty() && now >= hold_end_ && now < slice_end_;
+  if (!waiting_requests_.empty() || now < hold_end_ || now >= slice_end_) return false;
+  ChargeRequest(now);
+  return true;
 }
 
 void AdmissionQueue::Push(Flow& flow, TimePoint deadline, Duration age, Callback callback) {
@@ -52,10 +57,20 @@ bool AdmissionQueue::CanStartNextRequest() const {
          (waiting_requests_.begin()->priority <= hold_priority_ || loop_.GetNow() >= hold_end_);
 }
 
+void AdmissionQueue::ChargeRequest(TimePoint now) {
+  slice_end_ -= request_cost_;
+  next_slice_time_ = std::max(next_slice_time_, now) + request_cost_;
+}
+
 void AdmissionQueue::StartTimeSlice() {
   const TimePoint now = loop_.GetNow();
   slice_end_ = now + kTimeSlice;
-  timer_ = loop_.StartTimer(now, [this] {
+  ScheduleNextSlice(now);
+}
+
+void AdmissionQueue::ScheduleNextSlice(TimePoint time) {
+  timer_ = loop_.StartTimer(time, [this] {
+    if (loop_.GetNow() < next_slice_time_) return ScheduleNextSlice(next_slice_time_);
     timer_ = 0;
     if (!waiting_requests_.empty()) RunWaitingRequests();
   });
@@ -63,11 +78,14 @@ void AdmissionQueue::StartTimeSlice() {
 
 void AdmissionQueue::RunWaitingRequests() {
   StartTimeSlice();
+  if (!CanStartNextRequest()) next_slice_time_ = std::min(hold_end_, loop_.GetNow() + kHoldCheckInterval);
   while (CanStartNextRequest()) {
     Request& request = *waiting_requests_.begin();
     request.callback(/*is_admitted=*/true);
     request.flow->requests_.erase(request.position);
-    if (loop_.GetNow() >= slice_end_) break;
+    const TimePoint now = loop_.GetNow();
+    ChargeRequest(now);
+    if (now >= slice_end_) break;
   }
 }
 
