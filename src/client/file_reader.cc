@@ -63,7 +63,8 @@ Task<Result<std::string>> FileReader::Read(uint64_t offset, uint64_t length, Res
   Progress progress;
   progress.has_uncommitted_tail = writer_.GetUncommittedEnd() > offset;
   if (writer_.HasUncommittedData(offset, length)) FIRN_CO_RETURN_IF_ERROR(co_await CommitWrites(progress));
-  while (data.size() < length) {
+  // A read that went on at the end of the file could follow the appends of other clients for as long as they last.
+  while (data.size() < length && offset + data.size() < progress.file_size) {
     Result<std::string> part = co_await ReadWindow(offset + data.size(), offset + length, restore_mode, progress);
     FIRN_CO_RETURN_IF_ERROR(part);
     if (part->empty()) break;
@@ -82,6 +83,7 @@ Task<Result<std::string>> FileReader::ReadWindow(uint64_t offset, uint64_t end, 
       FIRN_CO_RETURN_IF_ERROR(co_await CommitWrites(progress));
       continue;
     }
+    progress.file_size = window.size;
     const uint64_t window_end = std::min({end, window.layout.end(), window.size});
     if (window_end <= offset) co_return std::string();
 

@@ -47,6 +47,7 @@ class FileReader {
     TimePoint io_deadline = GetNow() + kFileIoTimeout;
     std::optional<TimePoint> restore_deadline;  // Set once the call has met released data.
     Status restore_error;
+    uint64_t file_size = kMaxFileSize;         // In the latest layout.
     bool has_uncommitted_tail = false;         // Writes from before the call may extend the file.
     std::optional<TimePoint> damage_deadline;  // Set once a chunk was missing or corrupted.
   };
