@@ -139,6 +139,11 @@ Scenario DrawScenario(Random& random) {
   if (random.Draw(0.35) && scenario.max_offset == scenario.max_write_length) {
     DrawTieringPolicy(random, scenario.max_write_length, scenario.config);
   }
+  // At 4 ms the workload overloads a lane, and a call is then promised only the bound of unlimited faults.
+  const Duration max_request_cost = scenario.fault_profile == kUnlimited ? 4ms : 500us;
+  scenario.queue.request_cost = random.ChooseOneOf<Duration>({0ms, 0ms, 500us, max_request_cost});
+  // Without reports, every attempt of a call would time out in a long queue. A real server always reports.
+  scenario.queue.reports_progress = random.Draw(0.5) || scenario.queue.request_cost > 0s;
   return scenario;
 }
 

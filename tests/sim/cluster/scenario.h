@@ -27,6 +27,7 @@ struct Scenario {
   bool has_clock_skew = false;
   double preemption_probability = 0;
   NetworkConditions network;
+  QueueConditions queue;
   DiskConditions disk;
 
   FaultProfile fault_profile = FaultProfile::kNone;

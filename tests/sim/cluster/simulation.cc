@@ -41,6 +41,7 @@ Scenario DrawAndStartServers(World& world, bool is_contended) {
   spdlog::warn("{}", scenario.ToString());
   world.GetScheduler().SetPreemptionProbability(scenario.preemption_probability);
   world.GetFabric().GetConditions().max_latency = scenario.network.max_latency;
+  world.GetFabric().GetQueueConditions() = scenario.queue;
   for (const NodeConfig& node : scenario.config.nodes) {
     const size_t lane_count = node.role == kMetaRole ? scenario.meta_lane_count : 1;
     Process& server = world.AddProcess({node.name, node.role, node.id, lane_count, scenario.config,
