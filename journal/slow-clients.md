@@ -60,3 +60,14 @@ the overload. So checks pause while polls wait over 50 ms in the shard's queue, 
 Raft's read lease tolerated a 15% difference of clock rates, as documented, but leases only 6%. Either the server waits 18%
 longer or the client uses 15% less. The client does, because the server's wait is on the path of every failover. The price is
 that a session's cache lasts 0.75 s instead of 0.9 s after its last request.
+
+## Result
+
+Three mounts cycle through create, stat, rename and unlink in 8 directories, paced at about 950 calls a second, while a
+fourth keeps looking up the same names and directories. Calls a second of the three, in successive periods of 3 s from the
+start of the fault; one run each on a loaded machine:
+
+| The fourth mount | Before | After |
+| --- | --- | --- |
+| Sends 500 ms late | 258, 401, 406, 373, 485; slowest call 2.9 s | 695, 978, 977, 965, 989; slowest call 1.02 s, and 0.04 s after the first period |
+| Loses 30% of its packets | 512, 422, 457, 582, 569; slowest call 3.1 s | 813, 983, 960, 976, 971; slowest call 1.09 s, then 0.03 s |

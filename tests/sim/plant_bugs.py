@@ -38,7 +38,11 @@ BUGS = {
     "own_directory_not_revoked": ("client/lease_cache.cc", "own_directories_.Revoke(revocation);", ""),
     "no_grace_period": ("meta/lease/session_table.h", "return detached_count_ == 0 ||", "return true ||"),
     "session_lease_ignored": ("client/lease_cache.h", "std::max(session_expiry_, expiry);", "expiry + 1h;"),
-    "renewal_before_acknowledgement": ("meta/lease/revocation_queue.cc", "released_count_ > 0 || end <= now", "false"),
+    "renewal_before_acknowledgement": (
+        "meta/lease/revocation_queue.cc",
+        "if (released_count_ > 0 || end <= now) return 0s;",
+        "if (released_count_ > 0) return session_lease_duration_;\nif (end <= now) return 0s;",
+    ),
     "directory_revocation_ignored": ("meta/lease/change_barrier.cc", "else if (each.revocations)", "else if (false)"),
     "read_not_delayed": (
         "meta/server/read_service.cc",
