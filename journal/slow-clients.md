@@ -29,6 +29,12 @@ all of them. What a create needs from an earlier unlink is only that the unlink'
 complete, since that took those leases out of the table. Those revocations are now counted apart. A change of the
 directory's times that does not commute, such as `utimensat`, still orders everything before and after it.
 
+**"Nobody can observe their order" was wrong,** and one simulator seed in 1,600 showed it. A listing takes its result at once
+and is delayed with the pending rename that it shows. A later rename in that directory then returned, and the slow holder
+still used the first one's old name: no order explains the listing. The first model missed it because it checked only
+staleness. Now a reply that is delayed registers what it read, and a later change of those keys waits with it. That also closes
+an older gap, for a failed rename between two directories. Recomputing the listing instead could starve it.
+
 A key therefore has a set of pending changes instead of a latest one. A reader replaces the set by one change that succeeds
 all members, which keeps the work linear. A lookup for a path walk now reads only the permissions of a directory.
 

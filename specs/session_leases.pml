@@ -10,6 +10,7 @@
  *   UNCAPPED_RENEWAL       A renewal ignores the age of unacknowledged revocations.
  *   NO_DIRECTORY_WAIT      A change ignores the other change's revocation of the directory.
  *   LIST_AFTER_LATEST      A listing waits only for the latest change of the directory.
+ *   OVERTAKEN_LISTING      A change returns before the earlier change that a delayed listing has shown without it.
  *   CHAINED_CHANGES        A change waits for all revocations of the other change. */
 
 #define SESSION_LEASE 2
@@ -24,7 +25,7 @@ byte returned;  /* The changes that some call has returned or revealed. */
 
 /* The leader. */
 mtype = { NONE, AWAITED, RELEASED };
-byte applied, latest_change, session_lease_end;
+byte applied, listed, latest_change, session_lease_end;
 bool has_lease[3];
 mtype revocation[3] = NONE;
 byte issue_time[3], revoker[3];
@@ -52,27 +53,38 @@ inline revoke(key, cause) {
   fi
 }
 
+#define IS_ANY_PENDING(changes) (((changes & 1) && IS_PENDING(0)) || ((changes & 2) && IS_PENDING(1)))
+
 proctype Change(bit name) {
+  byte predecessors;  /* The changes that a listing has ordered before this one. */
   atomic {
+    predecessors = listed;
     applied = applied | (1 << name); latest_change = name;
     revoke(name, name); revoke(DIRECTORY, name);
     assert(!IS_PENDING(name) || was_granted[name] || was_granted[DIRECTORY])
   }
 end_wait:
-  atomic { !IS_PENDING(name) -> returned = returned | (1 << name) }
+  atomic {
+#ifdef OVERTAKEN_LISTING
+    !IS_PENDING(name) ->
+#else
+    !IS_PENDING(name) && !IS_ANY_PENDING(predecessors) ->
+#endif
+    returned = returned | (1 << name) | predecessors
+  }
 }
 
 /* Takes its result at once, and delays the reply. */
 proctype List() {
   byte result;
   bit latest;
-  atomic { result = applied; latest = latest_change }
+  atomic { result = applied; listed = applied; latest = latest_change }
 end_wait:
   atomic {
 #ifdef LIST_AFTER_LATEST
     !IS_PENDING(latest) ->
 #else
-    !((result & 1) && IS_PENDING(0)) && !((result & 2) && IS_PENDING(1)) ->
+    !IS_ANY_PENDING(result) ->
 #endif
     returned = returned | result
   }
@@ -106,8 +118,7 @@ end_idle:
   do
   :: d_step { renew_session_lease() }
   :: d_step {  /* A read. No lease covers a pending key. */
-       revocation[own_key] == NONE && !((COVERED(own_key) & 1) && IS_PENDING(0)) &&
-           !((COVERED(own_key) & 2) && IS_PENDING(1)) ->
+       revocation[own_key] == NONE && !IS_ANY_PENDING(COVERED(own_key)) ->
        has_lease[own_key] = true; was_granted[own_key] = true;
        is_cached[own_key] = true; cache[own_key] = applied & COVERED(own_key)
      }

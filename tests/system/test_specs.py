@@ -23,6 +23,7 @@ DEFECTIVE_VARIANTS = [
     ("session_leases", "UNCAPPED_RENEWAL", ASSERTION),
     ("session_leases", "NO_DIRECTORY_WAIT", ASSERTION),
     ("session_leases", "LIST_AFTER_LATEST", ASSERTION),
+    ("session_leases", "OVERTAKEN_LISTING", ASSERTION),
     ("session_leases", "CHAINED_CHANGES", ASSERTION),
     ("intents", "SOURCE_FIRST", DEADLOCK),
     ("intents", "REVOKE_AFTER_DECISION", ASSERTION),

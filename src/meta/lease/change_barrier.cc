@@ -18,6 +18,15 @@ void ForEachKey(const pb::Lease& lease, Visitor visitor) {
   }
 }
 
+template <typename Keys, typename Table>
+void RemoveKeys(Keys& keys, Table& table) {
+  for (const auto& key : keys) {
+    const auto state = table.find(key);
+    if (--state->second.pending_count == 0) table.erase(state);
+  }
+  keys.clear();
+}
+
 }  // namespace
 
 // Unlinks a chain of successors iteratively, because a term can end while the chain is too long for the stack.
@@ -99,14 +108,37 @@ void ChangeBarrier::AddPredecessors(const std::shared_ptr<PendingChange>& change
   });
 }
 
+void ChangeBarrier::AddDelayedRead(const std::shared_ptr<PendingChange>& reader, std::span<const pb::Lease> leases) {
+  for (const pb::Lease& lease : leases) {
+    ForEachKey(lease, [&](const PendingChange::Key& key, uint32_t /*bit*/) {
+      reader->read_keys_.push_back(key);
+      DelayedReads& delayed = delayed_reads_[key];
+      ++delayed.pending_count;
+      delayed.reads.Add(reader);
+    });
+  }
+}
+
+void ChangeBarrier::OrderAfterDelayedReads(const std::shared_ptr<PendingChange>& change, const pb::Lease& changed) {
+  if (delayed_reads_.empty()) return;
+  ForEachKey(changed, [&](const PendingChange::Key& key, uint32_t /*bit*/) {
+    const auto delayed = delayed_reads_.find(key);
+    if (delayed == delayed_reads_.end()) return;
+    if (const auto predecessor = delayed->second.reads.Join()) AddPredecessor(change, *predecessor);
+  });
+}
+
 bool ChangeBarrier::Add(const std::shared_ptr<PendingChange>& change, const ChangedLeases& changed,
                         std::span<const pb::Lease> read) {
   if (!IsEmpty()) {
+    const int revocation_count = change->blocker_count_;
     for (const pb::Lease& lease : read) AddPredecessors(change, lease, &KeyState::read_blockers);
     for (const ChangedLease& each : changed) {
       AddPredecessors(change, *each.lease,
                       each.is_commutative ? &KeyState::commutative_blockers : &KeyState::read_blockers);
+      OrderAfterDelayedReads(change, *each.lease);
     }
+    if (change->blocker_count_ != revocation_count) AddDelayedRead(change, read);
   }
   if (change->IsVisible()) return false;
 
@@ -136,11 +168,8 @@ void ChangeBarrier::FinishRevocation(const std::shared_ptr<PendingChange>& chang
     const std::shared_ptr<PendingChange> current = worklist[index];
     if (current->blocker_count_ == 0) current->progress_.NotifyAll();
     if (!current->IsVisible()) continue;
-    for (const PendingChange::Key& key : current->keys_) {
-      const auto state = keys_.find(key);
-      if (--state->second.pending_count == 0) keys_.erase(state);
-    }
-    current->keys_.clear();
+    RemoveKeys(current->keys_, keys_);
+    RemoveKeys(current->read_keys_, delayed_reads_);
     for (std::shared_ptr<PendingChange>& successor : std::exchange(current->successors_, {})) {
       if (--successor->blocker_count_ == 0) worklist.push_back(std::move(successor));
     }
@@ -155,11 +184,12 @@ uint32_t ChangeBarrier::GetPendingBits(const pb::Lease& lease) const {
   return pending_bits;
 }
 
-std::shared_ptr<PendingChange> ChangeBarrier::JoinChanges(std::span<const pb::Lease> leases) {
+std::shared_ptr<PendingChange> ChangeBarrier::AddRead(std::span<const pb::Lease> leases) {
   if (std::ranges::all_of(leases, [this](const pb::Lease& lease) { return GetPendingBits(lease) == 0; }))
     return nullptr;
   auto joined = std::make_shared<PendingChange>();
   for (const pb::Lease& lease : leases) AddPredecessors(joined, lease, &KeyState::read_blockers);
+  AddDelayedRead(joined, leases);
   return joined;
 }
 

@@ -43,6 +43,7 @@ class PendingChange {
   int blocker_count_ = 0;  // Unacknowledged revocations and pending predecessors.
   int in_reply_count_ = 0;
   absl::InlinedVector<Key, 8> keys_;
+  std::vector<Key> read_keys_;
   std::vector<std::shared_ptr<PendingChange>> successors_;
   Function<void()> expedite_;
   Notifier progress_;
@@ -54,7 +55,9 @@ class PendingChange {
 //
 // The exception is that changes of different names in one directory commute, although each changes the directory's
 // listing and times. Such a change waits for the others' revocations of those two keys, and not for the rest of theirs.
-// See journal/leases.md.
+//
+// A delayed reply has taken its result already. So a later change of anything that it read must not become visible
+// before it does, or the reply would show the two changes in the wrong order. See journal/slow-clients.md.
 class ChangeBarrier {
  public:
   struct ChangedLease {
@@ -76,8 +79,8 @@ class ChangeBarrier {
   // The bits of `lease` that a pending change covers.
   uint32_t GetPendingBits(const pb::Lease& lease) const;
 
-  // Stands for the pending changes that a read of `leases` reveals. Null if there are none.
-  std::shared_ptr<PendingChange> JoinChanges(std::span<const pb::Lease> leases);
+  // Registers a read of `leases`. The result stands for the pending changes that it reveals, and is null without any.
+  std::shared_ptr<PendingChange> AddRead(std::span<const pb::Lease> leases);
 
  private:
   // Pending changes that can become visible in any order.
@@ -100,11 +103,19 @@ class ChangeBarrier {
     ChangeSet commutative_blockers;  // What a commutative change of the key waits for.
   };
 
+  struct DelayedReads {
+    size_t pending_count = 0;
+    ChangeSet reads;
+  };
+
   static void AddPredecessor(const std::shared_ptr<PendingChange>& change, PendingChange& predecessor);
   void AddPredecessors(const std::shared_ptr<PendingChange>& change, const pb::Lease& lease,
                        ChangeSet KeyState::* blockers);
+  void AddDelayedRead(const std::shared_ptr<PendingChange>& reader, std::span<const pb::Lease> leases);
+  void OrderAfterDelayedReads(const std::shared_ptr<PendingChange>& change, const pb::Lease& changed);
 
   absl::flat_hash_map<PendingChange::Key, KeyState> keys_;
+  absl::flat_hash_map<PendingChange::Key, DelayedReads> delayed_reads_;
 };
 
 }  // namespace firn::meta

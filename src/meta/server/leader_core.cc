@@ -67,7 +67,7 @@ Task<Result<pb::CommandResult>> LeaderCore::Execute(pb::Command command) {
 }
 
 Task<> LeaderCore::WaitForRevocations(pb::Lease lease) {
-  std::shared_ptr<PendingChange> change = sessions_.GetBarrier().JoinChanges({&lease, 1});
+  std::shared_ptr<PendingChange> change = sessions_.GetBarrier().AddRead({&lease, 1});
   co_await sessions_.WaitForGracePeriod();
   co_await PendingChange::WaitUntilVisible(std::move(change));
 }

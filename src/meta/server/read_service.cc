@@ -48,7 +48,7 @@ Task<Result<Response>> ReadService::ServeRead(const CallContext& context, const 
     if (handle.fid() != 0) sessions.GetHandles().Open(session_id, handle.fid(), handle.sequence());
     GrantLeases(request.session(), context.queue_time + (read_time - start_time), read_set, *response.mutable_grant());
   }
-  if (auto change = sessions.GetBarrier().JoinChanges(read_set.read)) co_await PendingChange::WaitUntilVisible(change);
+  if (auto change = sessions.GetBarrier().AddRead(read_set.read)) co_await PendingChange::WaitUntilVisible(change);
   if (!status.ok()) co_return status;
   co_return response;
 }

@@ -147,7 +147,7 @@ TEST_F(SessionTableTest, ChangeOfAnotherNameWaitsOnlyForTheRevocationsOfTheDirec
   Grant(kDirectoryHolder, times);
   Change({cached, times});
   const auto create = world.Start(PendingChange::WaitUntilReplyIsSafe(Change({MakeNameLease(kRootFid, "new"), times})));
-  const auto stat = world.Start(PendingChange::WaitUntilVisible(table.GetBarrier().JoinChanges({&times, 1})));
+  const auto stat = world.Start(PendingChange::WaitUntilVisible(table.GetBarrier().AddRead({&times, 1})));
   world.RunFor(10ms);
   EXPECT_FALSE(create->has_value());
   Acknowledge(kDirectoryHolder, 1);
@@ -162,6 +162,25 @@ TEST_F(SessionTableTest, ChangeOfAnotherNameWaitsOnlyForTheRevocationsOfTheDirec
   Acknowledge(kHolder, 1);
   EXPECT_TRUE(stat->has_value() && set_times->has_value() && later->has_value());
   EXPECT_TRUE(table.GetBarrier().IsEmpty());
+}
+
+TEST_F(SessionTableTest, ChangeDoesNotOvertakeADelayedReplyThatReadItsKey) {
+  const pb::Lease cached = MakeNameLease(kRootFid, "cached");
+  const pb::Lease listing = MakeInodeLease(kRootFid, pb::LEASE_LIST);
+  const pb::Lease elsewhere = MakeNameLease(kFile, "elsewhere");
+  Grant(kHolder, cached);
+  Change({cached, listing});
+  EXPECT_EQ(Change({MakeNameLease(kRootFid, "before the listing"), listing}), nullptr);
+  EXPECT_NE(table.GetBarrier().AddRead({&listing, 1}), nullptr);
+  EXPECT_NE(Change({MakeNameLease(kRootFid, "after the listing"), listing}), nullptr);
+
+  EXPECT_NE(Change({}, {cached, elsewhere}), nullptr);  // A rename that fails.
+  const auto reply = world.Start(PendingChange::WaitUntilReplyIsSafe(Change({elsewhere})));
+  world.RunFor(10ms);
+  EXPECT_FALSE(reply->has_value());
+  Acknowledge(kHolder, 1);
+  EXPECT_TRUE(reply->has_value());
+  EXPECT_EQ(Change({elsewhere}), nullptr);
 }
 
 TEST_F(SessionTableTest, ClientsAreNotSlowIfMostOfThemOrTheQueueAre) {
