@@ -40,7 +40,8 @@ uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
                       attributes.parent(), attributes.is_archived(), attributes.is_dirty(), attributes.action(),
                       attributes.archive_volume());
   };
-  uint32_t bits = 0;
+  // Two changes of a directory can set the same times. The second must still wait for the first's revocations of them.
+  uint32_t bits = S_ISDIR(after.attributes().mode()) ? pb::LEASE_ATTR : pb::LEASE_NONE;
   if (get_permissions(before) != get_permissions(after)) bits |= pb::LEASE_PERM;
   if (get_layout(before) != get_layout(after)) bits |= pb::LEASE_LAYOUT | pb::LEASE_ATTR;
   if (get_others(before) != get_others(after)) bits |= pb::LEASE_ATTR;

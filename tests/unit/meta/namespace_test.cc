@@ -86,6 +86,16 @@ TEST_F(NamespaceTest, LastUnlinkMakesAnOrphanAndRevokesEveryBit) {
   EXPECT_EQ(GetInode(fid).attributes().link_count(), 0);
 }
 
+TEST_F(NamespaceTest, ChangeOfANameChangesTheTimesOfItsDirectoryEvenIfTheClockHasNotAdvanced) {
+  for (const char* name : {"a", "b"}) {
+    pb::Command command = MakeRequest(PlanCreation(kRootFid, name, S_IFREG));
+    command.set_time(5000);
+    WriteBatch batch;
+    effects = machine.Apply(++last_index, command, batch).effects;
+    EXPECT_EQ(GetChangedBits(kRootFid), pb::LEASE_LIST | pb::LEASE_ATTR);
+  }
+}
+
 TEST_F(NamespaceTest, RenameFollowsPosixRulesForItsTarget) {
   const Fid file = Create(kRootFid, "file");
   const Fid other = Create(kRootFid, "other");
