@@ -15,3 +15,10 @@ handles since the page cache was found to zero parts of writes (`audit.md`), so 
 
 The request itself does not show how it was made. The ring's `fdinfo` lists only pending entries, so the mount reads the
 mapped array. Other programs pay for one read of `/proc/PID/maps` a second for each descriptor on which they seek back.
+
+## After the page cache came back
+
+With the cause of the zeros removed (`page-cache.md`), resident files have cached handles again, whose position the kernel
+advances. That also ended a silent loss in the guard: a `pread` of bytes just written used up the check of that second, and
+the writes after it overwrote each other. The guard remains for direct handles, which readers of released files need. There
+it now checks every repeated write, and limits only the checks of reads to one a second.

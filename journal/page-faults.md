@@ -47,3 +47,23 @@ Anything that cannot be stopped keeps the old behaviour, which blocks nothing ei
 `EFAULT`, and a thread that a debugger already traces, or that the mount may not trace, gets SIGBUS. The design relies on
 the kernel's order of checks in the fault path, which is not a documented interface; on a kernel with another order the
 result is SIGBUS, not a hang. `restore_on_fault = false` turns it off for sites that forbid tracing.
+
+## System calls
+
+`sendfile`, `splice` and a `write` from a mapping fill the page cache too, and got `EINVAL` or `EFAULT`. Copy tools fall back
+to `read`, but nginx sent status 200 without a body, and Java's `transferTo` and a copy of a partly released file failed.
+
+| Option | Outcome |
+| --- | --- |
+| Defer the read while the mount has no writable descriptor, and fail it when one is opened or the size changes | Not built. The call still fails in those cases, a `write` from a mapping into Firn can never wait, a second `mmap` blocks, and `splice` keeps its pipe locked |
+| Have the kernel restart the call | FUSE rejects errors from 512 up, which include `ERESTARTSYS` |
+| Stop the thread as for a fault, and rewind it to the call (chosen) | No lock is held while it waits, whatever the destination |
+
+The thread stops on its way out of the failed call. If its registers show that call with the error of a failed page read, the
+mount waits for the restore and moves the instruction pointer back. So the statement above, that the mount touches no
+register, now holds for faults only. Only calls that have no effect when they fail are restarted; a `recv` into a mapping may
+have consumed a datagram. A call that has copied some bytes returns that count, and the next one waits. SIGINT and SIGTERM
+give `EINTR`, as for `read`. The ARM64 branch has not been run.
+
+Linux 6.1 serves both calls by a direct read, which waited already, but with the pipe locked, and returned `EINTR` for any
+handled signal. A direct read that meets released data therefore looks at its caller once, and takes the same path.
