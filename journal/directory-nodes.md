@@ -131,3 +131,21 @@ The independent one found one more in 40,000 renames: `ENOTEMPTY` for a former a
 guard needed three corrections within an hour, each for a call that I had not thought of. By reading, two cases still get
 the kernel's `EINVAL`: a target whose name is also a directory on either path, and a thread whose previous rename to the
 same target ended in its repeat without a request.
+
+## Two cases without a request
+
+2027-01-08. Both stay open, because the kernel asks nobody.
+
+**`flock` on a directory** excludes only processes on one mount. `SYSCALL_DEFINE2(flock)` in `fs/locks.c` calls `f_op->flock` if the
+file has one, and otherwise `locks_lock_file_wait`, which is local. `fuse_dir_operations` in `fs/fuse/dir.c` has neither `flock` nor
+`lock`, and no flag of `INIT` or `OPENDIR` selects other operations. The mount cannot even refuse the call.
+
+**`rm ../result` right after another mount has moved the working directory** acts on the old parent. `follow_dotdot` in `fs/namei.c`
+takes `dget_parent(nd->path.dentry)`, and `getcwd` follows the same pointers. The first request is an ordinary lookup in the old parent.
+
+| Option | Why not |
+| --- | --- |
+| Acknowledge the revocation only once the dentry has moved | Moving it needs a lookup of the new name. That reply waits for the acknowledgement, and across shards the move is not even committed before it. Each move would take the full timeout and gain nothing |
+| Hold lookups in the old parent until then, and answer `ESTALE` | An `unlink` holds that parent's lock during its lookup, and the kernel needs it to move the dentry |
+
+A directory whose use had just begun was only checked after 1 s. Now the revocation of any directory's name starts that check.

@@ -84,3 +84,22 @@ After a term change the mount attaches only once its dentries have expired, whic
 for up to 1.1 s. With a leader killed under 8 busy threads the slowest call took 0.48, 0.66 and 0.02 s, so I left it.
 Granting no timeouts from the moment a connection breaks would overlap that wait with the election.
 (The session lease of failover.md has since had that effect.)
+
+## No dentry is unhashed
+
+2027-01-08. A revocation within 100 ms of a grant used `inval_entry`, and so did every one before Linux 6.2. The kernel then calls
+`d_invalidate`, which detaches every mount at or below the dentry. A cross-shard `rmdir` revokes before it knows its outcome, so one
+that failed with `ENOTEMPTY` removed bind mounts on another host.
+
+Telling tentative revocations from final ones would have kept the fast path, for a new field and a second case. Instead the mount only
+expires dentries. It first waits until the last reply has been processed, which the thread's next request usually proves at no
+cost. Before Linux 6.2 it waits for the dentry's timeout, up to 1 s. `ReplyMonitor`, described above, is gone (`caller-inspection.md`).
+
+`fuse_dentry_revalidate` in `fs/fuse/dir.c` takes every error but `ENOMEM` and `EINTR` for an invalid dentry, with the same effect.
+So on Linux 6.1 another user's denied `stat`, or an outage, detached mounts too. On 7.3 the mount survived; I did not find the version
+that changed it. A successful reply would bypass the permission check, and Python retries `EINTR` forever. So older kernels get
+`ENOMEM`, but only for a name on the path to a mount in some mount namespace.
+
+A removed directory that is still open answered `fstat` with `ESTALE` (xfstests generic/035). The shards keep no such inode, and an
+orphan for each open directory would cost a handle for each `opendir`. The mount answers from the last attributes that it gave the
+kernel, with a link count of 0.

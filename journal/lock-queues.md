@@ -34,3 +34,26 @@ request of 1 s or more has succeeded. The model's bound of 21 s still holds.
 
 A thread that has been idle for long and arrives during 9 s of unbroken slow requests by others can still be rejected
 without having waited, until one of them has gone through the queue twice. The error is `EAGAIN`, so it is definite.
+
+## Lookups do not show their locks
+
+2027-01-08. Two faults had one cause: every lookup was charged to its parent, as if it held that lock alone.
+
+- Eight threads that called `stat` on servers with 100 ms of latency got `EAGAIN` after 9 s, in a directory that nothing changed.
+- 800 renames of absent names, each in its own directory, took up to 93 s. Their lookups hold the mount's rename lock, and no
+  rename request follows to show that.
+
+Shared holders form no queue, because the kernel admits all of them at once. So the question is which lookups are exclusive.
+
+| Option | Outcome |
+| --- | --- |
+| Count lookups that overlap no other | Not built. A revalidation holds no lock, so one `stat` loop would hide a queue of unlinks |
+| Charge a lookup when a mutation follows | Not built. Misses exactly the calls that end at `ENOENT` or `EEXIST` |
+| Charge all slow lookups to the rename lock | Not built. Any idle thread would fail on a slow network |
+| Measure the queue with a probe that takes the lock | Not built. The probe of the rename lock is a real rename, and each probe stalls all lookups |
+| Read the caller's system call, but only if it can have waited for 3 s. Chosen | That needs a thread without a request for so long, while requests of 20 ms or more have kept the mount busy |
+
+The first version inspected after 1 s of requests over 5 ms. On a busy machine that was a large share of the main job's calls.
+With it, the slowest of the 800 renames took 10.7 s; now it takes 12.8 s, and 1,680 `stat` calls give no error. An overdue
+shared lookup now gets 2 s instead of 25 ms, and an overdue exclusive one only what leases cover. A mutation counts as slow from 5 ms
+instead of 20: 1,600 queued calls of 19 ms would have passed 30 s unnoticed.

@@ -10,10 +10,13 @@ Caller::Caller(uint32_t uid, uint32_t gid, GroupLoader load_groups) {
   if (!IsSuperuser(credentials_)) load_groups_ = std::move(load_groups);
 }
 
+void Caller::LoadGroups() const {
+  if (!load_groups_) return;
+  for (const uint32_t group : std::exchange(load_groups_, {})()) credentials_.add_groups(group);
+}
+
 const pb::Credentials& Caller::GetCredentials() const {
-  if (load_groups_) {
-    for (const uint32_t group : std::exchange(load_groups_, {})()) credentials_.add_groups(group);
-  }
+  LoadGroups();
   return credentials_;
 }
 

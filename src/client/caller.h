@@ -21,6 +21,9 @@ class Caller {
   // `load_groups` runs at most once, and only if the supplementary groups can change a decision.
   Caller(uint32_t uid, uint32_t gid, GroupLoader load_groups = {});
 
+  // For a request whose outcome can depend on the supplementary groups in a way that HasAccess does not show.
+  void LoadGroups() const;
+
   // With the supplementary groups.
   const pb::Credentials& GetCredentials() const;
 

@@ -226,7 +226,7 @@ Task<Result<pb::Attributes>> Client::SetAttributes(const Caller& caller, pb::Set
   if (const Status flushed = co_await parts_->files.FlushFile(change.fid(), deadline); !flushed.ok()) {
     co_return Status(pb::UNAVAILABLE, flushed.message());
   }
-  caller.GetCredentials();
+  caller.LoadGroups();
   pb::Mutation mutation;
   *mutation.mutable_set_attributes() = std::move(change);
   Result<pb::MutateResponse> response = co_await parts_->sessions.Mutate(caller, std::move(mutation), deadline);
@@ -259,7 +259,7 @@ Task<Result<std::vector<std::string>>> Client::ListXattrs(const Caller& caller, 
 
 Task<Status> Client::SetXattr(const Caller& caller, pb::SetXattr change) {
   if (GetXattrKind(change.name()) == XattrKind::kUnsupported) co_return pb::NOT_SUPPORTED;
-  caller.GetCredentials();
+  caller.LoadGroups();
   pb::Mutation mutation;
   *mutation.mutable_set_xattr() = std::move(change);
   co_return (co_await parts_->sessions.Mutate(caller, std::move(mutation), GetDeadline(caller))).status();

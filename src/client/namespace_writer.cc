@@ -31,7 +31,7 @@ Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, p
   if (S_ISDIR(entry.type()) && create.directory_shard() == 0)
     create.set_directory_shard(placement_.ChooseShard(parent, caller.thread_id));
   sessions_.PrepareCredentials(caller, parent, kModifyAccess);
-  if ((create.mode() & S_ISGID) != 0) caller.GetCredentials();
+  if ((create.mode() & S_ISGID) != 0) caller.LoadGroups();
   create.set_umask(caller.umask);
 
   pb::Mutation mutation;
@@ -142,7 +142,7 @@ Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, Ti
 
 Task<std::vector<pb::ItemResult>> NamespaceWriter::MutateItems(const Caller& caller, pb::Mutation mutation,
                                                                size_t item_count) {
-  caller.GetCredentials();
+  caller.LoadGroups();
   const auto response = co_await sessions_.Mutate(caller, std::move(mutation), GetNow() + caller.timeout);
   if (response.ok() && std::cmp_equal(response->items_size(), item_count)) {
     co_return std::vector(response->items().begin(), response->items().end());

@@ -7,7 +7,7 @@ namespace firn {
 void SessionPool::PrepareCredentials(const Caller& caller, Fid fid, uint32_t access_bits) {
   if (caller.HasLoadedGroups()) return;
   const pb::Attributes* permissions = GetCache(fid).FindPermissions(fid);
-  if (permissions == nullptr || !caller.HasAccess(*permissions, access_bits)) caller.GetCredentials();
+  if (permissions == nullptr || !caller.HasAccess(*permissions, access_bits)) caller.LoadGroups();
 }
 
 bool SessionPool::LoadGroupsIfDenied(const Caller& caller, ErrorCode code) {

@@ -40,7 +40,7 @@ std::optional<TaskStat> ParseTaskStat(std::string_view text) {
   return is_valid ? std::optional(stat) : std::nullopt;
 }
 
-std::optional<uint64_t> ParseSignalMask(std::string_view status, std::string_view field) {
+std::optional<uint64_t> ParseStatusMask(std::string_view status, std::string_view field) {
   const std::string label = fmt::format("\n{}:\t", field);
   const size_t position = status.find(label);
   if (position == std::string_view::npos) return std::nullopt;

@@ -23,8 +23,8 @@ struct TaskStat {
 // From the text of `stat`. Unset if that is incomplete.
 std::optional<TaskStat> ParseTaskStat(std::string_view text);
 
-// The signal set `field`, such as SigPnd, from the text of `status`. Unset if it is absent.
-std::optional<uint64_t> ParseSignalMask(std::string_view status, std::string_view field);
+// The bit set `field`, such as SigPnd or CapPrm, from the text of `status`. Unset if it is absent.
+std::optional<uint64_t> ParseStatusMask(std::string_view status, std::string_view field);
 
 constexpr uint64_t ToSignalBit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
 

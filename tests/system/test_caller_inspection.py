@@ -5,6 +5,7 @@ import errno
 import os
 import signal
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,8 +15,11 @@ import pytest
 from support.errors import get_errno
 from support.marks import requires_root
 from support.users import GROUP_MEMBER, OTHER_USER, OWNER, ROOT
+from support.waiting import map_in_parallel
 
 pytestmark = [requires_root, pytest.mark.xdist_group("caller_inspection")]
+
+THREAD_COUNT = 30
 
 
 @contextlib.contextmanager
@@ -30,14 +34,22 @@ def trace_opens(pid, output_path):
             tracer.stderr.read()
 
 
-def make_ordinary_calls(directory, round_count):
-    for index in range(round_count):
-        created, renamed = directory / f"left/{index}", directory / f"right/{index}"
-        created.touch(exist_ok=False)
-        created.stat()
-        created.rename(renamed)
-        renamed.stat()
-        renamed.unlink()
+def make_ordinary_calls(directory):
+    """The threads take turns, and each makes calls during more than two lifetimes of its cached groups."""
+    lock = threading.Lock()
+
+    def make_calls(name):
+        created, renamed = directory / "left" / name, directory / "right" / name
+        for _ in range(5):
+            with lock:
+                created.touch(exist_ok=False)
+                created.stat()
+                created.rename(renamed)
+                renamed.stat()
+                renamed.unlink()
+            time.sleep(0.6)
+
+    map_in_parallel(make_calls, map(str, range(THREAD_COUNT)), THREAD_COUNT)
 
 
 def test_ordinary_calls_of_a_group_member_read_only_the_groups(shared_cluster, directory, tmp_path):
@@ -49,11 +61,13 @@ def test_ordinary_calls_of_a_group_member_read_only_the_groups(shared_cluster, d
         path.chmod(0o770 if path.parent == job else 0o750)
     with trace_opens(shared_cluster.list_processes("mount")[0].pid, tmp_path / "trace"):
         start_time = time.monotonic()
-        GROUP_MEMBER.call(make_ordinary_calls, job, 200)
+        GROUP_MEMBER.call(make_ordinary_calls, job)
         duration = time.monotonic() - start_time
     opens = [line for line in (tmp_path / "trace").read_text().splitlines() if "/task/" in line]
-    # Once a second for the groups. On a busy machine, slow replies can start a check for a queue.
-    assert 1 <= len(opens) <= 2 * duration + 3, opens[:20]
+    group_read_count = sum("/status" in line for line in opens)
+    assert THREAD_COUNT <= group_read_count <= THREAD_COUNT + duration + 1
+    # On a busy machine, a thread that was idle during slow requests is checked for a wait in a queue.
+    assert len(opens) - group_read_count <= THREAD_COUNT * (duration // 3), opens[:20]
 
 
 def list_errors_around_loss_of_group(path):

@@ -37,7 +37,7 @@ std::optional<KernelRecord> ReadKernelRecord(pid_t pid) {
 
 // A large process still has the state R or D for a while after kill(2) has returned.
 bool HasPendingKill(pid_t pid) {
-  return (ParseSignalMask(ReadProcFile(pid, "status"), "ShdPnd").value_or(0) & ToSignalBit(SIGKILL)) != 0;
+  return (ParseStatusMask(ReadProcFile(pid, "status"), "ShdPnd").value_or(0) & ToSignalBit(SIGKILL)) != 0;
 }
 
 std::vector<char*> MakeArgumentVector(std::vector<std::string>& arguments) {

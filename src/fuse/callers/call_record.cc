@@ -1,26 +1,10 @@
 #include "fuse/callers/call_record.h"
 
-#include "common/permissions.h"
-#include "fuse/callers/thread_status.h"
-
 namespace firn {
-namespace {
-
-// Bounds the delay of a setgroups(2) that changes neither the uid nor the gid.
-constexpr Duration kGroupsLifetime = 1s;
-
-}  // namespace
 
 Duration CallRecord::RecordRequest(TimePoint now) {
   const TimePoint previous_time = std::exchange(request_time_, now);
   return request_count_++ == 0 ? Duration::max() : now - previous_time;
-}
-
-const std::vector<uint32_t>& CallRecord::GetGroups(uid_t uid, gid_t gid) {
-  if (GetNow() >= groups_.expiry || groups_.identity != std::pair(uid, gid)) {
-    groups_ = {{uid, gid}, GetNow() + kGroupsLifetime, ReadGroups(thread_).value_or(std::vector{kUnknownGroups})};
-  }
-  return groups_.ids;
 }
 
 void CallRecord::RecordLookup(LookupResult lookup) {

@@ -4,9 +4,9 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "client/expiring_map.h"
+#include "fuse/callers/group_cache.h"
 #include "fuse/kernel/node_table.h"
 
 namespace firn {
@@ -53,10 +53,6 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   TimePoint GetRequestTime() const { return request_time_; }
   uint64_t GetRequestCount() const { return request_count_; }
 
-  // The supplementary groups of the thread while it has `uid` and `gid`; at most 1 s old. kUnknownGroups alone if /proc
-  // does not show them. The thread must be waiting for a reply.
-  const std::vector<uint32_t>& GetGroups(uid_t uid, gid_t gid);
-
   // ---- The last two names that the thread has looked up. A result is valid until the next change of the record.
 
   void RecordLookup(LookupResult lookup);
@@ -85,6 +81,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   void EndInodeRetry() { inode_retry_end_ = {}; }
   bool MayBeInInodeRetry() const { return GetNow() < inode_retry_end_; }
 
+  GroupCache::ThreadEntry groups;
   // The last inspected lookup held an exclusive kernel lock, and no mutation has been admitted since.
   bool may_hold_exclusive_lock = false;
   // DirectoryFollower has failed the last open or chdir with ESTALE.
@@ -93,16 +90,9 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   std::optional<EntryKey> stale_lookup;
 
  private:
-  struct Groups {
-    std::pair<uid_t, gid_t> identity;
-    TimePoint expiry;
-    std::vector<uint32_t> ids;
-  };
-
   const pid_t thread_;
   uint64_t request_count_ = 0;
   TimePoint request_time_;
-  Groups groups_;
   // The kernel looks up a name twice if it has an outdated dentry, and the answers can differ.
   LookupResult last_lookup_;
   LookupResult lookup_of_previous_name_;

@@ -7,9 +7,7 @@
 #include <csignal>
 #include <cstdint>
 #include <cstdio>
-#include <iterator>
 #include <optional>
-#include <sstream>
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -95,9 +93,9 @@ bool SystemCall::LocksParent() const {
 Task<SystemCall> ReadSystemCall(pid_t thread) { return PollSystemCall(thread, /*uses_worker=*/false); }
 
 bool HasTerminationSignalInStatus(std::string_view status) {
-  const std::optional<uint64_t> thread_pending = ParseSignalMask(status, "SigPnd");
+  const std::optional<uint64_t> thread_pending = ParseStatusMask(status, "SigPnd");
   if (!thread_pending) return true;
-  const auto get_mask = [&](std::string_view field) { return ParseSignalMask(status, field).value_or(0); };
+  const auto get_mask = [&](std::string_view field) { return ParseStatusMask(status, field).value_or(0); };
   const uint64_t deliverable = (*thread_pending | get_mask("ShdPnd")) & ~get_mask("SigBlk") & ~get_mask("SigIgn");
   const uint64_t fatal = ~get_mask("SigCgt") & ~kNonFatalByDefault;
   return (deliverable & (kTerminationRequests | fatal)) != 0;
@@ -114,14 +112,6 @@ Task<std::optional<std::pair<PathArgument, PathArgument>>> ReadRenameArguments(p
   if (number != SYS_renameat && number != SYS_renameat2) co_return std::nullopt;
   co_return std::pair(PathArgument{static_cast<int>(arguments[0]), arguments[1]},
                       PathArgument{static_cast<int>(arguments[2]), arguments[3]});
-}
-
-std::optional<std::vector<uint32_t>> ReadGroups(pid_t thread) {
-  const std::string status = ReadProcFile(thread, "status");
-  const std::vector<std::string> parts = absl::StrSplit(status, "\nGroups:\t");
-  if (parts.size() != 2) return std::nullopt;
-  std::istringstream line(parts[1].substr(0, parts[1].find('\n')));
-  return std::vector<uint32_t>(std::istream_iterator<uint32_t>(line), {});
 }
 
 Task<bool> IsEnteringPath(pid_t thread) {
@@ -152,7 +142,7 @@ Task<SystemCall> ReadSystemCallOnWorker(pid_t thread) { return PollSystemCall(th
 
 Task<bool> HasPendingSignal(pid_t thread) {
   const std::string status = co_await RunBlocking([thread] { return ReadProcFile(thread, "status"); });
-  const auto get_mask = [&](std::string_view field) { return ParseSignalMask(status, field).value_or(0); };
+  const auto get_mask = [&](std::string_view field) { return ParseStatusMask(status, field).value_or(0); };
   co_return status.empty() || ((get_mask("SigPnd") | get_mask("ShdPnd")) & ~get_mask("SigBlk")) != 0;
 }
 

@@ -6,7 +6,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "common/time.h"
 #include "io/task.h"
@@ -44,9 +43,6 @@ bool HasTerminationSignal(pid_t thread);
 
 // The same from the text of /proc/PID/status.
 bool HasTerminationSignalInStatus(std::string_view status);
-
-// The supplementary groups. Unset if they are unknown.
-std::optional<std::vector<uint32_t>> ReadGroups(pid_t thread);
 
 // Whether the thread is blocked in a chdir or an open. False if that is unknown.
 Task<bool> IsEnteringPath(pid_t thread);

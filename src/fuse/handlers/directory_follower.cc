@@ -19,10 +19,14 @@ DirectoryFollower::DirectoryFollower(Client& client, NodeTable& nodes, KernelCac
     : client_(client),
       nodes_(nodes),
       mount_point_(std::move(mount_point)),
-      observer_(kernel_cache, [this](const EntryKey& name, bool /*is_own_change*/) {
-        if (checked_names_.contains(name)) has_revoked_name_.Set(true);
+      observer_(kernel_cache, [this](const EntryKey& name, bool is_own_change) {
+        if (checked_names_.contains(name) || (!is_own_change && MayNameUncheckedUse(name))) has_revoked_name_.Set(true);
       }) {
   checker_.Spawn(CheckUsedDirectories());
+}
+
+bool DirectoryFollower::MayNameUncheckedUse(const EntryKey& name) const {
+  return uses_.HasNewUse() && !nodes_.FindNodesByFid(name).empty();
 }
 
 Task<bool> DirectoryFollower::RedirectToUsedNode(Request& request, Node node) {

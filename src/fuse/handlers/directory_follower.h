@@ -40,6 +40,8 @@ class DirectoryFollower {
  private:
   static constexpr Duration kMoveTimeout = 1s;
 
+  // Whether `name`, by FID, can be at or above a directory whose use has begun since the last check.
+  bool MayNameUncheckedUse(const EntryKey& name) const;
   Task<> CheckUsedDirectories();
   // Whether the names above `node` no longer lead to it. False if that is unknown. `current_nodes` caches the results.
   Task<bool> HasMoved(Node node, absl::flat_hash_set<Node>& current_nodes);

@@ -9,11 +9,13 @@ namespace {
 constexpr Duration kOverdueSharedTimeout = 2s;
 constexpr Duration kSignalPollInterval = 100ms;
 
-Caller MakeCaller(const fuse_ctx& context, bool root_squash, CallRecord& call) {
+Caller MakeCaller(const fuse_ctx& context, SessionData& session, CallRecord& call) {
   constexpr uint32_t kNobodyId = 65534;
-  const auto load_groups = [&call, uid = context.uid, gid = context.gid] { return call.GetGroups(uid, gid); };
-  Caller caller =
-      context.uid == 0 && root_squash ? Caller(kNobodyId, kNobodyId) : Caller(context.uid, context.gid, load_groups);
+  const auto load_groups = [&session, &call, uid = context.uid, gid = context.gid] {
+    return session.groups.GetGroups(call.GetThread(), uid, gid, call.groups);
+  };
+  Caller caller = context.uid == 0 && session.root_squash ? Caller(kNobodyId, kNobodyId)
+                                                          : Caller(context.uid, context.gid, load_groups);
   caller.umask = context.umask;
   return caller;
 }
@@ -30,7 +32,7 @@ Request::Request(fuse_req_t request, const char* operation, Fid fid)
       fid_(fid),
       session_(*static_cast<SessionData*>(fuse_req_userdata(request))),
       call_(session_.calls.GetRecord(session_.can_inspect_callers ? fuse_req_ctx(request)->pid : 0)),
-      caller_(MakeCaller(*fuse_req_ctx(request), session_.root_squash, *call_)) {
+      caller_(MakeCaller(*fuse_req_ctx(request), session_, *call_)) {
   caller_.kernel_call_id = reinterpret_cast<uintptr_t>(request);
   caller_.thread_id = fuse_req_ctx(request)->pid;
 }

@@ -21,6 +21,7 @@ struct SessionData {
   bool root_squash = false;
   bool can_inspect_callers = true;  // See CheckCallerVisibility.
   CallTable calls;
+  GroupCache groups;
   LockQueueMonitor lock_queues{GetThreadAge};
 };
 

@@ -21,6 +21,7 @@ void DirectoryUses::RecordSearchAccess(pid_t thread, Node node) {
 }
 
 DirectoryUses::Use& DirectoryUses::AddUse(Node node) {
+  has_new_use_ = true;
   use_added_.NotifyAll();
   return uses_[node];
 }
@@ -33,6 +34,7 @@ Node DirectoryUses::FindOtherUsedNode(Node node) const {
 }
 
 Task<> DirectoryUses::RefreshWorkingDirectories(const std::filesystem::path& mount_point) {
+  has_new_use_ = false;
   WorkingDirectories candidates;
   for (auto& [node, use] : uses_) {
     use.has_new_thread = false;

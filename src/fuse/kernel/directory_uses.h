@@ -22,6 +22,8 @@ class DirectoryUses {
   Task<> RefreshWorkingDirectories(const std::filesystem::path& mount_point);
 
   bool IsUsed(Node node) const { return uses_.contains(node) && nodes_.Contains(node); }
+  // Since the last refresh began.
+  bool HasNewUse() const { return has_new_use_; }
   // As of the last refresh; see WorkingDirectory.
   bool IsUnhashed(Node node) const;
   // Another node of the same directory that is in use, or 0.
@@ -43,6 +45,7 @@ class DirectoryUses {
 
   const NodeTable& nodes_;
   absl::flat_hash_map<Node, Use> uses_;
+  bool has_new_use_ = false;
   Notifier use_added_;
 };
 

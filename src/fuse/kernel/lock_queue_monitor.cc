@@ -8,7 +8,7 @@ namespace {
 // With three faster requests in each call, it takes 2,000 waiting threads to reach 30 s.
 constexpr Duration kSlowRequestDuration = 5ms;
 
-// A faster request says nothing about the backlog of a shard.
+// A faster request says nothing about the backlog of a shard, and causes no inspection of callers.
 constexpr Duration kMinBacklogAge = 20ms;
 
 // The kernel wakes a waiter at once, so a lock that saw no request for this long has no queue.
@@ -16,6 +16,9 @@ constexpr Duration kDrainedAfter = 100ms;
 
 // Below this estimate of a call's wait, its thread's age is not worth reading.
 constexpr Duration kLongWait = 1s;
+
+// A call that can have waited for less is not inspected. The bound on a queue of lookups grows by as much.
+constexpr Duration kMinInspectedWait = 3s;
 
 // Rejection goes on for this long after the last overdue call, so that no thread can pass the others in between.
 constexpr Duration kRejectionDuration = kDrainedAfter;
@@ -77,8 +80,8 @@ void LockQueueMonitor::RecordBacklog(Duration age, TimePoint now) {
 
 bool LockQueueMonitor::MayHaveQueued(Duration idle_time, TimePoint now) const {
   if (now < all_locks_.rejection_end) return true;
-  const Duration max_wait = std::min(all_locks_.slow_time - all_locks_.baseline, 2 * kLongWait);
-  return idle_time >= kLongWait && max_wait - (now - all_locks_.last_slow_end) >= kLongWait;
+  const Duration max_wait = std::min(all_locks_.slow_time - all_locks_.baseline, kMinInspectedWait + kLongWait);
+  return idle_time >= kMinInspectedWait && max_wait - (now - all_locks_.last_slow_end) >= kMinInspectedWait;
 }
 
 bool LockQueueMonitor::Admit(const Call& call) {
@@ -112,7 +115,7 @@ bool LockQueueMonitor::Admit(const Call& call) {
 
 void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_failed) {
   const bool is_slow = end_time - call.start_time >= kSlowRequestDuration;
-  if (is_slow) {
+  if (end_time - call.start_time >= kMinBacklogAge) {
     all_locks_.RecordSlowRequest(call.start_time, end_time);
     RecordBacklog(end_time - call.start_time, end_time);
   }

@@ -24,6 +24,14 @@ absl::InlinedVector<Node, 1> NodeTable::FindNodes(const EntryKey& key) const {
   return nodes;
 }
 
+absl::InlinedVector<Node, 1> NodeTable::FindNodesByFid(const EntryKey& name) const {
+  absl::InlinedVector<Node, 1> nodes;
+  for (const Node parent : ListNodes(name.first)) {
+    for (const Node node : FindNodes({parent, name.second})) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 Node NodeTable::AddAlias(Fid fid) {
   Node alias = 0;
   do {

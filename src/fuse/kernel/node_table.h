@@ -51,6 +51,8 @@ class NodeTable {
   const EntryKey* FindLocation(Node node) const;
   // The nodes that a lookup of `key` can return.
   absl::InlinedVector<Node, 1> FindNodes(const EntryKey& key) const;
+  // The same under all nodes of the directory whose FID is in `name`.
+  absl::InlinedVector<Node, 1> FindNodesByFid(const EntryKey& name) const;
 
   // `fid` and its aliases.
   absl::InlinedVector<Node, 1> ListNodes(Fid fid) const;

@@ -8,7 +8,7 @@ constexpr Duration kLookupVerificationTimeout = 100ms;
 constexpr Duration kRenameVerificationTimeout = 1s;
 
 // How long the result of a verification is used if no lease covers it.
-constexpr Duration kCurrentPathLifetime = kLeaseMargin / 2;
+constexpr Duration kVerificationLifetime = kLeaseMargin / 2;
 constexpr Duration kOutdatedPathLifetime = 1s;
 
 // Covers the kernel's timeouts of the dentries below a moved directory, which become a source without a lookup.
@@ -22,10 +22,9 @@ RenameLoopGuard::RenameLoopGuard(Client& client, const NodeTable& nodes, KernelC
       }) {}
 
 void RenameLoopGuard::RecordRevocation(const EntryKey& name, bool is_own_change) {
-  for (const Node parent : nodes_.ListNodes(name.first)) {
-    if (nodes_.FindNodes({parent, name.second}).empty()) continue;
+  for (const Node node : nodes_.FindNodesByFid(name)) {
     paths_.Clear();
-    if (!is_own_change) RecordFormerAncestors(ListPathNodes(parent), kCachedSourceLifetime);
+    if (!is_own_change) RecordFormerAncestors(ListPathNodes(nodes_.FindKey(node)->first), kCachedSourceLifetime);
   }
 }
 
@@ -104,6 +103,7 @@ RenameLoopGuard::Nodes RenameLoopGuard::ListPathNodes(Node node) const {
 Task<RenameLoopGuard::Nodes> RenameLoopGuard::ListFormerAncestors(Node node, Duration timeout) {
   Nodes nodes = ListPathNodes(node);
   const TimePoint deadline = GetNow() + timeout;
+  bool has_changed = false;
   size_t index = 0;
   for (; index + 1 < nodes.size(); ++index) {
     if (!nodes_.Contains(nodes[index]) || !nodes_.Contains(nodes[index + 1]) || GetNow() >= deadline) break;
@@ -112,11 +112,13 @@ Task<RenameLoopGuard::Nodes> RenameLoopGuard::ListFormerAncestors(Node node, Dur
     Caller superuser;
     superuser.timeout = deadline - GetNow();
     const auto inode = co_await client_.LookupForTraversal(superuser, nodes_.GetFid(nodes[index + 1]), name);
-    if (!inode.ok() || inode->attributes.fid() != fid) break;
+    has_changed = inode.ok() ? inode->attributes.fid() != fid : inode.code() != pb::UNAVAILABLE;
+    if (has_changed || !inode.ok()) break;
   }
   nodes.erase(nodes.begin(), nodes.begin() + std::min(index + 1, nodes.size()));
-  paths_.Update(node) = {nodes.empty(), GetNow() + (nodes.empty() ? kCurrentPathLifetime : kOutdatedPathLifetime)};
-  RecordFormerAncestors(nodes, kMaxCallDuration);
+  paths_.Update(node) = {nodes.empty(), GetNow() + (has_changed ? kOutdatedPathLifetime : kVerificationLifetime)};
+  // A slow shard must not cause an inspection for each path walk.
+  if (has_changed) RecordFormerAncestors(nodes, kMaxCallDuration);
   co_return nodes;
 }
 

@@ -42,7 +42,8 @@ class RenameLoopGuard {
   bool MayBeFormerAncestor(const EntryKey& key);
   // `node` and those above it, without the root.
   Nodes ListPathNodes(Node node) const;
-  // Asks the shards, and records the result. A name that is not confirmed within `timeout` counts as changed.
+  // Asks the shards, and records the result. A name that is not confirmed within `timeout` counts as changed
+  // for this call only.
   Task<Nodes> ListFormerAncestors(Node node, Duration timeout);
   void RecordFormerAncestors(std::span<const Node> ancestors, Duration duration);
   Task<bool> BeginRetryOfSource(CallRecord& call, const RenamedName& name, const EntryKey& target);

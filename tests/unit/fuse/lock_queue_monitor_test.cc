@@ -116,14 +116,14 @@ TEST_F(LockQueueMonitorTest, LookupsInDifferentDirectoriesQueueOnTheRenameLock) 
     const bool is_admitted = monitor_.Admit(call);
     monitor_.RecordEnd(call, now_ += is_admitted ? 150ms : 2ms, !is_admitted);
   }
-  EXPECT_LE(now_ - start_time, 13s);
+  EXPECT_LE(now_ - start_time, 15s);
 }
 
 TEST_F(LockQueueMonitorTest, OnlyAnIdleThreadBehindSlowRequestsIsInspected) {
   RunThreads(1000, 1, 1ms, false);
   EXPECT_FALSE(monitor_.MayHaveQueued(Duration::max(), now_));
-  RunThreads(3, 1, 500ms, false);
-  EXPECT_TRUE(monitor_.MayHaveQueued(2s, now_));
+  RunThreads(8, 1, 500ms, false);
+  EXPECT_TRUE(monitor_.MayHaveQueued(4s, now_));
   EXPECT_FALSE(monitor_.MayHaveQueued(100ms, now_));
   EXPECT_FALSE(monitor_.MayHaveQueued(Duration::max(), now_ + 2s));
 }

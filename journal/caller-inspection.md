@@ -1,0 +1,65 @@
+# What the mount learns about its callers
+
+2027-01-08. A FUSE request carries a thread id, a uid and a gid. It does not say which system call it belongs to, nor the
+caller's other groups. The mount had come to ask `/proc` for both on ordinary calls: 4,000 calls by a group member below a
+directory of mode 0750 opened it 26,000 times. The rule is now that an ordinary stat, create, rename or unlink reads nothing
+there but the groups, from a cache. `test_caller_inspection.py` counts the opens.
+
+## What was removed
+
+| Mechanism | Before | Now |
+| --- | --- | --- |
+| `ReplyMonitor` | Recorded every reply with a timeout, and probed each thread that stayed silent for 25 ms | Deleted. No real mount had shown its race. The 100 ms margin stays |
+| `RenameLoopGuard` | Read the caller's system call at each lookup of any ancestor of a cached name, and below any name without a lease | One hash lookup. It asks the shards first, and the caller only if a dentry is really outdated |
+| Supplementary groups | Read for each request that they decide | `GroupCache` |
+| Tables by thread | Five on the lookup path | One `CallRecord`, found once for each request |
+| `MountContext` | Ten public components for every handler | Deleted. Each handler's constructor names what it uses |
+
+Deleting `RenameLoopGuard` was an option, but the tests of former ancestors in `test_moved_directories.py` were written for
+errors that real mounts gave. Two tables by thread remain off the path of a fast call: `LockQueueMonitor` has one for
+each lock that a slow request has held, and `FaultSuspender` one for failed restores.
+
+## The groups
+
+| Option | Outcome |
+| --- | --- |
+| `default_permissions` | Not built: it doubles the requests (`kernel-caching.md`) |
+| By uid, or from the user database | Wrong: two processes of one user can have different groups |
+| For each thread, 1 s | Built first. A single-threaded test passed. In `campaign`, each of 512 threads visits a mount about once a second, so over half of the operations still read `/proc` |
+| For each thread, 30 s | Not built: a reused thread id would get another process's groups for that long |
+| For each thread at first, and then once a second for each process. Chosen | Only a thread without `CAP_SETGID` shares, since it cannot change its groups by itself, and only if its own last read gave the same list |
+
+A second wrong guess: a verification of a path that timed out marked its ancestors as outdated for 30 s. On a busy machine that
+brought back an inspection for every path walk. Only an answer from the shard marks them now.
+
+The kernel caches no name in a directory that some user may not search, since it would skip the check. Such a component
+still costs one request, which leases answer. Caching it because an ancestor is at least as strict would be wrong for a
+process that has inherited a working directory below that ancestor.
+
+## Callers that /proc does not show
+
+A caller outside the mount's PID namespace has thread id 0. The mount took its groups for empty, so a file of mode 0604
+became readable by its group, and it allowed every open of a FIFO. With `unshare --pid` and no new `/proc` it was worse: the ids
+named other processes. The mount now checks both at its start, and treats such callers as invisible.
+
+- The groups are sent as one id that no group can have. The permission check, which the shards share, then grants only what it
+  would for any set of groups. That needed no new field in the log.
+- A FIFO or socket needs ownership, or both read and write permission.
+- Two equal renames on two mounts could both succeed, because the kernel sees one inode under both names. Without the caller's
+  system call, the first two lookups of a file that has moved get a placeholder, since one call can look a name up twice. An open
+  of a placeholder fails with `ESTALE`, and the kernel's retry gets the file. Failing the lookup itself would have used up that retry.
+
+What stays open: all invisible callers look like one thread, so a queue on a kernel lock cannot be told from one long-running
+program. Rejecting after 9 s would fail every `rm -r` on a slow network, so such queues are not bounded. `RENAME_NOREPLACE` can
+give them `EEXIST` for `ENOENT`.
+
+## RENAME_NOREPLACE
+
+The kernel looks up the source, then the target, and returns `EEXIST` without a request. If another mount made the same rename in
+between, the two names never existed at once: 36 of 1,000 races still gave that after my first fix. It answered the target's lookup
+with `ESTALE`, but after a failed revalidation the kernel only looks the name up again. The second fix let `ESTALE` reach the
+program, when the kernel's one retry had been used already. Now a target that the caller's paths identify is reported as absent,
+and the shards decide. `ESTALE` remains for a directory, and for a first attempt whose two names are equal.
+
+The caller is inspected only if its previous lookup found the same inode, or a name that lost its lease within 10 ms. That search
+also found that any retry made its names look cached for 100 ms, which cost the next rename of them its own retry.
