@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ctime>
 #include <map>
+#include <thread>
 
 #include "common/coding.h"
 #include "runtime/local_disk.h"
@@ -72,16 +73,40 @@ Task<> CallAndCheck(Network& network, Method<Bytes, Response> method, const Byte
   if constexpr (std::is_same_v<Response, Bytes>) FIRN_CHECK(response->value() == request.value());
 }
 
-void MeasureNetwork(SystemLoop& loop) {
+// The threads are asleep or busy elsewhere when a real request arrives, so the pause is longer than they poll.
+void PrintPausedLatency(SystemLoop& loop, std::string_view name, FunctionRef<Task<>()> operation) {
+  std::vector<Duration> latencies(1000);
+  for (Duration& latency : latencies) {
+    std::this_thread::sleep_for(1ms);
+    const TimePoint start = GetNow();
+    loop.RunUntilComplete(operation());
+    latency = GetNow() - start;
+  }
+  std::ranges::sort(latencies);
+  fmt::print("{:<40} p50 {:.1f} us, p99 {:.1f} us\n", name, ToMicroseconds(latencies[500]),
+             ToMicroseconds(latencies[990]));
+}
+
+void MeasureOneClient(SystemLoop& loop, size_t max_direct_client_count) {
   EchoCluster cluster;
-  const EchoServer server(cluster.GetServerOptions(1));
+  ServerOptions options = cluster.GetServerOptions(1);
+  options.max_direct_client_count = max_direct_client_count;
+  const EchoServer server(options);
   const std::unique_ptr<Network> network = cluster.CreateClientFactory().CreateNetwork();
   const Bytes small = MakeBytes(std::string(100, 'x'));
   const Bytes large = MakeBytes(std::string(kMaxChunkSize, 'x'));
   loop.RunUntilComplete(CallAndCheck(*network, kEcho, small));
   PrintLatencies("echo 100 B, 1 in flight", 1, 100, [&] { return CallAndCheck(*network, kEcho, small); });
+  PrintPausedLatency(loop, "echo 100 B, 1 ms apart", [&] { return CallAndCheck(*network, kEcho, small); });
   PrintLatencies("echo 100 B, 256 in flight", 256, 100, [&] { return CallAndCheck(*network, kEcho, small); });
   PrintLatencies("send 4 MiB, 4 in flight", 4, kMaxChunkSize, [&] { return CallAndCheck(*network, kDiscard, large); });
+}
+
+void MeasureNetwork(SystemLoop& loop) {
+  fmt::print("direct connection\n");
+  MeasureOneClient(loop, /*max_direct_client_count=*/1);
+  fmt::print("shared connection\n");
+  MeasureOneClient(loop, /*max_direct_client_count=*/0);
 }
 
 void MeasureConnections(SystemLoop& loop) {

@@ -96,8 +96,13 @@ class LaneAcceptor::SharedFlow final : public InboundFlow, private FrameSink {
 };
 
 LaneAcceptor::LaneAcceptor(const NetworkContext& context, RequestDispatcher& dispatcher, uint32_t lane,
-                           uint32_t lane_count, const std::vector<LanePipes>& pipes)
-    : context_(context), dispatcher_(dispatcher), lane_(lane), lane_count_(lane_count), io_threads_(pipes.size()) {
+                           uint32_t lane_count, const std::vector<LanePipes>& pipes, size_t max_direct_client_count)
+    : context_(context),
+      dispatcher_(dispatcher),
+      lane_(lane),
+      lane_count_(lane_count),
+      max_direct_client_count_(max_direct_client_count),
+      io_threads_(pipes.size()) {
   for (size_t index = 0; index < pipes.size(); ++index) {
     io_threads_[index].pipes = pipes[index];
     pipes[index].requests->SetConsumer(
@@ -111,7 +116,7 @@ LaneAcceptor::~LaneAcceptor() {
 
 void LaneAcceptor::AdoptConnection(std::shared_ptr<Connection> connection, const CallContext& caller) {
   if (caller.role == kClientRole) {
-    if (direct_client_count_ >= kMaxDirectClientCount) return;
+    if (direct_client_count_ >= max_direct_client_count_) return;
     ++direct_client_count_;
   }
   direct_flows_.insert(std::make_shared<DirectFlow>(*this, connection, caller));
@@ -131,7 +136,7 @@ void LaneAcceptor::HandleSharedFrame(IoThreadState& io_thread, FramePipe::Connec
 }
 
 bool LaneAcceptor::TryReserveOffer(TimePoint now) {
-  if (direct_client_count_ >= kMaxDirectClientCount || now < next_offer_time_) return false;
+  if (direct_client_count_ >= max_direct_client_count_ || now < next_offer_time_) return false;
   next_offer_time_ = now + kMinOfferInterval;
   return CanOpenConnection();
 }

@@ -18,12 +18,9 @@ namespace firn {
 // journal/transport.md. It belongs to the loop on which it is constructed.
 class LaneAcceptor {
  public:
-  // For each lane.
-  static constexpr size_t kMaxDirectClientCount = 16;
-
   // `context` and `dispatcher` must outlive the acceptor. `pipes` has an entry for each I/O thread.
   LaneAcceptor(const NetworkContext& context, RequestDispatcher& dispatcher, uint32_t lane, uint32_t lane_count,
-               const std::vector<LanePipes>& pipes);
+               const std::vector<LanePipes>& pipes, size_t max_direct_client_count);
   ~LaneAcceptor();
 
   // Answers the hello of `caller` and serves its requests, or closes the connection of a surplus client.
@@ -46,6 +43,7 @@ class LaneAcceptor {
   RequestDispatcher& dispatcher_;
   const uint32_t lane_;
   const uint32_t lane_count_;
+  const size_t max_direct_client_count_;
   std::vector<IoThreadState> io_threads_;
   size_t direct_client_count_ = 0;
   TimePoint next_offer_time_;

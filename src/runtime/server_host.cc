@@ -54,7 +54,8 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
   host->socket_ = *std::move(socket);
   host->disk_ = CreateLocalDisk(options.data_directory, options.config.store_memory_limit);
   host->environment_ = {.config = options.config, .node = node->id, .disk = host->disk_.get()};
-  host->StartThreads(GetLaneCount(options, node->role), GetIoThreadCount(options, node->role));
+  host->StartThreads(GetLaneCount(options, node->role), GetIoThreadCount(options, node->role),
+                     options.max_direct_client_count);
   host->StartListeners();
   return host;
 }
@@ -65,7 +66,7 @@ ServerHost::~ServerHost() {
   for (auto& lane : lanes_) lane.thread->RunFunction([&] { lane.object.reset(); });
 }
 
-void ServerHost::StartThreads(uint32_t lane_count, uint32_t io_thread_count) {
+void ServerHost::StartThreads(uint32_t lane_count, uint32_t io_thread_count, size_t max_direct_client_count) {
   for (uint32_t index = 0; index < io_thread_count; ++index) {
     io_threads_.emplace_back(std::make_unique<LoopThread>(fmt::format("firn-io-{}", index)));
   }
@@ -78,8 +79,8 @@ void ServerHost::StartThreads(uint32_t lane_count, uint32_t io_thread_count) {
                        std::make_shared<FramePipe>(io_threads_[io_index].thread->GetLoop())});
       pipes_by_io_thread[io_index].push_back(pipes.back());
     }
-    lane.object =
-        lane.thread->RunFunction([&] { return std::make_unique<LaneEndpoint>(context_, index, lane_count, pipes); });
+    lane.object = lane.thread->RunFunction(
+        [&] { return std::make_unique<LaneEndpoint>(context_, index, lane_count, pipes, max_direct_client_count); });
     environment_.lanes.push_back({&lane.thread->GetLoop(), &lane.object->network});
   }
   for (uint32_t index = 0; index < io_thread_count; ++index) {

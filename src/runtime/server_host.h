@@ -35,15 +35,16 @@ class ServerHost {
 
   struct LaneEndpoint {
     LaneEndpoint(const std::shared_ptr<const NetworkContext>& context, uint32_t lane, uint32_t lane_count,
-                 const std::vector<LanePipes>& pipes)
-        : network(context), acceptor(*context, network.GetDispatcher(), lane, lane_count, pipes) {}
+                 const std::vector<LanePipes>& pipes, size_t max_direct_client_count)
+        : network(context),
+          acceptor(*context, network.GetDispatcher(), lane, lane_count, pipes, max_direct_client_count) {}
 
     TcpNetwork network;
     LaneAcceptor acceptor;
   };
 
   ServerHost() = default;
-  void StartThreads(uint32_t lane_count, uint32_t io_thread_count);
+  void StartThreads(uint32_t lane_count, uint32_t io_thread_count, size_t max_direct_client_count);
   void StartListeners();
   void HandOver(std::shared_ptr<Connection> connection, const CallContext& caller);
 

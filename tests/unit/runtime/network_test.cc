@@ -191,11 +191,12 @@ TEST_F(NetworkTest, ClientHasADirectConnectionOnlyWhileItIsBusy) {
 }
 
 TEST_F(NetworkTest, DirectConnectionsOfClientsAreBounded) {
-  constexpr size_t kClientCount = 2 * LaneAcceptor::kMaxDirectClientCount;
+  const size_t direct_count = ServerOptions().max_direct_client_count;
+  const size_t client_count = 2 * direct_count;
   StartServer();
   const ClientNetworkFactory factory = cluster.CreateClientFactory();
-  const size_t expected_count = CountDescriptors() + 2 * (kClientCount + LaneAcceptor::kMaxDirectClientCount);
-  std::vector<std::unique_ptr<Network>> networks(kClientCount);
+  const size_t expected_count = CountDescriptors() + 2 * (client_count + direct_count);
+  std::vector<std::unique_ptr<Network>> networks(client_count);
   std::vector<Network*> callers;
   for (std::unique_ptr<Network>& client : networks) callers.push_back((client = factory.CreateNetwork()).get());
   for (const TimePoint end_time = GetNow() + 1s; GetNow() < end_time;)
