@@ -51,6 +51,10 @@ Two mistakes that the simulator found, in 9 of 400 and 1 of 1,000 seeds:
 - The report shared a router with the inventory. Each refused inventory call moved the router off the leader, in step with
   the report's retries, so that node never reported. The tracker has its own router.
 
+Ids that an old history would issue again: FIDs skip ahead at an acceptance, action ids carry its generation, and chunk
+ids have a random part. Session ids were log indexes, so a mount that outlived a change of disks could have been given
+another client's stored replies. They now start with 23 random bits of the latest cold start.
+
 ## How much to quarantine
 
 Quarantining every garbage verdict would keep a week of removed chunks on any data node that was down for a minute, and

@@ -136,8 +136,10 @@ SessionTable::Requester LeaderCore::GetRequester(const pb::Command& command) con
 }
 
 void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, ShardStateMachine::Outcome& outcome) {
-  if (command.has_open_session() && GetStoredSessions().GetSessions().contains(index)) {
-    sessions_.AddSession(index, GetStoredSessions().GetSessions().at(index).record);
+  if (command.has_open_session()) {
+    const auto session = GetStoredSessions().GetSessions().find(MakeSessionId(GetState(), index));
+    if (session != GetStoredSessions().GetSessions().end())
+      sessions_.AddSession(session->first, session->second.record);
   }
   if (command.has_prepare()) intent_added_.NotifyAll();
   if (command.has_close_session()) sessions_.RemoveSession(command.close_session());

@@ -1,5 +1,7 @@
 #include "meta/server/session_service.h"
 
+#include "meta/state/history.h"
+
 namespace firn::meta {
 
 Task<Result<pb::OpenSessionResponse>> SessionService::Open(const CallContext& /*context*/,
@@ -10,8 +12,9 @@ Task<Result<pb::OpenSessionResponse>> SessionService::Open(const CallContext& /*
   if (!applied.ok()) co_return applied.status();
   pb::OpenSessionResponse response;
   const SessionStore& sessions = core_.GetStoredSessions();
-  response.set_is_repeat(!sessions.GetSessions().contains(applied->index));
-  response.set_session_id(response.is_repeat() ? sessions.FindOpenedSession(request) : applied->index);
+  const uint64_t new_id = MakeSessionId(core_.GetState(), applied->index);
+  response.set_is_repeat(!sessions.GetSessions().contains(new_id));
+  response.set_session_id(response.is_repeat() ? sessions.FindOpenedSession(request) : new_id);
   if (response.session_id() == 0) co_return Status(pb::UNAVAILABLE, "the session was closed while it was opened");
   response.set_term(core_.GetTerm());
   co_return response;

@@ -12,6 +12,7 @@ namespace {
 // The lost history may have issued FIDs that no storage node has seen.
 constexpr uint64_t kSkippedFidCount = uint64_t{1} << 32;
 constexpr int kEntryIndexBits = 48;
+constexpr uint64_t kSessionPrefixMask = 0x7fff'ff00'0000'0000;
 
 void BeginBranch(ShardState& state, const pb::HistoryCommand::BeginBranch& begin) {
   pb::ShardHistory& history = *state.mutable_uncounted_header().mutable_history();
@@ -96,6 +97,10 @@ std::string DescribeConflicts(const ShardState& state, const pb::ClusterMap& map
       "is deleted meanwhile. Restart the metadata nodes on the right disks, or give those changes up with "
       "`firn accept-history`",
       state.shard(), fmt::join(names, ", "));
+}
+
+uint64_t MakeSessionId(const ShardState& state, uint64_t index) {
+  return (state.header().history().position().cold_branch() & kSessionPrefixMask) + index;
 }
 
 uint64_t GetUniqueEntryIndex(const ShardState& state) {

@@ -19,6 +19,10 @@ bool IsConflicting(const ShardState& state, uint64_t applied_index, const pb::Hi
 // Why the shard has halted, and what an operator can do.
 std::string DescribeConflicts(const ShardState& state, const pb::ClusterMap& map);
 
+// The id of the session that the entry at `index` opens. A mount can outlive a change of the metadata disks, and must
+// not find another client's session, with its stored replies, under its own id.
+uint64_t MakeSessionId(const ShardState& state, uint64_t index);
+
 // The index of the entry being applied, made distinct from the indexes of every history that an operator has given up.
 uint64_t GetUniqueEntryIndex(const ShardState& state);
 

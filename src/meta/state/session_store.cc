@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "meta/state/history.h"
+
 namespace firn::meta {
 
 void SessionStore::Reload() {
@@ -38,8 +40,9 @@ void SessionStore::Open(const pb::OpenSessionRequest& request) {
   record.set_client_id(request.client_id());
   record.set_client_name(request.client_name());
   record.set_open_request_id(request.request_id());
-  state_.Put(MakeKey(Table::kSession, state_.entry_index()), record.SerializeAsString());
-  AddRecord(state_.entry_index(), std::move(record));
+  const uint64_t session_id = MakeSessionId(state_, state_.entry_index());
+  state_.Put(MakeKey(Table::kSession, session_id), record.SerializeAsString());
+  AddRecord(session_id, std::move(record));
 }
 
 void SessionStore::Close(uint64_t session_id) {

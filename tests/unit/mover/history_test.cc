@@ -1,4 +1,6 @@
 // Metadata that is empty, old or from another history, and wall clocks that are wrong. See docs/history.md.
+#include <set>
+
 #include "admin/accept_history.h"
 #include "admin/fsck.h"
 #include "admin/status.h"
@@ -245,6 +247,20 @@ TEST_F(HistoryTest, NodeThatMissedRemovalsDeletesThemAtOnceAfterAColdStart) {
   data_nodes[0]->Start();
   world.RunFor(10s);
   EXPECT_EQ(CountStoredItems(), StoredCounts());
+}
+
+TEST_F(HistoryTest, TwoHistoriesIssueDifferentSessionIds) {
+  StartCluster();
+  const Images images = TakeImages(meta_nodes);
+  ShardRouter router(world.GetNetwork(), config);
+  std::set<uint64_t> session_ids;
+  for (int history = 0; history < 2; ++history) {
+    ReplaceMetadata(images);
+    for (int index = 0; index < 10; ++index) {
+      session_ids.insert(world.Run(router.Call(kFirstShard, methods::kOpenSession, {}, kNoDeadline))->session_id());
+    }
+  }
+  EXPECT_EQ(session_ids.size(), 20);
 }
 
 TEST_F(HistoryTest, OldClusterMapIsReplacedByTheNewestThatANodeHas) {
