@@ -44,12 +44,14 @@ leader that a current voter has elected cannot have lost anything; waiting at ea
 whenever a storage node is down. A cold leader often hands over before it can propose, so its successor counts as cold
 too if the preceding term logged no branch.
 
-Two mistakes that the simulator found, in 9 of 400 and 1 of 1,000 seeds:
+Mistakes that the simulator found, the first in 9 of 400 seeds and the others in 1 of 1,000 or 2,000:
 
 - The root was created by a proposal that now waited for the reports, and a `mkdir` overtook it. The first branch entry
   creates it.
 - The report shared a router with the inventory. Each refused inventory call moved the router off the leader, in step with
   the report's retries, so that node never reported. The tracker has its own router.
+- A root that held only directories of other shards had changed no counter, and served empty. Such a name counts now.
+- An added shard waited 2 s for frozen archive nodes, and again after each handover. It has no past, and skips the wait.
 
 Ids that an old history would issue again: FIDs skip ahead at an acceptance, action ids carry its generation, and chunk
 ids have a random part. Session ids were log indexes, so a mount that outlived a change of disks could have been given

@@ -73,14 +73,20 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       hsm::ApplyCommand(state_, command.hsm(), *result.mutable_hsm());
       break;
     case pb::Command::kHistory:
-      CreateRootDirectory(state_);  // The first entry of a new shard begins a branch.
-      ApplyHistoryCommand(state_, command.history());
+      ApplyHistory(command.history());
       break;
     case pb::Command::KIND_NOT_SET:
       AbortProcess(fmt::format("entry {} of shard {} has a command that this version does not know",
                                state_.entry_index(), state_.shard()));
   }
   return result;
+}
+
+void ShardStateMachine::ApplyHistory(const pb::HistoryCommand& command) {
+  const bool has_uncounted_past = !state_.header().has_history() && state_.header().last_fid_sequence() != 0;
+  CreateRootDirectory(state_);  // The first entry of a new shard begins a branch.
+  ApplyHistoryCommand(state_, command);
+  if (has_uncounted_past) state_.mutable_header();  // All that an earlier version has stored counts as one change.
 }
 
 pb::CommandResult ShardStateMachine::ApplyMutation(pb::MutateCommand& command) {

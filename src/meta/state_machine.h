@@ -30,6 +30,7 @@ class ShardStateMachine {
 
  private:
   pb::CommandResult ApplyCommand(pb::Command& command);
+  void ApplyHistory(const pb::HistoryCommand& command);
   pb::CommandResult ApplyMutation(pb::MutateCommand& command);
   void ApplyNewMutation(pb::MutateCommand& command, pb::CommandResult& result);
   void ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::TransactionFacts& facts,

@@ -15,9 +15,13 @@ constexpr Duration kReportTimeout = 2s;
 
 }  // namespace
 
-// A predecessor that logged no branch may have been elected in a cold start.
 HistoryService::HistoryService(LeaderCore& core, uint64_t predecessor_term) : core_(core) {
-  tasks_.Spawn(RunStart(/*is_cold=*/predecessor_term == 0 || predecessor_term != GetHistory().branch_term()));
+  // A predecessor that logged no branch may have been elected in a cold start.
+  const bool is_cold = predecessor_term == 0 || predecessor_term != GetHistory().branch_term();
+  // A shard that is being added has nothing to lose, and must not make its first calls wait for a silent node.
+  const bool is_added =
+      GetHistory().branch_term() == 0 && core.GetShardId() > core.GetRouter().GetMap().open_shard_count();
+  tasks_.Spawn(RunStart(is_cold && !is_added));
 }
 
 Task<Status> HistoryService::Execute(pb::HistoryCommand history_command) {

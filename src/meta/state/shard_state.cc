@@ -184,6 +184,8 @@ void ShardState::PutEntry(Fid parent, const pb::DirectoryEntry& entry) {
   AppendBigEndian(value, static_cast<uint8_t>(entry.type() >> kTypeShift));
   AppendBigEndian(value, entry.fid());
   Put(MakeKey(Table::kEntry, parent, entry.name()), std::move(value));
+  // No counter of this shard changes with such a name, and a root often has no others.
+  if (GetShard(entry.fid()) != shard_ && header_.has_history()) mutable_header();
   RecordEntryChange(parent, entry.name());
 }
 

@@ -130,6 +130,14 @@ TEST_F(HistoryTest, EmptyMetadataHaltsAndDeletesNothing) {
   EXPECT_TRUE(IsFsckClean());
 }
 
+TEST_F(HistoryTest, RootWithOnlyDirectoriesOfOtherShardsIsProtected) {
+  StartCluster();
+  ASSERT_TRUE(world.Run(client->CreateDirectory(caller, kRootFid, "project", 0777, kFirstShard + 1)).ok());
+  world.RunFor(5s);
+  ReplaceMetadata();
+  EXPECT_EQ(ListHaltedShards(), (std::vector<ShardId>{kFirstShard, kFirstShard + 1}));
+}
+
 TEST_F(HistoryTest, ShardDoesNotServeAfterAColdStartUntilAStorageNodeHasReported) {
   StartCluster();
   CreateMixedFiles();
