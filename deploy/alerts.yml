@@ -119,6 +119,13 @@ groups:
         annotations:
           summary: "The 99th percentile of changes on {{ $labels.instance }} is {{ $value }} s"
           runbook: runbook.md#a-dead-node
+      - alert: FirnSlowNode
+        expr: firn_meta_impaired > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} leaves leadership to its peers: {{ $labels.reason }}"
+          runbook: runbook.md#a-slow-node
       - alert: FirnSlowClient
         expr: max by (client) (firn_shard_slow_clients) > 0
         for: 2m

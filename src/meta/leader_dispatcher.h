@@ -21,8 +21,8 @@ class LeaderDispatcher {
     Target* target;
     TaskScope* term_tasks;
   };
-  // Fails with NOT_LEADER if this node does not lead `shard`.
-  using RouteFinder = std::function<Result<Route>(ShardId shard)>;
+  // Fails with NOT_LEADER if this node does not lead the shard `context.lane_key`.
+  using RouteFinder = std::function<Result<Route>(const CallContext& context)>;
 
   LeaderDispatcher(RpcServer& server, RequestForwarder& forwarder, RouteFinder find_route)
       : server_(server), forwarder_(forwarder), find_route_(std::move(find_route)) {}
@@ -32,7 +32,7 @@ class LeaderDispatcher {
   template <typename Request, typename Response, typename Handler>
   void Register(Method<Request, Response> method, Handler handler) {
     const auto dispatch = [find_route = find_route_, handler](const CallContext& context, Request& request) {
-      return Dispatch<Response>(find_route(context.lane_key), handler, context, request);
+      return Dispatch<Response>(find_route(context), handler, context, request);
     };
     server_.Register(method, dispatch);
     forwarder_.Register(method, dispatch);

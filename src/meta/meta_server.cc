@@ -3,6 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/lane_runner.h"
 #include "cluster/map_follower.h"
 #include "cluster/meta_methods.h"
@@ -37,6 +39,7 @@ class MetaServer final : public Service {
       if (!status.ok()) AbortProcess(status.ToString());
     }
     health_.emplace(environment_, *host_, [this](const meta::HealthView& view) { DistributeHealth(view); });
+    if (environment_.config.leader_balancing_delay > 0s) tasks_.Spawn(BalanceLoad());
     lanes_.front()->GetServer().Register(
         methods::kGetMetaNodeStatus,
         [this](const CallContext& /*context*/, pb::Empty& /*request*/) { return GetNodeStatus(); });
@@ -65,6 +68,30 @@ class MetaServer final : public Service {
     }
   }
 
+  Task<> BalanceLoad() {
+    meta::LoadPolicy policy;
+    while (true) {
+      co_await Sleep(meta::LoadPolicy::kInterval);
+      std::vector<meta::ShardLoad> loads;
+      for (size_t index = 0; index < lanes_.size(); ++index) {
+        std::ranges::move(co_await runner_.RunOnLane(index, TakeLaneLoads(index)), std::back_inserter(loads));
+      }
+      const auto transfer = policy.AddInterval(loads, health_->GetAvailablePeerRates());
+      health_->SetLoad(policy.GetRequestRate(), policy.IsBusy());
+      if (!transfer) continue;
+      const size_t index = transfer->shard % lanes_.size();
+      const Status status = co_await runner_.RunOnLane(index, TransferLeadership(index, *transfer));
+      spdlog::info("shard {}: transfer from this overloaded node to node {}: {}", transfer->shard, transfer->target,
+                   status.ToString());
+    }
+  }
+
+  Task<std::vector<meta::ShardLoad>> TakeLaneLoads(size_t index) { co_return lanes_[index]->TakeLoads(); }
+
+  Task<Status> TransferLeadership(size_t index, meta::LoadPolicy::Transfer transfer) {
+    co_return lanes_[index]->TransferLeadership(transfer.shard, transfer.target);
+  }
+
   Task<> FillHeartbeat(pb::Heartbeat& heartbeat) {
     Result<pb::MetaNodeStatus> status = co_await GetNodeStatus();
     heartbeat.mutable_replicas()->Swap(status->mutable_replicas());
@@ -89,6 +116,7 @@ class MetaServer final : public Service {
   LaneRunner runner_{environment_};
   std::optional<meta::HealthMonitor> health_;
   std::optional<MapFollower> follower_;
+  TaskScope tasks_;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <absl/strings/ascii.h>
 
 #include "archive/archive_methods.h"
+#include "cluster/impairment.h"
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"
 #include "data/data_methods.h"
@@ -28,6 +29,9 @@ constexpr Duration kStatusTimeout = 2s;
 constexpr auto kCounterSuffixes =
     std::to_array<std::string_view>({"_completed", "_cancelled", "_failed", "_sent", "_repaired", "_collected",
                                      "_found", "_scrubbed", "_read", "_written", "_mounts", "_releases", "_time_ns"});
+
+constexpr auto kTimeUnits =
+    std::to_array<std::pair<std::string_view, double>>({{"_ns", 1e9}, {"_us", 1e6}, {"_ms", 1e3}});
 
 std::optional<double> ReadNumber(const Message& message, const FieldDescriptor* field) {
   if (field->is_repeated()) return std::nullopt;
@@ -90,6 +94,7 @@ class Scrape {
   void AddMetaNode() {
     const auto node = WaitForResponse(StartQuery(methods::kGetMetaNodeStatus));
     if (!node) return;
+    AddHealth(node->health());
     std::map<ShardId, std::future<std::optional<pb::ShardStatus>>> queries;
     for (const pb::ReplicaStatus& replica : node->replicas()) {
       AddFields("firn_replica_", replica, MakeShardLabels(replica.shard()));
@@ -102,6 +107,14 @@ class Scrape {
       AddFields("firn_shard_", *status, MakeShardLabels(shard));
       AddFields("firn_shard_", status->counters(), MakeShardLabels(shard));
       AddSlowClients(shard, *status);
+    }
+  }
+
+  void AddHealth(const pb::NodeHealth& health) {
+    AddFields("firn_meta_", health, {});
+    for (int value = pb::IMPAIRMENT_NONE + 1; value <= pb::Impairment_MAX; ++value) {
+      AddSample("firn_meta_impaired", "1 while the node leaves leadership to its peers for this reason",
+                {{"reason", GetImpairmentName(static_cast<pb::Impairment>(value))}}, health.impairment() == value);
     }
   }
 
@@ -143,8 +156,9 @@ class Scrape {
       std::string name = prefix + field->name();
       const bool is_counter =
           std::ranges::any_of(kCounterSuffixes, [&](auto suffix) { return name.ends_with(suffix); });
-      if (name.ends_with("_ns") || name.ends_with("_ms")) {
-        *value /= name.ends_with("_ns") ? 1e9 : 1e3;
+      for (const auto& [suffix, units_per_second] : kTimeUnits) {
+        if (!name.ends_with(suffix)) continue;
+        *value /= units_per_second;
         name.replace(name.rfind('_'), name.npos, "_seconds");
       }
       AddSample(is_counter ? name + "_total" : name, field->full_name(), labels, *value);

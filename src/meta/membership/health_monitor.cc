@@ -42,6 +42,17 @@ HealthMonitor::HealthMonitor(Environment& environment, raft::Host& host, Functio
   tasks_.Spawn(RunProbes());
 }
 
+void HealthMonitor::SetLoad(double request_rate, bool is_busy) {
+  load_.set_request_rate(static_cast<uint32_t>(request_rate));
+  load_.set_is_busy(is_busy);
+}
+
+std::map<NodeId, double> HealthMonitor::GetAvailablePeerRates() const {
+  std::map<NodeId, double> rates;
+  for (const NodeId node : view_.available_peers) rates[node] = peers_.at(node).health.request_rate();
+  return rates;
+}
+
 Task<> HealthMonitor::RunProbes() {
   while (true) {
     UpdatePeerSet();
@@ -114,7 +125,7 @@ LoopDelays HealthMonitor::UpdateDelays() {
   for (const DelayWindow& window : loop_delays_) {
     if (const std::optional<Duration> mean = window.GetMean()) lane_delays.push_back(*mean);
   }
-  health_.Clear();
+  health_ = load_;
   // The lower median, so that one slow peer of two does not count against this node.
   std::ranges::sort(round_trips);
   if (!round_trips.empty()) health_.set_network_delay_us(round_trips[(round_trips.size() - 1) / 2] / 1us);
@@ -133,7 +144,7 @@ void HealthMonitor::UpdateImpairment(LoopDelays loop_delays) {
     if (peer.health.impairment() != pb::IMPAIRMENT_NONE) health_.add_slow_peers(node);
   }
   filter_.AddObservation(FindSlowResource(health_, loop_delays, reports), GetNow());
-  health_.set_impairment(filter_.GetVerdict());
+  health_.set_impairment(network_.CanAcceptClients() ? filter_.GetVerdict() : pb::IMPAIRMENT_REFUSES_CLIENTS);
 }
 
 void HealthMonitor::UpdateView() {
@@ -142,6 +153,7 @@ void HealthMonitor::UpdateView() {
     if (peer.unanswered_count >= kSilentProbeCount) view.silent_peers.insert(node);
     if (peer.report_time + kReportLifetime >= GetNow() && peer.health.impairment() == pb::IMPAIRMENT_NONE) {
       view.healthy_peers.insert(node);
+      if (!peer.health.is_busy()) view.available_peers.insert(node);
     }
   }
   if (view == view_) return;

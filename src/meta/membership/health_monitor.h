@@ -21,6 +21,9 @@ class HealthMonitor {
   HealthMonitor(Environment& environment, raft::Host& host, Function<void(const HealthView&)> publish_view);
 
   const pb::NodeHealth& GetHealth() const { return health_; }
+  // Sets what the peers are told about this node's load.
+  void SetLoad(double request_rate, bool is_busy);
+  std::map<NodeId, double> GetAvailablePeerRates() const;
 
  private:
   struct Peer {
@@ -52,6 +55,7 @@ class HealthMonitor {
   DelayWindow write_delays_;
   TimePoint last_write_time_;
   SlownessFilter filter_;
+  pb::NodeHealth load_;  // Only the fields that SetLoad sets.
   pb::NodeHealth health_;
   HealthView view_;
   LaneRunner runner_;

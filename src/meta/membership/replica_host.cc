@@ -50,6 +50,27 @@ std::vector<pb::ReplicaStatus> ReplicaHost::GetStatuses() const {
   return statuses;
 }
 
+HostedReplica* ReplicaHost::FindForRequest(const CallContext& context) {
+  const auto entry = replicas_.find(context.lane_key);
+  if (entry == replicas_.end()) return nullptr;
+  ++entry->second.load.request_count;
+  entry->second.load.queue_time += context.queue_time;
+  return entry->second.replica.get();
+}
+
+std::vector<ShardLoad> ReplicaHost::TakeLoads() {
+  std::vector<ShardLoad> loads;
+  for (auto& [group, entry] : replicas_) {
+    ShardLoad load = std::exchange(entry.load, {});
+    if (group == kMapGroup || entry.replica->GetReplica().GetLeaderHint() != environment_.node) continue;
+    load.shard = group;
+    const pb::GroupPlacement& placement = map_->groups(static_cast<int>(group));
+    if (!placement.is_changing()) load.successors.assign(placement.voters().begin(), placement.voters().end());
+    loads.push_back(std::move(load));
+  }
+  return loads;
+}
+
 std::vector<ShardId> ReplicaHost::ListGroups(const pb::ClusterMap& map, bool is_assigned) const {
   std::vector<ShardId> groups;
   for (size_t group = lane_index_; group <= GetShardCount(map); group += environment_.lanes.size()) {
@@ -128,7 +149,7 @@ bool ReplicaHost::ReconcileMembership(Entry& entry, const pb::GroupPlacement& pl
 void ReplicaHost::ReconcileLeadership(Entry& entry, const pb::GroupPlacement& placement) {
   raft::Replica& replica = entry.replica->GetReplica();
   const TimePoint now = GetNow();
-  const bool is_healthy = replica.AreAllVotersCurrent() && health_.healthy_peers.contains(placement.voters(0));
+  const bool is_healthy = replica.AreAllVotersCurrent() && health_.available_peers.contains(placement.voters(0));
   entry.healthy_since = is_healthy ? std::min(entry.healthy_since, now) : kNoDeadline;
   const Duration delay = environment_.config.leader_balancing_delay;
   if (delay == 0s || placement.is_changing() || placement.voters(0) == environment_.node) return;

@@ -8,6 +8,7 @@
 #include "cluster/cluster_map.h"
 #include "io/task_scope.h"
 #include "meta/membership/health_view.h"
+#include "meta/membership/load_policy.h"
 #include "raft/replica.h"
 
 namespace firn::meta {
@@ -44,11 +45,17 @@ class ReplicaHost {
   HostedReplica* Find(ShardId group) const;
   std::vector<pb::ReplicaStatus> GetStatuses() const;
 
+  // As Find, for a request that counts toward the load of `context.lane_key`.
+  HostedReplica* FindForRequest(const CallContext& context);
+  // The loads since the previous call, of the shards that this lane leads.
+  std::vector<ShardLoad> TakeLoads();
+
  private:
   struct Entry {
     std::unique_ptr<HostedReplica> replica;
     TimePoint healthy_since = kNoDeadline;      // It has led, with all voters current and answering, from then on.
     TimePoint transfer_deadline = kNoDeadline;  // A leader that must leave waits no longer for a cheap transfer.
+    ShardLoad load;
   };
 
   Task<Status> StartAssignedReplicas(const pb::ClusterMap& map);

@@ -42,6 +42,11 @@ void MetaLane::SetHealth(HealthView health) {
   replicas_.SetHealth(std::move(health));
 }
 
+Status MetaLane::TransferLeadership(ShardId shard, NodeId target) {
+  HostedReplica* replica = replicas_.Find(shard);
+  return replica == nullptr ? pb::NOT_LEADER : replica->GetReplica().TransferLeadership(target);
+}
+
 bool MetaLane::HasLatestMap() {
   HostedReplica* group = replicas_.Find(kMapGroup);
   return group != nullptr && group->GetReplica().HasReadLease();
@@ -49,7 +54,7 @@ bool MetaLane::HasLatestMap() {
 
 void MetaLane::RegisterMapMethods() {
   using Route = LeaderDispatcher<MapLeader>::Route;
-  LeaderDispatcher<MapLeader> dispatcher(server_, forwarder_, [this](ShardId /*group*/) -> Result<Route> {
+  LeaderDispatcher<MapLeader> dispatcher(server_, forwarder_, [this](const CallContext& /*context*/) -> Result<Route> {
     auto* group = static_cast<MapGroup*>(replicas_.Find(kMapGroup));
     if (group == nullptr) return pb::NOT_LEADER;
     const Result<MapLeader*> leader = group->GetLeader();
@@ -63,8 +68,9 @@ void MetaLane::RegisterMapMethods() {
 template <typename Component, typename Selector>
 LeaderDispatcher<Component> MetaLane::MakeDispatcher(Selector get_component) {
   using Route = typename LeaderDispatcher<Component>::Route;
-  return {server_, forwarder_, [this, get_component](ShardId id) -> Result<Route> {
-            auto* shard = id == kMapGroup ? nullptr : static_cast<Shard*>(replicas_.Find(id));
+  return {server_, forwarder_, [this, get_component](const CallContext& context) -> Result<Route> {
+            auto* shard =
+                context.lane_key == kMapGroup ? nullptr : static_cast<Shard*>(replicas_.FindForRequest(context));
             if (shard == nullptr) return pb::NOT_LEADER;
             const Result<Leader*> leader = shard->GetLeader();
             if (!leader.ok()) return leader.status();

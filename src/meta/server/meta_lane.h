@@ -16,6 +16,9 @@ class MetaLane {
   Task<Status> StartShards(SharedMap map);
   void SetMap(SharedMap map);
   void SetHealth(HealthView health);
+  std::vector<ShardLoad> TakeLoads() { return replicas_.TakeLoads(); }
+
+  Status TransferLeadership(ShardId shard, NodeId target);
 
   // True while this lane leads group 0 and has its read lease.
   bool HasLatestMap();

@@ -12,6 +12,11 @@
 
 // Each fault is a task that undoes the fault when it ends or is cancelled.
 namespace firn::sim {
+namespace {
+
+constexpr Duration kResignationBound = 10s;
+
+}  // namespace
 
 Task<bool> AreAllReplicasCurrent(Network& network, const ClusterConfig& config) {
   MapClient maps(network, config);
@@ -32,8 +37,7 @@ FaultInjector::FaultInjector(RunContext& context, Workload& workload)
     : context_(context), workload_(workload), world_(context.world), random_(world_.GetRandom()) {
   for (const NodeConfig& node : context.scenario.config.nodes) servers_.push_back(&world_.GetNode(node.id));
   supervisor_.Spawn(SuperviseServers());
-  world_.GetFabric().SetDelayFunction(
-      [this](const Message& message) { return GetStallDelay(message) + GetSlowClientDelay(message); });
+  world_.GetFabric().SetDelayFunction([this](const Message& message) { return GetMessageDelay(message); });
   context.monitor.SetMessageListener([this](const Message& message) { ObserveMessage(message); });
 }
 
@@ -43,8 +47,8 @@ void FaultInjector::Start() {
   if (profile == FaultProfile::kFrozenArchive) return faults_.Spawn(FreezeArchive());
   world_.GetFabric().GetConditions() = context_.scenario.network;
   using Self = FaultInjector;
-  std::vector<Fault> faults = {&Self::CrashServer, &Self::PauseServer, &Self::IsolateServer,
-                               &Self::ReplaceDisk, &Self::FailClient,  &Self::JumpWallClock};
+  std::vector<Fault> faults = {&Self::CrashServer, &Self::PauseServer,   &Self::IsolateServer,  &Self::ReplaceDisk,
+                               &Self::FailClient,  &Self::JumpWallClock, &Self::SlowDownServer, &Self::CutOffFromRoles};
   if (profile == FaultProfile::kUnlimited) {
     faults.insert(faults.end(), {&Self::CrashServer, &Self::CrashManyServers, &Self::PartitionNetwork,
                                  &Self::DegradeNetwork, &Self::DegradeDisk, &Self::CorruptDisk, &Self::StallMethods,
@@ -171,6 +175,50 @@ Task<> FaultInjector::IsolateServer() {
   co_await KeepBlocked({&server}, ListProcesses(), /*is_one_way=*/false);
 }
 
+Task<> FaultInjector::SlowDownServer() {
+  const Scenario& scenario = context_.scenario;
+  const bool is_only_fault = scenario.fault_profile == FaultProfile::kSingle;
+  std::vector<Slowness> kinds = {{.send_delay = 50ms},
+                                 {.send_delay = 200ms},
+                                 {.running_share = 0.1},
+                                 {.bytes_per_second = 250'000},
+                                 {.loss_probability = 0.1}};
+  if (is_only_fault) kinds.push_back({.sync_latency = 200ms});  // Otherwise DegradeDisk sets the disk's conditions.
+  const Slowness slowness = random_.Choose(kinds);
+  Process& server = ChooseServer();
+  LogFault(slowness.ToString(), server);
+  const auto position = slow_servers_.emplace(slow_servers_.end(), world_, server, slowness);
+  const absl::Cleanup undo = [&] { slow_servers_.erase(position); };
+  // The other kinds show only under more load than a scenario has.
+  const bool is_evident = slowness.send_delay > 0s || slowness.running_share < 1;
+  if (is_only_fault && is_evident && server.GetRole() == kMetaRole && scenario.mean_change_interval == 0s) {
+    co_await CheckResignation(server);
+  }
+  co_await Sleep(DrawDuration());
+}
+
+Task<> FaultInjector::CheckResignation(const Process& server) {
+  co_await Sleep(kResignationBound);
+  for (const pb::NodeReport& node :
+       co_await CollectNodeReports(world_.GetNetwork(), context_.scenario.config, {server.GetNodeId()})) {
+    for (const pb::ReplicaStatus& replica : node.meta().replicas()) {
+      if (replica.is_leader()) ReportViolation("the slow {} still leads shard {}", server.GetName(), replica.shard());
+    }
+  }
+}
+
+// The node keeps its links to its peers, and so its leaderships.
+Task<> FaultInjector::CutOffFromRoles() {
+  Process& server = ChooseServer();
+  if (server.GetRole() != kMetaRole) co_return;
+  const auto roles = random_.ChooseOneOf<uint32_t>({kClientRole, kMoverRole | kDataRole, ~uint32_t{kMetaRole}});
+  std::vector<Process*> callers = ListProcesses();
+  std::erase_if(callers, [roles](const Process* process) { return (process->GetRole() & roles) == 0; });
+  LogFault(fmt::format("no links to the roles {:#x}", roles), server);
+  const Duration min_duration = context_.scenario.fault_profile == FaultProfile::kSingle ? kRequestTimeout : 0s;
+  co_await KeepBlocked({&server}, callers, /*is_one_way=*/random_.Draw(0.3), min_duration);
+}
+
 Task<> FaultInjector::PartitionNetwork() {
   std::vector<Process*> sides[2];  // NOLINT(modernize-avoid-c-arrays)
   if (random_.Draw(0.5)) {
@@ -246,6 +294,12 @@ Task<> FaultInjector::RunStall(Stall stall) {
   const auto position = stalls_.insert(stalls_.end(), stall);
   const absl::Cleanup undo = [&] { stalls_.erase(position); };
   co_await SleepUntil(stall.end);
+}
+
+Duration FaultInjector::GetMessageDelay(const Message& message) {
+  Duration delay = GetStallDelay(message) + GetSlowClientDelay(message);
+  for (SlowProcess& server : slow_servers_) delay += server.GetDelay(message);
+  return delay;
 }
 
 Duration FaultInjector::GetStallDelay(const Message& message) {
@@ -437,7 +491,8 @@ Task<> FaultInjector::KeepPaused(Process& process, Duration duration) {
   co_await Sleep(duration);
 }
 
-Task<> FaultInjector::KeepBlocked(std::vector<Process*> sources, std::vector<Process*> targets, bool is_one_way) {
+Task<> FaultInjector::KeepBlocked(std::vector<Process*> sources, std::vector<Process*> targets, bool is_one_way,
+                                  Duration min_duration) {
   const auto update_links = [&](void (Fabric::*update)(const Process&, const Process&)) {
     for (const Process* source : sources) {
       for (const Process* target : targets) {
@@ -448,7 +503,7 @@ Task<> FaultInjector::KeepBlocked(std::vector<Process*> sources, std::vector<Pro
   };
   update_links(&Fabric::Block);
   const absl::Cleanup undo = [&] { update_links(&Fabric::Unblock); };
-  co_await Sleep(DrawDuration());
+  co_await Sleep(min_duration + DrawDuration());
   spdlog::warn("a partition heals");
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sim/cluster/workload.h"
+#include "sim/runtime/slow_process.h"
 
 namespace firn::sim {
 
@@ -60,6 +61,7 @@ class FaultInjector {
   Task<> WaitForNextFault();
   Task<> WaitForMessage();
   void ObserveMessage(const Message& message);
+  Duration GetMessageDelay(const Message& message);
   Duration GetStallDelay(const Message& message);
   Task<> WaitForRecovery();
 
@@ -67,6 +69,9 @@ class FaultInjector {
   Task<> CrashManyServers();
   Task<> PauseServer();
   Task<> IsolateServer();
+  Task<> SlowDownServer();
+  Task<> CheckResignation(const Process& server);
+  Task<> CutOffFromRoles();
   Task<> PartitionNetwork();
   Task<> DegradeNetwork();
   Task<> StallMethods();
@@ -87,7 +92,8 @@ class FaultInjector {
   Duration DrawDuration();
   Task<> KeepDown(Process& server);
   Task<> KeepPaused(Process& process, Duration duration);
-  Task<> KeepBlocked(std::vector<Process*> sources, std::vector<Process*> targets, bool is_one_way);
+  Task<> KeepBlocked(std::vector<Process*> sources, std::vector<Process*> targets, bool is_one_way,
+                     Duration min_duration = 0s);
   std::vector<Process*> ListProcesses();
   void LogFault(std::string_view fault, const Process& process);
 
@@ -102,6 +108,7 @@ class FaultInjector {
   std::set<NodeId> corrupted_meta_nodes_;
   std::set<size_t> faulty_clients_;
   std::map<const Process*, SlowClient> slow_clients_;
+  std::list<SlowProcess> slow_servers_;
   std::list<Stall> stalls_;
   std::set<MethodId> seen_methods_;
   MethodId awaited_method_ = 0;

@@ -2,6 +2,9 @@
 
 import contextlib
 import os
+import signal
+import threading
+import time
 from pathlib import Path
 
 
@@ -30,3 +33,23 @@ def send_signal(pid, signal_number):
 
 def get_resident_bytes(pid):
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+
+
+@contextlib.contextmanager
+def throttle_process(pid, stop_seconds, run_seconds):
+    """Stops and continues `pid` in a cycle for the duration of a with block."""
+    is_done = threading.Event()
+
+    def run_cycles():
+        while not is_done.wait(run_seconds):
+            send_signal(pid, signal.SIGSTOP)
+            time.sleep(stop_seconds)
+            send_signal(pid, signal.SIGCONT)
+
+    thread = threading.Thread(target=run_cycles, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_done.set()
+        thread.join()

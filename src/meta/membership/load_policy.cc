@@ -1,0 +1,61 @@
+#include "meta/membership/load_policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace firn::meta {
+namespace {
+
+// A transfer stalls its shard for up to a second, so only a lasting queue justifies one.
+constexpr Duration kOverloadQueueTime = 20ms;
+constexpr int kRequiredIntervalCount = 10;
+// After a transfer, neither node has more than this share of the source's rate. So it is never reversed at once.
+constexpr double kMaxResultingShare = 0.9;
+constexpr double kSmoothingWeight = 0.25;
+
+}  // namespace
+
+std::optional<LoadPolicy::Transfer> LoadPolicy::AddInterval(const std::vector<ShardLoad>& loads,
+                                                            const std::map<NodeId, double>& peer_rates) {
+  const std::map<ShardId, double> previous_rates = std::exchange(rates_, {});
+  bool is_overloaded = false;
+  for (const ShardLoad& load : loads) {
+    const double rate = static_cast<double>(load.request_count) / std::chrono::duration<double>(kInterval).count();
+    const auto previous = previous_rates.find(load.shard);
+    rates_[load.shard] = previous == previous_rates.end() ? rate : std::lerp(previous->second, rate, kSmoothingWeight);
+    is_overloaded |= load.queue_time > static_cast<int64_t>(load.request_count) * kOverloadQueueTime;
+  }
+  if (busy_rate_ && GetRequestRate() <= *busy_rate_ / 2) busy_rate_.reset();
+  overloaded_interval_count_ = is_overloaded ? overloaded_interval_count_ + 1 : 0;
+  if (overloaded_interval_count_ < kRequiredIntervalCount) return std::nullopt;
+
+  overloaded_interval_count_ = 0;
+  const std::optional<Transfer> transfer = ChooseTransfer(loads, peer_rates);
+  busy_rate_ = GetRequestRate() - (transfer ? rates_.at(transfer->shard) : 0);
+  return transfer;
+}
+
+double LoadPolicy::GetRequestRate() const {
+  double sum = 0;
+  for (const auto& [shard, rate] : rates_) sum += rate;
+  return sum;
+}
+
+std::optional<LoadPolicy::Transfer> LoadPolicy::ChooseTransfer(const std::vector<ShardLoad>& loads,
+                                                               const std::map<NodeId, double>& peer_rates) const {
+  const double own_rate = GetRequestRate();
+  double lowest_peak_rate = kMaxResultingShare * own_rate;
+  std::optional<Transfer> best;
+  for (const ShardLoad& load : loads) {
+    for (const auto& [peer, peer_rate] : peer_rates) {
+      const double peak_rate = std::max(own_rate - rates_.at(load.shard), peer_rate + rates_.at(load.shard));
+      if (peak_rate >= lowest_peak_rate || std::ranges::count(load.successors, peer) == 0) continue;
+      lowest_peak_rate = peak_rate;
+      best = {load.shard, peer};
+    }
+  }
+  return best;
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,63 @@
+#include "meta/membership/load_policy.h"
+
+#include <gmock/gmock.h>
+
+namespace firn::meta {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Transfer = LoadPolicy::Transfer;
+
+class LoadPolicyTest : public testing::Test {
+ protected:
+  // Applies each transfer to `rates_` and `peer_rates_`.
+  std::vector<Transfer> RunIntervals(int interval_count, Duration mean_queue_time) {
+    std::vector<Transfer> transfers;
+    for (int index = 0; index < interval_count; ++index) {
+      std::vector<ShardLoad> loads;
+      loads.reserve(rates_.size());
+      for (const auto& [shard, rate] : rates_) {
+        loads.push_back({shard, static_cast<uint64_t>(rate), rate * mean_queue_time, {2, 3}});
+      }
+      if (const std::optional<Transfer> transfer = policy_.AddInterval(loads, peer_rates_)) {
+        peer_rates_[transfer->target] += rates_.extract(transfer->shard).mapped();
+        transfers.push_back(*transfer);
+      }
+    }
+    return transfers;
+  }
+
+  LoadPolicy policy_;
+  std::map<ShardId, int> rates_ = {{1, 20'000}, {2, 15'000}, {3, 1000}};
+  std::map<NodeId, double> peer_rates_ = {{2, 12'000}, {3, 2000}, {4, 0}};
+};
+
+TEST_F(LoadPolicyTest, OverloadedNodePassesOneBusyShardToItsLeastBusyFollower) {
+  EXPECT_THAT(RunIntervals(100, 50ms), ElementsAre(Transfer{2, 3}));
+}
+
+TEST_F(LoadPolicyTest, UnevenLoadAndShortOverloadsMoveNothing) {
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_THAT(RunIntervals(9, 1s), IsEmpty());
+    EXPECT_THAT(RunIntervals(20, 5ms), IsEmpty());
+  }
+  EXPECT_FALSE(policy_.IsBusy());
+}
+
+TEST_F(LoadPolicyTest, NothingMovesIfTheFollowersAreAsBusy) {
+  peer_rates_ = {{2, 33'000}, {3, 35'000}};
+  EXPECT_THAT(RunIntervals(100, 1s), IsEmpty());
+}
+
+TEST_F(LoadPolicyTest, NodeIsBusyUntilItsRemainingLoadHasHalved) {
+  RunIntervals(10, 50ms);
+  RunIntervals(100, 0ms);
+  EXPECT_TRUE(policy_.IsBusy());
+  rates_[1] = 5000;
+  RunIntervals(20, 0ms);
+  EXPECT_FALSE(policy_.IsBusy());
+}
+
+}  // namespace
+}  // namespace firn::meta
