@@ -12,6 +12,7 @@
 #include "cli/user_names.h"
 #include "cluster/config_file.h"
 #include "cluster/fast_tier_usage.h"
+#include "cluster/impairment.h"
 #include "cluster/placement.h"
 #include "cluster/units.h"
 
@@ -97,7 +98,11 @@ Json FormatNode(const pb::NodeReport& node) {
                  {"address", node.address()},
                  {"reachable", !node.has_error()}};
   if (node.has_error()) object["error"] = node.error();
-  if (node.has_meta()) object["safe_to_restart"] = node.is_safe_to_restart();
+  if (node.has_meta()) {
+    object["safe_to_restart"] = node.is_safe_to_restart();
+    object["impairment"] = GetImpairmentName(node.meta().health().impairment());
+    object.update(FormatScalars(node.meta().health()));
+  }
   if (node.has_data()) object.update(FormatScalars(node.data()));
   if (node.has_archive()) object.update(FormatScalars(node.archive()));
   return object;
@@ -164,6 +169,16 @@ std::set<std::string> ListSlowClients(const pb::StatusReport& report) {
   return names;
 }
 
+// A very slow node may not answer the query, so its peers name it too.
+std::set<std::string> ListSlowNodes(const pb::StatusReport& report) {
+  std::set<std::string> names;
+  for (const pb::NodeReport& node : report.nodes()) {
+    if (node.meta().health().impairment() != pb::IMPAIRMENT_NONE) names.insert(node.name());
+    for (const uint32_t peer : node.meta().health().slow_peers()) names.insert(GetNodeName(report, peer));
+  }
+  return names;
+}
+
 std::string DescribeWait(const Json& wait) {
   if (wait.is_null()) return "none";
   return fmt::format("{:.1f} s: {}", wait["age_ms"].get<double>() / 1000, wait["reason"].get<std::string>());
@@ -196,6 +211,11 @@ void PrintTotals(const Json& status) {
       {"Archive", fmt::format("{} objects, {} stored, {} read, {} volume mounts", archive["objects"].dump(),
                               FormatBytes(archive["bytes_stored"]), FormatBytes(archive["bytes_read"]),
                               archive["volume_mounts"].dump())}};
+  for (const Json& node : status["nodes"]) {
+    if (std::ranges::count(status["slow_nodes"], node["name"]) == 0) continue;
+    rows.push_back({"Slow node", fmt::format("{} leaves leadership to its peers: {}", node["name"].get<std::string>(),
+                                             node.value("impairment", "no answer"))});
+  }
   for (const Json& name : status["slow_clients"]) {
     rows.push_back({"Slow client", name.get<std::string>() + " answers late, and gets no leases"});
   }
@@ -290,6 +310,7 @@ Json FormatStatusAsJson(const pb::StatusReport& report) {
                  {"fast_tier", FormatFastTier(report, counters)},
                  {"data", SumFields(report.nodes(), &pb::NodeReport::data)},
                  {"archive", FormatArchive(report, counters)},
+                 {"slow_nodes", ListSlowNodes(report)},
                  {"slow_clients", ListSlowClients(report)},
                  {"cluster_id", report.cluster_id()},
                  {"unreachable_nodes", Json::array()}};

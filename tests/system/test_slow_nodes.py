@@ -37,17 +37,23 @@ def run_checked_load(cluster):
 
 
 def assert_resigns(cluster, server, fault, impairment):
+    # An ordinary election can take its shards before the node knows that it is slow.
     def has_resigned():
-        return not cluster.get_process(server.name).leader
+        status = cluster.get_status()
+        return server.name in status["slow_nodes"] and server.name not in [s["leader"] for s in status["shards"]]
 
     with run_checked_load(cluster):
-        assert not has_resigned()
+        assert cluster.get_process(server.name).leader
         with fault:
             wait_until(has_resigned, f"{server.name} to lead no shard", RESIGNATION_TIMEOUT)
+            wait_until(lambda: not cluster.get_process(server.name).leader, "a new leader of the cluster map", 2)
             status = cluster.get_status()
             assert status["slow_nodes"] == [server.name]
             assert {node["name"]: node.get("impairment") for node in status["nodes"]}[server.name] == impairment
-            assert impairment.replace("_", " ") in cluster.run_firn("status", cluster.mounts[0]).stdout
+            assert (
+                f"{server.name} leaves leadership to its peers: {impairment}"
+                in cluster.run_firn("status", cluster.mounts[0]).stdout
+            )
 
 
 @requires_root
