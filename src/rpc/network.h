@@ -63,6 +63,12 @@ struct CallContext {
   Duration queue_time{0};  // How long this node has queued the request.
 };
 
+// Totals of one connection.
+struct SegmentCounts {
+  uint32_t sent_count = 0;
+  uint32_t lost_count = 0;  // Retransmissions that the peer did not report as duplicates.
+};
+
 // Measures the requests of one Network. It must not influence them.
 class RequestObserver {
  public:
@@ -106,6 +112,9 @@ class Network {
   // False while this node has no file descriptors for further connections, so that a new client cannot reach it. It
   // makes a few system calls, so call it periodically and not for each request.
   virtual bool CanAcceptClients() const { return true; }
+
+  // For a server's connection to `destination`; zero without one. It makes a system call.
+  virtual SegmentCounts GetSegmentCounts(Destination /*destination*/) { return {}; }
 
   // The newest cluster map that this endpoint has learned, or null. It gives the addresses of added nodes. Use it
   // through cluster/map_client.h.

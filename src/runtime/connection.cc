@@ -1,5 +1,7 @@
 #include "runtime/connection.h"
 
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -66,6 +68,13 @@ size_t Connection::GetUnreadSize() const {
   int unread_size = 0;
   ioctl(stream_.GetDescriptor(), FIONREAD, &unread_size);
   return unread_size;
+}
+
+SegmentCounts Connection::GetSegmentCounts() const {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(stream_.GetDescriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {info.tcpi_data_segs_out, info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups)};
 }
 
 void Connection::HandleEvent() {

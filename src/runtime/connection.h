@@ -48,6 +48,7 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
   // Includes the bytes that wait in the socket, because a busy loop may be seconds behind.
   uint64_t GetReceivedSize() const { return received_size_ + GetUnreadSize(); }
   size_t GetUnreadSize() const;
+  SegmentCounts GetSegmentCounts() const;
   Result<Identity> GetPeerIdentity() const { return ReadIdentity(stream_.GetPeerCertificate()); }
 
  private:

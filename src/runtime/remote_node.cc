@@ -36,6 +36,11 @@ void RemoteNode::Send(MethodId method, uint32_t lane_key, const google::protobuf
   std::ignore = Submit({FrameKind::kOneWay, method, lane_key}, message, kMaxQueuedOneWaySize);
 }
 
+SegmentCounts RemoteNode::GetSegmentCounts(uint32_t lane_key) {
+  const Connection* connection = GetDirectChannel(lane_key).GetEstablishedConnection();
+  return connection == nullptr ? SegmentCounts() : connection->GetSegmentCounts();
+}
+
 Status RemoteNode::Submit(const FrameHeader& header, const google::protobuf::MessageLite& message,
                           size_t max_queued_size) {
   const size_t size = message.ByteSizeLong();

@@ -20,6 +20,7 @@ class RemoteNode final : private Channel::Owner {
   void Call(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& request, CallOptions options,
             Network::ResponseCallback callback);
   void Send(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& message);
+  SegmentCounts GetSegmentCounts(uint32_t lane_key);
 
  private:
   struct PendingCall {

@@ -23,6 +23,9 @@ class TcpNetwork final : public Network {
   void SetHandler(MethodId method, RequestHandler handler) override;
   void YieldToBacklog(TimePoint arrival_time) override;
   bool CanAcceptClients() const override;
+  SegmentCounts GetSegmentCounts(Destination destination) override {
+    return GetRemoteNode(destination.node).GetSegmentCounts(destination.lane_key);
+  }
   void SetClusterMap(SharedMap map) override;
 
   // Runs this network's handler of `method` on an empty request, as if a client had sent it.

@@ -27,6 +27,13 @@ Task<Duration> SleepForSampleInterval() {
   co_return GetNow() - deadline;
 }
 
+// The lower one of two middle values, so that one slow peer of two does not count against this node.
+Duration GetLowerMedian(std::vector<Duration>& delays) {
+  const auto middle = delays.begin() + (std::ssize(delays) - 1) / 2;
+  std::ranges::nth_element(delays, middle);
+  return *middle;
+}
+
 }  // namespace
 
 HealthMonitor::HealthMonitor(Environment& environment, raft::Host& host, Function<void(const HealthView&)> publish_view)
@@ -117,18 +124,20 @@ void HealthMonitor::SampleDiskDelay() {
 
 LoopDelays HealthMonitor::UpdateDelays() {
   std::vector<Duration> round_trips;
+  std::vector<Duration> loss_delays;
   for (auto& [node, peer] : peers_) {
     if (peer.report_time + kReportLifetime < GetNow()) peer.round_trips.Clear();
     if (const std::optional<Duration> mean = peer.round_trips.GetMean()) round_trips.push_back(*mean);
+    peer.losses.AddSample(network_.GetSegmentCounts({node, 0}));
+    if (const std::optional<Duration> mean = peer.losses.GetMeanDelay()) loss_delays.push_back(*mean);
   }
   std::vector<Duration> lane_delays;
   for (const DelayWindow& window : loop_delays_) {
     if (const std::optional<Duration> mean = window.GetMean()) lane_delays.push_back(*mean);
   }
   health_ = load_;
-  // The lower median, so that one slow peer of two does not count against this node.
-  std::ranges::sort(round_trips);
-  if (!round_trips.empty()) health_.set_network_delay_us(round_trips[(round_trips.size() - 1) / 2] / 1us);
+  if (!round_trips.empty()) health_.set_network_delay_us(GetLowerMedian(round_trips) / 1us);
+  if (!loss_delays.empty()) health_.set_loss_delay_us(GetLowerMedian(loss_delays) / 1us);
   if (const std::optional<Duration> median = write_delays_.GetMedian()) health_.set_disk_delay_us(*median / 1us);
   if (lane_delays.empty()) return {};
   // Load delays the loops of busy shards, whereas a lack of CPU time delays all of them.

@@ -28,6 +28,7 @@ class HealthMonitor {
  private:
   struct Peer {
     DelayWindow round_trips;
+    LossWindow losses;
     pb::NodeHealth health;
     TimePoint report_time = TimePoint::min();
     int unanswered_count = 0;  // The probes that were sent since its last report.

@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMinSampleCount = 5;
 constexpr Duration kMaxSample = 250ms;
+constexpr uint32_t kMinSegmentCount = 25;
+constexpr Duration kRetransmissionTimeout = 200ms;  // The lowest of Linux.
 
 // A delay is slow above kSlowFactor times that of the peers, plus a margin that is too small to be worth a transfer.
 constexpr int kSlowFactor = 4;
@@ -61,6 +63,18 @@ std::optional<Duration> DelayWindow::GetMedian() const {
   return GetUpperMedian<Duration>({samples_.begin(), samples_.end()});
 }
 
+void LossWindow::AddSample(SegmentCounts counts) {
+  if (!samples_.empty() && counts.sent_count < samples_.back().sent_count) samples_.clear();  // A new connection.
+  samples_.push_back(counts);
+}
+
+std::optional<Duration> LossWindow::GetMeanDelay() const {
+  const uint32_t sent_count = samples_.empty() ? 0 : samples_.back().sent_count - samples_.front().sent_count;
+  if (sent_count < kMinSegmentCount) return std::nullopt;
+  const int64_t lost_count = int64_t{samples_.back().lost_count} - samples_.front().lost_count;
+  return kRetransmissionTimeout * std::max<int64_t>(lost_count, 0) / sent_count;
+}
+
 pb::Impairment FindSlowResource(const pb::NodeHealth& own, LoopDelays loop_delays,
                                 const std::vector<const pb::NodeHealth*>& peers) {
   using Health = pb::NodeHealth;
@@ -69,6 +83,7 @@ pb::Impairment FindSlowResource(const pb::NodeHealth& own, LoopDelays loop_delay
        {Metric{pb::IMPAIRMENT_SLOW_CPU, &Health::has_cpu_delay_us, &Health::cpu_delay_us, kCpuMargin},
         Metric{pb::IMPAIRMENT_SLOW_NETWORK, &Health::has_network_delay_us, &Health::network_delay_us,
                kNetworkMargin + kSlowFactor * loop_delays.first_lane},
+        Metric{pb::IMPAIRMENT_SLOW_NETWORK, &Health::has_loss_delay_us, &Health::loss_delay_us, kNetworkMargin},
         Metric{pb::IMPAIRMENT_SLOW_DISK, &Health::has_disk_delay_us, &Health::disk_delay_us,
                kDiskMargin + kSlowFactor * loop_delays.maximum}}) {
     if (IsSlow(metric, own, peers)) return metric.impairment;

@@ -7,9 +7,12 @@
 
 #include "common/time.h"
 #include "proto/meta_admin.pb.h"
+#include "rpc/network.h"
 
 // Decides from measured delays whether a node is slow. Does no I/O. See docs/replication.md.
 namespace firn::meta {
+
+inline constexpr size_t kWindowCapacity = 30;
 
 // The latest samples of one delay. Each is clipped, so that one stall does not look like lasting slowness. The
 // statistics are unset while there are too few samples.
@@ -21,9 +24,19 @@ class DelayWindow {
   std::optional<Duration> GetMedian() const;
 
  private:
-  static constexpr size_t kCapacity = 30;
+  boost::circular_buffer<Duration> samples_{kWindowCapacity};
+};
 
-  boost::circular_buffer<Duration> samples_{kCapacity};
+// The latest totals of one connection. A busy connection repairs a loss at once, so its round trips do not show the
+// timeouts that the same loss rate causes on the clients' connections.
+class LossWindow {
+ public:
+  void AddSample(SegmentCounts counts);
+  // What losses add to the mean delay of a lone segment. Unset while there are too few segments.
+  std::optional<Duration> GetMeanDelay() const;
+
+ private:
+  boost::circular_buffer<SegmentCounts> samples_{kWindowCapacity};
 };
 
 // How late timers fire on a node's event loops. Load causes these delays, and they are part of its other delays.

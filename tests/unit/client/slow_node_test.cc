@@ -158,6 +158,19 @@ INSTANTIATE_TEST_SUITE_P(Kinds, SlownessKindTest,
                                          SlowCase{"Cpu", {.running_share = 0.1}, pb::IMPAIRMENT_SLOW_CPU}),
                          [](const auto& info) { return info.param.name; });
 
+TEST_F(SlowNodeTest, NodeThatCannotAcceptClientsDoesNotLead) {
+  world_.GetNode(kFaultyNode).GetNetwork().SetCanAcceptClients(false);
+  world_.RunFor(1s);
+  EXPECT_THAT(ListLedGroups(kFaultyNode), IsEmpty());
+  ExpectImpairment(pb::IMPAIRMENT_REFUSES_CLIENTS);
+  const uint64_t term = ListTerms().at(kFirstShard);
+  world_.RunFor(30s);
+  EXPECT_EQ(ListTerms().at(kFirstShard), term);
+  world_.GetNode(kFaultyNode).GetNetwork().SetCanAcceptClients(true);
+  world_.RunFor(30s);
+  EXPECT_THAT(ListLedGroups(kFaultyNode), testing::ElementsAre(kMapGroup, kFirstShard));
+}
+
 TEST_F(SlowNodeTest, SlowNodeLeadsIfNoOtherCan) {
   SlowDown(kFaultyNode, {.running_share = 0.1});
   world_.RunFor(kResignationBound);

@@ -30,6 +30,21 @@ TEST(SlownessTest, NodeMustBeSlowerThanMostOfItsPeers) {
   EXPECT_EQ(FindSlowResource(slow, {}, {&fast, &fast, &slow}), pb::IMPAIRMENT_SLOW_DISK);
 }
 
+TEST(SlownessTest, LossesCountWhateverTheRoundTripsAndTheLoad) {
+  LossWindow window;
+  window.AddSample({.sent_count = 5000, .lost_count = 0});
+  window.AddSample({.sent_count = 10, .lost_count = 5});  // Of a new connection.
+  EXPECT_EQ(window.GetMeanDelay(), std::nullopt);
+  window.AddSample({.sent_count = 110, .lost_count = 15});
+  ASSERT_EQ(window.GetMeanDelay(), 20ms);
+
+  pb::NodeHealth peer;
+  peer.set_loss_delay_us(0);
+  pb::NodeHealth own;
+  own.set_loss_delay_us(20'000);
+  EXPECT_EQ(FindSlowResource(own, {.first_lane = 15ms}, {&peer, &peer}), pb::IMPAIRMENT_SLOW_NETWORK);
+}
+
 // As with a narrow link, or with an overload that is taken for slowness.
 TEST(SlownessTest, NodeThatIsSlowOnlyWhileItLeadsRelapsesEverMoreRarely) {
   SlownessFilter filter;
