@@ -24,15 +24,17 @@ bool has_intercepted_abort = false;
 // NOLINTNEXTLINE(bugprone-reserved-identifier)
 extern "C" __attribute__((used)) int __lsan_is_turned_off() { return has_intercepted_abort ? 1 : 0; }
 
+// The drift counts from kStartTime. From time 0, a slow clock could start below 0, which no real monotonic clock does,
+// and TimePoint() would no longer be in the past.
 TimePoint ProcessClock::ToLocal(TimePoint true_time) const {
-  const auto error = static_cast<int64_t>((__int128{true_time.time_since_epoch().count()} * drift) >> kDriftBits);
+  const auto error = static_cast<int64_t>((__int128{(true_time - kStartTime).count()} * drift) >> kDriftBits);
   return true_time + monotonic_offset + Duration(error);
 }
 
 TimePoint ProcessClock::ToTrue(TimePoint local_time) const {
   if (drift == 0) return local_time - monotonic_offset;
-  const __int128 scaled = __int128{(local_time - monotonic_offset).time_since_epoch().count()} * (1 << kDriftBits);
-  TimePoint true_time{Duration(static_cast<int64_t>(scaled / ((1 << kDriftBits) + drift)))};
+  const __int128 scaled = __int128{(local_time - monotonic_offset - kStartTime).count()} * (1 << kDriftBits);
+  TimePoint true_time = kStartTime + Duration(static_cast<int64_t>(scaled / ((1 << kDriftBits) + drift)));
   while (ToLocal(true_time) < local_time) true_time += 1ns;
   return true_time;
 }
