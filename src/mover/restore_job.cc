@@ -11,6 +11,8 @@ namespace {
 
 // The drive's queue holds one to two windows. That covers a round of claims, and bounds a blocked reader's wait.
 constexpr Duration kWindowDuration = 200ms;
+// In full seeks. A detour takes two at most, and two thirds of one on average for a single reader.
+constexpr int kDetourIntervalFactor = 4;
 constexpr size_t kMaxQueuedCopies = 1024;
 constexpr Duration kCancellationCheckInterval = 250ms;
 
@@ -22,7 +24,7 @@ class RestoreJob {
         control_(control),
         window_size_(GetTransferSize(context.config, kWindowDuration)),
         sweep_(context.claims, GetShardCount(context.router.GetMap()), control.assignment.restore_volume(),
-               window_size_) {}
+               window_size_, kDetourIntervalFactor * context.config.archive_full_seek_time) {}
 
   Task<Status> Run() {
     // Even a job that is preempted at once takes its volume's blocked readers.
@@ -31,6 +33,7 @@ class RestoreJob {
     FIRN_CO_RETURN_IF_ERROR(co_await OpenReader());
     EnqueueClaims(std::move(first_claims));
     while (read_status_.ok()) {
+      if (control_.IsDraining()) EnqueueClaims(sweep_.TakeReaderClaims());
       const bool has_live_claims = SkipEndedClaims();
       const bool can_claim = !control_.IsDraining() && (!is_mounted_ || !sweep_.IsFinished());
       if (!can_claim && !has_live_claims) break;
@@ -51,6 +54,7 @@ class RestoreJob {
   };
 
   void EnqueueClaims(std::vector<std::unique_ptr<ActiveClaim>> claims) {
+    if (claims.empty()) return;
     if (!reader_) {
       for (const auto& claim : claims) RejectCopy(*claim);
       return;

@@ -12,8 +12,9 @@ constexpr Duration kIdleShardInterval = 50ms;
 
 }  // namespace
 
-VolumeSweep::VolumeSweep(ClaimTracker& tracker, uint32_t shard_count, uint64_t volume, uint64_t window_size)
-    : tracker_(tracker), volume_(volume), window_size_(window_size) {
+VolumeSweep::VolumeSweep(ClaimTracker& tracker, uint32_t shard_count, uint64_t volume, uint64_t window_size,
+                         Duration detour_interval)
+    : tracker_(tracker), volume_(volume), window_size_(window_size), detour_interval_(detour_interval) {
   for (ShardId shard = kFirstShard; shard < kFirstShard + shard_count; ++shard) cursors_.try_emplace(shard);
 }
 
@@ -28,13 +29,25 @@ Task<std::vector<std::unique_ptr<ActiveClaim>>> VolumeSweep::ClaimNext() {
     if (batch) BufferBatch(cursor, std::move(*batch));
   }
 
-  const std::pair last_key(true, GetFrontier());
   std::vector<std::unique_ptr<ActiveClaim>> claims;
-  while (!buffer_.empty() && buffer_.begin()->first <= last_key) {
-    claims.push_back(std::move(buffer_.extract(buffer_.begin()).mapped()));
+  const bool is_idle = !claims_bulk_restores_ || GetFrontier() == kEndOfVolume;
+  if (is_idle || GetNow() >= next_detour_time_) claims = TakeReaderClaims();
+  if (!claims.empty() && !is_idle) next_detour_time_ = GetNow() + detour_interval_;
+  TakeClaims(bulk_buffer_, GetFrontier(), claims);
+  co_return claims;
+}
+
+std::vector<std::unique_ptr<ActiveClaim>> VolumeSweep::TakeReaderClaims() {
+  std::vector<std::unique_ptr<ActiveClaim>> claims;
+  TakeClaims(reader_buffer_, kEndOfVolume, claims);
+  return claims;
+}
+
+void VolumeSweep::TakeClaims(Buffer& buffer, uint64_t last_offset, std::vector<std::unique_ptr<ActiveClaim>>& claims) {
+  while (!buffer.empty() && buffer.begin()->first <= last_offset) {
+    claims.push_back(std::move(buffer.extract(buffer.begin()).mapped()));
     --cursors_.at(GetShard(claims.back()->message().attempt().fid())).buffered_count;
   }
-  co_return claims;
 }
 
 void VolumeSweep::StartBulkClaims() {
@@ -64,10 +77,10 @@ int VolumeSweep::StartCalls() {
   const TimePoint now = GetNow();
   for (auto& [shard, cursor] : cursors_) {
     // New requests can put a shard's next offset below its buffered claims. They leave only when the frontier moves.
-    const bool has_room = cursor.buffered_count < kMaxClaimsPerCall || cursor.next_offset == request.begin_offset();
-    const bool has_work = has_room && cursor.next_offset < request.end_offset();
+    const bool has_capacity = cursor.buffered_count < kMaxClaimsPerCall || cursor.next_offset == request.begin_offset();
+    const bool has_work = has_capacity && cursor.next_offset < request.end_offset();
     if (cursor.pending_call || (!has_work && now - cursor.request_time < kIdleShardInterval)) continue;
-    request.set_max_count(has_room && claims_bulk_restores_ ? kMaxClaimsPerCall : 0);
+    request.set_max_count(has_capacity && claims_bulk_restores_ ? kMaxClaimsPerCall : 0);
     cursor.request_time = now;
     cursor.pending_call = tracker_.ClaimRestores(shard, request);
     ++call_count;
@@ -82,8 +95,8 @@ void VolumeSweep::BufferBatch(ShardCursor& cursor, ClaimBatch batch) {
     const pb::ArchiveLocation* location = FindLocation(*claim);
     if (location == nullptr) continue;
     ++cursor.buffered_count;
-    const std::pair key(!claim->message().restore().has_blocked_reader(), location->offset());
-    buffer_.emplace(key, std::move(claim));
+    Buffer& buffer = claim->message().restore().has_blocked_reader() ? reader_buffer_ : bulk_buffer_;
+    buffer.emplace(location->offset(), std::move(claim));
   }
 }
 

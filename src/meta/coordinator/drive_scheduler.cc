@@ -15,6 +15,9 @@ constexpr Duration kMinPolicyTime = 500ms;
 constexpr int kRestoreStarvationFactor = 4;
 constexpr int kArchiveStarvationFactor = 12;
 constexpr int kProtectionFactor = 3;
+// An assignment for blocked readers may cost its own mount and a later one for the work that it has preempted. Counting
+// it toward the readers' share for that long, plus a seek, bounds the drive time that is lost to them.
+constexpr int kReaderShareFactor = 2;
 constexpr int kMountedVolumeBonusFactor = 10;
 
 // Costs of taking a drive. A free drive costs minus the number of free drives of its node.
@@ -31,7 +34,10 @@ int GetCount(const Map& counts, const typename Map::key_type& key) {
 }  // namespace
 
 DriveScheduler::DriveScheduler(const ClusterConfig& config)
-    : mount_latency_(config.archive_mount_latency), bandwidth_(config.archive_bandwidth) {
+    : mount_latency_(config.archive_mount_latency),
+      full_seek_time_(config.archive_full_seek_time),
+      bandwidth_(config.archive_bandwidth),
+      reader_drive_percent_(config.reader_drive_percent) {
   for (NodeId node : GetNodesWithRole(config, kArchiveRole)) {
     nodes_[node].drive_count = static_cast<int>(GetDriveCount(config, node));
   }
@@ -104,17 +110,12 @@ void DriveScheduler::Schedule(TimePoint now, uint64_t& next_id) {
   if (movers_.empty()) return;
 
   // Each choice changes the ranks and shares of the others, so each round searches again.
-  using Order = std::tuple<Rank, int /*drives of the flow*/, int64_t /*negated urgency*/>;
   while (true) {
     std::optional<std::pair<Order, pb::Assignment>> best;
     for (const Candidate& candidate : candidates) {
       const std::optional<Rank> rank = GetRank(candidate, usage, now);
       if (!rank) continue;
-      const bool is_mounted =
-          std::ranges::any_of(candidate.demand->volumes(), [this](auto& v) { return IsMounted(v); });
-      const Duration age = candidate.age + (is_mounted ? kMountedVolumeBonusFactor * mount_latency_ : 0s);
-      const int64_t urgency = *rank == Rank::kExtraDrive ? static_cast<int64_t>(candidate.byte_count) : age.count();
-      const Order order{*rank, GetCount(usage.flow_drives, GetFlow(candidate)), -urgency};
+      const Order order = GetOrder(candidate, *rank, usage);
       if (best && best->first <= order) continue;
       if (auto assignment = ChooseDrives(candidate, *rank, usage, now)) best.emplace(order, std::move(*assignment));
     }
@@ -176,6 +177,7 @@ DriveScheduler::Usage DriveScheduler::MeasureUsage(TimePoint now) const {
     } else {
       usage.ending_targets.insert(GetTarget(assignment.message));
     }
+    if (now < assignment.reader_share_end) usage.reader_uids.insert(assignment.message.uid());
     usage.has_protected_assignment |= GetRank(assignment, now) == Rank::kStarved;
   }
   return usage;
@@ -198,6 +200,15 @@ std::vector<DriveScheduler::Candidate> DriveScheduler::MergeDemands(TimePoint no
       candidate.max_action_size = std::max(candidate.max_action_size, demand.max_action_size());
       candidate.age = std::max(candidate.age, std::chrono::milliseconds(demand.age_ms()) + (now - report.time));
     }
+  }
+  std::set<uint64_t> bulk_volumes;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.demand->has_blocked_reader()) continue;
+    for (const pb::Volume& volume : candidate.demand->volumes()) bulk_volumes.insert(volume.id());
+  }
+  for (Candidate& candidate : candidates) {
+    candidate.has_bulk_restores = std::ranges::any_of(candidate.demand->volumes(),
+                                                      [&](auto& volume) { return bulk_volumes.contains(volume.id()); });
   }
   return candidates;
 }
@@ -229,13 +240,35 @@ std::optional<DriveScheduler::Rank> DriveScheduler::GetRank(const Candidate& can
                                                  : remaining_time > policy_time && candidate.age >= kMinPolicyTime;
     return is_worth_a_drive ? std::optional(Rank::kExtraDrive) : std::nullopt;
   }
-  if (candidate.demand->has_blocked_reader()) return Rank::kBlockedReader;
+  if (candidate.demand->has_blocked_reader()) return IsReaderShareFull(usage) ? Rank::kRestore : Rank::kBlockedReader;
   const bool is_archive = candidate.archive_shard != 0;
   const Duration starvation_time = policy_time * (is_archive ? kArchiveStarvationFactor : kRestoreStarvationFactor);
   if (!usage.has_protected_assignment && now - waiting_flows_.at(GetFlow(candidate)) > starvation_time) {
     return Rank::kStarved;
   }
   return is_archive ? Rank::kArchive : Rank::kRestore;
+}
+
+bool DriveScheduler::IsReaderShareFull(const Usage& usage) const {
+  size_t drive_count = 0;
+  for (const auto& [id, node] : nodes_) drive_count += node.is_reachable ? node.drive_count : 0;
+  // A share of at least two drives keeps a single reader from waiting for the end of its own previous assignment's
+  // share.
+  const size_t share = std::max((drive_count * reader_drive_percent_ + 99) / 100, std::min<size_t>(2, drive_count / 2));
+  return reader_drive_percent_ < 100 && usage.reader_uids.size() >= share;
+}
+
+DriveScheduler::Order DriveScheduler::GetOrder(const Candidate& candidate, Rank rank, const Usage& usage) const {
+  // A user's bulk restores must not hold back the same user's readers.
+  if (rank == Rank::kBlockedReader) {
+    return {rank, usage.reader_uids.count(candidate.demand->uid()), false, -candidate.age.count()};
+  }
+  const bool is_mounted =
+      std::ranges::any_of(candidate.demand->volumes(), [this](auto& volume) { return IsMounted(volume); });
+  const Duration age = candidate.age + (is_mounted ? kMountedVolumeBonusFactor * mount_latency_ : 0s);
+  const int64_t urgency = rank == Rank::kExtraDrive ? static_cast<int64_t>(candidate.byte_count) : age.count();
+  const bool serves_both = candidate.demand->has_blocked_reader() && candidate.has_bulk_restores;
+  return {rank, GetCount(usage.flow_drives, GetFlow(candidate)), !serves_both, -urgency};
 }
 
 std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& candidate, Rank rank, const Usage& usage,
@@ -260,16 +293,18 @@ std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& cand
 std::optional<pb::Volume> DriveScheduler::ChooseVolume(const Candidate& candidate, Rank rank, const Usage& usage,
                                                        TimePoint now) const {
   std::optional<pb::Volume> best;
-  int best_cost = 0;
+  std::pair<int /*cost*/, uint64_t /*id of the preempted assignment*/> best_key;
   for (const pb::Volume& volume : candidate.demand->volumes()) {
     const Target target{volume.id(), 0, 0};
     if (GetCount(usage.target_drives, target) > 0 || usage.ending_targets.contains(target)) continue;
     std::optional<int> cost = GetDriveCost(volume.node(), rank, usage, now);
     if (!cost) continue;
     if (*cost < 0 && IsMounted(volume)) *cost += kMountedVolumeCost;
-    if (best && best_cost <= *cost) continue;
+    const std::pair key(*cost,
+                        *cost == kPreemptionCost ? FindPreemptionVictim(volume.node(), rank, now).value_or(0) : 0);
+    if (best && best_key <= key) continue;
     best = volume;
-    best_cost = *cost;
+    best_key = key;
   }
   return best;
 }
@@ -319,6 +354,7 @@ bool DriveScheduler::AcquireDrives(const pb::Assignment& assignment, Rank rank, 
     can_start &= usage.held_drives[node]++ < drive_count;
   }
   Commit(assignment, +1, usage);
+  if (rank == Rank::kBlockedReader) usage.reader_uids.insert(assignment.uid());
   usage.has_protected_assignment |= rank == Rank::kStarved;
   return can_start;
 }
@@ -333,6 +369,9 @@ void DriveScheduler::Start(pb::Assignment message, Rank rank, TimePoint now) {
   const Rank regular_rank = message.has_archive_shard() ? Rank::kArchive : Rank::kRestore;
   Assignment& assignment = assignments_[message.id()];
   assignment = {std::move(message), least_busy->first, std::max(rank, regular_rank)};
+  if (rank == Rank::kBlockedReader) {
+    assignment.reader_share_end = now + kReaderShareFactor * (mount_latency_ + kMinPolicyTime) + full_seek_time_;
+  }
   if (rank == Rank::kStarved) assignment.protection_end = now + kProtectionFactor * (mount_latency_ + kMinPolicyTime);
 }
 

@@ -50,7 +50,8 @@ class DriveScheduler {
     pb::Assignment message;
     NodeId mover = 0;
     Rank rank = Rank::kRestore;
-    TimePoint protection_end;  // Until then it has the rank kStarved.
+    TimePoint protection_end;    // Until then it has the rank kStarved.
+    TimePoint reader_share_end;  // Until then it counts toward the readers' share of the drives.
   };
   struct Report {
     pb::DemandReport message;
@@ -76,7 +77,10 @@ class DriveScheduler {
     uint64_t byte_count = 0;
     uint64_t max_action_size = 0;
     Duration age = 0s;
+    bool has_bulk_restores = false;  // For blocked readers: a sweep of their volume would go on with other work.
   };
+  // The lowest goes first.
+  using Order = std::tuple<Rank, int /*drives of the user*/, bool /*serves no reader*/, int64_t /*negated urgency*/>;
   // The assignments, and the work that waits for a draining one, during one call of Schedule.
   struct Usage {
     std::map<NodeId, int> held_drives;       // By any assignment.
@@ -84,6 +88,7 @@ class DriveScheduler {
     std::map<Target, int> target_drives;
     std::set<Target> ending_targets;
     std::map<Flow, int> flow_drives;
+    std::multiset<uint32_t> reader_uids;  // One for each drive of the readers' share.
     bool has_protected_assignment = false;
   };
 
@@ -99,6 +104,8 @@ class DriveScheduler {
   std::vector<Candidate> MergeDemands(TimePoint now) const;
   void UpdateWaitingFlows(const std::vector<Candidate>& candidates, const Usage& usage, TimePoint now);
   std::optional<Rank> GetRank(const Candidate& candidate, const Usage& usage, TimePoint now) const;
+  bool IsReaderShareFull(const Usage& usage) const;
+  Order GetOrder(const Candidate& candidate, Rank rank, const Usage& usage) const;
   std::optional<pb::Assignment> ChooseDrives(const Candidate& candidate, Rank rank, const Usage& usage,
                                              TimePoint now) const;
   std::optional<pb::Volume> ChooseVolume(const Candidate& candidate, Rank rank, const Usage& usage,
@@ -110,7 +117,9 @@ class DriveScheduler {
   void Start(pb::Assignment message, Rank rank, TimePoint now);
 
   const Duration mount_latency_;
+  const Duration full_seek_time_;
   const uint64_t bandwidth_;
+  const uint32_t reader_drive_percent_;
   std::map<NodeId, Node> nodes_;
   std::map<ShardId, Report> reports_;
   std::map<NodeId, Mover> movers_;

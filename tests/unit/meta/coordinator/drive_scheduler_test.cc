@@ -104,6 +104,23 @@ TEST_F(DriveSchedulerTest, BlockedReaderPreemptsExactlyOneDrive) {
   EXPECT_EQ(ListVolumes().count(50), 1);
 }
 
+TEST_F(DriveSchedulerTest, BlockedReadersPreemptOnlyTheirShareAndUsersTakeTurns) {
+  OccupyAllDrives();
+  for (uint64_t volume = 50; volume < 55; ++volume) {
+    pb::Demand& demand = AddRestores(volume, volume < 54 ? 1000 : 2000);
+    demand.set_has_blocked_reader(true);
+    demand.set_age_ms(100 - volume);
+  }
+  Schedule();
+  EXPECT_EQ(EndAssignments(pb::ASSIGNMENT_DRAINING), 2);
+  EXPECT_THAT(ListVolumes(), testing::IsSupersetOf({50, 54}));
+  EXPECT_EQ(EndAssignments(pb::ASSIGNMENT_DRAINING), 0);
+  now += 7s;
+  Schedule();
+  EXPECT_EQ(EndAssignments(pb::ASSIGNMENT_DRAINING), 2);
+  EXPECT_THAT(ListVolumes(), testing::IsSupersetOf({51, 52}));
+}
+
 TEST_F(DriveSchedulerTest, BlockedReaderOnAVolumeInUsePreemptsNothing) {
   OccupyAllDrives();
   AddRestores(1).set_has_blocked_reader(true);
