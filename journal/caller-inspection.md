@@ -19,6 +19,23 @@ Deleting `RenameLoopGuard` was an option, but the tests of former ancestors in `
 errors that real mounts gave. Two tables by thread remain off the path of a fast call: `LockQueueMonitor` has one for
 each lock that a slow request has held, and `FaultSuspender` one for failed restores.
 
+`perf stat` on the four mounts during `campaign --files 2000 --bytes 50MiB --directories 300 --rate 2000 --duration 6s`: 12,000
+operations by a group member below two directories of mode 0750, with a restore and 16 blocked readers. Three alternating runs, at a
+load average of 100 to 145 on 32 cores. Only the opens are exact: the event loop polls while it waits, so CPU time and system calls
+vary with the load. For the second and third row, the mechanism was switched off in the old code.
+
+| After this step | CPU time for each operation, us | System calls for each operation | Files opened |
+| --- | --- | --- | --- |
+| None | 761, 694, 648 | 79, 76, 82 | 115,954, 119,597, 118,336 |
+| No `ReplyMonitor` | 665, 558, 642 | 75, 70, 71 | 108,524, 107,941, 108,876 |
+| `RenameLoopGuard` off the lookup path | 466, 442, 446 | 46, 55, 50 | 64,827, 62,080, 64,232 |
+| `CallRecord`, with groups for each thread | 442, 409, 402 | 39, 39, 32 | 13,679, 12,042, 14,429 |
+| Groups for each process, and no inspection because of slow shards | 511, 426, 370 | 44, 33, 43 | 2,147, 2,163, 2,144 |
+
+The last step's gain is below the noise in CPU time. Of its opens, 2,048 are the first read for each of 512 threads on 4 mounts. As root
+(`--protected-levels 0`, two runs), the opens fell from 15,500 to 37. CPU time went from 421 and 535 to 423 and 463 us, and system calls
+rose from 58 and 102 to 72 and 192; I put that spread down to polling, but did not check.
+
 ## The groups
 
 | Option | Outcome |
@@ -48,10 +65,13 @@ named other processes. The mount now checks both at its start, and treats such c
 - Two equal renames on two mounts could both succeed, because the kernel sees one inode under both names. Without the caller's
   system call, the first two lookups of a file that has moved get a placeholder, since one call can look a name up twice. An open
   of a placeholder fails with `ESTALE`, and the kernel's retry gets the file. Failing the lookup itself would have used up that retry.
+- The namespace tests, run with every caller invisible, found more. A directory that escaped a rename over it was marked as dead,
+  since the removal named no expected inode. Such callers' lookups are now recorded by name, which suffices under the directory's lock.
+  A working directory never followed a move; it now counts as used until the kernel forgets it. And any thread's `close` ended a large append.
 
 What stays open: all invisible callers look like one thread, so a queue on a kernel lock cannot be told from one long-running
 program. Rejecting after 9 s would fail every `rm -r` on a slow network, so such queues are not bounded. `RENAME_NOREPLACE` can
-give them `EEXIST` for `ENOENT`.
+give them `EEXIST` for `ENOENT`, and a rename next to an outdated dentry the kernel's `EINVAL` or `ENOTEMPTY`.
 
 ## RENAME_NOREPLACE
 

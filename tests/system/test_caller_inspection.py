@@ -12,10 +12,11 @@ from pathlib import Path
 
 import pytest
 
+import test_rename_races as races
 from support.errors import get_errno
 from support.marks import requires_root
 from support.users import GROUP_MEMBER, OTHER_USER, OWNER, ROOT
-from support.waiting import map_in_parallel
+from support.waiting import map_in_parallel, wait_until
 
 pytestmark = [requires_root, pytest.mark.xdist_group("caller_inspection")]
 
@@ -156,3 +157,23 @@ def test_invisible_caller_keeps_its_working_directory_across_its_own_rename():
     os.stat("new", dir_fd=parent)
     os.close(parent)
     assert os.readlink("/proc/self/cwd").endswith("/new")
+
+
+@pytest.mark.usefixtures("isolated_mount")
+def test_working_directory_of_an_invisible_caller_follows_a_move(directory):
+    for name in ("old/job", "new"):
+        (directory / name).mkdir(parents=True)
+    os.chdir("old/job")
+    os.rename(directory / "old/job", directory / "new/job")
+    wait_until(lambda: os.stat("..").st_ino == (directory / "new").stat().st_ino, "`..` is the new parent")
+
+
+@pytest.mark.usefixtures("isolated_mount")
+def test_rename_races_of_an_invisible_caller_leave_inodes_usable(directory):
+    for name in ("directories", "files", "links"):
+        os.mkdir(name)
+    races.test_directory_that_escapes_a_rename_over_it_stays_usable([directory / "directories", Path("directories")])
+    races.test_file_that_escapes_a_rename_over_it_can_be_linked([directory / "files", Path("files")])
+    races.test_open_file_can_be_linked_after_a_link_on_another_mount_raced_with_its_removal(
+        [Path("links"), directory / "links"], "unlink"
+    )

@@ -8,12 +8,16 @@ Duration CallRecord::RecordRequest(TimePoint now) {
 }
 
 void CallRecord::RecordLookup(LookupResult lookup) {
-  if (!IsVisible()) return;
+  if (by_name_) {
+    by_name_->lookups.Update(lookup.key) = lookup;
+    return;
+  }
   if (last_lookup_.key != lookup.key) std::swap(last_lookup_, lookup_of_previous_name_);
   last_lookup_ = std::move(lookup);
 }
 
 const CallRecord::LookupResult* CallRecord::FindLookup(const EntryKey& key) const {
+  if (by_name_) return by_name_->lookups.Find(key);
   if (last_lookup_.key == key) return &last_lookup_;
   return lookup_of_previous_name_.key == key ? &lookup_of_previous_name_ : nullptr;
 }
@@ -24,7 +28,16 @@ bool CallRecord::HasLookedUpAllNames(const Change& change) const {
 
 void CallRecord::BeginRetry(Change change) {
   ClearLookups();
-  if (IsVisible()) retried_change_ = std::move(change);
+  if (by_name_) {
+    by_name_->retried_lookup_counts.Update(change.removed) = 0;
+  } else {
+    retried_change_ = std::move(change);
+  }
+}
+
+bool CallRecord::CountRetriedLookup(const EntryKey& key) {
+  int* count = by_name_->retried_lookup_counts.Find(key);
+  return count != nullptr && (*count)++ < kMaxLookupsOfOneName;
 }
 
 CallRecord::Change* CallRecord::FindRetry(std::string_view name) {
@@ -35,8 +48,13 @@ CallRecord::Change* CallRecord::FindRetry(std::string_view name) {
 
 // A retry uses no cached dentry, so it has looked up all of its names.
 CallRecord::Attempt CallRecord::EndRetry(const Change& change) {
+  if (by_name_) {
+    const bool is_retry = by_name_->retried_lookup_counts.Find(change.removed) != nullptr;
+    by_name_->retried_lookup_counts.Erase(change.removed);
+    return {.may_be_last = is_retry, .may_be_first = !is_retry};
+  }
   const Change* retry = FindRetry(change.removed.second);
-  Attempt attempt{.may_be_last = !IsVisible() || (retry != nullptr && HasLookedUpAllNames(change))};
+  Attempt attempt{.may_be_last = retry != nullptr && HasLookedUpAllNames(change)};
   attempt.may_be_first = !attempt.may_be_last || (retry != nullptr && retry->removed != change.removed);
   if (retry != nullptr && change.source) attempt.non_empty_target = retry->non_empty_target;
   retried_change_.reset();

@@ -14,7 +14,8 @@ namespace firn {
 // What the mount knows about the current system call of one thread. FUSE does not mark the requests that belong to one
 // call, so the record outlives the call, and a user of it must tolerate data from an earlier one.
 //
-// All callers that /proc does not show share the record of thread 0, which stores no lookups and no retries.
+// All callers that /proc does not show share the record of thread 0, which stores lookups and retries by name. That
+// suffices for a removal, because it holds the lock of the name's directory from its lookup on.
 class CallRecord : public std::enable_shared_from_this<CallRecord> {
  public:
   struct LookupResult {
@@ -43,7 +44,11 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   // Less than the time for which a release waits for a close.
   static constexpr Duration kInodeRetryDuration = 500ms;
 
-  explicit CallRecord(pid_t thread) : thread_(thread) {}
+  // One call looks up a name twice if the kernel has an outdated dentry for it.
+  static constexpr int kMaxLookupsOfOneName = 2;
+
+  explicit CallRecord(pid_t thread)
+      : thread_(thread), by_name_(thread == 0 ? std::make_unique<TablesByName>() : nullptr) {}
 
   pid_t GetThread() const { return thread_; }
   bool IsVisible() const { return thread_ != 0; }
@@ -72,6 +77,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   // The change that the thread may be retrying, if `name` is one of its names. The kernel may have found other parents.
   Change* FindRetry(std::string_view name);
   bool IsRetryOfRemoval(const EntryKey& key) const { return retried_change_ && retried_change_->removed == key; }
+  // For an invisible caller: whether this lookup of `key` is one of the first two since BeginRetry for its removal.
+  bool CountRetriedLookup(const EntryKey& key);
   // For the request that makes `change`.
   Attempt EndRetry(const Change& change);
 
@@ -90,7 +97,16 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   std::optional<EntryKey> stale_lookup;
 
  private:
+  struct TablesByName {
+    static constexpr size_t kMaxNameCount = 16384;
+    static constexpr Duration kRetention = 30s;
+
+    ExpiringMap<EntryKey, LookupResult> lookups{kMaxNameCount, kRetention};
+    ExpiringMap<EntryKey, int> retried_lookup_counts{kMaxNameCount, kRetention};  // By removed name.
+  };
+
   const pid_t thread_;
+  const std::unique_ptr<TablesByName> by_name_;  // Only for thread 0.
   uint64_t request_count_ = 0;
   TimePoint request_time_;
   // The kernel looks up a name twice if it has an outdated dentry, and the answers can differ.

@@ -29,13 +29,14 @@ bool DirectoryFollower::MayNameUncheckedUse(const EntryKey& name) const {
   return uses_.HasNewUse() && !nodes_.FindNodesByFid(name).empty();
 }
 
-Task<bool> DirectoryFollower::RedirectToUsedNode(Request& request, Node node) {
+Task<bool> DirectoryFollower::RedirectToUsedNode(Request& request, Node node, bool is_open) {
   CallRecord& call = request.GetCall();
   // The kernel retries a call only once.
   const bool is_retry = std::exchange(call.is_redirected, false) || call.MayBeInInodeRetry();
   const Node used_node = is_retry || uses_.IsUsed(node) ? 0 : uses_.FindOtherUsedNode(node);
-  if (used_node == 0 || !co_await IsEnteringPath(call.GetThread()) || !co_await FollowDirectory(used_node))
-    co_return false;
+  // An access request can also come from fchdir, which the kernel does not retry.
+  if (used_node == 0 || !(is_open || co_await IsEnteringPath(call.GetThread()))) co_return false;
+  if (!co_await FollowDirectory(used_node)) co_return false;
   call.is_redirected = true;
   request.ReplyToInodeRequest(pb::STALE);
   co_return true;

@@ -24,7 +24,7 @@ class DirectoryFollower {
   // For a request with which a thread may begin to use `node`. If another node of that directory is in use, it moves
   // that one to the path, replies ESTALE and returns true. The kernel then repeats the call, so that all processes
   // share one node. The request holds no kernel lock, and waits for the move for at most kMoveTimeout.
-  Task<bool> RedirectToUsedNode(Request& request, Node node);
+  Task<bool> RedirectToUsedNode(Request& request, Node node, bool is_open);
 
   // See DirectoryUses.
   void RecordOpen(Node node) { uses_.RecordOpen(node); }
@@ -33,9 +33,11 @@ class DirectoryFollower {
   bool HasOtherUsedNode(Node node) const { return uses_.FindOtherUsedNode(node) != 0; }
 
   // See DentryMover.
-  bool IsOwnThread(pid_t thread) { return dentry_mover_.IsOwnThread(thread); }
-  Node AddDirectory(pid_t thread, const EntryKey& key, Fid fid) { return dentry_mover_.AddDirectory(thread, key, fid); }
-  void RecordOwnAccess(pid_t thread, Node node) { dentry_mover_.RecordAccess(thread, node); }
+  bool IsOwnThread(const Request& request) { return dentry_mover_.IsOwnThread(request.GetRawThread()); }
+  Node AddDirectory(const Request& request, const EntryKey& key, Fid fid) {
+    return dentry_mover_.AddDirectory(request.GetRawThread(), key, fid);
+  }
+  void RecordOwnAccess(const Request& request, Node node) { dentry_mover_.RecordAccess(request.GetRawThread(), node); }
 
  private:
   static constexpr Duration kMoveTimeout = 1s;

@@ -151,7 +151,8 @@ Task<Status> FileHandlers::CommitWrites(const Request& request, FileHandle file)
   files_.at(file).append_check_time = {};
   const std::optional<IncompleteAppend> append = files_.at(file).append;
   // Only the appending thread shows by this call that its write(2) has ended. The flush reports any error.
-  if (append && append->thread == request.GetThread()) std::ignore = co_await Append(file, append->thread, 0, {});
+  if (append && append->thread != 0 && append->thread == request.GetThread())
+    std::ignore = co_await Append(file, append->thread, 0, {});
   co_return co_await client_.Flush(file);
 }
 

@@ -44,9 +44,9 @@ Task<Status> InodeReplier::PrepareReply(InodeInfo& inode, ReplyKind kind, pid_t 
   return page_cache_.PrepareReply(inode.attributes, kind, thread);
 }
 
-fuse_entry_param InodeReplier::MakeEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode) {
+fuse_entry_param InodeReplier::MakeEntry(const Request& request, const EntryKey& key, const InodeInfo& inode) {
   const Fid fid = inode.attributes.fid();
-  const Node node = S_ISDIR(inode.attributes.mode()) ? follower_.AddDirectory(call.GetThread(), key, fid) : fid;
+  const Node node = S_ISDIR(inode.attributes.mode()) ? follower_.AddDirectory(request, key, fid) : fid;
   fuse_entry_param entry = {};
   entry.ino = ToNodeId(node);
   entry.attr = ToStat(inode.attributes);
@@ -56,7 +56,7 @@ fuse_entry_param InodeReplier::MakeEntry(const CallRecord& call, const EntryKey&
   // A cached alias would hide the name from DirectoryFollower.
   const bool is_temporary = S_ISDIR(inode.attributes.mode()) && follower_.HasOtherUsedNode(node);
   if (!is_temporary && !IsOpenedByKernel(inode.attributes.mode())) {
-    entry.entry_timeout = kernel_cache_.GrantEntry(call, key, inode);
+    entry.entry_timeout = kernel_cache_.GrantEntry(request.GetCall(), key, inode);
   }
   nodes_.RecordStatus(node, entry.attr);
   return entry;
@@ -73,7 +73,7 @@ Task<> InodeReplier::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo
   }
   const ReplyKind kind = request.IsLookup() ? ReplyKind::kLookup : ReplyKind::kLocked;
   if (NeedsPreparation(*inode, kind)) std::ignore = co_await PrepareReply(*inode, kind, request.GetThread());
-  const fuse_entry_param entry = MakeEntry(request.GetCall(), key, *inode);
+  const fuse_entry_param entry = MakeEntry(request, key, *inode);
   const Node node = ToNode(entry.ino);
   const pb::Attributes& attributes = inode->attributes;
   const bool is_leased = client_.FindLeasedName(nodes_.GetFid(key.first), key.second) == attributes.fid();

@@ -27,7 +27,7 @@ class InodeReplier {
   }
 
   // The reply must be sent without suspending.
-  fuse_entry_param MakeEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode);
+  fuse_entry_param MakeEntry(const Request& request, const EntryKey& key, const InodeInfo& inode);
 
   Task<> ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode);
   // Shows `attributes` under a node of their own; see LookupGuard.

@@ -11,7 +11,7 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   Request request(handle, "lookup", parent);
   CallRecord& call = request.GetCall();
   co_await request.HoldLookupLocks(parent);
-  if (follower_.IsOwnThread(call.GetThread())) co_return co_await LookupForDentryMover(request, std::move(key));
+  if (follower_.IsOwnThread(request)) co_return co_await LookupForDentryMover(request, std::move(key));
 
   // The retry of a removal ends the kernel's caching of its names; see RemovalHandlers.
   const bool is_retried_name = call.FindRetry(key.second) != nullptr;

@@ -78,15 +78,14 @@ Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Node node, struct sta
 Task<> NamespaceHandlers::CheckAccess(fuse_req_t handle, Node node, int access_bits) {
   const Fid fid = nodes_.GetFid(node);
   Request request(handle, "access", fid);
-  const pid_t thread = request.GetThread();
-  if (follower_.IsOwnThread(thread)) {
-    follower_.RecordOwnAccess(thread, node);
+  if (follower_.IsOwnThread(request)) {
+    follower_.RecordOwnAccess(request, node);
     co_return request.ReplyErrno(0);
   }
   const Status status = co_await client_.CheckAccess(request.GetCaller(), fid, access_bits & (R_OK | W_OK | X_OK));
   if (status.ok() && access_bits == X_OK) {
-    if (co_await follower_.RedirectToUsedNode(request, node)) co_return;
-    follower_.RecordSearchAccess(thread, node);
+    if (co_await follower_.RedirectToUsedNode(request, node, /*is_open=*/false)) co_return;
+    follower_.RecordSearchAccess(request.GetThread(), node);
   }
   request.ReplyToInodeRequest(status);
 }

@@ -39,11 +39,7 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
     return lookup != nullptr ? *lookup : CallRecord::LookupResult();
   };
   const CallRecord::LookupResult removed = find_lookup(change.removed);
-  Node moved_node = change.source ? find_lookup(*change.source).node : 0;
-  if (change.source && !call.IsVisible()) {
-    const auto candidates = nodes_.FindNodes(*change.source);
-    if (candidates.size() == 1) moved_node = candidates.front();
-  }
+  const Node moved_node = change.source ? find_lookup(*change.source).node : 0;
   // A rename to its own name replaces nothing, but the kernel would mark the target as dead.
   const bool keeps_target = change.source && nodes_.IsSameName(*change.source, change.removed);
   if (keeps_target && removed.fid != 0) co_return RequestRetry(request, std::move(change));

@@ -43,6 +43,8 @@ class Request {
   void SetDeadline(TimePoint deadline) { caller_.timeout = std::max(deadline - GetNow(), Duration(1)); }
   // 0 if /proc does not show the caller.
   pid_t GetThread() const { return call_->GetThread(); }
+  // The id in the mount's PID namespace, even if /proc belongs to another.
+  pid_t GetRawThread() const { return static_cast<pid_t>(caller_.thread_id); }
   CallRecord& GetCall() const { return *call_; }
   bool IsLookup() const { return std::string_view(operation_) == "lookup"; }
   fuse_req_t GetHandle() const { return request_; }

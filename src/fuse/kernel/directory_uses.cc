@@ -14,7 +14,11 @@ void DirectoryUses::RecordRelease(Node node) {
 }
 
 void DirectoryUses::RecordSearchAccess(pid_t thread, Node node) {
-  if (thread == 0 || !nodes_.Contains(node)) return;
+  if (!nodes_.Contains(node)) return;
+  if (thread == 0) {
+    if (uses_.size() < kMaxUseCountForInvisibleThreads) AddUse(node).has_invisible_thread = true;
+    return;
+  }
   Use& use = AddUse(node);
   if (!use.working_directory) use.working_directory = {.thread = thread};
   use.has_new_thread = true;
@@ -38,6 +42,7 @@ Task<> DirectoryUses::RefreshWorkingDirectories(const std::filesystem::path& mou
   WorkingDirectories candidates;
   for (auto& [node, use] : uses_) {
     use.has_new_thread = false;
+    use.has_invisible_thread &= nodes_.Contains(node);
     if (use.working_directory) candidates[node] = *use.working_directory;
   }
   WorkingDirectories directories;

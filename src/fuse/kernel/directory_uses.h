@@ -33,12 +33,16 @@ class DirectoryUses {
   Task<> WaitForUse();
 
  private:
+  // Bounds the checks for directories that invisible threads may have left long ago.
+  static constexpr size_t kMaxUseCountForInvisibleThreads = 4096;
+
   struct Use {
     int open_count = 0;
     std::optional<WorkingDirectory> working_directory;
-    bool has_new_thread = false;  // Since the last refresh began.
+    bool has_invisible_thread = false;  // Its end is unknown, so this use lasts until the kernel forgets the node.
+    bool has_new_thread = false;        // Since the last refresh began.
 
-    bool HasEnded() const { return open_count == 0 && !working_directory; }
+    bool HasEnded() const { return open_count == 0 && !working_directory && !has_invisible_thread; }
   };
 
   Use& AddUse(Node node);

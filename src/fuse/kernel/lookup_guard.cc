@@ -12,9 +12,6 @@ constexpr Duration kEmptinessCheckTimeout = 1s;
 // Between the two lookups of a rename. A longer gap makes a difference only between two errors: ENOENT and EEXIST.
 constexpr Duration kMaxLookupGap = 10ms;
 
-// One call looks up a name twice if the kernel has an outdated dentry for it.
-constexpr int kMaxLookupsOfOneName = 2;
-
 // If the caller may not be renaming, the placeholder must not be usable. The kernel opens other types by itself.
 bool CanRefuseOpen(const pb::Attributes& attributes) {
   return S_ISREG(attributes.mode()) || S_ISLNK(attributes.mode());
@@ -22,8 +19,12 @@ bool CanRefuseOpen(const pb::Attributes& attributes) {
 
 }  // namespace
 
-bool LookupGuard::NeedsCheck(const CallRecord& call, const EntryKey& key, const pb::Attributes* attributes) {
-  if (!call.IsVisible()) return attributes != nullptr && RecordInvisibleLookup(key, *attributes);
+bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes) {
+  if (!call.IsVisible()) {
+    const bool is_removed_name = call.CountRetriedLookup(key);
+    return attributes != nullptr && CanRefuseOpen(*attributes) &&
+           (is_removed_name || RecordInvisibleLookup(key, *attributes));
+  }
   if (call.stale_lookup || loops_.NeedsCheck(key)) return true;
   return attributes != nullptr && (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()));
 }
@@ -70,13 +71,12 @@ bool LookupGuard::IsCurrentName(const EntryKey& key, Fid fid) {
 
 // A rename holds the lock of the target's parent, so only a revalidation by another thread can precede its lookups.
 bool LookupGuard::RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes) {
-  if (!CanRefuseOpen(attributes)) return false;
   LastName& last = invisible_lookups_.Update(attributes.fid());
   invisible_renames_.Erase(key);
   const EntryKey* own_target = invisible_renames_.Find(last.key);
   const bool is_expected = last.key.first == 0 || last.key == key || (own_target != nullptr && *own_target == key);
   const bool has_moved = !is_expected && !IsCurrentName(last.key, attributes.fid());
-  if (has_moved && last.placeholder_count++ < kMaxLookupsOfOneName) return true;
+  if (has_moved && last.placeholder_count++ < CallRecord::kMaxLookupsOfOneName) return true;
   last = {.key = key};
   return false;
 }

@@ -25,7 +25,7 @@ class LookupGuard {
 
   // Follows each lookup of `key`. `attributes` is null if the name is absent. True only in a retry or after another
   // call has changed a name, and when the leases above `key` need a renewal.
-  bool NeedsCheck(const CallRecord& call, const EntryKey& key, const pb::Attributes* attributes);
+  bool NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes);
   // Can inspect the caller. Never kPlaceholder for an absent name.
   Task<Reply> ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes);
 
@@ -36,7 +36,7 @@ class LookupGuard {
   static constexpr Duration kMaxCallDuration = 30s;
   static constexpr size_t kMaxFileCount = 65536;
 
-  // Replaces the lookups of CallRecord for the callers that /proc does not show.
+  // Replaces CallRecord::GetLookupBefore for the callers that /proc does not show.
   struct LastName {
     EntryKey key;
     int placeholder_count = 0;  // Since the file has moved away from `key`.
