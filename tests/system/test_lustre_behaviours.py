@@ -15,7 +15,6 @@ import pytest
 
 from support.errors import raises_errno
 from support.files import KIB, MIB, append_bytes, assert_same_bytes, assert_tree_content, create_tree, write_file
-from support.marks import requires_shared_mappings
 from support.users import OTHER_USER, OWNER
 from support.waiting import call_within, map_in_parallel, start_call, wait_until
 
@@ -56,7 +55,7 @@ def content(path):
         pytest.param(lambda path: path.write_bytes(b"new"), True, id="rewrite"),
         pytest.param(lambda path: append_bytes(path, b"more"), True, id="append"),
         pytest.param(lambda path: path.open("wb").close(), True, id="o_trunc"),
-        pytest.param(write_through_mapping, True, id="mmap", marks=requires_shared_mappings),
+        pytest.param(write_through_mapping, True, id="mmap"),
         pytest.param(lambda path: OTHER_USER.call(append_bytes, path, b"more"), True, id="other_user"),
         pytest.param(lambda path: path.chmod(0o600), False, id="chmod"),
         pytest.param(lambda path: os.chown(path, OWNER.uid, OWNER.gid), False, id="chown"),

@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 
 from support.files import KIB, MIB, write_file
-from support.marks import requires_shared_mappings
 from support.waiting import map_in_parallel
 
 pytestmark = pytest.mark.xdist_group("ordinary_programs")
@@ -62,7 +61,6 @@ COMMANDS = {
     "go": "copy_files_go",
     "rust": "copy_files_rust",
 }
-COMMAND_NAMES = [pytest.param(name, marks=[requires_shared_mappings] * (name == "sqlite_wal")) for name in COMMANDS]
 
 
 def run_shell(script, directory, environment):
@@ -151,7 +149,7 @@ def residency(request, shared_cluster, input_directory):
     return request.param
 
 
-@pytest.mark.parametrize("name", COMMAND_NAMES)
+@pytest.mark.parametrize("name", COMMANDS)
 def test_command_gives_same_result_as_in_local_directory(
     shared_cluster, input_directory, residency, environment, tmp_path, name
 ):
