@@ -14,6 +14,7 @@ pytest.register_assert_rewrite("support")
 
 from support.cluster import Cluster  # noqa: E402
 from support.disk_faults import DiskFaults  # noqa: E402
+from support.isolation import find_isolation_effect  # noqa: E402
 from support.marks import KERNEL_VERSION  # noqa: E402
 
 DEFAULT_OPTIONS = {"archive_mount_latency": "100ms", "purge_delay": "1s"}
@@ -39,6 +40,8 @@ def pytest_collection_modifyitems(items):
 
 
 def pytest_runtest_setup(item):
+    if item.config.getoption("isolate_mounts") and (effect := find_isolation_effect(item)):
+        pytest.skip(f"in a PID namespace, {effect}")
     if not item.get_closest_marker("shared_mappings"):
         return
     libraries = subprocess.check_output(["ldd", item.config.getoption("build_directory") / "bin/firn"], text=True)

@@ -77,6 +77,7 @@ def test_late_commit_of_earlier_write_advances_mtime(directories):
         (GROUP_MEMBER, 0o6666, 0o2666),
         (User(0, 0), 0o6777, 0o6777),
     ],
+    ids=["other_user", "other_user_not_executable", "group_member", "root"],
 )
 def test_change_removes_privilege_bits(directories, change, user, mode, expected_mode):
     create_file(directories[0] / "file", mode)

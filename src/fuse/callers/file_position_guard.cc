@@ -12,6 +12,7 @@
 #include <fmt/core.h>
 
 #include "fuse/callers/thread_status.h"
+#include "runtime/kernel_version.h"
 #include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
@@ -71,6 +72,14 @@ bool FilePositionGuard::RecordTransfer(uint64_t offset, uint64_t length, bool is
   if (offset != end_offset_) begin_offset_ = offset;
   end_offset_ = offset + length;
   return is_repeat && (is_write || GetNow() >= next_read_check_time_);
+}
+
+bool FilePositionGuard::RecordInvisibleWrite(uint64_t offset, uint64_t length, bool is_full) {
+  // Linux 6.1 is the newest kernel that is known to advance the position.
+  if (offset == write_call_offset_ && IsKernelAtLeast("6.2")) return true;
+  if (offset != continuation_offset_) write_call_offset_ = offset;
+  continuation_offset_ = is_full ? std::optional(offset + length) : std::nullopt;
+  return false;
 }
 
 // The reads of a program that seeks back all the time are checked once in each interval.

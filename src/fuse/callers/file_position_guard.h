@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <optional>
+
 #include "common/ids.h"
 #include "common/time.h"
 #include "io/task.h"
@@ -17,11 +19,18 @@ class FilePositionGuard {
   bool RecordTransfer(uint64_t offset, uint64_t length, bool is_write);
   void RecordCheck(bool is_stuck);
 
+  // For a caller that the mount cannot inspect: records a write, and returns whether the position may be stuck, because
+  // it starts where the previous system call did. `is_full` means that the call may continue in the next request.
+  bool RecordInvisibleWrite(uint64_t offset, uint64_t length, bool is_full);
+
  private:
   // The range of the latest consecutive requests.
   uint64_t begin_offset_ = 0;
   uint64_t end_offset_ = 0;
   TimePoint next_read_check_time_;
+
+  std::optional<uint64_t> write_call_offset_;
+  std::optional<uint64_t> continuation_offset_;
 };
 
 // Whether a submission queue of `thread` has a read or write at the position of a descriptor of `fid`, and that

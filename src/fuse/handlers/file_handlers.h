@@ -69,6 +69,8 @@ class FileHandlers {
   // Returns true if the caller is going to repeat its O_APPEND write, after the kernel's size has been raised.
   Task<bool> RestartStaleAppend(const Request& request, FileHandle file, uint64_t offset);
   Task<bool> HasAppendFlag(const Request& request, FileHandle file, uint64_t offset);
+  // Refuses a write by a caller outside the mount's PID namespace if only an inspection could show that it is harmless.
+  Task<Status> CheckInvisibleWrite(FileHandle file, uint64_t offset, size_t length);
   Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
   void SendReadReply(fuse_req_t handle, std::string data);
   Task<Status> CommitWrites(const Request& request, FileHandle file);

@@ -3,6 +3,8 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
+#include <spdlog/spdlog.h>
+
 #include "fuse/handlers/file_handlers.h"
 
 namespace firn {
@@ -48,6 +50,14 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
         config_.restore_on_fault && !request.IsRejected()) {
       data = copy = data;
       if (co_await RestartStaleAppend(request, info.fh, offset)) co_return request.ReplyErrno(ESTALE);
+    }
+    if (request.GetThread() == 0 && (info.flags & O_APPEND) == 0 && !request.IsRejected()) {
+      data = copy = data;
+      const Status check = co_await CheckInvisibleWrite(info.fh, offset, length);
+      if (!check.ok()) {
+        page_cache_.RecordFailedWrite(fid);
+        co_return request.ReplyToDataRequest(check);
+      }
     }
     if (!request.IsRejected()) status = co_await WriteData(request, info, offset, data);
     if (!status.ok()) page_cache_.RecordFailedWrite(fid);
@@ -131,6 +141,26 @@ Task<bool> FileHandlers::HasAppendFlag(const Request& request, FileHandle file, 
   const bool has_flag = call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0;
   files_.at(file).uses_append_flag |= has_flag;
   co_return has_flag;
+}
+
+Task<Status> FileHandlers::CheckInvisibleWrite(FileHandle file, uint64_t offset, size_t length) {
+  OpenFile& state = files_.at(file);
+  const bool is_full = length + GetPageSize() > kMaxFuseWriteSize;
+  if (state.cache.is_direct && state.position_guard.RecordInvisibleWrite(offset, length, is_full)) {
+    spdlog::warn("a second write at offset {} of FID {:#x} gets EINVAL: it may be io_uring's with offset -1", offset,
+                 state.fid);
+    co_return pb::INVALID_ARGUMENT;
+  }
+  // With RWF_APPEND, the write would replace what another mount has added. Its repeat gets the right offset.
+  if (GetNow() < state.append_check_time || !page_cache_.MayBeKernelSize(state.fid, offset)) co_return Status();
+  const auto attributes = co_await FindOtherSize(file, offset);
+  if (!attributes.ok() || !*attributes || (*attributes)->size() < offset) co_return Status();
+  const auto data_offset = co_await client_.FindRange(file, offset, RangeKind::kData);
+  FIRN_CO_RETURN_IF_ERROR(data_offset);
+  if (data_offset->value_or(UINT64_MAX) >= offset + length) co_return Status();
+  files_.at(file).append_check_time = {};
+  co_await page_cache_.RaiseSize(**attributes);
+  co_return Status(pb::STALE, "the write may have RWF_APPEND, and another mount has extended the file");
 }
 
 Task<> FileHandlers::Flush(fuse_req_t handle, FileHandle file, uint64_t lock_owner) {

@@ -1,8 +1,5 @@
 #include "fuse/kernel/submounts.h"
 
-#include <sys/utsname.h>
-
-#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <vector>
@@ -12,6 +9,8 @@
 #include <absl/strings/str_split.h>
 
 #include "runtime/worker_pool.h"
+
+#include "runtime/kernel_version.h"
 
 namespace firn {
 namespace {
@@ -37,10 +36,7 @@ absl::flat_hash_set<std::string> ScanMountNamespaces() {
 
 // The oldest version on which this was observed.
 bool KeepsDentryAfterError() {
-  static const bool keeps_dentry = [] {
-    utsname system = {};
-    return uname(&system) == 0 && strverscmp(system.release, "7.3") >= 0;
-  }();
+  static const bool keeps_dentry = IsKernelAtLeast("7.3");
   return keeps_dentry;
 }
 

@@ -1,0 +1,41 @@
+"""The tests that `--isolate-mounts` skips, by the documented effect of a caller that the mount cannot see."""
+
+import fnmatch
+
+TESTS_BY_EFFECT = {
+    "access that depends on supplementary groups is denied": [
+        "test_caller_inspection.py::*group*",
+        "*::test_file_mode_applies_to_owner_group_and_others",
+        "*::test_inaccessible_fifo_can_be_renamed_and_removed_but_gives_no_path_descriptor",
+        "*::test_change_removes_privilege_bits?group_member*",
+        "*::test_xattr_permissions",
+        "*::test_random_acls_give_same_access_as_local_disk",
+    ],
+    "only read waits for a restore": [
+        "test_page_faults.py::*",
+        "test_zero_copy.py::*",
+        "*::test_git_on_released_repository",
+        *(f"test_ordinary_programs.py::*released-{name}]" for name in ("git", "python", "java", "go", "rust")),
+    ],
+    "any signal interrupts a waiting read": ["test_blocked_reads.py::*handled_signal*"],
+    "F_GETLK reports no pid": ["*::test_waiter_can_be_interrupted_and_gets_lock_of_killed_holder?same_mount-fcntl]"],
+    "an open directory does not follow a move": ["test_moved_directories.py::*"],
+    "a call that races a change on another mount fails instead of being repeated": [
+        "test_rename_races.py::*escapes_a_rename_over_it*",
+        "*::test_calls_on_a_path_report_a_removed_inode_as_absent",
+        "*::test_open_file_can_be_linked_after_a_link_on_another_mount_raced_with_its_removal*",
+        "*::test_rename_noreplace_reports_no_target_that_appeared_after_the_source_had_gone?same_inode*",
+        "*::test_open_descriptor_follows_a_truncate_and_rewrite?r+b]",
+        "*::test_append_flag_keeps_the_records_of_another_mount",
+    ],
+    "the position after an append lags": ["*::test_position_after_an_append_includes_the_records_of_another_mount"],
+}
+
+
+def find_isolation_effect(item):
+    """Returns why the test `item` cannot pass on an isolated mount, or None."""
+    name = f"{item.path.name}::{item.name}"
+    for effect, patterns in TESTS_BY_EFFECT.items():
+        if any(fnmatch.fnmatchcase(name, pattern) for pattern in patterns):
+            return effect
+    return None
