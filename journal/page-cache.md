@@ -35,7 +35,9 @@ Any other `stat` costs two table lookups. The first open of a file stores its si
 No notification lowers it. A reply does, with the late zeroing, and so does a short read, without it.
 
 - While a cached read or write may run, the mount makes the kernel discard replies with a smaller size. The exceptions hold
-  the inode's lock: `SETATTR`, `LINK` and the `GETATTR` of `lseek`. This is what makes cached writes safe.
+  the inode's lock: `SETATTR`, `LINK` and the `GETATTR` of `lseek`. This is what makes cached writes safe. In its own
+  PID namespace the mount cannot tell `lseek` from `read`. Failing both made the descriptor useless, so there it passes the
+  size on, and for a second fails the writes that have a zero where the kernel would have put one.
 - The size is not raised until each reply that could lower it has been processed. The thread's next request shows that, or
   else its state in `/proc`.
 - A short read is discarded like any reply, and its padding then shows as data. The first version missed that, and a test

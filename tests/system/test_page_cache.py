@@ -12,7 +12,7 @@ import time
 import pytest
 
 from support.files import KIB, MIB, append_bytes, assert_same_bytes, write_file
-from support.marks import KERNEL_VERSION, requires_root
+from support.marks import KERNEL_VERSION, requires_root, requires_visible_callers
 from support.waiting import map_in_parallel
 
 pytestmark = pytest.mark.xdist_group("page_cache")
@@ -43,13 +43,16 @@ STAT_FOREVER = "import os, sys\nwhile True: os.stat(sys.argv[1])"
 
 def copy_in_kernel(path, method):
     copy_path = path.with_name("copy")
-    with path.open("rb") as source, copy_path.open("wb") as target:
+    # open() would call fstat.
+    source = os.open(path, os.O_RDONLY)
+    with copy_path.open("wb") as target:
         if method == "mmap":
             subprocess.run([sys.executable, "-c", PRINT_MAPPING, path], stdout=target, check=True)
-        while method == "sendfile" and os.sendfile(target.fileno(), source.fileno(), None, MIB):
+        while method == "sendfile" and os.sendfile(target.fileno(), source, None, MIB):
             pass
-        while method == "copy_file_range" and os.copy_file_range(source.fileno(), target.fileno(), MIB):
+        while method == "copy_file_range" and os.copy_file_range(source, target.fileno(), MIB):
             pass
+    os.close(source)
     return copy_path.read_bytes()
 
 
@@ -100,12 +103,14 @@ def test_open_sees_growth_despite_an_idle_descriptor(directories, method):
         assert_same_bytes(copy_in_kernel(path, method), 2 * content)
 
 
-def test_mapping_of_a_growing_file_has_no_sigbus_and_no_zeros(directories, start_stat_loops):
+@pytest.mark.parametrize("has_stat_loops", [False, True])
+def test_mapping_of_a_growing_file_has_no_sigbus_and_no_zeros(directories, start_stat_loops, has_stat_loops):
     writer_path, path = (directory / "log" for directory in directories[:2])
     writer_path.write_bytes(b"x")
-    start_stat_loops(path)
+    if has_stat_loops:
+        start_stat_loops(path)
     with subprocess.Popen([sys.executable, "-c", CHECK_MAPPED_TAIL, path, str(STRESS_SECONDS)]) as reader:
-        run_for_stress_time(lambda: append_bytes(writer_path, b"x" * 700))
+        run_for_stress_time(lambda: append_bytes(writer_path, b"x" * 5000))
     assert reader.returncode == 0
 
 
@@ -170,6 +175,7 @@ def test_direct_write_is_not_undone_by_an_older_dirty_page(shared_cluster, direc
     assert_same_bytes(other_path.read_bytes(), expected)
 
 
+@requires_visible_callers
 def test_append_flag_keeps_the_records_of_another_mount(directories):
     records = [bytes([letter]) * size for letter, size in zip(b"abcdef", (4, 4, 5000, 9000, 4, 4), strict=True)]
     descriptors = [os.open(directory / "file", os.O_RDWR | os.O_CREAT) for directory in directories[:2]]
@@ -185,6 +191,7 @@ def test_append_flag_keeps_the_records_of_another_mount(directories):
 
 
 @requires_root
+@requires_visible_callers
 def test_position_after_an_append_includes_the_records_of_another_mount(directories):
     with (directories[0] / "file").open("ab", buffering=0) as first, (directories[1] / "file").open("ab", 0) as second:
         for index, file in enumerate([first, second] * 3):

@@ -89,6 +89,9 @@ Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_inf
                             .length = data.size(),
                             .is_direct = state.cache.is_direct,
                             .is_append = (info.flags & O_APPEND) != 0};
+  if (!write.is_direct && pages.MayHaveBeenZeroed(fid, offset, data)) {
+    co_return Status(pb::STALE, "another mount has truncated the file during the write");
+  }
   const bool checks_position = write.is_direct && !write.is_append &&
                                state.position_guard.RecordTransfer(offset, data.size(), /*is_write=*/true);
   const bool is_check_due = GetNow() >= state.append_check_time;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <string_view>
+#include <utility>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
@@ -72,6 +75,8 @@ class PageCache {
   bool MayBeKernelSize(Fid fid, uint64_t offset) const;
   // Before Linux 6.6 a direct write leaves dirty pages in place, whose writeback would then undo it.
   bool NeedsWriteBack(Fid fid, const Write& write) const;
+  // Whether the kernel may have changed the `data` of a cached write. Only if the mount cannot see its callers.
+  bool MayHaveBeenZeroed(Fid fid, uint64_t offset, std::string_view data) const;
   // These enclose a write other than a writeback.
   void BeginWrite(Fid fid, const Write& write);
   Task<> FinishWrite(Fid fid, Write write);
@@ -113,6 +118,8 @@ class PageCache {
     TimePoint last_event_time;
     TimePoint update_resume_time;          // Until then a failed read is expected to be repeated.
     std::optional<uint64_t> reduced_size;  // The kernel's size after resizing_replies, if no event has raced them.
+    // A lower size for a caller that may not hold the inode's lock, and until when writes are checked for its effect.
+    std::pair<uint64_t, TimePoint> unguarded_shrink;
 
     uint64_t cached_version = kUnknownVersion;
     uint64_t pending_version = kUnknownVersion;  // Becomes cached_version once the kernel has dropped its pages.
@@ -148,7 +155,7 @@ class PageCache {
   Task<> RunUpdate(Fid fid, uint64_t size, uint64_t data_version, bool drops_all_pages);
   Task<> WaitForResizingReplies(Fid fid);
   // Whether a conditional reply may lower the size.
-  Task<Result<bool>> MayShrink(Fid fid, ReplyKind kind, pid_t thread);
+  Task<bool> MayShrink(Fid fid, uint64_t size, ReplyKind kind, pid_t thread);
 
   KernelNotifier& notifier_;
   absl::flat_hash_map<Fid, File> open_files_;

@@ -20,6 +20,8 @@ constexpr Duration kMaxReplyProcessingTime = 2 * kRequestTimeout;
 constexpr Duration kRequestDelay = 10ms;
 constexpr Duration kReadRetryTimeout = 20ms;
 
+constexpr Duration kUnguardedShrinkDuration = 1s;
+
 bool IsConditional(ReplyKind kind) {
   return kind == ReplyKind::kLookup || kind == ReplyKind::kStatus || kind == ReplyKind::kFileSize;
 }
@@ -116,9 +118,7 @@ Task<Status> PageCache::PrepareReply(pb::Attributes& attributes, ReplyKind kind,
     // Any page may be from before a truncate and rewrite.
     if (size < file->min_size) file->was_written = false;
     if (size < std::max(file->min_size, file->written_end)) RecordShrink(*file, size);
-    const Result<bool> is_allowed = co_await MayShrink(fid, kind, thread);
-    FIRN_CO_RETURN_IF_ERROR(is_allowed);
-    may_shrink = *is_allowed;
+    may_shrink = co_await MayShrink(fid, size, kind, thread);
   }
   // An invalidation would make the kernel discard a lower size. It drops the pages itself after a truncate.
   const bool drops_stale_pages = kind == ReplyKind::kStatus || (IsConditional(kind) && !may_shrink);
@@ -151,7 +151,7 @@ Task<Status> PageCache::PrepareReply(pb::Attributes& attributes, ReplyKind kind,
   co_return Status();
 }
 
-Task<Result<bool>> PageCache::MayShrink(Fid fid, ReplyKind kind, pid_t thread) {
+Task<bool> PageCache::MayShrink(Fid fid, uint64_t size, ReplyKind kind, pid_t thread) {
   const File& file = *FindFile(fid);
   const bool has_writer = file.cached_writer_count > 0;
   const bool has_reader = file.open_count > 0 && file.has_pages;
@@ -161,8 +161,18 @@ Task<Result<bool>> PageCache::MayShrink(Fid fid, ReplyKind kind, pid_t thread) {
   // lseek(2) holds the inode's lock, which excludes writes. read(2) learns the size from its page fill.
   const int number = (co_await ReadSystemCall(thread)).number;
   if (number != SystemCall::kUnreadable) co_return number == SYS_lseek;
-  if (!has_writer) co_return true;
-  co_return Status(pb::STALE, "another mount has truncated a file that is open for writing, and the caller is hidden");
+  File* current = FindFile(fid);
+  if (has_writer && current != nullptr) current->unguarded_shrink = {size, GetNow() + kUnguardedShrinkDuration};
+  co_return true;
+}
+
+// The kernel zeroes up to the end of the page, so the last byte of the write in that page shows it.
+bool PageCache::MayHaveBeenZeroed(Fid fid, uint64_t offset, std::string_view data) const {
+  const auto& [size, end_time] = open_files_.at(fid).unguarded_shrink;
+  if (GetNow() >= end_time) return false;
+  const uint64_t page_end = (size + GetPageSize() - 1) / GetPageSize() * GetPageSize();
+  const uint64_t end = std::min(page_end, offset + data.size());
+  return end > std::max(size, offset) && data[end - 1 - offset] == '\0';
 }
 
 Task<bool> PageCache::Synchronize(Fid fid, uint64_t size, uint64_t data_version, bool drops_stale_pages,
