@@ -97,3 +97,6 @@ differ in other ways too, so only the large differences count.
 | First read, 4 KiB | 79-245 | 393-441 |
 | Repeated read, 4 KiB | 169-216 | 1,614-2,560 |
 | First read of 3 kB files, a second | 1,982-2,996 | 980-1,456 |
+
+A small file needs no more requests than before, and one notification. Its median time in three more runs each was 297 to
+440 us direct and 363 to 457 us cached, so that cost is not settled.
