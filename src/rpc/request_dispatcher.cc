@@ -86,7 +86,7 @@ class InboundFlow::PendingRequest {
 void InboundFlow::HandleRequest(const FrameHeader& header, std::string_view payload, Duration wait_time) {
   const bool is_full = header.kind == FrameKind::kRequest && pending_charge_ >= kMaxPendingCharge;
   const bool needs_admission = header.max_timeout_ms != 0 && caller_.role == kClientRole;
-  Network::Responder responder = CreateResponder(header, payload.size());
+  Network::Responder responder = CreateResponder(header, payload.size(), wait_time);
   if (is_full) {
     responder({pb::UNAVAILABLE, "too many requests of this connection are in progress"}, nullptr);
   } else if (needs_admission && wait_time > GetMaxWaitTime(header)) {
@@ -98,25 +98,27 @@ void InboundFlow::HandleRequest(const FrameHeader& header, std::string_view payl
   }
 }
 
-Network::Responder InboundFlow::CreateResponder(const FrameHeader& header, size_t payload_size) {
+Network::Responder InboundFlow::CreateResponder(const FrameHeader& header, size_t payload_size, Duration wait_time) {
   if (header.kind == FrameKind::kOneWay) return [](const Status&, const google::protobuf::MessageLite*) {};
   pending_charge_ += kChargePerRequest + payload_size;
   last_call_id_ = header.call_id;
-  if (header.max_timeout_ms != 0) {
-    ++queueable_count_;
-    if (progress_timer_ == 0) ScheduleProgressReport(kFirstProgressDelay);
+  if (header.max_timeout_ms != 0 && ++queueable_count_ == 1) {
+    first_report_time_ = dispatcher_.loop_.GetNow() - wait_time + kFirstProgressDelay;
+    if (progress_timer_ == 0) ScheduleProgressReport(first_report_time_);
   }
   return PendingRequest(weak_from_this(), header, kChargePerRequest + payload_size);
 }
 
-void InboundFlow::ScheduleProgressReport(Duration delay) {
-  EventLoop& loop = dispatcher_.loop_;
-  progress_timer_ = loop.StartTimer(loop.GetNow() + delay, [this, &loop] {
+void InboundFlow::ScheduleProgressReport(TimePoint time) {
+  progress_timer_ = dispatcher_.loop_.StartTimer(time, [this] {
     progress_timer_ = 0;
-    queued_requests_.RefuseExpired(loop.GetNow() + kProgressInterval);
+    const TimePoint now = dispatcher_.loop_.GetNow();
+    queued_requests_.RefuseExpired(now + kProgressInterval);
     if (queueable_count_ == 0) return;
+    // The request that started the timer is answered, and a report for a younger one would only cost a packet.
+    if (now < first_report_time_) return ScheduleProgressReport(first_report_time_);
     SendProgress(last_call_id_);
-    ScheduleProgressReport(kProgressInterval);
+    ScheduleProgressReport(now + kProgressInterval);
   });
 }
 

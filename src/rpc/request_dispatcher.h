@@ -59,8 +59,8 @@ class InboundFlow : public std::enable_shared_from_this<InboundFlow> {
  private:
   class PendingRequest;
 
-  Network::Responder CreateResponder(const FrameHeader& header, size_t payload_size);
-  void ScheduleProgressReport(Duration delay);
+  Network::Responder CreateResponder(const FrameHeader& header, size_t payload_size, Duration wait_time);
+  void ScheduleProgressReport(TimePoint time);
   void Enqueue(const FrameHeader& header, std::string_view payload, Duration wait_time, Network::Responder responder);
   void RunHandler(const FrameHeader& header, std::string_view payload, Duration wait_time,
                   Network::Responder responder);
@@ -68,7 +68,8 @@ class InboundFlow : public std::enable_shared_from_this<InboundFlow> {
   RequestDispatcher& dispatcher_;
   const CallContext caller_;
   size_t pending_charge_ = 0;
-  size_t queueable_count_ = 0;  // Unanswered requests, queued or started.
+  size_t queueable_count_ = 0;   // Unanswered requests, queued or started.
+  TimePoint first_report_time_;  // Follows the arrival that last raised queueable_count_ from 0.
   uint64_t last_call_id_ = 0;
   EventLoop::TimerId progress_timer_ = 0;
   AdmissionQueue::Flow queued_requests_;

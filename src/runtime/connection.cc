@@ -56,10 +56,14 @@ void Connection::SetPaused(bool is_paused) {
   ScheduleFlush();
 }
 
+void Connection::TransmitEarly() {
+  if (is_flush_posted_ && !std::exchange(has_transmitted_early_, true)) std::ignore = Transmit();
+}
+
 void Connection::ScheduleFlush() {
   if (std::exchange(is_flush_posted_, true)) return;
   EventLoop::GetCurrent().PostWhenIdle([self = shared_from_this()] {
-    self->is_flush_posted_ = false;
+    self->is_flush_posted_ = self->has_transmitted_early_ = false;
     self->Flush();
   });
 }
@@ -83,6 +87,8 @@ void Connection::HandleEvent() {
     Close(status);
   } else if (!is_flush_posted_) {
     Flush();
+  } else if (side_ == TlsStream::Side::kAcceptor && owner_ != nullptr) {
+    TransmitEarly();  // A lookup is answered inside Receive, and need not wait for the loop's other work.
   }
 }
 
@@ -100,7 +106,8 @@ Status Connection::RecheckPeer() {
   if (*peer_expiry_time_ < std::chrono::system_clock::now()) {
     return {pb::NOT_PERMITTED, "the peer's certificate has expired"};
   }
-  return context_.CheckIdentity(GetPeerIdentity());
+  if (!peer_identity_) peer_identity_ = GetPeerIdentity();
+  return context_.CheckIdentity(*peer_identity_);
 }
 
 Status Connection::Receive() {

@@ -41,6 +41,10 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
 
   char* AppendFrame(const FrameHeader& header, size_t payload_size) override;
 
+  // Sends the queued frames now, instead of when the loop is idle. Does nothing if it has already run in this iteration
+  // of the loop, so a burst still leaves together. An error is reported later.
+  void TransmitEarly();
+
   // A paused acceptor leaves further bytes in its socket, so TCP slows the caller down.
   void SetPaused(bool is_paused);
 
@@ -80,11 +84,13 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
   uint64_t received_size_ = 0;
   TimePoint keepalive_time_ = kNoDeadline;  // From then on, received bytes are answered with a keepalive.
   bool is_flush_posted_ = false;
+  bool has_transmitted_early_ = false;  // Since the last flush.
   bool is_paused_ = false;
 
   TimePoint peer_check_time_ = GetNow();
   std::shared_ptr<const Credentials> checked_credentials_;  // Their authorities gave peer_expiry_time_.
   std::optional<std::chrono::sys_seconds> peer_expiry_time_;
+  std::optional<Result<Identity>> peer_identity_;
 };
 
 // Fails unless a caller may send a frame of this kind after its hello.

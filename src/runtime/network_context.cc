@@ -34,6 +34,7 @@ Status NetworkContext::CheckIdentity(const Result<Identity>& holder) const {
     return {pb::NOT_PERMITTED,
             fmt::format("the certificate is for cluster {:?}, not {:?}", holder->cluster_id, config.cluster_id)};
   }
+  if (holder->role == kClientRole && holder->node == 0) return {};
   if (const SharedMap latest = map->Get()) {
     const pb::MapNode* entry = FindNode(*latest, holder->node);
     if (entry != nullptr && entry->state() == pb::NODE_REMOVED) {
@@ -41,7 +42,7 @@ Status NetworkContext::CheckIdentity(const Result<Identity>& holder) const {
     }
   }
   const std::optional<NodeConfig> node = LookUpNode(holder->node);
-  if (holder->role == kClientRole ? holder->node == 0 : node && node->role == holder->role) return {};
+  if (node && node->role == holder->role) return {};
   return {pb::NOT_PERMITTED, fmt::format("the certificate is for {} node {}, which is not in the configuration",
                                          GetRoleName(holder->role), holder->node)};
 }

@@ -55,6 +55,8 @@ Status RemoteNode::Submit(const FrameHeader& header, const google::protobuf::Mes
   }
   if (connection != nullptr) {
     connection->QueueMessage(header, message, size);
+    // Raft sends its batch and then applies entries, which the followers' writes should overlap.
+    if (header.kind == FrameKind::kOneWay) connection->TransmitEarly();
     RecordTransmission(header, channel);
   } else {
     waiting_frames_.push_back({header, message.SerializeAsString()});
