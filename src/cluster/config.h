@@ -28,7 +28,7 @@ struct ClusterConfig {
   std::string cluster_id;         // A UUID, carried by every data directory and handshake.
   std::vector<NodeConfig> nodes;  // Servers and movers. Clients are not listed.
   uint32_t shard_count = 8;
-  uint32_t meta_thread_count = 0;  // 0 selects a count from the machine's cores.
+  uint32_t meta_thread_count = 0;  // 0 gives each shard its own thread.
   // For the caches and memory tables of all key-value stores of one process.
   uint64_t store_memory_limit = 512 * kMiB;
 

@@ -1,6 +1,7 @@
 #include "meta/meta_server.h"
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include <spdlog/spdlog.h>
@@ -39,6 +40,7 @@ class MetaServer final : public Service {
       if (!status.ok()) AbortProcess(status.ToString());
     }
     health_.emplace(environment_, *host_, [this](const meta::HealthView& view) { DistributeHealth(view); });
+    RecordUsedLanes(*map);
     if (environment_.config.leader_balancing_delay > 0s) tasks_.Spawn(BalanceLoad());
     lanes_.front()->GetServer().Register(
         methods::kGetMetaNodeStatus,
@@ -56,7 +58,15 @@ class MetaServer final : public Service {
     co_return co_await lanes_[index]->StartShards(std::move(map));
   }
 
+  void RecordUsedLanes(const pb::ClusterMap& map) {
+    for (ShardId group = kMapGroup; group <= GetShardCount(map); ++group) {
+      if (group != kMapGroup && !Contains(GetGroupHosts(map, group), environment_.node)) continue;
+      if (const auto [lane, is_new] = used_lanes_.insert(group % lanes_.size()); is_new) health_->WatchLane(*lane);
+    }
+  }
+
   void DistributeMap(const SharedMap& map) {
+    RecordUsedLanes(*map);
     for (size_t index = 0; index < lanes_.size(); ++index) {
       environment_.lanes[index].loop->Post([this, index, map] { lanes_[index]->SetMap(map); });
     }
@@ -73,7 +83,7 @@ class MetaServer final : public Service {
     while (true) {
       co_await Sleep(meta::LoadPolicy::kInterval);
       std::vector<meta::ShardLoad> loads;
-      for (size_t index = 0; index < lanes_.size(); ++index) {
+      for (const size_t index : used_lanes_) {
         std::ranges::move(co_await runner_.RunOnLane(index, TakeLaneLoads(index)), std::back_inserter(loads));
       }
       const auto transfer = policy.AddInterval(loads, health_->GetAvailablePeerRates());
@@ -102,7 +112,7 @@ class MetaServer final : public Service {
   Task<Result<pb::MetaNodeStatus>> GetNodeStatus() {
     pb::MetaNodeStatus status;
     *status.mutable_health() = health_->GetHealth();
-    for (size_t index = 0; index < lanes_.size(); ++index) {
+    for (const size_t index : used_lanes_) {
       for (pb::ReplicaStatus& replica : co_await runner_.RunOnLane(index, GetLaneStatus(index))) {
         *status.add_replicas() = std::move(replica);
       }
@@ -113,6 +123,8 @@ class MetaServer final : public Service {
   Environment& environment_;
   std::unique_ptr<raft::Host> host_;
   std::vector<std::unique_ptr<meta::MetaLane>> lanes_;  // Each is touched only by its own event loop.
+  // The first lane, and those that have had a replica. No periodic work wakes the others.
+  std::set<size_t> used_lanes_;
   LaneRunner runner_{environment_};
   std::optional<meta::HealthMonitor> health_;
   std::optional<MapFollower> follower_;

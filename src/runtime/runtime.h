@@ -21,7 +21,7 @@ struct ServerOptions {
   NodeId node = 0;
   std::filesystem::path data_directory;
   CredentialPaths credentials;
-  // 0 selects 1 or, for a metadata server, meta_thread_count or a count from the machine's cores.
+  // 0 selects a count from the role and, for a metadata server, from meta_thread_count or the shards.
   uint32_t lane_count = 0;
   // The threads that serve shared connections. 0 selects a count from the role and the machine's cores.
   uint32_t io_thread_count = 0;

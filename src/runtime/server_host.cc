@@ -12,14 +12,18 @@ namespace {
 
 constexpr size_t kMaxListenerCount = 4;
 constexpr uint32_t kMaxIoThreadCount = 4;
+constexpr uint32_t kMinSpareLaneCount = 16;
+constexpr uint32_t kMaxDefaultLaneCount = 1024;
 
 uint32_t GetLaneCount(const ServerOptions& options, Role role) {
   if (options.lane_count != 0) return options.lane_count;
   if (role == kDataRole) return std::clamp(std::thread::hardware_concurrency() / 2, 1U, 1 + kTransferLaneCount);
   if (role != kMetaRole) return 1;
   if (options.config.meta_thread_count != 0) return options.config.meta_thread_count;
-  // The other cores serve the log, compaction and the kernel's network stack.
-  return std::clamp(std::thread::hardware_concurrency() / 2, 1U, options.config.shard_count);
+  // A group runs on lane `group % lane_count`, so each shard has its own thread, and so has the cluster map's group.
+  // The threads of shards that are not on this node, or not added yet, sleep.
+  const uint32_t shard_count = options.config.shard_count;
+  return std::min(1 + shard_count + std::max(shard_count, kMinSpareLaneCount), kMaxDefaultLaneCount);
 }
 
 uint32_t GetIoThreadCount(const ServerOptions& options, Role role) {

@@ -95,7 +95,7 @@ void UpOptions::AddTo(CLI::App& command) {
   }
   AddCount(command, "--shards", &ClusterConfig::shard_count, "Metadata shards");
   AddCount(command, "--meta-threads", &ClusterConfig::meta_thread_count,
-           "Handler threads of each metadata server; 0 selects half the cores");
+           "Handler threads of each metadata server; 0 selects one for each shard");
   command.get_option("--meta-threads")->default_str(std::to_string(GetDefaultMetaThreadCount()));
   AddCount(command, "--archive-drives", &ClusterConfig::archive_drive_count, "Drives over all archive nodes");
   AddQuantity(command, "--archive-mount-latency", &ClusterConfig::archive_mount_latency, "Time to mount a volume");

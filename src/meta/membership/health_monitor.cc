@@ -45,7 +45,6 @@ HealthMonitor::HealthMonitor(Environment& environment, raft::Host& host, Functio
       runner_(environment),
       server_(network_) {
   server_.Register(methods::kProbePeer, std::bind_front(&HealthMonitor::AnswerProbe, this));
-  for (size_t index = 0; index < environment.lanes.size(); ++index) tasks_.Spawn(SampleLoopDelay(index));
   tasks_.Spawn(RunProbes());
 }
 

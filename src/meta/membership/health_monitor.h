@@ -25,6 +25,9 @@ class HealthMonitor {
   void SetLoad(double request_rate, bool is_busy);
   std::map<NodeId, double> GetAvailablePeerRates() const;
 
+  // Includes the lane in the measurements from now on. Call it once for each lane that has work.
+  void WatchLane(size_t lane_index) { tasks_.Spawn(SampleLoopDelay(lane_index)); }
+
  private:
   struct Peer {
     DelayWindow round_trips;

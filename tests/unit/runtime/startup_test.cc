@@ -53,6 +53,13 @@ TEST_F(StartupTest, RefusesADirectoryOrAddressThatIsInUse) {
   EXPECT_THAT(GetStartError(), HasSubstr("cannot listen on " + cluster.config.nodes[0].address));
 }
 
+TEST_F(StartupTest, EachShardHasItsOwnLaneByDefault) {
+  options.lane_count = 0;
+  options.config.shard_count = 48;
+  const size_t lane_count = (*ServerHost::Create(options))->GetEnvironment().lanes.size();
+  EXPECT_GT(lane_count, 2 * options.config.shard_count);
+}
+
 TEST_F(StartupTest, RefusesADirectoryWithAnotherStamp) {
   const auto lock_after = [&](FunctionRef<void(ClusterConfig&)> edit) {
     ClusterConfig config = cluster.config;
