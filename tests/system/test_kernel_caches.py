@@ -55,8 +55,9 @@ def bind_mount(source, mount_point):
 
 
 @requires_root
-def test_failed_rmdir_keeps_the_mounts_below_the_directory(directories, tmp_path):
-    first, second = directories
+def test_failed_rmdir_keeps_the_mounts_below_the_directory(cluster, tmp_path):
+    """A transaction prepares the root's shard first, so the name is revoked before the rmdir fails."""
+    first, second = cluster.mounts
     (tmp_path / "marker").touch()
     with contextlib.ExitStack() as mounts:
         for index in range(8):  # Some of these are on another shard than their parent.

@@ -133,7 +133,7 @@ def test_concurrent_lookups_on_slow_servers_cause_no_failure(cluster):
 def test_calls_that_end_after_a_slow_lookup_return_in_time(cluster, operation):
     """The lookups hold the rename lock or the directory's, and no later request shows that."""
     root = cluster.mounts[0]
-    caller_count = 400
+    caller_count = 800
     for index in range(caller_count if operation == "rename" else 0):
         (root / str(index)).mkdir()
     time.sleep(4)  # The leases on the new directories expire.
@@ -143,7 +143,7 @@ def test_calls_that_end_after_a_slow_lookup_return_in_time(cluster, operation):
             return call_within(CALL_TIMEOUT, get_errno, os.rename, root / f"{index}/absent", root / f"target{index}")
         return call_within(CALL_TIMEOUT, get_errno, os.unlink, root / f"absent{index}")
 
-    with throttle_metadata_servers(cluster, 0.15, 0.002):
+    with throttle_metadata_servers(cluster, 0.15, 0.0005):
         error_numbers = map_in_parallel(make_timed_call, range(caller_count), caller_count)
     assert errno.ENOENT in error_numbers
     assert set(error_numbers) <= {errno.ENOENT, errno.EAGAIN}

@@ -8,8 +8,8 @@
 
 #include "client/caller.h"
 #include "common/result.h"
-#include "fuse/callers/call_record.h"
 #include "fuse/callers/thread_status.h"
+#include "fuse/kernel/call_record.h"
 #include "fuse/kernel/fuse_api.h"
 #include "fuse/kernel/lock_queue_monitor.h"
 #include "io/task_scope.h"

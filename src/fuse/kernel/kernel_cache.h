@@ -10,7 +10,7 @@
 
 #include "client/client.h"
 #include "client/expiring_map.h"
-#include "fuse/callers/call_record.h"
+#include "fuse/kernel/call_record.h"
 #include "fuse/kernel/kernel_notifier.h"
 #include "fuse/kernel/node_table.h"
 

@@ -1,4 +1,4 @@
-#include "fuse/callers/call_record.h"
+#include "fuse/kernel/call_record.h"
 
 namespace firn {
 
