@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+import test_kernel_caches as kernel_caches
 import test_rename_races as races
 from support.errors import get_errno
 from support.marks import requires_root
@@ -177,3 +178,8 @@ def test_rename_races_of_an_invisible_caller_leave_inodes_usable(directory):
     races.test_open_file_can_be_linked_after_a_link_on_another_mount_raced_with_its_removal(
         [Path("links"), directory / "links"], "unlink"
     )
+
+
+@pytest.mark.usefixtures("isolated_mount")
+def test_large_append_of_an_invisible_caller_is_not_split_by_a_close(directory):
+    kernel_caches.test_large_append_is_not_split_when_another_thread_closes_the_file([directory, Path()])
