@@ -1,6 +1,5 @@
 #include "sim/cluster/scenario.h"
 
-#include <algorithm>
 #include <array>
 #include <tuple>
 
@@ -172,8 +171,6 @@ ProcessClock DrawClientClock(const Scenario& scenario, Random& random) {
   ProcessClock clock = DrawClock(scenario, random);
   if (scenario.has_clock_skew && random.Draw(0.3)) {
     clock.drift = -(int64_t{1} << ProcessClock::kDriftBits) * (kMaxClockDriftPercent - 1) / 100;
-    // The run starts at 1 h of true time, and no monotonic clock shows a negative time.
-    clock.monotonic_offset = std::max<Duration>(clock.monotonic_offset, -50min);
   }
   return clock;
 }

@@ -13,16 +13,14 @@ namespace {
 
 using testing::IsEmpty;
 
-constexpr ShardId kShardCount = 3;
 // The preferred leader of the map and of kFirstShard.
 constexpr NodeId kFaultyNode = 1;
 constexpr Duration kResignationBound = 10s;
-constexpr int kWorkersPerClient = 2;
 
 class SlowNodeTest : public ClientTest {
  protected:
   void Configure() override {
-    config_ = sim::MakeClusterConfig({.shard_count = kShardCount});
+    config_ = sim::MakeClusterConfig({.shard_count = 3});
     config_.leader_balancing_delay = 2s;
     config_.max_inline_file_size = 0;
   }
@@ -34,7 +32,7 @@ class SlowNodeTest : public ClientTest {
       for (sim::SlowProcess& process : slow_processes_) delay += process.GetDelay(message);
       return delay;
     });
-    ASSERT_THAT(ListLedGroups(kFaultyNode), testing::ElementsAre(kMapGroup, kFirstShard));
+    ASSERT_THAT(ListLedGroups(kFaultyNode), testing::IsSupersetOf({kMapGroup, kFirstShard}));
   }
 
   void SlowDown(NodeId node, const sim::Slowness& slowness) {
@@ -61,13 +59,13 @@ class SlowNodeTest : public ClientTest {
     return terms;
   }
 
-  // A closed loop that changes one directory on each shard.
-  void StartLoad() {
+  // A closed loop that changes one directory on each of `shards`.
+  void StartLoad(const std::vector<ShardId>& shards = {1, 2, 3}, int worker_count = 4) {
     std::vector<Fid> directories;
-    for (ShardId shard = kFirstShard; shard <= kShardCount; ++shard) {
+    for (const ShardId shard : shards) {
       directories.push_back(CreateDirectory(first_, std::to_string(shard), shard));
     }
-    for (int index = 0; index < 2 * kWorkersPerClient; ++index) {
+    for (int index = 0; index < worker_count; ++index) {
       Host& host = index % 2 == 0 ? first_ : second_;
       host.process->Spawn(RunWorker(host, directories, fmt::format("worker{}", index)));
     }
@@ -262,6 +260,40 @@ TEST_F(SlowNodeTest, ForwardingKeepsTheRoleOfTheCaller) {
   EXPECT_EQ(forward(methods::kForward, 2, methods::kComplete.id), pb::NOT_PERMITTED);
   EXPECT_EQ(forward(methods::kForward, 2, methods::kForward.id), pb::INVALID_ARGUMENT);
   EXPECT_EQ(forward(methods::kServeForwarded, kFaultyNode, methods::kComplete.id), pb::NOT_PERMITTED);
+}
+
+// Each node starts 500 requests a second, and is the preferred leader of two shards: node 1 of shards 1 and 4.
+class OverloadedNodeTest : public SlowNodeTest {
+ protected:
+  void Configure() override {
+    SlowNodeTest::Configure();
+    config_.shard_count = 6;
+    world_.GetFabric().GetQueueConditions() = {.request_cost = 2ms, .reports_progress = true};
+  }
+};
+
+TEST_F(OverloadedNodeTest, OneOfTwoBusyShardsMovesAndStaysAwayWhileTheLoadLasts) {
+  StartLoad({1, 4}, 50);
+  const double overloaded_rate = MeasureRate();
+  world_.RunFor(15s);
+  EXPECT_EQ(ListLedGroups(1).size(), 2);
+  EXPECT_GT(MeasureRate(), 1.5 * overloaded_rate);
+  const std::vector<uint64_t> terms = ListTerms();
+  world_.RunFor(40s);
+  EXPECT_EQ(ListTerms(), terms);
+
+  think_time_ = 10s;
+  world_.RunFor(20s);
+  EXPECT_THAT(ListLedGroups(1), testing::ElementsAre(kMapGroup, 1, 4));
+}
+
+TEST_F(OverloadedNodeTest, NothingMovesWhileAllNodesAreOverloaded) {
+  const std::vector<uint64_t> terms = ListTerms();
+  StartLoad({1, 2, 3, 4, 5, 6}, 150);
+  world_.RunFor(25s);
+  EXPECT_EQ(ListTerms(), terms);
+  EXPECT_TRUE(GetNodeStatus(1).health().is_busy());
+  ExpectImpairment(pb::IMPAIRMENT_NONE);
 }
 
 }  // namespace
