@@ -19,7 +19,7 @@ struct MountArguments {
   ClusterFiles files;
   std::string mount_point;
   bool cache_file_names = false;
-  bool colocate_directories = false;
+  ClientOptions client;
   MonitoringOptions monitoring;
   int ready_descriptor = -1;
 };
@@ -45,10 +45,12 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
     RaiseKernelReadAhead(mount_point);
     NotifyReady(arguments.ready_descriptor);
   };
+  ClientOptions client = arguments.client;
+  client.name = name;
   return ReportStatus(RunMount({.config = *config,
                                 .credentials = credentials,
                                 .mount_point = mount_point,
-                                .client = {.name = name, .colocate_directories = arguments.colocate_directories},
+                                .client = client,
                                 .cache_file_names = arguments.cache_file_names,
                                 .request_observer = *exporter ? &(*exporter)->AddLoop() : nullptr,
                                 .create_ioctl_handler = CreateControlHandler,
@@ -62,8 +64,11 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
   CLI::App& command = *app.add_subcommand("mount", "Mount the file system");
   command.add_option("MOUNT_POINT", arguments->mount_point, "An existing directory")->required();
   AddConfigOptions(command, arguments->files)->required();
-  command.add_flag("--colocate-directories", arguments->colocate_directories,
+  command.add_flag("--colocate-directories", arguments->client.colocate_directories,
                    "Do not spread the directories of a parallel job over the shards");
+  command.add_flag("--subscribe-to-shared-directories,!--no-subscribe-to-shared-directories",
+                   arguments->client.subscribe_to_shared_directories,
+                   "Receive the new names of busy directories that a few other mounts change too");
   command.add_flag("--cache-file-names", arguments->cache_file_names,
                    "Faster repeated stat; an unlink or rename on another mount may wait up to 1 s");
   AddMonitoringOptions(command, arguments->monitoring);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/lease_terms.h"
 #include "common/permissions.h"
 
 namespace firn {
@@ -41,11 +42,11 @@ std::shared_ptr<const LayoutWindow> LayoutWindow::FromResponse(const pb::GetInod
                                         attributes.layout_generation());
 }
 
-LeaseCache::LeaseCache(size_t capacity, Duration lease_duration)
-    : names_(capacity, lease_duration + kHintRetention),
-      inodes_(capacity, lease_duration),
-      layouts_(std::min(capacity, kMaxCachedLayouts), lease_duration),
-      own_directories_(lease_duration) {}
+LeaseCache::LeaseCache(const ClientOptions& options, Duration lease_duration)
+    : names_(options.cache_capacity, std::max(kPathLeaseFactor * lease_duration, lease_duration + kHintRetention)),
+      inodes_(options.cache_capacity, kPathLeaseFactor * lease_duration),
+      layouts_(std::min(options.cache_capacity, kMaxCachedLayouts), lease_duration),
+      subscriptions_(options, lease_duration) {}
 
 const LeaseCache::Name* LeaseCache::FindName(Fid parent, std::string_view name) {
   return GetNow() < session_expiry_ ? FindLeasedName(parent, name) : nullptr;
@@ -74,7 +75,8 @@ std::optional<InodeInfo> LeaseCache::FindInode(Fid fid, uint32_t required_bits) 
   const TimePoint permissions_expiry = std::min(inode->permissions_expiry, session_expiry_);
   const TimePoint expiry = std::min(inode->attributes_expiry, permissions_expiry);
   if (((required_bits & pb::LEASE_ATTR) != 0 ? expiry : permissions_expiry) <= GetNow()) return std::nullopt;
-  return InodeInfo{.attributes = inode->attributes, .attributes_expiry = expiry};
+  return InodeInfo{.attributes = inode->attributes,
+                   .attributes_expiry = expiry > GetNow() ? expiry - kLeaseMargin : TimePoint()};
 }
 
 std::shared_ptr<const LayoutWindow> LeaseCache::FindLayout(Fid fid, uint64_t offset) {
@@ -116,8 +118,11 @@ void LeaseCache::Store(const pb::LookupRequest& request, const pb::LookupRespons
   const Fid parent = request.parent();
   const uint32_t parent_bits = GetGrantedBits(response.grant(), parent);
   Inode* directory = StoreInode(response.parent_permissions(), parent_bits & pb::LEASE_PERM, expiry);
+  if (request.subscription_id() != 0) {
+    subscriptions_.RecordResponse(request, response, (parent_bits & pb::LEASE_NAMES) != 0, expiry);
+  }
   if (!response.has_entry()) {
-    if ((parent_bits & pb::LEASE_LIST) != 0) own_directories_.RecordGrant(parent, response.is_parent_empty(), expiry);
+    subscriptions_.RecordMiss(parent);
     if (FindLeasedName(parent, request.name()) != nullptr) return;
     Name& name = names_.Update(MakeNameKey(parent, request.name()));
     name = {.miss_count = name.miss_count + 1};
@@ -161,6 +166,17 @@ void LeaseCache::Store(const pb::ReadDirectoryRequest& request, const pb::ReadDi
   StoreInode(response.directory(), granted_bits[request.fid()], expiry);
 }
 
+void LeaseCache::Store(const pb::PollResponse& response, TimePoint expiry) {
+  for (const pb::PushedEntry& pushed : response.pushed_entries()) {
+    const bool is_name_granted = std::ranges::any_of(response.grant().leases(), [&](const pb::Lease& lease) {
+      return lease.fid() == pushed.parent() && lease.name() == pushed.entry().name();
+    });
+    if (is_name_granted) StoreName(pushed.parent(), pushed.entry(), expiry);
+    if (!pushed.has_attributes()) continue;
+    StoreInode(pushed.attributes(), GetGrantedBits(response.grant(), pushed.entry().fid()), expiry);
+  }
+}
+
 LeaseCache::Inode* LeaseCache::StoreInode(const pb::Attributes& attributes, uint32_t bits, TimePoint expiry) {
   // Attributes are only ever used together with the permissions.
   if ((bits & pb::LEASE_PERM) == 0) return nullptr;
@@ -196,7 +212,7 @@ void LeaseCache::StoreLayout(const pb::GetInodeResponse& response, TimePoint exp
 
 void LeaseCache::Revoke(const pb::Revocation& revocation) {
   const pb::Lease& lease = revocation.lease();
-  own_directories_.Revoke(revocation);
+  if (lease.bits() == pb::LEASE_NAMES) return subscriptions_.RecordAnnouncement(lease.fid(), lease.name());
   if ((lease.bits() & pb::LEASE_LOOKUP) != 0) EraseName(lease.fid(), lease.name());
   if ((lease.bits() & pb::LEASE_LAYOUT) != 0) EraseLayout(lease.fid());
   if (Inode* inode = inodes_.Find(lease.fid())) {
@@ -216,14 +232,14 @@ void LeaseCache::EvictExpired() {
   names_.EvictExpired(kEvictionBatchSize);
   inodes_.EvictExpired(kEvictionBatchSize);
   layouts_.EvictExpired(kEvictionBatchSize);
-  own_directories_.EvictExpired();
+  subscriptions_.EvictExpired();
 }
 
 void LeaseCache::Clear() {
   names_.Clear();
   inodes_.Clear();
   layouts_.Clear();
-  own_directories_.Clear();
+  subscriptions_.Clear();
   session_expiry_ = {};
   recent_revocations_.clear();
   highest_sequence_ = highest_discarded_sequence_ = 0;

@@ -8,8 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "client/directory_subscriptions.h"
 #include "client/expiring_map.h"
-#include "client/own_directories.h"
 #include "client/types.h"
 
 namespace firn {
@@ -37,7 +37,7 @@ class LeaseCache {
     uint32_t miss_count = 0;  // Consecutive lookups that found the name absent.
   };
 
-  LeaseCache(size_t capacity, Duration lease_duration);
+  LeaseCache(const ClientOptions& options, Duration lease_duration);
 
   // Pointers are valid until the cache next changes. All of these return nothing without a current lease and
   // a current session lease.
@@ -56,7 +56,7 @@ class LeaseCache {
   void EraseName(Fid parent, std::string_view name);
   void EraseLayout(Fid fid) { layouts_.Erase(fid); }
 
-  OwnDirectories& GetOwnDirectories() { return own_directories_; }
+  DirectorySubscriptions& GetSubscriptions() { return subscriptions_; }
 
   void RenewSessionLease(TimePoint expiry) { session_expiry_ = std::max(session_expiry_, expiry); }
 
@@ -67,6 +67,7 @@ class LeaseCache {
   void Store(const pb::LookupRequest& request, const pb::LookupResponse& response, TimePoint expiry);
   void Store(const pb::GetInodeRequest& request, const pb::GetInodeResponse& response, TimePoint expiry);
   void Store(const pb::ReadDirectoryRequest& request, const pb::ReadDirectoryResponse& response, TimePoint expiry);
+  void Store(const pb::PollResponse& response, TimePoint expiry);
 
   void Revoke(const pb::Revocation& revocation);
   void EvictExpired();
@@ -94,7 +95,7 @@ class LeaseCache {
   ExpiringMap<std::string, Name> names_;
   ExpiringMap<Fid, Inode> inodes_;
   ExpiringMap<Fid, Layouts> layouts_;
-  OwnDirectories own_directories_;
+  DirectorySubscriptions subscriptions_;
   uint64_t last_listing_id_ = 0;
   TimePoint session_expiry_;
 

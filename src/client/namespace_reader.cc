@@ -52,7 +52,7 @@ std::optional<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveCac
   if (!caller.HasAccess(*permissions, kExecuteAccess)) return pb::ACCESS_DENIED;
   const LeaseCache::Name* entry = cache.FindName(parent, name);
   if (entry != nullptr) return ResolvedName{entry->fid, entry->type};
-  if (cache.GetOwnDirectories().IsAbsent(parent, name) && ValidateName(name).ok()) return ResolvedName();
+  if (cache.GetSubscriptions().IsAbsent(parent, name) && ValidateName(name).ok()) return ResolvedName();
   return std::nullopt;
 }
 
@@ -67,12 +67,13 @@ Task<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveName(const C
     if (auto cached = ResolveCachedName(caller, parent, name)) co_return std::move(*cached);
   }
 
+  pb::LookupRequest request;
   uint32_t lease_bits = pb::LEASE_LOOKUP | kAttributeLeases;
   if (const LeaseCache::Name* hint = sessions_.GetCache(parent).FindHint(parent, name)) {
     if (S_ISDIR(hint->type)) lease_bits = pb::LEASE_LOOKUP | directory_bits;
     if (hint->miss_count >= kMissesBeforeListLease) lease_bits |= pb::LEASE_LIST;
+    request.set_is_repeat(true);
   }
-  pb::LookupRequest request;
   request.mutable_session()->set_requested_lease_bits(lease_bits);
   request.set_is_traversal(directory_bits == pb::LEASE_PERM);
   Result<pb::LookupResponse> response = co_await SendLookup(caller, parent, name, request, deadline);
@@ -89,7 +90,7 @@ Task<Result<pb::LookupResponse>> NamespaceReader::SendLookup(const Caller& calle
   request.set_parent(parent);
   request.set_name(name.data(), name.size());
   if (request.session().requested_lease_bits() != pb::LEASE_NONE) {
-    sessions_.GetCache(parent).GetOwnDirectories().PrepareLookup(request);
+    sessions_.GetSession(parent).PrepareSubscription(request);
   }
   sessions_.PrepareCredentials(caller, parent, kExecuteAccess);
   co_return co_await sessions_.Read(caller, parent, methods::kLookup, request, deadline);
@@ -101,7 +102,8 @@ TimePoint NamespaceReader::GetNameExpiry(Fid parent, std::string_view name, Fid 
   const pb::Attributes* permissions = cache.FindPermissions(parent, &permissions_expiry);
   if (permissions == nullptr || (is_for_everyone && !IsSearchableByEveryone(*permissions))) return {};
   const LeaseCache::Name* entry = cache.FindName(parent, name);
-  return entry != nullptr && entry->fid == fid ? std::min(entry->expiry, permissions_expiry) : TimePoint();
+  return entry != nullptr && entry->fid == fid ? std::min(entry->expiry, permissions_expiry) - kLeaseMargin
+                                               : TimePoint();
 }
 
 std::optional<InodeInfo> NamespaceReader::FindCachedEntry(const Caller& caller, Fid parent, std::string_view name) {

@@ -42,7 +42,7 @@ Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, p
   sessions_.GetCache(parent).StoreHint(parent, entry);
   if (!S_ISDIR(entry.type())) co_return response;
   placement_.RecordDirectory(parent, entry.fid());
-  sessions_.GetSession(entry.fid()).AddOwnDirectory(entry.fid());
+  sessions_.GetCache(entry.fid()).GetSubscriptions().RecordOwnDirectory(entry.fid());
   co_return response;
 }
 

@@ -20,6 +20,10 @@ constexpr Duration kOwnAcknowledgementDelay = 200ms;
 constexpr Duration kMaxFailFastGap = 100ms;
 constexpr Duration kMaxFailFastDuration = 2s;
 
+bool IsProbeOrAnnouncement(const pb::Revocation& revocation) {
+  return (revocation.lease().bits() & ~pb::LEASE_NAMES) == 0;
+}
+
 }  // namespace
 
 void FailFastWindow::Open() {
@@ -34,7 +38,7 @@ bool FailFastWindow::Extend() {
 }
 
 Session::Session(SessionContext& context, ShardId shard)
-    : context_(context), shard_(shard), cache_(context.options.cache_capacity, context.config.lease_duration) {}
+    : context_(context), shard_(shard), cache_(context.options, context.config.lease_duration) {}
 
 Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uint64_t kernel_call_id,
                                                  TimePoint deadline) {
@@ -45,7 +49,6 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uin
     live_request_ids_.erase(request_id);
     context_.kernel_call_ids.erase(request_id);
   };
-  cache_.GetOwnDirectories().RecordMutation(request.mutation());
   request.set_request_id(request_id);
   request.set_lowest_live_request_id(*live_request_ids_.begin());
 
@@ -98,7 +101,7 @@ bool Session::HandleFailure(uint64_t session_id, Status& error, bool is_mutation
 bool Session::RenewSessionLease(uint64_t session_id, uint64_t term, TimePoint send_time, uint64_t duration_ms) {
   ObserveTerm(term);
   if (session_id != id_ || term != term_ || term_ != announced_term_) return false;
-  cache_.RenewSessionLease(send_time + std::chrono::milliseconds(duration_ms) - kLeaseMargin);
+  cache_.RenewSessionLease(send_time + std::chrono::milliseconds(duration_ms));
   return true;
 }
 
@@ -106,7 +109,7 @@ TimePoint Session::AcceptGrant(uint64_t session_id, pb::LeaseGrant& grant, SendT
   if (!RenewSessionLease(session_id, grant.term(), send_times.latest, grant.session_duration_ms()))
     grant.clear_leases();
   cache_.RemoveRevokedLeases(grant);
-  return send_times.first + std::chrono::milliseconds(grant.duration_ms()) - kLeaseMargin;
+  return send_times.first + std::chrono::milliseconds(grant.duration_ms());
 }
 
 void Session::FillHeader(pb::SessionHeader& header) {
@@ -150,6 +153,7 @@ Task<> Session::Run() {
         pb::PollRequest request;
         FillHeader(*request.mutable_session());
         handles_.MoveClosesTo(request);
+        cache_.GetSubscriptions().MoveCancellationsTo(request);
         polls_.Spawn(Poll(std::move(request)));
       } else {
         co_await state_changed_.Wait(can_poll ? next_poll_time_ : kNoDeadline);
@@ -233,7 +237,8 @@ Task<> Session::Poll(pb::PollRequest request) {
     request.set_wait_ms(ToMilliseconds(poll_duration_));
     const Duration timeout = poll_duration_ + kPollMargin;
     const TimePoint deadline = GetNow() + timeout + kPollAttemptTimeout;
-    const auto response = co_await context_.router.Call(shard_, methods::kPoll, request, deadline, timeout);
+    const TimePoint send_time = GetNow();
+    auto response = co_await context_.router.Call(shard_, methods::kPoll, request, deadline, timeout);
     if (response.code() == pb::SESSION_EXPIRED) {
       MarkExpired(request.session().session_id());
     } else if (!response.ok() || response->term() < term_) {  // A deposed leader may still answer.
@@ -247,6 +252,9 @@ Task<> Session::Poll(pb::PollRequest request) {
       ObserveTerm(response->term());
       if (!is_current()) break;
       for (const pb::Revocation& revocation : response->revocations()) revocations_.Spawn(Revoke(revocation, 0s));
+      if (response->has_grant()) {
+        cache_.Store(*response, AcceptGrant(id_, *response->mutable_grant(), {send_time, send_time}));
+      }
       for (const Fid fid : response->queried_handles()) handles_.Query(fid);
       if (response->revocations().empty()) cache_.EvictExpired();
       break;
@@ -258,7 +266,7 @@ Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay
   const uint64_t session_id = id_;
   const uint64_t term = term_;
   cache_.Revoke(revocation);
-  if (CacheObserver* observer = context_.options.observer; observer != nullptr && revocation.has_lease()) {
+  if (CacheObserver* observer = context_.options.observer; observer != nullptr && !IsProbeOrAnnouncement(revocation)) {
     const auto call = context_.kernel_call_ids.find(revocation.own_request_id());
     co_await observer->InvalidateLease(std::move(*revocation.mutable_lease()),
                                        call == context_.kernel_call_ids.end() ? 0 : call->second);

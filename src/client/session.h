@@ -56,8 +56,10 @@ class Session {
   // Ends the session at the shard, if it is open. A later request opens another.
   Task<> Shutdown();
 
-  // For a directory on this shard that the client has just created.
-  void AddOwnDirectory(Fid fid) { cache_.GetOwnDirectories().Add(fid, context_.last_request_id + 1); }
+  // Adds to `request` what starts or renews a subscription to its directory, if one is due.
+  void PrepareSubscription(pb::LookupRequest& request) {
+    cache_.GetSubscriptions().PrepareLookup(request, context_.last_request_id);
+  }
 
   void ReleaseHandle(Fid fid);
 

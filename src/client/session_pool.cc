@@ -15,12 +15,24 @@ bool SessionPool::LoadGroupsIfDenied(const Caller& caller, ErrorCode code) {
   return !caller.GetCredentials().groups().empty();
 }
 
+void SessionPool::RecordAddedNames(const pb::Mutation& mutation) {
+  const auto record = [this](Fid parent, std::string_view name) {
+    GetCache(parent).GetSubscriptions().RecordName(parent, name);
+  };
+  if (mutation.has_create()) record(mutation.create().parent(), mutation.create().name());
+  if (mutation.has_link()) record(mutation.link().parent(), mutation.link().name());
+  if (mutation.has_rename()) record(mutation.rename().target_parent(), mutation.rename().target().name());
+  for (const pb::Import::File& file : mutation.import_files().files())
+    record(mutation.import_files().parent(), file.name());
+}
+
 Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::Mutation mutation, TimePoint deadline) {
   Session& session = GetShardSession(GetHomeShard(mutation));
   pb::MutateRequest request;
   *request.mutable_mutation() = std::move(mutation);
   while (true) {
     *request.mutable_caller() = caller.GetLoadedCredentials();
+    RecordAddedNames(request.mutation());  // No subscription can start between this and the choice of the request id.
     Result<pb::MutateResponse> response = co_await session.Mutate(request, caller.kernel_call_id, deadline);
     if (!LoadGroupsIfDenied(caller, response.code())) co_return response;
   }

@@ -38,6 +38,8 @@ class SessionPool {
  private:
   Session& GetShardSession(ShardId shard) { return sessions_.try_emplace(shard, context_, shard).first->second; }
 
+  void RecordAddedNames(const pb::Mutation& mutation);
+
   // Permissions may have changed since PrepareCredentials.
   static bool LoadGroupsIfDenied(const Caller& caller, ErrorCode code);
 

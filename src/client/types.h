@@ -36,12 +36,16 @@ struct ClientOptions {
   // quarter less time. Off, because one shard then serves the whole job. Turn it on where no parallel job runs; see
   // journal/directory-placement.md.
   bool colocate_directories = false;
+  // Lookups of absent names in one directory and second, after which the client subscribes to it.
+  uint32_t misses_before_subscription = 8;
+  // Keeps a subscription while up to 5 names of other clients are announced for each saved lookup, instead of one in 4.
+  bool subscribe_to_shared_directories = true;
   CacheObserver* observer = nullptr;  // Must outlive the client.
   ChunkClient* chunks = nullptr;      // Replaces the default one. Must outlive the client.
 };
 
-// The client treats a lease as expired this long before the server does. The margin covers the delay until a cache
-// above the client starts its own timer. The server has already allowed for clock drift.
+// A cache above the client must treat a lease as expired this long before the client does. The margin covers the delay
+// until that cache starts its own timer.
 inline constexpr Duration kLeaseMargin = 100ms;
 
 // An inode as a read found it. The times say until when a CacheObserver may keep a part; they are in the past if no

@@ -35,7 +35,12 @@ BUGS = {
     ),
     "permission_lease_not_revoked": ("meta/state/shard_state.cc", "bits |= pb::LEASE_PERM;", "bits |= 0;"),
     "layout_lease_not_revoked": ("meta/state/shard_state.cc", "pb::LEASE_LAYOUT | pb::LEASE_ATTR;", "pb::LEASE_ATTR;"),
-    "own_directory_not_revoked": ("client/lease_cache.cc", "own_directories_.Revoke(revocation);", ""),
+    "announcement_ignored": ("client/directory_subscriptions.cc", "return RecordName(directory, name);", "return;"),
+    "incoming_names_omitted": (
+        "meta/server/leader_core.cc",
+        "if (name.fid() == directory)",
+        "if (name.fid() == directory + 1)",
+    ),
     "no_grace_period": ("meta/lease/session_table.h", "return detached_count_ == 0 ||", "return true ||"),
     "session_lease_ignored": ("client/lease_cache.h", "std::max(session_expiry_, expiry);", "expiry + 1h;"),
     "renewal_before_acknowledgement": (

@@ -10,6 +10,8 @@ namespace {
 // After a revocation, an inode's bits are not granted again until they have been unchanged for this long.
 constexpr Duration kContentionPeriod = 1s;
 
+constexpr Duration kPruneInterval = 1s;
+
 // Leases are not indexed by session. Those of removed sessions go when they expire, or in one pass at this count.
 constexpr size_t kMaxEndedHolderCount = LeaseTable::kMaxLeaseCount / 4;
 
@@ -24,20 +26,22 @@ uint32_t LeaseTable::GetContendedBits(Fid fid, TimePoint now) {
   return contention.fid == fid && now < contention.end ? contention.bits : 0;
 }
 
-uint32_t LeaseTable::Add(uint64_t session_id, const pb::Lease& lease, TimePoint now, TimePoint expiry) {
+uint32_t LeaseTable::Add(uint64_t session_id, const pb::Lease& lease, TimePoint now, TimePoint expiry, LeaseTerm term) {
   const uint32_t bits = lease.bits() & ~GetContendedBits(lease.fid(), now);
   if (bits == 0) return 0;
 
   const auto [entry, is_new] = index_.try_emplace(MakeKey(lease));
+  std::list<Subject>& subjects = GetSubjects(term);
   if (is_new) {
-    entry->second =
-        subjects_.insert(subjects_.end(), {.key = entry->first, .name = lease.name(), .next_prune_time = expiry});
+    entry->second = subjects.insert(
+        subjects.end(),
+        {.key = entry->first, .name = lease.name(), .term = term, .next_prune_time = now + kPruneInterval});
   }
   const SubjectPosition subject = entry->second;
   if (subject->name != lease.name()) return 0;  // The hashes collide.
   if (now >= subject->next_prune_time) {
     Prune(*subject, now);
-    subject->next_prune_time = expiry;
+    subject->next_prune_time = now + kPruneInterval;
   }
 
   auto* holder = std::ranges::lower_bound(subject->holders, session_id, {}, &Holder::session_id);
@@ -49,9 +53,12 @@ uint32_t LeaseTable::Add(uint64_t session_id, const pb::Lease& lease, TimePoint 
     holder = subject->holders.insert(holder, {.session_id = session_id});
   }
   holder->bits = (now < holder->expiry ? holder->bits : 0) | bits;
-  holder->expiry = subject->last_expiry = expiry;
+  holder->expiry = std::max(holder->expiry, expiry);
   subject->held_bits |= bits;
-  subjects_.splice(subjects_.end(), subjects_, subject);
+  if (expiry > subject->last_expiry) {
+    subject->last_expiry = expiry;
+    subjects.splice(subjects.end(), GetSubjects(std::exchange(subject->term, term)), subject);
+  }
   return bits;
 }
 
@@ -89,10 +96,17 @@ void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor v
   }
 }
 
+size_t LeaseTable::CountHolders(Fid fid) const {
+  const auto entry = index_.find(Key(fid, 0));
+  return entry == index_.end() ? 0 : entry->second->holders.size();
+}
+
 void LeaseTable::RemoveExpired(TimePoint now) {
-  while (!subjects_.empty() && subjects_.front().last_expiry <= now) {
-    Prune(subjects_.front(), now);
-    EraseIfEmpty(subjects_.begin());
+  for (std::list<Subject>& subjects : subjects_) {
+    while (!subjects.empty() && subjects.front().last_expiry <= now) {
+      Prune(subjects.front(), now);
+      EraseIfEmpty(subjects.begin());
+    }
   }
 }
 
@@ -102,9 +116,11 @@ void LeaseTable::RemoveSession(uint64_t session_id, TimePoint now) {
   lease_count_ -= count.mapped();
   ended_holder_count_ += count.mapped();
   if (ended_holder_count_ < kMaxEndedHolderCount) return;
-  for (auto subject = subjects_.begin(); subject != subjects_.end();) {
-    Prune(*subject, now);
-    EraseIfEmpty(subject++);
+  for (std::list<Subject>& subjects : subjects_) {
+    for (auto subject = subjects.begin(); subject != subjects.end();) {
+      Prune(*subject, now);
+      EraseIfEmpty(subject++);
+    }
   }
 }
 
@@ -131,7 +147,7 @@ void LeaseTable::Prune(Subject& subject, TimePoint now) {
 void LeaseTable::EraseIfEmpty(SubjectPosition subject) {
   if (!subject->holders.empty()) return;
   index_.erase(subject->key);
-  subjects_.erase(subject);
+  GetSubjects(subject->term).erase(subject);
 }
 
 }  // namespace firn::meta

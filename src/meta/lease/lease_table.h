@@ -15,6 +15,12 @@
 
 namespace firn::meta {
 
+enum class LeaseTerm : uint8_t {
+  kBrief,  // For the rest of one system call.
+  kNormal,
+  kLong,  // See kPathLeaseFactor.
+};
+
 // Which session holds which lease, and until when. Bounded: a lease lapses without a message, and none is added at a
 // cap or for a key that keeps changing.
 class LeaseTable {
@@ -22,20 +28,24 @@ class LeaseTable {
   static constexpr size_t kMaxLeaseCount = 200'000;
   static constexpr size_t kMaxLeaseCountPerSession = 32'768;
 
-  // Returns the bits that were granted. `expiry` never decreases from one call to the next.
-  uint32_t Add(uint64_t session_id, const pb::Lease& lease, TimePoint now, TimePoint expiry);
+  // Returns the bits that were granted. For each `term`, `expiry` never decreases from one call to the next.
+  uint32_t Add(uint64_t session_id, const pb::Lease& lease, TimePoint now, TimePoint expiry,
+               LeaseTerm term = LeaseTerm::kNormal);
 
   // Takes the bits of `changed` from all holders. `visitor` gets what each one holds of them, and returns the bits that
   // this holder keeps.
   using HolderVisitor = FunctionRef<uint32_t(uint64_t session_id, uint32_t bits, TimePoint expiry)>;
   void Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor visitor);
 
+  // Includes holders whose lease has lapsed recently.
+  size_t CountHolders(Fid fid) const;
+
   void RemoveExpired(TimePoint now);
 
   // Ends the leases of a session, which is never used again, in amortized constant time for each.
   void RemoveSession(uint64_t session_id, TimePoint now);
 
-  // Includes leases that lapsed less than one lease duration ago, if their inode or name has a live one.
+  // Includes leases that have lapsed, while their inode or name has a live one.
   size_t GetLeaseCount() const { return lease_count_; }
 
  private:
@@ -52,6 +62,7 @@ class LeaseTable {
     std::string name;
     // Every client that works in a directory holds its LEASE_PERM, and a change of its names must not visit them all.
     uint32_t held_bits = 0;
+    LeaseTerm term = LeaseTerm::kNormal;  // Of the lease that ends last.
     TimePoint last_expiry;
     TimePoint next_prune_time;
     absl::InlinedVector<Holder, 1> holders;  // By session id.
@@ -73,7 +84,9 @@ class LeaseTable {
   void Prune(Subject& subject, TimePoint now);
   void EraseIfEmpty(SubjectPosition subject);
 
-  std::list<Subject> subjects_;  // In order of last_expiry.
+  std::list<Subject>& GetSubjects(LeaseTerm term) { return subjects_[static_cast<size_t>(term)]; }
+
+  std::array<std::list<Subject>, 3> subjects_;  // By term, in order of last_expiry.
   absl::flat_hash_map<Key, SubjectPosition> index_;
   size_t lease_count_ = 0;
   size_t ended_holder_count_ = 0;  // Of removed sessions: still in subjects_, but in no other count.

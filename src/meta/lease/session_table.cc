@@ -5,7 +5,9 @@
 #include <spdlog/spdlog.h>
 
 #include "common/clock_drift.h"
+#include "common/lease_terms.h"
 #include "io/future.h"
+#include "meta/state/lease_keys.h"
 
 namespace firn::meta {
 namespace {
@@ -15,6 +17,9 @@ constexpr Duration kMinSessionTimeout = 30s;
 // Polls get longer with the number of sessions, so that a shard answers about 250 a second without an event. The price:
 // clients notice a silent leader later, and the next one waits for their session leases to expire.
 constexpr Duration kPollDurationPerSession = 4ms;
+
+constexpr Duration kBriefLeaseDuration = 10ms;
+constexpr size_t kMaxPushCount = 32;
 
 constexpr size_t kMaxProbesPerCheck = 64;
 constexpr Duration kMaxQueueTime = SessionTable::kExpiryInterval / 2;
@@ -29,11 +34,11 @@ Duration ClampPollDuration(Duration duration) {
   return std::clamp(duration, kLongPollDuration, kMaxSessionPollDuration);
 }
 
-// After its own change to a directory, a client may go on using the names in it, or its knowledge of which are absent.
-// So it must hear of the next change. Only the removal of an inode changes both bits.
+// After its own change to the permissions of a directory, a mount's kernel may go on using the names in it. So it must
+// hear of the next change. Only the removal of an inode changes both bits.
 uint32_t GetBitsKeptByRequester(const pb::Lease& changed) {
   constexpr uint32_t kBothBits = pb::LEASE_PERM | pb::LEASE_LIST;
-  return (changed.bits() & kBothBits) == kBothBits ? 0 : kBothBits;
+  return (changed.bits() & kBothBits) == kBothBits ? pb::LEASE_NONE : pb::LEASE_PERM;
 }
 
 }  // namespace
@@ -116,6 +121,9 @@ Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request
   Session* session = FindSession(session_id);
   for (const pb::Handle& handle : request.open_handles()) handles_.Open(session_id, handle.fid(), handle.sequence());
   for (const pb::Handle& handle : request.closed_handles()) handles_.Close(session_id, handle);
+  for (const pb::Subscription& each : request.cancelled_subscriptions()) {
+    subscriptions_.Cancel(each.directory(), session_id, each.id());
+  }
   if (request.is_attach()) {
     Attach(*session);
     co_return response;
@@ -162,8 +170,13 @@ uint64_t SessionTable::RenewSessionLease(uint64_t session_id) {
   return session == nullptr ? 0 : RenewSessionLease(*session, /*wait_time=*/0s);
 }
 
+Duration SessionTable::GetLeaseDuration(LeaseTerm term) const {
+  if (term == LeaseTerm::kBrief) return std::min(kBriefLeaseDuration, lease_duration_);
+  return term == LeaseTerm::kLong ? kPathLeaseFactor * lease_duration_ : lease_duration_;
+}
+
 void SessionTable::Grant(const pb::SessionHeader& header, Duration wait_time, std::span<pb::Lease> offered,
-                         pb::LeaseGrant& grant) {
+                         pb::LeaseGrant& grant, LeaseTerm term) {
   Session* session = FindSession(header.session_id());
   if (session == nullptr) return;
   grant.set_term(term_);  // Also tells a client to attach whose poll is still with a silent leader.
@@ -171,15 +184,60 @@ void SessionTable::Grant(const pb::SessionHeader& header, Duration wait_time, st
   if (!session->is_attached || grant.session_duration_ms() == 0) return;
 
   grant.set_revocation_sequence(session->revocations.GetLastSequence());
-  grant.set_duration_ms(ToMilliseconds(ShortenByClockDrift(lease_duration_)));
+  const Duration duration = GetLeaseDuration(term);
+  grant.set_duration_ms(ToMilliseconds(ShortenByClockDrift(duration)));
   const TimePoint now = GetNow();
   for (pb::Lease& lease : offered) {
     lease.set_bits(lease.bits() & header.requested_lease_bits());
     lease.set_bits(lease.bits() & ~barrier_.GetPendingBits(lease));
     lease.set_bits(
-        leases_.Add(header.session_id(), lease, now, now + RevocationQueue::AddServerMargin(lease_duration_)));
+        leases_.Add(header.session_id(), lease, now, now + RevocationQueue::AddServerMargin(duration), term));
     if (lease.bits() != 0) *grant.add_leases() = std::move(lease);
   }
+}
+
+void SessionTable::GrantSubscription(uint64_t session_id, Fid directory, uint64_t subscription_id,
+                                     pb::LeaseGrant& grant) {
+  subscriptions_.Add(directory,
+                     {session_id, subscription_id, GetNow() + RevocationQueue::AddServerMargin(lease_duration_)});
+  *grant.add_leases() = MakeInodeLease(directory, pb::LEASE_NAMES);
+}
+
+void SessionTable::AnnounceName(const pb::Lease& name, const pb::Origin& origin) {
+  const TimePoint now = GetNow();
+  std::shared_ptr<PendingChange> change;
+  for (SubscriptionTable::Subscriber& subscriber : subscriptions_.FindSubscribers(name.fid(), now)) {
+    Session* session = FindSession(subscriber.session_id);
+    if (session == nullptr) continue;
+    if (session->record.client_id() == origin.client_id() && origin.request_id() > subscriber.id) continue;
+    if (!change) change = std::make_shared<PendingChange>();
+    // The subscription can still be renewed for one session lease without an acknowledgement.
+    const TimePoint expiry = now + RevocationQueue::AddServerMargin(session_lease_duration_ + lease_duration_);
+    RevocationQueue::Revocation announcement{.lease_expiry = expiry, .changes = {change}};
+    *announcement.message.mutable_lease() = name;
+    announcement.message.mutable_lease()->set_bits(pb::LEASE_NAMES);
+    session->revocations.Add(std::move(announcement), now);
+    session->NotifyPendingEvents();
+    subscriber.is_shared = true;
+  }
+  if (change) barrier_.Add(change, {{.lease = &name}}, {});
+}
+
+void SessionTable::QueuePush(const pb::Lease& name) {
+  for (const SubscriptionTable::Subscriber& subscriber : subscriptions_.FindSubscribers(name.fid(), GetNow())) {
+    Session* session = subscriber.is_shared ? FindSession(subscriber.session_id) : nullptr;
+    if (session != nullptr && session->pushed_names.size() < kMaxPushCount) session->pushed_names.push_back(name);
+  }
+}
+
+std::vector<pb::Lease> SessionTable::TakePushes(uint64_t session_id) {
+  Session* session = FindSession(session_id);
+  if (session == nullptr) return {};
+  std::vector<pb::Lease> names;
+  for (pb::Lease& name : std::exchange(session->pushed_names, {})) {
+    (barrier_.GetPendingBits(name) == 0 ? names : session->pushed_names).push_back(std::move(name));
+  }
+  return names;
 }
 
 std::shared_ptr<PendingChange> SessionTable::Revoke(std::span<const pb::Lease> changed, std::span<const pb::Lease> read,
@@ -204,7 +262,6 @@ std::shared_ptr<PendingChange> SessionTable::Revoke(std::span<const pb::Lease> c
       *revocation.message.mutable_lease() = *each.lease;
       revocation.message.mutable_lease()->set_bits(bits);
       const uint32_t kept_bits = is_own ? bits & GetBitsKeptByRequester(*each.lease) : 0;
-      revocation.message.set_kept_bits(kept_bits);
       if (session->record.client_id() == requester.origin.client_id()) {
         revocation.message.set_own_request_id(requester.origin.request_id());
       }
@@ -252,8 +309,9 @@ void SessionTable::QueryHandles(Fid fid) {
 std::vector<uint64_t> SessionTable::Expire() {
   const TimePoint now = GetNow();
   leases_.RemoveExpired(now);
+  subscriptions_.RemoveExpired(now);
   if (now >= overload_end_) ProbeLateClients(now);
-  // Both timeouts exceed a lease, so a later leader need not wait for a session that has ended.
+  // Both timeouts exceed a session lease, so a later leader need not wait for a session that has ended.
   const Duration short_timeout = RevocationQueue::AddServerMargin(lease_duration_) + kLongPollDuration;
   const Duration timeout = std::max(kMinSessionTimeout, 2 * lease_duration_);
 

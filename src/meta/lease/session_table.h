@@ -16,6 +16,7 @@
 #include "meta/lease/lease_table.h"
 #include "meta/lease/probe_history.h"
 #include "meta/lease/revocation_queue.h"
+#include "meta/lease/subscription_table.h"
 #include "meta/state/session_store.h"
 
 namespace firn::meta {
@@ -48,7 +49,17 @@ class SessionTable {
 
   // Grants those of `offered` that the session has requested and that no pending change covers, and renews the
   // session lease. The request reached this node at least `wait_time` ago.
-  void Grant(const pb::SessionHeader& header, Duration wait_time, std::span<pb::Lease> offered, pb::LeaseGrant& grant);
+  void Grant(const pb::SessionHeader& header, Duration wait_time, std::span<pb::Lease> offered, pb::LeaseGrant& grant,
+             LeaseTerm term = LeaseTerm::kNormal);
+
+  // Adds to a `grant` that has leases.
+  void GrantSubscription(uint64_t session_id, Fid directory, uint64_t subscription_id, pb::LeaseGrant& grant);
+  // For the lease of a name that an entry is about to add. That entry then waits for the subscribers' acknowledgements.
+  void AnnounceName(const pb::Lease& name, const pb::Origin& origin);
+  // For the lease of a name that an entry has added.
+  void QueuePush(const pb::Lease& name);
+  // Returns those of the session's queued names that no pending change covers.
+  std::vector<pb::Lease> TakePushes(uint64_t session_id);
 
   // For a mutation that has just arrived. Returns its response's session_duration_ms.
   uint64_t RenewSessionLease(uint64_t session_id);
@@ -81,6 +92,8 @@ class SessionTable {
 
   bool HasSession(uint64_t session_id) const { return sessions_.contains(session_id); }
   ChangeBarrier& GetBarrier() { return barrier_; }
+  SubscriptionTable& GetSubscriptions() { return subscriptions_; }
+  size_t CountHolders(Fid fid) const { return leases_.CountHolders(fid); }
   HandleTable& GetHandles() { return handles_; }
   // False if a session is silent, so that the next leader would wait for its leases to expire.
   bool AreAllSessionsPolling() const;
@@ -101,6 +114,7 @@ class SessionTable {
     ProbeHistory probes;
     uint64_t probe_sequence = 0;  // Of the probe that the next check looks for, or 0.
     absl::btree_set<Fid> queried_handles;
+    std::vector<pb::Lease> pushed_names;  // For its next poll response.
     Notifier poll_wakeup;
 
     void NotifyPendingEvents();
@@ -114,6 +128,7 @@ class SessionTable {
 
   Session& InsertSession(uint64_t session_id, const pb::SessionRecord& record);
   Session* FindSession(uint64_t session_id);
+  Duration GetLeaseDuration(LeaseTerm term) const;
   void Attach(Session& session);
   uint64_t RenewSessionLease(Session& session, Duration wait_time);
   void ExpediteRevocations(uint64_t session_id, uint64_t first_sequence, uint64_t last_sequence);
@@ -140,6 +155,7 @@ class SessionTable {
   Function<void(TimePoint)> report_backlog_;
   uint64_t revocation_count_ = 0;
   LeaseTable leases_;
+  SubscriptionTable subscriptions_;
   HandleTable handles_;
   TaskScope tasks_;
 };

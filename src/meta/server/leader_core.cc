@@ -19,6 +19,22 @@ constexpr Duration kReadLeaseTimeout = 500ms;
 // Bounded, so that holding back a transaction is never an edge in a cycle of waits.
 constexpr Duration kMaxYieldDuration = 100ms;
 
+void AppendAddedNames(const Steps& steps, std::vector<pb::Lease>& names) {
+  for (const pb::Step& step : steps) {
+    if (step.has_add_entry())
+      names.push_back(MakeNameLease(step.add_entry().parent(), step.add_entry().entry().name()));
+  }
+}
+
+// The names that an intent adds count as those of its prepare.
+std::vector<pb::Lease> ListAddedNames(const pb::Command& command) {
+  std::vector<pb::Lease> names;
+  AppendAddedNames(command.has_prepare() ? command.prepare().steps() : command.mutate().steps(), names);
+  const pb::Import& import = command.mutate().mutation().import_files();
+  for (const pb::Import::File& file : import.files()) names.push_back(MakeNameLease(import.parent(), file.name()));
+  return names;
+}
+
 }  // namespace
 
 LeaderCore::LeaderCore(const ShardResources& resources, uint64_t term)
@@ -79,7 +95,10 @@ Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, Time
     command.set_version(pb::CommandVersion_MAX);
     const Result<uint64_t> index = resources_.replica.Propose(command.SerializeAsString());
     if (!index.ok()) co_return index.status();
-    Applied applied = co_await proposals_[*index].Take();
+    Proposal& proposal = proposals_[*index];
+    proposal.added_names = ListAddedNames(command);
+    for (const pb::Lease& name : proposal.added_names) sessions_.AnnounceName(name, GetRequester(command).origin);
+    Applied applied = co_await proposal.applied.Take();
     if (applied.result.blocking_intent() == 0) co_return applied;
     FIRN_CO_RETURN_IF_ERROR(co_await WaitForIntent(applied.result.blocking_intent(), deadline, has_waited));
   }
@@ -124,6 +143,30 @@ void LeaderCore::RevokeEarly(const Steps& steps, const SessionTable::Requester& 
   if (!leases.empty()) sessions_.Revoke(leases, {}, requester);
 }
 
+void LeaderCore::ForEachIncomingName(Fid directory, FunctionRef<void(std::string_view)> visitor) const {
+  const auto visit_names = [&](const std::vector<pb::Lease>& names) {
+    for (const pb::Lease& name : names) {
+      if (name.fid() == directory) visitor(name.name());
+    }
+  };
+  for (const auto& [index, proposal] : proposals_) visit_names(proposal.added_names);
+  std::vector<pb::Lease> intended_names;
+  for (const auto& [index, intent] : GetIntents().GetIntents()) AppendAddedNames(intent.steps(), intended_names);
+  visit_names(intended_names);
+}
+
+void LeaderCore::QueuePushes(const pb::Command& command, std::span<const pb::Lease> changed) {
+  if (command.has_prepare() || sessions_.GetSubscriptions().IsEmpty()) return;
+  for (const pb::Lease& lease : changed) {
+    const auto is_removal = [&lease](const pb::Step& step) {
+      return step.remove_entry().entry().name() == lease.name();
+    };
+    if (lease.bits() == pb::LEASE_LOOKUP && std::ranges::none_of(command.mutate().steps(), is_removal)) {
+      sessions_.QueuePush(lease);
+    }
+  }
+}
+
 SessionTable::Requester LeaderCore::GetRequester(const pb::Command& command) const {
   SessionTable::Requester requester{.origin = command.prepare().origin()};
   const auto session = GetStoredSessions().GetSessions().find(command.mutate().session_id());
@@ -148,8 +191,9 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
   const std::vector<pb::Lease> read =
       sessions_.GetBarrier().IsEmpty() ? std::vector<pb::Lease>() : GetReadLeases(command);
   std::shared_ptr<PendingChange> change = sessions_.Revoke(outcome.effects.changed_leases, read, GetRequester(command));
+  QueuePushes(command, outcome.effects.changed_leases);
   if (auto proposal = proposals_.extract(index)) {
-    proposal.mapped().Set({index, std::move(outcome.result), std::move(change)});
+    proposal.mapped().applied.Set({index, std::move(outcome.result), std::move(change)});
   }
 }
 

@@ -71,11 +71,20 @@ class LeaderCore final : public LeaderContext {
   // entry replicates hides that round trip. The entry then waits for this revocation like for any earlier change.
   void RevokeEarly(const Steps& steps, const SessionTable::Requester& requester);
 
+  // Visits the names that log entries in flight and intents may add to `directory`.
+  void ForEachIncomingName(Fid directory, FunctionRef<void(std::string_view)> visitor) const;
+
   SessionTable::Requester GetRequester(const pb::Command& command) const;
   void HandleApplied(uint64_t index, const pb::Command& command, ShardStateMachine::Outcome& outcome);
 
  private:
+  struct Proposal {
+    Future<Applied> applied;
+    std::vector<pb::Lease> added_names;
+  };
+
   Task<> LogGracePeriod();
+  void QueuePushes(const pb::Command& command, std::span<const pb::Lease> changed);
   Task<> ExpireSessions();
   Task<> CloseSession(uint64_t session_id);
 
@@ -83,8 +92,8 @@ class LeaderCore final : public LeaderContext {
   const uint64_t term_;
   bool has_branch_ = false;
   SessionTable sessions_;
-  std::map<uint64_t, Future<Applied>> proposals_;  // By log index.
-  std::map<uint64_t, Notifier> intent_ends_;       // By intent.
+  std::map<uint64_t, Proposal> proposals_;    // By log index.
+  std::map<uint64_t, Notifier> intent_ends_;  // By intent.
   absl::btree_multiset<Fid> awaited_fids_;
   Notifier intent_waiter_left_;
   Notifier intent_added_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/name_hash.h"
 #include "common/permissions.h"
 #include "meta/namespace/plan.h"
 #include "meta/state/layout.h"
@@ -11,6 +12,20 @@
 #include "meta/state/xattr_records.h"
 
 namespace firn::meta {
+namespace {
+
+// Bounds the scan at the start of a subscription.
+constexpr int kMaxSubscribedNameCount = 2048;
+
+constexpr size_t kMaxUncrowdedClientCount = 16;
+constexpr Duration kShortLivedFileAge = 3s;
+
+// A client asks for no more than this once it knows that a name is a directory on its path.
+bool RequestsOnlyPathLeases(const pb::SessionHeader& header) {
+  return (header.requested_lease_bits() & ~(pb::LEASE_LOOKUP | pb::LEASE_PERM)) == 0;
+}
+
+}  // namespace
 
 template <typename Request, typename Response>
 Task<Result<Response>> ReadService::ServeRead(const CallContext& context, const Request& request,
@@ -47,6 +62,7 @@ Task<Result<Response>> ReadService::ServeRead(const CallContext& context, const 
     const pb::Handle& handle = read_set.opened_handle;
     if (handle.fid() != 0) sessions.GetHandles().Open(session_id, handle.fid(), handle.sequence());
     GrantLeases(request.session(), context.queue_time + (read_time - start_time), read_set, *response.mutable_grant());
+    if constexpr (std::is_same_v<Request, pb::LookupRequest>) GrantSubscription(request, read_set, response);
   }
   if (auto change = sessions.GetBarrier().AddRead(read_set.read)) co_await PendingChange::WaitUntilVisible(change);
   if (!status.ok()) co_return status;
@@ -78,7 +94,7 @@ void ReadService::GrantLeases(const pb::SessionHeader& header, Duration wait_tim
                               pb::LeaseGrant& grant) {
   std::erase_if(read_set.offered,
                 [this](const pb::Lease& lease) { return core_.GetIntents().FindOverlap(lease) != 0; });
-  core_.GetSessions().Grant(header, wait_time, read_set.offered, grant);
+  core_.GetSessions().Grant(header, wait_time, read_set.offered, grant, read_set.lease_term);
 }
 
 Result<pb::Attributes> ReadService::ReadDirectoryInode(Fid fid, const pb::Credentials& caller,
@@ -103,19 +119,84 @@ Status ReadService::BuildLookup(const pb::LookupRequest& request, ReadSet& read_
   if (!entry) {
     read_set.read.push_back(name_lease);
     read_set.offered.push_back(MakeInodeLease(request.parent(), pb::LEASE_LIST));
-    if (request.check_emptiness()) response.set_is_parent_empty(IsDirectoryEmpty(core_.GetState(), request.parent()));
     return {};
   }
   read_set.ReadAndOffer(name_lease);
+  if (S_ISDIR(entry->type()) && RequestsOnlyPathLeases(request.session())) read_set.lease_term = LeaseTerm::kLong;
   if (GetShard(entry->fid()) == core_.GetShardId()) {
     const bool needs_only_permissions = request.is_traversal() && S_ISDIR(entry->type());
     read_set.AddInode(entry->fid(), kStatBits, needs_only_permissions);
     if (std::optional<pb::Inode> inode = core_.GetState().GetInode(entry->fid())) {
       response.set_allocated_attributes(inode->release_attributes());
+      LimitLeasesOnShortLivedFile(request, response.attributes(), read_set);
     }
   }
   *response.mutable_entry() = std::move(*entry);
   return {};
+}
+
+// Among many clients, the next to use a new file is rarely the same one, so its lease would be revoked unused. A mount
+// still gets a brief one, because the kernel follows its lookup with a request for the attributes.
+void ReadService::LimitLeasesOnShortLivedFile(const pb::LookupRequest& request, const pb::Attributes& file,
+                                              ReadSet& read_set) const {
+  if (request.is_repeat() || request.subscription_id() != 0 || S_ISDIR(file.mode())) return;
+  if (core_.GetSessions().CountHolders(request.parent()) <= kMaxUncrowdedClientCount) return;
+  if (file.ctime() < GetWallTime() - kShortLivedFileAge.count()) return;
+  read_set.offered.clear();
+  if (request.is_traversal()) read_set.offered.push_back(MakeInodeLease(file.fid(), kStatBits));
+  read_set.lease_term = LeaseTerm::kBrief;
+}
+
+void ReadService::GrantSubscription(const pb::LookupRequest& request, ReadSet& read_set, pb::LookupResponse& response) {
+  if (request.subscription_id() == 0 || response.grant().duration_ms() == 0) return;
+  SessionTable& sessions = core_.GetSessions();
+  const uint64_t session_id = request.session().session_id();
+  const Fid directory = request.parent();
+  if (!sessions.GetSubscriptions().CanAdd(directory, session_id, GetNow()))
+    return response.set_is_subscription_refused(true);
+  if (request.include_name_hashes()) {
+    if (!ListNameHashes(directory, response)) {
+      sessions.GetSubscriptions().RecordTooLarge(directory, GetNow());
+      response.clear_name_hashes();
+      return response.set_is_subscription_refused(true);
+    }
+    read_set.read.push_back(MakeInodeLease(directory, pb::LEASE_LIST));  // The hashes reveal pending removals.
+  }
+  sessions.GrantSubscription(session_id, directory, request.subscription_id(), *response.mutable_grant());
+}
+
+bool ReadService::ListNameHashes(Fid directory, pb::LookupResponse& response) const {
+  core_.GetState().ScanEntries(directory, {}, [&](pb::DirectoryEntry& entry) {
+    response.add_name_hashes(HashName(entry.name()));
+    return response.name_hashes_size() <= kMaxSubscribedNameCount;
+  });
+  if (response.name_hashes_size() > kMaxSubscribedNameCount) return false;
+  core_.ForEachIncomingName(directory, [&](std::string_view name) { response.add_name_hashes(HashName(name)); });
+  return true;
+}
+
+void ReadService::PushEntries(uint64_t session_id, pb::PollResponse& response) {
+  std::vector<pb::Lease> names = core_.GetSessions().TakePushes(session_id);
+  if (names.empty() || !core_.CanServeReads()) return;
+  ReadSet read_set;
+  for (pb::Lease& name : names) {
+    std::optional<pb::DirectoryEntry> entry = core_.GetState().GetEntry(name.fid(), name.name());
+    if (!entry) continue;
+    pb::PushedEntry& pushed = *response.add_pushed_entries();
+    pushed.set_parent(name.fid());
+    read_set.offered.push_back(std::move(name));
+    if (GetShard(entry->fid()) == core_.GetShardId() && !S_ISDIR(entry->type())) {
+      if (std::optional<pb::Inode> inode = core_.GetState().GetInode(entry->fid())) {
+        pushed.set_allocated_attributes(inode->release_attributes());
+        read_set.offered.push_back(MakeInodeLease(entry->fid(), kStatBits));
+      }
+    }
+    *pushed.mutable_entry() = std::move(*entry);
+  }
+  pb::SessionHeader header;
+  header.set_session_id(session_id);
+  header.set_requested_lease_bits(pb::LEASE_LOOKUP | kStatBits);
+  GrantLeases(header, /*wait_time=*/0s, read_set, *response.mutable_grant());
 }
 
 Status ReadService::BuildInode(const pb::GetInodeRequest& request, ReadSet& read_set,
@@ -124,6 +205,8 @@ Status ReadService::BuildInode(const pb::GetInodeRequest& request, ReadSet& read
   read_set.AddInode(request.fid(), kStatBits | layout_bit, request.needs_only_permissions());
   std::optional<pb::Inode> inode = core_.GetState().GetInode(request.fid());
   if (!inode) return pb::STALE;
+  if (S_ISDIR(inode->attributes().mode()) && RequestsOnlyPathLeases(request.session()))
+    read_set.lease_term = LeaseTerm::kLong;
 
   if (request.handle_sequence() != 0) {
     const bool is_orphan = inode->attributes().link_count() == 0;

@@ -18,11 +18,15 @@ class ReadService {
   Task<Result<pb::ReadDirectoryResponse>> ReadDirectory(const CallContext& context,
                                                         const pb::ReadDirectoryRequest& request);
 
+  // Adds the session's queued pushes to `response`, with leases.
+  void PushEntries(uint64_t session_id, pb::PollResponse& response);
+
  private:
   // What a response depends on, and what may be granted with it.
   struct ReadSet {
     std::vector<pb::Lease> read;
     std::vector<pb::Lease> offered;
+    LeaseTerm lease_term = LeaseTerm::kNormal;
     pb::Handle opened_handle;
 
     void ReadAndOffer(const pb::Lease& lease) {
@@ -47,6 +51,12 @@ class ReadService {
   Status BuildInode(const pb::GetInodeRequest& request, ReadSet& read_set, pb::GetInodeResponse& response) const;
   Status BuildListing(const pb::ReadDirectoryRequest& request, ReadSet& read_set,
                       pb::ReadDirectoryResponse& response) const;
+
+  void LimitLeasesOnShortLivedFile(const pb::LookupRequest& request, const pb::Attributes& file,
+                                   ReadSet& read_set) const;
+  void GrantSubscription(const pb::LookupRequest& request, ReadSet& read_set, pb::LookupResponse& response);
+  // Returns false if there are too many.
+  bool ListNameHashes(Fid directory, pb::LookupResponse& response) const;
 
   Result<pb::Attributes> ReadDirectoryInode(Fid fid, const pb::Credentials& caller, uint32_t access_bits) const;
   uint64_t FindBlockingIntent(const ReadSet& read_set, uint64_t start_index) const;

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "meta/server/leader_core.h"
+#include "meta/server/read_service.h"
 
 namespace firn::meta {
 
 // Opens and closes sessions, and serves their long polls.
 class SessionService {
  public:
-  explicit SessionService(LeaderCore& core) : core_(core) {}
+  SessionService(LeaderCore& core, ReadService& reads) : core_(core), reads_(reads) {}
 
   Task<Result<pb::OpenSessionResponse>> Open(const CallContext& context, const pb::OpenSessionRequest& request);
   Task<Result<pb::Empty>> Close(const CallContext& context, const pb::CloseSessionRequest& request);
@@ -15,6 +15,7 @@ class SessionService {
 
  private:
   LeaderCore& core_;
+  ReadService& reads_;
 };
 
 }  // namespace firn::meta

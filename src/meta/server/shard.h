@@ -26,10 +26,10 @@ struct Leader {
   std::unique_ptr<hsm::Coordinator> coordinator = hsm::Coordinator::Create(core);
   TransactionCoordinator transactions{core};
   TransactionParticipant participant{core};
-  SessionService sessions{core};
   ReleaseService releases{core, *coordinator};
   TieringService tiering{core, *coordinator, releases};
   ReadService reads{core, tiering};
+  SessionService sessions{core, reads};
   LockService locks{core};
   MutationService mutations{core, transactions, releases, tiering};
   PolicyTimeCorrector time_corrector{core};

@@ -134,6 +134,11 @@ Task<Status> Application::ReadInode(const Caller& caller, Operation& operation) 
   const bool is_lookup = operation.kind == OperationKind::kLookup;
   std::optional<InodeInfo> inode =
       is_lookup ? kernel_cache_.FindName(operation.parent, operation.name) : kernel_cache_.FindInode(operation.fid);
+  if (!inode && is_lookup && context_.world.GetRandom().Draw(0.5)) {
+    Result<InodeInfo> answer = co_await LookUpAsKernel(caller, operation);
+    if (answer.code() != pb::STALE) FIRN_CO_RETURN_IF_ERROR(answer);
+    if (answer.ok()) inode = std::move(*answer);
+  }
   if (!inode) {
     Result<InodeInfo> answer = co_await (is_lookup ? client_.Lookup(caller, operation.parent, operation.name)
                                                    : client_.GetAttributes(caller, operation.fid));
@@ -147,6 +152,18 @@ Task<Status> Application::ReadInode(const Caller& caller, Operation& operation) 
   operation.fid = inode->attributes.fid();
   operation.attributes = std::move(inode->attributes);
   co_return Status();
+}
+
+// A lookup for a path walk, and then a request for a directory's attributes.
+Task<Result<InodeInfo>> Application::LookUpAsKernel(const Caller& caller, const Operation& operation) {
+  Result<InodeInfo> inode = co_await client_.LookupForTraversal(caller, operation.parent, operation.name);
+  FIRN_CO_RETURN_IF_ERROR(inode);
+  if (context_.scenario.has_kernel_cache) {
+    kernel_cache_.AddInode(*inode);
+    kernel_cache_.AddName(operation.parent, operation.name, *inode);
+  }
+  if (!S_ISDIR(inode->attributes.mode())) co_return inode;
+  co_return co_await client_.GetAttributes(caller, inode->attributes.fid());
 }
 
 Task<Status> Application::CreateFile(const Caller& caller, Operation& operation) {

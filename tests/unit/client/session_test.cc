@@ -58,7 +58,7 @@ TEST_F(SessionTest, ClientThatIsCutOffStopsUsingItsCache) {
 }
 
 TEST_F(SessionTest, GrantThatARevocationOvertookIsIgnored) {
-  LeaseCache cache(10, 3s);
+  LeaseCache cache(first_options_, 3s);
   pb::Revocation revocation;
   revocation.set_sequence(5);
   revocation.mutable_lease()->set_fid(kRootFid);
@@ -75,7 +75,7 @@ TEST_F(SessionTest, GrantThatARevocationOvertookIsIgnored) {
 }
 
 TEST_F(SessionTest, ResponseWithExpiredLeaseDoesNotReplaceLeasedAttributes) {
-  LeaseCache cache(10, 3s);
+  LeaseCache cache(first_options_, 3s);
   cache.RenewSessionLease(GetNow() + 1s);
   pb::GetInodeRequest request;
   request.set_fid(kRootFid);
@@ -104,6 +104,40 @@ TEST_F(SessionTest, FailoverDoesNotSurfaceAndKeepsHandles) {
   EXPECT_OK(Run(first_, first_->Close(handle)));
   world_.RunFor(3s);
   EXPECT_EQ(GetShardStatus(kFirstShard).counters().orphans(), 0);
+}
+
+TEST_F(SessionTest, NewFileAmongManyClientsIsLeasedBrieflyUntilItIsReused) {
+  std::array<Host, 20> others;
+  for (Host& other : others) {
+    StartClient(other, "other", {});
+    EXPECT_EQ(Run(other, other->Lookup(root_, kRootFid, "absent")).code(), pb::NOT_FOUND);
+  }
+  const Fid fid = CreateFile(second_, "new");
+  EXPECT_LT(Run(first_, first_->LookupForTraversal(root_, kRootFid, "new"))->attributes_expiry, GetNow());
+  EXPECT_EQ(CountRequests(first_, first_->GetAttributes(root_, fid)), 0);
+  world_.RunFor(30ms);
+  const uint64_t revocation_count = GetShardStatus(kFirstShard).revocations_sent();
+  EXPECT_OK(Run(second_, second_->Link(root_, fid, kRootFid, "link")));
+  EXPECT_LE(GetShardStatus(kFirstShard).revocations_sent(), revocation_count + 1);  // That of second_ itself.
+  EXPECT_EQ(Run(first_, first_->Lookup(root_, kRootFid, "new"))->attributes.link_count(), 2);
+  world_.RunFor(30ms);
+  EXPECT_EQ(CountRequests(first_, first_->Lookup(root_, kRootFid, "new")), 0);
+}
+
+TEST_F(SessionTest, PathThatStaysInUseIsLeasedForLonger) {
+  const Fid directory = CreateDirectory(second_, "directory", kFirstShard);
+  int request_count = 0;
+  for (int round = 0; round < 24; ++round) {
+    CreateFile(first_, std::to_string(round));  // Renews the session lease.
+    request_count += CountRequests(first_, first_->LookupForTraversal(root_, kRootFid, "directory"));
+    world_.RunFor(config_.lease_duration / 6);
+  }
+  EXPECT_EQ(request_count, 2);
+  pb::SetAttributes change;
+  change.set_fid(directory);
+  change.set_mode(0700);
+  EXPECT_OK(Run(second_, second_->SetAttributes(root_, change)));
+  EXPECT_EQ(Run(first_, first_->LookupForTraversal(root_, kRootFid, "directory"))->attributes.mode() & 0777, 0700);
 }
 
 TEST_F(SessionTest, OneReadRenewsTheSessionLeaseForAllLeases) {
