@@ -11,13 +11,17 @@ import statistics
 import sys
 from pathlib import Path
 
+import application_workloads
 import hsm_workloads
 import posix_workloads
 from posix_workloads import Figures
 from systems import BenchmarkError, FirnSystem, MountedSystem, System
 
 POSIX_WORKLOADS = {
+    "applications": application_workloads.measure_applications,
     "mdtest": posix_workloads.measure_mdtest,
+    "metadata": posix_workloads.measure_metadata,
+    "small-io": posix_workloads.measure_small_io,
     "removal": posix_workloads.measure_removal,
     "streaming": posix_workloads.measure_streaming,
     "tools": posix_workloads.measure_tools,
@@ -63,12 +67,15 @@ def parse_options() -> argparse.Namespace:
     add("--json", type=Path, help="also write the values of all runs to this file")
     add("--mdtest", type=Path, default="mdtest", help="the executable from IOR (default: on PATH)")
     add("--mdtest-processes", type=parse_counts, default="16,32,64", help="default %(default)s")
+    applications = list(application_workloads.APPLICATIONS)
+    add("--applications", nargs="+", choices=applications, default=applications, help="default: all")
     add("--client-rates", type=parse_counts, default="30000,60000,120000", help="default %(default)s")
     for name, default, description in (
         ("mdtest-files", 100_000, "of all processes; a tenth with 1 process, a quarter in the shared directory"),
         ("removal-files", 200_000, "for `rm -rf`, 100 to a directory"),
         ("batch-files", 200_000, "for `firn rm -r`, 100 to a directory"),
         ("streaming-mib", 4096, "of all fio jobs together"),
+        ("small-io-mib", 64, "the larger of the two file sizes of `small-io`"),
         ("tool-files", 2000, "the smaller of the two sizes of `tools`"),
         ("command-files", 20_000, "the smaller of the two sizes of `commands`"),
         ("restore-mib", 1024, "of each dataset of `restore`; a multiple of 64"),

@@ -3,12 +3,14 @@
 import argparse
 import io
 import json
+import multiprocessing
 import os
 import random
 import re
 import tarfile
 import tempfile
 import time
+from multiprocessing.synchronize import Barrier
 from pathlib import Path
 
 from systems import BenchmarkError, System, Workspace, check_equal, run_command, time_command
@@ -52,6 +54,57 @@ def measure_mdtest(system: System, options: argparse.Namespace) -> Figures:
         return figures | run_mdtest(workspace, options, "shared", 16, file_count // 4, "-N", "1")
 
 
+def run_metadata_phases(directory: Path, file_count: int, barrier: Barrier) -> None:
+    """Creates, stats and unlinks empty files. All processes and their parent meet at `barrier` between phases."""
+    paths = [f"{directory}/file.{index}" for index in range(file_count)]
+    try:
+        barrier.wait()
+        for path in paths:
+            os.close(os.open(path, os.O_CREAT | os.O_RDWR, 0o664))
+        barrier.wait()
+        check_equal("the sizes", {os.stat(path).st_size for path in paths}, {0})
+        barrier.wait()
+        for path in paths:
+            os.unlink(path)
+        barrier.wait()
+    except Exception:
+        barrier.abort()
+        raise
+
+
+def time_metadata_phases(workspace: Workspace, process_count: int, file_count: int) -> Figures:
+    barrier = multiprocessing.Barrier(process_count + 1)
+    directories = [workspace.create_subdirectory(str(rank)) for rank in range(process_count)]
+    processes = [
+        multiprocessing.Process(
+            target=run_metadata_phases, args=(directory.get_path(rank), file_count // process_count, barrier)
+        )
+        for rank, directory in enumerate(directories)
+    ]
+    for process in processes:
+        process.start()
+    figures: Figures = {}
+    barrier.wait()
+    for operation in MDTEST_PHASES:
+        start_time = time.monotonic()
+        barrier.wait()
+        figures[f"{operation} x{process_count} /s"] = file_count / (time.monotonic() - start_time)
+    for rank, process in enumerate(processes):
+        process.join()
+        check_equal("the listing on another mount", os.listdir(directories[rank].get_path(rank + 1)), [])
+    return figures
+
+
+def measure_metadata(system: System, options: argparse.Namespace) -> Figures:
+    """The system calls of `mdtest -F -C -T -r -u`, for machines without mdtest."""
+    figures: Figures = {}
+    with system.open_workspace() as workspace:
+        for process_count in options.mdtest_processes:
+            directory = workspace.create_subdirectory(f"processes-{process_count}")
+            figures |= time_metadata_phases(directory, process_count, options.mdtest_files)
+    return figures
+
+
 def time_removal(workspace: Workspace, tree: Tree, *command: object) -> float:
     """Returns the files per second that `command` removes."""
     roots = [path / "tree" for path in workspace.paths]
@@ -66,32 +119,48 @@ def measure_removal(system: System, options: argparse.Namespace) -> Figures:
         return {"rm -rf /s": time_removal(workspace, Tree(options.removal_files, 0), "rm", "-rf")}
 
 
-def run_fio(*arguments: str, direction: str, expected_bytes: int) -> float:
+def run_fio(*arguments: str, pattern: str, expected_bytes: int) -> float:
     """Returns MiB per second."""
-    output = run_command("fio", "--output-format=json", "--group_reporting", f"--rw={direction}", *arguments)
-    job = json.loads(output)["jobs"][0]
-    check_equal("fio's byte count", job[direction]["io_bytes"], expected_bytes)
-    return float(job[direction]["bw_bytes"]) / MIB
+    output = run_command("fio", "--output-format=json", "--group_reporting", f"--rw={pattern}", *arguments)
+    result = json.loads(output)["jobs"][0][pattern.removeprefix("rand")]
+    check_equal("fio's byte count", result["io_bytes"], expected_bytes)
+    return float(result["bw_bytes"]) / MIB
+
+
+def time_transfers(workspace: Workspace, size_mib: int, block_size: str, job_count: int, order: str = "") -> Figures:
+    """Writes and syncs, then reads on another mount, whose cache is cold. fio checks each block.
+
+    `order` is "rand" for random offsets.
+    """
+    label = f"{block_size} x{job_count} {size_mib}"
+    directory = workspace.create_subdirectory(order + label.replace(" ", "-"))
+    common = ["--name=stream", f"--bs={block_size}", "--fallocate=none", "--verify=crc32c", "--verify_state_save=0"]
+    common += [f"--numjobs={job_count}", f"--size={size_mib * MIB // job_count}"]
+    common += [f"--randseed={random.getrandbits(30)}"]
+    writer = [f"--directory={directory.get_path(0)}", "--end_fsync=1", "--do_verify=0", "--create_on_open=1"]
+    reader = [f"--directory={directory.get_path(1)}"]
+    return {
+        f"{pattern} {label} MiB/s": run_fio(*common, *arguments, pattern=pattern, expected_bytes=size_mib * MIB)
+        for pattern, arguments in ((f"{order}write", writer), (f"{order}read", reader))
+    }
 
 
 def measure_streaming(system: System, options: argparse.Namespace) -> Figures:
-    """The reads are on another mount than the writes, so the client's cache is cold. fio checks each block."""
     figures: Figures = {}
-    byte_count = options.streaming_mib * MIB
-    for job_count in (1, 4):
-        common = ["--name=stream", "--bs=1M", "--fallocate=none", "--verify=crc32c", "--verify_state_save=0"]
-        common += [
-            f"--numjobs={job_count}",
-            f"--size={byte_count // job_count}",
-            f"--randseed={random.getrandbits(30)}",
-        ]
+    size_mib = options.streaming_mib
+    for total_mib, job_count in ((size_mib, 1), (size_mib // 8, 4), (size_mib, 4)):
         with system.open_workspace() as workspace:
-            writer = [f"--directory={workspace.get_path(0)}", "--end_fsync=1", "--do_verify=0", "--create_on_open=1"]
-            figures[f"write {job_count} MiB/s"] = run_fio(
-                *common, *writer, direction="write", expected_bytes=byte_count
-            )
-            reader = f"--directory={workspace.get_path(1)}"
-            figures[f"read {job_count} MiB/s"] = run_fio(*common, reader, direction="read", expected_bytes=byte_count)
+            figures |= time_transfers(workspace, total_mib, "1M", job_count)
+    return figures
+
+
+def measure_small_io(system: System, options: argparse.Namespace) -> Figures:
+    """Sequential and random transfers of 4 KiB, at two file sizes."""
+    figures: Figures = {}
+    with system.open_workspace() as workspace:
+        for size_mib in (options.small_io_mib // 8, options.small_io_mib):
+            for order in ("", "rand"):
+                figures |= time_transfers(workspace, size_mib, "4k", 1, order)
     return figures
 
 
@@ -143,5 +212,8 @@ def measure_tools(system: System, options: argparse.Namespace) -> Figures:
                 workspace.get_path(0) / "user", tree, "--no-same-owner", "--no-same-permissions"
             )
             tree.check_files(workspace.get_path(1) / "user", range(file_count))
+            time.sleep(CACHE_EXPIRY_SECONDS)
+            seconds["rm -rf"], _ = time_command("rm", "-rf", workspace.get_path(0) / "user")
+            check_equal("the removed tree is listed", "user" in os.listdir(workspace.get_path(1)), False)
         figures |= {f"{name} {file_count} /s": file_count / value for name, value in seconds.items()}
     return figures

@@ -84,6 +84,10 @@ class Workspace:
     def get_path(self, mount_index: int) -> Path:
         return self.paths[mount_index % len(self.paths)]
 
+    def create_subdirectory(self, name: str) -> "Workspace":
+        (self.paths[0] / name).mkdir()
+        return Workspace([path / name for path in self.paths])
+
 
 @dataclasses.dataclass(frozen=True)
 class MountedSystem:
