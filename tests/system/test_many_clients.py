@@ -88,7 +88,7 @@ def test_failover_needs_one_descriptor_for_each_client(stopped_cluster, is_full_
     cluster.launcher = ["prlimit", f"--nofile={descriptor_limit}"]
     cluster.start_all(shards=shard_count, meta_threads=shard_count + 1)
     options = {"clients": client_count, "threads": 2, "rate": 1000, "step_seconds": 10, "directories": 100}
-    load = start_call(ClientLoad(cluster, "mix", **options).wait_for_report)
+    load = ClientLoad(cluster, "mix", **options)
     wait_until(lambda: cluster.get_status()["locks"]["sessions"] >= client_count * shard_count, "all sessions", 120)
 
     servers = cluster.list_processes("meta")
@@ -96,6 +96,6 @@ def test_failover_needs_one_descriptor_for_each_client(stopped_cluster, is_full_
         time.sleep(6)
         descriptor_counts = [len(os.listdir(f"/proc/{server.pid}/fd")) for server in servers]
     print(f"descriptors: {descriptor_counts}")
-    assert not load.result()["failed_call_counts"]
+    assert not load.wait_for_report()["failed_call_counts"]
     assert max(descriptor_counts) < client_count + 600
     assert not any("cannot accept a connection" in log for log in cluster.read_logs().values())
