@@ -39,10 +39,11 @@ class FramePipe : public std::enable_shared_from_this<FramePipe> {
     ConnectionId connection;
     FrameHeader header;
     size_t payload_size;
+    std::unique_ptr<char[]> large_payload;  // Null if the payload is in Batch::small_payloads.
   };
   struct Batch {
     std::vector<Entry> entries;
-    std::string payloads;
+    std::string small_payloads;
     TimePoint send_time;
   };
 
