@@ -198,6 +198,7 @@ TEST_F(NetworkTest, DirectConnectionsOfClientsAreBounded) {
   const size_t expected_count = CountDescriptors() + 2 * (client_count + direct_count);
   std::vector<std::unique_ptr<Network>> networks(client_count);
   std::vector<Network*> callers;
+  callers.reserve(client_count);
   for (std::unique_ptr<Network>& client : networks) callers.push_back((client = factory.CreateNetwork()).get());
   for (const TimePoint end_time = GetNow() + 1s; GetNow() < end_time;)
     CallUntilDescriptorCount(callers, expected_count);
