@@ -55,7 +55,7 @@ SessionTable::SessionTable(uint64_t term, Duration lease_duration, Duration sess
 
 SessionTable::Session& SessionTable::InsertSession(uint64_t session_id, const pb::SessionRecord& record) {
   Session session{.revocations = {barrier_, session_lease_duration_}, .record = record, .last_contact = GetNow()};
-  return sessions_.emplace(session_id, std::move(session)).first->second;
+  return *(session_index_[session_id] = &sessions_.emplace(session_id, std::move(session)).first->second);
 }
 
 void SessionTable::AddSession(uint64_t session_id, const pb::SessionRecord& record) {
@@ -85,12 +85,13 @@ void SessionTable::RemoveSession(uint64_t session_id) {
   if (session.probes.IsSlow()) --slow_count_;
   handles_.CloseAll(session_id);
   leases_.RemoveSession(session_id, GetNow());
+  session_index_.erase(session_id);
   sessions_.erase(position);
 }
 
 SessionTable::Session* SessionTable::FindSession(uint64_t session_id) {
-  const auto session = sessions_.find(session_id);
-  return session == sessions_.end() || session->second.is_expired ? nullptr : &session->second;
+  const auto session = session_index_.find(session_id);
+  return session == session_index_.end() || session->second->is_expired ? nullptr : session->second;
 }
 
 void SessionTable::Attach(Session& session) {
@@ -293,8 +294,8 @@ void SessionTable::ExpediteRevocations(uint64_t session_id, uint64_t first_seque
 }
 
 void SessionTable::AddOwnRevocations(uint64_t session_id, uint64_t request_id, pb::MutateResponse& response) {
-  const auto session = sessions_.find(session_id);
-  if (session != sessions_.end()) session->second.revocations.DeliverOwnRevocations(request_id, response);
+  const auto session = session_index_.find(session_id);
+  if (session != session_index_.end()) session->second->revocations.DeliverOwnRevocations(request_id, response);
 }
 
 void SessionTable::QueryHandles(Fid fid) {

@@ -90,7 +90,7 @@ class SessionTable {
   bool AreHandlesKnown() const { return detached_count_ == 0; }
   Task<bool> WaitUntilHandlesAreKnown(TimePoint deadline);
 
-  bool HasSession(uint64_t session_id) const { return sessions_.contains(session_id); }
+  bool HasSession(uint64_t session_id) const { return session_index_.contains(session_id); }
   ChangeBarrier& GetBarrier() { return barrier_; }
   SubscriptionTable& GetSubscriptions() { return subscriptions_; }
   size_t CountHolders(Fid fid) const { return leases_.CountHolders(fid); }
@@ -146,6 +146,7 @@ class SessionTable {
   const TimePoint grace_period_end_;
   ChangeBarrier barrier_;
   std::map<uint64_t, Session> sessions_;
+  absl::flat_hash_map<uint64_t, Session*> session_index_;  // For speed. sessions_ has a reproducible order.
   size_t slow_count_ = 0;
   TimePoint overload_end_;  // Until then a late answer may have waited in this node's queue.
   size_t detached_count_ = 0;

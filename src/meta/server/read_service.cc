@@ -18,7 +18,7 @@ namespace {
 constexpr int kMaxSubscribedNameCount = 2048;
 
 constexpr size_t kMaxUncrowdedClientCount = 16;
-constexpr Duration kShortLivedFileAge = 3s;
+constexpr Duration kRecentChangeAge = 1s;
 
 // A client asks for no more than this once it knows that a name is a directory on its path.
 bool RequestsOnlyPathLeases(const pb::SessionHeader& header) {
@@ -128,22 +128,24 @@ Status ReadService::BuildLookup(const pb::LookupRequest& request, ReadSet& read_
     read_set.AddInode(entry->fid(), kStatBits, needs_only_permissions);
     if (std::optional<pb::Inode> inode = core_.GetState().GetInode(entry->fid())) {
       response.set_allocated_attributes(inode->release_attributes());
-      LimitLeasesOnShortLivedFile(request, response.attributes(), read_set);
     }
   }
+  LimitLeasesIfCrowded(request, *parent, *entry, read_set);
   *response.mutable_entry() = std::move(*entry);
   return {};
 }
 
-// Among many clients, the next to use a new file is rarely the same one, so its lease would be revoked unused. A mount
-// still gets a brief one, because the kernel follows its lookup with a request for the attributes.
-void ReadService::LimitLeasesOnShortLivedFile(const pb::LookupRequest& request, const pb::Attributes& file,
-                                              ReadSet& read_set) const {
-  if (request.is_repeat() || request.subscription_id() != 0 || S_ISDIR(file.mode())) return;
-  if (core_.GetSessions().CountHolders(request.parent()) <= kMaxUncrowdedClientCount) return;
-  if (file.ctime() < GetWallTime() - kShortLivedFileAge.count()) return;
+// In a changing directory with many clients, the next to use a file is rarely the same one, so its lease would be
+// revoked unused. A mount still gets a brief one, because the kernel follows its lookup with a request for the
+// attributes.
+void ReadService::LimitLeasesIfCrowded(const pb::LookupRequest& request, const pb::Attributes& parent,
+                                       const pb::DirectoryEntry& entry, ReadSet& read_set) const {
+  if (request.is_repeat() || request.subscription_id() != 0 || S_ISDIR(entry.type())) return;
+  if (core_.GetSessions().CountHolders(parent.fid()) <= kMaxUncrowdedClientCount) return;
+  if (parent.ctime() < GetWallTime() - kRecentChangeAge.count()) return;
   read_set.offered.clear();
-  if (request.is_traversal()) read_set.offered.push_back(MakeInodeLease(file.fid(), kStatBits));
+  if (request.is_traversal() && GetShard(entry.fid()) == core_.GetShardId())
+    read_set.offered.push_back(MakeInodeLease(entry.fid(), kStatBits));
   read_set.lease_term = LeaseTerm::kBrief;
 }
 

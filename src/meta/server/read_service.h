@@ -52,8 +52,8 @@ class ReadService {
   Status BuildListing(const pb::ReadDirectoryRequest& request, ReadSet& read_set,
                       pb::ReadDirectoryResponse& response) const;
 
-  void LimitLeasesOnShortLivedFile(const pb::LookupRequest& request, const pb::Attributes& file,
-                                   ReadSet& read_set) const;
+  void LimitLeasesIfCrowded(const pb::LookupRequest& request, const pb::Attributes& parent,
+                            const pb::DirectoryEntry& entry, ReadSet& read_set) const;
   void GrantSubscription(const pb::LookupRequest& request, ReadSet& read_set, pb::LookupResponse& response);
   // Returns false if there are too many.
   bool ListNameHashes(Fid directory, pb::LookupResponse& response) const;

@@ -106,7 +106,7 @@ TEST_F(SessionTest, FailoverDoesNotSurfaceAndKeepsHandles) {
   EXPECT_EQ(GetShardStatus(kFirstShard).counters().orphans(), 0);
 }
 
-TEST_F(SessionTest, NewFileAmongManyClientsIsLeasedBrieflyUntilItIsReused) {
+TEST_F(SessionTest, FileInACrowdedDirectoryIsLeasedBrieflyUntilItIsReused) {
   std::array<Host, 20> others;
   for (Host& other : others) {
     StartClient(other, "other", {});
