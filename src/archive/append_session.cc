@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/limits.h"
+
 namespace firn {
 namespace {
 
@@ -24,9 +26,10 @@ Status ValidatePiece(const pb::AppendCopiesRequest::Piece& piece) {
 
 }  // namespace
 
-AppendSession::AppendSession(VolumeStore& store, DrivePool& drives, std::shared_ptr<DriveLease> lease)
-    : store_(store), drives_(drives), lease_(std::move(lease)) {
-  SwitchVolume(drives_.GetVolume(*lease_));
+AppendSession::AppendSession(VolumeStore& store, std::shared_ptr<DriveLease> lease, uint64_t volume_size)
+    : store_(store), lease_(std::move(lease)), drive_(*lease_->drive), volume_size_(volume_size) {
+  volumes_.push_back(store_.AcquireVolume(drive_.GetVolume()));
+  drive_.Mount(volumes_.back()->id);
 }
 
 // Unflushed copies may have left gaps, beyond which a scan of the volume could not continue.
@@ -36,22 +39,15 @@ AppendSession::~AppendSession() {
   }
 }
 
-void AppendSession::SwitchVolume(VolumeId preferred_volume) {
-  volumes_.push_back(store_.AcquireVolume(preferred_volume));
-  drives_.ScheduleMount(*lease_, volumes_.back()->id);
-}
-
 Task<Status> AppendSession::Append(Pieces pieces) {
   FIRN_CO_RETURN_IF_ERROR(failure_);
   FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(*lease_));
-  std::vector<FileWrite> writes;
-  for (pb::AppendCopiesRequest::Piece& piece : pieces) FIRN_CO_RETURN_IF_ERROR(RecordFailure(PlanWrite(piece, writes)));
-  const TimePoint completion_time = drives_.GetCompletionTime(*lease_);
-  for (FileWrite& write : writes) FIRN_CO_RETURN_IF_ERROR(RecordFailure(co_await WriteToFile(std::move(write))));
-  co_return co_await DrivePool::WaitUntil(*lease_, completion_time);
+  std::vector<DriveHandle::Block> blocks;
+  for (pb::AppendCopiesRequest::Piece& piece : pieces) FIRN_CO_RETURN_IF_ERROR(RecordFailure(PlanWrite(piece, blocks)));
+  co_return RecordFailure(co_await drive_.Write(std::move(blocks)));
 }
 
-Status AppendSession::PlanWrite(pb::AppendCopiesRequest::Piece& piece, std::vector<FileWrite>& writes) {
+Status AppendSession::PlanWrite(pb::AppendCopiesRequest::Piece& piece, std::vector<DriveHandle::Block>& blocks) {
   FIRN_RETURN_IF_ERROR(ValidatePiece(piece));
   const ObjectId id = ObjectId::FromProto(piece.copy().id());
   if (copies_.size() >= kMaxBatchSize && !copy_indexes_.contains(id)) {
@@ -62,25 +58,22 @@ Status AppendSession::PlanWrite(pb::AppendCopiesRequest::Piece& piece, std::vect
   if (record.header_size() != header.size() || record.size() != piece.copy().size()) {
     return {pb::INVALID_ARGUMENT, fmt::format("the descriptor of FID {:#x} differs between its pieces", id.fid)};
   }
-  const std::shared_ptr<OpenVolume> volume = *std::ranges::find(volumes_, record.volume(), &OpenVolume::id);
-  const auto add_write = [&](uint64_t offset, std::string bytes) {
-    // Only a reordered or repeated piece belongs to an earlier volume. It is not worth two mounts.
-    if (volume == volumes_.back()) drives_.ScheduleTransfer(*lease_, offset, bytes.size());
-    FileWrite* last = writes.empty() ? nullptr : &writes.back();
-    if (last != nullptr && last->volume == volume && last->offset + last->bytes.size() == offset &&
+  const auto add_block = [&](uint64_t offset, std::string bytes) {
+    DriveHandle::Block* last = blocks.empty() ? nullptr : &blocks.back();
+    if (last != nullptr && last->volume == record.volume() && last->offset + last->bytes.size() == offset &&
         bytes.size() <= kMaxMergedPieceSize && last->bytes.size() < 4 * kMaxMergedPieceSize) {
       last->bytes.append(bytes);
     } else {
-      writes.push_back({volume, offset, std::move(bytes)});
+      blocks.push_back({record.volume(), offset, std::move(bytes)});
     }
   };
   const bool is_last = piece.offset() + piece.data().size() == record.size();
-  if (piece.offset() == 0) add_write(record.offset(), std::move(header));
-  add_write(GetContentOffset(record) + piece.offset(), std::move(*piece.mutable_data()));
+  if (piece.offset() == 0) add_block(record.offset(), std::move(header));
+  add_block(GetContentOffset(record) + piece.offset(), std::move(*piece.mutable_data()));
   if (is_last) {
     record.set_checksum(piece.checksum());
     record.set_is_bad(false);
-    add_write(GetContentOffset(record) + record.size(), EncodeCopyTrailer(piece.checksum()));
+    add_block(GetContentOffset(record) + record.size(), EncodeCopyTrailer(piece.checksum()));
   }
   return {};
 }
@@ -89,10 +82,7 @@ Status AppendSession::PlanWrite(pb::AppendCopiesRequest::Piece& piece, std::vect
 pb::CopyRecord& AppendSession::AssignPosition(const ObjectId& id, uint64_t header_size, uint64_t size) {
   const auto [entry, is_new] = copy_indexes_.try_emplace(id, copies_.size());
   if (!is_new) return copies_[entry->second].record;
-  if (!IsAppendable(*volumes_.back())) {
-    ScheduleReadBack();  // While the full volume is still mounted.
-    SwitchVolume(0);
-  }
+  if (!IsAppendable(*volumes_.back())) volumes_.push_back(store_.AcquireVolume(0));
   OpenVolume& volume = *volumes_.back();
   pb::CopyRecord& record = copies_.emplace_back(CatalogEntry{.id = id}).record;
   record.set_volume(volume.id);
@@ -104,32 +94,12 @@ pb::CopyRecord& AppendSession::AssignPosition(const ObjectId& id, uint64_t heade
   return record;
 }
 
-// Covers only what was written, which is less than what was assigned if a copy was abandoned.
-void AppendSession::ScheduleReadBack() {
-  for (const auto& [id, record] : copies_) {
-    if (record.volume() != volumes_.back()->id || record.is_bad()) continue;
-    drives_.ScheduleTransfer(*lease_, record.offset(), GetEndOffset(record) - record.offset());
-  }
-}
-
-Task<Status> AppendSession::WriteToFile(FileWrite write) {
-  FIRN_CO_RETURN_IF_ERROR(co_await store_.GetSpaceGuard().Admit(write.bytes.size()));
-  if (!write.volume->file) {
-    const Result<std::shared_ptr<File>> file = co_await store_.GetFiles().Create(write.volume->id);
-    FIRN_CO_RETURN_IF_ERROR(file);
-    if (!write.volume->file) write.volume->file = *file;
-  }
-  co_return co_await write.volume->file->Write(write.offset, std::move(write.bytes));
-}
-
 Task<Result<pb::CopyResults>> AppendSession::Flush() {
   FIRN_CO_RETURN_IF_ERROR(failure_);
   FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(*lease_));
-  ScheduleReadBack();
-  const TimePoint completion_time = drives_.GetCompletionTime(*lease_);
   std::vector<Status> statuses;
   FIRN_CO_RETURN_IF_ERROR(RecordFailure(co_await VerifyBatch(statuses)));
-  FIRN_CO_RETURN_IF_ERROR(co_await DrivePool::WaitUntil(*lease_, completion_time));
+  FIRN_CO_RETURN_IF_ERROR(co_await drive_.WaitUntilIdle());
 
   pb::CopyResults response;
   std::vector<CatalogEntry> accepted_copies;
@@ -149,13 +119,9 @@ Task<Result<pb::CopyResults>> AppendSession::Flush() {
 Task<Status> AppendSession::VerifyBatch(std::vector<Status>& statuses) {
   for (const std::shared_ptr<OpenVolume>& volume : volumes_) {
     if (statuses.size() == copies_.size() || copies_[statuses.size()].record.volume() != volume->id) continue;
-    if (!volume->file) co_return Status(pb::INVALID_ARGUMENT, "a flush arrived before its appends had ended");
-    const uint64_t batch_offset = copies_[statuses.size()].record.offset();
-    FIRN_CO_RETURN_IF_ERROR(co_await TruncateOnError(co_await volume->file->Sync(), *volume->file, batch_offset));
-    if (!volume->is_name_durable) FIRN_CO_RETURN_IF_ERROR(co_await store_.GetFiles().SyncName(volume->id));
-    volume->is_name_durable = true;
-    // By name, so that a file that has been removed or replaced is noticed.
-    const Result<uint64_t> size = co_await store_.GetFiles().GetSize(volume->id);
+    FIRN_CO_RETURN_IF_ERROR(co_await drive_.Sync(volume->id, copies_[statuses.size()].record.offset()));
+    // Asking the device notices a volume that has been removed or replaced.
+    const Result<uint64_t> size = co_await store_.GetDevice().GetSize(volume->id);
     FIRN_CO_RETURN_IF_ERROR(size);
     VolumeScanner scanner = store_.CreateScanner(volume->id, *size);
     while (statuses.size() < copies_.size() && copies_[statuses.size()].record.volume() == volume->id) {
@@ -195,7 +161,7 @@ pb::CopyResult AppendSession::DecideCopy(const CatalogEntry& copy, const Status&
 }
 
 bool AppendSession::IsAppendable(const OpenVolume& volume) const {
-  return !volume.is_damaged && volume.size < drives_.GetVolumeSize();
+  return !volume.is_damaged && volume.size < volume_size_;
 }
 
 Status AppendSession::RecordFailure(const Status& status) {

@@ -15,8 +15,8 @@ class AppendSession {
  public:
   using Pieces = google::protobuf::RepeatedPtrField<pb::AppendCopiesRequest::Piece>;
 
-  // `lease` must have been granted for appending.
-  AppendSession(VolumeStore& store, DrivePool& drives, std::shared_ptr<DriveLease> lease);
+  // `lease` must have been granted for appending. A volume that has reached `volume_size` takes no further copy.
+  AppendSession(VolumeStore& store, std::shared_ptr<DriveLease> lease, uint64_t volume_size);
   AppendSession(const AppendSession&) = delete;
   ~AppendSession();
 
@@ -28,17 +28,8 @@ class AppendSession {
   Task<Result<pb::CopyResults>> Flush();
 
  private:
-  struct FileWrite {
-    std::shared_ptr<OpenVolume> volume;
-    uint64_t offset = 0;
-    std::string bytes;
-  };
-
-  Status PlanWrite(pb::AppendCopiesRequest::Piece& piece, std::vector<FileWrite>& writes);
+  Status PlanWrite(pb::AppendCopiesRequest::Piece& piece, std::vector<DriveHandle::Block>& blocks);
   pb::CopyRecord& AssignPosition(const ObjectId& id, uint64_t header_size, uint64_t size);
-  void SwitchVolume(VolumeId preferred_volume);
-  void ScheduleReadBack();
-  Task<Status> WriteToFile(FileWrite write);
   Task<Status> VerifyBatch(std::vector<Status>& statuses);
   pb::CopyResult DecideCopy(const CatalogEntry& copy, const Status& read_back_status,
                             std::vector<CatalogEntry>& accepted_copies);
@@ -46,8 +37,9 @@ class AppendSession {
   Status RecordFailure(const Status& status);
 
   VolumeStore& store_;
-  DrivePool& drives_;
   std::shared_ptr<DriveLease> lease_;
+  DriveHandle& drive_;
+  const uint64_t volume_size_;
   std::vector<std::shared_ptr<OpenVolume>> volumes_;  // Of the current batch. The last one is in the drive.
   std::vector<CatalogEntry> copies_;                  // In the order of their positions.
   std::map<ObjectId, size_t> copy_indexes_;

@@ -5,9 +5,9 @@
 namespace firn {
 namespace {
 
-class SimulatedLibraryClient final : public ArchiveClient {
+class RemoteArchiveClient final : public ArchiveClient {
  public:
-  SimulatedLibraryClient(Network& network, const ClusterConfig& config) : network_(network), config_(config) {}
+  RemoteArchiveClient(Network& network, const ClusterConfig& config) : network_(network), config_(config) {}
 
   Task<Result<std::unique_ptr<VolumeReader>>> OpenReader(NodeId node, uint64_t volume,
                                                          TimePoint wait_deadline) override {
@@ -73,7 +73,7 @@ class SimulatedLibraryClient final : public ArchiveClient {
 }  // namespace
 
 std::unique_ptr<ArchiveClient> ArchiveClient::Create(Network& network, const ClusterConfig& config) {
-  return std::make_unique<SimulatedLibraryClient>(network, config);
+  return std::make_unique<RemoteArchiveClient>(network, config);
 }
 
 }  // namespace firn

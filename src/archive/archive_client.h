@@ -79,12 +79,11 @@ class VolumeWriter {
   virtual Task<Result<std::vector<FlushedCopy>>> Flush() = 0;
 };
 
-// The archive as movers, shards and tools see it. A tape system or an object store can implement it in place of the
-// simulated libraries. `node` is an archive node. Calls do not retry a node that fails: they return UNAVAILABLE,
-// UNREACHABLE or TIMED_OUT, and all may be repeated. The client must outlive its readers and writers.
+// The archive nodes as movers, shards and tools see them, whatever their VolumeDevice. `node` is an archive node. Calls
+// do not retry a node that fails: they return UNAVAILABLE, UNREACHABLE or TIMED_OUT, and all may be repeated. The
+// client must outlive its readers and writers.
 class ArchiveClient {
  public:
-  // The client of the simulated libraries.
   static std::unique_ptr<ArchiveClient> Create(Network& network, const ClusterConfig& config);
 
   virtual ~ArchiveClient() = default;

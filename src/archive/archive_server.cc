@@ -6,6 +6,7 @@
 #include "archive/copy_repairer.h"
 #include "archive/drive_service.h"
 #include "archive/evacuation.h"
+#include "archive/simulated/simulated_library.h"
 #include "archive/volume_scrubber.h"
 #include "cluster/map_follower.h"
 #include "cluster/placement.h"
@@ -39,7 +40,7 @@ class ArchiveServer final : public Service {
         quarantine_(
             store_->GetCatalog().GetStore(), environment.config.purge_delay,
             [this](ShardId shard, std::vector<ObjectId> ids) { return PurgeExpiredCopies(shard, std::move(ids)); }),
-        drive_service_(network, environment.config, GetDriveCount(environment.config, environment.node), *store_),
+        drive_service_(network, *store_, environment.config.archive_volume_size),
         repairer_(network, environment.config, environment.node, *store_, drive_service_.GetDrives(), router_),
         scrubber_(environment.node, *store_, drive_service_.GetDrives()),
         evacuator_(router_, repairer_),
@@ -99,7 +100,7 @@ class ArchiveServer final : public Service {
   }
 
   Task<Result<pb::VolumeSizeResponse>> GetSize(const pb::VolumeSizeRequest& request) {
-    const Result<uint64_t> size = co_await store_->GetFiles().GetSize(request.volume());
+    const Result<uint64_t> size = co_await store_->GetDevice().GetSize(request.volume());
     FIRN_CO_RETURN_IF_ERROR(size);
     pb::VolumeSizeResponse response;
     response.set_size(*size);
@@ -130,8 +131,7 @@ class ArchiveServer final : public Service {
   // Each call of it starts the next measurement, because the scheduler also places copies by these figures.
   Task<> MeasureSpace() {
     while (true) {
-      if (const Result<DiskSpace> space = co_await store_->GetSpaceGuard().GetUsableSpace(); space.ok())
-        space_ = *space;
+      if (const Result<DiskSpace> space = co_await store_->GetDevice().GetSpace(); space.ok()) space_ = *space;
       co_await space_requested_.Wait(GetNow() + kSpaceMeasurementInterval);
     }
   }
@@ -258,7 +258,10 @@ Task<Result<std::unique_ptr<Service>>> StartArchiveServer(Environment& environme
                                  config.archive_drive_count, config.archive_bandwidth, config.archive_volume_size));
   }
   FIRN_CO_RETURN_IF_ERROR(co_await LoadStoredMap(environment));
-  Result<std::unique_ptr<VolumeStore>> store = co_await VolumeStore::Open(*environment.disk, environment.node);
+  std::unique_ptr<VolumeDevice> device =
+      CreateSimulatedLibrary(config, GetDriveCount(config, environment.node), *environment.disk);
+  Result<std::unique_ptr<VolumeStore>> store =
+      co_await VolumeStore::Open(*environment.disk, std::move(device), environment.node);
   FIRN_CO_RETURN_IF_ERROR(store);
   co_return std::unique_ptr<Service>(
       std::make_unique<ArchiveServer>(environment, *environment.lanes.front().network, *std::move(store)));

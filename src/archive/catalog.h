@@ -6,13 +6,12 @@
 #include <set>
 #include <vector>
 
+#include "archive/volume_device.h"
 #include "archive/volume_format.h"
 #include "common/time.h"
 #include "io/disk.h"
 
 namespace firn {
-
-using VolumeId = uint64_t;
 
 struct CatalogEntry {
   ObjectId id;

@@ -1,64 +1,40 @@
 #include "archive/copy_reader.h"
 
-#include <span>
+#include <algorithm>
 #include <vector>
+
+#include "common/limits.h"
 
 namespace firn {
 namespace {
 
 constexpr uint64_t kMaxResponseBytes = kMaxMessageSize / 2;
-constexpr uint64_t kMaxMergedGap = 16 * kKiB;
 
-// The bytes [begin, end) of the volume that answer one range. They include the header if the range starts the copy.
+// The bytes of the volume that answer one range. They include the header and the trailer if the range touches them.
 struct PlannedRange {
   CatalogEntry copy;
-  uint64_t begin = 0;
-  uint64_t end = 0;
+  DriveHandle::Range bytes;
+  uint64_t content_length = 0;
   pb::ReadCopiesResponse::Range* response = nullptr;
 };
 
-void FillResponse(VolumeStore& store, const PlannedRange& range, std::string bytes) {
-  if (range.begin == range.copy.record.offset() && !IsImportedVolume(range.copy.record.volume())) {
-    Result<CopyHeader> header = DecodeCopyHeader(bytes);
+void FillResponse(VolumeStore& store, const PlannedRange& range, Result<std::string> bytes) {
+  if (!bytes.ok()) {
+    store.SetCopyStatus(range.copy, bytes.status());
+    range.response->set_code(bytes.code() == pb::CORRUPTED ? pb::CORRUPTED : pb::IO_ERROR);
+    return;
+  }
+  if (range.bytes.offset == range.copy.record.offset() && !IsImportedVolume(range.copy.record.volume())) {
+    Result<CopyHeader> header = DecodeCopyHeader(*bytes);
     if (header.ok()) {
       *range.response->mutable_copy() = std::move(header->descriptor);
     } else {
       store.SetCopyStatus(range.copy, header.status());  // The content may still match its checksum.
     }
-    bytes.erase(0, range.copy.record.header_size());
+    bytes->erase(0, range.copy.record.header_size());
   }
-  range.response->set_data(std::move(bytes));
-}
-
-void ComputeRange(const PlannedRange& range) {
-  const pb::CopyRecord& record = range.copy.record;
-  const SyntheticCopy copy{GetVolumeNumber(record.volume()), record.offset(), record.size()};
-  range.response->set_data(copy.ComputeContent(range.begin - record.offset(), range.end - range.begin));
-}
-
-// Reads adjacent `ranges` at once, or one by one if that fails.
-Task<> ReadRanges(VolumeStore& store, std::span<const PlannedRange> ranges) {
-  if (IsSyntheticVolume(ranges.front().copy.record.volume())) {
-    for (const PlannedRange& range : ranges) ComputeRange(range);
-    co_return;
-  }
-  const uint64_t begin = ranges.front().begin;
-  Result<std::string> bytes =
-      co_await store.GetFiles().Read(ranges.front().copy.record.volume(), begin, ranges.back().end - begin);
-  if (ranges.size() > 1) {
-    for (const PlannedRange& range : ranges) {
-      if (bytes.ok()) {
-        FillResponse(store, range, bytes->substr(range.begin - begin, range.end - range.begin));
-      } else {
-        co_await ReadRanges(store, {&range, 1});
-      }
-    }
-  } else if (bytes.ok()) {
-    FillResponse(store, ranges.front(), *std::move(bytes));
-  } else {
-    store.SetCopyStatus(ranges.front().copy, bytes.status());
-    ranges.front().response->set_code(bytes.code() == pb::CORRUPTED ? pb::CORRUPTED : pb::IO_ERROR);
-  }
+  bytes->resize(range.content_length);
+  range.response->set_data(*std::move(bytes));
 }
 
 pb::ArchiveObject DescribeObject(NodeId node, VolumeId volume, const pb::ReadCopiesRequest::Range& range) {
@@ -73,19 +49,19 @@ pb::ArchiveObject DescribeObject(NodeId node, VolumeId volume, const pb::ReadCop
   return object;
 }
 
-// Looks up the ranges, schedules their transfers, and adds their entries to `response`.
-Result<std::vector<PlannedRange>> PlanRanges(VolumeStore& store, DrivePool& drives, const DriveLease& lease,
-                                             const pb::ReadCopiesRequest& request, pb::ReadCopiesResponse& response) {
+// Looks up the ranges in `volume`, and adds their entries to `response`.
+Result<std::vector<PlannedRange>> PlanRanges(VolumeStore& store, VolumeId volume, const pb::ReadCopiesRequest& request,
+                                             pb::ReadCopiesResponse& response) {
   std::vector<PlannedRange> ranges;
   uint64_t total_bytes = 0;
   for (const pb::ReadCopiesRequest::Range& range : request.ranges()) {
     pb::ReadCopiesResponse::Range* result = response.add_ranges();
-    if (IsImportedVolume(drives.GetVolume(lease))) {
-      store.AdoptImportedCopy(DescribeObject(store.GetNode(), drives.GetVolume(lease), range));
+    if (IsImportedVolume(volume)) {
+      store.AdoptImportedCopy(DescribeObject(store.GetNode(), volume, range));
     }
     const ObjectId id = ObjectId::FromProto(range.id());
     const std::optional<pb::CopyRecord> record = store.GetCatalog().FindCopy(id);
-    if (!record || record->volume() != drives.GetVolume(lease) || range.offset() > record->size() ||
+    if (!record || record->volume() != volume || range.offset() > record->size() ||
         range.length() > record->size() - range.offset()) {
       result->set_code(pb::NOT_FOUND);
       continue;
@@ -98,32 +74,25 @@ Result<std::vector<PlannedRange>> PlanRanges(VolumeStore& store, DrivePool& driv
     const uint64_t begin = range.offset() == 0 ? record->offset() : GetContentOffset(*record) + range.offset();
     const uint64_t end = GetContentOffset(*record) + range.offset() + range.length();
     const bool is_last = range.offset() + range.length() == record->size();
-    drives.ScheduleTransfer(lease, begin, (is_last ? GetEndOffset(*record) : end) - begin);
-    ranges.push_back({{id, *record}, begin, end, result});
+    const uint64_t length = (is_last ? GetEndOffset(*record) : end) - begin;
+    ranges.push_back({{id, *record}, {begin, length, record->offset(), record->size()}, range.length(), result});
   }
   return ranges;
 }
 
 }  // namespace
 
-Task<Result<pb::ReadCopiesResponse>> ReadCopies(VolumeStore& store, DrivePool& drives, DriveLease& lease,
+Task<Result<pb::ReadCopiesResponse>> ReadCopies(VolumeStore& store, DriveHandle& drive,
                                                 const pb::ReadCopiesRequest& request) {
   pb::ReadCopiesResponse response;
-  const Result<std::vector<PlannedRange>> ranges = PlanRanges(store, drives, lease, request, response);
+  const Result<std::vector<PlannedRange>> ranges = PlanRanges(store, drive.GetVolume(), request, response);
   FIRN_CO_RETURN_IF_ERROR(ranges);
-  const TimePoint completion_time = drives.GetCompletionTime(lease);
-  TaskScope reads;
-  for (std::span<const PlannedRange> rest = *ranges; !rest.empty();) {
-    size_t count = 1;
-    while (count < rest.size() && rest[count].begin >= rest[count - 1].end &&
-           rest[count].begin - rest[count - 1].end <= kMaxMergedGap) {
-      ++count;
-    }
-    reads.Spawn(ReadRanges(store, rest.first(count)));
-    rest = rest.subspan(count);
-  }
-  co_await reads.WaitUntilAtMost(0);
-  FIRN_CO_RETURN_IF_ERROR(co_await DrivePool::WaitUntil(lease, completion_time));
+  std::vector<DriveHandle::Range> byte_ranges(ranges->size());
+  std::ranges::transform(*ranges, byte_ranges.begin(), &PlannedRange::bytes);
+  Result<std::vector<Result<std::string>>> results = co_await drive.Read(std::move(byte_ranges));
+  FIRN_CO_RETURN_IF_ERROR(results);
+  for (size_t index = 0; index < ranges->size(); ++index)
+    FillResponse(store, (*ranges)[index], std::move((*results)[index]));
   co_return response;
 }
 

@@ -203,7 +203,7 @@ Task<Status> CopyRepairer::RebuildCopies(NodeId peer, VolumeId volume, std::span
   FIRN_CO_RETURN_IF_ERROR(reader);
   if (!lease) co_await lease.emplace(drives_, pb::DriveStatus::APPENDING, 0, node_).WaitUntilGranted();
 
-  AppendSession session(store_, drives_, lease->Get());
+  AppendSession session(store_, lease->Get(), config_.archive_volume_size);
   FIRN_CO_RETURN_IF_ERROR(co_await TransferCopies(*std::move(reader), session, copies));
   const Result<pb::CopyResults> results = co_await session.Flush();
   FIRN_CO_RETURN_IF_ERROR(results);

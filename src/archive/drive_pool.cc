@@ -13,15 +13,13 @@ bool IsBackground(const DriveLease& lease) { return lease.purpose == pb::DriveSt
 // Whether a new lease can have the drive that `lease`, which may be null, holds.
 bool IsPreemptible(const std::shared_ptr<DriveLease>& lease) { return !lease || IsBackground(*lease); }
 
-Duration ScaleDuration(Duration duration, uint64_t numerator, uint64_t denominator) {
-  return std::chrono::ceil<Duration>(duration * (static_cast<double>(numerator) / static_cast<double>(denominator)));
-}
-
 }  // namespace
 
-DrivePool::DrivePool(const ClusterConfig& config, uint32_t drive_count, VolumeStore& store,
-                     Function<void(uint64_t)> end_handler)
-    : config_(config), store_(store), end_handler_(std::move(end_handler)), drives_(drive_count) {
+DrivePool::DrivePool(VolumeStore& store, Function<void(uint64_t)> end_handler)
+    : store_(store),
+      device_(store.GetDevice()),
+      end_handler_(std::move(end_handler)),
+      drives_(device_.GetDriveCount()) {
   tasks_.Spawn(ExpireLeases());
 }
 
@@ -52,11 +50,8 @@ void DrivePool::EndLease(DriveLease& lease) {
   } else {
     Drive& drive = drives_[lease.drive_index];
     drive.lease.reset();
-    // Transfers that nobody will receive are abandoned, but a mount runs to its end.
-    drive.unloaded_at = std::min(drive.unloaded_at, GetNow());
-    drive.mounted_at = std::min(drive.mounted_at, GetNow() + config_.archive_mount_latency);
-    if (drive.is_mounted_for_scrubbing) drive = Drive{.last_use_time = drive.last_use_time};
-    drive.busy_until = std::max(GetNow(), drive.mounted_at);
+    drive.is_mounted_for_scrubbing = false;
+    lease.drive->Close();
     if (!IsBackground(lease)) drive.last_use_time = GetNow();
   }
   lease.phase = DriveLease::Phase::kEnded;
@@ -82,21 +77,24 @@ bool DrivePool::TryGrant(const std::shared_ptr<DriveLease>& lease) {
   }
   drive->lease = lease;
   lease->drive_index = drive - drives_.data();
+  drive->is_mounted_for_scrubbing = IsBackground(*lease) && GetVolume(*drive) != volume;
+  lease->drive = device_.OpenDrive(lease->drive_index, volume,
+                                   IsBackground(*lease) ? VolumeDevice::Use::kScrubbing : VolumeDevice::Use::kRegular);
   lease->phase = DriveLease::Phase::kGranted;
   lease->phase_changed.NotifyAll();
-  ScheduleMount(*lease, volume);
   return true;
 }
 
 DrivePool::Drive* DrivePool::FindDriveWithVolume(VolumeId volume) {
-  const auto drive = std::ranges::find(drives_, volume, &Drive::volume);
+  const auto drive =
+      std::ranges::find(drives_, volume, [this](const Drive& candidate) { return GetVolume(candidate); });
   return drive == drives_.end() ? nullptr : &*drive;
 }
 
 // An empty drive, else the least recently used one.
 DrivePool::Drive* DrivePool::FindReplaceableDrive() {
-  const auto drive = std::ranges::min_element(drives_, {}, [](const Drive& candidate) {
-    const bool keeps_volume = candidate.volume != 0 && !candidate.is_mounted_for_scrubbing;
+  const auto drive = std::ranges::min_element(drives_, {}, [this](const Drive& candidate) {
+    const bool keeps_volume = GetVolume(candidate) != 0 && !candidate.is_mounted_for_scrubbing;
     return std::tuple(!IsPreemptible(candidate.lease), keeps_volume, candidate.lease != nullptr,
                       candidate.last_use_time);
   });
@@ -117,42 +115,9 @@ VolumeId DrivePool::ChooseAppendVolume() {
   return unmounted_volume != 0 ? unmounted_volume : store_.CreateIdleVolume();
 }
 
-void DrivePool::ScheduleMount(const DriveLease& lease, VolumeId volume) {
-  Drive& drive = drives_[lease.drive_index];
-  if (drive.volume == volume) return;
-  TimePoint start = std::max(GetNow(), drive.busy_until);
-  for (const Drive& other : drives_) {
-    if (other.previous_volume == volume) start = std::max(start, other.unloaded_at);
-  }
-  drive.previous_volume = std::exchange(drive.volume, volume);
-  drive.unloaded_at = start;
-  drive.position = 0;
-  drive.busy_until = drive.mounted_at = start + config_.archive_mount_latency;
-  drive.is_mounted_for_scrubbing = IsBackground(lease);
-  if (!IsBackground(lease)) ++mount_count_;
-}
-
-void DrivePool::ScheduleTransfer(const DriveLease& lease, uint64_t offset, uint64_t length) {
-  Drive& drive = drives_[lease.drive_index];
-  const uint64_t distance = std::max(offset, drive.position) - std::min(offset, drive.position);
-  const Duration seek_time = ScaleDuration(
-      config_.archive_full_seek_time, std::min(distance, config_.archive_volume_size), config_.archive_volume_size);
-  const Duration transfer_time = ScaleDuration(1s, length, config_.archive_bandwidth);
-  drive.busy_until = std::max(GetNow(), drive.busy_until) + seek_time + transfer_time;
-  drive.position = offset + length;
-  if (IsBackground(lease)) return;
-  seek_time_ += seek_time;
-  transfer_time_ += transfer_time;
-}
-
 Status DrivePool::CheckLease(const DriveLease& lease) {
   if (lease.phase == DriveLease::Phase::kGranted) return {};
   return {pb::SESSION_EXPIRED, fmt::format("drive lease {:#x} has ended", lease.id)};
-}
-
-Task<Status> DrivePool::WaitUntil(DriveLease& lease, TimePoint time) {
-  if (lease.phase == DriveLease::Phase::kGranted && GetNow() < time) co_await lease.phase_changed.Wait(time);
-  co_return CheckLease(lease);
 }
 
 Task<> DrivePool::ExpireLeases() {
@@ -175,23 +140,13 @@ TimePoint DrivePool::GetLastUseTime() const {
 }
 
 void DrivePool::FillStatus(pb::ArchiveNodeStatus& status) const {
-  pb::ArchiveLimits& limits = *status.mutable_limits();
-  limits.set_mount_latency_ns(config_.archive_mount_latency.count());
-  limits.set_full_seek_time_ns(config_.archive_full_seek_time.count());
-  limits.set_bandwidth(config_.archive_bandwidth);
-  limits.set_volume_size(config_.archive_volume_size);
+  device_.FillStatus(status);
   for (const Drive& drive : drives_) {
-    pb::DriveStatus& drive_status = *status.add_drives();
+    pb::DriveStatus& drive_status = *status.mutable_drives(static_cast<int>(&drive - drives_.data()));
     drive_status.set_state(drive.lease ? drive.lease->purpose : pb::DriveStatus::FREE);
     drive_status.set_holder(drive.lease ? drive.lease->holder : 0);
-    drive_status.set_volume(drive.volume);
-    drive_status.set_position(drive.position);
   }
   status.set_waiting_requests(waiting_leases_.size());
-  status.set_volume_mounts(mount_count_);
-  status.set_mount_time_ns(mount_count_ * config_.archive_mount_latency.count());
-  status.set_seek_time_ns(seek_time_.count());
-  status.set_transfer_time_ns(transfer_time_.count());
 }
 
 }  // namespace firn

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "archive/volume_store.h"
-#include "cluster/config.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -22,16 +21,15 @@ struct DriveLease {
   enum class Phase { kWaiting, kGranted, kEnded };
   Phase phase = Phase::kWaiting;
   size_t drive_index = 0;
+  std::unique_ptr<DriveHandle> drive;  // From the grant on. It is closed when the lease ends.
   Notifier phase_changed;
 };
 
-// The drives of one archive node: who holds which, and how long mounts, seeks and transfers take. Each drive is a
-// timeline on which operations are scheduled back to back, so late timers do not cost bandwidth.
+// Decides who holds each drive of one archive node.
 class DrivePool {
  public:
   // `end_handler` is called with the id of each lease that ends, before its drive is assigned again.
-  DrivePool(const ClusterConfig& config, uint32_t drive_count, VolumeStore& store,
-            Function<void(uint64_t)> end_handler);
+  DrivePool(VolumeStore& store, Function<void(uint64_t)> end_handler);
 
   // Queues `request`, and grants it at once if it can. A BACKGROUND lease is ended when its drive is needed.
   std::shared_ptr<DriveLease> Request(DriveLease request);
@@ -39,18 +37,10 @@ class DrivePool {
   std::shared_ptr<DriveLease> FindLease(uint64_t id) const;
   void Release(DriveLease& lease);
 
-  // These schedule work for a granted lease, after the work already scheduled on its drive.
-  void ScheduleMount(const DriveLease& lease, VolumeId volume);
-  void ScheduleTransfer(const DriveLease& lease, uint64_t offset, uint64_t length);
-  TimePoint GetCompletionTime(const DriveLease& lease) const { return drives_[lease.drive_index].busy_until; }
-  VolumeId GetVolume(const DriveLease& lease) const { return drives_[lease.drive_index].volume; }
-
   size_t GetDriveCount() const { return drives_.size(); }
-  uint64_t GetVolumeSize() const { return config_.archive_volume_size; }
 
   // Fails with SESSION_EXPIRED as soon as the lease has ended.
   static Status CheckLease(const DriveLease& lease);
-  static Task<Status> WaitUntil(DriveLease& lease, TimePoint time);
 
   // When a drive was last in use for anything but scrubbing.
   TimePoint GetLastUseTime() const;
@@ -59,33 +49,25 @@ class DrivePool {
  private:
   struct Drive {
     std::shared_ptr<DriveLease> lease;
-    VolumeId volume = 0;
-    uint64_t position = 0;
-    TimePoint mounted_at;
-    TimePoint busy_until;
-    VolumeId previous_volume = 0;  // Leaves the drive at unloaded_at.
-    TimePoint unloaded_at;
     TimePoint last_use_time;
     bool is_mounted_for_scrubbing = false;
   };
 
   void GrantWaitingLeases();
   bool TryGrant(const std::shared_ptr<DriveLease>& lease);
+  VolumeId GetVolume(const Drive& drive) const { return device_.GetMountedVolume(&drive - drives_.data()); }
   Drive* FindDriveWithVolume(VolumeId volume);
   Drive* FindReplaceableDrive();
   VolumeId ChooseAppendVolume();
   void EndLease(DriveLease& lease);
   Task<> ExpireLeases();
 
-  const ClusterConfig& config_;
   VolumeStore& store_;
+  VolumeDevice& device_;
   Function<void(uint64_t)> end_handler_;
   std::vector<Drive> drives_;
   std::map<uint64_t, std::shared_ptr<DriveLease>> leases_;
   std::list<std::shared_ptr<DriveLease>> waiting_leases_;
-  uint64_t mount_count_ = 0;
-  Duration seek_time_ = 0s;
-  Duration transfer_time_ = 0s;
   Notifier lease_added_;
   TaskScope tasks_;
 };

@@ -2,6 +2,7 @@
 
 #include "archive/archive_methods.h"
 #include "archive/copy_reader.h"
+#include "common/limits.h"
 
 namespace firn {
 namespace {
@@ -11,9 +12,10 @@ constexpr uint64_t kMinWriterSpace = 64 * kKiB;
 
 }  // namespace
 
-DriveService::DriveService(Network& network, const ClusterConfig& config, uint32_t drive_count, VolumeStore& store)
+DriveService::DriveService(Network& network, VolumeStore& store, uint64_t volume_size)
     : store_(store),
-      drives_(config, drive_count, store, [this](uint64_t lease) { writers_.erase(lease); }),
+      volume_size_(volume_size),
+      drives_(store, [this](uint64_t lease) { writers_.erase(lease); }),
       server_(network) {
   server_.Register(methods::kAcquireDrive,
                    [this](const CallContext& context, auto& request) { return AcquireDrive(context, request); });
@@ -50,13 +52,17 @@ Task<Result<pb::Empty>> DriveService::AcquireDrive(const CallContext& context, c
   }
   lease->expiry = GetNow() + kDriveLeaseDuration;
   if (lease->purpose == pb::DriveStatus::APPENDING && !writers_.contains(lease->id)) {
-    writers_[lease->id] = std::make_shared<Writer>(store_, drives_, lease);
+    writers_[lease->id] = std::make_shared<Writer>(store_, lease, volume_size_);
   }
   co_return pb::Empty();
 }
 
 Task<Status> DriveService::CheckDriveRequest(const pb::AcquireDriveRequest& request) {
-  if (request.volume() == 0) co_return co_await store_.GetSpaceGuard().Admit(kMinWriterSpace);
+  if (request.volume() == 0) {
+    const Result<DiskSpace> space = co_await store_.GetDevice().GetSpace();
+    if (!space.ok() || space->available_bytes >= kMinWriterSpace) co_return space.status();
+    co_return Status(pb::NO_SPACE, fmt::format("the archive has only {} bytes available", space->available_bytes));
+  }
   const std::optional<pb::VolumeRecord> volume = store_.GetCatalog().FindVolume(request.volume());
   if (IsImportedVolume(request.volume()) || (volume && volume->copy_count() > 0)) co_return Status();
   co_return Status(pb::NOT_FOUND, fmt::format("this node has no copy in volume {:#x}", request.volume()));
@@ -70,7 +76,7 @@ Task<Result<pb::Empty>> DriveService::RenewDrive(const pb::DriveLeaseRequest& re
 Task<Result<pb::ReadCopiesResponse>> DriveService::ReadRanges(const pb::ReadCopiesRequest& request) {
   const Result<std::shared_ptr<DriveLease>> lease = UseLease(request.lease());
   FIRN_CO_RETURN_IF_ERROR(lease);
-  Result<pb::ReadCopiesResponse> response = co_await ReadCopies(store_, drives_, **lease, request);
+  Result<pb::ReadCopiesResponse> response = co_await ReadCopies(store_, *(*lease)->drive, request);
   FIRN_CO_RETURN_IF_ERROR(response);
   for (const pb::ReadCopiesResponse::Range& range : response->ranges()) bytes_read_ += range.data().size();
   co_return response;

@@ -13,7 +13,7 @@ namespace firn {
 // Serves the methods that concern drive leases: acquiring, reading, appending and flushing.
 class DriveService {
  public:
-  DriveService(Network& network, const ClusterConfig& config, uint32_t drive_count, VolumeStore& store);
+  DriveService(Network& network, VolumeStore& store, uint64_t volume_size);
 
   DrivePool& GetDrives() { return drives_; }
   void FillStatus(pb::ArchiveNodeStatus& status) const;
@@ -21,8 +21,8 @@ class DriveService {
  private:
   // Makes an AppendSession safe against requests that are repeated or arrive late.
   struct Writer {
-    Writer(VolumeStore& store, DrivePool& drives, std::shared_ptr<DriveLease> lease)
-        : session(store, drives, std::move(lease)) {}
+    Writer(VolumeStore& store, std::shared_ptr<DriveLease> lease, uint64_t volume_size)
+        : session(store, std::move(lease), volume_size) {}
 
     AppendSession session;
     uint64_t batch = 0;  // Flushes that have started.
@@ -44,6 +44,7 @@ class DriveService {
   Result<std::shared_ptr<Writer>> UseWriter(uint64_t id);
 
   VolumeStore& store_;
+  const uint64_t volume_size_;
   DrivePool drives_;
   std::map<uint64_t, std::shared_ptr<Writer>> writers_;  // By lease.
   uint64_t bytes_read_ = 0;

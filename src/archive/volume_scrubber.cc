@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/limits.h"
+
 namespace firn {
 namespace {
 
@@ -11,6 +13,13 @@ constexpr Duration kRequiredIdleTime = 30s;
 // A node that is never idle still scrubs, on whichever drive is free.
 constexpr Duration kMaxIdleWait = 10min;
 constexpr size_t kPageSize = 1024;
+
+Task<Result<std::string>> ReadRange(DriveHandle& drive, uint64_t offset, uint64_t length) {
+  Result<std::vector<Result<std::string>>> results =
+      co_await drive.Read(std::vector(1, DriveHandle::Range{offset, length}));
+  FIRN_CO_RETURN_IF_ERROR(results);
+  co_return std::move(results->front());
+}
 
 }  // namespace
 
@@ -52,10 +61,10 @@ Task<Status> VolumeScrubber::ScrubVolume(VolumeId volume, uint64_t& offset) {
   co_await holder.WaitUntilGranted();
   DriveLease& lease = *holder.Get();
   while (!copies.empty()) {
-    // Without this bound on the scanner, a truncated file would fail the intact copies before its end too.
-    const Result<uint64_t> size = co_await store_.GetFiles().GetSize(volume);
+    // Without this bound on the scanner, a truncated volume would fail the intact copies before its end too.
+    const Result<uint64_t> size = co_await store_.GetDevice().GetSize(volume);
     VolumeScanner scanner(volume, std::min(size.ok() ? *size : kMaxFileSize, GetEndOffset(copies.back().record)),
-                          [&](uint64_t begin, uint64_t length) { return ReadThroughDrive(lease, begin, length); });
+                          [&](uint64_t begin, uint64_t length) { return ReadRange(*lease.drive, begin, length); });
     for (const CatalogEntry& copy : copies) {
       const Status status = co_await scanner.VerifyCopy(copy.id, copy.record);
       FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(lease));
@@ -66,13 +75,6 @@ Task<Status> VolumeScrubber::ScrubVolume(VolumeId volume, uint64_t& offset) {
     copies = store_.GetCatalog().ListVolumeCopies(volume, offset, kPageSize);
   }
   co_return Status();
-}
-
-Task<Result<std::string>> VolumeScrubber::ReadThroughDrive(DriveLease& lease, uint64_t offset, uint64_t length) {
-  FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(lease));
-  drives_.ScheduleTransfer(lease, offset, length);
-  FIRN_CO_RETURN_IF_ERROR(co_await DrivePool::WaitUntil(lease, drives_.GetCompletionTime(lease)));
-  co_return co_await store_.GetFiles().Read(lease.volume, offset, length, ReadSource::kMedium);
 }
 
 }  // namespace firn

@@ -17,7 +17,6 @@ class VolumeScrubber {
   Task<> WaitForIdleDrives();
   // Advances `offset` past each copy that it has checked. Fails if the drive is taken away.
   Task<Status> ScrubVolume(VolumeId volume, uint64_t& offset);
-  Task<Result<std::string>> ReadThroughDrive(DriveLease& lease, uint64_t offset, uint64_t length);
 
   const NodeId node_;
   VolumeStore& store_;

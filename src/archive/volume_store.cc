@@ -19,20 +19,21 @@ constexpr uint64_t kVolumeRunCount = uint64_t{1} << 40;
 
 }  // namespace
 
-Task<Result<std::unique_ptr<VolumeStore>>> VolumeStore::Open(Disk& disk, NodeId node) {
-  Result<std::unique_ptr<Catalog>> catalog = co_await Catalog::Open(disk);
+Task<Result<std::unique_ptr<VolumeStore>>> VolumeStore::Open(Disk& catalog_disk, std::unique_ptr<VolumeDevice> device,
+                                                             NodeId node) {
+  Result<std::unique_ptr<Catalog>> catalog = co_await Catalog::Open(catalog_disk);
   FIRN_CO_RETURN_IF_ERROR(catalog);
-  auto store = std::make_unique<VolumeStore>(disk, node, *std::move(catalog));
+  auto store = std::make_unique<VolumeStore>(std::move(device), node, *std::move(catalog));
   FIRN_CO_RETURN_IF_ERROR(co_await store->Recover());
   store->tasks_.Spawn(store->RunReclamation());
   co_return store;
 }
 
-VolumeStore::VolumeStore(Disk& disk, NodeId node, std::unique_ptr<Catalog> catalog)
-    : node_(node), catalog_(std::move(catalog)), files_(disk), space_guard_(disk) {}
+VolumeStore::VolumeStore(std::unique_ptr<VolumeDevice> device, NodeId node, std::unique_ptr<Catalog> catalog)
+    : node_(node), catalog_(std::move(catalog)), device_(std::move(device)) {}
 
 Task<Status> VolumeStore::Recover() {
-  const Result<std::vector<uint64_t>> volumes = co_await files_.List(1);
+  const Result<std::vector<uint64_t>> volumes = co_await device_->ListVolumes();
   FIRN_CO_RETURN_IF_ERROR(volumes);
   for (VolumeId volume : *volumes) {
     const std::optional<pb::VolumeRecord> record = catalog_->FindVolume(volume);
@@ -45,15 +46,10 @@ Task<Status> VolumeStore::Recover() {
 // Catalogues the intact copies that follow the known ones. Those that nothing names are quarantined later.
 Task<Status> VolumeStore::RecoverVolume(VolumeId volume) {
   const std::optional<pb::VolumeRecord> record = catalog_->FindVolume(volume);
-  const Result<std::shared_ptr<File>> file = co_await files_.Open(volume);
-  FIRN_CO_RETURN_IF_ERROR(file);
-  const Result<uint64_t> size = co_await (*file)->GetSize();
+  const Result<uint64_t> size = co_await device_->GetSize(volume);
   FIRN_CO_RETURN_IF_ERROR(size);
   uint64_t offset = record ? record->size() : 0;
-  if (offset < *size) {
-    FIRN_CO_RETURN_IF_ERROR(co_await (*file)->Sync());
-    FIRN_CO_RETURN_IF_ERROR(co_await files_.SyncName(volume));
-  }
+  if (offset < *size) FIRN_CO_RETURN_IF_ERROR(co_await device_->Recover(volume));
   catalog_->SetVolumeOpen(volume, true);
   VolumeScanner scanner = CreateScanner(volume, *size);
   while (offset < *size) {
@@ -66,7 +62,7 @@ Task<Status> VolumeStore::RecoverVolume(VolumeId volume) {
     offset = GetEndOffset(copy->record);
   }
   // In a volume that the catalog lacked, what follows a damaged header may have been acknowledged.
-  if (record && offset < *size) FIRN_CO_RETURN_IF_ERROR(co_await (*file)->Truncate(offset));
+  if (record && offset < *size) FIRN_CO_RETURN_IF_ERROR(co_await device_->Truncate(volume, offset));
   catalog_->SetVolumeOpen(volume, false);
   co_return Status();
 }
@@ -80,9 +76,8 @@ pb::ArchiveLocation VolumeStore::GetLocation(const pb::CopyRecord& record) const
 }
 
 VolumeScanner VolumeStore::CreateScanner(VolumeId volume, uint64_t end_offset) {
-  return {volume, end_offset, [this, volume](uint64_t offset, uint64_t length) {
-            return files_.Read(volume, offset, length, ReadSource::kMedium);
-          }};
+  return {volume, end_offset,
+          [this, volume](uint64_t offset, uint64_t length) { return device_->ReadBack(volume, offset, length); }};
 }
 
 std::vector<VolumeId> VolumeStore::GetIdleVolumes() const {
@@ -143,20 +138,20 @@ void VolumeStore::SetCopyStatus(const CatalogEntry& copy, const Status& status) 
   if (bad_copy_handler_) bad_copy_handler_(copy);
 }
 
-Task<Status> VolumeStore::CheckVolumeFiles(std::vector<CatalogEntry>& copies) {
-  std::map<VolumeId, uint64_t> file_sizes;
+Task<Status> VolumeStore::CheckVolumeSizes(std::vector<CatalogEntry>& copies) {
+  std::map<VolumeId, uint64_t> volume_sizes;
   for (CatalogEntry& copy : copies) {
     const VolumeId volume = copy.record.volume();
     if (IsSyntheticVolume(volume)) continue;
-    if (!file_sizes.contains(volume)) {
-      const Result<uint64_t> size = co_await files_.GetSize(volume);
+    if (!volume_sizes.contains(volume)) {
+      const Result<uint64_t> size = co_await device_->GetSize(volume);
       FIRN_CO_RETURN_IF_ERROR(size);
-      file_sizes[volume] = *size;
+      volume_sizes[volume] = *size;
     }
-    if (file_sizes[volume] >= GetEndOffset(copy.record)) continue;
-    // Later copies must not go into a file that has lost its name or its earlier content.
-    if (idle_volumes_.erase(volume) > 0) catalog_->SetVolumeOpen(volume, false);
-    SetCopyStatus(copy, Status(pb::CORRUPTED, fmt::format("{} is missing or truncated", files_.GetPath(volume))));
+    if (volume_sizes[volume] >= GetEndOffset(copy.record)) continue;
+    // Later copies must not go into a volume that has lost its earlier content.
+    if (idle_volumes_.erase(volume) > 0) CloseVolume(volume);
+    SetCopyStatus(copy, Status(pb::CORRUPTED, fmt::format("volume {:#x} is missing or truncated", volume)));
     copy.record.set_is_bad(true);
   }
   co_return Status();
@@ -169,7 +164,7 @@ Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopies
     const ObjectId id = ObjectId::FromProto(object.id());
     if (std::optional<pb::CopyRecord> record = catalog_->FindCopy(id)) copies.push_back({id, *std::move(record)});
   }
-  FIRN_CO_RETURN_IF_ERROR(co_await CheckVolumeFiles(copies));
+  FIRN_CO_RETURN_IF_ERROR(co_await CheckVolumeSizes(copies));
   pb::CopyResults response;
   for (const pb::ArchiveObject& object : request.objects()) {
     pb::CopyResult& result = *response.add_results();
@@ -196,7 +191,7 @@ Task<Status> VolumeStore::PurgeObjects(std::vector<ObjectId> ids) {
 
 Task<Result<pb::ListCopiesResponse>> VolumeStore::ListCopies(ObjectId after) {
   std::vector<CatalogEntry> copies = catalog_->ListCopies(after, kMaxBatchSize);
-  FIRN_CO_RETURN_IF_ERROR(co_await CheckVolumeFiles(copies));
+  FIRN_CO_RETURN_IF_ERROR(co_await CheckVolumeSizes(copies));
   pb::ListCopiesResponse page;
   page.set_is_last_page(copies.size() < kMaxBatchSize);
   for (const auto& [id, record] : copies) {
@@ -208,6 +203,11 @@ Task<Result<pb::ListCopiesResponse>> VolumeStore::ListCopies(ObjectId after) {
     copy.set_is_bad(record.is_bad());
   }
   co_return page;
+}
+
+void VolumeStore::CloseVolume(VolumeId volume) {
+  device_->Seal(volume);
+  catalog_->SetVolumeOpen(volume, false);
 }
 
 void VolumeStore::ScheduleReclamation() {
@@ -232,10 +232,10 @@ Task<Status> VolumeStore::CloseRetiredVolumes() {
   Status status;
   for (const std::shared_ptr<OpenVolume>& volume : std::exchange(retired_volumes_, {})) {
     const uint64_t size = catalog_->FindVolume(volume->id)->size();
-    if (volume->file && size < volume->size) {
-      if (Status result = co_await volume->file->Truncate(size); !result.ok()) status = std::move(result);
+    if (size < volume->size) {
+      if (Status result = co_await device_->Truncate(volume->id, size); !result.ok()) status = std::move(result);
     }
-    catalog_->SetVolumeOpen(volume->id, false);
+    CloseVolume(volume->id);
   }
   co_return status;
 }
@@ -244,21 +244,21 @@ Task<Status> VolumeStore::ReclaimVolumes() {
   FIRN_CO_RETURN_IF_ERROR(co_await CloseRetiredVolumes());
   std::vector<VolumeId> volumes;
   for (VolumeId volume : catalog_->ListEmptyVolumes()) {
-    // Its file stays, because it may hold objects that have not been imported yet.
+    // It stays on the device, because it may hold objects that have not been imported yet.
     if (IsImportedVolume(volume)) {
       catalog_->RemoveVolume(volume);
       continue;
     }
     if (const auto idle = idle_volumes_.find(volume); idle != idle_volumes_.end()) {
-      if (idle->second->size == 0) continue;  // It has no file yet, and may be mounted for a writer.
+      if (idle->second->size == 0) continue;  // It is still empty, and may be mounted for a writer.
       idle_volumes_.erase(idle);
-      catalog_->SetVolumeOpen(volume, false);
+      CloseVolume(volume);
     }
     if (!catalog_->FindVolume(volume)->is_open()) volumes.push_back(volume);
   }
-  // The catalog must not name a removed file after a crash.
+  // The catalog must not name a removed volume after a crash.
   FIRN_CO_RETURN_IF_ERROR(co_await catalog_->Sync());
-  FIRN_CO_RETURN_IF_ERROR(co_await files_.Remove(volumes));
+  FIRN_CO_RETURN_IF_ERROR(co_await device_->Remove(volumes));
   for (VolumeId volume : volumes) catalog_->RemoveVolume(volume);
   co_return Status();
 }

@@ -5,32 +5,29 @@
 #include <vector>
 
 #include "archive/catalog.h"
-#include "archive/volume_files.h"
+#include "archive/volume_device.h"
 #include "io/task_scope.h"
-#include "storage/space_guard.h"
 
 namespace firn {
 
 // A volume that this start of the node has created, and that may take further copies.
 struct OpenVolume {
   VolumeId id = 0;
-  uint64_t size = 0;           // Includes the space assigned to copies that are still being written.
-  std::shared_ptr<File> file;  // Null before the first write.
-  bool is_name_durable = false;
+  uint64_t size = 0;        // Includes the space assigned to copies that are still being written.
   bool is_damaged = false;  // A read-back has failed.
 };
 
-// One archive node's volume files and their catalog. It knows nothing of drives and their delays.
+// One archive node's volumes and their catalog. It knows nothing of drives.
 class VolumeStore {
  public:
   // Reads only the tails of the volumes that were open, and volumes that the catalog lacks.
-  static Task<Result<std::unique_ptr<VolumeStore>>> Open(Disk& disk, NodeId node);
-  VolumeStore(Disk& disk, NodeId node, std::unique_ptr<Catalog> catalog);
+  static Task<Result<std::unique_ptr<VolumeStore>>> Open(Disk& catalog_disk, std::unique_ptr<VolumeDevice> device,
+                                                         NodeId node);
+  VolumeStore(std::unique_ptr<VolumeDevice> device, NodeId node, std::unique_ptr<Catalog> catalog);
 
   NodeId GetNode() const { return node_; }
   Catalog& GetCatalog() { return *catalog_; }
-  NumberedFiles& GetFiles() { return files_; }
-  SpaceGuard& GetSpaceGuard() { return space_guard_; }
+  VolumeDevice& GetDevice() { return *device_; }
   pb::ArchiveLocation GetLocation(const pb::CopyRecord& record) const;
   // It reads the medium, so the range must have been synced.
   VolumeScanner CreateScanner(VolumeId volume, uint64_t end_offset);
@@ -51,8 +48,8 @@ class VolumeStore {
   void SetCopyStatus(const CatalogEntry& copy, const Status& status);
   uint64_t GetBadCopyCount() const { return bad_copy_count_; }
 
-  // Marks those of `copies` as bad, in the argument too, whose volume file is missing or too short.
-  Task<Status> CheckVolumeFiles(std::vector<CatalogEntry>& copies);
+  // Marks those of `copies` as bad, in the argument too, whose volume is missing or too short.
+  Task<Status> CheckVolumeSizes(std::vector<CatalogEntry>& copies);
 
   // The contracts are those of ArchiveClient.
   Task<Result<pb::CopyResults>> ConfirmCopies(const pb::ConfirmCopiesRequest& request);
@@ -62,6 +59,7 @@ class VolumeStore {
  private:
   Task<Status> Recover();
   Task<Status> RecoverVolume(VolumeId volume);
+  void CloseVolume(VolumeId volume);
   void ScheduleReclamation();
   Task<> RunReclamation();
   Task<Status> CloseRetiredVolumes();
@@ -69,8 +67,7 @@ class VolumeStore {
 
   const NodeId node_;
   std::unique_ptr<Catalog> catalog_;
-  VolumeFiles files_;
-  SpaceGuard space_guard_;
+  std::unique_ptr<VolumeDevice> device_;
   std::map<VolumeId, std::shared_ptr<OpenVolume>> idle_volumes_;
   std::vector<std::shared_ptr<OpenVolume>> retired_volumes_;  // No longer appendable, and not closed yet.
   VolumeId next_volume_ = 0;

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <memory>
+
+#include "archive/volume_device.h"
+#include "cluster/config.h"
+
+namespace firn {
+
+// A tape library whose volumes are files on `disk`, and whose drives take the times that `config` gives.
+std::unique_ptr<VolumeDevice> CreateSimulatedLibrary(const ClusterConfig& config, size_t drive_count, Disk& disk);
+
+}  // namespace firn

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/disk.h"
+#include "io/task.h"
+#include "proto/archive.pb.h"
+
+namespace firn {
+
+using VolumeId = uint64_t;
+
+// One holder's use of a drive. The drive executes calls in the order in which they start, and they may overlap.
+class DriveHandle {
+ public:
+  // Bytes of the mounted volume.
+  struct Range {
+    uint64_t offset = 0;
+    uint64_t length = 0;
+    // The copy that contains them, by which an imported volume without a medium computes its bytes.
+    uint64_t copy_offset = 0;
+    uint64_t copy_size = 0;
+  };
+  struct Block {
+    VolumeId volume = 0;
+    uint64_t offset = 0;
+    std::string bytes;
+  };
+
+  virtual ~DriveHandle() = default;
+
+  // Mounted or being mounted.
+  virtual VolumeId GetVolume() const = 0;
+  virtual void Mount(VolumeId volume) = 0;
+
+  // One result for each of `ranges`: its bytes, or CORRUPTED if the volume is absent or too short.
+  virtual Task<Result<std::vector<Result<std::string>>>> Read(std::vector<Range> ranges) = 0;
+
+  // Creates volumes as needed. A block of a further volume mounts that one. Until their Sync, the earlier volumes still
+  // take blocks that arrive late. Fails with NO_SPACE.
+  virtual Task<Status> Write(std::vector<Block> blocks) = 0;
+
+  // Makes `volume` durable, and prepares what has been written for VolumeDevice::ReadBack. After an error, the bytes
+  // from `durable_size` on may be gone.
+  virtual Task<Status> Sync(VolumeId volume, uint64_t durable_size) = 0;
+
+  // Returns once the drive has finished all earlier calls.
+  virtual Task<Status> WaitUntilIdle() = 0;
+
+  // Frees the drive. Calls in progress and later ones fail with SESSION_EXPIRED. A mount runs to its end.
+  virtual void Close() = 0;
+};
+
+// The medium of one archive node: numbered volumes of bytes, and the drives that read and write them. The catalog,
+// the format of copies, leases on drives, repair and scrubbing lie above it.
+class VolumeDevice {
+ public:
+  // kScrubbing bypasses caches, counts in no statistic, and ejects a volume that was mounted only for it.
+  enum class Use { kRegular, kScrubbing };
+
+  virtual ~VolumeDevice() = default;
+
+  virtual size_t GetDriveCount() const = 0;
+  // 0 if the drive is empty.
+  virtual VolumeId GetMountedVolume(size_t drive_index) const = 0;
+  // Starts to mount `volume`, which no other drive may hold. The drive must have no open handle.
+  virtual std::unique_ptr<DriveHandle> OpenDrive(size_t drive_index, VolumeId volume, Use use) = 0;
+
+  // Sets the limits, the drives' statistics, and an entry with the volume and position of each drive.
+  virtual void FillStatus(pb::ArchiveNodeStatus& status) const = 0;
+
+  // The following need no drive.
+
+  // Without the imported ones.
+  virtual Task<Result<std::vector<VolumeId>>> ListVolumes() = 0;
+  // 0 if the volume is absent.
+  virtual Task<Result<uint64_t>> GetSize(VolumeId volume) = 0;
+  // The space for new blocks, without the device's reserve.
+  virtual Task<Result<DiskSpace>> GetSpace() = 0;
+
+  // Makes durable what an earlier start of the node has written to `volume`, and prepares it for ReadBack.
+  virtual Task<Status> Recover(VolumeId volume) = 0;
+  // Exactly `length` bytes as the medium holds them, after a Sync or Recover. Errors are those of DriveHandle::Read.
+  virtual Task<Result<std::string>> ReadBack(VolumeId volume, uint64_t offset, uint64_t length) = 0;
+
+  // Both succeed for an absent volume. Only Remove is durable.
+  virtual Task<Status> Truncate(VolumeId volume, uint64_t size) = 0;
+  virtual Task<Status> Remove(std::vector<VolumeId> volumes) = 0;
+  // No further block will be written to `volume`.
+  virtual void Seal(VolumeId volume) = 0;
+};
+
+}  // namespace firn
