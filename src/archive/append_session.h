@@ -20,6 +20,8 @@ class AppendSession {
   AppendSession(const AppendSession&) = delete;
   ~AppendSession();
 
+  uint64_t GetAppendOffset() const { return volumes_.back()->size; }
+
   // Calls may overlap, repeat pieces, and bring a copy's pieces in any order.
   Task<Status> Append(Pieces pieces);
 

@@ -12,17 +12,22 @@ class RemoteArchiveClient final : public ArchiveClient {
   Task<Result<std::unique_ptr<VolumeReader>>> OpenReader(NodeId node, uint64_t volume,
                                                          TimePoint wait_deadline) override {
     if (volume == 0) co_return Status(pb::NOT_FOUND, "volume 0 does not exist");
+    pb::AcquireDriveRequest request;
+    request.set_volume(volume);
     Result<std::unique_ptr<RemoteDrive>> drive =
-        co_await RemoteDrive::Acquire(network_, config_, node, volume, wait_deadline);
+        co_await RemoteDrive::Acquire(network_, config_, node, request, wait_deadline);
     FIRN_CO_RETURN_IF_ERROR(drive);
     co_return CreateVolumeReader(*std::move(drive));
   }
 
   Task<Result<std::unique_ptr<VolumeWriter>>> OpenWriter(NodeId node, TimePoint wait_deadline) override {
-    Result<std::unique_ptr<RemoteDrive>> drive =
-        co_await RemoteDrive::Acquire(network_, config_, node, 0, wait_deadline);
-    FIRN_CO_RETURN_IF_ERROR(drive);
-    co_return CreateVolumeWriter(*std::move(drive));
+    return AcquireWriter(node, {}, wait_deadline);
+  }
+
+  Task<Result<std::unique_ptr<VolumeWriter>>> OpenMirrorWriter(NodeId node, const VolumeWriter& first) override {
+    pb::AcquireDriveRequest request;
+    request.set_append_offset(first.GetStartOffset());
+    return AcquireWriter(node, request, GetNow());
   }
 
   Task<Result<std::vector<pb::CopyResult>>> ConfirmCopies(NodeId node, std::vector<pb::ArchiveObject> objects,
@@ -66,6 +71,14 @@ class RemoteArchiveClient final : public ArchiveClient {
   }
 
  private:
+  Task<Result<std::unique_ptr<VolumeWriter>>> AcquireWriter(NodeId node, pb::AcquireDriveRequest request,
+                                                            TimePoint wait_deadline) {
+    Result<std::unique_ptr<RemoteDrive>> drive =
+        co_await RemoteDrive::Acquire(network_, config_, node, std::move(request), wait_deadline);
+    FIRN_CO_RETURN_IF_ERROR(drive);
+    co_return CreateVolumeWriter(*std::move(drive));
+  }
+
   Network& network_;
   const ClusterConfig config_;
 };

@@ -61,6 +61,9 @@ class VolumeWriter {
  public:
   virtual ~VolumeWriter() = default;
 
+  // The size of the volume when the writer was opened.
+  virtual uint64_t GetStartOffset() const = 0;
+
   // Adds the next bytes (at most kMaxChunkSize) of the copy `descriptor`; a different id starts a new copy. An empty
   // object takes one call without data. A copy that is left short of its size is abandoned. Small pieces are batched
   // and requests are pipelined, so this waits only while too much is in flight.
@@ -95,6 +98,10 @@ class ArchiveClient {
   virtual Task<Result<std::unique_ptr<VolumeReader>>> OpenReader(NodeId node, uint64_t volume,
                                                                  TimePoint wait_deadline) = 0;
   virtual Task<Result<std::unique_ptr<VolumeWriter>>> OpenWriter(NodeId node, TimePoint wait_deadline) = 0;
+
+  // For the second copies of what `first` will write. Does not wait. It prefers a volume of the same size, so that
+  // volumes stay in pairs with the same objects, either of which serves a restore.
+  virtual Task<Result<std::unique_ptr<VolumeWriter>>> OpenMirrorWriter(NodeId node, const VolumeWriter& first) = 0;
 
   // For each of `objects` (at most kMaxBatchSize), in order: OK and the current location if the running process of
   // `node` has a copy with that size and checksum on its disk that was read back and is not known to be bad;

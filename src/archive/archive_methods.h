@@ -15,7 +15,8 @@ namespace methods {
 inline constexpr uint32_t kDriveRoles = kMoverRole | kArchiveRole;
 inline constexpr uint32_t kCatalogRoles = kMetaRole | kClientRole | kDriveRoles;
 
-inline constexpr Method<pb::AcquireDriveRequest, pb::Empty> kAcquireDrive{500, "AcquireDrive", kDriveRoles};
+inline constexpr Method<pb::AcquireDriveRequest, pb::AcquireDriveResponse> kAcquireDrive{500, "AcquireDrive",
+                                                                                         kDriveRoles};
 inline constexpr Method<pb::DriveLeaseRequest, pb::Empty> kRenewDrive{501, "RenewDrive", kDriveRoles};
 inline constexpr Method<pb::DriveLeaseRequest, pb::Empty> kReleaseDrive{502, "ReleaseDrive", kDriveRoles};  // One-way.
 inline constexpr Method<pb::ReadCopiesRequest, pb::ReadCopiesResponse> kReadCopies{503, "ReadCopies", kDriveRoles};

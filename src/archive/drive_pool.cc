@@ -69,7 +69,7 @@ void DrivePool::GrantWaitingLeases() {
 bool DrivePool::TryGrant(const std::shared_ptr<DriveLease>& lease) {
   Drive* drive = FindReplaceableDrive();
   if (drive == nullptr) return false;
-  const VolumeId volume = lease->volume != 0 ? lease->volume : ChooseAppendVolume();
+  const VolumeId volume = lease->volume != 0 ? lease->volume : ChooseAppendVolume(lease->append_offset);
   if (Drive* loaded_drive = FindDriveWithVolume(volume)) drive = loaded_drive;
   if (drive->lease) {
     if (!IsPreemptible(drive->lease) || IsBackground(*lease)) return false;
@@ -101,18 +101,19 @@ DrivePool::Drive* DrivePool::FindReplaceableDrive() {
   return drive == drives_.end() || !IsPreemptible(drive->lease) ? nullptr : &*drive;
 }
 
-// A mounted volume if possible, else a partly filled one, else a new one.
-VolumeId DrivePool::ChooseAppendVolume() {
-  VolumeId unmounted_volume = 0;
-  for (VolumeId volume : store_.GetIdleVolumes()) {
-    const Drive* drive = FindDriveWithVolume(volume);
-    if (drive == nullptr) {
-      unmounted_volume = volume;
-    } else if (IsPreemptible(drive->lease)) {
-      return volume;
-    }
+// One of `preferred_size` if possible, else a mounted one, else a partly filled one, else a new one.
+VolumeId DrivePool::ChooseAppendVolume(std::optional<uint64_t> preferred_size) {
+  VolumeId best_volume = 0;
+  std::pair<bool /*has the size*/, bool /*is mounted*/> best_key;
+  for (const auto& [id, volume] : store_.GetIdleVolumes()) {
+    const Drive* drive = FindDriveWithVolume(id);
+    const std::pair key(volume->size == preferred_size, drive != nullptr);
+    if ((drive != nullptr && !IsPreemptible(drive->lease)) || (best_volume != 0 && key <= best_key)) continue;
+    best_volume = id;
+    best_key = key;
   }
-  return unmounted_volume != 0 ? unmounted_volume : store_.CreateIdleVolume();
+  const bool needs_new_volume = best_volume == 0 || (preferred_size == 0 && !best_key.first);
+  return needs_new_volume ? store_.CreateIdleVolume() : best_volume;
 }
 
 Status DrivePool::CheckLease(const DriveLease& lease) {

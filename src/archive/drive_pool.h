@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "archive/volume_store.h"
@@ -14,7 +15,8 @@ namespace firn {
 struct DriveLease {
   uint64_t id = 0;
   pb::DriveStatus::State purpose = pb::DriveStatus::READING;
-  VolumeId volume = 0;  // Requested for reading; 0 for appending.
+  VolumeId volume = 0;                    // Requested for reading; 0 for appending.
+  std::optional<uint64_t> append_offset;  // The preferred size of the volume to append to.
   NodeId holder = 0;
   TimePoint expiry = kNoDeadline;
 
@@ -58,7 +60,7 @@ class DrivePool {
   VolumeId GetVolume(const Drive& drive) const { return device_.GetMountedVolume(&drive - drives_.data()); }
   Drive* FindDriveWithVolume(VolumeId volume);
   Drive* FindReplaceableDrive();
-  VolumeId ChooseAppendVolume();
+  VolumeId ChooseAppendVolume(std::optional<uint64_t> preferred_size);
   void EndLease(DriveLease& lease);
   Task<> ExpireLeases();
 

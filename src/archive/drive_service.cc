@@ -34,14 +34,17 @@ void DriveService::FillStatus(pb::ArchiveNodeStatus& status) const {
   status.set_bytes_written(bytes_written_);
 }
 
-Task<Result<pb::Empty>> DriveService::AcquireDrive(const CallContext& context, const pb::AcquireDriveRequest& request) {
+Task<Result<pb::AcquireDriveResponse>> DriveService::AcquireDrive(const CallContext& context,
+                                                                  const pb::AcquireDriveRequest& request) {
   if (!drives_.FindLease(request.lease())) FIRN_CO_RETURN_IF_ERROR(co_await CheckDriveRequest(request));
   std::shared_ptr<DriveLease> lease = drives_.FindLease(request.lease());
   if (!lease) {
-    lease = drives_.Request({.id = request.lease(),
-                             .purpose = request.volume() == 0 ? pb::DriveStatus::APPENDING : pb::DriveStatus::READING,
-                             .volume = request.volume(),
-                             .holder = context.node});
+    lease = drives_.Request(
+        {.id = request.lease(),
+         .purpose = request.volume() == 0 ? pb::DriveStatus::APPENDING : pb::DriveStatus::READING,
+         .volume = request.volume(),
+         .append_offset = request.has_append_offset() ? std::optional(request.append_offset()) : std::nullopt,
+         .holder = context.node});
   }
   lease->expiry = GetNow() + kDriveLeaseDuration;
   const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kLongPollDuration);
@@ -51,10 +54,13 @@ Task<Result<pb::Empty>> DriveService::AcquireDrive(const CallContext& context, c
     co_return Status(pb::BUSY, "no drive is free, or another drive holds the volume");
   }
   lease->expiry = GetNow() + kDriveLeaseDuration;
-  if (lease->purpose == pb::DriveStatus::APPENDING && !writers_.contains(lease->id)) {
-    writers_[lease->id] = std::make_shared<Writer>(store_, lease, volume_size_);
+  pb::AcquireDriveResponse response;
+  if (lease->purpose == pb::DriveStatus::APPENDING) {
+    std::shared_ptr<Writer>& writer = writers_[lease->id];
+    if (!writer) writer = std::make_shared<Writer>(store_, lease, volume_size_);
+    response.set_append_offset(writer->session.GetAppendOffset());
   }
-  co_return pb::Empty();
+  co_return response;
 }
 
 Task<Status> DriveService::CheckDriveRequest(const pb::AcquireDriveRequest& request) {

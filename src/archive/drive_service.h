@@ -31,7 +31,8 @@ class DriveService {
     Notifier flush_ended;
   };
 
-  Task<Result<pb::Empty>> AcquireDrive(const CallContext& context, const pb::AcquireDriveRequest& request);
+  Task<Result<pb::AcquireDriveResponse>> AcquireDrive(const CallContext& context,
+                                                      const pb::AcquireDriveRequest& request);
   Task<Status> CheckDriveRequest(const pb::AcquireDriveRequest& request);
   Task<Result<pb::Empty>> RenewDrive(const pb::DriveLeaseRequest& request);
   Task<Result<pb::ReadCopiesResponse>> ReadRanges(const pb::ReadCopiesRequest& request);

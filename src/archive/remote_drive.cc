@@ -13,17 +13,19 @@ constexpr uint64_t kBatchesPerSecond = 20;
 }  // namespace
 
 Task<Result<std::unique_ptr<RemoteDrive>>> RemoteDrive::Acquire(Network& network, const ClusterConfig& config,
-                                                                NodeId node, uint64_t volume, TimePoint wait_deadline) {
+                                                                NodeId node, pb::AcquireDriveRequest request,
+                                                                TimePoint wait_deadline) {
   auto drive = std::make_unique<RemoteDrive>(network, config, node);
-  pb::AcquireDriveRequest request;
   request.set_lease(drive->lease_);
-  request.set_volume(volume);
   while (true) {
     const Duration wait = std::min(std::max(wait_deadline, GetNow()) - GetNow(), kLongPollDuration);
     request.set_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
-    const Result<pb::Empty> response =
+    const Result<pb::AcquireDriveResponse> response =
         co_await CallNode(network, {node}, methods::kAcquireDrive, request, wait + kControlTimeout);
-    if (response.ok()) break;
+    if (response.ok()) {
+      drive->append_offset_ = response->append_offset();
+      break;
+    }
     if (response.code() != pb::BUSY || GetNow() >= wait_deadline) co_return response.status();
   }
   drive->last_contact_ = GetNow();

@@ -17,9 +17,9 @@ class RemoteDrive {
   // Requests in flight. They cover the round trip and the holder's pauses, so that the drive keeps streaming.
   static constexpr size_t kWindowSize = 6;
 
-  // `volume` is 0 for appending. Errors are those of ArchiveClient::OpenReader.
+  // Sets the lease and the wait in `request`. Errors are those of ArchiveClient::OpenReader.
   static Task<Result<std::unique_ptr<RemoteDrive>>> Acquire(Network& network, const ClusterConfig& config, NodeId node,
-                                                            uint64_t volume, TimePoint wait_deadline);
+                                                            pb::AcquireDriveRequest request, TimePoint wait_deadline);
   RemoteDrive(Network& network, const ClusterConfig& config, NodeId node);
   RemoteDrive(const RemoteDrive&) = delete;
   ~RemoteDrive();
@@ -52,6 +52,8 @@ class RemoteDrive {
 
   void ReportBadCopy(const ObjectId& id);
 
+  uint64_t GetAppendOffset() const { return append_offset_; }
+
   // Small pieces are batched up to this many bytes: less on a slow drive, so that the first does not wait for the last.
   uint64_t GetBatchBytes() const { return batch_bytes_; }
 
@@ -74,6 +76,7 @@ class RemoteDrive {
   const NodeId node_;
   const uint64_t lease_ = GetRandom();
   const uint64_t batch_bytes_;
+  uint64_t append_offset_ = 0;
   uint64_t bytes_in_flight_ = 0;
   TimePoint last_contact_;
   Status failure_;

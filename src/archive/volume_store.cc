@@ -80,13 +80,6 @@ VolumeScanner VolumeStore::CreateScanner(VolumeId volume, uint64_t end_offset) {
           [this, volume](uint64_t offset, uint64_t length) { return device_->ReadBack(volume, offset, length); }};
 }
 
-std::vector<VolumeId> VolumeStore::GetIdleVolumes() const {
-  std::vector<VolumeId> volumes;
-  volumes.reserve(idle_volumes_.size());
-  for (const auto& [id, volume] : idle_volumes_) volumes.push_back(id);
-  return volumes;
-}
-
 VolumeId VolumeStore::CreateIdleVolume() {
   while (next_volume_ % kVolumeRunLength == 0 || catalog_->FindVolume(next_volume_)) {
     const uint64_t random = ComputeHash(fmt::format("{} {}", node_, GetWallTime()), GetRandom());

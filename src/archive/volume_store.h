@@ -33,7 +33,7 @@ class VolumeStore {
   VolumeScanner CreateScanner(VolumeId volume, uint64_t end_offset);
 
   // An open volume is either idle, or held by one writer. A held one is never reclaimed.
-  std::vector<VolumeId> GetIdleVolumes() const;
+  const std::map<VolumeId, std::shared_ptr<OpenVolume>>& GetIdleVolumes() const { return idle_volumes_; }
   VolumeId CreateIdleVolume();
   // Acquires `volume` if it is idle, and otherwise a new one.
   std::shared_ptr<OpenVolume> AcquireVolume(VolumeId volume);

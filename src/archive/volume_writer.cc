@@ -13,6 +13,8 @@ class RemoteVolumeWriter final : public VolumeWriter {
  public:
   explicit RemoteVolumeWriter(std::unique_ptr<RemoteDrive> drive) : drive_(std::move(drive)) {}
 
+  uint64_t GetStartOffset() const override { return drive_->GetAppendOffset(); }
+
   Task<Status> Append(const pb::CopyDescriptor& descriptor, std::string data) override {
     FIRN_CHECK(data.size() <= kMaxChunkSize, "piece of {} bytes", data.size());
     const ObjectId id = ObjectId::FromProto(descriptor.id());

@@ -64,7 +64,8 @@ class ArchiveJob {
     while (writers_.size() < nodes.size()) {
       const size_t index = writers_.size();
       Result<std::unique_ptr<VolumeWriter>> writer =
-          co_await context_.archive.OpenWriter(nodes[index], index == 0 ? deadline : GetNow());
+          co_await (index == 0 ? context_.archive.OpenWriter(nodes[index], deadline)
+                               : context_.archive.OpenMirrorWriter(nodes[index], *writers_.front()));
       if (writer.ok()) {
         writers_.push_back(std::move(*writer));
         continue;

@@ -12,7 +12,7 @@ namespace {
 // The drive's queue holds one to two windows. That covers a round of claims, and bounds a blocked reader's wait.
 constexpr Duration kWindowDuration = 200ms;
 // In full seeks. A detour takes two at most, and two thirds of one on average for a single reader.
-constexpr int kDetourIntervalFactor = 4;
+constexpr int kDetourIntervalFactor = 8;
 constexpr size_t kMaxQueuedCopies = 1024;
 constexpr Duration kCancellationCheckInterval = 250ms;
 

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <tuple>
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/placement.h"
 #include "meta/coordinator/copy_placement.h"
 
@@ -18,7 +20,10 @@ constexpr int kProtectionFactor = 3;
 // An assignment for blocked readers may cost its own mount and a later one for the work that it has preempted. Counting
 // it toward the readers' share for that long, plus a seek, bounds the drive time that is lost to them.
 constexpr int kReaderShareFactor = 2;
+constexpr int kCriticalMarginFactor = 2;
 constexpr int kMountedVolumeBonusFactor = 10;
+
+constexpr Duration kMaxTransferTime = 1000h;  // Keeps sums of durations from overflowing.
 
 // Costs of taking a drive. A free drive costs minus the number of free drives of its node.
 constexpr int kMountedVolumeCost = -1'000'000;
@@ -106,6 +111,7 @@ void DriveScheduler::Schedule(TimePoint now, uint64_t& next_id) {
   AbortArchivesToLeavingNodes();
   Usage usage = MeasureUsage(now);
   std::vector<Candidate> candidates = MergeDemands(now);
+  MarkCriticalCandidates(candidates, usage);
   UpdateWaitingFlows(candidates, usage, now);
   if (movers_.empty()) return;
 
@@ -123,7 +129,7 @@ void DriveScheduler::Schedule(TimePoint now, uint64_t& next_id) {
     const Rank rank = std::get<0>(best->first);
     if (!AcquireDrives(best->second, rank, usage, now)) continue;
     best->second.set_id(next_id++);
-    Start(std::move(best->second), rank, now);
+    Start(std::move(best->second), rank, usage, now);
   }
 }
 
@@ -180,6 +186,15 @@ DriveScheduler::Usage DriveScheduler::MeasureUsage(TimePoint now) const {
     if (now < assignment.reader_share_end) usage.reader_uids.insert(assignment.message.uid());
     usage.has_protected_assignment |= GetRank(assignment, now) == Rank::kStarved;
   }
+  for (const auto& [shard, report] : reports_) {
+    for (const pb::Demand& demand : report.message.demands()) {
+      if (demand.has_blocked_reader()) continue;
+      for (const pb::Volume& volume : demand.volumes()) {
+        uint64_t& size = usage.max_bulk_sizes[volume.id()];
+        size = std::max(size, std::min(demand.max_action_size(), demand.byte_count()));
+      }
+    }
+  }
   return usage;
 }
 
@@ -201,16 +216,27 @@ std::vector<DriveScheduler::Candidate> DriveScheduler::MergeDemands(TimePoint no
       candidate.age = std::max(candidate.age, std::chrono::milliseconds(demand.age_ms()) + (now - report.time));
     }
   }
-  std::set<uint64_t> bulk_volumes;
-  for (const Candidate& candidate : candidates) {
-    if (candidate.demand->has_blocked_reader()) continue;
-    for (const pb::Volume& volume : candidate.demand->volumes()) bulk_volumes.insert(volume.id());
-  }
-  for (Candidate& candidate : candidates) {
-    candidate.has_bulk_restores = std::ranges::any_of(candidate.demand->volumes(),
-                                                      [&](auto& volume) { return bulk_volumes.contains(volume.id()); });
-  }
   return candidates;
+}
+
+Duration DriveScheduler::GetTransferTime(uint64_t byte_count) const {
+  const std::chrono::duration<double> time(static_cast<double>(byte_count) / static_cast<double>(bandwidth_));
+  return std::chrono::duration_cast<Duration>(std::min<std::chrono::duration<double>>(time, kMaxTransferTime));
+}
+
+void DriveScheduler::MarkCriticalCandidates(std::vector<Candidate>& candidates, const Usage& usage) const {
+  std::map<Flow, Duration> drive_times;
+  for (const Candidate& candidate : candidates) {
+    drive_times[GetFlow(candidate)] +=
+        GetTransferTime(candidate.byte_count) + (CountDrives(candidate, usage) == 0 ? mount_latency_ : 0s);
+  }
+  const int drive_count = static_cast<int>(std::max<size_t>(1, CountReachableDrives()));
+  for (Candidate& candidate : candidates) {
+    if (candidate.archive_shard != 0 || candidate.demand->has_blocked_reader()) continue;
+    candidate.is_critical =
+        GetTransferTime(candidate.byte_count) >
+        drive_times[GetFlow(candidate)] / drive_count + kCriticalMarginFactor * (mount_latency_ + kMinPolicyTime);
+  }
 }
 
 void DriveScheduler::UpdateWaitingFlows(const std::vector<Candidate>& candidates, const Usage& usage, TimePoint now) {
@@ -229,19 +255,23 @@ void DriveScheduler::UpdateWaitingFlows(const std::vector<Candidate>& candidates
 std::optional<DriveScheduler::Rank> DriveScheduler::GetRank(const Candidate& candidate, const Usage& usage,
                                                             TimePoint now) const {
   const Duration policy_time = mount_latency_ + kMinPolicyTime;
+  const bool is_archive = candidate.archive_shard != 0;
+  if (now < bulk_start_time_ && !is_archive && !candidate.demand->has_blocked_reader()) return std::nullopt;
   if (const int drive_count = CountDrives(candidate, usage); drive_count > 0) {
-    const std::chrono::duration<double> remaining_time(static_cast<double>(candidate.byte_count) /
-                                                       static_cast<double>(bandwidth_) / drive_count);
+    const Duration remaining_time = GetTransferTime(candidate.byte_count) / drive_count;
     const auto& volumes = candidate.demand->volumes();
     const bool needs_no_mount =
         !volumes.empty() && std::ranges::all_of(volumes, [this](auto& volume) { return IsMounted(volume); });
     // The rest of a new request may still arrive and need this drive, and a mount cannot be interrupted.
     const bool is_worth_a_drive = needs_no_mount ? remaining_time > kMinPolicyTime
                                                  : remaining_time > policy_time && candidate.age >= kMinPolicyTime;
+    // In a request that is only beginning to arrive, any volume would look critical.
+    const bool is_gathered = candidate.age >= mount_latency_ / kGatherTimeDivisor / 2;
+    if (candidate.is_critical && is_gathered && remaining_time > kCriticalMarginFactor * policy_time)
+      return Rank::kRestore;
     return is_worth_a_drive ? std::optional(Rank::kExtraDrive) : std::nullopt;
   }
   if (candidate.demand->has_blocked_reader()) return IsReaderShareFull(usage) ? Rank::kRestore : Rank::kBlockedReader;
-  const bool is_archive = candidate.archive_shard != 0;
   const Duration starvation_time = policy_time * (is_archive ? kArchiveStarvationFactor : kRestoreStarvationFactor);
   if (!usage.has_protected_assignment && now - waiting_flows_.at(GetFlow(candidate)) > starvation_time) {
     return Rank::kStarved;
@@ -249,9 +279,14 @@ std::optional<DriveScheduler::Rank> DriveScheduler::GetRank(const Candidate& can
   return is_archive ? Rank::kArchive : Rank::kRestore;
 }
 
-bool DriveScheduler::IsReaderShareFull(const Usage& usage) const {
+size_t DriveScheduler::CountReachableDrives() const {
   size_t drive_count = 0;
   for (const auto& [id, node] : nodes_) drive_count += node.is_reachable ? node.drive_count : 0;
+  return drive_count;
+}
+
+bool DriveScheduler::IsReaderShareFull(const Usage& usage) const {
+  const size_t drive_count = CountReachableDrives();
   // A share of at least two drives keeps a single reader from waiting for the end of its own previous assignment's
   // share.
   const size_t share = std::max((drive_count * reader_drive_percent_ + 99) / 100, std::min<size_t>(2, drive_count / 2));
@@ -266,9 +301,15 @@ DriveScheduler::Order DriveScheduler::GetOrder(const Candidate& candidate, Rank 
   const bool is_mounted =
       std::ranges::any_of(candidate.demand->volumes(), [this](auto& volume) { return IsMounted(volume); });
   const Duration age = candidate.age + (is_mounted ? kMountedVolumeBonusFactor * mount_latency_ : 0s);
-  const int64_t urgency = rank == Rank::kExtraDrive ? static_cast<int64_t>(candidate.byte_count) : age.count();
-  const bool serves_both = candidate.demand->has_blocked_reader() && candidate.has_bulk_restores;
-  return {rank, GetCount(usage.flow_drives, GetFlow(candidate)), !serves_both, -urgency};
+  // The longest sweeps start first, so that the drives finish together.
+  const Duration transfer_time = candidate.archive_shard != 0 ? 0s : GetTransferTime(candidate.byte_count);
+  const int64_t urgency =
+      rank == Rank::kExtraDrive ? static_cast<int64_t>(candidate.byte_count) : (age + transfer_time).count();
+  const bool serves_both =
+      candidate.demand->has_blocked_reader() && std::ranges::any_of(candidate.demand->volumes(), [&](auto& volume) {
+        return usage.max_bulk_sizes.contains(volume.id());
+      });
+  return {rank, GetCount(usage.flow_drives, GetFlow(candidate)), !serves_both && !candidate.is_critical, -urgency};
 }
 
 std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& candidate, Rank rank, const Usage& usage,
@@ -293,15 +334,15 @@ std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& cand
 std::optional<pb::Volume> DriveScheduler::ChooseVolume(const Candidate& candidate, Rank rank, const Usage& usage,
                                                        TimePoint now) const {
   std::optional<pb::Volume> best;
-  std::pair<int /*cost*/, uint64_t /*id of the preempted assignment*/> best_key;
+  std::pair<int /*cost*/, TimePoint /*preemption_time of the victim*/> best_key;
   for (const pb::Volume& volume : candidate.demand->volumes()) {
     const Target target{volume.id(), 0, 0};
     if (GetCount(usage.target_drives, target) > 0 || usage.ending_targets.contains(target)) continue;
     std::optional<int> cost = GetDriveCost(volume.node(), rank, usage, now);
     if (!cost) continue;
     if (*cost < 0 && IsMounted(volume)) *cost += kMountedVolumeCost;
-    const std::pair key(*cost,
-                        *cost == kPreemptionCost ? FindPreemptionVictim(volume.node(), rank, now).value_or(0) : 0);
+    const auto victim = *cost == kPreemptionCost ? FindPreemptionVictim(volume.node(), rank, now) : std::nullopt;
+    const std::pair key(*cost, victim ? assignments_.at(*victim).preemption_time : TimePoint());
     if (best && best_key <= key) continue;
     best = volume;
     best_key = key;
@@ -321,15 +362,17 @@ std::optional<int> DriveScheduler::GetDriveCost(NodeId node, Rank rank, const Us
   return held_count < drive_count ? held_count - drive_count : kEndingDriveCost;
 }
 
-// Among those of the highest rank the oldest, whose mount has paid off most.
+// Among those of the highest rank, the one whose mount has paid off most and that has least to lose.
 std::optional<uint64_t> DriveScheduler::FindPreemptionVictim(NodeId node, Rank rank, TimePoint now) const {
   std::optional<uint64_t> victim;
   for (const auto& [id, assignment] : assignments_) {
     const pb::Assignment& message = assignment.message;
     if (message.state() != pb::ASSIGNMENT_RUNNING || std::ranges::count(message.nodes(), node) == 0) continue;
-    if (GetRank(assignment, now) <= rank) continue;
+    const Rank own_rank = GetRank(assignment, now);
+    const bool is_earlier = victim && assignment.preemption_time < assignments_.at(*victim).preemption_time;
+    if (own_rank < rank || (own_rank == rank && !is_earlier)) continue;
     victim = id;
-    rank = GetRank(assignment, now);
+    rank = own_rank;
   }
   return victim;
 }
@@ -359,7 +402,8 @@ bool DriveScheduler::AcquireDrives(const pb::Assignment& assignment, Rank rank, 
   return can_start;
 }
 
-void DriveScheduler::Start(pb::Assignment message, Rank rank, TimePoint now) {
+void DriveScheduler::Start(pb::Assignment message, Rank rank, const Usage& usage, TimePoint now) {
+  spdlog::debug("assigning {{{}}} at rank {}", message.ShortDebugString(), static_cast<int>(rank));
   std::map<NodeId, int> assignment_counts;
   for (const auto& [mover, state] : movers_) assignment_counts[mover] = 0;
   for (const auto& [id, assignment] : assignments_) ++assignment_counts[assignment.mover];
@@ -369,6 +413,8 @@ void DriveScheduler::Start(pb::Assignment message, Rank rank, TimePoint now) {
   const Rank regular_rank = message.has_archive_shard() ? Rank::kArchive : Rank::kRestore;
   Assignment& assignment = assignments_[message.id()];
   assignment = {std::move(message), least_busy->first, std::max(rank, regular_rank)};
+  const auto max_size = usage.max_bulk_sizes.find(assignment.message.restore_volume());
+  assignment.preemption_time = now + (max_size == usage.max_bulk_sizes.end() ? 0s : GetTransferTime(max_size->second));
   if (rank == Rank::kBlockedReader) {
     assignment.reader_share_end = now + kReaderShareFactor * (mount_latency_ + kMinPolicyTime) + full_seek_time_;
   }

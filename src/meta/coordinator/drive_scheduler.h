@@ -19,6 +19,9 @@ class DriveScheduler {
   // A shard or a mover that has been silent for this long is ignored.
   static constexpr Duration kSilenceTimeout = 3s;
 
+  // The mount latency divided by this is how long an idle scheduler collects bulk restores.
+  static constexpr int kGatherTimeDivisor = 8;
+
   explicit DriveScheduler(const ClusterConfig& config);
 
   // Adds or updates an archive node. One that takes no copies is only read, and its running archives are aborted.
@@ -28,6 +31,10 @@ class DriveScheduler {
   void HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& request, TimePoint now);
   void HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes);
   void HandleNodeSpace(NodeId node, uint64_t available_bytes) { nodes_[node].available_bytes = available_bytes; }
+
+  // Until `time`, bulk restores get no drive.
+  void DeferBulkRestores(TimePoint time) { bulk_start_time_ = time; }
+  TimePoint GetBulkStartTime() const { return bulk_start_time_; }
 
   // Starts and preempts assignments. New ones get ids from `next_id` on.
   void Schedule(TimePoint now, uint64_t& next_id);
@@ -50,7 +57,10 @@ class DriveScheduler {
     pb::Assignment message;
     NodeId mover = 0;
     Rank rank = Rank::kRestore;
-    TimePoint protection_end;    // Until then it has the rank kStarved.
+    TimePoint protection_end;  // Until then it has the rank kStarved.
+    // Its start plus the transfer time of its largest file, which a preemption may make it read again. The earliest
+    // is preempted first.
+    TimePoint preemption_time;
     TimePoint reader_share_end;  // Until then it counts toward the readers' share of the drives.
   };
   struct Report {
@@ -77,10 +87,10 @@ class DriveScheduler {
     uint64_t byte_count = 0;
     uint64_t max_action_size = 0;
     Duration age = 0s;
-    bool has_bulk_restores = false;  // For blocked readers: a sweep of their volume would go on with other work.
+    bool is_critical = false;  // With one drive, it would end after all other bulk restores of its user.
   };
   // The lowest goes first.
-  using Order = std::tuple<Rank, int /*drives of the user*/, bool /*serves no reader*/, int64_t /*negated urgency*/>;
+  using Order = std::tuple<Rank, int /*drives of the user*/, bool /*can wait*/, int64_t /*negated urgency*/>;
   // The assignments, and the work that waits for a draining one, during one call of Schedule.
   struct Usage {
     std::map<NodeId, int> held_drives;       // By any assignment.
@@ -88,7 +98,8 @@ class DriveScheduler {
     std::map<Target, int> target_drives;
     std::set<Target> ending_targets;
     std::map<Flow, int> flow_drives;
-    std::multiset<uint32_t> reader_uids;  // One for each drive of the readers' share.
+    std::map<uint64_t, uint64_t> max_bulk_sizes;  // For each volume with queued bulk restores, the largest of them.
+    std::multiset<uint32_t> reader_uids;          // One for each drive of the readers' share.
     bool has_protected_assignment = false;
   };
 
@@ -102,8 +113,11 @@ class DriveScheduler {
   void AbortArchivesToLeavingNodes();
   Usage MeasureUsage(TimePoint now) const;
   std::vector<Candidate> MergeDemands(TimePoint now) const;
+  void MarkCriticalCandidates(std::vector<Candidate>& candidates, const Usage& usage) const;
+  Duration GetTransferTime(uint64_t byte_count) const;
   void UpdateWaitingFlows(const std::vector<Candidate>& candidates, const Usage& usage, TimePoint now);
   std::optional<Rank> GetRank(const Candidate& candidate, const Usage& usage, TimePoint now) const;
+  size_t CountReachableDrives() const;
   bool IsReaderShareFull(const Usage& usage) const;
   Order GetOrder(const Candidate& candidate, Rank rank, const Usage& usage) const;
   std::optional<pb::Assignment> ChooseDrives(const Candidate& candidate, Rank rank, const Usage& usage,
@@ -114,12 +128,13 @@ class DriveScheduler {
   std::optional<uint64_t> FindPreemptionVictim(NodeId node, Rank rank, TimePoint now) const;
   bool IsMounted(const pb::Volume& volume) const;
   bool AcquireDrives(const pb::Assignment& assignment, Rank rank, Usage& usage, TimePoint now);
-  void Start(pb::Assignment message, Rank rank, TimePoint now);
+  void Start(pb::Assignment message, Rank rank, const Usage& usage, TimePoint now);
 
   const Duration mount_latency_;
   const Duration full_seek_time_;
   const uint64_t bandwidth_;
   const uint32_t reader_drive_percent_;
+  TimePoint bulk_start_time_;
   std::map<NodeId, Node> nodes_;
   std::map<ShardId, Report> reports_;
   std::map<NodeId, Mover> movers_;

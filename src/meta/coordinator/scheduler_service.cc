@@ -52,6 +52,9 @@ Task<> SchedulerService::FollowMap() {
 }
 
 void SchedulerService::HandleReport(pb::DemandReport report) {
+  // The requests of one command arrive over some time, and a mount that was chosen from the first few cannot be undone.
+  if (!scheduler_.HasWork())
+    scheduler_.DeferBulkRestores(GetNow() + config_.archive_mount_latency / DriveScheduler::kGatherTimeDivisor);
   scheduler_.HandleReport(std::move(report), GetNow());
   RequestScheduling();
 }
@@ -99,7 +102,9 @@ Task<> SchedulerService::RunScheduler() {
     scheduled_.NotifyAll();
     co_await Sleep(kMinSchedulingInterval);
     if (has_new_input_) continue;
-    co_await input_changed_.Wait(scheduler_.HasWork() ? GetNow() + kMaxSchedulingInterval : kNoDeadline);
+    TimePoint deadline = scheduler_.HasWork() ? GetNow() + kMaxSchedulingInterval : kNoDeadline;
+    if (scheduler_.GetBulkStartTime() > GetNow()) deadline = std::min(deadline, scheduler_.GetBulkStartTime());
+    co_await input_changed_.Wait(deadline);
   }
 }
 

@@ -49,6 +49,23 @@ TEST_F(DriveTest, SmallObjectsStreamAtTheBandwidthOverSlowNetwork) {
   EXPECT_NEAR(MeasureReadSeconds(numbers), 2 + 1, 0.02);
 }
 
+TEST_F(DriveTest, MirrorWriterGetsTheVolumeOfTheSameSize) {
+  // Two volumes of different sizes on each node, created in opposite orders.
+  for (const NodeId node : {kFirstNode, kSecondNode}) {
+    std::vector<std::unique_ptr<VolumeWriter>> writers;
+    for (const uint64_t number : {1, 2}) {
+      writers.push_back(*RunOnMover(client.OpenWriter(node, GetNow())));
+      const uint64_t size = node == kFirstNode ? 100 * number : 100 * (3 - number);
+      ASSERT_TRUE(RunOnMover(AppendObjects(*writers.back(), MakeObjects(number, 1, size))).ok());
+      ASSERT_TRUE(RunOnMover(writers.back()->Flush()).ok());
+    }
+  }
+  world.RunFor(1s);
+  const auto first = *RunOnMover(client.OpenWriter(kFirstNode, GetNow()));
+  EXPECT_GT(first->GetStartOffset(), 0);
+  EXPECT_EQ((*RunOnMover(client.OpenMirrorWriter(kSecondNode, *first)))->GetStartOffset(), first->GetStartOffset());
+}
+
 TEST_F(DriveTest, DrivesAreLimitedAndVolumeIsInOneDrive) {
   Archive(MakeObjects(1, 1, 100));
   const uint64_t volume = GetLocation(kFirstNode, 1).volume();

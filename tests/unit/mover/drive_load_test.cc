@@ -1,6 +1,8 @@
 // A bulk restore beside readers of random released files, in virtual time. Each test prints its figures.
 #include <algorithm>
+#include <cmath>
 #include <iostream>
+#include <map>
 #include <numeric>
 #include <random>
 #include <set>
@@ -34,7 +36,29 @@ class DriveLoadTest : public HsmClusterTest, public testing::WithParamInterface<
       const size_t count = volume_count * config.archive_volume_size / 4 / size;
       std::ranges::copy(CreateFiles(count, size), std::back_inserter(files));
     }
+    return ArchiveAndReleaseTree(std::move(files));
+  }
+
+  // As the main benchmark draws them: the largest of 2,000 files often takes one drive half as long as the whole
+  // restore.
+  Files CreateLogNormalTree(uint64_t volume_count) {
+    std::lognormal_distribution<double> distribution(0, 2);
+    std::vector<double> weights(2000);
+    for (double& weight : weights) weight = distribution(random_);
+    const double scale =
+        static_cast<double>(volume_count * config.archive_volume_size) / std::reduce(weights.begin(), weights.end());
+    std::map<uint64_t, size_t> counts;  // Sizes are rounded to a few values, each created in one call.
+    for (const double weight : weights)
+      ++counts[static_cast<uint64_t>(std::exp2(std::round(4 * std::log2(weight * scale + 1)) / 4))];
+    Files files;
+    for (const auto& [size, count] : counts) std::ranges::copy(CreateFiles(count, size), std::back_inserter(files));
+    return ArchiveAndReleaseTree(std::move(files));
+  }
+
+  Files ArchiveAndReleaseTree(Files files) {
     std::ranges::shuffle(files, random_);
+    // Archives are ordered by this hint.
+    for (pb::HsmFile& file : files) file.set_parent(kRootFid + random_() % 100);
     EXPECT_EQ(WaitForOutcome(StartRequest(pb::HSM_ARCHIVE, files), kTimeout), pb::OK);
     EXPECT_EQ(RunRequest(pb::HSM_RELEASE, files), pb::OK);
     return files;
@@ -51,6 +75,11 @@ class DriveLoadTest : public HsmClusterTest, public testing::WithParamInterface<
     }
     UnloadDrives();
     const TimePoint start_time = world.GetNow();
+    // A command requests one directory after another.
+    for (auto begin = tree.begin(); tree.end() - begin > 100; begin += 100) {
+      StartRequest(pb::HSM_RESTORE, Files(begin, begin + 100));
+      world.RunFor(5ms);
+    }
     const Outcome outcome = StartRequest(pb::HSM_RESTORE, tree);
     TaskScope readers;
     for (int index = 0; index < reader_count; ++index) readers.Spawn(ReadRandomFiles(read_files, outcome));
@@ -92,11 +121,15 @@ class DriveLoadTest : public HsmClusterTest, public testing::WithParamInterface<
     }
   }
 
-  std::minstd_rand random_{1};
+  std::minstd_rand random_{15838};
   std::vector<double> waits_;  // In seconds.
 };
 
 TEST_P(DriveLoadTest, BulkRestoreAlone) { EXPECT_GE(RestoreBesideReaders(CreateTree(17), {}, 0), 0.9); }
+
+TEST_P(DriveLoadTest, BulkRestoreWithAFewHugeFiles) {
+  EXPECT_GE(RestoreBesideReaders(CreateLogNormalTree(16), {}, 0), 0.85);
+}
 
 TEST_P(DriveLoadTest, ReadersOfTheSameFiles) {
   const Files tree = CreateTree(17);

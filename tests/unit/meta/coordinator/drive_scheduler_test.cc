@@ -106,6 +106,7 @@ TEST_F(DriveSchedulerTest, BlockedReaderPreemptsExactlyOneDrive) {
 
 TEST_F(DriveSchedulerTest, BlockedReadersPreemptOnlyTheirShareAndUsersTakeTurns) {
   OccupyAllDrives();
+  now += 1s;
   for (uint64_t volume = 50; volume < 55; ++volume) {
     pb::Demand& demand = AddRestores(volume, volume < 54 ? 1000 : 2000);
     demand.set_has_blocked_reader(true);
