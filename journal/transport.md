@@ -57,6 +57,17 @@ Half of the 2.0 requests for each operation were acknowledgements of revocations
 On an I/O thread, `send` takes 34% (on loopback that includes the receiver's TCP), `epoll_wait` and `recv` 16%, and
 OpenSSL about 22%. With 3,000 connections in turn, little of their state is in the cache.
 
+Once new files in crowded directories got no leases, an operation took 1.3 to 1.45 requests.
+Three alternating runs then gave 30, 28 and 33 us on the shard's thread against 82, 81 and 84 us for the old build, and
+17,000, 16,900 and 12,100 operations a second against 8,800, 10,600 and 8,900. The shard's thread was half idle in those,
+because the I/O threads and the clients waited for cores. In one further run it was 95% busy, at 34,300 a second.
+**The aim of 55,000 is not shown.** It needs 18 us on that thread. The transport has 13% of the 28 us, the application of
+entries 25% and lookups 16%; the I/O threads need 35 to 52 us in all, which four threads can supply at that rate.
+
+A stream begins on the shared connection. Writing and reading 400 MiB on fresh mounts, the I/O threads had 17% of the data
+nodes' event loop time. Writes ran at 448, 566 and 613 MB/s against 434, 477 and 416, and reads at 1.0, 1.1 and 1.3 GB/s
+against 1.4, 1.2 and 1.5; the mount's page cache also differs between the two builds.
+
 **Protobuf stays on the lane.** Parsing requests is about 4% of it. Moving that needs a decoder for each method on the I/O
 threads, and the lane would then free memory that another core has written.
 
