@@ -20,3 +20,5 @@ fails seed 2.
 
 By itself, it raises the creates of mdtest with 64 processes from 23,500 a second (21,200 to 29,400) to 33,300 (31,300 to
 34,800): three alternating runs on an idle machine.
+
+(Subscriptions have since replaced this mechanism; see `directory-subscriptions.md`.)

@@ -35,6 +35,9 @@ still used the first one's old name: no order explains the listing. The first mo
 staleness. Now a reply that is delayed registers what it read, and a later change of those keys waits with it. That also closes
 an older gap, for a failed rename between two directories. Recomputing the listing instead could starve it.
 
+A second seed showed that the old chain had hidden another gap. Two creates with the same timestamp left the second without a
+change of the times, so it did not wait for the first's revocation of them. Each write of a directory now counts as one.
+
 A key therefore has a set of pending changes instead of a latest one. A reader replaces the set by one change that succeeds
 all members, which keeps the work linear. A lookup for a path walk now reads only the permissions of a directory.
 
@@ -65,7 +68,7 @@ the overload. So checks pause while polls wait over 50 ms in the shard's queue, 
 
 Raft's read lease tolerated a 15% difference of clock rates, as documented, but leases only 6%. Either the server waits 18%
 longer or the client uses 15% less. The client does, because the server's wait is on the path of every failover. The price is
-that a session's cache lasts 0.75 s instead of 0.9 s after its last request.
+that the kernel's caches last 0.75 s instead of 0.9 s after a session's last request.
 
 ## Result
 
