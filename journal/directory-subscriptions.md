@@ -11,6 +11,7 @@ Counts are from `campaign` on 4 mounts with 4,000 files, from the mounts' RPC me
 
 | Requests for each operation | Achieved rate | Lookups | Inode reads | Polls | Mutations |
 | --- | --- | --- | --- | --- | --- |
+| Before | 5,400/s | 1.33 | 0.08 | 0.27 | 0.4 |
 | Before | 8,700/s | 1.21 | 0.10 | 0.37 | 0.4 |
 | Subscriptions, alone | 6,900/s | 0.96 | 0.08 | 0.65 | 0.4 |
 | Longer path leases, with subscriptions only to unshared directories | 8,700/s | 1.02 | 0.07 | 0.36 | 0.4 |
@@ -36,7 +37,7 @@ the first hashes include the names of both, and nothing is announced at applicat
 
 The cost grows with the number of writers and the gain does not, so the client keeps a balance and cancels above 5
 announcements for each saved lookup. Four mounts with equal shares have about 3. The subscription starts after 8 absent names
-in a second: with 2, lookups fell only from 0.96 to 0.93, and polls rose from 0.65 to 0.78.
+in a second: with 2, lookups fell only from 0.96 to 0.93, and polls rose from 0.65 to 0.78, in a run that achieved 5,600/s.
 
 This replaces the mechanism of `own-directories.md`, which is the case without announcements. It now also covers directories
 that the client did not create, such as those that an interpreter or a compiler searches.

@@ -35,7 +35,11 @@ BUGS = {
     ),
     "permission_lease_not_revoked": ("meta/state/shard_state.cc", "bits |= pb::LEASE_PERM;", "bits |= 0;"),
     "layout_lease_not_revoked": ("meta/state/shard_state.cc", "pb::LEASE_LAYOUT | pb::LEASE_ATTR;", "pb::LEASE_ATTR;"),
-    "announcement_ignored": ("client/directory_subscriptions.cc", "return RecordName(directory, name);", "return;"),
+    "announcement_ignored": (
+        "client/directory_subscriptions.cc",
+        "return RecordName(directory, name);",
+        "return (void)name;",
+    ),
     "incoming_names_omitted": (
         "meta/server/leader_core.cc",
         "if (name.fid() == directory)",

@@ -39,6 +39,18 @@ def test_paused_mount_delays_only_calls_on_its_name_and_only_for_its_session_lea
     assert not (paused / "cached").exists()
 
 
+@pytest.mark.cluster_options(lease_duration=f"{LEASE_SECONDS}s")
+def test_paused_subscriber_delays_creates_once_and_then_finds_their_names(cluster):
+    subscriber, other = (mount / "directory" for mount in cluster.mounts)
+    subscriber.mkdir()
+    for index in range(20):
+        ((subscriber, other)[index % 2] / f"before{index}").touch()
+    names = [f"during{index}" for index in range(20)]
+    with cluster.pause(cluster.get_process("mount-0")):
+        call_within(LEASE_SECONDS / 2, lambda: [(other / name).touch() for name in names])
+    assert all((subscriber / name).exists() for name in names)
+
+
 @requires_root
 @pytest.mark.parametrize("fault", [{"delay": 0.5}, {"loss_rate": 0.3}], ids=["late", "lossy"])
 def test_slow_mount_is_named_and_gets_no_leases_until_it_recovers(stopped_cluster, fault):

@@ -120,7 +120,7 @@ TEST_F(SessionTableTest, RequestsOfAHolderThatDoesNotAcknowledgeDoNotProlongTheW
   Grant(kHolder, name);
   const auto reply = world.Start(PendingChange::WaitUntilReplyIsSafe(Change({name})));
   world.RunFor(600ms);
-  EXPECT_NEAR(table.RenewSessionLease(kHolder), 400 * 85 / 100, 1);
+  EXPECT_NEAR(table.RenewSessionLease(kHolder), 400 * 0.85, 1);
   world.RunFor(420ms);
   table.Expire();
   world.RunFor(1ms);
