@@ -61,7 +61,7 @@ class Client {
     kAttributes,  // With the attributes of every entry. Takes no lease on them: for a single pass over a tree.
     kPrefetch,    // With the attributes that the directory's shard has, cached for the lookups that follow.
     // For a program that may walk the tree. Caches the subdirectories now, and acts as kPrefetch once other names of
-    // the page are looked up.
+    // the page are looked up, or at once if the caller's thread has looked up the files of its last listing.
     kLazyPrefetch,
   };
   // Up to `limit` entries after `after_name`, which is empty for the first page.

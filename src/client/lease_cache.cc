@@ -12,6 +12,8 @@ constexpr Duration kHintRetention = 10s;
 constexpr size_t kMaxRecentRevocations = 256;
 constexpr size_t kMaxCachedLayouts = 2048;
 constexpr size_t kMaxWindowsPerFile = 16;
+constexpr size_t kMaxSharedDirectoryCount = 1024;
+constexpr Duration kSharedDirectoryRetention = 10s;
 constexpr size_t kEvictionBatchSize = 2048;
 
 std::string MakeNameKey(Fid parent, std::string_view name) {
@@ -46,7 +48,8 @@ LeaseCache::LeaseCache(const ClientOptions& options, Duration lease_duration)
     : names_(options.cache_capacity, std::max(kPathLeaseFactor * lease_duration, lease_duration + kHintRetention)),
       inodes_(options.cache_capacity, kPathLeaseFactor * lease_duration),
       layouts_(std::min(options.cache_capacity, kMaxCachedLayouts), lease_duration),
-      subscriptions_(options, lease_duration) {}
+      subscriptions_(options, lease_duration),
+      shared_directories_(kMaxSharedDirectoryCount, kSharedDirectoryRetention) {}
 
 const LeaseCache::Name* LeaseCache::FindName(Fid parent, std::string_view name) {
   return GetNow() < session_expiry_ ? FindLeasedName(parent, name) : nullptr;
@@ -212,6 +215,7 @@ void LeaseCache::StoreLayout(const pb::GetInodeResponse& response, TimePoint exp
 
 void LeaseCache::Revoke(const pb::Revocation& revocation) {
   const pb::Lease& lease = revocation.lease();
+  if (!lease.name().empty() && revocation.own_request_id() == 0) shared_directories_.Update(lease.fid());
   if (lease.bits() == pb::LEASE_NAMES) return subscriptions_.RecordAnnouncement(lease.fid(), lease.name());
   if ((lease.bits() & pb::LEASE_LOOKUP) != 0) EraseName(lease.fid(), lease.name());
   if ((lease.bits() & pb::LEASE_LAYOUT) != 0) EraseLayout(lease.fid());

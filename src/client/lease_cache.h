@@ -56,6 +56,9 @@ class LeaseCache {
   void EraseName(Fid parent, std::string_view name);
   void EraseLayout(Fid fid) { layouts_.Erase(fid); }
 
+  // Whether another client has lately changed a name of `directory` that this one had cached.
+  bool IsChangedByOthers(Fid directory) { return shared_directories_.Find(directory) != nullptr; }
+
   DirectorySubscriptions& GetSubscriptions() { return subscriptions_; }
 
   void RenewSessionLease(TimePoint expiry) { session_expiry_ = std::max(session_expiry_, expiry); }
@@ -96,6 +99,7 @@ class LeaseCache {
   ExpiringMap<Fid, Inode> inodes_;
   ExpiringMap<Fid, Layouts> layouts_;
   DirectorySubscriptions subscriptions_;
+  ExpiringMap<Fid, bool> shared_directories_;
   uint64_t last_listing_id_ = 0;
   TimePoint session_expiry_;
 

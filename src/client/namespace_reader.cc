@@ -23,6 +23,7 @@ Task<Result<InodeInfo>> NamespaceReader::Lookup(const Caller& caller, Fid parent
     Result<ResolvedName> child = co_await ResolveName(caller, parent, name, directory_bits, deadline);
     FIRN_CO_RETURN_IF_ERROR(child);
     if (child->fid == 0) co_return pb::NOT_FOUND;
+    if (!S_ISDIR(child->type)) scans_.RecordFileLookup(caller.thread_id, parent);
 
     const uint32_t required_bits = S_ISDIR(child->type) ? directory_bits : kAttributeLeases;
     std::optional<InodeInfo> inode = sessions_.GetCache(child->fid).FindInode(child->fid, required_bits);
@@ -81,6 +82,7 @@ Task<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveName(const C
   ResolvedName child{response->entry().fid(), response->entry().type()};
   if (response->has_attributes()) child.attributes = std::move(*response->mutable_attributes());
   if (S_ISDIR(child.type)) placement_.RecordDirectory(parent, child.fid);
+  if (S_ISREG(child.type)) PrefetchForScan(caller, parent);
   co_return child;
 }
 
@@ -178,7 +180,9 @@ Task<Result<DirectoryPage>> NamespaceReader::ReadDirectory(const Caller& caller,
   request.set_fid(fid);
   request.set_after_name(after_name.data(), after_name.size());
   request.set_limit(std::clamp<uint32_t>(limit, 1, kMaxBatchSize));
-  request.set_include_attributes(!is_lazy && listing != Client::Listing::kNames);
+  request.set_include_attributes(is_lazy ? scans_.UsesListedAttributes(caller.thread_id) &&
+                                               !sessions_.GetCache(fid).IsChangedByOthers(fid)
+                                         : listing != Client::Listing::kNames);
   sessions_.PrepareCredentials(caller, fid, kReadAccess | kExecuteAccess);
   auto response = co_await sessions_.Read(caller, fid, methods::kReadDirectory, request, deadline);
   if (response.code() == pb::ACCESS_DENIED && listing == Client::Listing::kPrefetch) {
@@ -199,6 +203,7 @@ Task<Result<DirectoryPage>> NamespaceReader::ReadDirectory(const Caller& caller,
   }
   if (listing == Client::Listing::kAttributes) FIRN_CO_RETURN_IF_ERROR(co_await FetchMissingAttributes(page, deadline));
   if (is_lazy) {
+    scans_.RecordListing(caller.thread_id, fid, page);
     listed_pages_.RecordPage(fid, after_name, page);
     PrefetchRemoteSubdirectories(fid, page);
   }
@@ -215,6 +220,23 @@ void NamespaceReader::PrefetchRemoteSubdirectories(Fid parent, const DirectoryPa
 
 Task<> NamespaceReader::PrefetchInode(Fid fid) {
   std::ignore = co_await GetInode(fid, kAttributeLeases, GetNow() + kPrefetchTimeout);
+}
+
+// In a directory that other clients change, each of their changes would have to revoke one of these leases.
+void NamespaceReader::PrefetchForScan(const Caller& caller, Fid directory) {
+  std::optional<std::string> after_name = scans_.RecordFileMiss(caller.thread_id, directory);
+  if (!after_name || prefetches_.GetTaskCount() >= kMaxConcurrentPrefetches) return;
+  if (sessions_.GetCache(directory).IsChangedByOthers(directory)) return;
+  Caller owned_caller(caller.GetLoadedCredentials());
+  owned_caller.thread_id = caller.thread_id;
+  scans_.BeginFetch(caller.thread_id);
+  prefetches_.Spawn(PrefetchPage(std::move(owned_caller), directory, std::move(*after_name)));
+}
+
+Task<> NamespaceReader::PrefetchPage(Caller caller, Fid directory, std::string after_name) {
+  const Result<DirectoryPage> page = co_await ReadDirectory(caller, directory, after_name, Client::Listing::kPrefetch,
+                                                            ScanDetector::kPageEntryCount, GetNow() + kPrefetchTimeout);
+  scans_.RecordFetchedPage(caller.thread_id, directory, page.ok() ? &*page : nullptr);
 }
 
 Task<Status> NamespaceReader::FetchMissingAttributes(DirectoryPage& page, TimePoint deadline) {

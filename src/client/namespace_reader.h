@@ -3,6 +3,7 @@
 #include "client/client.h"
 #include "client/directory_placement.h"
 #include "client/listed_pages.h"
+#include "client/scan_detector.h"
 #include "client/session_pool.h"
 
 namespace firn {
@@ -55,10 +56,14 @@ class NamespaceReader {
   Task<Status> FetchMissingAttributes(DirectoryPage& page, TimePoint deadline);
   void PrefetchRemoteSubdirectories(Fid parent, const DirectoryPage& page);
   Task<> PrefetchInode(Fid fid);
+  // Follows a lookup request that has found a file.
+  void PrefetchForScan(const Caller& caller, Fid directory);
+  Task<> PrefetchPage(Caller caller, Fid directory, std::string after_name);
 
   SessionPool& sessions_;
   DirectoryPlacement& placement_;
   ListedPages listed_pages_;
+  ScanDetector scans_;
   TaskScope prefetches_;
 };
 

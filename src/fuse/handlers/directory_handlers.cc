@@ -37,7 +37,7 @@ Task<> DirectoryHandlers::Read(fuse_req_t handle, Node node, uint64_t directory,
   Request request(handle, "readdir", stream->GetFid());
   request.HoldLocks({stream->GetFid()}, LockMode::kShared);
   const auto listing = include_attributes ? Client::Listing::kPrefetch : Client::Listing::kLazyPrefetch;
-  const auto entries = co_await stream->Read(offset, listing, request.GetCaller().timeout);
+  const auto entries = co_await stream->Read(offset, listing, request.GetCaller());
   // The kernel too answers ENOENT for a removed directory, and libc takes that for its end.
   if (!entries.ok()) co_return request.Reply(entries.code() == pb::STALE ? pb::NOT_FOUND : entries.status());
 

@@ -31,8 +31,9 @@ std::vector<std::string> DecodeNames(std::string_view input, std::string name) {
 }  // namespace
 
 Task<Result<std::span<const DirectoryStream::Entry>>> DirectoryStream::Read(uint64_t offset, Client::Listing listing,
-                                                                            Duration timeout) {
-  opener_.timeout = timeout;
+                                                                            const Caller& reader) {
+  opener_.timeout = reader.timeout;
+  opener_.thread_id = reader.thread_id;
   if (offset == 0 || records_.empty()) {
     records_.clear();
     last_name_.clear();

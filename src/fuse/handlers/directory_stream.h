@@ -23,8 +23,8 @@ class DirectoryStream {
   Fid GetFid() const { return fid_; }
 
   // The entries from `offset` to the end of their page, valid until the next call; empty at the end of the directory.
-  // Offset 0 starts a new listing.
-  Task<Result<std::span<const Entry>>> Read(uint64_t offset, Client::Listing listing, Duration timeout);
+  // Offset 0 starts a new listing. The credentials are the opener's, not those of `reader`.
+  Task<Result<std::span<const Entry>>> Read(uint64_t offset, Client::Listing listing, const Caller& reader);
 
  private:
   struct PageRecord {
