@@ -101,6 +101,7 @@ Task<> InodeReplier::ReplyAttributes(Request& request, Node node, Result<InodeIn
     const Status status = co_await PrepareReply(*inode, kind, request.GetThread());
     if (!status.ok()) co_return request.ReplyToDataRequest(status);
   }
+  if (kind == ReplyKind::kFileSize) page_cache_.DiscardRedundantSize(inode->attributes);
   const struct stat status = ToStat(inode->attributes);
   nodes_.RecordStatus(node, status);
   fuse_reply_attr(request.TakeHandle(), &status, NodeTable::IsAlias(node) ? 0 : kernel_cache_.GrantAttributes(*inode));

@@ -101,7 +101,7 @@ void PageCache::BeginWrite(Fid fid, const Write& write) {
   std::erase_if(file.resizing_replies, [](const ResizingReply& reply) { return reply.precedes_writes; });
   file.cached_version = file.pending_version = kUnknownVersion;
   file.has_pages |= !write.is_direct && file.has_reader;
-  file.was_written = true;
+  file.was_written = file.was_written_since_size_reply = true;
   file.reduced_size.reset();
   file.has_failed_write = false;
   file.has_write_gap = write.offset > file.max_size;

@@ -56,6 +56,10 @@ class PageCache {
   // The reply to `thread` must follow without a suspension. May replace the size in `attributes` by a newer one.
   Task<Status> PrepareReply(pb::Attributes& attributes, ReplyKind kind, pid_t thread);
 
+  // Precedes a kFileSize reply. Applying any attributes makes the kernel ask for security.capability before the next
+  // write, so after a write it is made to discard a reply that has its own size.
+  void DiscardRedundantSize(const pb::Attributes& attributes);
+
   // ---- Open files
 
   // Returns whether the kernel may keep its pages. If not, it drops them after it has the reply. `kind` is kCreate,
@@ -130,6 +134,7 @@ class PageCache {
     bool has_reader = false;
     bool may_have_dirty_pages = false;
     bool was_written = false;
+    bool was_written_since_size_reply = false;
     bool has_failed_write = false;
     bool has_write_gap = false;  // The running write begins after max_size.
     // The kernel raises its size to written_end before the last write returns to writing_thread.

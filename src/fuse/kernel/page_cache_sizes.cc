@@ -151,6 +151,14 @@ Task<Status> PageCache::PrepareReply(pb::Attributes& attributes, ReplyKind kind,
   co_return Status();
 }
 
+void PageCache::DiscardRedundantSize(const pb::Attributes& attributes) {
+  File* file = FindFile(attributes.fid());
+  if (file == nullptr || !std::exchange(file->was_written_since_size_reply, false)) return;
+  if (file->min_size == attributes.size() && file->max_size == attributes.size() && file->resizing_replies.empty()) {
+    notifier_.InvalidateAttributes(attributes.fid());
+  }
+}
+
 Task<bool> PageCache::MayShrink(Fid fid, uint64_t size, ReplyKind kind, pid_t thread) {
   const File& file = *FindFile(fid);
   const bool has_writer = file.cached_writer_count > 0;

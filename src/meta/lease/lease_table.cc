@@ -71,7 +71,9 @@ bool LeaseTable::CountNewLease(uint64_t session_id) {
   return true;
 }
 
-void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor visitor) {
+void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor visitor, uint64_t writer_session_id) {
+  // The reply to a write revokes the writer's own leases without a message, so those are no sign of contention.
+  const uint64_t uncounted_session_id = (changed.bits() & pb::LEASE_LAYOUT) != 0 ? writer_session_id : 0;
   uint32_t revoked_bits = 0;
   const auto entry = index_.find(MakeKey(changed));
   if (entry != index_.end() && (entry->second->held_bits & changed.bits()) != 0 &&
@@ -79,7 +81,7 @@ void LeaseTable::Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor v
     for (Holder& holder : entry->second->holders) {
       uint32_t bits = now < holder.expiry ? holder.bits & changed.bits() : 0;
       if (bits != 0) bits &= ~visitor(holder.session_id, bits, holder.expiry);
-      revoked_bits |= bits;
+      if (holder.session_id != uncounted_session_id) revoked_bits |= bits;
       holder.bits &= ~bits;
     }
     Prune(*entry->second, now);

@@ -33,9 +33,9 @@ class LeaseTable {
                LeaseTerm term = LeaseTerm::kNormal);
 
   // Takes the bits of `changed` from all holders. `visitor` gets what each one holds of them, and returns the bits that
-  // this holder keeps.
+  // this holder keeps. `writer_session_id` is the session that has made the change.
   using HolderVisitor = FunctionRef<uint32_t(uint64_t session_id, uint32_t bits, TimePoint expiry)>;
-  void Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor visitor);
+  void Revoke(const pb::Lease& changed, TimePoint now, HolderVisitor visitor, uint64_t writer_session_id = 0);
 
   // Includes holders whose lease has lapsed recently.
   size_t CountHolders(Fid fid) const;

@@ -250,7 +250,7 @@ std::shared_ptr<PendingChange> SessionTable::Revoke(std::span<const pb::Lease> c
 
   ChangeBarrier::ChangedLeases changed_leases = ChangeBarrier::ClassifyChanges(changed);
   for (ChangeBarrier::ChangedLease& each : changed_leases) {
-    leases_.Revoke(*each.lease, now, [&](uint64_t session_id, uint32_t bits, TimePoint expiry) -> uint32_t {
+    const auto revoke = [&](uint64_t session_id, uint32_t bits, TimePoint expiry) -> uint32_t {
       if (session_id == requester.exempt_session_id) return bits;
       Session* session = FindSession(session_id);
       if (session == nullptr) return 0;  // It dropped its leases before it closed, or they ran out before it expired.
@@ -270,7 +270,8 @@ std::shared_ptr<PendingChange> SessionTable::Revoke(std::span<const pb::Lease> c
       if (!is_own) session->NotifyPendingEvents();
       ++revocation_count_;
       return kept_bits;
-    });
+    };
+    leases_.Revoke(*each.lease, now, revoke, requester.session_id);
   }
 
   if (own_session != nullptr && own_session->revocations.GetLastSequence() != own_sequence_before) {
