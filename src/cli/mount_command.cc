@@ -47,6 +47,7 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
   };
   ClientOptions client = arguments.client;
   client.name = name;
+  client.connect_eagerly = true;
   return ReportStatus(RunMount({.config = *config,
                                 .credentials = credentials,
                                 .mount_point = mount_point,

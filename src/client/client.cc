@@ -18,6 +18,9 @@ constexpr Duration kShutdownFlushTimeout = 5s;
 constexpr Duration kStatisticsLifetime = 1s;
 constexpr Duration kInodeCountTimeout = 500ms;
 
+// In a larger cluster, most of the sessions would stay unused.
+constexpr ShardId kMaxEagerShardCount = 16;
+
 TimePoint GetDeadline(const Caller& caller) { return GetNow() + caller.timeout; }
 
 pb::Create MakeCreate(Fid parent, std::string_view name, uint32_t mode) {
@@ -37,6 +40,17 @@ struct Client::Parts {
         router(network, config),
         own_chunks(options.chunks == nullptr ? ChunkClient::Create(network, config) : nullptr) {
     tasks.Spawn(router.GetMapClient().FollowMap());
+    if (options.connect_eagerly) connector.Spawn(ConnectOnDemand());
+  }
+
+  // A walk would otherwise wait for one session after another, and for the data nodes at its first statfs or read.
+  Task<> ConnectOnDemand() {
+    while (true) {
+      co_await sessions.WaitForDemand();
+      if (router.HasShard(kFirstShard + kMaxEagerShardCount)) continue;
+      sessions.StartSessions();
+      std::ignore = co_await chunks->GetCapacity(GetNow() + kInodeCountTimeout);
+    }
   }
 
   Task<Result<InodeInfo>> AddUncommittedWrites(Task<Result<InodeInfo>> read) {
@@ -76,6 +90,7 @@ struct Client::Parts {
   FileSystemStatistics statistics;
   TimePoint statistics_expiry;
   TaskScope tasks;
+  TaskScope connector;
 };
 
 Client::Client(Network& network, const ClusterConfig& config, ClientOptions options)
@@ -84,6 +99,7 @@ Client::Client(Network& network, const ClusterConfig& config, ClientOptions opti
 Client::~Client() = default;
 
 Task<> Client::Shutdown() {
+  parts_->connector.CancelAll();
   parts_->reader.CancelPrefetches();
   co_await parts_->files.FlushAllFiles(GetNow() + kShutdownFlushTimeout);
   co_await parts_->sessions.CloseSessions();

@@ -15,6 +15,9 @@ constexpr uint64_t kMaxWindowSize = 16 * kMiB;
 // The kernel's asynchronous reads of a sequential run may arrive out of order by this much.
 constexpr uint64_t kReorderDistance = 256 * kKiB;
 
+// Random reads of a small file are often that close, so a run that is not contiguous needs this many reads.
+constexpr uint32_t kMinNearReadCount = 4;
+
 auto GetOverlappingExtents(const pb::Layout& layout, uint64_t offset, uint64_t end) {
   const auto& extents = layout.extents();
   const auto first = std::partition_point(extents.begin(), extents.end(), [&](const pb::Extent& extent) {
@@ -58,8 +61,9 @@ ReadAhead::Segment::Segment(ByteBudget& budget, uint64_t offset, uint64_t end)
 
 Task<Result<std::string>> ReadAhead::Read(const LayoutWindow& window, uint64_t offset, uint64_t end,
                                           TimePoint deadline) {
+  const bool is_contiguous = offset == next_offset_;
   TrackAccess(window.data_version, offset, end);
-  if (sequential_byte_count_ > end - offset) Prefetch(window, offset, end);
+  if (run_read_count_ >= (is_contiguous ? 2 : kMinNearReadCount)) Prefetch(window, offset, end);
   if (std::optional<std::string> data = co_await CopyFromSegments(offset, end)) co_return std::move(*data);
   co_return co_await ReadExtents(context_, SelectExtents(window.layout, offset, end), offset, end - offset, deadline);
 }
@@ -68,9 +72,10 @@ void ReadAhead::TrackAccess(uint64_t data_version, uint64_t offset, uint64_t end
   const bool is_sequential = offset <= next_offset_ + kReorderDistance && next_offset_ <= end + kReorderDistance;
   if (!is_sequential || data_version != data_version_) {
     segments_.clear();
-    sequential_byte_count_ = next_offset_ = 0;
+    sequential_byte_count_ = next_offset_ = run_read_count_ = 0;
   }
   data_version_ = data_version;
+  ++run_read_count_;
   sequential_byte_count_ += end - offset;
   next_offset_ = std::max(next_offset_, end);
   while (!segments_.empty() && segments_.front()->end + kReorderDistance <= offset) segments_.pop_front();

@@ -48,6 +48,7 @@ class ReadAhead {
   uint64_t data_version_ = 0;
   uint64_t next_offset_ = 0;
   uint64_t sequential_byte_count_ = 0;
+  uint64_t run_read_count_ = 0;
 };
 
 }  // namespace firn

@@ -73,10 +73,15 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uin
   co_return response;
 }
 
-Task<Status> Session::BeginAttempt(pb::SessionHeader& header, TimePoint deadline) {
-  if (!context_.router.HasShard(shard_)) FIRN_CO_RETURN_IF_ERROR(co_await context_.router.FindShard(shard_, deadline));
+void Session::Start() {
   last_use_time_ = GetNow();
   if (!std::exchange(is_running_, true)) tasks_.Spawn(Run());
+}
+
+Task<Status> Session::BeginAttempt(pb::SessionHeader& header, TimePoint deadline) {
+  if (!context_.router.HasShard(shard_)) FIRN_CO_RETURN_IF_ERROR(co_await context_.router.FindShard(shard_, deadline));
+  if (!is_running_) context_.session_demanded.NotifyAll();
+  Start();
   if (!is_reachable_ && deadline != kNoDeadline && context_.fail_fast_window.Extend()) {
     co_return Status(pb::UNAVAILABLE, fmt::format("shard {} is out of reach", shard_));
   }

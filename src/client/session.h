@@ -37,6 +37,7 @@ struct SessionContext {
   uint64_t last_request_id = 0;
   absl::flat_hash_map<uint64_t, uint64_t> kernel_call_ids;  // By the request id of each running mutation.
   FailFastWindow fail_fast_window;
+  Notifier session_demanded;  // A request has had to open its session.
 };
 
 // The client's session with one shard: its long poll, leases, handles and request ids. It is opened on first use,
@@ -52,6 +53,9 @@ class Session {
 
   // Sets the request's id. Returns once the leases that it revoked have left every cache of this client.
   Task<Result<pb::MutateResponse>> Mutate(pb::MutateRequest& request, uint64_t kernel_call_id, TimePoint deadline);
+
+  // Opens the session unless it is open, and restarts its idle timeout.
+  void Start();
 
   // Ends the session at the shard, if it is open. A later request opens another.
   Task<> Shutdown();

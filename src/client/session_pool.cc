@@ -38,6 +38,10 @@ Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::M
   }
 }
 
+void SessionPool::StartSessions() {
+  for (ShardId shard = kFirstShard; context_.router.HasShard(shard); ++shard) GetShardSession(shard).Start();
+}
+
 Task<> SessionPool::CloseSessions() {
   TaskScope closes;
   for (auto& [shard, session] : sessions_) closes.Spawn(session.Shutdown());

@@ -33,6 +33,9 @@ class SessionPool {
 
   Task<Result<pb::MutateResponse>> Mutate(const Caller& caller, pb::Mutation mutation, TimePoint deadline);
 
+  // Returns when a request has had to open its session.
+  Task<> WaitForDemand() { co_await context_.session_demanded.Wait(); }
+  void StartSessions();
   Task<> CloseSessions();
 
  private:

@@ -40,6 +40,9 @@ struct ClientOptions {
   uint32_t misses_before_subscription = 8;
   // Keeps a subscription while up to 5 names of other clients are announced for each saved lookup, instead of one in 4.
   bool subscribe_to_shared_directories = true;
+  // The first request to a shard opens the sessions and connections that the next calls are likely to need, all at
+  // once. For a client whose programs walk the whole tree.
+  bool connect_eagerly = false;
   CacheObserver* observer = nullptr;  // Must outlive the client.
   ChunkClient* chunks = nullptr;      // Replaces the default one. Must outlive the client.
 };

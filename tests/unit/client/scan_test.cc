@@ -1,0 +1,97 @@
+#include "data/data_methods.h"
+#include "unit/client/client_fixture.h"
+
+namespace firn {
+namespace {
+
+class ScanTest : public ClientTest {
+ protected:
+  void Configure() override {
+    first_options_.connect_eagerly = true;
+    thread_.thread_id = 1;
+  }
+
+  Fid CreateFiles(std::string_view directory_name, int file_count) {
+    const Fid directory = CreateDirectory(second_, directory_name, kFirstShard);
+    for (int index = 0; index < file_count; ++index) CreateFile(second_, std::to_string(index), "", directory);
+    return directory;
+  }
+
+  int CountLookupRequests(const Caller& caller, Fid directory, int file_count) {
+    int request_count = 0;
+    for (int index = 0; index < file_count; ++index) {
+      request_count += CountRequests(first_, first_->Lookup(caller, directory, std::to_string(index)));
+    }
+    return request_count;
+  }
+
+  // Lists `directory`, and returns whether that has cached the attributes of its files.
+  bool ListsAttributes(Fid directory) {
+    EXPECT_OK(Run(first_, first_->ReadDirectory(thread_, directory, "", Client::Listing::kLazyPrefetch)));
+    return first_.process->Invoke([&] { return first_->FindCachedEntry(root_, directory, "0").has_value(); });
+  }
+
+  Caller thread_;
+};
+
+TEST_F(ScanTest, ScanWithoutAListingFetchesPagesAndStaysCoherent) {
+  const Fid directory = CreateFiles("directory", 600);
+  EXPECT_LT(CountLookupRequests(thread_, directory, 600), 80);
+
+  EXPECT_OK(Run(second_, second_->Unlink(root_, directory, "599")));
+  EXPECT_EQ(Run(first_, first_->Lookup(thread_, directory, "599")).code(), pb::NOT_FOUND);
+  EXPECT_OK(Truncate(second_, Run(second_, second_->Lookup(root_, directory, "598"))->attributes.fid(), 7));
+  EXPECT_EQ(Run(first_, first_->Lookup(thread_, directory, "598"))->attributes.size(), 7);
+}
+
+TEST_F(ScanTest, DirectoryThatAnotherClientChangesIsNotPrefetched) {
+  const Fid directory = CreateFiles("directory", 101);
+  EXPECT_OK(Run(first_, first_->Lookup(thread_, directory, "100")));
+  EXPECT_OK(Run(second_, second_->Unlink(root_, directory, "100")));
+  EXPECT_EQ(CountLookupRequests(thread_, directory, 100), 100);
+}
+
+TEST_F(ScanTest, ListingHasAttributesWhileTheThreadLooksUpWhatItLists) {
+  const std::array directories = {CreateFiles("first", 10), CreateFiles("second", 10), CreateFiles("third", 10),
+                                  CreateFiles("fourth", 10)};
+  EXPECT_FALSE(ListsAttributes(directories[0]));
+  EXPECT_EQ(CountLookupRequests(thread_, directories[0], 10), 2);
+  EXPECT_TRUE(ListsAttributes(directories[1]));
+  EXPECT_EQ(CountLookupRequests(thread_, directories[1], 10), 0);
+  EXPECT_TRUE(ListsAttributes(directories[2]));
+  EXPECT_FALSE(ListsAttributes(directories[3]));
+}
+
+TEST_F(ScanTest, FirstRequestOpensAllSessionsAndIdleOnesEnd) {
+  first_.request_counts.clear();
+  EXPECT_OK(Run(first_, first_->GetAttributes(root_, kRootFid)));
+  world_.RunFor(1s);
+  EXPECT_EQ(GetShardStatus(kFirstShard + 1).sessions(), 1);
+  world_.RunFor(2 * first_options_.idle_session_timeout);
+  for (const ShardId shard : {1, 2}) EXPECT_EQ(GetShardStatus(shard).sessions(), 0);
+}
+
+TEST_F(ScanTest, WriterKeepsGettingLeasesOnItsOwnFile) {
+  const OpenedFile file = *Run(first_, first_->CreateFile(root_, kRootFid, "file", 0644));
+  const Fid fid = file.attributes.fid();
+  for (uint64_t offset = 0; offset < 3; ++offset) {
+    EXPECT_OK(Run(first_, first_->Write(file.handle, offset, "x")));
+    EXPECT_OK(Run(first_, first_->Flush(file.handle)));
+    world_.RunFor(300ms);
+    EXPECT_EQ(CountRequests(first_, first_->GetAttributes(root_, fid)), 1);
+    EXPECT_EQ(CountRequests(first_, first_->GetAttributes(root_, fid)), 0);
+  }
+}
+
+TEST_F(ScanTest, TwoNearbyReadsStartNoPrefetch) {
+  const std::string content = MakeContent(2 * kMiB);
+  const FileHandle handle = Open(first_, CreateFile(second_, "file", content), kReadAccess);
+  first_.request_counts.clear();
+  for (const uint64_t offset : {900 * kKiB, 800 * kKiB, 100 * kKiB, 200 * kKiB}) {
+    EXPECT_TRUE(*Run(first_, first_->Read(handle, offset, 4 * kKiB)) == content.substr(offset, 4 * kKiB));
+  }
+  EXPECT_EQ(first_.request_counts[methods::kReadChunk.id], 4);
+}
+
+}  // namespace
+}  // namespace firn
