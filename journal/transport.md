@@ -64,6 +64,12 @@ because the I/O threads and the clients waited for cores. In one further run it 
 **The aim of 55,000 is not shown.** It needs 18 us on that thread. The transport has 13% of the 28 us, the application of
 entries 25% and lookups 16%; the I/O threads need 35 to 52 us in all, which four threads can supply at that rate.
 
+**Packets.** With 3,000 clients in 200 directories at 15,000 operations a second, the metadata nodes received 2.6 data
+segments and 1.5 bare TCP acknowledgements for each operation, and sent 1.85 and 0.85. A client that calls less often than
+every 40 ms acknowledges each response in its own segment, and the server does the same for each poll. So a message that
+is avoided saves nearly two segments. Suppressing the server's quick acknowledgements was not tried; it could save only a
+part of the 0.85.
+
 A stream begins on the shared connection. Writing and reading 400 MiB on fresh mounts, the I/O threads had 17% of the data
 nodes' event loop time. Writes ran at 448, 566 and 613 MB/s against 434, 477 and 416, and reads at 1.0, 1.1 and 1.3 GB/s
 against 1.4, 1.2 and 1.5; the mount's page cache also differs between the two builds.
