@@ -9,5 +9,6 @@ def pytest_addoption(parser):
     parser.addoption("--full-size", action="store_true", help="run the fault tests at their full size")
     parser.addoption("--fault-rate", type=int, help="operations per second in test_node_faults.py")
     parser.addoption("--keep-failed", action="store_true", help="keep the cluster directory of a failed test")
+    parser.addoption("--small-clusters", action="store_true", help="use few servers, as an emulated machine needs")
     parser.addoption("--isolate-mounts", action="store_true", help="run each mount in its own PID namespace")
     parser.addoption("--pjdfstest", type=Path, help="a built checkout of pjdfstest; without it that suite is skipped")

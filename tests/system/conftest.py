@@ -18,6 +18,7 @@ from support.isolation import find_isolation_effect  # noqa: E402
 from support.marks import KERNEL_VERSION  # noqa: E402
 
 DEFAULT_OPTIONS = {"archive_mount_latency": "100ms", "purge_delay": "1s"}
+SMALL_CLUSTER_OPTIONS = {"meta_nodes": 1, "data_nodes": 1, "movers": 1, "shards": 3, "meta_threads": 1}
 LOG_LINE_COUNT = 30
 REPORT_LINE_COUNT = 120
 WATCHDOG_DELAY = 5
@@ -91,7 +92,8 @@ def manage_cluster(request, options):
     scratch_directory = Path(tempfile.mkdtemp(prefix="firn-test-")).resolve()
     scratch_directory.chmod(0o755)
     binary_directory = request.config.getoption("build_directory").resolve() / "bin"
-    cluster = Cluster(binary_directory, scratch_directory, DEFAULT_OPTIONS | options)
+    size_options = SMALL_CLUSTER_OPTIONS if request.config.getoption("small_clusters") else {}
+    cluster = Cluster(binary_directory, scratch_directory, DEFAULT_OPTIONS | size_options | options)
     cluster.isolates_mounts = request.config.getoption("isolate_mounts")
     failure_count = request.session.testsfailed
     LIVE_CLUSTERS.append(cluster)

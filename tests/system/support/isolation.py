@@ -24,10 +24,12 @@ TESTS_BY_EFFECT = {
         "test_rename_races.py::*escapes_a_rename_over_it*",
         "*::test_calls_on_a_path_report_a_removed_inode_as_absent",
         "*::test_open_file_can_be_linked_after_a_link_on_another_mount_raced_with_its_removal*",
-        "*::test_rename_noreplace_reports_no_target_that_appeared_after_the_source_had_gone?same_inode*",
+        "*::test_rename_noreplace_reports_no_target_that_appeared_after_the_source_had_gone*",
+        "*::test_rename_over_a_non_empty_directory_that_keeps_moving",
         "*::test_open_descriptor_follows_a_truncate_and_rewrite?r+b]",
         "*::test_append_flag_keeps_the_records_of_another_mount",
     ],
+    "a repeated write to a released file fails": ["*::test_h5py_updates_released_file_and_respects_locks"],
     "the position after an append lags": ["*::test_position_after_an_append_includes_the_records_of_another_mount"],
 }
 

@@ -1,0 +1,38 @@
+# Conformance runs
+
+## Problem
+
+The system tests called the file system from Python, on one new kernel, from the mount's own PID namespace. So plain
+`stat` could hang without a test failing, and nothing was known about the kernels and containers that a lab has.
+
+## What each run found
+
+| Run | Finding | Outcome |
+| --- | --- | --- |
+| 26 shell commands on resident, released and partly released files | Python's `shutil`, Java's `transferTo` and Rust's `io::copy` failed on partly released files only: they fall back to `read` before the first byte, not after it. | They wait now (`page-faults.md`). |
+| xfstests | Privilege bits, a lock that survived `close`, and `fstat` of a replaced directory | `write-attributes.md`, `file-locks.md` |
+| fsx with releases | `copy_file_range` failed with `EINVAL`, and punching a hole with `EOPNOTSUPP`. Both were documented, but fsx probes a feature once and then relies on it, as real programs do. | The copy waits; `xattrs-and-holes.md` |
+| Own PID namespace | 63 of 383 tests failed, nearly all with errors or denials. Three lost or misplaced data silently: a large append was split, `RWF_APPEND` overwrote a record, and so did io_uring at offset -1. | Below |
+
+`fsx -k` between releases was the first plan. It reads the whole file at its start, so every operation would have met
+resident data. Releasing inside its close-and-reopen step keeps its model of the file, and the next operation meets a stub.
+
+## Writes of callers that the mount cannot see
+
+A request shows neither `RWF_APPEND` nor io_uring's offset -1, and here `/proc` does not either.
+
+| Case | Option | Outcome |
+| --- | --- | --- |
+| `RWF_APPEND` | Refuse every write at an outdated size | Fails MPI ranks that write adjacent blocks |
+| | Refuse it only if the range holds data, and raise the kernel's size | Chosen: the repeat succeeds, with or without the flag |
+| Offset -1 | Give such callers the page cache for released files | Every `read` of an `O_RDWR` descriptor would fail |
+| | Refuse a write that starts where the previous one did | Chosen, after Linux 6.1. It also refuses HDF5, which writes its superblock twice, unless `restore_on_open` is set. |
+
+The same rule for reads would refuse any program that reads a header twice, so an io_uring read at offset -1 of a
+released file still repeats its range there.
+
+## Emulation
+
+With the default cluster, 4 workers on 6 emulated cores of a busy host never got a cluster ready in 60 s, and 2 workers
+finished 16 tests in 8 minutes, with `ETIMEDOUT` in between. An idle cluster took 1.3 emulated cores. The kernel sees
+only the mount, so these runs use one metadata server and one data node.
