@@ -59,8 +59,14 @@ def assert_resigns(cluster, server, fault, impairment):
 @requires_root
 @pytest.mark.parametrize(
     "conditions",
-    [{"delay": 0.05}, {"delay": 0.2}, {"bits_per_second": 300_000}, {"loss_rate": 0.1}],
-    ids=["50ms", "200ms", "narrow", "lossy"],
+    [
+        {"delay": 0.05},
+        {"delay": 0.2},
+        {"bits_per_second": 300_000},
+        {"loss_rate": 0.1},
+        {"loss_rate": 0.1, "is_inbound": True},
+    ],
+    ids=["50ms", "200ms", "narrow", "lossy", "lossy_inbound"],
 )
 def test_leader_with_slow_network_resigns(stopped_cluster, conditions):
     cluster = stopped_cluster

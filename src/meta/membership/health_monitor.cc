@@ -80,6 +80,7 @@ Task<> HealthMonitor::ProbePeer(NodeId node) {
   if (!report.ok() || peer == peers_.end()) co_return;
   StoreReport(node, *report);
   peer->second.round_trips.AddSample(GetNow() - start_time);
+  peer->second.inbound_loss_delay = std::chrono::microseconds(report->caller_loss_delay_us());
 }
 
 Task<> HealthMonitor::SampleLoopDelay(size_t lane_index) {
@@ -88,7 +89,11 @@ Task<> HealthMonitor::SampleLoopDelay(size_t lane_index) {
 
 Task<Result<pb::NodeHealth>> HealthMonitor::AnswerProbe(const CallContext& context, const pb::NodeHealth& report) {
   StoreReport(context.node, report);
-  co_return health_;
+  pb::NodeHealth answer = health_;
+  if (const auto peer = peers_.find(context.node); peer != peers_.end()) {
+    answer.set_caller_loss_delay_us(peer->second.losses.GetMeanDelay().value_or(0s) / 1us);
+  }
+  co_return answer;
 }
 
 void HealthMonitor::StoreReport(NodeId node, const pb::NodeHealth& report) {
@@ -128,7 +133,9 @@ LoopDelays HealthMonitor::UpdateDelays() {
     if (peer.report_time + kReportLifetime < GetNow()) peer.round_trips.Clear();
     if (const std::optional<Duration> mean = peer.round_trips.GetMean()) round_trips.push_back(*mean);
     peer.losses.AddSample(network_.GetSegmentCounts({node, 0}));
-    if (const std::optional<Duration> mean = peer.losses.GetMeanDelay()) loss_delays.push_back(*mean);
+    if (const std::optional<Duration> mean = peer.losses.GetMeanDelay()) {
+      loss_delays.push_back(std::max(*mean, peer.inbound_loss_delay));
+    }
   }
   std::vector<Duration> lane_delays;
   for (const DelayWindow& window : loop_delays_) {

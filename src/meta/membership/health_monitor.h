@@ -32,6 +32,7 @@ class HealthMonitor {
   struct Peer {
     DelayWindow round_trips;
     LossWindow losses;
+    Duration inbound_loss_delay{};  // Only the sender of a segment learns of its loss.
     pb::NodeHealth health;
     TimePoint report_time = TimePoint::min();
     int unanswered_count = 0;  // The probes that were sent since its last report.

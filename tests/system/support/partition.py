@@ -28,26 +28,30 @@ def restart_isolatable(cluster, process):
     cluster.start_all()
 
 
+def get_port(server):
+    return server.address.rpartition(":")[2]
+
+
 def cut_off(cluster, process):
     """Silently drops all that `process` sends, and all that is sent to its address."""
     assert os.stat(f"/proc/{process.pid}").st_gid == ISOLATED_GID
     rules = [f"meta skgid {ISOLATED_GID} counter drop"]
     if process.address:
-        rules.append(f"tcp dport {process.address.rpartition(':')[2]} counter drop")
+        rules.append(f"tcp dport {get_port(process)} counter drop")
     return drop_packets(cluster, rules)
 
 
 def cut_off_from_group(cluster, server):
     """Silently drops what the processes of ISOLATED_GID send to `server`."""
-    port = server.address.rpartition(":")[2]
-    return drop_packets(cluster, [f"meta skgid {ISOLATED_GID} tcp dport {port} counter drop"])
+    return drop_packets(cluster, [f"meta skgid {ISOLATED_GID} tcp dport {get_port(server)} counter drop"])
 
 
 @contextlib.contextmanager
-def slow_down_link(cluster, process, delay=0.0, bits_per_second=float("inf"), loss_rate=0.0):
-    """Applies to all that `process` sends."""
+def slow_down_link(cluster, process, delay=0.0, bits_per_second=float("inf"), loss_rate=0.0, is_inbound=False):
+    """Applies to all that `process` sends, or else to all that is sent to its address."""
     assert os.stat(f"/proc/{process.pid}").st_gid == ISOLATED_GID
-    command = [*cluster.launcher, sys.executable, slow_link.__file__, ISOLATED_GID, delay, bits_per_second, loss_rate]
+    match = f"tcp dport {get_port(process)}" if is_inbound else f"meta skgid {ISOLATED_GID}"
+    command = [*cluster.launcher, sys.executable, slow_link.__file__, match, delay, bits_per_second, loss_rate]
     relay = cluster.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     assert relay.stdout.readline() == "ready\n"
     yield

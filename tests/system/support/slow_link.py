@@ -1,7 +1,7 @@
-"""Delays, drops and rate-limits the packets that one process sends. Not every kernel has netem.
+"""Delays, drops and rate-limits the packets of one process. Not every kernel has netem.
 
 As a program, inside the cluster's network namespace, it routes those packets through a TUN device of its own until its
-standard input closes. Its arguments are the group id, the delay in seconds, the bits per second and the loss rate.
+standard input closes. Its arguments are an nftables match, the delay in seconds, the bits per second and the loss rate.
 """
 
 import collections
@@ -66,7 +66,7 @@ def relay_packets(descriptor, delay, bits_per_second, loss_rate):
 def main():
     assert os.readlink("/proc/self/ns/net") != os.readlink(f"/proc/{os.getppid()}/ns/net"), "needs its own namespace"
     descriptor = create_device()
-    chain = f"chain output {{ type route hook output priority 0; meta skgid {int(sys.argv[1])} meta mark set 1; }}"
+    chain = f"chain output {{ type route hook output priority 0; {sys.argv[1]} meta mark set 1; }}"
     run_commands(f"nft 'table ip slow_link {{ {chain}; }}'")
     print("ready", flush=True)
     packet_count = relay_packets(descriptor, *map(float, sys.argv[2:]))

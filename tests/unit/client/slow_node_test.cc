@@ -55,6 +55,7 @@ class SlowNodeTest : public ClientTest {
   std::vector<uint64_t> ListTerms() {
     std::vector<uint64_t> terms;
     const pb::MetaNodeStatus status = GetNodeStatus(2);
+    terms.reserve(status.replicas_size());
     for (const pb::ReplicaStatus& replica : status.replicas()) terms.push_back(replica.term());
     return terms;
   }
