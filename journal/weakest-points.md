@@ -13,8 +13,7 @@
 | The audit, for one hour and on separate machines | `aefb571` | **Violations**, fixed afterwards; see `audit.md`. The hour has not been repeated |
 
 The cut-off test then passed three times on a half-idle machine, but its median latency from arrival was 3.5 to 5.6 s.
-An election and a grace period explain only 1.5 s of outage, so the load of the machine may not be the whole cause. Next: take its
-timeline, as `failover.md` did for a kill, and compare with `4583fb5`.
+An election and a grace period explain only 1.5 s of outage. The rest is a backlog that a saturated load never drains; see `slow-nodes.md`.
 
 ## Reads left the page cache
 

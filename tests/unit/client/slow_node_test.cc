@@ -63,6 +63,7 @@ class SlowNodeTest : public ClientTest {
   // A closed loop that changes one directory on each of `shards`.
   void StartLoad(const std::vector<ShardId>& shards = {1, 2, 3}, int worker_count = 4) {
     std::vector<Fid> directories;
+    directories.reserve(shards.size());
     for (const ShardId shard : shards) {
       directories.push_back(CreateDirectory(first_, std::to_string(shard), shard));
     }
