@@ -86,8 +86,9 @@ class MetaServer final : public Service {
       for (const size_t index : used_lanes_) {
         std::ranges::move(co_await runner_.RunOnLane(index, TakeLaneLoads(index)), std::back_inserter(loads));
       }
-      const auto transfer = policy.AddInterval(loads, health_->GetAvailablePeerRates());
-      health_->SetLoad(policy.GetRequestRate(), policy.IsBusy());
+      const std::map<NodeId, double> peer_rates = health_->GetAvailablePeerRates();
+      const auto transfer = policy.AddInterval(loads, peer_rates);
+      health_->SetLoad(policy.GetRequestRate(), policy.IsBusy(), policy.PlanSuccessors(loads, peer_rates));
       if (!transfer) continue;
       const size_t index = transfer->shard % lanes_.size();
       const Status status = co_await runner_.RunOnLane(index, TransferLeadership(index, *transfer));

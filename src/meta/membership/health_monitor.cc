@@ -17,6 +17,8 @@ constexpr Duration kProbeTimeout = 10s;
 constexpr Duration kReportLifetime = 5s;
 // A count, not a time, so that a pause of this process is not blamed on its peers.
 constexpr int kSilentProbeCount = 5;
+// Later, the elected leader has ended its grace period, and a transfer would be a second outage.
+constexpr Duration kSuccessionWindow = 1500ms;
 // An idle disk keeps its verdict for this long.
 constexpr Duration kWriteSampleLifetime = 5min;
 
@@ -48,9 +50,11 @@ HealthMonitor::HealthMonitor(Environment& environment, raft::Host& host, Functio
   tasks_.Spawn(RunProbes());
 }
 
-void HealthMonitor::SetLoad(double request_rate, bool is_busy) {
+void HealthMonitor::SetLoad(double request_rate, bool is_busy, const std::map<ShardId, NodeId>& successors) {
   load_.set_request_rate(static_cast<uint32_t>(request_rate));
   load_.set_is_busy(is_busy);
+  load_.clear_successors();
+  for (const auto& [shard, node] : successors) (*load_.mutable_successors())[shard] = node;
 }
 
 std::map<NodeId, double> HealthMonitor::GetAvailablePeerRates() const {
@@ -164,8 +168,14 @@ void HealthMonitor::UpdateImpairment(LoopDelays loop_delays) {
 
 void HealthMonitor::UpdateView() {
   HealthView view{.is_impaired = health_.impairment() != pb::IMPAIRMENT_NONE};
+  view.own_successors.insert(load_.successors().begin(), load_.successors().end());
   for (const auto& [node, peer] : peers_) {
-    if (peer.unanswered_count >= kSilentProbeCount) view.silent_peers.insert(node);
+    if (peer.unanswered_count >= kSilentProbeCount) {
+      view.silent_peers.insert(node);
+      if (peer.report_time + kSuccessionWindow >= GetNow()) {
+        view.failover_successors.insert(peer.health.successors().begin(), peer.health.successors().end());
+      }
+    }
     if (peer.report_time + kReportLifetime >= GetNow() && peer.health.impairment() == pb::IMPAIRMENT_NONE) {
       view.healthy_peers.insert(node);
       if (!peer.health.is_busy()) view.available_peers.insert(node);

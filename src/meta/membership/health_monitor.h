@@ -22,7 +22,7 @@ class HealthMonitor {
 
   const pb::NodeHealth& GetHealth() const { return health_; }
   // Sets what the peers are told about this node's load.
-  void SetLoad(double request_rate, bool is_busy);
+  void SetLoad(double request_rate, bool is_busy, const std::map<ShardId, NodeId>& successors);
   std::map<NodeId, double> GetAvailablePeerRates() const;
 
   // Includes the lane in the measurements from now on. Call it once for each lane that has work.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "common/ids.h"
@@ -12,6 +13,9 @@ struct HealthView {
   std::set<NodeId> healthy_peers;    // They answer, and report no impairment.
   std::set<NodeId> available_peers;  // They are also not busy.
   std::set<NodeId> silent_peers;     // They have stopped answering.
+  // The next leader of each busy shard that this node leads, and of each that a peer led until it just fell silent.
+  std::map<ShardId, NodeId> own_successors;
+  std::map<ShardId, NodeId> failover_successors;
 
   bool operator==(const HealthView&) const = default;
 };

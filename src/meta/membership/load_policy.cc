@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <utility>
 
 namespace firn::meta {
@@ -13,6 +14,8 @@ constexpr int kRequiredIntervalCount = 10;
 // After a transfer, neither node has more than this share of the source's rate. So it is never reversed at once.
 constexpr double kMaxResultingShare = 0.9;
 constexpr double kSmoothingWeight = 0.25;
+// Below this many requests per second, the choice of a successor is not worth a second change of leader.
+constexpr double kMinPlannedRate = 100;
 
 }  // namespace
 
@@ -34,6 +37,21 @@ std::optional<LoadPolicy::Transfer> LoadPolicy::AddInterval(const std::vector<Sh
   const std::optional<Transfer> transfer = ChooseTransfer(loads, peer_rates);
   busy_rate_ = GetRequestRate() - (transfer ? rates_.at(transfer->shard) : 0);
   return transfer;
+}
+
+std::map<ShardId, NodeId> LoadPolicy::PlanSuccessors(std::vector<ShardLoad> loads,
+                                                     std::map<NodeId, double> peer_rates) const {
+  std::ranges::sort(loads, std::greater(), [this](const ShardLoad& load) { return rates_.at(load.shard); });
+  std::map<ShardId, NodeId> successors;
+  for (ShardLoad& load : loads) {
+    const double rate = rates_.at(load.shard);
+    std::erase_if(load.successors, [&peer_rates](NodeId node) { return !peer_rates.contains(node); });
+    if (rate < kMinPlannedRate || load.successors.empty()) continue;
+    const NodeId successor = std::ranges::min(load.successors, {}, [&](NodeId node) { return peer_rates.at(node); });
+    peer_rates.at(successor) += rate;
+    successors[load.shard] = successor;
+  }
+  return successors;
 }
 
 double LoadPolicy::GetRequestRate() const {

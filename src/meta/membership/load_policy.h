@@ -17,7 +17,8 @@ struct ShardLoad {
   std::vector<NodeId> successors;  // The voters to which it could be transferred now.
 };
 
-// Decides when an overloaded node passes a leadership to a peer. Does no I/O. See docs/membership.md.
+// Decides when an overloaded node passes a leadership to a peer, and which peers succeed a failed node. Does no I/O.
+// See docs/membership.md.
 class LoadPolicy {
  public:
   static constexpr Duration kInterval = 1s;
@@ -31,6 +32,10 @@ class LoadPolicy {
 
   // Call once in each kInterval. `peer_rates` has the request rate of each peer that can take a shard.
   std::optional<Transfer> AddInterval(const std::vector<ShardLoad>& loads, const std::map<NodeId, double>& peer_rates);
+
+  // Chooses a next leader for each busy shard of the last AddInterval, so that this node's failure would leave the
+  // peers' rates as even as possible.
+  std::map<ShardId, NodeId> PlanSuccessors(std::vector<ShardLoad> loads, std::map<NodeId, double> peer_rates) const;
 
   // Requests per second, smoothed.
   double GetRequestRate() const;

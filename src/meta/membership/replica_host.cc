@@ -127,6 +127,7 @@ Task<> ReplicaHost::ReconcileGroups() {
     for (auto& [group, entry] : replicas_) {
       const pb::GroupPlacement& placement = map_->groups(static_cast<int>(group));
       is_changing |= ReconcileMembership(entry, placement);
+      is_changing |= PassToFailoverSuccessor(group, entry);
       ReconcileLeadership(entry, placement);
       entry.replica->GetReplica().SetImpaired(health_.is_impaired);
       if (health_.is_impaired) ResignToHealthyVoter(group, entry.replica->GetReplica());
@@ -159,12 +160,29 @@ void ReplicaHost::ReconcileLeadership(Entry& entry, const pb::GroupPlacement& pl
   next_transfer_time_ = now + kMinTransferInterval;
 }
 
+// The follower with the longer log wins an election, and tends to be the same one for all shards of the failed node.
+bool ReplicaHost::PassToFailoverSuccessor(ShardId group, Entry& entry) {
+  const auto successor = health_.failover_successors.find(group);
+  if (successor == health_.failover_successors.end()) {
+    entry.has_passed_to_successor = false;
+    return false;
+  }
+  if (entry.has_passed_to_successor || !health_.healthy_peers.contains(successor->second)) return false;
+  entry.has_passed_to_successor = entry.replica->GetReplica().TransferLeadership(successor->second).ok();
+  return !entry.has_passed_to_successor;
+}
+
 void ReplicaHost::ResignToHealthyVoter(ShardId group, raft::Replica& replica) {
   if (replica.GetLeaderHint() != environment_.node) return;
   const pb::Membership membership = replica.GetMembership();
   std::vector<NodeId> targets;
   std::ranges::copy_if(membership.voters(), std::back_inserter(targets),
                        [this](NodeId node) { return health_.healthy_peers.contains(node); });
+  const auto successor = health_.own_successors.find(group);
+  if (successor != health_.own_successors.end() && Contains(targets, successor->second) &&
+      replica.Resign(successor->second).ok()) {
+    return;
+  }
   // The groups start at different targets, so that no successor gets them all.
   for (size_t offset = 0; offset < targets.size(); ++offset) {
     if (replica.Resign(targets[(group + offset) % targets.size()]).ok()) return;

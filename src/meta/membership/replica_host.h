@@ -55,6 +55,7 @@ class ReplicaHost {
     std::unique_ptr<HostedReplica> replica;
     TimePoint healthy_since = kNoDeadline;      // It has led, with all voters current and answering, from then on.
     TimePoint transfer_deadline = kNoDeadline;  // A leader that must leave waits no longer for a cheap transfer.
+    bool has_passed_to_successor = false;       // In this failover. Two nodes may know different plans.
     ShardLoad load;
   };
 
@@ -65,6 +66,8 @@ class ReplicaHost {
   // Returns true if the membership is not yet that of `placement`.
   bool ReconcileMembership(Entry& entry, const pb::GroupPlacement& placement);
   void ReconcileLeadership(Entry& entry, const pb::GroupPlacement& placement);
+  // Returns true if this replica would still have to pass the leadership on, should it win the current election.
+  bool PassToFailoverSuccessor(ShardId group, Entry& entry);
   void ResignToHealthyVoter(ShardId group, raft::Replica& replica);
   std::vector<ShardId> ListGroups(const pb::ClusterMap& map, bool is_assigned) const;
 

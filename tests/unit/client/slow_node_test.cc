@@ -289,6 +289,20 @@ TEST_F(OverloadedNodeTest, OneOfTwoBusyShardsMovesAndStaysAwayWhileTheLoadLasts)
   EXPECT_THAT(ListLedGroups(1), testing::ElementsAre(kMapGroup, 1, 4));
 }
 
+TEST_F(OverloadedNodeTest, BusyShardsOfAFailedNodeGetDifferentLeaders) {
+  StartLoad({1, 4}, 8);
+  world_.RunFor(4s);
+  // Node 2 gets the longer logs, so it wins both elections.
+  world_.GetFabric().Partition({&world_.GetNode(1)}, {&world_.GetNode(3)});
+  world_.RunFor(100ms);
+  world_.GetNode(1).Crash();
+  world_.RunFor(1500ms);
+  for (const NodeId node : {2, 3}) EXPECT_THAT(ListLedGroups(node), testing::Contains(testing::AnyOf(1, 4)).Times(1));
+  const std::vector<uint64_t> terms = ListTerms();
+  world_.RunFor(5s);
+  EXPECT_EQ(ListTerms(), terms);
+}
+
 TEST_F(OverloadedNodeTest, NothingMovesWhileAllNodesAreOverloaded) {
   const std::vector<uint64_t> terms = ListTerms();
   StartLoad({1, 2, 3, 4, 5, 6}, 150);

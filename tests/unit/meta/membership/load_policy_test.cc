@@ -45,6 +45,15 @@ TEST_F(LoadPolicyTest, UnevenLoadAndShortOverloadsMoveNothing) {
   EXPECT_FALSE(policy_.IsBusy());
 }
 
+TEST_F(LoadPolicyTest, SuccessorsOfBusyShardsEvenOutTheFollowers) {
+  const std::vector<ShardLoad> loads = {
+      {1, 5000, 0s, {1, 2, 3}}, {2, 20'000, 0s, {1, 2, 3}}, {3, 4000, 0s, {1, 2, 3}}, {4, 10, 0s, {1, 2, 3}}};
+  EXPECT_EQ(policy_.AddInterval(loads, peer_rates_), std::nullopt);
+  EXPECT_THAT(policy_.PlanSuccessors(loads, peer_rates_),
+              ElementsAre(testing::Pair(1, 2), testing::Pair(2, 3), testing::Pair(3, 2)));
+  EXPECT_THAT(policy_.PlanSuccessors(loads, {{4, 0}}), IsEmpty());
+}
+
 TEST_F(LoadPolicyTest, NothingMovesIfTheFollowersAreAsBusy) {
   peer_rates_ = {{2, 33'000}, {3, 35'000}};
   EXPECT_THAT(RunIntervals(100, 1s), IsEmpty());
