@@ -39,3 +39,16 @@ other fails. Planted bugs that skip the flush's sync or ignore the read-back are
 
 Every read range carries the copy's offset in its volume, which the node ignores today. A synthetic volume needs a branch in
 `PlanRanges` and one in `CheckDriveRequest`; the drive model does not depend on files.
+
+## The seam for a real library
+
+`ArchiveClient` was meant to be what a tape system implements. That seam was too high: an implementation would have had to
+bring its own catalog, tombstones, quarantine, repair and scrubbing, and `fsck` and the status went around it. Below it,
+`DrivePool` both leased drives and computed delays, and four classes opened the volume files.
+
+`VolumeDevice` is now the seam: volumes of bytes, and a handle for each use of a drive. `ArchiveClient` is only the client of
+archive nodes. A read takes a list of ranges, so that the simulation can charge each seek and still merge its disk reads.
+
+One simulated convenience remains in the contract. A batch may span two volumes, and its read-back comes at the flush, when
+the first has left the drive. The simulation charges that pass before the change of volume; a real device would have to keep those bytes
+on a disk until the flush. Ending each batch with its volume would avoid that, but the node cannot: pieces arrive in any order.
