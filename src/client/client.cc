@@ -8,6 +8,7 @@
 #include "client/xattr_reader.h"
 #include "cluster/fast_tier_usage.h"
 #include "common/xattrs.h"
+#include "io/future.h"
 
 namespace firn {
 namespace {
@@ -22,6 +23,10 @@ constexpr Duration kInodeCountTimeout = 500ms;
 constexpr ShardId kMaxEagerShardCount = 16;
 
 TimePoint GetDeadline(const Caller& caller) { return GetNow() + caller.timeout; }
+
+Task<> FetchCapacity(ChunkClient& chunks, Future<Result<ChunkClient::Capacity>> result) {
+  result.Set(co_await chunks.GetCapacity(GetNow() + kRequestTimeout));
+}
 
 pb::Create MakeCreate(Fid parent, std::string_view name, uint32_t mode) {
   pb::Create create;
@@ -167,8 +172,9 @@ Task<Result<DirectoryPage>> Client::ReadDirectory(const Caller& caller, Fid fid,
 
 Task<Result<FileSystemStatistics>> Client::GetStatistics() {
   if (GetNow() < parts_->statistics_expiry) co_return parts_->statistics;
-  const auto capacity = co_await parts_->chunks->GetCapacity(GetNow() + kRequestTimeout);
-  FIRN_CO_RETURN_IF_ERROR(capacity);
+  Future<Result<ChunkClient::Capacity>> pending_capacity;
+  TaskScope capacity_request;
+  capacity_request.Spawn(FetchCapacity(*parts_->chunks, pending_capacity));
 
   const pb::Empty request;
   std::vector<Task<Result<pb::ShardStatus>>> calls;
@@ -181,6 +187,8 @@ Task<Result<FileSystemStatistics>> Client::GetStatistics() {
     usage.AddShard(status.ok() ? &*status : nullptr);
     if (status.ok()) statistics.inode_count += status->counters().files() + status->counters().directories();
   }
+  const auto capacity = co_await pending_capacity.Take();
+  FIRN_CO_RETURN_IF_ERROR(capacity);
   statistics.total_bytes = usage.LimitTotalBytes(capacity->total_bytes);
   statistics.available_bytes = usage.LimitAvailableBytes(capacity->available_bytes);
   parts_->statistics_expiry = GetNow() + kStatisticsLifetime;

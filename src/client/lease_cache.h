@@ -61,6 +61,8 @@ class LeaseCache {
 
   DirectorySubscriptions& GetSubscriptions() { return subscriptions_; }
 
+  // Whether a CacheObserver may no longer keep anything, although this cache may still answer.
+  bool IsSessionLeaseEnding() const { return session_expiry_ - kLeaseMargin <= GetNow(); }
   void RenewSessionLease(TimePoint expiry) { session_expiry_ = std::max(session_expiry_, expiry); }
 
   // Removes the leases from `grant` that a revocation has overtaken.

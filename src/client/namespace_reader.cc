@@ -60,7 +60,10 @@ std::optional<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveCac
 Task<Result<NamespaceReader::ResolvedName>> NamespaceReader::ResolveName(const Caller& caller, Fid parent,
                                                                          std::string_view name, uint32_t directory_bits,
                                                                          TimePoint deadline) {
-  if (auto cached = ResolveCachedName(caller, parent, name)) co_return std::move(*cached);
+  // One request renews the session lease. Without it, the kernel would ask for each component of every path until then.
+  if (caller.kernel_call_id == 0 || !sessions_.GetCache(parent).IsSessionLeaseEnding()) {
+    if (auto cached = ResolveCachedName(caller, parent, name)) co_return std::move(*cached);
+  }
   if (const std::optional<ListedPages::Page> page = listed_pages_.RecordMiss(parent, name)) {
     // After an error the lookup request decides.
     std::ignore = co_await ReadDirectory(caller, parent, page->after_name, Client::Listing::kPrefetch,
