@@ -86,7 +86,7 @@ void DriveScheduler::HandleReport(pb::DemandReport report, TimePoint now) {
 void DriveScheduler::HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& request, TimePoint now) {
   Mover& state = movers_[mover];
   if (state.incarnation == request.incarnation() && state.sequence >= request.sequence()) return;
-  state = {request.incarnation(), request.sequence(), now};
+  state = {request.incarnation(), request.sequence(), now, request.highest_assignment_id()};
   std::erase_if(assignments_, [&](const auto& item) {
     return item.second.mover == mover && item.first <= request.highest_assignment_id() &&
            std::ranges::count(request.assignments(), item.first, &pb::Assignment::id) == 0;
@@ -114,6 +114,11 @@ void DriveScheduler::Schedule(TimePoint now, uint64_t& next_id) {
   MarkCriticalCandidates(candidates, usage);
   UpdateWaitingFlows(candidates, usage, now);
   if (movers_.empty()) return;
+  // A mover ignores ids below its highest, which may be from a later term of another history of the metadata.
+  for (const auto& [id, mover] : movers_) {
+    if (mover.highest_assignment_id < next_id) continue;
+    next_id = ((mover.highest_assignment_id >> kAssignmentSequenceBits) + 1) << kAssignmentSequenceBits;
+  }
 
   // Each choice changes the ranks and shares of the others, so each round searches again.
   while (true) {

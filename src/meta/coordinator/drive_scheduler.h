@@ -36,7 +36,10 @@ class DriveScheduler {
   void DeferBulkRestores(TimePoint time) { bulk_start_time_ = time; }
   TimePoint GetBulkStartTime() const { return bulk_start_time_; }
 
-  // Starts and preempts assignments. New ones get ids from `next_id` on.
+  // The other bits of an assignment's id start as the leader's term.
+  static constexpr int kAssignmentSequenceBits = 36;
+
+  // Starts and preempts assignments. New ones get ids from `next_id` on, and above all that the movers have seen.
   void Schedule(TimePoint now, uint64_t& next_id);
 
   pb::PollAssignmentsResponse GetAssignments(NodeId mover) const;
@@ -71,6 +74,7 @@ class DriveScheduler {
     uint64_t incarnation = 0;
     uint64_t sequence = 0;
     TimePoint poll_time;
+    uint64_t highest_assignment_id = 0;
   };
   struct Node {
     int drive_count = 0;

@@ -8,7 +8,6 @@
 namespace firn::meta::hsm {
 namespace {
 
-constexpr int kAssignmentSequenceBits = 36;
 constexpr Duration kMoverDiscoveryTimeout = 1500ms;
 constexpr Duration kMinSchedulingInterval = 2ms;
 constexpr Duration kMaxSchedulingInterval = 250ms;
@@ -30,7 +29,7 @@ SchedulerService::SchedulerService(const ClusterConfig& config, MapClient& maps,
       maps_(maps),
       archive_(archive),
       scheduler_(config),
-      next_assignment_id_(term << kAssignmentSequenceBits) {
+      next_assignment_id_(term << DriveScheduler::kAssignmentSequenceBits) {
   tasks_.Spawn(FollowMap());
   tasks_.Spawn(RunScheduler());
 }

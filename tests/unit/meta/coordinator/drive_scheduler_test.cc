@@ -73,6 +73,15 @@ class DriveSchedulerTest : public testing::Test {
   TimePoint now;
 };
 
+TEST_F(DriveSchedulerTest, IdsExceedThoseThatAMoverHasSeenInAnotherHistory) {
+  constexpr uint64_t kSeenId = (uint64_t{4} << DriveScheduler::kAssignmentSequenceBits) + 14;
+  poll.set_highest_assignment_id(kSeenId);
+  AddRestores(1);
+  Schedule();
+  ASSERT_THAT(poll.assignments(), SizeIs(1));
+  EXPECT_GT(poll.assignments(0).id(), kSeenId);
+}
+
 TEST_F(DriveSchedulerTest, FillsTheDrivesOfBothNodesWithDifferentVolumes) {
   OccupyAllDrives();
   EXPECT_EQ(ListVolumes(), (std::multiset<uint64_t>{1, 2, 3, 4}));
