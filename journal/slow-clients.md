@@ -62,7 +62,10 @@ Each of its leases costs the next writer a slow round trip. The old rule refused
 
 5 late checks of 32 make a client slow, so that one scheduling delay does not. It recovers after 32 timely ones: at 30% loss
 that happens by chance once in 90,000 tries. Under overload every probe would be late, and removing all caches would add to
-the overload. So checks pause while polls wait over 50 ms in the shard's queue, and nobody counts as slow if most clients are.
+the overload. The first guard paused the checks while the shard's queue was long, and ignored the verdicts if most clients were
+slow. It failed on separate machines: a slow or cut-off server named 400 to 900 of 3,000 healthy clients, because only clients
+with a revocation are probed, and those were never the majority. Now the time from each poll response to the next poll measures
+all sessions without a message, and while most are late every verdict is dropped.
 
 ## Clock drift
 

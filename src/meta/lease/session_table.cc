@@ -21,9 +21,7 @@ constexpr Duration kPollDurationPerSession = 4ms;
 constexpr Duration kBriefLeaseDuration = 10ms;
 constexpr size_t kMaxPushCount = 32;
 
-constexpr size_t kMaxProbesPerCheck = 64;
-constexpr Duration kMaxQueueTime = SessionTable::kExpiryInterval / 2;
-constexpr Duration kOverloadDuration = 1s;
+constexpr size_t kMaxProbesPerCheck = 256;
 
 // The requests that waited for the grace period resume in batches, each after the last has run. Otherwise the log's
 // completions queue behind seconds of them, and all leaders of the process hand over as if the disk were stuck.
@@ -54,7 +52,10 @@ SessionTable::SessionTable(uint64_t term, Duration lease_duration, Duration sess
 }
 
 SessionTable::Session& SessionTable::InsertSession(uint64_t session_id, const pb::SessionRecord& record) {
-  Session session{.revocations = {barrier_, session_lease_duration_}, .record = record, .last_contact = GetNow()};
+  Session session{.revocations = {barrier_, session_lease_duration_},
+                  .record = record,
+                  .last_contact = GetNow(),
+                  .poll_end_time = GetNow()};
   return *(session_index_[session_id] = &sessions_.emplace(session_id, std::move(session)).first->second);
 }
 
@@ -82,7 +83,6 @@ void SessionTable::RemoveSession(uint64_t session_id) {
   Session& session = position->second;
   Attach(session);
   session.revocations.AcknowledgeAll();
-  if (session.probes.IsSlow()) --slow_count_;
   handles_.CloseAll(session_id);
   leases_.RemoveSession(session_id, GetNow());
   session_index_.erase(session_id);
@@ -109,8 +109,7 @@ bool SessionTable::Touch(const pb::SessionHeader& header) {
   return true;
 }
 
-Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request, Duration queue_time) {
-  if (queue_time > kMaxQueueTime) overload_end_ = GetNow() + kOverloadDuration;
+Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request) {
   const uint64_t session_id = request.session().session_id();
   if (!Touch(request.session())) co_return pb::SESSION_EXPIRED;
   pb::PollResponse response;
@@ -127,9 +126,12 @@ Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request
   }
   if (request.is_attach()) {
     Attach(*session);
+    session->poll_end_time = GetNow();
     co_return response;
   }
 
+  session->was_poll_late = session->IsPollLate(GetNow());
+  session->poll_end_time = kNoDeadline;
   const uint64_t poll_number = ++session->poll_count;
   session->poll_wakeup.NotifyAll();
   session->poll_duration = ClampPollDuration(std::chrono::milliseconds(request.wait_ms()));
@@ -140,6 +142,7 @@ Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request
     if (session == nullptr) co_return pb::SESSION_EXPIRED;
     if (session->poll_count != poll_number) co_return response;
   }
+  session->poll_end_time = GetNow();
   TakePendingEvents(*session, response);
   co_return response;
 }
@@ -161,7 +164,7 @@ void SessionTable::TakePendingEvents(Session& session, pb::PollResponse& respons
 }
 
 uint64_t SessionTable::RenewSessionLease(Session& session, Duration wait_time) {
-  const Duration duration = IsSlow(session) ? 0s : session.revocations.RenewSessionLease(GetNow());
+  const Duration duration = session.probes.IsSlow() ? 0s : session.revocations.RenewSessionLease(GetNow());
   // Without wait_time, a shard that queues requests for a second would disable the caches that relieve it.
   return duration == 0s ? 0 : ToMilliseconds(ShortenByClockDrift(wait_time + duration));
 }
@@ -312,7 +315,7 @@ std::vector<uint64_t> SessionTable::Expire() {
   const TimePoint now = GetNow();
   leases_.RemoveExpired(now);
   subscriptions_.RemoveExpired(now);
-  if (now >= overload_end_) ProbeLateClients(now);
+  ProbeLateClients(now);
   // Both timeouts exceed a session lease, so a later leader need not wait for a session that has ended.
   const Duration short_timeout = RevocationQueue::AddServerMargin(lease_duration_) + kLongPollDuration;
   const Duration timeout = std::max(kMinSessionTimeout, 2 * lease_duration_);
@@ -328,7 +331,20 @@ std::vector<uint64_t> SessionTable::Expire() {
   return expired_sessions;
 }
 
+// A client answers each poll response with the next poll, so the polls measure every session without a further message.
+bool SessionTable::AreMostClientsLate(TimePoint now) const {
+  const auto is_late = [now](const auto& item) { return item.second.was_poll_late || item.second.IsPollLate(now); };
+  return 2 * std::ranges::count_if(sessions_, is_late) > std::ssize(sessions_);
+}
+
 void SessionTable::ProbeLateClients(TimePoint now) {
+  if (AreMostClientsLate(now)) {  // Then this node is the slow or overloaded one.
+    for (auto& [session_id, session] : sessions_) {
+      session.revocations.Acknowledge(std::exchange(session.probe_sequence, 0));
+      session.probes = {};
+    }
+    return;
+  }
   size_t probe_count = 0;
   for (auto& [session_id, session] : sessions_) {
     if (session.probe_sequence != 0) {
@@ -350,10 +366,8 @@ void SessionTable::CheckProbe(Session& session) {
   session.probes.RecordCheck(is_late);
   if (session.probes.IsSlow() == was_slow) return;
   if (was_slow) {
-    --slow_count_;
     spdlog::info("client {} answers in time again", session.GetClientName());
   } else {
-    ++slow_count_;
     spdlog::warn("client {} takes over {} ms to answer", session.GetClientName(), ToMilliseconds(kExpiryInterval));
   }
 }
@@ -400,7 +414,7 @@ void SessionTable::ReportStatus(pb::ShardStatus& status) const {
   status.set_sessions(sessions_.size());
   status.set_open_handles(handles_.GetHandleCount());
   for (const auto& [session_id, session] : sessions_) {
-    if (IsSlow(session)) status.add_slow_clients(session.GetClientName());
+    if (session.probes.IsSlow()) status.add_slow_clients(session.GetClientName());
   }
 }
 

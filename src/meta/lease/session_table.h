@@ -44,8 +44,7 @@ class SessionTable {
   // Records that the session is alive and takes its acknowledgements. Returns false if it has ended.
   bool Touch(const pb::SessionHeader& header);
 
-  // The request has waited on this node for `queue_time`.
-  Task<Result<pb::PollResponse>> Poll(const pb::PollRequest& request, Duration queue_time = {});
+  Task<Result<pb::PollResponse>> Poll(const pb::PollRequest& request);
 
   // Grants those of `offered` that the session has requested and that no pending change covers, and renews the
   // session lease. The request reached this node at least `wait_time` ago.
@@ -110,6 +109,8 @@ class SessionTable {
     bool is_expired = false;
     uint64_t poll_count = 0;
     Duration poll_duration = kLongPollDuration;  // Of the latest poll.
+    TimePoint poll_end_time;                     // Of the latest poll; kNoDeadline while it waits.
+    bool was_poll_late = false;  // The latest poll did not follow the response to the one before in time.
     bool has_pending_events = false;
     ProbeHistory probes;
     uint64_t probe_sequence = 0;  // Of the probe that the next check looks for, or 0.
@@ -117,6 +118,7 @@ class SessionTable {
     std::vector<pb::Lease> pushed_names;  // For its next poll response.
     Notifier poll_wakeup;
 
+    bool IsPollLate(TimePoint now) const { return poll_end_time < now - kExpiryInterval; }
     void NotifyPendingEvents();
     std::string GetClientName() const;
   };
@@ -134,9 +136,8 @@ class SessionTable {
   void ExpediteRevocations(uint64_t session_id, uint64_t first_sequence, uint64_t last_sequence);
   static void TakePendingEvents(Session& session, pb::PollResponse& response);
   void ProbeLateClients(TimePoint now);
-  void CheckProbe(Session& session);
-  // If most clients answer late, the fault is this node's.
-  bool IsSlow(const Session& session) const { return session.probes.IsSlow() && 2 * slow_count_ <= sessions_.size(); }
+  static void CheckProbe(Session& session);
+  bool AreMostClientsLate(TimePoint now) const;
   Task<> ResumeWaiters();
   static void MarkProbablyDead(Session& session);
 
@@ -147,8 +148,6 @@ class SessionTable {
   ChangeBarrier barrier_;
   std::map<uint64_t, Session> sessions_;
   absl::flat_hash_map<uint64_t, Session*> session_index_;  // For speed. sessions_ has a reproducible order.
-  size_t slow_count_ = 0;
-  TimePoint overload_end_;  // Until then a late answer may have waited in this node's queue.
   size_t detached_count_ = 0;
   Notifier all_attached_;
   std::deque<WaiterBatch> waiter_batches_;  // The tasks that wait for the end of the grace period.

@@ -27,10 +27,10 @@ Task<Result<pb::Empty>> SessionService::Close(const CallContext& /*context*/, co
   co_return pb::Empty();
 }
 
-Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& context, const pb::PollRequest& request) {
+Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& /*context*/, const pb::PollRequest& request) {
   // A deposed leader must not call a newer session expired, or make its client attach to an older term.
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
-  Result<pb::PollResponse> response = co_await core_.GetSessions().Poll(request, context.queue_time);
+  Result<pb::PollResponse> response = co_await core_.GetSessions().Poll(request);
   // A subscriber's poll ends at the next announcement anyway, so pushes need no message of their own.
   if (response.ok() && !response->revocations().empty()) reads_.PushEntries(request.session().session_id(), *response);
   co_return response;

@@ -183,13 +183,17 @@ TEST_F(SessionTableTest, ChangeDoesNotOvertakeADelayedReplyThatReadItsKey) {
   EXPECT_EQ(Change({elsewhere}), nullptr);
 }
 
-TEST_F(SessionTableTest, ClientsAreNotSlowIfMostOfThemOrTheQueueAre) {
-  const auto count_slow_clients = [&](Duration queue_time) {
-    for (int check = 0; check < 10; ++check) {
-      pb::PollRequest attach;
-      *attach.mutable_session() = MakeHeader(kWriter);
-      attach.set_is_attach(true);
-      EXPECT_TRUE(world.Run(table.Poll(attach, queue_time)).ok());
+TEST_F(SessionTableTest, ClientsAreSlowOnlyWhileMostOthersPollInTime) {
+  constexpr uint64_t kSessionCount = 3000;
+  constexpr uint64_t kSilentCount = 200;
+  Duration round_trip_time = 1ms;
+  const auto keep_polling = [&](uint64_t session_id) -> Task<> {
+    pb::PollRequest request;
+    *request.mutable_session() = MakeHeader(session_id);
+    while ((co_await table.Poll(request)).ok()) co_await Sleep(round_trip_time);
+  };
+  const auto count_slow_clients_after = [&](Duration duration) {
+    for (; duration > 0s; duration -= SessionTable::kExpiryInterval) {
       world.RunFor(SessionTable::kExpiryInterval);
       table.Expire();
     }
@@ -198,15 +202,20 @@ TEST_F(SessionTableTest, ClientsAreNotSlowIfMostOfThemOrTheQueueAre) {
     return status.slow_clients_size();
   };
   const pb::Lease name = MakeNameLease(kRootFid, "name");
-  Grant(kHolder, name);
+  TaskScope polls;
+  for (uint64_t session_id = kWriter + 1; session_id <= kSessionCount; ++session_id) {
+    table.AddSession(session_id, {});
+    table.Touch(MakeHeader(session_id));
+    if (session_id <= kSessionCount - kSilentCount) {
+      polls.Spawn(keep_polling(session_id));
+    } else {
+      Grant(session_id, name);
+    }
+  }
   Change({name});
-  EXPECT_EQ(count_slow_clients(/*queue_time=*/200ms), 0);
-  count_slow_clients(0s);
-  EXPECT_EQ(count_slow_clients(0s), 1);
-  const pb::Lease other_name = MakeNameLease(kRootFid, "other");
-  Grant(kWriter, other_name);
-  table.Revoke({&other_name, 1}, {}, {});
-  EXPECT_EQ(count_slow_clients(0s), 0);
+  EXPECT_EQ(count_slow_clients_after(2s), kSilentCount);
+  round_trip_time = 200ms;
+  EXPECT_EQ(count_slow_clients_after(2s), 0);
 }
 
 TEST_F(SessionTableTest, RequestersOwnLeaseDelaysOthersButNotItsReply) {
