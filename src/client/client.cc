@@ -126,6 +126,10 @@ std::optional<InodeInfo> Client::FindCachedEntry(const Caller& caller, Fid paren
   return inode;
 }
 
+bool Client::IsWalkingQuietDirectory(const Caller& caller, Fid fid) {
+  return parts_->reader.IsWalkingQuietDirectory(caller, fid);
+}
+
 Fid Client::FindLeasedName(Fid parent, std::string_view name) {
   const LeaseCache::Name* entry = parts_->sessions.GetCache(parent).FindLeasedName(parent, name);
   return entry != nullptr ? entry->fid : 0;

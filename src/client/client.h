@@ -44,6 +44,10 @@ class Client {
   // The result of Lookup if leases cover it. Sends no request.
   std::optional<InodeInfo> FindCachedEntry(const Caller& caller, Fid parent, std::string_view name);
 
+  // Whether the caller's thread has just listed `fid` with kLazyPrefetch and is expected to look up its files, and
+  // the directory has not changed in the last second.
+  bool IsWalkingQuietDirectory(const Caller& caller, Fid fid);
+
   // Until when leases guarantee that `name` has `fid`. Sends no request and checks no permission.
   TimePoint GetNameExpiry(Fid parent, std::string_view name, Fid fid);
   // The FID of a name whose change causes a revocation unless the leader has changed, or 0. The same applies.

@@ -14,6 +14,7 @@ constexpr uint32_t kMissesBeforeListLease = 2;
 
 constexpr size_t kMaxConcurrentPrefetches = 32;
 constexpr Duration kPrefetchTimeout = 1s;
+constexpr Duration kMinQuietDuration = 1s;
 
 }  // namespace
 
@@ -206,7 +207,8 @@ Task<Result<DirectoryPage>> NamespaceReader::ReadDirectory(const Caller& caller,
   }
   if (listing == Client::Listing::kAttributes) FIRN_CO_RETURN_IF_ERROR(co_await FetchMissingAttributes(page, deadline));
   if (is_lazy) {
-    scans_.RecordListing(caller.thread_id, fid, page);
+    const bool is_quiet = response->directory().ctime() < GetWallTime() - kMinQuietDuration.count();
+    scans_.RecordListing(caller.thread_id, fid, page, is_quiet && request.include_attributes());
     listed_pages_.RecordPage(fid, after_name, page);
     PrefetchRemoteSubdirectories(fid, page);
   }

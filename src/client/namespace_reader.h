@@ -37,6 +37,10 @@ class NamespaceReader {
   // With `is_for_everyone`, the result is in the past unless every user may search `parent`.
   TimePoint GetNameExpiry(Fid parent, std::string_view name, Fid fid, bool is_for_everyone = true);
 
+  bool IsWalkingQuietDirectory(const Caller& caller, Fid fid) {
+    return scans_.IsWalkingQuietDirectory(caller.thread_id, fid);
+  }
+
   void CancelPrefetches() { prefetches_.CancelAll(); }
 
  private:

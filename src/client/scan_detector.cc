@@ -8,6 +8,8 @@ namespace firn {
 namespace {
 
 constexpr uint32_t kMinWalkLookupCount = 2;
+constexpr uint32_t kListingsPerConfirmation = 16;
+constexpr uint32_t kMaxConfirmationCount = 4;
 
 // A page costs the shard about as much as this many lookup requests.
 constexpr uint32_t kMissesPerPage = 12;
@@ -23,18 +25,29 @@ constexpr Duration kAbandonedScanDelay = 1min;
 
 bool ScanDetector::UsesListedAttributes(uint32_t thread_id) {
   const Walk* walk = walks_.Find(thread_id);
-  return walk != nullptr && walk->lookup_count >= kMinWalkLookupCount;
+  return walk != nullptr && walk->remaining_listing_count > 0;
 }
 
-void ScanDetector::RecordListing(uint32_t thread_id, Fid directory, const DirectoryPage& page) {
+void ScanDetector::RecordListing(uint32_t thread_id, Fid directory, const DirectoryPage& page, bool is_quiet) {
   const auto is_file = [](const DirectoryPage::Entry& entry) { return !S_ISDIR(entry.type); };
   if (thread_id == 0 || std::ranges::count_if(page.entries, is_file) < kMinWalkLookupCount) return;
-  walks_.Update(thread_id) = {.directory = directory};
+  Walk& walk = walks_.Update(thread_id);
+  walk.directory = directory;
+  walk.lookup_count = 0;
+  walk.is_quiet = is_quiet;
+  if (walk.remaining_listing_count > 0) --walk.remaining_listing_count;
+}
+
+bool ScanDetector::IsWalkingQuietDirectory(uint32_t thread_id, Fid directory) {
+  const Walk* walk = walks_.Find(thread_id);
+  return walk != nullptr && walk->directory == directory && walk->is_quiet;
 }
 
 void ScanDetector::RecordFileLookup(uint32_t thread_id, Fid directory) {
   Walk* walk = walks_.Find(thread_id);
-  if (walk != nullptr && walk->directory == directory) ++walk->lookup_count;
+  if (walk == nullptr || walk->directory != directory || ++walk->lookup_count != kMinWalkLookupCount) return;
+  walk->confirmation_count = std::min(walk->confirmation_count + 1, kMaxConfirmationCount);
+  walk->remaining_listing_count = kListingsPerConfirmation * walk->confirmation_count;
 }
 
 std::optional<std::string> ScanDetector::RecordFileMiss(uint32_t thread_id, Fid directory) {

@@ -17,9 +17,13 @@ class ScanDetector {
 
   // ---- Tree walks. `du`, `ls -l` and `rm -r` look up the files that they list, and `find` and `ls` do not.
 
-  // Whether the thread has looked up the files of its last listing.
+  // Whether the thread has lately looked up the files that it listed. A cache above the client may hide those lookups,
+  // so the answer lasts for a number of listings, which grows each time that it is confirmed.
   bool UsesListedAttributes(uint32_t thread_id);
-  void RecordListing(uint32_t thread_id, Fid directory, const DirectoryPage& page);
+  // `is_quiet` if the page came with attributes, and the directory has not changed lately.
+  void RecordListing(uint32_t thread_id, Fid directory, const DirectoryPage& page, bool is_quiet);
+  // Whether the thread's last listing of files was of `directory`, and quiet.
+  bool IsWalkingQuietDirectory(uint32_t thread_id, Fid directory);
   // For any lookup of a name that is not a directory.
   void RecordFileLookup(uint32_t thread_id, Fid directory);
 
@@ -35,7 +39,10 @@ class ScanDetector {
  private:
   struct Walk {
     Fid directory = 0;
-    uint32_t lookup_count = 0;
+    uint32_t lookup_count = 0;  // In `directory`.
+    bool is_quiet = false;
+    uint32_t confirmation_count = 0;
+    uint32_t remaining_listing_count = 0;
   };
   struct Scan {
     Fid directory = 0;

@@ -30,14 +30,10 @@ void Initialize(void* data, fuse_conn_info* connection) {
   for (const uint32_t capability : {FUSE_CAP_ASYNC_DIO, FUSE_CAP_AUTO_INVAL_DATA, FUSE_CAP_WRITEBACK_CACHE}) {
     SetCapability(*connection, capability, false);
   }
-  for (const uint32_t capability :
-       {FUSE_CAP_ATOMIC_O_TRUNC, FUSE_CAP_EXPLICIT_INVAL_DATA, FUSE_CAP_PARALLEL_DIROPS, FUSE_CAP_CACHE_SYMLINKS,
-        FUSE_CAP_IOCTL_DIR, FUSE_CAP_HANDLE_KILLPRIV, FUSE_CAP_DONT_MASK}) {
+  for (const uint32_t capability : {FUSE_CAP_ATOMIC_O_TRUNC, FUSE_CAP_EXPLICIT_INVAL_DATA, FUSE_CAP_PARALLEL_DIROPS,
+                                    FUSE_CAP_CACHE_SYMLINKS, FUSE_CAP_IOCTL_DIR, FUSE_CAP_HANDLE_KILLPRIV,
+                                    FUSE_CAP_DONT_MASK, FUSE_CAP_READDIRPLUS, FUSE_CAP_READDIRPLUS_AUTO}) {
     SetCapability(*connection, capability, true);
-  }
-  // The attributes in a listing save a lookup only if the kernel may keep the name.
-  for (const uint32_t capability : {FUSE_CAP_READDIRPLUS, FUSE_CAP_READDIRPLUS_AUTO}) {
-    SetCapability(*connection, capability, GetDispatcher(data).cache_file_names);
   }
 #if FUSE_VERSION >= FUSE_MAKE_VERSION(3, 17)
   SetCapability(*connection, FUSE_CAP_DIRECT_IO_ALLOW_MMAP, true);
@@ -203,11 +199,12 @@ void AddDirectoryOperations(fuse_lowlevel_ops& operations) {
   };
   operations.readdir = [](fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info* info) {
     Dispatch<kDirectories, &Directories::Read>(request, ToNode(node), info->fh, offset, size,
-                                               /*include_attributes=*/false);
+                                               Directories::ReadMode::kNames);
   };
   operations.readdirplus = [](fuse_req_t request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info* info) {
-    Dispatch<kDirectories, &Directories::Read>(request, ToNode(node), info->fh, offset, size,
-                                               /*include_attributes=*/true);
+    using enum Directories::ReadMode;
+    const auto mode = GetDispatcher(fuse_req_userdata(request)).cache_file_names ? kAll : kWalkedFiles;
+    Dispatch<kDirectories, &Directories::Read>(request, ToNode(node), info->fh, offset, size, mode);
   };
   operations.releasedir = [](fuse_req_t request, fuse_ino_t node, fuse_file_info* info) {
     Dispatch<kDirectories, &Directories::Release>(request, ToNode(node), info->fh);

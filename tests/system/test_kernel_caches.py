@@ -84,6 +84,52 @@ def test_denied_lookup_keeps_the_mounts_below_the_directory(directory, tmp_path)
         assert (directory / "private/job/bound/marker").exists()
 
 
+def list_as_walk(root, name):
+    """Lists `name` right after stating the files of another directory, so that the kernel gets the listed files."""
+    for entry in os.listdir(root / "walked"):
+        (root / "walked" / entry).stat()
+    assert len(os.listdir(root / name)) == 3
+
+
+def check_changes_after_walk(walker_root, changer_root):
+    # A thread that has removed a name gets no files with its listings, so each change runs on a thread of its own.
+    list_as_walk(walker_root, "unlink")
+    start_call(os.unlink, changer_root / "unlink/0").result()
+    assert not (walker_root / "unlink/0").exists()
+
+    list_as_walk(walker_root, "rename")
+    start_call(os.rename, changer_root / "rename/0", changer_root / "rename/1").result()
+    assert not (walker_root / "rename/0").exists()
+    assert (walker_root / "rename/1").read_text() == "0"
+    start_call(os.unlink, changer_root / "rename/1").result()
+    assert not (walker_root / "rename/1").exists()
+
+    list_as_walk(walker_root, "write")
+    (changer_root / "write/0").write_text("longer")
+    assert (walker_root / "write/0").stat().st_size == 6
+
+    for name, content in (("grow", b"longer"), ("shrink", b"")):
+        list_as_walk(walker_root, name)
+        (changer_root / name / "0").write_bytes(content)
+        descriptor = os.open(walker_root / name / "0", os.O_RDONLY)  # No stat precedes the read.
+        assert os.read(descriptor, 1) + os.read(descriptor, 100) == content
+        os.close(descriptor)
+
+    list_as_walk(walker_root, "chmod")
+    (changer_root / "chmod").chmod(0o700)
+    assert OTHER_USER.call(get_errno, os.stat, walker_root / "chmod/0") == errno.EACCES
+
+
+@pytest.mark.parametrize("changer_index", [0, 1])
+def test_files_that_a_walk_has_listed_show_later_changes(directories, changer_index):
+    for name in ("walked", "unlink", "rename", "write", "grow", "shrink", "chmod"):
+        (directories[0] / name).mkdir()
+        for index in range(3):
+            (directories[0] / name / str(index)).write_text(str(index))
+    time.sleep(1.2)  # Only a directory that has not changed for a second is cached.
+    start_call(check_changes_after_walk, directories[0], directories[changer_index]).result()
+
+
 def test_open_descriptor_sees_new_attributes(directories):
     first, second = directories
     (first / "file").touch()

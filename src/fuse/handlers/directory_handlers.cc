@@ -1,5 +1,7 @@
 #include "fuse/handlers/directory_handlers.h"
 
+#include <sys/stat.h>
+
 #include "common/permissions.h"
 
 namespace firn {
@@ -11,6 +13,20 @@ Task<bool> IsNameInUse(Client& client, const NodeTable& nodes, const Caller& cal
   if (location == nullptr || (location->first != kRootFid && !nodes.Contains(location->first))) co_return false;
   const EntryKey key = *location;
   co_return (co_await client.LookupForTraversal(caller, nodes.GetFid(key.first), key.second)).ok();
+}
+
+struct stat MakeEntryStatus(const DirectoryPage::Entry& entry) {
+  struct stat status = {};
+  status.st_ino = entry.fid;
+  status.st_mode = entry.type;
+  return status;
+}
+
+// As AddPlusEntry, for READDIR.
+size_t AddEntry(Request& request, const DirectoryPage::Entry& entry, uint64_t next_offset, std::span<char> buffer) {
+  const struct stat status = MakeEntryStatus(entry);
+  return fuse_add_direntry(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &status,
+                           static_cast<off_t>(next_offset));
 }
 
 }  // namespace
@@ -32,49 +48,49 @@ Task<> DirectoryHandlers::Open(fuse_req_t handle, Node node, fuse_file_info info
 }
 
 Task<> DirectoryHandlers::Read(fuse_req_t handle, Node node, uint64_t directory, uint64_t offset, size_t max_size,
-                               bool include_attributes) {
+                               ReadMode mode) {
   const std::shared_ptr<DirectoryStream> stream = streams_.at(directory);
   Request request(handle, "readdir", stream->GetFid());
   request.HoldLocks({stream->GetFid()}, LockMode::kShared);
-  const auto listing = include_attributes ? Client::Listing::kPrefetch : Client::Listing::kLazyPrefetch;
+  const auto listing = mode == ReadMode::kAll ? Client::Listing::kPrefetch : Client::Listing::kLazyPrefetch;
   const auto entries = co_await stream->Read(offset, listing, request.GetCaller());
   // The kernel too answers ENOENT for a removed directory, and libc takes that for its end.
   if (!entries.ok()) co_return request.Reply(entries.code() == pb::STALE ? pb::NOT_FOUND : entries.status());
 
+  const bool is_walk = mode == ReadMode::kWalkedFiles && !request.GetCall().has_removed_name &&
+                       client_.IsWalkingQuietDirectory(request.GetCaller(), stream->GetFid());
   std::vector<char> buffer(max_size);
   size_t size = 0;
   for (const DirectoryStream::Entry& entry : *entries) {
-    const size_t entry_size =
-        AddEntry(request, node, entry, entry.offset + 1, std::span(buffer).subspan(size), include_attributes);
-    if (entry_size == 0) break;
+    const std::span<char> space = std::span(buffer).subspan(size);
+    const uint64_t next_offset = entry.offset + 1;
+    const bool include_attributes = mode == ReadMode::kAll || (is_walk && S_ISREG(entry.type));
+    const size_t entry_size = mode == ReadMode::kNames
+                                  ? AddEntry(request, entry, next_offset, space)
+                                  : AddPlusEntry(request, node, entry, next_offset, space, include_attributes);
+    if (entry_size > space.size()) break;
     size += entry_size;
   }
   fuse_reply_buf(request.TakeHandle(), buffer.data(), size);
 }
 
-size_t DirectoryHandlers::AddEntry(Request& request, Node parent, const DirectoryPage::Entry& entry,
-                                   uint64_t next_offset, std::span<char> buffer, bool include_attributes) {
+size_t DirectoryHandlers::AddPlusEntry(Request& request, Node parent, const DirectoryPage::Entry& entry,
+                                       uint64_t next_offset, std::span<char> buffer, bool include_attributes) {
+  // The kernel must get every node that MakeEntry counts.
+  const size_t size = fuse_add_direntry_plus(request.GetHandle(), nullptr, 0, entry.name.c_str(), nullptr, 0);
+  if (size > buffer.size()) return size;
   fuse_entry_param parameters = {};  // With node id 0, the kernel takes only the name, inode number and type.
-  parameters.attr.st_ino = entry.fid;
-  parameters.attr.st_mode = entry.type;
-  const auto offset = static_cast<off_t>(next_offset);
-  size_t size = 0;
+  parameters.attr = MakeEntryStatus(entry);
   if (include_attributes) {
-    // The kernel must get every node that MakeEntry counts.
-    if (fuse_add_direntry_plus(request.GetHandle(), nullptr, 0, entry.name.c_str(), nullptr, 0) > buffer.size())
-      return 0;
     // The page may be old, so the attributes come from the lease cache.
     const auto inode = client_.FindCachedEntry(request.GetCaller(), nodes_.GetFid(parent), entry.name);
-    if (inode && inode->attributes.fid() == entry.fid && !replier_.NeedsPreparation(*inode)) {
-      parameters = replier_.MakeEntry(request, {parent, entry.name}, *inode);
+    if (inode && inode->attributes.fid() == entry.fid && inode->name_expiry > GetNow() &&
+        !replier_.NeedsPreparation(*inode)) {
+      parameters = replier_.MakeEntry(request, {parent, entry.name}, *inode, /*is_listed=*/true);
     }
-    size = fuse_add_direntry_plus(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters,
-                                  offset);
-  } else {
-    size = fuse_add_direntry(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters.attr,
-                             offset);
   }
-  return size <= buffer.size() ? size : 0;
+  return fuse_add_direntry_plus(request.GetHandle(), buffer.data(), buffer.size(), entry.name.c_str(), &parameters,
+                                static_cast<off_t>(next_offset));
 }
 
 Task<> DirectoryHandlers::Release(fuse_req_t handle, Node node, uint64_t directory) {

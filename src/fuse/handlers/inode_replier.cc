@@ -44,7 +44,8 @@ Task<Status> InodeReplier::PrepareReply(InodeInfo& inode, ReplyKind kind, pid_t 
   return page_cache_.PrepareReply(inode.attributes, kind, thread);
 }
 
-fuse_entry_param InodeReplier::MakeEntry(const Request& request, const EntryKey& key, const InodeInfo& inode) {
+fuse_entry_param InodeReplier::MakeEntry(const Request& request, const EntryKey& key, const InodeInfo& inode,
+                                         bool is_listed) {
   const Fid fid = inode.attributes.fid();
   const Node node = S_ISDIR(inode.attributes.mode()) ? follower_.AddDirectory(request, key, fid) : fid;
   fuse_entry_param entry = {};
@@ -56,7 +57,7 @@ fuse_entry_param InodeReplier::MakeEntry(const Request& request, const EntryKey&
   // A cached alias would hide the name from DirectoryFollower.
   const bool is_temporary = S_ISDIR(inode.attributes.mode()) && follower_.HasOtherUsedNode(node);
   if (!is_temporary && !IsOpenedByKernel(inode.attributes.mode())) {
-    entry.entry_timeout = kernel_cache_.GrantEntry(request.GetCall(), key, inode);
+    entry.entry_timeout = kernel_cache_.GrantEntry(request.GetCall(), key, inode, is_listed);
   }
   nodes_.RecordStatus(node, entry.attr);
   return entry;

@@ -27,7 +27,8 @@ class InodeReplier {
   }
 
   // The reply must be sent without suspending.
-  fuse_entry_param MakeEntry(const Request& request, const EntryKey& key, const InodeInfo& inode);
+  fuse_entry_param MakeEntry(const Request& request, const EntryKey& key, const InodeInfo& inode,
+                             bool is_listed = false);
 
   Task<> ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode);
   // Shows `attributes` under a node of their own; see LookupGuard.

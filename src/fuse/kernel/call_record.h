@@ -91,6 +91,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   GroupCache::ThreadEntry groups;
   // The last inspected lookup held an exclusive kernel lock, and no mutation has been admitted since.
   bool may_hold_exclusive_lock = false;
+  // The thread has sent an unlink, rmdir or rename, which costs a retry if the kernel has cached the name.
+  bool has_removed_name = false;
   // DirectoryFollower has failed the last open or chdir with ESTALE.
   bool is_redirected = false;
   // The last request was a lookup of this name, and has failed with ESTALE.

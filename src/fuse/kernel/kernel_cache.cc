@@ -8,6 +8,8 @@ namespace firn {
 namespace {
 
 constexpr Duration kMaxKernelTimeout = 1s;
+// Enough for a walk to reach the files that it has listed. A removal on another mount may have to wait this long.
+constexpr Duration kListedFileTimeout = 50ms;
 constexpr Duration kRetryInterval = 1ms;
 constexpr Duration kBlockedInvalidationTime = 2 * kLeaseMargin;
 
@@ -54,9 +56,10 @@ double KernelCache::GrantAttributes(const InodeInfo& inode) {
   return ExtendGrant(attributes_[inode.attributes.fid()], inode.attributes_expiry);
 }
 
-double KernelCache::GrantEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode) {
+double KernelCache::GrantEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode, bool is_listed) {
   const bool is_directory = S_ISDIR(inode.attributes.mode());
-  if (!cache_file_names_ && !is_directory) return 0;
+  const bool is_brief = !cache_file_names_ && !is_directory;
+  if (is_brief && !is_listed) return 0;
   const Fid parent = nodes_.GetFid(key.first);
   if (const std::optional<TimePoint> end_time = FindContentionEnd(parent)) {
     if (is_directory) RecordContention(inode.attributes.fid(), *end_time);
@@ -72,7 +75,7 @@ double KernelCache::GrantEntry(const CallRecord& call, const EntryKey& key, cons
   entry.earlier_settle_time = entry.GetConfirmedSettleTime();
   entry.call = call.shared_from_this();
   entry.request_count = call.GetRequestCount();
-  return ExtendGrant(entry, inode.name_expiry);
+  return ExtendGrant(entry, std::min(inode.name_expiry, is_brief ? GetNow() + kListedFileTimeout : kNoDeadline));
 }
 
 bool KernelCache::IsCached(const EntryKey& key) const {

@@ -65,7 +65,8 @@ class KernelCache final : public CacheObserver {
 
   // Each returns the timeout in seconds for a reply, which must be sent without suspending.
   double GrantAttributes(const InodeInfo& inode);
-  double GrantEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode);
+  // The name of a file gets a brief timeout if `is_listed`, and otherwise none, unless `cache_file_names` is set.
+  double GrantEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode, bool is_listed);
 
   // Whether the kernel may use the dentry without a lookup.
   bool IsCached(const EntryKey& key) const;

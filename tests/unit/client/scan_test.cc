@@ -52,14 +52,28 @@ TEST_F(ScanTest, DirectoryThatAnotherClientChangesIsNotPrefetched) {
 }
 
 TEST_F(ScanTest, ListingHasAttributesWhileTheThreadLooksUpWhatItLists) {
-  const std::array directories = {CreateFiles("first", 10), CreateFiles("second", 10), CreateFiles("third", 10),
-                                  CreateFiles("fourth", 10)};
+  std::vector<Fid> directories(20);
+  for (size_t index = 0; index < directories.size(); ++index)
+    directories[index] = CreateFiles(std::to_string(index), 5);
   EXPECT_FALSE(ListsAttributes(directories[0]));
-  EXPECT_EQ(CountLookupRequests(thread_, directories[0], 10), 2);
-  EXPECT_TRUE(ListsAttributes(directories[1]));
-  EXPECT_EQ(CountLookupRequests(thread_, directories[1], 10), 0);
-  EXPECT_TRUE(ListsAttributes(directories[2]));
-  EXPECT_FALSE(ListsAttributes(directories[3]));
+  EXPECT_EQ(CountLookupRequests(thread_, directories[0], 5), 2);
+  for (size_t index = 1; index < directories.size(); ++index) {
+    EXPECT_EQ(ListsAttributes(directories[index]), index <= 16) << "index " << index;
+  }
+}
+
+TEST_F(ScanTest, DirectoryIsQuietOnlyASecondAfterItsLastChange) {
+  const Fid first_directory = CreateFiles("first", 5);
+  const Fid directory = CreateFiles("second", 5);
+  const auto is_quiet = [&] {
+    EXPECT_TRUE(ListsAttributes(directory));
+    return first_.process->Invoke([&] { return first_->IsWalkingQuietDirectory(thread_, directory); });
+  };
+  EXPECT_FALSE(ListsAttributes(first_directory));
+  CountLookupRequests(thread_, first_directory, 5);
+  EXPECT_FALSE(is_quiet());
+  world_.RunFor(1500ms);
+  EXPECT_TRUE(is_quiet());
 }
 
 TEST_F(ScanTest, FirstRequestOpensAllSessionsAndIdleOnesEnd) {
