@@ -42,6 +42,15 @@ in a second: with 2, lookups fell only from 0.96 to 0.93, and polls rose from 0.
 This replaces the mechanism of `own-directories.md`, which is the case without announcements. It now also covers directories
 that the client did not create, such as those that an interpreter or a compiler searches.
 
+On the loaded machine, with 20,000 operations a second offered, three alternating runs decided nothing about speed:
+
+| Shared directories | Achieved, operations a second | The mounts' CPU time for each, us |
+| --- | --- | --- |
+| Not subscribed | 7,200; 11,600; 16,300 | 170; 141; 138 |
+| Subscribed | 7,900; 11,100; 12,800 | 161; 162; 156 |
+
+That machine was short of CPU time, which subscriptions do not save. They can gain only where the kernel's locks are the limit.
+
 **A mistake, found by reading.** An unacknowledged announcement was first dropped when the subscription would have expired, as
 a revocation is. But a subscription can be renewed without new hashes while the announcement is lost. It is now kept for a
 session lease longer.

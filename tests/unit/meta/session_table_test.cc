@@ -55,6 +55,12 @@ class SessionTableTest : public testing::Test {
     return *world.Run(table.Poll(request));
   }
 
+  Task<> KeepPolling(uint64_t session_id) {
+    pb::PollRequest request;
+    *request.mutable_session() = MakeHeader(session_id);
+    while ((co_await table.Poll(request)).ok()) co_await Sleep(round_trip_time);
+  }
+
   void Acknowledge(uint64_t session_id, uint64_t sequence) {
     pb::SessionHeader header = MakeHeader(session_id);
     header.add_acknowledged_sequences(sequence);
@@ -68,6 +74,7 @@ class SessionTableTest : public testing::Test {
     return status.leases_granted();
   }
 
+  Duration round_trip_time = 1ms;
   sim::World world;
   sim::MemoryStore store;
   ShardState state{kFirstShard, store};
@@ -186,12 +193,6 @@ TEST_F(SessionTableTest, ChangeDoesNotOvertakeADelayedReplyThatReadItsKey) {
 TEST_F(SessionTableTest, ClientsAreSlowOnlyWhileMostOthersPollInTime) {
   constexpr uint64_t kSessionCount = 3000;
   constexpr uint64_t kSilentCount = 200;
-  Duration round_trip_time = 1ms;
-  const auto keep_polling = [&](uint64_t session_id) -> Task<> {
-    pb::PollRequest request;
-    *request.mutable_session() = MakeHeader(session_id);
-    while ((co_await table.Poll(request)).ok()) co_await Sleep(round_trip_time);
-  };
   const auto count_slow_clients_after = [&](Duration duration) {
     for (; duration > 0s; duration -= SessionTable::kExpiryInterval) {
       world.RunFor(SessionTable::kExpiryInterval);
@@ -207,7 +208,7 @@ TEST_F(SessionTableTest, ClientsAreSlowOnlyWhileMostOthersPollInTime) {
     table.AddSession(session_id, {});
     table.Touch(MakeHeader(session_id));
     if (session_id <= kSessionCount - kSilentCount) {
-      polls.Spawn(keep_polling(session_id));
+      polls.Spawn(KeepPolling(session_id));
     } else {
       Grant(session_id, name);
     }
