@@ -53,7 +53,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} copies that no node can rebuild; run firn fsck"
-          runbook: runbook.md#a-dead-node
+          runbook: runbook.md#lost-data
       - alert: FirnFastTierNearlyFull
         expr: sum(max by (shard) (firn_shard_resident_bytes)) / max(firn_shard_fast_tier_capacity > 0) > 0.95
         for: 10m

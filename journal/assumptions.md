@@ -100,7 +100,7 @@ therefore rest on the source alone.
 ### libfuse 3.14
 
 Built without conda, on Linux 7.3; no kernel older than 6.6 was available. Of 295 system tests, 283 passed, and 12 failed
-with the documented `ENODEV` of `MAP_SHARED`. These now skip there. By hand, git, lld, executables, private mappings and
+with the documented `ENODEV` of `MAP_SHARED`. These now skip there. From a shell, git, lld, executables, private mappings and
 SQLite with a rollback journal work. SQLite in WAL mode fails with "disk I/O error". With `--allow-shared-mmap` it works,
 as do all shared mappings of resident files. The build's message named only released files, and was corrected.
 

@@ -69,7 +69,7 @@ A pause for the whole mount was rejected on paper: each mount would resume cachi
 
 ## Working directories follow a move
 
-2027-01-08. Aliases left a moved working directory wrong for good: `../x` named a file of the old parent, and two processes
+2027-01-08. Aliases left a moved working directory permanently wrong: `../x` named a file of the old parent, and two processes
 could both `flock` one directory. MooseFS keeps the old `getcwd` too (still after 8 s), but that is no excuse.
 
 It cannot be made linearizable. `getcwd` and `..` make no request, so the dentry would have to move before the mount

@@ -58,7 +58,7 @@ It stopped accepting, and 1,662 calls timed out. With 5 event loops the same run
 connection that they have not used for a minute or two.
 
 **The generator's own herd.** 1,500 clients that start at once on one event loop time out in their TLS handshakes and
-retry for good. They now start 10 ms apart.
+retry without end. They now start 10 ms apart.
 
 **Memory grew by 16 to 21% over the second million** of created and unlinked files, with only 50,000 alive. The suspect was
 the block cache, which keeps the blocks of deleted files until it reaches its limit. Its capacity now follows the size of

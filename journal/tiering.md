@@ -42,7 +42,7 @@ after a release, when segments are compacted, so the latter would shrink while t
 because the lock order forbids a metadata server to wait for a data node.
 
 The first version admitted every restore while the capacity was unknown. Reading it again showed that each failover of
-shard 1 would then have admitted a whole backlog for good. A shard now admits 4 GiB until it knows.
+shard 1 would then have admitted a whole backlog irrevocably. A shard now admits 4 GiB until it knows.
 
 ## Slowing writers
 

@@ -1,6 +1,7 @@
-# Where the system stands
+# The weakest points of version 0.1.0
 
-2027-01-08. The figures are in `docs/main-job.md`, `docs/performance.md` and `docs/scale.md`, which mark every missed target.
+2027-01-08. `page-cache.md`, `caller-inspection.md`, `transport.md`, `slow-nodes.md` and `metadata-history.md` record what
+was done about them afterwards.
 
 ## The last fault runs
 
@@ -26,8 +27,8 @@ cover mappings and bring the cache back.
 
 ## The three weakest points
 
-1. **The mount guesses what the kernel is doing,** from `/proc`, repeated calls and `ptrace`. Nearly every wrong answer found in
-   this round was there: durability of `O_SYNC`, a truncation after a failed asynchronous write, io_uring's position, moved
+1. **The mount guesses what the kernel is doing,** from `/proc`, repeated calls and `ptrace`. Nearly every wrong answer found
+   so far was there: durability of `O_SYNC`, a truncation after a failed asynchronous write, io_uring's position, moved
    directories, zeros in a cached page. The simulator cannot reach this code, and it has run on two kernels. Each new
    kind of test has found something, so more remains.
 2. **A failover under thousands of clients has no margin.** Leaders are not placed by load, and a node that has run out
