@@ -9,23 +9,18 @@
 
 #include "common/coding.h"
 #include "common/limits.h"
-#include "io/overlay.h"
 #include "runtime/worker_pool.h"
+#include "runtime/write_buffer.h"
 
 namespace firn {
 namespace {
 
-using Value = std::optional<std::string>;
+using Value = WriteBuffer::Value;
 
-constexpr uint64_t kEntryOverheadBytes = 96;
 constexpr uint64_t kWriteBackBytes = 512 * kKiB;
 
 // With this much buffered, the loop waits for the previous write-back.
 constexpr uint64_t kMaxBufferBytes = 16 * kMiB;
-
-uint64_t GetEntryBytes(std::string_view key, const Value& value) {
-  return kEntryOverheadBytes + key.size() + (value ? value->size() : 0);
-}
 
 // Freeing thousands of strings would stall the loop.
 template <typename Object>
@@ -51,16 +46,21 @@ class RecentKeys {
       newer_bytes_ = 0;
     }
     const auto [entry, is_new] = newer_.try_emplace(ToOverlayKey(key));
-    newer_bytes_ += GetEntryBytes(key, value) - (is_new ? 0 : GetEntryBytes(key, entry->second));
+    newer_bytes_ +=
+        WriteBuffer::GetEntryBytes(key, value) - (is_new ? 0 : WriteBuffer::GetEntryBytes(key, entry->second));
     return entry->second = std::move(value);
   }
 
   // For a key that may never be read: it takes no space unless it is cached already.
   void Update(std::string_view key, const Value& value) {
-    if (newer_.contains(ToOverlayKey(key))) {
+    const auto entry = newer_.find(ToOverlayKey(key));
+    if (entry == newer_.end()) {
+      older_.erase(ToOverlayKey(key));
+    } else if (newer_bytes_ >= generation_capacity_bytes_) {
       Insert(key, value);
     } else {
-      older_.erase(ToOverlayKey(key));
+      newer_bytes_ += WriteBuffer::GetEntryBytes(key, value) - WriteBuffer::GetEntryBytes(key, entry->second);
+      entry->second = value;
     }
   }
 
@@ -114,46 +114,18 @@ struct WriteBack {
   // Any thread may call. Returns once the changes are in `base`, whichever thread has written them.
   void Complete() {
     std::call_once(once, [this] {
-      WriteBatch batch;
-      batch.operations.reserve(changes.size());
-      for (const auto& [key, value] : changes) value ? batch.Put(key, *value) : batch.Delete(key);
-      base->Write(batch);
+      base->Write(changes.MakeBatch());
       is_complete = true;
     });
   }
 
   KeyValueStore* base;
-  const Overlay changes;
+  const WriteBuffer changes;
   std::once_flag once;
   std::atomic<bool> is_complete = false;
 };
 
-// The newest changes, over the ones being written back, over the base.
-class LayeredReader : public KeyValueReader {
- public:
-  LayeredReader(const Overlay& buffer, const WriteBack* write_back, const KeyValueReader& base)
-      : buffer_(buffer), written_(write_back != nullptr ? write_back->changes : no_changes_), base_(base) {}
-
-  Value Get(std::string_view key) const override {
-    for (const Overlay* overlay : {&buffer_, &written_}) {
-      if (const auto change = overlay->find(ToOverlayKey(key)); change != overlay->end()) return change->second;
-    }
-    return base_.Get(key);
-  }
-
-  void Scan(std::string_view begin, std::string_view end, Visitor visitor) const override {
-    ScanWithOverlay(buffer_, begin, end, visitor, [&](Visitor below_buffer) {
-      ScanWithOverlay(written_, begin, end, below_buffer, [&](Visitor below) { base_.Scan(begin, end, below); });
-    });
-  }
-
- private:
-  const Overlay no_changes_;
-  const Overlay& buffer_;
-  const Overlay& written_;
-  const KeyValueReader& base_;
-};
-
+// The newest changes are in buffer_, over those in write_back_, over base_.
 class CachingStore final : public KeyValueStore {
  public:
   CachingStore(std::unique_ptr<KeyValueStore> base, uint64_t cache_bytes)
@@ -163,12 +135,16 @@ class CachingStore final : public KeyValueStore {
   Value Get(std::string_view key) const override {
     if (const Value* cached = recent_.Find(key)) return *cached;
     if (const std::optional<uint64_t> number = miss_runs_.RecordMiss(key)) return ReadAhead(key.front(), *number);
-    return recent_.Insert(key, GetReader().Get(key));
+    const Value* change = FindChange(key);
+    return recent_.Insert(key, change != nullptr ? *change : base_->Get(key));
   }
 
   void Scan(std::string_view begin, std::string_view end, Visitor visitor) const override {
     // The visitor may read, so the layers stay as they are until the next write.
-    GetReader().Scan(begin, end, visitor);
+    buffer_.Scan(begin, end, visitor, [&](Visitor below_buffer) {
+      const auto scan_base = [&](Visitor below) { base_->Scan(begin, end, below); };
+      write_back_ ? write_back_->changes.Scan(begin, end, below_buffer, scan_base) : scan_base(below_buffer);
+    });
   }
 
   void Write(const WriteBatch& batch) override {
@@ -177,19 +153,10 @@ class CachingStore final : public KeyValueStore {
       recent_.Clear();
       return base_->Write(batch);
     }
-    for (const auto& [kind, key, value] : batch.operations) {
-      const auto [change, is_new] = buffer_.try_emplace(key);
-      if (!is_new) buffer_bytes_ -= GetEntryBytes(key, change->second);
-      if (kind == WriteBatch::Kind::kPut) {
-        change->second = value;
-      } else {
-        change->second.reset();
-      }
-      buffer_bytes_ += GetEntryBytes(key, change->second);
-      recent_.Update(key, change->second);
-    }
-    if (write_back_ && (write_back_->is_complete || buffer_bytes_ >= kMaxBufferBytes)) FinishWriteBack();
-    if (!write_back_ && buffer_bytes_ >= kWriteBackBytes) StartWriteBack();
+    for (const WriteBatch::Operation& operation : batch.operations)
+      recent_.Update(operation.key, buffer_.Apply(operation));
+    if (write_back_ && (write_back_->is_complete || buffer_.byte_count() >= kMaxBufferBytes)) FinishWriteBack();
+    if (!write_back_ && buffer_.byte_count() >= kWriteBackBytes) StartWriteBack();
   }
 
   Task<Status> Sync() override {
@@ -206,27 +173,33 @@ class CachingStore final : public KeyValueStore {
   }
 
  private:
-  LayeredReader GetReader() const { return {buffer_, write_back_.get(), *base_}; }
+  const Value* FindChange(std::string_view key) const {
+    const Value* change = buffer_.Find(key);
+    return change == nullptr && write_back_ ? write_back_->changes.Find(key) : change;
+  }
 
   // Caches the keys from `first_number` on, present or absent, and returns the value of the first.
   Value ReadAhead(char table, uint64_t first_number) const {
     std::array<Value, MissRuns::kReadAheadCount> values;
-    Scan(MissRuns::MakeKey(table, first_number), MissRuns::MakeKey(table, first_number + values.size()),
-         [&](std::string_view key, std::string_view value) {
-           key.remove_prefix(1);
-           if (key.size() == sizeof(uint64_t)) values.at(ConsumeBigEndian<uint64_t>(key) - first_number).emplace(value);
-           return true;
-         });
-    for (size_t index = 1; index < values.size(); ++index) {
-      recent_.Insert(MissRuns::MakeKey(table, first_number + index), std::move(values[index]));
-    }
-    return recent_.Insert(MissRuns::MakeKey(table, first_number), std::move(values[0]));
+    base_->Scan(MissRuns::MakeKey(table, first_number), MissRuns::MakeKey(table, first_number + values.size()),
+                [&](std::string_view key, std::string_view value) {
+                  key.remove_prefix(1);
+                  if (key.size() == sizeof(uint64_t))
+                    values.at(ConsumeBigEndian<uint64_t>(key) - first_number).emplace(value);
+                  return true;
+                });
+    const auto insert = [&](size_t index) -> const Value& {
+      const std::string key = MissRuns::MakeKey(table, first_number + index);
+      if (const Value* change = FindChange(key)) values[index] = *change;
+      return recent_.Insert(key, std::move(values[index]));
+    };
+    for (size_t index = 1; index < values.size(); ++index) insert(index);
+    return insert(0);
   }
 
   void StartWriteBack() {
     FinishWriteBack();
-    write_back_.reset(new WriteBack{base_.get(), std::exchange(buffer_, {})});
-    buffer_bytes_ = 0;
+    write_back_.reset(new WriteBack{base_.get(), std::exchange(buffer_, WriteBuffer(buffer_.key_count()))});
     GetSharedWorkerPool().Submit([write_back = write_back_] { write_back->Complete(); });
   }
 
@@ -250,8 +223,7 @@ class CachingStore final : public KeyValueStore {
   }
 
   const std::unique_ptr<KeyValueStore> base_;
-  Overlay buffer_;
-  uint64_t buffer_bytes_ = 0;
+  WriteBuffer buffer_;
   std::shared_ptr<WriteBack> write_back_;
   mutable RecentKeys recent_;
   mutable MissRuns miss_runs_;

@@ -1,0 +1,5 @@
+add_executable(apply_bench apply_bench.cc)
+target_link_libraries(apply_bench firn_meta firn_test_support)
+if(NOT FIRN_SANITIZER)
+  target_link_libraries(apply_bench PkgConfig::jemalloc)
+endif()
