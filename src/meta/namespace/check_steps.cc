@@ -19,7 +19,7 @@ class StepChecker {
       : state_(state), caller_(caller), facts_(facts) {}
 
   void CheckRemoveEntry(const pb::Step::RemoveEntry& step) {
-    const std::optional<pb::Attributes> parent = FindSearchableDirectory(step.parent());
+    const std::shared_ptr<const pb::Inode> parent = FindSearchableDirectory(step.parent());
     if (!parent) return;
     const std::optional<pb::DirectoryEntry> entry = state_.GetEntry(step.parent(), step.entry().name());
     if (!entry) {
@@ -27,23 +27,23 @@ class StepChecker {
     } else if (!IsSameInode(*entry, step.entry())) {
       RecordError(facts_, pb::ENTRY_CHANGED, ErrorPrecedence::kSourceName);
     } else if (!step.is_check_only()) {
-      CheckWriteAccess(*parent, entry->fid());
+      CheckWriteAccess(parent->attributes(), entry->fid());
     }
   }
 
   void CheckAddEntry(const pb::Step::AddEntry& step) {
-    const std::optional<pb::Attributes> parent = FindSearchableDirectory(step.parent());
+    const std::shared_ptr<const pb::Inode> parent = FindSearchableDirectory(step.parent());
     if (!parent) return;
     const pb::DirectoryEntry entry = state_.GetEntry(step.parent(), step.entry().name()).value_or(pb::DirectoryEntry());
     if (IsSameInode(entry, step.replaced())) {
-      CheckWriteAccess(*parent, entry.fid());
+      CheckWriteAccess(parent->attributes(), entry.fid());
     } else {
       RecordError(facts_, step.is_exclusive() ? pb::ALREADY_EXISTS : pb::ENTRY_CHANGED, ErrorPrecedence::kTargetName);
     }
   }
 
   void CheckChangeLinks(const pb::Step::ChangeLinks& step) {
-    const std::optional<pb::Inode> inode = state_.GetInode(step.fid());
+    const std::shared_ptr<const pb::Inode> inode = state_.GetSharedInode(step.fid());
     if (!inode || inode->attributes().link_count() == 0) {
       // For a removal or a rename, the check of the name fails too and takes precedence.
       RecordError(facts_, pb::NOT_FOUND, ErrorPrecedence::kInode);
@@ -64,8 +64,8 @@ class StepChecker {
   }
 
  private:
-  std::optional<pb::Attributes> FindSearchableDirectory(Fid fid) {
-    std::optional<pb::Inode> inode = state_.GetInode(fid);
+  std::shared_ptr<const pb::Inode> FindSearchableDirectory(Fid fid) {
+    std::shared_ptr<const pb::Inode> inode = state_.GetSharedInode(fid);
     if (!inode) {
       RecordError(facts_, pb::NOT_FOUND, ErrorPrecedence::kPath);
     } else if (!S_ISDIR(inode->attributes().mode())) {
@@ -73,9 +73,9 @@ class StepChecker {
     } else if (!HasAccess(caller_, inode->attributes(), kExecuteAccess)) {
       RecordError(facts_, pb::ACCESS_DENIED, ErrorPrecedence::kPath);
     } else {
-      return std::move(*inode->mutable_attributes());
+      return inode;
     }
-    return std::nullopt;
+    return nullptr;
   }
 
   // `removed_fid` is the inode that loses its name in `parent`, or 0.

@@ -59,7 +59,8 @@ Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, 
   pb::Inode inode = MakeInode(create.mode(), create.parent(), now);
   pb::Attributes& attributes = *inode.mutable_attributes();
   // A missing parent is reported when the AddEntry step is checked.
-  const pb::Inode parent = state.GetInode(create.parent()).value_or(pb::Inode());
+  const std::shared_ptr<const pb::Inode> stored_parent = state.GetSharedInode(create.parent());
+  const pb::Inode& parent = stored_parent ? *stored_parent : pb::Inode::default_instance();
   SetOwner(caller, parent.attributes(), attributes);
   InheritAcl(parent.attributes(), create.umask(), attributes);
   inode.set_hsm_flags(parent.hsm_flags());

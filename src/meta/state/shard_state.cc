@@ -53,6 +53,7 @@ uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
 ShardState::ShardState(ShardId shard, KeyValueStore& store) : shard_(shard), store_(store) { Reload(); }
 
 void ShardState::Reload() {
+  decoded_inodes_.fill({});
   pb::ShardHeader initial_header;
   initial_header.set_format_version(kShardFormatVersion);
   header_ = GetRecord<pb::ShardHeader>(MakeKey(Table::kHeader)).value_or(initial_header);
@@ -105,11 +106,34 @@ void ShardState::ScanPrefix(const std::string& prefix, KeyValueReader::Visitor v
   Scan(prefix, GetPrefixEnd(prefix), visitor);
 }
 
-void ShardState::Put(std::string key, std::string value) { writes_.insert_or_assign(std::move(key), std::move(value)); }
+void ShardState::Put(std::string key, std::string value) { Write(std::move(key), std::move(value)); }
 
-void ShardState::Delete(std::string key) { writes_.insert_or_assign(std::move(key), std::nullopt); }
+void ShardState::Delete(std::string key) { Write(std::move(key), std::nullopt); }
+
+void ShardState::Write(std::string key, std::optional<std::string> value) {
+  if (key.starts_with(static_cast<char>(Table::kInode))) {
+    const Fid fid = GetKeyInteger(key, 0);
+    if (DecodedInode& slot = GetDecodedInodeSlot(fid); slot.fid == fid) slot = {};
+  }
+  writes_.insert_or_assign(std::move(key), std::move(value));
+}
 
 std::optional<pb::Inode> ShardState::GetInode(Fid fid) const {
+  const DecodedInode& slot = GetDecodedInodeSlot(fid);
+  return slot.fid == fid && slot.inode ? std::optional(*slot.inode) : LoadInode(fid);
+}
+
+std::shared_ptr<const pb::Inode> ShardState::GetSharedInode(Fid fid) const {
+  DecodedInode& slot = GetDecodedInodeSlot(fid);
+  if (slot.fid != fid) {
+    std::optional<pb::Inode> inode = LoadInode(fid);
+    if (!inode) return nullptr;
+    slot = {fid, std::make_shared<pb::Inode>(std::move(*inode))};
+  }
+  return slot.inode;
+}
+
+std::optional<pb::Inode> ShardState::LoadInode(Fid fid) const {
   const std::optional<std::string> value = Get(MakeKey(Table::kInode, fid));
   if (!value) return std::nullopt;
   pb::Inode inode = DecodeInode(*value);
@@ -125,7 +149,7 @@ void ShardState::PutInode(pb::Inode& inode) {
   attributes.set_is_archived(inode.hsm().has_object());
   attributes.set_is_dirty(attributes.is_archived() && inode.hsm().archived_data_version() != attributes.data_version());
   SetUnstoredAttributes(fid, inode);
-  if (const std::optional<pb::Inode> previous = GetInode(fid)) {
+  if (const std::shared_ptr<const pb::Inode> previous = GetSharedInode(fid)) {
     UpdatePolicyIndex(*this, *previous, inode);
     const uint32_t bits = GetChangedBits(*previous, inode);
     if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
@@ -135,6 +159,7 @@ void ShardState::PutInode(pb::Inode& inode) {
   inode.clear_resident_bytes();
   Put(MakeKey(Table::kInode, fid), EncodeInode(inode));
   SetUnstoredAttributes(fid, inode);
+  if (S_ISDIR(attributes.mode())) GetDecodedInodeSlot(fid) = {fid, std::make_shared<pb::Inode>(inode)};
 }
 
 void ShardState::DeleteInode(Fid fid) {

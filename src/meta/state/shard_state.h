@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -66,6 +68,8 @@ class ShardState {
   }
 
   std::optional<pb::Inode> GetInode(Fid fid) const;
+  // For an inode that is only read, or is about to be read again: it stays decoded. Returns null if it does not exist.
+  std::shared_ptr<const pb::Inode> GetSharedInode(Fid fid) const;
   // Derives is_archived and is_dirty, and the leases that the change invalidates.
   void PutInode(pb::Inode& inode);
   void DeleteInode(Fid fid);
@@ -85,6 +89,14 @@ class ShardState {
   void AddChunkReferences(const ChunkId& chunk, int delta) { chunk_reference_deltas_[chunk] += delta; }
 
  private:
+  struct DecodedInode {
+    Fid fid = 0;
+    std::shared_ptr<const pb::Inode> inode;
+  };
+
+  DecodedInode& GetDecodedInodeSlot(Fid fid) const { return decoded_inodes_[fid % decoded_inodes_.size()]; }
+  std::optional<pb::Inode> LoadInode(Fid fid) const;
+  void Write(std::string key, std::optional<std::string> value);
   void FinishChunkReferences();
   void RecordEntryChange(Fid parent, std::string_view name);
 
@@ -99,6 +111,8 @@ class ShardState {
   bool is_history_changed_ = false;
   Overlay writes_;
   Overlay prefetched_;  // Hidden by writes_.
+  // A direct-mapped cache. A write drops the inode and only a directory is put back, so it holds mostly directories.
+  mutable std::array<DecodedInode, 509> decoded_inodes_;
   std::map<ChunkId, int64_t> chunk_reference_deltas_;
   Effects effects_;
 };
