@@ -1,8 +1,7 @@
 #pragma once
 
-#include <map>
-
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "meta/state/shard_state.h"
 
@@ -29,7 +28,8 @@ class SessionStore {
   uint64_t FindOpenedSession(const pb::OpenSessionRequest& request) const;
   void Close(uint64_t session_id);
 
-  const std::map<uint64_t, Session>& GetSessions() const { return sessions_; }
+  // The order of iteration differs between processes.
+  const absl::flat_hash_map<uint64_t, Session>& GetSessions() const { return sessions_; }
 
   // The answer to a request that must not be executed: its stored reply, or a rejection if the session has ended or
   // has abandoned it.
@@ -43,7 +43,7 @@ class SessionStore {
   void DropRepliesBelow(uint64_t session_id, Session& session, uint64_t request_id);
 
   ShardState& state_;
-  std::map<uint64_t, Session> sessions_;
+  absl::flat_hash_map<uint64_t, Session> sessions_;
   absl::btree_map<std::pair<uint64_t, uint64_t>, uint64_t> session_ids_;  // By client_id and open_request_id.
 };
 
