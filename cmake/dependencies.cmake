@@ -8,12 +8,16 @@ find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(GTest REQUIRED)
 
-# The static library is faster: in the shared one, each thread-local access calls the dynamic linker. The sanitizers
-# need the shared one to tell its uninstrumented code apart.
+# The static libraries are faster: in the shared ones, each thread-local access calls the dynamic linker. The sanitizers
+# need the shared ones to tell their uninstrumented code apart.
 find_package(RocksDB REQUIRED)
-set(rocksdb_library RocksDB::rocksdb)
 if(FIRN_SANITIZER)
   set(rocksdb_library RocksDB::rocksdb-shared)
+else()
+  set(rocksdb_library RocksDB::rocksdb)
+  find_library(PROTOBUF_STATIC_LIBRARY libprotobuf.a REQUIRED)
+  set_target_properties(protobuf::libprotobuf PROPERTIES IMPORTED_LOCATION ${PROTOBUF_STATIC_LIBRARY}
+                                                         IMPORTED_LOCATION_RELEASE ${PROTOBUF_STATIC_LIBRARY})
 endif()
 
 find_package(PkgConfig REQUIRED)
