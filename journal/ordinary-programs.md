@@ -16,9 +16,9 @@ build that logs each FUSE request and each RPC of the mounts ran the workloads o
 | A writer's own commits are no contention | GetInode RPCs of `ncks -3`, 80 MiB | 7,285 | 7 |
 | The kernel discards a size that it has | GETXATTRs of the same | 10,240 | under 3 |
 | | GETXATTRs of `make`, 300 sources | 2,420 | 604 |
-| Sessions open together | OpenSession RPCs that `find` waits for on a quiet mount | 4, 10 ms | none in the walk |
+| Sessions open together | OpenSession RPCs that `find` waits for on a quiet mount | 4, for 8 ms | none, or the first |
 | Four nearby reads start a prefetch, not two | Chunk reads for 512 random reads of a fragmented file of 2 MiB | 3,327 | 950 |
-| A lookup renews an ending session lease | LOOKUPs of directories while 32 processes stat | 12,000 in 0.2 s | not counted again |
+| A lookup renews an ending session lease | LOOKUPs of directories, 32 processes and 25,600 files | 22,500 in a run of 7.9 s, 12,000 of them in 0.2 s | 1,250 in a run of 3.1 s |
 
 Rates a second, in three alternating runs at a load average of 37 to 57. The walks have 3,000 files, and the phases 64 processes:
 
@@ -83,6 +83,18 @@ So `rm -rf` cannot reach MooseFS; `firn rm -r` batches its removals. Commits wer
 
 Parallel creates and unlinks are bound by the number of processes over the commit's latency, and by the metadata servers' 180 us of CPU
 time for each, on three replicas. Their profile is flat, and a create or an unlink now needs no other round trip.
+
+## A larger inline limit
+
+Seconds, in three alternating runs at a load average of 21 to 27:
+
+| | `max_inline_file_size` 8 KiB | 64 KiB | MooseFS |
+| --- | --- | --- | --- |
+| `git clone`, 750 files | 4.57, 3.78, 2.96 | 2.70, 2.92, 2.15 | 3.55, 3.11, 3.08 |
+| Import of xarray | 1.81, 1.58, 1.37 | 1.45, 1.29, 1.35 | 2.00, 2.31, 1.94 |
+
+The gain is larger than the chunks' share predicts, and was not traced. The default stays at 8 KiB: inline bytes pass through the log
+and the compactions that the main job depends on, and that cost has not been measured at 64 KiB.
 
 ## Not built
 
