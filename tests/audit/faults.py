@@ -14,14 +14,16 @@ from typing import Any
 
 from audit.history import HistoryWriter
 from support.cluster import Cluster, Process
-from support.partition import ISOLATED_GID, create_network_namespace
-from support.processes import has_exited, send_signal
+from support.partition import ISOLATED_GID, create_network_namespace, slow_down_link
+from support.processes import has_exited, send_signal, throttle_process
 from support.waiting import wait_until
 
 SERVER_KINDS = ("kill", "pause", "cut_off", "cut_outgoing", "cut_incoming", "cut_link", "wipe", "roll_back")
 FAULTS = (
     *((kind, role) for kind in SERVER_KINDS for role in ("meta", "data", "archive")),
     *((kind, role) for kind in ("kill", "pause", "cut_off") for role in ("mover", "mount")),
+    *((kind, role) for kind in ("slow_link", "slow_cpu") for role in ("meta", "data", "archive", "mount")),
+    ("cut_clients", "meta"),
     ("wipe", "mover"),
     ("kill_all", "all"),
     ("pause_majority", "meta"),
@@ -31,6 +33,9 @@ RESTARTING_KINDS = ("kill", "kill_all", "wipe", "roll_back")
 DURATIONS = (0.3, 1.5, 4, 8)
 # Longer than a session lasts in silence.
 SESSION_EXPIRY_DURATION = 35
+# Longer than a metadata node takes to find that it is slow, and to give up its shards.
+RESIGNATION_DURATION = 15
+LINK_CONDITIONS = ({"delay": 0.2}, {"delay": 0.02, "loss_rate": 0.1}, {"bits_per_second": 10e6})
 RECOVERY_TIMEOUT = 60
 
 
@@ -70,6 +75,8 @@ class FaultInjector:
                 if time.monotonic() > deadline:
                     return
                 durations = (*DURATIONS, SESSION_EXPIRY_DURATION) if role == "mount" else DURATIONS
+                if kind.startswith("slow") or kind == "cut_clients":
+                    durations = (*DURATIONS[2:], RESIGNATION_DURATION)
                 self._inject_fault(kind, role, min(self._generator.choice(durations), max_fault_duration))
                 self._wait_until_recovered()
         time.sleep(duration)
@@ -114,6 +121,12 @@ class FaultInjector:
             yield
             for process in targets:
                 send_signal(process.pid, signal.SIGCONT)
+        elif kind == "slow_link":
+            with slow_down_link(self._cluster, targets[0], **self._generator.choice(LINK_CONDITIONS)):
+                yield
+        elif kind == "slow_cpu":
+            with throttle_process(targets[0].pid, stop_seconds=0.18, run_seconds=0.02):
+                yield
         elif kind.startswith("cut"):
             self._run_nft(f"table inet audit {{ chain output {{ {self._make_filter(kind, targets[0])}; }}; }}")
             yield
@@ -133,11 +146,16 @@ class FaultInjector:
             self._start_processes(targets)
 
     def _make_filter(self, kind: str, target: Process) -> str:
-        """With cut_incoming, the target can still call others. With cut_link, only one caller cannot reach it."""
+        """With cut_incoming, the target can still call others. With cut_link, only one caller cannot reach it.
+
+        With cut_clients, only the other metadata nodes can reach it.
+        """
         outgoing = f"meta skgid {self._group_ids[target.name]} drop"
         incoming = f"tcp dport {(target.address or ':1').rpartition(':')[2]} drop"
         callers = [name for name in self._group_ids if name != target.name and name.startswith(("meta", "mover"))]
+        client_ids = [group_id for name, group_id in self._group_ids.items() if not name.startswith("meta")]
         rules = {
+            "cut_clients": [f"meta skgid {group_id} {incoming}" for group_id in client_ids],
             "cut_off": [outgoing, incoming],
             "cut_outgoing": [outgoing],
             "cut_incoming": [incoming],
