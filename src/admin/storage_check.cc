@@ -7,6 +7,7 @@
 
 #include "admin/namespace_scan.h"
 #include "cluster/cluster_map.h"
+#include "data/data_methods.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -18,6 +19,9 @@ constexpr size_t kMaxConcurrentShards = 8;
 
 // A slow replica's write, a deletion or a purge may be on its way. A fault must outlast all these delays.
 constexpr auto kRecheckDelays = std::to_array<Duration>({0ms, 250ms, 750ms, 1s, 2s});
+// A chunk that was never committed can be garbage at once, and stays until its data node asks about it.
+constexpr Duration kLeakTimeout = kFenceDelay + 5s;
+constexpr Duration kLeakRecheckInterval = 1s;
 
 // The id after which a listing starts with the items of `fid`. The third field of an object's id has 32 bits.
 ItemId GetIdBeforeFile(Fid fid) {
@@ -149,11 +153,13 @@ class ShardComparison {
   // A missing item that is live after the node was listed, and was referenced before, was live throughout. A leaked
   // item counts only if it was garbage in every round, and so has had all the delays to disappear.
   Task<Status> ResolveSuspects() {
-    for (const Duration delay : kRecheckDelays) {
-      if (std::ranges::all_of(nodes_, [](const NodeState& node) { return node.suspects.empty(); })) break;
-      co_await Sleep(delay);
+    const TimePoint leak_deadline = GetNow() + kLeakTimeout;
+    for (size_t round = 0;; ++round) {
+      const bool awaits_only_leaks = round >= kRecheckDelays.size();
+      if (!HasSuspects(awaits_only_leaks) || (awaits_only_leaks && GetNow() >= leak_deadline)) break;
+      co_await Sleep(awaits_only_leaks ? kLeakRecheckInterval : kRecheckDelays.at(round));
       for (NodeState& node : nodes_) {
-        if (delay > 0s) co_await DropSuspectsByListing(node);
+        if (round > 0) co_await DropSuspectsByListing(node);
         FIRN_CO_RETURN_IF_ERROR(co_await DropSuspectsByVerdict(node));
       }
     }
@@ -166,6 +172,12 @@ class ShardComparison {
       }
     }
     co_return Status();
+  }
+
+  bool HasSuspects(bool counts_only_leaks) const {
+    const auto is_counted = [&](const Suspect& suspect) { return !counts_only_leaks || !suspect.is_referenced; };
+    return std::ranges::any_of(nodes_,
+                               [&](const NodeState& node) { return std::ranges::any_of(node.suspects, is_counted); });
   }
 
   Task<> DropSuspectsByListing(NodeState& node) {

@@ -3,6 +3,13 @@
 #include "proto/data.pb.h"
 #include "rpc/method.h"
 
+namespace firn {
+
+// A writer has this long to commit a chunk. Then its data nodes fence the epoch, and delete the chunk if it is garbage.
+inline constexpr Duration kFenceDelay = 15s;
+
+}  // namespace firn
+
 // Methods of a data node, on lane key 0. proto/data.proto gives the contracts.
 namespace firn::methods {
 

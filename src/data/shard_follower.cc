@@ -1,12 +1,11 @@
 #include "data/shard_follower.h"
 
+#include "data/data_methods.h"
 #include "storage/shard_calls.h"
 
 namespace firn {
 namespace {
 
-// A writer has this long to commit a chunk before its epoch may be fenced.
-constexpr Duration kFenceDelay = 15s;
 // A writer commits once two replicas have a chunk, so the third write can arrive after the chunk's event.
 constexpr Duration kLateWriteDelay = 2s;
 // These pauses turn a stream of single changes into batches.

@@ -196,6 +196,15 @@ TEST_F(FsckTest, WaitsForALateReplicaAndALateDeletion) {
   ExpectClean();
 }
 
+TEST_F(FsckTest, WaitsForTheCollectionOfAChunkThatWasNeverCommitted) {
+  cluster.referenced_chunks.erase(chunks[1]);
+  cluster.before_each_request = [this, collection_time = world.GetNow() + 16s] {
+    if (world.GetNow() < collection_time) return;
+    for (auto& [node, stored] : cluster.stored_chunks) stored.erase(chunks[1]);
+  };
+  ExpectClean();
+}
+
 TEST_F(FsckTest, ReportsAnUnreachableNodeInsteadOfMissingChunks) {
   world.GetNode(kDataNode).Pause();
   const pb::FsckReport report = RunCheck();
