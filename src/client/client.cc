@@ -309,12 +309,19 @@ Task<Status> Client::WaitUntilResident(FileHandle handle) { return parts_->files
 
 void Client::SetWriter(FileHandle handle, const Caller& caller) { parts_->files.SetWriter(handle, caller); }
 
-Task<Status> Client::Write(FileHandle handle, uint64_t offset, std::string_view data) {
-  return parts_->files.Write(handle, offset, data, /*is_incomplete=*/false);
+Task<Status> Client::Write(FileHandle handle, uint64_t offset, std::string_view data, WriteOptions options) {
+  return parts_->files.Write(handle, offset, data, std::move(options));
 }
 
-Task<Status> Client::Append(FileHandle handle, std::string_view data, bool is_incomplete) {
-  return parts_->files.Write(handle, std::nullopt, data, is_incomplete);
+Task<Status> Client::Append(FileHandle handle, std::string_view data, WriteOptions options) {
+  return parts_->files.Write(handle, std::nullopt, data, std::move(options));
+}
+
+Task<Result<SharingInfo>> Client::FetchSharing(Fid fid, TimePoint deadline) {
+  auto inode = co_await parts_->reader.FetchInode(fid, pb::LEASE_NONE, std::nullopt, deadline);
+  FIRN_CO_RETURN_IF_ERROR(inode);
+  parts_->files.ApplyUncommittedWrites(*inode->mutable_attributes());
+  co_return SharingInfo{std::move(*inode->mutable_attributes()), inode->is_open_elsewhere()};
 }
 
 Task<Status> Client::Flush(FileHandle handle) { return parts_->files.Flush(handle); }

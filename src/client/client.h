@@ -129,11 +129,14 @@ class Client {
   // Buffers `data`, which is committed within a few seconds. Waits for buffer space and, while the fast tier is nearly
   // full, for up to 0.5 s more; never for a mover. An error may belong to an earlier write. `data` is not used after
   // the task's first suspension.
-  Task<Status> Write(FileHandle handle, uint64_t offset, std::string_view data);
+  Task<Status> Write(FileHandle handle, uint64_t offset, std::string_view data, WriteOptions options = {});
 
   // As Write, at the end of the file as of the commit. No other client's data lands inside `data` or, if
-  // `is_incomplete`, between it and the next append, which may be empty. A flush waits up to 1 s for that append.
-  Task<Status> Append(FileHandle handle, std::string_view data, bool is_incomplete = false);
+  // `options.is_incomplete`, between it and the next append, which may be empty. A flush waits up to 1 s for that one.
+  Task<Status> Append(FileHandle handle, std::string_view data, WriteOptions options = {});
+
+  // Asks the shard, whatever the cache holds. The attributes include this client's uncommitted writes.
+  Task<Result<SharingInfo>> FetchSharing(Fid fid, TimePoint deadline);
 
   // Returns once all earlier writes to the file through this client are durable and visible to other clients.
   Task<Status> Flush(FileHandle handle);

@@ -27,6 +27,13 @@ bool SetsOnlyTimes(const pb::SetAttributes& change) {
   return !change.has_mode() && !change.has_uid() && !change.has_gid() && !change.has_size();
 }
 
+void LowerLimit(pb::AppendEnds& limit, const pb::AppendEnds& other) {
+  if (other.has_any() && (!limit.has_any() || other.any() < limit.any())) limit.set_any(other.any());
+  if (other.has_flagged() && (!limit.has_flagged() || other.flagged() < limit.flagged())) {
+    limit.set_flagged(other.flagged());
+  }
+}
+
 }  // namespace
 
 FileWriter::~FileWriter() {
@@ -39,14 +46,14 @@ void FileWriter::ObserveLayout(const pb::Layout& layout) {
 }
 
 Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint64_t> offset, std::string_view data,
-                               bool is_incomplete) {
+                               const WriteOptions& options) {
   const uint64_t start = offset.value_or(std::max(known_size_, GetUncommittedEnd()));
   if (start > kMaxFileSize || data.size() > kMaxFileSize - start) co_return pb::FILE_TOO_LARGE;
   if (data.size() > kMaxAtomicAppendSize) {
     co_return Status(pb::INVALID_ARGUMENT, fmt::format("write size {} exceeds {}", data.size(), kMaxAtomicAppendSize));
   }
   if (data.empty()) {
-    if (has_incomplete_append_ && !is_incomplete) SealBatch();
+    if (has_incomplete_append_ && !options.is_incomplete) SealBatch();
     co_return Status();
   }
   uncommitted_end_ = std::max(GetUncommittedEnd(), start + data.size());
@@ -56,13 +63,15 @@ Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint
   Batch& batch = GetOpenBatch(!offset);
   batch.write_time = std::max(GetWallTime(), min_write_time_);
   min_write_time_ = batch.write_time + 1;
+  batch.has_append_flag |= options.has_append_flag;
+  LowerLimit(batch.max_append_ends, options.max_append_ends);
   const size_t previous_range_count = batch.range_count;
   AddData(batch, offset.value_or(batch.byte_count), data);
   const uint64_t file_ticket =
       file_budget_.Charge(data.size() + (batch.range_count - previous_range_count) * kRangeCost);
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(CommitBatches());
 
-  has_incomplete_append_ = is_incomplete && batch.byte_count < kMaxAtomicAppendSize &&
+  has_incomplete_append_ = options.is_incomplete && batch.byte_count < kMaxAtomicAppendSize &&
                            context_.write_budget.HasRoom(client_ticket, kMaxOverdraft);
   if (has_incomplete_append_) {
     batch.seal_time = std::max(batch.seal_time, GetNow() + kCommitDelay / 2);
@@ -276,6 +285,8 @@ Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
   pb::CommitWrite& commit = *mutation.mutable_commit_write();
   commit.set_fid(fid_);
   commit.set_is_append(batch.is_append);
+  commit.set_has_append_flag(batch.has_append_flag);
+  *commit.mutable_max_append_ends() = batch.max_append_ends;
   commit.set_write_time(batch.write_time);
   commit.set_lock_session_id(lock_session_id_);
   *commit.mutable_name_hint() = name_hint_;

@@ -23,10 +23,9 @@ class FileWriter {
   // Takes note of how fragmented the layout already is.
   void ObserveLayout(const pb::Layout& layout);
 
-  // Appends if `offset` is unset. Copies `data` before it first suspends, then waits for buffer space. See
-  // Client::Append for `is_incomplete`.
+  // Appends if `offset` is unset. Copies `data` before it first suspends, then waits for buffer space.
   Task<Status> Write(const pb::Credentials& writer, std::optional<uint64_t> offset, std::string_view data,
-                     bool is_incomplete);
+                     const WriteOptions& options);
 
   // Waits until all earlier writes are committed or have failed; GetErrorSince tells which. Fails only with TIMED_OUT,
   // and the commits then go on. It first lets an incomplete append finish.
@@ -71,6 +70,8 @@ class FileWriter {
   struct Batch {
     uint64_t sequence = 0;
     bool is_append = false;
+    bool has_append_flag = false;
+    pb::AppendEnds max_append_ends;
     bool is_sealed = false;
     bool is_inline = false;
     std::weak_ptr<TimeChange> time_change;  // Expires when its caller stops waiting.

@@ -134,7 +134,7 @@ void OpenFiles::SetWriter(FileHandle handle, const Caller& caller) {
 }
 
 Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset, std::string_view data,
-                              bool is_incomplete) {
+                              WriteOptions options) {
   const auto found = FindHandle(handle);
   FIRN_CO_RETURN_IF_ERROR(found);
   Handle& state = **found;
@@ -145,12 +145,12 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   state.has_written = true;
   const uint64_t size = data.size();
   const bool may_not_fit = context_.uploader.RecordWrite(size) || context_.pacer.IsAtMinimumRate();
-  FIRN_CO_RETURN_IF_ERROR(co_await writer.Write(state.GetWriter(), offset, data, is_incomplete));
+  FIRN_CO_RETURN_IF_ERROR(co_await writer.Write(state.GetWriter(), offset, data, options));
   const TimePoint resume_time = context_.pacer.ScheduleWrite(size);
   // A pause inside an append could let its first parts commit alone.
-  if (!is_incomplete && resume_time > GetNow()) co_await SleepUntil(resume_time);
+  if (!options.is_incomplete && resume_time > GetNow()) co_await SleepUntil(resume_time);
   // Many programs ignore an error from close, so the write that does not fit must be the one that fails.
-  if (may_not_fit && !is_incomplete) co_return co_await FlushHandle(state, GetNow() + kRequestTimeout);
+  if (may_not_fit && !options.is_incomplete) co_return co_await FlushHandle(state, GetNow() + kRequestTimeout);
   co_return writer.GetErrorSince(state.reported_error_count);
 }
 

@@ -23,7 +23,7 @@ class OpenFiles {
   Task<Status> WaitUntilResident(FileHandle handle);
   void SetWriter(FileHandle handle, const Caller& caller);
   // Appends if `offset` is unset.
-  Task<Status> Write(FileHandle handle, std::optional<uint64_t> offset, std::string_view data, bool is_incomplete);
+  Task<Status> Write(FileHandle handle, std::optional<uint64_t> offset, std::string_view data, WriteOptions options);
   Task<Status> Flush(FileHandle handle);
   Task<Status> Close(FileHandle handle);
 

@@ -86,6 +86,17 @@ struct OpenedFile {
   pb::Attributes attributes;
 };
 
+struct WriteOptions {
+  bool is_incomplete = false;    // See Client::Append.
+  bool has_append_flag = false;  // These two are as in CommitWrite.
+  pb::AppendEnds max_append_ends;
+};
+
+struct SharingInfo {
+  pb::Attributes attributes;
+  bool is_open_elsewhere = false;  // As in GetInodeResponse.
+};
+
 struct LockResult {
   bool is_granted = true;
   bool is_conflict_remote = false;  // Another client holds the lock.

@@ -70,7 +70,8 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
   files_[file.handle] = {.fid = file.attributes.fid(),
                          .cache = cache,
                          .was_released = was_released,
-                         .append_check_time = is_sole_writer ? GetNow() + kAppendCheckInterval : TimePoint()};
+                         .append_check_time = is_sole_writer ? GetNow() + kAppendCheckInterval : TimePoint(),
+                         .began_empty = is_sole_writer};
   const Result<bool> keeps_pages = co_await page_cache_.PrepareOpen(file.attributes, cache, kind, request.GetThread());
   if (!keeps_pages.ok()) {
     co_await CloseFile(file.handle);

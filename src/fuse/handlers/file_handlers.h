@@ -50,6 +50,8 @@ class FileHandlers {
     // From this time on, a write at the kernel's size checks whether another mount has appended.
     TimePoint append_check_time;
     bool uses_append_flag = false;
+    bool began_empty = false;     // Opened with O_TRUNC or O_EXCL.
+    uint64_t inspected_size = 0;  // The shard's size when a write last proved to have no RWF_APPEND.
   };
 
   // Checks access, and truncates for O_TRUNC.
@@ -64,14 +66,18 @@ class FileHandlers {
   Task<Status> CheckFilePosition(const Request& request, FileHandle file, uint64_t offset);
   Task<Status> WriteData(const Request& request, const fuse_file_info& info, uint64_t offset, std::string_view data);
   Task<Status> WriteDirtyPages(FileHandle file, uint64_t offset, std::string_view data);
+  void ScheduleAppendCheck(FileHandle file, bool has_failed);
   // The shard's attributes, if they show that the file does not end at `kernel_size`. Sets append_check_time.
   Task<Result<std::optional<pb::Attributes>>> FindOtherSize(FileHandle file, uint64_t kernel_size);
   // Returns true if the caller is going to repeat its O_APPEND write, after the kernel's size has been raised.
   Task<bool> RestartStaleAppend(const Request& request, FileHandle file, uint64_t offset);
-  Task<bool> HasAppendFlag(const Request& request, FileHandle file, uint64_t offset);
+  // Whether the write at the kernel's size `offset` has RWF_APPEND. Unset if that is unknown.
+  Task<std::optional<bool>> FindAppendFlag(pid_t thread, FileHandle file, uint64_t offset);
+  // Keeps a write at the kernel's size `offset`, which may have RWF_APPEND, from replacing appended data.
+  static pb::AppendEnds GetAppendLimit(const OpenFile& state, uint64_t offset);
   // Refuses a write by a caller outside the mount's PID namespace if only an inspection could show that it is harmless.
   Task<Status> CheckInvisibleWrite(FileHandle file, uint64_t offset, size_t length);
-  Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
+  Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data, WriteOptions options);
   void SendReadReply(fuse_req_t handle, std::string data);
   Task<Status> CommitWrites(const Request& request, FileHandle file);
   Task<> CloseFile(FileHandle file);

@@ -11,12 +11,13 @@ namespace firn {
 
 // The kernel splits a larger write(2) into requests of the maximum number of pages, and marks none as the last. It can
 // split a cached one after any page.
-Task<Status> FileHandlers::Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data) {
+Task<Status> FileHandlers::Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data,
+                                  WriteOptions options) {
   const std::optional<IncompleteAppend> previous = std::exchange(files_.at(file).append, std::nullopt);
   const bool may_be_split =
       data.size() + GetPageSize() > kMaxFuseWriteSize ||
       (!files_.at(file).cache.is_direct && !data.empty() && (offset + data.size()) % GetPageSize() == 0);
-  if (!may_be_split) co_return co_await client_.Append(file, data);
+  if (!may_be_split) co_return co_await client_.Append(file, data, std::move(options));
 
   std::string copy;
   std::optional<uint64_t> length;
@@ -25,12 +26,12 @@ Task<Status> FileHandlers::Append(FileHandle file, pid_t thread, uint64_t offset
     data = copy = data;
     length = co_await GetWriteLength(thread);
   }
-  const bool is_incomplete = !length || *length > data.size();
-  if (is_incomplete) {
+  options.is_incomplete = !length || *length > data.size();
+  if (options.is_incomplete) {
     files_.at(file).append = {thread, offset + data.size(),
                               length ? std::optional(*length - data.size()) : std::nullopt};
   }
-  co_return co_await client_.Append(file, data, is_incomplete);
+  co_return co_await client_.Append(file, data, std::move(options));
 }
 
 Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data) {
@@ -94,20 +95,24 @@ Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_inf
   }
   const bool checks_position = write.is_direct && !write.is_append &&
                                state.position_guard.RecordTransfer(offset, data.size(), /*is_write=*/true);
-  const bool is_check_due = GetNow() >= state.append_check_time;
+  const bool may_have_append_flag = !write.is_append && (state.uses_append_flag || pages.MayBeKernelSize(fid, offset));
   const bool checks_append_flag =
-      !write.is_append && (state.uses_append_flag || (is_check_due && pages.MayBeKernelSize(fid, offset)));
+      may_have_append_flag && (state.uses_append_flag || GetNow() >= state.append_check_time);
   std::string copy;
   if (checks_position || checks_append_flag || pages.NeedsWriteBack(fid, write)) data = copy = data;
   if (checks_position) FIRN_CO_RETURN_IF_ERROR(co_await CheckFilePosition(request, info.fh, offset));
-  if (checks_append_flag) write.is_append = co_await HasAppendFlag(request, info.fh, offset);
+  std::optional<bool> has_append_flag;
+  if (checks_append_flag) has_append_flag = co_await FindAppendFlag(write.thread, info.fh, offset);
+  WriteOptions options = {.has_append_flag = has_append_flag.value_or(false)};
+  if (may_have_append_flag && !has_append_flag) options.max_append_ends = GetAppendLimit(files_.at(info.fh), offset);
+  write.is_append |= options.has_append_flag;
   if (pages.NeedsWriteBack(fid, write)) {
     FIRN_CO_RETURN_IF_ERROR(co_await pages.WriteBack(fid, GetNow() + kRequestTimeout / 2, offset, data.size()));
   }
 
   pages.BeginWrite(fid, write);
-  FIRN_CO_RETURN_IF_ERROR(
-      co_await (write.is_append ? Append(info.fh, write.thread, offset, data) : client_.Write(info.fh, offset, data)));
+  FIRN_CO_RETURN_IF_ERROR(co_await (write.is_append ? Append(info.fh, write.thread, offset, data, options)
+                                                    : client_.Write(info.fh, offset, data, options)));
   co_await pages.FinishWrite(fid, write);
   const std::optional<IncompleteAppend>& append = files_.at(info.fh).append;
   if (write.is_append && append && append->remaining_length) co_return Status();
@@ -115,12 +120,16 @@ Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_inf
   co_return write.is_direct && (info.flags & O_DSYNC) != 0 ? co_await CommitWrites(request, info.fh) : Status();
 }
 
+// An outage must not slow down every write.
+void FileHandlers::ScheduleAppendCheck(FileHandle file, bool has_failed) {
+  files_.at(file).append_check_time = GetNow() + (has_failed ? kRequestTimeout : kAppendCheckInterval);
+}
+
 Task<Result<std::optional<pb::Attributes>>> FileHandlers::FindOtherSize(FileHandle file, uint64_t kernel_size) {
   Caller caller;
   caller.timeout = kAppendCheckInterval;
   Result<InodeInfo> inode = co_await client_.GetAttributes(caller, files_.at(file).fid);
-  // An outage must not slow down every write.
-  files_.at(file).append_check_time = GetNow() + (inode.ok() ? kAppendCheckInterval : kRequestTimeout);
+  ScheduleAppendCheck(file, /*has_failed=*/!inode.ok());
   FIRN_CO_RETURN_IF_ERROR(inode);
   co_return inode->attributes.size() == kernel_size ? std::nullopt : std::optional(std::move(inode->attributes));
 }
@@ -133,17 +142,33 @@ Task<bool> FileHandlers::RestartStaleAppend(const Request& request, FileHandle f
       co_await faults_.Restart(request.GetThread(), /*allows_faults=*/false);
 }
 
-// A request does not show RWF_APPEND. The caller is inspected only if another mount has changed the size, or if the
-// descriptor has used the flag before.
-Task<bool> FileHandlers::HasAppendFlag(const Request& request, FileHandle file, uint64_t offset) {
+// A request does not show RWF_APPEND. The caller is inspected only if another mount has the file open or has changed
+// its size, or if the descriptor has used the flag before. See journal/page-cache.md.
+Task<std::optional<bool>> FileHandlers::FindAppendFlag(pid_t thread, FileHandle file, uint64_t offset) {
+  uint64_t shard_size = 0;
   if (!files_.at(file).uses_append_flag) {
-    const auto attributes = co_await FindOtherSize(file, offset);
-    if (attributes.ok() && !*attributes) co_return false;
+    const auto sharing = co_await client_.FetchSharing(files_.at(file).fid, GetNow() + kAppendCheckInterval);
+    ScheduleAppendCheck(file, /*has_failed=*/!sharing.ok());
+    files_.at(file).inspected_size = 0;
+    if (sharing.ok()) shard_size = sharing->attributes.size();
+    if (sharing.ok() && shard_size == offset && !sharing->is_open_elsewhere) co_return std::nullopt;
   }
-  const SystemCall call = co_await ReadSystemCall(request.GetThread());
-  const bool has_flag = call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0;
-  files_.at(file).uses_append_flag |= has_flag;
-  co_return has_flag;
+  const SystemCall call = co_await ReadSystemCall(thread);
+  if (call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0) {
+    files_.at(file).uses_append_flag = true;
+    co_return true;
+  }
+  if (call.IsUnknown() || co_await IsInAsynchronousIo(thread)) co_return std::nullopt;
+  files_.at(file).inspected_size = shard_size;
+  co_return false;
+}
+
+// The writes of `program >log` may replace those of `echo >>log`, as on a local disk.
+pb::AppendEnds FileHandlers::GetAppendLimit(const OpenFile& state, uint64_t offset) {
+  pb::AppendEnds limit;
+  limit.set_flagged(std::max(offset, state.inspected_size));
+  if (!state.began_empty) limit.set_any(limit.flagged());
+  return limit;
 }
 
 Task<Status> FileHandlers::CheckInvisibleWrite(FileHandle file, uint64_t offset, size_t length) {
@@ -185,7 +210,7 @@ Task<Status> FileHandlers::CommitWrites(const Request& request, FileHandle file)
   const std::optional<IncompleteAppend> append = files_.at(file).append;
   // Only the appending thread shows by this call that its write(2) has ended. The flush reports any error.
   if (append && append->thread != 0 && append->thread == request.GetThread())
-    std::ignore = co_await Append(file, append->thread, 0, {});
+    std::ignore = co_await Append(file, append->thread, 0, {}, {});
   co_return co_await client_.Flush(file);
 }
 

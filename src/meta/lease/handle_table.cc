@@ -32,6 +32,12 @@ bool HandleTable::IsOpen(Fid fid) const {
   return registration != sequences_.end() && registration->first.first == fid;
 }
 
+bool HandleTable::IsOpenByOther(uint64_t session_id, Fid fid) const {
+  auto handle = sequences_.lower_bound({fid, 0});
+  if (handle != sequences_.end() && handle->first == std::pair(fid, session_id)) ++handle;
+  return handle != sequences_.end() && handle->first.first == fid;
+}
+
 std::vector<uint64_t> HandleTable::GetHolders(Fid fid) const {
   std::vector<uint64_t> holders;
   for (auto registration = sequences_.lower_bound({fid, 0});

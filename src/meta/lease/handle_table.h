@@ -22,6 +22,7 @@ class HandleTable {
 
   bool IsOpen(Fid fid) const;
   bool IsOpenBy(uint64_t session_id, Fid fid) const { return sequences_.contains({fid, session_id}); }
+  bool IsOpenByOther(uint64_t session_id, Fid fid) const;
   std::vector<uint64_t> GetHolders(Fid fid) const;
   size_t GetHandleCount() const { return sequences_.size(); }
 

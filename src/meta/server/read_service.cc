@@ -220,6 +220,11 @@ Status ReadService::BuildInode(const pb::GetInodeRequest& request, ReadSet& read
     read_set.opened_handle.set_fid(request.fid());
     read_set.opened_handle.set_sequence(request.handle_sequence());
   }
+  if (request.session().requested_lease_bits() == pb::LEASE_NONE) {
+    SessionTable& sessions = core_.GetSessions();
+    response.set_is_open_elsewhere(!sessions.AreHandlesKnown() ||
+                                   sessions.GetHandles().IsOpenByOther(request.session().session_id(), request.fid()));
+  }
   if (request.include_xattrs()) *response.mutable_xattrs() = ReadXattrs(core_.GetState(), inode->attributes());
   if (request.has_layout_offset()) {
     *response.mutable_layout() = ReadLayout(core_.GetState(), *inode, request.layout_offset(), kMaxBatchSize);

@@ -90,7 +90,7 @@ TEST_F(FileIoTest, IncompleteAppendIsNotSplitByAnotherClient) {
   const FileHandle second = Open(second_, fid);
   const std::string part(kMiB, 'a');
   for (int index = 0; index < 20; ++index) {
-    EXPECT_OK(Run(first_, first_->Append(first, part, /*is_incomplete=*/index < 19)));
+    EXPECT_OK(Run(first_, first_->Append(first, part, {.is_incomplete = index < 19})));
     world_.RunFor(200ms);
     if (index == 19) break;
     EXPECT_OK(Run(second_, second_->Append(second, "b")));
@@ -104,7 +104,7 @@ TEST_F(FileIoTest, FlushWaitsForAnIncompleteAppend) {
   const Fid fid = CreateFile(first_, "log");
   const FileHandle first = Open(first_, fid);
   const FileHandle second = Open(second_, fid);
-  EXPECT_OK(Run(first_, first_->Append(first, "a", /*is_incomplete=*/true)));
+  EXPECT_OK(Run(first_, first_->Append(first, "a", {.is_incomplete = true})));
   const auto flush = world_.Start(*first_.process, first_->Flush(first));
   world_.RunFor(200ms);
   EXPECT_OK(Run(second_, second_->Append(second, "b")));

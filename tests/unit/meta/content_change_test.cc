@@ -1,3 +1,5 @@
+#include <google/protobuf/text_format.h>
+
 #include "state_machine_fixture.h"
 
 namespace firn::meta {
@@ -35,6 +37,25 @@ TEST_F(ContentChangeTest, WriteTimeIsBoundedByEarlierWritesAndTheShardsClock) {
   EXPECT_EQ(Write(fid, 10).mtime(), 5001);
   const WallTime one_day = std::chrono::nanoseconds(24h).count();
   EXPECT_LT(Write(fid, one_day).ctime(), std::chrono::nanoseconds(2s).count());
+}
+
+TEST_F(ContentChangeTest, CommitFailsIfAppendsHavePassedItsLimit) {
+  const Fid fid = Create(kRootFid, "file");
+  const auto commit_byte = [&](const std::string& fields) {
+    pb::Command command = MakeRequest(0);
+    pb::CommitWrite& commit = *command.mutable_mutate()->mutable_mutation()->mutable_commit_write();
+    EXPECT_TRUE(
+        google::protobuf::TextFormat::ParseFromString(fields + " extents {length: 1 inline_data: 'x'}", &commit));
+    commit.set_fid(fid);
+    return Apply(command).error();
+  };
+  EXPECT_EQ(commit_byte("is_append: true"), pb::OK);  // As in a log of the initial version.
+  EXPECT_FALSE(GetInode(fid).has_append_ends());
+  EXPECT_EQ(commit_byte("is_append: true write_time: 1 has_append_flag: true"), pb::OK);
+  EXPECT_EQ(commit_byte("is_append: true write_time: 2"), pb::OK);
+  EXPECT_EQ(commit_byte("max_append_ends {flagged: 1}"), pb::STALE);
+  EXPECT_EQ(commit_byte("max_append_ends {any: 2}"), pb::STALE);
+  EXPECT_EQ(commit_byte("max_append_ends {flagged: 2 any: 3}"), pb::OK);
 }
 
 TEST_F(ContentChangeTest, EntriesOfTheInitialVersionKeepTheirEffect) {
