@@ -15,6 +15,7 @@ import pytest
 from support.errors import get_errno
 from support.files import KIB, MIB, append_bytes, assert_same_bytes, write_file
 from support.marks import KERNEL_VERSION, requires_root, requires_visible_callers
+from support.processes import throttle_process
 from support.waiting import map_in_parallel
 
 pytestmark = pytest.mark.xdist_group("page_cache")
@@ -116,8 +117,10 @@ def test_mapping_of_a_growing_file_has_no_sigbus_and_no_zeros(directories, start
     assert reader.returncode == 0
 
 
-@pytest.mark.parametrize("mode", ["rb", "r+b"])
-def test_reader_gets_no_zeros_while_another_mount_truncates_and_extends(directories, start_stat_loops, mode):
+@pytest.mark.parametrize(("mode", "is_stalling"), [("rb", False), ("r+b", False), ("rb", True)])
+def test_reader_gets_no_zeros_while_another_mount_truncates_and_extends(
+    shared_cluster, directories, start_stat_loops, mode, is_stalling
+):
     writer_path, path = (directory / "file" for directory in directories[:2])
     writer_path.write_bytes(b"x" * 100)
     start_stat_loops(path)
@@ -134,8 +137,10 @@ def test_reader_gets_no_zeros_while_another_mount_truncates_and_extends(director
         except OSError as error:
             error_numbers.append(error.errno)
 
-    with path.open(mode) as file:
-        run_for_stress_time(resize_file, check_content)
+    mount = shared_cluster.list_processes("mount")[1]
+    stalls = throttle_process(mount.pid, stop_seconds=0.02, run_seconds=0.005)
+    with path.open(mode) as file, stalls if is_stalling else contextlib.nullcontext():
+        run_for_stress_time(resize_file, *[check_content] * (3 if is_stalling else 1))
     assert set(zero_counts) == {0}
     assert set(error_numbers) <= {errno.ESTALE}
 

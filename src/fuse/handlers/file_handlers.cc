@@ -134,8 +134,8 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
 // After a failed read-ahead, the kernel reads the one page that is needed.
 Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offset, size_t length) {
   const Fid fid = files_.at(file).fid;
-  const TimePoint receive_time = GetNow();
-  const bool is_read_ahead = length > GetPageSize();
+  const PageCache::Fill fill = {offset, length};
+  const bool is_read_ahead = fill.IsReadAhead();
   const Status restore_error = faults_.GetRestoreError(request.GetThread(), file);
   if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
   const PageCache::Handle cache = files_.at(file).cache;
@@ -150,8 +150,8 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
     co_return request.ReplyErrno(FaultSuspender::kErrorNumber);
   }
   if (!data.ok()) co_return request.ReplyToDataRequest(data.status());
-  if (data->size() < length && !co_await page_cache_.PrepareShortFill(fid, offset + data->size(), is_read_ahead,
-                                                                      request.GetThread(), receive_time)) {
+  if (data->size() < length &&
+      !co_await page_cache_.PrepareShortFill(fid, fill, offset + data->size(), request.GetThread())) {
     if (!is_read_ahead && config_.restore_on_fault)
       co_await faults_.Restart(request.GetThread(), /*allows_faults=*/true);
     co_return request.ReplyErrno(ESTALE);

@@ -48,6 +48,14 @@ class PageCache {
     bool is_append = false;
   };
 
+  // A read into the page cache.
+  struct Fill {
+    uint64_t offset = 0;
+    uint64_t length = 0;
+
+    bool IsReadAhead() const { return length > GetPageSize(); }
+  };
+
   explicit PageCache(KernelNotifier& notifier);
 
   // ---- Replies with attributes
@@ -73,7 +81,7 @@ class PageCache {
   // Precedes a short reply to it, which ends at `end`. The kernel pads the pages with zeros and lowers its size to
   // `end`, unless an invalidation races the read. Returns false if the read must fail, because a reader might then see
   // those zeros. The kernel repeats a failed read-ahead page by page.
-  Task<bool> PrepareShortFill(Fid fid, uint64_t end, bool is_read_ahead, pid_t thread, TimePoint receive_time);
+  Task<bool> PrepareShortFill(Fid fid, Fill fill, uint64_t end, pid_t thread);
 
   // Whether a write with RWF_APPEND could have `offset`.
   bool MayBeKernelSize(Fid fid, uint64_t offset) const;
@@ -120,6 +128,8 @@ class PageCache {
     bool is_updating = false;
     bool is_notifying = false;  // The update has begun to send its notifications.
     TimePoint last_event_time;
+    // The fills that have failed since the last event. They kept their pages locked, so a repeat is newer than it.
+    std::vector<Fill> failed_fills;
     TimePoint update_resume_time;          // Until then a failed read is expected to be repeated.
     std::optional<uint64_t> reduced_size;  // The kernel's size after resizing_replies, if no event has raced them.
     // A lower size for a caller that may not hold the inode's lock, and until when writes are checked for its effect.

@@ -16,9 +16,10 @@ constexpr Duration kUpdateTimeout = kRequestTimeout / 2;
 // A thread can take this long to process a reply, because it waits for a page that is being read.
 constexpr Duration kMaxReplyProcessingTime = 2 * kRequestTimeout;
 
-// A request that arrives this long after an event is taken to have been made after it.
+// For a thread to process a reply with attributes, or to queue a request that it has made.
 constexpr Duration kRequestDelay = 10ms;
 constexpr Duration kReadRetryTimeout = 20ms;
+constexpr size_t kMaxFailedFillCount = 64;
 
 constexpr Duration kUnguardedShrinkDuration = 1s;
 
@@ -41,22 +42,24 @@ void PageCache::ConfirmThread(File& file, pid_t thread) {
 void PageCache::RecordSizeEvent(Fid fid) {
   if (File* file = FindFile(fid)) {
     file->last_event_time = GetNow();
+    file->failed_fills.clear();
     file->reduced_size.reset();
   }
 }
 
-Task<bool> PageCache::PrepareShortFill(Fid fid, uint64_t end, bool is_read_ahead, pid_t thread,
-                                       TimePoint receive_time) {
+Task<bool> PageCache::PrepareShortFill(Fid fid, Fill fill, uint64_t end, pid_t thread) {
   File& file = open_files_.at(fid);
   ConfirmThread(file, thread);
   if (file.resizing_replies.empty()) ApplyReducedSize(file);
   if (end >= file.max_size) co_return true;
   if (end < std::max(file.min_size, file.written_end)) RecordShrink(file, end);
-  if (!is_read_ahead && !file.is_notifying && (!file.reduced_size || *file.reduced_size == end) &&
-      receive_time >= file.last_event_time + kRequestDelay) {
+  const bool is_repeat = std::ranges::any_of(file.failed_fills, [&](const Fill& failed) {
+    return failed.offset <= fill.offset && fill.offset < failed.offset + failed.length;
+  });
+  if (is_repeat && !fill.IsReadAhead() && !file.is_notifying && (!file.reduced_size || *file.reduced_size == end)) {
+    RecordSizeEvent(fid);
     AddResizingReply(file, thread, /*precedes_writes=*/false);
     file.reduced_size = end;
-    file.last_event_time = GetNow();
     file.update_resume_time = {};
     co_return true;
   }
@@ -64,6 +67,12 @@ Task<bool> PageCache::PrepareShortFill(Fid fid, uint64_t end, bool is_read_ahead
   file.update_resume_time = settle_time + kReadRetryTimeout;
   co_await SleepUntil(settle_time);
   if (open_files_.at(fid).reduced_size) co_await WaitForResizingReplies(fid);
+  File& current = open_files_.at(fid);
+  if (GetNow() >= current.last_event_time + kRequestDelay) {
+    if (current.failed_fills.size() == kMaxFailedFillCount) current.failed_fills.erase(current.failed_fills.begin());
+    current.failed_fills.push_back(fill);
+    current.update_resume_time = GetNow() + kReadRetryTimeout;
+  }
   co_return false;
 }
 
