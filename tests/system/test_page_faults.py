@@ -1,5 +1,6 @@
 """A page fault on released data waits for the restore, and no other call blocks behind it."""
 
+import errno
 import os
 import signal
 import subprocess
@@ -95,6 +96,18 @@ def test_threads_of_unprivileged_user_wait_together(cluster):
         mapper = start_mapper(cluster, cluster.mounts[1] / "file", script=PRINT_FROM_THREADS, user=OTHER_USER.uid)
         wait_until(lambda: mapper.poll() is not None or get_thread_states(mapper.pid).count("t") == 16, "16 threads")
     assert_same_bytes(mapper.communicate(timeout=30)[0], content)
+
+
+@pytest.mark.cluster_options(no_restore_on_fault=True)
+def test_write_from_a_mapping_that_cannot_wait_fails_at_once(cluster):
+    """The writer holds the lock of its destination, so it may not wait in the kernel."""
+    cluster.create_released_file("file", MIB)
+    mount = cluster.mounts[0]
+    with cluster.pause_archive():
+        command = [sys.executable, "-c", WRITE_FROM_MAPPING, mount / "file", "MAP_PRIVATE"]
+        assert f"[Errno {errno.EFAULT}]" in subprocess.run(command, cwd=mount, capture_output=True, text=True, timeout=10).stderr
+        call_within(CALL_TIMEOUT, os.unlink, mount / "output")
+        cluster.wait_until_restoring(mount / "file")
 
 
 def test_write_from_a_mapping_waits_without_the_lock_of_its_destination(cluster):
