@@ -16,7 +16,7 @@ from support.errors import get_errno
 from support.files import KIB, MIB, append_bytes, assert_same_bytes, write_file
 from support.marks import KERNEL_VERSION, requires_root, requires_visible_callers
 from support.processes import throttle_process
-from support.waiting import map_in_parallel
+from support.waiting import map_in_parallel, wait_until
 
 pytestmark = pytest.mark.xdist_group("page_cache")
 
@@ -129,7 +129,9 @@ def test_reader_gets_no_zeros_while_another_mount_truncates_and_extends(
 
     def resize_file():
         append_bytes(writer_path, b"x" * 20000)
+        time.sleep(0.003 * is_stalling)
         os.truncate(writer_path, 100)
+        time.sleep(0.003 * is_stalling)
 
     def check_content():
         try:
@@ -165,6 +167,14 @@ def test_mapping_is_committed_when_its_process_exits(directories):
     for value in range(1, 20):
         subprocess.run([sys.executable, "-c", FILL_MAPPING, writer_path, str(value)], check=True)
         assert_same_bytes(path.read_bytes(), bytes([value]) * 100000)
+
+
+def test_mapping_is_committed_soon_after_its_process_exits(directories):
+    """Before Linux 6.16 the exit only starts the writeback. No call on the writer's mount follows here."""
+    writer_path, path = (directory / "file" for directory in directories[:2])
+    writer_path.write_bytes(bytes(100000))
+    subprocess.run([sys.executable, "-c", FILL_MAPPING, writer_path, "1"], check=True)
+    wait_until(lambda: path.read_bytes() == b"\1" * 100000, "the commit of the mapping", timeout=10)
 
 
 def test_direct_write_is_not_undone_by_an_older_dirty_page(shared_cluster, directories):

@@ -105,7 +105,10 @@ def test_write_from_a_mapping_that_cannot_wait_fails_at_once(cluster):
     mount = cluster.mounts[0]
     with cluster.pause_archive():
         command = [sys.executable, "-c", WRITE_FROM_MAPPING, mount / "file", "MAP_PRIVATE"]
-        assert f"[Errno {errno.EFAULT}]" in subprocess.run(command, cwd=mount, capture_output=True, text=True, timeout=10).stderr
+        assert (
+            f"[Errno {errno.EFAULT}]"
+            in subprocess.run(command, cwd=mount, capture_output=True, text=True, timeout=10).stderr
+        )
         call_within(CALL_TIMEOUT, os.unlink, mount / "output")
         cluster.wait_until_restoring(mount / "file")
 

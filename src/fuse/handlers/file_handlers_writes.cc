@@ -187,7 +187,7 @@ Task<Status> FileHandlers::CheckInvisibleWrite(FileHandle file, uint64_t offset,
   FIRN_CO_RETURN_IF_ERROR(data_offset);
   if (data_offset->value_or(UINT64_MAX) >= offset + length) co_return Status();
   files_.at(file).append_check_time = {};
-  co_await page_cache_.RaiseSize(**attributes);
+  co_await page_cache_.RaiseSizeBeforeFailedWrite(**attributes);
   co_return Status(pb::STALE, "the write may have RWF_APPEND, and another mount has extended the file");
 }
 

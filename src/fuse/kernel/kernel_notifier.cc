@@ -50,7 +50,8 @@ Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint de
       deadline);
 }
 
-Task<int> KernelNotifier::UpdateFile(Fid fid, std::optional<uint64_t> stale_offset, uint64_t min_size) {
+Task<int> KernelNotifier::UpdateFile(Fid fid, std::optional<uint64_t> stale_offset, uint64_t min_size,
+                                     TimePoint deadline) {
   return RunOnWorker(
       [session = session_, fid, stale_offset, min_size] {
         const auto drop_pages = [&](uint64_t offset, off_t length) {
@@ -62,7 +63,7 @@ Task<int> KernelNotifier::UpdateFile(Fid fid, std::optional<uint64_t> stale_offs
         // The store leaves an empty page, which the kernel would exclude from its read-ahead.
         return store_result != 0 ? store_result : drop_pages(min_size - 1, 1);
       },
-      kNoDeadline);
+      deadline);
 }
 
 int KernelNotifier::RaiseSizeOfClosedFile(Fid fid, uint64_t min_size) { return -RaiseSize(session_, fid, min_size); }

@@ -28,7 +28,8 @@ class KernelNotifier {
   Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length = 0);
 
   // Drops the pages from `stale_offset` on, if it is set, and then raises the kernel's size to at least `min_size`.
-  Task<int> UpdateFile(Fid fid, std::optional<uint64_t> stale_offset, uint64_t min_size);
+  Task<int> UpdateFile(Fid fid, std::optional<uint64_t> stale_offset, uint64_t min_size,
+                       TimePoint deadline = kNoDeadline);
   // Blocks if the page before `min_size` is locked.
   int RaiseSizeOfClosedFile(Fid fid, uint64_t min_size);
 

@@ -103,6 +103,8 @@ class PageCache {
   Task<Status> WriteBack(Fid fid, TimePoint deadline = kNoDeadline, uint64_t offset = 0, uint64_t length = 0);
   // Raises the kernel's size to that in `attributes`. Returns false after 1 s.
   Task<bool> RaiseSize(const pb::Attributes& attributes);
+  // The same during a write at the kernel's size that is going to fail, so that its repeat gets the new size.
+  Task<> RaiseSizeBeforeFailedWrite(const pb::Attributes& attributes);
   // Brings all pages and the size of an open file up to `attributes`, as a file lock requires.
   Task<> Revalidate(pb::Attributes attributes);
 

@@ -11,6 +11,7 @@ namespace {
 
 // An update waits for running reads of the pages that it drops. A lookup holds a directory's lock meanwhile.
 constexpr Duration kLockedUpdateTimeout = 1s;
+constexpr Duration kStoreTimeout = 250ms;
 constexpr Duration kUpdateTimeout = kRequestTimeout / 2;
 
 // A thread can take this long to process a reply, because it waits for a page that is being read.
@@ -262,6 +263,15 @@ Task<> PageCache::WaitForResizingReplies(Fid fid) {
 Task<bool> PageCache::RaiseSize(const pb::Attributes& attributes) {
   return Synchronize(attributes.fid(), attributes.size(), attributes.data_version(), /*drops_stale_pages=*/false,
                      GetNow() + kLockedUpdateTimeout);
+}
+
+// The update cannot drop a page that the write keeps locked. That page is not valid, so it shows no padding. The store
+// may wait for it too, but only after it has raised the size.
+Task<> PageCache::RaiseSizeBeforeFailedWrite(const pb::Attributes& attributes) {
+  if (co_await RaiseSize(attributes)) co_return;
+  const File& file = open_files_.at(attributes.fid());
+  if (!file.is_notifying || file.max_size < attributes.size()) co_return;
+  co_await notifier_.UpdateFile(attributes.fid(), std::nullopt, attributes.size(), GetNow() + kStoreTimeout);
 }
 
 Task<> PageCache::Revalidate(pb::Attributes attributes) {
