@@ -8,7 +8,9 @@ import random
 import shutil
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from posix_workloads import CACHE_EXPIRY_SECONDS, Figures
 from systems import System, Workspace, check_equal, run_command, time_command
@@ -56,7 +58,8 @@ def copy_files(source: Path, paths: list[Path], target: Path) -> None:
     for directory in sorted({path.parent for path in paths}):
         (target / directory).mkdir(parents=True, exist_ok=True)
     with concurrent.futures.ThreadPoolExecutor(COPY_THREAD_COUNT) as executor:
-        list(executor.map(lambda path: shutil.copy2(source / path, target / path), random.sample(paths, len(paths))))
+        shuffled = random.sample(paths, len(paths))
+        list(executor.map(shutil.copy2, [source / path for path in shuffled], [target / path for path in shuffled]))
     time.sleep(CACHE_EXPIRY_SECONDS)
 
 
@@ -122,7 +125,8 @@ def time_conversion(workspace: Workspace, scratch: Path, size_mib: int) -> float
     return seconds
 
 
-APPLICATIONS = {
+# The function that times each application, and its two sizes.
+APPLICATIONS: dict[str, tuple[Callable[[Workspace, Path, Any], float], tuple[object, object]]] = {
     "clone": (time_clone, (150, 1500)),
     "import": (time_import, ("numpy", "xarray")),
     "make": (time_build, (30, 300)),
