@@ -174,7 +174,7 @@ class ArchiveServer final : public Service {
       }
       if (ids.empty()) co_return Status();
       quarantine_.Add(co_await FindUnnamedCopies(shard, ids));
-      co_await pacer_.PayForRecords(std::ssize(ids));
+      co_await pacer_.ThrottleScan(std::ssize(ids));
       if (page->is_last_page() || std::cmp_less(ids.size(), page->copies_size())) co_return Status();
       cursor = ids.back();
     }
@@ -213,7 +213,7 @@ class ArchiveServer final : public Service {
       co_await repairer_.WaitForCapacity();
       const pb::ListObjectsResponse page = co_await CallUntilAnswered(router_, shard, methods::kListObjects, request);
       for (const pb::ArchiveObject& object : page.objects()) repairer_.CheckObject(object);
-      co_await pacer_.PayForRecords(page.scanned_count());
+      co_await pacer_.ThrottleScan(page.scanned_count());
       request.set_after_fid(page.last_fid());
     } while (request.after_fid() != 0);
   }

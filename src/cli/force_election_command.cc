@@ -60,7 +60,7 @@ void AddForceElectionCommand(CLI::App& app, ExitStatus& exit_status) {
   command.footer(
       R"(After all its replicas have restarted, a shard waits for every one of them, because none knows whether
 its own disk is current. This command ends that wait. Changes that only the lost node stored, and that the others lost
-with their disks, are gone for good. A shard that has a leader is not affected.
+with their disks, are permanently lost. A shard that has a leader is not affected.
 
 Example:
   firn force-election --config /etc/firn/firn.toml --without meta-2 --as meta-0)");

@@ -135,7 +135,7 @@ To replace a node:
   add_named_command("drain", "Move everything off a node, which may be dead", DrainNode)
       .add_flag("--wait", arguments->waits, "Return once the node holds nothing");
   add_named_command("undrain", "Use a draining or drained node again", UndrainNode);
-  add_named_command("remove", "Remove a drained node for good, and refuse its certificate", RemoveNode);
+  add_named_command("remove", "Permanently remove a drained node, and refuse its certificate", RemoveNode);
 
   AddCommand(node, "safe-to-stop", "Exit with 0 if the nodes can stop together now, otherwise with 75", CheckStop,
              arguments, exit_status)

@@ -53,7 +53,7 @@ ExitStatus RunStatus(const StatusArguments& arguments) {
   if (waiting_count == 0) return ExitStatus::kSuccess;
   PrintError(
       fmt::format("{} of {} shards do not serve, so the totals are incomplete. Start their metadata nodes; if one "
-                  "is lost for good, see `firn force-election --help`.",
+                  "is permanently lost, see `firn force-election --help`.",
                   waiting_count, report->shards_size()));
   return ExitStatus::kRetryLater;
 }

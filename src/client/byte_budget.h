@@ -7,24 +7,26 @@
 
 namespace firn {
 
-// A limit on bytes in use. Waiters get room in the order in which they charged their bytes.
+// A limit on bytes in use. Waiters get capacity in the order in which they charged their bytes.
 class ByteBudget {
  public:
   explicit ByteBudget(uint64_t limit) : limit_(limit) {}
 
-  // Always succeeds, and returns a ticket for HasRoom.
+  // Always succeeds, and returns a ticket for HasCapacity.
   uint64_t Charge(uint64_t byte_count) { return charged_total_ += byte_count; }
   void Release(uint64_t byte_count) {
     released_total_ += byte_count;
     released_.NotifyAll();
   }
 
-  bool CanCharge(uint64_t byte_count) const { return HasRoom(charged_total_ + byte_count); }
-  bool HasRoom(uint64_t ticket, uint64_t overdraft = 0) const { return ticket <= released_total_ + limit_ + overdraft; }
+  bool CanCharge(uint64_t byte_count) const { return HasCapacity(charged_total_ + byte_count); }
+  bool HasCapacity(uint64_t ticket, uint64_t excess_bytes = 0) const {
+    return ticket <= released_total_ + limit_ + excess_bytes;
+  }
 
   // Returns false if `deadline` passes first.
-  Task<bool> WaitForRoom(uint64_t ticket, TimePoint deadline) {
-    while (!HasRoom(ticket)) {
+  Task<bool> WaitForCapacity(uint64_t ticket, TimePoint deadline) {
+    while (!HasCapacity(ticket)) {
       if (!co_await released_.Wait(deadline)) co_return false;
     }
     co_return true;

@@ -16,7 +16,7 @@ Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::s
   const TimePoint space_deadline = GetNow() + kSpaceTimeout;
   const uint64_t ticket = bytes_in_flight_.Charge(data->size());
   const absl::Cleanup release = [this, size = data->size()] { bytes_in_flight_.Release(size); };
-  co_await bytes_in_flight_.WaitForRoom(ticket, kNoDeadline);
+  co_await bytes_in_flight_.WaitForCapacity(ticket, kNoDeadline);
   const Session& session = sessions_.GetSession(fid);
   if (session.GetWriteEpoch() == 0) FIRN_CO_RETURN_IF_ERROR(co_await RefreshEpoch(fid));
   while (true) {

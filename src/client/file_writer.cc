@@ -12,9 +12,9 @@ constexpr uint64_t kBatchSize = 4 * kMaxChunkSize;
 constexpr Duration kCommitDelay = 2s;
 
 // A series of incomplete appends stays in one batch up to this size. It cannot wait for buffer space, which only its
-// own commit may free, so all such series together may exceed the client's limit by kMaxOverdraft.
+// own commit may free, so all such series together may exceed the client's limit by kMaxExcessBytes.
 constexpr uint64_t kMaxAtomicAppendSize = 256 * kMiB;
-constexpr uint64_t kMaxOverdraft = 3 * kMaxAtomicAppendSize;
+constexpr uint64_t kMaxExcessBytes = 3 * kMaxAtomicAppendSize;
 
 // A write adds two ranges at most for each chunk that it touches.
 constexpr size_t kMaxRangesPerBatch = kMaxBatchSize - 2 * kMaxAtomicAppendSize / kMaxChunkSize;
@@ -72,18 +72,18 @@ Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(CommitBatches());
 
   has_incomplete_append_ = options.is_incomplete && batch.byte_count < kMaxAtomicAppendSize &&
-                           context_.write_budget.HasRoom(client_ticket, kMaxOverdraft);
+                           context_.write_budget.HasCapacity(client_ticket, kMaxExcessBytes);
   if (has_incomplete_append_) {
     batch.seal_time = std::max(batch.seal_time, GetNow() + kCommitDelay / 2);
     co_return Status();
   }
-  const bool has_room = file_budget_.HasRoom(file_ticket) && context_.write_budget.HasRoom(client_ticket);
-  if (!has_room || is_flush_waiting_ || batch.byte_count >= kBatchSize || batch.range_count >= kMaxRangesPerBatch)
+  const bool has_capacity = file_budget_.HasCapacity(file_ticket) && context_.write_budget.HasCapacity(client_ticket);
+  if (!has_capacity || is_flush_waiting_ || batch.byte_count >= kBatchSize || batch.range_count >= kMaxRangesPerBatch)
     SealBatch();
-  if (has_room) co_return Status();
+  if (has_capacity) co_return Status();
   const TimePoint deadline = GetNow() + kRequestTimeout;
-  if (co_await file_budget_.WaitForRoom(file_ticket, deadline) &&
-      co_await context_.write_budget.WaitForRoom(client_ticket, deadline)) {
+  if (co_await file_budget_.WaitForCapacity(file_ticket, deadline) &&
+      co_await context_.write_budget.WaitForCapacity(client_ticket, deadline)) {
     co_return Status();
   }
   co_return Status(pb::TIMED_OUT, "the write buffer is full, and the cluster accepts no data");

@@ -20,7 +20,7 @@ class FileWriter {
   // The name under which the file was opened.
   const pb::HsmFile& GetNameHint() const { return name_hint_; }
 
-  // Takes note of how fragmented the layout already is.
+  // Records how fragmented the layout already is.
   void ObserveLayout(const pb::Layout& layout);
 
   // Appends if `offset` is unset. Copies `data` before it first suspends, then waits for buffer space.

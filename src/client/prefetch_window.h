@@ -12,7 +12,7 @@ namespace firn {
 // out and is repeated, and none completes. Reads that a caller waits for count, but are never held back.
 class PrefetchWindow {
  public:
-  bool HasRoom() const { return bytes_in_flight_ < size_; }
+  bool HasCapacity() const { return bytes_in_flight_ < size_; }
 
   void BeginRead(uint64_t byte_count) { bytes_in_flight_ += byte_count; }
 

@@ -88,7 +88,7 @@ void ReadAhead::Prefetch(const LayoutWindow& window, uint64_t offset, uint64_t e
   const uint64_t limit = std::min(window.size, window.layout.end());
   uint64_t start = segments_.empty() ? offset : segments_.back()->end;
   while (start < std::min(limit, end + window_size) && context_.read_ahead_budget.CanCharge(segment_size) &&
-         context_.prefetch_window.HasRoom()) {
+         context_.prefetch_window.HasCapacity()) {
     const uint64_t aligned_end = (start / segment_size + 1) * segment_size;
     const uint64_t segment_end = FindReleasedOffset(window.layout, start, std::min(limit, aligned_end));
     if (segment_end == start) break;

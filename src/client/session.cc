@@ -31,7 +31,7 @@ void FailFastWindow::Open() {
   latest_end_ = GetNow() + kMaxFailFastDuration;
 }
 
-bool FailFastWindow::Extend() {
+bool FailFastWindow::ExtendIfOpen() {
   if (GetNow() >= end_) return false;
   end_ = std::min(latest_end_, GetNow() + kMaxFailFastGap);
   return true;
@@ -82,7 +82,7 @@ Task<Status> Session::BeginAttempt(pb::SessionHeader& header, TimePoint deadline
   if (!context_.router.HasShard(shard_)) FIRN_CO_RETURN_IF_ERROR(co_await context_.router.FindShard(shard_, deadline));
   if (!is_running_) context_.session_demanded.NotifyAll();
   Start();
-  if (!is_reachable_ && deadline != kNoDeadline && context_.fail_fast_window.Extend()) {
+  if (!is_reachable_ && deadline != kNoDeadline && context_.fail_fast_window.ExtendIfOpen()) {
     co_return Status(pb::UNAVAILABLE, fmt::format("shard {} is out of reach", shard_));
   }
   while (id_ == 0 && GetNow() < deadline) co_await opened_.Wait(deadline);

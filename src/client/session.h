@@ -21,7 +21,7 @@ class FailFastWindow {
  public:
   void Open();
   // Returns false if the window has closed.
-  bool Extend();
+  bool ExtendIfOpen();
 
  private:
   TimePoint end_;

@@ -30,7 +30,7 @@ inline constexpr int kMaxBatchSize = 4096;
 // How long a client retries one metadata request. It covers an election followed by the expiry of a lease.
 inline constexpr Duration kRequestTimeout = 10s;
 
-// The longest time that a server holds a long-polling request before it answers without news.
+// The longest time that a server holds a long-polling request before it answers without events.
 inline constexpr Duration kLongPollDuration = 1s;
 // The same for a session's poll on a shard with many sessions. See journal/polls.md.
 inline constexpr Duration kMaxSessionPollDuration = 5s;

@@ -31,7 +31,7 @@ void ChunkRepairer::Schedule(const ChunkId& id, Duration delay) {
 
 bool ChunkRepairer::IsFull() const { return queue_.GetSize() + lost_chunks_.GetSize() >= kMaxQueuedRepairs; }
 
-// Waits for half of the limit, so that an inventory comparison leaves room for the repairs that events ask for.
+// Waits for half of the limit, so that an inventory comparison leaves capacity for the repairs that events ask for.
 Task<> ChunkRepairer::WaitForCapacity() {
   while (queue_.GetSize() + lost_chunks_.GetSize() >= kMaxQueuedRepairs / 2) co_await Sleep(kCapacityPollInterval);
 }
@@ -58,7 +58,7 @@ Task<> ChunkRepairer::RepairChunk(ChunkId id) {
     // Without a pause, a node with a full disk would fetch its whole backlog again and again.
     if (!status.ok()) co_await Sleep(kRepairRetryDelay);
   }
-  // Its removal may have passed during the fetch, and a peer that is gone for good never says that it has no copy.
+  // Its removal may have passed during the fetch, and a peer that is permanently gone never says that it has no copy.
   const bool is_garbage = !was_fetched && !is_lost && co_await IsGarbage(id);
   chunks_in_progress_.erase(id);
   if (status.ok()) {

@@ -161,7 +161,7 @@ Task<> ShardFollower::FindMissingChunks() {
     co_await repairer_.WaitForCapacity();
     const pb::ListChunksResponse page = co_await CallUntilAnswered(router_, shard_, methods::kListChunks, request);
     for (const pb::ChunkId& id : page.chunks()) repairer_.Schedule(ChunkId::FromProto(id), 0s);
-    co_await pacer_.PayForRecords(page.chunks_size());
+    co_await pacer_.ThrottleScan(page.chunks_size());
     if (page.is_last_page() || page.chunks().empty()) co_return;
     *request.mutable_after() = *page.chunks().rbegin();
   }
@@ -183,7 +183,7 @@ Task<> ShardFollower::CheckStoredChunks() {
     }
     if (ids.empty()) co_return;
     co_await CheckChunks(ids, CheckKind::kInventory);
-    co_await pacer_.PayForRecords(std::ssize(ids));
+    co_await pacer_.ThrottleScan(std::ssize(ids));
     if (page->is_last_page() || std::cmp_less(ids.size(), page->chunks_size())) co_return;
     cursor = ids.back();
   }

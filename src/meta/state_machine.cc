@@ -138,19 +138,20 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
   } else if (mutation.has_hsm()) {
     hsm::ApplyRequest(state_, command, *result.mutable_mutate());
   } else {
-    ApplyLocalSteps(caller, *command.mutable_steps(), *command.mutable_facts(), result);
+    ApplyLocalSteps(caller, *command.mutable_steps(), *command.mutable_check_results(), result);
   }
 }
 
-void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::TransactionFacts& facts,
+void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::CheckResults& check_results,
                                         pb::CommandResult& result) {
   result.set_blocking_intent(intents_.FindConflict(steps));
   if (result.blocking_intent() != 0) return;
-  CheckSteps(state_, caller, steps, facts);
-  result.set_error(GetFinalError(facts));
+  CheckSteps(state_, caller, steps, check_results);
+  result.set_error(GetFinalError(check_results));
   if (result.error() != pb::OK) return;
-  ApplySteps(state_, steps, facts);
-  if (facts.has_attributes()) result.mutable_mutate()->set_allocated_attributes(facts.release_attributes());
+  ApplySteps(state_, steps, check_results);
+  if (check_results.has_attributes())
+    result.mutable_mutate()->set_allocated_attributes(check_results.release_attributes());
 }
 
 void ShardStateMachine::ApplyCommitWrite(const pb::Credentials& caller, const pb::CommitWrite& request,
@@ -181,7 +182,7 @@ void ShardStateMachine::ApplyRemoveBatch(const pb::Credentials& caller, const pb
     } else if (GetShard(entry.fid()) != state_.shard()) {
       result.set_error(pb::UNAVAILABLE);
     } else {
-      ApplyLocalSteps(caller, plan->steps, plan->facts, result);
+      ApplyLocalSteps(caller, plan->steps, plan->check_results, result);
     }
     response.add_items()->set_error(result.blocking_intent() != 0 ? pb::UNAVAILABLE : result.error());
   }
@@ -215,14 +216,14 @@ pb::CommandResult ShardStateMachine::ApplyPrepare(pb::PrepareRequest& prepare) {
   if (index == 0) {
     result.set_blocking_intent(intents_.FindConflict(prepare.steps()));
     if (result.blocking_intent() != 0) return result;
-    CheckSteps(state_, prepare.caller(), *prepare.mutable_steps(), *prepare.mutable_facts());
+    CheckSteps(state_, prepare.caller(), *prepare.mutable_steps(), *prepare.mutable_check_results());
     intents_.Add(prepare);
     index = state_.entry_index();
   }
   pb::PrepareResponse& response = *result.mutable_prepare();
   response.mutable_intent()->set_shard(state_.shard());
   response.mutable_intent()->set_index(index);
-  *response.mutable_facts() = intents_.GetIntents().at(index).facts();
+  *response.mutable_check_results() = intents_.GetIntents().at(index).check_results();
   return result;
 }
 

@@ -20,7 +20,7 @@ class ShardStateMachine {
   // Loads what is kept in memory. Call it before the first Apply, and after the store's content was replaced.
   void Reload();
 
-  // Applies `command` as log entry `index`, and writes its changes with `batch`. Fills in the command's facts.
+  // Applies `command` as log entry `index`, and writes its changes with `batch`. Fills in the command's check results.
   Outcome Apply(uint64_t index, pb::Command& command, WriteBatch& batch);
 
   const ShardState& GetState() const { return state_; }
@@ -33,7 +33,7 @@ class ShardStateMachine {
   void ApplyHistory(const pb::HistoryCommand& command);
   pb::CommandResult ApplyMutation(pb::MutateCommand& command);
   void ApplyNewMutation(pb::MutateCommand& command, pb::CommandResult& result);
-  void ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::TransactionFacts& facts,
+  void ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::CheckResults& check_results,
                        pb::CommandResult& result);
   void ApplyCommitWrite(const pb::Credentials& caller, const pb::CommitWrite& request, pb::CommandResult& result);
   void ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch, pb::MutateResponse& response);

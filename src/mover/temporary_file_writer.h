@@ -26,7 +26,7 @@ class TemporaryFileWriter {
  public:
   explicit TemporaryFileWriter(ChunkClient& chunks) : chunks_(chunks) {}
 
-  // Waits until the writes in flight leave room for more.
+  // Waits until the writes in flight leave capacity for more.
   Task<> WaitForCapacity();
 
   // Takes the next `piece` of `file`, whose status is ok. Completes the claim once the last piece and all before it

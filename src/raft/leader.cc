@@ -206,7 +206,7 @@ void Core::AdvanceTransfer(TimePoint now) {
   const bool has_caught_up =
       peer.is_current && peer.matched_index == log_.GetLastIndex() && commit_index_ == log_.GetLastIndex();
   if (has_caught_up || (is_resigning_ && now >= transfer_deadline_)) {
-    // The message can arrive at any later time and overrides the followers' embargo, so the lease must end for good.
+    // The message can arrive at any later time and overrides the followers' embargo, so the lease must end permanently.
     AddMessage(transfer_target_).mutable_timeout_now();
     BecomeFollower(now);
   } else if (now >= transfer_deadline_) {

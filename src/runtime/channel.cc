@@ -15,7 +15,7 @@ constexpr Duration kMaxBackoff = 200ms;
 // After a failed attempt, messages wait for the next one only while it is younger than this.
 constexpr Duration kMaxReconnectWait = 250ms;
 
-// Silence is counted in timer intervals, not in time, so that a pause of this process is not blamed on the peer.
+// Silence is counted in timer intervals, not in time, so that a pause of this process is not attributed to the peer.
 constexpr Duration kLivenessInterval = 500ms;
 constexpr int kIntervalsBeforeKeepalive = 3;  // Longer than kLongPollDuration.
 constexpr int kIntervalsBeforeClose = 8;

@@ -82,7 +82,7 @@ class CallChecker:
             cancellations = (other for other in earlier_calls if "cancel" in other.arguments.get("command", ()))
             return any(other.end + self.clock_error > call.arguments["open_time"] for other in cancellations)
         if call.operation in READS and call.error == "ESTALE":
-            # Only the removal of a released file allows it. check_hsm.py checks that the file is gone for good.
+            # Only the removal of a released file allows it. check_hsm.py checks that the file is permanently gone.
             return any(other.operation in ("unlink", "rename") for other in earlier_calls)
         return False
 

@@ -71,8 +71,8 @@ BUGS = {
     "loop_check_skipped": ("meta/server/directory_move.cc", "if (fid == move.fid())", "if (false)"),
     "recovery_always_commits": (
         "meta/server/parallel_commit.cc",
-        "co_await Conclude(index, std::move(decision), has_passed);",
-        "co_await Conclude(index, std::move(decision), has_passed || true);",
+        "co_await FinishParallelCommit(index, std::move(decision), has_passed);",
+        "co_await FinishParallelCommit(index, std::move(decision), has_passed || true);",
     ),
     "move_lock_released_early": (
         "meta/server/directory_move.cc",

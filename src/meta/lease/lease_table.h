@@ -69,7 +69,7 @@ class LeaseTable {
   };
   using SubjectPosition = std::list<Subject>::iterator;
 
-  // The bits of an inode that have changed while someone wanted to cache them. A collision only forgets an inode.
+  // The bits of an inode that have changed while a client asked to cache them. A collision only forgets an inode.
   struct Contention {
     Fid fid = 0;
     uint32_t bits = 0;

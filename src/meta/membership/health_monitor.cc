@@ -15,7 +15,7 @@ constexpr Duration kMaxSampleInterval = 150ms;
 // Only an answer gives a sample, so that a partition is not taken for a slow network once it has healed.
 constexpr Duration kProbeTimeout = 10s;
 constexpr Duration kReportLifetime = 5s;
-// A count, not a time, so that a pause of this process is not blamed on its peers.
+// A count, not a time, so that a pause of this process is not attributed to its peers.
 constexpr int kSilentProbeCount = 5;
 // Later, the elected leader has ended its grace period, and a transfer would be a second outage.
 constexpr Duration kSuccessionWindow = 1500ms;

@@ -92,10 +92,10 @@ void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step, const Ste
 
 }  // namespace
 
-void ApplySteps(ShardState& state, const Steps& steps, const pb::TransactionFacts& facts) {
+void ApplySteps(ShardState& state, const Steps& steps, const pb::CheckResults& check_results) {
   for (const pb::Step& step : steps) {
     if (step.has_remove_entry()) RemoveEntry(state, step.remove_entry());
-    if (step.has_add_entry()) AddEntry(state, step.add_entry(), facts.created_fid());
+    if (step.has_add_entry()) AddEntry(state, step.add_entry(), check_results.created_fid());
     if (step.has_create_inode()) CreateInode(state, step.create_inode().inode());
     if (step.has_change_links()) ChangeLinks(state, step.change_links(), steps);
   }

@@ -84,10 +84,10 @@ void CreateRootDirectory(ShardState& state) {
   Steps steps;
   *steps.Add()->mutable_create_inode()->mutable_inode() =
       MakeInode(S_IFDIR | S_ISVTX | ACCESSPERMS, kRootFid, state.entry_time());
-  pb::TransactionFacts facts;
-  CheckSteps(state, pb::Credentials(), steps, facts);
-  FIRN_CHECK(facts.created_fid() == kRootFid);
-  ApplySteps(state, steps, facts);
+  pb::CheckResults check_results;
+  CheckSteps(state, pb::Credentials(), steps, check_results);
+  FIRN_CHECK(check_results.created_fid() == kRootFid);
+  ApplySteps(state, steps, check_results);
 }
 
 }  // namespace firn::meta

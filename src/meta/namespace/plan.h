@@ -9,7 +9,7 @@ namespace firn::meta {
 
 struct Plan {
   Steps steps;
-  pb::TransactionFacts facts;  // Holds an error that applies only if the names turn out to be as expected.
+  pb::CheckResults check_results;  // Holds an error that applies only if the names turn out to be as expected.
 
   void RemoveEntry(Fid parent, const pb::DirectoryEntry& entry, bool is_check_only = false);
   pb::Step::AddEntry& AddEntry(Fid parent, const std::string& name, Fid fid, uint32_t type);

@@ -10,14 +10,14 @@ Plan PlanVerification(const pb::Rename& rename) {
   Plan plan;
   plan.RemoveEntry(rename.source_parent(), rename.source(), /*is_check_only=*/true);
   plan.RemoveEntry(rename.target_parent(), rename.target(), /*is_check_only=*/true);
-  if (rename.no_replace()) RecordError(plan.facts, pb::ALREADY_EXISTS, ErrorPrecedence::kTargetName);
+  if (rename.no_replace()) RecordError(plan.check_results, pb::ALREADY_EXISTS, ErrorPrecedence::kTargetName);
   return plan;
 }
 
 void PlanTargetRemoval(const pb::Rename& rename, Plan& plan) {
   const bool is_directory = rename.source().type() == S_IFDIR;
   if (is_directory != (rename.target().type() == S_IFDIR)) {
-    RecordError(plan.facts, is_directory ? pb::NOT_DIRECTORY : pb::IS_DIRECTORY, ErrorPrecedence::kInode);
+    RecordError(plan.check_results, is_directory ? pb::NOT_DIRECTORY : pb::IS_DIRECTORY, ErrorPrecedence::kInode);
   }
   plan.ChangeLinks(rename.target().fid(), rename.target().type(), -1);
 }

@@ -21,19 +21,19 @@ enum class ErrorPrecedence : uint32_t {
   kInode,
 };
 
-void RecordError(pb::TransactionFacts& facts, ErrorCode error, ErrorPrecedence precedence);
+void RecordError(pb::CheckResults& check_results, ErrorCode error, ErrorPrecedence precedence);
 
 ShardId GetStepShard(const pb::Step& step);
 
-// Adds to `facts` what `steps` find. If all checks so far have passed, allocates the FID of a new inode and
+// Adds to `check_results` what `steps` find. If all checks so far have passed, allocates the FID of a new inode and
 // stores it in its step.
-void CheckSteps(ShardState& state, const pb::Credentials& caller, Steps& steps, pb::TransactionFacts& facts);
+void CheckSteps(ShardState& state, const pb::Credentials& caller, Steps& steps, pb::CheckResults& check_results);
 
 // The outcome, once the steps of all shards have been checked.
-ErrorCode GetFinalError(pb::TransactionFacts& facts);
+ErrorCode GetFinalError(pb::CheckResults& check_results);
 
 // Cannot fail: since CheckSteps, the entry's atomicity or an intent has kept the checked state unchanged.
-void ApplySteps(ShardState& state, const Steps& steps, const pb::TransactionFacts& facts);
+void ApplySteps(ShardState& state, const Steps& steps, const pb::CheckResults& check_results);
 
 // Appends everything that applying `step` may change.
 void AppendChangedLeases(const pb::Step& step, std::vector<pb::Lease>& leases);

@@ -110,17 +110,17 @@ Task<Status> TransactionCoordinator::CheckForLoop(Transaction& transaction, cons
   for (Result<Fid>& parent : co_await WhenAll(std::move(reads)))
     parents.emplace(*probable_ancestor++, std::move(parent));
 
-  pb::TransactionFacts& facts = *transaction.prepare.mutable_facts();
+  pb::CheckResults& check_results = *transaction.prepare.mutable_check_results();
   for (Fid fid = move.new_parent(); fid != kRootFid;) {
     if (fid == move.fid()) {
-      RecordError(facts, pb::INVALID_ARGUMENT, ErrorPrecedence::kLoop);
+      RecordError(check_results, pb::INVALID_ARGUMENT, ErrorPrecedence::kLoop);
       break;
     }
     if (!parents.contains(fid))
       parents.emplace(fid, co_await FetchParent(core_.GetRouter(), fid, transaction.deadline));
     const Result<Fid> parent = std::move(parents.extract(fid).mapped());
     if (parent.code() == pb::STALE) {  // new_parent is gone or is no directory, and its own check says which.
-      RecordError(facts, pb::NOT_FOUND, ErrorPrecedence::kLoop);
+      RecordError(check_results, pb::NOT_FOUND, ErrorPrecedence::kLoop);
       break;
     }
     FIRN_CO_RETURN_IF_ERROR(parent);

@@ -74,9 +74,10 @@ Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*co
 
 uint64_t MutationService::GetMaxInlineFileSize() const {
   const ClusterConfig& config = core_.GetEnvironment().config;
-  const bool has_room = is_disk_accepting_inline_data_ &&
-                        std::cmp_less(core_.GetState().header().counters().inline_bytes(), config.inline_data_capacity);
-  return has_room ? config.max_inline_file_size : 0;
+  const bool has_capacity =
+      is_disk_accepting_inline_data_ &&
+      std::cmp_less(core_.GetState().header().counters().inline_bytes(), config.inline_data_capacity);
+  return has_capacity ? config.max_inline_file_size : 0;
 }
 
 Status MutationService::ValidateRequest(const pb::MutateRequest& request) const {
@@ -122,7 +123,7 @@ Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command,
     mutate.clear_mutation();
     if (plan.ok()) {
       *mutate.mutable_steps() = std::move(plan->steps);
-      if (plan->facts.error() != pb::OK) *mutate.mutable_facts() = std::move(plan->facts);
+      if (plan->check_results.error() != pb::OK) *mutate.mutable_check_results() = std::move(plan->check_results);
     } else {
       mutate.set_error(plan.code());
     }

@@ -26,21 +26,21 @@ bool IsFileRemovalOrRename(const Steps& steps) {
 }
 
 // Adds the intents in `votes` to `decision`. Returns whether every shard has one and all checks have passed.
-bool CountVotes(const std::vector<Result<pb::PrepareResponse>>& votes, pb::TransactionFacts facts,
+bool CountVotes(const std::vector<Result<pb::PrepareResponse>>& votes, pb::CheckResults check_results,
                 pb::Decision& decision) {
   for (const Result<pb::PrepareResponse>& vote : votes) {
     if (!vote.ok()) continue;
     *decision.add_intents() = vote->intent();
-    facts.MergeFrom(vote->facts());
+    check_results.MergeFrom(vote->check_results());
   }
-  return std::cmp_equal(decision.intents_size(), votes.size()) && GetFinalError(facts) == pb::OK;
+  return std::cmp_equal(decision.intents_size(), votes.size()) && GetFinalError(check_results) == pb::OK;
 }
 
 }  // namespace
 
 Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command, TimePoint deadline) {
   const pb::MutateCommand& mutate = command.mutate();
-  if (mutate.facts().error() != pb::OK || !IsFileRemovalOrRename(mutate.steps())) co_return false;
+  if (mutate.check_results().error() != pb::OK || !IsFileRemovalOrRename(mutate.steps())) co_return false;
 
   const UndecidedTransaction transaction(*this);
   pb::PrepareRequest common = MakePrepareRequest(transaction.GetId(), command);
@@ -67,23 +67,23 @@ Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command,
 
   pb::Decision decision;
   *decision.mutable_transaction() = transaction.GetId();
-  const bool has_passed = CountVotes(votes, own_vote.ok() ? own_vote->facts() : pb::TransactionFacts(), decision);
+  const bool has_passed = CountVotes(votes, own_vote.ok() ? own_vote->check_results() : pb::CheckResults(), decision);
   if (!own_vote.ok()) {
     Abort(decision);
     co_return false;
   }
   // The read lease shows that no later leader has yet asked the other shards, and found an intent missing.
   if (has_passed && (co_await core_.ConfirmLeadership()).ok()) {
-    tasks_.Spawn(Conclude(own_vote->intent().index(), std::move(decision), /*commit=*/true));
+    tasks_.Spawn(FinishParallelCommit(own_vote->intent().index(), std::move(decision), /*commit=*/true));
     co_return true;
   }
-  co_await Conclude(own_vote->intent().index(), std::move(decision), /*commit=*/false);
+  co_await FinishParallelCommit(own_vote->intent().index(), std::move(decision), /*commit=*/false);
   co_return false;
 }
 
 // Until the staged intent has ended, a later leader may commit it. So the other intents must stay, and the client must
 // not hear that nothing changed.
-Task<> TransactionCoordinator::Conclude(uint64_t staged_index, pb::Decision decision, bool commit) {
+Task<> TransactionCoordinator::FinishParallelCommit(uint64_t staged_index, pb::Decision decision, bool commit) {
   pb::Command command;
   command.mutable_finish_intent()->set_index(staged_index);
   command.mutable_finish_intent()->set_commit(commit);
@@ -113,8 +113,8 @@ Task<> TransactionCoordinator::RecoverStagedIntent(uint64_t index, pb::PrepareRe
   }
   pb::Decision decision;
   *decision.mutable_transaction() = staged.transaction();
-  const bool has_passed = CountVotes(votes, staged.facts(), decision);
-  co_await Conclude(index, std::move(decision), has_passed);
+  const bool has_passed = CountVotes(votes, staged.check_results(), decision);
+  co_await FinishParallelCommit(index, std::move(decision), has_passed);
 }
 
 }  // namespace firn::meta

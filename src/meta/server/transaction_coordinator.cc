@@ -41,7 +41,7 @@ pb::PrepareRequest TransactionCoordinator::MakePrepareRequest(const pb::Transact
   *prepare.mutable_transaction() = id;
   *prepare.mutable_caller() = command.mutate().caller();
   *prepare.mutable_origin() = core_.GetRequester(command).origin;
-  *prepare.mutable_facts() = command.mutate().facts();
+  *prepare.mutable_check_results() = command.mutate().check_results();
   return prepare;
 }
 
@@ -63,7 +63,7 @@ Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& comma
   if (prepared.ok()) prepared = co_await PrepareRemoteSteps(transaction, *mutate.mutable_steps());
   Result<LeaderCore::Applied> applied = pb::UNAVAILABLE;
   if (prepared.ok()) {
-    *mutate.mutable_facts() = transaction.prepare.facts();
+    *mutate.mutable_check_results() = transaction.prepare.check_results();
     *mutate.mutable_decision() = transaction.decision;
     applied = co_await core_.Propose(command, transaction.deadline);
   } else if (prepared.code() == pb::ENTRY_CHANGED) {
@@ -105,7 +105,7 @@ Task<Status> TransactionCoordinator::Prepare(Transaction& transaction, ShardId s
       co_await core_.GetRouter().Call(shard, methods::kPrepare, transaction.prepare, transaction.deadline);
   FIRN_CO_RETURN_IF_ERROR(response);
   *transaction.decision.add_intents() = response->intent();
-  *transaction.prepare.mutable_facts() = std::move(*response->mutable_facts());
+  *transaction.prepare.mutable_check_results() = std::move(*response->mutable_check_results());
   co_return Status();
 }
 

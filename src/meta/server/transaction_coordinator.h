@@ -44,7 +44,7 @@ class TransactionCoordinator {
   };
 
   struct Transaction {
-    pb::PrepareRequest prepare;  // Carries the facts from shard to shard.
+    pb::PrepareRequest prepare;  // Carries the check results from shard to shard.
     pb::Decision decision;
     // No part of the decision: it changes nothing, so it is always aborted.
     std::optional<pb::IntentId> move_lock;
@@ -55,7 +55,7 @@ class TransactionCoordinator {
 
   // Returns true if the change is committed, and false if this attempt has had no effect and will have none.
   Task<bool> TryParallelCommit(const pb::Command& command, TimePoint deadline);
-  Task<> Conclude(uint64_t staged_index, pb::Decision decision, bool commit);
+  Task<> FinishParallelCommit(uint64_t staged_index, pb::Decision decision, bool commit);
   Task<> RecoverStagedIntent(uint64_t index, pb::PrepareRequest staged);
 
   // Leaves the local steps in `steps`.

@@ -45,7 +45,7 @@ Task<Result<pb::PrepareResponse>> TransactionParticipant::FindIntent(const CallC
   pb::PrepareResponse response;
   response.mutable_intent()->set_shard(core_.GetShardId());
   response.mutable_intent()->set_index(index);
-  *response.mutable_facts() = intent.facts();
+  *response.mutable_check_results() = intent.check_results();
   std::vector<pb::Lease> leases;
   for (const pb::Step& step : intent.steps()) AppendChangedLeases(step, leases);
   for (const pb::Lease& lease : leases) co_await core_.WaitForRevocations(lease);

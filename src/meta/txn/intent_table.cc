@@ -37,7 +37,7 @@ void IntentTable::Add(const pb::PrepareRequest& prepared) {
 void IntentTable::Finish(uint64_t index, bool commit) {
   const auto intent = intents_.find(index);
   if (intent == intents_.end()) return;
-  if (commit) ApplySteps(state_, intent->second.steps(), intent->second.facts());
+  if (commit) ApplySteps(state_, intent->second.steps(), intent->second.check_results());
   for (const pb::Step& step : intent->second.steps()) {
     for (const HolderKey& key : GetHolderKeys(step)) {
       const auto [begin, end] = holders_.equal_range(key);

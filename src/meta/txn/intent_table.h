@@ -23,7 +23,7 @@ class IntentTable {
   // Builds the mirror from the store.
   void Reload();
 
-  // Records `prepared`, whose facts are those after its checks, under the index of the entry.
+  // Records `prepared`, whose check results are those after its checks, under the index of the entry.
   void Add(const pb::PrepareRequest& prepared);
   // Applies the intent's steps if `commit` is set, and removes it. Does nothing if it has already ended.
   void Finish(uint64_t index, bool commit);

@@ -84,7 +84,7 @@ class Search {
   explicit Search(std::vector<Step> steps) : steps_(std::move(steps)) {}
 
   void Run() {
-    if (Extend(NamespaceModel(), {})) return;
+    if (ExtendOrder(NamespaceModel(), {})) return;
     std::string report = "the model has:\n" + furthest_model_.ToString() + "and none of these can come next:";
     for (const size_t index : furthest_.pending) report += "\n  " + steps_[index].operation->ToString();
     spdlog::critical("{}", report);
@@ -120,7 +120,7 @@ class Search {
     return visited_.size() <= kMaxSearchStateCount && visited_.insert(ComputeHash(state)).second;
   }
 
-  bool Extend(const NamespaceModel& model, Position position) {
+  bool ExtendOrder(const NamespaceModel& model, Position position) {
     TakeObservations(model, position);
     if (position.pending.empty()) return true;
     if (!MarkVisited(model, position)) return false;
@@ -142,11 +142,11 @@ class Search {
     std::erase(position.pending, index);
     // An orphan, which the model does not keep, still has a mode.
     if (change.kind == OperationKind::kChangeMode && !model.Exists(change.fid))
-      return Extend(model, std::move(position));
+      return ExtendOrder(model, std::move(position));
     if (!model.GetErrors(change).empty()) return false;
     NamespaceModel changed_model = model;
     changed_model.Apply(change);
-    return Extend(changed_model, std::move(position));
+    return ExtendOrder(changed_model, std::move(position));
   }
 
   std::vector<Step> steps_;  // By start time.

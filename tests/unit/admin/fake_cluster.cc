@@ -45,7 +45,7 @@ FakeCluster::FakeCluster(sim::World& world) {
 }
 
 template <typename Request, typename Response, typename Handler>
-void FakeCluster::Serve(Method<Request, Response> method, Handler handler) {
+void FakeCluster::RegisterHandler(Method<Request, Response> method, Handler handler) {
   servers_.back()->Register(method, [this, handler](const CallContext& context, Request& request) {
     if (before_each_request) before_each_request();
     return ReturnResult<Response>(handler(context.lane_key, request));
@@ -141,20 +141,21 @@ pb::ScanShardResponse FakeCluster::ScanShard(ShardId shard, const std::string& c
 }
 
 void FakeCluster::ServeNamespace(NodeId node) {
-  Serve(methods::kScanShard, [this](ShardId shard, auto& request) { return ScanShard(shard, request.cursor()); });
-  Serve(methods::kGetInode, [this](ShardId /*shard*/, auto& request) -> Result<pb::GetInodeResponse> {
+  RegisterHandler(methods::kScanShard,
+                  [this](ShardId shard, auto& request) { return ScanShard(shard, request.cursor()); });
+  RegisterHandler(methods::kGetInode, [this](ShardId /*shard*/, auto& request) -> Result<pb::GetInodeResponse> {
     if (!inodes.contains(request.fid())) return pb::STALE;
     pb::GetInodeResponse response;
     *response.mutable_attributes() = inodes[request.fid()];
     return response;
   });
-  Serve(methods::kGetShardStatus, [this, node](ShardId shard, auto& /*request*/) {
+  RegisterHandler(methods::kGetShardStatus, [this, node](ShardId shard, auto& /*request*/) {
     pb::ShardStatus status;
     *status.mutable_counters() = counters[shard];
     status.set_leader(node);
     return status;
   });
-  Serve(methods::kGetMetaNodeStatus, [this, node](ShardId /*shard*/, auto& /*request*/) {
+  RegisterHandler(methods::kGetMetaNodeStatus, [this, node](ShardId /*shard*/, auto& /*request*/) {
     pb::MetaNodeStatus status;
     for (ShardId shard = kMapGroup; shard <= config.shard_count; ++shard) {
       pb::ReplicaStatus& replica = *status.add_replicas();
@@ -167,7 +168,7 @@ void FakeCluster::ServeNamespace(NodeId node) {
 }
 
 void FakeCluster::ServeReferences() {
-  Serve(methods::kListChunks, [this](ShardId shard, auto& request) {
+  RegisterHandler(methods::kListChunks, [this](ShardId shard, auto& request) {
     pb::ListChunksResponse page;
     for (const ChunkId& chunk : referenced_chunks) {
       if (GetShard(chunk.fid) != shard || chunk <= ChunkId::FromProto(request.after())) continue;
@@ -176,7 +177,7 @@ void FakeCluster::ServeReferences() {
     page.set_is_last_page(page.chunks_size() < kPageSize);
     return page;
   });
-  Serve(methods::kCheckChunks, [this](ShardId /*shard*/, auto& request) {
+  RegisterHandler(methods::kCheckChunks, [this](ShardId /*shard*/, auto& request) {
     FIRN_CHECK(!request.fence());
     pb::CheckChunksResponse response;
     for (const pb::ChunkId& message : request.chunks()) {
@@ -185,7 +186,7 @@ void FakeCluster::ServeReferences() {
     }
     return response;
   });
-  Serve(methods::kListObjects, [this](ShardId shard, auto& request) {
+  RegisterHandler(methods::kListObjects, [this](ShardId shard, auto& request) {
     pb::ListObjectsResponse page;
     for (const auto& [id, object] : referenced_objects) {
       if (GetShard(id.fid) != shard || id.fid <= request.after_fid() || page.objects_size() == kPageSize) continue;
@@ -194,7 +195,7 @@ void FakeCluster::ServeReferences() {
     }
     return page;
   });
-  Serve(methods::kCheckObjects, [this](ShardId /*shard*/, auto& request) {
+  RegisterHandler(methods::kCheckObjects, [this](ShardId /*shard*/, auto& request) {
     pb::CheckObjectsResponse response;
     for (const pb::ObjectId& message : request.objects()) {
       const ObjectId id = ObjectId::FromProto(message);
@@ -205,9 +206,11 @@ void FakeCluster::ServeReferences() {
 }
 
 void FakeCluster::ServeStorage(NodeId node) {
-  Serve(methods::kGetDataNodeStatus, [](ShardId /*shard*/, auto& /*request*/) { return pb::DataNodeStatus(); });
-  Serve(methods::kGetArchiveNodeStatus, [](ShardId /*shard*/, auto& /*request*/) { return pb::ArchiveNodeStatus(); });
-  Serve(methods::kListStoredChunks, [this, node](ShardId /*shard*/, auto& request) {
+  RegisterHandler(methods::kGetDataNodeStatus,
+                  [](ShardId /*shard*/, auto& /*request*/) { return pb::DataNodeStatus(); });
+  RegisterHandler(methods::kGetArchiveNodeStatus,
+                  [](ShardId /*shard*/, auto& /*request*/) { return pb::ArchiveNodeStatus(); });
+  RegisterHandler(methods::kListStoredChunks, [this, node](ShardId /*shard*/, auto& request) {
     pb::ListStoredChunksResponse page;
     for (const auto& [chunk, is_bad] : stored_chunks[node]) {
       if (chunk <= ChunkId::FromProto(request.after()) || page.chunks_size() == kPageSize) continue;
@@ -218,7 +221,7 @@ void FakeCluster::ServeStorage(NodeId node) {
     page.set_is_last_page(page.chunks_size() < kPageSize);
     return page;
   });
-  Serve(methods::kListCopies, [this, node](ShardId /*shard*/, auto& request) {
+  RegisterHandler(methods::kListCopies, [this, node](ShardId /*shard*/, auto& request) {
     pb::ListCopiesResponse page;
     for (const auto& [id, copy] : stored_copies[node]) {
       if (id > ObjectId::FromProto(request.after()) && page.copies_size() < kPageSize) *page.add_copies() = copy;

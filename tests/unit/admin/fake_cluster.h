@@ -49,7 +49,7 @@ class FakeCluster {
 
  private:
   template <typename Request, typename Response, typename Handler>
-  void Serve(Method<Request, Response> method, Handler handler);
+  void RegisterHandler(Method<Request, Response> method, Handler handler);
   void ServeNamespace(NodeId node);
   void ServeReferences();
   void ServeStorage(NodeId node);

@@ -183,7 +183,7 @@ TEST(PrefetchWindowTest, GrowsOnlyWhileItIsUsedAndReadsAreFast) {
   PrefetchWindow window;
   const auto run_round = [&](Duration latency, int max_read_count) {
     int read_count = 0;
-    for (; read_count < max_read_count && window.HasRoom(); ++read_count) window.BeginRead(kMiB);
+    for (; read_count < max_read_count && window.HasCapacity(); ++read_count) window.BeginRead(kMiB);
     for (int index = 0; index < read_count; ++index) window.EndRead(kMiB, latency, true);
     return read_count;
   };

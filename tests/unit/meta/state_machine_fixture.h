@@ -45,7 +45,7 @@ class StateMachineFixture : public testing::Test {
   pb::Command MakeRequest(const Result<Plan>& plan, uint32_t uid = 0) {
     pb::Command command = MakeRequest(uid);
     *command.mutable_mutate()->mutable_steps() = plan->steps;
-    *command.mutable_mutate()->mutable_facts() = plan->facts;
+    *command.mutable_mutate()->mutable_check_results() = plan->check_results;
     return command;
   }
 
