@@ -11,8 +11,10 @@
 
 #include "fuse/callers/caller_visibility.h"
 #include "fuse/dispatcher.h"
+#include "fuse/kernel/reply_writer.h"
 #include "fuse/request_router.h"
 #include "fuse/threaded_chunk_client.h"
+#include "runtime/output_thread.h"
 #include "runtime/runtime.h"
 
 namespace firn {
@@ -142,6 +144,8 @@ Status RunMount(MountOptions options) {
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session->get()); };
 
   SystemLoop loop;
+  OutputThread output_thread;
+  OffloadSmallReplies(session->get());
   const std::unique_ptr<Network> network = factory->CreateNetwork();
   network->SetObserver(options.request_observer);
   const std::unique_ptr<ChunkClient> chunks = CreateThreadedChunkClient(*network, options.config, *factory);

@@ -34,6 +34,11 @@ void AdaptivePoller::Wait(FunctionRef<bool()> is_ready, FunctionRef<void()> slee
   average_wait_ += (std::min(ReadMonotonicClock() - start, kMaxRecordedWait) - average_wait_) / kAverageWeight;
 }
 
+bool AdaptivePoller::PollUnlessSuspended(FunctionRef<bool()> is_ready) {
+  const TimePoint start = ReadMonotonicClock();
+  return start >= suspended_until_ && Poll(start, is_ready);
+}
+
 bool AdaptivePoller::Poll(TimePoint start, FunctionRef<bool()> is_ready) {
   for (TimePoint now = start; now < start + max_poll_duration_;) {
     if (is_ready()) return true;

@@ -17,6 +17,9 @@ class AdaptivePoller {
   // Returns once `is_ready` has returned true or `sleep` has returned.
   void Wait(FunctionRef<bool()> is_ready, FunctionRef<void()> sleep);
 
+  // Polls however long the earlier waits were. Returns whether `is_ready` has returned true.
+  bool PollUnlessSuspended(FunctionRef<bool()> is_ready);
+
  private:
   bool Poll(TimePoint start, FunctionRef<bool()> is_ready);
 

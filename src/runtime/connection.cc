@@ -30,6 +30,7 @@ void Connection::Attach(Owner& owner) {
   owner_ = &owner;
   watch_.emplace(stream_.GetDescriptor(), [this] { HandleEvent(); });
   watch_->SetInterest(true, stream_.GetUnsentSize() > 0);
+  stream_.AllowOffloading([this] { ScheduleFlush(); });
 }
 
 void Connection::Detach() {

@@ -8,16 +8,39 @@
 #include <openssl/err.h>
 
 #include "common/limits.h"
+#include "runtime/output_thread.h"
+#include "runtime/system_loop.h"
 
 namespace firn {
 namespace {
 
 // Small enough for the L2 cache, and bounds the time that one connection occupies its loop.
 constexpr size_t kReceiveBufferSize = 256 * kKiB;
+constexpr size_t kMaxOffloadedSize = 4 * kKiB;
 
 bool IsTransient(int error_number) { return error_number == EAGAIN || error_number == EINTR; }
 
 }  // namespace
+
+struct TlsStream::OffloadedSends : std::enable_shared_from_this<OffloadedSends> {
+  // Runs as a job of the OutputThread. The next direct send reports an error.
+  void Send(int descriptor, std::string_view ciphertext) {
+    if (!is_blocked) {
+      ciphertext.remove_prefix(
+          std::max<ssize_t>(send(descriptor, ciphertext.data(), ciphertext.size(), MSG_NOSIGNAL), 0));
+    }
+    refused += ciphertext;
+    if (ciphertext.empty() || is_blocked.exchange(true)) return;
+    inbox->Post([weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock()) self->on_blocked();
+    });
+  }
+
+  const std::shared_ptr<LoopInbox> inbox = SystemLoop::GetCurrent().GetInbox();
+  Function<void()> on_blocked;
+  std::atomic<bool> is_blocked = false;
+  std::string refused;
+};
 
 TlsStream::TlsStream(UniqueDescriptor socket, SSL_CTX* context, Side side)
     : socket_(std::move(socket)), session_(SSL_new(context)) {
@@ -33,6 +56,8 @@ TlsStream::TlsStream(UniqueDescriptor socket, SSL_CTX* context, Side side)
     SSL_connect(session_.get());  // Queues the first handshake message. An error recurs in Receive.
   }
 }
+
+TlsStream::~TlsStream() { ReclaimOffloadedSends(); }
 
 BIO_METHOD* TlsStream::CreateBioMethod() {
   BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "firn");
@@ -92,9 +117,35 @@ Status TlsStream::Encrypt(std::string_view plaintext) {
   return SSL_write(session_.get(), plaintext.data(), size) == size ? Status() : TakeError();
 }
 
+void TlsStream::AllowOffloading(Function<void()> on_blocked) {
+  if (offloaded_ || OutputThread::GetCurrent() == nullptr) return;
+  offloaded_ = std::make_shared<OffloadedSends>();
+  offloaded_->on_blocked = std::move(on_blocked);
+}
+
+bool TlsStream::OffloadSend() {
+  if (!offloaded_ || offloaded_->is_blocked) return false;
+  if (unsent_.empty()) return true;
+  OutputThread& output = *OutputThread::GetCurrent();
+  if (is_socket_full_ || unsent_.size() > kMaxOffloadedSize || !output.ShouldOffload()) return false;
+  output.Submit([sends = offloaded_.get(), descriptor = socket_.Get(), ciphertext = std::exchange(unsent_, {})] {
+    sends->Send(descriptor, ciphertext);
+  });
+  return true;
+}
+
+void TlsStream::ReclaimOffloadedSends() {
+  if (!offloaded_) return;
+  OutputThread::Drain();
+  if (offloaded_->is_blocked.exchange(false)) unsent_.insert(0, std::exchange(offloaded_->refused, {}));
+}
+
 Status TlsStream::Transmit() {
+  if (OffloadSend()) return {};
+  ReclaimOffloadedSends();
   if (GetUnsentSize() == 0) return {};
   const ssize_t size = send(socket_.Get(), unsent_.data() + sent_size_, GetUnsentSize(), MSG_NOSIGNAL);
+  is_socket_full_ = std::cmp_less(size, GetUnsentSize());
   if (size < 0) return IsTransient(errno) ? Status() : MakeErrnoStatus(errno, "cannot send");
   sent_size_ += size;
   if (GetUnsentSize() == 0) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -18,6 +19,7 @@ class TlsStream {
   TlsStream(UniqueDescriptor socket, SSL_CTX* context, Side side);
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
+  ~TlsStream();
 
   int GetDescriptor() const { return socket_.Get(); }
   bool IsHandshakeDone() const { return SSL_is_init_finished(session_.get()) == 1; }
@@ -33,8 +35,16 @@ class TlsStream {
   size_t GetUnsentSize() const { return unsent_.size() - sent_size_; }
   // Writes as much of the unsent ciphertext as the socket takes in one call.
   Status Transmit();
+  // Lets Transmit pass small sends to the OutputThread of this thread, if it has one. If the socket does not take all
+  // of such a send, `on_blocked` runs on the current loop, and must call Transmit. The stream must stay on this thread.
+  void AllowOffloading(Function<void()> on_blocked);
 
  private:
+  struct OffloadedSends;
+
+  bool OffloadSend();
+  // Waits for the offloaded sends, and returns what the socket has refused to the unsent ciphertext.
+  void ReclaimOffloadedSends();
   static BIO_METHOD* CreateBioMethod();
   static int ReadCiphertext(BIO* bio, char* output, int capacity);
   static int WriteCiphertext(BIO* bio, const char* input, int size);
@@ -47,6 +57,8 @@ class TlsStream {
   std::string_view received_;  // Empty outside Receive.
   std::string unsent_;
   size_t sent_size_ = 0;
+  bool is_socket_full_ = false;
+  std::shared_ptr<OffloadedSends> offloaded_;
 };
 
 }  // namespace firn

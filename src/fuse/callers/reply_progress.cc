@@ -1,6 +1,7 @@
 #include "fuse/callers/reply_progress.h"
 
 #include "io/notifier.h"
+#include "runtime/output_thread.h"
 #include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
@@ -24,6 +25,7 @@ std::optional<uint64_t> ReadTicksOfBusyThread(pid_t thread) {
 }  // namespace
 
 Task<> WaitUntilReplyIsProcessed(pid_t thread, TimePoint send_time, TimePoint deadline) {
+  OutputThread::Drain();  // Until its reply is written, the thread sleeps too.
   if (thread == 0) {
     co_await SleepUntil(send_time + kHiddenThreadDelay);
     co_return;

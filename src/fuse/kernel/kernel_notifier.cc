@@ -6,6 +6,8 @@
 
 #include <array>
 
+#include "runtime/output_thread.h"
+
 namespace firn {
 namespace {
 
@@ -13,6 +15,7 @@ namespace {
 // changes and the file's last byte need not be read. libfuse would log the EFAULT. Returns 0 or a negative errno.
 int RaiseSize(fuse_session* session, Fid fid, uint64_t min_size) {
   if (min_size == 0) return 0;
+  OutputThread::Drain();
   fuse_notify_store_out store = {.nodeid = ToNodeId(fid), .offset = min_size - 1, .size = 1};
   fuse_out_header header = {.len = sizeof(fuse_out_header) + sizeof store + 1, .error = FUSE_NOTIFY_STORE};
   const std::array<iovec, 3> parts = {{{&header, sizeof header}, {&store, sizeof store}, {nullptr, 1}}};
@@ -69,6 +72,7 @@ Task<int> KernelNotifier::UpdateFile(Fid fid, std::optional<uint64_t> stale_offs
 int KernelNotifier::RaiseSizeOfClosedFile(Fid fid, uint64_t min_size) { return -RaiseSize(session_, fid, min_size); }
 
 Task<int> KernelNotifier::RunOnWorker(Function<int()> notify, TimePoint deadline) {
+  OutputThread::Drain();
   const Future<int> result;
   jobs_.Spawn(RunJob(std::move(notify), result));
   co_return (co_await result.TakeUntil(deadline)).value_or(ETIMEDOUT);
