@@ -23,6 +23,8 @@ struct Environment {
   NodeId node = 0;
   std::vector<Lane> lanes;
   Disk* disk = nullptr;
+  // A loop that does nothing else than write the log, so File::WriteAndSync may block it. Null selects the first lane.
+  EventLoop* log_loop = nullptr;
 };
 
 // A running server role. There is no shutdown protocol: a real process exits, and recovery handles the rest. The

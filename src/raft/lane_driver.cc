@@ -72,8 +72,8 @@ void LaneDriver::Flush() {
     }
   };
   call_replicas(&ReplicaDriver::QueueOutput);
+  wal_.StartWriting();
   for (auto& [destination, outbox] : outboxes_) SendBatch(destination, outbox);
-  wal_.StartWriting(index_);
   call_replicas(&ReplicaDriver::ApplyCommittedEntries);
 }
 

@@ -11,8 +11,12 @@ constexpr Duration kDeletionPollInterval = 10ms;
 
 }  // namespace
 
-WriteAheadLog::WriteAheadLog(Environment& environment)
-    : environment_(environment), lane_tasks_(environment.lanes.size()) {}
+WriteAheadLog::WriteAheadLog(Environment& environment) : environment_(environment) {}
+
+WriteAheadLog::~WriteAheadLog() {
+  const std::lock_guard lock(writer_guard_->mutex);
+  writer_guard_->is_destroyed = true;
+}
 
 Result<DurableState> WriteAheadLog::Attach(GroupId group_id, Listener& listener) {
   const std::lock_guard lock(mutex_);
@@ -41,7 +45,7 @@ Task<> WriteAheadLog::DeleteGroup(GroupId group_id) {
   record.set_is_full_state(true);
   record.set_is_deletion(true);
   Append(std::move(record));
-  StartWriting(GetLaneIndex(group_id));
+  StartWriting();
   while (has_records()) co_await Sleep(kDeletionPollInterval);
 }
 
@@ -52,15 +56,19 @@ void WriteAheadLog::Append(pb::WalRecord record) {
   queue_.push_back(std::move(queued));
 }
 
-void WriteAheadLog::StartWriting(size_t lane_index) {
+void WriteAheadLog::StartWriting() {
   {
     const std::lock_guard lock(mutex_);
     if (queue_.empty() || std::exchange(is_writing_, true)) return;
   }
-  lane_tasks_[lane_index].Spawn(WriteQueuedRecords(lane_index));
+  EventLoop& loop = environment_.log_loop != nullptr ? *environment_.log_loop : *environment_.lanes.front().loop;
+  loop.Post([this, guard = writer_guard_] {
+    const std::lock_guard lock(guard->mutex);
+    if (!guard->is_destroyed) writer_task_.Spawn(WriteQueuedRecords());
+  });
 }
 
-Task<> WriteAheadLog::WriteQueuedRecords(size_t lane_index) {
+Task<> WriteAheadLog::WriteQueuedRecords() {
   while (std::optional<Write> write = PrepareWrite()) {
     const Segment& segment = write->segment;
     write_timer_.RecordStart(GetNow());
@@ -68,7 +76,7 @@ Task<> WriteAheadLog::WriteQueuedRecords(size_t lane_index) {
     write_timer_.RecordEnd(GetNow());
     // A retry could succeed although the kernel has dropped the dirty pages.
     if (!status.ok()) AbortProcess(fmt::format("cannot write {}: {}", segment.path, status.ToString()));
-    CompleteWrite(*write, lane_index);
+    CompleteWrite(*write);
   }
 }
 
@@ -114,7 +122,7 @@ bool WriteAheadLog::StartSegment() {
   return true;
 }
 
-void WriteAheadLog::CompleteWrite(const Write& write, size_t lane_index) {
+void WriteAheadLog::CompleteWrite(const Write& write) {
   std::map<size_t, std::map<GroupId, size_t>> record_counts_by_lane;
   {
     const std::lock_guard lock(mutex_);
@@ -127,12 +135,11 @@ void WriteAheadLog::CompleteWrite(const Write& write, size_t lane_index) {
     }
   }
   for (auto& [lane, record_counts] : record_counts_by_lane) {
-    auto notify = [this, counts = std::move(record_counts)] {
+    PostToLane(lane, [this, counts = std::move(record_counts)] {
       for (const auto& [group, record_count] : counts) {
         if (Listener* listener = FindListener(group)) listener->HandleDurableRecords(record_count);
       }
-    };
-    lane == lane_index ? notify() : PostToLane(lane, std::move(notify));
+    });
   }
   for (const QueuedRecord& record : write.records) {
     if (!record.is_deletion) continue;

@@ -18,8 +18,8 @@
 
 namespace firn::raft {
 
-// A process's write-ahead log, shared by the groups of all lanes. It has no thread: the lane that finds no write in
-// progress writes everything that is pending, and continues until nothing is.
+// A process's write-ahead log, shared by the groups of all lanes. Environment::log_loop writes everything that is
+// pending, and continues until nothing is.
 //
 // A segment is recycled once every group has written a full state to a later one.
 class WriteAheadLog {
@@ -37,6 +37,9 @@ class WriteAheadLog {
   // Runs on the first lane.
   static Task<Result<std::unique_ptr<WriteAheadLog>>> Open(Environment& environment);
 
+  // Waits for a write that blocks the log's loop.
+  ~WriteAheadLog();
+
   // The methods below run on the lane of the group, `group % lane_count`.
 
   // Returns the group's recovered state. A group can be attached once, and again after DeleteGroup.
@@ -47,7 +50,7 @@ class WriteAheadLog {
 
   // Queues `record` for the next StartWriting.
   void Append(pb::WalRecord record);
-  void StartWriting(size_t lane_index);
+  void StartWriting();
 
   // True while the last segment is in use and no other can be created. Its space is needed for full states.
   bool IsFull() const { return is_full_.load(std::memory_order_relaxed); }
@@ -89,9 +92,9 @@ class WriteAheadLog {
   Task<> MaintainSpareSegments();
 
   // wal.cc
-  Task<> WriteQueuedRecords(size_t lane_index);
+  Task<> WriteQueuedRecords();
   std::optional<Write> PrepareWrite();
-  void CompleteWrite(const Write& write, size_t lane_index);
+  void CompleteWrite(const Write& write);
   Listener* FindListener(GroupId group);
   void PostToLane(size_t lane_index, Function<void()> callback);
   size_t GetLaneIndex(GroupId group) const { return group % environment_.lanes.size(); }
@@ -116,7 +119,14 @@ class WriteAheadLog {
   uint64_t next_file_number_ = 1;  // First lane only, as is the notifier.
   Notifier segment_started_;
   std::shared_ptr<int> lifetime_ = std::make_shared<int>();
-  std::vector<TaskScope> lane_tasks_;
+  // Held while the log's loop runs in this object.
+  struct WriterGuard {
+    std::mutex mutex;
+    bool is_destroyed = false;
+  };
+  std::shared_ptr<WriterGuard> writer_guard_ = std::make_shared<WriterGuard>();
+  TaskScope writer_task_;
+  TaskScope segment_task_;
 };
 
 }  // namespace firn::raft

@@ -44,7 +44,7 @@ Task<Result<std::unique_ptr<WriteAheadLog>>> WriteAheadLog::Open(Environment& en
   FIRN_CO_RETURN_IF_ERROR(co_await log->Recover());
   if (log->used_segments_.empty() && log->spare_segments_.empty())
     FIRN_CO_RETURN_IF_ERROR(co_await log->CreateSegment());
-  log->lane_tasks_[0].Spawn(log->MaintainSpareSegments());
+  log->segment_task_.Spawn(log->MaintainSpareSegments());
   co_return log;
 }
 
@@ -147,7 +147,7 @@ Task<> WriteAheadLog::MaintainSpareSegments() {
       is_out_of_space_ = !status.ok();
       ReclaimSegments();
     }
-    StartWriting(0);
+    StartWriting();
     if (!status.ok()) {
       co_await Sleep(kBackgroundRetryDelay);
     } else if (!needs_segment()) {

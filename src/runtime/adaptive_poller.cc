@@ -8,16 +8,18 @@
 namespace firn {
 namespace {
 
-// A thread polls only while its average wait is below this multiple of the poll duration.
-constexpr int kMaxAverageWaitFactor = 4;
+// A thread polls only while its average wait is below the poll duration.
 constexpr int kAverageWeight = 8;
 constexpr Duration kMaxRecordedWait = 20ms;
 
 // A longer sched_yield shows that the thread shares its core with a busy one. A sleeping thread preempts that one when
-// it is woken and a polling thread does not, so polling is suspended for a multiple of the lost time.
+// it is woken and a polling thread does not, so polling is suspended once such yields have taken a tenth of the time,
+// and 10 ms more. A single one must not suspend it: a thread that sleeps between events serves half as many.
 constexpr Duration kMaxYieldDuration = 250us;
-constexpr int kSuspensionFactor = 100;
-constexpr Duration kMaxSuspension = 1s;
+constexpr Duration kMaxRecordedYield = 4ms;
+constexpr int kLostTimeFactor = 10;
+constexpr Duration kMaxDebt = kLostTimeFactor * 10ms;
+constexpr Duration kSuspension = 200ms;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ TimePoint ReadMonotonicClock() {
 
 void AdaptivePoller::Wait(FunctionRef<bool()> is_ready, FunctionRef<void()> sleep) {
   const TimePoint start = ReadMonotonicClock();
-  const bool should_poll = average_wait_ < kMaxAverageWaitFactor * max_poll_duration_ && start >= suspended_until_;
+  const bool should_poll = average_wait_ < max_poll_duration_ && start >= suspended_until_;
   if (!should_poll || !Poll(start, is_ready)) sleep();
   average_wait_ += (std::min(ReadMonotonicClock() - start, kMaxRecordedWait) - average_wait_) / kAverageWeight;
 }
@@ -45,8 +47,11 @@ bool AdaptivePoller::Poll(TimePoint start, FunctionRef<bool()> is_ready) {
     const TimePoint previous = now;
     sched_yield();
     now = ReadMonotonicClock();
-    if (now - previous > kMaxYieldDuration) {
-      suspended_until_ = now + std::min(kSuspensionFactor * (now - previous), kMaxSuspension);
+    if (now - previous <= kMaxYieldDuration) continue;
+    debt_end_ = std::max(debt_end_, now) + kLostTimeFactor * std::min(now - previous, kMaxRecordedYield);
+    if (debt_end_ > now + kMaxDebt) {
+      suspended_until_ = now + kSuspension;
+      debt_end_ = suspended_until_ + kMaxDebt;  // If the core is still shared, the first long yield suspends again.
     }
   }
   return false;

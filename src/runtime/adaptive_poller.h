@@ -26,6 +26,7 @@ class AdaptivePoller {
   const Duration max_poll_duration_;
   Duration average_wait_ = 10ms;
   TimePoint suspended_until_;
+  TimePoint debt_end_;  // A leaky bucket of the time lost in yields: when it will be empty.
 };
 
 }  // namespace firn

@@ -26,8 +26,8 @@ constexpr size_t kDirectAlignment = 4 * kKiB;  // A multiple of the logical bloc
 constexpr size_t kMaxSliceSize = 256 * kKiB;
 
 struct DiskPools {
-  WorkerPool log{"firn-disk-log", kLogThreadCount, LoopOptions::GetDefaultPollDuration()};
-  WorkerPool bulk{"firn-disk", kBulkThreadCount, LoopOptions::GetDefaultPollDuration() / 4};
+  WorkerPool log{"firn-disk-log", kLogThreadCount, LoopOptions::GetDefaultPollDuration() / 5};
+  WorkerPool bulk{"firn-disk", kBulkThreadCount, LoopOptions::GetDefaultPollDuration() / 20};
 };
 
 Status CheckCall(int result, std::string_view action, const std::string& path) {
@@ -141,8 +141,10 @@ class LocalFile final : public File {
   }
 
   Task<Status> WriteAndSync(uint64_t offset, std::string data) override {
+    if (SystemLoop::GetCurrent().MayBlock()) co_return file_->WriteAndSync(offset, data);
     WorkerPool& pool = data.size() <= kMaxLogWriteSize ? pools_.log : pools_.bulk;
-    return pool.Run([file = file_, offset, data = std::move(data)] { return file->WriteAndSync(offset, data); });
+    co_return co_await pool.Run(
+        [file = file_, offset, data = std::move(data)] { return file->WriteAndSync(offset, data); });
   }
 
   Task<Status> Truncate(uint64_t size) override {

@@ -8,19 +8,18 @@
 namespace firn {
 namespace {
 
-// A wakeup costs its caller 5 to 20 us, so at this interval the loop spends about a sixth of its time on them.
-constexpr Duration kMaxAverageInterval = 70us;
+// A wakeup costs its caller 5 to 20 us, so at this interval the loop spends about a tenth of its time on them.
+constexpr Duration kMaxAverageInterval = 100us;
 constexpr Duration kMaxRecordedInterval = 1ms;
 constexpr int kAverageWeight = 64;
 // On a machine without a free core the thread sleeps again at once.
 constexpr Duration kMinWakeupInterval = 2ms;
-constexpr int kPollDurationFactor = 3;
 
 thread_local OutputThread* current_output_thread = nullptr;
 
 }  // namespace
 
-OutputThread::OutputThread() : thread_(StartThread("firn-output", [this] { RunJobs(); })) {
+OutputThread::OutputThread() {
   FIRN_CHECK(std::exchange(current_output_thread, this) == nullptr, "this thread already has an OutputThread");
 }
 
@@ -28,7 +27,7 @@ OutputThread::~OutputThread() {
   Drain();
   is_stopping_ = true;
   Wake();
-  thread_.join();
+  if (thread_.joinable()) thread_.join();
   current_output_thread = nullptr;
 }
 
@@ -47,6 +46,7 @@ bool OutputThread::ShouldOffload() {
   if (now >= next_wakeup_time_) {
     next_wakeup_time_ = now + kMinWakeupInterval;
     Wake();
+    if (!thread_.joinable()) thread_ = StartThread("firn-output", [this] { RunJobs(); });
   }
   return false;
 }
@@ -69,7 +69,7 @@ void OutputThread::WaitUntilCompleted(uint64_t count) const {
 }
 
 void OutputThread::RunJobs() {
-  AdaptivePoller poller(kPollDurationFactor * LoopOptions::GetDefaultPollDuration());
+  AdaptivePoller poller(LoopOptions::GetDefaultPollDuration());
   for (uint64_t count = 0; !is_stopping_;) {
     if ((state_ & ~kSleeping) > count) {
       jobs_[count % kCapacity]();

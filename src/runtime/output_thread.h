@@ -11,7 +11,7 @@ namespace firn {
 
 // Makes the system calls that wake other threads (replies to the kernel, small sends) on behalf of a busy event loop,
 // which would spend over a third of its time in them. It does so only while the loop has much output and a core is free
-// for polling; otherwise it sleeps, and the loop makes the calls itself. See journal/mount-threads.md.
+// for polling; otherwise it sleeps, and the loop makes the calls itself. See journal/request-path.md.
 //
 // It belongs to the thread that constructs it, and is that thread's current one until it is destroyed.
 class OutputThread {
@@ -47,7 +47,7 @@ class OutputThread {
   alignas(64) std::atomic<uint64_t> state_ = kSleeping;
   alignas(64) std::atomic<uint64_t> completed_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
-  std::thread thread_;
+  std::thread thread_;  // Started at the first wakeup.
 };
 
 }  // namespace firn

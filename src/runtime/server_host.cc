@@ -60,6 +60,10 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
   host->environment_ = {.config = options.config, .node = node->id, .disk = host->disk_.get()};
   host->StartThreads(GetLaneCount(options, node->role), GetIoThreadCount(options, node->role),
                      options.max_direct_client_count);
+  if (node->role == kMetaRole) {
+    host->log_thread_ = std::make_unique<LoopThread>("firn-log", LoopOptions{.may_block = true});
+    host->environment_.log_loop = &host->log_thread_->GetLoop();
+  }
   host->StartListeners();
   return host;
 }

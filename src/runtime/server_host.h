@@ -7,6 +7,7 @@
 #include "runtime/connection_multiplexer.h"
 #include "runtime/lane_acceptor.h"
 #include "runtime/listener.h"
+#include "runtime/output_thread.h"
 #include "runtime/runtime.h"
 #include "runtime/tcp_network.h"
 
@@ -39,6 +40,7 @@ class ServerHost {
         : network(context),
           acceptor(*context, network.GetDispatcher(), lane, lane_count, pipes, max_direct_client_count) {}
 
+    OutputThread output_thread;
     TcpNetwork network;
     LaneAcceptor acceptor;
   };
@@ -53,6 +55,7 @@ class ServerHost {
   UniqueDescriptor socket_;
   std::unique_ptr<Disk> disk_;
   Environment environment_;
+  std::unique_ptr<LoopThread> log_thread_;
   std::vector<ThreadWith<LaneEndpoint>> lanes_;
   std::vector<ThreadWith<ConnectionMultiplexer>> io_threads_;
   std::atomic<size_t> shared_connection_count_ = 0;  // Since the start.

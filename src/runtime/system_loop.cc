@@ -11,7 +11,7 @@
 namespace firn {
 namespace {
 
-constexpr Duration kDefaultPollDuration = 200us;
+constexpr Duration kDefaultPollDuration = 1ms;
 constexpr size_t kMaxEventCount = 512;
 
 // Posted callbacks that keep posting others delay idle callbacks, timers and I/O by at most this, plus one round.
@@ -54,7 +54,8 @@ void LoopInbox::Post(Function<void()> callback) {
 }
 
 SystemLoop::SystemLoop(LoopOptions options)
-    : poller_(options.max_poll_duration),
+    : may_block_(options.may_block),
+      poller_(options.max_poll_duration),
       epoll_(CheckDescriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       alarm_(CheckDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create")),
       random_(CreateRandomGenerator()) {

@@ -22,8 +22,10 @@ namespace firn {
 
 struct LoopOptions {
   // After activity the loop polls for up to this long before it sleeps, which saves the wakeup; 0 never polls. The
-  // default is 200 us, or FIRN_POLL_MICROSECONDS from the environment. See journal/event_loop.md.
+  // default is 1 ms, or FIRN_POLL_MICROSECONDS from the environment. See journal/event_loop.md.
   Duration max_poll_duration = GetDefaultPollDuration();
+  // File::WriteAndSync then runs on the loop's own thread, which saves two handoffs.
+  bool may_block = false;
 
   static Duration GetDefaultPollDuration();
 };
@@ -76,6 +78,7 @@ class SystemLoop final : public EventLoop {
   WallTime GetWallTime() override;
   uint64_t GetRandom() override;
 
+  bool MayBlock() const { return may_block_; }
   const std::shared_ptr<LoopInbox>& GetInbox() const { return inbox_; }
 
  private:
@@ -94,6 +97,7 @@ class SystemLoop final : public EventLoop {
   int ReadEvents(std::span<epoll_event> events, int timeout_milliseconds);
   void ControlEpoll(int operation, int descriptor, uint32_t events);
 
+  const bool may_block_;
   AdaptivePoller poller_;
   UniqueDescriptor epoll_;
   UniqueDescriptor alarm_;
