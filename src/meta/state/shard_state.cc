@@ -14,6 +14,9 @@ namespace {
 // The S_IFMT bits fit in one byte after this shift.
 constexpr int kTypeShift = 12;
 
+// Enough for a rename that replaces a file.
+constexpr size_t kTypicalChangedLeaseCount = 8;
+
 // Attributes that follow from the key or from other fields take no space in the store.
 void SetUnstoredAttributes(Fid fid, pb::Inode& inode) {
   const auto& locations = inode.hsm().object().locations();
@@ -63,6 +66,7 @@ void ShardState::BeginEntry(uint64_t index, WallTime time, pb::CommandVersion ve
   entry_index_ = index;
   entry_time_ = time;
   entry_version_ = version;
+  effects_.changed_leases.reserve(kTypicalChangedLeaseCount);
 }
 
 Effects ShardState::FinishEntry(WriteBatch& batch) {
