@@ -1,7 +1,9 @@
 #include <list>
 
 #include "common/coding.h"
+#include "common/limits.h"
 #include "disk_fixture.h"
+#include "runtime/caching_store.h"
 #include "sim/runtime/memory_store.h"
 
 namespace firn {
@@ -97,6 +99,23 @@ TEST_P(RocksDbStoreTest, ReadsOfConsecutiveNumbersMatchTheSimulatedStore) {
     for (uint64_t index = 0; index < 100; ++index) {
       ASSERT_EQ(store->Get(make_key(first_number + index)), expected.Get(make_key(first_number + index)));
     }
+  }
+}
+
+TEST(StoreCacheTest, SmallCacheMatchesTheSimulatedStore) {
+  std::mt19937_64 random(1);
+  const auto draw_key = [&] { return MakeKey(random() % 100); };
+  sim::MemoryStore expected;
+  // All changes stay in the write buffer, since the simulated store allows no second thread.
+  const std::unique_ptr<KeyValueStore> store = AddStoreCache(std::make_unique<sim::MemoryStore>(), 8 * kKiB);
+  for (int round = 0; round < 20'000; ++round) {
+    WriteBatch batch;
+    random() % 4 == 0 ? batch.Delete(draw_key())
+                      : batch.Put(draw_key(), std::string(random() % 200, static_cast<char>(round)));
+    store->Write(batch);
+    expected.Write(batch);
+    const std::string key = draw_key();
+    ASSERT_EQ(store->Get(key), expected.Get(key));
   }
 }
 
