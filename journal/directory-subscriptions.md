@@ -83,3 +83,8 @@ gain nothing.
 
 After these changes and a hash index of the sessions, leases and sessions take about 2% of the samples of the shard's thread in
 that load.
+
+## On an idle machine
+
+With subscriptions to shared directories the main job made 83,000 lookup RPCs instead of 147,000 in the same 6 s, and its median
+at 30,000/s was 1.1 to 1.3 ms in three runs, against 1.3, 37 and 209 ms without (`request-path.md`). They stay on.

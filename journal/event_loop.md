@@ -40,3 +40,5 @@ Two rules limit the cost.
 
 The price is CPU time: above roughly 1,250 events a second a thread polls after each one, and from 5,000 it occupies its
 core. `FIRN_POLL_MICROSECONDS=0` turns it off.
+
+Later the duration rose to 1 ms, and one slow yield no longer suspends polling: `request-path.md`.
