@@ -36,3 +36,7 @@ released file still repeats its range there.
 With the default cluster, 4 workers on 6 emulated cores of a busy host never got a cluster ready in 60 s, and 2 workers
 finished 16 tests in 8 minutes, with `ETIMEDOUT` in between. An idle cluster took 1.3 emulated cores. The kernel sees
 only the mount, so these runs use one metadata server and one data node.
+
+Even so, the runs had to be split and stopped after 331 passes. Three tests timed out while the host was overloaded; two of
+them passed later, and git's on resident files was not repeated. Two failures were differences of 6.1, and those tests now
+skip it: `sendfile` waits even with `restore_on_fault` off, and `MAP_SHARED` of a released file fails.

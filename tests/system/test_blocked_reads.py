@@ -13,7 +13,7 @@ import pytest
 
 from support.errors import raises_errno
 from support.files import KIB, MIB, assert_same_bytes, create_tree, make_content, write_file
-from support.marks import parametrize_handler_threads
+from support.marks import KERNEL_VERSION, parametrize_handler_threads
 from support.waiting import call_within, start_call, wait_until
 
 CALL_TIMEOUT = 2
@@ -161,6 +161,7 @@ def test_page_fault_fails_at_once_and_starts_restore(cluster):
 
 
 @pytest.mark.cluster_options(no_restore_on_fault=True)
+@pytest.mark.skipif(KERNEL_VERSION < (6, 2), reason="the kernel serves sendfile by a direct read, which waits")
 def test_sendfile_fails_at_once_and_read_on_same_descriptor_waits(cluster):
     content = cluster.create_released_file("file", MIB)
     path, copy_path = cluster.mounts[0] / "file", cluster.scratch_directory / "copy"

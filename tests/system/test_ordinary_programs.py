@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from support.files import KIB, MIB, write_file
+from support.marks import KERNEL_VERSION
 from support.waiting import map_in_parallel
 
 pytestmark = pytest.mark.xdist_group("ordinary_programs")
@@ -157,6 +158,8 @@ def test_command_gives_same_result_as_in_local_directory(
         (tmp_path / label).mkdir()
         return run_shell(COMMANDS[name], directory, environment | {"TMPDIR": str(tmp_path / label)})
 
+    if name in ("python", "java") and residency != "resident" and KERNEL_VERSION < (6, 6):
+        pytest.skip("MAP_SHARED of a released file needs Linux 6.6")
     local_directory = tmp_path / name
     subprocess.run(["cp", "-a", input_directory / name, local_directory], check=True)
     expected_output = run_command(local_directory, "local")
