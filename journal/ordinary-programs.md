@@ -65,6 +65,21 @@ so the write asks for `security.capability`. An invalidation before the reply ma
 has the kernel's own size, and costs one system call. The size check was also a round trip, because each commit revoked the writer's own
 lease and so marked the file as contended.
 
+## Transfer threads for small files
+
+A cold read of 2 MiB stalled for 6 to 12 ms. Its seven small prefetches each took a transfer thread of their own, and each thread needed
+a handshake. Transfers now share a thread up to 2 MiB. MiB/s, in four alternating runs at a load average of 40 to 80:
+
+| | Before | After |
+| --- | --- | --- |
+| Reads of 4 KiB, file of 2 MiB | 146 (118 to 200) | 188 (105 to 286) |
+| The same, 16 MiB | 281 (242 to 444) | 400 (381 to 571) |
+| 4 jobs read 32 MiB | 835 (681 to 1,067) | 1,056 (800 to 1,455) |
+| 4 jobs read 256 MiB | 1,432 (911 to 2,098) | 1,792 (1,463 to 2,016) |
+| 4 jobs write 256 MiB | 458 (356 to 524) | 511 (462 to 648) |
+
+All ranges overlap. MooseFS read the file of 2 MiB at 333 in one run.
+
 ## What the guarantees do not allow
 
 A call that changes the namespace returns after a sync on a majority, which takes 470 to 500 us on this disk with a bare Raft log. Default

@@ -13,6 +13,8 @@ namespace firn {
 namespace {
 
 constexpr uint64_t kMinThreadedTransferSize = 256 * kKiB;
+// A thread transfers this much in about the time that another one needs for its first handshake.
+constexpr uint64_t kMaxSharedByteCount = 2 * kMiB;
 constexpr size_t kMaxThreadCount = 2 * kTransferLaneCount;
 
 // A ChunkClient on a loop of its own. Only the loop that constructs it may call.
@@ -33,11 +35,12 @@ class TransferThread {
     });
   }
 
-  size_t GetTransferCount() const { return transfer_count_; }
+  // Of the running transfers.
+  uint64_t GetByteCount() const { return byte_count_; }
 
   // Runs `transfer` on the thread, with a cluster map at least as new as `map`. Cancelling the task cancels it.
   template <typename T>
-  Task<T> Run(SharedMap map, Function<Task<T>(ChunkClient&)> transfer) {
+  Task<T> Run(SharedMap map, uint64_t size, Function<Task<T>(ChunkClient&)> transfer) {
     const uint64_t id = next_transfer_id_++;
     Future<T> result;
     thread_.GetLoop().Post([this, id, result, inbox = SystemLoop::GetCurrent().GetInbox(), map = std::move(map),
@@ -45,9 +48,9 @@ class TransferThread {
       AdoptMap(*network_, std::move(map));
       transfers_[id].Spawn(DeliverResult(transfer(*chunks_), std::move(result), std::move(inbox)));
     });
-    ++transfer_count_;
-    const absl::Cleanup end_transfer = [this, id] {
-      --transfer_count_;
+    byte_count_ += size;
+    const absl::Cleanup end_transfer = [this, id, size] {
+      byte_count_ -= size;
       thread_.GetLoop().Post([this, id] { transfers_.erase(id); });
     };
     co_return co_await result.Take();
@@ -60,7 +63,7 @@ class TransferThread {
     inbox->Post([result = std::move(result), value = std::move(value)]() mutable { result.Set(std::move(value)); });
   }
 
-  size_t transfer_count_ = 0;
+  uint64_t byte_count_ = 0;
   uint64_t next_transfer_id_ = 0;
 
   // Only `thread_` uses these.
@@ -109,14 +112,16 @@ class ThreadedChunkClient final : public ChunkClient {
   template <typename T>
   Task<T> RunTransfer(uint64_t size, Function<Task<T>(ChunkClient&)> transfer) {
     if (size < kMinThreadedTransferSize) return transfer(*local_);
-    return ChooseThread().Run(network_.GetClusterMap(), std::move(transfer));
+    return ChooseThread(size).Run(network_.GetClusterMap(), size, std::move(transfer));
   }
 
-  // Starts a thread, with its connections, only when all others are busy.
-  TransferThread& ChooseThread() {
-    const auto thread = std::ranges::min_element(threads_, {}, &TransferThread::GetTransferCount);
-    if (thread != threads_.end() && (thread->GetTransferCount() == 0 || threads_.size() == kMaxThreadCount))
-      return *thread;
+  // Prefers the first threads, whose connections are most likely open, and starts one only when all others are busy.
+  TransferThread& ChooseThread(uint64_t size) {
+    for (TransferThread& thread : threads_) {
+      if (thread.GetByteCount() == 0 || thread.GetByteCount() + size <= kMaxSharedByteCount) return thread;
+    }
+    if (threads_.size() == kMaxThreadCount)
+      return *std::ranges::min_element(threads_, {}, &TransferThread::GetByteCount);
     return threads_.emplace_back(config_, factory_, 1 + (first_lane_index_ + threads_.size()) % kTransferLaneCount);
   }
 
