@@ -97,31 +97,32 @@ void ReadService::GrantLeases(const pb::SessionHeader& header, Duration wait_tim
   core_.GetSessions().Grant(header, wait_time, read_set.offered, grant, read_set.lease_term);
 }
 
-Result<pb::Attributes> ReadService::ReadDirectoryInode(Fid fid, const pb::Credentials& caller,
-                                                       uint32_t access_bits) const {
-  std::optional<pb::Inode> inode = core_.GetState().GetInode(fid);
+Result<std::shared_ptr<const pb::Inode>> ReadService::ReadDirectoryInode(Fid fid, const pb::Credentials& caller,
+                                                                         uint32_t access_bits) const {
+  std::shared_ptr<const pb::Inode> inode = core_.GetState().GetSharedInode(fid);
   if (!inode) return pb::STALE;
   if (!S_ISDIR(inode->attributes().mode())) return pb::NOT_DIRECTORY;
   if (!HasAccess(caller, inode->attributes(), access_bits)) return pb::ACCESS_DENIED;
-  return std::move(*inode->mutable_attributes());
+  return inode;
 }
 
 Status ReadService::BuildLookup(const pb::LookupRequest& request, ReadSet& read_set,
                                 pb::LookupResponse& response) const {
   read_set.ReadAndOffer(MakeInodeLease(request.parent(), pb::LEASE_PERM));
-  const Result<pb::Attributes> parent = ReadDirectoryInode(request.parent(), request.caller(), kExecuteAccess);
-  FIRN_RETURN_IF_ERROR(parent);
+  const auto parent_inode = ReadDirectoryInode(request.parent(), request.caller(), kExecuteAccess);
+  FIRN_RETURN_IF_ERROR(parent_inode);
+  const pb::Attributes& parent = (*parent_inode)->attributes();
   FIRN_RETURN_IF_ERROR(ValidateName(request.name()));
-  CopyPermissions(*parent, *response.mutable_parent_permissions());
+  CopyPermissions(parent, *response.mutable_parent_permissions());
 
-  const pb::Lease name_lease = MakeNameLease(request.parent(), request.name());
+  pb::Lease name_lease = MakeNameLease(request.parent(), request.name());
   std::optional<pb::DirectoryEntry> entry = core_.GetState().GetEntry(request.parent(), request.name());
   if (!entry) {
-    read_set.read.push_back(name_lease);
+    read_set.read.push_back(std::move(name_lease));
     read_set.offered.push_back(MakeInodeLease(request.parent(), pb::LEASE_LIST));
     return {};
   }
-  read_set.ReadAndOffer(name_lease);
+  read_set.ReadAndOffer(std::move(name_lease));
   if (S_ISDIR(entry->type()) && RequestsOnlyPathLeases(request.session())) read_set.lease_term = LeaseTerm::kLong;
   if (GetShard(entry->fid()) == core_.GetShardId()) {
     const bool needs_only_permissions = request.is_traversal() && S_ISDIR(entry->type());
@@ -130,7 +131,7 @@ Status ReadService::BuildLookup(const pb::LookupRequest& request, ReadSet& read_
       response.set_allocated_attributes(inode->release_attributes());
     }
   }
-  LimitLeasesIfCrowded(request, *parent, *entry, read_set);
+  LimitLeasesIfCrowded(request, parent, *entry, read_set);
   *response.mutable_entry() = std::move(*entry);
   return {};
 }
@@ -239,8 +240,9 @@ Status ReadService::BuildInode(const pb::GetInodeRequest& request, ReadSet& read
 Status ReadService::BuildListing(const pb::ReadDirectoryRequest& request, ReadSet& read_set,
                                  pb::ReadDirectoryResponse& response) const {
   read_set.ReadAndOffer(MakeInodeLease(request.fid(), pb::LEASE_PERM));
-  Result<pb::Attributes> directory = ReadDirectoryInode(request.fid(), request.caller(), kReadAccess);
-  FIRN_RETURN_IF_ERROR(directory);
+  const auto directory_inode = ReadDirectoryInode(request.fid(), request.caller(), kReadAccess);
+  FIRN_RETURN_IF_ERROR(directory_inode);
+  const pb::Attributes& directory = (*directory_inode)->attributes();
   read_set.ReadAndOffer(MakeInodeLease(request.fid(), pb::LEASE_LIST));
 
   const int limit = request.limit() == 0 ? kMaxBatchSize : std::min<uint32_t>(request.limit(), kMaxBatchSize);
@@ -252,7 +254,7 @@ Status ReadService::BuildListing(const pb::ReadDirectoryRequest& request, ReadSe
   });
 
   const bool includes_subdirectories = (request.session().requested_lease_bits() & pb::LEASE_LOOKUP) != 0;
-  if (HasAccess(request.caller(), *directory, kExecuteAccess)) {
+  if (HasAccess(request.caller(), directory, kExecuteAccess)) {
     for (const pb::DirectoryEntry& entry : response.entries()) {
       if (!request.include_attributes() && !(includes_subdirectories && S_ISDIR(entry.type()))) continue;
       read_set.offered.push_back(MakeNameLease(request.fid(), entry.name()));
@@ -265,7 +267,7 @@ Status ReadService::BuildListing(const pb::ReadDirectoryRequest& request, ReadSe
       response.mutable_attributes()->AddAllocated(inode->release_attributes());
     }
   }
-  *response.mutable_directory() = std::move(*directory);
+  *response.mutable_directory() = directory;
   return {};
 }
 

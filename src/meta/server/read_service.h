@@ -29,9 +29,15 @@ class ReadService {
     LeaseTerm lease_term = LeaseTerm::kNormal;
     pb::Handle opened_handle;
 
-    void ReadAndOffer(const pb::Lease& lease) {
+    ReadSet() {
+      constexpr size_t kLeasesPerLookup = 3;
+      read.reserve(kLeasesPerLookup);
+      offered.reserve(kLeasesPerLookup);
+    }
+
+    void ReadAndOffer(pb::Lease lease) {
       read.push_back(lease);
-      offered.push_back(lease);
+      offered.push_back(std::move(lease));
     }
 
     // A path through a directory does not depend on its times, which every change of a name in it sets.
@@ -58,7 +64,8 @@ class ReadService {
   // Returns false if there are too many.
   bool ListNameHashes(Fid directory, pb::LookupResponse& response) const;
 
-  Result<pb::Attributes> ReadDirectoryInode(Fid fid, const pb::Credentials& caller, uint32_t access_bits) const;
+  Result<std::shared_ptr<const pb::Inode>> ReadDirectoryInode(Fid fid, const pb::Credentials& caller,
+                                                              uint32_t access_bits) const;
   uint64_t FindBlockingIntent(const ReadSet& read_set, uint64_t start_index) const;
   void GrantLeases(const pb::SessionHeader& header, Duration wait_time, ReadSet& read_set, pb::LeaseGrant& grant);
 
