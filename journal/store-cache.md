@@ -15,8 +15,8 @@ Gain by itself, three alternating runs on a quiet 32-core VM (20,000 files, 256 
 | p50 at about 7,300/s, ms | 0.97, 1.05, 0.97 | 0.84, 0.71, 0.72 |
 | Highest held step | 8,658, 7,641, 7,940 | 9,860 in all three, which was the last step of the search |
 
-Not done: dropping a key that is created and deleted within one buffer (it still leaves a tombstone), and caching parsed
-inodes. After this change RocksDB was 9% of a leader's samples, mostly gets that miss the 4 MiB cache.
+Not done: dropping a key that is created and deleted within one buffer (it still leaves a tombstone). The later hash buffer and
+decoded inodes are in `shard-thread.md`. After this change RocksDB was 9% of a leader's samples, mostly gets that miss the 4 MiB cache.
 
 ## Reading ahead
 

@@ -5,6 +5,8 @@
 
 // jemalloc's options. By default each thread has its own arena, and the workers that take turns at a store each keep
 // the memory that they have freed: a third of a metadata server's. See journal/server-memory.md.
+// Huge pages save 4 to 9% of a busy shard's CPU time, but are off because they add a third to the resident memory. Set
+// MALLOC_CONF=thp:always,metadata_thp:always for a metadata node with memory to spare. See journal/shard-thread.md.
 extern "C" {
 const char* malloc_conf = "narenas:4";  // NOLINT: jemalloc defines the name and the type.
 }
