@@ -134,7 +134,7 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
 // After a failed read-ahead, the kernel reads the one page that is needed.
 Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offset, size_t length) {
   const Fid fid = files_.at(file).fid;
-  const PageCache::Fill fill = {offset, length};
+  const PageCache::Fill fill = {offset, length, GetNow()};
   const bool is_read_ahead = fill.IsReadAhead();
   const Status restore_error = faults_.GetRestoreError(request.GetThread(), file);
   if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);

@@ -52,6 +52,7 @@ class PageCache {
   struct Fill {
     uint64_t offset = 0;
     uint64_t length = 0;
+    TimePoint receive_time;
 
     bool IsReadAhead() const { return length > GetPageSize(); }
   };
@@ -158,7 +159,7 @@ class PageCache {
   // After an invalidation or a reply with attributes, the kernel discards the sizes in replies to earlier requests.
   void RecordSizeEvent(Fid fid);
   // A request of `thread` shows that the kernel has finished its earlier ones.
-  static void ConfirmThread(File& file, pid_t thread);
+  static void ConfirmThread(File& file, pid_t thread, TimePoint receive_time = kNoDeadline);
   // A page fill or a close shows that the kernel has finished the open that saw `open_version`.
   static void ConfirmOpen(File& file, uint64_t open_version);
   static void ApplyReducedSize(File& file);

@@ -30,9 +30,10 @@ bool IsConditional(ReplyKind kind) {
 
 }  // namespace
 
-void PageCache::ConfirmThread(File& file, pid_t thread) {
+void PageCache::ConfirmThread(File& file, pid_t thread, TimePoint receive_time) {
   const auto is_processed = [&](const ResizingReply& reply) {
-    return (thread != 0 && reply.thread == thread) || reply.send_time + kMaxReplyProcessingTime < GetNow();
+    return (thread != 0 && reply.thread == thread && reply.send_time <= receive_time) ||
+           reply.send_time + kMaxReplyProcessingTime < GetNow();
   };
   std::erase_if(file.resizing_replies, is_processed);
   if (thread != 0 && file.writing_thread == thread) {
@@ -50,7 +51,8 @@ void PageCache::RecordSizeEvent(Fid fid) {
 
 Task<bool> PageCache::PrepareShortFill(Fid fid, Fill fill, uint64_t end, pid_t thread) {
   File& file = open_files_.at(fid);
-  ConfirmThread(file, thread);
+  // A thread does not wait for its read-ahead, which may therefore be older than the last reply to that thread.
+  ConfirmThread(file, thread, fill.IsReadAhead() ? TimePoint() : fill.receive_time);
   if (file.resizing_replies.empty()) ApplyReducedSize(file);
   if (end >= file.max_size) co_return true;
   if (end < std::max(file.min_size, file.written_end)) RecordShrink(file, end);

@@ -26,7 +26,7 @@ class ShortFillTest : public testing::Test {
   // The request arrives long after the last event, as it does if the mount has stalled.
   Task<bool> PrepareLateFill(uint64_t offset, uint64_t length) {
     co_await Sleep(50ms);
-    co_return co_await cache_.PrepareShortFill(kFid, {offset, length}, offset, kThread);
+    co_return co_await cache_.PrepareShortFill(kFid, {offset, length, GetNow()}, offset, kThread);
   }
 
   bool IsFillAccepted(uint64_t page_index, uint64_t page_count = 1) {
@@ -50,6 +50,16 @@ TEST_F(ShortFillTest, RepeatThatMayPrecedeAReplyWithAttributesIsRefused) {
   EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareReply(attributes_, ReplyKind::kTruncate, kThread)).ok());
   EXPECT_FALSE(IsFillAccepted(1));
   EXPECT_TRUE(IsFillAccepted(1));
+}
+
+TEST_F(ShortFillTest, ReadAheadDoesNotConfirmALaterReplyToItsThread) {
+  for (const uint64_t page_count : {1, 2}) {
+    const PageCache::Fill read_ahead = {3 * GetPageSize(), page_count * GetPageSize(), GetNow()};
+    EXPECT_FALSE(IsFillAccepted(1));
+    EXPECT_TRUE(IsFillAccepted(1));
+    EXPECT_FALSE(loop_.RunUntilComplete(cache_.PrepareShortFill(kFid, read_ahead, read_ahead.offset, kThread)));
+    EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareReply(attributes_, ReplyKind::kTruncate, kThread)).ok());
+  }
 }
 
 }  // namespace
