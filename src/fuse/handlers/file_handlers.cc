@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "common/permissions.h"
@@ -135,6 +136,9 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
 Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offset, size_t length) {
   const Fid fid = files_.at(file).fid;
   const PageCache::Fill fill = {offset, length, GetNow()};
+  const absl::Cleanup record_reply = [this, fid, fill, thread = request.GetThread()] {
+    page_cache_.RecordFillReply(fid, fill, thread);
+  };
   const bool is_read_ahead = fill.IsReadAhead();
   const Status restore_error = faults_.GetRestoreError(request.GetThread(), file);
   if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);

@@ -53,18 +53,13 @@ Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint de
       deadline);
 }
 
-Task<int> KernelNotifier::UpdateFile(Fid fid, std::optional<uint64_t> stale_offset, uint64_t min_size,
-                                     TimePoint deadline) {
+Task<int> KernelNotifier::RaiseSizeOfOpenFile(Fid fid, uint64_t min_size, TimePoint deadline) {
   return RunOnWorker(
-      [session = session_, fid, stale_offset, min_size] {
-        const auto drop_pages = [&](uint64_t offset, off_t length) {
-          return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(offset), length);
-        };
-        const int result = stale_offset ? drop_pages(*stale_offset, 0) : 0;
-        if (result != 0 || min_size == 0) return result;
-        const int store_result = RaiseSize(session, fid, min_size);
+      [session = session_, fid, min_size] {
+        const int result = RaiseSize(session, fid, min_size);
+        if (result != 0) return result;
         // The store leaves an empty page, which the kernel would exclude from its read-ahead.
-        return store_result != 0 ? store_result : drop_pages(min_size - 1, 1);
+        return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(min_size - 1), 1);
       },
       deadline);
 }

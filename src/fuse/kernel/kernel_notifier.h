@@ -27,9 +27,8 @@ class KernelNotifier {
   // A `length` of 0 means up to the end.
   Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length = 0);
 
-  // Drops the pages from `stale_offset` on, if it is set, and then raises the kernel's size to at least `min_size`.
-  Task<int> UpdateFile(Fid fid, std::optional<uint64_t> stale_offset, uint64_t min_size,
-                       TimePoint deadline = kNoDeadline);
+  // Raises the kernel's size to at least `min_size`, which is not 0.
+  Task<int> RaiseSizeOfOpenFile(Fid fid, uint64_t min_size, TimePoint deadline);
   // Blocks if the page before `min_size` is locked.
   int RaiseSizeOfClosedFile(Fid fid, uint64_t min_size);
 

@@ -83,6 +83,8 @@ class PageCache {
   // `end`, unless an invalidation races the read. Returns false if the read must fail, because a reader might then see
   // those zeros. The kernel repeats a failed read-ahead page by page.
   Task<bool> PrepareShortFill(Fid fid, Fill fill, uint64_t end, pid_t thread);
+  // Follows any reply to a read into the page cache.
+  void RecordFillReply(Fid fid, const Fill& fill, pid_t thread);
 
   // Whether a write with RWF_APPEND could have `offset`.
   bool MayBeKernelSize(Fid fid, uint64_t offset) const;
@@ -113,7 +115,7 @@ class PageCache {
   static constexpr uint64_t kUnknownVersion = UINT64_MAX;
   static constexpr size_t kMaxClosedFileCount = 65536;
 
-  // A reply that can lower the kernel's size, and that `thread` may still be processing.
+  // A reply that `thread` may still be processing, and that must not meet a larger size. Most can lower the size.
   struct ResizingReply {
     pid_t thread;
     TimePoint send_time;

@@ -79,6 +79,16 @@ Task<bool> PageCache::PrepareShortFill(Fid fid, Fill fill, uint64_t end, pid_t t
   co_return false;
 }
 
+// A failed read-ahead leaves empty pages, which read(2) fills even beyond the size. Meanwhile it holds the page with
+// the padding, which no invalidation takes from it, and afterwards it copies that page up to the size at that time.
+void PageCache::RecordFillReply(Fid fid, const Fill& fill, pid_t thread) {
+  File* file = FindFile(fid);
+  if (file == nullptr || fill.IsReadAhead() || fill.offset == 0) return;
+  if (fill.offset >= std::max(file->min_size, file->written_end)) {
+    AddResizingReply(*file, thread, /*precedes_writes=*/false);
+  }
+}
+
 void PageCache::ApplyReducedSize(File& file) {
   if (file.reduced_size) file.max_size = *std::exchange(file.reduced_size, std::nullopt);
 }
@@ -228,13 +238,16 @@ Task<> PageCache::RunUpdate(Fid fid, uint64_t size, uint64_t data_version, bool 
   if (file != nullptr) ApplyReducedSize(*file);
   const bool is_growth = file != nullptr && size > file->min_size;
   if (file != nullptr && (is_growth || drops_all_pages)) {
-    const std::optional<uint64_t> stale_offset = drops_all_pages ? 0 : file->min_size;
+    const uint64_t stale_offset = drops_all_pages ? 0 : file->min_size;
     if (file->has_pages) file->cached_version = kUnknownVersion;
     if (drops_all_pages) file->pending_version = data_version;
     file->max_size = std::max(file->max_size, size);
     file->is_notifying = true;
-    const int error_number =
-        co_await notifier_.UpdateFile(fid, file->has_pages ? stale_offset : std::nullopt, is_growth ? size : 0);
+    int error_number = file->has_pages ? co_await notifier_.InvalidatePages(fid, stale_offset, kNoDeadline) : 0;
+    if (error_number == 0 && is_growth) {
+      co_await WaitForResizingReplies(fid);  // See RecordFillReply.
+      error_number = co_await notifier_.RaiseSizeOfOpenFile(fid, size, kNoDeadline);
+    }
     RecordSizeEvent(fid);
     if (error_number == ENOENT) closed_files_.Erase(fid);
     file = FindFile(fid);
@@ -273,7 +286,7 @@ Task<> PageCache::RaiseSizeBeforeFailedWrite(const pb::Attributes& attributes) {
   if (co_await RaiseSize(attributes)) co_return;
   const File& file = open_files_.at(attributes.fid());
   if (!file.is_notifying || file.max_size < attributes.size()) co_return;
-  co_await notifier_.UpdateFile(attributes.fid(), std::nullopt, attributes.size(), GetNow() + kStoreTimeout);
+  co_await notifier_.RaiseSizeOfOpenFile(attributes.fid(), attributes.size(), GetNow() + kStoreTimeout);
 }
 
 Task<> PageCache::Revalidate(pb::Attributes attributes) {
