@@ -53,9 +53,18 @@ processes read it on another, at a load average of 55 to 90.
 | Never let two short reads with different ends be in flight | 0 | 0 | 24,648 |
 
 A wrong guess cost the second row: a read beyond an end already reported seemed harmless, but the kernel may process it
-first and then discard the other. The mount does not know when the kernel made a request, and assumes at most 10 ms before
-its arrival. A thread that stalls for longer at that point, during a truncation by another mount, can still see zeros in one
-page. A read that races a truncation on a local disk can too.
+first and then discard the other. Three more causes were found later, with the mount stopped in short cycles, and on Linux 6.1
+under emulation, where every thread wakes late:
+
+| Cause | Change |
+| --- | --- |
+| A request that arrived 10 ms after an event counted as newer than it. After a stall of the mount it is not | Only the repeat of a failed fill is accepted. The failed one kept the page locked, so the repeat is newer whatever has stalled |
+| A late read-ahead counted as proof that its thread had processed a later reply | Only a single page that was requested after the reply counts. This was my first guess for the zeros on 6.1. The trace showed the next row instead, so only a unit test shows this one |
+| `read` fills the empty pages of a failed read-ahead even beyond the size. It holds the padded page meanwhile, and afterwards copies it up to the size at that time | The size is raised only when the pages have been dropped and such threads have moved on |
+
+Two windows remain, both within the kernel and without a request that could be refused: a thread that processes a reply with
+attributes over 10 ms late, exactly during another's short read, and a reader that is preempted between taking the padded page
+and reading the size. Neither has been seen. A read that races a truncation on a local disk can get zeros too.
 
 ## Writers
 
@@ -68,7 +77,10 @@ page. A read that races a truncation on a local disk can too.
 direct write, and later overwrote that write with it, so the mount has the range written back first.
 
 A writeback of a mapping is committed before its reply, since no `FLUSH` need follow. Before Linux 6.16 the kernel copies
-the page and does not wait for that reply at `munmap`, so there the commit can follow the exit of the process.
+the page and does not wait for that reply at `munmap`, so there the commit can follow the exit of the process. On 6.1
+under emulation, 3 of 15 opens on another mount came first, and all saw the data within 0.07 s. Nothing is lost, and `munmap`
+has no request to delay or fail. Making the other mount's `open` wait would need a call from the shard to every mount with a
+writable mapping, so that was not built.
 
 ## Appends
 
@@ -81,7 +93,17 @@ size too.
 | Inspect the caller of each write at the end of a file | Exact, but that is every sequential write |
 | Ask the shard after `open`, after `fsync` and once a second, and inspect the caller only if the size differs (chosen) | One round trip at those times. `RWF_APPEND` becomes a real append from then on, and an `O_APPEND` write is restarted once the size has been raised |
 
-Two mounts whose first `RWF_APPEND` writes overlap in time still overwrite each other. Nothing in the request differs from `pwrite`.
+With that alone, two mounts whose first `RWF_APPEND` writes overlapped in time overwrote each other in every try: the first
+record was still buffered, so the sizes were equal. Nothing in the request differs from `pwrite`.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse every commit at an end that another mount has passed | Two hosts that run `echo >file`, or ranks that all write the same header, would get errors |
+| A write lease that a second open recalls | An acknowledgement would wait for a commit, which the lock order forbids |
+| Also inspect the caller if another session has the file open (chosen) | The later opener always appends. A writer reads `/proc` after its open, after each `fsync` and once a second, while it extends a file that is open elsewhere |
+| The inode records where appends ended, and an uninspected write at the end carries a limit for that (chosen) | The earlier opener, which was alone when it wrote, gets `ESTALE` at the commit. With `O_TRUNC` or `O_EXCL` only flagged appends count, so that `program >log` survives `echo >>log` |
+
+What remains is an unnoticed flag against data that the shard does not know as an append; `docs/mount.md` lists the cases.
 
 ## Cost
 
