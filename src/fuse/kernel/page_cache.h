@@ -173,7 +173,7 @@ class PageCache {
   // `drops_stale_pages`. Returns false at `deadline`.
   Task<bool> Synchronize(Fid fid, uint64_t size, uint64_t data_version, bool drops_stale_pages, TimePoint deadline);
   Task<> RunUpdate(Fid fid, uint64_t size, uint64_t data_version, bool drops_all_pages);
-  Task<> WaitForResizingReplies(Fid fid);
+  Task<> WaitForResizingReplies(Fid fid, TimePoint deadline = kNoDeadline);
   // Whether a conditional reply may lower the size.
   Task<bool> MayShrink(Fid fid, uint64_t size, ReplyKind kind, pid_t thread);
 

@@ -20,6 +20,8 @@ constexpr Duration kMaxReplyProcessingTime = 2 * kRequestTimeout;
 // For a thread to process a reply with attributes, or to queue a request that it has made.
 constexpr Duration kRequestDelay = 10ms;
 constexpr Duration kReadRetryTimeout = 20ms;
+// A fill keeps its pages locked, and the thread that it waits for may be waiting for one of them.
+constexpr Duration kFailedFillTimeout = 200ms;
 constexpr size_t kMaxFailedFillCount = 64;
 
 constexpr Duration kUnguardedShrinkDuration = 1s;
@@ -69,7 +71,7 @@ Task<bool> PageCache::PrepareShortFill(Fid fid, Fill fill, uint64_t end, pid_t t
   const TimePoint settle_time = std::max(GetNow(), file.last_event_time + kRequestDelay);
   file.update_resume_time = settle_time + kReadRetryTimeout;
   co_await SleepUntil(settle_time);
-  if (open_files_.at(fid).reduced_size) co_await WaitForResizingReplies(fid);
+  if (open_files_.at(fid).reduced_size) co_await WaitForResizingReplies(fid, GetNow() + kFailedFillTimeout);
   File& current = open_files_.at(fid);
   if (GetNow() >= current.last_event_time + kRequestDelay) {
     if (current.failed_fills.size() == kMaxFailedFillCount) current.failed_fills.erase(current.failed_fills.begin());
@@ -261,13 +263,14 @@ Task<> PageCache::RunUpdate(Fid fid, uint64_t size, uint64_t data_version, bool 
   updated_.NotifyAll();
 }
 
-Task<> PageCache::WaitForResizingReplies(Fid fid) {
+Task<> PageCache::WaitForResizingReplies(Fid fid, TimePoint deadline) {
   if (FindFile(fid) == nullptr) co_return;
   const std::vector<ResizingReply> replies = FindFile(fid)->resizing_replies;
   for (const ResizingReply& reply : replies) {
-    co_await WaitUntilReplyIsProcessed(reply.thread, reply.send_time, reply.send_time + kMaxReplyProcessingTime);
+    co_await WaitUntilReplyIsProcessed(reply.thread, reply.send_time,
+                                       std::min(deadline, reply.send_time + kMaxReplyProcessingTime));
     File* file = FindFile(fid);
-    if (file == nullptr) co_return;
+    if (file == nullptr || GetNow() >= deadline) co_return;
     const auto current = std::ranges::find(file->resizing_replies, reply.thread, &ResizingReply::thread);
     if (current != file->resizing_replies.end() && current->send_time == reply.send_time) {
       file->resizing_replies.erase(current);
