@@ -2,6 +2,7 @@
 
 #include <linux/fuse.h>
 #include <sys/socket.h>
+#include <sys/uio.h>
 
 #include <array>
 #include <set>
@@ -31,7 +32,11 @@ TEST(RequestRouterTest, EveryOpcodeGetsOneReply) {
     fuse_session_destroy(session);
     fuse_opt_free_args(&arguments);
   };
-  ASSERT_EQ(fuse_session_mount(session, fmt::format("/dev/fd/{}", sockets[1]).c_str()), 0);
+  // Not fuse_session_mount with /dev/fd/N: libfuse 3.18 then leaks its copy of the path.
+  const fuse_custom_io io{
+      .writev = [](int descriptor, iovec* parts, int count, void*) { return writev(descriptor, parts, count); },
+      .read = [](int descriptor, void* buffer, size_t size, void*) { return read(descriptor, buffer, size); }};
+  ASSERT_EQ(fuse_session_custom_io(session, &io, sockets[1]), 0);
 
   const auto count_replies = [&](uint32_t opcode) {
     struct {
