@@ -100,7 +100,7 @@ void Core::AdvanceCommitIndex() {
   // An entry of an earlier term can still be replaced although a majority stores it (Raft, figure 8).
   if (quorum_index >= term_start_index_) commit_index_ = std::max(commit_index_, quorum_index);
 
-  replicated_index_ = commit_index_;
+  replicated_index_ = std::min(commit_index_, durable_index_);
   for (const auto& [node, peer] : peers_) replicated_index_ = std::min(replicated_index_, peer.durable_index);
 
   const TimePoint quorum_time = GetQuorumValue(TimePoint::max(), TimePoint::min(), &Peer::acknowledged_time);

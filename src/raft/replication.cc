@@ -92,7 +92,9 @@ void Core::ResetPeer(Peer& peer, uint64_t incarnation, TimePoint now) {
 
 void Core::HandleRejection(Peer& peer, const pb::AppendResponse& response) {
   if (peer.mode == Peer::Mode::kSendCheckpoint) return;
-  const uint64_t index = response.matched_index();
+  uint64_t index = response.matched_index();
+  // The follower skips a whole conflicting term, of which only the end may differ. So it may still match at the base.
+  if (peer.sent_index > log_.GetBase().index) index = std::max(index, log_.GetBase().index);
   if (response.needs_checkpoint() || index < log_.GetBase().index || index > log_.GetLastIndex()) {
     peer.mode = Peer::Mode::kAwaitCheckpoint;
   } else {

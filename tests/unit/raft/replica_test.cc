@@ -83,6 +83,47 @@ TEST(ReplicaTest, ShortOutageNeedsNoCheckpointAndLongOutageDoes) {
   }
 }
 
+// The store's applied index is far behind the log after a crash, and the others have discarded the entries in between.
+TEST(ReplicaTest, FormerLeaderWithUncommittedEntriesNeedsNoCheckpoint) {
+  SimCluster cluster({.group_count = 1, .segment_size = kMiB});
+  ASSERT_TRUE(cluster.WaitUntilHealthy() && cluster.Commit(1, 100) && cluster.WaitUntilConverged());
+  cluster.GetWorld().RunFor(500ms);
+  sim::Process& leader = cluster.GetNode(1);
+  cluster.GetWorld().GetFabric().Isolate(leader);
+  cluster.Propose(1);
+  cluster.GetWorld().RunFor(50ms);
+  const sim::DiskImage image = leader.GetDisk().TakeImage();
+  leader.Crash();
+  leader.GetDisk().RestoreImage(image);
+  cluster.GetWorld().GetFabric().Heal();
+  ASSERT_TRUE(cluster.Commit(1, 10));
+  // The second successor probes beyond the first uncommitted entry.
+  const NodeId successor = cluster.FindLeader(1);
+  cluster.CallReplica(successor, 1,
+                      [&](Replica& replica) { EXPECT_TRUE(replica.TransferLeadership(successor == 2 ? 3 : 2).ok()); });
+  ASSERT_TRUE(cluster.Commit(1, 10));
+  leader.Start();
+  ASSERT_TRUE(cluster.WaitUntilHealthy() && cluster.WaitUntilConverged());
+  EXPECT_EQ(cluster.GetHistory(1).checkpoint_count, 0);
+}
+
+TEST(ReplicaTest, FormerLeaderThatLostUnsyncedEntriesNeedsNoCheckpoint) {
+  SimCluster cluster({.group_count = 1, .segment_size = kMiB});
+  ASSERT_TRUE(cluster.WaitUntilHealthy() && cluster.Commit(1, 10) && cluster.WaitUntilConverged());
+  sim::Process& leader = cluster.GetNode(1);
+  const Duration sync_latency = std::exchange(leader.GetDisk().GetConditions().sync_latency, 10s);
+  for (int count = 0; count < 30; ++count) {
+    cluster.Propose(1);
+    cluster.GetWorld().RunFor(10ms);
+  }
+  leader.Crash();
+  leader.GetDisk().GetConditions().sync_latency = sync_latency;
+  ASSERT_TRUE(cluster.Commit(1, 10));
+  leader.Start();
+  ASSERT_TRUE(cluster.WaitUntilHealthy() && cluster.WaitUntilConverged());
+  EXPECT_EQ(cluster.GetHistory(1).checkpoint_count, 0);
+}
+
 TEST(ReplicaTest, CheckpointInstallationSurvivesCrashAtAnyPage) {
   for (int crash_page = 1; crash_page <= 8; ++crash_page) {
     SimCluster cluster({.seed = static_cast<uint64_t>(crash_page), .group_count = 1});
