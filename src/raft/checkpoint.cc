@@ -6,6 +6,7 @@
 
 #include "common/retry_delays.h"
 #include "raft/applied_state.h"
+#include "raft/checkpoint_pacer.h"
 #include "raft/methods.h"
 
 namespace firn::raft {
@@ -46,6 +47,7 @@ Task<> SendCheckpoint(Network& network, Destination destination, const Core& cor
                       const KeyValueReader& snapshot, uint64_t page_size) {
   auto page = std::make_shared<pb::CheckpointPage>();
   co_await ReadPage(snapshot, std::string(kFirstStateMachineKey), page_size, page);
+  CheckpointPacer pacer;
   for (uint64_t page_number = 0;; ++page_number) {
     page->set_group(destination.lane_key);
     *page->mutable_header() = header;
@@ -54,7 +56,9 @@ Task<> SendCheckpoint(Network& network, Destination destination, const Core& cor
     TaskScope read;
     if (!page->pairs().empty())
       read.Spawn(ReadPage(snapshot, page->pairs().rbegin()->key() + '\0', page_size, next_page));
+    const TimePoint send_time = GetNow();
     if (!co_await DeliverPage(network, destination, core, *page)) co_return;
+    if (const Duration pause = pacer.ComputePause(GetNow() - send_time); pause > 0s) co_await Sleep(pause);
     co_await read.WaitUntilAtMost(0);
     page = std::move(next_page);
   }
