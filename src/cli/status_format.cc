@@ -91,7 +91,17 @@ Json FormatShard(const pb::StatusReport& report, const pb::ShardReport& shard) {
   return object;
 }
 
-Json FormatNode(const pb::NodeReport& node) {
+// A very slow node may not answer the query. Its peers then give its last report.
+pb::Impairment FindImpairment(const pb::StatusReport& report, const pb::NodeReport& node) {
+  if (node.has_meta()) return node.meta().health().impairment();
+  for (const pb::NodeReport& peer : report.nodes()) {
+    const auto& slow_peers = peer.meta().health().slow_peers();
+    if (const auto entry = slow_peers.find(node.id()); entry != slow_peers.end()) return entry->second;
+  }
+  return pb::IMPAIRMENT_NONE;
+}
+
+Json FormatNode(const pb::StatusReport& report, const pb::NodeReport& node) {
   Json object = {{"id", node.id()},
                  {"name", node.name()},
                  {"role", node.role()},
@@ -100,8 +110,11 @@ Json FormatNode(const pb::NodeReport& node) {
   if (node.has_error()) object["error"] = node.error();
   if (node.has_meta()) {
     object["safe_to_restart"] = node.is_safe_to_restart();
-    object["impairment"] = GetImpairmentName(node.meta().health().impairment());
     object.update(FormatScalars(node.meta().health()));
+  }
+  if (const pb::Impairment impairment = FindImpairment(report, node);
+      node.has_meta() || impairment != pb::IMPAIRMENT_NONE) {
+    object["impairment"] = GetImpairmentName(impairment);
   }
   if (node.has_data()) object.update(FormatScalars(node.data()));
   if (node.has_archive()) object.update(FormatScalars(node.archive()));
@@ -169,12 +182,10 @@ std::set<std::string> ListSlowClients(const pb::StatusReport& report) {
   return names;
 }
 
-// A very slow node may not answer the query, so its peers name it too.
 std::set<std::string> ListSlowNodes(const pb::StatusReport& report) {
   std::set<std::string> names;
   for (const pb::NodeReport& node : report.nodes()) {
-    if (node.meta().health().impairment() != pb::IMPAIRMENT_NONE) names.insert(node.name());
-    for (const uint32_t peer : node.meta().health().slow_peers()) names.insert(GetNodeName(report, peer));
+    if (FindImpairment(report, node) != pb::IMPAIRMENT_NONE) names.insert(node.name());
   }
   return names;
 }
@@ -214,7 +225,7 @@ void PrintTotals(const Json& status) {
   for (const Json& node : status["nodes"]) {
     if (std::ranges::count(status["slow_nodes"], node["name"]) == 0) continue;
     rows.push_back({"Slow node", fmt::format("{} leaves leadership to its peers: {}", node["name"].get<std::string>(),
-                                             node.value("impairment", "no answer"))});
+                                             node["impairment"].get<std::string>())});
   }
   for (const Json& name : status["slow_clients"]) {
     rows.push_back({"Slow client", name.get<std::string>() + " answers late, and gets no leases"});
@@ -316,7 +327,7 @@ Json FormatStatusAsJson(const pb::StatusReport& report) {
                  {"unreachable_nodes", Json::array()}};
   for (const pb::ShardReport& shard : report.shards()) status["shards"].push_back(FormatShard(report, shard));
   for (const pb::NodeReport& node : report.nodes()) {
-    status["nodes"].push_back(FormatNode(node));
+    status["nodes"].push_back(FormatNode(report, node));
     if (node.has_error()) status["unreachable_nodes"].push_back(node.name());
   }
   return status;

@@ -83,6 +83,18 @@ def test_leader_with_slow_disk_resigns(cluster, disk_faults):
     assert_resigns(cluster, server, disk_faults.inject("slow_sync", 500, server), "slow_disk")
 
 
+def test_status_gives_the_impairment_of_a_slow_node_that_does_not_answer(cluster, disk_faults):
+    server = cluster.find_leader()
+    with run_checked_load(cluster), disk_faults.inject("slow_sync", 500, server):
+        wait_until(lambda: server.name in cluster.get_status()["slow_nodes"], "a slow node", RESIGNATION_TIMEOUT)
+        time.sleep(1)  # Several probe intervals, so that the peers have its report.
+        with cluster.pause(server):
+            status = cluster.get_status()
+    assert server.name in status["slow_nodes"]
+    (node,) = [node for node in status["nodes"] if node["name"] == server.name]
+    assert (node["reachable"], node.get("impairment")) == (False, "slow_disk")
+
+
 def test_leader_with_little_cpu_time_resigns(cluster):
     server = cluster.find_leader()
     assert_resigns(cluster, server, throttle_process(server.pid, stop_seconds=0.18, run_seconds=0.02), "slow_cpu")

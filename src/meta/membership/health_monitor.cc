@@ -160,7 +160,8 @@ void HealthMonitor::UpdateImpairment(LoopDelays loop_delays) {
   for (const auto& [node, peer] : peers_) {
     if (peer.report_time + kReportLifetime < GetNow()) continue;
     reports.push_back(&peer.health);
-    if (peer.health.impairment() != pb::IMPAIRMENT_NONE) health_.add_slow_peers(node);
+    if (peer.health.impairment() != pb::IMPAIRMENT_NONE)
+      (*health_.mutable_slow_peers())[node] = peer.health.impairment();
   }
   filter_.AddObservation(FindSlowResource(health_, loop_delays, reports), GetNow());
   health_.set_impairment(network_.CanAcceptClients() ? filter_.GetVerdict() : pb::IMPAIRMENT_REFUSES_CLIENTS);
