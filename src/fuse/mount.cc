@@ -82,7 +82,7 @@ class MountServer {
     free(buffer_.mem);
   }
 
-  Task<> Serve(int signal_descriptor) {
+  Task<> ServeRequests(int signal_descriptor) {
     dispatcher_.handlers.emplace(options_.config, absolute(options_.mount_point), client_, nodes_, kernel_cache_,
                                  page_cache_, ioctl_handler_.get());
     device_watch_.emplace(fuse_session_fd(session_), [this] { ReceiveRequests(); });
@@ -151,7 +151,7 @@ Status RunMount(MountOptions options) {
   const std::unique_ptr<ChunkClient> chunks = CreateThreadedChunkClient(*network, options.config, *factory);
   options.client.chunks = chunks.get();
   MountServer server(options, *network, session->get(), dispatcher);
-  loop.RunUntilComplete(server.Serve(signals.Get()));
+  loop.RunUntilComplete(server.ServeRequests(signals.Get()));
   return {};
 }
 
