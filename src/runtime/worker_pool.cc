@@ -16,7 +16,6 @@ struct WorkerPool::Worker : std::enable_shared_from_this<Worker> {
   Function<void()> job;
   std::condition_variable wakeup;
   std::thread thread;
-  std::thread predecessor;  // The thread that exited before this one.
 };
 
 WorkerPool::WorkerPool(std::string name, size_t max_thread_count, Duration poll_duration, Duration idle_timeout)
@@ -35,7 +34,6 @@ WorkerPool::~WorkerPool() {
     }
   }
   for (const auto& worker : workers_) worker->thread.join();
-  if (exited_thread_.joinable()) exited_thread_.join();
 }
 
 void WorkerPool::Submit(Function<void()> job) {
@@ -59,7 +57,6 @@ void WorkerPool::Submit(Function<void()> job) {
 
 void WorkerPool::RunWorker(Worker& worker) {
   while (Function<void()> job = TakeJob(worker)) job();
-  if (worker.predecessor.joinable()) worker.predecessor.join();
 }
 
 Function<void()> WorkerPool::TakeJob(Worker& worker) {
@@ -85,7 +82,7 @@ Function<void()> WorkerPool::TakeJob(Worker& worker) {
 }
 
 void WorkerPool::RemoveIdleWorker(Worker& worker) {
-  worker.predecessor = std::exchange(exited_thread_, std::move(worker.thread));
+  worker.thread.detach();  // Once it releases `mutex_`, the thread uses only `worker`, of which it is an owner.
   std::erase(idle_workers_, &worker);
   std::erase(workers_, worker.shared_from_this());
 }

@@ -57,7 +57,6 @@ class WorkerPool {
   std::deque<Function<void()>> queued_jobs_;
   std::vector<std::shared_ptr<Worker>> workers_;
   std::vector<Worker*> idle_workers_;
-  std::thread exited_thread_;  // Joined by the next thread that exits, or by the destructor.
   bool is_stopping_ = false;
 };
 

@@ -1,7 +1,6 @@
 """Fixtures of the system tests. docs/testing.md describes them."""
 
 import contextlib
-import os
 import shutil
 import subprocess
 import tempfile
@@ -23,11 +22,6 @@ LOG_LINE_COUNT = 30
 REPORT_LINE_COUNT = 120
 WATCHDOG_DELAY = 5
 LIVE_CLUSTERS = []
-
-
-def pytest_configure():
-    # A worker pool joins an exited thread only when the next one exits, and a server ends without destructors.
-    os.environ["TSAN_OPTIONS"] = f"report_thread_leaks=0 {os.environ.get('TSAN_OPTIONS', '')}"
 
 
 def get_timeout(item):
