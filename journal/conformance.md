@@ -26,10 +26,10 @@ A request shows neither `RWF_APPEND` nor io_uring's offset -1, and here `/proc` 
 | `RWF_APPEND` | Refuse every write at an outdated size | Fails MPI ranks that write adjacent blocks |
 | | Refuse it only if the range holds data, and raise the kernel's size | Chosen: the repeat succeeds, with or without the flag |
 | Offset -1 | Give such callers the page cache for released files | Every `read` of an `O_RDWR` descriptor would fail |
-| | Refuse a write that starts where the previous one did | Chosen, after Linux 6.1. It also refuses HDF5, which writes its superblock twice, unless `restore_on_open` is set. |
+| | Refuse a write that starts where the previous one did | Chosen first. It also refused HDF5, which writes its superblock twice. Reads still repeated their range, and the same rule would refuse any program that reads a header twice. |
+| | Let such a caller's `open` for reading wait for the restore | Chosen. The handle is then cached, so io_uring, HDF5, page faults and `sendfile` are all right. An `open` that reads nothing restores the file too. |
 
-The same rule for reads would refuse any program that reads a header twice, so an io_uring read at offset -1 of a
-released file still repeats its range there.
+The refusal remains, after Linux 6.1, for reads through `O_APPEND` descriptors, which are always direct.
 
 ## Emulation
 

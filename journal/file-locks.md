@@ -66,6 +66,27 @@ deadlock. The last connection checkpoints at close without any lock on the index
 And SQLite closes the index before the log, whose writes are still buffered under `synchronous=normal`, so the last
 unlock of a mapped file first commits all of the mount's writes.
 
+### A mapping made after the lock
+
+No sign exists when a program locks first and maps afterwards. Two mounts then held locks on one page, and the second
+writeback undid the first: `a0` and `0b` gave `0b`, every time. Only the last option was built.
+
+| Option | Outcome |
+| --- | --- |
+| Widen the lock at the first writeback, or fail that | The other holder may have written and left already. Programs rarely see the error of a writeback. |
+| Write back only the locked bytes | Loses everything under a lock that stands for other bytes, such as a mutex at offset 0. |
+| Round every lock to pages | Programs that hold neighbouring records at once would deadlock, also without any mapping. |
+| Keep a snapshot of each page, and write the bytes that differ (chosen) | Right for any use of the locks, and needs no inspection of the caller. |
+
+Snapshots exist only while the mount holds an exclusive lock on a part of the file, and not for pages inside such a lock.
+After every 16 MiB the mount drops the kernel's pages, so that it can drop their snapshots. A snapshot must follow all that
+changes a page without a fill: cached writes, holes and earlier writebacks. Otherwise a return to the old value is missed.
+
+Each differing run is an extent, and changing every eighth byte of 40 MiB would make 5 million. So a writeback with over
+64 runs takes a lock of its own, which excludes other mounts' writers as a mapping's does, merges the runs into the file's
+content and writes one range. That test takes 1.9 s, against 1.3 s with whole pages (one run each, on a loaded machine). If
+another mount holds an exclusive lock, the runs are written one by one.
+
 ## Bugs that tests found
 
 **Dropping the pages is not enough.** With the page cache invalidated at each lock, counters, SQLite and shared mappings

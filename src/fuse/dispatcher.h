@@ -21,9 +21,10 @@ struct RequestHandlers {
         lookups(client, nodes, kernel_cache, follower, guard, replier),
         names(client, nodes, kernel_cache, page_cache, follower, replier),
         removals(client, nodes, kernel_cache, guard),
-        files(config, client, nodes, page_cache, replier),
+        mapped_pages(client, page_cache),
+        files(config, client, nodes, page_cache, mapped_pages, replier),
         directories(client, nodes, follower, replier, ioctl_handler),
-        posix(client, kernel_cache, page_cache) {}
+        posix(client, kernel_cache, page_cache, mapped_pages) {}
 
   NodeTable& nodes;
   DirectoryFollower follower;
@@ -32,6 +33,7 @@ struct RequestHandlers {
   LookupHandler lookups;
   NamespaceHandlers names;
   RemovalHandlers removals;
+  MappedPageWriter mapped_pages;
   FileHandlers files;
   DirectoryHandlers directories;
   PosixHandlers posix;

@@ -12,9 +12,11 @@ from pathlib import Path
 
 import pytest
 
+import test_applications as applications
 import test_kernel_caches as kernel_caches
 import test_rename_races as races
 from support.errors import get_errno
+from support.io_uring import IoUring
 from support.marks import requires_root
 from support.users import GROUP_MEMBER, OTHER_USER, OWNER, ROOT
 from support.waiting import map_in_parallel, wait_until
@@ -183,3 +185,32 @@ def test_rename_races_of_an_invisible_caller_leave_inodes_usable(directory):
 @pytest.mark.usefixtures("isolated_mount")
 def test_large_append_of_an_invisible_caller_is_not_split_by_a_close(directory):
     kernel_caches.test_large_append_is_not_split_when_another_thread_closes_the_file([directory, Path()])
+
+
+@pytest.mark.usefixtures("isolated_mount")
+def test_invisible_caller_reads_a_released_file_at_the_file_position(shared_cluster, directory):
+    (directory / "file").write_bytes(b"aaabbb")
+    shared_cluster.archive_and_release(directory / "file")
+    with IoUring() as ring, open("file", "rb", buffering=0) as file:
+        assert [ring.read(file.fileno(), 3, -1) for _ in range(3)] == [b"aaa", b"bbb", b""]
+
+
+@pytest.mark.usefixtures("isolated_mount")
+def test_read_of_an_invisible_appender_never_repeats_the_previous_one(directory):
+    (directory / "file").write_bytes(b"aaa")
+    with IoUring() as ring, open("file", "a+b", buffering=0) as file:
+        for _ in range(2):
+            assert os.pread(file.fileno(), 3, 0) == b"aaa"
+            file.write(b"bbb")
+        file.seek(0)
+        blocks = [ring.read(file.fileno(), 3, -1)]
+        error_number = get_errno(lambda: blocks.append(ring.read(file.fileno(), 2, -1)))
+    assert (error_number, blocks) in [(0, [b"aaa", b"bb"]), (errno.EINVAL, [b"aaa"])]
+
+
+@pytest.mark.usefixtures("isolated_mount")
+def test_invisible_caller_updates_a_released_hdf5_file(shared_cluster, directory, tmp_path):
+    for _ in range(2):
+        expected = applications.run_python(tmp_path, applications.EXTEND_HDF5)
+        assert applications.run_python(Path(), applications.EXTEND_HDF5) == expected
+        shared_cluster.archive_and_release(directory)

@@ -15,7 +15,7 @@ import time
 import pytest
 
 from support.errors import get_errno, raises_errno
-from support.files import assert_same_bytes, make_content
+from support.files import MIB, assert_same_bytes, make_content
 from support.waiting import call_within, map_in_parallel, start_call
 
 CALL_TIMEOUT = 5
@@ -232,6 +232,79 @@ def test_mapped_counters_in_one_page_lose_no_update_under_range_locks(directorie
     paths = create_shared_file(directories, b"0" * 16)
     map_in_parallel(increment_mapped_counter, range(2))
     assert paths[0].read_bytes() == b"00000050" * 2
+
+
+@pytest.mark.parametrize("record_count", [1, 1000], ids=["sparse", "dense"])
+@pytest.mark.parametrize("offset", [0, 3 * mmap.PAGESIZE], ids=["locked_page", "other_page"])
+def test_mappings_made_after_range_locks_keep_both_updates(directories, record_count, offset):
+    """Mount i locks byte i, and changes every second byte from `offset` + i on."""
+    paths = create_shared_file(directories, b"0" * (offset + 2 * record_count))
+    with open_unbuffered(paths[0]) as first, open_unbuffered(paths[1]) as second:
+        files = (first, second)
+        for index, file in enumerate(files):
+            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, index)
+        with mmap.mmap(first.fileno(), 0) as first_mapping, mmap.mmap(second.fileno(), 0) as second_mapping:
+            first_mapping[offset::2] = b"a" * record_count
+            second_mapping[offset + 1 :: 2] = b"b" * record_count
+            for index, file in enumerate(files):
+                fcntl.lockf(file, fcntl.LOCK_UN, 1, index)
+    for path in paths:
+        assert_same_bytes(path.read_bytes(), b"0" * offset + b"ab" * record_count)
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True], ids=["filled_page", "written_page"])
+def test_mapping_keeps_the_write_of_a_previous_holder(directories, is_rewritten):
+    content = b"0" * mmap.PAGESIZE
+    first_path, second_path = create_shared_file(directories, content)
+    with open_unbuffered(first_path) as first:
+        fcntl.lockf(first, fcntl.LOCK_EX, 8, 0)
+        if is_rewritten:
+            first.write(content)
+            os.fsync(first.fileno())
+        with mmap.mmap(first.fileno(), 0) as mapping:
+            mapping[:8] = b"a" * 8
+            with open_unbuffered(second_path) as second:
+                fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, 8, 8)
+                os.pwrite(second.fileno(), b"b" * 8, 8)
+    assert_same_bytes(second_path.read_bytes(), b"a" * 8 + b"b" * 8 + content[16:])
+
+
+@pytest.mark.parametrize("change", ["write", "hole", "truncate", "mapping"])
+def test_mapping_under_range_lock_can_restore_previous_bytes(directories, change):
+    first_path, second_path = create_shared_file(directories, b"old" * 4)
+    with open_unbuffered(first_path) as file:
+        fcntl.lockf(file, fcntl.LOCK_EX, 12, 0)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            assert mapping[:3] == b"old"
+            if change == "write":
+                os.pwrite(file.fileno(), b"new", 3)
+            elif change == "hole":
+                subprocess.run(["fallocate", "--punch-hole", "--offset=3", "--length=3", first_path], check=True)
+            elif change == "truncate":
+                file.truncate(3)
+                file.truncate(12)
+            else:
+                mapping[3:6] = b"new"
+                mapping.flush()
+            assert mapping[3:6] != b"old"
+            mapping[:] = b"old" * 4
+    assert second_path.read_bytes() == b"old" * 4
+
+
+def test_large_mapping_under_range_lock_keeps_both_updates(directories):
+    """The file exceeds the memory for snapshots, and its changes would make 5 million extents."""
+    size = 40 * MIB
+    first_path, second_path = create_shared_file(directories, bytes(size))
+    expected = bytearray(size)
+    with open_unbuffered(first_path) as first, open_unbuffered(second_path) as second:
+        fcntl.lockf(first, fcntl.LOCK_EX, 1, 0)
+        with mmap.mmap(first.fileno(), 0) as mapping:
+            assert mapping[1] == 0
+            fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 1)
+            expected[1] = os.pwrite(second.fileno(), b"\1", 1)
+            fcntl.lockf(second, fcntl.LOCK_UN, 1, 1)
+            mapping[::8] = expected[::8] = b"a" * (size // 8)
+    assert_same_bytes(second_path.read_bytes(), bytes(expected))
 
 
 def test_holder_gets_error_instead_of_waiting_for_mapping_on_other_mount(directories):

@@ -74,10 +74,10 @@ bool FilePositionGuard::RecordTransfer(uint64_t offset, uint64_t length, bool is
   return is_repeat && (is_write || GetNow() >= next_read_check_time_);
 }
 
-bool FilePositionGuard::RecordInvisibleWrite(uint64_t offset, uint64_t length, bool is_full) {
+bool FilePositionGuard::RecordInvisibleTransfer(uint64_t offset, uint64_t length, bool is_full) {
   // Linux 6.1 is the newest kernel that is known to advance the position.
-  if (offset == write_call_offset_ && IsKernelAtLeast("6.2")) return true;
-  if (offset != continuation_offset_) write_call_offset_ = offset;
+  if (offset == call_offset_ && length > 0 && IsKernelAtLeast("6.2")) return true;
+  if (offset != continuation_offset_) call_offset_ = length > 0 ? std::optional(offset) : std::nullopt;
   continuation_offset_ = is_full ? std::optional(offset + length) : std::nullopt;
   return false;
 }

@@ -87,6 +87,7 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
 Task<> FileHandlers::CloseFile(FileHandle file) {
   const OpenFile state = files_.extract(file).mapped();
   page_cache_.RecordClose(state.fid, state.cache);
+  mapped_pages_.RecordClose(state.fid, file);
   const Status status = co_await client_.Close(file);
   if (!status.ok()) spdlog::warn("writes to FID {:#x} failed after its close: {}", state.fid, status.ToString());
 }
@@ -109,7 +110,8 @@ Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
   if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());
 
-  if (config_.restore_on_open && file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY) {
+  const bool restores_on_open = config_.restore_on_open || request.GetThread() == 0;
+  if (restores_on_open && file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY) {
     const std::optional<Status> restored = co_await request.RunInterruptibly(client_.WaitUntilResident(file->handle),
                                                                              Request::Interruption::kTerminationSignal);
     if (!restored || !restored->ok()) {
@@ -160,6 +162,7 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
       co_await faults_.Restart(request.GetThread(), /*allows_faults=*/true);
     co_return request.ReplyErrno(ESTALE);
   }
+  mapped_pages_.RecordFill(fid, offset, *data, length);
   SendReadReply(request.TakeHandle(), std::move(*data));
 }
 
@@ -182,7 +185,11 @@ Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
   if (!data) co_return;
   if (!data->ok()) co_return request.ReplyToDataRequest(data->status());
   OpenFile& state = files_.at(file);
-  if (state.cache.is_direct && state.position_guard.RecordTransfer(offset, (*data)->size(), /*is_write=*/false)) {
+  if (request.GetThread() == 0) {
+    const Status position = CheckInvisiblePosition(file, offset, (*data)->size());
+    if (!position.ok()) co_return request.Reply(position);
+  } else if (state.cache.is_direct &&
+             state.position_guard.RecordTransfer(offset, (*data)->size(), /*is_write=*/false)) {
     const Status position = co_await CheckFilePosition(request, file, offset);
     if (!position.ok()) co_return request.Reply(position);
   }
@@ -199,6 +206,15 @@ Task<Status> FileHandlers::CheckFilePosition(const Request& request, FileHandle 
       "requests with offset -1; pass explicit offsets",
       request.GetThread(), offset, fid);
   co_return pb::INVALID_ARGUMENT;
+}
+
+Status FileHandlers::CheckInvisiblePosition(FileHandle file, uint64_t offset, size_t length) {
+  OpenFile& state = files_.at(file);
+  const bool is_full = length + GetPageSize() > kMaxFuseWriteSize;
+  if (!state.cache.is_direct || !state.position_guard.RecordInvisibleTransfer(offset, length, is_full)) return {};
+  spdlog::warn("a second request at offset {} of FID {:#x} gets EINVAL: it may be io_uring's with offset -1", offset,
+               state.fid);
+  return pb::INVALID_ARGUMENT;
 }
 
 // The kernel copies the data during the reply, on the replying thread.

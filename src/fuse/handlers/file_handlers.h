@@ -5,6 +5,7 @@
 #include "fuse/callers/fault_suspender.h"
 #include "fuse/callers/file_position_guard.h"
 #include "fuse/handlers/inode_replier.h"
+#include "fuse/handlers/mapped_page_writer.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
@@ -13,12 +14,18 @@ namespace firn {
 //
 // A file that is released when it is opened for reading gets a direct-I/O handle, whose reads hold no kernel lock and
 // so may wait for a restore. A read of released data into the page cache starts the restore and fails at once, and
-// FaultSuspender turns that failure into a wait.
+// FaultSuspender turns that failure into a wait. Both rely on inspecting the caller, so for a caller outside the
+// mount's PID namespace the open waits instead.
 class FileHandlers {
  public:
   FileHandlers(const ClusterConfig& config, Client& client, const NodeTable& nodes, PageCache& page_cache,
-               InodeReplier& replier)
-      : config_(config), client_(client), nodes_(nodes), page_cache_(page_cache), replier_(replier) {}
+               MappedPageWriter& mapped_pages, InodeReplier& replier)
+      : config_(config),
+        client_(client),
+        nodes_(nodes),
+        page_cache_(page_cache),
+        mapped_pages_(mapped_pages),
+        replier_(replier) {}
 
   Task<> Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info);
   Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
@@ -64,6 +71,8 @@ class FileHandlers {
   Task<> ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length);
   // Fails with INVALID_ARGUMENT if the kernel has not advanced the position; see FilePositionGuard.
   Task<Status> CheckFilePosition(const Request& request, FileHandle file, uint64_t offset);
+  // The same for a caller that the mount cannot inspect.
+  Status CheckInvisiblePosition(FileHandle file, uint64_t offset, size_t length);
   Task<Status> WriteData(const Request& request, const fuse_file_info& info, uint64_t offset, std::string_view data);
   Task<Status> WriteDirtyPages(FileHandle file, uint64_t offset, std::string_view data);
   void ScheduleAppendCheck(FileHandle file, bool has_failed);
@@ -86,6 +95,7 @@ class FileHandlers {
   Client& client_;
   const NodeTable& nodes_;
   PageCache& page_cache_;
+  MappedPageWriter& mapped_pages_;
   InodeReplier& replier_;
   FaultSuspender faults_{client_};
   absl::flat_hash_map<FileHandle, OpenFile> files_;

@@ -3,8 +3,6 @@
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
-#include <spdlog/spdlog.h>
-
 #include "fuse/handlers/file_handlers.h"
 
 namespace firn {
@@ -60,6 +58,7 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
         co_return request.ReplyToDataRequest(check);
       }
     }
+    if ((info.flags & O_APPEND) != 0) files_.at(info.fh).position_guard.RecordAppend();
     if (!request.IsRejected()) status = co_await WriteData(request, info, offset, data);
     if (!status.ok()) page_cache_.RecordFailedWrite(fid);
   }
@@ -71,8 +70,7 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
 Task<Status> FileHandlers::WriteDirtyPages(FileHandle file, uint64_t offset, std::string_view data) {
   const Fid fid = files_.at(file).fid;
   page_cache_.RecordWriteBack(fid);
-  client_.RecordMapping(file);
-  FIRN_CO_RETURN_IF_ERROR(co_await client_.Write(file, offset, data));
+  FIRN_CO_RETURN_IF_ERROR(co_await mapped_pages_.WritePages(fid, file, offset, data));
   if (committing_fids_.contains(fid)) co_await pages_committed_.Wait();
   committing_fids_.insert(fid);
   const Status status = co_await client_.Flush(file);
@@ -111,6 +109,7 @@ Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_inf
   }
 
   pages.BeginWrite(fid, write);
+  if (!write.is_direct) mapped_pages_.RecordCachedWrite(fid, offset, data);
   FIRN_CO_RETURN_IF_ERROR(co_await (write.is_append ? Append(info.fh, write.thread, offset, data, options)
                                                     : client_.Write(info.fh, offset, data, options)));
   co_await pages.FinishWrite(fid, write);
@@ -172,13 +171,8 @@ pb::AppendEnds FileHandlers::GetAppendLimit(const OpenFile& state, uint64_t offs
 }
 
 Task<Status> FileHandlers::CheckInvisibleWrite(FileHandle file, uint64_t offset, size_t length) {
-  OpenFile& state = files_.at(file);
-  const bool is_full = length + GetPageSize() > kMaxFuseWriteSize;
-  if (state.cache.is_direct && state.position_guard.RecordInvisibleWrite(offset, length, is_full)) {
-    spdlog::warn("a second write at offset {} of FID {:#x} gets EINVAL: it may be io_uring's with offset -1", offset,
-                 state.fid);
-    co_return pb::INVALID_ARGUMENT;
-  }
+  FIRN_CO_RETURN_IF_ERROR(CheckInvisiblePosition(file, offset, length));
+  const OpenFile& state = files_.at(file);
   // With RWF_APPEND, the write would replace what another mount has added. Its repeat gets the right offset.
   if (GetNow() < state.append_check_time || !page_cache_.MayBeKernelSize(state.fid, offset)) co_return Status();
   const auto attributes = co_await FindOtherSize(file, offset);
@@ -196,7 +190,10 @@ Task<> FileHandlers::Flush(fuse_req_t handle, FileHandle file, uint64_t lock_own
   Request request(handle, "close", state.fid);
   page_cache_.RecordFlush(state.fid, request.GetThread());
   const Status status = state.has_written ? co_await CommitWrites(request, file) : Status();
-  if (client_.MayHoldLocks(file, lock_owner)) co_await client_.UnlockProcess(file, lock_owner);
+  if (client_.MayHoldLocks(file, lock_owner)) {
+    mapped_pages_.RecordFlush(state.fid);
+    co_await client_.UnlockProcess(file, lock_owner);
+  }
   request.ReplyToDataRequest(status);
 }
 

@@ -54,20 +54,22 @@ Task<> PosixHandlers::TestLock(fuse_req_t handle, Fid fid, FileHandle file, pb::
   if (!conflict.ok()) co_return request.ReplyToDataRequest(conflict.status());
   struct flock reply = {};
   reply.l_type = conflict->type() == pb::LOCK_NONE ? F_UNLCK : conflict->type() == pb::LOCK_SHARED ? F_RDLCK : F_WRLCK;
-  reply.l_start = static_cast<off_t>(conflict->begin());
+  reply.l_start = static_cast<off_t>(std::min(conflict->begin(), kLockEndOfFile - 1));  // See MappedPageWriter.
   reply.l_len = conflict->end() == kLockEndOfFile ? 0 : static_cast<off_t>(conflict->end() - conflict->begin());
   reply.l_pid = static_cast<pid_t>(conflict->pid());
   fuse_reply_lock(request.TakeHandle(), &reply);
 }
 
-Task<Result<LockResult>> PosixHandlers::ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait) {
-  if (lock.type() != pb::LOCK_EXCLUSIVE && client_.MayHoldLocks(file))
-    std::ignore = co_await page_cache_.WriteBack(fid);
+Task<Result<LockResult>> PosixHandlers::ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait,
+                                                   bool is_mapped) {
+  if (lock.type() != pb::LOCK_EXCLUSIVE && client_.MayHoldLocks(file)) co_await mapped_pages_.PrepareUnlock(fid, lock);
   const bool is_unlock = lock.type() == pb::LOCK_NONE;
-  const Result<LockResult> result = co_await client_.SetLock(file, std::move(lock), will_wait);
+  const Result<LockResult> result = co_await client_.SetLock(file, lock, will_wait);
   // The holder goes on changing the file, and SQLite reads its mapping again at close without asking for a lock.
   if (!result.ok() || result->is_conflict_remote) std::ignore = co_await page_cache_.WriteBack(fid);
-  if (result.ok() && result->is_granted && !is_unlock) co_await page_cache_.Revalidate(result->attributes);
+  if (!result.ok() || !result->is_granted) co_return result;
+  co_await mapped_pages_.RecordLock(fid, file, std::move(lock), is_mapped);
+  if (!is_unlock) co_await page_cache_.Revalidate(result->attributes);
   co_return result;
 }
 
@@ -75,12 +77,12 @@ Task<Result<LockResult>> PosixHandlers::ChangeLock(Fid fid, FileHandle file, pb:
 Task<> PosixHandlers::SetLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock, bool should_wait) {
   using enum Request::Interruption;
   Request request(handle, lock.is_flock() ? "flock" : "setlk", fid);
-  if (!lock.is_flock() && lock.type() != pb::LOCK_NONE && page_cache_.MayHaveDirtyPages(fid) &&
-      co_await MayHaveWritableMapping(request.GetThread(), fid)) {
-    client_.RecordMapping(file);
-  }
+  const bool is_mapped = !lock.is_flock() && lock.type() != pb::LOCK_NONE && page_cache_.MayHaveDirtyPages(fid) &&
+                         co_await MayHaveWritableMapping(request.GetThread(), fid);
+  if (is_mapped) client_.RecordMapping(file);
   while (true) {
-    const auto result = co_await request.RunInterruptibly(ChangeLock(fid, file, lock, should_wait), kTerminationSignal);
+    const auto result =
+        co_await request.RunInterruptibly(ChangeLock(fid, file, lock, should_wait, is_mapped), kTerminationSignal);
     if (!result) co_return;
     if (!result->ok() || (*result)->is_granted) co_return request.ReplyToDataRequest(result->status());
     if (!should_wait) co_return request.ReplyErrno(EWOULDBLOCK);
@@ -153,7 +155,9 @@ Task<> PosixHandlers::Allocate(fuse_req_t handle, Fid fid, FileHandle file, int 
     if (length > statistics->available_bytes) co_return request.ReplyErrno(ENOSPC);
   }
   client_.SetWriter(file, request.GetCaller());
-  request.ReplyToDataRequest(co_await client_.Allocate(file, std::move(change)));
+  const Status status = co_await client_.Allocate(file, change);
+  if (status.ok() && change.punch_hole()) mapped_pages_.RecordHole(fid, offset, length);
+  request.ReplyToDataRequest(status);
 }
 
 }  // namespace firn

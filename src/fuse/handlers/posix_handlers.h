@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "fuse/handlers/mapped_page_writer.h"
 #include "fuse/handlers/request.h"
 #include "fuse/kernel/kernel_cache.h"
 #include "fuse/kernel/page_cache.h"
@@ -11,8 +12,8 @@ namespace firn {
 // Serves file locks, extended attributes and holes. The parameters are those of fuse_lowlevel_ops.
 class PosixHandlers {
  public:
-  PosixHandlers(Client& client, KernelCache& kernel_cache, PageCache& page_cache)
-      : client_(client), kernel_cache_(kernel_cache), page_cache_(page_cache) {}
+  PosixHandlers(Client& client, KernelCache& kernel_cache, PageCache& page_cache, MappedPageWriter& mapped_pages)
+      : client_(client), kernel_cache_(kernel_cache), page_cache_(page_cache), mapped_pages_(mapped_pages) {}
 
   Task<> TestLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock);
   Task<> SetLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock, bool should_wait);
@@ -27,11 +28,12 @@ class PosixHandlers {
   Task<> Allocate(fuse_req_t handle, Fid fid, FileHandle file, int mode, uint64_t offset, uint64_t length);
 
  private:
-  Task<Result<LockResult>> ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait);
+  Task<Result<LockResult>> ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait, bool is_mapped);
 
   Client& client_;
   KernelCache& kernel_cache_;
   PageCache& page_cache_;
+  MappedPageWriter& mapped_pages_;
 };
 
 pb::FileLock ConvertRecordLock(const fuse_file_info& info, const struct flock& lock);

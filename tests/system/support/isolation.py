@@ -11,11 +11,9 @@ TESTS_BY_EFFECT = {
         "*::test_xattr_permissions",
         "*::test_random_acls_give_same_access_as_local_disk",
     ],
-    "only read waits for a restore": [
+    "open waits for a restore": [
         "test_page_faults.py::*",
         "test_zero_copy.py::*",
-        "*::test_git_on_released_repository",
-        *(f"test_ordinary_programs.py::*released-{name}]" for name in ("git", "python", "java", "go", "rust")),
     ],
     "any signal interrupts a waiting read": ["test_blocked_reads.py::*handled_signal*"],
     "F_GETLK reports no pid": ["*::test_waiter_can_be_interrupted_and_gets_lock_of_killed_holder?same_mount-fcntl]"],
@@ -29,7 +27,6 @@ TESTS_BY_EFFECT = {
         "*::test_open_descriptor_follows_a_truncate_and_rewrite?r+b]",
         "*::test_append_flag_keeps_the_records_of_another_mount",
     ],
-    "a repeated write to a released file fails": ["*::test_h5py_updates_released_file_and_respects_locks"],
     "the position after an append lags": ["*::test_position_after_an_append_includes_the_records_of_another_mount"],
 }
 
