@@ -180,6 +180,22 @@ def test_sendfile_fails_at_once_and_read_on_same_descriptor_waits(cluster):
     assert_same_bytes(copy.result(30).read_bytes(), content)
 
 
+@pytest.mark.cluster_options(no_restore_on_fault=True)
+@pytest.mark.skipif(KERNEL_VERSION >= (6, 2), reason="the kernel serves sendfile from the page cache")
+def test_sendfile_by_direct_read_waits_and_blocks_no_other_call(cluster):
+    content = cluster.create_released_file("file", MIB)
+    path, copy_path = cluster.mounts[0] / "file", cluster.mounts[0] / "copy"
+    with path.open("rb") as file, copy_path.open("wb") as output:
+        with cluster.pause_archive():
+            copy = start_call(os.sendfile, output.fileno(), file.fileno(), 0, MIB)
+            cluster.wait_until_restoring(path)
+            call_within(CALL_TIMEOUT, os.rename, path, path.with_name("renamed"))
+            call_within(CALL_TIMEOUT, os.chmod, copy_path, 0o600)
+            assert not copy.done()
+        assert copy.result(30) == MIB
+    assert_same_bytes(copy_path.read_bytes(), content)
+
+
 @pytest.mark.cluster_options(restore_on_open=True)
 def test_restore_on_open_makes_mmap_wait_in_open(cluster):
     content = cluster.create_released_file("file", MIB)

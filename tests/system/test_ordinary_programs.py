@@ -90,7 +90,7 @@ def describe_tree(directory):
 def rewrite_start(source, destination):
     """Makes the first third of the released file `destination` resident, with the same content and times."""
     status = source.stat()
-    with destination.open("r+b") as file:
+    with open(os.open(destination, os.O_WRONLY), "wb") as file:
         file.write(source.read_bytes()[: status.st_size // 3])
     os.utime(destination, ns=(status.st_atime_ns, status.st_mtime_ns))
 
@@ -159,7 +159,8 @@ def test_command_gives_same_result_as_in_local_directory(
         return run_shell(COMMANDS[name], directory, environment | {"TMPDIR": str(tmp_path / label)})
 
     if name in ("python", "java") and residency != "resident" and KERNEL_VERSION < (6, 6):
-        pytest.skip("MAP_SHARED of a released file needs Linux 6.6")
+        # MAP_SHARED of a released file fails with ENODEV there. The programs' other files stay released.
+        shared_cluster.run_firn("hsm", "restore", "--wait", shared_cluster.mounts[0] / residency / name / "text.txt")
     local_directory = tmp_path / name
     subprocess.run(["cp", "-a", input_directory / name, local_directory], check=True)
     expected_output = run_command(local_directory, "local")

@@ -14,6 +14,12 @@ TESTS_BY_EFFECT = {
     "open waits for a restore": [
         "test_page_faults.py::*",
         "test_zero_copy.py::*",
+        *(f"*::test_call_does_not_wait_for_restore?{name}-*" for name in ("open", "rename_over_released", "unlink")),
+        "test_blocked_reads.py::*_fails_at_once_*",
+        "*::test_read_times_out_and_later_succeeds*",
+        "*::test_read_after_a_short_count_reports_the_error",
+        "*::test_stub_has_no_holes",
+        "*::test_holes_are_punched_in_released_file?parts]",
     ],
     "any signal interrupts a waiting read": ["test_blocked_reads.py::*handled_signal*"],
     "F_GETLK reports no pid": ["*::test_waiter_can_be_interrupted_and_gets_lock_of_killed_holder?same_mount-fcntl]"],
