@@ -147,6 +147,22 @@ def test_reader_gets_no_zeros_while_another_mount_truncates_and_extends(
     assert set(error_numbers) <= {errno.ESTALE}
 
 
+@requires_root
+@requires_visible_callers
+@pytest.mark.parametrize("size", [2000, 20000])
+def test_read_ends_after_a_truncation_has_failed_its_read_ahead(directories, size):
+    writer_path, path = (directory / "file" for directory in directories[:2])
+    content = write_file(writer_path, size)
+    with path.open("rb", buffering=0) as file:
+        file.read(1)
+        os.truncate(writer_path, 100)
+        os.fstat(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_WILLNEED)
+        time.sleep(0.1)
+        output = subprocess.check_output(["dd", "bs=1M", "status=none"], stdin=file, timeout=10)
+    assert output == content[1:100]
+
+
 @pytest.mark.parametrize("mode", ["rb", "r+b"])
 def test_open_descriptor_follows_a_truncate_and_rewrite(directories, mode):
     writer_path, path = (directory / "file" for directory in directories[:2])

@@ -135,6 +135,7 @@ class PageCache {
     TimePoint last_event_time;
     // The fills that have failed since the last event. They kept their pages locked, so a repeat is newer than it.
     std::vector<Fill> failed_fills;
+    bool has_failed_page = false;          // A fill of one page has failed, and none has been accepted since.
     TimePoint update_resume_time;          // Until then a failed read is expected to be repeated.
     std::optional<uint64_t> reduced_size;  // The kernel's size after resizing_replies, if no event has raced them.
     // A lower size for a caller that may not hold the inode's lock, and until when writes are checked for its effect.

@@ -66,6 +66,7 @@ Task<bool> PageCache::PrepareShortFill(Fid fid, Fill fill, uint64_t end, pid_t t
     AddResizingReply(file, thread, /*precedes_writes=*/false);
     file.reduced_size = end;
     file.update_resume_time = {};
+    file.has_failed_page = false;
     co_return true;
   }
   const TimePoint settle_time = std::max(GetNow(), file.last_event_time + kRequestDelay);
@@ -73,6 +74,7 @@ Task<bool> PageCache::PrepareShortFill(Fid fid, Fill fill, uint64_t end, pid_t t
   co_await SleepUntil(settle_time);
   if (open_files_.at(fid).reduced_size) co_await WaitForResizingReplies(fid, GetNow() + kFailedFillTimeout);
   File& current = open_files_.at(fid);
+  current.has_failed_page |= !fill.IsReadAhead();
   if (GetNow() >= current.last_event_time + kRequestDelay) {
     if (current.failed_fills.size() == kMaxFailedFillCount) current.failed_fills.erase(current.failed_fills.begin());
     current.failed_fills.push_back(fill);
@@ -136,6 +138,13 @@ Task<Status> PageCache::PrepareReply(pb::Attributes& attributes, ReplyKind kind,
   File* file = FindFile(fid);
   if (file == nullptr) co_return Status();
   ConfirmThread(*file, thread);
+  // This reply would make each repeat of a failed read(2) fail again. Without its empty page, the repeat begins with a
+  // read-ahead, after whose failure the page's fill is accepted.
+  if (kind == ReplyKind::kFileSize && std::exchange(file->has_failed_page, false)) {
+    co_await notifier_.InvalidatePages(fid, 0, GetNow() + kLockedUpdateTimeout);
+    file = FindFile(fid);
+    if (file == nullptr) co_return Status();
+  }
 
   bool may_shrink = !IsConditional(kind);
   if (size < file->max_size && version >= file->size_version) {
