@@ -36,6 +36,10 @@ only renames or attribute changes goes unnoticed; it can destroy nothing.
 Nodes from before this format have no position. Their highest FID takes 48 seeks, and the epochs and action ids of their
 newest items are log indexes, so they can object at the very first start without a full scan.
 
+At first the FID was compared only for such nodes. But a position lags behind the node's own chunks: on a busy machine, one of six
+clusters that stopped right after writing two files then served from the older metadata, and quarantined both. The highest FID now
+always counts.
+
 ## Halting
 
 Read-only service was rejected: an empty tree is a wrong answer, and `rsync --delete` would carry it into the backup.

@@ -81,8 +81,10 @@ bool ContainsPosition(const ShardState& state, const pb::HistoryPosition& positi
 
 bool IsConflicting(const ShardState& state, uint64_t applied_index, const pb::HistoryClaim& claim) {
   if (claim.position().generation() < state.header().history().position().generation()) return false;
+  // The node's position lags behind the items that it has stored, so their FIDs count whatever the position is.
+  if (claim.highest_fid_sequence() > state.header().last_fid_sequence()) return true;
   if (claim.position().change_count() > 0) return !ContainsPosition(state, claim.position());
-  return claim.highest_fid_sequence() > state.header().last_fid_sequence() || claim.log_index() > applied_index;
+  return claim.log_index() > applied_index;
 }
 
 std::string DescribeConflicts(const ShardState& state, const pb::ClusterMap& map) {

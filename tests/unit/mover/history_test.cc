@@ -107,6 +107,27 @@ class HistoryTest : public HsmClusterTest {
     return nodes;
   }
 
+  // The data nodes store the chunks of `make_change`, but learn nothing of their commits. Returns the replaced images.
+  Images RollBackUnreportedChange(FunctionRef<void()> make_change) {
+    Images old_images = TakeImages(meta_nodes);
+    for (sim::Process* node : ListStorageNodes()) {
+      for (sim::Process* meta_node : meta_nodes) world.GetFabric().Block(*meta_node, *node);
+    }
+    make_change();
+    for (sim::Process* meta_node : meta_nodes) meta_node->Crash();
+    for (sim::Process* node : ListStorageNodes()) {
+      node->Restart();
+      for (sim::Process* meta_node : meta_nodes) world.GetFabric().Unblock(*meta_node, *node);
+    }
+    client.reset();
+    Images right_images = TakeImages(meta_nodes);
+    for (size_t index = 0; index < meta_nodes.size(); ++index) {
+      meta_nodes[index]->GetDisk().RestoreImage(old_images[index]);
+      meta_nodes[index]->Start();
+    }
+    return right_images;
+  }
+
   void JumpWallClocks(const std::vector<sim::Process*>& nodes, Duration offset) {
     for (sim::Process* node : nodes) node->JumpWallClock(offset);
   }
@@ -215,33 +236,26 @@ TEST_F(HistoryTest, AcceptanceDoesNotCoverALaterRollback) {
   EXPECT_EQ(ListHaltedShards(), all_shards);
 }
 
-// The data nodes store the chunks, but learn nothing of their commits.
 TEST_F(HistoryTest, ChunksOfAnUnnoticedRollbackAreQuarantined) {
   StartCluster();
   const Files files = CreateFiles(kShardCount, kFileSize);
   world.RunFor(5s);
-  Images old_images = TakeImages(meta_nodes);
-  for (sim::Process* node : ListStorageNodes()) {
-    for (sim::Process* meta_node : meta_nodes) world.GetFabric().Block(*meta_node, *node);
-  }
-  WriteFile(files[0].fid(), kFileSize, std::string(kFileSize, 'x'));
-  for (sim::Process* meta_node : meta_nodes) meta_node->Crash();
-  for (sim::Process* node : ListStorageNodes()) {
-    node->Restart();
-    for (sim::Process* meta_node : meta_nodes) world.GetFabric().Unblock(*meta_node, *node);
-  }
-  client.reset();
-  Images right_images = TakeImages(meta_nodes);
-  for (size_t index = 0; index < meta_nodes.size(); ++index) {
-    meta_nodes[index]->GetDisk().RestoreImage(old_images[index]);
-    meta_nodes[index]->Start();
-  }
+  Images right_images =
+      RollBackUnreportedChange([&] { WriteFile(files[0].fid(), kFileSize, std::string(kFileSize, 'x')); });
   world.RunFor(config.purge_delay / 2);
   EXPECT_TRUE(ListHaltedShards().empty());
   EXPECT_EQ(CountStoredItems(), (StoredCounts{12, 0, 3, 0}));
   ReplaceMetadata(std::move(right_images));
   EXPECT_EQ(CountStoredItems(), (StoredCounts{12, 0, 0, 0}));
   EXPECT_EQ(*world.Run(ReadFile(files[0].fid())), MakeContent(files[0].fid(), kFileSize) + std::string(kFileSize, 'x'));
+}
+
+TEST_F(HistoryTest, ChunksOfFilesThatTheShardLacksHaltItAlthoughThePositionsAgree) {
+  StartCluster();
+  CreateMixedFiles();
+  RollBackUnreportedChange([&] { CreateFiles(kShardCount, kFileSize); });
+  world.RunFor(10s);
+  EXPECT_EQ(ListHaltedShards(), all_shards);
 }
 
 TEST_F(HistoryTest, NodeThatMissedRemovalsDeletesThemAtOnceAfterAColdStart) {
