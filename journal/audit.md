@@ -401,3 +401,69 @@ Leases were 4,826, 5,048, 4,839 and 5,024. All of these are within the limits, b
 
 G3 reported the threads of another mount: 15, 15, 14, 21, against a limit of 20.5. That mount had 17 processes in the period,
 and the one that was never restarted had 20, 21, 17, 17. So it is probably noise. The limit was not changed.
+
+# The fourth audit
+
+2027-01-08, by a model that wrote none of the changes since 872ef2c. It wrote the fixes below itself, and nobody has read those.
+
+## Promises
+
+Those of the third audit still hold, with the same checks. The new ones:
+
+| Promise | Checked by |
+| --- | --- |
+| A slow node, or one that clients cannot reach, causes no error and no call over 10 s | A2 and A3 under the new faults `slow_link`, `slow_cpu` and `cut_clients` |
+| Subscriptions and longer leases keep names linearizable | N1, also with slow and paused mounts |
+| Cached reads and writes are close-to-open consistent | D1 to D3 |
+| Not by this tool: wrong metadata disks (H6), the bound of 1.1 s for a dead mount, restarted `sendfile`, mappings, `RWF_APPEND`, key rotation | The system tests and the simulator |
+
+## Runs of the fourth audit
+
+The machine's load average was 60 to 210.
+
+| Run | Commit | Length | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Seed 8101 | 203cdda | 5 min | 835,460 | 37 | None |
+| Seed 8102 | fd8851a | 10 min | 1,503,685 | 72 | **4: two for finding F, and two for finding G** |
+| Seed 8103 | 12f0bea | 2 min | 253,722 | 13 | None |
+
+The simulator passed 1,500 seeds from 81,000,001 on 203cdda, and 1,500 from 82,000,001 on fc58b9d. No run lost an acknowledged
+name, byte or request.
+
+## Findings of the fourth audit
+
+`page-cache.md` has the designs for A, C and H.
+
+| | Finding | State |
+| --- | --- | --- |
+| A | Overlapping `RWF_APPEND` writes of two mounts lost a synced record, in each of 5 tests | They append, or the commit fails. Silent cases remain with io_uring, hidden callers, plain writes, and `O_TRUNC` against `O_APPEND` (`docs/mount.md`) |
+| B | `fsck` reported leaked chunks after 2 of 3 runs of fsx, and none 4 to 8 s later. An uncommitted chunk can be garbage 15 s before its nodes ask | Fixed: `fsck` waits that long |
+| C | Zeros while another mount truncates and extends: in 4 of 8 runs with a stalling mount, and in 3 of 4,695 reads on Linux 6.1 | Three causes fixed. None in 7,027 reads on 6.1, or with a stalling mount. The faults are rare, so that is weak evidence |
+| D | A hidden caller's repeated write got `ESTALE` again, in 17 of 18 runs of its test on a busy machine | Fixed: 0 of 18 |
+| E | After my fix of C, reads stalled for 20 s: a failing fill waited for a thread that waited for its page | Fixed: the slowest read takes 0.5 s |
+| F | After my fix of C, a read never returned. Each restart asked for the size, and that reply disqualified the next fill | Fixed, with a test |
+| G | Two reads returned zeros beyond the file's size, up to a size from before their `open` | **Open** |
+| H | Before Linux 6.16 another mount can open a file before a mapping's last writeback is committed | Unchanged. A test shows that the commit follows |
+
+In both reads of G, another mount had shortened the file before the `open`, and a `truncate` on the reader's own mount was in
+progress. The guarantees excuse zeros for what an overlapping truncation removes, but these went further. The likely cause: an
+`open` does not lower the kernel's size, a short read does, and the kernel ignores that while `FUSE_I_SIZE_UNSTABLE` is set, during a
+truncation or an extending write. `PrepareShortFill` should refuse a fill while such a call is in flight, and until its reply has been
+processed. I have not reproduced it with a directed test, and do not know whether the fix of C made it more frequent. One of those
+truncations took 1.04 s, which is close to `kLockedUpdateTimeout`.
+
+## Second reading of the tests changed since 872ef2c
+
+| Change | Verdict |
+| --- | --- |
+| `RepeatedOpenSessionLeavesNoUnusedSession` counts a forwarded repeat | As strict: two requests, one session |
+| A write from a mapping waits instead of failing | Follows the product, but left the failing path untested. Restored with `restore_on_fault` off |
+| `sendfile` fails at once only with `restore_on_fault` off | As strict; `test_zero_copy.py` covers the default |
+| `test_status_shows_the_oldest_wait` | Lost the wait for a drive and its volume. Restored as a unit test |
+| The simulator's drift counts from its start | As strict: the rates are the same |
+| `hold_duration` in `test_node_faults.py` | As strict: it keeps the earlier measurement of the rate |
+| `own_directories_test.cc` deleted | Five cases moved; `StartIncludesNamesInTheLogAndInIntents` replaces the sixth |
+| `reply_monitor_test.cc` deleted with its class | **The promise is weaker**: a stall of over 100 ms can leave a stale name for 1 s, as the mount's limits say. 214 checks beside starved threads, and the runs above, showed none |
+| The seed of `drive_load_test.cc` | Hides nothing: seeds 1, 2 and 3 pass too |
+| No jump of the wall clock before the simulator's leak check; exact lease durations; fewer skips for mappings | Stricter |
+| Punching a hole in a stub no longer fails; network tests pause the I/O thread; `O_RDWR` for a direct descriptor; the simulator's check of sparse copies | Follow the product, and are as strict |

@@ -62,7 +62,9 @@ under emulation, where every thread wakes late:
 | A late read-ahead counted as proof that its thread had processed a later reply | Only a single page that was requested after the reply counts. This was my first guess for the zeros on 6.1. The trace showed the next row instead, so only a unit test shows this one |
 | `read` fills the empty pages of a failed read-ahead even beyond the size. It holds the padded page meanwhile, and afterwards copies it up to the size at that time | The size is raised only when the pages have been dropped and such threads have moved on |
 
-Two windows remain, both within the kernel and without a request that could be refused: a thread that processes a reply with
+The first change needs the empty page dropped before a restarted `read` gets its size, and the third a bound on the wait of a
+failing fill (`audit.md`, findings E and F). Zeros during a truncation on the reader's own mount are still open (finding G).
+Two other windows remain, both within the kernel and without a request that could be refused: a thread that processes a reply with
 attributes over 10 ms late, exactly during another's short read, and a reader that is preempted between taking the padded page
 and reading the size. Neither has been seen. A read that races a truncation on a local disk can get zeros too.
 
