@@ -32,7 +32,7 @@ remaining nodes. That was not confirmed.
 
 ## 3,000 clients, a power loss
 
-The reduced cluster of docs/scale.md. At 10,000 operations a second and the usual Zipf exponent, the old code passed, with
+16 million files on 6 metadata nodes with 12 shards and 5 event loops. At 10,000 operations a second and the usual Zipf exponent, the old code passed, with
 7.3 s: only 7,000 calls waited for the busiest shard. An exponent of 1.3 gives 15,000, near the 17,000 of the full size.
 Old, in a run of 30 s:
 
@@ -140,3 +140,64 @@ shards that would share a loop used 82% and 57% as leaders before the fault. The
 | With few loops, a transfer to a follower that reports a free loop | No more connections |
 | Ask for a shard's leader over any open connection to the node | No connections to followers' loops |
 | A server that refuses connections does not stand for election, and transfers leaderships | Would have kept shard 3 reachable |
+
+## With one connection for each client and node
+
+The method is in [docs/scale.md](../docs/scale.md#failover). No server needed more than 5,100 descriptors, and no answer was wrong.
+Every run, in order. "Added" is whether a node was added.
+
+| Nodes | Offered, of held | Build | Added | Failed calls | Slowest on a mount | Slowest in the library |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 | 36,000 of 45,000 | Multiplexed transport | Yes | 0 | 10.1 s | 8.3 s |
+| 6 | 36,000 of 45,000 | Planned successors | Yes | 2,950, all on one client machine | 18.1 s there, else 5.2 s | 14.6 s |
+| 24 | 48,000 of 50,000 | The same | No | 0 | 6.9 s | 7.9 s |
+| 24 | 40,000 of 50,000 | The same | No | 0 | 2.6 s | 3.0 s |
+| 24 | 40,000 | Also the log thread | Yes | 0 | 2.8 s | 2.8 s |
+| 25 | 40,000 | Also catching up from the log | Yes | 0 | 2.3 s | 2.9 s |
+| 26 | 40,000 | The same | Yes | 0 | 8.2 s | 8.1 s |
+| 27 to 29 | 40,000 | Also paced checkpoints | Yes | 0, 0, 0 | 4.8, 4.7, 2.7 s | 4.6, 4.7, 2.7 s |
+| 6 | 36,000 of 45,000 | The same | Yes | 0, 0, 0 | 6.6, 11.0, 8.9 s | 5.3, 6.0, 7.6 s |
+
+### One follower won everything
+
+In the first run, the follower with the longer logs won both shards. With four leaderships its network saturated and lost
+packets, so it judged itself slow and gave up all four. Leadership moved for another 45 s.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter election timeout for the less busy follower | The longer log wins, whatever the timers |
+| Wait for the overload rule | It acts after 10 s, and its transfer is a second outage |
+| Each leader names successors in its health reports, and another winner passes the shard on within its grace period | Chosen. It needs no change in Raft, and cost about 0.1 s. |
+
+The two shards had different successors in every later run of the table.
+
+### A saturated client machine
+
+In the second run the host took up to 52% of one generator's processor time. Its 750 clients share one tunnel, which dropped up to a tenth of
+its packets for 30 s. Their calls timed out on healthy nodes, and the probes, forwarding and retries kept the tunnel full. The other three machines had no
+error. **This is not fixed.** Later runs have 125 or 375 clients on a machine.
+
+### The former leader was copied whole
+
+A replica was still not current minutes after an outage of 25 s. A follower rejects a conflicting entry by skipping its whole term, down
+to its commit index, which after a restart is that of its last flush. The others had discarded those entries, so they sent a checkpoint: about 5
+minutes with two replicas. It takes two changes of leader, because the first successor probes before the conflict. So the planned successors
+had made a rare case common, and the first test, with one change, passed without the fix. The leader now probes at the start of its log
+before it gives up.
+
+A second way to the same copy: followers discarded entries that both had stored, although the leader had not synced them yet.
+
+### The copy to the added node overloaded the successor
+
+In the run of 8.2 s both followers were on hosts that took 10 to 39% of their time. The successor kept up for 7 s. Then it began to
+send a checkpoint to the added node, its round trips rose to 48 ms, and it resigned. The other follower did the same 6 s later, and the shard came back.
+
+A checkpoint now pauses for four times the queueing delay of each page, up to 200 ms. The next run had the same victim and followers, and no
+resignation. That is weak evidence: their hosts then took only 8 to 12%, and other replicas were being moved. Its cost in copy time was not measured.
+One copy had not finished after 8 minutes of intermittent load, against about 5 before.
+
+### Six nodes still miss 5 s
+
+The busiest node's tunnel is 87% busy at 80% of the held rate, and the others' 60 to 70%. Each successor gains half or more of its own load, reaches
+85 to 88%, and works off the backlog for 10 to 25 s. A call on a mount waits for that queue several times. The overload rule moves one more shard only after 10 s.
+Not tried: letting a successor pass on one of its own shards at once, so that the load spreads beyond the two followers.
