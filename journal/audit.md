@@ -442,7 +442,7 @@ name, byte or request.
 | D | A hidden caller's repeated write got `ESTALE` again, in 17 of 18 runs of its test on a busy machine | Fixed: 0 of 18 |
 | E | After my fix of C, reads stalled for 20 s: a failing fill waited for a thread that waited for its page | Fixed: the slowest read takes 0.5 s |
 | F | After my fix of C, a read never returned. Each restart asked for the size, and that reply disqualified the next fill | Fixed, with a test |
-| G | Two reads returned zeros beyond the file's size, up to a size from before their `open` | **Open** |
+| G | Two reads returned zeros beyond the file's size, up to a size from before their `open` | Reproduced and narrowed; see below |
 | H | Before Linux 6.16 another mount can open a file before a mapping's last writeback is committed | Unchanged. A test shows that the commit follows |
 
 In both reads of G, another mount had shortened the file before the `open`, and a `truncate` on the reader's own mount was in
@@ -451,6 +451,12 @@ progress. The guarantees excuse zeros for what an overlapping truncation removes
 truncation or an extending write. `PrepareShortFill` should refuse a fill while such a call is in flight, and until its reply has been
 processed. I have not reproduced it with a directed test, and do not know whether the fix of C made it more frequent. One of those
 truncations took 1.04 s, which is close to `kLockedUpdateTimeout`.
+
+That guess was right. With syncs of 300 ms, `test_concurrent_truncation.py` read 3,000 bytes of a file of 100 at its first try. A short
+fill now fails, and its call is restarted, while a `truncate` or `fallocate` of that inode is in flight. The window was a whole commit.
+What remains is a thread's wakeup at each end: a call that begins after the fill's reply but before the reader has processed it,
+and a fill between the call's reply and its processing. The mount gets no request in the first, so only lowering the kernel's size
+at `open` would close it. The audit has not been repeated at length since.
 
 ## Second reading of the tests changed since 872ef2c
 

@@ -106,3 +106,6 @@ So the limit is still the mount's loop, then the busiest metadata loop, and the 
 
 Next: answer the two lookups of each path from a second reader of `/dev/fuse`, which needs a table of names and permissions that
 two threads can read; and have restores yield the disk.
+
+On separate machines with 8 cores, polling for 1 ms raised lightly loaded metadata nodes from 55% to 75% CPU and did not raise the held
+rate: their round trip of 2 ms hides a wakeup. `FIRN_POLL_MICROSECONDS` trades this off.

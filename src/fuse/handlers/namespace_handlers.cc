@@ -67,6 +67,7 @@ Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Node node, struct sta
   // would remove what other mounts have added. It ignores this error.
   const bool follows_failed_write = change.has_size() && page_cache_.RecordTruncate(fid);
   if (follows_failed_write && co_await MayBeWriting(request.GetThread())) co_return request.ReplyErrno(EIO);
+  const auto size_change = page_cache_.TrackSizeChange(fid, change.has_size());
   KernelCache::Suspension suspension(kernel_cache_, request.GetCall());
   suspension.AddPermissions(fid, change.has_mode() && (change.mode() & kSearchBits) != kSearchBits);
   if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();

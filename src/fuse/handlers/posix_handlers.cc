@@ -148,6 +148,7 @@ Task<> PosixHandlers::Allocate(fuse_req_t handle, Fid fid, FileHandle file, int 
   change.set_offset(offset);
   change.set_length(length);
   change.set_keep_size((mode & FALLOC_FL_KEEP_SIZE) != 0);
+  const auto size_change = page_cache_.TrackSizeChange(fid, !change.keep_size());
   change.set_punch_hole((mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0);
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) {
     const Result<FileSystemStatistics> statistics = co_await client_.GetStatistics();

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "client/expiring_map.h"
@@ -68,6 +69,14 @@ class PageCache {
   // Precedes a kFileSize reply. Applying any attributes makes the kernel ask for security.capability before the next
   // write, so after a write it is made to discard a reply that has its own size.
   void DiscardRedundantSize(const pb::Attributes& attributes);
+
+  // Keep the result until a truncate or fallocate has its reply. Meanwhile the kernel ignores the size of a short read.
+  [[nodiscard]] auto TrackSizeChange(Fid fid, bool changes_size) {
+    if (changes_size) ++size_change_counts_[fid];
+    return absl::Cleanup([this, fid, changes_size] {
+      if (changes_size && --size_change_counts_.at(fid) == 0) size_change_counts_.erase(fid);
+    });
+  }
 
   // ---- Open files
 
@@ -181,6 +190,7 @@ class PageCache {
   KernelNotifier& notifier_;
   absl::flat_hash_map<Fid, File> open_files_;
   ExpiringMap<Fid, File> closed_files_{kMaxClosedFileCount, 24h};
+  absl::flat_hash_map<Fid, int> size_change_counts_;
   Notifier updated_;
   TaskScope updates_;
 };

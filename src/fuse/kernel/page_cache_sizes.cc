@@ -57,6 +57,11 @@ Task<bool> PageCache::PrepareShortFill(Fid fid, Fill fill, uint64_t end, pid_t t
   ConfirmThread(file, thread, fill.IsReadAhead() ? TimePoint() : fill.receive_time);
   if (file.resizing_replies.empty()) ApplyReducedSize(file);
   if (end >= file.max_size) co_return true;
+  if (size_change_counts_.contains(fid)) {
+    // Not recorded as a failed fill: the reply to a truncation would wait for the repeat.
+    co_await Sleep(kRequestDelay);
+    co_return false;
+  }
   if (end < std::max(file.min_size, file.written_end)) RecordShrink(file, end);
   const bool is_repeat = std::ranges::any_of(file.failed_fills, [&](const Fill& failed) {
     return failed.offset <= fill.offset && fill.offset < failed.offset + failed.length;
