@@ -17,6 +17,8 @@ from support.waiting import start_call, wait_until
 # The garbage collector's deadline in the documentation.
 COLLECTION_TIMEOUT = 60
 CRASH_PATTERN = re.compile(r"\[critical\]|check failed: |Sanitizer:|runtime error: |terminate called")
+# LeakSanitizer's check at exit would hang: its helper starts in the new namespace, and cannot trace the command.
+PID_NAMESPACE_LAUNCHER = ["env", "LSAN_OPTIONS=detect_leaks=0", "unshare", "--pid"]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -107,7 +109,7 @@ class Cluster:
 
     def start(self, process, **subprocess_options):
         arguments = ("cluster", "start", "--dir", self.directory, process.name)
-        isolation = ["unshare", "--pid"] if self.isolates_mounts and process.role == "mount" else []
+        isolation = PID_NAMESPACE_LAUNCHER if self.isolates_mounts and process.role == "mount" else []
         self.run_firn(*arguments, launcher=[*self.launcher, *isolation], **subprocess_options)
         self.expected_down.discard(process.name)
         return self.get_process(process.name)
