@@ -37,6 +37,20 @@ With the default cluster, 4 workers on 6 emulated cores of a busy host never got
 finished 16 tests in 8 minutes, with `ETIMEDOUT` in between. An idle cluster took 1.3 emulated cores. The kernel sees
 only the mount, so these runs use one metadata server and one data node.
 
-Even so, the runs had to be split and stopped after 331 passes. Three tests timed out while the host was overloaded; two of
-them passed later, and git's on resident files was not repeated. Two failures were differences of 6.1, and those tests now
-skip it: `sendfile` waits even with `restore_on_fault` off, and `MAP_SHARED` of a released file fails.
+Even so, the runs had to be split. The first ones gave 331 passes, and two failures that were differences of 6.1: `sendfile`
+waits even with `restore_on_fault` off, and `MAP_SHARED` of a released file fails. Skipping those tests also left Python's and
+Java's copies untested there, so they now restore only the file that they map, and another test checks the waiting `sendfile`.
+
+Three guests with four workers each were a mistake at a host load of 170: each got under two cores, and timed out compiling
+Go. Two tests of equal renames, which had passed before, timed out too. With one worker in each guest, and the test programs
+compiled on the host, the total reached 414 of 422; 139 of them ran on the last build. Four tests timed out once at a host
+load of 100 to 340, and passed when repeated: git on resident files, `readdir` during removals, the large mapping under a range
+lock, and the 2 s bound on a read beside many blocked ones. The repeats of the first two, and the partly released programs,
+had a timeout of 1,000 s. The pass of `readdir` took 81 s.
+
+## What the skips of an isolated mount hide
+
+The skipped tests of appends, truncation and rename races were run with the skips removed. They fail with errors or with the
+documented file position, except three cases: two mounts whose `RWF_APPEND` writes are both still buffered overwrite each
+other, and neither gets an error. That is not fixed. Marking every such write as an append would fail MPI ranks that write
+different blocks. A commit that the shard refuses if its first byte already holds data would be exact, and is not built.
