@@ -161,3 +161,45 @@ Commit `e271105`, each run alone on 8 cores.
 - The memory limit under `thread` failed 2 of 2 times, now with the heap recorded. Resident memory grew by 6 to 26%, while
   the heap of all six servers shrank, by 1.5 to 4.3% from 28 to 30 MB. So the growth is not in Firn's live allocations. The test is
   unchanged and still fails there; in a sanitizer build it should assert on the heap.
+
+## With I/O, output, log and credential threads
+
+No race, memory error or undefined behaviour was reported, but **neither build passes every test**. The load average was 60 to 450
+on 32 cores. The stages of `scripts/test` ran separately, with 10 system tests or 4 `load` tests at a time on each build.
+
+| | Commit | `address,undefined` | `thread` |
+| --- | --- | --- | --- |
+| 16 CTest entries | `ce26ec8` | 15 pass; (1) | 14 pass; (2), (4) |
+| 749 system tests | `dc8a7c6` with the fix of (2) | 733 pass, 1 is skipped; (3) twice, (5), (6); 11 were not reached, and pass in a second run | 747 pass, 1 is skipped; (5) |
+| 49 `load` tests | `59361b9` with the fix of (3) | 48 pass; (7) | 48 pass; (7) |
+| 147 system tests with forced output threads | As the system tests | All pass | All pass |
+
+An output thread works only while its loop is fast and a core is free, which a sanitizer build on a busy machine may never
+reach. The last row therefore used a temporary patch that offloads every eligible reply and send. It covers the namespace,
+kernel cache, page cache, lock, key rotation, rename race and restore race tests.
+
+Fixed, and the affected tests pass:
+
+1. **LeakSanitizer: 10 bytes in `fuse_test`.** libfuse 3.18 does not free its copy of a `/dev/fd/N` mount point. The test now
+   passes its socket with `fuse_session_custom_io` (`dc8a7c6`).
+2. **ThreadSanitizer: a thread leak in `runtime_test`,** the one that the system tests had turned off. A worker that exits when
+   idle now detaches itself, and `report_thread_leaks=0` is gone (`9029962`).
+3. **`unshare --pid firn cluster start` did its work and never exited** under `address,undefined`. LeakSanitizer's helper process
+   starts in the new namespace, where it cannot trace the command. That launcher now turns the leak check off (`379578c`).
+
+Open, with no limit changed:
+
+4. **`mover_test` reached CTest's 1,200 s** under `thread`, and took 1,140 s under `address,undefined`, against 83 s without a
+   sanitizer. It ran mostly at the lowest priority and got half a core. Each `DriveLoadTest` takes 160 to 280 s. The 12 cases that had
+   not finished pass separately.
+5. **`test_deepest_allowed_walk_can_be_killed_and_a_deeper_one_is_refused` reached its 240 s** in all four runs, still creating
+   its 8,193 nested directories. It takes 28 s without a sanitizer. The mount's top function in a profile is
+   `NodeTable::FindLocation`: `RenameLoopGuard::HasCurrentPath` visits all ancestors of each new directory, so the chain takes quadratic
+   time. Starting from the parent's cached result should remove that, and has not been tried.
+6. **`test_reader_under_lock_sees_growth_while_its_mount_writes`** ended its pytest worker after about 240 s under `address,undefined`, and
+   a repetition was stopped after 150 s, both at a load average near 450. At 70 it passes in 21 s, and in 3 s without a sanitizer.
+   xdist then stalled with 11 tests left.
+7. **`test_unlinked_files_leave_no_leases_and_no_memory` counted 10,105 and 10,100 leases** instead of at least 10,702. A release
+   build counts about 11,170, and 9,483 at a load average of 450; clients that are judged slow get no leases. Repeated under
+   `address,undefined` with less load, it counted 11,147 and then failed the memory limit: the servers grew by 9.6 to 10.8%, from about 575 MB.
+   The heap was not recorded. The test still needs to assert on the heap in these builds.
