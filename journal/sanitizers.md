@@ -190,10 +190,10 @@ Fixed, and the affected tests pass:
 Open, with no limit changed:
 
 4. **`mover_test` reached CTest's 1,200 s** under `thread`, and took 1,140 s under `address,undefined`, against 83 s without a
-   sanitizer. It ran mostly at the lowest priority and got half a core. Each `DriveLoadTest` takes 160 to 280 s. The 12 cases that had
+   sanitizer. It ran mostly at the lowest priority and got half a core. Each `DriveLoadTest` takes 160 to 280 s. The 11 cases that had
    not finished pass separately.
 5. **`test_deepest_allowed_walk_can_be_killed_and_a_deeper_one_is_refused` reached its 240 s** in all four runs, still creating
-   its 8,193 nested directories. It takes 28 s without a sanitizer. The mount's top function in a profile is
+   its 8,193 nested directories. It takes 28 s without a sanitizer. Firn's top function in a profile is
    `NodeTable::FindLocation`: `RenameLoopGuard::HasCurrentPath` visits all ancestors of each new directory, so the chain takes quadratic
    time. Starting from the parent's cached result should remove that, and has not been tried.
 6. **`test_reader_under_lock_sees_growth_while_its_mount_writes`** ended its pytest worker after about 240 s under `address,undefined`, and
