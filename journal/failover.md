@@ -20,7 +20,7 @@ The election was a third of the outage. A mount's leases stayed valid during it,
 locks. Nearly all slow requests were such lookups, not transactions. The slowest rename takes another 0.3 to 0.5 s,
 presumably behind the mount's rename lock.
 
-At 12,000 a second on an idle machine, alternating, with the command of docs/main-job.md. Slowest call in s:
+At 12,000 a second on an idle machine, alternating, with the command of earlier-figures.md. Slowest call in s:
 
 | Before | | After | |
 | --- | --- | --- | --- |

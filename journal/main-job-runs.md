@@ -1,10 +1,10 @@
 # The runs of the main job
 
-Two measurements, the earlier one first.
+The earliest measurement is first. `earlier-figures.md` has the reports of the older ones.
 
 ## First measurement
 
-2027-01-07, commit `c562a90` against tag `baseline`. `docs/main-job.md` has the hardware and the format of
+2027-01-07, commit `c562a90` against tag `baseline`. `earlier-figures.md` has the hardware and the format of
 the lines. These are all the runs, in the order in which they ran; none was dropped or repeated. The generator was the
 newer commit's for every system. CephFS was planned last and did not fit in the time.
 
@@ -72,7 +72,7 @@ firn-two-round held=16000 wrong=0 failed=0 stale=0 slowest=855 6000=0.71/6.06/23
 
 ## Second measurement
 
-2027-01-07, commit `f88b9c1` against tag `baseline`, with the commands in `docs/main-job.md`. Again these are all the runs,
+2027-01-07, commit `f88b9c1` against tag `baseline`, with the commands in `earlier-figures.md`. Again these are all the runs,
 in order. Firn with and without a restore and default MooseFS now share one ladder and one step length.
 
 - Firn went from 10,000 to 15,000/s. The baseline, which did not change, went from 7,000 to 9,000/s and MooseFS from
@@ -158,4 +158,101 @@ firn-no-restore held=18000 wrong=0 failed=0 stale=0 slowest=1883 4000=0.83/3.92/
 moosefs-durable held=4000 wrong=0 failed=0 stale=0 slowest=4041 2000=0.97/4.02/7.35 3000=1.13/5.34/12.6 4000=1.47/8.02/23.0 5000=2.36/35.6/212 7000=247/1872/4042 exit=0 t=33
 cephfs held=0 wrong=0 failed=0 stale=0 slowest=634 100=4.84/24.0/634 300=2.92/10.9/38.8 1000=4.12/20.1/64.1 2000=8.04/120/270 exit=0 t=27
 firn-kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=1475 12000=1.82/933/1820 restore=20.3/13.7 files=3865/135/0 exit=0 t=30
+```
+
+## Fourth measurement: steps of 30 s
+
+2027-01-08, commit `9029962` against `872ef2c` and default MooseFS, all with the `campaign` of `9029962`. The commands are in
+`docs/performance.md`. `old` is `872ef2c`, with `--blocked-readers 0 --archive-bandwidth 2100KiB --rate 3000,5000`: readers would have
+made its restore four times as long. These are all the runs, in order. `t` is the run's seconds, and `steal` the CPU seconds
+that the host took of 32 × `t`. A `one-directory` step is offered=achieved/mean of seconds 2 and 3/p99 in ms; the first line of each round is `872ef2c`'s.
+
+```
+one-directory passed=True 7000=7025/7030/7.8 10000=9977/9950/168.8 30000=15063/14556/675.2
+old held=5000 wrong=0 failed=0 stale=0 slowest=30 3000=1.34/5.87/29.8 5000=1.61/7.82/27.2 restore=68.9/65.4 files=7779/221/0 exit=0 t=87 steal=1
+moosefs held=27000 wrong=0 failed=0 stale=0 slowest=76 21000=0.72/2.86/8.95 24000=0.77/4.14/75.9 27000=0.83/4.08/23.8 exit=0 t=99 steal=2
+firn held=22000 wrong=0 failed=0 stale=0 slowest=684 8000=0.56/3.76/34.6 14000=0.63/12.1/629 18000=0.73/39.3/684 22000=0.83/9.35/235 restore=139.5/111.1 files=7786/214/0 stat=0.49/4.25/19.4/153 create=1.62/10.7/50.6/166 rename=2.13/39.1/163/235 unlink=1.58/11.4/57.2/154 all=0.83/9.35/76.3/235 start_delay=0.06/0.42/2.61/15.8 exit=0 t=157 steal=5
+kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=1170 14000=0.98/740/1170 restore=20.1/12.8 files=3832/168/0 exit=0 t=29 steal=0
+no-restore held=14000 wrong=0 failed=0 stale=0 slowest=213 14000=0.56/7.78/213 exit=0 t=34 steal=1
+one-directory passed=True 20000=20004/19948/3.7 30000=30002/29930/22.0 42000=41952/42052/53.5 55000=45987/47711/175.6 70000=52995/51428/193.9
+
+one-directory passed=True 7000=6950/6939/62.7 10000=8583/7384/599.6 30000=8244/7220/775.6
+old held=0 wrong=0 failed=0 stale=0 slowest=3423 3000=4.43/60.2/674 5000=9.76/665/3423 restore=74.2/65.1 files=7795/205/0 exit=0 t=99 steal=416
+moosefs held=0 wrong=0 failed=0 stale=0 slowest=3905 21000d=5129/8765/11052 24000d=7725/8731/9951 27000d=1043/2579/4481 exit=0 t=109 steal=645
+firn held=0 wrong=0 failed=0 stale=0 slowest=2871 8000=1.27/10.8/80.9 14000=4.56/644/1582 18000d=2333/3391/5762 22000d=3840/7933/9068 restore=143.1/111.1 files=7788/212/0 exit=0 t=166 steal=553
+kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=828 14000=0.93/544/959 restore=18.1/12.8 files=3838/162/0 exit=0 t=26 steal=1
+no-restore held=14000 wrong=0 failed=0 stale=0 slowest=357 14000=0.54/5.32/358 exit=0 t=34 steal=1
+one-directory passed=True 20000=20034/19951/1.9 30000=29948/29940/11.9 42000=42062/41878/18.0 55000=55040/55093/64.0 70000=52668/51464/186.4
+
+one-directory passed=True 7000=7030/7008/3.2 10000=10028/10052/8.8 30000=16325/15391/688.7
+old held=0 wrong=0 failed=0 stale=0 slowest=3413 3000=3.61/48.0/277 5000=9.38/1091/3418 restore=70.7/65.4 files=7788/212/0 exit=0 t=91 steal=297
+moosefs held=0 wrong=0 failed=0 stale=0 slowest=4788 21000d=4656/12237/13698 24000d=6033/16544/18403 27000d=7981/18028/19685 exit=0 t=116 steal=1084
+firn held=0 wrong=0 failed=0 stale=0 slowest=4941 8000d=3168/5441/7155 14000d=6996/15557/17696 18000d=9636/16602/17976 22000d=10608/17087/18258 restore=145.6/110.8 files=7782/218/0 exit=0 t=170 steal=1365
+kill killed=meta-0 held=0 wrong=0 failed=0 stale=0 slowest=2312 14000=257/1508/2558 restore=19.5/12.5 files=3839/161/0 exit=0 t=31 steal=85
+no-restore held=0 wrong=0 failed=0 stale=0 slowest=3812 14000d=2030/4861/7494 exit=0 t=40 steal=272
+one-directory passed=True 20000=19937/19951/9.9 30000=29903/29944/36.0 42000=36486/35339/205.8 55000=38013/37325/209.9 70000=38995/37930/205.8
+```
+
+- Only the first round was undisturbed. Each system held its ladder's top step there, so no limit was found and no ratio to `872ef2c` follows.
+- Firn's p50 stays under 1 ms up to 22,000/s. Its misses come with calls of 0.2 to 0.7 s, which also occur without a restore or
+  steal time. `request-path.md` saw similar stalls; these were not traced. They are the next thing to remove.
+- The short restores of the `kill` runs reached only 64 to 71% of the limit.
+- Not measured: tag `baseline`, `--protected-levels 0`, the standard dataset, durable MooseFS, CephFS, and `872ef2c` on the ordinary programs.
+
+Just before, at `dc8a7c6`: one MooseFS run in steps of 3 s to choose its ladder (16 s of steal time), and the restore alone (31, 17 and 7 s).
+
+```
+moosefs held=0 wrong=0 failed=0 stale=0 slowest=781 18000=0.80/3.15/12.8 21000=0.85/4.29/21.2 24000=1.08/6.57/39.7 27000=1.26/16.7/141 30000=12.0/436/777 36000=182/657/1059 exit=0
+alone held=0 wrong=0 failed=0 stale=0 slowest=15 100=2.83/11.1/15.2 restore=26.4/25.4 files=7938/62/0 exit=0
+alone held=0 wrong=0 failed=0 stale=0 slowest=12 100=2.45/9.28/12.6 restore=28.4/26.0 files=7935/65/0 exit=0
+alone held=0 wrong=0 failed=0 stale=0 slowest=13 100=2.14/9.00/13.4 restore=29.0/25.5 files=7933/67/0 exit=0
+```
+
+### Ordinary programs
+
+Commit `bc8f3f8`. Each line is the figure, Firn's three runs and MooseFS's. Steal time was 28, 4 and 3 s in Firn's runs of 73 s, and 3, 26 and 21 s in MooseFS's of 102 s.
+
+```
+clone 150 s|0.548 0.551 0.557|0.679 0.756 0.686
+clone 1500 s|3.63 3.47 3.69|4.83 5.21 4.96
+import numpy s|0.298 0.293 0.304|0.304 0.352 0.326
+import xarray s|1.26 1.29 1.43|1.28 1.61 1.57
+make 30 s|0.468 0.459 0.488|1.1 1.19 1.16
+make 300 s|3.37 3.37 3.35|9.04 10.4 9.82
+ncks 8 s|0.293 0.246 0.274|0.355 0.438 0.409
+ncks 80 s|1.63 1.52 1.56|3.35 3.93 3.57
+untar 200 /s|334 369 353|375 347 357
+untar 2000 /s|347 373 359|373 342 354
+user untar 200 /s|585 631 593|340 368 369
+user untar 2000 /s|605 647 654|381 362 366
+ls -lR 200 /s|7200 7263 8191|3934 4013 3805
+ls -lR 2000 /s|13382 14590 14114|4247 3573 3889
+find 200 /s|19535 17434 18560|26534 24390 27960
+find 2000 /s|88025 93078 79942|76187 70535 78838
+du 200 /s|13065 8783 9859|8323 8979 8391
+du 2000 /s|32018 33094 31778|9993 9166 13039
+read 8 KiB 200 /s|1541 1822 1400|962 956 1010
+read 8 KiB 2000 /s|1478 1632 1620|1047 907 1073
+rm -rf 200 /s|1277 1334 1177|3015 2713 2634
+rm -rf 2000 /s|1341 1643 1543|3017 2841 2993
+create x32 /s|11222 22366 25592|20145 17612 17272
+stat x32 /s|182478 237584 229268|43655 38552 38590
+unlink x32 /s|15421 25244 26139|21841 14625 17010
+create x128 /s|33445 48094 53193|21974 19243 18620
+stat x128 /s|180290 235553 254914|44228 40101 38411
+unlink x128 /s|29868 49228 48940|21515 21196 20477
+write 4k x1 2 MiB/s|54.1 55.6 34.5|42.6 35.1 37
+write 4k x1 16 MiB/s|55.7 69.9 63.2|41.5 40.8 40.3
+read 4k x1 2 MiB/s|39.2 54.1 222|333 333 333
+read 4k x1 16 MiB/s|571 500 235|500 410 432
+randwrite 4k x1 2 MiB/s|55.6 55.6 62.5|20.2 19.4 22.2
+randwrite 4k x1 16 MiB/s|59.5 56.3 68.7|25.7 23.5 23
+randread 4k x1 2 MiB/s|11.2 12.6 13.2|11.2 10.9 10.3
+randread 4k x1 16 MiB/s|16.4 15.6 18|11.6 11.4 10.6
+write 1M x1 512 MiB/s|499 464 498|354 359 375
+read 1M x1 512 MiB/s|823 839 895|269 634 568
+write 1M x4 64 MiB/s|405 413 408|354 390 362
+write 1M x4 512 MiB/s|612 549 582|281 273 321
+read 1M x4 64 MiB/s|1333 1524 1488|790 1422 1255
+read 1M x4 512 MiB/s|2306 2090 1939|732 1103 1724
 ```

@@ -5,7 +5,7 @@ time for each MiB written and 2.3 ms for each MiB read, all on the one loop that
 serialized, encrypted and sent once for each replica. The profile was 26% `memmove`, 24% cipher and 43% kernel.
 
 These comparisons ran at a load average of 60 to 140, so the CPU times mean more than the rates. The figures from an idle
-machine in docs/performance.md include both changes that were kept.
+machine in earlier-figures.md include both changes that were kept.
 
 | Change | Its own effect | Kept |
 | --- | --- | --- |

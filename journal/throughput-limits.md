@@ -1,6 +1,6 @@
 # What limits restores, mdtest and many clients
 
-2027-01-07. The figures are in docs/performance.md. Streaming and the tools have their own entries (streaming.md,
+2027-01-07. The figures are in earlier-figures.md. Streaming and the tools have their own entries (streaming.md,
 small-files.md).
 
 ## The roofline of one restore
@@ -55,7 +55,7 @@ The wrong guess was that thousands of clients would reach the rates of a few: th
 120,000 a second, and all three runs ended with timeouts and failed connections. At 15,000 and 30,000, the one run that
 finished took 473 s of CPU time in 35 s, setup included. The 24,000 sessions each poll once a second, which is as many
 requests as the load, and requests on separate connections share no packet. Admission control (overload.md) ended the
-failures, and polls.md the idle polls. The rate is still 18 to 43% of the roofline in docs/performance.md, and varies by a
+failures, and polls.md the idle polls. The rate is still 18 to 43% of the roofline in earlier-figures.md, and varies by a
 factor of 2 between runs. In one profile the generator took 2.2 of 6.3 busy cores and the metadata servers' loops 3.4; the
 kernel's clearing of new pages had 14% of the samples. Without polling in the event loops, one run peaked at 19,000.
 
@@ -69,7 +69,7 @@ kernel's clearing of new pages had 14% of the samples. Without polling in the ev
 
 ## mdtest on the idle machine
 
-The figures are in `docs/performance.md`. The earlier ones were from a loaded machine, so they do not show what today's
+The figures are in `earlier-figures.md`. The earlier ones were from a loaded machine, so they do not show what today's
 changes gained, and `own-directories.md` was not timed by itself.
 
 Unexplained: unlink reaches 10,400 a second with 16 processes and 8,000 files, but 7,500 with 32 or 64 processes and
