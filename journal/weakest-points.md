@@ -1,37 +1,32 @@
-# The weakest points of version 0.1.0
+# Where the system stands
 
-2027-01-08. `page-cache.md`, `caller-inspection.md`, `transport.md`, `slow-nodes.md` and `metadata-history.md` record what
-was done about them afterwards.
+2027-01-08. The figures are in `docs/performance.md` and `docs/scale.md`, which mark every missed target.
 
-## The last fault runs
+## Wrong results that remain
 
-| Run | Commit | Result |
-| --- | --- | --- |
-| Tree removal during a bulk restore (4 variants), mover faults and lease turnover, at full size | `aefb571` | All pass, at a load average of 50 to 110 |
-| 100,000 new simulator seeds | `aefb571` | All pass. Later changes are only in the mount, which the simulator does not link |
-| fsx in 9 configurations for 40 s each, and fsstress on two mounts | `136630a` | No fault |
-| 23 node faults at 6,400 operations a second on 2 mounts | `3a5eb14` | **One failed:** a call of 10.7 s with a metadata node cut off, on a machine with a load average of up to 220 |
-| The audit, for one hour and on separate machines | `aefb571` | **Violations**, fixed afterwards; see `audit.md`. The hour has not been repeated |
+| | Where |
+| --- | --- |
+| `RWF_APPEND` can silently replace another mount's plain write, a flagged append by io_uring or by a hidden caller, or, from an `O_TRUNC` or `O_EXCL` descriptor, an `O_APPEND` write | `page-cache.md`, `conformance.md` |
+| A cached read can return zeros beyond the end if a `truncate` or `fallocate` on its mount starts or ends within a thread's wakeup of the fill | `audit.md`, finding G |
+| Racing renames by callers outside the mount's PID namespace can get a wrong error, and their lock queues are not bounded to 30 s | `docs/mount.md` |
+| A stall of over 100 ms during a reply can leave a stale name for 1 s. Never observed; its guard was removed | `audit.md` |
 
-The cut-off test then passed three times on a half-idle machine, but its median latency from arrival was 3.5 to 5.6 s.
-An election and a grace period explain only 1.5 s of outage. The rest is a backlog that a saturated load never drains; see `slow-nodes.md`.
+## Three departures from the design
 
-## Reads left the page cache
-
-The audit's reader got zeros for appended bytes. Three choices were open: document it, bypass the cache for recently
-changed files, or bypass it always. The second only narrows the window, so the third is the default, and `--cache-file-data`
-keeps the old way. It is expensive. On a loaded machine, one run each, `dd bs=4k` read 107 MB/s and then 111 again,
-against 425 and 1,600 with the cache. Mappings and `sendfile` must still use those pages, so by inference they can still see
-the zeros. The mechanism is unproven: the guess is that the kernel applies an older size late. If so, ordering those sizes would
-cover mappings and bring the cache back.
+- A writer that extends a file which is open elsewhere reads `/proc` after `open`, after `fsync` and once a second.
+- For a caller that the mount cannot see, opening a released file waits for the restore.
+- A write to a full fast tier holds its inode's lock for up to 8 s while the policy frees space. Only a timer bounds that wait.
 
 ## The three weakest points
 
-1. **The mount guesses what the kernel is doing,** from `/proc`, repeated calls and `ptrace`. Nearly every wrong answer found
-   so far was there: durability of `O_SYNC`, a truncation after a failed asynchronous write, io_uring's position, moved
-   directories, zeros in a cached page. The simulator cannot reach this code, and it has run on two kernels. Each new
-   kind of test has found something, so more remains.
-2. **A failover under thousands of clients has no margin.** Leaders are not placed by load, and a node that has run out
-   of descriptors can still win an election. Four of the last six such runs had errors or calls over 10 s, all above the held rate (`failover.md`).
-3. **The archive has never met real tape.** Volumes are not repacked, the read-back before a release goes through the page cache,
-   and the catalog has not been measured at the lab's size.
+1. **The page cache is right only by a model of the kernel's size and pages,** kept with delays of 10 to 200 ms and `ptrace`
+   restarts. Each longer audit has found something in it, and one fix caused a hang. The simulator cannot reach this code. If the
+   next audit finds more, consider direct handles for files that another mount has shortened.
+2. **The main job has no margin above about 8,000 operations a second.** Calls sometimes stall for 0.2 to 0.7 s. In the two traced
+   cases one mount's threads lost their cores and a lock queue formed (`request-path.md`). The mount's loop needs 120 us for each
+   operation, and half of its requests are lookups below 0750 directories.
+3. **A failover on a small cluster near its limit.** On 6 nodes the successors' links saturate, and calls took up to 11 s
+   (`scale.md`). Forwarded requests bypass admission, and slow data nodes are not detected.
+
+`RenameLoopGuard::HasCurrentPath` is quadratic in the depth of a tree, which fails the deepest walk under the sanitizers
+(`sanitizers.md`). The archive has still never met real tape.
