@@ -26,7 +26,7 @@
    cases one mount's threads lost their cores and a lock queue formed (`request-path.md`). The mount's loop needs 120 us for each
    operation, and half of its requests are lookups below 0750 directories.
 3. **A failover on a small cluster near its limit.** On 6 nodes the successors' links saturate, and calls took up to 11 s
-   (`scale.md`). Forwarded requests bypass admission, and slow data nodes are not detected.
+   (`failover.md`). Forwarded requests bypass admission, and slow data nodes are not detected.
 
 `RenameLoopGuard::HasCurrentPath` is quadratic in the depth of a tree, which fails the deepest walk under the sanitizers
 (`sanitizers.md`). The archive has still never met real tape.
