@@ -31,6 +31,10 @@ ShardId GetHomeShard(const pb::Mutation& mutation) {
       return GetShard(mutation.set_attributes().fid());
     case pb::Mutation::kCommitWrite:
       return GetShard(mutation.commit_write().fid());
+    case pb::Mutation::kSetQuota:
+      return kFirstShard;
+    case pb::Mutation::kSetProject:
+      return GetShard(mutation.set_project().directory());
     case pb::Mutation::kHsm:
       return mutation.hsm().files().empty() ? 0 : GetShard(mutation.hsm().files(0).fid());
     case pb::Mutation::OPERATION_NOT_SET:

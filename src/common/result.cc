@@ -33,6 +33,8 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {pb::UNAVAILABLE, EAGAIN},
     {pb::TIMED_OUT, ETIMEDOUT},
     {pb::NO_LOCKS, ENOLCK},
+    {pb::QUOTA_EXCEEDED, EDQUOT},
+    {pb::CROSS_PROJECT, EXDEV},
 });
 
 }  // namespace

@@ -26,6 +26,10 @@ enum class Table : char {
   kXattrs = 'X',      // fid -> XattrList
   kLock = 'K',        // fid, session id, owner, is_flock -> LockRecord
 
+  kUsage = 'g',        // uid, gid, project -> OwnerUsage
+  kQuota = 'q',        // account kind, id -> Quota
+  kPropagation = 'j',  // fid -> Propagation
+
   // The coordinator's tables; see meta/hsm.
   kAction = 'A',
   kTemporaryFile = 'T',
