@@ -45,6 +45,7 @@ struct ClusterConfig {
   Duration session_lease_duration = 1s;
   Duration purge_delay = 7 * 24h;
   Duration restore_timeout = 0s;  // 0 waits without limit.
+  bool restore_on_read = true;    // Otherwise a read of released data fails with ENOMEDIUM and starts no restore.
   bool restore_on_open = false;
   bool restore_on_fault = true;  // A page fault on released data waits, where the mount may trace its thread.
   bool root_squash = false;      // A mount treats uid 0 as nobody.

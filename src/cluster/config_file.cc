@@ -48,6 +48,7 @@ void VisitFields(auto& config, auto visit) {
   visit("session_lease_duration", config.session_lease_duration);
   visit("purge_delay", config.purge_delay);
   visit("restore_timeout", config.restore_timeout);
+  visit("restore_on_read", config.restore_on_read);
   visit("restore_on_open", config.restore_on_open);
   visit("restore_on_fault", config.restore_on_fault);
   visit("root_squash", config.root_squash);

@@ -14,6 +14,14 @@ uint32_t ComputeCrc32c(std::string_view data, uint32_t previous = 0);
 // XXH3-64 of `data`. Stable across versions and machines.
 uint64_t ComputeHash(std::string_view data, uint64_t seed = 0);
 
+// Stands for the checksum of an object that was imported without one. Part of the stored formats.
+inline constexpr uint64_t kUnknownChecksum = 0x4e4f43484b53554d;
+
+// Whether two checksums can belong to the same content.
+constexpr bool AreChecksumsCompatible(uint64_t first, uint64_t second) {
+  return first == second || first == kUnknownChecksum || second == kUnknownChecksum;
+}
+
 // A bijection whose output looks random.
 constexpr uint64_t MixBits(uint64_t value) {
   value = (value ^ (value >> 32)) * 0x9e3779b97f4a7c15;

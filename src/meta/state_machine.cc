@@ -7,6 +7,7 @@
 #include "meta/state/garbage.h"
 #include "meta/state/history.h"
 #include "meta/state/lease_keys.h"
+#include "meta/state/parents.h"
 
 namespace firn::meta {
 namespace {
@@ -74,6 +75,9 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       break;
     case pb::Command::kHistory:
       ApplyHistory(command.history());
+      break;
+    case pb::Command::kRecordParents:
+      ApplyRecordParents(state_, command.record_parents());
       break;
     case pb::Command::kQuota:
     case pb::Command::KIND_NOT_SET:

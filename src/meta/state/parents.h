@@ -1,0 +1,20 @@
+#pragma once
+
+#include "meta/state/shard_state.h"
+
+// Inode.parents, from which a FID's paths are found. It holds one directory for each name, so that it changes only in
+// entries that store the inode anyway. With more than kMaxParentCount names, and while ParentRecorder runs, it can lack
+// a directory or keep one too long. So a reader looks for the names in those directories. See journal/path-lookup.md.
+namespace firn::meta {
+
+inline constexpr int kMaxParentCount = 32;
+
+// Applies the change of names in `step` to `inode`, which already has its new link count.
+void UpdateParents(const pb::Step::ChangeLinks& step, pb::Inode& inode);
+
+// Whether the shard has names that were stored before inodes listed their directories.
+bool HasUnrecordedParents(const ShardState& state);
+
+void ApplyRecordParents(ShardState& state, const pb::RecordParents& command);
+
+}  // namespace firn::meta
