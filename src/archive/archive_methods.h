@@ -11,9 +11,9 @@ inline constexpr Duration kDriveLeaseDuration = 3s;
 // Methods of an archive node, on lane key 0. Call them through an ArchiveClient.
 namespace methods {
 
-// An archive node reads from the other one to rebuild its copies.
-inline constexpr uint32_t kDriveRoles = kMoverRole | kArchiveRole;
-inline constexpr uint32_t kCatalogRoles = kMetaRole | kClientRole | kDriveRoles;
+// An archive node reads from the other one to rebuild its copies, and `firn backup restore` reads their headers.
+inline constexpr uint32_t kDriveRoles = kMoverRole | kArchiveRole | kMetaRole;
+inline constexpr uint32_t kCatalogRoles = kClientRole | kDriveRoles;
 
 inline constexpr Method<pb::AcquireDriveRequest, pb::AcquireDriveResponse> kAcquireDrive{500, "AcquireDrive",
                                                                                          kDriveRoles};
@@ -29,7 +29,8 @@ inline constexpr Method<pb::ConfirmCopiesRequest, pb::CopyResults> kConfirmCopie
 inline constexpr Method<pb::PurgeObjectsRequest, pb::Empty> kPurgeObjects{511, "PurgeObjects", kMetaRole};
 inline constexpr Method<pb::Empty, pb::ArchiveNodeStatus> kGetArchiveNodeStatus{512, "GetArchiveNodeStatus",
                                                                                 kCatalogRoles};
-inline constexpr Method<pb::ListCopiesRequest, pb::ListCopiesResponse> kListCopies{513, "ListCopies", kClientRole};
+inline constexpr Method<pb::ListCopiesRequest, pb::ListCopiesResponse> kListCopies{513, "ListCopies",
+                                                                                   kClientRole | kMetaRole};
 inline constexpr Method<pb::VolumeSizeRequest, pb::VolumeSizeResponse> kGetVolumeSize{519, "GetVolumeSize",
                                                                                       kClientRole};
 

@@ -22,7 +22,7 @@ inline constexpr Method<pb::MutateRequest, pb::MutateResponse> kMutate{206, "Mut
 inline constexpr Method<pb::WaitActionsRequest, pb::WaitActionsResponse> kWaitActions{207, "WaitActions", kClientRole};
 inline constexpr Method<pb::TestLockRequest, pb::TestLockResponse> kTestLock{215, "TestLock", kClientRole};
 
-inline constexpr Method<pb::Empty, pb::ShardStatus> kGetShardStatus{220, "GetShardStatus", kClientRole};
+inline constexpr Method<pb::Empty, pb::ShardStatus> kGetShardStatus{220, "GetShardStatus", kClientRole | kMetaRole};
 inline constexpr Method<pb::ScanShardRequest, pb::ScanShardResponse> kScanShard{221, "ScanShard", kClientRole,
                                                                                 MethodKind::kQueueable};
 inline constexpr Method<pb::ListChunksRequest, pb::ListChunksResponse> kListChunks{222, "ListChunks",

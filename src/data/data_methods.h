@@ -20,6 +20,7 @@ inline constexpr Method<pb::Empty, pb::DataNodeStatus> kGetDataNodeStatus{402, "
                                                                           kClientRole | kMoverRole};
 inline constexpr Method<pb::ListStoredChunksRequest, pb::ListStoredChunksResponse> kListStoredChunks{
     403, "ListStoredChunks", kClientRole};
-inline constexpr Method<pb::FindChunksRequest, pb::FindChunksResponse> kFindChunks{404, "FindChunks", kDataRole};
+inline constexpr Method<pb::FindChunksRequest, pb::FindChunksResponse> kFindChunks{404, "FindChunks",
+                                                                                   kDataRole | kMetaRole};
 
 }  // namespace firn::methods

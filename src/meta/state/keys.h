@@ -13,6 +13,7 @@ namespace firn::meta {
 enum class Table : char {
   kHeader = 'H',      // -> ShardHeader
   kBranch = 'B',      // branch id -> the HistoryPosition at which it ended, if it has a change
+  kFinding = 'b',     // complement of a fid -> RecoveryFinding, during a restore
   kInode = 'i',       // fid -> Inode
   kEntry = 'e',       // parent, name -> fid, type
   kExtent = 'x',      // fid, end offset -> Extent
