@@ -2,6 +2,7 @@
 
 #include "proto/meta.pb.h"
 #include "proto/meta_admin.pb.h"
+#include "proto/undelete.pb.h"
 #include "rpc/method.h"
 
 // Methods of a shard's leader. Call them through a ShardRouter; proto/meta.proto and proto/meta_admin.proto give the
@@ -21,6 +22,8 @@ inline constexpr Method<pb::MutateRequest, pb::MutateResponse> kMutate{206, "Mut
                                                                        MethodKind::kQueueable};
 inline constexpr Method<pb::WaitActionsRequest, pb::WaitActionsResponse> kWaitActions{207, "WaitActions", kClientRole};
 inline constexpr Method<pb::TestLockRequest, pb::TestLockResponse> kTestLock{215, "TestLock", kClientRole};
+inline constexpr Method<pb::ListDeletedRequest, pb::ListDeletedResponse> kListDeleted{212, "ListDeleted", kClientRole,
+                                                                                      MethodKind::kQueueable};
 
 inline constexpr Method<pb::Empty, pb::ShardStatus> kGetShardStatus{220, "GetShardStatus", kClientRole | kMetaRole};
 inline constexpr Method<pb::ScanShardRequest, pb::ScanShardResponse> kScanShard{221, "ScanShard", kClientRole,

@@ -16,6 +16,10 @@ ShardId GetHomeShard(const pb::Mutation& mutation) {
       return GetShard(mutation.remove_batch().parent());
     case pb::Mutation::kImportFiles:
       return GetShard(mutation.import_files().parent());
+    case pb::Mutation::kUndelete:
+      return GetShard(mutation.undelete().parent());
+    case pb::Mutation::kUndeleteBatch:
+      return mutation.undelete_batch().items().empty() ? 0 : GetShard(mutation.undelete_batch().items(0).parent());
     case pb::Mutation::kRename: {
       const pb::Rename& rename = mutation.rename();
       return GetShard(

@@ -31,6 +31,12 @@ enum class Table : char {
   kQuota = 'q',        // account kind, id -> Quota
   kPropagation = 'j',  // fid -> Propagation
 
+  // For undelete; see meta/state/deletions.h.
+  kDeletion = 'd',        // parent, name, 0, ~sequence -> DeletionRecord
+  kDeletionQueue = 'z',   // queue, sequence -> purge clock, the key that expires
+  kLastLink = 'u',        // fid -> the kDeletion key of the last name of a file that had several
+  kDetachedObject = 'o',  // object id -> DetachedObject
+
   // The coordinator's tables; see meta/hsm.
   kAction = 'A',
   kTemporaryFile = 'T',
