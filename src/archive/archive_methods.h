@@ -31,6 +31,8 @@ inline constexpr Method<pb::Empty, pb::ArchiveNodeStatus> kGetArchiveNodeStatus{
                                                                                 kCatalogRoles};
 inline constexpr Method<pb::ListCopiesRequest, pb::ListCopiesResponse> kListCopies{513, "ListCopies",
                                                                                    kClientRole | kMetaRole};
+inline constexpr Method<pb::ListVolumesRequest, pb::ListVolumesResponse> kListVolumes{514, "ListVolumes", kClientRole};
+inline constexpr Method<pb::RepackVolumesRequest, pb::RepackProgress> kRepackVolumes{515, "RepackVolumes", kClientRole};
 inline constexpr Method<pb::VolumeSizeRequest, pb::VolumeSizeResponse> kGetVolumeSize{519, "GetVolumeSize",
                                                                                       kClientRole};
 

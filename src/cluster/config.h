@@ -75,6 +75,10 @@ struct ClusterConfig {
   uint64_t archive_bandwidth = 400 * kMiB;  // Bytes per second and drive.
   Duration archive_full_seek_time = 1s;     // From one end of a volume to the other.
   uint64_t archive_volume_size = 1 * kGiB;  // A volume that has reached this size takes no further object.
+  // A volume with at most repack_live_percent live bytes is repacked once no purge has changed it for repack_delay.
+  // A delay of 0 repacks only on request. See journal/repacking.md.
+  uint32_t repack_live_percent = 50;
+  Duration repack_delay = 1min;
 };
 
 }  // namespace firn

@@ -69,6 +69,8 @@ void VisitFields(auto& config, auto visit) {
   visit("archive_bandwidth", config.archive_bandwidth);
   visit("archive_full_seek_time", config.archive_full_seek_time);
   visit("archive_volume_size", config.archive_volume_size);
+  visit("repack_live_percent", config.repack_live_percent);
+  visit("repack_delay", config.repack_delay);
 }
 
 void VisitNodeFields(auto& node, auto visit) {
@@ -276,6 +278,7 @@ Status ValidateConfig(const ClusterConfig& config) {
                                fmt::format("each of the {} archive nodes needs a drive", archive_node_count)));
   FIRN_RETURN_IF_ERROR(RequireRange("archive_drive_count", config.archive_drive_count, 0, 65536));
   FIRN_RETURN_IF_ERROR(RequireRange("archive_bandwidth", config.archive_bandwidth, 1));
+  FIRN_RETURN_IF_ERROR(RequireRange("repack_live_percent", config.repack_live_percent, 1, 99));
   return RequireRange("archive_volume_size", config.archive_volume_size, 1);
 }
 

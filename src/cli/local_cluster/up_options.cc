@@ -103,6 +103,8 @@ void UpOptions::AddTo(CLI::App& command) {
               "Time to seek over a whole volume");
   AddQuantity(command, "--archive-bandwidth", &ClusterConfig::archive_bandwidth, "Bytes per second of each drive");
   AddQuantity(command, "--archive-volume-size", &ClusterConfig::archive_volume_size, "Size at which a volume is full");
+  AddQuantity(command, "--repack-delay", &ClusterConfig::repack_delay,
+              "Time without a purge before a sparse volume is repacked; 0s repacks only on request");
   AddQuantity(command, "--store-memory-limit", &ClusterConfig::store_memory_limit,
               "Block cache and memory tables of each server");
   AddQuantity(command, "--restore-timeout", &ClusterConfig::restore_timeout,
