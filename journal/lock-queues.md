@@ -57,3 +57,23 @@ The first version inspected after 1 s of requests over 5 ms. On a busy machine t
 With it, the slowest of the 800 renames took 10.7 s; now it takes 12.8 s, and 1,680 `stat` calls give no error. An overdue
 shared lookup now gets 2 s instead of 25 ms, and an overdue exclusive one only what leases cover. A mutation counts as slow from 5 ms
 instead of 20: 1,600 queued calls of 19 ms would have passed 30 s unnoticed.
+
+## Callers that all have thread 0
+
+2027-01-08. A mount in a child PID namespace gets pid 0 for callers outside it. They shared one record, so each call seemed to follow
+that thread's previous one, and no queue was ever overdue. Every source of the estimate above needs a thread id, except the gap.
+
+| Option | Outcome |
+| --- | --- |
+| The plain timer for these callers | Not built. One `rm -rf` over a slow network would fail every 9 s |
+| Drain the queue with `ESTALE`, and count the names that come back | Not built. Removals already use the kernel's only retry, so the error would surface |
+| Time a notification that takes the parent's lock | Not built. It reaches neither a file's lock nor the rename lock |
+| Time a system call of the mount itself. Chosen | `fchownat` takes any inode's lock and `renameat` the rename lock. The mount refuses the request, so nothing changes |
+
+The probe finds the inode with `open_by_handle_at`, which needs no path and sends no request. Its return proves that all calls from
+before its start have been served. Each lookup of such a caller counts as exclusive, on its parent and on the rename lock, and a probe
+corrects that after each second of slow requests. Probes of one lock run one after another, so the estimate is up to twice the real wait.
+Visible callers start no probe, which keeps its stall of the lookups away from them.
+
+`test_slow_shards.py` now runs every case with hidden callers too. The probe could replace the whole estimate, with its reads of `/proc`,
+at the price of that capability and of errors after 5 s. That was not tried.

@@ -11,6 +11,7 @@
 
 #include "fuse/callers/caller_visibility.h"
 #include "fuse/dispatcher.h"
+#include "fuse/kernel/lock_prober.h"
 #include "fuse/kernel/reply_writer.h"
 #include "fuse/request_router.h"
 #include "fuse/threaded_chunk_client.h"
@@ -71,6 +72,7 @@ class MountServer {
         session_(session),
         dispatcher_(dispatcher),
         notifier_(session),
+        lock_prober_(dispatcher.lock_queues, nodes_, absolute(options.mount_point)),
         kernel_cache_(notifier_, nodes_, options.cache_file_names),
         page_cache_(notifier_),
         client_(network, options.config, AddObserver(options.client)) {
@@ -111,7 +113,12 @@ class MountServer {
         stop_requested_.Set(true);
         return device_watch_.reset();
       }
-      RouteRequest(session_, buffer_);
+      const auto& header = *static_cast<const fuse_in_header*>(buffer_.mem);
+      if (const std::optional<int> reply = lock_prober_.FindReply(static_cast<pid_t>(header.pid), header.opcode)) {
+        ReplyToRawRequest(session_, header, *reply);
+      } else {
+        RouteRequest(session_, buffer_);
+      }
     }
   }
 
@@ -121,6 +128,7 @@ class MountServer {
   Dispatcher& dispatcher_;
   KernelNotifier notifier_;
   NodeTable nodes_;
+  LockProber lock_prober_;
   KernelCache kernel_cache_;
   PageCache page_cache_;
   Client client_;

@@ -1,6 +1,5 @@
 #include "fuse/request_router.h"
 
-#include <linux/fuse.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -31,7 +30,11 @@ bool IsImplemented(uint32_t opcode) {
 void RouteRequest(fuse_session* session, const fuse_buf& buffer) {
   const auto& header = *static_cast<const fuse_in_header*>(buffer.mem);
   if (IsImplemented(header.opcode)) return fuse_session_process_buf(session, &buffer);
-  const fuse_out_header reply{.len = sizeof reply, .error = -ENOSYS, .unique = header.unique};
+  ReplyToRawRequest(session, header, ENOSYS);
+}
+
+void ReplyToRawRequest(fuse_session* session, const fuse_in_header& header, int error_number) {
+  const fuse_out_header reply{.len = sizeof reply, .error = -error_number, .unique = header.unique};
   // It fails only if the request or the connection has ended.
   std::ignore = write(fuse_session_fd(session), &reply, sizeof reply);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <linux/fuse.h>
+
 #include "fuse/kernel/fuse_api.h"
 
 namespace firn {
@@ -8,5 +10,8 @@ namespace firn {
 // which the kernel does without that opcode. libfuse cannot be trusted with that reply: a 3.18 that was built without
 // statx drops FUSE_STATX, and the caller then waits for ever, even after SIGKILL.
 void RouteRequest(fuse_session* session, const fuse_buf& buffer);
+
+// For a request that is not passed to libfuse.
+void ReplyToRawRequest(fuse_session* session, const fuse_in_header& header, int error_number);
 
 }  // namespace firn

@@ -19,6 +19,11 @@ CALLER_COUNT = 200
 KINDS = ["stat", "create", "unlink", "rename", "move"]
 
 
+@pytest.fixture(params=["visible_callers", "hidden_callers"], autouse=True)
+def select_caller_visibility(request, stopped_cluster):
+    stopped_cluster.isolates_mounts = request.param == "hidden_callers"
+
+
 def create_files(directory):
     (directory / "subdirectory").mkdir(parents=True)
     map_in_parallel(Path.touch, [directory / f"old{index}" for index in range(CALLER_COUNT)])
@@ -147,3 +152,33 @@ def test_calls_that_end_after_a_slow_lookup_return_in_time(cluster, operation):
         error_numbers = map_in_parallel(make_timed_call, range(caller_count), caller_count)
     assert errno.ENOENT in error_numbers
     assert set(error_numbers) <= {errno.ENOENT, errno.EAGAIN}
+
+
+@pytest.mark.parametrize("operation", ["chmod", "move"])
+def test_series_of_slow_calls_is_not_taken_for_a_queue(cluster, disk_faults, operation):
+    """One thread keeps the file's lock, or the directories' and the rename lock, for longer than any call may queue."""
+    paths = [cluster.mounts[0] / name / "file" for name in ("first", "second")]
+    for path in paths:
+        path.parent.mkdir()
+    paths[0].touch()
+    end_time = time.monotonic() + 14
+    with disk_faults.inject("slow_sync", 100, *cluster.list_processes("meta")):
+        while time.monotonic() < end_time:
+            if operation == "chmod":
+                paths[0].chmod(0o600)
+            else:
+                paths[0].rename(paths[1])
+                paths.reverse()
+    assert [path.exists() for path in paths] == [True, False]
+
+
+def test_changes_of_one_file_return_in_time(cluster, disk_faults):
+    path = cluster.mounts[0] / "file"
+    path.touch()
+
+    def make_timed_call(index):
+        return call_within(CALL_TIMEOUT, get_errno, os.utime, path, (index, index))
+
+    with disk_faults.inject("slow_sync", 500, *cluster.list_processes("meta")):
+        error_numbers = map_in_parallel(make_timed_call, range(CALLER_COUNT), CALLER_COUNT)
+    assert set(error_numbers) == {0, errno.EAGAIN}

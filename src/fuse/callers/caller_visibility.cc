@@ -15,8 +15,8 @@ namespace {
 
 constexpr ino_t kInitialPidNamespaceInode = 0xEFFFFFFC;  // The kernel's PROC_PID_INIT_INO.
 constexpr std::string_view kEffects =
-    "get no access that depends on supplementary groups, can look up another user's FIFO or socket only with read and "
-    "write permission, and can wait for over 30 s behind slow calls";
+    "get no access that depends on supplementary groups, and can look up another user's FIFO or socket only with read "
+    "and write permission";
 
 // NSpid has one id for each namespace from that of /proc down to that of this process.
 bool HasOwnProcFileSystem() {

@@ -52,9 +52,10 @@ void Request::HoldLocks(std::initializer_list<Fid> locks, LockMode mode) {
 }
 
 Task<> Request::HoldLookupLocks(Fid parent) {
+  if (!call_->IsVisible()) co_return HoldLocks({parent, LockQueueMonitor::kRenameLock}, LockMode::kExclusiveLookup);
   // A further lookup under the same lock follows at once.
   const Duration idle_time = call_->may_hold_exclusive_lock ? Duration::max() : idle_time_;
-  const bool is_inspected = call_->IsVisible() && session_.lock_queues.MayHaveQueued(idle_time, start_time_);
+  const bool is_inspected = session_.lock_queues.MayHaveQueued(idle_time, start_time_);
   call_->may_hold_exclusive_lock = false;
   if (is_inspected) {
     const SystemCall system_call = co_await ReadSystemCall(GetThread());

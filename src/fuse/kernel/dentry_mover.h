@@ -2,12 +2,11 @@
 
 #include <sys/types.h>
 
-#include <atomic>
 #include <filesystem>
 #include <list>
-#include <memory>
 
 #include "fuse/kernel/node_table.h"
+#include "fuse/kernel/own_call.h"
 #include "io/task.h"
 
 namespace firn {
@@ -35,7 +34,7 @@ class DentryMover {
   struct Move {
     Node node = 0;
     Fid fid = 0;
-    std::shared_ptr<std::atomic<pid_t>> thread = std::make_shared<std::atomic<pid_t>>(-1);
+    OwnCall call;
     std::optional<EntryKey> new_key;  // Under which the thread last got `node`.
     bool is_confirmed = false;
   };

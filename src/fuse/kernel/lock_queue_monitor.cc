@@ -14,7 +14,7 @@ constexpr Duration kMinBacklogAge = 20ms;
 // The kernel wakes a waiter at once, so a lock that saw no request for this long has no queue.
 constexpr Duration kDrainedAfter = 100ms;
 
-// Below this estimate of a call's wait, its thread's age is not worth reading.
+// Below this estimate of a call's wait, its thread's age is not worth reading, nor its lock probing.
 constexpr Duration kLongWait = 1s;
 
 // A call that can have waited for less is not inspected. The bound on a queue of lookups grows by as much.
@@ -84,6 +84,25 @@ bool LockQueueMonitor::MayHaveQueued(Duration idle_time, TimePoint now) const {
   return idle_time >= kMinInspectedWait && max_wait - (now - all_locks_.last_slow_end) >= kMinInspectedWait;
 }
 
+void LockQueueMonitor::RecordWaiter(const Call& call, Fid lock, Queue& queue) {
+  const bool may_be_long = queue.GetMaxWait(call.thread) > kLongWait;
+  if (call.thread == 0) {
+    if (may_be_long && !queue.probe_start && start_probe_ && start_probe_(lock)) queue.probe_start = queue.slow_time;
+    return;
+  }
+  // A series of short-lived processes looks like a queue, but none has waited longer than it has existed.
+  if (may_be_long && !queue.call_ends.contains(call.thread)) {
+    queue.call_ends[call.thread] = queue.slow_time - std::min(queue.slow_time, get_thread_age_(call.thread));
+  }
+  if (call.mode == LockMode::kExclusive) queue.RecordAcquisition(call.thread);
+}
+
+void LockQueueMonitor::RecordProbeEnd(Fid lock) {
+  Queue* queue = FindQueue(lock);
+  if (queue == nullptr) return;
+  queue->baseline = std::max(queue->baseline, std::exchange(queue->probe_start, {}).value_or(Duration::zero()));
+}
+
 bool LockQueueMonitor::Admit(const Call& call) {
   if (call.mode == LockMode::kShared) {
     const Queue* queue = FindQueue(call.locks.front());
@@ -98,12 +117,8 @@ bool LockQueueMonitor::Admit(const Call& call) {
     is_rejecting |= call.start_time < queue->rejection_end;
     queue->RecordStart(GetAcquisitionTime(call, lock));
     // A mutation follows its own lookups at once, however long its call has waited.
-    if (call.mode == LockMode::kExclusiveLookup && call.idle_time < kMaxWait) continue;
-    // A series of short-lived processes looks like a queue, but none has waited longer than it has existed.
-    if (queue->GetMaxWait(call.thread) > kLongWait && !queue->call_ends.contains(call.thread)) {
-      queue->call_ends[call.thread] = queue->slow_time - std::min(queue->slow_time, get_thread_age_(call.thread));
-    }
-    if (call.mode == LockMode::kExclusive) queue->RecordAcquisition(call.thread);
+    if (call.thread != 0 && call.mode == LockMode::kExclusiveLookup && call.idle_time < kMaxWait) continue;
+    RecordWaiter(call, lock, *queue);
     const bool is_recovering = call.start_time < queue->recovery_end;
     is_overdue |= queue->GetMaxWait(call.thread) >= (is_recovering ? kMaxWaitAfterRecovery : kMaxWait);
   }
@@ -138,7 +153,8 @@ void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_
       RecordBacklog(queue->slow_time - queue->baseline, end_time);
     }
     if (end_time - acquisition_time >= kLongWait) queue->recovery_end = has_failed ? TimePoint() : end_time + kMaxWait;
-    if (call.mode == LockMode::kExclusive || has_failed) queue->call_ends[call.thread] = queue->slow_time;
+    const bool has_call_ended = call.mode == LockMode::kExclusive || has_failed;
+    if (has_call_ended && call.thread != 0) queue->call_ends[call.thread] = queue->slow_time;
   }
 
   if (end_time < next_sweep_time_) return;

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <span>
 
 #include <absl/container/flat_hash_map.h>
@@ -34,7 +35,7 @@ class LockQueueMonitor {
 
   struct Call {
     std::span<const Fid> locks;  // kRenameLock is last.
-    pid_t thread = 0;
+    pid_t thread = 0;            // 0 if /proc does not show the caller.
     LockMode mode = LockMode::kShared;
     TimePoint start_time;
     Duration idle_time = Duration::max();  // Since the thread's previous request.
@@ -42,6 +43,11 @@ class LockQueueMonitor {
 
   explicit LockQueueMonitor(Function<Duration(pid_t thread)> get_thread_age)
       : get_thread_age_(std::move(get_thread_age)) {}
+
+  // Callers with thread 0 look alike, so only a probe can tell a queue of them from a series of calls. `start_probe`
+  // returns whether it has begun to wait for `lock`. RecordProbeEnd follows once the earlier waiters have been served.
+  void SetProbeStarter(Function<bool(Fid lock)> start_probe) { start_probe_ = std::move(start_probe); }
+  void RecordProbeEnd(Fid lock);
 
   // Whether a thread that has made no request for `idle_time` can have spent a long time in a queue. A lookup does not
   // show its locks, and only then are they worth finding out.
@@ -70,6 +76,7 @@ class LockQueueMonitor {
     absl::flat_hash_map<pid_t, Duration> call_ends;  // When each thread's last system call ended.
     pid_t last_thread = 0;
     int repeat_count = 0;  // Further consecutive mutations of last_thread.
+    std::optional<Duration> probe_start;
 
     bool IsDrained(TimePoint time) const;
     void RecordStart(TimePoint acquisition_time);
@@ -81,9 +88,12 @@ class LockQueueMonitor {
   Queue* FindQueue(Fid lock);
   // When the call may have started to hold `lock`. A rename holds the rename lock while it waits for its directories.
   TimePoint GetAcquisitionTime(const Call& call, Fid lock);
+  // Updates the estimate of how long `call` has waited for `lock`.
+  void RecordWaiter(const Call& call, Fid lock, Queue& queue);
   void RecordBacklog(Duration age, TimePoint now);
 
   Function<Duration(pid_t thread)> get_thread_age_;
+  Function<bool(Fid lock)> start_probe_;
   absl::flat_hash_map<Fid, Queue> queues_;  // Only locks that a slow request held recently.
   Queue all_locks_;                         // Counts every slow request, shared or not.
   TimePoint next_sweep_time_;

@@ -31,12 +31,19 @@ void RenameLoopGuard::RecordRevocation(const EntryKey& name, bool is_own_change)
 bool RenameLoopGuard::HasCurrentPath(Node node) {
   const TimePoint now = GetNow();
   if (const PathState* path = paths_.Find(node); path != nullptr && now < path->expiry) return path->is_current;
-  const Nodes nodes = ListPathNodes(node);
   TimePoint expiry = now + kMaxCallDuration;
-  for (size_t index = 0; index + 1 < nodes.size(); ++index) {
-    const std::string& name = nodes_.FindLocation(nodes[index])->second;
-    expiry =
-        std::min(expiry, client_.GetNameExpiry(nodes_.GetFid(nodes[index + 1]), name, nodes_.GetFid(nodes[index])));
+  Node child = node;
+  // The walk ends at an ancestor with a result, so that a descent takes linear time.
+  for (size_t depth = 1; depth < NodeTable::kMaxDepth && now < expiry; ++depth) {
+    const EntryKey* location = nodes_.FindLocation(child);
+    if (location == nullptr || nodes_.FindLocation(location->first) == nullptr) break;
+    const auto& [parent, name] = *location;
+    expiry = std::min(expiry, client_.GetNameExpiry(nodes_.GetFid(parent), name, nodes_.GetFid(child)));
+    if (const PathState* path = paths_.Find(parent); path != nullptr && path->is_current && now < path->expiry) {
+      expiry = std::min(expiry, path->expiry);
+      break;
+    }
+    child = parent;
   }
   if (now < expiry) paths_.Update(node) = {.is_current = true, .expiry = expiry};
   return now < expiry;

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <memory>
+
+#include "common/function.h"
+#include "io/task.h"
+
+namespace firn {
+
+// System calls that the mount makes on its own file system, for what FUSE has no notification.
+class OwnCall {
+ public:
+  // Runs `call` on a new thread that has no descriptors and its own working directory. `call` returns whether it has
+  // succeeded, and Run returns 0 or the errno. Waits for kernel locks, without a timeout.
+  Task<int> Run(Function<bool()> call) const;
+
+  // Whether the request of `thread`, an id in the mount's PID namespace, belongs to this call.
+  bool IsThread(pid_t thread) const { return *thread_ == thread; }
+
+ private:
+  std::shared_ptr<std::atomic<pid_t>> thread_ = std::make_shared<std::atomic<pid_t>>(-1);
+};
+
+}  // namespace firn
