@@ -41,6 +41,7 @@ class JsonLogFormatter final : public spdlog::formatter {
 void AddMonitoringOptions(CLI::App& command, MonitoringOptions& options) {
   command.add_option("--metrics-address", options.metrics_address, "Serve Prometheus metrics there (default: off)")
       ->type_name("HOST:PORT")
+      ->envname("FIRN_METRICS_ADDRESS")
       ->check([](const std::string& address) { return std::string(ParseAddress(address).status().message()); });
   command.add_option("--log-format", options.log_format, "Default: text")
       ->transform(CLI::IsMember({"text", "json"}, CLI::ignore_case));

@@ -8,6 +8,7 @@
 #include "common/retry_delays.h"
 #include "metrics/request_metrics.h"
 #include "metrics/status_metrics.h"
+#include "runtime/heap_size.h"
 #include "runtime/server_host.h"
 
 namespace firn {
@@ -40,15 +41,16 @@ void AddConstant(prometheus::Registry& registry, const char* name, const char* h
 
 double ToUnixSeconds(auto time) { return std::chrono::duration<double>(time.time_since_epoch()).count(); }
 
-class CertificateMetrics final : public prometheus::Collectable {
+class ProcessMetrics final : public prometheus::Collectable {
  public:
-  explicit CertificateMetrics(std::shared_ptr<const CredentialStore> store) : store_(std::move(store)) {}
+  explicit ProcessMetrics(std::shared_ptr<const CredentialStore> store) : store_(std::move(store)) {}
 
   std::vector<prometheus::MetricFamily> Collect() const override {
     prometheus::Registry registry;
     AddConstant(registry, "firn_certificate_expiry_time_seconds",
                 "When the loaded certificate or its authority expires", {},
                 ToUnixSeconds(store_->GetCredentials()->expiry_time));
+    AddConstant(registry, "firn_heap_bytes", "Bytes of live allocations", {}, static_cast<double>(GetHeapBytes()));
     return registry.Collect();
   }
 
@@ -73,8 +75,8 @@ Result<std::unique_ptr<MetricsExporter>> MetricsExporter::Create(const Options& 
   AddConstant(registry, "firn_start_time_seconds", "When the process started", {},
               ToUnixSeconds(std::chrono::system_clock::now()));
   exporter->exposer_->RegisterCollectable(exporter->registry_);
-  exporter->certificate_ = std::make_shared<CertificateMetrics>(options.credentials);
-  exporter->exposer_->RegisterCollectable(exporter->certificate_);
+  exporter->process_ = std::make_shared<ProcessMetrics>(options.credentials);
+  exporter->exposer_->RegisterCollectable(exporter->process_);
   return exporter;
 }
 

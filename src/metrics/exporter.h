@@ -43,7 +43,7 @@ class MetricsExporter {
 
   std::shared_ptr<prometheus::Registry> registry_;
   std::vector<std::unique_ptr<RequestObserver>> observers_;
-  std::shared_ptr<prometheus::Collectable> certificate_;
+  std::shared_ptr<prometheus::Collectable> process_;
   std::shared_ptr<prometheus::Collectable> status_;
   std::unique_ptr<prometheus::Exposer> exposer_;
 };

@@ -3,16 +3,35 @@
 import math
 import os
 import time
+from pathlib import Path
 
 import pytest
 
 from support.client_load import ClientLoad
+from support.metrics import find_free_address, scrape_metrics
 from support.processes import get_resident_bytes
 from support.waiting import start_call, wait_until
 
 SHARD_COUNT = 4
 LEASE_LIMIT_PER_SHARD = 200_000
 QUEUE_SECONDS = 1.5
+
+
+def create_memory_gauges(cluster):
+    """Returns a function for each metadata server that measures its memory.
+
+    A sanitizer replaces jemalloc, and its shadow memory and quarantine count as resident. Then only the heap is measured.
+    """
+    servers = cluster.list_processes("meta")
+    if "libjemalloc" in Path(f"/proc/{servers[0].pid}/maps").read_text():
+        return [lambda pid=server.pid: get_resident_bytes(pid) for server in servers]
+    cluster.kill(*servers)
+    addresses = []
+    for server in servers:
+        addresses.append(find_free_address())
+        cluster.start(server, env=os.environ | {"FIRN_METRICS_ADDRESS": addresses[-1]})
+    cluster.start_all()
+    return [lambda address=address: scrape_metrics(address)["firn_heap_bytes"] for address in addresses]
 
 
 @pytest.mark.load
@@ -24,7 +43,7 @@ def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_s
     # The stores' caches fill during the first round, at either size.
     memory_options = {} if is_full_size else {"store_memory_limit": "16MiB"}
     cluster.start_all(shards=SHARD_COUNT, lease_duration="1h", **memory_options)
-    servers = cluster.list_processes("meta")
+    memory_gauges = create_memory_gauges(cluster)
     sizes = {"clients": client_count, "files_per_round": files_per_round, "live_files": live_count}
     load = ClientLoad(cluster, "churn", readers=2, threads=4 if is_full_size else 2, **sizes)
 
@@ -39,12 +58,12 @@ def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_s
         phase = start_call(load.run_phase, "round")
         wait_until(lambda: lease_counts.append(count_leases()) or phase.done(), "a round", 800, interval=0.5)  # noqa: B023
         phase.result()
-        memory_sizes.append([get_resident_bytes(server.pid) for server in servers])
+        memory_sizes.append([measure_memory() for measure_memory in memory_gauges])
     cached_count = count_leases()
     load.run_phase("unlinked")
     final_count = count_leases()
     print(f"leases: {lease_counts[0]} at first, at most {max(lease_counts)}, {cached_count}, then {final_count}")
-    print(f"resident bytes after each round: {memory_sizes}")
+    print(f"bytes of memory after each round: {memory_sizes}")
 
     assert load.wait_for_report()["verified_file_count"] == 2 * files_per_round
     assert max(lease_counts) < SHARD_COUNT * LEASE_LIMIT_PER_SHARD

@@ -9,7 +9,6 @@ import shutil
 import socket
 import subprocess
 import time
-import urllib.request
 from pathlib import Path
 
 import pytest
@@ -17,14 +16,10 @@ import pytest
 from support.errors import get_errno, raises_errno
 from support.files import KIB, create_tree
 from support.marks import requires_root
+from support.metrics import find_free_address, scrape_metrics
 from support.waiting import wait_until
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
-
-
-def find_free_address():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return f"127.0.0.1:{probe.getsockname()[1]}"
 
 
 class MonitoredProcess:
@@ -41,9 +36,7 @@ class MonitoredProcess:
         assert self.child.stdout.readline() == b"\n", self.log_path.read_text()
 
     def scrape_metrics(self):
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        lines = opener.open(f"http://{self.address}/metrics", timeout=10).read().decode().splitlines()
-        return {line.rpartition(" ")[0]: float(line.rpartition(" ")[2]) for line in lines if line[0] != "#"}
+        return scrape_metrics(self.address)
 
     def read_log(self):
         return [json.loads(line) for line in self.log_path.read_text(encoding="ascii").splitlines()]
@@ -84,6 +77,7 @@ def test_metrics_of_all_roles_add_up_and_cover_the_alerts(cluster):
         mount.child.terminate()
     assert mount.child.wait(timeout=30) == 0
 
+    assert all(node.scrape_metrics()["firn_heap_bytes"] > 100 * KIB for node in nodes)
     exported_names = {key.split("{")[0] for node in nodes for key in node.scrape_metrics()}
     assert set(re.findall(r"firn_\w+", (DEPLOY_DIRECTORY / "alerts.yml").read_text())) <= exported_names
     for node in nodes:
