@@ -10,6 +10,7 @@ find_package(GTest REQUIRED)
 
 # The static libraries are faster: in the shared ones, each thread-local access calls the dynamic linker. The sanitizers
 # need the shared ones to tell their uninstrumented code apart.
+unset(zstd_INCLUDE_DIRS CACHE)
 find_package(RocksDB REQUIRED)
 if(FIRN_SANITIZER)
   set(rocksdb_library RocksDB::rocksdb-shared)
@@ -24,7 +25,7 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
-pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+pkg_check_modules(libzstd REQUIRED IMPORTED_TARGET libzstd)
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-pull)
 pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3)
