@@ -54,3 +54,24 @@ The skipped tests of appends, truncation and rename races were run with the skip
 documented file position, except three cases: two mounts whose `RWF_APPEND` writes are both still buffered overwrite each
 other, and neither gets an error. That is not fixed. Marking every such write as an append would fail MPI ranks that write
 different blocks. A commit that the shard refuses if its first byte already holds data would be exact, and is not built.
+
+## The new tests against the old code
+
+A test that passes says nothing until it has failed. These cover the faults that had no reproduction of their own.
+
+| Fault | Test | How it failed |
+| --- | --- | --- |
+| Old or empty metadata | `test_wrong_metadata_halts_the_cluster_until_the_right_disks_return` | On `872ef2c`, the cluster started |
+| Read-back from the page cache | `test_read_back_and_content_check_read_the_device` | On `872ef2c` |
+| A lock that survives `close`; a replaced directory | `test_close_of_any_read_only_descriptor_ends_locks`, `test_open_directory_has_no_links_after_its_removal` | On `872ef2c` |
+| Groups of hidden callers | `test_invisible_caller_is_denied_what_depends_on_its_groups` | On `872ef2c`, at the missing warning |
+| Pins; `ENOSPC` beside running archives | `test_pins_are_limited_attributed_and_removable`, `test_writer_waits_for_space_that_archives_are_freeing` | On `872ef2c` |
+| Full archive nodes | `test_full_archive_nodes_leave_new_copies_to_added_ones`, `test_drained_archive_node_is_replaced_by_one_with_space_in_another_domain` | On `872ef2c`: a failed archive, and a drain that never ended |
+| Skipped links, dead movers, lost data in `status` | `test_symlinks_in_a_tree_are_counted_or_followed`, two tests of `test_cli_health.py` | On `872ef2c` |
+| A clock one day ahead | `WallClockNeitherAdvancesNorDelaysPurges` | With the old comparison of wall times put back |
+| Failure domains; full disks | `CopiesAreInDifferentDomains`, `WritersWaitForDiskSpaceThatThePolicyIsFreeing` | With the domains ignored, and without the wait |
+| Clock drift; expired entries | Both `ClockDriftTest`s, `ExpiredEntryIsAbsentBeforeItIsEvicted` | With the old margin of 2%, and the old `Find` |
+| Certificates checked only at the handshake | Four `RevocationTest`s | Without the recheck |
+| Lock queues of hidden callers | Three cases of `test_slow_shards.py` | Without the probe: calls over 30 s |
+
+The C++ tests do not compile against `872ef2c`, so there the fix was taken out instead. The page size has no test: no machine with another was available.
