@@ -25,7 +25,7 @@ firn_add_module(meta firn_raft firn_data firn_archive PkgConfig::libzstd)
 firn_add_module(mover firn_data firn_archive)
 firn_add_module(client firn_data)
 firn_add_module(admin firn_data firn_archive)
-firn_add_module(control firn_client)
+firn_add_module(control firn_client firn_admin)
 firn_add_module(metrics firn_data firn_archive firn_runtime PkgConfig::prometheus)
 firn_add_module(fuse firn_control firn_admin firn_runtime PkgConfig::fuse3)
 

@@ -3,17 +3,14 @@
 #include <algorithm>
 
 #include "admin/fsck_context.h"
+#include "admin/path_resolver.h"
+#include "common/escape.h"
 #include "io/task_scope.h"
 
 namespace firn {
 namespace {
 
 constexpr int kMaxMessageCount = 1000;
-
-void AddMessage(google::protobuf::RepeatedPtrField<std::string>& messages, std::string message) {
-  if (messages.size() > kMaxMessageCount || std::ranges::count(messages, message) != 0) return;
-  messages.Add(messages.size() < kMaxMessageCount ? std::move(message) : "further messages are omitted");
-}
 
 }  // namespace
 
@@ -27,9 +24,33 @@ std::string FsckContext::GetNodeName(NodeId node) const {
   return found != nullptr ? found->name() : fmt::format("node {}", node);
 }
 
-void FsckContext::AddError(std::string message) { AddMessage(*report_.mutable_errors(), std::move(message)); }
+void FsckContext::AddError(std::string message, Fid fid) {
+  AddMessage(*report_.mutable_errors(), std::move(message), fid);
+}
 
-void FsckContext::AddDetail(std::string message) { AddMessage(*report_.mutable_details(), std::move(message)); }
+void FsckContext::AddDetail(std::string message, Fid fid) {
+  AddMessage(*report_.mutable_details(), std::move(message), fid);
+}
+
+void FsckContext::AddMessage(google::protobuf::RepeatedPtrField<std::string>& messages, std::string message, Fid fid) {
+  if (messages.size() > kMaxMessageCount || std::ranges::count(messages, message) != 0) return;
+  const bool is_omitted = messages.size() == kMaxMessageCount;
+  messages.Add(is_omitted ? "further messages are omitted" : std::move(message));
+  if (fid != 0 && !is_omitted) messages_by_fid_[fid].push_back(&*messages.rbegin());
+}
+
+Task<> FsckContext::AppendPaths() {
+  std::vector<Fid> fids;
+  fids.reserve(messages_by_fid_.size());
+  for (const auto& [fid, messages] : messages_by_fid_) fids.push_back(fid);
+  for (const auto& [fid, file] : co_await ResolvePaths(router_, std::move(fids))) {
+    if (file.paths.empty()) continue;
+    const std::string suffix =
+        fmt::format("; path{}: /{}", file.name_count > 1 ? fmt::format(" (1 of {})", file.name_count) : "",
+                    EscapeName(file.paths.front().path));
+    for (std::string* message : messages_by_fid_.at(fid)) *message += suffix;
+  }
+}
 
 Task<pb::FsckReport> RunFsck(Network& network, const ClusterConfig& config, FsckOptions options) {
   co_await MapClient(network, config).FetchLatestMap();
@@ -37,6 +58,7 @@ Task<pb::FsckReport> RunFsck(Network& network, const ClusterConfig& config, Fsck
   TaskScope checks;
   for (const auto check : {CheckNamespace, CheckChunks, CheckArchiveObjects}) checks.Spawn(check(context));
   co_await checks.WaitUntilAtMost(0);
+  co_await context.AppendPaths();
   co_return std::move(context.GetReport());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -21,9 +22,11 @@ class FsckContext {
   std::string GetNodeName(NodeId node) const;
 
   pb::FsckReport& GetReport() { return report_; }
-  // Both ignore a repeated message, and those past a limit.
-  void AddError(std::string message);
-  void AddDetail(std::string message);
+  // Both ignore a repeated message, and those past a limit. `fid` is the inode that the message is about, or 0.
+  void AddError(std::string message, Fid fid = 0);
+  void AddDetail(std::string message, Fid fid = 0);
+  // Adds the path of its inode to each message, where one can be found. Call it once, after the checks.
+  Task<> AppendPaths();
 
   template <typename Request, typename Response>
   Task<Result<Response>> CallShard(ShardId shard, Method<Request, Response> method, Request request) {
@@ -47,12 +50,15 @@ class FsckContext {
   static constexpr Duration kVerificationTimeout = 120s;
   static constexpr Duration kNodeRetryDuration = 5s;
 
+  void AddMessage(google::protobuf::RepeatedPtrField<std::string>& messages, std::string message, Fid fid);
+
   Network& network_;
   FsckOptions options_;
   ShardRouter router_;
   const SharedMap map_ = network_.GetClusterMap();
   std::vector<ShardId> shards_;
   pb::FsckReport report_;
+  std::map<Fid, std::vector<std::string*>> messages_by_fid_;  // Point into report_.
 };
 
 // Entries against inodes, link counts, parents, reachability, counters and temporary files.

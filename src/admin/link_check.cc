@@ -201,7 +201,7 @@ Task<bool> LinkCheck::ConfirmSuspects() {
       if (!fault.empty()) faults[fid] = std::move(fault);
     }
   }
-  for (const auto& [fid, fault] : faults) context_.AddError(fmt::format("inode {:#x} {}", fid, fault));
+  for (const auto& [fid, fault] : faults) context_.AddError(fmt::format("inode {:#x} {}", fid, fault), fid);
   co_return true;
 }
 

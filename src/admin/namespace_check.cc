@@ -80,7 +80,7 @@ class NamespaceCheck {
     report.set_leaked_temporary_files(report.leaked_temporary_files() + page.leaked_temporary_files());
     for (const auto& record : page.inodes()) {
       for (const std::string& error : record.errors()) {
-        context_.AddError(fmt::format("inode {:#x}: {}", record.attributes().fid(), error));
+        context_.AddError(fmt::format("inode {:#x}: {}", record.attributes().fid(), error), record.attributes().fid());
       }
     }
     tallies_[shard].AddPage(page);

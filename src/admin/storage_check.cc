@@ -7,6 +7,7 @@
 
 #include "admin/namespace_scan.h"
 #include "cluster/cluster_map.h"
+#include "common/checksum.h"
 #include "data/data_methods.h"
 #include "io/task_scope.h"
 
@@ -65,7 +66,8 @@ struct Suspect {
 
 bool IsIntactCopy(const StorageItem* stored, const StorageItem& referenced) {
   return stored != nullptr && stored->id == referenced.id && !stored->is_bad &&
-         stored->size_and_checksum == referenced.size_and_checksum;
+         stored->size_and_checksum.first == referenced.size_and_checksum.first &&
+         AreChecksumsCompatible(stored->size_and_checksum.second, referenced.size_and_checksum.second);
 }
 
 // The comparison for the FIDs of one shard. The first and last shard also take the FIDs that belong to no shard.
@@ -120,7 +122,8 @@ class ShardComparison {
     for (NodeId node : item.nodes) {
       if (std::ranges::count(nodes_, node, &NodeState::id) != 0) continue;
       ++counts_.missing;
-      context_.AddDetail(fmt::format("{} is on node {}, which does not exist", inventory_.FormatId(item.id), node));
+      context_.AddDetail(fmt::format("{} is on node {}, which does not exist", inventory_.FormatId(item.id), node),
+                         std::get<0>(item.id));
     }
     for (NodeState& node : nodes_) {
       FIRN_CO_RETURN_IF_ERROR(co_await SkipUnreferenced(node, item.id));
@@ -166,9 +169,10 @@ class ShardComparison {
     for (NodeState& node : nodes_) {
       for (const Suspect& suspect : std::exchange(node.suspects, {})) {
         ++(suspect.is_referenced ? counts_.missing : counts_.leaked);
-        context_.AddDetail(fmt::format("{} is {} on {}", inventory_.FormatId(suspect.item.id),
-                                       suspect.is_referenced ? "missing or bad" : "leaked",
-                                       context_.GetNodeName(node.id)));
+        context_.AddDetail(
+            fmt::format("{} is {} on {}", inventory_.FormatId(suspect.item.id),
+                        suspect.is_referenced ? "missing or bad" : "leaked", context_.GetNodeName(node.id)),
+            std::get<0>(suspect.item.id));
       }
     }
     co_return Status();

@@ -17,7 +17,7 @@ struct CopyToRead {
   ObjectId id;
   uint64_t offset = 0;
   uint64_t size = 0;
-  uint64_t checksum = 0;
+  uint64_t checksum = 0;  // Any content matches kUnknownChecksum.
 };
 
 // A part of a copy's content: kMaxChunkSize bytes at a multiple of that size, except at the end.
@@ -31,6 +31,7 @@ struct CopyPiece {
   // NOT_FOUND, CORRUPTED or IO_ERROR, only in a last piece: discard the earlier pieces and use another location.
   Status status;
   std::optional<pb::CopyDescriptor> descriptor;  // In the first piece, unless the stored one is damaged.
+  uint64_t checksum = 0;                         // Of all the pieces together, in a last piece whose status is ok.
 };
 
 // A drive that holds one volume for reading. It renews its lease in the background and releases the drive when it

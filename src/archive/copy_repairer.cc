@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/evacuation.h"
+#include "common/checksum.h"
 #include "common/retry_delays.h"
 #include "storage/shard_calls.h"
 
@@ -234,7 +235,7 @@ Task<Status> CopyRepairer::TransferCopies(std::unique_ptr<VolumeReader> reader, 
       *output_piece.mutable_copy() = descriptor;
       output_piece.set_offset(piece.offset);
       output_piece.set_data(std::move(piece.data));
-      output_piece.set_checksum(copy.checksum);
+      output_piece.set_checksum(piece.checksum);
     }
     FIRN_CO_RETURN_IF_ERROR(co_await session.Append(std::move(output)));
   }
@@ -258,6 +259,7 @@ Task<> CopyRepairer::FinishRepairs(std::vector<ObjectId> ids) {
     pb::RelocateObjectsRequest::Relocation& relocation = *batches.back().add_relocations();
     *relocation.mutable_id() = id.ToProto();
     *relocation.mutable_location() = store_.GetLocation(*record);
+    if (record->checksum() != kUnknownChecksum) relocation.set_checksum(record->checksum());
     if (takeover) relocation.set_replaced_node(takeover.mapped().replaced_node);
   }
   for (const auto& [shard, batches] : requests) {

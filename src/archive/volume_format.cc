@@ -89,7 +89,7 @@ Task<Status> VolumeScanner::VerifyCopy(const ObjectId& id, const pb::CopyRecord&
   if (IsImportedVolume(volume_)) {
     const Result<uint64_t> checksum = co_await ComputeChecksum(record);
     FIRN_CO_RETURN_IF_ERROR(checksum);
-    if (*checksum == record.checksum()) co_return Status();
+    if (AreChecksumsCompatible(*checksum, record.checksum())) co_return Status();
   } else {
     const Result<ScannedCopy> copy = co_await ScanCopy(record.offset());
     FIRN_CO_RETURN_IF_ERROR(copy);

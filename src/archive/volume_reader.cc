@@ -117,7 +117,7 @@ class RemoteVolumeReader final : public VolumeReader {
     } else {
       piece.data = std::move(*range->mutable_data());
       if (range->has_copy()) piece.descriptor = std::move(*range->mutable_copy());
-      piece.status = VerifyPiece(part, piece.data);
+      piece.status = VerifyPiece(part, piece);
     }
     if (!piece.status.ok()) {
       failed_sequence_ = part.sequence;
@@ -127,13 +127,16 @@ class RemoteVolumeReader final : public VolumeReader {
     return piece;
   }
 
-  Status VerifyPiece(const Part& part, std::string_view data) {
+  // Sets the checksum of a last piece.
+  Status VerifyPiece(const Part& part, CopyPiece& piece) {
     const bool is_whole = part.offset == 0 && part.IsLast();
     if (!is_whole) {
       if (part.offset == 0) checksum_.emplace();
-      checksum_->Update(data);
+      checksum_->Update(piece.data);
     }
-    if (!part.IsLast() || (is_whole ? ComputeHash(data) : checksum_->GetDigest()) == part.copy.checksum) return {};
+    if (!part.IsLast()) return {};
+    piece.checksum = is_whole ? ComputeHash(piece.data) : checksum_->GetDigest();
+    if (piece.checksum == part.copy.checksum || part.copy.checksum == kUnknownChecksum) return {};
     drive_->ReportBadCopy(part.copy.id);
     return {pb::CORRUPTED, fmt::format("the archive copy of FID {:#x} does not match its checksum {:#x}",
                                        part.copy.id.fid, part.copy.checksum)};

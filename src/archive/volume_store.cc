@@ -108,7 +108,12 @@ void VolumeStore::AdoptImportedCopy(const pb::ArchiveObject& object) {
   const auto location = std::ranges::find(object.locations(), node_, &pb::ArchiveLocation::node);
   if (location == object.locations().end() || !IsImportedVolume(location->volume())) return;
   const ObjectId id = ObjectId::FromProto(object.id());
-  if (catalog_->FindCopy(id) || catalog_->IsPurged(id)) return;
+  if (std::optional<pb::CopyRecord> existing = catalog_->FindCopy(id)) {
+    if (existing->checksum() != kUnknownChecksum || object.checksum() == kUnknownChecksum) return;
+    existing->set_checksum(object.checksum());
+    return catalog_->PutCopies({{id, *std::move(existing)}});
+  }
+  if (catalog_->IsPurged(id)) return;
   pb::CopyRecord record;
   record.set_volume(location->volume());
   record.set_offset(location->offset());
@@ -165,7 +170,8 @@ Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopies
     const std::optional<pb::CopyRecord> record = catalog_->FindCopy(ObjectId::FromProto(object.id()));
     if (!record) {
       result.set_code(pb::NOT_FOUND);
-    } else if (record->is_bad() || record->size() != object.size() || record->checksum() != object.checksum()) {
+    } else if (record->is_bad() || record->size() != object.size() ||
+               !AreChecksumsCompatible(record->checksum(), object.checksum())) {
       result.set_code(pb::CORRUPTED);
     } else {
       *result.mutable_location() = GetLocation(*record);

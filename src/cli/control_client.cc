@@ -1,6 +1,7 @@
 #include "cli/control_client.h"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -87,6 +88,31 @@ Result<MountDirectory> OpenMountDirectory(const std::string& path) {
   if (mount == fuse_mounts.end()) return MakeForeignDirectoryError();
   directory.is_read_only = mount->second;
   return directory;
+}
+
+std::filesystem::path FindMountPoint(const std::string& path) {
+  const auto get_device = [](const std::filesystem::path& directory) {
+    struct stat status = {};
+    return stat(directory.c_str(), &status) == 0 ? status.st_dev : dev_t{0};
+  };
+  std::error_code error;
+  std::filesystem::path directory = std::filesystem::canonical(path, error);
+  while (directory.has_relative_path() && get_device(directory.parent_path()) == get_device(directory)) {
+    directory = directory.parent_path();
+  }
+  return directory;
+}
+
+std::vector<std::string> ListFirnMountPoints() {
+  std::vector<std::string> mount_points;
+  FILE* table = setmntent("/proc/self/mounts", "re");
+  if (table == nullptr) return mount_points;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): the command has one thread.
+  while (const mntent* entry = getmntent(table)) {
+    if (std::string_view(entry->mnt_type) == "fuse.firn") mount_points.emplace_back(entry->mnt_dir);
+  }
+  endmntent(table);
+  return mount_points;
 }
 
 Result<ControlJob> ControlJob::Start(const MountDirectory& directory, const pb::JobOptions& options) {

@@ -158,6 +158,7 @@ Status FileCommand::SubmitTargets(const std::string& directory_path, const Targe
     FIRN_RETURN_IF_ERROR(job);
     jobs_.emplace(directory->device, *std::move(job));
     first_path_indexes_[directory->device] = targets.front().index();
+    mount_directory_ = batch.subdirectory().empty() ? directory_path : FindMountPoint(directory_path).string();
   }
   size_t batch_size = batch.subdirectory().size();
   for (const pb::TargetBatch::Target& target : targets) {

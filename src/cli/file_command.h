@@ -37,6 +37,9 @@ class FileCommand {
   // If a removal has skipped paths because they do not exist, prints their count and the first of them.
   void PrintMissingPaths() const;
 
+  // A directory that Run has opened on a mount, or an empty string.
+  const std::string& GetMountDirectory() const { return mount_directory_; }
+
  private:
   using Targets = std::vector<pb::TargetBatch::Target>;
 
@@ -62,6 +65,7 @@ class FileCommand {
   std::vector<bool> is_resolved_;                  // By path: it has been queued under its canonical name.
   std::map<dev_t, ControlJob> jobs_;
   std::map<dev_t, size_t> first_path_indexes_;
+  std::string mount_directory_;
   std::multimap<size_t, pb::FileEvent> deferred_events_;
   std::vector<size_t> missing_path_indexes_;
   bool follows_symlinks_ = false;

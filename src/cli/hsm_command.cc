@@ -8,6 +8,7 @@
 #include "cli/file_command.h"
 #include "cli/hsm_queue_command.h"
 #include "cli/path_list.h"
+#include "cli/restore_dry_run.h"
 #include "cli/user_names.h"
 #include "cluster/units.h"
 #include "common/escape.h"
@@ -20,6 +21,7 @@ struct HsmArguments {
   PathArguments paths;
   bool follows_symlinks = false;
   bool wait = false;
+  bool is_dry_run = false;
   bool is_json = false;
   std::string pin_duration = "0";
   uint32_t flags = 0;
@@ -75,6 +77,15 @@ std::string_view GetRequestStatus(const pb::FileEvent& event) {
   return status.error() == pb::CANCELED ? "cancelled" : "failed";
 }
 
+// In seconds since 1970. An empty file has no recorded use, and an imported one has none before its first restore.
+int64_t GetLastUse(const pb::FileEvent& event) {
+  if (const uint64_t recorded = event.hsm_status().last_use_time_s(); recorded != 0) {
+    return static_cast<int64_t>(recorded);
+  }
+  return std::chrono::floor<std::chrono::seconds>(Duration(std::max(event.state().atime(), event.state().mtime())))
+      .count();
+}
+
 void PrintStateAsJson(const std::string& path, const pb::FileEvent& event) {
   const pb::Attributes& state = event.state();
   const pb::HsmFileStatus& status = event.hsm_status();
@@ -87,7 +98,11 @@ void PrintStateAsJson(const std::string& path, const pb::FileEvent& event) {
                  {"action", GetActionName(state.action())},
                  {"status", GetRequestStatus(event)},
                  {"last_error", FormatErrorAsJson(status.error())},
-                 {"flags", ListFlags(status)}};
+                 {"flags", ListFlags(status)},
+                 {"user", GetUserName(state.uid())},
+                 {"uid", state.uid()},
+                 {"gid", state.gid()},
+                 {"last_use", GetLastUse(event)}};
   if (state.archive_volume() != 0) object["volume"] = state.archive_volume();
   if (status.pin_end_ms() != 0) object["pinned_until"] = status.pin_end_ms() / 1000;
   for (const auto& [uid, end_ms] : ListPins(status)) {
@@ -174,6 +189,11 @@ ExitStatus RunVerb(const VerbCommand& verb, const HsmArguments& arguments) {
   }
   Result<std::vector<std::string>> paths = CollectPaths(arguments.paths);
   if (!paths.ok()) return ReportUsageError(paths.status());
+  if (arguments.is_dry_run) {
+    return RunRestoreDryRun(*std::move(paths), {.is_recursive = arguments.paths.is_recursive,
+                                                .follows_symlinks = arguments.follows_symlinks,
+                                                .is_json = arguments.is_json});
+  }
   pb::FileJobOptions options;
   options.set_hsm(verb.verb);
   options.set_is_recursive(arguments.paths.is_recursive);
@@ -203,6 +223,9 @@ void AddHsmCommand(CLI::App& app, ExitStatus& exit_status) {
           .add_option("--pin", arguments->pin_duration,
                       "Keep the policy from releasing the files for this long from now")
           ->type_name("DURATION");
+      CLI::Option* dry_run = command.add_flag("-n,--dry-run", arguments->is_dry_run,
+                                              "Print the files, bytes, volumes and estimated time; restore nothing");
+      command.add_flag("--json", arguments->is_json, "With --dry-run, print one JSON object")->needs(dry_run);
     }
     command.footer(fmt::format(R"({0}
 

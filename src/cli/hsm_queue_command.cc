@@ -1,7 +1,5 @@
 #include "cli/hsm_queue_command.h"
 
-#include <sys/stat.h>
-
 #include <filesystem>
 #include <iostream>
 
@@ -21,20 +19,6 @@ struct QueueArguments {
   std::string mount;
   bool is_json = false;
 };
-
-// The highest ancestor of `path` on the same device.
-std::filesystem::path FindMountPoint(const std::string& path) {
-  const auto get_device = [](const std::filesystem::path& directory) {
-    struct stat status = {};
-    return stat(directory.c_str(), &status) == 0 ? status.st_dev : dev_t{0};
-  };
-  std::error_code error;
-  std::filesystem::path directory = std::filesystem::canonical(path, error);
-  while (directory.has_relative_path() && get_device(directory.parent_path()) == get_device(directory)) {
-    directory = directory.parent_path();
-  }
-  return directory;
-}
 
 const char* GetStatusName(const pb::HsmFileStatus& status) {
   if (status.mover() != 0) return "running";

@@ -21,8 +21,8 @@ int main(int argument_count, char** arguments) {
 
   ExitStatus exit_status = ExitStatus::kSuccess;
   for (const auto add_command :
-       {AddHsmCommand, AddRemoveCommand, AddImportCommand, AddStatusCommand, AddFsckCommand, AddClusterCommand,
-        AddMountCommand, AddServerCommands, AddCertificatesCommand, AddNodeCommand, AddShardCommand,
+       {AddHsmCommand, AddRemoveCommand, AddPathCommand, AddImportCommand, AddStatusCommand, AddFsckCommand,
+        AddClusterCommand, AddMountCommand, AddServerCommands, AddCertificatesCommand, AddNodeCommand, AddShardCommand,
         AddForceElectionCommand, AddAcceptHistoryCommand, AddCompletionCommand}) {
     add_command(app, exit_status);
   }

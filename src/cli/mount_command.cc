@@ -19,6 +19,7 @@ struct MountArguments {
   ClusterFiles files;
   std::string mount_point;
   bool cache_file_names = false;
+  bool refuses_restores = false;
   ClientOptions client;
   MonitoringOptions monitoring;
   int ready_descriptor = -1;
@@ -32,8 +33,9 @@ std::string MakeClientName(const std::filesystem::path& mount_point) {
 }
 
 ExitStatus RunMountCommand(const MountArguments& arguments) {
-  const Result<ClusterConfig> config = LoadConfig(arguments.files.config_path);
+  Result<ClusterConfig> config = LoadConfig(arguments.files.config_path);
   if (!config.ok()) return ReportUsageError(config.status());
+  if (arguments.refuses_restores) config->restore_on_read = false;
   std::error_code error;
   const std::filesystem::path mount_point = std::filesystem::canonical(arguments.mount_point, error);
   if (error) return ReportUsageError(MakeErrnoStatus(error.value(), EscapeName(arguments.mount_point)));
@@ -72,6 +74,8 @@ void AddMountCommand(CLI::App& app, ExitStatus& exit_status) {
                    "Receive the new names of busy directories that a few other mounts change too");
   command.add_flag("--cache-file-names", arguments->cache_file_names,
                    "Faster repeated stat; an unlink or rename on another mount may wait up to 1 s");
+  command.add_flag("--no-restore-on-read", arguments->refuses_restores,
+                   "Reading released data fails with ENOMEDIUM and starts no restore");
   AddMonitoringOptions(command, arguments->monitoring);
   AddReadyOption(command, arguments->ready_descriptor);
   command.footer(R"(Runs in the foreground until it is unmounted or receives SIGTERM or SIGINT.

@@ -115,7 +115,8 @@ class Client {
   Task<Result<OpenedFile>> Open(const Caller& caller, Fid fid, uint32_t access_bits);
 
   // Returns fewer than `length` bytes only at the end of the file. Waiting for a restore can fail with TIMED_OUT
-  // (after ClusterConfig::restore_timeout), CANCELED, STALE (the last link was removed), NO_SPACE or IO_ERROR.
+  // (after ClusterConfig::restore_timeout), CANCELED, STALE (the last link was removed), NO_SPACE or IO_ERROR. Without
+  // ClusterConfig::restore_on_read, released data gives RESTORE_REFUSED in every `restore_mode`.
   Task<Result<std::string>> Read(FileHandle handle, uint64_t offset, uint64_t length,
                                  RestoreMode restore_mode = RestoreMode::kWait);
 

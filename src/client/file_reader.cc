@@ -91,6 +91,8 @@ Task<Result<std::string>> FileReader::ReadWindow(uint64_t offset, uint64_t end, 
       Result<std::string> data = co_await read_ahead_.Read(window, offset, window_end, progress.io_deadline);
       if (data.ok()) co_return data;
       FIRN_CO_RETURN_IF_ERROR(co_await HandleChunkError(data.status(), progress));
+    } else if (!context_.config.restore_on_read) {
+      co_return pb::RESTORE_REFUSED;
     } else if (restore_mode == RestoreMode::kWait) {
       FIRN_CO_RETURN_IF_ERROR(co_await WaitForRestore(progress));
     } else {
@@ -137,6 +139,7 @@ Task<Result<std::shared_ptr<const LayoutWindow>>> FileReader::GetLayout(uint64_t
 }
 
 Task<Status> FileReader::WaitForRestore(Progress& progress) {
+  if (!context_.config.restore_on_read) co_return pb::RESTORE_REFUSED;
   // A failed restore counts only if the data is still released: a truncate may have made it unnecessary.
   FIRN_CO_RETURN_IF_ERROR(progress.restore_error);
   if (!progress.restore_deadline) progress.restore_deadline = restores_.GetDeadline();

@@ -5,6 +5,7 @@
 
 #include "cluster/hsm_methods.h"
 #include "cluster/shard_router.h"
+#include "common/permissions.h"
 #include "control/file_operation.h"
 #include "io/task_scope.h"
 
@@ -70,6 +71,8 @@ class StateOperation : public RegularFileOperation {
   Task<> ReportStates(ShardId shard, std::vector<WalkEntry> files) {
     JobContext& context = GetContext();
     pb::GetHsmStatusRequest request;
+    const bool is_dry_run = context.options.has_restore_dry_run();
+    request.set_include_objects(is_dry_run);
     for (const WalkEntry& file : files) request.add_fids(file.entry.fid);
     Result<pb::GetHsmStatusResponse> response =
         co_await context.client.GetRouter().Call(shard, methods::kGetHsmStatus, request, GetNow() + kRequestTimeout);
@@ -78,6 +81,10 @@ class StateOperation : public RegularFileOperation {
       WalkEntry& file = files[index];
       if (!response.ok()) {
         context.output.AddError(file.path, response.code());
+        continue;
+      }
+      if (is_dry_run && !context.caller.HasAccess(file.entry.attributes, kReadAccess)) {
+        context.output.AddError(file.path, pb::ACCESS_DENIED);
         continue;
       }
       pb::FileEvent event;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
 #include "common/sparse_map.h"
 
 namespace firn::mover {
@@ -64,6 +65,9 @@ void TemporaryFileWriter::AddPiece(const std::shared_ptr<TemporaryFile>& file, C
     writes_.Spawn(WriteChunk(file, id, std::move(piece.data)));
   }
   file->is_verified = piece.is_last;
+  if (piece.is_last && file->claim->message().restore().object().checksum() == kUnknownChecksum) {
+    file->content.set_computed_checksum(piece.checksum);
+  }
   CompleteIfDurable(*file);
 }
 

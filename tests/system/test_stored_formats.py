@@ -1,6 +1,8 @@
 """This version opens the data directories that earlier versions wrote. Never rewrite a file in stored_clusters."""
 
+import base64
 import contextlib
+import json
 import os
 import socket
 import tomllib
@@ -38,6 +40,22 @@ def assert_digests(mount, expected_digests):
     assert {name: compute_digest((mount / name).read_bytes()) for name in expected_digests} == expected_digests
 
 
+def assert_paths_are_found(cluster, inodes):
+    """`firn path` exits with 75 until the shards have recorded the directories of the stored names."""
+    fids = {inode["st_ino"] for inode in inodes.values()}
+
+    def try_lookup():
+        result = cluster.run_firn("path", "--json", "--mount", cluster.mounts[0], *fids, check=False)
+        assert result.returncode in (0, os.EX_TEMPFAIL), result.stderr
+        return result.returncode == 0 and [json.loads(line) for line in result.stdout.splitlines()]
+
+    actual = {}
+    for line in wait_until(try_lookup, "the paths"):
+        path = os.fsdecode(base64.b64decode(line["path_base64"])) if "path_base64" in line else line["path"]
+        actual[os.path.relpath(path, cluster.mounts[0])] = line["fid"]
+    assert actual == {name: inode["st_ino"] for name, inode in inodes.items()}
+
+
 def release_tree(cluster, directory):
     """Releases are refused until the stored session of the crashed mount has expired, since it may have open files."""
 
@@ -58,6 +76,7 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     start_on_new_ports(cluster, mounts=1, archive_mount_latency="1h", purge_delay="36500d")
     mount = cluster.mounts[0]
     assert describe_inodes(mount) == expected["inodes"]
+    assert_paths_are_found(cluster, expected["inodes"])
     assert describe_states(cluster, list(expected["states"])) == expected["states"]
     assert cluster.get_status()["hsm"]["pending_purges"] >= expected["pending_purges"] > 0
 

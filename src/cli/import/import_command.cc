@@ -110,9 +110,9 @@ void AddImportCommand(CLI::App& app, ExitStatus& exit_status) {
   command.add_flag("--json", arguments->is_json, "Print the summary as one JSON object");
   command.footer(R"(For root. Each line has these fields, separated by tabs; the second location is optional:
   path size uid gid mode mtime atime checksum node volume offset [node2 volume2 offset2]
-`volume` N is the file imported/N in the directory of the archive node `node`, and `checksum` is XXH3-64. A file is
-checked completely before anything is imported; a pipe is imported up to its first bad line. Running it again skips
-the files that exist, and several imports may run at once.
+`volume` N is the file imported/N in the directory of the archive node `node`, and `checksum` is XXH3-64, or - to
+compute it at the first restore. A file is checked completely before anything is imported; a pipe is imported up to its
+first bad line. Running it again skips the files that exist, and several imports may run at once.
 
 Example:
   firn import --config /etc/firn/firn.toml tapes.tsv)");

@@ -14,6 +14,7 @@
 
 #include "archive/imported_volume.h"
 #include "cli/path_list.h"
+#include "common/checksum.h"
 #include "common/escape.h"
 
 namespace firn {
@@ -66,6 +67,13 @@ void SplitFields(std::string_view line, std::vector<std::string_view>& fields) {
     fields.push_back(fields.empty() ? field : TrimSpaces(field));
   }
   while (fields.size() > 1 && fields.back().empty()) fields.pop_back();
+}
+
+// `size` is that of the content. An empty file is never read, so its checksum cannot wait for a restore.
+std::optional<uint64_t> ParseChecksum(std::string_view field, uint64_t size) {
+  if (field.empty() || field == "-") return size == 0 ? ComputeHash({}) : kUnknownChecksum;
+  ConsumePrefix(field, "0x");
+  return field.size() == 16 ? ParseDigits<uint64_t>(field, 16) : std::nullopt;
 }
 
 void SortByName(ManifestBatch& batch) {
@@ -224,10 +232,8 @@ Status ManifestReader::ParseFile(pb::Import::File& file) const {
   for (const auto* field : {&mtime, &atime}) FIRN_RETURN_IF_ERROR(*field);
   file.set_mtime(*mtime);
   file.set_atime(*atime);
-  std::string_view digits = fields_[kChecksum];
-  ConsumePrefix(digits, "0x");
-  const std::optional<uint64_t> checksum = ParseDigits<uint64_t>(digits, 16);
-  if (!checksum || digits.size() != 16) return MakeFieldError(kChecksum, "XXH3-64 in 16 hexadecimal digits");
+  const std::optional<uint64_t> checksum = ParseChecksum(fields_[kChecksum], *size);
+  if (!checksum) return MakeFieldError(kChecksum, "XXH3-64 in 16 hexadecimal digits, or - if it is unknown");
   file.set_checksum(*checksum);
   for (size_t column = kFirstLocation; column < fields_.size(); column += kLocationColumnCount) {
     FIRN_RETURN_IF_ERROR(ParseLocation(column, *size, *file.add_locations()));

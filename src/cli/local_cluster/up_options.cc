@@ -139,6 +139,8 @@ void UpOptions::AddTo(CLI::App& command) {
     };
     command.add_flag_function(fmt::format("--{0},!--no-{0}", name), record_change, description);
   };
+  add_switch("restore-on-read", &ClusterConfig::restore_on_read,
+             "Reading released data restores it, instead of failing with ENOMEDIUM (default: on)");
   add_switch("restore-on-open", &ClusterConfig::restore_on_open,
              "Opening a released file for reading waits for its restore (default: off)");
   add_switch("restore-on-fault", &ClusterConfig::restore_on_fault,

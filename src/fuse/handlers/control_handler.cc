@@ -10,6 +10,7 @@
 #include "common/permissions.h"
 #include "control/file_job.h"
 #include "control/framing.h"
+#include "control/path_report.h"
 #include "control/queue_report.h"
 
 namespace firn {
@@ -108,6 +109,8 @@ class ControlHandler : public IoctlHandler {
     job->uid = ioctl.caller.uid();
     if (options.has_files()) {
       job->files = std::make_unique<FileJob>(JobContext{client_, ioctl.caller, options.files(), job->output});
+    } else if (options.has_paths()) {
+      job->report_tasks.Spawn(ReportPaths(client_, ioctl.caller, options.paths(), job->output));
     } else if (options.has_queue()) {
       job->report_tasks.Spawn(ReportQueue(client_, config_, ioctl.caller, job->output));
     } else {

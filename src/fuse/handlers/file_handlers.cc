@@ -238,6 +238,7 @@ Task<> FileHandlers::RefuseCopy(fuse_req_t handle, FileHandle source) {
   const Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), state.fid);
   if (!inode.ok()) co_return request.ReplyToDataRequest(inode.status());
   if (!inode->attributes.is_released()) co_return request.ReplyErrno(EOPNOTSUPP);
+  if (!config_.restore_on_read) co_return request.ReplyToDataRequest(pb::RESTORE_REFUSED);
   if (config_.restore_on_fault) co_await faults_.Suspend(request.GetThread(), source);
   request.ReplyErrno(FaultSuspender::kErrorNumber);
 }

@@ -2,6 +2,7 @@
 
 #include "meta/coordinator/execute.h"
 #include "meta/state/pins.h"
+#include "meta/state/policy_index.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -28,13 +29,16 @@ void DescribeAction(const pb::Action& action, uint64_t now_ms, pb::HsmFileStatus
   status.set_is_by_policy(action.is_by_policy() && action.restore_id() == 0);
 }
 
-pb::HsmFileStatus DescribeFile(const ShardState& state, const ActionIndex& index, Fid fid) {
+pb::HsmFileStatus DescribeFile(const ShardState& state, const ActionIndex& index, Fid fid,
+                               bool includes_object = false) {
   pb::HsmFileStatus status;
   status.set_fid(fid);
   const std::optional<pb::Inode> inode = state.GetInode(fid);
   if (!inode) return status;
   const uint64_t now_ms = ToEpochMilliseconds(GetWallTime());
   status.set_flags(inode->hsm_flags());
+  status.set_last_use_time_s(GetLastUseSeconds(*inode));
+  if (includes_object && inode->released_length() != 0) *status.mutable_object() = inode->hsm().object();
   if (GetPinEnd(*inode) > now_ms) status.set_pin_end_ms(GetPinEnd(*inode));
   for (const pb::Pin& pin : inode->tiering().pins()) {
     if (pin.end_ms() > now_ms) (*status.mutable_pin_end_ms_by_uid())[pin.uid()] = pin.end_ms();
@@ -75,7 +79,7 @@ Task<Result<pb::GetHsmStatusResponse>> GetHsmStatus(LeaderContext& context, cons
                });
   }
   pb::GetHsmStatusResponse response;
-  for (const Fid fid : fids) *response.add_files() = DescribeFile(state, index, fid);
+  for (const Fid fid : fids) *response.add_files() = DescribeFile(state, index, fid, request.include_objects());
   co_return response;
 }
 

@@ -42,6 +42,7 @@ void ApplyRelocation(ShardState& state, const pb::RelocateObjectsRequest::Reloca
   if (!inode || !NamesObject(*inode, relocation.id())) return;
   FileActions actions(state, *inode);
   actions.RelocateCopy(relocation.location(), relocation.replaced_node());
+  if (relocation.has_checksum()) RecordComputedChecksum(*inode, relocation.checksum());
   actions.Store();
   state.PutInode(*inode);
 }

@@ -138,10 +138,15 @@ void FileActions::CompleteRestore(const pb::RestoredContent& content) {
     FailAttempt(pb::IO_ERROR);
     return;
   }
+  if (content.has_computed_checksum()) {
+    RecordComputedChecksum(inode_, content.computed_checksum());
+    // A rebuild has recorded another checksum since the claim. The next attempt verifies its copy against that one.
+    if (inode_.hsm().object().checksum() != content.computed_checksum()) return FailAttempt(pb::CANCELED);
+  }
   FillReleasedRange(state_, inode_, *extents);
   FinishRestore(state_, inode_);
-  // The restore has verified the imported copy. An archive replaces it by a copy on each node.
-  if (IsArchivedAndClean(inode_) && LacksSecondCopy(inode_)) QueueArchive(action_.restore_uid(), pb::HsmFile());
+  // The restore has read one imported copy. An archive replaces the object by a verified copy on each node.
+  if (IsArchivedAndClean(inode_) && NeedsOwnCopies(inode_)) QueueArchive(action_.restore_uid(), pb::HsmFile());
   ClearRestore();
 }
 
@@ -276,6 +281,7 @@ void ReleaseContent(ShardState& state, pb::Inode& inode) {
 ErrorCode ReleaseIfAllowed(ShardState& state, pb::Inode& inode, const pb::ReleaseCheck& check) {
   if ((inode.hsm_flags() & pb::HSM_NO_RELEASE) != 0) return pb::NOT_PERMITTED;
   if (!IsArchivedAndClean(inode) || inode.attributes().action() == pb::ACTION_ARCHIVE) return pb::NOT_ARCHIVED;
+  if (inode.hsm().object().is_checksum_computed()) return pb::NOT_ARCHIVED;
   if (check.error() != pb::OK) return check.error();
   if (!NamesObject(inode, check.confirmed_object())) return pb::NOT_ARCHIVED;
   ReleaseContent(state, inode);

@@ -34,6 +34,12 @@ void ApplyRelease(ShardState& state, Fid fid, const pb::ReleaseCheck& check, con
   } else if (error == pb::NOT_ARCHIVED) {
     // Until its copy is rebuilt, the file would stay the first candidate.
     ExtendGraceTime(state, *inode, command.retry_delay_ms());
+    if (inode->hsm().object().is_checksum_computed() && (inode->hsm_flags() & pb::HSM_NO_ARCHIVE) == 0) {
+      // The archive that followed its restore has failed or was cancelled.
+      FileActions actions(state, *inode);
+      actions.QueuePolicyArchive();
+      actions.Store();
+    }
     state.PutInode(*inode);
   }
 }

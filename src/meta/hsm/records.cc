@@ -1,5 +1,7 @@
 #include "meta/hsm/records.h"
 
+#include "common/checksum.h"
+
 namespace firn::meta::hsm {
 namespace {
 
@@ -21,9 +23,17 @@ bool NamesObject(const pb::Inode& inode, const pb::ObjectId& object) {
          stored_id.action_id() == object.action_id() && stored_id.attempt() == object.attempt();
 }
 
-bool LacksSecondCopy(const pb::Inode& inode) {
+bool NeedsOwnCopies(const pb::Inode& inode) {
   const pb::ArchiveObject& object = inode.hsm().object();
-  return object.id().action_id() == 0 && object.locations_size() == 1;
+  return object.id().action_id() == 0 &&
+         (object.locations_size() == 1 || object.checksum() == kUnknownChecksum || object.is_checksum_computed());
+}
+
+void RecordComputedChecksum(pb::Inode& inode, uint64_t checksum) {
+  pb::ArchiveObject& object = *inode.mutable_hsm()->mutable_object();
+  if (object.id().action_id() != 0 || object.checksum() != kUnknownChecksum) return;
+  object.set_checksum(checksum);
+  object.set_is_checksum_computed(true);
 }
 
 std::optional<pb::Action> GetAction(const ShardState& state, Fid fid) {

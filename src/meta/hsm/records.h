@@ -15,8 +15,11 @@ namespace firn::meta::hsm {
 pb::ArchiveObject GetObject(const pb::Inode& inode);
 bool NamesObject(const pb::Inode& inode, const pb::ObjectId& object);
 
-// True if the object was imported with one location, and so still needs an archive.
-bool LacksSecondCopy(const pb::Inode& inode);
+// True if the object was imported with one location or without a checksum, and so still needs an archive.
+bool NeedsOwnCopies(const pb::Inode& inode);
+
+// Stores `checksum`, which was computed from a copy, if the object was imported without one and still has none.
+void RecordComputedChecksum(pb::Inode& inode, uint64_t checksum);
 
 // ---- Actions
 

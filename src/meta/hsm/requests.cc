@@ -30,7 +30,7 @@ ErrorCode CheckRequest(const pb::MutateCommand& command, const pb::Inode& inode)
 }
 
 uint64_t RequestArchive(ShardState& state, pb::Inode& inode, uint32_t uid, const pb::HsmFile& file) {
-  if (IsArchivedAndClean(inode) && !LacksSecondCopy(inode)) return 0;
+  if (IsArchivedAndClean(inode) && !NeedsOwnCopies(inode)) return 0;
   FileActions actions(state, inode);
   SetNameHint(inode, file.parent(), file.name());
   const uint64_t action_id = actions.QueueArchive(uid, file);

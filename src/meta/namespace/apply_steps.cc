@@ -2,6 +2,7 @@
 
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/steps.h"
+#include "meta/state/parents.h"
 #include "meta/state/policy_index.h"
 #include "meta/state/xattr_records.h"
 
@@ -77,6 +78,7 @@ void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step, const Ste
   attributes.set_link_count(is_removed_directory ? 0 : attributes.link_count() + step.delta());
   attributes.set_ctime(state.entry_time());
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
+  UpdateParents(step, inode);
   if (attributes.link_count() != 0) {
     state.PutInode(inode);
     return;

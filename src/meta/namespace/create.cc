@@ -34,6 +34,7 @@ pb::Inode MakeInode(uint32_t mode, Fid parent, WallTime now) {
   attributes.set_mode(mode & (S_IFMT | ALLPERMS));
   attributes.set_link_count(S_ISDIR(mode) ? 2 : 1);
   if (S_ISDIR(mode)) attributes.set_parent(parent);
+  if (!S_ISDIR(mode)) inode.add_parents(parent);
   attributes.set_atime(now);
   attributes.set_mtime(now);
   attributes.set_ctime(now);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "archive/imported_volume.h"
+#include "common/checksum.h"
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/plan.h"
@@ -34,8 +35,9 @@ bool AreAllNamesNew(const ShardState& state, const pb::Import& request) {
 
 bool IsSameObject(const ShardState& state, Fid fid, const pb::Import::File& file) {
   const std::optional<pb::Inode> inode = state.GetInode(fid);
-  return inode && inode->hsm().has_object() && inode->hsm().object().size() == file.size() &&
-         inode->hsm().object().checksum() == file.checksum();
+  if (!inode || !inode->hsm().has_object() || inode->hsm().object().size() != file.size()) return false;
+  if (file.checksum() == kUnknownChecksum) return inode->attributes().mtime() == file.mtime();
+  return inode->hsm().object().checksum() == file.checksum();
 }
 
 }  // namespace
@@ -49,6 +51,7 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
   if (!S_ISDIR(parent->attributes().mode())) return pb::NOT_DIRECTORY;
 
   const bool are_all_names_new = AreAllNamesNew(state, request);
+  const Fid recorded_parent = state.entry_version() >= pb::COMMAND_VERSION_PARENTS ? request.parent() : 0;
   int64_t created_count = 0;
   pb::DirectoryEntry entry;
   entry.set_type(S_IFREG);
@@ -60,7 +63,7 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
       continue;
     }
     item.set_fid(state.AllocateFid());
-    state.Put(MakeKey(Table::kInode, item.fid()), EncodeImportedStub(file, state.entry_time()));
+    state.Put(MakeKey(Table::kInode, item.fid()), EncodeImportedStub(file, recorded_parent, state.entry_time()));
     entry.set_name(file.name());
     entry.set_fid(item.fid());
     state.PutEntry(request.parent(), entry);

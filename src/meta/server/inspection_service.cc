@@ -3,6 +3,7 @@
 #include "common/extents.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/inode_encoding.h"
+#include "meta/state/parents.h"
 
 namespace firn::meta {
 namespace {
@@ -68,6 +69,7 @@ Task<Result<pb::ShardStatus>> InspectionService::GetShardStatus(const CallContex
     status.set_history_conflict(history.message());
   }
   *status.mutable_counters() = core_.GetState().header().counters();
+  status.set_is_recording_parents(HasUnrecordedParents(core_.GetState()));
   status.set_leader(core_.GetEnvironment().node);
   status.set_pending_transactions(core_.GetIntents().GetIntents().size());
   core_.GetSessions().ReportStatus(status);

@@ -98,6 +98,8 @@ void MetaLane::RegisterMethods() {
   MakeDispatcher<TransactionCoordinator>(&Leader::transactions)
       .Register(methods::kResolve, &TransactionCoordinator::Resolve);
 
+  MakeDispatcher<ParentRecorder>(&Leader::parents).Register(methods::kRecordParents, &ParentRecorder::RecordParents);
+
   auto participant = MakeDispatcher<TransactionParticipant>(&Leader::participant);
   participant.Register(methods::kPrepare, &TransactionParticipant::Prepare);
   participant.Register(methods::kFindIntent, &TransactionParticipant::FindIntent);

@@ -226,6 +226,7 @@ Status ReadService::BuildInode(const pb::GetInodeRequest& request, ReadSet& read
     response.set_is_open_elsewhere(!sessions.AreHandlesKnown() ||
                                    sessions.GetHandles().IsOpenByOther(request.session().session_id(), request.fid()));
   }
+  if (request.session().session_id() == 0) *response.mutable_parents() = inode->parents();
   if (request.include_xattrs()) *response.mutable_xattrs() = ReadXattrs(core_.GetState(), inode->attributes());
   if (request.has_layout_offset()) {
     *response.mutable_layout() = ReadLayout(core_.GetState(), *inode, request.layout_offset(), kMaxBatchSize);

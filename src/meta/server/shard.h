@@ -9,6 +9,7 @@
 #include "meta/server/lock_service.h"
 #include "meta/server/mutation_service.h"
 #include "meta/server/orphan_collector.h"
+#include "meta/server/parent_recorder.h"
 #include "meta/server/policy_time_corrector.h"
 #include "meta/server/read_service.h"
 #include "meta/server/session_service.h"
@@ -34,6 +35,7 @@ struct Leader {
   MutationService mutations{core, transactions, releases, tiering};
   PolicyTimeCorrector time_corrector{core};
   OrphanCollector orphans{core};
+  ParentRecorder parents{core};
   ChunkService chunks{core};
   InspectionService inspection{core, *coordinator, tiering};
   TaskScope request_tasks;

@@ -14,8 +14,9 @@ namespace {
 using google::protobuf::io::CodedInputStream;
 using google::protobuf::io::CodedOutputStream;
 
-// No protobuf message starts with this byte.
+// No protobuf message starts with either byte.
 constexpr char kStubMarker = 0;
+constexpr char kExtendedStubMarker = 1;  // A StubExtension precedes the fields.
 constexpr int kMaxLocationCount = 2;
 constexpr int64_t kSecond = 1'000'000'000;
 
@@ -46,8 +47,13 @@ enum Field : uint8_t {
 };
 using Fields = std::array<uint64_t, kFieldCount>;
 
+struct StubExtension {
+  Fid parent = 0;
+  uint64_t last_use_time_s = 0;
+};
+
 // `object` is a pb::ArchiveObject or a pb::Import::File, and `attributes` a pb::Attributes or a pb::Import::File.
-std::string EncodeStub(Fields fields, const auto& attributes, const auto& object) {
+std::string EncodeStub(Fields fields, StubExtension extension, const auto& attributes, const auto& object) {
   fields[kUid] = attributes.uid();
   fields[kGid] = attributes.gid();
   fields[kAtimeSeconds] = attributes.atime() / kSecond;
@@ -61,8 +67,13 @@ std::string EncodeStub(Fields fields, const auto& attributes, const auto& object
     fields[kFirstOffset + index] = object.locations(index).offset();
   }
   constexpr size_t kMaxVarintSize = 10;
-  std::array<uint8_t, 1 + kFieldCount * kMaxVarintSize + sizeof(uint64_t)> buffer{kStubMarker};
+  std::array<uint8_t, 1 + (kFieldCount + 2) * kMaxVarintSize + sizeof(uint64_t)> buffer{kStubMarker};
   uint8_t* end = &buffer[1];
+  if (extension.parent != 0 || extension.last_use_time_s != 0) {
+    buffer[0] = kExtendedStubMarker;
+    end = CodedOutputStream::WriteVarint64ToArray(extension.last_use_time_s, end);
+    end = CodedOutputStream::WriteVarint64ToArray(extension.parent, end);
+  }
   for (const uint64_t field : fields) end = CodedOutputStream::WriteVarint64ToArray(field, end);
   end = CodedOutputStream::WriteLittleEndian64ToArray(object.checksum(), end);
   return {buffer.data(), end};
@@ -70,6 +81,10 @@ std::string EncodeStub(Fields fields, const auto& attributes, const auto& object
 
 pb::Inode DecodeStub(std::string_view bytes) {
   CodedInputStream input(reinterpret_cast<const uint8_t*>(bytes.data()) + 1, static_cast<int>(bytes.size()) - 1);
+  StubExtension extension;
+  if (bytes.front() == kExtendedStubMarker) {
+    FIRN_CHECK(input.ReadVarint64(&extension.last_use_time_s) && input.ReadVarint64(&extension.parent));
+  }
   Fields fields{};
   for (uint64_t& field : fields) FIRN_CHECK(input.ReadVarint64(&field));
   uint64_t checksum = 0;
@@ -89,6 +104,8 @@ pb::Inode DecodeStub(std::string_view bytes) {
   attributes.set_layout_generation(fields[kLayoutGeneration]);
   attributes.set_is_archived(true);
   attributes.set_is_released(true);
+  if (extension.parent != 0) inode.add_parents(extension.parent);
+  inode.set_last_use_time_s(extension.last_use_time_s);
   inode.set_released_length(fields[kSize]);
   inode.set_min_write_epoch(fields[kMinWriteEpoch]);
   inode.mutable_hsm()->set_archived_data_version(fields[kDataVersion]);
@@ -125,21 +142,23 @@ std::string EncodeInode(const pb::Inode& inode) {
   fields[kActionId] = inode.hsm().object().id().action_id();
   fields[kAttempt] = inode.hsm().object().id().attempt();
   fields[kCtime] = attributes.ctime();
-  std::string stub = EncodeStub(fields, attributes, inode.hsm().object());
+  const StubExtension extension{inode.parents().empty() ? 0 : inode.parents(0), inode.last_use_time_s()};
+  std::string stub = EncodeStub(fields, extension, attributes, inode.hsm().object());
   // The round trip also protects fields that are added to pb::Inode later.
   return DecodeStub(stub).SerializeAsString() == message ? stub : message;
 }
 
 pb::Inode DecodeInode(std::string_view bytes) {
-  return bytes.starts_with(kStubMarker) ? DecodeStub(bytes) : ParseStored<pb::Inode>(bytes);
+  const bool is_stub = bytes.starts_with(kStubMarker) || bytes.starts_with(kExtendedStubMarker);
+  return is_stub ? DecodeStub(bytes) : ParseStored<pb::Inode>(bytes);
 }
 
-std::string EncodeImportedStub(const pb::Import::File& file, int64_t ctime) {
+std::string EncodeImportedStub(const pb::Import::File& file, Fid parent, int64_t ctime) {
   Fields fields{};
   fields[kMode] = S_IFREG | file.mode();
   fields[kLinkCount] = 1;
   fields[kCtime] = ctime;
-  return EncodeStub(fields, file, file);
+  return EncodeStub(fields, {.parent = parent}, file, file);
 }
 
 }  // namespace firn::meta

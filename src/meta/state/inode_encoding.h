@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/ids.h"
 #include "proto/meta.pb.h"
 #include "proto/meta_state.pb.h"
 
@@ -15,6 +16,6 @@ std::string EncodeInode(const pb::Inode& inode);
 pb::Inode DecodeInode(std::string_view bytes);
 
 // The released stub for `file`, whose object has the id (fid, 0, 0). No archive action has that id.
-std::string EncodeImportedStub(const pb::Import::File& file, int64_t ctime);
+std::string EncodeImportedStub(const pb::Import::File& file, Fid parent, int64_t ctime);
 
 }  // namespace firn::meta

@@ -24,6 +24,7 @@ void UpdateTieringState(const ShardState& state, const pb::Inode& previous, pb::
   const pb::Attributes& after = inode.attributes();
   const bool has_action = after.action() != pb::ACTION_NONE;
   if (after.link_count() == 0 || (inode.resident_bytes() == 0 && !has_action)) {
+    if (state.entry_version() >= pb::COMMAND_VERSION_PARENTS) inode.set_last_use_time_s(GetLastUseSeconds(inode));
     inode.clear_tiering();
     return;
   }
@@ -85,6 +86,11 @@ void ExtendGraceTime(const ShardState& state, pb::Inode& inode, uint64_t duratio
   if (duration_ms == 0) return;
   const uint64_t end_ms = ToEpochMilliseconds(state.entry_time()) + duration_ms;
   inode.mutable_tiering()->set_grace_end_ms(std::max(inode.tiering().grace_end_ms(), end_ms));
+}
+
+uint64_t GetLastUseSeconds(const pb::Inode& inode) {
+  const uint64_t use_time_ms = inode.tiering().use_time_ms();
+  return use_time_ms != 0 ? use_time_ms / 1000 : inode.last_use_time_s();
 }
 
 void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name) {

@@ -43,4 +43,7 @@ void ExtendGraceTime(const ShardState& state, pb::Inode& inode, uint64_t duratio
 // Records a name of `inode`, for as long as it has an action or unarchived data. Ignores a `parent` of 0.
 void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name);
 
+// The wall time of the last write, restore or recorded open, which a release keeps. 0 if none is recorded.
+uint64_t GetLastUseSeconds(const pb::Inode& inode);
+
 }  // namespace firn::meta

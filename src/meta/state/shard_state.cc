@@ -172,6 +172,10 @@ void ShardState::DeleteInode(Fid fid) {
 }
 
 Fid ShardState::AllocateFid() {
+  // A shard has no names before its first inode.
+  if (header_.last_fid_sequence() == 0 && entry_version_ >= pb::COMMAND_VERSION_PARENTS) {
+    mutable_header().set_are_parents_recorded(true);
+  }
   mutable_header().set_last_fid_sequence(header_.last_fid_sequence() + 1);
   return MakeFid(shard_, header_.last_fid_sequence());
 }

@@ -78,7 +78,7 @@ TEST_F(ImportTest, RefusesAWholeRequest) {
 }
 
 TEST_F(ImportTest, OnlyAnIdleStubIsStoredCompactlyAndNoFieldIsLost) {
-  pb::Inode inode = DecodeInode(EncodeImportedStub(AddFile("a"), 1));
+  pb::Inode inode = DecodeInode(EncodeImportedStub(AddFile("a"), kRootFid, 1));
   inode.mutable_hsm()->mutable_object()->mutable_id()->set_action_id(4);
   inode.set_min_write_epoch(9);
   EXPECT_LT(EncodeInode(inode).size(), inode.ByteSizeLong());

@@ -1,0 +1,142 @@
+#include <algorithm>
+#include <iostream>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+
+#include "cli/commands.h"
+#include "cli/control_client.h"
+#include "cli/hsm_queue_command.h"
+#include "common/escape.h"
+#include "common/ids.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kFidsPerJob = 512;
+
+struct PathCommandArguments {
+  std::vector<std::string> fids;
+  std::string mount;
+  bool is_json = false;
+  bool is_nul_terminated = false;
+};
+
+// `stat` and JSON give FIDs in decimal, and logs and fsck in hexadecimal.
+Result<Fid> ParseFid(const std::string& text) {
+  Fid fid = 0;
+  const bool is_hexadecimal = absl::StartsWithIgnoreCase(absl::StripAsciiWhitespace(text), "0x");
+  if (is_hexadecimal ? absl::SimpleHexAtoi(text, &fid) : absl::SimpleAtoi(text, &fid)) return fid;
+  return Status(pb::INVALID_ARGUMENT,
+                fmt::format("FID is \"{}\"; expected a decimal number, or a hexadecimal one after 0x. --mount selects "
+                            "the mount",
+                            EscapeName(text)));
+}
+
+// A FID means different files in different clusters, so with several mounts nothing is guessed.
+Result<std::string> ChooseMount() {
+  const std::vector<std::string> mount_points = ListFirnMountPoints();
+  std::string current = FindMountPoint(".");
+  if (std::ranges::count(mount_points, current) != 0) return current;
+  if (mount_points.size() == 1) return mount_points.front();
+  return Status(pb::INVALID_ARGUMENT,
+                fmt::format("the working directory is not inside a Firn mount, and this host has {} of them; give "
+                            "--mount DIRECTORY",
+                            mount_points.size()));
+}
+
+class PathPrinter {
+ public:
+  PathPrinter(const PathCommandArguments& arguments, std::filesystem::path mount_point)
+      : arguments_(arguments), mount_point_(std::move(mount_point)) {}
+
+  void PrintAnswer(const pb::FilePaths& answer) {
+    if (answer.error() != pb::OK) return ReportFailure(answer.fid(), Status(answer.error(), answer.error_message()));
+    for (const std::string& path : answer.paths()) PrintPath(answer, path.empty() ? mount_point_ : mount_point_ / path);
+    const uint32_t known_count = answer.paths_size() + answer.hidden_count();
+    if (answer.hidden_count() != 0) {
+      PrintError(fmt::format("{}: {} of its {} names are in directories that you may not search or list", answer.fid(),
+                             answer.hidden_count(), answer.name_count()));
+    }
+    if (known_count >= answer.name_count()) return;
+    ReportFailure(answer.fid(),
+                  Status(pb::NO_DATA, fmt::format("{} of its {} names are in directories that the inode does not "
+                                                  "record; `find {} -inum {}` finds all",
+                                                  answer.name_count() - known_count, answer.name_count(),
+                                                  EscapeName(mount_point_.string()), answer.fid())));
+  }
+
+  ExitStatus GetExitStatus() const { return exit_status_; }
+
+ private:
+  void PrintPath(const pb::FilePaths& answer, const std::string& path) const {
+    if (arguments_.is_json) {
+      Json object = {{"path", nullptr}, {"fid", answer.fid()}, {"names", answer.name_count()}};
+      SetJsonPath(object, path);
+      PrintJson(object);
+    } else if (arguments_.is_nul_terminated) {
+      std::cout << path << '\0';
+    } else {
+      std::cout << (arguments_.fids.size() > 1 ? fmt::format("{}  ", answer.fid()) : "") << EscapeName(path) << '\n';
+    }
+  }
+
+  void ReportFailure(Fid fid, const Status& error) {
+    const ExitStatus status = ReportStatus(Status(error.code(), fmt::format("{}: {}", fid, DescribeError(error))));
+    if (exit_status_ != ExitStatus::kFailure) exit_status_ = status;
+  }
+
+  const PathCommandArguments& arguments_;
+  const std::filesystem::path mount_point_;
+  ExitStatus exit_status_ = ExitStatus::kSuccess;
+};
+
+Status QueryPaths(const std::string& mount, const pb::JobOptions& options, PathPrinter& printer) {
+  const Result<MountDirectory> directory = OpenMountDirectory(mount);
+  FIRN_RETURN_IF_ERROR(directory);
+  Result<ControlJob> job = ControlJob::Start(*directory, options);
+  FIRN_RETURN_IF_ERROR(job);
+  const auto handle_event = [&printer](const pb::JobEvent& event) { printer.PrintAnswer(event.file_paths()); };
+  while (!job->IsIdle()) FIRN_RETURN_IF_ERROR(job->Poll(handle_event));
+  return {};
+}
+
+ExitStatus RunPathCommand(const PathCommandArguments& arguments) {
+  std::vector<pb::JobOptions> jobs((arguments.fids.size() + kFidsPerJob - 1) / kFidsPerJob);
+  for (size_t index = 0; index < arguments.fids.size(); ++index) {
+    const Result<Fid> fid = ParseFid(arguments.fids[index]);
+    if (!fid.ok()) return ReportUsageError(fid.status());
+    jobs[index / kFidsPerJob].mutable_paths()->add_fids(*fid);
+  }
+  const Result<std::string> mount = arguments.mount.empty() ? ChooseMount() : arguments.mount;
+  if (!mount.ok()) return ReportUsageError(mount.status());
+  PathPrinter printer(arguments, FindMountPoint(*mount));
+  for (const pb::JobOptions& options : jobs) {
+    const Status status = QueryPaths(*mount, options, printer);
+    if (status.ok()) continue;
+    return ReportStatus(Status(status.code(), fmt::format("{}: {}", EscapeName(*mount), DescribeError(status))));
+  }
+  return printer.GetExitStatus();
+}
+
+}  // namespace
+
+void AddPathCommand(CLI::App& app, ExitStatus& exit_status) {
+  auto arguments = std::make_shared<PathCommandArguments>();
+  CLI::App& command = *app.add_subcommand("path", "Print the paths of files that are given by FID");
+  command.add_option("FID", arguments->fids, "An inode number: decimal, or hexadecimal after 0x")->required();
+  command
+      .add_option("--mount", arguments->mount, "Any directory of a mount; default: the working one, or the only mount")
+      ->type_name("DIRECTORY");
+  CLI::Option* json = command.add_flag("--json", arguments->is_json, "Print one JSON object for each path");
+  command.add_flag("-0,--null", arguments->is_nul_terminated, "Print unescaped paths, each followed by a NUL")
+      ->excludes(json);
+  command.footer(R"(Prints each name of a file with hard links. A user gets only paths that the user could have found.
+
+Example:
+  firn path --mount /mnt/firn 0x300000000002a)");
+  command.callback([arguments, &exit_status] { exit_status = RunPathCommand(*arguments); });
+}
+
+}  // namespace firn
