@@ -40,6 +40,9 @@ class Caller {
   // Bounds the metadata requests of one call together.
   Duration timeout = kRequestTimeout;
 
+  // For this long after an open for writing, another client's waits for the file's close; see pb::WriteMode.
+  Duration recall_delay = 0s;
+
   // Nonzero, and unique among the running calls, for a system call that the kernel forwarded. The kernel updates its
   // own caches for such a call, and holds the locks that an invalidation would need.
   uint64_t kernel_call_id = 0;

@@ -317,11 +317,8 @@ Task<Status> Client::Append(FileHandle handle, std::string_view data, WriteOptio
   return parts_->files.Write(handle, std::nullopt, data, std::move(options));
 }
 
-Task<Result<SharingInfo>> Client::FetchSharing(Fid fid, TimePoint deadline) {
-  auto inode = co_await parts_->reader.FetchInode(fid, pb::LEASE_NONE, std::nullopt, deadline);
-  FIRN_CO_RETURN_IF_ERROR(inode);
-  parts_->files.ApplyUncommittedWrites(*inode->mutable_attributes());
-  co_return SharingInfo{std::move(*inode->mutable_attributes()), inode->is_open_elsewhere()};
+bool Client::IsSoleWriterAtEnd(FileHandle handle, uint64_t offset) {
+  return parts_->files.IsSoleWriterAtEnd(handle, offset);
 }
 
 Task<Status> Client::Flush(FileHandle handle) { return parts_->files.Flush(handle); }

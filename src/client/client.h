@@ -136,8 +136,9 @@ class Client {
   // `options.is_incomplete`, between it and the next append, which may be empty. A flush waits up to 1 s for that one.
   Task<Status> Append(FileHandle handle, std::string_view data, WriteOptions options = {});
 
-  // Asks the shard, whatever the cache holds. The attributes include this client's uncommitted writes.
-  Task<Result<SharingInfo>> FetchSharing(Fid fid, TimePoint deadline);
+  // Whether the file ends at `offset` and no other client has it open for writing; see pb::WriteMode. A write that
+  // follows without a suspension is then committed before any of another client, unless this client stalls.
+  bool IsSoleWriterAtEnd(FileHandle handle, uint64_t offset);
 
   // Returns once all earlier writes to the file through this client are durable and visible to other clients.
   Task<Status> Flush(FileHandle handle);

@@ -27,13 +27,6 @@ bool SetsOnlyTimes(const pb::SetAttributes& change) {
   return !change.has_mode() && !change.has_uid() && !change.has_gid() && !change.has_size();
 }
 
-void LowerLimit(pb::AppendEnds& limit, const pb::AppendEnds& other) {
-  if (other.has_any() && (!limit.has_any() || other.any() < limit.any())) limit.set_any(other.any());
-  if (other.has_flagged() && (!limit.has_flagged() || other.flagged() < limit.flagged())) {
-    limit.set_flagged(other.flagged());
-  }
-}
-
 }  // namespace
 
 FileWriter::~FileWriter() {
@@ -47,7 +40,7 @@ void FileWriter::ObserveLayout(const pb::Layout& layout) {
 
 Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint64_t> offset, std::string_view data,
                                const WriteOptions& options) {
-  const uint64_t start = offset.value_or(std::max(known_size_, GetUncommittedEnd()));
+  const uint64_t start = offset.value_or(GetExpectedSize());
   if (start > kMaxFileSize || data.size() > kMaxFileSize - start) co_return pb::FILE_TOO_LARGE;
   if (data.size() > kMaxAtomicAppendSize) {
     co_return Status(pb::INVALID_ARGUMENT, fmt::format("write size {} exceeds {}", data.size(), kMaxAtomicAppendSize));
@@ -63,8 +56,11 @@ Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint
   Batch& batch = GetOpenBatch(!offset);
   batch.write_time = std::max(GetWallTime(), min_write_time_);
   min_write_time_ = batch.write_time + 1;
-  batch.has_append_flag |= options.has_append_flag;
-  LowerLimit(batch.max_append_ends, options.max_append_ends);
+  if (options.must_not_replace) {
+    std::vector<Range>& ranges = batch.unwritten_ranges;
+    if (ranges.empty() || ranges.back().offset + ranges.back().length != start) ranges.push_back({.offset = start});
+    ranges.back().length += data.size();
+  }
   const size_t previous_range_count = batch.range_count;
   AddData(batch, offset.value_or(batch.byte_count), data);
   const uint64_t file_ticket =
@@ -78,8 +74,10 @@ Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint
     co_return Status();
   }
   const bool has_capacity = file_budget_.HasCapacity(file_ticket) && context_.write_budget.HasCapacity(client_ticket);
-  if (!has_capacity || is_flush_waiting_ || batch.byte_count >= kBatchSize || batch.range_count >= kMaxRangesPerBatch)
+  if (!has_capacity || is_flush_waiting_ || batch.byte_count >= kBatchSize ||
+      std::max(batch.range_count, batch.unwritten_ranges.size()) >= kMaxRangesPerBatch) {
     SealBatch();
+  }
   if (has_capacity) co_return Status();
   const TimePoint deadline = GetNow() + kRequestTimeout;
   if (co_await file_budget_.WaitForCapacity(file_ticket, deadline) &&
@@ -285,8 +283,11 @@ Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
   pb::CommitWrite& commit = *mutation.mutable_commit_write();
   commit.set_fid(fid_);
   commit.set_is_append(batch.is_append);
-  commit.set_has_append_flag(batch.has_append_flag);
-  *commit.mutable_max_append_ends() = batch.max_append_ends;
+  for (const Range& range : batch.unwritten_ranges) {
+    pb::ByteRange& unwritten = *commit.add_unwritten_ranges();
+    unwritten.set_offset(range.offset);
+    unwritten.set_length(range.length);
+  }
   commit.set_write_time(batch.write_time);
   commit.set_lock_session_id(lock_session_id_);
   *commit.mutable_name_hint() = name_hint_;

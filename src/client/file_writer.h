@@ -48,6 +48,8 @@ class FileWriter {
   bool HasUncommittedData(uint64_t offset, uint64_t length) const;
   // The size that the file has at least, once all writes are committed; 0 if there are none.
   uint64_t GetUncommittedEnd() const { return IsClean() ? 0 : uncommitted_end_; }
+  // The size after all writes, unless another client has changed it since the last response.
+  uint64_t GetExpectedSize() const { return std::max(known_size_, GetUncommittedEnd()); }
   void ApplyUncommittedWrites(pb::Attributes& attributes);
 
  private:
@@ -70,8 +72,6 @@ class FileWriter {
   struct Batch {
     uint64_t sequence = 0;
     bool is_append = false;
-    bool has_append_flag = false;
-    pb::AppendEnds max_append_ends;
     bool is_sealed = false;
     bool is_inline = false;
     std::weak_ptr<TimeChange> time_change;  // Expires when its caller stops waiting.
@@ -80,6 +80,7 @@ class FileWriter {
     size_t range_count = 0;
     WallTime write_time = 0;  // Of its last write.
     TimePoint seal_time;
+    std::vector<Range> unwritten_ranges;  // As in CommitWrite.
     std::list<Chunk> chunks;
     TaskScope stores;
   };

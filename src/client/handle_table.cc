@@ -21,7 +21,7 @@ void HandleTable::Release(Fid fid) {
     return;
   }
   closed_fids_.insert(fid);
-  has_queried_close_ |= handle.is_queried;
+  has_urgent_close_ |= handle.is_queried || handle.write_mode == pb::WRITE_SHARED;
 }
 
 uint64_t HandleTable::BeginRegistration(Fid fid) { return handles_.at(fid).sequence = ++last_sequence_; }
@@ -44,10 +44,10 @@ void HandleTable::Query(Fid fid) {
     handle.sequence = create_sequences_.empty() ? last_sequence_ : *create_sequences_.begin() - 1;
   if (handle.reference_count > 0) return;
   closed_fids_.insert(fid);
-  has_queried_close_ = true;
+  has_urgent_close_ = true;
 }
 
-bool HandleTable::HasUrgentCloses() const { return has_queried_close_ || closed_fids_.size() >= kCloseBatchSize; }
+bool HandleTable::HasUrgentCloses() const { return has_urgent_close_ || closed_fids_.size() >= kCloseBatchSize; }
 
 void HandleTable::MoveClosesTo(pb::PollRequest& request) {
   while (!closed_fids_.empty() && request.closed_handles_size() < kMaxBatchSize) {
@@ -57,17 +57,19 @@ void HandleTable::MoveClosesTo(pb::PollRequest& request) {
     closed.set_fid(node.key());
     closed.set_sequence(node.mapped().sequence);
   }
-  if (closed_fids_.empty()) has_queried_close_ = false;
+  if (closed_fids_.empty()) has_urgent_close_ = false;
 }
 
 void HandleTable::ListOpenHandles(pb::PollRequest& request) {
   for (auto& [fid, handle] : handles_) {
     if (handle.reference_count == 0) {
       handle.is_registered = false;
+      handle.write_mode = pb::WRITE_NONE;
     } else if (handle.sequence != 0) {
       pb::Handle& open = *request.add_open_handles();
       open.set_fid(fid);
       open.set_sequence(handle.sequence);
+      open.set_write_mode(handle.write_mode);
     }
   }
 }

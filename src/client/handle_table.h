@@ -11,7 +11,8 @@
 namespace firn {
 
 // The files of one shard that the client has open, and the closes that the shard has yet to hear of. A close waits for
-// the next poll, and a reopen before that needs no new registration.
+// the next poll, and a reopen before that needs no new registration. That of a shared writer is reported at once,
+// because it may leave a sole writer.
 class HandleTable {
  public:
   // Keeps the handle from being reported as closed. Call it before a request that registers the handle is sent.
@@ -22,6 +23,10 @@ class HandleTable {
   uint64_t BeginRegistration(Fid fid);
   void ConfirmRegistration(Fid fid) { handles_.at(fid).is_registered = true; }
   bool IsRegistered(Fid fid) const { return handles_.at(fid).is_registered; }
+
+  // The mode in which the acquired handle of `fid` is registered.
+  pb::WriteMode GetWriteMode(Fid fid) const { return handles_.at(fid).write_mode; }
+  void SetWriteMode(Fid fid, pb::WriteMode write_mode) { handles_.at(fid).write_mode = write_mode; }
 
   // A create registers a handle whose FID the client learns only from the response. Adopt follows Acquire.
   uint64_t BeginCreate();
@@ -40,6 +45,7 @@ class HandleTable {
   struct Handle {
     uint64_t sequence = 0;
     uint32_t reference_count = 0;
+    pb::WriteMode write_mode = pb::WRITE_NONE;
     bool is_registered = false;
     bool is_queried = false;
   };
@@ -48,7 +54,7 @@ class HandleTable {
   absl::btree_set<Fid> closed_fids_;  // Handles without a reference.
   absl::btree_set<uint64_t> create_sequences_;
   uint64_t last_sequence_ = 1;
-  bool has_queried_close_ = false;
+  bool has_urgent_close_ = false;
 };
 
 }  // namespace firn

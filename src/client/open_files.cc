@@ -44,6 +44,7 @@ Result<std::shared_ptr<OpenFiles::Handle>> OpenFiles::FindHandle(FileHandle hand
 OpenedFile OpenFiles::AddHandle(const Caller& caller, std::shared_ptr<File> file, pb::Attributes attributes,
                                 bool is_writable) {
   file->writer.ApplyUncommittedWrites(attributes);
+  if (is_writable) DelayRecall(caller, *file);
   const bool needs_groups = is_writable && (attributes.mode() & S_ISGID) != 0;  // See GetPrivilegeBits.
   handles_[++last_handle_] = std::make_shared<Handle>(
       *this, std::move(file), needs_groups ? caller.GetCredentials() : caller.GetLoadedCredentials(), is_writable);
@@ -64,20 +65,23 @@ Task<Result<OpenedFile>> OpenFiles::Create(const Caller& caller, pb::Create crea
   session.GetHandles().Adopt(fid, sequence);
   if (session.IsCurrentTerm(response->term())) {
     session.GetHandles().ConfirmRegistration(fid);
+    if (file->write_mode_sequence == 0) session.GetHandles().SetWriteMode(fid, pb::WRITE_SOLE);
   } else {
     // The file exists whatever this gives. If it fails, the next attach registers the handle.
-    std::ignore = co_await RegisterHandle(caller, *file, 0, deadline);
+    std::ignore = co_await RegisterHandle(caller, *file, 0, pb::WRITE_SOLE, deadline);
   }
   co_return AddHandle(caller, std::move(file), std::move(*response->mutable_attributes()), true);
 }
 
 Task<Result<OpenedFile>> OpenFiles::Open(const Caller& caller, Fid fid, uint32_t access_bits, TimePoint deadline) {
   std::shared_ptr<File> file = GetOrCreateFile(fid);
+  if ((access_bits & kWriteAccess) != 0) DelayRecall(caller, *file);
   // Lost locks fail all I/O until the close of their holder has been processed.
   if (!file->locks.CheckLocksAreHeld().ok()) co_await file->locks.WaitUntilSent(deadline);
   std::optional<pb::Attributes> cached = FindCachedOpen(caller, *file, access_bits);
+  const pb::WriteMode write_mode = (access_bits & kWriteAccess) != 0 ? pb::WRITE_SOLE : pb::WRITE_NONE;
   Result<pb::Attributes> attributes =
-      cached ? std::move(*cached) : co_await RegisterHandle(caller, *file, access_bits, deadline);
+      cached ? std::move(*cached) : co_await RegisterHandle(caller, *file, access_bits, write_mode, deadline);
   FIRN_CO_RETURN_IF_ERROR(attributes);
   if (!S_ISREG(attributes->mode())) co_return S_ISDIR(attributes->mode()) ? pb::IS_DIRECTORY : pb::INVALID_ARGUMENT;
   co_return AddHandle(caller, std::move(file), std::move(*attributes), (access_bits & kWriteAccess) != 0);
@@ -86,28 +90,34 @@ Task<Result<OpenedFile>> OpenFiles::Open(const Caller& caller, Fid fid, uint32_t
 std::optional<pb::Attributes> OpenFiles::FindCachedOpen(const Caller& caller, File& file, uint32_t access_bits) {
   Session& session = context_.sessions.GetSession(file.fid);
   if (!session.GetHandles().IsRegistered(file.fid)) return std::nullopt;
+  if ((access_bits & kWriteAccess) != 0 && session.GetHandles().GetWriteMode(file.fid) != pb::WRITE_SOLE)
+    return std::nullopt;
   std::optional<InodeInfo> inode = session.GetCache().FindInode(file.fid);
   if (!inode || !caller.HasAccess(inode->attributes, access_bits)) return std::nullopt;
   return std::move(inode->attributes);
 }
 
 Task<Result<pb::Attributes>> OpenFiles::RegisterHandle(const Caller& caller, File& file, uint32_t access_bits,
-                                                       TimePoint deadline) {
+                                                       pb::WriteMode write_mode, TimePoint deadline) {
   Session& session = context_.sessions.GetSession(file.fid);
   pb::GetInodeRequest request;
   // A writer's first commit would revoke these.
-  const bool is_writer = (access_bits & kWriteAccess) != 0;
+  const bool is_writer = write_mode != pb::WRITE_NONE;
   request.mutable_session()->set_requested_lease_bits(is_writer ? 0 : kAttributeLeases | pb::LEASE_LAYOUT);
   request.set_fid(file.fid);
-  request.set_layout_offset(0);
+  if (access_bits != 0 || !is_writer) request.set_layout_offset(0);
+  request.set_write_mode(write_mode);
   request.set_access_bits(access_bits);
   context_.sessions.PrepareCredentials(caller, file.fid, access_bits);
   while (true) {
     request.set_handle_sequence(session.GetHandles().BeginRegistration(file.fid));
+    if (is_writer) file.write_mode_sequence = request.handle_sequence();
     auto response = co_await context_.sessions.Read(caller, file.fid, methods::kGetInode, request, deadline);
     FIRN_CO_RETURN_IF_ERROR(response);
     if (!session.IsCurrentTerm(response->term())) continue;
     session.GetHandles().ConfirmRegistration(file.fid);
+    if (file.write_mode_sequence == request.handle_sequence())
+      session.GetHandles().SetWriteMode(file.fid, response->write_mode());
     if (is_writer) file.writer.ObserveLayout(response->layout());
     co_return std::move(*response->mutable_attributes());
   }

@@ -15,7 +15,9 @@ namespace firn {
 class OpenFiles {
  public:
   OpenFiles(FileContext& context, NamespaceWriter& namespace_writer)
-      : context_(context), namespace_writer_(namespace_writer) {}
+      : context_(context), namespace_writer_(namespace_writer) {
+    context.sessions.SetQueryCallback([this](Fid fid) { HandleQuery(fid); });
+  }
 
   Task<Result<OpenedFile>> Create(const Caller& caller, pb::Create create, TimePoint deadline);
   Task<Result<OpenedFile>> Open(const Caller& caller, Fid fid, uint32_t access_bits, TimePoint deadline);
@@ -26,6 +28,8 @@ class OpenFiles {
   Task<Status> Write(FileHandle handle, std::optional<uint64_t> offset, std::string_view data, WriteOptions options);
   Task<Status> Flush(FileHandle handle);
   Task<Status> Close(FileHandle handle);
+
+  bool IsSoleWriterAtEnd(FileHandle handle, uint64_t offset);
 
   Task<Result<std::optional<uint64_t>>> FindRange(FileHandle handle, uint64_t offset, RangeKind kind);
   Task<Status> Allocate(FileHandle handle, pb::Allocate request);
@@ -50,6 +54,8 @@ class OpenFiles {
   void ApplyUncommittedWrites(pb::Attributes& attributes);
 
  private:
+  static constexpr Duration kWriteModeRenewalInterval = 1s;
+
   // Holds the shard's handle for as long as the file is open or has uncommitted writes.
   struct File {
     File(OpenFiles& owner, Fid fid);
@@ -58,6 +64,11 @@ class OpenFiles {
     OpenFiles& owner;
     const Fid fid;
     FileWriter writer;
+    bool is_recalled = false;          // It is giving up WRITE_SOLE.
+    uint64_t write_mode_sequence = 0;  // Of the latest registration with a mode.
+    TimePoint min_recall_time;
+    bool is_recall_delayed = false;  // Another client is waiting for min_recall_time.
+    TimePoint renewal_time = GetNow() + kWriteModeRenewalInterval;
     FileLocks locks{owner.context_, fid, writer, [this] { return owner.FlushAllFiles(kNoDeadline); }};
   };
   struct Handle {
@@ -82,7 +93,12 @@ class OpenFiles {
   // Opens without a request if the handle is still registered and leases cover the inode.
   std::optional<pb::Attributes> FindCachedOpen(const Caller& caller, File& file, uint32_t access_bits);
   Task<Result<pb::Attributes>> RegisterHandle(const Caller& caller, File& file, uint32_t access_bits,
-                                              TimePoint deadline);
+                                              pb::WriteMode write_mode, TimePoint deadline);
+  HandleTable& GetHandleTable(Fid fid) { return context_.sessions.GetSession(fid).GetHandles(); }
+  static void DelayRecall(const Caller& caller, File& file);
+  void HandleQuery(Fid fid);
+  Task<> ShareWrites(std::shared_ptr<File> file);
+  Task<> RequestWriteMode(std::shared_ptr<File> file, pb::WriteMode write_mode);
   Task<Result<LockResult>> ChangeLock(FileHandle handle, std::shared_ptr<File> file, const pb::FileLock& lock);
   static Task<Status> FlushHandle(Handle& handle, TimePoint deadline);
   static Task<> KeepUntilClean(std::shared_ptr<File> file);

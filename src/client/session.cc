@@ -260,7 +260,10 @@ Task<> Session::Poll(pb::PollRequest request) {
       if (response->has_grant()) {
         cache_.Store(*response, AcceptGrant(id_, *response->mutable_grant(), {send_time, send_time}));
       }
-      for (const Fid fid : response->queried_handles()) handles_.Query(fid);
+      for (const Fid fid : response->queried_handles()) {
+        handles_.Query(fid);
+        if (context_.report_query) context_.report_query(fid);
+      }
       if (response->revocations().empty()) cache_.EvictExpired();
       break;
     }

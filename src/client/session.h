@@ -37,7 +37,8 @@ struct SessionContext {
   uint64_t last_request_id = 0;
   absl::flat_hash_map<uint64_t, uint64_t> kernel_call_ids;  // By the request id of each running mutation.
   FailFastWindow fail_fast_window;
-  Notifier session_demanded;  // A request has had to open its session.
+  Notifier session_demanded;         // A request has had to open its session.
+  Function<void(Fid)> report_query;  // Called for each handle that a shard queries.
 };
 
 // The client's session with one shard: its long poll, leases, handles and request ids. It is opened on first use,

@@ -35,6 +35,8 @@ class SessionPool {
 
   // Returns when a request has had to open its session.
   Task<> WaitForDemand() { co_await context_.session_demanded.Wait(); }
+  // `callback` gets each file whose handle a shard queries.
+  void SetQueryCallback(Function<void(Fid)> callback) { context_.report_query = std::move(callback); }
   void StartSessions();
   Task<> CloseSessions();
 

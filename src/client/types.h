@@ -87,14 +87,9 @@ struct OpenedFile {
 };
 
 struct WriteOptions {
-  bool is_incomplete = false;    // See Client::Append.
-  bool has_append_flag = false;  // These two are as in CommitWrite.
-  pb::AppendEnds max_append_ends;
-};
-
-struct SharingInfo {
-  pb::Attributes attributes;
-  bool is_open_elsewhere = false;  // As in GetInodeResponse.
+  bool is_incomplete = false;  // See Client::Append.
+  // The write may be an append at an outdated size. Its commit fails with STALE instead of replacing any data.
+  bool must_not_replace = false;
 };
 
 struct LockResult {

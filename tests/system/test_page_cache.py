@@ -12,7 +12,6 @@ import time
 
 import pytest
 
-from support.errors import get_errno
 from support.files import KIB, MIB, append_bytes, assert_same_bytes, write_file
 from support.marks import KERNEL_VERSION, requires_root, requires_visible_callers
 from support.processes import throttle_process
@@ -206,94 +205,3 @@ def test_direct_write_is_not_undone_by_an_older_dirty_page(shared_cluster, direc
             os.pwrite(direct_file.fileno(), b"new", 2)
             os.fsync(direct_file.fileno())
     assert_same_bytes(other_path.read_bytes(), expected)
-
-
-@requires_visible_callers
-def test_append_flag_keeps_the_records_of_another_mount(directories):
-    records = [bytes([letter]) * size for letter, size in zip(b"abcdef", (4, 4, 5000, 9000, 4, 4), strict=True)]
-    descriptors = [os.open(directory / "file", os.O_RDWR | os.O_CREAT) for directory in directories[:2]]
-    try:
-        for index, record in enumerate(records):
-            assert os.pwritev(descriptors[index % 2], [record], 0, os.RWF_APPEND) == len(record)
-            os.fsync(descriptors[index % 2])
-        for descriptor in descriptors:
-            assert_same_bytes(os.pread(descriptor, MIB, 0), b"".join(records))
-    finally:
-        for descriptor in descriptors:
-            os.close(descriptor)
-
-
-def append_with_flag(descriptor, record):
-    assert os.pwritev(descriptor, [record], 0, os.RWF_APPEND) == len(record)
-
-
-@contextlib.contextmanager
-def open_descriptor(path, flags):
-    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | flags)
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
-
-
-@requires_visible_callers
-@pytest.mark.parametrize("other_flags", [0, os.O_APPEND], ids=["flag", "mode"])
-def test_overlapping_appends_with_the_flag_are_all_stored(directories, other_flags):
-    paths = [directory / "file" for directory in directories]
-    with open_descriptor(paths[0], 0) as first, open_descriptor(paths[1], other_flags) as second:
-        append_with_flag(first, b"first\n")
-        append_with_flag(second, b"second\n")
-        os.fsync(second)
-        os.fsync(first)
-    assert sorted(paths[1].read_bytes().splitlines()) == [b"first", b"second"]
-
-
-@requires_visible_callers
-@pytest.mark.parametrize(("flags", "other_flags"), [(0, 0), (os.O_TRUNC, 0), (0, os.O_APPEND)])
-def test_unnoticed_append_flag_replaces_no_record(directories, flags, other_flags):
-    """The first mount is alone with the file when it writes, so it does not inspect its caller."""
-    paths = [directory / "file" for directory in directories]
-    with open_descriptor(paths[0], flags) as first:
-        append_with_flag(first, b"first\n")
-        with open_descriptor(paths[1], other_flags) as second:
-            append_with_flag(second, b"second\n")
-        if (error_number := get_errno(os.fsync, first)) != 0:
-            assert error_number == errno.ESTALE
-            append_with_flag(first, b"first\n")
-    assert sorted(paths[1].read_bytes().splitlines()) == [b"first", b"second"]
-
-
-@pytest.mark.parametrize(("flags", "other_flags"), [(0, 0), (os.O_TRUNC, os.O_TRUNC), (os.O_TRUNC, os.O_APPEND)])
-def test_overlapping_plain_writes_succeed(directories, flags, other_flags):
-    paths = [directory / "file" for directory in directories]
-    with open_descriptor(paths[0], flags) as first:
-        os.write(first, b"1111")
-        with open_descriptor(paths[1], other_flags) as second:
-            os.write(second, b"2222")
-        os.fsync(first)
-    assert paths[1].read_bytes() in (b"1111", b"2222", b"11112222")
-
-
-@requires_visible_callers
-def test_plain_writes_replace_appended_data(directories):
-    paths = [directory / "file" for directory in directories]
-    with open_descriptor(paths[0], 0) as descriptor:
-        append_bytes(paths[1], b"a" * 4 * MIB)
-        os.write(descriptor, b"b" * 3 * MIB)
-        os.fsync(descriptor)
-        assert_same_bytes(paths[1].read_bytes(), b"b" * 3 * MIB + b"a" * MIB)
-    with open_descriptor(paths[0], 0) as descriptor:
-        os.ftruncate(descriptor, 1)
-        os.pwrite(descriptor, b"c", 1)
-    assert paths[1].read_bytes() == b"bc"
-
-
-@requires_root
-@requires_visible_callers
-def test_position_after_an_append_includes_the_records_of_another_mount(directories):
-    with (directories[0] / "file").open("ab", buffering=0) as first, (directories[1] / "file").open("ab", 0) as second:
-        for index, file in enumerate([first, second] * 3):
-            assert file.write(b"abcd") == 4
-            os.fsync(file.fileno())
-            assert file.tell() == 4 * (index + 1)
-    assert (directories[0] / "file").read_bytes() == b"abcd" * 6

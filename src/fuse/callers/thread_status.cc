@@ -2,12 +2,16 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
+#include <bit>
 #include <csignal>
 #include <cstdint>
 #include <cstdio>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -25,6 +29,31 @@ constexpr uint64_t kNonFatalByDefault = ToSignalBit(SIGCHLD) | ToSignalBit(SIGCO
                                         ToSignalBit(SIGTTIN) | ToSignalBit(SIGTTOU);
 
 constexpr Duration kSleepTimeout = 1s;
+constexpr Duration kMemoryReadTimeout = 100ms;
+
+// The numbers of these calls in a 32-bit program.
+#ifdef __aarch64__
+constexpr int kCompatIoSubmit = 246;
+constexpr int kCompatPwritev2 = 393;
+#else
+constexpr int kCompatIoSubmit = 248;
+constexpr int kCompatPwritev2 = 379;
+#endif
+
+bool IsAsynchronousIo(pid_t thread, const SystemCall& call) {
+  return call.number == SYS_io_submit || call.number == kCompatIoSubmit || call.number == SYS_io_uring_enter ||
+         ReadProcFile(thread, "comm").starts_with("iou-");
+}
+
+std::optional<uint64_t> ReadVectorLength(pid_t thread, uintptr_t address, uint64_t segment_count) {
+  std::vector<iovec> segments(std::min<uint64_t>(segment_count, UIO_MAXIOV));
+  const iovec local = {segments.data(), segments.size() * sizeof(iovec)};
+  const iovec remote = {std::bit_cast<void*>(address), local.iov_len};
+  if (std::cmp_not_equal(process_vm_readv(thread, &local, 1, &remote, 1, 0), local.iov_len)) return std::nullopt;
+  uint64_t length = 0;
+  for (const iovec& segment : segments) length += segment.iov_len;
+  return length;
+}
 
 Task<SystemCall> PollSystemCall(pid_t thread, bool uses_worker) {
   const auto read_text = [thread] { return ReadProcFile(thread, "syscall"); };
@@ -122,20 +151,27 @@ Task<bool> IsEnteringPath(pid_t thread) {
   co_return number == SYS_chdir || number == SYS_openat || number == SYS_openat2;
 }
 
-Task<bool> IsInAsynchronousIo(pid_t thread) {
-  if (ReadProcFile(thread, "comm").starts_with("iou-")) co_return true;
-  const int number = (co_await ReadSystemCall(thread)).number;
-  co_return number == SYS_io_submit || number == SYS_io_uring_enter;
-}
+Task<bool> IsInAsynchronousIo(pid_t thread) { co_return IsAsynchronousIo(thread, co_await ReadSystemCall(thread)); }
 
 Task<bool> MayBeWriting(pid_t thread) {
   const int number = (co_await ReadSystemCall(thread)).number;
   co_return number != SYS_truncate&& number != SYS_ftruncate;
 }
 
+Task<std::optional<uint64_t>> GetWriteFlags(pid_t thread) {
+  const SystemCall call = co_await ReadSystemCall(thread);
+  if (call.number == SYS_pwritev2 || call.number == kCompatPwritev2) co_return call.arguments[5];
+  if (call.IsUnknown() || IsAsynchronousIo(thread, call)) co_return std::nullopt;
+  co_return 0;
+}
+
+// Reading the vector waits for the lock of the thread's address space, which a page fault on this mount may hold.
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread) {
   const SystemCall call = co_await ReadSystemCall(thread);
-  co_return call.number == SYS_write || call.number == SYS_pwrite64 ? std::optional(call.arguments[2]) : std::nullopt;
+  if (call.number == SYS_write || call.number == SYS_pwrite64) co_return call.arguments[2];
+  if (call.number != SYS_writev && call.number != SYS_pwritev && call.number != SYS_pwritev2) co_return std::nullopt;
+  const auto read_length = [thread, call] { return ReadVectorLength(thread, call.arguments[1], call.arguments[2]); };
+  co_return (co_await RunBlockingUntil(GetNow() + kMemoryReadTimeout, read_length)).value_or(std::nullopt);
 }
 
 Task<SystemCall> ReadSystemCallOnWorker(pid_t thread) { return PollSystemCall(thread, /*uses_worker=*/true); }

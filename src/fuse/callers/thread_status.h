@@ -60,7 +60,10 @@ struct PathArgument {
 // The source and the target, if the thread is blocked in a rename system call.
 Task<std::optional<std::pair<PathArgument, PathArgument>>> ReadRenameArguments(pid_t thread);
 
-// The length of the write(2) or pwrite(2) in which the thread is blocked. Unset for other calls, or if it is unknown.
+// The RWF_ flags of the write that the thread waits for. Unset if they are unknown, as for AIO and io_uring.
+Task<std::optional<uint64_t>> GetWriteFlags(pid_t thread);
+
+// The length of the write(2), writev(2) or variant in which the thread is blocked. Unset if that is unknown.
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread);
 
 // As ReadSystemCall, for a thread that may not be waiting for a reply.

@@ -67,12 +67,7 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
                                    .is_direct = is_appending || (was_released && access_mode != O_WRONLY),
                                    .is_readable = access_mode != O_WRONLY,
                                    .is_writable = access_mode != O_RDONLY};
-  const bool is_sole_writer = (info.flags & (O_TRUNC | O_EXCL)) != 0;
-  files_[file.handle] = {.fid = file.attributes.fid(),
-                         .cache = cache,
-                         .was_released = was_released,
-                         .append_check_time = is_sole_writer ? GetNow() + kAppendCheckInterval : TimePoint(),
-                         .began_empty = is_sole_writer};
+  files_[file.handle] = {.fid = file.attributes.fid(), .cache = cache, .was_released = was_released};
   const Result<bool> keeps_pages = co_await page_cache_.PrepareOpen(file.attributes, cache, kind, request.GetThread());
   if (!keeps_pages.ok()) {
     co_await CloseFile(file.handle);

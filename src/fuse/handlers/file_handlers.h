@@ -41,6 +41,15 @@ class FileHandlers {
  private:
   static constexpr Duration kAppendCheckInterval = 1s;
 
+  enum class WriteKind {
+    kPositioned,
+    kAppend,
+    // The others begin at the kernel's size. They are stored there, but replace no data.
+    kUninspected,   // This mount is the sole writer, so both readings give the same result.
+    kUnidentified,  // The inspection has not shown whether it has RWF_APPEND.
+    kContinuation,  // It has RWF_APPEND, and may be the rest of a system call that began as kUninspected.
+  };
+
   // A write(2) with O_APPEND of which further requests may follow.
   struct IncompleteAppend {
     pid_t thread = 0;
@@ -54,11 +63,11 @@ class FileHandlers {
     bool has_written = false;
     std::optional<IncompleteAppend> append;
     FilePositionGuard position_guard;  // Only for direct I/O.
-    // From this time on, a write at the kernel's size checks whether another mount has appended.
+    // From this time on, a write that cannot be inspected checks whether another mount has extended the file.
     TimePoint append_check_time;
     bool uses_append_flag = false;
-    bool began_empty = false;     // Opened with O_TRUNC or O_EXCL.
-    uint64_t inspected_size = 0;  // The shard's size when a write last proved to have no RWF_APPEND.
+    // The end and the time of the last write, if that was uninspected and the kernel may have split it there.
+    std::pair<uint64_t, TimePoint> uninspected_split;
   };
 
   // Checks access, and truncates for O_TRUNC.
@@ -80,13 +89,12 @@ class FileHandlers {
   Task<Result<std::optional<pb::Attributes>>> FindOtherSize(FileHandle file, uint64_t kernel_size);
   // Returns true if the caller is going to repeat its O_APPEND write, after the kernel's size has been raised.
   Task<bool> RestartStaleAppend(const Request& request, FileHandle file, uint64_t offset);
-  // Whether the write at the kernel's size `offset` has RWF_APPEND. Unset if that is unknown.
-  Task<std::optional<bool>> FindAppendFlag(pid_t thread, FileHandle file, uint64_t offset);
-  // Keeps a write at the kernel's size `offset`, which may have RWF_APPEND, from replacing appended data.
-  static pb::AppendEnds GetAppendLimit(const OpenFile& state, uint64_t offset);
-  // Refuses a write by a caller outside the mount's PID namespace if only an inspection could show that it is harmless.
-  Task<Status> CheckInvisibleWrite(FileHandle file, uint64_t offset, size_t length);
-  Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data, WriteOptions options);
+  // Unset if the caller has to be inspected.
+  std::optional<WriteKind> ClassifyWrite(FileHandle file, const PageCache::Write& write);
+  Task<WriteKind> InspectWrite(FileHandle file, PageCache::Write write);
+  // Fails an unidentified write with STALE if another mount has committed data there, and raises the kernel's size.
+  Task<Status> CheckUnidentifiedWrite(FileHandle file, uint64_t offset, size_t length);
+  Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
   void SendReadReply(fuse_req_t handle, std::string data);
   Task<Status> CommitWrites(const Request& request, FileHandle file);
   Task<> CloseFile(FileHandle file);

@@ -1,21 +1,31 @@
 // The part of FileHandlers that writes and commits data.
 #include <fcntl.h>
-#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include "fuse/handlers/file_handlers.h"
 
 namespace firn {
+namespace {
+
+constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND, since Linux 6.9.
+
+// For the next request of a system call.
+constexpr Duration kContinuationTimeout = 1s;
 
 // The kernel splits a larger write(2) into requests of the maximum number of pages, and marks none as the last. It can
 // split a cached one after any page.
-Task<Status> FileHandlers::Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data,
-                                  WriteOptions options) {
+bool MayBeSplit(bool is_direct, uint64_t offset, size_t length) {
+  return length + GetPageSize() > kMaxFuseWriteSize ||
+         (!is_direct && length > 0 && (offset + length) % GetPageSize() == 0);
+}
+
+}  // namespace
+
+Task<Status> FileHandlers::Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data) {
   const std::optional<IncompleteAppend> previous = std::exchange(files_.at(file).append, std::nullopt);
-  const bool may_be_split =
-      data.size() + GetPageSize() > kMaxFuseWriteSize ||
-      (!files_.at(file).cache.is_direct && !data.empty() && (offset + data.size()) % GetPageSize() == 0);
-  if (!may_be_split) co_return co_await client_.Append(file, data, std::move(options));
+  if (!MayBeSplit(files_.at(file).cache.is_direct, offset, data.size())) {
+    co_return co_await client_.Append(file, data);
+  }
 
   std::string copy;
   std::optional<uint64_t> length;
@@ -24,12 +34,12 @@ Task<Status> FileHandlers::Append(FileHandle file, pid_t thread, uint64_t offset
     data = copy = data;
     length = co_await GetWriteLength(thread);
   }
-  options.is_incomplete = !length || *length > data.size();
+  const WriteOptions options = {.is_incomplete = !length || *length > data.size()};
   if (options.is_incomplete) {
     files_.at(file).append = {thread, offset + data.size(),
                               length ? std::optional(*length - data.size()) : std::nullopt};
   }
-  co_return co_await client_.Append(file, data, std::move(options));
+  co_return co_await client_.Append(file, data, options);
 }
 
 Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data) {
@@ -46,17 +56,9 @@ Task<> FileHandlers::Write(fuse_req_t handle, fuse_file_info info, uint64_t offs
     const OpenFile& state = files_.at(info.fh);
     std::string copy;
     if ((info.flags & O_APPEND) != 0 && state.cache.is_direct && !state.append && GetNow() >= state.append_check_time &&
-        config_.restore_on_fault && !request.IsRejected()) {
+        config_.restore_on_fault && !request.IsRejected() && !client_.IsSoleWriterAtEnd(info.fh, offset)) {
       data = copy = data;
       if (co_await RestartStaleAppend(request, info.fh, offset)) co_return request.ReplyErrno(ESTALE);
-    }
-    if (request.GetThread() == 0 && (info.flags & O_APPEND) == 0 && !request.IsRejected()) {
-      data = copy = data;
-      const Status check = co_await CheckInvisibleWrite(info.fh, offset, length);
-      if (!check.ok()) {
-        page_cache_.RecordFailedWrite(fid);
-        co_return request.ReplyToDataRequest(check);
-      }
     }
     if ((info.flags & O_APPEND) != 0) files_.at(info.fh).position_guard.RecordAppend();
     if (!request.IsRejected()) status = co_await WriteData(request, info, offset, data);
@@ -91,30 +93,43 @@ Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_inf
   if (!write.is_direct && pages.MayHaveBeenZeroed(fid, offset, data)) {
     co_return Status(pb::STALE, "another mount has truncated the file during the write");
   }
+  if (write.thread == 0 && !write.is_append)
+    FIRN_CO_RETURN_IF_ERROR(CheckInvisiblePosition(info.fh, offset, data.size()));
   const bool checks_position = write.is_direct && !write.is_append &&
                                state.position_guard.RecordTransfer(offset, data.size(), /*is_write=*/true);
-  const bool may_have_append_flag = !write.is_append && (state.uses_append_flag || pages.MayBeKernelSize(fid, offset));
-  const bool checks_append_flag =
-      may_have_append_flag && (state.uses_append_flag || GetNow() >= state.append_check_time);
   std::string copy;
-  if (checks_position || checks_append_flag || pages.NeedsWriteBack(fid, write)) data = copy = data;
+  const auto copy_data = [&] {
+    if (copy.empty()) data = copy = data;
+  };
+  if (checks_position || pages.NeedsWriteBack(fid, write)) copy_data();
   if (checks_position) FIRN_CO_RETURN_IF_ERROR(co_await CheckFilePosition(request, info.fh, offset));
-  std::optional<bool> has_append_flag;
-  if (checks_append_flag) has_append_flag = co_await FindAppendFlag(write.thread, info.fh, offset);
-  WriteOptions options = {.has_append_flag = has_append_flag.value_or(false)};
-  if (may_have_append_flag && !has_append_flag) options.max_append_ends = GetAppendLimit(files_.at(info.fh), offset);
-  write.is_append |= options.has_append_flag;
   if (pages.NeedsWriteBack(fid, write)) {
     FIRN_CO_RETURN_IF_ERROR(co_await pages.WriteBack(fid, GetNow() + kRequestTimeout / 2, offset, data.size()));
   }
 
+  // Nothing suspends between this and the buffering of a kUninspected write, so a recall's flush includes it.
+  std::optional<WriteKind> kind = ClassifyWrite(info.fh, write);
+  if (!kind) {
+    copy_data();
+    kind = co_await InspectWrite(info.fh, write);
+  }
+  const bool is_split = (kind == WriteKind::kContinuation || kind == WriteKind::kUninspected) &&
+                        MayBeSplit(write.is_direct, offset, data.size());
+  files_.at(info.fh).uninspected_split = {offset + data.size(),
+                                          is_split ? GetNow() + kContinuationTimeout : TimePoint()};
+  if (kind == WriteKind::kUnidentified)
+    FIRN_CO_RETURN_IF_ERROR(co_await CheckUnidentifiedWrite(info.fh, offset, data.size()));
+  write.is_append = kind == WriteKind::kAppend;
+
   pages.BeginWrite(fid, write);
   if (!write.is_direct) mapped_pages_.RecordCachedWrite(fid, offset, data);
-  FIRN_CO_RETURN_IF_ERROR(co_await (write.is_append ? Append(info.fh, write.thread, offset, data, options)
+  const WriteOptions options = {.must_not_replace = kind != WriteKind::kPositioned};
+  FIRN_CO_RETURN_IF_ERROR(co_await (write.is_append ? Append(info.fh, write.thread, offset, data)
                                                     : client_.Write(info.fh, offset, data, options)));
   co_await pages.FinishWrite(fid, write);
   const std::optional<IncompleteAppend>& append = files_.at(info.fh).append;
   if (write.is_append && append && append->remaining_length) co_return Status();
+  if (kind == WriteKind::kContinuation) co_return co_await client_.Flush(info.fh);
   // The kernel follows only a cached write with an fsync request. O_SYNC includes O_DSYNC.
   co_return write.is_direct && (info.flags & O_DSYNC) != 0 ? co_await CommitWrites(request, info.fh) : Status();
 }
@@ -141,40 +156,31 @@ Task<bool> FileHandlers::RestartStaleAppend(const Request& request, FileHandle f
       co_await faults_.Restart(request.GetThread(), /*allows_faults=*/false);
 }
 
-// A request does not show RWF_APPEND. The caller is inspected only if another mount has the file open or has changed
-// its size, or if the descriptor has used the flag before. See journal/page-cache.md.
-Task<std::optional<bool>> FileHandlers::FindAppendFlag(pid_t thread, FileHandle file, uint64_t offset) {
-  uint64_t shard_size = 0;
-  if (!files_.at(file).uses_append_flag) {
-    const auto sharing = co_await client_.FetchSharing(files_.at(file).fid, GetNow() + kAppendCheckInterval);
-    ScheduleAppendCheck(file, /*has_failed=*/!sharing.ok());
-    files_.at(file).inspected_size = 0;
-    if (sharing.ok()) shard_size = sharing->attributes.size();
-    if (sharing.ok() && shard_size == offset && !sharing->is_open_elsewhere) co_return std::nullopt;
-  }
-  const SystemCall call = co_await ReadSystemCall(thread);
-  if (call.number == SYS_pwritev2 && (call.arguments[5] & RWF_APPEND) != 0) {
-    files_.at(file).uses_append_flag = true;
-    co_return true;
-  }
-  if (call.IsUnknown() || co_await IsInAsynchronousIo(thread)) co_return std::nullopt;
-  files_.at(file).inspected_size = shard_size;
-  co_return false;
-}
-
-// The writes of `program >log` may replace those of `echo >>log`, as on a local disk.
-pb::AppendEnds FileHandlers::GetAppendLimit(const OpenFile& state, uint64_t offset) {
-  pb::AppendEnds limit;
-  limit.set_flagged(std::max(offset, state.inspected_size));
-  if (!state.began_empty) limit.set_any(limit.flagged());
-  return limit;
-}
-
-Task<Status> FileHandlers::CheckInvisibleWrite(FileHandle file, uint64_t offset, size_t length) {
-  FIRN_CO_RETURN_IF_ERROR(CheckInvisiblePosition(file, offset, length));
+// A request shows neither RWF_APPEND nor RWF_NOAPPEND. See journal/append-flag.md.
+std::optional<FileHandlers::WriteKind> FileHandlers::ClassifyWrite(FileHandle file, const PageCache::Write& write) {
   const OpenFile& state = files_.at(file);
-  // With RWF_APPEND, the write would replace what another mount has added. Its repeat gets the right offset.
-  if (GetNow() < state.append_check_time || !page_cache_.MayBeKernelSize(state.fid, offset)) co_return Status();
+  const bool is_at_kernel_size = page_cache_.MayBeKernelSize(state.fid, write.offset);
+  if (write.is_append) return is_at_kernel_size ? std::optional(WriteKind::kAppend) : std::nullopt;
+  if (state.uses_append_flag) return std::nullopt;
+  if (!is_at_kernel_size) return WriteKind::kPositioned;
+  return client_.IsSoleWriterAtEnd(file, write.offset) ? std::optional(WriteKind::kUninspected) : std::nullopt;
+}
+
+Task<FileHandlers::WriteKind> FileHandlers::InspectWrite(FileHandle file, PageCache::Write write) {
+  const bool is_at_kernel_size = page_cache_.MayBeKernelSize(files_.at(file).fid, write.offset);
+  const std::optional<uint64_t> flags = co_await GetWriteFlags(write.thread);
+  if (write.is_append) co_return (flags.value_or(0) & kNoAppendFlag) != 0 ? WriteKind::kPositioned : WriteKind::kAppend;
+  if (!flags) co_return is_at_kernel_size ? WriteKind::kUnidentified : WriteKind::kPositioned;
+  if ((*flags & RWF_APPEND) == 0) co_return WriteKind::kPositioned;
+  files_.at(file).uses_append_flag = true;
+  const auto [split_offset, split_expiry] = files_.at(file).uninspected_split;
+  if (write.offset != split_offset || GetNow() >= split_expiry) co_return WriteKind::kAppend;
+  co_return co_await GetWriteLength(write.thread) == write.length ? WriteKind::kAppend : WriteKind::kContinuation;
+}
+
+// The commit would fail too, but would discard later writes with it. The repeat of this write gets the right offset.
+Task<Status> FileHandlers::CheckUnidentifiedWrite(FileHandle file, uint64_t offset, size_t length) {
+  if (GetNow() < files_.at(file).append_check_time) co_return Status();
   const auto attributes = co_await FindOtherSize(file, offset);
   if (!attributes.ok() || !*attributes || (*attributes)->size() < offset) co_return Status();
   const auto data_offset = co_await client_.FindRange(file, offset, RangeKind::kData);
@@ -207,7 +213,7 @@ Task<Status> FileHandlers::CommitWrites(const Request& request, FileHandle file)
   const std::optional<IncompleteAppend> append = files_.at(file).append;
   // Only the appending thread shows by this call that its write(2) has ended. The flush reports any error.
   if (append && append->thread != 0 && append->thread == request.GetThread())
-    std::ignore = co_await Append(file, append->thread, 0, {}, {});
+    std::ignore = co_await Append(file, append->thread, 0, {});
   co_return co_await client_.Flush(file);
 }
 

@@ -5,6 +5,10 @@
 namespace firn {
 namespace {
 
+// Overlapping writes of callers that the mount cannot see conflict. So a brief one, such as `echo >file`, gets this
+// long to close the file before another mount can open it for writing.
+constexpr Duration kInvisibleRecallDelay = 500ms;
+
 // Programs take a failed stat for an absent file, and shared holders delay a queue only once.
 constexpr Duration kOverdueSharedTimeout = 2s;
 constexpr Duration kSignalPollInterval = 100ms;
@@ -35,6 +39,7 @@ Request::Request(fuse_req_t request, const char* operation, Fid fid)
       caller_(MakeCaller(*fuse_req_ctx(request), session_, *call_)) {
   caller_.kernel_call_id = reinterpret_cast<uintptr_t>(request);
   caller_.thread_id = fuse_req_ctx(request)->pid;
+  if (GetThread() == 0) caller_.recall_delay = kInvisibleRecallDelay;
 }
 
 Request::~Request() {

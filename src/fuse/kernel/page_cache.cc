@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kInvalidationTimeout = 1s;
 // A cached write keeps its last page locked until the reply, unless that page is valid.
 constexpr Duration kLockedPageTimeout = 2ms;
+constexpr size_t kMaxFormerSizeCount = 1024;
 
 }  // namespace
 
@@ -41,6 +42,7 @@ Task<Result<bool>> PageCache::PrepareOpen(pb::Attributes& attributes, Handle han
   const bool is_cached_writer = handle.is_writable && !handle.is_direct;
   File* file = &open_files_.at(fid);
   ++file->open_count;
+  file->writer_count += handle.is_writable ? 1 : 0;
   file->cached_writer_count += is_cached_writer ? 1 : 0;
   file->has_reader |= handle.is_readable;
   file->may_have_dirty_pages |= handle.is_readable && handle.is_writable;
@@ -54,6 +56,7 @@ Task<Result<bool>> PageCache::PrepareOpen(pb::Attributes& attributes, Handle han
     co_return Status(pb::TIMED_OUT, "slow reads keep the kernel's pages of the file locked");
   }
   file = &open_files_.at(fid);
+  if (handle.is_writable && file->writer_count == 1) file->former_sizes.clear();
   if (file->cached_version == handle.open_version) co_return true;
   file->cached_version = kUnknownVersion;
   file->pending_version = handle.open_version;
@@ -68,6 +71,7 @@ void PageCache::RecordClose(Fid fid, const Handle& handle) {
   File& file = open_files_.at(fid);
   ConfirmOpen(file, handle.open_version);
   file.cached_writer_count -= handle.is_writable && !handle.is_direct ? 1 : 0;
+  if (handle.is_writable && --file.writer_count == 0) file.former_sizes = {};
   if (--file.open_count > 0) return;
   file.min_size = std::max(file.min_size, std::exchange(file.written_end, 0));
   ApplyReducedSize(file);
@@ -84,7 +88,15 @@ void PageCache::RecordPageFill(Fid fid, const Handle& handle) {
 
 bool PageCache::MayBeKernelSize(Fid fid, uint64_t offset) const {
   const File& file = open_files_.at(fid);
-  return std::max(file.min_size, file.written_end) <= offset && offset <= file.max_size;
+  return (std::max(file.min_size, file.written_end) <= offset && offset <= file.max_size) ||
+         std::ranges::find(file.former_sizes, offset) != file.former_sizes.end();
+}
+
+void PageCache::RecordFormerSize(File& file, uint64_t new_size) {
+  const uint64_t size = std::max(file.min_size, file.written_end);
+  if (new_size <= size || file.writer_count == 0) return;
+  if (file.former_sizes.size() == kMaxFormerSizeCount) file.former_sizes.erase(file.former_sizes.begin());
+  file.former_sizes.push_back(size);
 }
 
 bool PageCache::NeedsWriteBack(Fid fid, const Write& write) const {
@@ -103,6 +115,7 @@ void PageCache::BeginWrite(Fid fid, const Write& write) {
   file.has_pages |= !write.is_direct && file.has_reader;
   file.was_written = file.was_written_since_size_reply = true;
   file.reduced_size.reset();
+  file.former_sizes.clear();
   file.has_failed_write = false;
   file.has_write_gap = write.offset > file.max_size;
   file.writing_thread = write.thread;
@@ -126,6 +139,7 @@ Task<> PageCache::FinishWrite(Fid fid, Write write) {
 void PageCache::RecordFailedWrite(Fid fid) {
   File& file = open_files_.at(fid);
   file.has_failed_write = true;
+  file.former_sizes.clear();
   file.written_end = 0;
 }
 

@@ -95,7 +95,7 @@ class PageCache {
   // Follows any reply to a read into the page cache.
   void RecordFillReply(Fid fid, const Fill& fill, pid_t thread);
 
-  // Whether a write with RWF_APPEND could have `offset`.
+  // Whether a write with RWF_APPEND could have `offset`. The size may have been raised since the kernel read it.
   bool MayBeKernelSize(Fid fid, uint64_t offset) const;
   // Before Linux 6.6 a direct write leaves dirty pages in place, whose writeback would then undo it.
   bool NeedsWriteBack(Fid fid, const Write& write) const;
@@ -155,6 +155,7 @@ class PageCache {
     bool has_pages = false;                      // That a reader can see.
 
     int open_count = 0;
+    int writer_count = 0;
     int cached_writer_count = 0;
     bool has_reader = false;
     bool may_have_dirty_pages = false;
@@ -165,6 +166,7 @@ class PageCache {
     // The kernel raises its size to written_end before the last write returns to writing_thread.
     pid_t writing_thread = 0;
     uint64_t written_end = 0;
+    std::vector<uint64_t> former_sizes;  // From which the size has been raised since the last write or lock.
   };
 
   File* FindFile(Fid fid);
@@ -175,6 +177,7 @@ class PageCache {
   // A page fill or a close shows that the kernel has finished the open that saw `open_version`.
   static void ConfirmOpen(File& file, uint64_t open_version);
   static void ApplyReducedSize(File& file);
+  static void RecordFormerSize(File& file, uint64_t new_size);
   static void RecordShrink(File& file, uint64_t size);
   static void AddResizingReply(File& file, pid_t thread, bool precedes_writes);
   static bool HasStalePages(const File& file, uint64_t data_version);

@@ -259,6 +259,7 @@ Task<> PageCache::RunUpdate(Fid fid, uint64_t size, uint64_t data_version, bool 
     if (drops_all_pages) file->pending_version = data_version;
     file->max_size = std::max(file->max_size, size);
     file->is_notifying = true;
+    RecordFormerSize(*file, size);
     int error_number = file->has_pages ? co_await notifier_.InvalidatePages(fid, stale_offset, kNoDeadline) : 0;
     if (error_number == 0 && is_growth) {
       co_await WaitForResizingReplies(fid);  // See RecordFillReply.
@@ -315,6 +316,7 @@ Task<> PageCache::Revalidate(pb::Attributes attributes) {
   if (is_overtaken && file.has_pages) co_await notifier_.InvalidatePages(attributes.fid(), 0, kNoDeadline);
   co_await Synchronize(attributes.fid(), attributes.size(), attributes.data_version(), /*drops_stale_pages=*/true,
                        kNoDeadline);
+  if (File* current = FindFile(attributes.fid())) current->former_sizes.clear();
 }
 
 }  // namespace firn

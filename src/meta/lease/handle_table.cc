@@ -3,17 +3,29 @@
 #include <algorithm>
 
 namespace firn::meta {
+namespace {
 
-void HandleTable::Open(uint64_t session_id, Fid fid, uint64_t sequence) {
-  uint64_t& registered_sequence = sequences_[{fid, session_id}];
-  registered_sequence = std::max(registered_sequence, sequence);
+// A query can be lost, or ignored at first. The product is the time that a sole writer has to commit its buffer.
+constexpr Duration kQueryInterval = 100ms;
+constexpr int kMaxQueryCount = 20;
+
+}  // namespace
+
+void HandleTable::Open(uint64_t session_id, Fid fid, uint64_t sequence, pb::WriteMode write_mode) {
   session_files_.emplace(session_id, fid);
+  Registration& registration = registrations_[{fid, session_id}];
+  const bool is_latest = sequence >= registration.sequence;
+  registration.sequence = std::max(registration.sequence, sequence);
+  if (write_mode == pb::WRITE_NONE || (!is_latest && registration.write_mode != pb::WRITE_NONE)) return;
+  if (std::exchange(registration.write_mode, write_mode) != pb::WRITE_SOLE || write_mode == pb::WRITE_SOLE) return;
+  registration.query_count = 0;
+  changed_.NotifyAll();
 }
 
 void HandleTable::Close(uint64_t session_id, const pb::Handle& handle) {
-  const auto registration = sequences_.find({handle.fid(), session_id});
-  if (registration == sequences_.end() || registration->second > handle.sequence()) return;
-  sequences_.erase(registration);
+  const auto registration = registrations_.find({handle.fid(), session_id});
+  if (registration == registrations_.end() || registration->second.sequence > handle.sequence()) return;
+  registrations_.erase(registration);
   session_files_.erase({session_id, handle.fid()});
   changed_.NotifyAll();
 }
@@ -21,27 +33,47 @@ void HandleTable::Close(uint64_t session_id, const pb::Handle& handle) {
 void HandleTable::CloseAll(uint64_t session_id) {
   auto file = session_files_.lower_bound({session_id, 0});
   while (file != session_files_.end() && file->first == session_id) {
-    sequences_.erase({file->second, session_id});
+    registrations_.erase({file->second, session_id});
     file = session_files_.erase(file);
   }
   changed_.NotifyAll();
 }
 
 bool HandleTable::IsOpen(Fid fid) const {
-  const auto registration = sequences_.lower_bound({fid, 0});
-  return registration != sequences_.end() && registration->first.first == fid;
+  const auto registration = registrations_.lower_bound({fid, 0});
+  return registration != registrations_.end() && registration->first.first == fid;
 }
 
-bool HandleTable::IsOpenByOther(uint64_t session_id, Fid fid) const {
-  auto handle = sequences_.lower_bound({fid, 0});
-  if (handle != sequences_.end() && handle->first == std::pair(fid, session_id)) ++handle;
-  return handle != sequences_.end() && handle->first.first == fid;
+bool HandleTable::HasOtherWriter(uint64_t session_id, Fid fid) const {
+  for (auto handle = registrations_.lower_bound({fid, 0}); handle != registrations_.end() && handle->first.first == fid;
+       ++handle) {
+    if (handle->first.second != session_id && handle->second.write_mode != pb::WRITE_NONE) return true;
+  }
+  return false;
+}
+
+std::optional<HandleTable::Recall> HandleTable::RecallSoleWriter(uint64_t session_id, Fid fid) {
+  for (auto handle = registrations_.lower_bound({fid, 0}); handle != registrations_.end() && handle->first.first == fid;
+       ++handle) {
+    Registration& registration = handle->second;
+    if (handle->first.second == session_id || registration.write_mode != pb::WRITE_SOLE) continue;
+    const bool is_query_due = GetNow() >= registration.next_query_time;
+    if (is_query_due) {
+      ++registration.query_count;
+      registration.next_query_time = GetNow() + kQueryInterval;
+    }
+    if (registration.query_count <= kMaxQueryCount) {
+      return Recall{handle->first.second, is_query_due, registration.next_query_time};
+    }
+    registration = {.sequence = registration.sequence, .write_mode = pb::WRITE_SHARED};
+  }
+  return std::nullopt;
 }
 
 std::vector<uint64_t> HandleTable::GetHolders(Fid fid) const {
   std::vector<uint64_t> holders;
-  for (auto registration = sequences_.lower_bound({fid, 0});
-       registration != sequences_.end() && registration->first.first == fid; ++registration) {
+  for (auto registration = registrations_.lower_bound({fid, 0});
+       registration != registrations_.end() && registration->first.first == fid; ++registration) {
     holders.push_back(registration->first.second);
   }
   return holders;

@@ -119,7 +119,9 @@ Task<Result<pb::PollResponse>> SessionTable::Poll(const pb::PollRequest& request
   if (request.session().term() != term_) co_return response;
 
   Session* session = FindSession(session_id);
-  for (const pb::Handle& handle : request.open_handles()) handles_.Open(session_id, handle.fid(), handle.sequence());
+  for (const pb::Handle& handle : request.open_handles()) {
+    handles_.Open(session_id, handle.fid(), handle.sequence(), handle.write_mode());
+  }
   for (const pb::Handle& handle : request.closed_handles()) handles_.Close(session_id, handle);
   for (const pb::Subscription& each : request.cancelled_subscriptions()) {
     subscriptions_.Cancel(each.directory(), session_id, each.id());
@@ -309,6 +311,18 @@ void SessionTable::QueryHandles(Fid fid) {
       session->NotifyPendingEvents();
     }
   }
+}
+
+std::optional<TimePoint> SessionTable::RecallSoleWriter(uint64_t session_id, Fid fid) {
+  const std::optional<HandleTable::Recall> recall = handles_.RecallSoleWriter(session_id, fid);
+  if (!recall) return std::nullopt;
+  Session* writer = FindSession(recall->session_id);
+  if (writer == nullptr || writer->is_probably_dead) return std::nullopt;
+  if (recall->is_query_due) {
+    writer->queried_handles.insert(fid);
+    writer->NotifyPendingEvents();
+  }
+  return recall->next_time;
 }
 
 std::vector<uint64_t> SessionTable::Expire() {

@@ -74,6 +74,10 @@ class SessionTable {
   // Asks the sessions with a handle for `fid` to report its close at once.
   void QueryHandles(Fid fid);
 
+  // Precedes an open for writing or a truncation by `session_id`; see WriteMode. If another session is the sole writer
+  // of `fid`, asks it to give that up, and returns the time at which to call again unless a handle changes earlier.
+  std::optional<TimePoint> RecallSoleWriter(uint64_t session_id, Fid fid);
+
   // Expires leases and revocations, and probes late clients. Returns the sessions that have timed out; the caller
   // closes them in the log.
   std::vector<uint64_t> Expire();

@@ -31,16 +31,6 @@ ErrorCode CheckExtent(const ShardState& state, const pb::Inode& inode, const pb:
   return extent.chunk().epoch() < inode.min_write_epoch() ? pb::EPOCH_FENCED : pb::OK;
 }
 
-bool IsBeyond(const pb::AppendEnds& ends, const pb::AppendEnds& limit) {
-  return (limit.has_any() && ends.any() > limit.any()) || (limit.has_flagged() && ends.flagged() > limit.flagged());
-}
-
-void ShortenAppendEnds(pb::Inode& inode) {
-  const uint64_t size = inode.attributes().size();
-  if (inode.append_ends().any() > size) inode.mutable_append_ends()->set_any(size);
-  if (inode.append_ends().flagged() > size) inode.mutable_append_ends()->set_flagged(size);
-}
-
 }  // namespace
 
 uint32_t GetUnprivilegedMode(const ShardState& state, const pb::Credentials& caller, const pb::Attributes& attributes) {
@@ -65,7 +55,6 @@ void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::I
   attributes.set_data_version(attributes.data_version() + 1);
   RecordModification(state, caller, attributes, write_time);
   ShortenReleasedRange(state, inode);
-  ShortenAppendEnds(inode);
   hsm::HandleContentChange(state, inode);
 }
 
@@ -77,7 +66,10 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
   if (is_compaction && request.compacted_layout_generation() != attributes.layout_generation()) {
     return pb::LAYOUT_CHANGED;
   }
-  if (IsBeyond(inode.append_ends(), request.max_append_ends())) return pb::STALE;
+  for (const pb::ByteRange& range : request.unwritten_ranges()) {
+    if (range.offset() > kMaxFileSize || range.length() > kMaxFileSize) return pb::INVALID_ARGUMENT;
+    if (HasData(state, inode, range.offset(), range.offset() + range.length())) return pb::STALE;
+  }
   const uint64_t base_offset = request.is_append() ? attributes.size() : 0;
   for (const pb::Extent& extent : request.extents()) {
     if (const ErrorCode error = CheckExtent(state, inode, extent, base_offset); error != pb::OK) return error;
@@ -93,9 +85,6 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
   }
   if (!inode.tiering().has_name_hint()) SetNameHint(inode, request.name_hint().parent(), request.name_hint().name());
   if (is_compaction || request.extents().empty()) return pb::OK;
-  // Entries without a write time are from before append_ends, and must replay to the same state.
-  if (request.is_append() && request.has_write_time()) inode.mutable_append_ends()->set_any(attributes.size());
-  if (request.has_append_flag()) inode.mutable_append_ends()->set_flagged(attributes.size());
   RecordContentChange(state, caller, inode,
                       request.has_write_time() ? std::optional(request.write_time()) : std::nullopt);
   return pb::OK;

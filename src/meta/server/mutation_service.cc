@@ -45,6 +45,11 @@ Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*co
   const uint64_t session_id = request.session().session_id();
   const uint64_t session_duration_ms = sessions.RenewSessionLease(session_id);
   const uint64_t handle_sequence = request.mutation().create().handle_sequence();
+  if (const pb::SetAttributes& change = request.mutation().set_attributes(); change.has_size()) {
+    while (const std::optional<TimePoint> retry_time = sessions.RecallSoleWriter(session_id, change.fid())) {
+      co_await sessions.GetHandles().GetChangeNotifier().Wait(*retry_time);
+    }
+  }
 
   pb::Command command;
   pb::MutateCommand& mutate = *command.mutable_mutate();
@@ -58,7 +63,7 @@ Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*co
 
   pb::MutateResponse& response = *applied->result.mutable_mutate();
   if (handle_sequence != 0 && response.has_attributes() && sessions.HasSession(session_id)) {
-    sessions.GetHandles().Open(session_id, response.attributes().fid(), handle_sequence);
+    sessions.GetHandles().Open(session_id, response.attributes().fid(), handle_sequence, pb::WRITE_SOLE);
   }
   if (!sessions.IsGracePeriodOver()) co_await sessions.WaitForGracePeriod();
   if (applied->change) co_await PendingChange::WaitUntilReplyIsSafe(applied->change);

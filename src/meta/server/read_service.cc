@@ -51,6 +51,11 @@ Task<Result<Response>> ReadService::ServeRead(const CallContext& context, const 
       FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitForIntent(intent, deadline, has_waited));
     } else if (sessions.GetHandles().IsReserved(read_set.opened_handle.fid())) {
       if (!co_await sessions.GetHandles().GetChangeNotifier().Wait(deadline)) co_return pb::UNAVAILABLE;
+    } else if (const auto retry_time = read_set.opened_handle.write_mode() == pb::WRITE_NONE
+                                           ? std::nullopt
+                                           : sessions.RecallSoleWriter(session_id, read_set.opened_handle.fid())) {
+      if (GetNow() >= deadline) co_return pb::UNAVAILABLE;
+      co_await sessions.GetHandles().GetChangeNotifier().Wait(*retry_time);
     } else {
       break;
     }
@@ -60,7 +65,7 @@ Task<Result<Response>> ReadService::ServeRead(const CallContext& context, const 
 
   if (status.ok() && session_id != 0) {
     const pb::Handle& handle = read_set.opened_handle;
-    if (handle.fid() != 0) sessions.GetHandles().Open(session_id, handle.fid(), handle.sequence());
+    if (handle.fid() != 0) sessions.GetHandles().Open(session_id, handle.fid(), handle.sequence(), handle.write_mode());
     GrantLeases(request.session(), context.queue_time + (read_time - start_time), read_set, *response.mutable_grant());
     if constexpr (std::is_same_v<Request, pb::LookupRequest>) GrantSubscription(request, read_set, response);
   }
@@ -220,11 +225,12 @@ Status ReadService::BuildInode(const pb::GetInodeRequest& request, ReadSet& read
     tiering_.RecordUse(*inode);
     read_set.opened_handle.set_fid(request.fid());
     read_set.opened_handle.set_sequence(request.handle_sequence());
-  }
-  if (request.session().requested_lease_bits() == pb::LEASE_NONE) {
     SessionTable& sessions = core_.GetSessions();
-    response.set_is_open_elsewhere(!sessions.AreHandlesKnown() ||
-                                   sessions.GetHandles().IsOpenByOther(request.session().session_id(), request.fid()));
+    const bool is_shared = request.write_mode() == pb::WRITE_SOLE &&
+                           (!sessions.AreHandlesKnown() ||
+                            sessions.GetHandles().HasOtherWriter(request.session().session_id(), request.fid()));
+    response.set_write_mode(is_shared ? pb::WRITE_SHARED : request.write_mode());
+    read_set.opened_handle.set_write_mode(response.write_mode());
   }
   if (request.session().session_id() == 0) *response.mutable_parents() = inode->parents();
   if (request.include_xattrs()) *response.mutable_xattrs() = ReadXattrs(core_.GetState(), inode->attributes());

@@ -89,6 +89,11 @@ pb::Layout ReadLayout(const ShardState& state, const pb::Inode& inode, uint64_t 
   return layout;
 }
 
+bool HasData(const ShardState& state, const pb::Inode& inode, uint64_t begin, uint64_t end) {
+  if (begin >= inode.attributes().size()) return false;
+  return begin < inode.released_length() || !FindOverlappingExtents(state, inode, begin, end).empty();
+}
+
 void OverwriteRange(ShardState& state, pb::Inode& inode, const pb::Extent& extent) {
   RemoveRange(state, inode, extent.offset(), GetEnd(extent));
   InsertPart(state, inode, extent, 0, kMaxOffset);

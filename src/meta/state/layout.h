@@ -11,6 +11,9 @@ namespace firn::meta {
 // The layout from `offset`, with at most `max_extent_count` extents.
 pb::Layout ReadLayout(const ShardState& state, const pb::Inode& inode, uint64_t offset, int max_extent_count);
 
+// Whether [begin, end) has resident or released data.
+bool HasData(const ShardState& state, const pb::Inode& inode, uint64_t begin, uint64_t end);
+
 // Puts `extent` on top of the layout. Does not change the size.
 void OverwriteRange(ShardState& state, pb::Inode& inode, const pb::Extent& extent);
 

@@ -15,12 +15,12 @@ def call_kernel(*arguments):
     assert ctypes.CDLL(None, use_errno=True).syscall(*values) >= 0, f"errno {ctypes.get_errno()}"
 
 
-def write_with_aio(descriptor, content, offset):
+def write_with_aio(descriptor, content, offset, flags=0):
     """Returns the number of bytes written, or a negative errno."""
     io_setup, io_submit, io_getevents, io_destroy = SYSTEM_CALL_NUMBERS[platform.machine()]
     buffer = ctypes.create_string_buffer(content)
-    fields = (IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), len(content), offset)
-    request = ctypes.create_string_buffer(struct.pack("=16xH2xIQQq16x", *fields))
+    fields = (flags, IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer), len(content), offset)
+    request = ctypes.create_string_buffer(struct.pack("=12xIH2xIQQq16x", *fields))
     context = ctypes.c_ulong()
     event = (ctypes.c_int64 * 4)()
     call_kernel(io_setup, 1, context)

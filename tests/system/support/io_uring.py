@@ -42,11 +42,12 @@ class IoUring:
         byte_count = self._run_request(OP_READ, descriptor, buffer, offset)
         return buffer.raw[:byte_count]
 
-    def write(self, descriptor, data, offset):
-        return self._run_request(OP_WRITE, descriptor, ctypes.create_string_buffer(data, len(data)), offset)
+    def write(self, descriptor, data, offset, flags=0):
+        return self._run_request(OP_WRITE, descriptor, ctypes.create_string_buffer(data, len(data)), offset, flags)
 
-    def _run_request(self, opcode, descriptor, buffer, offset):
-        struct.pack_into("B3xiqQI", self._entries, 0, opcode, descriptor, offset, ctypes.addressof(buffer), len(buffer))
+    def _run_request(self, opcode, descriptor, buffer, offset, flags=0):
+        fields = (opcode, descriptor, offset, ctypes.addressof(buffer), len(buffer), flags)
+        struct.pack_into("B3xiqQII", self._entries, 0, *fields)
         completion_offset = self._request_count % COMPLETION_COUNT * COMPLETION_FORMAT.size
         self._request_count += 1
         struct.pack_into("I", self._rings, self._parameters[SUBMISSION_TAIL], self._request_count)

@@ -31,9 +31,7 @@ TESTS_BY_EFFECT = {
         "*::test_rename_noreplace_reports_no_target_that_appeared_after_the_source_had_gone*",
         "*::test_rename_over_a_non_empty_directory_that_keeps_moving",
         "*::test_open_descriptor_follows_a_truncate_and_rewrite?r+b]",
-        "*::test_append_flag_keeps_the_records_of_another_mount",
     ],
-    "the position after an append lags": ["*::test_position_after_an_append_includes_the_records_of_another_mount"],
 }
 
 

@@ -39,23 +39,20 @@ TEST_F(ContentChangeTest, WriteTimeIsBoundedByEarlierWritesAndTheShardsClock) {
   EXPECT_LT(Write(fid, one_day).ctime(), std::chrono::nanoseconds(2s).count());
 }
 
-TEST_F(ContentChangeTest, CommitFailsIfAppendsHavePassedItsLimit) {
+TEST_F(ContentChangeTest, CommitFailsIfAnUnwrittenRangeHasData) {
   const Fid fid = Create(kRootFid, "file");
   const auto commit_byte = [&](const std::string& fields) {
     pb::Command command = MakeRequest(0);
     pb::CommitWrite& commit = *command.mutable_mutate()->mutable_mutation()->mutable_commit_write();
-    EXPECT_TRUE(
-        google::protobuf::TextFormat::ParseFromString(fields + " extents {length: 1 inline_data: 'x'}", &commit));
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(
+        fields + " extents {offset: 5 length: 1 inline_data: 'x'}", &commit));
     commit.set_fid(fid);
     return Apply(command).error();
   };
-  EXPECT_EQ(commit_byte("is_append: true"), pb::OK);  // As in a log of the initial version.
-  EXPECT_FALSE(GetInode(fid).has_append_ends());
-  EXPECT_EQ(commit_byte("is_append: true write_time: 1 has_append_flag: true"), pb::OK);
-  EXPECT_EQ(commit_byte("is_append: true write_time: 2"), pb::OK);
-  EXPECT_EQ(commit_byte("max_append_ends {flagged: 1}"), pb::STALE);
-  EXPECT_EQ(commit_byte("max_append_ends {any: 2}"), pb::STALE);
-  EXPECT_EQ(commit_byte("max_append_ends {flagged: 2 any: 3}"), pb::OK);
+  EXPECT_EQ(commit_byte("unwritten_ranges {offset: 5 length: 1}"), pb::OK);
+  EXPECT_EQ(commit_byte("unwritten_ranges {offset: 5 length: 1}"), pb::STALE);
+  EXPECT_EQ(commit_byte("unwritten_ranges {offset: 6 length: 1} unwritten_ranges {length: 6}"), pb::STALE);
+  EXPECT_EQ(commit_byte("unwritten_ranges {offset: 6 length: 1} unwritten_ranges {length: 5}"), pb::OK);
 }
 
 TEST_F(ContentChangeTest, EntriesOfTheInitialVersionKeepTheirEffect) {
