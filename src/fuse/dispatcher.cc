@@ -81,7 +81,7 @@ Fid GetFid(fuse_req_t request, fuse_ino_t node) {
 
 void Forget(fuse_req_t request, fuse_ino_t node, uint64_t lookup_count) {
   auto& handlers = GetDispatcher(fuse_req_userdata(request)).handlers;
-  if (handlers) handlers->nodes.Forget(ToNode(node), lookup_count);
+  if (handlers) handlers->replier.Forget(ToNode(node), lookup_count);
   fuse_reply_none(request);
 }
 

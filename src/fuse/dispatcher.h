@@ -17,18 +17,20 @@ struct RequestHandlers {
       : nodes(node_table),
         follower(client, nodes, kernel_cache, std::move(mount_point)),
         guard(client, nodes, kernel_cache),
-        replier(client, nodes, kernel_cache, page_cache, follower),
+        faults(client),
+        replier(config, client, nodes, kernel_cache, page_cache, follower, faults),
         lookups(client, nodes, kernel_cache, follower, guard, replier),
         names(client, nodes, kernel_cache, page_cache, follower, replier),
         removals(client, nodes, kernel_cache, guard),
         mapped_pages(client, page_cache),
-        files(config, client, nodes, page_cache, mapped_pages, replier),
+        files(config, client, nodes, page_cache, mapped_pages, replier, faults),
         directories(client, nodes, follower, replier, ioctl_handler),
         posix(client, kernel_cache, page_cache, mapped_pages) {}
 
   NodeTable& nodes;
   DirectoryFollower follower;
   LookupGuard guard;
+  FaultSuspender faults;
   InodeReplier replier;
   LookupHandler lookups;
   NamespaceHandlers names;

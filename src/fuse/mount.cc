@@ -74,7 +74,7 @@ class MountServer {
         notifier_(session),
         lock_prober_(dispatcher.lock_queues, nodes_, absolute(options.mount_point)),
         kernel_cache_(notifier_, nodes_, options.cache_file_names),
-        page_cache_(notifier_),
+        page_cache_(notifier_, options.mount_point),
         client_(network, options.config, AddObserver(options.client)) {
     if (options.create_ioctl_handler) ioctl_handler_ = options.create_ioctl_handler(client_, network, options.config);
     network_.SetAgeSource([this] { return dispatcher_.lock_queues.GetBacklogAge(GetNow()); });
@@ -147,6 +147,9 @@ Status RunMount(MountOptions options) {
   Dispatcher dispatcher{.on_initialized = std::move(options.on_ready), .cache_file_names = options.cache_file_names};
   dispatcher.root_squash = options.config.root_squash;
   dispatcher.can_inspect_callers = CheckCallerVisibility();
+  // Before the mount covers it.
+  std::error_code error;
+  if (const auto path = std::filesystem::canonical(options.mount_point, error); !error) options.mount_point = path;
   const Result<SessionPointer> session = MountSession(options.mount_point, dispatcher);
   FIRN_RETURN_IF_ERROR(session);
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session->get()); };

@@ -1,12 +1,112 @@
-"""Cached reads while a truncate or fallocate on their own mount keeps the kernel from lowering its size."""
+"""Cached reads of a file that another mount has shortened, beside calls that change its size on their own mount."""
 
+import contextlib
+import errno
+import json
 import os
+import subprocess
+import sys
 import time
 
 import pytest
 
-from support.marks import requires_visible_callers
+from support.files import MIB, append_bytes
+from support.marks import requires_root, requires_visible_callers
+from support.processes import throttle_process
 from support.waiting import start_call
+
+STRESS_SECONDS = 5
+# Each process repeats one call. No byte of the file is ever zero, and its size is never below 100.
+REPEAT_CALL = """
+import collections, json, os, random, sys, time
+path, call_name, end_time = sys.argv[1], sys.argv[2], time.monotonic() + float(sys.argv[3])
+descriptor = os.open(path, os.O_RDWR)
+
+def check_content(content):
+    return "zeros" if 0 in content else "short" if len(content) < 100 else "ok"
+
+def reopen_file():
+    reader = os.open(path, os.O_RDONLY)
+    try:
+        return check_content(os.read(reader, 2000))
+    finally:
+        os.close(reader)
+
+def rewrite_file():
+    with open(path, "ab", buffering=0) as file:
+        file.write(b"x" * random.choice([2900, 20000]))
+    time.sleep(random.uniform(0, 0.01))
+    os.truncate(path, 100)
+
+calls = {
+    "read": lambda: check_content(os.pread(descriptor, 1 << 20, 0)),
+    "reopen": reopen_file,
+    "rewrite": rewrite_file,
+    "truncate": lambda: os.ftruncate(descriptor, 100),
+    "fallocate": lambda: os.posix_fallocate(descriptor, 0, 100),
+    "chmod": lambda: os.fchmod(descriptor, 0o644),
+    "seek": lambda: os.lseek(descriptor, 0, os.SEEK_END) and None,
+    "stat": lambda: os.stat(path) and None,
+}
+outcomes = collections.Counter()
+while time.monotonic() < end_time:
+    try:
+        outcome = calls[call_name]()
+    except OSError as error:
+        outcome = os.strerror(error.errno)
+    outcomes[outcome or "ok"] += 1
+    if outcome is None:
+        time.sleep(random.uniform(0, 0.01))
+print(json.dumps(outcomes))
+"""
+
+
+@pytest.mark.parametrize("is_stalling", [False, True], ids=["running", "stalling"])
+def test_readers_get_no_zeros_while_both_mounts_change_the_size(request, shared_cluster, directories, is_stalling):
+    remote, local = (directory / "file" for directory in directories[:2])
+    remote.write_bytes(b"x" * 100)
+    local_calls = ["read", "reopen"] * 3 + ["truncate", "fallocate", "chmod", "seek", "stat", "rewrite"]
+    calls = [(remote, "rewrite")] * 2 + [(local, call_name) for call_name in local_calls]
+    mount = shared_cluster.list_processes("mount")[1]
+    stalls = throttle_process(mount.pid, stop_seconds=0.02, run_seconds=0.005)
+    with stalls if is_stalling else contextlib.nullcontext():
+        commands = [[sys.executable, "-c", REPEAT_CALL, path, name, str(STRESS_SECONDS)] for path, name in calls]
+        processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for command in commands]
+        outcomes = [json.loads(process.communicate()[0]) for process in processes]
+    can_restart = os.geteuid() == 0 and not request.config.getoption("--isolate-mounts")
+    allowed_outcomes = {"ok"} if can_restart else {"ok", os.strerror(errno.ESTALE)}
+    summary = str([(name, counts) for (_, name), counts in zip(calls, outcomes, strict=True)])
+    assert set().union(*outcomes) <= allowed_outcomes, summary
+    assert all("ok" in counts for counts in outcomes), summary
+
+
+def test_open_lowers_the_size_of_an_earlier_lookup(directories):
+    """sendfile does not ask for the size, and a path descriptor keeps the kernel from looking the file up again."""
+    remote, local = (directory / "file" for directory in directories[:2])
+    remote.write_bytes(b"x" * 3000)
+    path_descriptor = os.open(local, os.O_PATH)
+    os.truncate(remote, 100)
+    descriptor = os.open(f"/proc/self/fd/{path_descriptor}", os.O_RDONLY)
+    try:
+        with local.with_name("copy").open("wb") as target:
+            assert os.sendfile(target.fileno(), descriptor, 0, MIB) == 100
+    finally:
+        os.close(descriptor)
+        os.close(path_descriptor)
+
+
+@requires_root
+def test_read_follows_a_truncation_on_a_read_only_mount(cluster):
+    remote, local = (mount / "file" for mount in cluster.mounts)
+    remote.write_bytes(b"x" * 3000)
+    subprocess.run(["mount", "--internal-only", "-o", "remount,ro", cluster.mounts[1]], check=True)
+    with local.open("rb", buffering=0) as reader:
+        for _ in range(3):
+            os.truncate(remote, 100)
+            os.posix_fadvise(reader.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            assert os.pread(reader.fileno(), 2000, 0) == b"x" * 100
+            append_bytes(remote, b"x" * 2900)
+            assert os.pread(reader.fileno(), MIB, 0) == b"x" * 3000
 
 
 @requires_visible_callers

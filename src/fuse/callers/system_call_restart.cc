@@ -64,7 +64,7 @@ bool IsRead(const SystemCall& call) {
 bool IsRestartable(const SystemCall& call) {
   constexpr std::array kNumbers = {SYS_sendfile, SYS_splice,   SYS_copy_file_range, SYS_vmsplice,
                                    SYS_write,    SYS_pwrite64, SYS_writev,          SYS_pwritev,
-                                   SYS_pwritev2, SYS_sendto,   SYS_sendmsg};
+                                   SYS_pwritev2, SYS_sendto,   SYS_sendmsg,         SYS_lseek};
   return kCanRestart && (IsRead(call) || std::ranges::find(kNumbers, call.number) != kNumbers.end());
 }
 

@@ -6,8 +6,8 @@
 // thread may call the functions that take `thread`. They return false if they cannot access its registers.
 namespace firn {
 
-// Whether `call` reads a file or a mapping through the page cache, and has no effect if that fails at the first byte.
-// False on processors other than x86-64 and ARM64.
+// Whether `call` reads a file or a mapping through the page cache, and has no effect if that fails at the first byte,
+// or is lseek. False on processors other than x86-64 and ARM64.
 bool IsRestartable(const SystemCall& call);
 
 // Whether `call` has returned the error that a failed page fill causes: EINVAL, ESTALE, or EFAULT for its source

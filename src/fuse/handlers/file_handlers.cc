@@ -18,6 +18,11 @@ constexpr int kExecuteFlag = 0x20;
 constexpr int kMaxCreateAttempts = 100;
 constexpr size_t kMinThreadedReplySize = 256 * kKiB;
 
+// A fill that waits for the kernel's size keeps its pages locked, and the holder of the inode's lock may need them. So
+// it fails early if its caller does not notice that.
+constexpr Duration kRepeatableFillTimeout = 20ms;
+constexpr Duration kFillTimeout = 1s;
+
 uint32_t GetAccessBits(int flags) {
   if ((flags & kExecuteFlag) != 0) return kExecuteAccess;
   const int access_mode = flags & O_ACCMODE;
@@ -133,32 +138,42 @@ Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offse
 Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offset, size_t length) {
   const Fid fid = files_.at(file).fid;
   const PageCache::Fill fill = {offset, length, GetNow()};
-  const absl::Cleanup record_reply = [this, fid, fill, thread = request.GetThread()] {
-    page_cache_.RecordFillReply(fid, fill, thread);
-  };
+  const pid_t thread = request.GetThread();
+  const absl::Cleanup finish_fill = [this, fid, fill, thread] { page_cache_.FinishFill(fid, fill, thread); };
   const bool is_read_ahead = fill.IsReadAhead();
-  const Status restore_error = faults_.GetRestoreError(request.GetThread(), file);
+  const Status restore_error = faults_.GetRestoreError(thread, file);
   if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
   const PageCache::Handle cache = files_.at(file).cache;
-  page_cache_.RecordPageFill(fid, cache);
+  page_cache_.BeginFill(fid, cache, fill);
   if (cache.is_direct && cache.is_writable) client_.RecordMapping(file);
 
-  Result<std::string> data = co_await client_.Read(file, offset, length, RestoreMode::kFail);
-  if (data.code() == pb::NOT_RESIDENT) {
-    if (!is_read_ahead && !(config_.restore_on_fault && co_await faults_.Suspend(request.GetThread(), file))) {
-      spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", fid);
+  std::optional<TimePoint> wait_start_time;
+  bool may_restart = config_.restore_on_fault;
+  while (true) {
+    const uint64_t size_bound = page_cache_.GetSizeBound(fid);
+    Result<std::string> data = co_await client_.Read(file, offset, length, RestoreMode::kFail);
+    if (data.code() == pb::NOT_RESIDENT) {
+      if (!is_read_ahead && !(config_.restore_on_fault && co_await faults_.Suspend(thread, file))) {
+        spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", fid);
+      }
+      co_return request.ReplyErrno(FaultSuspender::kErrorNumber);
     }
-    co_return request.ReplyErrno(FaultSuspender::kErrorNumber);
+    if (!data.ok()) co_return request.ReplyToDataRequest(data.status());
+    if (!wait_start_time) wait_start_time = GetNow();
+    const PageCache::FillAction action = co_await page_cache_.PrepareFillReply(
+        fid, fill, offset + data->size(), thread, size_bound, GetNow() + kRepeatableFillTimeout);
+    if (action == PageCache::FillAction::kReply) {
+      mapped_pages_.RecordFill(fid, offset, *data, length);
+      co_return SendReadReply(request.TakeHandle(), std::move(*data));
+    }
+    const Duration wait_time = GetNow() - *wait_start_time;
+    if (action == PageCache::FillAction::kFail || wait_time >= kFillTimeout) break;
+    if (wait_time < kRepeatableFillTimeout) continue;
+    if (is_read_ahead) break;
+    if (std::exchange(may_restart, false) && co_await faults_.Restart(thread, /*allows_faults=*/true)) break;
+    if (action == PageCache::FillAction::kUnlockPages) break;
   }
-  if (!data.ok()) co_return request.ReplyToDataRequest(data.status());
-  if (data->size() < length &&
-      !co_await page_cache_.PrepareShortFill(fid, fill, offset + data->size(), request.GetThread())) {
-    if (!is_read_ahead && config_.restore_on_fault)
-      co_await faults_.Restart(request.GetThread(), /*allows_faults=*/true);
-    co_return request.ReplyErrno(ESTALE);
-  }
-  mapped_pages_.RecordFill(fid, offset, *data, length);
-  SendReadReply(request.TakeHandle(), std::move(*data));
+  request.ReplyErrno(ESTALE);
 }
 
 Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length) {

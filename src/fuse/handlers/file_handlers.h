@@ -19,13 +19,14 @@ namespace firn {
 class FileHandlers {
  public:
   FileHandlers(const ClusterConfig& config, Client& client, const NodeTable& nodes, PageCache& page_cache,
-               MappedPageWriter& mapped_pages, InodeReplier& replier)
+               MappedPageWriter& mapped_pages, InodeReplier& replier, FaultSuspender& faults)
       : config_(config),
         client_(client),
         nodes_(nodes),
         page_cache_(page_cache),
         mapped_pages_(mapped_pages),
-        replier_(replier) {}
+        replier_(replier),
+        faults_(faults) {}
 
   Task<> Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info);
   Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
@@ -105,7 +106,7 @@ class FileHandlers {
   PageCache& page_cache_;
   MappedPageWriter& mapped_pages_;
   InodeReplier& replier_;
-  FaultSuspender faults_{client_};
+  FaultSuspender& faults_;
   absl::flat_hash_map<FileHandle, OpenFile> files_;
   absl::flat_hash_set<Fid> committing_fids_;  // For which WriteDirtyPages is waiting for a commit.
   Notifier pages_committed_;

@@ -90,9 +90,6 @@ Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_inf
                             .length = data.size(),
                             .is_direct = state.cache.is_direct,
                             .is_append = (info.flags & O_APPEND) != 0};
-  if (!write.is_direct && pages.MayHaveBeenZeroed(fid, offset, data)) {
-    co_return Status(pb::STALE, "another mount has truncated the file during the write");
-  }
   if (write.thread == 0 && !write.is_append)
     FIRN_CO_RETURN_IF_ERROR(CheckInvisiblePosition(info.fh, offset, data.size()));
   const bool checks_position = write.is_direct && !write.is_append &&

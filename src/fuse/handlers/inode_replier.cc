@@ -60,6 +60,7 @@ fuse_entry_param InodeReplier::MakeEntry(const Request& request, const EntryKey&
     entry.entry_timeout = kernel_cache_.GrantEntry(request.GetCall(), key, inode, is_listed);
   }
   nodes_.RecordStatus(node, entry.attr);
+  if (S_ISREG(inode.attributes.mode())) page_cache_.RecordLookup(fid, inode.attributes.size());
   return entry;
 }
 
@@ -83,7 +84,7 @@ Task<> InodeReplier::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo
                                   .fid = attributes.fid(),
                                   .file_link_count = S_ISDIR(attributes.mode()) ? 0 : attributes.link_count(),
                                   .leased_time = is_leased ? GetNow() : TimePoint()});
-  if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) nodes_.Forget(node, 1);
+  if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) Forget(node, 1);
 }
 
 void InodeReplier::ReplyPlaceholder(Request& request, EntryKey key, const pb::Attributes& attributes) {
@@ -100,12 +101,38 @@ Task<> InodeReplier::ReplyAttributes(Request& request, Node node, Result<InodeIn
   if (!inode.ok()) co_return request.ReplyToInodeRequest(inode.status());
   if (NeedsPreparation(*inode, kind)) {
     const Status status = co_await PrepareReply(*inode, kind, request.GetThread());
+    if (status.code() == pb::STALE && config_.restore_on_fault) {
+      co_await faults_.Restart(request.GetThread(), /*allows_faults=*/false);
+    }
     if (!status.ok()) co_return request.ReplyToDataRequest(status);
   }
   if (kind == ReplyKind::kFileSize) page_cache_.DiscardRedundantSize(inode->attributes);
   const struct stat status = ToStat(inode->attributes);
   nodes_.RecordStatus(node, status);
+  page_cache_.RecordAttributes(node, inode->attributes.size());
   fuse_reply_attr(request.TakeHandle(), &status, NodeTable::IsAlias(node) ? 0 : kernel_cache_.GrantAttributes(*inode));
+}
+
+void InodeReplier::Forget(Node node, uint64_t lookup_count) {
+  nodes_.Forget(node, lookup_count);
+  page_cache_.Forget(node, lookup_count);
+}
+
+// The kernel has the inode of an open file, and discards these attributes. If it has not, the next request sets them.
+void InodeReplier::ReplyToResizeLookup(Request& request) {
+  const Fid fid = *page_cache_.FindResizedFile(request.GetRawThread());
+  fuse_entry_param entry = {};
+  entry.ino = ToNodeId(fid);
+  entry.attr.st_ino = fid;
+  entry.attr.st_mode = S_IFREG;
+  entry.attr.st_nlink = 1;
+  page_cache_.DiscardSizes(fid);
+  page_cache_.RecordLookup(fid, 0);
+  if (fuse_reply_entry(request.TakeHandle(), &entry) != 0) Forget(fid, 1);
+}
+
+Task<> InodeReplier::ReplyToResize(Request& request, Fid fid, ReplyKind kind) {
+  co_await ReplyAttributes(request, fid, co_await client_.GetAttributes(Caller(), fid), kind);
 }
 
 }  // namespace firn

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "fuse/callers/fault_suspender.h"
 #include "fuse/handlers/directory_follower.h"
 #include "fuse/handlers/request.h"
 #include "fuse/kernel/kernel_cache.h"
@@ -17,9 +18,15 @@ Outcome MapRemovedParent(Outcome outcome) {
 // Makes the replies that carry an inode's attributes, and records what each lets the kernel cache.
 class InodeReplier {
  public:
-  InodeReplier(Client& client, NodeTable& nodes, KernelCache& kernel_cache, PageCache& page_cache,
-               DirectoryFollower& follower)
-      : client_(client), nodes_(nodes), kernel_cache_(kernel_cache), page_cache_(page_cache), follower_(follower) {}
+  InodeReplier(const ClusterConfig& config, Client& client, NodeTable& nodes, KernelCache& kernel_cache,
+               PageCache& page_cache, DirectoryFollower& follower, FaultSuspender& faults)
+      : config_(config),
+        client_(client),
+        nodes_(nodes),
+        kernel_cache_(kernel_cache),
+        page_cache_(page_cache),
+        follower_(follower),
+        faults_(faults) {}
 
   // Whether a reply with `inode` has to wait for PageCache.
   bool NeedsPreparation(const InodeInfo& inode, ReplyKind kind = ReplyKind::kLookup) {
@@ -34,16 +41,26 @@ class InodeReplier {
   // Shows `attributes` under a node of their own; see LookupGuard.
   void ReplyPlaceholder(Request& request, EntryKey key, const pb::Attributes& attributes);
   Task<> ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode, ReplyKind kind);
+  void Forget(Node node, uint64_t lookup_count);
+
+  // These serve the requests of a ResizeCall.
+  bool IsResize(const Request& request) const {
+    return page_cache_.FindResizedFile(request.GetRawThread()).has_value();
+  }
+  void ReplyToResizeLookup(Request& request);
+  Task<> ReplyToResize(Request& request, Fid fid, ReplyKind kind);
 
  private:
   // If it has to wait, the leases may be revoked meanwhile, so it clears them.
   Task<Status> PrepareReply(InodeInfo& inode, ReplyKind kind, pid_t thread);
 
+  const ClusterConfig& config_;
   Client& client_;
   NodeTable& nodes_;
   KernelCache& kernel_cache_;
   PageCache& page_cache_;
   DirectoryFollower& follower_;
+  FaultSuspender& faults_;
 };
 
 }  // namespace firn

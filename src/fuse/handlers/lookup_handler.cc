@@ -9,6 +9,7 @@ namespace firn {
 Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   const Fid parent = nodes_.GetFid(key.first);
   Request request(handle, "lookup", parent);
+  if (replier_.IsResize(request)) co_return replier_.ReplyToResizeLookup(request);
   CallRecord& call = request.GetCall();
   co_await request.HoldLookupLocks(parent);
   if (follower_.IsOwnThread(request)) co_return co_await LookupForDentryMover(request, std::move(key));

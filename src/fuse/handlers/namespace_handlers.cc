@@ -43,6 +43,7 @@ Result<InodeInfo> ToUnleasedInode(Result<pb::Attributes> attributes) {
 Task<> NamespaceHandlers::GetAttributes(fuse_req_t handle, Node node, bool has_open_file) {
   const Fid fid = nodes_.GetFid(node);
   Request request(handle, "getattr", fid);
+  if (replier_.IsResize(request)) co_return co_await replier_.ReplyToResize(request, fid, ReplyKind::kReadOnlyResize);
   Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), fid);
   if (const struct stat* last_status = inode.code() == pb::STALE ? nodes_.FindStatus(node) : nullptr) {
     struct stat status = *last_status;  // A removed directory can still be open, or a working directory.
@@ -60,14 +61,15 @@ Task<> NamespaceHandlers::SetAttributes(fuse_req_t handle, Node node, struct sta
                                         bool has_open_file) {
   const Fid fid = nodes_.GetFid(node);
   Request request(handle, "setattr", fid);
+  if (replier_.IsResize(request)) co_return co_await replier_.ReplyToResize(request, fid, ReplyKind::kResize);
   request.HoldLocks({fid}, LockMode::kExclusive);
+  page_cache_.RecordInodeLock(fid);
   pb::SetAttributes change = ToChange(fid, values, selected_fields);
   change.set_is_open_for_writing(has_open_file && change.has_size());
   // After a failed O_DIRECT, AIO or io_uring write the kernel truncates the file to the size that it has cached, which
   // would remove what other mounts have added. It ignores this error.
   const bool follows_failed_write = change.has_size() && page_cache_.RecordTruncate(fid);
   if (follows_failed_write && co_await MayBeWriting(request.GetThread())) co_return request.ReplyErrno(EIO);
-  const auto size_change = page_cache_.TrackSizeChange(fid, change.has_size());
   KernelCache::Suspension suspension(kernel_cache_, request.GetCall());
   suspension.AddPermissions(fid, change.has_mode() && (change.mode() & kSearchBits) != kSearchBits);
   if (suspension.HasCachedEntries() && !request.IsRejected()) co_await suspension.InvalidateEntries();

@@ -148,7 +148,6 @@ Task<> PosixHandlers::Allocate(fuse_req_t handle, Fid fid, FileHandle file, int 
   change.set_offset(offset);
   change.set_length(length);
   change.set_keep_size((mode & FALLOC_FL_KEEP_SIZE) != 0);
-  const auto size_change = page_cache_.TrackSizeChange(fid, !change.keep_size());
   change.set_punch_hole((mode & (FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE)) != 0);
   if ((mode & FALLOC_FL_PUNCH_HOLE) == 0) {
     const Result<FileSystemStatistics> statistics = co_await client_.GetStatistics();
@@ -158,6 +157,7 @@ Task<> PosixHandlers::Allocate(fuse_req_t handle, Fid fid, FileHandle file, int 
   client_.SetWriter(file, request.GetCaller());
   const Status status = co_await client_.Allocate(file, change);
   if (status.ok() && change.punch_hole()) mapped_pages_.RecordHole(fid, offset, length);
+  if (status.ok() && !change.keep_size()) co_await page_cache_.PrepareAllocation(fid, offset + length);
   request.ReplyToDataRequest(status);
 }
 

@@ -26,7 +26,6 @@ int RaiseSize(fuse_session* session, Fid fid, uint64_t min_size) {
 }  // namespace
 
 int KernelNotifier::InvalidateAttributes(Fid fid) {
-  inode_observer_(fid);
   return -fuse_lowlevel_notify_inval_inode(session_, ToNodeId(fid), -1, 0);
 }
 
@@ -44,13 +43,14 @@ Task<int> KernelNotifier::ExpireEntry([[maybe_unused]] Fid parent, [[maybe_unuse
 }
 
 Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length) {
-  inode_observer_(fid);
-  return RunOnWorker(
-      [session = session_, fid, offset, length] {
-        return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(offset),
-                                                static_cast<off_t>(length));
-      },
-      deadline);
+  co_return (co_await StartPageInvalidation(fid, offset, length).TakeUntil(deadline)).value_or(ETIMEDOUT);
+}
+
+Future<int> KernelNotifier::StartPageInvalidation(Fid fid, uint64_t offset, uint64_t length) {
+  return StartJob([session = session_, fid, offset, length] {
+    return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(offset),
+                                            static_cast<off_t>(length));
+  });
 }
 
 Task<int> KernelNotifier::RaiseSizeOfOpenFile(Fid fid, uint64_t min_size, TimePoint deadline) {
@@ -66,11 +66,15 @@ Task<int> KernelNotifier::RaiseSizeOfOpenFile(Fid fid, uint64_t min_size, TimePo
 
 int KernelNotifier::RaiseSizeOfClosedFile(Fid fid, uint64_t min_size) { return -RaiseSize(session_, fid, min_size); }
 
-Task<int> KernelNotifier::RunOnWorker(Function<int()> notify, TimePoint deadline) {
+Future<int> KernelNotifier::StartJob(Function<int()> notify) {
   OutputThread::Drain();
   const Future<int> result;
   jobs_.Spawn(RunJob(std::move(notify), result));
-  co_return (co_await result.TakeUntil(deadline)).value_or(ETIMEDOUT);
+  return result;
+}
+
+Task<int> KernelNotifier::RunOnWorker(Function<int()> notify, TimePoint deadline) {
+  co_return (co_await StartJob(std::move(notify)).TakeUntil(deadline)).value_or(ETIMEDOUT);
 }
 
 Task<> KernelNotifier::RunJob(Function<int()> notify, Future<int> result) {

@@ -14,9 +14,6 @@ class KernelNotifier {
  public:
   explicit KernelNotifier(fuse_session* session) : session_(session) {}
 
-  // `observer` learns of each notification after which the kernel discards the sizes in replies to earlier requests.
-  void SetInodeObserver(Function<void(Fid)> observer) { inode_observer_ = std::move(observer); }
-
   // Never blocks.
   int InvalidateAttributes(Fid fid);
 
@@ -26,6 +23,7 @@ class KernelNotifier {
 
   // A `length` of 0 means up to the end.
   Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length = 0);
+  Future<int> StartPageInvalidation(Fid fid, uint64_t offset, uint64_t length);
 
   // Raises the kernel's size to at least `min_size`, which is not 0.
   Task<int> RaiseSizeOfOpenFile(Fid fid, uint64_t min_size, TimePoint deadline);
@@ -38,12 +36,12 @@ class KernelNotifier {
  private:
   static constexpr size_t kMaxThreadCount = 64;
 
+  Future<int> StartJob(Function<int()> notify);
   // Returns ETIMEDOUT at `deadline`, while `notify` goes on.
   Task<int> RunOnWorker(Function<int()> notify, TimePoint deadline);
   Task<> RunJob(Function<int()> notify, Future<int> result);
 
   fuse_session* session_;
-  Function<void(Fid)> inode_observer_ = [](Fid /*fid*/) {};
   WorkerPool workers_{"firn-notify", kMaxThreadCount};
   TaskScope jobs_;
 };

@@ -12,10 +12,6 @@ constexpr size_t kMaxFormerSizeCount = 1024;
 
 }  // namespace
 
-PageCache::PageCache(KernelNotifier& notifier) : notifier_(notifier) {
-  notifier.SetInodeObserver([this](Fid fid) { RecordSizeEvent(fid); });
-}
-
 PageCache::File* PageCache::FindFile(Fid fid) {
   const auto file = open_files_.find(fid);
   return file != open_files_.end() ? &file->second : closed_files_.Find(fid);
@@ -29,12 +25,14 @@ Task<Result<bool>> PageCache::PrepareOpen(pb::Attributes& attributes, Handle han
     File& file = open_files_[fid] = closed != nullptr ? std::move(*closed) : File{.size_version = handle.open_version};
     closed_files_.Erase(fid);
     ConfirmThread(file, thread);
+    const auto inode = kernel_inodes_.find(fid);
+    if (inode != kernel_inodes_.end()) file.max_size = std::max(file.max_size, inode->second.max_size);
     // Nothing reads or writes the pages of a closed file, so this does not block. The reply has them dropped.
-    if (!file.is_updating && file.resizing_replies.empty() && file.size_version <= handle.open_version) {
+    if (!file.is_updating && file.resizing_replies.empty() && !HasResizeReply(fid) &&
+        file.size_version <= handle.open_version) {
       const bool keeps_pages = file.cached_version == handle.open_version;
       if (kind == ReplyKind::kLookup && !keeps_pages) notifier_.RaiseSizeOfClosedFile(fid, attributes.size());
       file.min_size = attributes.size();
-      ApplyReducedSize(file);
       file.max_size = std::max(file.max_size, file.min_size);
       file.size_version = handle.open_version;
     }
@@ -48,6 +46,10 @@ Task<Result<bool>> PageCache::PrepareOpen(pb::Attributes& attributes, Handle han
   file->may_have_dirty_pages |= handle.is_readable && handle.is_writable;
   ConfirmThread(*file, thread);
 
+  if (kind == ReplyKind::kLookup && attributes.size() < file->max_size && handle.open_version >= file->size_version) {
+    co_await WaitForResize(fid, attributes.size(), GetNow() + kOptionalResizeTimeout);
+    file = &open_files_.at(fid);
+  }
   if (is_cached_writer && file->min_size < file->max_size) co_await WaitForResizingReplies(fid);
   if (kind != ReplyKind::kLookup) {
     FIRN_CO_RETURN_IF_ERROR(co_await PrepareReply(attributes, kind, thread));
@@ -74,16 +76,20 @@ void PageCache::RecordClose(Fid fid, const Handle& handle) {
   if (handle.is_writable && --file.writer_count == 0) file.former_sizes = {};
   if (--file.open_count > 0) return;
   file.min_size = std::max(file.min_size, std::exchange(file.written_end, 0));
-  ApplyReducedSize(file);
+  const auto inode = kernel_inodes_.find(fid);
+  if (inode != kernel_inodes_.end()) inode->second.max_size = file.GetSizeBound();
+  file.unconfirmed_size = 0;
+  file.pending_size.reset();
   file.has_reader = file.may_have_dirty_pages = file.was_written = file.has_failed_write = false;
   if (file.has_pages || file.is_updating) closed_files_.Update(fid) = std::move(file);
   open_files_.erase(fid);
 }
 
-void PageCache::RecordPageFill(Fid fid, const Handle& handle) {
+void PageCache::BeginFill(Fid fid, const Handle& handle, const Fill& fill) {
   File& file = open_files_.at(fid);
   ConfirmOpen(file, handle.open_version);
   file.has_pages = true;
+  file.running_fills.push_back(fill);
 }
 
 bool PageCache::MayBeKernelSize(Fid fid, uint64_t offset) const {
@@ -110,11 +116,11 @@ bool PageCache::MayHaveDirtyPages(Fid fid) const {
 
 void PageCache::BeginWrite(Fid fid, const Write& write) {
   File& file = open_files_.at(fid);
-  std::erase_if(file.resizing_replies, [](const ResizingReply& reply) { return reply.precedes_writes; });
+  if (file.resizing_thread == write.thread) ConfirmThread(file, write.thread);
+  RecordInodeLock(fid);
   file.cached_version = file.pending_version = kUnknownVersion;
   file.has_pages |= !write.is_direct && file.has_reader;
   file.was_written = file.was_written_since_size_reply = true;
-  file.reduced_size.reset();
   file.former_sizes.clear();
   file.has_failed_write = false;
   file.has_write_gap = write.offset > file.max_size;

@@ -1,17 +1,19 @@
 #pragma once
 
+#include <algorithm>
+#include <filesystem>
+#include <memory>
 #include <optional>
-#include <string_view>
 #include <utility>
 #include <vector>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "client/expiring_map.h"
 #include "common/limits.h"
 #include "common/result.h"
 #include "fuse/kernel/kernel_notifier.h"
+#include "fuse/kernel/resize_call.h"
 
 namespace firn {
 
@@ -25,6 +27,9 @@ enum class ReplyKind {
   kCreate,
   kLocked,    // The caller holds the inode's lock: a SETATTR or a LINK.
   kTruncate,  // The same, and the caller has changed the size.
+  kResize,    // The SETATTR of a ResizeCall.
+  // Its GETATTR on a read-only mount. If the kernel discards the reply, another call follows.
+  kReadOnlyResize,
 };
 
 // Keeps the kernel's size and cached pages of regular files coherent with the shard.
@@ -32,7 +37,11 @@ enum class ReplyKind {
 // When a reply changes the size, the calling thread later zeroes the cached page after that size, although the file may
 // have grown again or a write may be sending that page. So the size is raised by notifications, never by replies; it is
 // not raised while a reply that lowers it is being processed; and no reply lowers it while a cached read or write
-// may be running. See journal/page-cache.md.
+// may be running.
+//
+// The kernel pads a short page fill with zeros, and may ignore that the file ends there. So such a fill is answered
+// only when the kernel's size is known to be at most its end; a ResizeCall brings that about. See
+// journal/page-cache.md.
 class PageCache {
  public:
   struct Handle {
@@ -56,27 +65,41 @@ class PageCache {
     TimePoint receive_time;
 
     bool IsReadAhead() const { return length > GetPageSize(); }
+    bool operator==(const Fill&) const = default;
+  };
+  enum class FillAction {
+    kReply,
+    kReadAgain,
+    kUnlockPages,  // The fill must fail, and a repeat can succeed.
+    kFail,
   };
 
-  explicit PageCache(KernelNotifier& notifier);
+  PageCache(KernelNotifier& notifier, std::filesystem::path mount_point)
+      : notifier_(notifier), mount_point_(std::move(mount_point)) {}
 
   // ---- Replies with attributes
 
+  // These follow the sizes that the kernel has got for a regular file. Forget releases the lookups of RecordLookup.
+  void RecordLookup(Fid fid, uint64_t size);
+  void RecordAttributes(Fid fid, uint64_t size);
+  void Forget(Fid fid, uint64_t lookup_count);
+
+  // The file of the ResizeCall that runs on `raw_thread`.
+  std::optional<Fid> FindResizedFile(pid_t raw_thread) const;
+  // Makes the kernel discard the sizes in the replies to all earlier lookups and GETATTR requests.
+  void DiscardSizes(Fid fid) { notifier_.InvalidateAttributes(fid); }
+
   bool NeedsPreparation(const pb::Attributes& attributes, ReplyKind kind);
   // The reply to `thread` must follow without a suspension. May replace the size in `attributes` by a newer one.
+  // After STALE the caller must repeat its call.
   Task<Status> PrepareReply(pb::Attributes& attributes, ReplyKind kind, pid_t thread);
 
   // Precedes a kFileSize reply. Applying any attributes makes the kernel ask for security.capability before the next
   // write, so after a write it is made to discard a reply that has its own size.
   void DiscardRedundantSize(const pb::Attributes& attributes);
 
-  // Keep the result until a truncate or fallocate has its reply. Meanwhile the kernel ignores the size of a short read.
-  [[nodiscard]] auto TrackSizeChange(Fid fid, bool changes_size) {
-    if (changes_size) ++size_change_counts_[fid];
-    return absl::Cleanup([this, fid, changes_size] {
-      if (changes_size && --size_change_counts_.at(fid) == 0) size_change_counts_.erase(fid);
-    });
-  }
+  // For a request whose caller holds the inode's lock.
+  void RecordInodeLock(Fid fid);
 
   // ---- Open files
 
@@ -86,21 +109,20 @@ class PageCache {
   void RecordFlush(Fid fid, pid_t thread) { ConfirmThread(open_files_.at(fid), thread); }
   void RecordClose(Fid fid, const Handle& handle);
 
-  // Precedes a read into the page cache.
-  void RecordPageFill(Fid fid, const Handle& handle);
-  // Precedes a short reply to it, which ends at `end`. The kernel pads the pages with zeros and lowers its size to
-  // `end`, unless an invalidation races the read. Returns false if the read must fail, because a reader might then see
-  // those zeros. The kernel repeats a failed read-ahead page by page.
-  Task<bool> PrepareShortFill(Fid fid, Fill fill, uint64_t end, pid_t thread);
-  // Follows any reply to a read into the page cache.
-  void RecordFillReply(Fid fid, const Fill& fill, pid_t thread);
+  // These enclose a read into the page cache.
+  void BeginFill(Fid fid, const Handle& handle, const Fill& fill);
+  void FinishFill(Fid fid, const Fill& fill, pid_t thread);
+  // The kernel's size is at most this.
+  uint64_t GetSizeBound(Fid fid) const { return open_files_.at(fid).GetSizeBound(); }
+  // Waits until data that ends at `end` can be given to the kernel, whatever it does next. `earlier_bound` is
+  // GetSizeBound from before the data was read. The result is kReadAgain at `deadline`, or if the data may be outdated.
+  Task<FillAction> PrepareFillReply(Fid fid, Fill fill, uint64_t end, pid_t thread, uint64_t earlier_bound,
+                                    TimePoint deadline);
 
   // Whether a write with RWF_APPEND could have `offset`. The size may have been raised since the kernel read it.
   bool MayBeKernelSize(Fid fid, uint64_t offset) const;
   // Before Linux 6.6 a direct write leaves dirty pages in place, whose writeback would then undo it.
   bool NeedsWriteBack(Fid fid, const Write& write) const;
-  // Whether the kernel may have changed the `data` of a cached write. Only if the mount cannot see its callers.
-  bool MayHaveBeenZeroed(Fid fid, uint64_t offset, std::string_view data) const;
   // These enclose a write other than a writeback.
   void BeginWrite(Fid fid, const Write& write);
   Task<> FinishWrite(Fid fid, Write write);
@@ -117,38 +139,44 @@ class PageCache {
   Task<bool> RaiseSize(const pb::Attributes& attributes);
   // The same during a write at the kernel's size that is going to fail, so that its repeat gets the new size.
   Task<> RaiseSizeBeforeFailedWrite(const pb::Attributes& attributes);
+  // Precedes the reply to a fallocate, after which the kernel would raise its size to `end` without dropping a page.
+  Task<> PrepareAllocation(Fid fid, uint64_t end);
   // Brings all pages and the size of an open file up to `attributes`, as a file lock requires.
   Task<> Revalidate(pb::Attributes attributes);
 
  private:
   static constexpr uint64_t kUnknownVersion = UINT64_MAX;
   static constexpr size_t kMaxClosedFileCount = 65536;
+  // A ResizeCall waits for the inode's lock. A caller that only benefits from it goes on after this time.
+  static constexpr Duration kOptionalResizeTimeout = 100ms;
 
   // A reply that `thread` may still be processing, and that must not meet a larger size. Most can lower the size.
   struct ResizingReply {
     pid_t thread;
     TimePoint send_time;
-    bool precedes_writes;  // The kernel sends no write before it has processed the reply.
+    bool precedes_writes;  // The inode's lock has no other holder before the kernel has processed the reply.
+
+    bool operator==(const ResizingReply&) const = default;
   };
 
   // An open file, or a closed one with cached pages.
   struct File {
-    // The kernel's size is in this range. A cached page that ends in padding is not before the one of `min_size`.
+    // The kernel's size is in this range once it has processed the replies. A cached page that ends in padding is not
+    // before the one of `min_size`.
     uint64_t min_size = 0;
     uint64_t max_size = 0;
+    // Until `resizing_thread` has processed its reply, the size can still be `unconfirmed_size`, and the kernel may
+    // zero the rest of the page at `pending_size` under a reader.
+    uint64_t unconfirmed_size = 0;
+    std::optional<uint64_t> pending_size;
+    pid_t resizing_thread = 0;
+    uint64_t update_size = 0;  // To which the running update raises the size.
+    std::vector<Fill> running_fills;
     uint64_t size_version = 0;  // The newest data version that a reply has carried.
     uint64_t shrink_count = 0;
     std::vector<ResizingReply> resizing_replies;
     bool is_updating = false;
     bool is_notifying = false;  // The update has begun to send its notifications.
-    TimePoint last_event_time;
-    // The fills that have failed since the last event. They kept their pages locked, so a repeat is newer than it.
-    std::vector<Fill> failed_fills;
-    bool has_failed_page = false;          // A fill of one page has failed, and none has been accepted since.
-    TimePoint update_resume_time;          // Until then a failed read is expected to be repeated.
-    std::optional<uint64_t> reduced_size;  // The kernel's size after resizing_replies, if no event has raced them.
-    // A lower size for a caller that may not hold the inode's lock, and until when writes are checked for its effect.
-    std::pair<uint64_t, TimePoint> unguarded_shrink;
 
     uint64_t cached_version = kUnknownVersion;
     uint64_t pending_version = kUnknownVersion;  // Becomes cached_version once the kernel has dropped its pages.
@@ -167,16 +195,27 @@ class PageCache {
     pid_t writing_thread = 0;
     uint64_t written_end = 0;
     std::vector<uint64_t> former_sizes;  // From which the size has been raised since the last write or lock.
+
+    uint64_t GetSizeBound() const { return std::max({max_size, unconfirmed_size, update_size}); }
+  };
+
+  struct KernelInode {
+    uint64_t lookup_count = 0;
+    uint64_t max_size = 0;  // An upper bound while the file is closed.
+  };
+
+  struct Resize {
+    std::shared_ptr<ResizeCall> call;
+    Future<int> result;
+    uint64_t sequence = 1;   // Counts the replies that a sample of the size must follow.
+    bool has_reply = false;  // The kernel may be zeroing the page at the new size.
   };
 
   File* FindFile(Fid fid);
-  // After an invalidation or a reply with attributes, the kernel discards the sizes in replies to earlier requests.
-  void RecordSizeEvent(Fid fid);
   // A request of `thread` shows that the kernel has finished its earlier ones.
   static void ConfirmThread(File& file, pid_t thread, TimePoint receive_time = kNoDeadline);
   // A page fill or a close shows that the kernel has finished the open that saw `open_version`.
   static void ConfirmOpen(File& file, uint64_t open_version);
-  static void ApplyReducedSize(File& file);
   static void RecordFormerSize(File& file, uint64_t new_size);
   static void RecordShrink(File& file, uint64_t size);
   static void AddResizingReply(File& file, pid_t thread, bool precedes_writes);
@@ -186,14 +225,31 @@ class PageCache {
   // `drops_stale_pages`. Returns false at `deadline`.
   Task<bool> Synchronize(Fid fid, uint64_t size, uint64_t data_version, bool drops_stale_pages, TimePoint deadline);
   Task<> RunUpdate(Fid fid, uint64_t size, uint64_t data_version, bool drops_all_pages);
-  Task<> WaitForResizingReplies(Fid fid, TimePoint deadline = kNoDeadline);
-  // Whether a conditional reply may lower the size.
-  Task<bool> MayShrink(Fid fid, uint64_t size, ReplyKind kind, pid_t thread);
+  Task<> WaitForResizingReplies(Fid fid);
+  // Whether a reply may lower the size. STALE if its caller can do without that only by repeating its call.
+  Task<Result<bool>> MayShrink(Fid fid, uint64_t size, ReplyKind kind, pid_t thread);
+
+  // Precedes a reply that the kernel applies while the file is open, and that changes the size to `size`.
+  Task<> ProtectLastPage(Fid fid, uint64_t size, ReplyKind kind);
+  Task<> DropPageUnlessFilling(Fid fid, uint64_t offset, TimePoint deadline);
+
+  static bool IsSafeFill(const File& file, const Fill& fill, uint64_t end);
+  // Has the kernel's size set to the shard's, unless that is in progress. The result is 0 or an errno.
+  Future<int> StartResize(Fid fid);
+  // The same, and waits until the kernel's size is at most `size`, the call has ended, or `deadline`.
+  Task<> WaitForResize(Fid fid, uint64_t size, TimePoint deadline);
+  Task<> RunResize(Fid fid, std::shared_ptr<ResizeCall> call, Future<int> result);
+  void ConfirmSampledSize(Fid fid, ResizeCall& call);
+  // For a reply that sets the size. The next request of `thread` confirms it, unless that is 0.
+  void RecordResizingReply(Fid fid, File& file, pid_t thread);
+  bool HasResizeReply(Fid fid) const { return resizes_.contains(fid) && resizes_.at(fid).has_reply; }
 
   KernelNotifier& notifier_;
+  const std::filesystem::path mount_point_;
+  absl::flat_hash_map<Fid, KernelInode> kernel_inodes_;
   absl::flat_hash_map<Fid, File> open_files_;
   ExpiringMap<Fid, File> closed_files_{kMaxClosedFileCount, 24h};
-  absl::flat_hash_map<Fid, int> size_change_counts_;
+  absl::flat_hash_map<Fid, Resize> resizes_;
   Notifier updated_;
   TaskScope updates_;
 };

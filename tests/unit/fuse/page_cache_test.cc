@@ -11,55 +11,73 @@ namespace {
 
 constexpr Fid kFid = 100;
 constexpr pid_t kThread = 7;
+constexpr pid_t kOtherThread = 8;
+constexpr PageCache::Handle kHandle = {.is_readable = true};
 
-// The kernel knows a file of 5 pages, which another mount has truncated. No test causes a notification.
-class ShortFillTest : public testing::Test {
+// The kernel knows a file of 5 pages. Each ResizeCall fails, and no test causes a notification.
+class FillReplyTest : public testing::Test {
  protected:
-  ShortFillTest() {
+  FillReplyTest() {
     attributes_.set_fid(kFid);
     attributes_.set_mode(S_IFREG);
     attributes_.set_size(5 * GetPageSize());
-    const PageCache::Handle handle = {.is_readable = true};
-    EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareOpen(attributes_, handle, ReplyKind::kCreate, kThread)).ok());
+    cache_.RecordLookup(kFid, attributes_.size());
+    OpenFile(ReplyKind::kCreate);
   }
 
-  // The request arrives long after the last event, as it does if the mount has stalled.
-  Task<bool> PrepareLateFill(uint64_t offset, uint64_t length) {
-    co_await Sleep(50ms);
-    co_return co_await cache_.PrepareShortFill(kFid, {offset, length, GetNow()}, offset, kThread);
+  void OpenFile(ReplyKind kind) {
+    EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareOpen(attributes_, kHandle, kind, kThread)).ok());
   }
 
-  bool IsFillAccepted(uint64_t page_index, uint64_t page_count = 1) {
-    return loop_.RunUntilComplete(PrepareLateFill(page_index * GetPageSize(), page_count * GetPageSize()));
+  void TruncateFile(uint64_t size) {
+    attributes_.set_size(size);
+    EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareReply(attributes_, ReplyKind::kTruncate, kThread)).ok());
+  }
+
+  // For a fill of the first `page_count` pages whose data ends at `end`.
+  bool IsFillAccepted(uint64_t page_count, uint64_t end, pid_t thread = kThread) {
+    const PageCache::Fill fill = {0, page_count * GetPageSize(), GetNow()};
+    return loop_.RunUntilComplete(cache_.PrepareFillReply(kFid, fill, end, thread, cache_.GetSizeBound(kFid),
+                                                          kNoDeadline)) == PageCache::FillAction::kReply;
   }
 
   SystemLoop loop_;
   KernelNotifier notifier_{nullptr};
-  PageCache cache_{notifier_};
+  PageCache cache_{notifier_, "/dev/null"};
   pb::Attributes attributes_;
 };
 
-TEST_F(ShortFillTest, OnlyARepeatIsAccepted) {
-  EXPECT_FALSE(IsFillAccepted(1, 2));
-  EXPECT_FALSE(IsFillAccepted(3));
-  EXPECT_TRUE(IsFillAccepted(2));
+TEST_F(FillReplyTest, ShortFillBelowTheKernelSizeIsNeverAccepted) {
+  for (const uint64_t page_count : {8, 1, 1, 1}) EXPECT_FALSE(IsFillAccepted(page_count, 100));
+  EXPECT_TRUE(IsFillAccepted(1, GetPageSize()));
+  EXPECT_TRUE(IsFillAccepted(8, 5 * GetPageSize()));
 }
 
-TEST_F(ShortFillTest, RepeatThatMayPrecedeAReplyWithAttributesIsRefused) {
-  EXPECT_FALSE(IsFillAccepted(1));
-  EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareReply(attributes_, ReplyKind::kTruncate, kThread)).ok());
-  EXPECT_FALSE(IsFillAccepted(1));
-  EXPECT_TRUE(IsFillAccepted(1));
+TEST_F(FillReplyTest, OnlyAPageFillOfTheSameThreadConfirmsATruncation) {
+  TruncateFile(100);
+  EXPECT_FALSE(IsFillAccepted(1, 100, kOtherThread));
+  EXPECT_FALSE(IsFillAccepted(2, 100));
+  EXPECT_TRUE(IsFillAccepted(1, 100));
+  EXPECT_TRUE(IsFillAccepted(2, 100, kOtherThread));
 }
 
-TEST_F(ShortFillTest, ReadAheadDoesNotConfirmALaterReplyToItsThread) {
-  for (const uint64_t page_count : {1, 2}) {
-    const PageCache::Fill read_ahead = {3 * GetPageSize(), page_count * GetPageSize(), GetNow()};
-    EXPECT_FALSE(IsFillAccepted(1));
-    EXPECT_TRUE(IsFillAccepted(1));
-    EXPECT_FALSE(loop_.RunUntilComplete(cache_.PrepareShortFill(kFid, read_ahead, read_ahead.offset, kThread)));
-    EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareReply(attributes_, ReplyKind::kTruncate, kThread)).ok());
-  }
+TEST_F(FillReplyTest, DataThatAPendingTruncationWouldZeroIsHeldBack) {
+  TruncateFile(100);
+  EXPECT_FALSE(IsFillAccepted(1, GetPageSize(), kOtherThread));
+  cache_.RecordFlush(kFid, kThread);
+  EXPECT_TRUE(IsFillAccepted(1, GetPageSize(), kOtherThread));
+}
+
+TEST_F(FillReplyTest, SizeOfAnEarlierLookupCountsUntilTheKernelForgetsTheInode) {
+  attributes_.set_size(0);
+  cache_.RecordClose(kFid, kHandle);
+  OpenFile(ReplyKind::kLookup);
+  EXPECT_FALSE(IsFillAccepted(1, 0));
+
+  cache_.RecordClose(kFid, kHandle);
+  cache_.Forget(kFid, 1);
+  OpenFile(ReplyKind::kLookup);
+  EXPECT_TRUE(IsFillAccepted(1, 0));
 }
 
 }  // namespace

@@ -1,0 +1,137 @@
+// The part of PageCache that lowers the kernel's size, and holds back the page fills that must wait for that.
+#include <spdlog/spdlog.h>
+
+#include "fuse/kernel/page_cache.h"
+
+namespace firn {
+namespace {
+
+Task<> StoreResult(Task<int> task, Future<int> result) { result.Set(co_await task); }
+
+}  // namespace
+
+void PageCache::RecordLookup(Fid fid, uint64_t size) {
+  KernelInode& inode = kernel_inodes_[fid];
+  ++inode.lookup_count;
+  inode.max_size = std::max(inode.max_size, size);
+}
+
+void PageCache::RecordAttributes(Fid fid, uint64_t size) {
+  const auto inode = kernel_inodes_.find(fid);
+  if (inode != kernel_inodes_.end()) inode->second.max_size = std::max(inode->second.max_size, size);
+}
+
+void PageCache::Forget(Fid fid, uint64_t lookup_count) {
+  const auto inode = kernel_inodes_.find(fid);
+  if (inode == kernel_inodes_.end()) return;
+  inode->second.lookup_count -= std::min(lookup_count, inode->second.lookup_count);
+  if (inode->second.lookup_count == 0) kernel_inodes_.erase(inode);
+}
+
+std::optional<Fid> PageCache::FindResizedFile(pid_t raw_thread) const {
+  for (const auto& [fid, resize] : resizes_) {
+    if (resize.call->IsCaller(raw_thread)) return fid;
+  }
+  return std::nullopt;
+}
+
+bool PageCache::IsSafeFill(const File& file, const Fill& fill, uint64_t end) {
+  if (end < fill.offset + fill.length && end < file.GetSizeBound()) return false;
+  const std::optional<uint64_t> size = file.pending_size;
+  return !size || *size % GetPageSize() == 0 || *size < fill.offset || end <= *size;
+}
+
+Task<PageCache::FillAction> PageCache::PrepareFillReply(Fid fid, Fill fill, uint64_t end, pid_t thread,
+                                                        uint64_t earlier_bound, TimePoint deadline) {
+  File* file = &open_files_.at(fid);
+  if (IsSafeFill(*file, fill, end)) co_return FillAction::kReply;
+  // A thread does not wait for its read-ahead, which may therefore be older than the last reply to that thread.
+  if (!fill.IsReadAhead()) ConfirmThread(*file, thread, fill.receive_time);
+  if (IsSafeFill(*file, fill, end)) co_return FillAction::kReply;
+  if (file->GetSizeBound() > earlier_bound) co_return FillAction::kReadAgain;
+
+  if (end < fill.offset + fill.length && end < std::max(file->min_size, file->written_end)) RecordShrink(*file, end);
+  const Future<int> result = StartResize(fid);
+  while (!result.IsReady() && co_await updated_.Wait(deadline)) {
+    if (IsSafeFill(open_files_.at(fid), fill, end)) co_return FillAction::kReply;
+  }
+  if (result.IsReady()) co_return co_await result.Take() == 0 ? FillAction::kReadAgain : FillAction::kFail;
+  // The file has changed again, and an update or the running call waits for this fill's pages.
+  file = &open_files_.at(fid);
+  const bool is_blocking = file->GetSizeBound() <= earlier_bound &&
+                           (file->is_notifying || (HasResizeReply(fid) && file->unconfirmed_size == 0));
+  co_return is_blocking ? FillAction::kUnlockPages : FillAction::kReadAgain;
+}
+
+Future<int> PageCache::StartResize(Fid fid) {
+  const auto [position, is_new] = resizes_.try_emplace(fid);
+  const Future<int> result = position->second.result;
+  if (is_new) {
+    position->second.call = std::make_shared<ResizeCall>(mount_point_, fid);
+    updates_.Spawn(RunResize(fid, position->second.call, result));
+  }
+  return result;
+}
+
+Task<> PageCache::RunResize(Fid fid, std::shared_ptr<ResizeCall> call, Future<int> result) {
+  ConfirmSampledSize(fid, *call);
+  const Future<int> job;
+  TaskScope scope;
+  scope.Spawn(StoreResult(call->Run(), job));
+  std::optional<int> error_number;
+  while (!error_number) {
+    error_number = co_await job.TakeUntil(GetNow() + ResizeCall::kPollInterval);
+    ConfirmSampledSize(fid, *call);
+  }
+  if (*error_number != 0) {
+    spdlog::warn("{}", MakeErrnoStatus(*error_number, fmt::format("lowering the kernel's size of FID {:#x} through {}",
+                                                                  fid, mount_point_.string()))
+                           .message());
+  }
+  resizes_.erase(fid);
+  result.Set(*error_number);
+  updated_.NotifyAll();
+}
+
+// The lookup of `call` has made the kernel discard all earlier conditional replies, and a later one cannot raise the
+// size.
+void PageCache::ConfirmSampledSize(Fid fid, ResizeCall& call) {
+  File* file = FindFile(fid);
+  const std::optional<uint64_t> size = call.PollSize(resizes_.at(fid).sequence);
+  if (file == nullptr || !size) return;
+  if (*size <= file->max_size && std::exchange(file->unconfirmed_size, 0) > 0) updated_.NotifyAll();
+  if (file->pending_size && *size <= *file->pending_size) {
+    file->pending_size.reset();
+    updated_.NotifyAll();
+  }
+}
+
+void PageCache::RecordResizingReply(Fid fid, File& file, pid_t thread) {
+  file.resizing_thread = thread;
+  const auto resize = resizes_.find(fid);
+  if (resize != resizes_.end()) resize->second.call->PollSize(++resize->second.sequence);
+}
+
+Task<> PageCache::WaitForResize(Fid fid, uint64_t size, TimePoint deadline) {
+  const Future<int> result = StartResize(fid);
+  for (const File* file = FindFile(fid); file != nullptr && file->GetSizeBound() > size; file = FindFile(fid)) {
+    if (result.IsReady() || !co_await updated_.Wait(deadline)) break;
+  }
+}
+
+// A page that is being filled is not valid, so no reader has it, and IsSafeFill holds back its data.
+Task<> PageCache::DropPageUnlessFilling(Fid fid, uint64_t offset, TimePoint deadline) {
+  const auto is_filling = [&] {
+    const File* file = FindFile(fid);
+    return file == nullptr || std::ranges::any_of(file->running_fills, [&](const Fill& fill) {
+             return fill.offset <= offset && offset < fill.offset + fill.length;
+           });
+  };
+  if (is_filling()) co_return;
+  const Future<int> result = notifier_.StartPageInvalidation(fid, offset, 1);
+  while (!co_await result.TakeUntil(GetNow() + ResizeCall::kPollInterval)) {
+    if (is_filling() || GetNow() >= deadline) break;
+  }
+}
+
+}  // namespace firn

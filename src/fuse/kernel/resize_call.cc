@@ -1,0 +1,59 @@
+#include "fuse/kernel/resize_call.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <thread>
+
+#include <fmt/format.h>
+
+#include "common/limits.h"
+
+namespace firn {
+
+ResizeCall::ResizeCall(const std::filesystem::path& mount_point, Fid fid)
+    : path_(mount_point / fmt::format("{:0{}x}", fid, kMaxNameLength + 1)) {}
+
+Task<int> ResizeCall::Run() {
+  return call_.Run([self = shared_from_this()] { return self->MakeSystemCalls(); });
+}
+
+bool ResizeCall::MakeSystemCalls() {
+  const int descriptor = open(path_.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC);
+  if (descriptor < 0) return false;
+  std::jthread sampler([&](const std::stop_token& token) {
+    for (; !token.stop_requested(); std::this_thread::sleep_for(kPollInterval)) SampleSize(descriptor);
+  });
+  // The mount ignores the time.
+  const std::array<timespec, 2> times = {{{.tv_nsec = UTIME_NOW}, {.tv_nsec = UTIME_OMIT}}};
+  int error_number = utimensat(descriptor, "", times.data(), AT_EMPTY_PATH) == 0 ? 0 : errno;
+  if (error_number == EROFS) {
+    // Without writers a GETATTR will do.
+    struct statx status = {};
+    error_number = statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE, &status) == 0 ? 0 : errno;
+  }
+  sampler.request_stop();
+  sampler.join();
+  SampleSize(descriptor);
+  close(descriptor);
+  errno = error_number;
+  return error_number == 0;
+}
+
+// This sends no request and takes no lock.
+void ResizeCall::SampleSize(int descriptor) {
+  const uint64_t sequence = requested_sequence_;
+  struct statx status = {};
+  if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) return;
+  sampled_size_ = status.stx_size;
+  sampled_sequence_ = sequence;
+}
+
+std::optional<uint64_t> ResizeCall::PollSize(uint64_t sequence) {
+  requested_sequence_ = sequence;
+  return sampled_sequence_ == sequence ? std::optional(sampled_size_.load()) : std::nullopt;
+}
+
+}  // namespace firn

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <chrono>
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "common/ids.h"
+#include "fuse/kernel/own_call.h"
+
+namespace firn {
+
+// A system call of the mount on one of its own files, whose reply sets the kernel's size. No notification lowers that
+// size, and the kernel may ignore the size in any reply but that to a SETATTR, which also holds the inode's lock.
+//
+// The call reaches the inode through a name in the root directory that is too long for any other file, and that only
+// its own thread can look up. See journal/page-cache.md.
+class ResizeCall : public std::enable_shared_from_this<ResizeCall> {
+ public:
+  static constexpr auto kPollInterval = std::chrono::microseconds(200);
+
+  ResizeCall(const std::filesystem::path& mount_point, Fid fid);
+
+  // Returns 0 or an errno, once the kernel has processed the reply.
+  Task<int> Run();
+  // Whether a request of `thread`, an id in the mount's PID namespace, belongs to this call.
+  bool IsCaller(pid_t thread) const { return call_.IsThread(thread); }
+
+  // The kernel's size at some time after the first call with `sequence`, which is above 0 and never decreases. Unset
+  // until Run has read it. The kernel sets the size before it waits for locked pages, so this precedes the end of Run.
+  std::optional<uint64_t> PollSize(uint64_t sequence);
+
+ private:
+  bool MakeSystemCalls();
+  void SampleSize(int descriptor);
+
+  const std::filesystem::path path_;
+  OwnCall call_;
+  std::atomic<uint64_t> requested_sequence_ = 0;
+  std::atomic<uint64_t> sampled_sequence_ = 0;
+  std::atomic<uint64_t> sampled_size_ = 0;
+};
+
+}  // namespace firn
