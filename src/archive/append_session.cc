@@ -149,19 +149,19 @@ pb::CopyResult AppendSession::DecideCopy(const CatalogEntry& copy, const Status&
     result.set_code(pb::STALE);
   } else if (!read_back_status.ok()) {
     result.set_code(pb::CORRUPTED);
-  } else if (!existing || existing->is_bad()) {
+  } else if (existing && !existing->is_bad() && !HaveSameContent(*existing, copy.record)) {
+    result.set_code(pb::ALREADY_EXISTS);
+  } else if (!existing || existing->is_bad() || store_.IsQueuedForRepack(existing->volume())) {
     accepted_copies.push_back(copy);
     *result.mutable_location() = store_.GetLocation(copy.record);
-  } else if (existing->checksum() == copy.record.checksum() && existing->size() == copy.record.size()) {
-    *result.mutable_location() = store_.GetLocation(*existing);
   } else {
-    result.set_code(pb::ALREADY_EXISTS);
+    *result.mutable_location() = store_.GetLocation(*existing);
   }
   return result;
 }
 
 bool AppendSession::IsAppendable(const OpenVolume& volume) const {
-  return !volume.is_damaged && volume.size < volume_size_;
+  return !volume.is_damaged && volume.size < volume_size_ && !store_.IsQueuedForRepack(volume.id);
 }
 
 Status AppendSession::RecordFailure(const Status& status) {

@@ -26,7 +26,8 @@ class AppendSession {
   Task<Status> Append(Pieces pieces);
 
   // Syncs and reads back the batch, and catalogues the copies that match. An intact copy of the same object is kept,
-  // and a bad one is replaced. Call it after the batch's appends have returned.
+  // unless its volume is queued for a repack, and a bad one is replaced. Call it after the batch's appends have
+  // returned.
   Task<Result<pb::CopyResults>> Flush();
 
  private:

@@ -11,13 +11,12 @@ class RemoteArchiveClient final : public ArchiveClient {
 
   Task<Result<std::unique_ptr<VolumeReader>>> OpenReader(NodeId node, uint64_t volume,
                                                          TimePoint wait_deadline) override {
-    if (volume == 0) co_return Status(pb::NOT_FOUND, "volume 0 does not exist");
-    pb::AcquireDriveRequest request;
-    request.set_volume(volume);
-    Result<std::unique_ptr<RemoteDrive>> drive =
-        co_await RemoteDrive::Acquire(network_, config_, node, request, wait_deadline);
-    FIRN_CO_RETURN_IF_ERROR(drive);
-    co_return CreateVolumeReader(*std::move(drive));
+    return AcquireReader(node, volume, /*is_for_repacking=*/false, wait_deadline);
+  }
+
+  Task<Result<std::unique_ptr<VolumeReader>>> OpenRepackingReader(NodeId node, uint64_t volume,
+                                                                  TimePoint wait_deadline) override {
+    return AcquireReader(node, volume, /*is_for_repacking=*/true, wait_deadline);
   }
 
   Task<Result<std::unique_ptr<VolumeWriter>>> OpenWriter(NodeId node, TimePoint wait_deadline) override {
@@ -71,6 +70,18 @@ class RemoteArchiveClient final : public ArchiveClient {
   }
 
  private:
+  Task<Result<std::unique_ptr<VolumeReader>>> AcquireReader(NodeId node, uint64_t volume, bool is_for_repacking,
+                                                            TimePoint wait_deadline) {
+    if (volume == 0) co_return Status(pb::NOT_FOUND, "volume 0 does not exist");
+    pb::AcquireDriveRequest request;
+    request.set_volume(volume);
+    request.set_is_for_repacking(is_for_repacking);
+    Result<std::unique_ptr<RemoteDrive>> drive =
+        co_await RemoteDrive::Acquire(network_, config_, node, request, wait_deadline);
+    FIRN_CO_RETURN_IF_ERROR(drive);
+    co_return CreateVolumeReader(*std::move(drive));
+  }
+
   Task<Result<std::unique_ptr<VolumeWriter>>> AcquireWriter(NodeId node, pb::AcquireDriveRequest request,
                                                             TimePoint wait_deadline) {
     Result<std::unique_ptr<RemoteDrive>> drive =

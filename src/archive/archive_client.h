@@ -100,6 +100,10 @@ class ArchiveClient {
                                                                  TimePoint wait_deadline) = 0;
   virtual Task<Result<std::unique_ptr<VolumeWriter>>> OpenWriter(NodeId node, TimePoint wait_deadline) = 0;
 
+  // As OpenReader, but it waits for an idle drive, and loses it to any other reader or writer.
+  virtual Task<Result<std::unique_ptr<VolumeReader>>> OpenRepackingReader(NodeId node, uint64_t volume,
+                                                                          TimePoint wait_deadline) = 0;
+
   // For the second copies of what `first` will write. Does not wait. It prefers a volume of the same size, so that
   // volumes stay in pairs with the same objects, either of which serves a restore.
   virtual Task<Result<std::unique_ptr<VolumeWriter>>> OpenMirrorWriter(NodeId node, const VolumeWriter& first) = 0;

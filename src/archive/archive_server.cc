@@ -7,6 +7,7 @@
 #include "archive/drive_service.h"
 #include "archive/evacuation.h"
 #include "archive/simulated/simulated_library.h"
+#include "archive/volume_repacker.h"
 #include "archive/volume_scrubber.h"
 #include "cluster/map_follower.h"
 #include "cluster/placement.h"
@@ -40,8 +41,10 @@ class ArchiveServer final : public Service {
         quarantine_(
             store_->GetCatalog().GetStore(), environment.config.purge_delay,
             [this](ShardId shard, std::vector<ObjectId> ids) { return PurgeExpiredCopies(shard, std::move(ids)); }),
-        drive_service_(network, *store_, environment.config.archive_volume_size),
-        repairer_(network, environment.config, environment.node, *store_, drive_service_.GetDrives(), router_),
+        drive_service_(network, *store_, environment.config),
+        transfer_(network, environment.config, *store_, drive_service_.GetDrives(), router_),
+        repairer_(*store_, router_, transfer_),
+        repacker_(network, environment.config, *store_, transfer_, repairer_),
         scrubber_(environment.node, *store_, drive_service_.GetDrives()),
         evacuator_(router_, repairer_),
         map_follower_(environment, 0,
@@ -110,6 +113,7 @@ class ArchiveServer final : public Service {
   Task<Result<pb::ArchiveNodeStatus>> GetNodeStatus() {
     pb::ArchiveNodeStatus status;
     drive_service_.FillStatus(status);
+    repacker_.FillStatus(status);
     const pb::CatalogRecord& summary = store_->GetCatalog().GetSummary();
     status.set_copy_count(summary.copy_count());
     status.set_bytes_stored(summary.bytes_stored());
@@ -234,7 +238,9 @@ class ArchiveServer final : public Service {
   HistoryTracker history_;
   Quarantine<ObjectId> quarantine_;
   DriveService drive_service_;
+  CopyTransfer transfer_;
   CopyRepairer repairer_;
+  VolumeRepacker repacker_;
   VolumeScrubber scrubber_;
   uint32_t unreconciled_shard_count_ = 0;
   Evacuator evacuator_;

@@ -6,7 +6,7 @@
 
 namespace firn {
 
-// Starts an archive node: a simulated tape library.
+// Starts an archive node.
 Task<Result<std::unique_ptr<Service>>> StartArchiveServer(Environment& environment);
 
 }  // namespace firn

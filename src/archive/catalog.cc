@@ -10,6 +10,7 @@ namespace {
 constexpr char kEmptyVolumePrefix = 'e';
 constexpr char kVolumePrefix = 'm';
 constexpr char kPositionPrefix = 'p';
+constexpr char kRepackPrefix = 'r';
 constexpr char kTombstonePrefix = 't';
 
 std::string MakeObjectKey(char prefix, const ObjectId& id) {
@@ -24,6 +25,13 @@ std::string MakePositionKey(const pb::CopyRecord& record) {
   return MakeRecordKey(kPositionPrefix, record.volume(), GetEndOffset(record));
 }
 
+// `sign` is 1 to add the copy to its volume's counters, and -1 to subtract it.
+void CountCopy(pb::VolumeRecord& volume, const pb::CopyRecord& copy, int64_t sign) {
+  volume.set_copy_count(volume.copy_count() + sign);
+  volume.set_live_bytes(volume.live_bytes() + sign * (GetEndOffset(copy) - copy.offset()));
+  if (copy.is_bad()) volume.set_bad_copy_count(volume.bad_copy_count() + sign);
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<Catalog>>> Catalog::Open(Disk& disk) {
@@ -31,7 +39,25 @@ Task<Result<std::unique_ptr<Catalog>>> Catalog::Open(Disk& disk) {
   FIRN_CO_RETURN_IF_ERROR(store);
   Result<pb::CatalogRecord> summary = LoadSummary<pb::CatalogRecord>(**store, kVolumeFormatVersion, "catalog");
   FIRN_CO_RETURN_IF_ERROR(summary);
-  co_return std::make_unique<Catalog>(*std::move(store), *std::move(summary));
+  auto catalog = std::make_unique<Catalog>(*std::move(store), *std::move(summary));
+  if (!catalog->summary_.has_volume_counters()) catalog->ComputeVolumeCounters();
+  co_return catalog;
+}
+
+// One atomic batch, so a crash repeats the whole migration.
+void Catalog::ComputeVolumeCounters() {
+  constexpr size_t kNoLimit = std::numeric_limits<size_t>::max();
+  Update update;
+  for (auto& [volume, record] : ListVolumes(0, kNoLimit)) {
+    record.clear_copy_count();
+    update.volumes.emplace(volume, std::move(record));
+  }
+  ScanAfter(*store_, MakeRecordKey(kCopyPrefix), kNoLimit, [&update](std::string_view /*key*/, std::string_view value) {
+    const auto copy = ParseStored<pb::CopyRecord>(value);
+    CountCopy(update.volumes[copy.volume()], copy, 1);
+  });
+  summary_.set_has_volume_counters(true);
+  Commit(std::move(update));
 }
 
 Task<Status> Catalog::Sync() {
@@ -69,7 +95,7 @@ void Catalog::PutCopies(const std::vector<CatalogEntry>& copies) {
   for (const auto& [id, record] : copies) {
     RemoveCopy(update, id);
     pb::VolumeRecord& volume = EditVolume(update, record.volume());
-    volume.set_copy_count(volume.copy_count() + 1);
+    CountCopy(volume, record, 1);
     volume.set_size(std::max(volume.size(), GetEndOffset(record)));
     summary_.set_copy_count(summary_.copy_count() + 1);
     summary_.set_bytes_stored(summary_.bytes_stored() + record.size());
@@ -118,6 +144,14 @@ std::optional<VolumeId> Catalog::FindNextVolume(VolumeId after) const {
   return volume;
 }
 
+std::vector<VolumeEntry> Catalog::ListVolumes(VolumeId after, size_t limit) const {
+  std::vector<VolumeEntry> volumes;
+  ScanAfter(*store_, MakeRecordKey(kVolumePrefix, after), limit, [&](std::string_view key, std::string_view value) {
+    volumes.push_back({ConsumeBigEndian<uint64_t>(key), ParseStored<pb::VolumeRecord>(value)});
+  });
+  return volumes;
+}
+
 void Catalog::SetVolumeOpen(VolumeId volume, bool is_open) {
   Update update;
   EditVolume(update, volume).set_is_open(is_open);
@@ -126,16 +160,30 @@ void Catalog::SetVolumeOpen(VolumeId volume, bool is_open) {
 
 void Catalog::RemoveVolume(VolumeId volume) {
   Update update;
+  const pb::VolumeRecord record = *FindVolume(volume);
+  CountVolume(volume, record, -1);
+  if (record.repack_reason() != pb::REPACK_NONE) update.batch.Delete(MakeRecordKey(kRepackPrefix, volume));
   update.batch.Delete(MakeRecordKey(kVolumePrefix, volume));
   update.batch.Delete(MakeRecordKey(kEmptyVolumePrefix, volume));
   summary_.set_volume_count(summary_.volume_count() - 1);
   Commit(std::move(update));
 }
 
-std::vector<VolumeId> Catalog::ListEmptyVolumes() const {
+std::vector<VolumeId> Catalog::ListEmptyVolumes() const { return ListIndexedVolumes(kEmptyVolumePrefix); }
+
+void Catalog::SetRepackReason(VolumeId volume, pb::RepackReason reason) {
+  Update update;
+  EditVolume(update, volume).set_repack_reason(reason);
+  update.batch.Put(MakeRecordKey(kRepackPrefix, volume), {});
+  Commit(std::move(update));
+}
+
+std::vector<VolumeId> Catalog::ListVolumesToRepack() const { return ListIndexedVolumes(kRepackPrefix); }
+
+std::vector<VolumeId> Catalog::ListIndexedVolumes(char prefix) const {
   std::vector<VolumeId> volumes;
   ScanAfter(
-      *store_, MakeRecordKey(kEmptyVolumePrefix), std::numeric_limits<size_t>::max(),
+      *store_, MakeRecordKey(prefix), std::numeric_limits<size_t>::max(),
       [&](std::string_view key, std::string_view /*value*/) { volumes.push_back(ConsumeBigEndian<uint64_t>(key)); });
   return volumes;
 }
@@ -145,10 +193,20 @@ void Catalog::SetScrubCursor(VolumeId volume) {
   Commit({});
 }
 
+void Catalog::CountVolume(VolumeId volume, const pb::VolumeRecord& record, int64_t sign) {
+  if (IsImportedVolume(volume)) return;  // Its other bytes are not Firn's to free.
+  summary_.set_dead_bytes(summary_.dead_bytes() + sign * (record.size() - record.live_bytes()));
+  if (record.repack_reason() == pb::REPACK_NONE) return;
+  summary_.set_volumes_to_repack(summary_.volumes_to_repack() + sign);
+  summary_.set_bytes_to_repack(summary_.bytes_to_repack() + sign * record.live_bytes());
+}
+
+// Takes the volume out of the summary's sums until Commit.
 pb::VolumeRecord& Catalog::EditVolume(Update& update, VolumeId volume) {
   const auto [entry, is_new] = update.volumes.try_emplace(volume);
   if (!is_new) return entry->second;
   if (std::optional<pb::VolumeRecord> record = FindVolume(volume)) {
+    CountVolume(volume, *record, -1);
     entry->second = *std::move(record);
   } else {
     summary_.set_volume_count(summary_.volume_count() + 1);
@@ -160,8 +218,7 @@ pb::VolumeRecord& Catalog::EditVolume(Update& update, VolumeId volume) {
 void Catalog::RemoveCopy(Update& update, const ObjectId& id) {
   const std::optional<pb::CopyRecord> record = FindCopy(id);
   if (!record) return;
-  pb::VolumeRecord& volume = EditVolume(update, record->volume());
-  volume.set_copy_count(volume.copy_count() - 1);
+  CountCopy(EditVolume(update, record->volume()), *record, -1);
   summary_.set_copy_count(summary_.copy_count() - 1);
   summary_.set_bytes_stored(summary_.bytes_stored() - record->size());
   update.batch.Delete(MakeObjectKey(kCopyPrefix, id));
@@ -170,6 +227,7 @@ void Catalog::RemoveCopy(Update& update, const ObjectId& id) {
 
 void Catalog::Commit(Update update) {
   for (const auto& [volume, record] : update.volumes) {
+    CountVolume(volume, record, 1);
     update.batch.Put(MakeRecordKey(kVolumePrefix, volume), record.SerializeAsString());
     if (record.copy_count() == 0) update.batch.Put(MakeRecordKey(kEmptyVolumePrefix, volume), {});
   }

@@ -18,6 +18,11 @@ struct CatalogEntry {
   pb::CopyRecord record;
 };
 
+struct VolumeEntry {
+  VolumeId id = 0;
+  pb::VolumeRecord record;
+};
+
 // An archive node's index of copies, volumes and tombstones. A copy exists once it is in the catalog, which happens
 // only after its read-back. Changes are durable after Sync.
 class Catalog {
@@ -51,11 +56,16 @@ class Catalog {
 
   std::optional<pb::VolumeRecord> FindVolume(VolumeId volume) const;
   std::optional<VolumeId> FindNextVolume(VolumeId after) const;
+  // At most `limit` volumes with ids above `after`, in id order. The imported ones come last.
+  std::vector<VolumeEntry> ListVolumes(VolumeId after, size_t limit) const;
   // Adds the volume if it is unknown.
   void SetVolumeOpen(VolumeId volume, bool is_open);
   // Forgets a volume without copies whose file is durably gone.
   void RemoveVolume(VolumeId volume);
   std::vector<VolumeId> ListEmptyVolumes() const;
+  // `volume` must be known. The reason stays until the volume is removed.
+  void SetRepackReason(VolumeId volume, pb::RepackReason reason);
+  std::vector<VolumeId> ListVolumesToRepack() const;
   void SetScrubCursor(VolumeId volume);
 
  private:
@@ -64,6 +74,10 @@ class Catalog {
     std::map<VolumeId, pb::VolumeRecord> volumes;
   };
 
+  void ComputeVolumeCounters();
+  std::vector<VolumeId> ListIndexedVolumes(char prefix) const;
+  // `sign` is 1 to add the volume to the summary's sums, and -1 to subtract it.
+  void CountVolume(VolumeId volume, const pb::VolumeRecord& record, int64_t sign);
   pb::VolumeRecord& EditVolume(Update& update, VolumeId volume);
   void RemoveCopy(Update& update, const ObjectId& id);
   void Commit(Update update);

@@ -1,13 +1,10 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <set>
-#include <span>
 #include <vector>
 
-#include "archive/append_session.h"
-#include "archive/archive_client.h"
+#include "archive/copy_transfer.h"
 #include "cluster/shard_router.h"
 #include "storage/due_queue.h"
 #include "storage/loss_tracker.h"
@@ -18,8 +15,7 @@ namespace firn {
 // shards their new locations.
 class CopyRepairer {
  public:
-  CopyRepairer(Network& network, const ClusterConfig& config, NodeId node, VolumeStore& store, DrivePool& drives,
-               ShardRouter& router);
+  CopyRepairer(VolumeStore& store, ShardRouter& router, CopyTransfer& transfer);
 
   // Makes sure that this node has an intact copy of `object`, at the location that `object` gives for this node.
   // Without such a location, does nothing unless this node must take over the copy of one that has left.
@@ -32,14 +28,12 @@ class CopyRepairer {
   // Backpressure for callers that check many objects.
   Task<> WaitForCapacity();
 
+  bool IsPending(const ObjectId& id) const { return objects_.contains(id); }
   uint64_t GetPendingCount() const { return objects_.size(); }
   uint64_t GetRepairedCount() const { return repaired_count_; }
   uint64_t GetLostCount() const { return losses_.GetCount(); }
 
  private:
-  // By node and volume.
-  using SourceMap = std::map<std::pair<NodeId, VolumeId>, std::vector<CopyToRead>>;
-
   // The copy of a node that has left.
   struct Takeover {
     NodeId replaced_node;
@@ -50,20 +44,14 @@ class CopyRepairer {
   bool NeedsRebuild(const ObjectId& id) const;
   bool IsTakenOverElsewhere(const ObjectId& id) const;
   Task<> RunRepairs();
-  // Removes from `ids` those that it adds to `sources`. Returns whether `peer` has answered for all.
-  Task<bool> FindSources(NodeId peer, std::vector<ObjectId>& ids, SourceMap& sources);
+  pb::ArchiveObject DescribeObject(const ObjectId& id) const;
   Task<> RebuildVolume(NodeId peer, VolumeId volume, std::vector<CopyToRead> copies);
-  Task<Status> RebuildCopies(NodeId peer, VolumeId volume, std::span<const CopyToRead> copies);
-  Task<Status> TransferCopies(std::unique_ptr<VolumeReader> reader, AppendSession& session,
-                              std::span<const CopyToRead> copies);
   Task<> FinishRepairs(std::vector<ObjectId> ids);
 
-  const ClusterConfig& config_;
   const NodeId node_;
   VolumeStore& store_;
-  DrivePool& drives_;
   ShardRouter& router_;
-  std::unique_ptr<ArchiveClient> peers_;
+  CopyTransfer& transfer_;
   std::map<ObjectId, CopyToRead> objects_;  // Queued or in progress.
   std::map<ObjectId, Takeover> takeovers_;  // For some of objects_.
   std::set<NodeId> full_nodes_;

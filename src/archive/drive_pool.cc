@@ -8,16 +8,31 @@ namespace {
 
 constexpr Duration kExpiryCheckInterval = 100ms;
 
-bool IsBackground(const DriveLease& lease) { return lease.purpose == pb::DriveStatus::BACKGROUND; }
+// A mount cannot be interrupted, so a repack must not start one in the pause between two jobs of a bulk restore. It
+// gets only a drive that has been idle for this many mount latencies, plus a constant.
+constexpr int kRepackingIdleFactor = 2;
+constexpr Duration kMinRepackingIdleTime = 1s;
 
-// Whether a new lease can have the drive that `lease`, which may be null, holds.
-bool IsPreemptible(const std::shared_ptr<DriveLease>& lease) { return !lease || IsBackground(*lease); }
+// A request takes the drive from a lease of lower priority.
+enum class Priority { kNone, kScrubbing, kRepacking, kRegular };
+
+Priority GetPriority(const DriveLease* lease) {
+  if (lease == nullptr) return Priority::kNone;
+  if (lease->purpose == pb::DriveStatus::BACKGROUND) return Priority::kScrubbing;
+  return lease->purpose == pb::DriveStatus::REPACKING ? Priority::kRepacking : Priority::kRegular;
+}
+
+VolumeDevice::Use GetUse(const DriveLease& lease) {
+  if (lease.purpose == pb::DriveStatus::BACKGROUND) return VolumeDevice::Use::kScrubbing;
+  return lease.purpose == pb::DriveStatus::REPACKING ? VolumeDevice::Use::kRepacking : VolumeDevice::Use::kRegular;
+}
 
 }  // namespace
 
-DrivePool::DrivePool(VolumeStore& store, Function<void(uint64_t)> end_handler)
+DrivePool::DrivePool(VolumeStore& store, Duration mount_latency, Function<void(uint64_t)> end_handler)
     : store_(store),
       device_(store.GetDevice()),
+      repacking_idle_time_(kRepackingIdleFactor * mount_latency + kMinRepackingIdleTime),
       end_handler_(std::move(end_handler)),
       drives_(device_.GetDriveCount()) {
   tasks_.Spawn(ExpireLeases());
@@ -52,7 +67,7 @@ void DrivePool::EndLease(DriveLease& lease) {
     drive.lease.reset();
     drive.is_mounted_for_scrubbing = false;
     lease.drive->Close();
-    if (!IsBackground(lease)) drive.last_use_time = GetNow();
+    if (GetPriority(&lease) == Priority::kRegular) drive.last_use_time = GetNow();
   }
   lease.phase = DriveLease::Phase::kEnded;
   lease.phase_changed.NotifyAll();
@@ -67,19 +82,16 @@ void DrivePool::GrantWaitingLeases() {
 }
 
 bool DrivePool::TryGrant(const std::shared_ptr<DriveLease>& lease) {
-  Drive* drive = FindReplaceableDrive();
+  Drive* drive = FindReplaceableDrive(*lease);
   if (drive == nullptr) return false;
   const VolumeId volume = lease->volume != 0 ? lease->volume : ChooseAppendVolume(lease->append_offset);
   if (Drive* loaded_drive = FindDriveWithVolume(volume)) drive = loaded_drive;
-  if (drive->lease) {
-    if (!IsPreemptible(drive->lease) || IsBackground(*lease)) return false;
-    EndLease(*drive->lease);
-  }
+  if (!IsAvailable(*drive, *lease)) return false;
+  if (drive->lease) EndLease(*drive->lease);
   drive->lease = lease;
   lease->drive_index = drive - drives_.data();
-  drive->is_mounted_for_scrubbing = IsBackground(*lease) && GetVolume(*drive) != volume;
-  lease->drive = device_.OpenDrive(lease->drive_index, volume,
-                                   IsBackground(*lease) ? VolumeDevice::Use::kScrubbing : VolumeDevice::Use::kRegular);
+  drive->is_mounted_for_scrubbing = GetPriority(lease.get()) == Priority::kScrubbing && GetVolume(*drive) != volume;
+  lease->drive = device_.OpenDrive(lease->drive_index, volume, GetUse(*lease));
   lease->phase = DriveLease::Phase::kGranted;
   lease->phase_changed.NotifyAll();
   return true;
@@ -91,14 +103,19 @@ DrivePool::Drive* DrivePool::FindDriveWithVolume(VolumeId volume) {
   return drive == drives_.end() ? nullptr : &*drive;
 }
 
+bool DrivePool::IsAvailable(const Drive& drive, const DriveLease& request) const {
+  if (GetPriority(drive.lease.get()) >= GetPriority(&request)) return false;
+  return request.purpose != pb::DriveStatus::REPACKING || GetNow() >= drive.last_use_time + repacking_idle_time_;
+}
+
 // An empty drive, else the least recently used one.
-DrivePool::Drive* DrivePool::FindReplaceableDrive() {
-  const auto drive = std::ranges::min_element(drives_, {}, [this](const Drive& candidate) {
+DrivePool::Drive* DrivePool::FindReplaceableDrive(const DriveLease& request) {
+  const auto drive = std::ranges::min_element(drives_, {}, [&](const Drive& candidate) {
     const bool keeps_volume = GetVolume(candidate) != 0 && !candidate.is_mounted_for_scrubbing;
-    return std::tuple(!IsPreemptible(candidate.lease), keeps_volume, candidate.lease != nullptr,
+    return std::tuple(!IsAvailable(candidate, request), keeps_volume, GetPriority(candidate.lease.get()),
                       candidate.last_use_time);
   });
-  return drive == drives_.end() || !IsPreemptible(drive->lease) ? nullptr : &*drive;
+  return drive == drives_.end() || !IsAvailable(*drive, request) ? nullptr : &*drive;
 }
 
 // One of `preferred_size` if possible, else a mounted one, else a partly filled one, else a new one.
@@ -108,7 +125,8 @@ VolumeId DrivePool::ChooseAppendVolume(std::optional<uint64_t> preferred_size) {
   for (const auto& [id, volume] : store_.GetIdleVolumes()) {
     const Drive* drive = FindDriveWithVolume(id);
     const std::pair key(volume->size == preferred_size, drive != nullptr);
-    if ((drive != nullptr && !IsPreemptible(drive->lease)) || (best_volume != 0 && key <= best_key)) continue;
+    const bool is_in_use = drive != nullptr && GetPriority(drive->lease.get()) > Priority::kScrubbing;
+    if (is_in_use || (best_volume != 0 && key <= best_key)) continue;
     best_volume = id;
     best_key = key;
   }
@@ -130,13 +148,16 @@ Task<> DrivePool::ExpireLeases() {
       if (lease->expiry <= GetNow()) expired_leases.push_back(lease);
     }
     for (const std::shared_ptr<DriveLease>& lease : expired_leases) EndLease(*lease);
-    GrantWaitingLeases();  // A writer that has moved on to a new volume has freed the previous one.
+    // A writer that has moved on to a new volume has freed the previous one, and drives become idle.
+    GrantWaitingLeases();
   }
 }
 
 TimePoint DrivePool::GetLastUseTime() const {
   TimePoint time;
-  for (const Drive& drive : drives_) time = std::max(time, IsPreemptible(drive.lease) ? drive.last_use_time : GetNow());
+  for (const Drive& drive : drives_) {
+    time = std::max(time, GetPriority(drive.lease.get()) == Priority::kRegular ? GetNow() : drive.last_use_time);
+  }
   return time;
 }
 

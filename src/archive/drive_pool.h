@@ -31,9 +31,10 @@ struct DriveLease {
 class DrivePool {
  public:
   // `end_handler` is called with the id of each lease that ends, before its drive is assigned again.
-  DrivePool(VolumeStore& store, Function<void(uint64_t)> end_handler);
+  DrivePool(VolumeStore& store, Duration mount_latency, Function<void(uint64_t)> end_handler);
 
-  // Queues `request`, and grants it at once if it can. A BACKGROUND lease is ended when its drive is needed.
+  // Queues `request`, and grants it at once if it can. A BACKGROUND or REPACKING lease is ended when more urgent
+  // work needs its drive.
   std::shared_ptr<DriveLease> Request(DriveLease request);
   // Returns null if the lease is unknown or has ended.
   std::shared_ptr<DriveLease> FindLease(uint64_t id) const;
@@ -44,7 +45,7 @@ class DrivePool {
   // Fails with SESSION_EXPIRED as soon as the lease has ended.
   static Status CheckLease(const DriveLease& lease);
 
-  // When a drive was last in use for anything but scrubbing.
+  // When a drive was last in use for anything but scrubbing and repacking.
   TimePoint GetLastUseTime() const;
   void FillStatus(pb::ArchiveNodeStatus& status) const;
 
@@ -59,13 +60,15 @@ class DrivePool {
   bool TryGrant(const std::shared_ptr<DriveLease>& lease);
   VolumeId GetVolume(const Drive& drive) const { return device_.GetMountedVolume(&drive - drives_.data()); }
   Drive* FindDriveWithVolume(VolumeId volume);
-  Drive* FindReplaceableDrive();
+  bool IsAvailable(const Drive& drive, const DriveLease& request) const;
+  Drive* FindReplaceableDrive(const DriveLease& request);
   VolumeId ChooseAppendVolume(std::optional<uint64_t> preferred_size);
   void EndLease(DriveLease& lease);
   Task<> ExpireLeases();
 
   VolumeStore& store_;
   VolumeDevice& device_;
+  const Duration repacking_idle_time_;
   Function<void(uint64_t)> end_handler_;
   std::vector<Drive> drives_;
   std::map<uint64_t, std::shared_ptr<DriveLease>> leases_;
@@ -77,9 +80,10 @@ class DrivePool {
 // A lease of this node's own background work. It does not lapse, and ends with this object.
 class LocalDriveLease {
  public:
-  LocalDriveLease(DrivePool& drives, pb::DriveStatus::State purpose, VolumeId volume, NodeId node)
-      : drives_(drives),
-        lease_(drives.Request({.id = GetRandom(), .purpose = purpose, .volume = volume, .holder = node})) {}
+  LocalDriveLease(DrivePool& drives, DriveLease request) : drives_(drives) {
+    request.id = GetRandom();
+    lease_ = drives.Request(std::move(request));
+  }
   LocalDriveLease(const LocalDriveLease&) = delete;
   ~LocalDriveLease() { drives_.Release(*lease_); }
 

@@ -10,12 +10,17 @@ namespace {
 // A writer that could not store one piece is refused before it costs a mount.
 constexpr uint64_t kMinWriterSpace = 64 * kKiB;
 
+pb::DriveStatus::State GetPurpose(const pb::AcquireDriveRequest& request) {
+  if (request.volume() == 0) return pb::DriveStatus::APPENDING;
+  return request.is_for_repacking() ? pb::DriveStatus::REPACKING : pb::DriveStatus::READING;
+}
+
 }  // namespace
 
-DriveService::DriveService(Network& network, VolumeStore& store, uint64_t volume_size)
+DriveService::DriveService(Network& network, VolumeStore& store, const ClusterConfig& config)
     : store_(store),
-      volume_size_(volume_size),
-      drives_(store, [this](uint64_t lease) { writers_.erase(lease); }),
+      volume_size_(config.archive_volume_size),
+      drives_(store, config.archive_mount_latency, [this](uint64_t lease) { writers_.erase(lease); }),
       server_(network) {
   server_.Register(methods::kAcquireDrive,
                    [this](const CallContext& context, auto& request) { return AcquireDrive(context, request); });
@@ -41,7 +46,7 @@ Task<Result<pb::AcquireDriveResponse>> DriveService::AcquireDrive(const CallCont
   if (!lease) {
     lease = drives_.Request(
         {.id = request.lease(),
-         .purpose = request.volume() == 0 ? pb::DriveStatus::APPENDING : pb::DriveStatus::READING,
+         .purpose = GetPurpose(request),
          .volume = request.volume(),
          .append_offset = request.has_append_offset() ? std::optional(request.append_offset()) : std::nullopt,
          .holder = context.node});
@@ -84,6 +89,7 @@ Task<Result<pb::ReadCopiesResponse>> DriveService::ReadRanges(const pb::ReadCopi
   FIRN_CO_RETURN_IF_ERROR(lease);
   Result<pb::ReadCopiesResponse> response = co_await ReadCopies(store_, *(*lease)->drive, request);
   FIRN_CO_RETURN_IF_ERROR(response);
+  if ((*lease)->purpose == pb::DriveStatus::REPACKING) co_return response;
   for (const pb::ReadCopiesResponse::Range& range : response->ranges()) bytes_read_ += range.data().size();
   co_return response;
 }

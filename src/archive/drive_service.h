@@ -6,6 +6,7 @@
 
 #include "archive/append_session.h"
 #include "archive/drive_pool.h"
+#include "cluster/config.h"
 #include "rpc/server.h"
 
 namespace firn {
@@ -13,7 +14,7 @@ namespace firn {
 // Serves the methods that concern drive leases: acquiring, reading, appending and flushing.
 class DriveService {
  public:
-  DriveService(Network& network, VolumeStore& store, uint64_t volume_size);
+  DriveService(Network& network, VolumeStore& store, const ClusterConfig& config);
 
   DrivePool& GetDrives() { return drives_; }
   void FillStatus(pb::ArchiveNodeStatus& status) const;

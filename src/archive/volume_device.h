@@ -59,7 +59,8 @@ class DriveHandle {
 class VolumeDevice {
  public:
   // kScrubbing bypasses caches, counts in no statistic, and ejects a volume that was mounted only for it.
-  enum class Use { kRegular, kScrubbing };
+  // kRepacking counts in no statistic, and may write into the space that GetRepackingSpace adds.
+  enum class Use { kRegular, kScrubbing, kRepacking };
 
   virtual ~VolumeDevice() = default;
 
@@ -80,6 +81,8 @@ class VolumeDevice {
   virtual Task<Result<uint64_t>> GetSize(VolumeId volume) = 0;
   // The space for new blocks, without the device's reserve.
   virtual Task<Result<DiskSpace>> GetSpace() = 0;
+  // Includes a part of the device's reserve, so that a full archive can be repacked.
+  virtual Task<Result<DiskSpace>> GetRepackingSpace() = 0;
 
   // Makes durable what an earlier start of the node has written to `volume`, and prepares it for ReadBack.
   virtual Task<Status> Recover(VolumeId volume) = 0;

@@ -36,6 +36,10 @@ inline uint64_t GetEndOffset(const pb::CopyRecord& record) {
   return GetContentOffset(record) + record.size() + (IsImportedVolume(record.volume()) ? 0 : kCopyTrailerSize);
 }
 
+inline bool HaveSameContent(const pb::CopyRecord& first, const pb::CopyRecord& second) {
+  return first.size() == second.size() && first.checksum() == second.checksum();
+}
+
 // Reads and verifies the records of one volume, through a buffer that suits ascending offsets.
 class VolumeScanner {
  public:

@@ -57,7 +57,7 @@ Task<> VolumeScrubber::WaitForIdleDrives() {
 Task<Status> VolumeScrubber::ScrubVolume(VolumeId volume, uint64_t& offset) {
   std::vector<CatalogEntry> copies = store_.GetCatalog().ListVolumeCopies(volume, offset, kPageSize);
   if (copies.empty()) co_return Status();
-  LocalDriveLease holder(drives_, pb::DriveStatus::BACKGROUND, volume, node_);
+  LocalDriveLease holder(drives_, {.purpose = pb::DriveStatus::BACKGROUND, .volume = volume, .holder = node_});
   co_await holder.WaitUntilGranted();
   DriveLease& lease = *holder.Get();
   while (!copies.empty()) {

@@ -39,7 +39,15 @@ Task<Status> VolumeStore::Recover() {
     const std::optional<pb::VolumeRecord> record = catalog_->FindVolume(volume);
     if (!record || record->is_open()) FIRN_CO_RETURN_IF_ERROR(co_await RecoverVolume(volume));
   }
-  for (VolumeId volume : catalog_->ListEmptyVolumes()) catalog_->SetVolumeOpen(volume, false);
+  // The volumes that are still open are missing from the device.
+  for (VolumeId cursor = 0; !IsImportedVolume(cursor);) {
+    const std::vector<VolumeEntry> page = catalog_->ListVolumes(cursor, kMaxBatchSize);
+    if (page.empty()) break;
+    for (const auto& [volume, record] : page) {
+      if (record.is_open()) catalog_->SetVolumeOpen(volume, false);
+    }
+    cursor = page.back().id;
+  }
   co_return co_await catalog_->Sync();
 }
 
@@ -56,15 +64,22 @@ Task<Status> VolumeStore::RecoverVolume(VolumeId volume) {
     const Result<VolumeScanner::ScannedCopy> copy = co_await scanner.ScanCopy(offset);
     if (copy.code() == pb::CORRUPTED) break;
     FIRN_CO_RETURN_IF_ERROR(copy);
-    const ObjectId id = ObjectId::FromProto(copy->descriptor.id());
-    if (!copy->record.is_bad() && !catalog_->IsPurged(id) && !catalog_->FindCopy(id))
-      catalog_->PutCopies({{id, copy->record}});
+    const CatalogEntry entry{ObjectId::FromProto(copy->descriptor.id()), copy->record};
+    if (ShouldRecoverCopy(entry)) catalog_->PutCopies({entry});
     offset = GetEndOffset(copy->record);
   }
   // In a volume that the catalog lacked, what follows a damaged header may have been acknowledged.
   if (record && offset < *size) FIRN_CO_RETURN_IF_ERROR(co_await device_->Truncate(volume, offset));
   catalog_->SetVolumeOpen(volume, false);
   co_return Status();
+}
+
+// A copy that the scan has just verified replaces a catalogued one with the same content: a catalog that was rolled
+// back may name a volume that a repack has erased since.
+bool VolumeStore::ShouldRecoverCopy(const CatalogEntry& copy) const {
+  if (copy.record.is_bad() || catalog_->IsPurged(copy.id)) return false;
+  const std::optional<pb::CopyRecord> existing = catalog_->FindCopy(copy.id);
+  return !existing || HaveSameContent(*existing, copy.record);
 }
 
 pb::ArchiveLocation VolumeStore::GetLocation(const pb::CopyRecord& record) const {
@@ -96,12 +111,24 @@ std::shared_ptr<OpenVolume> VolumeStore::AcquireVolume(VolumeId volume) {
 }
 
 void VolumeStore::ReleaseVolume(std::shared_ptr<OpenVolume> volume, bool is_appendable) {
-  if (is_appendable) {
+  if (is_appendable && !IsQueuedForRepack(volume->id)) {
     idle_volumes_[volume->id] = volume;
   } else {
-    retired_volumes_.push_back(std::move(volume));
+    closing_volumes_.push_back(std::move(volume));
   }
   ScheduleReclamation();
+}
+
+void VolumeStore::QueueRepack(VolumeId volume, pb::RepackReason reason) {
+  if (catalog_->FindVolume(volume)->repack_reason() >= reason) return;
+  catalog_->SetRepackReason(volume, reason);
+  if (idle_volumes_.erase(volume) > 0) CloseVolume(volume);
+  ScheduleReclamation();
+}
+
+bool VolumeStore::IsQueuedForRepack(VolumeId volume) const {
+  const std::optional<pb::VolumeRecord> record = catalog_->FindVolume(volume);
+  return record && record->repack_reason() != pb::REPACK_NONE;
 }
 
 void VolumeStore::AdoptImportedCopy(const pb::ArchiveObject& object) {
@@ -147,6 +174,11 @@ Task<Status> VolumeStore::CheckVolumeSizes(std::vector<CatalogEntry>& copies) {
       volume_sizes[volume] = *size;
     }
     if (volume_sizes[volume] >= GetEndOffset(copy.record)) continue;
+    // A repack may have moved the copy and erased the volume during the waits above.
+    if (const auto current = catalog_->FindCopy(copy.id); current && current->volume() != volume) {
+      copy.record = *current;
+      continue;
+    }
     // Later copies must not go into a volume that has lost its earlier content.
     if (idle_volumes_.erase(volume) > 0) CloseVolume(volume);
     SetCopyStatus(copy, Status(pb::CORRUPTED, fmt::format("volume {:#x} is missing or truncated", volume)));
@@ -227,9 +259,9 @@ Task<> VolumeStore::RunReclamation() {
 }
 
 // Cuts off what a failed or abandoned batch has left after the last copy.
-Task<Status> VolumeStore::CloseRetiredVolumes() {
+Task<Status> VolumeStore::CloseReleasedVolumes() {
   Status status;
-  for (const std::shared_ptr<OpenVolume>& volume : std::exchange(retired_volumes_, {})) {
+  for (const std::shared_ptr<OpenVolume>& volume : std::exchange(closing_volumes_, {})) {
     const uint64_t size = catalog_->FindVolume(volume->id)->size();
     if (size < volume->size) {
       if (Status result = co_await device_->Truncate(volume->id, size); !result.ok()) status = std::move(result);
@@ -240,7 +272,7 @@ Task<Status> VolumeStore::CloseRetiredVolumes() {
 }
 
 Task<Status> VolumeStore::ReclaimVolumes() {
-  FIRN_CO_RETURN_IF_ERROR(co_await CloseRetiredVolumes());
+  FIRN_CO_RETURN_IF_ERROR(co_await CloseReleasedVolumes());
   std::vector<VolumeId> volumes;
   for (VolumeId volume : catalog_->ListEmptyVolumes()) {
     // It stays on the device, because it may hold objects that have not been imported yet.

@@ -39,6 +39,10 @@ class VolumeStore {
   std::shared_ptr<OpenVolume> AcquireVolume(VolumeId volume);
   void ReleaseVolume(std::shared_ptr<OpenVolume> volume, bool is_appendable);
 
+  // Raises the repack reason of a known volume, which then takes no further copy. Durable after Catalog::Sync.
+  void QueueRepack(VolumeId volume, pb::RepackReason reason);
+  bool IsQueuedForRepack(VolumeId volume) const;
+
   // Catalogues this node's copy of `object` if it is on an imported volume, and is neither known nor purged.
   void AdoptImportedCopy(const pb::ArchiveObject& object);
 
@@ -59,17 +63,18 @@ class VolumeStore {
  private:
   Task<Status> Recover();
   Task<Status> RecoverVolume(VolumeId volume);
+  bool ShouldRecoverCopy(const CatalogEntry& copy) const;
   void CloseVolume(VolumeId volume);
   void ScheduleReclamation();
   Task<> RunReclamation();
-  Task<Status> CloseRetiredVolumes();
+  Task<Status> CloseReleasedVolumes();
   Task<Status> ReclaimVolumes();
 
   const NodeId node_;
   std::unique_ptr<Catalog> catalog_;
   std::unique_ptr<VolumeDevice> device_;
   std::map<VolumeId, std::shared_ptr<OpenVolume>> idle_volumes_;
-  std::vector<std::shared_ptr<OpenVolume>> retired_volumes_;  // No longer appendable, and not closed yet.
+  std::vector<std::shared_ptr<OpenVolume>> closing_volumes_;  // No longer appendable, and not closed yet.
   VolumeId next_volume_ = 0;
   Function<void(const CatalogEntry&)> bad_copy_handler_;
   uint64_t bad_copy_count_ = 0;

@@ -18,6 +18,7 @@ void AddPathCommand(CLI::App& app, ExitStatus& exit_status);
 void AddImportCommand(CLI::App& app, ExitStatus& exit_status);
 void AddStatusCommand(CLI::App& app, ExitStatus& exit_status);
 void AddFsckCommand(CLI::App& app, ExitStatus& exit_status);
+void AddVolumeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddNodeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddShardCommand(CLI::App& app, ExitStatus& exit_status);
 void AddAcceptHistoryCommand(CLI::App& app, ExitStatus& exit_status);

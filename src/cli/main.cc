@@ -23,7 +23,7 @@ int main(int argument_count, char** arguments) {
   for (const auto add_command :
        {AddHsmCommand, AddRemoveCommand, AddPathCommand, AddImportCommand, AddStatusCommand, AddFsckCommand,
         AddClusterCommand, AddMountCommand, AddServerCommands, AddCertificatesCommand, AddNodeCommand, AddShardCommand,
-        AddForceElectionCommand, AddAcceptHistoryCommand, AddCompletionCommand}) {
+        AddVolumeCommand, AddForceElectionCommand, AddAcceptHistoryCommand, AddCompletionCommand}) {
     add_command(app, exit_status);
   }
   app.footer(R"(Example:

@@ -242,6 +242,12 @@ void PrintTotals(const Json& status) {
     rows.push_back(
         {"Pinned", fmt::format("{}: {}", FormatBytes(fast_tier["pinned_bytes"]), absl::StrJoin(shares, ", "))});
   }
+  if (archive["dead_bytes"] != 0 || archive["volumes_to_repack"] != 0) {
+    rows.push_back(
+        {"Repack", fmt::format("{} dead; {} volumes queued with {} to move, {} with an error",
+                               FormatBytes(archive["dead_bytes"]), archive["volumes_to_repack"].dump(),
+                               FormatBytes(archive["bytes_to_repack"]), archive["volumes_with_repack_error"].dump())});
+  }
   if (status["data"]["lost_chunks"] != 0 || archive["lost_copies"] != 0) {
     rows.push_back(
         {"LOST", fmt::format("{} chunk replicas and {} archive copies cannot be rebuilt; `firn fsck` lists them",

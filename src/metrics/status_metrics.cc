@@ -26,9 +26,9 @@ using Labels = std::vector<prometheus::ClientMetric::Label>;
 constexpr Duration kStatusTimeout = 2s;
 
 // A field whose name has one of these endings only grows, until a restart or a change of leader.
-constexpr auto kCounterSuffixes =
-    std::to_array<std::string_view>({"_completed", "_cancelled", "_failed", "_sent", "_repaired", "_collected",
-                                     "_found", "_scrubbed", "_read", "_written", "_mounts", "_releases", "_time_ns"});
+constexpr auto kCounterSuffixes = std::to_array<std::string_view>(
+    {"_completed", "_cancelled", "_failed", "_sent", "_repaired", "_collected", "_found", "_scrubbed", "_repacked",
+     "_read", "_written", "_mounts", "_releases", "_time_ns"});
 
 constexpr auto kTimeUnits =
     std::to_array<std::pair<std::string_view, double>>({{"_ns", 1e9}, {"_us", 1e6}, {"_ms", 1e3}});

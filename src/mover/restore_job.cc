@@ -1,9 +1,8 @@
 #include <algorithm>
 #include <deque>
 
-#include <spdlog/spdlog.h>
-
 #include "mover/job.h"
+#include "mover/unreadable_copies.h"
 #include "mover/volume_sweep.h"
 
 namespace firn::mover {
@@ -24,9 +23,25 @@ class RestoreJob {
         control_(control),
         window_size_(GetTransferSize(context.config, kWindowDuration)),
         sweep_(context.claims, GetShardCount(context.router.GetMap()), control.assignment.restore_volume(),
-               window_size_, kDetourIntervalFactor * context.config.archive_full_seek_time) {}
+               window_size_, kDetourIntervalFactor * context.config.archive_full_seek_time),
+        unreadable_copies_(context.archive, control.assignment.nodes(0)) {}
 
   Task<Status> Run() {
+    const Status status = co_await SweepVolume();
+    tasks_.CancelAll();
+    reader_.reset();
+    co_await unreadable_copies_.WaitUntilResolved();
+    co_return status;
+  }
+
+ private:
+  struct QueuedCopy {
+    std::shared_ptr<TemporaryFile> file;
+    uint64_t unread_bytes = 0;
+    bool is_skipped = false;
+  };
+
+  Task<Status> SweepVolume() {
     // Even a job that is preempted at once takes its volume's blocked readers.
     std::vector<std::unique_ptr<ActiveClaim>> first_claims = co_await sweep_.ClaimNext();
     if (first_claims.empty() && sweep_.IsFinished()) co_return Status();
@@ -46,17 +61,10 @@ class RestoreJob {
     co_return read_status_;
   }
 
- private:
-  struct QueuedCopy {
-    std::shared_ptr<TemporaryFile> file;
-    uint64_t unread_bytes = 0;
-    bool is_skipped = false;
-  };
-
   void EnqueueClaims(std::vector<std::unique_ptr<ActiveClaim>> claims) {
     if (claims.empty()) return;
     if (!reader_) {
-      for (const auto& claim : claims) RejectCopy(*claim);
+      for (auto& claim : claims) RejectCopy(std::make_shared<TemporaryFile>(std::move(claim)));
       return;
     }
     std::vector<CopyToRead> copies;
@@ -134,24 +142,20 @@ class RestoreJob {
     } else if (piece.status.code() == pb::CANCELED) {
       file->claim->Fail(pb::CANCELED);
     } else if (!file->claim->HasEnded()) {
-      spdlog::warn("cannot read the copy of fid {:#x} in volume {}: {}", piece.id.fid,
-                   control_.assignment.restore_volume(), piece.status.ToString());
-      RejectCopy(*file->claim);
+      RejectCopy(file);
     }
   }
 
-  // The shard queues the restore again for the other copy's volume, so no job needs two drives.
-  void RejectCopy(ActiveClaim& claim) {
-    pb::Completion completion;
-    *completion.mutable_bad_copy() = *sweep_.FindLocation(claim);
-    claim.Complete(std::move(completion));
+  void RejectCopy(const std::shared_ptr<TemporaryFile>& file) {
+    unreadable_copies_.Add(file, *sweep_.FindLocation(*file->claim));
   }
 
   JobContext context_;
   JobControl& control_;
   const uint64_t window_size_;
   VolumeSweep sweep_;
-  std::unique_ptr<VolumeReader> reader_;  // Stays null if the node has lost the volume.
+  UnreadableCopies unreadable_copies_;
+  std::unique_ptr<VolumeReader> reader_;  // Stays null if the node has lost or erased the volume.
   bool is_mounted_ = false;
   std::deque<QueuedCopy> queue_;  // Mirrors the reader's queue.
   uint64_t queued_bytes_ = 0;

@@ -30,7 +30,7 @@ Task<Status> SpaceGuard::Admit(uint64_t bytes) {
 Task<Result<DiskSpace>> SpaceGuard::GetUsableSpace() {
   Result<DiskSpace> space = co_await disk_.GetSpace();
   FIRN_CO_RETURN_IF_ERROR(space);
-  reserve_ = ComputeReserve(space->total_bytes);
+  reserve_ = ComputeReserve(space->total_bytes) * reserve_percent_ / 100;
   space->available_bytes -= std::min(space->available_bytes, reserve_);
   co_return space;
 }

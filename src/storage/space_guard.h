@@ -15,7 +15,8 @@ class SpaceGuard {
 
   static uint64_t ComputeReserve(uint64_t disk_size);
 
-  explicit SpaceGuard(Disk& disk) : disk_(disk) {}
+  // Keeps `reserve_percent` of ComputeReserve free.
+  explicit SpaceGuard(Disk& disk, uint64_t reserve_percent = 100) : disk_(disk), reserve_percent_(reserve_percent) {}
 
   // Accounts for `bytes` that are about to be written, or fails with NO_SPACE. Usually does not suspend.
   Task<Status> Admit(uint64_t bytes);
@@ -28,6 +29,7 @@ class SpaceGuard {
 
  private:
   Disk& disk_;
+  uint64_t reserve_percent_;
   uint64_t reserve_ = kMaxReserve;
   uint64_t estimated_bytes_ = 0;  // Usable at the last measurement, less what has been admitted since.
   TimePoint estimate_expiry_;

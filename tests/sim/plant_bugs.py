@@ -23,6 +23,12 @@ BUGS = {
     "chunk_not_synced": ("data/segment_writer.cc", "shared_file_->WriteAndSync(", "shared_file_->Write("),
     "chunk_checksum_skipped": ("data/chunk_store.cc", "if (!VerifyBlocks(record, first_block, *data))", "if (false)"),
     "archive_not_synced": ("archive/simulated/volume_files.cc", "co_await writable.file->Sync()", "Status()"),
+    "volume_erased_before_repack": (
+        "archive/catalog.cc",
+        "if (record.copy_count() == 0) update.batch.Put(",
+        "if (record.copy_count() == 0 || record.repack_reason() != 0) update.batch.Put(",
+    ),
+    "moved_copy_rejected": ("mover/unreadable_copies.cc", "result.has_location() &&", "false &&"),
     "restore_checksum_skipped": ("archive/volume_reader.cc", "if (!part.IsLast() ||", "if (true ||"),
     "attempt_check_skipped": ("meta/hsm/records.cc", "action.attempt() == attempt.attempt()", "true"),
     "unlink_keeps_action": ("meta/hsm/requests.cc", "actions.EndAll(pb::STALE);", ""),

@@ -26,7 +26,7 @@ void DriveTimelines::ScheduleMount(size_t drive_index, VolumeId volume, VolumeDe
   drive.position = 0;
   drive.busy_until = drive.mounted_at = start + config_.archive_mount_latency;
   drive.is_mounted_for_scrubbing = use == VolumeDevice::Use::kScrubbing;
-  if (!drive.is_mounted_for_scrubbing) ++mount_count_;
+  if (use == VolumeDevice::Use::kRegular) ++mount_count_;
 }
 
 void DriveTimelines::ScheduleTransfer(size_t drive_index, uint64_t offset, uint64_t length, VolumeDevice::Use use) {
@@ -37,7 +37,7 @@ void DriveTimelines::ScheduleTransfer(size_t drive_index, uint64_t offset, uint6
   const Duration transfer_time = ScaleDuration(1s, length, config_.archive_bandwidth);
   drive.busy_until = std::max(GetNow(), drive.busy_until) + seek_time + transfer_time;
   drive.position = offset + length;
-  if (use == VolumeDevice::Use::kScrubbing) return;
+  if (use != VolumeDevice::Use::kRegular) return;
   seek_time_ += seek_time;
   transfer_time_ += transfer_time;
 }

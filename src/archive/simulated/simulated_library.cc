@@ -50,7 +50,7 @@ class SimulatedDrive final : public DriveHandle {
       end = std::max(end, block.offset + block.bytes.size());
     }
     const TimePoint completion_time = timelines_.GetCompletionTime(index_);
-    for (Block& block : blocks) FIRN_CO_RETURN_IF_ERROR(co_await files_.WriteBlock(std::move(block)));
+    for (Block& block : blocks) FIRN_CO_RETURN_IF_ERROR(co_await files_.WriteBlock(std::move(block), use_));
     co_return co_await WaitUntil(completion_time);
   }
 
@@ -119,7 +119,8 @@ class SimulatedLibrary final : public VolumeDevice {
 
   Task<Result<std::vector<VolumeId>>> ListVolumes() override { return files_.List(1); }
   Task<Result<uint64_t>> GetSize(VolumeId volume) override { return files_.GetSize(volume); }
-  Task<Result<DiskSpace>> GetSpace() override { return files_.GetSpace(); }
+  Task<Result<DiskSpace>> GetSpace() override { return files_.GetSpace(Use::kRegular); }
+  Task<Result<DiskSpace>> GetRepackingSpace() override { return files_.GetSpace(Use::kRepacking); }
   Task<Status> Recover(VolumeId volume) override { return files_.Recover(volume); }
 
   Task<Result<std::string>> ReadBack(VolumeId volume, uint64_t offset, uint64_t length) override {

@@ -64,8 +64,8 @@ Task<> VolumeFiles::ReadAdjacentRanges(VolumeId volume, std::span<const DriveHan
   }
 }
 
-Task<Status> VolumeFiles::WriteBlock(DriveHandle::Block block) {
-  FIRN_CO_RETURN_IF_ERROR(co_await space_guard_.Admit(block.bytes.size()));
+Task<Status> VolumeFiles::WriteBlock(DriveHandle::Block block, VolumeDevice::Use use) {
+  FIRN_CO_RETURN_IF_ERROR(co_await GetSpaceGuard(use).Admit(block.bytes.size()));
   if (!writable_files_.contains(block.volume)) {
     const Result<std::shared_ptr<File>> file = co_await Create(block.volume);
     FIRN_CO_RETURN_IF_ERROR(file);

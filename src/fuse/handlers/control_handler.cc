@@ -12,6 +12,7 @@
 #include "control/framing.h"
 #include "control/path_report.h"
 #include "control/queue_report.h"
+#include "control/volume_job.h"
 
 namespace firn {
 namespace {
@@ -98,6 +99,10 @@ class ControlHandler : public IoctlHandler {
     if (options.has_fsck() && !IsSuperuser(ioctl.caller) && ioctl.caller.uid() != geteuid()) {
       return Status(pb::NOT_PERMITTED, "fsck reads the whole namespace, so only root may run it");
     }
+    if (options.has_volumes() && !options.volumes().has_list() && !IsSuperuser(ioctl.caller) &&
+        ioctl.caller.uid() != geteuid()) {
+      return Status(pb::NOT_PERMITTED, "only root may repack or retire volumes");
+    }
     ReleaseHandle(ioctl.handle);
     const auto has_same_user = [&ioctl](const auto& entry) { return entry.second->uid == ioctl.caller.uid(); };
     if (std::ranges::count_if(jobs_, has_same_user) >= kMaxJobsPerUser) {
@@ -111,6 +116,8 @@ class ControlHandler : public IoctlHandler {
       job->files = std::make_unique<FileJob>(JobContext{client_, ioctl.caller, options.files(), job->output});
     } else if (options.has_paths()) {
       job->report_tasks.Spawn(ReportPaths(client_, ioctl.caller, options.paths(), job->output));
+    } else if (options.has_volumes()) {
+      job->report_tasks.Spawn(RunVolumeJob(network_, config_, options.volumes(), job->output));
     } else if (options.has_queue()) {
       job->report_tasks.Spawn(ReportQueue(client_, config_, ioctl.caller, job->output));
     } else {

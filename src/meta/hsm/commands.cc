@@ -28,6 +28,9 @@ void ApplyCompletion(ShardState& state, const pb::Completion& completion, uint64
     ExtendGraceTime(state, *inode, restore_grace_ms);
   } else if (completion.has_archived()) {
     actions.CompleteArchive(completion.archived());
+  } else if (completion.has_moved_copy()) {
+    actions.RelocateCopy(completion.moved_copy(), 0);
+    actions.FailAttempt(pb::CANCELED);
   } else if (completion.has_bad_copy()) {
     actions.RejectCopy(completion.bad_copy());
   } else {

@@ -247,6 +247,7 @@ void Monitor::CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, 
   if (const auto object = GetNamedObject(after); object && purged_objects_.contains(*object)) {
     ReportViolation("file {} names an archive copy that was purged", FormatFid(fid));
   }
+  if (const auto object = GetNamedObject(after)) named_objects_.insert(*object);
   if (old_state.action() != pb::ACTION_RESTORE && new_state.action() == pb::ACTION_RESTORE) ++begun_restore_count_;
   if (!before || !after) return;
   const ErrorCode failure = after->hsm().restore_failure().error();

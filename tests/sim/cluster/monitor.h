@@ -38,6 +38,10 @@ class Monitor {
   const AttributeModel& GetAttributes() const { return attributes_; }
   const ContentModel& GetContents() const { return contents_; }
   uint64_t GetCompactionCount() const { return compaction_count_; }
+  // Whether a file has named `object`, and no shard has requested its purge.
+  bool IsLive(const ObjectId& object) const {
+    return named_objects_.contains(object) && !purged_objects_.contains(object);
+  }
   bool WasReleased(Fid fid) const { return released_files_.contains(fid); }
   bool WasCancelRequested(Fid fid) const { return cancelled_files_.contains(fid); }
 
@@ -80,6 +84,7 @@ class Monitor {
     TimePoint last_intent_time;
   };
   std::map<std::tuple<ShardId, uint64_t, uint64_t>, OneRoundCommit> one_round_commits_;  // By transaction id.
+  std::set<ObjectId> named_objects_;
   std::set<ObjectId> purged_objects_;
   std::set<Fid> deleted_files_;
   std::set<Fid> released_files_;

@@ -146,6 +146,9 @@ Scenario DrawScenario(Random& random) {
   scenario.queue.request_cost = random.ChooseOneOf<Duration>({0ms, 0ms, 500us, max_request_cost});
   // Without reports, every attempt of a call would time out in a long queue. A real server always reports.
   scenario.queue.reports_progress = random.Draw(0.5) || scenario.queue.request_cost > 0s;
+  scenario.config.repack_delay = random.ChooseOneOf<Duration>({0s, 300ms, 3s, 1min});
+  scenario.config.repack_live_percent = random.ChooseOneOf({50, 99});
+  if (random.Draw(0.4)) scenario.mean_repack_interval = scenario.duration / random.ChooseOneOf({4, 15, 40});
   return scenario;
 }
 

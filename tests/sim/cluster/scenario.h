@@ -39,6 +39,7 @@ struct Scenario {
 
   Duration mean_change_interval{};  // Of the operator's membership changes. 0 for none.
   uint32_t max_shard_count = 0;
+  Duration mean_repack_interval{};  // Of the operator's requests to repack or retire volumes. 0 for none.
 
   size_t client_count = 0;
   size_t workers_per_client = 0;

@@ -12,12 +12,14 @@
 #include "meta/meta_server.h"
 #include "mover/capacity_reporter.h"
 #include "mover/mover.h"
+#include "sim/cluster/erasure_checker.h"
 #include "sim/cluster/fault_injector.h"
 #include "sim/cluster/history_faults.h"
 #include "sim/cluster/linearizability.h"
 #include "sim/cluster/operator.h"
 #include "sim/cluster/promises.h"
 #include "sim/cluster/violation.h"
+#include "sim/cluster/volume_operator.h"
 
 namespace firn::sim {
 namespace {
@@ -65,10 +67,12 @@ class Simulation {
     workload_.Start();
     injector_.Start();
     operator_.Start();
+    volume_operator_.Start();
     world_.RunFor(scenario_.duration);
     workload_.Stop();
     injector_.Stop();
     operator_.Stop();
+    volume_operator_.Stop();
     if (scenario_.fault_profile == FaultProfile::kUnlimited && world_.GetRandom().Draw(0.3))
       injector_.RestartAllServers();
     WaitForQuiescence();
@@ -79,6 +83,7 @@ class Simulation {
     const TimePoint fault_end = world_.GetNow();
 
     WaitForRepairs();
+    WaitUntil([this] { return volume_operator_.DescribeUnfinishedRepacks(); }, kRepairTimeout);
     if (world_.GetRandom().Draw(0.2)) WipeOneNodeOfEachRole();
     if (world_.GetRandom().Draw(0.05)) WipeDataNodesOfArchivedFiles();
     RunWithTimeout(ReadAndRemoveTree(kRootFid), "reading and removing all files");
@@ -270,7 +275,8 @@ class Simulation {
                        sum_shards(&pb::ShardCounters::archives_completed),
                        sum_shards(&pb::ShardCounters::restores_completed),
                        sum_shards(&pb::ShardCounters::restores_cancelled), monitor_.GetCompactionCount(),
-                       operator_.GetMapVersion(), sum_shards(&pb::ShardCounters::policy_releases)},
+                       operator_.GetMapVersion(), sum_shards(&pb::ShardCounters::policy_releases),
+                       erasure_checker_.GetRepackedVolumeCount()},
             .trace_hash = world_.GetScheduler().GetTraceHash()};
   }
 
@@ -279,11 +285,13 @@ class Simulation {
   const ClusterConfig& config_ = scenario_.config;
   History history_;
   Monitor monitor_{world_, config_, scenario_.max_shard_count, history_};
+  ErasureChecker erasure_checker_{world_, config_, [this](const ObjectId& id) { return monitor_.IsLive(id); }};
   RunContext context_{world_, scenario_, history_, monitor_};
   Application inspector_{context_, world_.GetMainProcess()};
   Workload workload_{context_};
   FaultInjector injector_{context_, workload_};
   Operator operator_{world_, scenario_};
+  VolumeOperator volume_operator_{world_, scenario_};
 };
 
 }  // namespace

@@ -155,6 +155,7 @@ Task<Result<std::shared_ptr<File>>> SimDisk::OpenFile(std::string path, OpenMode
 Task<Status> SimDisk::RemoveFile(std::string path) {
   return RunAfter<Status>(conditions_.latency, [this, path = NormalizePath(std::move(path))] {
     if (!names_.contains(path)) return MakeNotFound(path);
+    if (removal_observer_) removal_observer_(path);
     ChangeNames({{path, nullptr}});
     return Status();
   });
@@ -258,7 +259,7 @@ void SimDisk::FlipBit(const std::string& path, uint64_t offset, int bit) {
   FileContent* content = FindFile(path);
   FIRN_CHECK(content != nullptr && offset < content->GetVisible().GetSize(), "{} has no offset {}", path, offset);
   content->FlipBit(offset, bit);
-  has_flipped_bit_ = true;
+  has_flipped_bit_ = has_ever_flipped_bit_ = true;
 }
 
 DiskImage SimDisk::TakeImage() const {

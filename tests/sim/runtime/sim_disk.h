@@ -65,6 +65,8 @@ class SimDisk final : public Disk {
   // `observer` sees each batch after a store has applied it.
   using StoreObserver = Function<void(const std::string& path, const WriteBatch& batch)>;
   void SetStoreObserver(StoreObserver observer) { store_observer_ = std::move(observer); }
+  // `observer` sees the path of each file just before RemoveFile removes it.
+  void SetRemovalObserver(Function<void(const std::string& path)> observer) { removal_observer_ = std::move(observer); }
 
   // Only while no file or store is open, and no operation in flight. Process calls the first two.
   void DropUnsyncedBatches(UnsyncedFate fate);
@@ -74,6 +76,8 @@ class SimDisk final : public Disk {
 
   // Whether the running process may have seen an injected error or a flipped bit.
   bool HasInjectedFault() const { return has_returned_error_ || has_flipped_bit_; }
+  // Also before the last RestoreImage.
+  bool HasEverFlippedBit() const { return has_ever_flipped_bit_; }
 
  private:
   class SimFile;
@@ -111,10 +115,12 @@ class SimDisk final : public Disk {
   std::map<std::string, MemoryStore> stores_;
   std::map<std::string, uint64_t> store_removal_counts_;
   StoreObserver store_observer_;
+  Function<void(const std::string&)> removal_observer_;
   uint64_t name_change_count_ = 0;
   uint64_t sync_count_ = 0;
   bool has_returned_error_ = false;
   bool has_flipped_bit_ = false;
+  bool has_ever_flipped_bit_ = false;
 };
 
 }  // namespace firn::sim

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "archive/append_session.h"
+#include "archive/archive_client.h"
+#include "cluster/shard_router.h"
+
+namespace firn {
+
+// Where intact copies of some objects can be read.
+struct CopySources {
+  std::map<std::pair<NodeId, VolumeId>, std::vector<CopyToRead>> copies;  // Each list is in offset order.
+  std::vector<ObjectId> missing_ids;
+  bool have_all_answered = true;  // Otherwise a node may still have the copies of missing_ids.
+};
+
+struct TransferOptions {
+  bool is_preemptible = false;            // Uses REPACKING leases.
+  bool requires_descriptor = false;       // Skips a source copy whose header is damaged.
+  std::optional<uint64_t> append_offset;  // As in DriveLease.
+};
+
+struct TransferResult {
+  std::vector<ObjectId> stored_ids;  // These copies are durable, read back and catalogued.
+  uint64_t append_offset = 0;        // The size of the volume that took the last one.
+};
+
+struct MovedCopy {
+  ObjectId id;
+  NodeId replaced_node = 0;  // As in pb::RelocateObjectsRequest.
+};
+
+// Writes new copies on this node from intact ones on any archive node, for repairs and repacks.
+class CopyTransfer {
+ public:
+  CopyTransfer(Network& network, const ClusterConfig& config, VolumeStore& store, DrivePool& drives,
+               ShardRouter& router);
+
+  // The other nodes that may have copies, in the order of preference.
+  std::vector<NodeId> ListPeers() const;
+  Task<Result<pb::ArchiveNodeStatus>> GetNodeStatus(NodeId node);
+
+  // Takes each of `objects` from the first of `nodes` that confirms its copy.
+  Task<CopySources> FindSources(std::vector<NodeId> nodes, std::vector<pb::ArchiveObject> objects);
+
+  // Each batch takes a few seconds, or is one larger copy.
+  std::vector<std::span<const CopyToRead>> SplitIntoBatches(std::span<const CopyToRead> copies) const;
+
+  // Holds a drive on `source` and one on this node, which needs two drives if it is the source itself. A copy that
+  // cannot be read is left out of the result, and marked as bad on `source`.
+  Task<Result<TransferResult>> TransferBatch(NodeId source, VolumeId volume, std::span<const CopyToRead> copies,
+                                             TransferOptions options);
+
+  // Tells the shards the current locations of those of `copies` that are intact, and waits until they have answered.
+  Task<> ReportLocations(std::vector<MovedCopy> copies);
+
+ private:
+  // Removes from `objects` those that it adds to `sources`.
+  Task<> QueryNode(NodeId node, std::vector<pb::ArchiveObject>& objects, CopySources& sources);
+
+  const ClusterConfig& config_;
+  const NodeId node_;
+  VolumeStore& store_;
+  DrivePool& drives_;
+  ShardRouter& router_;
+  std::unique_ptr<ArchiveClient> archive_;
+};
+
+}  // namespace firn

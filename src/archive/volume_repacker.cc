@@ -1,0 +1,278 @@
+#include "archive/volume_repacker.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include <spdlog/spdlog.h>
+
+#include "archive/archive_methods.h"
+#include "common/retry_delays.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kVolumesPerPage = 1024;
+constexpr Duration kPagePause = 10ms;
+constexpr Duration kRequestLifetime = 1min;  // After its last poll.
+constexpr Duration kFailureRetryDelay = 10min;
+// An attempt that finds a bad copy marks it, and the next one reads from another node.
+constexpr int kMaxCorruptionCount = 5;
+
+bool IsSparse(const pb::VolumeRecord& volume, uint32_t max_live_percent) {
+  return volume.live_bytes() < volume.size() && volume.live_bytes() * 100 <= volume.size() * max_live_percent;
+}
+
+bool NeedsOperator(ErrorCode code) { return code == pb::NO_SPACE || code == pb::IO_ERROR || code == pb::CORRUPTED; }
+
+}  // namespace
+
+VolumeRepacker::VolumeRepacker(Network& network, const ClusterConfig& config, VolumeStore& store,
+                               CopyTransfer& transfer, CopyRepairer& repairer)
+    : config_(config),
+      store_(store),
+      catalog_(store.GetCatalog()),
+      transfer_(transfer),
+      repairer_(repairer),
+      server_(network) {
+  server_.Register(methods::kListVolumes, [this](const CallContext&, auto& request) { return ListVolumes(request); });
+  server_.Register(methods::kRepackVolumes,
+                   [this](const CallContext&, auto& request) { return HandleRequest(request); });
+  if (config.repack_delay > 0s) tasks_.Spawn(RunBackgroundSelection());
+  tasks_.Spawn(RunRepacks());
+}
+
+void VolumeRepacker::FillStatus(pb::ArchiveNodeStatus& status) const {
+  status.set_dead_bytes(catalog_.GetSummary().dead_bytes());
+  status.set_volumes_to_repack(catalog_.GetSummary().volumes_to_repack());
+  status.set_bytes_to_repack(catalog_.GetSummary().bytes_to_repack());
+  status.set_volumes_with_repack_error(failures_.size());
+  status.set_bytes_repacked(repacked_bytes_);
+}
+
+Task<Result<pb::ListVolumesResponse>> VolumeRepacker::ListVolumes(const pb::ListVolumesRequest& request) {
+  const std::vector<VolumeEntry> volumes = catalog_.ListVolumes(request.after(), kVolumesPerPage);
+  pb::ListVolumesResponse page;
+  for (const VolumeEntry& volume : volumes) *page.add_volumes() = DescribeVolume(volume);
+  page.set_is_last_page(volumes.size() < kVolumesPerPage);
+  co_return page;
+}
+
+pb::VolumeInfo VolumeRepacker::DescribeVolume(const VolumeEntry& volume) const {
+  pb::VolumeInfo info;
+  info.set_id(volume.id);
+  *info.mutable_record() = volume.record;
+  if (const auto failure = failures_.find(volume.id); failure != failures_.end()) {
+    info.set_repack_error(failure->second.status.message());
+  }
+  return info;
+}
+
+Task<Result<pb::RepackProgress>> VolumeRepacker::HandleRequest(const pb::RepackVolumesRequest& request) {
+  if (IsImportedVolume(request.retired_volume())) {
+    co_return Status(
+        pb::NOT_SUPPORTED,
+        fmt::format("volume {} is imported, and Firn never changes or erases such a volume", request.retired_volume()));
+  }
+  std::erase_if(requests_, [](const auto& item) { return GetNow() > item.second.last_poll_time + kRequestLifetime; });
+  const auto [state, is_new] = requests_.try_emplace(request.request_id());
+  state->second.last_poll_time = GetNow();
+  if (is_new) tasks_.Spawn(QueueVolumes(request));
+  co_return GetProgress(request);
+}
+
+Task<> VolumeRepacker::QueueVolumes(pb::RepackVolumesRequest request) {
+  if (request.has_max_live_percent()) {
+    co_await VisitSparseVolumes(request.max_live_percent(), [this](const VolumeEntry& volume) {
+      store_.QueueRepack(volume.id, pb::REPACK_SPARSE);
+    });
+  } else if (catalog_.FindVolume(request.retired_volume())) {
+    spdlog::warn("retiring volume {}", request.retired_volume());
+    store_.QueueRepack(request.retired_volume(), pb::REPACK_RETIRED);
+  }
+  failures_.clear();  // The operator may have removed their causes.
+  needs_new_round_ = true;
+  volume_queued_.NotifyAll();
+  while (!(co_await catalog_.Sync()).ok()) co_await Sleep(kBackgroundRetryDelay);
+  requests_[request.request_id()] = {.is_queued = true, .last_poll_time = GetNow()};
+}
+
+pb::RepackProgress VolumeRepacker::GetProgress(const pb::RepackVolumesRequest& request) {
+  const auto is_selected = [&request](VolumeId volume) {
+    return !request.has_retired_volume() || volume == request.retired_volume();
+  };
+  pb::RepackProgress progress;
+  progress.set_is_queued(requests_.at(request.request_id()).is_queued);
+  if (!request.has_retired_volume()) {
+    progress.set_volume_count(catalog_.GetSummary().volumes_to_repack());
+    progress.set_live_bytes(catalog_.GetSummary().bytes_to_repack());
+  } else if (const std::optional<pb::VolumeRecord> record = catalog_.FindVolume(request.retired_volume())) {
+    progress.set_volume_count(1);
+    progress.set_live_bytes(record->live_bytes());
+  }
+  if (current_volume_ != 0 && is_selected(current_volume_) && !catalog_.FindVolume(current_volume_)) {
+    progress.set_volume_count(progress.volume_count() + 1);
+  }
+  for (const auto& [volume, failure] : failures_) {
+    const std::optional<pb::VolumeRecord> record = is_selected(volume) ? catalog_.FindVolume(volume) : std::nullopt;
+    if (!record) continue;
+    if (progress.failed_volume_count() == 0)
+      *progress.mutable_first_failed_volume() = DescribeVolume({volume, *record});
+    progress.set_failed_volume_count(progress.failed_volume_count() + 1);
+  }
+  return progress;
+}
+
+Task<> VolumeRepacker::VisitSparseVolumes(uint32_t max_live_percent, Function<void(const VolumeEntry&)> visitor) {
+  for (VolumeId cursor = 0; catalog_.GetSummary().dead_bytes() > 0;) {
+    const std::vector<VolumeEntry> volumes = catalog_.ListVolumes(cursor, kVolumesPerPage);
+    for (const VolumeEntry& volume : volumes) {
+      if (IsImportedVolume(volume.id)) co_return;
+      if (IsSparse(volume.record, max_live_percent)) visitor(volume);
+    }
+    if (volumes.size() < kVolumesPerPage) co_return;
+    cursor = volumes.back().id;
+    co_await Sleep(kPagePause);
+  }
+}
+
+// A volume is queued when two passes find the same live bytes, because a large deletion may still empty it.
+Task<> VolumeRepacker::RunBackgroundSelection() {
+  std::map<VolumeId, uint64_t /*live_bytes*/> candidates;
+  std::optional<uint64_t> previous_dead_bytes;
+  while (true) {
+    co_await Sleep(config_.repack_delay);
+    const uint64_t dead_bytes = catalog_.GetSummary().dead_bytes();
+    if (std::exchange(previous_dead_bytes, dead_bytes) == dead_bytes && candidates.empty()) continue;
+    const std::map<VolumeId, uint64_t> previous_candidates = std::exchange(candidates, {});
+    co_await VisitSparseVolumes(config_.repack_live_percent, [&](const VolumeEntry& volume) {
+      if (volume.record.repack_reason() != pb::REPACK_NONE) return;
+      const auto previous = previous_candidates.find(volume.id);
+      if (previous != previous_candidates.end() && previous->second == volume.record.live_bytes()) {
+        store_.QueueRepack(volume.id, pb::REPACK_SPARSE);
+      } else {
+        candidates[volume.id] = volume.record.live_bytes();
+      }
+    });
+    volume_queued_.NotifyAll();
+  }
+}
+
+Task<> VolumeRepacker::RunRepacks() {
+  while (true) {
+    needs_new_round_ = false;
+    for (const VolumeId volume : PlanRound()) {
+      if (needs_new_round_) break;
+      current_volume_ = volume;
+      RecordResult(volume, co_await MoveVolume(volume));
+      current_volume_ = 0;
+    }
+    if (needs_new_round_) continue;
+    const bool has_work = catalog_.GetSummary().volumes_to_repack() > 0 || !failures_.empty();
+    co_await volume_queued_.Wait(has_work ? GetNow() + kBackgroundRetryDelay : kNoDeadline);
+  }
+}
+
+// Retired volumes come first, and then the sparsest, which need the least space. Within each tenth of live bytes the
+// order is that of the first copies' ids, so that the two nodes put the same objects together.
+std::vector<VolumeId> VolumeRepacker::PlanRound() {
+  const auto is_erased = [this](const auto& item) { return !catalog_.FindVolume(item.first); };
+  std::erase_if(failures_, is_erased);
+  std::erase_if(corruption_counts_, is_erased);
+  std::set<std::tuple<bool /*is not retired*/, uint64_t /*tenths*/, ObjectId, VolumeId>> order;
+  for (const VolumeId volume : catalog_.ListVolumesToRepack()) {
+    const auto failure = failures_.find(volume);
+    if (failure != failures_.end() && GetNow() < failure->second.retry_time) continue;
+    const pb::VolumeRecord record = *catalog_.FindVolume(volume);
+    if (record.is_open() || record.copy_count() == 0) continue;
+    order.emplace(record.repack_reason() != pb::REPACK_RETIRED,
+                  record.live_bytes() * 10 / std::max<uint64_t>(record.size(), 1),
+                  catalog_.ListVolumeCopies(volume, 0, 1).front().id, volume);
+  }
+  std::vector<VolumeId> volumes;
+  volumes.reserve(order.size());
+  for (const auto& key : order) volumes.push_back(std::get<3>(key));
+  return volumes;
+}
+
+void VolumeRepacker::RecordResult(VolumeId volume, const Status& status) {
+  if (status.code() == pb::CORRUPTED && ++corruption_counts_[volume] < kMaxCorruptionCount) return;
+  corruption_counts_.erase(volume);
+  failures_.erase(volume);
+  if (!NeedsOperator(status.code())) return;
+  spdlog::error("cannot repack volume {}: {}", volume, status.ToString());
+  failures_[volume] = {status, GetNow() + kFailureRetryDelay};
+}
+
+// Fails with CORRUPTED only after it has moved the other copies.
+Task<Status> VolumeRepacker::MoveVolume(VolumeId volume) {
+  const Result<DiskSpace> space = co_await store_.GetDevice().GetRepackingSpace();
+  FIRN_CO_RETURN_IF_ERROR(space);
+  // Moving only a part would use up the space that a sparser volume needs.
+  const uint64_t live_bytes = catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).live_bytes();
+  if (live_bytes > space->available_bytes) {
+    co_return Status(pb::NO_SPACE, fmt::format("it has {} live bytes, and the node has space for {}", live_bytes,
+                                               space->available_bytes));
+  }
+  Status result;
+  for (uint64_t offset = 0;;) {
+    std::vector<CatalogEntry> copies = catalog_.ListVolumeCopies(volume, offset, kMaxBatchSize);
+    if (copies.empty()) co_return result;
+    offset = GetEndOffset(copies.back().record);
+    Status status = co_await MoveCopies(volume, std::move(copies));
+    if (!status.ok() && status.code() != pb::CORRUPTED) co_return status;
+    if (result.ok()) result = std::move(status);
+  }
+}
+
+Task<Status> VolumeRepacker::MoveCopies(VolumeId volume, std::vector<CatalogEntry> copies) {
+  const auto has_left = [&](const ObjectId& id) {
+    const std::optional<pb::CopyRecord> record = catalog_.FindCopy(id);
+    return !record || record->volume() != volume;
+  };
+  std::erase_if(copies,
+                [this](const CatalogEntry& copy) { return copy.record.is_bad() && repairer_.IsPending(copy.id); });
+  std::vector<pb::ArchiveObject> objects;
+  for (const auto& [id, record] : copies) {
+    pb::ArchiveObject& object = objects.emplace_back();
+    *object.mutable_id() = id.ToProto();
+    object.set_size(record.size());
+    object.set_checksum(record.checksum());
+  }
+  const bool can_read_locally = store_.GetDevice().GetDriveCount() > 1;
+  std::vector<NodeId> nodes = transfer_.ListPeers();
+  if (can_read_locally) nodes.insert(nodes.begin(), store_.GetNode());
+  CopySources sources = co_await transfer_.FindSources(std::move(nodes), std::move(objects));
+
+  for (auto& [source, source_copies] : sources.copies) {
+    std::erase_if(source_copies, [&](const CopyToRead& copy) { return has_left(copy.id); });
+    for (const std::span<const CopyToRead> batch : transfer_.SplitIntoBatches(source_copies)) {
+      // The copies of a retired volume are at risk, so they queue for drives like a repair.
+      const bool is_retired =
+          catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).repack_reason() == pb::REPACK_RETIRED;
+      const TransferOptions options{
+          .is_preemptible = !is_retired, .requires_descriptor = true, .append_offset = append_offset_};
+      const Result<TransferResult> result =
+          co_await transfer_.TransferBatch(source.first, source.second, batch, options);
+      FIRN_CO_RETURN_IF_ERROR(result);
+      append_offset_ = result->append_offset < config_.archive_volume_size ? result->append_offset : 0;
+      std::vector<MovedCopy> moved_copies;
+      for (const ObjectId& id : result->stored_ids) {
+        repacked_bytes_ += catalog_.FindCopy(id).value_or(pb::CopyRecord()).size();
+        moved_copies.push_back({id});
+      }
+      co_await transfer_.ReportLocations(std::move(moved_copies));
+    }
+  }
+
+  std::erase_if(copies, [&](const CatalogEntry& copy) { return has_left(copy.id); });
+  if (copies.empty()) co_return Status();
+  if (!sources.have_all_answered) co_return Status(pb::UNAVAILABLE, "an archive node does not answer");
+  co_return Status(pb::CORRUPTED,
+                   fmt::format("cannot write verified copies of {} objects, among them one of FID {:#x}; {}",
+                               copies.size(), copies.front().id.fid,
+                               can_read_locally ? "`firn fsck` lists the objects without an intact copy"
+                                                : "a node with one drive needs an intact copy on another node"));
+}
+
+}  // namespace firn

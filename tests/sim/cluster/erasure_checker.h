@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "archive/volume_device.h"
+#include "sim/cluster/scenario.h"
+
+namespace firn::sim {
+
+// Checks that erasing a volume never lowers the number of verified copies of an object: for each intact copy on it
+// that a file has named and no shard has purged, the same node must have an intact, durable copy on another volume.
+class ErasureChecker {
+ public:
+  using Predicate = Function<bool(const ObjectId&)>;
+
+  ErasureChecker(World& world, const ClusterConfig& config, Predicate is_live);
+
+  // Volumes that were erased after the move of a live copy.
+  uint64_t GetRepackedVolumeCount() const { return repacked_volume_count_; }
+
+ private:
+  // Every copy that the node has ever catalogued, which it does only after the read-back.
+  using VerifiedCopies = std::map<ObjectId, std::map<VolumeId, pb::CopyRecord>>;
+
+  void ObserveCatalog(NodeId node, const WriteBatch& batch);
+  void CheckErasure(NodeId node, const std::string& path);
+
+  World& world_;
+  Predicate is_live_;
+  std::map<NodeId, VerifiedCopies> copies_;
+  uint64_t repacked_volume_count_ = 0;
+};
+
+}  // namespace firn::sim
