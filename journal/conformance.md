@@ -51,9 +51,9 @@ had a timeout of 1,000 s. The pass of `readdir` took 81 s.
 ## What the skips of an isolated mount hide
 
 The skipped tests of appends, truncation and rename races were run with the skips removed. They fail with errors or with the
-documented file position, except three cases: two mounts whose `RWF_APPEND` writes are both still buffered overwrite each
-other, and neither gets an error. That is not fixed. Marking every such write as an append would fail MPI ranks that write
-different blocks. A commit that the shard refuses if its first byte already holds data would be exact, and is not built.
+documented file position, except three cases: two mounts whose `RWF_APPEND` writes were both still buffered overwrote each
+other, and neither got an error. Marking every such write as an append would fail MPI ranks that write
+different blocks. The shard now refuses such a commit if its range already holds data; see `append-flag.md`.
 
 ## The new tests against the old code
 

@@ -105,7 +105,8 @@ record was still buffered, so the sizes were equal. Nothing in the request diffe
 | Also inspect the caller if another session has the file open (chosen) | The later opener always appends. A writer reads `/proc` after its open, after each `fsync` and once a second, while it extends a file that is open elsewhere |
 | The inode records where appends ended, and an uninspected write at the end carries a limit for that (chosen) | The earlier opener, which was alone when it wrote, gets `ESTALE` at the commit. With `O_TRUNC` or `O_EXCL` only flagged appends count, so that `program >log` survives `echo >>log` |
 
-What remains is an unnoticed flag against data that the shard does not know as an append; `docs/mount.md` lists the cases.
+That left an unnoticed flag against data that the shard did not know as an append. `append-flag.md` has the design that
+replaced the last two rows.
 
 ## Cost
 

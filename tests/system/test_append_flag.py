@@ -165,6 +165,24 @@ def test_appends_survive_stat_calls_that_raise_the_size(visible_paths):
     assert sorted(visible_paths[1].read_bytes().splitlines()) == expected
 
 
+@pytest.mark.parametrize(("open_flags", "call_flags"), [(os.O_APPEND, 0), (0, os.RWF_APPEND)], ids=["mode", "flag"])
+def test_large_vector_appends_are_not_split(visible_paths, open_flags, call_flags):
+    record_size = 3 * MIB + KIB
+
+    def append_records(descriptor, byte):
+        for _ in range(6):
+            assert os.pwritev(descriptor, [byte * 3 * MIB, byte * KIB], 0, call_flags) == record_size
+
+    with (
+        open_descriptor(visible_paths[0], open_flags) as first,
+        open_descriptor(visible_paths[1], open_flags) as second,
+    ):
+        map_in_parallel(lambda pair: append_records(*pair), [(first, b"a"), (second, b"b")])
+    content = visible_paths[0].read_bytes()
+    counts = [content.count(b"a", offset, offset + record_size) for offset in range(0, len(content), record_size)]
+    assert sorted(counts) == [0] * 6 + [record_size] * 6
+
+
 def test_append_follows_a_truncation_by_another_mount(visible_paths):
     with open_descriptor(visible_paths[0], os.O_TRUNC) as descriptor:
         append_with_pwritev2(descriptor, b"first\n")
