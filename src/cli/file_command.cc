@@ -36,6 +36,24 @@ Result<MountDirectory> OpenDirectoryOrAncestor(const std::string& path, std::str
   return directory;
 }
 
+// Any directory of a deleted file's path may be gone, or may have been replaced. So this opens the highest readable
+// directory of the path's mount, and `subdirectory` gets the rest of the path.
+Result<MountDirectory> OpenHighestDirectory(const std::string& path, std::string& subdirectory) {
+  std::error_code error;
+  std::filesystem::path canonical = std::filesystem::absolute(path, error);
+  if (!error) canonical = std::filesystem::weakly_canonical(canonical, error);
+  if (error) return Status(error == std::errc::permission_denied ? pb::ACCESS_DENIED : pb::NOT_FOUND, error.message());
+  Result<MountDirectory> directory = pb::NOT_FOUND;
+  for (std::filesystem::path ancestor = canonical;; ancestor = ancestor.parent_path()) {
+    Result<MountDirectory> opened = OpenMountDirectory(ancestor);
+    if (opened.code() == pb::NOT_SUPPORTED) return directory.ok() ? std::move(directory) : std::move(opened);
+    if (opened.ok() && directory.ok() && opened->device != directory->device) return directory;
+    if (opened.ok()) subdirectory = ancestor == canonical ? "" : canonical.lexically_relative(ancestor);
+    if (opened.ok() || !directory.ok()) directory = std::move(opened);
+    if (!ancestor.has_relative_path()) return directory;
+  }
+}
+
 // Why `path`, whose directory is not on a Firn mount, cannot be removed. NOT_FOUND if it does not exist.
 Status ExplainForeignRemoval(const std::string& path, const Status& error) {
   struct stat attributes{};
@@ -48,7 +66,7 @@ Status ExplainForeignRemoval(const std::string& path, const Status& error) {
 
 FileCommand::FileCommand(pb::FileJobOptions options, std::vector<std::string> paths, Printer print)
     : paths_(std::move(paths)), print_(std::move(print)), progress_bar_(!print_), is_resolved_(paths_.size()) {
-  options.set_count_total(progress_bar_.IsEnabled() && options.is_recursive());
+  options.set_count_total(progress_bar_.IsEnabled() && options.is_recursive() && !options.has_undelete());
   *options_.mutable_files() = std::move(options);
 }
 
@@ -98,6 +116,7 @@ pb::JobProgress FileCommand::GetProgress() const {
     sum.set_done_count(sum.done_count() + job.GetProgress().done_count());
     sum.set_total_count(sum.total_count() + job.GetProgress().total_count());
     sum.set_cancelled_count(sum.cancelled_count() + job.GetProgress().cancelled_count());
+    sum.set_omitted_count(sum.omitted_count() + job.GetProgress().omitted_count());
   }
   return sum;
 }
@@ -147,11 +166,12 @@ void FileCommand::QueueNestedSymlink(std::string path) {
 
 Status FileCommand::SubmitTargets(const std::string& directory_path, const Targets& targets) {
   pb::TargetBatch batch;
-  const Result<MountDirectory> directory = OpenDirectoryOrAncestor(directory_path, *batch.mutable_subdirectory());
-  FIRN_RETURN_IF_ERROR(directory);
   const pb::FileJobOptions& job = options_.files();
-  const bool is_change =
-      job.has_remove() || (job.has_hsm() && job.hsm() != pb::HSM_RESTORE && job.hsm() != pb::HSM_UNPIN);
+  const auto open_directory = job.has_undelete() ? OpenHighestDirectory : OpenDirectoryOrAncestor;
+  const Result<MountDirectory> directory = open_directory(directory_path, *batch.mutable_subdirectory());
+  FIRN_RETURN_IF_ERROR(directory);
+  const bool is_change = job.has_remove() || (job.has_undelete() && !job.undelete().is_listing()) ||
+                         (job.has_hsm() && job.hsm() != pb::HSM_RESTORE && job.hsm() != pb::HSM_UNPIN);
   if (directory->is_read_only && is_change) return {pb::NOT_PERMITTED, "Read-only file system"};
   if (!jobs_.contains(directory->device)) {
     Result<ControlJob> job = ControlJob::Start(*directory, options_);
@@ -219,7 +239,7 @@ void FileCommand::HandleEvent(const pb::FileEvent& event) {
     QueueNestedSymlink(GetDisplayPath(event));
   } else if (event.has_is_symlink()) {
     QueueResolvedPath(event.target_index(), Status(pb::INVALID_ARGUMENT, "Not a regular file"));
-  } else if (options_.files().is_recursive()) {
+  } else if (options_.files().is_recursive() || event.has_deleted()) {
     print_(GetDisplayPath(event), event);
   } else {
     deferred_events_.emplace(event.target_index(), event);

@@ -12,13 +12,14 @@
 
 namespace firn {
 
-// Runs an operation of `firn hsm` or `firn rm` on paths of any number of mounts, and prints its errors.
+// Runs an operation of `firn hsm`, `firn rm` or `firn undelete` on paths of any number of mounts, and prints its
+// errors.
 //
 // The kernel resolves each path's directory, and the mount gets the last component as a name. So the file itself is
 // never opened, and the caller's permissions are checked on the way.
 class FileCommand {
  public:
-  // Receives the events `state` and `would_remove`. Without recursion they come in the order of the paths.
+  // Receives the events `state`, `would_remove` and `deleted`. Without recursion they come in the order of the paths.
   using Printer = std::function<void(const std::string& path, const pb::FileEvent& event)>;
 
   FileCommand(pb::FileJobOptions options, std::vector<std::string> paths, Printer print = {});
@@ -27,6 +28,7 @@ class FileCommand {
   void FollowSymlinks() { follows_symlinks_ = true; }
 
   ExitStatus Run();
+  pb::JobProgress GetProgress() const;
 
   // If Run has skipped symbolic links inside trees, prints their count.
   void PrintSkippedSymlinks() const;
@@ -53,7 +55,6 @@ class FileCommand {
   void HandleEvent(const pb::FileEvent& event);
   std::string GetDisplayPath(const pb::FileEvent& event) const;
   void ReportFailure(const std::string& path, const Status& error);
-  pb::JobProgress GetProgress() const;
   void UpdateProgressBar();
 
   pb::JobOptions options_;

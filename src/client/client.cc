@@ -268,6 +268,15 @@ Task<std::vector<Status>> Client::RemoveBatch(const Caller& caller, Fid parent,
   return parts_->writer.RemoveBatch(caller, parent, std::move(entries));
 }
 
+Task<std::vector<pb::ItemResult>> Client::Undelete(const Caller& caller, std::vector<pb::Undelete> requests,
+                                                   bool keeps_parent_mtime) {
+  return parts_->writer.Undelete(caller, std::move(requests), keeps_parent_mtime);
+}
+
+Task<Status> Client::Relink(const Caller& caller, Fid fid, Fid parent, std::string_view name, bool keeps_parent_mtime) {
+  co_return (co_await parts_->writer.Link(caller, fid, parent, name, GetDeadline(caller), keeps_parent_mtime)).status();
+}
+
 Task<Result<std::vector<pb::ItemResult>>> Client::ImportFiles(const Caller& caller, const pb::Import& request) {
   pb::Mutation mutation;
   *mutation.mutable_import_files() = request;

@@ -96,6 +96,13 @@ class Client {
   // for each. A name that now has another FID gives ENTRY_CHANGED.
   Task<std::vector<Status>> RemoveBatch(const Caller& caller, Fid parent, std::vector<pb::DirectoryEntry> entries);
 
+  // Undeletes any number of names into one directory, with few log entries. Returns one result for each, with the new
+  // FID; see pb::Undelete and DeletedNameReader.
+  Task<std::vector<pb::ItemResult>> Undelete(const Caller& caller, std::vector<pb::Undelete> requests,
+                                             bool keeps_parent_mtime);
+  // As Link, for a deleted name of a file that still exists.
+  Task<Status> Relink(const Caller& caller, Fid fid, Fid parent, std::string_view name, bool keeps_parent_mtime);
+
   // Creates released stubs with one log entry. Returns one result for each file; see pb::Import.
   Task<Result<std::vector<pb::ItemResult>>> ImportFiles(const Caller& caller, const pb::Import& request);
 

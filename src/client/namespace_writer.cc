@@ -11,7 +11,7 @@ constexpr uint32_t kModifyAccess = kWriteAccess | kExecuteAccess;
 
 // A shard applies a batch in one step, during which it answers nothing else.
 constexpr size_t kItemsPerMutation = 128;
-constexpr size_t kMaxConcurrentRemovals = 16;
+constexpr size_t kMaxConcurrentTransactions = 16;
 
 std::span<const size_t> GetBatch(const std::vector<size_t>& indexes, size_t start) {
   return std::span(indexes).subspan(start, std::min(kItemsPerMutation, indexes.size() - start));
@@ -47,10 +47,11 @@ Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, p
 }
 
 Task<Result<pb::Attributes>> NamespaceWriter::Link(const Caller& caller, Fid fid, Fid parent, std::string_view name,
-                                                   TimePoint deadline) {
+                                                   TimePoint deadline, bool keeps_parent_mtime) {
   const Result<InodeInfo> inode = co_await reader_.GetInode(fid, pb::LEASE_PERM, deadline);
   FIRN_CO_RETURN_IF_ERROR(inode);
   pb::Mutation mutation;
+  mutation.set_keeps_parent_mtime(keeps_parent_mtime);
   pb::Link& link = *mutation.mutable_link();
   link.set_parent(parent);
   link.set_name(name.data(), name.size());
@@ -178,11 +179,46 @@ Task<std::vector<Status>> NamespaceWriter::RemoveBatch(const Caller& caller, Fid
   }
   TaskScope removals;
   for (const size_t index : single_indexes) {
-    co_await removals.WaitUntilAtMost(kMaxConcurrentRemovals - 1);
+    co_await removals.WaitUntilAtMost(kMaxConcurrentTransactions - 1);
     removals.Spawn(RemoveEntryAndStore(caller, parent, entries[index], results[index]));
   }
   co_await removals.WaitUntilAtMost(0);
   co_return results;
+}
+
+Task<std::vector<pb::ItemResult>> NamespaceWriter::Undelete(const Caller& caller, std::vector<pb::Undelete> requests,
+                                                            bool keeps_parent_mtime) {
+  caller.LoadGroups();
+  std::vector<pb::ItemResult> results(requests.size());
+  std::vector<size_t> local_indexes;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    results[index].set_error(pb::UNAVAILABLE);
+    if (GetShard(requests[index].id().fid()) == GetShard(requests[index].parent())) local_indexes.push_back(index);
+  }
+  pb::Mutation mutation;
+  mutation.set_keeps_parent_mtime(keeps_parent_mtime);
+  for (size_t start = 0; start < local_indexes.size(); start += kItemsPerMutation) {
+    const std::span<const size_t> batch = GetBatch(local_indexes, start);
+    mutation.clear_operation();
+    for (const size_t index : batch) *mutation.mutable_undelete_batch()->add_items() = requests[index];
+    const std::vector<pb::ItemResult> items = co_await MutateItems(caller, mutation, batch.size());
+    for (size_t position = 0; position < batch.size(); ++position) results[batch[position]] = items[position];
+  }
+  TaskScope singles;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    if (results[index].error() != pb::UNAVAILABLE) continue;
+    co_await singles.WaitUntilAtMost(kMaxConcurrentTransactions - 1);
+    *mutation.mutable_undelete() = std::move(requests[index]);
+    singles.Spawn(UndeleteAndStore(caller, mutation, results[index]));
+  }
+  co_await singles.WaitUntilAtMost(0);
+  co_return results;
+}
+
+Task<> NamespaceWriter::UndeleteAndStore(const Caller& caller, pb::Mutation mutation, pb::ItemResult& result) {
+  const auto response = co_await sessions_.Mutate(caller, std::move(mutation), GetNow() + caller.timeout);
+  result.set_error(response.code());
+  if (response.ok()) result.set_fid(response->attributes().fid());
 }
 
 Task<std::vector<pb::ItemResult>> NamespaceWriter::RequestHsm(const Caller& caller, pb::HsmVerb verb,

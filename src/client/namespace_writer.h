@@ -15,13 +15,15 @@ class NamespaceWriter {
   // Chooses the shard of a directory if `create` names none.
   Task<Result<pb::MutateResponse>> Create(const Caller& caller, pb::Create create, TimePoint deadline);
   Task<Result<pb::Attributes>> Link(const Caller& caller, Fid fid, Fid parent, std::string_view name,
-                                    TimePoint deadline);
+                                    TimePoint deadline, bool keeps_parent_mtime = false);
   Task<Status> Remove(const Caller& caller, Fid parent, std::string_view name, bool is_directory, TimePoint deadline);
   // `rename` needs only the names of its source and target.
   Task<Status> Rename(const Caller& caller, pb::Rename rename, TimePoint deadline);
 
   Task<std::vector<Status>> RemoveBatch(const Caller& caller, Fid parent, std::vector<pb::DirectoryEntry> entries);
   Task<std::vector<pb::ItemResult>> RequestHsm(const Caller& caller, pb::HsmVerb verb, std::vector<pb::HsmFile> files);
+  Task<std::vector<pb::ItemResult>> Undelete(const Caller& caller, std::vector<pb::Undelete> requests,
+                                             bool keeps_parent_mtime);
 
  private:
   // Sets the FID and type from the last lookup of the entry's name. Returns false if there is none.
@@ -30,8 +32,9 @@ class NamespaceWriter {
 
   Task<Status> RemoveEntry(const Caller& caller, Fid parent, const pb::DirectoryEntry& entry, TimePoint deadline);
   Task<> RemoveEntryAndStore(const Caller& caller, Fid parent, const pb::DirectoryEntry& entry, Status& result);
+  Task<> UndeleteAndStore(const Caller& caller, pb::Mutation mutation, pb::ItemResult& result);
 
-  // Sends a RemoveBatch or Hsm. An error of the whole request becomes that of each of its `item_count` items.
+  // Sends a batch. An error of the whole request becomes that of each of its `item_count` items.
   Task<std::vector<pb::ItemResult>> MutateItems(const Caller& caller, pb::Mutation mutation, size_t item_count);
   Task<> RequestHsmOfShard(const Caller& caller, pb::HsmVerb verb, std::vector<size_t> indexes,
                            std::span<pb::HsmFile> files, std::span<pb::ItemResult> results);

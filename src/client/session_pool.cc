@@ -22,6 +22,8 @@ void SessionPool::RecordAddedNames(const pb::Mutation& mutation) {
   if (mutation.has_create()) record(mutation.create().parent(), mutation.create().name());
   if (mutation.has_link()) record(mutation.link().parent(), mutation.link().name());
   if (mutation.has_rename()) record(mutation.rename().target_parent(), mutation.rename().target().name());
+  if (mutation.has_undelete()) record(mutation.undelete().parent(), mutation.undelete().id().name());
+  for (const pb::Undelete& item : mutation.undelete_batch().items()) record(item.parent(), item.id().name());
   for (const pb::Import::File& file : mutation.import_files().files())
     record(mutation.import_files().parent(), file.name());
 }

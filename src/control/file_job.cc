@@ -56,7 +56,8 @@ void FileJob::AddTargets(Fid directory, pb::TargetBatch batch) {
 }
 
 Task<> FileJob::WalkTargets(Fid directory, pb::TargetBatch batch) {
-  co_await walk_.VisitTargets(directory, std::move(batch));
+  co_await (context_.options.has_undelete() ? undelete_walk_.VisitTargets(directory, std::move(batch))
+                                            : walk_.VisitTargets(directory, std::move(batch)));
   context_.output.GetReaderNotifier().NotifyAll();
 }
 

@@ -3,10 +3,11 @@
 #include <memory>
 
 #include "control/tree_walk.h"
+#include "control/undelete_walk.h"
 
 namespace firn {
 
-// One run of `firn hsm` or `firn rm` on one mount.
+// One run of `firn hsm`, `firn rm` or `firn undelete` on one mount.
 class FileJob {
  public:
   explicit FileJob(JobContext context);
@@ -23,6 +24,7 @@ class FileJob {
   JobContext context_;
   std::unique_ptr<FileOperation> operation_;
   TreeWalk walk_;
+  UndeleteWalk undelete_walk_{context_};  // Its targets do not exist, so it replaces walk_.
 
   // The walk for FileJobOptions.count_total. Nobody reads its errors.
   JobOutput counter_output_;

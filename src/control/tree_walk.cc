@@ -13,10 +13,7 @@ namespace {
 // A page becomes one log entry. A larger one would delay the other requests of its shard for longer.
 constexpr uint32_t kPageSize = 128;
 constexpr size_t kMaxPagesInFlight = 8;
-constexpr int kSlotCount = 64;
 constexpr int kMaxVisitCount = 3;
-// Cancelling a job destroys the nested tasks recursively, on the thread's stack.
-constexpr int kMaxDepth = 8192;
 
 }  // namespace
 
@@ -84,11 +81,11 @@ Task<> TreeWalk::VisitEntries(Fid parent, std::vector<WalkEntry> entries, int de
   if (!context_.options.is_recursive()) directories.clear();
   if (!files.empty()) {
     co_await group.file_tasks.WaitUntilAtMost(kMaxPagesInFlight - 1);
-    co_await RunConcurrentlyIfPossible(group.file_tasks, VisitFiles(parent, std::move(files), group));
+    co_await slots_.RunConcurrentlyIfPossible(group.file_tasks, VisitFiles(parent, std::move(files), group));
   }
   for (WalkEntry& directory : directories) {
-    co_await RunConcurrentlyIfPossible(group.directory_tasks,
-                                       VisitDirectory(parent, std::move(directory), depth + 1, group));
+    co_await slots_.RunConcurrentlyIfPossible(group.directory_tasks,
+                                              VisitDirectory(parent, std::move(directory), depth + 1, group));
   }
 }
 
@@ -97,9 +94,9 @@ Task<> TreeWalk::VisitFiles(Fid parent, std::vector<WalkEntry> files, VisitGroup
 }
 
 Task<> TreeWalk::VisitDirectory(Fid parent, WalkEntry directory, int depth, VisitGroup& group) {
-  if (depth > kMaxDepth) {
+  if (depth > kMaxWalkDepth) {
     context_.output.AddError(directory.path, pb::NAME_TOO_LONG,
-                             fmt::format("More than {} levels of directories", kMaxDepth));
+                             fmt::format("More than {} levels of directories", kMaxWalkDepth));
     group.has_failed = true;
     co_return;
   }
@@ -152,19 +149,6 @@ Task<Status> TreeWalk::ListAndVisit(const WalkEntry& directory, const pb::Attrib
     co_await VisitEntries(directory.entry.fid, std::move(entries), depth, group);
   }
   co_return Status();
-}
-
-// Without a free slot the caller runs the task itself. Waiting for a slot could deadlock, since a directory holds its
-// slot until its descendants have ended.
-Task<> TreeWalk::RunConcurrentlyIfPossible(TaskScope& scope, Task<> task) {
-  if (used_slot_count_ == kSlotCount) co_return co_await task;
-  ++used_slot_count_;
-  scope.Spawn(RunAndReleaseSlot(std::move(task)));
-}
-
-Task<> TreeWalk::RunAndReleaseSlot(Task<> task) {
-  co_await task;
-  --used_slot_count_;
 }
 
 }  // namespace firn

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/file_operation.h"
-#include "io/task_scope.h"
+#include "control/task_slots.h"
 
 namespace firn {
 
@@ -29,12 +29,10 @@ class TreeWalk {
   Task<Status> WalkDirectory(Fid parent, const WalkEntry& directory, int depth, bool& has_entry_failed);
   Task<Status> ListAndVisit(const WalkEntry& directory, const pb::Attributes& permissions, int depth,
                             VisitGroup& group);
-  Task<> RunConcurrentlyIfPossible(TaskScope& scope, Task<> task);
-  Task<> RunAndReleaseSlot(Task<> task);
 
   JobContext& context_;
   FileOperation& operation_;
-  int used_slot_count_ = 0;
+  TaskSlots slots_;
 };
 
 }  // namespace firn

@@ -1,9 +1,13 @@
 #include "meta/state_machine.h"
 
+#include <algorithm>
+
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/import.h"
 #include "meta/namespace/inode_operations.h"
 #include "meta/namespace/plan.h"
+#include "meta/namespace/undelete.h"
+#include "meta/state/deletions.h"
 #include "meta/state/garbage.h"
 #include "meta/state/history.h"
 #include "meta/state/lease_keys.h"
@@ -72,6 +76,8 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       break;
     case pb::Command::kHsm:
       hsm::ApplyCommand(state_, command.hsm(), *result.mutable_hsm());
+      if (command.hsm().has_retention_ns()) AdvanceExpiryClock(state_, intents_, command.hsm().retention_ns());
+      TrimDeletions(state_, command.hsm().trim_deletions());
       break;
     case pb::Command::kHistory:
       ApplyHistory(command.history());
@@ -137,6 +143,8 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
     ApplyCommitWrite(caller, mutation.commit_write(), result);
   } else if (mutation.has_remove_batch()) {
     ApplyRemoveBatch(caller, mutation.remove_batch(), *result.mutable_mutate());
+  } else if (mutation.has_undelete_batch()) {
+    ApplyUndeleteBatch(caller, mutation, *result.mutable_mutate());
   } else if (mutation.has_import_files()) {
     const pb::Import& request = mutation.import_files();
     result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.parent(), kAllInodeBits)));
@@ -152,6 +160,7 @@ void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& st
                                         pb::CommandResult& result) {
   result.set_blocking_intent(intents_.FindConflict(steps));
   if (result.blocking_intent() != 0) return;
+  CheckRecovery(state_, intents_, caller, steps, check_results);
   CheckSteps(state_, caller, steps, check_results);
   result.set_error(GetFinalError(check_results));
   if (result.error() != pb::OK) return;
@@ -181,17 +190,25 @@ void ShardStateMachine::ApplyRemoveBatch(const pb::Credentials& caller, const pb
     state_.PrefetchEntries(batch.parent(), batch.entries(0).name(), batch.entries_size());
   }
   for (const pb::DirectoryEntry& entry : batch.entries()) {
-    Result<Plan> plan = PlanRemove(batch.parent(), entry);
-    pb::CommandResult result;
-    if (!plan.ok()) {
-      result.set_error(plan.code());
-    } else if (GetShard(entry.fid()) != state_.shard()) {
-      result.set_error(pb::UNAVAILABLE);
-    } else {
-      ApplyLocalSteps(caller, plan->steps, plan->check_results, result);
-    }
-    response.add_items()->set_error(result.blocking_intent() != 0 ? pb::UNAVAILABLE : result.error());
+    ApplyBatchItem(caller, PlanRemove(batch.parent(), entry), *response.add_items());
   }
+}
+
+void ShardStateMachine::ApplyUndeleteBatch(const pb::Credentials& caller, const pb::Mutation& mutation,
+                                           pb::MutateResponse& response) {
+  for (const pb::Undelete& item : mutation.undelete_batch().items()) {
+    ApplyBatchItem(caller, PlanUndelete(state_, item, mutation.keeps_parent_mtime()), *response.add_items());
+  }
+}
+
+void ShardStateMachine::ApplyBatchItem(const pb::Credentials& caller, Result<Plan> plan, pb::ItemResult& item) {
+  if (!plan.ok()) return item.set_error(plan.code());
+  const auto is_local = [this](const pb::Step& step) { return GetStepShard(step) == state_.shard(); };
+  if (!std::ranges::all_of(plan->steps, is_local)) return item.set_error(pb::UNAVAILABLE);
+  pb::CommandResult result;
+  ApplyLocalSteps(caller, plan->steps, plan->check_results, result);
+  item.set_error(result.blocking_intent() != 0 ? pb::UNAVAILABLE : result.error());
+  item.set_fid(result.mutate().attributes().fid());
 }
 
 void ShardStateMachine::ApplySetLock(uint64_t session_id, const pb::FileLock& lock, pb::CommandResult& result) {
@@ -222,6 +239,7 @@ pb::CommandResult ShardStateMachine::ApplyPrepare(pb::PrepareRequest& prepare) {
   if (index == 0) {
     result.set_blocking_intent(intents_.FindConflict(prepare.steps()));
     if (result.blocking_intent() != 0) return result;
+    CheckRecovery(state_, intents_, prepare.caller(), *prepare.mutable_steps(), *prepare.mutable_check_results());
     CheckSteps(state_, prepare.caller(), *prepare.mutable_steps(), *prepare.mutable_check_results());
     intents_.Add(prepare);
     index = state_.entry_index();
@@ -260,6 +278,7 @@ std::vector<pb::Lease> GetReadLeases(const pb::Command& command) {
   if (mutation.has_set_xattr()) add_inode(mutation.set_xattr().fid());
   if (mutation.has_allocate()) add_inode(mutation.allocate().fid());
   if (mutation.has_remove_batch()) add_inode(mutation.remove_batch().parent());
+  for (const pb::Undelete& item : mutation.undelete_batch().items()) add_inode(item.parent());
   if (mutation.has_import_files()) add_inode(mutation.import_files().parent());
   for (const pb::HsmFile& file : mutation.hsm().files()) add_inode(file.fid());
   return leases;

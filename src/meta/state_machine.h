@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meta/namespace/plan.h"
 #include "meta/state/lock_store.h"
 #include "meta/state/session_store.h"
 #include "meta/txn/intent_table.h"
@@ -37,6 +38,9 @@ class ShardStateMachine {
                        pb::CommandResult& result);
   void ApplyCommitWrite(const pb::Credentials& caller, const pb::CommitWrite& request, pb::CommandResult& result);
   void ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch, pb::MutateResponse& response);
+  void ApplyUndeleteBatch(const pb::Credentials& caller, const pb::Mutation& mutation, pb::MutateResponse& response);
+  // Reports UNAVAILABLE if the item needs another shard or meets an intent.
+  void ApplyBatchItem(const pb::Credentials& caller, Result<Plan> plan, pb::ItemResult& item);
   void ApplySetLock(uint64_t session_id, const pb::FileLock& lock, pb::CommandResult& result);
   void ChangeInode(Fid fid, FunctionRef<ErrorCode(pb::Inode&)> change, pb::CommandResult& result);
   void ApplyFinishIntent(const pb::FinishIntent& finish);

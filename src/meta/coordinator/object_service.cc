@@ -5,6 +5,7 @@
 #include "cluster/cluster_map.h"
 #include "io/task_scope.h"
 #include "meta/coordinator/execute.h"
+#include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
 #include "meta/state/archive_state.h"
 #include "meta/state/inode_encoding.h"
@@ -77,11 +78,14 @@ Task<Result<pb::ListObjectsResponse>> ObjectService::ListObjects(const pb::ListO
                            [&](std::string_view key, std::string_view value) {
                              pb::Inode inode = DecodeInode(value);
                              inode.mutable_attributes()->set_fid(GetKeyInteger(key, 0));
-                             if (inode.hsm().has_object()) *response.add_objects() = GetObject(inode);
+                             if (inode.hsm().has_object() && inode.hsm().object().id().fid() == 0) {
+                               *response.add_objects() = GetObject(inode);
+                             }
                              if (++inode_count < kInodesPerPage) return true;
                              response.set_last_fid(inode.attributes().fid());
                              return false;
                            });
+  MergeDetachedObjects(context_.GetState(), request.after_fid(), kInodesPerPage, response);
   response.set_scanned_count(inode_count);
   co_return response;
 }
@@ -141,8 +145,7 @@ Task<Result<pb::Empty>> ObjectService::ReportLostChunks(const pb::ReportLostChun
 
 pb::Verdict ObjectService::GetVerdict(const pb::ObjectId& object) const {
   const ShardState& state = context_.GetState();
-  const std::optional<pb::Inode> inode = state.GetInode(object.fid());
-  if (inode && NamesObject(*inode, object)) return pb::VERDICT_LIVE;
+  if (FindObjectOwner(state, object)) return pb::VERDICT_LIVE;
   return IsAttemptRunning(state, object) || HasPurgeRecord(state, object) ? pb::VERDICT_PENDING : pb::VERDICT_GARBAGE;
 }
 

@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_map.h"
 #include "meta/coordinator/execute.h"
+#include "meta/state/deletions.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -17,31 +18,32 @@ constexpr Duration kMaxClockTick = 10s;
 }  // namespace
 
 Purger::Purger(LeaderContext& context, ArchiveClient& archive) : context_(context), archive_(archive) {
-  tasks_.Spawn(Run(PurgeQueue::kImmediate, Duration::min()));
+  tasks_.Spawn(Run(PurgeQueue::kImmediate));
+  tasks_.Spawn(Run(PurgeQueue::kDelayed));
   const Duration delay = context.GetConfig().purge_delay;
   const Duration tick = std::clamp(delay / 16, kMinClockTick, kMaxClockTick);
   // A record's first tick may have begun before the record was added.
-  tasks_.Spawn(Run(PurgeQueue::kDelayed, delay > 0s ? delay + tick : delay));
-  tasks_.Spawn(AdvanceClock(tick));
+  tasks_.Spawn(AdvanceClock(tick, delay > 0s ? delay + tick : delay));
 }
 
-Task<> Purger::AdvanceClock(Duration tick) {
+Task<> Purger::AdvanceClock(Duration tick, Duration retention) {
   pb::HsmCommand command;
   command.set_advance_purge_clock_ns(tick.count());
+  command.set_retention_ns(retention.count());
   while (true) {
     co_await Sleep(tick);
-    if (context_.GetState().header().counters().pending_purges() > 0)
+    if (context_.GetState().header().counters().pending_purges() > 0 || HasDeletions(context_.GetState()))
       std::ignore = co_await ExecuteCommand(context_, command);
   }
 }
 
-Task<> Purger::Run(PurgeQueue queue, Duration delay) {
+Task<> Purger::Run(PurgeQueue queue) {
   // New records sort after all existing ones, so the cursor misses none and no scan passes deleted keys twice.
   std::string cursor = GetPurgeQueuePrefix(queue);
   while (true) {
     co_await Sleep(kPollInterval);
     while (context_.GetState().header().counters().pending_purges() > 0) {
-      Batch batch = ReadDueRecords(queue, cursor, delay);
+      Batch batch = ReadDueRecords(queue, cursor);
       if (!batch.command.has_finish_purges()) break;
       if (!(co_await Purge(std::move(batch.command))).ok()) break;
       cursor = std::move(batch.next_cursor);
@@ -49,17 +51,16 @@ Task<> Purger::Run(PurgeQueue queue, Duration delay) {
   }
 }
 
-Purger::Batch Purger::ReadDueRecords(PurgeQueue queue, const std::string& cursor, Duration delay) const {
-  const uint64_t clock_ns = context_.GetState().header().purge_clock_ns();
+Purger::Batch Purger::ReadDueRecords(PurgeQueue queue, const std::string& cursor) const {
   Batch batch;
-  context_.GetState().Scan(cursor, GetPrefixEnd(GetPurgeQueuePrefix(queue)),
-                           [&](std::string_view key, std::string_view value) {
-                             const auto record = ParseStored<pb::PurgeRecord>(value);
-                             if (Duration(clock_ns - record.purge_clock_ns()) < delay) return false;
-                             *batch.command.mutable_finish_purges()->add_objects() = record.object();
-                             batch.next_cursor = key;
-                             return batch.command.finish_purges().objects_size() < kMaxPurgesPerEntry;
-                           });
+  context_.GetState().Scan(
+      cursor, GetPrefixEnd(GetPurgeQueuePrefix(queue)), [&](std::string_view key, std::string_view value) {
+        const auto record = ParseStored<pb::PurgeRecord>(value);
+        if (queue == PurgeQueue::kDelayed && !HasExpired(context_.GetState(), record.purge_clock_ns())) return false;
+        *batch.command.mutable_finish_purges()->add_objects() = record.object();
+        batch.next_cursor = key;
+        return batch.command.finish_purges().objects_size() < kMaxPurgesPerEntry;
+      });
   return batch;
 }
 

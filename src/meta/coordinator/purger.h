@@ -10,7 +10,7 @@ namespace firn::meta::hsm {
 // Executes a shard's purge records for one term. It reads them from the applied state, so an object is never purged
 // before the unlink that frees it is durable. A record stays until every archive node has confirmed.
 // The delay runs on the shard's purge clock, which the leaders advance by monotonic time, so no wall clock can shorten
-// or extend it.
+// or extend it. A record is purged only once a log entry has made it expire, from when on an undelete is refused.
 class Purger {
  public:
   Purger(LeaderContext& context, ArchiveClient& archive);
@@ -21,9 +21,9 @@ class Purger {
     std::string next_cursor;
   };
 
-  Task<> AdvanceClock(Duration tick);
-  Task<> Run(PurgeQueue queue, Duration delay);
-  Batch ReadDueRecords(PurgeQueue queue, const std::string& cursor, Duration delay) const;
+  Task<> AdvanceClock(Duration tick, Duration retention);
+  Task<> Run(PurgeQueue queue);
+  Batch ReadDueRecords(PurgeQueue queue, const std::string& cursor) const;
   Task<Status> Purge(pb::HsmCommand command);
 
   LeaderContext& context_;

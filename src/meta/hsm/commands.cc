@@ -1,5 +1,6 @@
 // The transitions that the coordinator proposes. Each item checks its own precondition, so a late or repeated command
 // changes nothing.
+#include "meta/hsm/detached_objects.h"
 #include "meta/hsm/file_actions.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/archive_state.h"
@@ -41,11 +42,16 @@ void ApplyCompletion(ShardState& state, const pb::Completion& completion, uint64
 }
 
 void ApplyRelocation(ShardState& state, const pb::RelocateObjectsRequest::Relocation& relocation) {
-  std::optional<pb::Inode> inode = state.GetInode(relocation.id().fid());
-  if (!inode || !NamesObject(*inode, relocation.id())) return;
+  std::optional<pb::Inode> inode = FindObjectOwner(state, relocation.id());
+  if (!inode) {
+    return ChangeDeletedObject(state, relocation.id(), [&](pb::ArchiveObject& object) {
+      ReplaceLocation(*object.mutable_locations(), relocation.location(), relocation.replaced_node());
+      if (relocation.has_checksum()) RecordComputedChecksum(object, relocation.checksum());
+    });
+  }
   FileActions actions(state, *inode);
   actions.RelocateCopy(relocation.location(), relocation.replaced_node());
-  if (relocation.has_checksum()) RecordComputedChecksum(*inode, relocation.checksum());
+  if (relocation.has_checksum()) RecordComputedChecksum(*inode->mutable_hsm()->mutable_object(), relocation.checksum());
   actions.Store();
   state.PutInode(*inode);
 }
@@ -63,8 +69,8 @@ void ApplyLostChunk(ShardState& state, const pb::LostChunkList::Item& item) {
 }
 
 void ForgetObject(ShardState& state, const pb::ObjectId& object) {
-  std::optional<pb::Inode> inode = state.GetInode(object.fid());
-  if (!inode || !NamesObject(*inode, object) || inode->attributes().is_released()) return;
+  std::optional<pb::Inode> inode = FindObjectOwner(state, object);
+  if (!inode || inode->attributes().is_released()) return;
   RetireObject(state, *inode);
   state.PutInode(*inode);
 }

@@ -1,5 +1,6 @@
 // The checks that fsck runs on the coordinator's records.
 #include "common/sparse_map.h"
+#include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/policy_index.h"
@@ -30,6 +31,8 @@ std::vector<std::string> FindInconsistencies(const ShardState& state, const pb::
   require(!is_restoring || state.Get(MakeKey(Table::kTemporaryFile, attributes.fid(), hsm.temporary_epoch())),
           "a running restore has no temporary file");
   require(!hsm.has_object() || !HasPurgeRecord(state, GetObject(inode).id()), "the archive object has a purge record");
+  require(hsm.object().id().fid() == 0 || FindObjectOwner(state, hsm.object().id()),
+          "the archive object of an undeleted file has no owner record");
   const std::optional<PolicyKey> policy_key = GetPolicyKey(inode);
   require(!policy_key || state.Get(policy_key->Encode()), "the file is missing from its policy queue");
   return errors;

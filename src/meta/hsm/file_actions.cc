@@ -47,18 +47,6 @@ std::optional<std::vector<pb::Extent>> BuildExtents(const pb::RestoredContent& c
   return map ? std::optional(map->UnpackExtents(extents)) : std::nullopt;
 }
 
-void ReplaceLocation(google::protobuf::RepeatedPtrField<pb::ArchiveLocation>& locations,
-                     const pb::ArchiveLocation& location, NodeId replaced_node) {
-  for (NodeId node : {location.node(), replaced_node}) {
-    const auto existing = std::ranges::find(locations, node, &pb::ArchiveLocation::node);
-    if (existing == locations.end()) continue;
-    *existing = location;
-    return;
-  }
-  // A node that reports a repair may have been replaced meanwhile.
-  if (replaced_node == 0 && std::cmp_less(locations.size(), kArchiveCopyCount)) *locations.Add() = location;
-}
-
 void IncrementLayoutGeneration(pb::Inode& inode) {
   inode.mutable_attributes()->set_layout_generation(inode.attributes().layout_generation() + 1);
 }
@@ -139,7 +127,7 @@ void FileActions::CompleteRestore(const pb::RestoredContent& content) {
     return;
   }
   if (content.has_computed_checksum()) {
-    RecordComputedChecksum(inode_, content.computed_checksum());
+    RecordComputedChecksum(*inode_.mutable_hsm()->mutable_object(), content.computed_checksum());
     // A rebuild has recorded another checksum since the claim. The next attempt verifies its copy against that one.
     if (inode_.hsm().object().checksum() != content.computed_checksum()) return FailAttempt(pb::CANCELED);
   }
@@ -267,6 +255,18 @@ void FileActions::ClearRestore() {
   action_.clear_failure_count();
   action_.clear_last_error();
   action_.set_size(inode_.attributes().size());
+}
+
+void ReplaceLocation(google::protobuf::RepeatedPtrField<pb::ArchiveLocation>& locations,
+                     const pb::ArchiveLocation& location, NodeId replaced_node) {
+  for (NodeId node : {location.node(), replaced_node}) {
+    const auto existing = std::ranges::find(locations, node, &pb::ArchiveLocation::node);
+    if (existing == locations.end()) continue;
+    *existing = location;
+    return;
+  }
+  // A node that reports a repair may have been replaced meanwhile.
+  if (replaced_node == 0 && std::cmp_less(locations.size(), kArchiveCopyCount)) *locations.Add() = location;
 }
 
 void ReleaseContent(ShardState& state, pb::Inode& inode) {

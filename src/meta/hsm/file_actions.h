@@ -57,6 +57,10 @@ class FileActions {
   bool was_running_ = false;
 };
 
+// Replaces the location on location.node() or, without one, on `replaced_node`.
+void ReplaceLocation(google::protobuf::RepeatedPtrField<pb::ArchiveLocation>& locations,
+                     const pb::ArchiveLocation& location, NodeId replaced_node);
+
 // Replaces the extents of the clean archived file `inode` by its archive copy. The caller stores the inode.
 void ReleaseContent(ShardState& state, pb::Inode& inode);
 

@@ -1,6 +1,7 @@
 #include "meta/hsm/records.h"
 
 #include "common/checksum.h"
+#include "meta/hsm/detached_objects.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -9,17 +10,22 @@ std::string MakePurgeIndexKey(const pb::ObjectId& object) {
   return MakeKey(Table::kPurgeByObject, object.fid(), object.action_id(), object.attempt());
 }
 
+Fid GetObjectFid(const pb::Inode& inode) {
+  const Fid stored_fid = inode.hsm().object().id().fid();
+  return stored_fid != 0 ? stored_fid : inode.attributes().fid();
+}
+
 }  // namespace
 
 pb::ArchiveObject GetObject(const pb::Inode& inode) {
   pb::ArchiveObject object = inode.hsm().object();
-  object.mutable_id()->set_fid(inode.attributes().fid());
+  object.mutable_id()->set_fid(GetObjectFid(inode));
   return object;
 }
 
 bool NamesObject(const pb::Inode& inode, const pb::ObjectId& object) {
   const pb::ObjectId& stored_id = inode.hsm().object().id();
-  return inode.hsm().has_object() && inode.attributes().fid() == object.fid() &&
+  return inode.hsm().has_object() && GetObjectFid(inode) == object.fid() &&
          stored_id.action_id() == object.action_id() && stored_id.attempt() == object.attempt();
 }
 
@@ -29,8 +35,7 @@ bool NeedsOwnCopies(const pb::Inode& inode) {
          (object.locations_size() == 1 || object.checksum() == kUnknownChecksum || object.is_checksum_computed());
 }
 
-void RecordComputedChecksum(pb::Inode& inode, uint64_t checksum) {
-  pb::ArchiveObject& object = *inode.mutable_hsm()->mutable_object();
+void RecordComputedChecksum(pb::ArchiveObject& object, uint64_t checksum) {
   if (object.id().action_id() != 0 || object.checksum() != kUnknownChecksum) return;
   object.set_checksum(checksum);
   object.set_is_checksum_computed(true);
@@ -98,6 +103,7 @@ void RemovePurgeRecord(ShardState& state, const pb::ObjectId& object) {
   counters.set_pending_purges(counters.pending_purges() - 1);
   if (key->starts_with(GetPurgeQueuePrefix(PurgeQueue::kDelayed))) {
     counters.set_archive_objects(counters.archive_objects() - 1);
+    if (std::string detached = MakeDetachedObjectKey(object); state.Get(detached)) state.Delete(std::move(detached));
   }
   state.Delete(std::move(*key));
   state.Delete(std::move(index_key));

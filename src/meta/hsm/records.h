@@ -11,7 +11,7 @@ namespace firn::meta::hsm {
 
 // ---- Archive objects
 
-// The object that `inode` names. Requires inode.hsm().has_object().
+// The object that `inode` names. Requires inode.hsm().has_object(). After an undelete its id has an earlier FID.
 pb::ArchiveObject GetObject(const pb::Inode& inode);
 bool NamesObject(const pb::Inode& inode, const pb::ObjectId& object);
 
@@ -19,7 +19,7 @@ bool NamesObject(const pb::Inode& inode, const pb::ObjectId& object);
 bool NeedsOwnCopies(const pb::Inode& inode);
 
 // Stores `checksum`, which was computed from a copy, if the object was imported without one and still has none.
-void RecordComputedChecksum(pb::Inode& inode, uint64_t checksum);
+void RecordComputedChecksum(pb::ArchiveObject& object, uint64_t checksum);
 
 // ---- Actions
 

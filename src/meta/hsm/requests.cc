@@ -6,6 +6,7 @@
 #include "meta/hsm/file_actions.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/archive_state.h"
+#include "meta/state/deletions.h"
 #include "meta/state/pins.h"
 
 namespace firn::meta::hsm {
@@ -145,6 +146,7 @@ void ApplyRequest(ShardState& state, const pb::MutateCommand& command, pb::Mutat
 
 void HandleContentChange(ShardState& state, pb::Inode& inode) {
   if (inode.released_length() == 0) inode.mutable_attributes()->set_is_released(false);
+  if (inode.attributes().link_count() == 0) RecordOrphanChange(state, inode);
   if (inode.attributes().action() == pb::ACTION_NONE) return;
   FileActions actions(state, inode);
   if (inode.attributes().action() == pb::ACTION_RESTORE) {

@@ -1,7 +1,10 @@
 #include <sys/stat.h>
 
+#include "meta/hsm/detached_objects.h"
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/steps.h"
+#include "meta/namespace/undelete.h"
+#include "meta/state/deletions.h"
 #include "meta/state/parents.h"
 #include "meta/state/policy_index.h"
 #include "meta/state/xattr_records.h"
@@ -17,10 +20,18 @@ pb::Inode GetCheckedInode(const ShardState& state, Fid fid) {
 
 int CountDirectory(const pb::DirectoryEntry& entry) { return entry.type() == S_IFDIR ? 1 : 0; }
 
-void TouchDirectory(ShardState& state, Fid fid, int subdirectory_delta) {
+enum class EntryChange : uint8_t { kRemoval, kAddition, kRecovery };
+
+void TouchDirectory(ShardState& state, Fid fid, EntryChange change, int subdirectory_delta) {
   pb::Inode inode = GetCheckedInode(state, fid);
   pb::Attributes& attributes = *inode.mutable_attributes();
-  attributes.set_mtime(state.entry_time());
+  if (change == EntryChange::kAddition) {
+    inode.clear_mtime_before_removals();
+  } else if (change == EntryChange::kRemoval && !inode.has_mtime_before_removals() &&
+             state.entry_version() >= pb::COMMAND_VERSION_DELETION_RECORDS) {
+    inode.set_mtime_before_removals(attributes.mtime());
+  }
+  if (change != EntryChange::kRecovery) attributes.set_mtime(state.entry_time());
   attributes.set_ctime(state.entry_time());
   attributes.set_link_count(attributes.link_count() + subdirectory_delta);
   state.PutInode(inode);
@@ -38,27 +49,31 @@ void CountInodes(ShardState& state, uint32_t mode, int delta) {
 void RemoveEntry(ShardState& state, const pb::Step::RemoveEntry& step) {
   if (step.is_check_only()) return;
   state.DeleteEntry(step.parent(), step.entry().name());
-  TouchDirectory(state, step.parent(), -CountDirectory(step.entry()));
+  TouchDirectory(state, step.parent(), EntryChange::kRemoval, -CountDirectory(step.entry()));
 }
 
 void AddEntry(ShardState& state, const pb::Step::AddEntry& step, Fid created_fid) {
   pb::DirectoryEntry entry = step.entry();
   if (entry.fid() == 0) entry.set_fid(created_fid);
   state.PutEntry(step.parent(), entry);
-  TouchDirectory(state, step.parent(), CountDirectory(entry) - CountDirectory(step.replaced()));
+  TouchDirectory(state, step.parent(), step.keeps_parent_mtime() ? EntryChange::kRecovery : EntryChange::kAddition,
+                 CountDirectory(entry) - CountDirectory(step.replaced()));
 }
 
-void CreateInode(ShardState& state, pb::Inode inode) {
+void CreateInode(ShardState& state, const pb::Step::CreateInode& step) {
+  pb::Inode inode = step.inode();
+  if (step.has_recovery()) ApplyRecovery(state, step.recovery(), inode);
   state.PutInode(inode);
   CountInodes(state, inode.attributes().mode(), 1);
 }
 
 // A regular file may be open somewhere, so it stays as an orphan until the leader collects it.
-void MakeOrphan(ShardState& state, pb::Inode& inode) {
+void MakeOrphan(ShardState& state, pb::Inode& inode, std::string deletion_key) {
   const Fid fid = inode.attributes().fid();
+  if (!deletion_key.empty() && inode.hsm().has_object()) hsm::DetachObject(state, inode);
   hsm::HandleLastUnlink(state, inode);
   state.PutInode(inode);
-  state.Put(MakeKey(Table::kOrphan, fid), {});
+  state.Put(MakeKey(Table::kOrphan, fid), std::move(deletion_key));
   state.mutable_counters().set_orphans(state.header().counters().orphans() + 1);
   state.effects().new_orphans.push_back(fid);
 }
@@ -79,13 +94,14 @@ void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step, const Ste
   attributes.set_ctime(state.entry_time());
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
   UpdateParents(step, inode);
+  std::string deletion_key = RecordDeletion(state, step, inode);
   if (attributes.link_count() != 0) {
     state.PutInode(inode);
     return;
   }
   CountInodes(state, attributes.mode(), -1);
   if (S_ISREG(attributes.mode())) {
-    MakeOrphan(state, inode);
+    MakeOrphan(state, inode, std::move(deletion_key));
   } else {
     RemoveXattrs(state, attributes);
     state.DeleteInode(step.fid());
@@ -98,7 +114,7 @@ void ApplySteps(ShardState& state, const Steps& steps, const pb::CheckResults& c
   for (const pb::Step& step : steps) {
     if (step.has_remove_entry()) RemoveEntry(state, step.remove_entry());
     if (step.has_add_entry()) AddEntry(state, step.add_entry(), check_results.created_fid());
-    if (step.has_create_inode()) CreateInode(state, step.create_inode().inode());
+    if (step.has_create_inode()) CreateInode(state, step.create_inode());
     if (step.has_change_links()) ChangeLinks(state, step.change_links(), steps);
   }
 }

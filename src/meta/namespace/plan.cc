@@ -28,4 +28,11 @@ pb::Step::ChangeLinks& Plan::ChangeLinks(Fid fid, uint32_t type, int delta) {
   return step;
 }
 
+pb::Step::ChangeLinks& Plan::ChangeLinks(Fid old_parent, const pb::DirectoryEntry& old_entry, int delta) {
+  pb::Step::ChangeLinks& step = ChangeLinks(old_entry.fid(), old_entry.type(), delta);
+  step.set_removed_parent(old_parent);
+  step.set_old_name(old_entry.name());
+  return step;
+}
+
 }  // namespace firn::meta

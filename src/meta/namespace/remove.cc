@@ -6,7 +6,7 @@ Result<Plan> PlanRemove(Fid parent, const pb::DirectoryEntry& entry) {
   FIRN_RETURN_IF_ERROR(ValidateName(entry.name()));
   Plan plan;
   plan.RemoveEntry(parent, entry);
-  plan.ChangeLinks(entry.fid(), entry.type(), -1).set_removed_parent(parent);
+  plan.ChangeLinks(parent, entry, -1);
   return plan;
 }
 

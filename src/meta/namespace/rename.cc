@@ -19,7 +19,7 @@ void PlanTargetRemoval(const pb::Rename& rename, Plan& plan) {
   if (is_directory != (rename.target().type() == S_IFDIR)) {
     RecordError(plan.check_results, is_directory ? pb::NOT_DIRECTORY : pb::IS_DIRECTORY, ErrorPrecedence::kInode);
   }
-  plan.ChangeLinks(rename.target().fid(), rename.target().type(), -1).set_removed_parent(rename.target_parent());
+  plan.ChangeLinks(rename.target_parent(), rename.target(), -1).set_is_replaced(true);
 }
 
 }  // namespace
@@ -44,6 +44,7 @@ Result<Plan> PlanRename(const pb::Rename& rename) {
   pb::Step::ChangeLinks& move = plan.ChangeLinks(source.fid(), source.type(), 0);
   move.set_removed_parent(rename.source_parent());
   move.set_added_parent(rename.target_parent());
+  if (source.type() == S_IFDIR) move.set_old_name(source.name());
   if (source.type() == S_IFDIR && rename.source_parent() != rename.target_parent()) {
     move.set_new_parent(rename.target_parent());
   }

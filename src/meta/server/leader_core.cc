@@ -32,6 +32,9 @@ std::vector<pb::Lease> ListAddedNames(const pb::Command& command) {
   AppendAddedNames(command.has_prepare() ? command.prepare().steps() : command.mutate().steps(), names);
   const pb::Import& import = command.mutate().mutation().import_files();
   for (const pb::Import::File& file : import.files()) names.push_back(MakeNameLease(import.parent(), file.name()));
+  for (const pb::Undelete& item : command.mutate().mutation().undelete_batch().items()) {
+    names.push_back(MakeNameLease(item.parent(), item.id().name()));
+  }
   return names;
 }
 

@@ -93,6 +93,7 @@ void MetaLane::RegisterMethods() {
   reads.Register(methods::kGetInode, &ReadService::GetInode);
   reads.Register(methods::kReadDirectory, &ReadService::ReadDirectory);
 
+  MakeDispatcher<DeletionService>(&Leader::deletions).Register(methods::kListDeleted, &DeletionService::List);
   MakeDispatcher<LockService>(&Leader::locks).Register(methods::kTestLock, &LockService::Test);
   MakeDispatcher<MutationService>(&Leader::mutations).Register(methods::kMutate, &MutationService::Mutate);
   MakeDispatcher<TransactionCoordinator>(&Leader::transactions)

@@ -8,6 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/mutation_routing.h"
+#include "meta/namespace/undelete.h"
 #include "meta/state/lease_keys.h"
 
 namespace firn::meta {
@@ -21,7 +22,8 @@ constexpr Duration kDiskSpaceInterval = 1s;
 
 bool AddsRecords(const pb::Mutation& mutation) {
   return mutation.has_create() || mutation.has_link() || mutation.has_commit_write() ||
-         mutation.set_xattr().has_value() || mutation.has_import_files();
+         mutation.set_xattr().has_value() || mutation.has_import_files() || mutation.has_undelete() ||
+         mutation.has_undelete_batch();
 }
 
 bool ChangesPins(const pb::Hsm& request) {
@@ -96,7 +98,7 @@ Status MutationService::ValidateRequest(const pb::MutateRequest& request) const 
                                               request.request_id(), request.lowest_live_request_id())};
   }
   if (std::max({mutation.hsm().files_size(), mutation.remove_batch().entries_size(),
-                mutation.import_files().files_size()}) > kMaxBatchSize) {
+                mutation.import_files().files_size(), mutation.undelete_batch().items_size()}) > kMaxBatchSize) {
     return {pb::INVALID_ARGUMENT, fmt::format("the batch has more than {} items", kMaxBatchSize)};
   }
   return {};
@@ -115,7 +117,8 @@ Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command,
   // Even an error goes through the log, because an earlier attempt of this request may have succeeded.
   if (mutation.has_commit_write()) mutate.set_error(tiering_.AdmitWrite(mutate.session_id(), mutation.commit_write()));
   if (is_disk_nearly_full_ && AddsRecords(mutation)) mutate.set_error(pb::NO_SPACE);
-  if (mutation.has_create() || mutation.has_link() || mutation.has_remove() || mutation.has_rename()) {
+  if (mutation.has_create() || mutation.has_link() || mutation.has_remove() || mutation.has_rename() ||
+      mutation.has_undelete()) {
     Result<Plan> plan = MakePlan(mutate);
     if (plan.code() == pb::STALE && plan.status().detail() != 0) {
       const Status found = co_await core_.GetRouter().FindShard(plan.status().detail(), GetNow() + kRequestTimeout);
@@ -151,8 +154,11 @@ Result<Plan> MutationService::MakePlan(const pb::MutateCommand& command) const {
   if (mutation.has_link()) plan = PlanLink(mutation.link());
   if (mutation.has_remove()) plan = PlanRemove(mutation.remove().parent(), mutation.remove().entry());
   if (mutation.has_rename()) plan = PlanRename(mutation.rename());
+  if (mutation.has_undelete())
+    plan = PlanUndelete(core_.GetState(), mutation.undelete(), mutation.keeps_parent_mtime());
   if (!plan.ok()) return plan;
   for (pb::Step& step : plan->steps) {
+    if (step.has_add_entry()) step.mutable_add_entry()->set_keeps_parent_mtime(mutation.keeps_parent_mtime());
     if (step.change_links().delta() < 0)
       step.mutable_change_links()->set_requires_last_link(mutation.requires_last_link());
   }

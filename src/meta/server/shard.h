@@ -4,6 +4,7 @@
 
 #include "meta/membership/replica_host.h"
 #include "meta/server/chunk_service.h"
+#include "meta/server/deletion_service.h"
 #include "meta/server/history_service.h"
 #include "meta/server/inspection_service.h"
 #include "meta/server/lock_service.h"
@@ -36,6 +37,7 @@ struct Leader {
   PolicyTimeCorrector time_corrector{core};
   OrphanCollector orphans{core};
   ParentRecorder parents{core};
+  DeletionService deletions{core};
   ChunkService chunks{core};
   InspectionService inspection{core, *coordinator, tiering};
   TaskScope request_tasks;

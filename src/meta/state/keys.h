@@ -19,7 +19,7 @@ enum class Table : char {
   kExtent = 'x',      // fid, end offset -> Extent
   kChunk = 'c',       // chunk id -> number of extents that reference it
   kChunkEvent = 'C',  // sequence -> ChunkEvent
-  kOrphan = 'O',      // fid -> empty
+  kOrphan = 'O',      // fid -> its kDeletion key, or empty
   kSession = 'S',     // session id -> SessionRecord
   kReply = 'R',       // session id, request id -> StoredReply
   kIntent = 'I',      // log index -> PrepareRequest

@@ -1,0 +1,86 @@
+#include "control/past_directory.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "common/permissions.h"
+
+namespace firn {
+namespace {
+
+// A directory that was renamed and renamed back has had its path twice.
+std::vector<Fid> ListDistinctFids(const std::vector<SharedPastDirectory>& directories) {
+  std::vector<Fid> fids(directories.size());
+  std::ranges::transform(directories, fids.begin(), &PastDirectory::GetFid);
+  std::ranges::sort(fids);
+  fids.erase(std::ranges::unique(fids).begin(), fids.end());
+  return fids;
+}
+
+}  // namespace
+
+bool DeletedEntry::IsDirectory() const { return S_ISDIR(name.attributes().mode()); }
+
+PastDirectory MakePastDirectory(const DeletedEntry& entry) {
+  const bool is_moved = entry.name.kind() == pb::DELETION_MOVE;
+  const WallTime move_time = entry.directory->move_time;
+  return {.parent = entry.directory,
+          .permissions = entry.name.attributes(),
+          .id = entry.name.id(),
+          .successor = entry.name.successor(),
+          .is_deleted = !is_moved && entry.name.time() <= move_time,
+          .deletion_time = entry.name.time(),
+          .move_time = is_moved ? std::min(move_time, entry.name.time()) : move_time,
+          .removal_start_time = entry.directory->removal_start_time};
+}
+
+PastDirectory MakePastDirectory(SharedPastDirectory parent, const std::string& name, pb::Attributes permissions) {
+  PastDirectory directory{.permissions = std::move(permissions), .move_time = parent->move_time};
+  directory.parent = std::move(parent);
+  directory.id.set_name(name);
+  directory.id.set_fid(directory.GetFid());
+  return directory;
+}
+
+const DeletedEntry* FindNewest(const std::vector<DeletedEntry>& entries,
+                               FunctionRef<bool(const DeletedEntry&)> is_eligible) {
+  const DeletedEntry* newest = nullptr;
+  for (const DeletedEntry& entry : entries) {
+    if (is_eligible(entry) && (newest == nullptr || IsOlder(newest->name, entry.name))) newest = &entry;
+  }
+  return newest;
+}
+
+DeletedEntryReader::DeletedEntryReader(JobContext& context, std::vector<SharedPastDirectory> directories,
+                                       const pb::ListDeletedRequest& filter)
+    : caller_(context.caller),
+      directories_(std::move(directories)),
+      reader_(context.client.GetRouter(), ListDistinctFids(directories_), filter) {}
+
+Task<Result<std::vector<std::vector<DeletedEntry>>>> DeletedEntryReader::ReadNext() {
+  std::vector<std::vector<DeletedEntry>> page;
+  while (page.empty()) {
+    Result<std::vector<DeletedNameReader::Generations>> names = co_await reader_.ReadNext();
+    FIRN_CO_RETURN_IF_ERROR(names);
+    if (names->empty()) break;
+    for (DeletedNameReader::Generations& generations : *names) {
+      std::vector<DeletedEntry> entries;
+      for (pb::DeletedName& name : generations) {
+        // Only its owner follows a directory, because it may have moved to where the caller cannot reach it.
+        if (name.kind() == pb::DELETION_MOVE && !IsOwnerOrSuperuser(caller_.GetCredentials(), name.attributes())) {
+          continue;
+        }
+        const auto directory = std::ranges::find_if(directories_, [&](const SharedPastDirectory& candidate) {
+          return candidate->GetFid() == name.id().parent() &&
+                 (name.time() <= candidate->move_time || S_ISDIR(name.attributes().mode()));
+        });
+        if (directory != directories_.end()) entries.push_back({*directory, std::move(name)});
+      }
+      if (!entries.empty()) page.push_back(std::move(entries));
+    }
+  }
+  co_return page;
+}
+
+}  // namespace firn

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/deleted_name_reader.h"
+#include "control/file_operation.h"
+
+namespace firn {
+
+// A directory that has or had a certain path. Deletion records name their directory by its FID, so the deleted entries
+// of a path are those of all such directories.
+struct PastDirectory {
+  Fid GetFid() const { return permissions.fid(); }
+
+  std::shared_ptr<const PastDirectory> parent;
+  pb::Attributes permissions;
+  pb::DeletionId id;  // From which an undelete creates the directory again.
+  Fid successor = 0;  // The directory that an earlier undelete has created from `id`.
+  bool is_deleted = false;
+  WallTime deletion_time = 0;
+  // The directory has had another path since then, so later deletions do not count.
+  WallTime move_time = std::numeric_limits<WallTime>::max();
+  // When the removal of its tree began. Unset above the root of that tree.
+  std::optional<WallTime> removal_start_time;
+};
+using SharedPastDirectory = std::shared_ptr<const PastDirectory>;
+
+// A deleted name that the caller may know of, and the directory that had it.
+struct DeletedEntry {
+  bool IsDirectory() const;
+
+  SharedPastDirectory directory;
+  pb::DeletedName name;
+};
+
+// Requires that `entry` is a directory.
+PastDirectory MakePastDirectory(const DeletedEntry& entry);
+// For the subdirectory `name` that `parent` has now.
+PastDirectory MakePastDirectory(SharedPastDirectory parent, const std::string& name, pb::Attributes permissions);
+
+// The newest of `entries` that `is_eligible` accepts, or null.
+const DeletedEntry* FindNewest(const std::vector<DeletedEntry>& entries,
+                               FunctionRef<bool(const DeletedEntry&)> is_eligible);
+
+// Reads the deleted entries of several PastDirectories of one path, which the caller may search.
+class DeletedEntryReader {
+ public:
+  DeletedEntryReader(JobContext& context, std::vector<SharedPastDirectory> directories,
+                     const pb::ListDeletedRequest& filter = {});
+
+  // For each of the next names, its generations. Empty at the end.
+  Task<Result<std::vector<std::vector<DeletedEntry>>>> ReadNext();
+
+ private:
+  const Caller& caller_;
+  std::vector<SharedPastDirectory> directories_;
+  DeletedNameReader reader_;
+};
+
+}  // namespace firn

@@ -1,0 +1,136 @@
+#include "control/undelete_writer.h"
+
+#include <sys/stat.h>
+
+#include "common/permissions.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kLinkRetryDelay = 10ms;
+
+}  // namespace
+
+Task<Status> UndeleteWriter::CreateDirectory(UndeleteDestination& destination, const PastDirectory& source) {
+  if (destination.fid != 0) co_return Status();
+  UndeleteDestination& parent = *destination.parent;
+  FIRN_CO_RETURN_IF_ERROR(co_await CreateDirectory(parent, *source.parent));
+  const pb::ItemResult result = (co_await context_.client.Undelete(
+                                     context_.caller, {MakeRequest(parent, source.id, S_IFDIR)}, parent.keeps_mtime))
+                                    .front();
+  Fid fid = result.fid();
+  if (result.error() == pb::ALREADY_EXISTS) {
+    // Usually another task of this job has created it.
+    const Result<InodeInfo> existing =
+        co_await context_.client.LookupForTraversal(context_.caller, parent.fid, source.id.name());
+    FIRN_CO_RETURN_IF_ERROR(existing);
+    if (!S_ISDIR(existing->attributes.mode())) co_return pb::ALREADY_EXISTS;
+    fid = existing->attributes.fid();
+  } else if (result.error() != pb::OK) {
+    co_return result.error();
+  } else {
+    context_.output.AddDoneCount(1);
+  }
+  destination.fid = fid;
+  destination.keeps_mtime = true;
+  co_return Status();
+}
+
+Task<> UndeleteWriter::UndeleteFiles(UndeleteDestination& destination, std::vector<File> files) {
+  std::vector<File> accepted_files;
+  std::vector<pb::Undelete> requests;
+  Status creation;
+  for (File& file : files) {
+    // A walk passes over a version that was replaced while the replacement has its name.
+    if (file.entry.name.kind() == pb::DELETION_RENAME_OVER && !file.path.IsTarget() && destination.fid != 0 &&
+        (co_await context_.client.LookupForTraversal(context_.caller, destination.fid, file.path.name)).ok()) {
+      continue;
+    }
+    Status status = CheckEntry(file.entry);
+    if (status.ok() && creation.ok()) creation = co_await CreateDirectory(destination, *file.entry.directory);
+    if (status.ok()) status = creation;
+    if (!status.ok()) {
+      ReportOutcome(file, status);
+      continue;
+    }
+    requests.push_back(MakeRequest(destination, file.entry.name.id(), file.entry.name.attributes().mode()));
+    accepted_files.push_back(std::move(file));
+  }
+  const std::vector<pb::ItemResult> results =
+      co_await context_.client.Undelete(context_.caller, std::move(requests), destination.keeps_mtime);
+  for (size_t index = 0; index < results.size(); ++index) {
+    const File& file = accepted_files[index];
+    Status status = results[index].error();
+    if (status.code() == pb::ENTRY_CHANGED) status = co_await LinkFile(destination, file.entry);
+    if (status.code() == pb::ALREADY_EXISTS && file.entry.name.content() == pb::CONTENT_LINKED) {
+      // An earlier undelete has made the link, which leaves the record unchanged.
+      const auto existing =
+          co_await context_.client.LookupForTraversal(context_.caller, destination.fid, file.entry.name.id().name());
+      if (existing.ok() && existing->attributes.fid() == file.entry.name.attributes().fid()) continue;
+    }
+    ReportOutcome(file, status);
+  }
+}
+
+// The shard checks the same. This keeps a refused file from creating its directories, and explains the refusal.
+Status UndeleteWriter::CheckEntry(const DeletedEntry& entry) const {
+  const pb::Attributes& attributes = entry.name.attributes();
+  if (!context_.caller.HasAccess(attributes, kReadAccess)) return pb::ACCESS_DENIED;
+  if (entry.name.content() == pb::CONTENT_MISSING) return {pb::NOT_ARCHIVED, "Had no archive copy"};
+  if (entry.name.content() != pb::CONTENT_OUTDATED) return {};
+  if (!context_.options.undelete().accepts_outdated()) {
+    return {pb::NOT_ARCHIVED, "Had no archive copy of its last content; --outdated brings back an earlier version"};
+  }
+  if (IsOwnerOrSuperuser(context_.caller.GetCredentials(), attributes)) return {};
+  return {pb::NOT_PERMITTED, "Only the owner and root may bring back an earlier version"};
+}
+
+pb::Undelete UndeleteWriter::MakeRequest(const UndeleteDestination& destination, const pb::DeletionId& id,
+                                         uint32_t mode) const {
+  pb::Undelete request;
+  request.set_parent(destination.fid);
+  *request.mutable_id() = id;
+  request.set_type(mode & S_IFMT);
+  request.set_accepts_outdated(context_.options.undelete().accepts_outdated());
+  return request;
+}
+
+Task<Status> UndeleteWriter::LinkFile(const UndeleteDestination& destination, DeletedEntry entry) {
+  const pb::DeletionId id = entry.name.id();
+  pb::ListDeletedRequest filter;
+  filter.add_names(id.name());
+  filter.set_fid(id.fid());
+  for (const TimePoint deadline = GetNow() + kRequestTimeout; GetNow() < deadline; co_await Sleep(kLinkRetryDelay)) {
+    const auto page = co_await DeletedEntryReader(context_, {entry.directory}, filter).ReadNext();
+    FIRN_CO_RETURN_IF_ERROR(page);
+    const DeletedEntry* current = page->empty() ? nullptr : FindNewest(page->front(), [&](const DeletedEntry& other) {
+      return other.name.id().sequence() == id.sequence() && other.name.successor() == 0;
+    });
+    if (current == nullptr) co_return pb::NOT_FOUND;
+    FIRN_CO_RETURN_IF_ERROR(CheckEntry(*current));
+    const pb::Attributes& attributes = current->name.attributes();
+    if (current->name.content() == pb::CONTENT_LINKED) {
+      co_return co_await context_.client.Relink(context_.caller, attributes.fid(), destination.fid, id.name(),
+                                                destination.keeps_mtime);
+    }
+    const std::vector<pb::ItemResult> results = co_await context_.client.Undelete(
+        context_.caller, {MakeRequest(destination, id, attributes.mode())}, destination.keeps_mtime);
+    if (results.front().error() != pb::ENTRY_CHANGED) co_return results.front().error();
+  }
+  co_return Status(pb::UNAVAILABLE, "Another undelete of the file is in progress");
+}
+
+void UndeleteWriter::ReportOutcome(const File& file, const Status& status) {
+  if (status.code() == pb::NOT_FOUND) {
+    return context_.output.AddError(file.path, status.code(),
+                                    "Purged or undeleted meanwhile, or its directory is gone");
+  }
+  if (!status.ok()) return context_.output.AddError(file.path, status.code(), status.message());
+  context_.output.AddDoneCount(1);
+  if (file.entry.name.content() != pb::CONTENT_OUTDATED) return;
+  pb::FileEvent event;
+  *event.mutable_deleted() = file.entry.name;
+  context_.output.AddFileEvent(file.path, std::move(event));
+}
+
+}  // namespace firn

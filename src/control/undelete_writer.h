@@ -1,0 +1,41 @@
+#pragma once
+
+#include "control/past_directory.h"
+
+namespace firn {
+
+// A directory's path, which need not exist now.
+struct UndeleteDestination {
+  std::shared_ptr<UndeleteDestination> parent;
+  std::vector<SharedPastDirectory> sources;  // Those that the caller may search.
+  Fid fid = 0;                               // Of the directory that has the path now, or 0.
+  bool keeps_mtime = false;                  // An undelete has created that directory.
+  bool has_hidden_sources = false;
+};
+
+// Makes the changes of `firn undelete`, and reports their outcomes.
+class UndeleteWriter {
+ public:
+  struct File {
+    TargetPath path;
+    DeletedEntry entry;
+  };
+
+  explicit UndeleteWriter(JobContext& context) : context_(context) {}
+
+  // Unless `destination` exists, creates it and its missing ancestors from `source` and its ancestors.
+  Task<Status> CreateDirectory(UndeleteDestination& destination, const PastDirectory& source);
+
+  Task<> UndeleteFiles(UndeleteDestination& destination, std::vector<File> files);
+
+ private:
+  Status CheckEntry(const DeletedEntry& entry) const;
+  pb::Undelete MakeRequest(const UndeleteDestination& destination, const pb::DeletionId& id, uint32_t mode) const;
+  // For an entry that is another name of an existing file, or that is about to become one.
+  Task<Status> LinkFile(const UndeleteDestination& destination, DeletedEntry entry);
+  void ReportOutcome(const File& file, const Status& status);
+
+  JobContext& context_;
+};
+
+}  // namespace firn

@@ -1,0 +1,128 @@
+#include "meta/server/deletion_service.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "meta/coordinator/execute.h"
+#include "meta/state/deletions.h"
+
+namespace firn::meta {
+namespace {
+
+constexpr Duration kTrimInterval = 1s;
+
+// For each shard. The purge records bound the number of archived files.
+constexpr uint64_t kMaxStructureRecordCount = 8'000'000;
+constexpr uint64_t kMaxOtherFileRecordCount = 1'000'000;
+
+// A page blocks the shard for about a millisecond.
+constexpr int kRecordsPerPage = 512;
+constexpr int kMaxGenerationCount = 100;
+constexpr int kMaxScannedGenerationCount = 10'000;  // In a search for one FID.
+
+// Builds one response. A page ends only between two names.
+class PageBuilder {
+ public:
+  PageBuilder(const ShardState& state, const pb::ListDeletedRequest& request) : state_(state), request_(request) {}
+
+  pb::ListDeletedResponse Build() {
+    const Fid parent = request_.parent();
+    if (request_.names().empty()) {
+      ScanRange(MakeKeyAfterDeletions(parent, request_.after_name()), GetPrefixEnd(MakeKey(Table::kDeletion, parent)));
+    }
+    for (const std::string& name : request_.names()) {
+      if (name <= request_.after_name() || !response_.last_name().empty()) continue;
+      ScanRange(MakeKey(Table::kDeletion, parent, name, uint8_t{0}), MakeKeyAfterDeletions(parent, name));
+    }
+    return std::move(response_);
+  }
+
+ private:
+  void ScanRange(std::string begin, const std::string& end) {
+    const int generation_limit = request_.fid() == 0 ? kMaxGenerationCount : kMaxScannedGenerationCount;
+    while (!begin.empty() && begin < end) {
+      state_.Scan(std::exchange(begin, {}), end, [&](std::string_view key, std::string_view value) {
+        pb::DeletionId id = DecodeDeletionKey(key);
+        if (id.name() != name_) {
+          if (record_count_ >= kRecordsPerPage) {
+            response_.set_last_name(name_);
+            return false;
+          }
+          name_ = id.name();
+          generation_count_ = 0;
+        }
+        ++record_count_;
+        AddName(std::move(id), key, ParseStored<pb::DeletionRecord>(value));
+        if (++generation_count_ == generation_limit) begin = MakeKeyAfterDeletions(request_.parent(), name_);
+        return begin.empty();
+      });
+    }
+  }
+
+  void AddName(pb::DeletionId id, std::string_view key, pb::DeletionRecord record) {
+    id.set_fid(record.inode().attributes().fid());
+    if (request_.fid() != 0 && request_.fid() != id.fid()) return;
+    pb::DeletedName name;
+    *name.mutable_id() = std::move(id);
+    name.set_time(record.time());
+    name.set_kind(record.kind());
+    if (record.is_recovered()) name.set_successor(record.successor());
+    std::optional<DeletedFile> file = FindDeletedFile(state_, std::string(key), std::move(record));
+    if (!file) return;
+    name.set_allocated_attributes(file->record.mutable_inode()->release_attributes());
+    name.set_content(file->content);
+    *response_.add_names() = std::move(name);
+  }
+
+  const ShardState& state_;
+  const pb::ListDeletedRequest& request_;
+  pb::ListDeletedResponse response_;
+  std::string name_;
+  int record_count_ = 0;
+  int generation_count_ = 0;
+};
+
+}  // namespace
+
+DeletionService::DeletionService(LeaderCore& core) : core_(core) { tasks_.Spawn(TrimQueues()); }
+
+Task<Result<pb::ListDeletedResponse>> DeletionService::List(const CallContext& /*context*/,
+                                                            const pb::ListDeletedRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(hsm::CheckBatchSize("names", request.names_size()));
+  FIRN_CO_RETURN_IF_ERROR(co_await WaitForEarlierRemovals(request.parent()));
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  co_return PageBuilder(core_.GetState(), request).Build();
+}
+
+// A cross-shard removal is acknowledged before this shard commits its intent. This waits as any read of that name does.
+Task<Status> DeletionService::WaitForEarlierRemovals(Fid parent) {
+  const auto is_removal = [parent](const pb::Step& step) {
+    return step.change_links().removed_parent() == parent && !step.change_links().old_name().empty();
+  };
+  std::vector<uint64_t> indexes;
+  for (const auto& [index, intent] : core_.GetIntents().GetIntents()) {
+    if (std::ranges::any_of(intent.steps(), is_removal)) indexes.push_back(index);
+  }
+  const TimePoint deadline = GetNow() + kRequestTimeout;
+  for (const uint64_t index : indexes) {
+    FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitForIntent(index, deadline, /*has_waited=*/false));
+  }
+  co_return Status();
+}
+
+Task<> DeletionService::TrimQueues() {
+  pb::HsmCommand command;
+  // In the order of DeletionQueue.
+  for (const uint64_t limit :
+       {std::numeric_limits<uint64_t>::max(), kMaxStructureRecordCount, kMaxOtherFileRecordCount}) {
+    command.mutable_trim_deletions()->add_queue_limits(limit);
+  }
+  while (true) {
+    co_await Sleep(kTrimInterval);
+    while (CanTrimDeletions(core_.GetState(), command.trim_deletions())) {
+      if (!(co_await hsm::ExecuteCommand(core_, command)).ok()) break;
+    }
+  }
+}
+
+}  // namespace firn::meta

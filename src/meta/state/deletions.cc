@@ -1,0 +1,167 @@
+#include "meta/state/deletions.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "meta/state/archive_state.h"
+#include "meta/state/history.h"
+#include "meta/state/xattr_records.h"
+
+namespace firn::meta {
+namespace {
+
+// Keeps one entry's apply time below a millisecond.
+constexpr size_t kMaxTrimCount = 256;
+
+std::string MakeQueueKey(int queue, uint64_t sequence) {
+  return MakeKey(Table::kDeletionQueue, static_cast<uint8_t>(queue), sequence);
+}
+
+DeletionQueue ChooseQueue(const pb::Inode& inode) {
+  const pb::Attributes& attributes = inode.attributes();
+  if (attributes.link_count() != 0 || S_ISDIR(attributes.mode()) || S_ISLNK(attributes.mode())) {
+    return DeletionQueue::kStructure;
+  }
+  return inode.hsm().has_object() ? DeletionQueue::kArchivedFiles : DeletionQueue::kOtherFiles;
+}
+
+void PutExpiringRecord(ShardState& state, DeletionQueue kind, std::string key, std::string value) {
+  const int index = static_cast<int>(kind);
+  pb::ShardHeader& header = state.mutable_uncounted_header();
+  while (header.deletion_queues_size() <= index) header.add_deletion_queues();
+  pb::DeletionQueue& queue = *header.mutable_deletion_queues(index);
+  std::string item;
+  item.reserve(sizeof(uint64_t) + key.size());
+  AppendBigEndian(item, header.purge_clock_ns());
+  state.Put(MakeQueueKey(index, queue.end()), std::move(item.append(key)));
+  queue.set_end(queue.end() + 1);
+  state.Put(std::move(key), std::move(value));
+}
+
+pb::DeletionKind GetKind(const pb::Step::ChangeLinks& step) {
+  if (step.delta() == 0) return pb::DELETION_MOVE;
+  return step.is_replaced() ? pb::DELETION_RENAME_OVER : pb::DELETION_UNLINK;
+}
+
+pb::DeletedContent GetContent(const pb::Inode& inode) {
+  const pb::Attributes& attributes = inode.attributes();
+  if (!S_ISREG(attributes.mode()) || attributes.size() == 0 || IsArchivedAndClean(inode)) return pb::CONTENT_CURRENT;
+  return inode.hsm().has_object() ? pb::CONTENT_OUTDATED : pb::CONTENT_MISSING;
+}
+
+// The keys that the first items of a queue name, as far as those are due. At most `max_count`.
+std::vector<std::string> ListDueKeys(const ShardState& state, const pb::TrimDeletionsCommand& command, int index,
+                                     size_t max_count) {
+  std::vector<std::string> keys;
+  if (index >= state.header().deletion_queues_size()) return keys;
+  const pb::DeletionQueue& queue = state.header().deletion_queues(index);
+  if (queue.begin() == queue.end()) return keys;
+  state.Scan(MakeQueueKey(index, queue.begin()), MakeQueueKey(index, queue.end()),
+             [&](std::string_view /*key*/, std::string_view item) {
+               const bool has_expired = HasExpired(state, ConsumeBigEndian<uint64_t>(item));
+               if (!has_expired && queue.end() - queue.begin() - keys.size() <= command.queue_limits(index)) {
+                 return false;
+               }
+               keys.emplace_back(item);
+               return keys.size() < max_count;
+             });
+  return keys;
+}
+
+}  // namespace
+
+std::string MakeDeletionKey(Fid parent, std::string_view name, uint64_t sequence) {
+  return MakeKey(Table::kDeletion, parent, name, uint8_t{0}, ~sequence);
+}
+
+std::string MakeKeyAfterDeletions(Fid parent, std::string_view name) {
+  return MakeKey(Table::kDeletion, parent, name, uint8_t{1});
+}
+
+pb::DeletionId DecodeDeletionKey(std::string_view key) {
+  pb::DeletionId id;
+  key.remove_prefix(1);
+  id.set_parent(ConsumeBigEndian<Fid>(key));
+  id.set_name(key.data(), key.size() - 1 - sizeof(uint64_t));
+  key.remove_prefix(id.name().size() + 1);
+  id.set_sequence(~ConsumeBigEndian<uint64_t>(key));
+  return id;
+}
+
+std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step, pb::Inode& inode) {
+  if (step.old_name().empty() || state.entry_version() < pb::COMMAND_VERSION_DELETION_RECORDS) return {};
+  const pb::Attributes& attributes = inode.attributes();
+  if (attributes.link_count() != 0 && !S_ISDIR(attributes.mode())) inode.set_has_deleted_links(true);
+
+  pb::DeletionRecord record;
+  if (attributes.xattr_version() != 0) *record.mutable_xattrs() = ReadXattrs(state, attributes);
+  record.set_time(state.entry_time());
+  record.set_purge_clock_ns(state.header().purge_clock_ns());
+  record.set_kind(GetKind(step));
+  // The record borrows the inode, because every unlink would otherwise allocate a copy.
+  record.unsafe_arena_set_allocated_inode(&inode);
+  std::string value = record.SerializeAsString();
+  record.unsafe_arena_release_inode();
+
+  std::string key = MakeDeletionKey(step.removed_parent(), step.old_name(), GetUniqueEntryIndex(state));
+  const DeletionQueue queue = ChooseQueue(inode);
+  PutExpiringRecord(state, queue, key, std::move(value));
+  if (attributes.link_count() == 0 && inode.has_deleted_links()) {
+    PutExpiringRecord(state, queue, MakeKey(Table::kLastLink, attributes.fid()), key);
+  }
+  return key;
+}
+
+void RecordOrphanChange(ShardState& state, const pb::Inode& orphan) {
+  std::string key = state.Get(MakeKey(Table::kOrphan, orphan.attributes().fid())).value_or("");
+  std::optional<pb::DeletionRecord> record = key.empty() ? std::nullopt : state.GetRecord<pb::DeletionRecord>(key);
+  if (!record) return;
+  pb::Attributes& attributes = *record->mutable_inode()->mutable_attributes();
+  attributes.set_data_version(orphan.attributes().data_version());
+  attributes.set_size(std::max(attributes.size(), orphan.attributes().size()));
+  state.Put(std::move(key), record->SerializeAsString());
+}
+
+std::optional<DeletedFile> FindDeletedFile(const ShardState& state, std::string key, pb::DeletionRecord record) {
+  if (HasExpired(state, record.purge_clock_ns())) return std::nullopt;
+  // Each successor has a higher FID, so the loop ends.
+  for (Fid fid = record.inode().attributes().fid(); record.inode().has_deleted_links() && fid != 0;
+       fid = record.successor()) {
+    if (std::optional<pb::Inode> inode = state.GetInode(fid); inode && inode->attributes().link_count() != 0) {
+      *record.mutable_inode() = std::move(*inode);
+      return DeletedFile{.record = std::move(record), .content = pb::CONTENT_LINKED};
+    }
+    key = state.Get(MakeKey(Table::kLastLink, fid)).value_or("");
+    std::optional<pb::DeletionRecord> last = key.empty() ? std::nullopt : state.GetRecord<pb::DeletionRecord>(key);
+    if (!last || HasExpired(state, last->purge_clock_ns())) return std::nullopt;
+    record = std::move(*last);
+  }
+  const pb::DeletedContent content = GetContent(record.inode());
+  return DeletedFile{std::move(key), std::move(record), content};
+}
+
+bool HasDeletions(const ShardState& state) {
+  return std::ranges::any_of(state.header().deletion_queues(),
+                             [](const pb::DeletionQueue& queue) { return queue.begin() != queue.end(); });
+}
+
+bool CanTrimDeletions(const ShardState& state, const pb::TrimDeletionsCommand& command) {
+  for (int index = 0; index < command.queue_limits_size(); ++index) {
+    if (!ListDueKeys(state, command, index, 1).empty()) return true;
+  }
+  return false;
+}
+
+void TrimDeletions(ShardState& state, const pb::TrimDeletionsCommand& command) {
+  for (int index = 0; index < command.queue_limits_size(); ++index) {
+    for (std::string& key : ListDueKeys(state, command, index, kMaxTrimCount)) {
+      pb::DeletionQueue& queue = *state.mutable_uncounted_header().mutable_deletion_queues(index);
+      state.Delete(std::move(key));
+      state.Delete(MakeQueueKey(index, queue.begin()));
+      queue.set_begin(queue.begin() + 1);
+    }
+  }
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "meta/state/shard_state.h"
+#include "proto/undelete.pb.h"
+
+// The records that removed names leave for `firn undelete`. See journal/undelete.md.
+namespace firn::meta {
+
+// Each queue is in log order and has its own limit, so that a flood of one kind of record cannot evict another kind.
+enum class DeletionQueue : uint8_t {
+  kArchivedFiles,
+  kStructure,  // Directories, symbolic links, and hard links other than the last.
+  kOtherFiles,
+};
+
+// A directory's records sort by name, and then from the newest to the oldest.
+std::string MakeDeletionKey(Fid parent, std::string_view name, uint64_t sequence);
+// The lowest key above those of `name`. With an empty `name`, the lowest key of `parent`.
+std::string MakeKeyAfterDeletions(Fid parent, std::string_view name);
+// The result has no FID.
+pb::DeletionId DecodeDeletionKey(std::string_view key);
+
+// Records that `inode`, whose link count is already updated, has lost the name of `step`. Returns the record's key, or
+// an empty string if the step leaves none. The caller stores the inode.
+std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step, pb::Inode& inode);
+
+// The content of the unlinked file `orphan` has changed. The write may have been buffered since before the unlink.
+void RecordOrphanChange(ShardState& state, const pb::Inode& orphan);
+
+// Whether an undelete is refused, and a purge allowed, for a record of this purge clock.
+inline bool HasExpired(const ShardState& state, uint64_t purge_clock_ns) {
+  return purge_clock_ns < state.header().expiry_clock_ns();
+}
+
+// The present state of the file to which a deleted name referred.
+struct DeletedFile {
+  std::string key;  // That of `record`.
+  // For a file that had several names, the record of the last. With CONTENT_LINKED it has only the current inode.
+  pb::DeletionRecord record;
+  pb::DeletedContent content = pb::CONTENT_CURRENT;
+};
+
+// `record` is stored under `key`. Returns no value if a record that the file needs has expired.
+std::optional<DeletedFile> FindDeletedFile(const ShardState& state, std::string key, pb::DeletionRecord record);
+
+bool HasDeletions(const ShardState& state);
+bool CanTrimDeletions(const ShardState& state, const pb::TrimDeletionsCommand& command);
+void TrimDeletions(ShardState& state, const pb::TrimDeletionsCommand& command);
+
+}  // namespace firn::meta
