@@ -33,6 +33,12 @@ BUGS = {
     "attempt_check_skipped": ("meta/hsm/records.cc", "action.attempt() == attempt.attempt()", "true"),
     "unlink_keeps_action": ("meta/hsm/requests.cc", "actions.EndAll(pb::STALE);", ""),
     "unlink_keeps_archive_copy": ("meta/hsm/requests.cc", "RetireObject(state, inode);", ""),
+    "undelete_keeps_purge_record": ("meta/hsm/detached_objects.cc", "RemovePurgeRecord(state, id);", ""),
+    "expiry_ignores_intents": (
+        "meta/namespace/undelete.cc",
+        "recovery->purge_clock_ns());",
+        "recovery ? clock_ns : 0);",
+    ),
     "write_keeps_archive_attempt": ("meta/hsm/requests.cc", "actions.FailAttempt(pb::BUSY);", ""),
     "epoch_fence_ignored": (
         "meta/namespace/commit_write.cc",

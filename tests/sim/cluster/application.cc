@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "client/deleted_name_reader.h"
 #include "common/permissions.h"
 #include "sim/cluster/violation.h"
 
@@ -103,6 +104,8 @@ Task<Status> Application::CallNamespace(const Caller& caller, Operation& operati
                               operation);
     case OperationKind::kLink:
       co_return (co_await client_.Link(caller, operation.fid, parent, name)).status();
+    case OperationKind::kUndelete:
+      co_return co_await Undelete(caller, operation);
     case OperationKind::kUnlink:
       co_return co_await Unlink(caller, operation);
     case OperationKind::kRemoveDirectory:
@@ -128,6 +131,34 @@ Task<Status> Application::CallNamespace(const Caller& caller, Operation& operati
       co_return page.status();
     }
   }
+}
+
+// Also chooses names that were undeleted before, and files without an archive copy, which the shard must refuse.
+Task<Status> Application::Undelete(const Caller& caller, Operation& operation) {
+  const auto page = co_await DeletedNameReader(client_.GetRouter(), {operation.parent}, {}).ReadNext();
+  FIRN_CO_RETURN_IF_ERROR(page);
+  std::vector<const pb::DeletedName*> candidates;
+  for (const DeletedNameReader::Generations& generations : *page) {
+    for (const pb::DeletedName& name : generations) {
+      const bool has_copy = name.attributes().is_archived() && name.successor() == 0;
+      if (S_ISREG(name.attributes().mode())) candidates.insert(candidates.end(), has_copy ? 10 : 1, &name);
+    }
+  }
+  operation.is_error_explained = candidates.empty();
+  if (candidates.empty()) co_return pb::NOT_FOUND;
+  operation.deletion = context_.world.GetRandom().Choose(candidates)->id();
+  operation.name = operation.deletion.name();
+  operation.EndCall(context_.world.GetNow());
+
+  pb::Undelete request;
+  request.set_parent(operation.parent);
+  *request.mutable_id() = operation.deletion;
+  request.set_type(S_IFREG);
+  const pb::ItemResult result = (co_await client_.Undelete(caller, {request}, /*keeps_parent_mtime=*/false)).front();
+  if (result.error() == pb::OK) co_return CheckCreatedFid(result.fid(), operation);
+  operation.is_error_explained =
+      context_.monitor.GetUndeletes().ExplainsError(operation, result.error(), context_.world.GetNow());
+  co_return result.error();
 }
 
 Task<Status> Application::ReadInode(const Caller& caller, Operation& operation) {

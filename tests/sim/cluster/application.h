@@ -42,6 +42,7 @@ class Application {
   Task<Status> ReadInode(const Caller& caller, Operation& operation);
   Task<Result<InodeInfo>> LookUpAsKernel(const Caller& caller, const Operation& operation);
   Task<Status> CreateFile(const Caller& caller, Operation& operation);
+  Task<Status> Undelete(const Caller& caller, Operation& operation);
   Task<Status> Unlink(const Caller& caller, Operation& operation);
   Task<Status> AccessContent(const Caller& caller, Operation& operation);
   Task<> SetModificationTime(const Caller& caller, Operation& operation);

@@ -42,6 +42,10 @@ void CheckRead(const Operation& read, const std::vector<std::string>& candidates
 
 }  // namespace
 
+void ContentModel::AddFile(const Operation& creation, std::string content) {
+  versions_[creation.fid].push_back({&creation, *creation.applied_at, std::move(content)});
+}
+
 void ContentModel::Apply(const Operation& change) {
   std::string content = ApplyChange(GetLatest(change.fid), change);
   versions_[change.fid].push_back({&change, *change.applied_at, std::move(content)});

@@ -14,7 +14,10 @@ class ContentModel {
   explicit ContentModel(Duration lease_duration) : lease_duration_(lease_duration) {}
 
   void Apply(const Operation& change);
+  // `creation` has given its file this first content.
+  void AddFile(const Operation& creation, std::string content);
   const std::string& GetLatest(Fid fid) const;
+  size_t GetVersionCount(Fid fid) const { return versions_.contains(fid) ? versions_.at(fid).size() : 0; }
 
   // Reports a violation for a byte or a size that no version had during the call that returned it.
   void CheckHistory(const History& history) const;

@@ -8,8 +8,8 @@ namespace firn::sim {
 namespace {
 
 constexpr std::array<std::string_view, kOperationKindCount> kKindNames = {
-    "create", "mkdir", "link",   "unlink", "rmdir",    "rename",  "chmod",   "lookup",  "stat",
-    "list",   "write", "append", "read",   "truncate", "archive", "release", "restore", "cancel"};
+    "create", "mkdir", "link",   "undelete", "unlink",   "rmdir",   "rename",  "chmod",   "lookup", "stat",
+    "list",   "write", "append", "read",     "truncate", "archive", "release", "restore", "cancel"};
 
 std::string FormatTime(TimePoint time) {
   return time == kNoDeadline ? "-" : fmt::format("{:.6f}", std::chrono::duration<double>(time - kStartTime).count());

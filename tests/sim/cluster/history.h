@@ -17,6 +17,7 @@ enum class OperationKind {
   kCreate,
   kMakeDirectory,
   kLink,
+  kUndelete,  // Of any deleted file of `parent`; the call sets `name`.
   kUnlink,
   kRemoveDirectory,
   kRename,
@@ -57,10 +58,12 @@ struct Operation {
   Fid fid = 0;  // For kUnlink, the FID that the name must have, or 0. Also the result of a creation or a lookup.
   uint32_t mode = 0;
   ShardId shard = 0;
-  uint64_t offset = 0;     // For kTruncate, the size.
-  uint64_t limit = 0;      // Of bytes or entries.
-  uint64_t read_size = 0;  // If nonzero, a read makes consecutive calls of this size.
-  std::string data;        // Written or read.
+  uint64_t offset = 0;              // For kTruncate, the size.
+  uint64_t limit = 0;               // Of bytes or entries.
+  uint64_t read_size = 0;           // If nonzero, a read makes consecutive calls of this size.
+  std::string data;                 // Written or read.
+  pb::DeletionId deletion;          // What an undelete has chosen; unset if it found nothing.
+  bool is_error_explained = false;  // By UndeleteModel, so it says nothing about the namespace.
 
   uint32_t id = 0;  // Sent as the caller's gid, which links a request on the network to its operation.
   int client = 0;   // Changes when a client process restarts.

@@ -59,7 +59,7 @@ std::vector<Step> MakeSteps(const History& history, Duration lease_duration) {
   for (const Operation& operation : history) {
     if (IsNamespaceChange(operation.kind) && operation.applied_at) {
       steps.push_back({&operation, operation.GetVisibleTime(*operation.applied_at, lease_duration), nullptr});
-    } else if (!IsFaultError(operation.code)) {
+    } else if (!IsFaultError(operation.code) && !operation.is_error_explained) {
       AddObservations(operation, steps);
     }
   }

@@ -12,6 +12,7 @@
 #include "cluster/placement.h"
 #include "common/checksum.h"
 #include "common/coding.h"
+#include "meta/state/deletions.h"
 #include "meta/txn/methods.h"
 #include "sim/cluster/scenario.h"
 #include "sim/cluster/violation.h"
@@ -27,7 +28,7 @@ const Request* MatchRequest(const Message& message, Method<Request, Response> me
 std::optional<ObjectId> GetNamedObject(const std::optional<pb::Inode>& inode) {
   if (!inode || !inode->hsm().has_object()) return std::nullopt;
   ObjectId object = ObjectId::FromProto(inode->hsm().object().id());
-  object.fid = inode->attributes().fid();
+  if (object.fid == 0) object.fid = inode->attributes().fid();
   return object;
 }
 
@@ -166,8 +167,9 @@ void Monitor::CheckPollResponse(const Message& message) {
 
 // The mirror holds only committed entries, so the entry that dropped the object is durable.
 void Monitor::CheckPurge(const ObjectId& object) {
-  if (GetNamedObject(GetMirror(GetShard(object.fid)).FindInode(object.fid)) == object) {
-    ReportViolation("purge of the archive copy that file {} still names", FormatFid(object.fid));
+  const Fid owner = object_owners_.contains(object) ? object_owners_.at(object) : object.fid;
+  if (GetNamedObject(GetMirror(GetShard(owner)).FindInode(owner)) == object) {
+    ReportViolation("purge of the archive copy that file {} still names", FormatFid(owner));
   }
   purged_objects_.insert(object);
 }
@@ -205,6 +207,8 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
     if (table == meta::Table::kInode) {
       const Fid fid = meta::GetKeyInteger(change.key, 0);
       earlier_inodes.emplace(fid, mirror.FindInode(fid));
+    } else if (table == meta::Table::kDeletion && change.kind == WriteBatch::Kind::kPut) {
+      undeletes_.AddName(meta::DecodeDeletionKey(change.key), world_.GetNow());
     } else if (table == meta::Table::kReply && change.kind == WriteBatch::Kind::kPut && !one_round_cause) {
       cause = ObserveReply({shard, meta::GetKeyInteger(change.key, 0), meta::GetKeyInteger(change.key, 1)},
                            ParseStored<pb::StoredReply>(change.value).result(), world_.GetNow());
@@ -230,6 +234,10 @@ const Operation* Monitor::ObserveReply(const RequestKey& key, const pb::CommandR
   if (operation.kind == OperationKind::kCreate || operation.kind == OperationKind::kMakeDirectory) {
     operation.fid = result.mutate().attributes().fid();
   }
+  if (operation.kind == OperationKind::kUndelete) {
+    operation.fid = items.empty() ? result.mutate().attributes().fid() : items[0].fid();
+    undeletes_.Apply(operation);
+  }
   if (IsContentChange(operation.kind)) contents_.Apply(operation);
   return &operation;
 }
@@ -240,14 +248,21 @@ void Monitor::CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, 
   spdlog::debug("inode {}: {}", FormatFid(fid), after ? after->ShortDebugString() : "deleted");
   if (new_state.link_count() == 0) {
     deleted_files_.insert(fid);
+    if (old_state.link_count() != 0) undeletes_.AddFile(old_state);
     if (new_state.action() != pb::ACTION_NONE) ReportViolation("deleted file {} has an action", FormatFid(fid));
   } else if (deleted_files_.contains(fid)) {
     ReportViolation("deleted file {} was resurrected", FormatFid(fid));
   }
-  if (const auto object = GetNamedObject(after); object && purged_objects_.contains(*object)) {
-    ReportViolation("file {} names an archive copy that was purged", FormatFid(fid));
+  if (const auto object = GetNamedObject(after)) {
+    if (purged_objects_.contains(*object))
+      ReportViolation("file {} names an archive copy that was purged", FormatFid(fid));
+    const Fid owner = std::exchange(object_owners_[*object], fid);
+    if (owner != 0 && owner != fid && !deleted_files_.contains(owner)) {
+      ReportViolation("files {} and {} name the same archive copy", FormatFid(owner), FormatFid(fid));
+    }
   }
   if (const auto object = GetNamedObject(after)) named_objects_.insert(*object);
+  if (!before && new_state.is_released()) released_files_.insert(fid);
   if (old_state.action() != pb::ACTION_RESTORE && new_state.action() == pb::ACTION_RESTORE) ++begun_restore_count_;
   if (!before || !after) return;
   const ErrorCode failure = after->hsm().restore_failure().error();

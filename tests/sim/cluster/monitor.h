@@ -9,6 +9,7 @@
 #include "sim/cluster/attribute_model.h"
 #include "sim/cluster/content_model.h"
 #include "sim/cluster/shard_mirror.h"
+#include "sim/cluster/undelete_model.h"
 #include "sim/runtime/world.h"
 
 namespace firn::sim {
@@ -37,6 +38,7 @@ class Monitor {
   const ShardMirror& GetMirror(ShardId shard) const { return mirrors_[shard - kFirstShard]; }
   const AttributeModel& GetAttributes() const { return attributes_; }
   const ContentModel& GetContents() const { return contents_; }
+  const UndeleteModel& GetUndeletes() const { return undeletes_; }
   uint64_t GetCompactionCount() const { return compaction_count_; }
   // Whether a file has named `object`, and no shard has requested its purge.
   bool IsLive(const ObjectId& object) const {
@@ -74,6 +76,7 @@ class Monitor {
   std::deque<ShardMirror> mirrors_;
   AttributeModel attributes_;
   ContentModel contents_;
+  UndeleteModel undeletes_{config_.purge_delay, contents_};
   Function<void(const Message&)> message_listener_;
   std::map<RequestKey, uint32_t> operation_ids_;
   std::map<std::pair<const Process*, Fid>, uint32_t> writers_;
@@ -86,6 +89,7 @@ class Monitor {
   std::map<std::tuple<ShardId, uint64_t, uint64_t>, OneRoundCommit> one_round_commits_;  // By transaction id.
   std::set<ObjectId> named_objects_;
   std::set<ObjectId> purged_objects_;
+  std::map<ObjectId, Fid> object_owners_;  // The last file that named each object.
   std::set<Fid> deleted_files_;
   std::set<Fid> released_files_;
   std::set<Fid> cancelled_files_;

@@ -22,6 +22,7 @@ std::vector<ErrorCode> NamespaceModel::GetErrors(const Operation& operation) con
       require_inode(operation.fid);
       [[fallthrough]];
     case OperationKind::kCreate:
+    case OperationKind::kUndelete:
     case OperationKind::kMakeDirectory:
       if (entry != 0) errors.push_back(pb::ALREADY_EXISTS);
       break;
@@ -62,9 +63,10 @@ void NamespaceModel::AddRenameErrors(const Operation& rename, std::vector<ErrorC
 void NamespaceModel::Apply(const Operation& operation) {
   switch (operation.kind) {
     case OperationKind::kCreate:
+    case OperationKind::kUndelete:
     case OperationKind::kMakeDirectory:
-      inodes_[operation.fid] = operation.kind == OperationKind::kCreate ? Inode{S_IFREG | operation.mode, 0, 0}
-                                                                        : Inode{S_IFDIR | operation.mode, 1, 0};
+      inodes_[operation.fid] = operation.kind != OperationKind::kMakeDirectory ? Inode{S_IFREG | operation.mode, 0, 0}
+                                                                               : Inode{S_IFDIR | operation.mode, 1, 0};
       [[fallthrough]];
     case OperationKind::kLink:
       return AddEntry(operation.parent, operation.name, operation.fid);

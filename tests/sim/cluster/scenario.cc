@@ -49,8 +49,13 @@ std::vector<OperationKind> DrawOperationMix(Random& random) {
     mix.insert(mix.end(), random.ChooseOneOf({0, 1, 2, 2, 4, 8}), static_cast<OperationKind>(kind));
   }
   using enum OperationKind;
-  const auto favored_kinds = random.ChooseOneOf<std::vector<OperationKind>>(
-      {{}, {}, {kArchive, kRelease, kRestore, kRead}, {kRename, kRename, kMakeDirectory}, {kAppend, kWrite, kRead}});
+  const auto favored_kinds =
+      random.ChooseOneOf<std::vector<OperationKind>>({{},
+                                                      {},
+                                                      {kArchive, kRelease, kRestore, kRead},
+                                                      {kRename, kRename, kMakeDirectory},
+                                                      {kAppend, kWrite, kRead},
+                                                      {kArchive, kUnlink, kUndelete, kUndelete}});
   for (const OperationKind kind : favored_kinds) mix.insert(mix.end(), 20, kind);
   return mix;
 }

@@ -247,7 +247,8 @@ class Simulation {
     WaitUntil(
         [this] {
           return DescribeRecords({kInode, kEntry, kExtent, kChunk, kOrphan, kIntent, kDecision, kAction, kTemporaryFile,
-                                  kPurge, kPurgeByObject, kLock, kPolicy});
+                                  kPurge, kPurgeByObject, kLock, kPolicy, kDeletion, kDeletionQueue, kLastLink,
+                                  kDetachedObject});
         },
         kBackgroundWorkTimeout);
     WaitUntil([this] { return DescribeLeftovers(); }, kBackgroundWorkTimeout);
@@ -266,6 +267,7 @@ class Simulation {
       }
       return sum;
     };
+    const auto is_undelete = [](const Operation& call) { return call.kind == kUndelete && call.applied_at; };
     return {.counts = {world_.GetScheduler().GetEventCount(),
                        static_cast<uint64_t>((world_.GetNow() - kStartTime) / 1s), injector_.GetFaultCount(),
                        history_.size(), sum_calls([](const Operation& call) { return call.applied_at.has_value(); }),
@@ -276,7 +278,9 @@ class Simulation {
                        sum_shards(&pb::ShardCounters::restores_completed),
                        sum_shards(&pb::ShardCounters::restores_cancelled), monitor_.GetCompactionCount(),
                        operator_.GetMapVersion(), sum_shards(&pb::ShardCounters::policy_releases),
-                       erasure_checker_.GetRepackedVolumeCount()},
+                       erasure_checker_.GetRepackedVolumeCount(), sum_calls(is_undelete),
+                       sum_calls(
+                           [&](const Operation& call) { return is_undelete(call) && monitor_.WasReleased(call.fid); })},
             .trace_hash = world_.GetScheduler().GetTraceHash()};
   }
 

@@ -11,8 +11,8 @@ struct Statistics {
   static constexpr auto kNames = std::to_array<std::string_view>(
       {"events", "virtual seconds", "faults", "calls", "applied changes", "calls failed by faults",
        "changes applied without an answer", "bytes read", "archives completed", "restores completed",
-       "restores cancelled", "compactions requested", "cluster map versions", "releases by policy",
-       "volumes repacked"});
+       "restores cancelled", "compactions requested", "cluster map versions", "releases by policy", "volumes repacked",
+       "undeletes", "undeletes with an archive copy"});
 
   std::array<uint64_t, kNames.size()> counts{};
   uint64_t trace_hash = 0;

@@ -168,7 +168,7 @@ Operation Workload::DrawOperation(OperationKind kind) {
   const auto draw_name = [&](auto is_eligible) { return random_.Draw(0.2) ? DrawNewName() : DrawEntry(is_eligible); };
 
   if (kind == kCreate || kind == kMakeDirectory || kind == kChangeMode) operation.mode = random_.GetBetween(1, 0777);
-  if (kind == kCreate || kind == kMakeDirectory || kind == kLink) set_name(DrawNewName());
+  if (kind == kCreate || kind == kMakeDirectory || kind == kLink || kind == kUndelete) set_name(DrawNewName());
   if (kind == kMakeDirectory)
     operation.shard = random_.GetBetween(0, context_.world.GetNetwork().GetClusterMap()->open_shard_count());
   if (kind == kLookup || kind == kRename) set_name(draw_name(is_any));
@@ -255,7 +255,7 @@ void Workload::Learn(const Operation& operation) {
     });
   }
   if (operation.code != pb::OK) return;
-  if (kind == kCreate || kind == kMakeDirectory || kind == kLink || kind == kLookup) {
+  if (kind == kCreate || kind == kMakeDirectory || kind == kLink || kind == kUndelete || kind == kLookup) {
     const bool is_directory = kind == kMakeDirectory || (kind == kLookup && S_ISDIR(operation.attributes->mode()));
     Remember({operation.parent, operation.name, operation.fid, is_directory});
   }
