@@ -28,10 +28,9 @@ Result<Fid> ParseFid(const std::string& text) {
   Fid fid = 0;
   const bool is_hexadecimal = absl::StartsWithIgnoreCase(absl::StripAsciiWhitespace(text), "0x");
   if (is_hexadecimal ? absl::SimpleHexAtoi(text, &fid) : absl::SimpleAtoi(text, &fid)) return fid;
-  return Status(pb::INVALID_ARGUMENT,
-                fmt::format("FID is \"{}\"; expected a decimal number, or a hexadecimal one after 0x. --mount selects "
-                            "the mount",
-                            EscapeName(text)));
+  return Status(
+      pb::INVALID_ARGUMENT,
+      fmt::format("FID is \"{}\"; expected a decimal number, or a hexadecimal one after 0x", EscapeName(text)));
 }
 
 // A FID means different files in different clusters, so with several mounts nothing is guessed.
@@ -42,7 +41,7 @@ Result<std::string> ChooseMount() {
   if (mount_points.size() == 1) return mount_points.front();
   return Status(pb::INVALID_ARGUMENT,
                 fmt::format("the working directory is not inside a Firn mount, and this host has {} of them; give "
-                            "--mount DIRECTORY",
+                            "a directory of one after the FIDs",
                             mount_points.size()));
 }
 
@@ -102,7 +101,13 @@ Status QueryPaths(const std::string& mount, const pb::JobOptions& options, PathP
   return {};
 }
 
-ExitStatus RunPathCommand(const PathCommandArguments& arguments) {
+ExitStatus RunPathCommand(PathCommandArguments arguments) {
+  if (std::error_code error; arguments.fids.size() > 1 && !ParseFid(arguments.fids.back()).ok() &&
+                             (arguments.fids.back().find('/') != std::string::npos ||
+                              std::filesystem::is_directory(arguments.fids.back(), error))) {
+    arguments.mount = std::move(arguments.fids.back());
+    arguments.fids.pop_back();
+  }
   std::vector<pb::JobOptions> jobs((arguments.fids.size() + kFidsPerJob - 1) / kFidsPerJob);
   for (size_t index = 0; index < arguments.fids.size(); ++index) {
     const Result<Fid> fid = ParseFid(arguments.fids[index]);
@@ -132,7 +137,8 @@ void AddPathCommand(CLI::App& app, ExitStatus& exit_status) {
   CLI::Option* json = command.add_flag("--json", arguments->is_json, "Print one JSON object for each path");
   command.add_flag("-0,--null", arguments->is_nul_terminated, "Print unescaped paths, each followed by a NUL")
       ->excludes(json);
-  command.footer(R"(Prints each name of a file with hard links. A user gets only paths that the user could have found.
+  command.footer(R"(The mount may also follow the FIDs, without --mount. Prints each name of a file with hard links.
+A user gets only paths that the user could have found.
 
 Example:
   firn path --mount /mnt/firn 0x300000000002a)");

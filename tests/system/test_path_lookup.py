@@ -43,6 +43,7 @@ def test_every_type_of_inode_has_a_path(shared_cluster, directory):
     assert list_paths(shared_cluster, *(path.lstat().st_ino for path in paths)) == list(map(str, paths))
     fid = (directory / "fifo").lstat().st_ino
     assert shared_cluster.run_firn("path", f"0X{fid:X}", cwd=directory / "a").stdout == f"{directory}/fifo\n"
+    assert shared_cluster.run_firn("path", fid, directory).stdout == f"{directory}/fifo\n"
     assert shared_cluster.get_state(directory / "a/b/released")["action"] == "none"
 
 

@@ -13,9 +13,11 @@
 namespace firn::meta {
 namespace {
 
-// A page takes a replica under a millisecond, so this leaves the shard over 97% of its time.
+// A page costs a replica about 1.3 ms of CPU time, which is under 2% of kBusyPageInterval.
 constexpr int kPageSize = 64;
-constexpr Duration kPageInterval = 20ms;
+constexpr Duration kIdlePageInterval = 20ms;
+constexpr Duration kBusyPageInterval = 80ms;
+constexpr uint64_t kMinBusyEntryCount = 16;  // Log entries during one kIdlePageInterval.
 constexpr Duration kRetryDelay = 500ms;
 
 }  // namespace
@@ -32,11 +34,14 @@ Task<Result<pb::Empty>> ParentRecorder::RecordParents(const CallContext& /*conte
 }
 
 Task<> ParentRecorder::Run() {
-  for (Duration delay = kPageInterval; HasUnrecordedParents(context_.GetState());) {
-    co_await Sleep(delay);
-    delay = (co_await RecordPage()).ok() ? kPageInterval : kRetryDelay;
-    if (HasUnrecordedParents(context_.GetState())) continue;
-    spdlog::info("shard {}: the directories of all its names are recorded", context_.GetState().shard());
+  const ShardState& state = context_.GetState();
+  while (HasUnrecordedParents(state)) {
+    const uint64_t start_index = state.entry_index();
+    co_await Sleep(kIdlePageInterval);
+    if (state.entry_index() >= start_index + kMinBusyEntryCount) co_await Sleep(kBusyPageInterval - kIdlePageInterval);
+    if (!(co_await RecordPage()).ok()) co_await Sleep(kRetryDelay);
+    if (!HasUnrecordedParents(state))
+      spdlog::info("shard {}: has recorded the directories of its names", state.shard());
   }
 }
 
