@@ -1,11 +1,10 @@
 #include "control/queue_report.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <map>
 #include <tuple>
 
+#include "admin/path_resolver.h"
 #include "cluster/hsm_methods.h"
 #include "cluster/shard_router.h"
 #include "common/permissions.h"
@@ -15,7 +14,7 @@ namespace firn {
 namespace {
 
 constexpr size_t kLookupsInFlight = 128;
-constexpr size_t kMaxPathDepth = 2048;
+constexpr size_t kDirectoriesPerBatch = 8192;
 
 // Serialized, because the queues can hold millions.
 struct Request {
@@ -38,6 +37,7 @@ class QueueReport {
     TaskScope scans;
     for (ShardId shard = kFirstShard; client_.GetRouter().HasShard(shard); ++shard) scans.Spawn(CollectRequests(shard));
     co_await scans.WaitUntilAtMost(0);
+    co_await ResolveDirectories();
     std::ranges::sort(requests_, {}, &Request::order);
     for (size_t begin = 0; begin < requests_.size(); begin += kLookupsInFlight) {
       co_await output_.WaitForSpace();
@@ -64,6 +64,7 @@ class QueueReport {
         const int64_t request_time_ms = now_ms - static_cast<int64_t>(status.age_ms());
         requests_.push_back({{GetPriority(status), request_time_ms, status.fid()}, status.SerializeAsString()});
         request.set_after_fid(status.fid());
+        directories_.try_emplace(status.name_hint().parent());
       }
     }
   }
@@ -76,7 +77,7 @@ class QueueReport {
       if (entry.status().mover() == 0) entry.set_position(++last_position_);
       const auto mover = std::ranges::find(config_.nodes, entry.status().mover(), &NodeConfig::id);
       if (mover != config_.nodes.end()) entry.set_mover_name(mover->name);
-      Directory directory = co_await ResolveDirectory(entry.status().name_hint().parent(), 0);
+      Directory directory = directories_.at(entry.status().name_hint().parent());
       entries.push_back(AddPath(std::move(entry), std::move(directory)));
     }
     for (std::optional<pb::QueueEntry>& entry : co_await WhenAll(std::move(entries))) {
@@ -108,31 +109,19 @@ class QueueReport {
     co_return inode.ok() && IsOwnerOrSuperuser(caller_.GetCredentials(), inode->attributes);
   }
 
-  Task<Directory> ResolveDirectory(Fid fid, size_t depth) {
-    if (fid == 0 || depth > kMaxPathDepth) co_return Directory();
-    if (const auto known = directories_.find(fid); known != directories_.end()) co_return known->second;
-    const Result<InodeInfo> inode = co_await client_.GetAttributes(superuser_, fid);
-    Directory directory{.path = "", .is_listable = true};
-    if (!inode.ok() || !S_ISDIR(inode->attributes.mode())) co_return directories_[fid] = {};
-    if (fid != kRootFid) {
-      directory = co_await ResolveDirectory(inode->attributes.parent(), depth + 1);
-      if (directory.path && !directory_names_.contains(fid)) co_await LoadSubdirectoryNames(inode->attributes.parent());
-      if (!directory.path || !directory_names_.contains(fid)) co_return directories_[fid] = {};
-      *directory.path += directory_names_.at(fid) + '/';
-    }
-    directory.is_listable &= caller_.HasAccess(inode->attributes, kReadAccess | kExecuteAccess);
-    co_return directories_[fid] = directory;
-  }
-
-  Task<> LoadSubdirectoryNames(Fid parent) {
-    for (std::string last_name;;) {
-      const Result<DirectoryPage> page = co_await client_.ReadDirectory(superuser_, parent, last_name);
-      if (!page.ok() || page->entries.empty()) co_return;
-      for (const DirectoryPage::Entry& entry : page->entries) {
-        if (entry.type == S_IFDIR) directory_names_[entry.fid] = entry.name;
+  // Large batches share the listings of common ancestors.
+  Task<> ResolveDirectories() {
+    for (auto next = directories_.begin(); next != directories_.end();) {
+      std::vector<Fid> fids;
+      for (; next != directories_.end() && fids.size() < kDirectoriesPerBatch; ++next) fids.push_back(next->first);
+      for (const auto& [fid, file] : co_await ResolvePaths(client_.GetRouter(), std::move(fids))) {
+        if (file.paths.empty()) continue;
+        const ResolvedPath& path = file.paths.front();
+        directories_[fid] = {path.path.empty() ? "" : path.path + '/',
+                             std::ranges::all_of(path.chain, [this](const pb::Attributes& directory) {
+                               return caller_.HasAccess(directory, kReadAccess | kExecuteAccess);
+                             })};
       }
-      if (page->is_last_page) co_return;
-      last_name = page->entries.back().name;
     }
   }
 
@@ -144,7 +133,6 @@ class QueueReport {
   std::vector<Request> requests_;
   uint64_t last_position_ = 0;
   std::map<Fid, Directory> directories_;
-  std::map<Fid, std::string> directory_names_;
 };
 
 }  // namespace
