@@ -7,10 +7,13 @@
 //   fail_read ERRNO         pread fails with this error number.
 //   corrupt_write BYTES     pwrite of at least this size succeeds, but stores its middle byte inverted.
 //   available BYTES         statvfs reports this much free space. With 0, writes that extend a file fail with ENOSPC.
+//   slow_reply MILLISECONDS  writev of a reply with a body to the FUSE device DIRECTORY begins this much later.
 
 #include <dlfcn.h>
+#include <linux/fuse.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -86,6 +89,14 @@ int fdatasync(int descriptor) { return InjectSyncFault(descriptor) ? -1 : FIRN_G
 
 ssize_t write(int descriptor, const void* data, size_t size) {
   return InjectWriteFault(descriptor, size, std::nullopt) ? -1 : FIRN_GET_NEXT(write)(descriptor, data, size);
+}
+
+ssize_t writev(int descriptor, const iovec* parts, int part_count) {
+  if (part_count > 1 && parts->iov_len == sizeof(fuse_out_header) &&
+      static_cast<const fuse_out_header*>(parts->iov_base)->unique != 0) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(FindFault("slow_reply", descriptor).value_or(0)));
+  }
+  return FIRN_GET_NEXT(writev)(descriptor, parts, part_count);
 }
 
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {

@@ -202,3 +202,28 @@ def test_open_succeeds_while_another_mount_keeps_replacing_the_file(directories)
     while not writer.done():
         (second / "target").read_bytes()
     writer.result()
+
+
+@pytest.mark.parametrize("change", ["rename", "chmod"])
+def test_reply_of_a_stalled_mount_does_not_outlive_a_later_change(cluster, disk_faults, change):
+    """The kernel starts a reply's timeout of 1 s when it gets the reply, not when the mount has made it."""
+    for index in range(2):
+        remote, local = (mount / f"directory{index}" for mount in cluster.mounts)
+        remote.mkdir(0o755)
+        for _ in range(3):  # Only repeated lookups get leases.
+            descriptor = os.open(local, os.O_PATH)
+            os.fstat(descriptor)
+            os.close(descriptor)
+        time.sleep(1.2)
+        with disk_faults.delay_replies(1200):
+            descriptor = os.open(local, os.O_PATH)
+        try:
+            if change == "rename":
+                remote.rename(remote.with_suffix(".moved"))
+                with raises_errno(errno.ENOENT):
+                    os.close(os.open(local, os.O_PATH))
+            else:
+                remote.chmod(0o711)
+                assert os.fstat(descriptor).st_mode & 0o777 == 0o711
+        finally:
+            os.close(descriptor)

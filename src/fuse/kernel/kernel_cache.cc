@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "fuse/callers/reply_progress.h"
+#include "runtime/output_thread.h"
 
 namespace firn {
 namespace {
@@ -12,6 +13,9 @@ constexpr Duration kMaxKernelTimeout = 1s;
 constexpr Duration kListedFileTimeout = 50ms;
 constexpr Duration kRetryInterval = 1ms;
 constexpr Duration kBlockedInvalidationTime = 2 * kLeaseMargin;
+// The mount's share of kLeaseMargin. The rest is for the calling thread.
+constexpr Duration kMaxReplyDelay = kLeaseMargin / 2;
+constexpr Duration kReplyCheckInterval = kMaxReplyDelay / 5;
 
 }  // namespace
 
@@ -21,6 +25,7 @@ KernelCache::Suspension::~Suspension() {
 }
 
 void KernelCache::Suspension::AddName(const EntryKey& key) {
+  cache_.PostponeLateGrants();
   const Fid parent = cache_.nodes_.GetFid(key.first);
   cache_.suspended_names_.insert(suspended_names_.emplace_back(parent, key.second));
   const auto entry = cache_.entries_.find(key);
@@ -47,7 +52,42 @@ double KernelCache::ExtendGrant(Grant& grant, TimePoint lease_expiry) {
   grant.reply_time = GetNow();
   const Duration timeout = std::clamp(lease_expiry - grant.reply_time, Duration::zero(), kMaxKernelTimeout);
   grant.expiry = std::max(grant.expiry, grant.reply_time + timeout);
+  grant.lease_expiry = std::max(grant.lease_expiry, lease_expiry);
+  if (!first_unchecked_time_) {
+    first_unchecked_time_ = grant.reply_time;
+    tasks_.Spawn(CheckRepliesLater());
+  }
   return std::chrono::duration<double>(timeout).count();
+}
+
+Task<> KernelCache::CheckRepliesLater() {
+  co_await Sleep(kReplyCheckInterval);
+  OutputThread::Drain();
+  PostponeLateGrants();
+  first_unchecked_time_.reset();
+}
+
+void KernelCache::PostponeLateGrants() {
+  if (!first_unchecked_time_ || GetNow() - *first_unchecked_time_ <= kMaxReplyDelay) return;
+  OutputThread::Drain();
+  const TimePoint now = GetNow();
+  const TimePoint first_time = *std::exchange(first_unchecked_time_, now);
+  // Returns whether the grant now outlasts its lease.
+  const auto postpone_grant = [&](Grant& grant) {
+    if (grant.reply_time < first_time) return false;
+    grant.expiry += now - std::exchange(grant.reply_time, now);
+    return grant.expiry > grant.lease_expiry;
+  };
+  std::vector<Fid> fids;
+  for (auto& [fid, grant] : attributes_) {
+    if (postpone_grant(grant)) fids.push_back(fid);
+  }
+  std::vector<EntryKey> keys;
+  for (auto& [key, entry] : entries_) {
+    if (postpone_grant(entry)) keys.push_back(key);
+  }
+  for (const Fid fid : fids) tasks_.Spawn(InvalidateAttributes(fid));
+  for (EntryKey& key : keys) tasks_.Spawn(InvalidateEntry(std::move(key)));
 }
 
 double KernelCache::GrantAttributes(const InodeInfo& inode) {
@@ -96,6 +136,7 @@ void KernelCache::RemoveEndedGrants() {
   const TimePoint now = GetNow();
   if (now < next_sweep_time_) return;
   next_sweep_time_ = now + kMaxKernelTimeout;
+  PostponeLateGrants();
   const auto has_ended = [now](const auto& entry) { return entry.second.GetEndTime() <= now; };
   absl::erase_if(attributes_, has_ended);
   absl::erase_if(entries_, [&](const auto& entry) { return has_ended(entry) && entry.second.next_grant_time <= now; });
@@ -138,6 +179,7 @@ std::vector<EntryKey> KernelCache::FindEntries(Fid directory, std::string_view n
 }
 
 Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) {
+  PostponeLateGrants();
   const bool is_name = (lease.bits() & pb::LEASE_LOOKUP) != 0;
   if (is_name) {
     const EntryKey name(lease.fid(), lease.name());
@@ -145,7 +187,9 @@ Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) {
   }
   const bool keeps_permissions = kernel_call_id != 0 && changed_permissions_.contains(lease.fid());
   TaskScope invalidations;
-  if ((lease.bits() & (pb::LEASE_ATTR | pb::LEASE_PERM)) != 0) invalidations.Spawn(InvalidateAttributes(lease.fid()));
+  if ((lease.bits() & (pb::LEASE_ATTR | pb::LEASE_PERM)) != 0) {
+    invalidations.Spawn(InvalidateAttributes(lease.fid(), /*includes_ended_grant=*/kernel_call_id == 0));
+  }
   if (is_name || ((lease.bits() & pb::LEASE_PERM) != 0 && !keeps_permissions)) {
     for (EntryKey& key : FindEntries(lease.fid(), lease.name())) {
       invalidations.Spawn(InvalidateEntry(std::move(key)));
@@ -159,6 +203,7 @@ Task<> KernelCache::InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) {
 }
 
 Task<> KernelCache::InvalidateShard(ShardId shard) {
+  PostponeLateGrants();
   std::vector<Fid> fids;
   for (const auto& [fid, grant] : attributes_) {
     if (GetShard(fid) == shard) fids.push_back(fid);
@@ -171,9 +216,13 @@ Task<> KernelCache::InvalidateShard(ShardId shard) {
   co_await invalidations.WaitUntilAtMost(0);
 }
 
-Task<> KernelCache::InvalidateAttributes(Fid fid) {
+Task<> KernelCache::InvalidateAttributes(Fid fid, bool includes_ended_grant) {
   const auto position = attributes_.find(fid);
-  if (position == attributes_.end() || position->second.GetEndTime() <= GetNow()) co_return;
+  if (position == attributes_.end() || position->second.GetEndTime() <= GetNow()) {
+    // A thread that has processed its reply late has started the timeout late.
+    if (includes_ended_grant) notifier_.InvalidateAttributes(fid);
+    co_return;
+  }
   const Grant grant = position->second;
   // ENOENT can mean that the kernel has yet to create the inode from a reply that is already on its way.
   while (notifier_.InvalidateAttributes(fid) == ENOENT && GetNow() < grant.GetSettleTime())

@@ -13,6 +13,7 @@
 #include "fuse/kernel/call_record.h"
 #include "fuse/kernel/kernel_notifier.h"
 #include "fuse/kernel/node_table.h"
+#include "io/task_scope.h"
 
 namespace firn {
 
@@ -84,6 +85,7 @@ class KernelCache final : public CacheObserver {
   struct Grant {
     TimePoint reply_time;
     TimePoint expiry;
+    TimePoint lease_expiry;
 
     // By these times the kernel has processed the reply, and has dropped what it cached.
     TimePoint GetSettleTime() const { return reply_time + kLeaseMargin; }
@@ -102,7 +104,11 @@ class KernelCache final : public CacheObserver {
     }
   };
 
-  static double ExtendGrant(Grant& grant, TimePoint lease_expiry);
+  double ExtendGrant(Grant& grant, TimePoint lease_expiry);
+  // The kernel starts a timeout when it gets the reply. If the mount may have stalled since a grant, this postpones the
+  // end of that grant, and invalidates it if it would outlast its lease.
+  void PostponeLateGrants();
+  Task<> CheckRepliesLater();
   // Returns once the kernel has processed the replies that have granted `entry`.
   static Task<> WaitUntilSettled(Entry entry);
   void RemoveEndedGrants();
@@ -116,7 +122,7 @@ class KernelCache final : public CacheObserver {
   // The same for `name` in all nodes of `directory`. An empty `name` matches all.
   std::vector<EntryKey> FindEntries(Fid directory, std::string_view name) const;
 
-  Task<> InvalidateAttributes(Fid fid);
+  Task<> InvalidateAttributes(Fid fid, bool includes_ended_grant = false);
   Task<> InvalidateEntry(EntryKey key);
 
   KernelNotifier& notifier_;
@@ -129,6 +135,8 @@ class KernelCache final : public CacheObserver {
   ExpiringMap<Fid, TimePoint> contention_ends_{kMaxContendedDirectoryCount, kContentionDuration};
   std::list<NameObserver::Callback> name_callbacks_;
   TimePoint next_sweep_time_;
+  std::optional<TimePoint> first_unchecked_time_;  // Replies with earlier grants are known to have been written.
+  TaskScope tasks_;
 };
 
 }  // namespace firn

@@ -18,10 +18,17 @@ class DiskFaults:
             "ASAN_OPTIONS=verify_asan_link_order=0",
         ]
 
-    @contextlib.contextmanager
     def inject(self, fault, value, *processes):
+        return self._inject_at(fault, value, [process.data_dir for process in processes])
+
+    def delay_replies(self, milliseconds):
+        """Stalls each mount between making a reply and writing it to the kernel."""
+        return self._inject_at("slow_reply", milliseconds, ["/dev/fuse"])
+
+    @contextlib.contextmanager
+    def _inject_at(self, fault, value, paths):
         staging_path = self._control_path.with_suffix(".new")
-        staging_path.write_text("".join(f"{fault} {value} {process.data_dir}\n" for process in processes))
+        staging_path.write_text("".join(f"{fault} {value} {path}\n" for path in paths))
         staging_path.rename(self._control_path)
         try:
             yield
