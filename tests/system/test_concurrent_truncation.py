@@ -10,10 +10,11 @@ import time
 
 import pytest
 
+from support.errors import get_errno
 from support.files import MIB, append_bytes
 from support.marks import requires_root, requires_visible_callers
 from support.processes import throttle_process
-from support.waiting import start_call
+from support.waiting import call_within, start_call
 
 STRESS_SECONDS = 5
 # Each process repeats one call. No byte of the file is ever zero, and its size is never below 100.
@@ -107,6 +108,21 @@ def test_read_follows_a_truncation_on_a_read_only_mount(cluster):
             assert os.pread(reader.fileno(), 2000, 0) == b"x" * 100
             append_bytes(remote, b"x" * 2900)
             assert os.pread(reader.fileno(), MIB, 0) == b"x" * 3000
+
+
+@requires_root
+def test_calls_fail_if_the_mount_cannot_lower_the_size(cluster):
+    remote, local = (mount / "file" for mount in cluster.mounts)
+    remote.write_bytes(b"x" * 3000)
+    with local.open("rb", buffering=0) as reader:
+        subprocess.run(["mount", "-t", "tmpfs", "cover", cluster.mounts[1]], check=True)
+        try:
+            os.truncate(remote, 100)
+            for call in (lambda: os.pread(reader.fileno(), 2000, 0), lambda: reader.seek(0, os.SEEK_END)):
+                assert call_within(10, get_errno, call) in (errno.EIO, errno.ESTALE)
+        finally:
+            subprocess.run(["umount", cluster.mounts[1]], check=True)
+        assert os.pread(reader.fileno(), 2000, 0) == b"x" * 100
 
 
 @requires_visible_callers

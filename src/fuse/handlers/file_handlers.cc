@@ -166,8 +166,9 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
       mapped_pages_.RecordFill(fid, offset, *data, length);
       co_return SendReadReply(request.TakeHandle(), std::move(*data));
     }
+    if (action == PageCache::FillAction::kFail) co_return request.ReplyErrno(EIO);
     const Duration wait_time = GetNow() - *wait_start_time;
-    if (action == PageCache::FillAction::kFail || wait_time >= kFillTimeout) break;
+    if (wait_time >= kFillTimeout) break;
     if (wait_time < kRepeatableFillTimeout) continue;
     if (is_read_ahead) break;
     if (std::exchange(may_restart, false) && co_await faults_.Restart(thread, /*allows_faults=*/true)) break;

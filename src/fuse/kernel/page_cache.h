@@ -36,8 +36,8 @@ enum class ReplyKind {
 //
 // When a reply changes the size, the calling thread later zeroes the cached page after that size, although the file may
 // have grown again or a write may be sending that page. So the size is raised by notifications, never by replies; it is
-// not raised while a reply that lowers it is being processed; and no reply lowers it while a cached read or write
-// may be running.
+// not raised while a reply that lowers it is being processed; and while the file is open, only a reply under the
+// inode's lock lowers it.
 //
 // The kernel pads a short page fill with zeros, and may ignore that the file ends there. So such a fill is answered
 // only when the kernel's size is known to be at most its end; a ResizeCall brings that about. See
@@ -170,6 +170,7 @@ class PageCache {
     uint64_t unconfirmed_size = 0;
     std::optional<uint64_t> pending_size;
     pid_t resizing_thread = 0;
+    bool has_failed_resize = false;
     uint64_t update_size = 0;  // To which the running update raises the size.
     std::vector<Fill> running_fills;
     uint64_t size_version = 0;  // The newest data version that a reply has carried.

@@ -88,6 +88,7 @@ Task<> PageCache::RunResize(Fid fid, std::shared_ptr<ResizeCall> call, Future<in
                                                                   fid, mount_point_.string()))
                            .message());
   }
+  if (File* file = FindFile(fid)) file->has_failed_resize = *error_number != 0;
   resizes_.erase(fid);
   result.Set(*error_number);
   updated_.NotifyAll();

@@ -120,7 +120,7 @@ Task<Status> PageCache::PrepareReply(pb::Attributes& attributes, ReplyKind kind,
     may_shrink = *decision;
   }
   if (!IsConditional(kind) && may_shrink) co_await ProtectLastPage(fid, size, kind);
-  // An invalidation would make the kernel discard a lower size. It drops the pages itself after a truncate.
+  // The kernel drops the pages itself after a SETATTR that changes the size.
   const bool drops_stale_pages = kind == ReplyKind::kStatus || (IsConditional(kind) && !may_shrink);
   const bool holds_no_lock = kind == ReplyKind::kStatus || kind == ReplyKind::kFileSize;
   const bool is_synchronized =
@@ -148,17 +148,13 @@ Task<Status> PageCache::PrepareReply(pb::Attributes& attributes, ReplyKind kind,
       AddResizingReply(*file, thread, /*precedes_writes=*/true);
     }
     RecordResizingReply(fid, *file, IsResize(kind) ? 0 : thread);
-  } else if (!is_current || size > file->min_size || (size < file->GetSizeBound() && !may_shrink)) {
+  } else if (!is_current || size > file->min_size ||
+             (size < file->GetSizeBound() && (!may_shrink || file->open_count > 0))) {
     DiscardSizes(fid);
   } else if (size < file->max_size) {
-    // The kernel may discard this reply, so the upper bound stays: in kernel_inodes_ if the file is closed.
-    if (file->open_count == 0) {
-      file->max_size = size;
-    } else {
-      file->pending_size = size;
-    }
-    AddResizingReply(*file, thread, /*precedes_writes=*/kind == ReplyKind::kFileSize && thread != 0);
-    RecordResizingReply(fid, *file, 0);
+    // The kernel may discard this reply to a closed file, so kernel_inodes_ keeps the upper bound.
+    file->max_size = size;
+    AddResizingReply(*file, thread, /*precedes_writes=*/false);
   }
   co_return Status();
 }
@@ -202,21 +198,16 @@ Task<Result<bool>> PageCache::MayShrink(Fid fid, uint64_t size, ReplyKind kind, 
     StartResize(fid);  // Its own lookup can wait for the directory's lock that this one holds.
     co_return false;
   }
-  // lseek(2) holds the inode's lock, which excludes writes and a ResizeCall. read(2) learns the size from its page
-  // fill.
+  // lseek(2) holds the inode's lock, so a ResizeCall has to follow it. read(2) learns the size from its page fill.
   const SystemCall call =
       kind == ReplyKind::kFileSize ? co_await ReadSystemCall(thread) : SystemCall{SystemCall::kNone};
   const bool is_seek = call.number == SYS_lseek;
-  const bool may_be_seek = is_seek || call.IsUnknown();
-  const File* current = FindFile(fid);
-  if (current == nullptr) co_return true;
-  const bool may_zero_data =
-      size % GetPageSize() != 0 && (current->has_pages || (current->cached_writer_count > 0 && !is_seek));
-  // The lookup of a ResizeCall makes the kernel discard this reply.
-  if (may_be_seek && !may_zero_data && !resizes_.contains(fid)) co_return true;
   co_await WaitForResize(fid, size, GetNow() + (is_seek ? Duration::zero() : kOptionalResizeTimeout));
-  current = FindFile(fid);
-  if (may_be_seek && current != nullptr && current->GetSizeBound() > size) {
+  File* current = FindFile(fid);
+  if ((is_seek || call.IsUnknown()) && current != nullptr && current->GetSizeBound() > size) {
+    if (std::exchange(current->has_failed_resize, false)) {
+      co_return Status(pb::IO_ERROR, "the kernel's size of the file cannot be lowered");
+    }
     co_return Status(pb::STALE, "another mount has truncated the file");
   }
   co_return false;
