@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kPeerTimeout = 5s;
 constexpr Duration kSourceDriveTimeout = 60s;
+// An idle drive may not appear for hours, and the caller may get more urgent work meanwhile.
+constexpr Duration kIdleDriveTimeout = 10s;
 // Both drives are given up after the smaller of these amounts, so that movers get their turn also on slow drives.
 constexpr uint64_t kMaxBatchBytes = 256 * kMiB;
 constexpr uint64_t kMaxBatchSeconds = 4;
@@ -121,23 +123,24 @@ std::vector<std::span<const CopyToRead>> CopyTransfer::SplitIntoBatches(std::spa
   return batches;
 }
 
+Task<Status> CopyTransfer::AcquireWriter(std::optional<LocalDriveLease>& lease, const TransferOptions& options) {
+  const auto purpose = options.is_preemptible ? pb::DriveStatus::REPACKING : pb::DriveStatus::APPENDING;
+  lease.emplace(drives_, DriveLease{.purpose = purpose, .append_offset = options.append_offset, .holder = node_});
+  co_await lease->WaitUntilGranted(options.is_preemptible ? GetNow() + kIdleDriveTimeout : kNoDeadline);
+  co_return lease->IsWaiting() ? Status(pb::TIMED_OUT, "no drive is idle") : Status();
+}
+
 // This waits for a drive while it holds one, which a mover never does. Taking the two in the order of their nodes'
 // ids keeps two nodes that read from each other out of a cycle. Within one node, the second wait has a timeout.
 Task<Result<TransferResult>> CopyTransfer::TransferBatch(NodeId source, VolumeId volume,
                                                          std::span<const CopyToRead> copies, TransferOptions options) {
   std::optional<LocalDriveLease> lease;
-  const auto acquire_writer = [&] {
-    const auto purpose = options.is_preemptible ? pb::DriveStatus::REPACKING : pb::DriveStatus::APPENDING;
-    return lease
-        .emplace(drives_, DriveLease{.purpose = purpose, .append_offset = options.append_offset, .holder = node_})
-        .WaitUntilGranted();
-  };
-  if (node_ <= source) co_await acquire_writer();
-  const auto open_reader = options.is_preemptible ? &ArchiveClient::OpenRepackingReader : &ArchiveClient::OpenReader;
+  if (node_ <= source) FIRN_CO_RETURN_IF_ERROR(co_await AcquireWriter(lease, options));
   Result<std::unique_ptr<VolumeReader>> reader =
-      co_await std::invoke(open_reader, archive_, source, volume, GetNow() + kSourceDriveTimeout);
+      co_await (options.is_preemptible ? archive_->OpenRepackingReader(source, volume, GetNow() + kIdleDriveTimeout)
+                                       : archive_->OpenReader(source, volume, GetNow() + kSourceDriveTimeout));
   FIRN_CO_RETURN_IF_ERROR(reader);
-  if (!lease) co_await acquire_writer();
+  if (!lease) FIRN_CO_RETURN_IF_ERROR(co_await AcquireWriter(lease, options));
   FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(*lease->Get()));
 
   AppendSession session(store_, lease->Get(), config_.archive_volume_size);

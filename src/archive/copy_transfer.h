@@ -52,7 +52,7 @@ class CopyTransfer {
   std::vector<std::span<const CopyToRead>> SplitIntoBatches(std::span<const CopyToRead> copies) const;
 
   // Holds a drive on `source` and one on this node, which needs two drives if it is the source itself. A copy that
-  // cannot be read is left out of the result, and marked as bad on `source`.
+  // cannot be read is left out of the result, and marked as bad on `source`. A preemptible transfer fails with TIMED_OUT if this node has no idle drive.
   Task<Result<TransferResult>> TransferBatch(NodeId source, VolumeId volume, std::span<const CopyToRead> copies,
                                              TransferOptions options);
 
@@ -62,6 +62,7 @@ class CopyTransfer {
  private:
   // Removes from `objects` those that it adds to `sources`.
   Task<> QueryNode(NodeId node, std::vector<pb::ArchiveObject>& objects, CopySources& sources);
+  Task<Status> AcquireWriter(std::optional<LocalDriveLease>& lease, const TransferOptions& options);
 
   const ClusterConfig& config_;
   const NodeId node_;

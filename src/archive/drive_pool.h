@@ -87,9 +87,12 @@ class LocalDriveLease {
   LocalDriveLease(const LocalDriveLease&) = delete;
   ~LocalDriveLease() { drives_.Release(*lease_); }
 
-  Task<> WaitUntilGranted() {
-    while (lease_->phase == DriveLease::Phase::kWaiting) co_await lease_->phase_changed.Wait();
+  // The lease may have been preempted by the time this returns.
+  Task<> WaitUntilGranted(TimePoint deadline = kNoDeadline) {
+    while (IsWaiting() && co_await lease_->phase_changed.Wait(deadline)) {
+    }
   }
+  bool IsWaiting() const { return lease_->phase == DriveLease::Phase::kWaiting; }
   const std::shared_ptr<DriveLease>& Get() const { return lease_; }
 
  private:

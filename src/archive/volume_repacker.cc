@@ -164,7 +164,10 @@ Task<> VolumeRepacker::RunRepacks() {
     for (const VolumeId volume : PlanRound()) {
       if (needs_new_round_) break;
       current_volume_ = volume;
-      RecordResult(volume, co_await MoveVolume(volume));
+      Status status = co_await MoveVolume(volume);
+      // Without an idle drive the next volume would time out too, and skipping would lose the order.
+      while (status.code() == pb::TIMED_OUT && !needs_new_round_) status = co_await MoveVolume(volume);
+      RecordResult(volume, status);
       current_volume_ = 0;
     }
     if (needs_new_round_) continue;

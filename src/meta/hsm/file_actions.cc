@@ -208,7 +208,11 @@ void FileActions::EndAll(ErrorCode error) {
 }
 
 void FileActions::RelocateCopy(const pb::ArchiveLocation& location, NodeId replaced_node) {
-  ReplaceLocation(*inode_.mutable_hsm()->mutable_object()->mutable_locations(), location, replaced_node);
+  auto& locations = *inode_.mutable_hsm()->mutable_object()->mutable_locations();
+  ReplaceLocation(locations, location, replaced_node);
+  // A node that was drained repacks copies whose locations no inode has. A claim could never use such a location.
+  const bool is_surplus = std::ranges::count(locations, location.node(), &pb::ArchiveLocation::node) == 0;
+  if (is_surplus && state_.entry_version() > pb::COMMAND_VERSION_SPARSE_ARCHIVES) return;
   if (action_.restore_id() != 0) ReplaceLocation(*action_.mutable_locations(), location, replaced_node);
 }
 

@@ -128,6 +128,27 @@ TEST(RepackTest, ReadersGetBothDrivesAtOnceAndKeepThemBetweenJobs) {
   EXPECT_GE(cluster.GetNodeStatus(kFirstNode).bytes_repacked(), 12 * kMiB);
 }
 
+TEST(RepackTest, RetirementOvertakesRepackThatWaitsForIdleDrives) {
+  RepackCluster cluster;
+  cluster.CreateSparseVolumes(11);
+  cluster.Archive(MakeObjects(101, 11, kObjectSize));
+  const uint64_t volume = cluster.GetLocation(kFirstNode, 101).volume();
+  const auto keep_drives_busy = [&]() -> Task<> {
+    for (int count = 0; count < 100; ++count) {
+      const auto first = co_await cluster.client.OpenWriter(kFirstNode, GetNow());
+      const auto second = co_await cluster.client.OpenWriter(kFirstNode, GetNow());
+      co_await Sleep(300ms);
+    }
+  };
+  cluster.world.Start(cluster.mover, keep_drives_busy());
+  ASSERT_TRUE(cluster.RequestRepack(kFirstNode).ok());
+  cluster.world.RunFor(2s);
+  EXPECT_EQ(cluster.GetNodeStatus(kFirstNode).bytes_repacked(), 0);
+  ASSERT_TRUE(cluster.RequestRepack(kFirstNode, volume).ok());
+  cluster.world.RunFor(20s);
+  EXPECT_NE(cluster.GetLocation(kFirstNode, 101).volume(), volume);
+}
+
 TEST(RepackTest, PowerLossAtAnyTimeLosesNoCopyAndNoRequest) {
   for (uint64_t seed = 1; seed <= 30; ++seed) {
     SCOPED_TRACE(seed);
