@@ -54,6 +54,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} copies that no node can rebuild; run firn fsck"
           runbook: runbook.md#lost-data
+      - alert: FirnRepackFailed
+        expr: firn_archive_volumes_with_repack_error > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot empty {{ $value }} volumes; run firn volume list"
+          runbook: runbook.md#a-bad-volume
       - alert: FirnFastTierNearlyFull
         expr: sum(max by (shard) (firn_shard_resident_bytes)) / max(firn_shard_fast_tier_capacity > 0) > 0.95
         for: 10m

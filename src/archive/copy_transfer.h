@@ -52,7 +52,8 @@ class CopyTransfer {
   std::vector<std::span<const CopyToRead>> SplitIntoBatches(std::span<const CopyToRead> copies) const;
 
   // Holds a drive on `source` and one on this node, which needs two drives if it is the source itself. A copy that
-  // cannot be read is left out of the result, and marked as bad on `source`. A preemptible transfer fails with TIMED_OUT if this node has no idle drive.
+  // cannot be read is left out of the result, and marked as bad on `source`. A preemptible transfer fails with
+  // TIMED_OUT if this node has no idle drive.
   Task<Result<TransferResult>> TransferBatch(NodeId source, VolumeId volume, std::span<const CopyToRead> copies,
                                              TransferOptions options);
 

@@ -133,7 +133,7 @@ Example:
                   [arguments](pb::VolumeJobOptions& options) { options.set_retired_volume(arguments->volume); });
   retire.add_option("VOLUME", arguments->volume, "An id from `firn volume list`")
       ->required()
-      ->check(CLI::PositiveNumber);
+      ->check(CLI::Range(uint64_t{1}, 2 * kImportedVolumeFlag - 1));
   retire.add_flag("--wait", arguments->wait, "Return once the volume has been erased");
   retire.footer(
       R"(For root. The request survives restarts. A copy that cannot be read is taken from another archive node.

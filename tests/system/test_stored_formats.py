@@ -79,6 +79,9 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     assert_paths_are_found(cluster, expected["inodes"])
     assert describe_states(cluster, list(expected["states"])) == expected["states"]
     assert cluster.get_status()["hsm"]["pending_purges"] >= expected["pending_purges"] > 0
+    stored_volumes = [volume for volume in cluster.list_volumes() if volume["copies"] and volume["state"] != "imported"]
+    assert stored_volumes
+    assert all(0 < volume["live_bytes"] <= volume["total_bytes"] for volume in stored_volumes)
 
     cluster.restart_all(archive_mount_latency="100ms", purge_delay="1s")
     cluster.wait_until_idle()
@@ -88,6 +91,14 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     assert describe_inodes(mount) == expected["inodes"]
     cluster.assert_fsck_passes()
     cluster.run_firn("fsck", "--verify-content", mount)
+
+    # The stored volumes are repacked and retired by the counters that the first start has computed.
+    cluster.run_firn("volume", "repack", "--wait", "--live-percent", 100, mount)
+    for volume in cluster.list_volumes():
+        if volume["state"] == "closed":
+            cluster.run_firn("volume", "retire", "--wait", mount, volume["volume"])
+    assert not {volume["volume"] for volume in stored_volumes} & {volume["volume"] for volume in cluster.list_volumes()}
+    assert cluster.get_status()["archive"]["bytes_to_repack"] == 0
 
     new_digest = compute_digest(write_file(mount / "other_shard/new", KIB))
     cluster.run_firn("hsm", "clear", "-r", "--norelease", mount)

@@ -20,11 +20,6 @@ REPACK_TIMEOUT = 150
 FILE_SIZE = 60 * KIB
 
 
-def list_volumes(cluster):
-    output = cluster.run_firn("volume", "list", "--json", cluster.mounts[0]).stdout
-    return [json.loads(line) for line in output.splitlines()]
-
-
 def measure_volume_files(cluster):
     """Returns the disk space of each archive node's volumes."""
     nodes = cluster.list_processes("archive")
@@ -86,7 +81,7 @@ def test_repack_frees_space_while_archive_nodes_are_killed(cluster, is_full_size
     final_space = measure_volume_files(cluster)
     print(f"{time.monotonic() - start_time:.1f} s, {kill_count} kills, {initial_space} to {final_space} bytes")
     assert all(after <= 0.2 * before for before, after in zip(initial_space, final_space, strict=True))
-    volumes = list_volumes(cluster)
+    volumes = cluster.list_volumes()
     assert sum(volume["copies"] for volume in volumes) == 2 * len(indexes)
     # Each node alone has every file.
     for node in cluster.list_processes("archive"):
@@ -102,14 +97,14 @@ def test_background_repack_and_bulk_restore_by_new_volumes(cluster):
     indexes, _ = create_sparse_archive(cluster, 400)
 
     def is_repacked():
-        is_dense = all(2 * volume["live_bytes"] > volume["total_bytes"] for volume in list_volumes(cluster))
+        is_dense = all(2 * volume["live_bytes"] > volume["total_bytes"] for volume in cluster.list_volumes())
         return is_dense and cluster.get_status()["archive"]["volumes_to_repack"] == 0
 
     wait_until(is_repacked, "the background repack", 90, 0.5)
     status = cluster.get_status()["archive"]
     assert status["bytes_repacked"] > 0
     assert status["bytes_read"] == 0
-    volumes = list_volumes(cluster)
+    volumes = cluster.list_volumes()
     assert status["dead_bytes"] == sum(volume["total_bytes"] - volume["live_bytes"] for volume in volumes)
 
     # The queue shows the locations by which the restores are scheduled.
@@ -146,10 +141,10 @@ def test_retire_takes_unreadable_copies_from_other_node(cluster):
     contents = {name: cluster.create_released_file(name, FILE_SIZE) for name in ("intact", "damaged")}
     node, other_node = cluster.list_processes("archive")
     corrupt_stored_copies(node, contents["damaged"])
-    retired_ids = {volume["volume"] for volume in list_volumes(cluster) if volume["node"] == node.name}
+    retired_ids = {volume["volume"] for volume in cluster.list_volumes() if volume["node"] == node.name}
     for volume_id in retired_ids:
         cluster.run_firn("volume", "retire", "--wait", mount, volume_id)
-    assert not retired_ids & {volume["volume"] for volume in list_volumes(cluster)}
+    assert not retired_ids & {volume["volume"] for volume in cluster.list_volumes()}
     assert all(find_stored_copies(node, content) for content in contents.values())
     cluster.assert_fsck_passes()
 
@@ -168,16 +163,16 @@ def test_retire_keeps_volume_whose_copy_has_no_intact_source(cluster):
     content = cluster.create_released_file("file", FILE_SIZE)
     for node in cluster.list_processes("archive"):
         corrupt_stored_copies(node, content)
-    volume_id = next(volume["volume"] for volume in list_volumes(cluster) if volume["copies"])
+    volume_id = next(volume["volume"] for volume in cluster.list_volumes() if volume["copies"])
     result = cluster.run_firn("volume", "retire", "--wait", mount, volume_id, check=False)
     assert result.returncode == 1
     assert f"FID {cluster.get_state(mount / 'file')['fid']:#x}" in result.stderr
-    (volume,) = (volume for volume in list_volumes(cluster) if volume["volume"] == volume_id)
+    (volume,) = (volume for volume in cluster.list_volumes() if volume["volume"] == volume_id)
     assert (volume["state"], volume["bad_copies"]) == ("retiring", 1)
     assert volume["error"] in result.stderr
 
     (mount / "file").unlink()
-    wait_until(lambda: volume_id not in [volume["volume"] for volume in list_volumes(cluster)], "the erasure", 60, 0.5)
+    wait_until(lambda: volume_id not in [volume["volume"] for volume in cluster.list_volumes()], "the erasure", 60, 0.5)
 
 
 @requires_root
@@ -192,4 +187,4 @@ def test_users_may_list_but_not_repack_or_retire(shared_cluster, directory, run_
         result = run_firn_as(OWNER, "volume", *arguments)
         assert result.returncode == 1
         assert "only root" in result.stderr
-    assert list_volumes(shared_cluster) == volumes
+    assert shared_cluster.list_volumes() == volumes

@@ -165,6 +165,10 @@ class Cluster:
     def list_states(self, *arguments):
         return [json.loads(line) for line in self.run_firn("hsm", "state", "--json", *arguments).stdout.splitlines()]
 
+    def list_volumes(self):
+        output = self.run_firn("volume", "list", "--json", self.mounts[0]).stdout
+        return [json.loads(line) for line in output.splitlines()]
+
     def get_state(self, path):
         (state,) = self.list_states(path)
         return state

@@ -17,9 +17,8 @@ class MovedCopyTest : public HsmClusterTest, public testing::WithParamInterface<
     config.archive_drive_count = 4;
     config.archive_volume_size = kMiB;
     StartCluster();
-    world.GetFabric().SetFilter([](const sim::Message& message) {
-      return !GetParam() || message.method != methods::kRelocateObjects.id;
-    });
+    world.GetFabric().SetFilter(
+        [](const sim::Message& message) { return !GetParam() || message.method != methods::kRelocateObjects.id; });
   }
 
   // A restart ends the wait for the shards' answer to a lost report.
@@ -44,6 +43,7 @@ class MovedCopyTest : public HsmClusterTest, public testing::WithParamInterface<
 TEST_P(MovedCopyTest, BulkRestoreSucceedsAndMountsEachNewVolumeAtMostOnce) {
   const Files files = CreateReleasedFiles(kFileCount, kFileSize);
   RetireAllVolumes();
+  UnloadDrives();  // The statistics include the reads of a retirement.
   const uint64_t volume_count = SumArchiveStatistic(&pb::ArchiveNodeStatus::volume_count);
   ASSERT_EQ(RunRequest(pb::HSM_RESTORE, files), pb::OK);
   EXPECT_LE(SumArchiveStatistic(&pb::ArchiveNodeStatus::volume_mounts), volume_count);

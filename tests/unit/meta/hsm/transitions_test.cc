@@ -361,6 +361,18 @@ TEST_F(HsmTransitionsTest, RestoreFailsOnlyWhenEveryCurrentCopyIsBad) {
   EXPECT_EQ(Claim(Request(pb::HSM_RESTORE).action_id()).restore().object().locations_size(), 2);
 }
 
+TEST_F(HsmTransitionsTest, RestoreIgnoresRelocationFromNodeThatTheInodeDoesNotName) {
+  const uint64_t restore_id = ReleaseAndRequestRestore();
+  RejectCopy(Claim(restore_id), MakeLocation(1, 1));
+  pb::Command command;
+  auto& relocation = *command.mutable_hsm()->mutable_relocate()->add_relocations();
+  *relocation.mutable_id() = confirmed_object;
+  *relocation.mutable_location() = MakeLocation(3, 5);
+  Apply(command);
+  RejectCopy(Claim(restore_id), MakeLocation(2, 2));
+  EXPECT_EQ(GetActionOutcome(restore_id), pb::IO_ERROR);
+}
+
 TEST_F(HsmTransitionsTest, CancelledOutcomeOutlivesTheNextRequest) {
   const uint64_t cancelled_id = ReleaseAndRequestRestore();
   Claim(cancelled_id);
