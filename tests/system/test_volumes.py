@@ -158,6 +158,23 @@ def test_retire_takes_unreadable_copies_from_other_node(cluster):
     assert node.name in result.stdout
 
 
+@pytest.mark.cluster_options(purge_delay="1h")
+def test_copy_of_deleted_file_is_live_and_can_be_undeleted_after_its_move(cluster):
+    path = cluster.mounts[0] / "file"
+    content = cluster.create_released_file(path.name, FILE_SIZE)
+    path.unlink()
+    for _ in range(2):  # The second move is of the undeleted file, whose copy has the id of the deleted one.
+        volumes = cluster.list_volumes()
+        assert [volume["copies"] for volume in volumes] == [1, 1]
+        for volume in volumes:
+            cluster.run_firn("volume", "retire", "--wait", cluster.mounts[0], volume["volume"])
+        if not path.exists():
+            cluster.run_firn("undelete", path)
+        assert_same_bytes(path.read_bytes(), content)
+        cluster.run_firn("hsm", "release", path)
+    cluster.assert_fsck_passes()
+
+
 def test_retire_keeps_volume_whose_copy_has_no_intact_source(cluster):
     mount = cluster.mounts[0]
     content = cluster.create_released_file("file", FILE_SIZE)
