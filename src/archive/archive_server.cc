@@ -6,6 +6,7 @@
 #include "archive/copy_repairer.h"
 #include "archive/drive_service.h"
 #include "archive/evacuation.h"
+#include "archive/object_scan.h"
 #include "archive/simulated/simulated_library.h"
 #include "archive/volume_repacker.h"
 #include "archive/volume_scrubber.h"
@@ -25,8 +26,6 @@ constexpr Duration kFirstReconciliationInterval = 10s;
 constexpr Duration kMaxReconciliationInterval = 6h;
 // The pause is also at least this multiple of a comparison's duration, which grows with the namespace.
 constexpr int kReconciliationPauseFactor = 10;
-// Of all shards together: a comparison of 1.5 billion objects takes 17 hours.
-constexpr int64_t kReconciledRecordsPerSecond = 50'000;
 // A copy from a mover that is later still is quarantined by an inventory comparison.
 constexpr Duration kTombstoneLifetime = 7 * 24h;
 constexpr Duration kTombstonePagePause = 100ms;
@@ -44,7 +43,7 @@ class ArchiveServer final : public Service {
         drive_service_(network, *store_, environment.config),
         transfer_(network, environment.config, *store_, drive_service_.GetDrives(), router_),
         repairer_(*store_, router_, transfer_),
-        repacker_(network, environment.config, *store_, transfer_, repairer_),
+        repacker_(network, environment.config, *store_, router_, transfer_, repairer_),
         scrubber_(environment.node, *store_, drive_service_.GetDrives()),
         evacuator_(router_, repairer_),
         map_follower_(environment, 0,
@@ -212,14 +211,11 @@ class ArchiveServer final : public Service {
   }
 
   Task<> FindMissingCopies(ShardId shard) {
-    pb::ListObjectsRequest request;
-    do {
-      co_await repairer_.WaitForCapacity();
-      const pb::ListObjectsResponse page = co_await CallUntilAnswered(router_, shard, methods::kListObjects, request);
+    return ScanObjects(router_, shard, [this](const pb::ListObjectsResponse& page) -> Task<> {
       for (const pb::ArchiveObject& object : page.objects()) repairer_.CheckObject(object);
       co_await pacer_.ThrottleScan(page.scanned_count());
-      request.set_after_fid(page.last_fid());
-    } while (request.after_fid() != 0);
+      co_await repairer_.WaitForCapacity();
+    });
   }
 
   Task<> RunTombstoneExpiry() {
@@ -245,7 +241,7 @@ class ArchiveServer final : public Service {
   uint32_t unreconciled_shard_count_ = 0;
   Evacuator evacuator_;
   MapFollower map_follower_;
-  ScanPacer pacer_{kReconciledRecordsPerSecond};
+  ScanPacer pacer_{kScannedRecordsPerSecond};
   DiskSpace space_;
   Notifier space_requested_;
   TaskScope tasks_;

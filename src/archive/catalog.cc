@@ -194,8 +194,10 @@ void Catalog::SetScrubCursor(VolumeId volume) {
 }
 
 void Catalog::CountVolume(VolumeId volume, const pb::VolumeRecord& record, int64_t sign) {
-  if (IsImportedVolume(volume)) return;  // Its other bytes are not Firn's to free.
-  summary_.set_dead_bytes(summary_.dead_bytes() + sign * (record.size() - record.live_bytes()));
+  // The other bytes of an imported volume are not Firn's to free.
+  if (!IsImportedVolume(volume)) {
+    summary_.set_dead_bytes(summary_.dead_bytes() + sign * (record.size() - record.live_bytes()));
+  }
   if (record.repack_reason() == pb::REPACK_NONE) return;
   summary_.set_volumes_to_repack(summary_.volumes_to_repack() + sign);
   summary_.set_bytes_to_repack(summary_.bytes_to_repack() + sign * record.live_bytes());

@@ -1,8 +1,8 @@
 #include "archive/evacuation.h"
 
+#include "archive/object_scan.h"
 #include "common/checksum.h"
 #include "common/coding.h"
-#include "storage/shard_calls.h"
 
 namespace firn {
 namespace {
@@ -69,17 +69,14 @@ Task<> Evacuator::RunPasses() {
 Task<bool> Evacuator::EvacuateShard(ShardId shard) {
   const auto is_in_use = [this](NodeId node) { return Contains(router_.GetMap().archive_nodes(), node); };
   bool is_complete = true;
-  pb::ListObjectsRequest request;
-  do {
-    co_await repairer_.WaitForCapacity();
-    const pb::ListObjectsResponse page = co_await CallUntilAnswered(router_, shard, methods::kListObjects, request);
+  co_await ScanObjects(router_, shard, [&](const pb::ListObjectsResponse& page) {
     for (const pb::ArchiveObject& object : page.objects()) {
       if (std::ranges::all_of(object.locations(), is_in_use, &pb::ArchiveLocation::node)) continue;
       is_complete = false;
       repairer_.CheckObject(object);
     }
-    request.set_after_fid(page.last_fid());
-  } while (request.after_fid() != 0);
+    return repairer_.WaitForCapacity();
+  });
   co_return is_complete;
 }
 

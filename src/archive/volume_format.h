@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "archive/imported_volume.h"
+#include "common/checksum.h"
 #include "common/function.h"
 #include "common/ids.h"
 #include "common/result.h"
@@ -37,7 +38,7 @@ inline uint64_t GetEndOffset(const pb::CopyRecord& record) {
 }
 
 inline bool HaveSameContent(const pb::CopyRecord& first, const pb::CopyRecord& second) {
-  return first.size() == second.size() && first.checksum() == second.checksum();
+  return first.size() == second.size() && AreChecksumsCompatible(first.checksum(), second.checksum());
 }
 
 // Reads and verifies the records of one volume, through a buffer that suits ascending offsets.

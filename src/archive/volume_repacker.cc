@@ -7,7 +7,9 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/archive_methods.h"
+#include "archive/object_scan.h"
 #include "common/retry_delays.h"
+#include "storage/scan_pacer.h"
 
 namespace firn {
 namespace {
@@ -27,11 +29,12 @@ bool NeedsOperator(ErrorCode code) { return code == pb::NO_SPACE || code == pb::
 
 }  // namespace
 
-VolumeRepacker::VolumeRepacker(Network& network, const ClusterConfig& config, VolumeStore& store,
+VolumeRepacker::VolumeRepacker(Network& network, const ClusterConfig& config, VolumeStore& store, ShardRouter& router,
                                CopyTransfer& transfer, CopyRepairer& repairer)
     : config_(config),
       store_(store),
       catalog_(store.GetCatalog()),
+      router_(router),
       transfer_(transfer),
       repairer_(repairer),
       server_(network) {
@@ -39,6 +42,7 @@ VolumeRepacker::VolumeRepacker(Network& network, const ClusterConfig& config, Vo
   server_.Register(methods::kRepackVolumes,
                    [this](const CallContext&, auto& request) { return HandleRequest(request); });
   if (config.repack_delay > 0s) tasks_.Spawn(RunBackgroundSelection());
+  tasks_.Spawn(RunImportScans());
   tasks_.Spawn(RunRepacks());
 }
 
@@ -69,11 +73,6 @@ pb::VolumeInfo VolumeRepacker::DescribeVolume(const VolumeEntry& volume) const {
 }
 
 Task<Result<pb::RepackProgress>> VolumeRepacker::HandleRequest(const pb::RepackVolumesRequest& request) {
-  if (IsImportedVolume(request.retired_volume())) {
-    co_return Status(
-        pb::NOT_SUPPORTED,
-        fmt::format("volume {} is imported, and Firn never changes or erases such a volume", request.retired_volume()));
-  }
   std::erase_if(requests_, [](const auto& item) { return GetNow() > item.second.last_poll_time + kRequestLifetime; });
   const auto [state, is_new] = requests_.try_emplace(request.request_id());
   state->second.last_poll_time = GetNow();
@@ -158,6 +157,32 @@ Task<> VolumeRepacker::RunBackgroundSelection() {
   }
 }
 
+// The catalog learns of an imported copy only when it is used or compared with the shards, so only they know all the
+// copies of a retired imported volume.
+Task<> VolumeRepacker::RunImportScans() {
+  ScanPacer pacer(kScannedRecordsPerSecond);
+  while (true) {
+    std::set<VolumeId> volumes;
+    for (const VolumeId volume : catalog_.ListVolumesToRepack()) {
+      if (IsImportedVolume(volume) && !scanned_imports_.contains(volume)) volumes.insert(volume);
+    }
+    if (volumes.empty()) {
+      co_await volume_queued_.Wait();
+      continue;
+    }
+    const auto is_retired = [&](const pb::ArchiveLocation& location) { return volumes.contains(location.volume()); };
+    for (ShardId shard = kFirstShard; shard <= router_.GetMap().open_shard_count(); ++shard) {
+      co_await ScanObjects(router_, shard, [&](const pb::ListObjectsResponse& page) {
+        for (const pb::ArchiveObject& object : page.objects()) {
+          if (std::ranges::any_of(object.locations(), is_retired)) store_.AdoptImportedCopy(object);
+        }
+        return pacer.ThrottleScan(page.scanned_count());
+      });
+    }
+    scanned_imports_.merge(volumes);
+  }
+}
+
 Task<> VolumeRepacker::RunRepacks() {
   while (true) {
     needs_new_round_ = false;
@@ -176,8 +201,9 @@ Task<> VolumeRepacker::RunRepacks() {
   }
 }
 
-// Retired volumes come first, and then the sparsest, which need the least space. Within each tenth of live bytes the
-// order is that of the first copies' ids, so that the two nodes put the same objects together.
+// Also forgets the imported volumes whose retirement is complete. Retired volumes come first, and then the sparsest,
+// which need the least space. Within each tenth of live bytes the order is that of the first copies' ids, so that the
+// two nodes put the same objects together.
 std::vector<VolumeId> VolumeRepacker::PlanRound() {
   const auto is_erased = [this](const auto& item) { return !catalog_.FindVolume(item.first); };
   std::erase_if(failures_, is_erased);
@@ -187,6 +213,7 @@ std::vector<VolumeId> VolumeRepacker::PlanRound() {
     const auto failure = failures_.find(volume);
     if (failure != failures_.end() && GetNow() < failure->second.retry_time) continue;
     const pb::VolumeRecord record = *catalog_.FindVolume(volume);
+    if (record.copy_count() == 0 && scanned_imports_.erase(volume) > 0) catalog_.RemoveVolume(volume);
     if (record.is_open() || record.copy_count() == 0) continue;
     order.emplace(record.repack_reason() != pb::REPACK_RETIRED,
                   record.live_bytes() * 10 / std::max<uint64_t>(record.size(), 1),
@@ -244,8 +271,10 @@ Task<Status> VolumeRepacker::MoveCopies(VolumeId volume, std::vector<CatalogEntr
   }
   const bool can_read_locally = store_.GetDevice().GetDriveCount() > 1;
   std::vector<NodeId> nodes = transfer_.ListPeers();
-  if (can_read_locally) nodes.insert(nodes.begin(), store_.GetNode());
+  // An imported copy may have no checksum, so a bad volume is its last source.
+  if (can_read_locally) nodes.insert(IsImportedVolume(volume) ? nodes.end() : nodes.begin(), store_.GetNode());
   CopySources sources = co_await transfer_.FindSources(std::move(nodes), std::move(objects));
+  if (IsImportedVolume(volume) && !sources.have_all_answered) co_return Status(pb::UNAVAILABLE);
 
   for (auto& [source, source_copies] : sources.copies) {
     std::erase_if(source_copies, [&](const CopyToRead& copy) { return has_left(copy.id); });
@@ -270,7 +299,7 @@ Task<Status> VolumeRepacker::MoveCopies(VolumeId volume, std::vector<CatalogEntr
 
   std::erase_if(copies, [&](const CatalogEntry& copy) { return has_left(copy.id); });
   if (copies.empty()) co_return Status();
-  if (!sources.have_all_answered) co_return Status(pb::UNAVAILABLE, "an archive node does not answer");
+  if (!sources.have_all_answered) co_return Status(pb::UNAVAILABLE);
   co_return Status(pb::CORRUPTED,
                    fmt::format("cannot write verified copies of {} objects, among them one of FID {:#x}; {}",
                                copies.size(), copies.front().id.fid,

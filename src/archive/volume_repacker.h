@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "archive/copy_repairer.h"
@@ -14,8 +15,8 @@ namespace firn {
 // Serves ListVolumes and RepackVolumes. See journal/repacking.md.
 class VolumeRepacker {
  public:
-  VolumeRepacker(Network& network, const ClusterConfig& config, VolumeStore& store, CopyTransfer& transfer,
-                 CopyRepairer& repairer);
+  VolumeRepacker(Network& network, const ClusterConfig& config, VolumeStore& store, ShardRouter& router,
+                 CopyTransfer& transfer, CopyRepairer& repairer);
 
   void FillStatus(pb::ArchiveNodeStatus& status) const;
 
@@ -39,6 +40,7 @@ class VolumeRepacker {
   // Calls `visitor` without suspending between the read of a record and its visit.
   Task<> VisitSparseVolumes(uint32_t max_live_percent, Function<void(const VolumeEntry&)> visitor);
   Task<> RunBackgroundSelection();
+  Task<> RunImportScans();
 
   Task<> RunRepacks();
   std::vector<VolumeId> PlanRound();
@@ -49,11 +51,13 @@ class VolumeRepacker {
   const ClusterConfig& config_;
   VolumeStore& store_;
   Catalog& catalog_;
+  ShardRouter& router_;
   CopyTransfer& transfer_;
   CopyRepairer& repairer_;
   std::map<uint64_t, RequestState> requests_;  // By request_id.
   std::map<VolumeId, Failure> failures_;
   std::map<VolumeId, int> corruption_counts_;  // Consecutive attempts that ended with CORRUPTED.
+  std::set<VolumeId> scanned_imports_;         // Retired imported volumes, all of whose copies are in the catalog.
   VolumeId current_volume_ = 0;  // It may be erased while the shards are still learning the new locations.
   uint64_t append_offset_ = 0;   // The size of the last target volume, by which the next batch finds it.
   uint64_t repacked_bytes_ = 0;

@@ -275,9 +275,10 @@ Task<Status> VolumeStore::ReclaimVolumes() {
   FIRN_CO_RETURN_IF_ERROR(co_await CloseReleasedVolumes());
   std::vector<VolumeId> volumes;
   for (VolumeId volume : catalog_->ListEmptyVolumes()) {
-    // It stays on the device, because it may hold objects that have not been imported yet.
+    // It stays on the device, because it may hold objects that have not been imported yet. VolumeRepacker
+    // removes the record of a retired one.
     if (IsImportedVolume(volume)) {
-      catalog_->RemoveVolume(volume);
+      if (!IsQueuedForRepack(volume)) catalog_->RemoveVolume(volume);
       continue;
     }
     if (const auto idle = idle_volumes_.find(volume); idle != idle_volumes_.end()) {

@@ -21,9 +21,9 @@ struct VolumeArguments {
 };
 
 const char* GetStateName(const pb::VolumeInfo& volume) {
-  if (IsImportedVolume(volume.id())) return "imported";
   if (volume.record().repack_reason() == pb::REPACK_RETIRED) return "retiring";
   if (volume.record().repack_reason() == pb::REPACK_SPARSE) return "repacking";
+  if (IsImportedVolume(volume.id())) return "imported";
   return volume.record().is_open() ? "open" : "closed";
 }
 
@@ -137,6 +137,7 @@ Example:
   retire.add_flag("--wait", arguments->wait, "Return once the volume has been erased");
   retire.footer(
       R"(For root. The request survives restarts. A copy that cannot be read is taken from another archive node.
+An imported volume is emptied in the same way, but never changed or erased.
 
 Example:
   firn volume retire --wait /mnt/firn 2251799813685249)");

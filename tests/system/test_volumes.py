@@ -12,6 +12,7 @@ import pytest
 
 from support.disk_faults import corrupt_stored_copies, find_stored_copies
 from support.files import KIB, assert_same_bytes, write_file
+from support.manifest import format_manifest, get_volume_path, run_import, write_volumes
 from support.marks import requires_root
 from support.users import OWNER
 from support.waiting import wait_until
@@ -173,6 +174,33 @@ def test_copy_of_deleted_file_is_live_and_can_be_undeleted_after_its_move(cluste
         assert_same_bytes(path.read_bytes(), content)
         cluster.run_firn("hsm", "release", path)
     cluster.assert_fsck_passes()
+
+
+@requires_root
+@pytest.mark.parametrize("node_indexes", [(0,), (0, 1)], ids=["single", "mirrored"])
+def test_retire_empties_imported_volume_without_changing_it(cluster, node_indexes):
+    mount = cluster.mounts[0]
+    contents = {f"file{index}": os.urandom(FILE_SIZE) for index in range(20)}
+    rows = write_volumes(cluster, contents, node_indexes)
+    for row in rows[10:]:
+        row[7] = "-"  # No checksum.
+    run_import(cluster, format_manifest(rows))
+    # The node catalogues only this copy, until it next compares its inventory with the shards.
+    (mount / "file0").read_bytes()
+    volume = next(volume for volume in cluster.list_volumes() if volume["state"] == "imported")
+    node = cluster.get_process(volume["node"])
+    imported_path = get_volume_path(cluster, int(node.name[-1]), rows[0][9])
+    imported_bytes = imported_path.read_bytes()
+    cluster.run_firn("volume", "retire", "--wait", mount, volume["volume"])
+    assert imported_path.read_bytes() == imported_bytes
+    assert volume["volume"] not in [other["volume"] for other in cluster.list_volumes()]
+
+    imported_path.unlink()
+    cluster.kill(*cluster.list_processes("archive"))
+    cluster.start(node)
+    for name, content in contents.items():
+        assert_same_bytes((mount / name).read_bytes(), content)
+    assert cluster.get_status()["archive"]["bad_copies_found"] == 0
 
 
 def test_retire_keeps_volume_whose_copy_has_no_intact_source(cluster):

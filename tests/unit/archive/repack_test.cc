@@ -224,7 +224,7 @@ TEST(RepackTest, FullArchiveIsRepackedInItsReserve) {
   cluster.ExpectDense();
 }
 
-TEST(RepackTest, ImportedVolumeIsNeverSelectedOrRetired) {
+TEST(RepackTest, ImportedVolumeIsNeverSelectedAsSparse) {
   RepackCluster cluster;
   cluster.CreateSparseVolumes(10);
   pb::ArchiveObject object;
@@ -235,7 +235,6 @@ TEST(RepackTest, ImportedVolumeIsNeverSelectedOrRetired) {
   location.set_volume(MakeImportedVolumeId(kFirstNode, 1, /*is_synthetic=*/true));
   location.set_offset(kGiB);
   ASSERT_EQ(cluster.RunOnMover(cluster.client.ConfirmCopies(kFirstNode, {object}, 1s))->front().code(), pb::OK);
-  EXPECT_EQ(cluster.RequestRepack(kFirstNode, location.volume()).code(), pb::NOT_SUPPORTED);
   cluster.RepackBothNodes();
   cluster.world.RunFor(20s);
   const pb::ListVolumesResponse page = cluster.ListVolumes(kFirstNode);

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "storage/shard_calls.h"
+
+namespace firn {
+
+// Of all shards together: a scan of 1.5 billion objects in both directions takes 17 hours.
+inline constexpr int64_t kScannedRecordsPerSecond = 50'000;
+
+// Awaits `handle_page` for each page of the objects that `shard` names, however long the shard is down.
+inline Task<> ScanObjects(ShardRouter& router, ShardId shard,
+                          Function<Task<>(const pb::ListObjectsResponse&)> handle_page) {
+  pb::ListObjectsRequest request;
+  do {
+    const pb::ListObjectsResponse page = co_await CallUntilAnswered(router, shard, methods::kListObjects, request);
+    co_await handle_page(page);
+    request.set_after_fid(page.last_fid());
+  } while (request.after_fid() != 0);
+}
+
+}  // namespace firn
