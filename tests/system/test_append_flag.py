@@ -2,7 +2,9 @@
 
 import contextlib
 import errno
+import fcntl
 import os
+import signal
 import subprocess
 import threading
 
@@ -132,6 +134,28 @@ def test_one_of_two_buffered_appends_is_stored_after_the_other_or_fails(append_c
     assert sorted(paths[1].read_bytes().splitlines(keepends=True)) == expected
 
 
+def test_repeat_of_an_interrupted_append_succeeds(paths):
+    """After a signal the thread waits in state D, which must not keep the mount from raising the kernel's size."""
+    thread_id = threading.get_ident()
+    has_finished = threading.Event()
+
+    def send_signals():
+        while not has_finished.wait(0.0001):
+            signal.pthread_kill(thread_id, signal.SIGUSR1)
+
+    with open_descriptor(paths[0], os.O_TRUNC) as descriptor:
+        append_bytes(paths[1], b"second\n")
+        previous_handler = signal.signal(signal.SIGUSR1, lambda *_: None)
+        sender = start_call(send_signals)
+        try:
+            append_durably(append_with_aio, descriptor, b"first\n")
+        finally:
+            has_finished.set()
+            sender.result()
+            signal.signal(signal.SIGUSR1, previous_handler)
+    assert paths[1].read_bytes() == b"second\nfirst\n"
+
+
 def test_append_of_a_paused_mount_replaces_nothing(append_cluster, paths):
     with open_descriptor(paths[0], os.O_TRUNC) as first:
         append_with_pwritev2(first, b"first\n")
@@ -216,6 +240,15 @@ def test_ranks_write_disjoint_blocks(paths):
             os.pwrite(descriptor, bytes([index + 1]) * 5000, index * 5000)
             os.fsync(descriptor)
     assert_same_bytes(paths[0].read_bytes(), b"".join(bytes([index + 1]) * 5000 for index in range(6)))
+
+
+def test_lock_holder_overwrites_what_another_mount_has_written(paths):
+    with open_descriptor(paths[0]) as first, open_descriptor(paths[1]) as second:
+        for descriptor, content in ((second, b"2222"), (first, b"11")):
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            os.pwrite(descriptor, content, 0)
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+    assert paths[1].read_bytes() == b"1122"
 
 
 def test_ranks_write_the_same_header(visible_paths):

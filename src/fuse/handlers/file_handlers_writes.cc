@@ -164,7 +164,8 @@ std::optional<FileHandlers::WriteKind> FileHandlers::ClassifyWrite(FileHandle fi
 }
 
 Task<FileHandlers::WriteKind> FileHandlers::InspectWrite(FileHandle file, PageCache::Write write) {
-  const bool is_at_kernel_size = page_cache_.MayBeKernelSize(files_.at(file).fid, write.offset);
+  const bool is_at_kernel_size =
+      page_cache_.MayBeKernelSize(files_.at(file).fid, write.offset, /*ignores_sizes_before_lock=*/true);
   const std::optional<uint64_t> flags = co_await GetWriteFlags(write.thread);
   if (write.is_append) co_return (flags.value_or(0) & kNoAppendFlag) != 0 ? WriteKind::kPositioned : WriteKind::kAppend;
   if (!flags) co_return is_at_kernel_size ? WriteKind::kUnidentified : WriteKind::kPositioned;

@@ -264,6 +264,7 @@ Task<> PageCache::RunUpdate(Fid fid, uint64_t size, uint64_t data_version, bool 
     file->update_size = 0;
     file->max_size = std::max(file->max_size, size);
     if (drops_all_pages) ConfirmOpen(*file, data_version);
+    if (!file->has_failed_write) RecordFormerSize(*file, size);  // A write may have ended during the update.
     if (file->shrink_count == shrink_count) file->min_size = std::max(file->min_size, size);
   }
   updated_.NotifyAll();
@@ -304,6 +305,7 @@ Task<> PageCache::PrepareAllocation(Fid fid, uint64_t end) {
 // The update cannot drop a page that the write keeps locked. That page is not valid, so it shows no padding. The store
 // may wait for it too, but only after it has raised the size.
 Task<> PageCache::RaiseSizeBeforeFailedWrite(const pb::Attributes& attributes) {
+  RecordInodeLock(attributes.fid());
   if (co_await RaiseSize(attributes)) co_return;
   const File& file = open_files_.at(attributes.fid());
   if (!file.is_notifying || file.max_size < attributes.size()) co_return;
@@ -319,7 +321,9 @@ Task<> PageCache::Revalidate(pb::Attributes attributes) {
   if (is_overtaken && file.has_pages) co_await notifier_.InvalidatePages(attributes.fid(), 0, kNoDeadline);
   co_await Synchronize(attributes.fid(), attributes.size(), attributes.data_version(), /*drops_stale_pages=*/true,
                        kNoDeadline);
-  if (File* current = FindFile(attributes.fid())) current->former_sizes.clear();
+  if (File* current = FindFile(attributes.fid())) {
+    for (FormerSize& former : current->former_sizes) former.precedes_lock = true;
+  }
 }
 
 }  // namespace firn
