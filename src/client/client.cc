@@ -319,11 +319,11 @@ Task<Status> Client::WaitUntilResident(FileHandle handle) { return parts_->files
 void Client::SetWriter(FileHandle handle, const Caller& caller) { parts_->files.SetWriter(handle, caller); }
 
 Task<Status> Client::Write(FileHandle handle, uint64_t offset, std::string_view data, WriteOptions options) {
-  return parts_->files.Write(handle, offset, data, std::move(options));
+  return parts_->files.Write(handle, offset, data, options);
 }
 
 Task<Status> Client::Append(FileHandle handle, std::string_view data, WriteOptions options) {
-  return parts_->files.Write(handle, std::nullopt, data, std::move(options));
+  return parts_->files.Write(handle, std::nullopt, data, options);
 }
 
 bool Client::IsSoleWriterAtEnd(FileHandle handle, uint64_t offset) {
