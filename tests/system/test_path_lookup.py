@@ -107,6 +107,16 @@ def test_hard_links_are_listed_as_far_as_the_inode_records_them(shared_cluster, 
     assert f"2 of its {MAX_PARENT_COUNT + 2} names" in result.stderr
 
 
+@pytest.mark.cluster_options(purge_delay="1h")
+def test_undeleted_file_has_a_path(cluster):
+    path = cluster.mounts[0] / "run/file"
+    path.parent.mkdir()
+    cluster.create_released_file("run/file", MIB)
+    cluster.run_firn("rm", "-r", path.parent)
+    cluster.run_firn("undelete", "-r", path.parent)
+    assert list_paths(cluster, path.stat().st_ino) == [str(path)]
+
+
 def test_name_of_arbitrary_bytes_stays_text(shared_cluster, directory):
     path = os.fsencode(directory) + b"/line\nbreak\xff\x1b"
     os.mknod(path)
