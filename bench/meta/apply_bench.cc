@@ -1,7 +1,8 @@
 // Measures the CPU time that a replica's thread needs to apply a create, rename or unlink to a real store. The commands
 // are the same in every run, so two builds must print the same digest of the store.
 //
-// Usage: apply_bench [DIRECTORY_COUNT]
+// Usage: apply_bench [DIRECTORY_COUNT [GROUP_COUNT]]
+// The files belong to one user, who has a quota, and to GROUP_COUNT groups in turn. With 0 groups no usage is counted.
 #include <sys/stat.h>
 
 #include <ctime>
@@ -34,7 +35,8 @@ Duration GetThreadCpuTime() {
 
 class ApplyBenchmark {
  public:
-  ApplyBenchmark(KeyValueStore& store, int directory_count) : machine_(kFirstShard, store) {
+  ApplyBenchmark(KeyValueStore& store, int directory_count, uint32_t group_count)
+      : machine_(kFirstShard, store), group_count_(group_count) {
     pb::Command command;
     command.mutable_create_root();
     Apply(Serialize(command));
@@ -43,6 +45,7 @@ class ApplyBenchmark {
       Apply(Serialize(command));
       session_ids_.push_back(applied_index_);
     }
+    if (group_count != 0) EnableQuotas();
     for (int index = 0; index < directory_count; ++index) {
       directories_.push_back(Apply(MakeCreateCommand(kRootFid, MakeName(), S_IFDIR)).mutate().attributes().fid());
     }
@@ -92,6 +95,17 @@ class ApplyBenchmark {
     pb::DirectoryEntry entry;
   };
 
+  void EnableQuotas() {
+    pb::Command command;
+    command.mutable_quota()->set_count_inodes(UINT32_MAX);
+    Apply(Serialize(command));
+    pb::MutateCommand& mutate = *command.mutable_mutate();
+    mutate.set_session_id(session_ids_.front());
+    mutate.mutable_mutation()->mutable_set_quota()->mutable_account()->set_id(1000);
+    mutate.mutable_mutation()->mutable_set_quota()->set_files(UINT32_MAX);
+    Apply(Serialize(command));
+  }
+
   std::string MakeName() { return fmt::format("scratch-{}-{}.tmp", random_() % 8, ++sequence_); }
 
   std::string Serialize(pb::Command& command) {
@@ -113,6 +127,7 @@ class ApplyBenchmark {
   std::string MakeCreateCommand(Fid parent, const std::string& name, uint32_t type) {
     pb::Credentials caller;
     caller.set_uid(1000);
+    caller.set_gid(sequence_ % std::max(group_count_, 1U));
     pb::Create create;
     create.set_parent(parent);
     create.set_name(name);
@@ -139,6 +154,7 @@ class ApplyBenchmark {
   }
 
   ShardStateMachine machine_;
+  const uint32_t group_count_;
   std::mt19937_64 random_{1};
   WriteBatch batch_;
   uint64_t applied_index_ = 0;
@@ -167,11 +183,16 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "DIRECTORY_COUNT must be a positive integer, got {}\n", argv[1]);
     return 2;
   }
+  uint32_t group_count = 1;
+  if (argc > 2 && !absl::SimpleAtoi(argv[2], &group_count)) {
+    fmt::print(stderr, "GROUP_COUNT must be an integer, got {}\n", argv[2]);
+    return 2;
+  }
   SystemLoop loop;
   const TemporaryDirectory directory;
   const std::unique_ptr<Disk> disk = CreateLocalDisk(directory.GetPath(), 512 * kMiB);
   const std::unique_ptr<KeyValueStore> store = *loop.RunUntilComplete(disk->OpenStore("store", {.has_own_log = false}));
-  meta::ApplyBenchmark benchmark(*store, directory_count);
+  meta::ApplyBenchmark benchmark(*store, directory_count, group_count);
   std::chrono::duration<double, std::micro> cpu_time{};
   for (int round = 0; round < meta::kRoundCount; ++round) cpu_time += benchmark.RunRound();
   fmt::print("{:.2f} us for each entry, digest {:016x}\n",

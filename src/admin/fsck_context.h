@@ -21,6 +21,7 @@ class FsckContext {
   const std::vector<ShardId>& GetShards() const { return shards_; }
   std::string GetNodeName(NodeId node) const;
 
+  ShardRouter& GetRouter() { return router_; }
   pb::FsckReport& GetReport() { return report_; }
   // Both ignore a repeated message, and those past a limit. `fid` is the inode that the message is about, or 0.
   void AddError(std::string message, Fid fid = 0);

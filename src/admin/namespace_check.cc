@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "admin/link_check.h"
+#include "admin/usage_report.h"
 #include "cluster/meta_methods.h"
 #include "common/checksum.h"
 #include "io/task_scope.h"
@@ -22,9 +23,22 @@ constexpr int kCounterConfirmationCount = 3;
 constexpr auto kCounterNames = std::to_array({"files", "directories", "orphans", "actions"});
 using Counts = std::array<int64_t, kCounterNames.size()>;
 
+// What a shard says that it has.
+struct Counters {
+  Counts counts{};
+  std::optional<std::map<Account, Usage>> usage;  // Unset during the shard's first count.
+
+  bool operator==(const Counters&) const = default;
+};
+
+std::string FormatUsage(const Usage& usage) {
+  return fmt::format("{} files, {} bytes and {} resident bytes", usage.files, usage.bytes, usage.resident_bytes);
+}
+
 // What a scan of one shard has counted.
 struct Tally {
   Counts counts{};
+  std::map<Account, Usage> usage;
   uint64_t digest = 0;  // Of the inodes, to tell an idle shard from one whose changes cancel out.
 
   void AddPage(const pb::ScanShardResponse& page) {
@@ -34,6 +48,9 @@ struct Tally {
       int64_t& linked_count = S_ISDIR(inode.mode()) ? directories : files;
       ++(inode.link_count() == 0 ? orphans : linked_count);
       if (inode.action() != pb::ACTION_NONE) ++actions;
+      const Charge charge = GetCharge(inode, record.resident_bytes(), record.is_charged_orphan());
+      if (charge.usage != Usage())
+        charge.owner.ForEachAccount([&](const Account& account) { usage[account] += charge.usage; });
       digest = ComputeHash(inode.SerializeAsString(), digest);
     }
   }
@@ -49,7 +66,8 @@ class NamespaceCheck {
     std::vector<Task<bool>> reads;
     for (ShardId shard : context_.GetShards()) reads.push_back(ReadCounters(shard, counters_[shard]));
     if (std::ranges::count(co_await WhenAll(std::move(reads)), false) != 0) co_return;
-    for (const auto& [shard, counts] : counters_) estimated_inode_count_ += std::max<int64_t>(0, counts[0] + counts[1]);
+    for (const auto& [shard, counters] : counters_)
+      estimated_inode_count_ += std::max<int64_t>(0, counters.counts[0] + counters.counts[1]);
 
     links_.emplace(context_, estimated_inode_count_);
     const auto visit = [this](ShardId shard, const pb::ScanShardResponse& page) { return VisitPage(shard, page); };
@@ -62,15 +80,18 @@ class NamespaceCheck {
   }
 
  private:
-  Task<bool> ReadCounters(ShardId shard, Counts& counts) {
+  Task<bool> ReadCounters(ShardId shard, Counters& result) {
     const Result<pb::ShardStatus> status = co_await context_.CallShard(shard, methods::kGetShardStatus, pb::Empty());
-    if (!status.ok()) {
-      AddScanError(context_, shard, status.status());
+    Result<ShardUsage> usage = status.ok() ? pb::UNAVAILABLE : status.code();
+    if (status.ok()) usage = co_await FetchShardUsage(context_.GetRouter(), shard);
+    if (!usage.ok()) {
+      AddScanError(context_, shard, usage.status());
       co_return false;
     }
+    if (!usage->counted_percent) result.usage = std::move(usage->accounts);
     const pb::ShardCounters& counters = status->counters();
-    counts = {counters.files(), counters.directories(), counters.orphans(),
-              counters.actions_queued() + counters.actions_running()};
+    result.counts = {counters.files(), counters.directories(), counters.orphans(),
+                     counters.actions_queued() + counters.actions_running()};
     co_return true;
   }
 
@@ -142,11 +163,11 @@ class NamespaceCheck {
 
   // The counters can be compared with a scan only while the shard is idle.
   Task<> CheckCounters(ShardId shard) {
-    const Counts& counters = counters_[shard];
+    const Counters& counters = counters_[shard];
     const Tally& first_tally = tallies_[shard];
-    if (counters == first_tally.counts) co_return;
+    if (counters.counts == first_tally.counts && (!counters.usage || counters.usage == first_tally.usage)) co_return;
     for (int round = 0; round < kCounterConfirmationCount; ++round) {
-      Counts current_counters;
+      Counters current_counters;
       if (!co_await ReadCounters(shard, current_counters) || current_counters != counters) co_return;
       Tally tally;
       const auto visit = [&tally](ShardId /*shard*/, const pb::ScanShardResponse& page) {
@@ -155,15 +176,25 @@ class NamespaceCheck {
       const std::vector<ShardId> shards = {shard};
       if (!co_await ScanShards(context_, shards, visit) || tally != first_tally) co_return;
     }
-    for (size_t index = 0; index < counters.size(); ++index) {
-      if (counters[index] == first_tally.counts[index]) continue;
-      context_.AddError(fmt::format("shard {} counts {} {}, but has {}", shard, counters[index], kCounterNames[index],
-                                    first_tally.counts[index]));
+    for (size_t index = 0; index < counters.counts.size(); ++index) {
+      if (counters.counts[index] == first_tally.counts[index]) continue;
+      context_.AddError(fmt::format("shard {} counts {} {}, but has {}", shard, counters.counts[index],
+                                    kCounterNames[index], first_tally.counts[index]));
+    }
+    if (counters.usage) ReportUsageErrors(shard, *counters.usage, first_tally.usage);
+  }
+
+  void ReportUsageErrors(ShardId shard, std::map<Account, Usage> counted, std::map<Account, Usage> scanned) {
+    for (const auto& [account, usage] : scanned) counted.try_emplace(account);
+    for (const auto& [account, usage] : counted) {
+      if (usage == scanned[account]) continue;
+      context_.AddError(fmt::format("shard {} counts {} for {} {}, but has {}", shard, FormatUsage(usage),
+                                    GetKindName(account.kind), account.id, FormatUsage(scanned[account])));
     }
   }
 
   FsckContext& context_;
-  std::map<ShardId, Counts> counters_;
+  std::map<ShardId, Counters> counters_;
   std::map<ShardId, Tally> tallies_;
   uint64_t estimated_inode_count_ = 0;
   uint64_t record_count_ = 0;

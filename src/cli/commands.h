@@ -17,6 +17,7 @@ void AddRemoveCommand(CLI::App& app, ExitStatus& exit_status);
 void AddPathCommand(CLI::App& app, ExitStatus& exit_status);
 void AddUndeleteCommand(CLI::App& app, ExitStatus& exit_status);
 void AddImportCommand(CLI::App& app, ExitStatus& exit_status);
+void AddQuotaCommand(CLI::App& app, ExitStatus& exit_status);
 void AddStatusCommand(CLI::App& app, ExitStatus& exit_status);
 void AddFsckCommand(CLI::App& app, ExitStatus& exit_status);
 void AddVolumeCommand(CLI::App& app, ExitStatus& exit_status);

@@ -21,9 +21,10 @@ int main(int argument_count, char** arguments) {
 
   ExitStatus exit_status = ExitStatus::kSuccess;
   for (const auto add_command :
-       {AddHsmCommand, AddRemoveCommand, AddUndeleteCommand, AddPathCommand, AddImportCommand, AddStatusCommand,
-        AddFsckCommand, AddClusterCommand, AddMountCommand, AddServerCommands, AddCertificatesCommand, AddNodeCommand,
-        AddShardCommand, AddVolumeCommand, AddForceElectionCommand, AddAcceptHistoryCommand, AddCompletionCommand}) {
+       {AddHsmCommand, AddRemoveCommand, AddUndeleteCommand, AddPathCommand, AddImportCommand, AddQuotaCommand,
+        AddStatusCommand, AddFsckCommand, AddClusterCommand, AddMountCommand, AddServerCommands, AddCertificatesCommand,
+        AddNodeCommand, AddShardCommand, AddVolumeCommand, AddForceElectionCommand, AddAcceptHistoryCommand,
+        AddCompletionCommand}) {
     add_command(app, exit_status);
   }
   app.footer(R"(Example:

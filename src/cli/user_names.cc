@@ -1,12 +1,23 @@
 #include "cli/user_names.h"
 
+#include <grp.h>
 #include <pwd.h>
 
 #include <map>
 
+#include <absl/strings/numbers.h>
+
 #include "common/escape.h"
 
 namespace firn {
+namespace {
+
+std::optional<uint32_t> ParseId(const std::string& text) {
+  uint32_t id = 0;
+  return absl::SimpleAtoi(text, &id) ? std::optional(id) : std::nullopt;
+}
+
+}  // namespace
 
 const std::string& GetUserName(uint32_t uid) {
   static std::map<uint32_t, std::string> names;
@@ -16,6 +27,21 @@ const std::string& GetUserName(uint32_t uid) {
     position->second = user != nullptr ? EscapeName(user->pw_name) : std::to_string(uid);
   }
   return position->second;
+}
+
+std::string GetGroupName(uint32_t gid) {
+  const group* entry = getgrgid(gid);  // NOLINT(concurrency-mt-unsafe): the command has one thread.
+  return entry != nullptr ? EscapeName(entry->gr_name) : std::to_string(gid);
+}
+
+std::optional<uint32_t> FindUserId(const std::string& name) {
+  const passwd* user = getpwnam(name.c_str());  // NOLINT(concurrency-mt-unsafe): the command has one thread.
+  return user != nullptr ? user->pw_uid : ParseId(name);
+}
+
+std::optional<uint32_t> FindGroupId(const std::string& name) {
+  const group* entry = getgrnam(name.c_str());  // NOLINT(concurrency-mt-unsafe): the command has one thread.
+  return entry != nullptr ? entry->gr_gid : ParseId(name);
 }
 
 }  // namespace firn

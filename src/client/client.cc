@@ -286,6 +286,19 @@ Task<Result<std::vector<pb::ItemResult>>> Client::ImportFiles(const Caller& call
   co_return std::vector(response->items().begin(), response->items().end());
 }
 
+Task<Status> Client::SetQuota(const Caller& caller, pb::SetQuota change) {
+  pb::Mutation mutation;
+  *mutation.mutable_set_quota() = std::move(change);
+  co_return (co_await parts_->sessions.Mutate(caller, std::move(mutation), GetDeadline(caller))).status();
+}
+
+Task<Status> Client::SetProject(const Caller& caller, Fid directory, bool is_project) {
+  pb::Mutation mutation;
+  mutation.mutable_set_project()->set_directory(directory);
+  mutation.mutable_set_project()->set_is_project(is_project);
+  co_return (co_await parts_->sessions.Mutate(caller, std::move(mutation), GetDeadline(caller))).status();
+}
+
 Task<Result<std::string>> Client::GetXattr(const Caller& caller, Fid fid, std::string_view name) {
   return parts_->xattrs.Get(caller, fid, name, GetDeadline(caller));
 }

@@ -192,6 +192,12 @@ class Client {
   // Concurrent calls share batched requests, so one call for each of many actions is cheap.
   Task<Status> WaitForAction(Fid fid, uint64_t action_id);
 
+  // ---- Quotas. Only for the superuser; the shards carry both out in the background.
+
+  Task<Status> SetQuota(const Caller& caller, pb::SetQuota change);
+  // Makes `directory` a project, or returns its tree to its parent's project.
+  Task<Status> SetProject(const Caller& caller, Fid directory, bool is_project);
+
   // For requests that need no session, such as GetShardStatus.
   ShardRouter& GetRouter();
 

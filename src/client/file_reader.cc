@@ -107,7 +107,9 @@ Task<Status> FileReader::CommitWrites(Progress& progress) {
   progress.has_uncommitted_tail = false;
   const uint64_t error_count = writer_.GetErrorCount();
   FIRN_CO_RETURN_IF_ERROR(co_await writer_.Flush(progress.io_deadline));
-  co_return writer_.GetErrorSince(error_count);
+  // A refusal is for the writer's handle to report. The file is intact without those writes.
+  const Status status = writer_.GetErrorSince(error_count);
+  co_return status.code() == pb::QUOTA_EXCEEDED ? Status() : status;
 }
 
 Task<Status> FileReader::WaitUntilResident() {

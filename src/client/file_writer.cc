@@ -49,6 +49,8 @@ Task<Status> FileWriter::Write(const pb::Credentials& writer, std::optional<uint
     if (has_incomplete_append_ && !options.is_incomplete) SealBatch();
     co_return Status();
   }
+  // The earlier writes should not be refused together with this one.
+  if (!IsClean() && !has_incomplete_append_ && MayExceedQuota(offset, data.size())) SealBatch();
   uncommitted_end_ = std::max(GetUncommittedEnd(), start + data.size());
   if (IsClean() || !IsSuperuser(writer)) writer_ = writer;
 
@@ -235,9 +237,11 @@ Task<Status> FileWriter::CommitBatch(Batch& batch) {
     const auto response = co_await SendCommit(batch, std::move(*mutation));
     if (response.ok()) {
       context_.pacer.SetRateLimit(response->write_rate_limit());
+      ObserveQuota(*response);
       RecordCommit(batch, response->attributes());
       co_return Status();
     }
+    if (response.code() == pb::QUOTA_EXCEEDED) GetHandles().SetQuotaSizeLimit(fid_, known_size_);
     if (response.code() == pb::SPACE_PENDING) {
       if (GetNow() >= batch.seal_time + kSpaceTimeout) co_return pb::NO_SPACE;
       co_await Sleep(kSpaceRetryDelay);

@@ -23,6 +23,15 @@ class FileWriter {
   // Records how fragmented the layout already is.
   void ObserveLayout(const pb::Layout& layout);
 
+  // `response` is a pb::GetInodeResponse or a pb::MutateResponse about this file.
+  void ObserveQuota(const auto& response) {
+    GetHandles().SetQuotaSizeLimit(fid_, response.has_quota_size_limit() ? response.quota_size_limit() : UINT64_MAX);
+  }
+  // Whether a write would take the file beyond the size that its quotas allowed at the last open or commit.
+  bool MayExceedQuota(std::optional<uint64_t> offset, uint64_t length) const {
+    return offset.value_or(std::max(known_size_, GetUncommittedEnd())) + length > GetHandles().GetQuotaSizeLimit(fid_);
+  }
+
   // Appends if `offset` is unset. Copies `data` before it first suspends, then waits for buffer space.
   Task<Status> Write(const pb::Credentials& writer, std::optional<uint64_t> offset, std::string_view data,
                      const WriteOptions& options);
@@ -85,6 +94,7 @@ class FileWriter {
     TaskScope stores;
   };
 
+  HandleTable& GetHandles() const { return context_.sessions.GetSession(fid_).GetHandles(); }
   Batch& GetOpenBatch(bool is_append);
   void AddData(Batch& batch, uint64_t offset, std::string_view data);
   void SealChunk(Batch& batch);

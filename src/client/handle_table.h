@@ -28,6 +28,10 @@ class HandleTable {
   pb::WriteMode GetWriteMode(Fid fid) const { return handles_.at(fid).write_mode; }
   void SetWriteMode(Fid fid, pb::WriteMode write_mode) { handles_.at(fid).write_mode = write_mode; }
 
+  // Kept for a reopen that needs no request; see FileWriter::MayExceedQuota. The handle of `fid` is acquired.
+  uint64_t GetQuotaSizeLimit(Fid fid) const { return handles_.at(fid).quota_size_limit; }
+  void SetQuotaSizeLimit(Fid fid, uint64_t size) { handles_.at(fid).quota_size_limit = size; }
+
   // A create registers a handle whose FID the client learns only from the response. Adopt follows Acquire.
   uint64_t BeginCreate();
   void Adopt(Fid fid, uint64_t sequence);
@@ -44,6 +48,7 @@ class HandleTable {
  private:
   struct Handle {
     uint64_t sequence = 0;
+    uint64_t quota_size_limit = UINT64_MAX;
     uint32_t reference_count = 0;
     pb::WriteMode write_mode = pb::WRITE_NONE;
     bool is_registered = false;

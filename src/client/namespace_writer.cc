@@ -36,7 +36,10 @@ Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, p
 
   pb::Mutation mutation;
   *mutation.mutable_create() = std::move(create);
-  Result<pb::MutateResponse> response = co_await sessions_.Mutate(caller, std::move(mutation), deadline);
+  Task<Result<pb::MutateResponse>> creation = S_ISDIR(entry.type())
+                                                  ? CreateAcrossShards(caller, std::move(mutation), deadline)
+                                                  : sessions_.Mutate(caller, std::move(mutation), deadline);
+  Result<pb::MutateResponse> response = co_await creation;
   if (!response.ok()) co_return response;
   entry.set_fid(response->attributes().fid());
   sessions_.GetCache(parent).StoreHint(parent, entry);
@@ -44,6 +47,14 @@ Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, p
   placement_.RecordDirectory(parent, entry.fid());
   sessions_.GetCache(entry.fid()).GetSubscriptions().RecordOwnDirectory(entry.fid());
   co_return response;
+}
+
+Task<Result<pb::MutateResponse>> NamespaceWriter::CreateAcrossShards(const Caller& caller, pb::Mutation mutation,
+                                                                     TimePoint deadline) {
+  while (true) {
+    Result<pb::MutateResponse> response = co_await sessions_.Mutate(caller, mutation, deadline);
+    if (response.code() != pb::CROSS_PROJECT) co_return response;
+  }
 }
 
 Task<Result<pb::Attributes>> NamespaceWriter::Link(const Caller& caller, Fid fid, Fid parent, std::string_view name,
@@ -106,6 +117,15 @@ Task<Status> NamespaceWriter::RemoveEntry(const Caller& caller, Fid parent, cons
   co_return Status();
 }
 
+Task<Status> NamespaceWriter::UpdateTargetProject(pb::Rename& rename, TimePoint deadline) {
+  const Result<InodeInfo> parent = co_await reader_.GetInode(rename.target_parent(), pb::LEASE_PERM, deadline);
+  FIRN_CO_RETURN_IF_ERROR(parent);
+  const Fid project = parent->attributes.project();
+  if (rename.has_target_project() && rename.target_project() == project) co_return pb::CROSS_PROJECT;
+  rename.set_target_project(project);
+  co_return Status();
+}
+
 Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, TimePoint deadline) {
   const TimePoint start_time = GetNow();
   const Fid source_parent = rename.source_parent();
@@ -129,6 +149,10 @@ Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, Ti
     mutation.set_requires_last_link(caller.expects_last_link);
     const Status status = (co_await sessions_.Mutate(caller, std::move(mutation), deadline)).status();
     if (status.ok()) break;
+    if (status.code() == pb::CROSS_PROJECT) {
+      FIRN_CO_RETURN_IF_ERROR(co_await UpdateTargetProject(rename, deadline));
+      continue;
+    }
     if (status.code() != pb::ENTRY_CHANGED || caller.expects_last_link) co_return status;
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, target_parent, target, deadline));
@@ -216,7 +240,7 @@ Task<std::vector<pb::ItemResult>> NamespaceWriter::Undelete(const Caller& caller
 }
 
 Task<> NamespaceWriter::UndeleteAndStore(const Caller& caller, pb::Mutation mutation, pb::ItemResult& result) {
-  const auto response = co_await sessions_.Mutate(caller, std::move(mutation), GetNow() + caller.timeout);
+  const auto response = co_await CreateAcrossShards(caller, std::move(mutation), GetNow() + caller.timeout);
   result.set_error(response.code());
   if (response.ok()) result.set_fid(response->attributes().fid());
 }

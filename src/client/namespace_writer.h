@@ -26,6 +26,10 @@ class NamespaceWriter {
                                              bool keeps_parent_mtime);
 
  private:
+  // Repeats the creation of an inode if the project of its directory, on another shard, has changed meanwhile.
+  Task<Result<pb::MutateResponse>> CreateAcrossShards(const Caller& caller, pb::Mutation mutation, TimePoint deadline);
+  // After CROSS_PROJECT. Fails with that code if `rename` already names the project of its target parent.
+  Task<Status> UpdateTargetProject(pb::Rename& rename, TimePoint deadline);
   // Sets the FID and type from the last lookup of the entry's name. Returns false if there is none.
   bool FillFromHint(Fid parent, pb::DirectoryEntry& entry);
   Task<Status> FillFromLookup(const Caller& caller, Fid parent, pb::DirectoryEntry& entry, TimePoint deadline);

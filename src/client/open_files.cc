@@ -62,6 +62,7 @@ Task<Result<OpenedFile>> OpenFiles::Create(const Caller& caller, pb::Create crea
   const Fid fid = response->attributes().fid();
   context_.names.Record(fid, create.parent(), create.name());
   std::shared_ptr<File> file = GetOrCreateFile(fid);
+  file->writer.ObserveQuota(*response);
   session.GetHandles().Adopt(fid, sequence);
   if (session.IsCurrentTerm(response->term())) {
     session.GetHandles().ConfirmRegistration(fid);
@@ -119,6 +120,7 @@ Task<Result<pb::Attributes>> OpenFiles::RegisterHandle(const Caller& caller, Fil
     if (file.write_mode_sequence == request.handle_sequence())
       session.GetHandles().SetWriteMode(file.fid, response->write_mode());
     if (is_writer) file.writer.ObserveLayout(response->layout());
+    file.writer.ObserveQuota(*response);
     co_return std::move(*response->mutable_attributes());
   }
 }
@@ -154,7 +156,8 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   FIRN_CO_RETURN_IF_ERROR(state.file->locks.CheckLocksAreHeld());
   state.has_written = true;
   const uint64_t size = data.size();
-  const bool may_not_fit = context_.uploader.RecordWrite(size) || context_.pacer.IsAtMinimumRate();
+  const bool may_not_fit =
+      context_.uploader.RecordWrite(size) || context_.pacer.IsAtMinimumRate() || writer.MayExceedQuota(offset, size);
   FIRN_CO_RETURN_IF_ERROR(co_await writer.Write(state.GetWriter(), offset, data, options));
   const TimePoint resume_time = context_.pacer.ScheduleWrite(size);
   // A pause inside an append could let its first parts commit alone.

@@ -7,6 +7,7 @@
 #include "meta/namespace/inode_operations.h"
 #include "meta/namespace/plan.h"
 #include "meta/namespace/undelete.h"
+#include "meta/quota/commands.h"
 #include "meta/state/deletions.h"
 #include "meta/state/garbage.h"
 #include "meta/state/history.h"
@@ -79,13 +80,15 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       if (command.hsm().has_retention_ns()) AdvanceExpiryClock(state_, intents_, command.hsm().retention_ns());
       TrimDeletions(state_, command.hsm().trim_deletions());
       break;
+    case pb::Command::kQuota:
+      result.set_blocking_intent(quota::ApplyCommand(state_, intents_, command.quota()));
+      break;
     case pb::Command::kHistory:
       ApplyHistory(command.history());
       break;
     case pb::Command::kRecordParents:
       ApplyRecordParents(state_, command.record_parents());
       break;
-    case pb::Command::kQuota:
     case pb::Command::kRecovery:
     case pb::Command::KIND_NOT_SET:
       AbortProcess(fmt::format("entry {} of shard {} has a command that this version does not know",
@@ -149,6 +152,16 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
     const pb::Import& request = mutation.import_files();
     result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.parent(), kAllInodeBits)));
     if (result.blocking_intent() == 0) result.set_error(ImportFiles(state_, caller, request, *result.mutable_mutate()));
+  } else if (mutation.has_set_quota()) {
+    result.set_error(quota::SetQuota(state_, caller, mutation.set_quota()));
+  } else if (mutation.has_set_project()) {
+    // An intent has checked the directory's project.
+    const pb::SetProject& request = mutation.set_project();
+    result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.directory(), kAllInodeBits)));
+    if (result.blocking_intent() != 0) return;
+    ChangeInode(
+        request.directory(), [&](pb::Inode& inode) { return quota::SetProject(state_, caller, request, inode); },
+        result);
   } else if (mutation.has_hsm()) {
     hsm::ApplyRequest(state_, command, *result.mutable_mutate());
   } else {
@@ -276,6 +289,7 @@ std::vector<pb::Lease> GetReadLeases(const pb::Command& command) {
   if (mutation.has_commit_write()) add_inode(mutation.commit_write().fid());
   if (mutation.has_set_lock()) add_inode(mutation.set_lock().lock().fid());
   if (mutation.has_set_xattr()) add_inode(mutation.set_xattr().fid());
+  if (mutation.has_set_project()) add_inode(mutation.set_project().directory());
   if (mutation.has_allocate()) add_inode(mutation.allocate().fid());
   if (mutation.has_remove_batch()) add_inode(mutation.remove_batch().parent());
   for (const pb::Undelete& item : mutation.undelete_batch().items()) add_inode(item.parent());

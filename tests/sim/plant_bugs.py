@@ -57,6 +57,8 @@ BUGS = {
         "if (name.fid() == directory)",
         "if (name.fid() == directory + 1)",
     ),
+    "project_not_checked": ("meta/namespace/check_steps.cc", "if (splits_links || (", "if (splits_links && ("),
+    "deleted_inode_keeps_usage": ("meta/state/shard_state.cc", "GetCharge(*previous), {});", "{}, {});"),
     "no_grace_period": ("meta/lease/session_table.h", "return detached_count_ == 0 ||", "return true ||"),
     "session_lease_ignored": ("client/lease_cache.h", "std::max(session_expiry_, expiry);", "expiry + 1h;"),
     "renewal_before_acknowledgement": (

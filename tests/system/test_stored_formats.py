@@ -18,6 +18,7 @@ from support.stored_cluster import (
     describe_states,
     load_cluster,
 )
+from support.usage import read_usage, walk_usage
 from support.waiting import wait_until
 
 SESSION_TIMEOUT = 30
@@ -82,6 +83,10 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     stored_volumes = [volume for volume in cluster.list_volumes() if volume["copies"] and volume["state"] != "imported"]
     assert stored_volumes
     assert all(0 < volume["live_bytes"] <= volume["total_bytes"] for volume in stored_volumes)
+    # lstat does not show the resident bytes of sparse and partly released files. fsck checks those below.
+    cluster.run_firn("quota", "set", "--project", mount / "other_shard", mount)
+    counted, walked = read_usage(cluster), walk_usage(cluster, [mount / "other_shard"])
+    assert {key: usage[:2] for key, usage in counted.items()} == {key: usage[:2] for key, usage in walked.items()}
 
     cluster.restart_all(archive_mount_latency="100ms", purge_delay="1s")
     cluster.wait_until_idle()

@@ -12,6 +12,7 @@
 #include "control/framing.h"
 #include "control/path_report.h"
 #include "control/queue_report.h"
+#include "control/quota_job.h"
 #include "control/volume_job.h"
 
 namespace firn {
@@ -118,6 +119,8 @@ class ControlHandler : public IoctlHandler {
       job->report_tasks.Spawn(ReportPaths(client_, ioctl.caller, options.paths(), job->output));
     } else if (options.has_volumes()) {
       job->report_tasks.Spawn(RunVolumeJob(network_, config_, options.volumes(), job->output));
+    } else if (options.has_quota()) {
+      job->report_tasks.Spawn(RunQuotaJob(client_, ioctl.caller, ioctl.fid, options.quota(), job->output));
     } else if (options.has_queue()) {
       job->report_tasks.Spawn(ReportQueue(client_, config_, ioctl.caller, job->output));
     } else {

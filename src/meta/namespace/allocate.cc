@@ -18,6 +18,8 @@ ErrorCode Allocate(ShardState& state, const pb::Credentials& caller, const pb::A
 
   const uint64_t end = request.offset() + request.length();
   const bool does_grow = !request.keep_size() && end > attributes.size();
+  if (const ErrorCode error = state.usage().CheckChange(inode, does_grow ? end : attributes.size()); error != pb::OK)
+    return error;
   if (request.punch_hole()) PunchHole(state, inode, request.offset(), end);
   if (does_grow) attributes.set_size(end);
   if (request.punch_hole() || does_grow) {

@@ -7,6 +7,7 @@
 #include "meta/state/deletions.h"
 #include "meta/state/parents.h"
 #include "meta/state/policy_index.h"
+#include "meta/state/projects.h"
 #include "meta/state/xattr_records.h"
 
 namespace firn::meta {
@@ -95,6 +96,7 @@ void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step, const Ste
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
   UpdateParents(step, inode);
   std::string deletion_key = RecordDeletion(state, step, inode);
+  if (step.has_new_project() && !IsProjectDirectory(attributes)) ChangeProject(state, inode, step.new_project());
   if (attributes.link_count() != 0) {
     state.PutInode(inode);
     return;

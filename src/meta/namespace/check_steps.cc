@@ -29,12 +29,14 @@ class StepChecker {
       RecordError(check_results_, pb::ENTRY_CHANGED, ErrorPrecedence::kSourceName);
     } else if (!step.is_check_only()) {
       CheckWriteAccess(parent->attributes(), entry->fid());
+      check_results_.set_source_project(parent->attributes().project());
     }
   }
 
   void CheckAddEntry(const pb::Step::AddEntry& step) {
     const std::shared_ptr<const pb::Inode> parent = FindSearchableDirectory(step.parent());
     if (!parent) return;
+    check_results_.set_target_project(parent->attributes().project());
     const pb::DirectoryEntry entry = state_.GetEntry(step.parent(), step.entry().name()).value_or(pb::DirectoryEntry());
     if (IsSameInode(entry, step.replaced())) {
       CheckWriteAccess(parent->attributes(), entry.fid());
@@ -56,6 +58,7 @@ class StepChecker {
     if (step.new_parent() != 0 && !HasAccess(caller_, attributes, kWriteAccess)) {
       RecordError(check_results_, pb::ACCESS_DENIED, ErrorPrecedence::kWriteAccess);
     }
+    if (step.delta() >= 0) CheckProject(step, *inode);
     if (const ErrorCode error = CheckLinkCount(step, attributes); error != pb::OK) {
       RecordError(check_results_, error, ErrorPrecedence::kInode);
     } else if (step.delta() > 0) {
@@ -65,7 +68,34 @@ class StepChecker {
     }
   }
 
+  void CheckCreateInode(pb::Inode& inode, bool is_parent_local) {
+    // The parent's project may have changed since the plan was made.
+    if (is_parent_local) inode.mutable_attributes()->set_project(check_results_.target_project());
+    check_results_.set_inode_project(inode.attributes().project());
+    CheckQuotas({}, GetCharge(inode));
+  }
+
  private:
+  void CheckQuotas(const Charge& before, const Charge& after) {
+    const ErrorCode error = state_.usage().CheckChange(before, after);
+    if (error != pb::OK) RecordError(check_results_, error, ErrorPrecedence::kQuota);
+  }
+
+  // For an inode that gets a name. GetFinalError compares the results with the project of that name's directory.
+  void CheckProject(const pb::Step::ChangeLinks& step, const pb::Inode& inode) {
+    const pb::Attributes& attributes = inode.attributes();
+    if (IsProjectDirectory(attributes)) return check_results_.set_is_project_directory(true);
+    check_results_.set_inode_project(step.has_new_project() ? step.new_project() : attributes.project());
+    if (check_results_.inode_project() == attributes.project()) return;
+    check_results_.set_moves_linked_file(!S_ISDIR(attributes.mode()) && attributes.link_count() > 1);
+    Charge before = GetCharge(inode);
+    // The size of a tree is unknown, so it is refused only by a project that is full.
+    if (S_ISDIR(attributes.mode())) before.usage.bytes = 1;
+    Charge after = before;
+    after.owner.project = step.new_project();
+    CheckQuotas(before, after);
+  }
+
   std::shared_ptr<const pb::Inode> FindSearchableDirectory(Fid fid) {
     std::shared_ptr<const pb::Inode> inode = state_.GetSharedInode(fid);
     if (!inode) {
@@ -121,6 +151,8 @@ void CheckSteps(ShardState& state, const pb::Credentials& caller, Steps& steps, 
     if (step.has_change_links()) checker.CheckChangeLinks(step.change_links());
     if (step.has_create_inode()) creation = step.mutable_create_inode();
   }
+  if (creation != nullptr)
+    checker.CheckCreateInode(*creation->mutable_inode(), std::ranges::any_of(steps, &pb::Step::has_add_entry));
   if (creation != nullptr && check_results.error() == pb::OK) {
     check_results.set_created_fid(state.AllocateFid());
     creation->mutable_inode()->mutable_attributes()->set_fid(check_results.created_fid());
@@ -133,6 +165,11 @@ ErrorCode GetFinalError(pb::CheckResults& check_results) {
     if (std::ranges::find(check_results.owned_fids(), fid) == check_results.owned_fids().end()) {
       RecordError(check_results, pb::NOT_PERMITTED, ErrorPrecedence::kSticky);
     }
+  }
+  const Fid project = check_results.target_project();
+  const bool splits_links = check_results.moves_linked_file() && check_results.source_project() != project;
+  if (splits_links || (check_results.inode_project() != project && !check_results.is_project_directory())) {
+    RecordError(check_results, pb::CROSS_PROJECT, ErrorPrecedence::kProject);
   }
   return check_results.error();
 }

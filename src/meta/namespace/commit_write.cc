@@ -71,12 +71,13 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
     if (HasData(state, inode, range.offset(), range.offset() + range.length())) return pb::STALE;
   }
   const uint64_t base_offset = request.is_append() ? attributes.size() : 0;
+  uint64_t new_size = attributes.size();
   for (const pb::Extent& extent : request.extents()) {
     if (const ErrorCode error = CheckExtent(state, inode, extent, base_offset); error != pb::OK) return error;
-    if (is_compaction && base_offset + extent.offset() + extent.length() > attributes.size()) {
-      return pb::INVALID_ARGUMENT;
-    }
+    new_size = std::max(new_size, base_offset + extent.offset() + extent.length());
+    if (is_compaction && new_size > attributes.size()) return pb::INVALID_ARGUMENT;
   }
+  if (const ErrorCode error = state.usage().CheckChange(inode, new_size); error != pb::OK) return error;
 
   for (pb::Extent extent : request.extents()) {
     extent.set_offset(base_offset + extent.offset());

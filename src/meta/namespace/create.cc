@@ -64,6 +64,7 @@ Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, 
   const pb::Inode& parent = stored_parent ? *stored_parent : pb::Inode::default_instance();
   SetOwner(caller, parent.attributes(), attributes);
   InheritAcl(parent.attributes(), create.umask(), attributes);
+  attributes.set_project(parent.attributes().project());
   inode.set_hsm_flags(parent.hsm_flags());
   if (S_ISCHR(create.mode()) || S_ISBLK(create.mode())) attributes.set_device(create.device());
   if (S_ISLNK(create.mode())) {

@@ -63,7 +63,8 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
       continue;
     }
     item.set_fid(state.AllocateFid());
-    state.Put(MakeKey(Table::kInode, item.fid()), EncodeImportedStub(file, recorded_parent, state.entry_time()));
+    state.PutEncodedInode(
+        item.fid(), EncodeImportedStub(file, recorded_parent, state.entry_time(), parent->attributes().project()));
     entry.set_name(file.name());
     entry.set_fid(item.fid());
     state.PutEntry(request.parent(), entry);

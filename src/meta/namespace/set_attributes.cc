@@ -41,6 +41,13 @@ ErrorCode CheckOwnership(const pb::Credentials& caller, const pb::SetAttributes&
   return (request.set_atime_to_now() || request.set_mtime_to_now()) && !can_write ? pb::ACCESS_DENIED : pb::OK;
 }
 
+ErrorCode CheckQuotas(const ShardState& state, const pb::SetAttributes& request, const pb::Inode& inode) {
+  const pb::Attributes& attributes = inode.attributes();
+  const Owner owner{request.has_uid() ? request.uid() : attributes.uid(),
+                    request.has_gid() ? request.gid() : attributes.gid(), attributes.project()};
+  return state.usage().CheckChange(inode, request.has_size() ? request.size() : attributes.size(), owner);
+}
+
 void SetOwnerAndMode(const ShardState& state, const pb::Credentials& caller, const pb::SetAttributes& request,
                      pb::Attributes& attributes) {
   const uint32_t unprivileged_mode = GetUnprivilegedMode(state, caller, attributes);  // Depends on the old group.
@@ -70,6 +77,7 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
   pb::Attributes& attributes = *inode.mutable_attributes();
   if (const ErrorCode error = CheckTruncate(caller, request, attributes); error != pb::OK) return error;
   if (const ErrorCode error = CheckOwnership(caller, request, attributes); error != pb::OK) return error;
+  if (const ErrorCode error = CheckQuotas(state, request, inode); error != pb::OK) return error;
 
   SetOwnerAndMode(state, caller, request, attributes);
   if (request.has_size()) Truncate(state, caller, request.size(), inode);

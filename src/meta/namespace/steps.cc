@@ -38,7 +38,8 @@ void AppendChangedLeases(const pb::Step& step, std::vector<pb::Lease>& leases) {
   AppendEntryLeases(step, pb::LEASE_LIST | pb::LEASE_ATTR, leases);
   if (step.has_change_links()) {
     const pb::Step::ChangeLinks& change = step.change_links();
-    leases.push_back(MakeInodeLease(change.fid(), change.delta() < 0 ? kAllInodeBits : uint32_t{pb::LEASE_ATTR}));
+    const bool changes_all = change.delta() < 0 || change.has_new_project();
+    leases.push_back(MakeInodeLease(change.fid(), changes_all ? kAllInodeBits : uint32_t{pb::LEASE_ATTR}));
   }
   if (step.has_create_inode()) {
     leases.push_back(MakeInodeLease(step.create_inode().inode().attributes().fid(), kAllInodeBits));

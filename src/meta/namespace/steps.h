@@ -19,6 +19,8 @@ enum class ErrorPrecedence : uint32_t {
   kWriteAccess,
   kSticky,
   kInode,
+  kProject,
+  kQuota,
 };
 
 void RecordError(pb::CheckResults& check_results, ErrorCode error, ErrorPrecedence precedence);

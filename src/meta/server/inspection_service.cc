@@ -47,7 +47,7 @@ void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vect
 
 void AddInode(const ShardState& state, Fid fid, pb::Inode inode, pb::ScanShardResponse& response) {
   inode.mutable_attributes()->set_fid(fid);
-  inode.set_resident_bytes(inode.attributes().size() - inode.released_length() - inode.attributes().hole_bytes());
+  inode.set_resident_bytes(GetResidentBytes(inode));
   std::vector<std::string> errors = hsm::FindInconsistencies(state, inode);
   FindLayoutErrors(state, inode, errors);
   if (inode.attributes().link_count() == 0 && !state.Get(MakeKey(Table::kOrphan, fid))) {
@@ -55,6 +55,8 @@ void AddInode(const ShardState& state, Fid fid, pb::Inode inode, pb::ScanShardRe
   }
   pb::ScanShardResponse::Inode& record = *response.add_inodes();
   *record.mutable_attributes() = inode.attributes();
+  record.set_resident_bytes(inode.resident_bytes());
+  record.set_is_charged_orphan(inode.is_charged_orphan());
   record.mutable_errors()->Add(errors.begin(), errors.end());
 }
 

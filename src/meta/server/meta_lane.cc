@@ -2,6 +2,7 @@
 
 #include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
+#include "cluster/quota_methods.h"
 #include "meta/membership/map_group.h"
 #include "meta/txn/methods.h"
 
@@ -118,6 +119,13 @@ void MetaLane::RegisterMethods() {
   auto inspection = MakeDispatcher<InspectionService>(&Leader::inspection);
   inspection.Register(methods::kGetShardStatus, &InspectionService::GetShardStatus);
   inspection.Register(methods::kScanShard, &InspectionService::ScanShard);
+
+  MakeDispatcher<quota::UsageService>(&Leader::usage).Register(methods::kListUsage, &quota::UsageService::ListUsage);
+  MakeDispatcher<ProjectPropagator>(&Leader::projects)
+      .Register(methods::kInheritProject, &ProjectPropagator::InheritProject);
+  auto aggregator = MakeDispatcher<quota::UsageAggregator>(&Leader::usage_aggregator);
+  aggregator.Register(methods::kExchangeUsage, &quota::UsageAggregator::Exchange);
+  aggregator.Register(methods::kWaitForQuotas, &quota::UsageAggregator::WaitForQuotas);
 
   auto coordinator =
       MakeDispatcher<hsm::Coordinator>([](Leader& leader) -> hsm::Coordinator& { return *leader.coordinator; });

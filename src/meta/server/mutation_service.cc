@@ -72,6 +72,8 @@ Task<Result<pb::MutateResponse>> MutationService::Mutate(const CallContext& /*co
   if (applied->result.error() != pb::OK) co_return applied->result.error();
   sessions.AddOwnRevocations(session_id, request.request_id(), response);
   if (mutate.mutation().has_commit_write()) response.set_write_rate_limit(tiering_.GetWriteRateLimit());
+  if (const auto limit = core_.GetState().usage().GetSizeLimit(response.attributes()))
+    response.set_quota_size_limit(*limit);
   response.set_max_inline_file_size(GetMaxInlineFileSize());
   response.set_write_epoch(core_.GetAppliedIndex());
   response.set_term(core_.GetTerm());

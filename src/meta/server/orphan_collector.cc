@@ -31,13 +31,27 @@ Task<> OrphanCollector::Run() {
   SessionTable& sessions = core_.GetSessions();
   co_await sessions.WaitUntilHandlesAreKnown(kNoDeadline);
   TimePoint next_query_time = GetNow() + kHandleQueryInterval;
+  std::vector<Fid> queried_orphans;
   while (true) {
     if (orphans_.empty()) co_await orphan_added_.Wait();
     co_await Sleep(kCollectionInterval);
     co_await CollectClosedOrphans();
     if (GetNow() < next_query_time) continue;
+    co_await ChargeOrphans(std::move(queried_orphans));
+    queried_orphans.assign(orphans_.begin(), orphans_.end());
     for (const Fid fid : orphans_) sessions.QueryHandles(fid);
     next_query_time = GetNow() + kHandleQueryInterval;
+  }
+}
+
+Task<> OrphanCollector::ChargeOrphans(std::vector<Fid> candidates) {
+  for (auto fid = candidates.begin(); fid != candidates.end();) {
+    pb::Command command;
+    pb::QuotaCommand::Orphans& batch = *command.mutable_quota()->mutable_charge_orphans();
+    for (; fid != candidates.end() && batch.fids_size() < kOrphansPerEntry; ++fid) {
+      if (orphans_.contains(*fid) && !core_.GetState().GetSharedInode(*fid)->is_charged_orphan()) batch.add_fids(*fid);
+    }
+    if (batch.fids().empty() || !(co_await core_.Propose(command, kNoDeadline)).ok()) co_return;
   }
 }
 

@@ -6,7 +6,7 @@
 
 namespace firn::meta {
 
-// Deletes unlinked files once no session has them open.
+// Deletes unlinked files once no session has them open. Those that stay open count as usage again.
 class OrphanCollector {
  public:
   explicit OrphanCollector(LeaderCore& core);
@@ -16,6 +16,8 @@ class OrphanCollector {
  private:
   Task<> Run();
   Task<> CollectClosedOrphans();
+  // Charges those of `candidates` that still exist.
+  Task<> ChargeOrphans(std::vector<Fid> candidates);
 
   LeaderCore& core_;
   absl::btree_set<Fid> orphans_;

@@ -223,6 +223,8 @@ Status ReadService::BuildInode(const pb::GetInodeRequest& request, ReadSet& read
     }
     if (!HasAccess(request.caller(), inode->attributes(), request.access_bits())) return pb::ACCESS_DENIED;
     tiering_.RecordUse(*inode);
+    if (const auto limit = core_.GetState().usage().GetSizeLimit(inode->attributes()))
+      response.set_quota_size_limit(*limit);
     read_set.opened_handle.set_fid(request.fid());
     read_set.opened_handle.set_sequence(request.handle_sequence());
     SessionTable& sessions = core_.GetSessions();

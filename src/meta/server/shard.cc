@@ -54,6 +54,9 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
   leader_->tiering.HandleEffects(outcome.effects);
   leader_->orphans.HandleEffects(outcome.effects);
   leader_->chunks.HandleEffects(outcome.effects);
+  leader_->usage.HandleEffects(outcome.effects);
+  leader_->usage_aggregator.HandleEffects(outcome.effects);
+  leader_->projects.HandleEffects(outcome.effects);
 }
 
 void Shard::Reload() {

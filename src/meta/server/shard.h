@@ -3,6 +3,8 @@
 #include <memory>
 
 #include "meta/membership/replica_host.h"
+#include "meta/quota/usage_aggregator.h"
+#include "meta/quota/usage_service.h"
 #include "meta/server/chunk_service.h"
 #include "meta/server/deletion_service.h"
 #include "meta/server/history_service.h"
@@ -12,6 +14,7 @@
 #include "meta/server/orphan_collector.h"
 #include "meta/server/parent_recorder.h"
 #include "meta/server/policy_time_corrector.h"
+#include "meta/server/project_propagator.h"
 #include "meta/server/read_service.h"
 #include "meta/server/session_service.h"
 #include "meta/server/transaction_participant.h"
@@ -39,6 +42,9 @@ struct Leader {
   ParentRecorder parents{core};
   DeletionService deletions{core};
   ChunkService chunks{core};
+  quota::UsageService usage{core};
+  quota::UsageAggregator usage_aggregator{core};
+  ProjectPropagator projects{core};
   InspectionService inspection{core, *coordinator, tiering};
   TaskScope request_tasks;
 };

@@ -16,11 +16,12 @@ bool IsInTemporaryFile(const pb::Inode& inode, const ChunkId& chunk) {
 
 void CollectOrphans(ShardState& state, const pb::FidList& orphans) {
   for (const Fid fid : orphans.fids()) {
-    std::optional<pb::Inode> inode = state.GetInode(fid);
-    if (!inode) continue;
-    FIRN_CHECK(inode->attributes().link_count() == 0);
-    RemoveExtentsFrom(state, *inode, 0);
-    RemoveXattrs(state, *inode->mutable_attributes());
+    const std::shared_ptr<const pb::Inode> stored = state.GetSharedInode(fid);  // DeleteInode reads it again.
+    if (!stored) continue;
+    pb::Inode inode = *stored;
+    FIRN_CHECK(inode.attributes().link_count() == 0);
+    RemoveExtentsFrom(state, inode, 0);
+    RemoveXattrs(state, *inode.mutable_attributes());
     state.DeleteInode(fid);
     state.Delete(MakeKey(Table::kOrphan, fid));
     state.mutable_counters().set_orphans(state.header().counters().orphans() - 1);

@@ -50,6 +50,13 @@ using Fields = std::array<uint64_t, kFieldCount>;
 struct StubExtension {
   Fid parent = 0;
   uint64_t last_use_time_s = 0;
+  Fid project = 0;
+};
+
+struct Stub {
+  StubExtension extension;
+  Fields fields{};
+  uint64_t checksum = 0;
 };
 
 // `object` is a pb::ArchiveObject or a pb::Import::File, and `attributes` a pb::Attributes or a pb::Import::File.
@@ -67,10 +74,11 @@ std::string EncodeStub(Fields fields, StubExtension extension, const auto& attri
     fields[kFirstOffset + index] = object.locations(index).offset();
   }
   constexpr size_t kMaxVarintSize = 10;
-  std::array<uint8_t, 1 + (kFieldCount + 2) * kMaxVarintSize + sizeof(uint64_t)> buffer{kStubMarker};
+  std::array<uint8_t, 1 + (kFieldCount + 3) * kMaxVarintSize + sizeof(uint64_t)> buffer{kStubMarker};
   uint8_t* end = &buffer[1];
-  if (extension.parent != 0 || extension.last_use_time_s != 0) {
+  if (extension.parent != 0 || extension.last_use_time_s != 0 || extension.project != 0) {
     buffer[0] = kExtendedStubMarker;
+    end = CodedOutputStream::WriteVarint64ToArray(extension.project, end);
     end = CodedOutputStream::WriteVarint64ToArray(extension.last_use_time_s, end);
     end = CodedOutputStream::WriteVarint64ToArray(extension.parent, end);
   }
@@ -79,24 +87,36 @@ std::string EncodeStub(Fields fields, StubExtension extension, const auto& attri
   return {buffer.data(), end};
 }
 
-pb::Inode DecodeStub(std::string_view bytes) {
+bool IsStub(std::string_view bytes) { return bytes.starts_with(kStubMarker) || bytes.starts_with(kExtendedStubMarker); }
+
+Stub ParseStub(std::string_view bytes) {
   CodedInputStream input(reinterpret_cast<const uint8_t*>(bytes.data()) + 1, static_cast<int>(bytes.size()) - 1);
-  StubExtension extension;
+  Stub stub;
+  auto& [extension, fields, checksum] = stub;
   if (bytes.front() == kExtendedStubMarker) {
+    FIRN_CHECK(input.ReadVarint64(&extension.project));
     FIRN_CHECK(input.ReadVarint64(&extension.last_use_time_s) && input.ReadVarint64(&extension.parent));
   }
-  Fields fields{};
   for (uint64_t& field : fields) FIRN_CHECK(input.ReadVarint64(&field));
-  uint64_t checksum = 0;
   FIRN_CHECK(input.ReadLittleEndian64(&checksum));
+  return stub;
+}
 
+void SetChargedAttributes(const Stub& stub, pb::Attributes& attributes) {
+  attributes.set_mode(stub.fields[kMode]);
+  attributes.set_uid(stub.fields[kUid]);
+  attributes.set_gid(stub.fields[kGid]);
+  attributes.set_project(stub.extension.project);
+  attributes.set_link_count(stub.fields[kLinkCount]);
+  attributes.set_size(stub.fields[kSize]);
+}
+
+pb::Inode DecodeStub(std::string_view bytes) {
+  const Stub stub = ParseStub(bytes);
+  const auto& [extension, fields, checksum] = stub;
   pb::Inode inode;
   pb::Attributes& attributes = *inode.mutable_attributes();
-  attributes.set_mode(fields[kMode]);
-  attributes.set_uid(fields[kUid]);
-  attributes.set_gid(fields[kGid]);
-  attributes.set_link_count(fields[kLinkCount]);
-  attributes.set_size(fields[kSize]);
+  SetChargedAttributes(stub, attributes);
   attributes.set_atime(static_cast<int64_t>(fields[kAtimeSeconds] * kSecond + fields[kAtimeNanoseconds]));
   attributes.set_mtime(static_cast<int64_t>(fields[kMtimeSeconds] * kSecond + fields[kMtimeNanoseconds]));
   attributes.set_ctime(static_cast<int64_t>(fields[kCtime]));
@@ -142,23 +162,33 @@ std::string EncodeInode(const pb::Inode& inode) {
   fields[kActionId] = inode.hsm().object().id().action_id();
   fields[kAttempt] = inode.hsm().object().id().attempt();
   fields[kCtime] = attributes.ctime();
-  const StubExtension extension{inode.parents().empty() ? 0 : inode.parents(0), inode.last_use_time_s()};
+  const StubExtension extension{inode.parents().empty() ? 0 : inode.parents(0), inode.last_use_time_s(),
+                                attributes.project()};
   std::string stub = EncodeStub(fields, extension, attributes, inode.hsm().object());
   // The round trip also protects fields that are added to pb::Inode later.
   return DecodeStub(stub).SerializeAsString() == message ? stub : message;
 }
 
 pb::Inode DecodeInode(std::string_view bytes) {
-  const bool is_stub = bytes.starts_with(kStubMarker) || bytes.starts_with(kExtendedStubMarker);
-  return is_stub ? DecodeStub(bytes) : ParseStored<pb::Inode>(bytes);
+  return IsStub(bytes) ? DecodeStub(bytes) : ParseStored<pb::Inode>(bytes);
 }
 
-std::string EncodeImportedStub(const pb::Import::File& file, Fid parent, int64_t ctime) {
+Charge DecodeCharge(std::string_view bytes) {
+  if (!IsStub(bytes)) {
+    const auto inode = ParseStored<pb::Inode>(bytes);
+    return GetCharge(inode.attributes(), GetResidentBytes(inode), inode.is_charged_orphan());
+  }
+  pb::Attributes attributes;
+  SetChargedAttributes(ParseStub(bytes), attributes);
+  return GetCharge(attributes, /*resident_bytes=*/0, /*is_charged_orphan=*/false);
+}
+
+std::string EncodeImportedStub(const pb::Import::File& file, Fid parent, int64_t ctime, Fid project) {
   Fields fields{};
   fields[kMode] = S_IFREG | file.mode();
   fields[kLinkCount] = 1;
   fields[kCtime] = ctime;
-  return EncodeStub(fields, {.parent = parent}, file, file);
+  return EncodeStub(fields, {.parent = parent, .project = project}, file, file);
 }
 
 }  // namespace firn::meta

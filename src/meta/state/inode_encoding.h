@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "common/ids.h"
+#include "common/usage.h"
 #include "proto/meta.pb.h"
 #include "proto/meta_state.pb.h"
 
@@ -15,7 +16,15 @@ namespace firn::meta {
 std::string EncodeInode(const pb::Inode& inode);
 pb::Inode DecodeInode(std::string_view bytes);
 
+// The value of pb::Inode::resident_bytes, which is not stored.
+inline uint64_t GetResidentBytes(const pb::Inode& inode) {
+  return inode.attributes().size() - inode.released_length() - inode.attributes().hole_bytes();
+}
+
+// The GetCharge of a stored inode. It builds no message for a stub.
+Charge DecodeCharge(std::string_view bytes);
+
 // The released stub for `file`, whose object has the id (fid, 0, 0). No archive action has that id.
-std::string EncodeImportedStub(const pb::Import::File& file, Fid parent, int64_t ctime);
+std::string EncodeImportedStub(const pb::Import::File& file, Fid parent, int64_t ctime, Fid project = 0);
 
 }  // namespace firn::meta

@@ -22,7 +22,7 @@ void SetUnstoredAttributes(Fid fid, pb::Inode& inode) {
   const auto& locations = inode.hsm().object().locations();
   inode.mutable_attributes()->set_fid(fid);
   inode.mutable_attributes()->set_archive_volume(locations.empty() ? 0 : locations[0].volume());
-  inode.set_resident_bytes(inode.attributes().size() - inode.released_length() - inode.attributes().hole_bytes());
+  inode.set_resident_bytes(GetResidentBytes(inode));
 }
 
 uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
@@ -30,7 +30,8 @@ uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
   const auto get_permissions = [](const pb::Inode& inode) {
     const pb::Attributes& attributes = inode.attributes();
     return std::tuple(attributes.mode(), attributes.uid(), attributes.gid(), attributes.xattr_version(),
-                      std::string_view(attributes.access_acl()), std::string_view(attributes.default_acl()));
+                      attributes.project(), std::string_view(attributes.access_acl()),
+                      std::string_view(attributes.default_acl()));
   };
   const auto get_layout = [](const pb::Inode& inode) {
     const pb::Attributes& attributes = inode.attributes();
@@ -60,6 +61,7 @@ void ShardState::Reload() {
   pb::ShardHeader initial_header;
   initial_header.set_format_version(kShardFormatVersion);
   header_ = GetRecord<pb::ShardHeader>(MakeKey(Table::kHeader)).value_or(initial_header);
+  if (header_.format_version() == kShardFormatVersion) usage_.Reload();
 }
 
 void ShardState::BeginEntry(uint64_t index, WallTime time, pb::CommandVersion version) {
@@ -153,7 +155,13 @@ void ShardState::PutInode(pb::Inode& inode) {
   attributes.set_is_archived(inode.hsm().has_object());
   attributes.set_is_dirty(attributes.is_archived() && inode.hsm().archived_data_version() != attributes.data_version());
   SetUnstoredAttributes(fid, inode);
-  if (const std::shared_ptr<const pb::Inode> previous = GetSharedInode(fid)) {
+  const std::shared_ptr<const pb::Inode> previous = GetSharedInode(fid);
+  if (previous && attributes.link_count() == 0 && attributes.size() > previous->attributes().size() &&
+      usage_.IsCounted(fid)) {
+    inode.set_is_charged_orphan(true);
+  }
+  usage_.RecordChange(fid, previous ? GetCharge(*previous) : Charge(), GetCharge(inode));
+  if (previous) {
     UpdatePolicyIndex(*this, *previous, inode);
     const uint32_t bits = GetChangedBits(*previous, inode);
     if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
@@ -166,7 +174,13 @@ void ShardState::PutInode(pb::Inode& inode) {
   if (S_ISDIR(attributes.mode())) GetDecodedInodeSlot(fid) = {fid, std::make_shared<pb::Inode>(inode)};
 }
 
+void ShardState::PutEncodedInode(Fid fid, std::string bytes) {
+  usage_.RecordChange(fid, {}, DecodeCharge(bytes));
+  Put(MakeKey(Table::kInode, fid), std::move(bytes));
+}
+
 void ShardState::DeleteInode(Fid fid) {
+  if (const auto previous = GetSharedInode(fid)) usage_.RecordChange(fid, GetCharge(*previous), {});
   Delete(MakeKey(Table::kInode, fid));
   effects_.changed_leases.push_back(MakeInodeLease(fid, kAllInodeBits));
 }

@@ -8,9 +8,12 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
+
 #include "common/time.h"
 #include "io/overlay.h"
 #include "meta/state/keys.h"
+#include "meta/state/usage_table.h"
 #include "proto/meta_state.pb.h"
 
 namespace firn::meta {
@@ -24,6 +27,9 @@ struct Effects {
   std::vector<Fid> new_orphans;
   std::vector<Fid> changed_locks;
   std::vector<std::pair<uint8_t, uint64_t>> new_policy_times;  // The queue and time of each new PolicyKey.
+  absl::InlinedVector<Owner, 2> changed_owners;                // Whose usage has changed.
+  std::vector<Account> changed_limits;
+  std::vector<Fid> new_propagations;
   bool has_chunk_events = false;
 };
 
@@ -52,6 +58,8 @@ class ShardState {
   // For a change whose loss would harm nothing.
   pb::ShardHeader& mutable_uncounted_header();
   pb::ShardCounters& mutable_counters() { return *mutable_header().mutable_counters(); }
+  const UsageTable& usage() const { return usage_; }
+  UsageTable& mutable_usage() { return usage_; }
   Effects& effects() { return effects_; }
 
   std::optional<std::string> Get(std::string_view key) const;
@@ -70,8 +78,10 @@ class ShardState {
   std::optional<pb::Inode> GetInode(Fid fid) const;
   // For an inode that is only read, or is about to be read again: it stays decoded. Returns null if it does not exist.
   std::shared_ptr<const pb::Inode> GetSharedInode(Fid fid) const;
-  // Derives is_archived and is_dirty, and the leases that the change invalidates.
+  // Derives is_archived and is_dirty, the usage, and the leases that the change invalidates.
   void PutInode(pb::Inode& inode);
+  // For a new inode without resident data, in the stored form.
+  void PutEncodedInode(Fid fid, std::string bytes);
   void DeleteInode(Fid fid);
   Fid AllocateFid();
 
@@ -114,6 +124,7 @@ class ShardState {
   // A direct-mapped cache. A write drops the inode and only a directory is put back, so it holds mostly directories.
   mutable std::array<DecodedInode, 509> decoded_inodes_;
   std::map<ChunkId, int64_t> chunk_reference_deltas_;
+  UsageTable usage_{*this};
   Effects effects_;
 };
 

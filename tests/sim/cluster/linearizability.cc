@@ -33,7 +33,12 @@ void AddObservations(const Operation& operation, std::vector<Step>& steps) {
   };
   const ErrorCode code = operation.code;
   if (operation.attributes) add_attributes(*operation.attributes);
-  if (IsNamespaceChange(operation.kind)) {
+  if (code == pb::QUOTA_EXCEEDED || (code == pb::CROSS_PROJECT && operation.kind == OperationKind::kLink)) return;
+  if (code == pb::CROSS_PROJECT) {
+    add([&operation](const NamespaceModel& model) {
+      return model.HasSeveralNames(model.FindEntry(operation.parent, operation.name));
+    });
+  } else if (IsNamespaceChange(operation.kind)) {
     add([&operation](const NamespaceModel& model) {
       return std::ranges::count(model.GetErrors(operation), operation.code) > 0;
     });

@@ -124,6 +124,7 @@ void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& r
   const pb::Mutation& mutation = request.mutation();
   uint32_t id = request.caller().gid();
   if (mutation.has_set_lock() || mutation.set_attributes().has_mtime()) return;
+  if (mutation.has_set_quota() || mutation.has_set_project()) return;
   if (mutation.has_hsm()) {
     if (mutation.hsm().verb() == pb::HSM_CANCEL) cancelled_files_.insert(mutation.hsm().files(0).fid());
     return;
@@ -214,7 +215,9 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
                            ParseStored<pb::StoredReply>(change.value).result(), world_.GetNow());
     }
   }
+  const Fid count_cursor = mirror.GetHeader().usage().count_cursor();
   mirror.Apply(batch);
+  if (!earlier_inodes.empty() || count_cursor != UINT64_MAX) usage_.CheckUsage(shard);
   for (const auto& [fid, earlier_inode] : earlier_inodes) {
     const std::optional<pb::Inode> inode = mirror.FindInode(fid);
     CheckInodeChange(fid, earlier_inode, inode);
@@ -224,8 +227,10 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
 
 const Operation* Monitor::ObserveReply(const RequestKey& key, const pb::CommandResult& result, TimePoint apply_time) {
   const auto id = operation_ids_.find(key);
-  if (id == operation_ids_.end() || result.error() != pb::OK) return nullptr;
+  if (id == operation_ids_.end()) return nullptr;
   Operation& operation = history_.at(id->second - 1);
+  usage_.CheckEnforcement(std::get<0>(key), operation, result.error());
+  if (result.error() != pb::OK) return nullptr;
   // The item of a commit is the result of its set_times.
   const auto& items = result.mutate().items();
   if (!IsContentChange(operation.kind) && !items.empty() && items[0].error() != pb::OK) return nullptr;

@@ -10,6 +10,7 @@
 #include "sim/cluster/content_model.h"
 #include "sim/cluster/shard_mirror.h"
 #include "sim/cluster/undelete_model.h"
+#include "sim/cluster/usage_model.h"
 #include "sim/runtime/world.h"
 
 namespace firn::sim {
@@ -39,6 +40,7 @@ class Monitor {
   const AttributeModel& GetAttributes() const { return attributes_; }
   const ContentModel& GetContents() const { return contents_; }
   const UndeleteModel& GetUndeletes() const { return undeletes_; }
+  const UsageModel& GetUsage() const { return usage_; }
   uint64_t GetCompactionCount() const { return compaction_count_; }
   // Whether a file has named `object`, and no shard has requested its purge.
   bool IsLive(const ObjectId& object) const {
@@ -77,6 +79,7 @@ class Monitor {
   AttributeModel attributes_;
   ContentModel contents_;
   UndeleteModel undeletes_{config_.purge_delay, contents_};
+  UsageModel usage_{mirrors_};
   Function<void(const Message&)> message_listener_;
   std::map<RequestKey, uint32_t> operation_ids_;
   std::map<std::pair<const Process*, Fid>, uint32_t> writers_;

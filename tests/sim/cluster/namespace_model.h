@@ -23,6 +23,7 @@ class NamespaceModel {
   // False if the directory does not exist.
   bool IsSearchDenied(const Operation& lookup) const;
   // 0 if there is no such name.
+  bool HasSeveralNames(Fid fid) const { return Exists(fid) && !IsDirectory(fid) && inodes_.at(fid).link_count > 1; }
   Fid FindEntry(Fid parent, const std::string& name) const;
   bool MatchesAttributes(const pb::Attributes& attributes) const;
   bool MatchesPage(const Operation& listing) const;

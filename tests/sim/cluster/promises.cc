@@ -48,6 +48,11 @@ bool IsErrorAllowed(const Operation& operation, FaultProfile profile, const RunC
   const bool may_wait = MayWaitForArchive(operation, context.monitor);
   if (code == pb::TIMED_OUT && may_wait && context.scenario.config.restore_timeout > 0s) return true;
   if (IsFaultError(code)) return profile == FaultProfile::kUnlimited;
+  // UsageModel judges a refusal. Only a file with several names cannot move to another project.
+  if (code == pb::QUOTA_EXCEEDED)
+    return context.scenario.has_quotas && kind != kUnlink && kind != kRemoveDirectory &&
+           (IsNamespaceChange(kind) || IsContentChange(kind));
+  if (code == pb::CROSS_PROJECT) return context.scenario.has_quotas && (kind == kLink || kind == kRename);
   if (code == pb::OK || IsNamespaceChange(kind)) return true;
   // An open file outlives its last link, unless its data is released or its session has expired.
   if (code == pb::STALE) return !operation.was_opened || may_wait || profile == FaultProfile::kUnlimited;

@@ -127,6 +127,7 @@ Scenario DrawScenario(Random& random) {
   }
   DrawMembershipChanges(random, scenario);
   scenario.cancellation_probability = random.ChooseOneOf({0.0, 0.0, 0.1});
+  scenario.has_quotas = random.Draw(0.35);
 
   scenario.client_count = random.GetBetween(2, 4);
   scenario.workers_per_client = random.GetBetween(1, 3);

@@ -41,6 +41,8 @@ struct Scenario {
   uint32_t max_shard_count = 0;
   Duration mean_repack_interval{};  // Of the operator's requests to repack or retire volumes. 0 for none.
 
+  bool has_quotas = false;  // An administrator changes projects and limits.
+
   size_t client_count = 0;
   size_t workers_per_client = 0;
   double watch_probability = 0;  // That another client keeps reading what a call changes.

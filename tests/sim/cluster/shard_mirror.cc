@@ -45,8 +45,15 @@ void ShardMirror::Apply(const WriteBatch& batch) {
   store_.MarkSynced(store_.GetBatchCount());
 }
 
-pb::ShardCounters ShardMirror::GetCounters() const {
-  return ParseStored<pb::ShardHeader>(store_.Get(meta::MakeKey(meta::Table::kHeader)).value_or("")).counters();
+pb::ShardHeader ShardMirror::GetHeader() const {
+  return ParseStored<pb::ShardHeader>(store_.Get(meta::MakeKey(meta::Table::kHeader)).value_or(""));
+}
+
+void ShardMirror::ScanTable(meta::Table table, FunctionRef<void(std::string_view, std::string_view)> visitor) const {
+  state_.ScanPrefix(meta::MakeKey(table), [visitor](std::string_view key, std::string_view value) {
+    visitor(key, value);
+    return true;
+  });
 }
 
 size_t ShardMirror::CountRecords(meta::Table table) const {

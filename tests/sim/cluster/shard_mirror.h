@@ -23,7 +23,9 @@ class ShardMirror {
   bool HasSession(uint64_t session_id) const {
     return state_.Get(MakeKey(meta::Table::kSession, session_id)).has_value();
   }
-  pb::ShardCounters GetCounters() const;
+  pb::ShardHeader GetHeader() const;
+  pb::ShardCounters GetCounters() const { return GetHeader().counters(); }
+  void ScanTable(meta::Table table, FunctionRef<void(std::string_view key, std::string_view value)> visitor) const;
   size_t CountRecords(meta::Table table) const;
 
  private:

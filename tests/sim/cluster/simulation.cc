@@ -18,6 +18,7 @@
 #include "sim/cluster/linearizability.h"
 #include "sim/cluster/operator.h"
 #include "sim/cluster/promises.h"
+#include "sim/cluster/quota_administrator.h"
 #include "sim/cluster/violation.h"
 #include "sim/cluster/volume_operator.h"
 
@@ -68,14 +69,17 @@ class Simulation {
     injector_.Start();
     operator_.Start();
     volume_operator_.Start();
+    quota_administrator_.Start();
     world_.RunFor(scenario_.duration);
     workload_.Stop();
     injector_.Stop();
     operator_.Stop();
     volume_operator_.Stop();
+    quota_administrator_.Stop();
     if (scenario_.fault_profile == FaultProfile::kUnlimited && world_.GetRandom().Draw(0.3))
       injector_.RestartAllServers();
     WaitForQuiescence();
+    CheckAndRemoveQuotas();
     if (scenario_.fault_profile == FaultProfile::kUnlimited && world_.GetRandom().Draw(0.3)) {
       history_faults.RunOnWrongMetadata();
       WaitForQuiescence();
@@ -127,6 +131,13 @@ class Simulation {
   void WaitForRepairs() {
     WaitForLeaders();
     WaitUntil([this] { return DescribeFsckErrors(); }, kRepairTimeout);
+  }
+
+  void CheckAndRemoveQuotas() {
+    const ShardId shard_count = GetShardCount(*world_.GetNetwork().GetClusterMap());
+    WaitUntil([&] { return monitor_.GetUsage().DescribeUnfinishedWork(shard_count); }, kRecoveryTimeout);
+    quota_administrator_.RemoveLimits();
+    WaitUntil([this] { return DescribeRecords({meta::Table::kQuota}); }, kRecoveryTimeout);
   }
 
   void InterruptFirstStart() {
@@ -296,6 +307,7 @@ class Simulation {
   FaultInjector injector_{context_, workload_};
   Operator operator_{world_, scenario_};
   VolumeOperator volume_operator_{world_, scenario_};
+  QuotaAdministrator quota_administrator_{context_};
 };
 
 }  // namespace

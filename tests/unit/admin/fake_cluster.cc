@@ -6,6 +6,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/meta_methods.h"
 #include "cluster/placement.h"
+#include "cluster/quota_methods.h"
 #include "data/data_methods.h"
 
 namespace firn {
@@ -140,7 +141,23 @@ pb::ScanShardResponse FakeCluster::ScanShard(ShardId shard, const std::string& c
   return page;
 }
 
+pb::ListUsageResponse FakeCluster::ListUsage(ShardId shard) const {
+  std::map<Account, Usage> accounts = {{Account(), shard == kFirstShard ? usage_error : Usage()}};
+  for (const auto& [fid, inode] : inodes) {
+    const Charge charge = GetShard(fid) == shard ? GetCharge(inode, 0, false) : Charge();
+    charge.owner.ForEachAccount([&](const Account& account) { accounts[account] += charge.usage; });
+  }
+  pb::ListUsageResponse response;
+  for (const auto& [account, usage] : accounts) {
+    pb::AccountUsage& item = *response.add_accounts();
+    *item.mutable_account() = account.ToProto();
+    usage.CopyTo(*item.mutable_usage());
+  }
+  return response;
+}
+
 void FakeCluster::ServeNamespace(NodeId node) {
+  RegisterHandler(methods::kListUsage, [this](ShardId shard, auto& /*request*/) { return ListUsage(shard); });
   RegisterHandler(methods::kScanShard,
                   [this](ShardId shard, auto& request) { return ScanShard(shard, request.cursor()); });
   RegisterHandler(methods::kGetInode, [this](ShardId /*shard*/, auto& request) -> Result<pb::GetInodeResponse> {

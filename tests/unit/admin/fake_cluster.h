@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/usage.h"
 #include "proto/archive.pb.h"
 #include "proto/meta_admin.pb.h"
 #include "rpc/server.h"
@@ -35,6 +36,7 @@ class FakeCluster {
   std::map<Fid, std::string> inode_errors;
   std::map<std::pair<Fid, std::string>, pb::DirectoryEntry> entries;
   std::map<ShardId, pb::ShardCounters> counters;
+  Usage usage_error;  // Added to the right usage of uid 0 on the first shard.
   uint64_t leaked_temporary_files_per_shard = 0;
 
   std::set<ChunkId> referenced_chunks;
@@ -54,6 +56,7 @@ class FakeCluster {
   void ServeReferences();
   void ServeStorage(NodeId node);
   pb::ScanShardResponse ScanShard(ShardId shard, const std::string& cursor);
+  pb::ListUsageResponse ListUsage(ShardId shard) const;
   void TouchInode(Fid fid, int link_delta);
 
   uint64_t sequence_ = 1;

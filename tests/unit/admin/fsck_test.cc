@@ -132,6 +132,11 @@ TEST_F(FsckTest, FindsAWrongCounter) {
   ExpectOnlyError("shard 2 counts 11 files, but has 10");
 }
 
+TEST_F(FsckTest, FindsWrongUsage) {
+  cluster.usage_error.resident_bytes = 5;
+  ExpectOnlyError("0 bytes and 5 resident bytes for user 0, but has");
+}
+
 TEST_F(FsckTest, FindsAnActionThatIsNotCounted) {
   cluster.inodes[files[0]].set_action(pb::ACTION_RESTORE);
   ExpectOnlyError("shard 2 counts 0 actions, but has 1");

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <compare>
+#include <string_view>
+
+#include "common/ids.h"
+#include "proto/common.pb.h"
+#include "proto/quota.pb.h"
+
+// What an inode counts for, and against whom. See docs/quotas.md.
+namespace firn {
+
+struct Account {
+  pb::AccountKind kind = pb::ACCOUNT_USER;
+  uint64_t id = 0;
+
+  static Account FromProto(const pb::Account& account) { return {account.kind(), account.id()}; }
+  pb::Account ToProto() const;
+  auto operator<=>(const Account&) const = default;
+};
+
+// "user", "group" or "project".
+std::string_view GetKindName(pb::AccountKind kind);
+
+struct Usage {
+  int64_t files = 0;
+  int64_t bytes = 0;
+  int64_t resident_bytes = 0;
+
+  // `message` is a pb::Usage or a pb::OwnerUsage.
+  static Usage FromProto(const auto& message) { return {message.files(), message.bytes(), message.resident_bytes()}; }
+  void CopyTo(auto& message) const {
+    message.set_files(files);
+    message.set_bytes(bytes);
+    message.set_resident_bytes(resident_bytes);
+  }
+
+  // Sums wrap around: 2^13 sparse files of kMaxFileSize exceed the range, and their removal must restore the total.
+  friend Usage operator+(const Usage& left, const Usage& right) { return Combine(left, right, 1); }
+  friend Usage operator-(const Usage& left, const Usage& right) { return Combine(left, right, ~uint64_t{0}); }
+  Usage& operator+=(const Usage& other) { return *this = *this + other; }
+  bool operator==(const Usage&) const = default;
+
+ private:
+  static Usage Combine(const Usage& left, const Usage& right, uint64_t factor) {
+    const auto combine = [&](int64_t Usage::* field) {
+      return static_cast<int64_t>(static_cast<uint64_t>(left.*field) + factor * static_cast<uint64_t>(right.*field));
+    };
+    return {combine(&Usage::files), combine(&Usage::bytes), combine(&Usage::resident_bytes)};
+  }
+};
+
+// The accounts of an inode.
+struct Owner {
+  uint32_t uid = 0;
+  uint32_t gid = 0;
+  Fid project = 0;
+
+  void ForEachAccount(auto visit) const {
+    visit(Account{pb::ACCOUNT_USER, uid});
+    visit(Account{pb::ACCOUNT_GROUP, gid});
+    if (project != 0) visit(Account{pb::ACCOUNT_PROJECT, project});
+  }
+  bool HasAccount(const Account& account) const;
+  auto operator<=>(const Owner&) const = default;
+};
+
+// The default is that of an inode that does not exist.
+struct Charge {
+  Owner owner;
+  Usage usage;
+
+  bool operator==(const Charge&) const = default;
+};
+
+// The last two arguments are the fields of pb::Inode.
+inline Charge GetCharge(const pb::Attributes& attributes, uint64_t resident_bytes, bool is_charged_orphan) {
+  if (attributes.link_count() == 0 && !is_charged_orphan) return {};
+  Charge charge{{attributes.uid(), attributes.gid(), attributes.project()}, {.files = 1}};
+  if (!S_ISREG(attributes.mode())) return charge;
+  charge.usage.bytes = static_cast<int64_t>(attributes.size());
+  charge.usage.resident_bytes = static_cast<int64_t>(resident_bytes);
+  return charge;
+}
+
+inline bool HasLimit(const pb::QuotaLimits& limits) { return limits.files() != 0 || limits.bytes() != 0; }
+
+inline bool IsProjectDirectory(const pb::Attributes& attributes) { return attributes.project() == attributes.fid(); }
+
+}  // namespace firn

@@ -1,0 +1,136 @@
+#include "meta/server/project_propagator.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "cluster/meta_methods.h"
+#include "cluster/quota_methods.h"
+#include "common/retry_delays.h"
+#include "meta/quota/commands.h"
+#include "meta/state/lease_keys.h"
+
+namespace firn::meta {
+namespace {
+
+constexpr size_t kMaxWorkerCount = 4;
+// Keeps one entry's apply time near a millisecond.
+constexpr int kNamesPerEntry = 128;
+constexpr Duration kPageInterval = 1ms;
+
+}  // namespace
+
+ProjectPropagator::ProjectPropagator(LeaderCore& core) : core_(core) {
+  core_.GetState().ScanPrefix(MakeKey(Table::kPropagation), [this](std::string_view key, std::string_view /*value*/) {
+    queued_directories_.insert(GetKeyInteger(key, 0));
+    return true;
+  });
+  tasks_.Spawn(Run());
+}
+
+void ProjectPropagator::HandleEffects(const Effects& effects) {
+  if (effects.new_propagations.empty()) return;
+  queued_directories_.insert(effects.new_propagations.begin(), effects.new_propagations.end());
+  directory_queued_.NotifyAll();
+}
+
+Task<> ProjectPropagator::Run() {
+  while (true) {
+    if (queued_directories_.empty()) co_await directory_queued_.Wait();
+    co_await workers_.WaitUntilAtMost(kMaxWorkerCount - 1);
+    const Fid directory = queued_directories_.extract(queued_directories_.begin()).value();
+    if (running_directories_.insert(directory).second) workers_.Spawn(PropagateDirectory(directory));
+  }
+}
+
+Task<> ProjectPropagator::PropagateDirectory(Fid directory) {
+  co_await Sleep(kPageInterval);
+  while (const auto record = core_.GetState().GetRecord<pb::Propagation>(MakeKey(Table::kPropagation, directory))) {
+    const Status status = co_await PropagatePage(directory, *record);
+    co_await Sleep(status.ok() ? kPageInterval : kForegroundRetryDelay);
+  }
+  running_directories_.erase(directory);
+}
+
+Task<Status> ProjectPropagator::PropagatePage(Fid directory, pb::Propagation propagation) {
+  if (propagation.needs_parent_project()) {
+    pb::InheritProjectRequest request;
+    request.set_fid(directory);
+    FIRN_CO_RETURN_IF_ERROR(co_await core_.GetRouter().Call(core_.GetShardId(), methods::kInheritProject, request,
+                                                            GetNow() + kRequestTimeout));
+  }
+  pb::Command command;
+  pb::QuotaCommand::Propagate& page = *command.mutable_quota()->mutable_propagate();
+  page.set_directory(directory);
+  page.set_id(propagation.id());
+  int name_count = 0;
+  std::vector<Task<Result<pb::Empty>>> requests;
+  core_.GetState().ScanEntries(directory, propagation.after_name(), [&](pb::DirectoryEntry& entry) {
+    page.set_last_name(entry.name());
+    if (GetShard(entry.fid()) != core_.GetShardId()) requests.push_back(RequestInheritance(directory, entry));
+    return ++name_count < kNamesPerEntry;
+  });
+  page.set_is_last_page(name_count < kNamesPerEntry);
+  for (const Result<pb::Empty>& response : co_await WhenAll(std::move(requests))) FIRN_CO_RETURN_IF_ERROR(response);
+  co_return (co_await core_.Execute(std::move(command))).status();
+}
+
+Task<Result<pb::Empty>> ProjectPropagator::RequestInheritance(Fid parent, pb::DirectoryEntry entry) {
+  pb::InheritProjectRequest request;
+  request.set_fid(entry.fid());
+  request.set_parent(parent);
+  request.set_name(entry.name());
+  co_return co_await core_.GetRouter().Call(GetShard(entry.fid()), methods::kInheritProject, request,
+                                            GetNow() + kRequestTimeout);
+}
+
+Task<Result<pb::Empty>> ProjectPropagator::InheritProject(const CallContext& /*context*/,
+                                                          const pb::InheritProjectRequest& request) {
+  const Fid fid = request.fid();
+  const TimePoint deadline = GetNow() + kRequestTimeout;
+  // One at a time, so that an older read of the parent's project cannot overwrite a newer one.
+  while (inheriting_inodes_.contains(fid)) {
+    if (!co_await inheriting_inodes_[fid].Wait(deadline)) co_return pb::UNAVAILABLE;
+  }
+  inheriting_inodes_.try_emplace(fid);
+  const absl::Cleanup end_request = [&] { inheriting_inodes_.erase(fid); };
+
+  while (GetNow() < deadline) {
+    FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+    // The name can exist before the intent that creates or moves the inode has been committed.
+    if (const uint64_t intent = core_.GetIntents().FindOverlap(MakeInodeLease(fid, kAllInodeBits)); intent != 0) {
+      FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitForIntent(intent, deadline, /*has_waited=*/true));
+      continue;
+    }
+    const std::optional<pb::Inode> inode = core_.GetState().GetInode(fid);
+    if (!inode || IsProjectDirectory(inode->attributes())) co_return pb::Empty();
+    const Result<Fid> project = co_await FetchProject(request, inode->attributes());
+    FIRN_CO_RETURN_IF_ERROR(project);
+    if (*project == inode->attributes().project()) co_return pb::Empty();
+    pb::Command command;
+    *command.mutable_quota()->mutable_inherit() = quota::MakeInheritCondition(inode->attributes());
+    command.mutable_quota()->mutable_inherit()->set_project(*project);
+    FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));
+  }
+  co_return pb::UNAVAILABLE;
+}
+
+Task<Result<Fid>> ProjectPropagator::FetchProject(const pb::InheritProjectRequest& request,
+                                                  const pb::Attributes& inode) {
+  const TimePoint deadline = GetNow() + kRequestTimeout;
+  if (S_ISDIR(inode.mode())) {
+    pb::GetInodeRequest read;
+    read.set_fid(inode.parent());
+    read.set_needs_only_permissions(true);
+    const auto parent = co_await core_.GetRouter().Call(GetShard(read.fid()), methods::kGetInode, read, deadline);
+    if (parent.ok()) co_return parent->attributes().project();
+    co_return parent.code() == pb::STALE ? Result<Fid>(inode.project()) : parent.status();
+  }
+  pb::LookupRequest lookup;
+  lookup.set_parent(request.parent());
+  lookup.set_name(request.name());
+  const auto name = co_await core_.GetRouter().Call(GetShard(lookup.parent()), methods::kLookup, lookup, deadline);
+  if (name.code() != pb::STALE) FIRN_CO_RETURN_IF_ERROR(name);
+  // If the file has lost the name, its rename has put it into the right project.
+  co_return name.ok() && name->entry().fid() == inode.fid() ? name->parent_permissions().project() : inode.project();
+}
+
+}  // namespace firn::meta

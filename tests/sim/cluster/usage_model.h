@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+
+#include "sim/cluster/history.h"
+#include "sim/cluster/shard_mirror.h"
+
+namespace firn::sim {
+
+// Checks usage, quotas and projects against the stored inodes. It shares no arithmetic with the product.
+class UsageModel {
+ public:
+  explicit UsageModel(const std::deque<ShardMirror>& mirrors) : mirrors_(mirrors) {}
+
+  // After an entry that has changed inodes: the shard's usage records add up to what its inodes have.
+  void CheckUsage(ShardId shard);
+
+  // Before the entry that answers `call` with `error`: it is refused exactly if it would exceed a stored quota.
+  void CheckEnforcement(ShardId shard, const Operation& call, ErrorCode error) const;
+
+  // Empty once each inode is in the project of its directory, and each of the first `shard_count` shards has the first
+  // one's limits and the others' usage.
+  std::string DescribeUnfinishedWork(ShardId shard_count) const;
+
+ private:
+  struct Totals {
+    int64_t files = 0;
+    int64_t bytes = 0;
+    int64_t resident_bytes = 0;
+
+    bool operator==(const Totals&) const = default;
+  };
+
+  const ShardMirror& GetMirror(ShardId shard) const { return mirrors_[shard - kFirstShard]; }
+  std::map<Account, pb::Quota> ReadQuotas(ShardId shard) const;
+  Totals GetTotals(ShardId shard, const Account& account) const;
+  std::string DescribeWrongProject(ShardId shard) const;
+  std::string DescribeWrongQuota(ShardId shard, ShardId shard_count) const;
+
+  const std::deque<ShardMirror>& mirrors_;
+  std::map<ShardId, std::map<Owner, Totals>> totals_;
+  std::set<Fid> linked_files_;  // Those that have had several names, which may have been in different projects.
+};
+
+}  // namespace firn::sim
