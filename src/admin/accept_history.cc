@@ -1,11 +1,13 @@
 #include "admin/accept_history.h"
 
+#include "admin/empty_groups.h"
 #include "cluster/meta_methods.h"
 #include "cluster/shard_router.h"
 
 namespace firn {
 
 Task<Result<std::vector<ShardId>>> AcceptHistory(Network& network, const ClusterConfig& config) {
+  FIRN_CO_RETURN_IF_ERROR(co_await RestartEmptyGroups(network, config));
   ShardRouter router(network, config);
   co_await router.GetMapClient().FetchLatestMap();
   std::vector<ShardId> accepted_shards;

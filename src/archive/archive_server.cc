@@ -94,6 +94,7 @@ class ArchiveServer final : public Service {
   }
 
   Task<Result<pb::ListCopiesResponse>> ListCopies(const pb::ListCopiesRequest& request) {
+    if (request.lists_tombstones()) co_return store_->GetCatalog().ListTombstones(ObjectId::FromProto(request.after()));
     Result<pb::ListCopiesResponse> page = co_await store_->ListCopies(ObjectId::FromProto(request.after()));
     FIRN_CO_RETURN_IF_ERROR(page);
     for (auto& copy : *page->mutable_copies())

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "common/limits.h"
 #include "storage/record_store.h"
 
 namespace firn {
@@ -118,6 +119,16 @@ void Catalog::PurgeCopies(const std::set<ObjectId>& ids, WallTime now) {
 
 bool Catalog::IsPurged(const ObjectId& id) const {
   return store_->Get(MakeObjectKey(kTombstonePrefix, id)).has_value();
+}
+
+pb::ListCopiesResponse Catalog::ListTombstones(const ObjectId& after) const {
+  pb::ListCopiesResponse page;
+  ScanAfter(*store_, MakeObjectKey(kTombstonePrefix, after), kMaxBatchSize,
+            [&](std::string_view key, std::string_view /*value*/) {
+              *page.add_copies()->mutable_id() = ParseObjectKey(key).ToProto();
+            });
+  page.set_is_last_page(page.copies_size() < kMaxBatchSize);
+  return page;
 }
 
 std::optional<ObjectId> Catalog::ExpireTombstones(const ObjectId& cursor, WallTime cutoff, size_t limit) {

@@ -23,6 +23,7 @@ void AddFsckCommand(CLI::App& app, ExitStatus& exit_status);
 void AddVolumeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddNodeCommand(CLI::App& app, ExitStatus& exit_status);
 void AddShardCommand(CLI::App& app, ExitStatus& exit_status);
+void AddBackupCommand(CLI::App& app, ExitStatus& exit_status);
 void AddAcceptHistoryCommand(CLI::App& app, ExitStatus& exit_status);
 void AddForceElectionCommand(CLI::App& app, ExitStatus& exit_status);
 

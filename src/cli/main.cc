@@ -23,8 +23,8 @@ int main(int argument_count, char** arguments) {
   for (const auto add_command :
        {AddHsmCommand, AddRemoveCommand, AddUndeleteCommand, AddPathCommand, AddImportCommand, AddQuotaCommand,
         AddStatusCommand, AddFsckCommand, AddClusterCommand, AddMountCommand, AddServerCommands, AddCertificatesCommand,
-        AddNodeCommand, AddShardCommand, AddVolumeCommand, AddForceElectionCommand, AddAcceptHistoryCommand,
-        AddCompletionCommand}) {
+        AddNodeCommand, AddShardCommand, AddVolumeCommand, AddForceElectionCommand, AddBackupCommand,
+        AddAcceptHistoryCommand, AddCompletionCommand}) {
     add_command(app, exit_status);
   }
   app.footer(R"(Example:

@@ -16,6 +16,9 @@ inline constexpr Method<pb::Heartbeat, pb::GetClusterMapResponse> kHeartbeat{701
 // Returns the map that includes the change.
 inline constexpr Method<pb::ChangeClusterRequest, pb::ClusterMap> kChangeCluster{702, "ChangeCluster", kMetaRole};
 
+// A metadata node, on lane key 0, takes this map if it is newer. The leader of group 0 then continues from it.
+inline constexpr Method<pb::ClusterMap, pb::Empty> kAdoptClusterMap{706, "AdoptClusterMap", kMetaRole};
+
 // Metadata nodes exchange their health, on lane key 0.
 inline constexpr Method<pb::NodeHealth, pb::NodeHealth> kProbePeer{710, "ProbePeer", kMetaRole};
 

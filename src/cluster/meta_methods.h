@@ -45,6 +45,7 @@ inline constexpr Method<pb::HistoryClaim, pb::FollowHistoryResponse> kFollowHist
 inline constexpr Method<pb::Empty, pb::AcceptHistoryResponse> kAcceptHistory{236, "AcceptHistory", kMetaRole};
 
 // Any metadata node answers this, on lane key 0, whether or not it leads a shard.
-inline constexpr Method<pb::Empty, pb::MetaNodeStatus> kGetMetaNodeStatus{240, "GetMetaNodeStatus", kClientRole};
+inline constexpr Method<pb::Empty, pb::MetaNodeStatus> kGetMetaNodeStatus{240, "GetMetaNodeStatus",
+                                                                          kClientRole | kMetaRole};
 
 }  // namespace firn::methods

@@ -45,6 +45,8 @@ class MetaServer final : public Service {
     lanes_.front()->GetServer().Register(
         methods::kGetMetaNodeStatus,
         [this](const CallContext& /*context*/, pb::Empty& /*request*/) { return GetNodeStatus(); });
+    lanes_.front()->GetServer().Register(
+        methods::kAdoptClusterMap, [this](const CallContext& /*context*/, pb::ClusterMap& map) { return Adopt(map); });
     follower_.emplace(environment_, map->version(),
                       MapFollower::Hooks{[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); },
                                          [this](const SharedMap& stored) { DistributeMap(stored); },
@@ -63,6 +65,11 @@ class MetaServer final : public Service {
       if (group != kMapGroup && !Contains(GetGroupHosts(map, group), environment_.node)) continue;
       if (const auto [lane, is_new] = used_lanes_.insert(group % lanes_.size()); is_new) health_->WatchLane(*lane);
     }
+  }
+
+  Task<Result<pb::Empty>> Adopt(pb::ClusterMap& map) {
+    AdoptMap(*environment_.lanes.front().network, std::make_shared<pb::ClusterMap>(std::move(map)));
+    co_return pb::Empty();
   }
 
   void DistributeMap(const SharedMap& map) {

@@ -8,6 +8,7 @@
 #include "meta/namespace/plan.h"
 #include "meta/namespace/undelete.h"
 #include "meta/quota/commands.h"
+#include "meta/recovery/recovery.h"
 #include "meta/state/deletions.h"
 #include "meta/state/garbage.h"
 #include "meta/state/history.h"
@@ -38,9 +39,18 @@ void ShardStateMachine::Reload() {
 }
 
 ShardStateMachine::Outcome ShardStateMachine::Apply(uint64_t index, pb::Command& command, WriteBatch& batch) {
-  state_.BeginEntry(index, command.time(), command.version());
-  pb::CommandResult result = ApplyCommand(command);
-  return {std::move(result), state_.FinishEntry(batch)};
+  state_.BeginEntry(GetIndexOffset(state_) + index, command.time(), command.version());
+  Outcome outcome;
+  if (command.has_recovery()) {
+    outcome.is_reloaded = ApplyRecoveryCommand(state_, intents_, command.recovery(), batch, outcome.result);
+  } else if (IsRecovering(state_) && !command.has_history()) {
+    outcome.result.set_error(pb::UNAVAILABLE);  // It was proposed before the restore began.
+  } else {
+    outcome.result = ApplyCommand(command);
+  }
+  outcome.effects = state_.FinishEntry(batch);
+  if (outcome.is_reloaded) Reload();
+  return outcome;
 }
 
 pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
@@ -83,13 +93,14 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
     case pb::Command::kQuota:
       result.set_blocking_intent(quota::ApplyCommand(state_, intents_, command.quota()));
       break;
+    case pb::Command::kRecovery:  // See Apply.
+      break;
     case pb::Command::kHistory:
       ApplyHistory(command.history());
       break;
     case pb::Command::kRecordParents:
       ApplyRecordParents(state_, command.record_parents());
       break;
-    case pb::Command::kRecovery:
     case pb::Command::KIND_NOT_SET:
       AbortProcess(fmt::format("entry {} of shard {} has a command that this version does not know",
                                state_.entry_index(), state_.shard()));

@@ -14,6 +14,7 @@ class ShardStateMachine {
   struct Outcome {
     pb::CommandResult result;
     Effects effects;
+    bool is_reloaded = false;  // A restore has replaced the state, from which a leader derives its own.
   };
 
   ShardStateMachine(ShardId shard, KeyValueStore& store) : state_(shard, store), sessions_(state_), intents_(state_) {}

@@ -30,6 +30,7 @@ ClaimedFile::ClaimedFile(JobContext context, std::shared_ptr<ActiveClaim> claim)
   descriptor_.set_uid(archive.attributes().uid());
   descriptor_.set_gid(archive.attributes().gid());
   descriptor_.set_mode(archive.attributes().mode());
+  descriptor_.set_has_access_acl(!archive.attributes().access_acl().empty());
   descriptor_.set_mtime(archive.attributes().mtime());
   descriptor_.set_data_version(archive.attributes().data_version());
 }

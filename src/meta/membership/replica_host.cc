@@ -82,6 +82,12 @@ std::vector<ShardId> ReplicaHost::ListGroups(const pb::ClusterMap& map, bool is_
 Task<Status> ReplicaHost::StartAssignedReplicas(const pb::ClusterMap& map) {
   for (ShardId group : ListGroups(map, /*is_assigned=*/true)) {
     const pb::GroupPlacement& placement = map.groups(static_cast<int>(group));
+    // The operator has restarted a group whose replicas are all empty; see admin/empty_groups.h.
+    if (HostedReplica* hosted = Find(group);
+        hosted != nullptr && hosted->GetReplica().GetStatus().term() == 0 &&
+        !std::ranges::equal(hosted->GetReplica().GetMembership().voters(), placement.initial_voters())) {
+      replicas_.erase(group);
+    }
     if (!replicas_.contains(group)) {
       absent_groups_.erase(group);
       Result<std::unique_ptr<HostedReplica>> replica = co_await start_replica_(

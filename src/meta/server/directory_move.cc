@@ -67,7 +67,10 @@ Task<Status> TransactionCoordinator::AcquireMoveLock(Transaction& transaction, c
   while (true) {
     const Result<pb::PrepareResponse> response = co_await core_.GetRouter().Call(
         kFirstShard, methods::kPrepare, request, transaction.deadline, ShardRouter::kDefaultAttemptTimeout, update_age);
-    if (response.ok()) transaction.move_lock = response->intent();
+    if (response.ok()) {
+      core_.GetSnapshots().HandleMessage(*response);
+      transaction.move_lock = response->intent();
+    }
     if (response.code() != pb::BUSY || GetNow() >= transaction.deadline) co_return response.status();
   }
 }

@@ -17,7 +17,8 @@ constexpr Duration kReportTimeout = 2s;
 
 HistoryService::HistoryService(LeaderCore& core, uint64_t predecessor_term) : core_(core) {
   // A predecessor that logged no branch may have been elected in a cold start.
-  const bool is_cold = predecessor_term == 0 || predecessor_term != GetHistory().branch_term();
+  const bool is_cold =
+      predecessor_term == 0 || GetTermOffset(core.GetState()) + predecessor_term != GetHistory().branch_term();
   // A shard that is being added has nothing to lose, and must not make its first calls wait for a silent node.
   const bool is_added =
       GetHistory().branch_term() == 0 && core.GetShardId() > core.GetRouter().GetMap().open_shard_count();

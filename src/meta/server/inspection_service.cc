@@ -67,7 +67,7 @@ Task<Result<pb::ShardStatus>> InspectionService::GetShardStatus(const CallContex
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
   pb::ShardStatus status;
   if (const Status history = core_.CheckHistory(); !history.ok()) {
-    if (core_.GetState().header().history().conflicts().empty()) co_return history;
+    if (!IsHalted(core_.GetState())) co_return history;
     status.set_history_conflict(history.message());
   }
   *status.mutable_counters() = core_.GetState().header().counters();

@@ -8,7 +8,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/retry_delays.h"
-#include "meta/state/history.h"
 #include "meta/state/lease_keys.h"
 
 namespace firn::meta {
@@ -42,8 +41,8 @@ std::vector<pb::Lease> ListAddedNames(const pb::Command& command) {
 
 LeaderCore::LeaderCore(const ShardResources& resources, uint64_t term)
     : resources_(resources),
-      term_(term),
-      sessions_(term, GetConfig().lease_duration, GetConfig().session_lease_duration, GetStoredSessions()) {
+      term_(GetTermOffset(GetState()) + term),
+      sessions_(term_, GetConfig().lease_duration, GetConfig().session_lease_duration, GetStoredSessions()) {
   sessions_.SetBacklogCallback([this](TimePoint arrival_time) { GetNetwork().YieldToBacklog(arrival_time); });
   if (!sessions_.IsGracePeriodOver()) tasks_.Spawn(LogGracePeriod());
   tasks_.Spawn(ExpireSessions());
@@ -58,7 +57,7 @@ Task<> LeaderCore::LogGracePeriod() {
 
 Status LeaderCore::CheckHistory() const {
   const pb::ShardHistory& history = GetState().header().history();
-  if (!history.conflicts().empty()) return {pb::UNAVAILABLE, DescribeConflicts(GetState(), resources_.router.GetMap())};
+  if (IsHalted(GetState())) return {pb::UNAVAILABLE, DescribeHalt(GetState(), resources_.router.GetMap())};
   if (has_branch_ && !history.is_unverified()) return {};
   return {pb::UNAVAILABLE,
           fmt::format("shard {} waits for a data or archive node to confirm its history", GetShardId())};
@@ -93,7 +92,7 @@ Task<> LeaderCore::WaitForRevocations(pb::Lease lease) {
 
 Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, TimePoint deadline) {
   for (bool has_waited = false;; has_waited = true) {
-    if (!command.has_history()) FIRN_CO_RETURN_IF_ERROR(CheckHistory());
+    if (!command.has_history() && !command.has_recovery()) FIRN_CO_RETURN_IF_ERROR(CheckHistory());
     command.set_time(GetWallTime());
     command.set_version(pb::CommandVersion_MAX);
     const Result<uint64_t> index = resources_.replica.Propose(command.SerializeAsString());

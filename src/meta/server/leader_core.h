@@ -6,6 +6,8 @@
 #include "io/task_scope.h"
 #include "meta/leader_context.h"
 #include "meta/lease/session_table.h"
+#include "meta/recovery/snapshot_table.h"
+#include "meta/state/history.h"
 #include "meta/state_machine.h"
 #include "raft/replica.h"
 
@@ -48,7 +50,9 @@ class LeaderCore final : public LeaderContext {
   const LockStore& GetLocks() const { return resources_.state_machine.GetLocks(); }
   const SessionStore& GetStoredSessions() const { return resources_.state_machine.GetSessions(); }
   SessionTable& GetSessions() { return sessions_; }
-  uint64_t GetAppliedIndex() const { return resources_.replica.GetAppliedIndex(); }
+  SnapshotTable& GetSnapshots() { return snapshots_; }
+  // Comparable with ShardState::entry_index.
+  uint64_t GetAppliedIndex() const { return GetIndexOffset(GetState()) + resources_.replica.GetAppliedIndex(); }
 
   void SetHasBranch(bool has_branch) { has_branch_ = has_branch; }
 
@@ -92,6 +96,7 @@ class LeaderCore final : public LeaderContext {
   const uint64_t term_;
   bool has_branch_ = false;
   SessionTable sessions_;
+  SnapshotTable snapshots_{GetState()};
   std::map<uint64_t, Proposal> proposals_;    // By log index.
   std::map<uint64_t, Notifier> intent_ends_;  // By intent.
   absl::btree_multiset<Fid> awaited_fids_;

@@ -4,6 +4,7 @@
 #include "cluster/meta_methods.h"
 #include "cluster/quota_methods.h"
 #include "meta/membership/map_group.h"
+#include "meta/recovery/methods.h"
 #include "meta/txn/methods.h"
 
 namespace firn::meta {
@@ -75,8 +76,9 @@ LeaderDispatcher<Component> MetaLane::MakeDispatcher(Selector get_component) {
             if (shard == nullptr) return pb::NOT_LEADER;
             const Result<Leader*> leader = shard->GetLeader();
             if (!leader.ok()) return leader.status();
-            // These two say why the shard does not serve, and check the history themselves where they must.
-            if constexpr (!std::is_same_v<Component, HistoryService> && !std::is_same_v<Component, InspectionService>) {
+            // These work while the shard does not serve, and check the history themselves where they must.
+            if constexpr (!std::is_same_v<Component, HistoryService> && !std::is_same_v<Component, InspectionService> &&
+                          !std::is_same_v<Component, RecoveryService>) {
               FIRN_RETURN_IF_ERROR((*leader)->core.CheckHistory());
             }
             return Route{&std::invoke(get_component, **leader), &(*leader)->request_tasks};
@@ -115,6 +117,20 @@ void MetaLane::RegisterMethods() {
   auto history = MakeDispatcher<HistoryService>(&Leader::history);
   history.Register(methods::kFollowHistory, &HistoryService::Follow);
   history.Register(methods::kAcceptHistory, &HistoryService::Accept);
+
+  auto backups = MakeDispatcher<BackupService>(&Leader::backups);
+  backups.Register(methods::kPrepareSnapshot, &BackupService::Prepare);
+  backups.Register(methods::kTakeSnapshot, &BackupService::Take);
+  backups.Register(methods::kReadSnapshot, &BackupService::Read);
+  backups.Register(methods::kDropSnapshot, &BackupService::Drop);
+
+  auto recovery = MakeDispatcher<RecoveryService>(&Leader::recovery);
+  recovery.Register(methods::kGetRecoveryStatus, &RecoveryService::GetRecoveryStatus);
+  recovery.Register(methods::kRecover, &RecoveryService::Recover);
+  recovery.Register(methods::kSelectObjects, &RecoveryService::SelectObjects);
+  recovery.Register(methods::kVerifyFiles, &RecoveryService::VerifyFiles);
+  recovery.Register(methods::kListFindings, &RecoveryService::ListFindings);
+  recovery.Register(methods::kFindRecoveredNames, &RecoveryService::FindNames);
 
   auto inspection = MakeDispatcher<InspectionService>(&Leader::inspection);
   inspection.Register(methods::kGetShardStatus, &InspectionService::GetShardStatus);

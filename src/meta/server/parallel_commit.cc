@@ -26,10 +26,11 @@ bool IsFileRemovalOrRename(const Steps& steps) {
 }
 
 // Adds the intents in `votes` to `decision`. Returns whether every shard has one and all checks have passed.
-bool CountVotes(const std::vector<Result<pb::PrepareResponse>>& votes, pb::CheckResults check_results,
-                pb::Decision& decision) {
+bool CountVotes(SnapshotTable& snapshots, const std::vector<Result<pb::PrepareResponse>>& votes,
+                pb::CheckResults check_results, pb::Decision& decision) {
   for (const Result<pb::PrepareResponse>& vote : votes) {
     if (!vote.ok()) continue;
+    snapshots.HandleMessage(*vote);
     *decision.add_intents() = vote->intent();
     check_results.MergeFrom(vote->check_results());
   }
@@ -67,7 +68,8 @@ Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command,
 
   pb::Decision decision;
   *decision.mutable_transaction() = transaction.GetId();
-  const bool has_passed = CountVotes(votes, own_vote.ok() ? own_vote->check_results() : pb::CheckResults(), decision);
+  const bool has_passed =
+      CountVotes(core_.GetSnapshots(), votes, own_vote.ok() ? own_vote->check_results() : pb::CheckResults(), decision);
   if (!own_vote.ok()) {
     Abort(decision);
     co_return false;
@@ -113,7 +115,7 @@ Task<> TransactionCoordinator::RecoverStagedIntent(uint64_t index, pb::PrepareRe
   }
   pb::Decision decision;
   *decision.mutable_transaction() = staged.transaction();
-  const bool has_passed = CountVotes(votes, staged.check_results(), decision);
+  const bool has_passed = CountVotes(core_.GetSnapshots(), votes, staged.check_results(), decision);
   co_await FinishParallelCommit(index, std::move(decision), has_passed);
 }
 

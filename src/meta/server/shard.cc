@@ -48,7 +48,12 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
   auto command = ParseStored<pb::Command>(command_bytes);
   ShardStateMachine::Outcome outcome = state_machine_.Apply(index, command, batch);
   if (!leader_) return;
+  if (outcome.is_reloaded) {
+    leader_.reset();
+    return StartLeading(leading_term_);
+  }
   leader_->core.HandleApplied(index, command, outcome);
+  if (command.has_recovery()) return;  // The other services start again after it.
   if (!outcome.effects.changed_actions.empty()) leader_->coordinator->HandleEffects(outcome.effects);
   leader_->locks.HandleApplied(command, outcome.effects);
   leader_->tiering.HandleEffects(outcome.effects);
@@ -66,6 +71,7 @@ void Shard::Reload() {
 
 void Shard::StartLeading(uint64_t term) {
   spdlog::info("shard {}: leading in term {}", state_machine_.GetState().shard(), term);
+  leading_term_ = term;
   leader_ = std::make_unique<Leader>(ShardResources{environment_, network_, router_, *replica_, state_machine_}, term);
 }
 

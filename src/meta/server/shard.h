@@ -5,6 +5,7 @@
 #include "meta/membership/replica_host.h"
 #include "meta/quota/usage_aggregator.h"
 #include "meta/quota/usage_service.h"
+#include "meta/server/backup_service.h"
 #include "meta/server/chunk_service.h"
 #include "meta/server/deletion_service.h"
 #include "meta/server/history_service.h"
@@ -16,6 +17,7 @@
 #include "meta/server/policy_time_corrector.h"
 #include "meta/server/project_propagator.h"
 #include "meta/server/read_service.h"
+#include "meta/server/recovery_service.h"
 #include "meta/server/session_service.h"
 #include "meta/server/transaction_participant.h"
 
@@ -46,6 +48,8 @@ struct Leader {
   quota::UsageAggregator usage_aggregator{core};
   ProjectPropagator projects{core};
   InspectionService inspection{core, *coordinator, tiering};
+  BackupService backups{core};
+  RecoveryService recovery{core};
   TaskScope request_tasks;
 };
 
@@ -80,6 +84,7 @@ class Shard final : public HostedReplica, public raft::StateMachine {
   ShardStateMachine state_machine_;
   std::unique_ptr<raft::Replica> replica_;
   std::unique_ptr<Leader> leader_;
+  uint64_t leading_term_ = 0;
 };
 
 }  // namespace firn::meta

@@ -104,6 +104,7 @@ Task<Status> TransactionCoordinator::Prepare(Transaction& transaction, ShardId s
   Result<pb::PrepareResponse> response =
       co_await core_.GetRouter().Call(shard, methods::kPrepare, transaction.prepare, transaction.deadline);
   FIRN_CO_RETURN_IF_ERROR(response);
+  core_.GetSnapshots().HandleMessage(*response);
   *transaction.decision.add_intents() = response->intent();
   *transaction.prepare.mutable_check_results() = std::move(*response->mutable_check_results());
   co_return Status();
@@ -129,6 +130,7 @@ Task<> TransactionCoordinator::FinishIntent(pb::IntentId intent, bool commit, bo
   request.set_index(intent.index());
   request.set_commit(commit);
   request.set_expects_retry(expects_retry);
+  core_.GetSnapshots().MarkMessage(request);
   while (true) {
     const Result<pb::Empty> response =
         co_await core_.GetRouter().Call(intent.shard(), methods::kFinishIntent, request, GetNow() + kRequestTimeout);
@@ -141,6 +143,7 @@ Task<> TransactionCoordinator::ForgetDecisions() {
   while (true) {
     if (finished_transactions_.transactions().empty()) co_await transaction_finished_.Wait();
     co_await Sleep(kForgetInterval);
+    if (core_.GetSnapshots().IsSnapshotPending()) continue;
     pb::Command command;
     command.mutable_forget_decisions()->Swap(&finished_transactions_);
     if (!(co_await core_.Execute(command)).ok()) finished_transactions_.MergeFrom(command.forget_decisions());
@@ -166,6 +169,7 @@ Task<Result<pb::ResolveResponse>> TransactionCoordinator::Resolve(const CallCont
     const bool is_undecided = id.term() == core_.GetTerm() && undecided_sequences_.contains(id.sequence());
     response.set_is_aborted(!is_staged && !is_undecided);
   }
+  core_.GetSnapshots().MarkMessage(response);
   co_return response;
 }
 

@@ -20,6 +20,7 @@ Task<Result<pb::PrepareResponse>> PrepareIntent(LeaderCore& core, pb::Command& c
   if (applied->result.is_replay()) co_return pb::ALREADY_EXISTS;
   co_await core.GetSessions().WaitForGracePeriod();
   co_await PendingChange::WaitUntilVisible(applied->change);
+  core.GetSnapshots().MarkMessage(*applied->result.mutable_prepare());
   co_return std::move(*applied->result.mutable_prepare());
 }
 
@@ -49,11 +50,13 @@ Task<Result<pb::PrepareResponse>> TransactionParticipant::FindIntent(const CallC
   std::vector<pb::Lease> leases;
   for (const pb::Step& step : intent.steps()) AppendChangedLeases(step, leases);
   for (const pb::Lease& lease : leases) co_await core_.WaitForRevocations(lease);
+  core_.GetSnapshots().MarkMessage(response);
   co_return response;
 }
 
 Task<Result<pb::Empty>> TransactionParticipant::Finish(const CallContext& /*context*/,
                                                        const pb::FinishIntent& request) {
+  core_.GetSnapshots().HandleMessage(request);
   pb::Command command;
   *command.mutable_finish_intent() = request;
   move_lock_queue_.HandleFinish(request);
@@ -83,6 +86,7 @@ Task<> TransactionParticipant::Resolve(uint64_t index, pb::TransactionId transac
   const Result<pb::ResolveResponse> response =
       co_await core_.GetRouter().Call(transaction.shard(), methods::kResolve, request, GetNow() + kRequestTimeout);
   if (response.ok() && response->is_aborted()) {
+    core_.GetSnapshots().HandleMessage(*response);
     pb::FinishIntent abort;
     abort.set_index(index);
     (void)co_await Finish({}, abort);  // After a failure the next round asks again.

@@ -12,6 +12,8 @@ namespace {
 // The lost history may have issued FIDs that no storage node has seen.
 constexpr uint64_t kSkippedFidCount = uint64_t{1} << 32;
 constexpr int kEntryIndexBits = 48;
+constexpr uint64_t kEntryIndexMask = (uint64_t{1} << kEntryIndexBits) - 1;
+constexpr int kTermBits = 20;
 constexpr uint64_t kSessionPrefixMask = 0x7fff'ff00'0000'0000;
 
 void BeginBranch(ShardState& state, const pb::HistoryCommand::BeginBranch& begin) {
@@ -32,10 +34,12 @@ void RemoveConflict(ShardState& state, NodeId node) {
   if (conflict != conflicts.end()) conflicts.erase(conflict);
 }
 
-void AcceptHistory(ShardState& state) {
+}  // namespace
+
+void AcceptHistory(ShardState& state, uint32_t min_generation) {
   pb::ShardHeader& header = state.mutable_header();
   pb::ShardHistory& history = *header.mutable_history();
-  uint32_t generation = history.position().generation();
+  uint32_t generation = std::max(history.position().generation(), min_generation);
   uint64_t fid_sequence = header.last_fid_sequence();
   for (const pb::HistoryConflict& conflict : history.conflicts()) {
     generation = std::max(generation, conflict.claim().position().generation());
@@ -47,7 +51,26 @@ void AcceptHistory(ShardState& state) {
   history.set_is_unverified(false);
 }
 
-}  // namespace
+void SkipFidsThrough(ShardState& state, Fid fid) {
+  const uint64_t sequence = fid - MakeFid(state.shard(), 0);
+  if (sequence > state.header().last_fid_sequence())
+    state.mutable_header().set_last_fid_sequence(sequence + kSkippedFidCount);
+}
+
+bool IsRecovering(const ShardState& state) {
+  const pb::RecoveryState::Phase phase = state.header().recovery().phase();
+  return phase == pb::RecoveryState::LOADING || phase == pb::RecoveryState::RECONCILING;
+}
+
+bool IsHalted(const ShardState& state) { return !state.header().history().conflicts().empty() || IsRecovering(state); }
+
+uint64_t GetIndexOffset(const ShardState& state) {
+  return uint64_t{state.header().recovery().generation()} << kEntryIndexBits;
+}
+
+uint64_t GetTermOffset(const ShardState& state) {
+  return uint64_t{state.header().recovery().generation()} << kTermBits;
+}
 
 void ApplyHistoryCommand(ShardState& state, const pb::HistoryCommand& command) {
   switch (command.kind_case()) {
@@ -87,7 +110,11 @@ bool IsConflicting(const ShardState& state, uint64_t applied_index, const pb::Hi
   return claim.log_index() > applied_index;
 }
 
-std::string DescribeConflicts(const ShardState& state, const pb::ClusterMap& map) {
+std::string DescribeHalt(const ShardState& state, const pb::ClusterMap& map) {
+  if (IsRecovering(state)) {
+    return fmt::format("shard {} is halted until `firn backup restore` has ended. If it was interrupted, run it again",
+                       state.shard());
+  }
   std::vector<std::string> names;
   for (const pb::HistoryConflict& conflict : state.header().history().conflicts()) {
     const pb::MapNode* node = FindNode(map, conflict.node());
@@ -96,17 +123,21 @@ std::string DescribeConflicts(const ShardState& state, const pb::ClusterMap& map
   std::ranges::sort(names);
   return fmt::format(
       "shard {} is halted: its metadata is empty, old or from another history, and lacks changes seen by {}. Nothing "
-      "is deleted meanwhile. Restart the metadata nodes on the right disks, or give those changes up with "
+      "is deleted meanwhile. Restart the metadata nodes on the right disks, run `firn backup restore`, or give those "
+      "changes up with "
       "`firn accept-history`",
       state.shard(), fmt::join(names, ", "));
 }
 
 uint64_t MakeSessionId(const ShardState& state, uint64_t index) {
-  return (state.header().history().position().cold_branch() & kSessionPrefixMask) + index;
+  return (state.header().history().position().cold_branch() & kSessionPrefixMask) + (index & kEntryIndexMask);
 }
 
 uint64_t GetUniqueEntryIndex(const ShardState& state) {
-  return (uint64_t{state.header().history().position().generation()} << kEntryIndexBits) + state.entry_index();
+  return (uint64_t{state.header().history().position().generation()} << kEntryIndexBits) +
+         (state.entry_index() & kEntryIndexMask);
 }
+
+uint32_t GetEntryGeneration(uint64_t unique_entry_index) { return unique_entry_index >> kEntryIndexBits; }
 
 }  // namespace firn::meta

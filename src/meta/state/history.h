@@ -10,6 +10,22 @@ namespace firn::meta {
 
 void ApplyHistoryCommand(ShardState& state, const pb::HistoryCommand& command);
 
+// Gives up the changes that the storage nodes have seen and the shard lacks. The new generation exceeds theirs and
+// `min_generation`.
+void AcceptHistory(ShardState& state, uint32_t min_generation = 0);
+
+// Makes sure that neither `fid`, which a lost history has issued, nor its later FIDs are issued again.
+void SkipFidsThrough(ShardState& state, Fid fid);
+
+// Whether a restore from a backup has begun and not ended.
+bool IsRecovering(const ShardState& state);
+bool IsHalted(const ShardState& state);
+
+// A restored shard has a new log. These are added to its indexes and terms, because records, mounts and movers still
+// have those of the lost one.
+uint64_t GetIndexOffset(const ShardState& state);
+uint64_t GetTermOffset(const ShardState& state);
+
 // Whether the shard has all the changes up to `position`.
 bool ContainsPosition(const ShardState& state, const pb::HistoryPosition& position);
 
@@ -17,7 +33,7 @@ bool ContainsPosition(const ShardState& state, const pb::HistoryPosition& positi
 bool IsConflicting(const ShardState& state, uint64_t applied_index, const pb::HistoryClaim& claim);
 
 // Why the shard has halted, and what an operator can do.
-std::string DescribeConflicts(const ShardState& state, const pb::ClusterMap& map);
+std::string DescribeHalt(const ShardState& state, const pb::ClusterMap& map);
 
 // The id of the session that the entry at `index` opens. A mount can outlive a change of the metadata disks, and must
 // not find another client's session, with its stored replies, under its own id.
@@ -25,5 +41,6 @@ uint64_t MakeSessionId(const ShardState& state, uint64_t index);
 
 // The index of the entry being applied, made distinct from the indexes of every history that an operator has given up.
 uint64_t GetUniqueEntryIndex(const ShardState& state);
+uint32_t GetEntryGeneration(uint64_t unique_entry_index);
 
 }  // namespace firn::meta

@@ -39,6 +39,8 @@ class ShardState {
  public:
   ShardState(ShardId shard, KeyValueStore& store);
 
+  std::unique_ptr<KeyValueReader> CreateSnapshot() const { return store_.CreateSnapshot(); }
+
   // Reads the header again after the store's content was replaced.
   void Reload();
 

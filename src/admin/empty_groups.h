@@ -1,0 +1,14 @@
+#pragma once
+
+#include "cluster/config.h"
+#include "io/task.h"
+#include "rpc/network.h"
+
+namespace firn {
+
+// Once a replica of a group has moved, only a log that has this move can win an election. For each such group whose
+// replicas are all empty, this makes the present voters start a new log. It changes no other group. `network` needs the
+// certificate of a metadata node.
+Task<Status> RestartEmptyGroups(Network& network, const ClusterConfig& config);
+
+}  // namespace firn

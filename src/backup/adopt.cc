@@ -1,0 +1,193 @@
+// Finds the archive copies that are newer than the backup in the catalogs, and reads their headers from the volumes.
+#include <algorithm>
+#include <span>
+
+#include "archive/remote_drive.h"
+#include "backup/reconcile.h"
+#include "cluster/placement.h"
+#include "meta/recovery/methods.h"
+
+namespace firn::backup {
+namespace {
+
+// About 1 GB of memory. Each such batch may mount every volume.
+constexpr size_t kMaxCandidateCount = 2'000'000;
+constexpr size_t kItemsPerRequest = 1024;
+constexpr Duration kDriveTimeout = 10min;
+
+using Adoption = pb::RecoveryCommand::Adoption;
+
+class Adopter {
+ public:
+  Adopter(Context& context, Report& report) : context_(context), report_(report) {}
+
+  Task<Status> CollectCandidates(ShardId shard, Fid last_backup_fid) {
+    std::vector<CatalogCursor> cursors;
+    for (const NodeId node : GetArchiveSources(*map_)) cursors.emplace_back(context_, node, shard, false);
+    std::vector<pb::ArchiveObject> objects;
+    for (Fid last_imported_fid = 0;;) {
+      Result<pb::ArchiveObject> object = co_await MergeNextObject(cursors);
+      FIRN_CO_RETURN_IF_ERROR(object);
+      if (!object->has_id()) break;
+      context_.AddProgress(1);
+      // The objects of one file stay together, so that its newest is adopted first.
+      if (objects.size() >= kItemsPerRequest && objects.back().id().fid() != object->id().fid())
+        FIRN_CO_RETURN_IF_ERROR(co_await SelectCandidates(shard, std::exchange(objects, {})));
+      if (object->id().action_id() != 0) {
+        objects.push_back(*std::move(object));
+      } else if (object->id().fid() > std::max(last_backup_fid, last_imported_fid)) {
+        last_imported_fid = object->id().fid();
+        report_.AddImportedFile();
+      }
+    }
+    co_return co_await SelectCandidates(shard, std::move(objects));
+  }
+
+  Task<Status> AdoptCandidates() {
+    for (int index = 0; std::cmp_less(index, kArchiveCopyCount); ++index)
+      FIRN_CO_RETURN_IF_ERROR(co_await ReadHeaders(index));
+    std::map<ShardId, std::vector<pb::RecoveryCommand::Reconcile>> commands;
+    Fid adopted_fid = 0;
+    for (auto candidate = candidates_.rbegin(); candidate != candidates_.rend(); ++candidate) {
+      const Fid fid = candidate->object().id().fid();
+      if (fid == adopted_fid) continue;
+      if (!candidate->has_copy_descriptor()) {
+        report_.AddUnreadableObject(candidate->object());
+        continue;
+      }
+      adopted_fid = fid;
+      AddMissingLocation(*candidate->mutable_object());
+      auto& batches = commands[GetShard(fid)];
+      if (batches.empty() || std::cmp_equal(batches.back().adoptions_size(), kItemsPerRequest)) batches.emplace_back();
+      *batches.back().add_adoptions() = std::move(*candidate);
+    }
+    candidates_.clear();
+    co_return co_await context_.RunForEachShard([&](ShardId shard) -> Task<Status> {
+      for (auto& batch : commands[shard])
+        FIRN_CO_RETURN_IF_ERROR(co_await ReconcileShard(context_, shard, std::move(batch)));
+      co_return Status();
+    });
+  }
+
+ private:
+  // The object with the lowest id in any of the catalogs, with its intact copies first. It has no id at the end.
+  static Task<Result<pb::ArchiveObject>> MergeNextObject(std::vector<CatalogCursor>& cursors) {
+    std::vector<std::pair<const pb::ListCopiesResponse::Copy*, CatalogCursor*>> heads;
+    for (CatalogCursor& cursor : cursors) {
+      const Result<const pb::ListCopiesResponse::Copy*> copy = co_await cursor.Peek();
+      FIRN_CO_RETURN_IF_ERROR(copy);
+      if (*copy != nullptr) heads.emplace_back(*copy, &cursor);
+    }
+    std::ranges::sort(heads, {}, [](const auto& head) {
+      return std::tuple(ObjectId::FromProto(head.first->id()), head.first->is_bad(), head.first->location().node());
+    });
+    pb::ArchiveObject object;
+    for (const auto& [copy, cursor] : heads) {
+      if (!object.has_id()) {
+        *object.mutable_id() = copy->id();
+        object.set_size(copy->size());
+        object.set_checksum(copy->checksum());
+      }
+      if (ObjectId::FromProto(copy->id()) != ObjectId::FromProto(object.id())) break;
+      if (std::cmp_less(object.locations_size(), kArchiveCopyCount)) *object.add_locations() = copy->location();
+      cursor->Advance();
+    }
+    co_return object;
+  }
+
+  Task<Status> SelectCandidates(ShardId shard, std::vector<pb::ArchiveObject> objects) {
+    pb::SelectObjectsRequest request;
+    for (const pb::ArchiveObject& object : objects) *request.add_objects() = object.id();
+    const Result<pb::SelectObjectsResponse> response =
+        co_await context_.CallShard(shard, methods::kSelectObjects, request);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    for (int index = 0; index < response->is_newer_size(); ++index) {
+      if (response->is_newer(index)) *candidates_.emplace_back().mutable_object() = std::move(objects.at(index));
+    }
+    co_return candidates_.size() < kMaxCandidateCount ? Status() : co_await AdoptCandidates();
+  }
+
+  // Tries the copy `location_index` of each candidate that has no descriptor yet, a volume at a time on each drive.
+  Task<Status> ReadHeaders(int location_index) {
+    std::map<NodeId, std::map<uint64_t, std::vector<Adoption*>>> volumes;
+    for (Adoption& candidate : candidates_) {
+      if (candidate.has_copy_descriptor() || location_index >= candidate.object().locations_size()) continue;
+      const pb::ArchiveLocation& location = candidate.object().locations(location_index);
+      volumes[location.node()][location.volume()].push_back(&candidate);
+    }
+    const auto run_drive = [&](NodeId node) -> Task<Status> {
+      while (!volumes[node].empty()) {
+        auto volume = volumes[node].extract(volumes[node].begin());
+        FIRN_CO_RETURN_IF_ERROR(co_await ReadVolume(node, volume.key(), std::move(volume.mapped()), location_index));
+      }
+      co_return Status();
+    };
+    std::vector<Task<Status>> drives;
+    for (const auto& [node, node_volumes] : volumes) {
+      for (size_t index = 0; index < std::max<size_t>(1, GetDriveCount(context_.GetConfig(), node)); ++index)
+        drives.push_back(run_drive(node));
+    }
+    for (const Status& status : co_await WhenAll(std::move(drives))) FIRN_CO_RETURN_IF_ERROR(status);
+    co_return Status();
+  }
+
+  Task<Status> ReadVolume(NodeId node, uint64_t volume, std::vector<Adoption*> candidates, int location_index) {
+    const auto get_offset = [=](const Adoption* candidate) {
+      return candidate->object().locations(location_index).offset();
+    };
+    std::ranges::sort(candidates, {}, get_offset);
+    pb::AcquireDriveRequest acquisition;
+    acquisition.set_volume(volume);
+    const Result<std::unique_ptr<RemoteDrive>> drive = co_await RemoteDrive::Acquire(
+        context_.GetNetwork(), context_.GetConfig(), node, acquisition, GetNow() + kDriveTimeout);
+    if (drive.code() == pb::NOT_FOUND) co_return Status();
+    FIRN_CO_RETURN_IF_ERROR(drive);
+    for (size_t begin = 0; begin < candidates.size(); begin += kItemsPerRequest) {
+      const auto batch = std::span(candidates).subspan(begin, std::min(kItemsPerRequest, candidates.size() - begin));
+      pb::ReadCopiesRequest request;
+      for (const Adoption* candidate : batch) {
+        pb::ReadCopiesRequest::Range& range = *request.add_ranges();
+        *range.mutable_id() = candidate->object().id();
+        range.set_copy_offset(get_offset(candidate));
+      }
+      Result<pb::ReadCopiesResponse> response = co_await (*drive)->Call(methods::kReadCopies, std::move(request), 0);
+      FIRN_CO_RETURN_IF_ERROR(response);
+      for (auto candidate = batch.begin(); pb::ReadCopiesResponse::Range & range : *response->mutable_ranges()) {
+        if (range.has_copy() &&
+            ObjectId::FromProto(range.copy().id()) == ObjectId::FromProto((*candidate)->object().id()))
+          *(*candidate)->mutable_copy_descriptor() = std::move(*range.mutable_copy());
+        ++candidate;
+      }
+      context_.AddProgress(0);
+    }
+    co_return Status();
+  }
+
+  // An archive node rebuilds a copy that an inode names and that it lacks, whatever the volume and the offset are.
+  void AddMissingLocation(pb::ArchiveObject& object) const {
+    for (const NodeId node : map_->archive_nodes()) {
+      if (std::cmp_greater_equal(object.locations_size(), kArchiveCopyCount) || object.locations(0).node() == node)
+        continue;
+      pb::ArchiveLocation location = object.locations(0);
+      location.set_node(node);
+      *object.add_locations() = location;
+    }
+  }
+
+  Context& context_;
+  Report& report_;
+  const SharedMap map_ = context_.GetMap();
+  std::vector<Adoption> candidates_;  // In id order.
+};
+
+}  // namespace
+
+Task<Status> AdoptCopies(Context& context, const std::map<ShardId, pb::RecoveryState>& states, Report& report) {
+  context.BeginStep("adopting newer archive copies", 0);
+  Adopter adopter(context, report);
+  for (const auto& [shard, state] : states)
+    FIRN_CO_RETURN_IF_ERROR(co_await adopter.CollectCandidates(shard, MakeFid(shard, state.backup_fid_sequence())));
+  co_return co_await adopter.AdoptCandidates();
+}
+
+}  // namespace firn::backup

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <string_view>
+
+#include "cluster/shard_router.h"
+#include "common/limits.h"
+#include "io/task_scope.h"
+
+namespace firn::backup {
+
+// `total_count` is an estimate, or 0 if it is unknown.
+using ProgressHandler = Function<void(std::string_view step, uint64_t done_count, uint64_t total_count)>;
+
+// What the steps of one backup or restore share. `network` needs the certificate of a metadata node.
+class Context {
+ public:
+  Context(Network& network, const ClusterConfig& config, ProgressHandler handle_progress)
+      : network_(network), config_(config), router_(network, config), handle_progress_(std::move(handle_progress)) {}
+
+  Network& GetNetwork() { return network_; }
+  const ClusterConfig& GetConfig() const { return config_; }
+  SharedMap GetMap() { return router_.GetMapClient().GetSharedMap(); }
+  Task<Status> FetchLatestMap() {
+    const TimePoint deadline = GetNow() + kCallTimeout;
+    while (!co_await router_.GetMapClient().FetchLatestMap()) {
+      if (GetNow() >= deadline)
+        co_return Status(pb::UNAVAILABLE, "the cluster map has no leader that answers; start the metadata nodes");
+      co_await Sleep(100ms);
+    }
+    shard_count_ = firn::GetShardCount(*GetMap());
+    co_return Status();
+  }
+  // As of the last FetchLatestMap.
+  ShardId GetShardCount() const { return shard_count_; }
+
+  template <typename Request, typename Response>
+  Task<Result<Response>> CallShard(ShardId shard, Method<Request, Response> method,
+                                   const std::type_identity_t<Request>& request) {
+    return router_.Call(shard, method, request, GetNow() + kCallTimeout, kRequestTimeout);
+  }
+
+  // Runs `step` for all shards at once. The first error cancels the others.
+  Task<Status> RunForEachShard(Function<Task<Status>(ShardId)> step) {
+    Future<Status> outcome;
+    ShardId remaining_count = shard_count_;
+    const auto run_step = [&](ShardId shard) -> Task<> {
+      Status status = co_await step(shard);
+      if (!status.ok() || --remaining_count == 0) outcome.Set(std::move(status));
+    };
+    TaskScope tasks;
+    for (ShardId shard = kFirstShard; shard <= shard_count_; ++shard) tasks.Spawn(run_step(shard));
+    co_return co_await outcome.Take();
+  }
+
+  void BeginStep(std::string_view step, uint64_t total_count) {
+    step_ = step;
+    total_count_ = total_count;
+    done_count_ = 0;
+    AddProgress(0);
+  }
+  void AddProgress(uint64_t count) { handle_progress_(step_, done_count_ += count, total_count_); }
+
+ private:
+  static constexpr Duration kCallTimeout = 30s;
+
+  Network& network_;
+  const ClusterConfig& config_;
+  ShardRouter router_;
+  ProgressHandler handle_progress_;
+  ShardId shard_count_ = 0;
+  std::string_view step_;
+  uint64_t done_count_ = 0;
+  uint64_t total_count_ = 0;
+};
+
+}  // namespace firn::backup

@@ -1,0 +1,165 @@
+// Changes the names of the files that the shards have findings about. A name and its inode may be on different shards.
+// No transaction is needed, because no shard serves before all have finished.
+#include <algorithm>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "backup/reconcile.h"
+#include "meta/recovery/methods.h"
+
+namespace firn::backup {
+namespace {
+
+using Finding = pb::RecoveryFinding;
+using Reconcile = pb::RecoveryCommand::Reconcile;
+using Findings = std::vector<Finding>;
+
+// Each such batch of files costs one scan of all names.
+constexpr size_t kMaxSearchedFidCount = 250'000;
+
+bool LosesNames(const Finding& finding) {
+  return finding.kind() == Finding::LOST || finding.kind() == Finding::OLDER_VERSION;
+}
+
+class FindingResolver {
+ public:
+  FindingResolver(Context& context, Report& report) : context_(context), report_(report) {}
+
+  // Names are removed first, so that an adopted file can take the name of the file that it has replaced.
+  Task<Status> Run() {
+    context_.BeginStep("finding the names of changed files", 0);
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await VisitFindings([this](ShardId, Findings findings) { return QueueSearch(std::move(findings)); }));
+    if (!searched_files_.empty() || (has_findings_ && !has_directories_))
+      FIRN_CO_RETURN_IF_ERROR(co_await SearchNames());
+    context_.BeginStep("naming the adopted files", 0);
+    co_return co_await VisitFindings(
+        [this](ShardId shard, Findings findings) { return ResolveBatch(shard, std::move(findings)); });
+  }
+
+ private:
+  Task<Status> VisitFindings(Function<Task<Status>(ShardId, Findings)> visit) {
+    for (ShardId shard = kFirstShard; shard <= context_.GetShardCount(); ++shard) {
+      pb::ListFindingsRequest request;
+      for (request.set_below_fid(MakeFid(shard + 1, 0));;) {
+        const Result<pb::ListFindingsResponse> page =
+            co_await context_.CallShard(shard, methods::kListFindings, request);
+        FIRN_CO_RETURN_IF_ERROR(page);
+        if (page->findings().empty()) break;
+        request.set_below_fid(page->findings().rbegin()->fid());
+        FIRN_CO_RETURN_IF_ERROR(co_await visit(shard, {page->findings().begin(), page->findings().end()}));
+      }
+    }
+    co_return Status();
+  }
+
+  Task<Status> QueueSearch(Findings findings) {
+    has_findings_ = true;
+    for (const Finding& finding : findings) {
+      if (finding.kind() != Finding::ADOPTED) searched_files_[finding.fid()] = LosesNames(finding);
+    }
+    co_return searched_files_.size() < kMaxSearchedFidCount ? Status() : co_await SearchNames();
+  }
+
+  Task<Status> SearchNames() {
+    FIRN_CO_RETURN_IF_ERROR(co_await context_.RunForEachShard([this](ShardId shard) { return SearchShard(shard); }));
+    has_directories_ = true;
+    searched_files_.clear();
+    co_return Status();
+  }
+
+  Task<Status> SearchShard(ShardId shard) {
+    pb::FindNamesRequest request;
+    request.set_includes_directories(!has_directories_);
+    for (const auto& [fid, loses_names] : searched_files_) request.add_fids(fid);
+    do {
+      const Result<pb::FindNamesResponse> page =
+          co_await context_.CallShard(shard, methods::kFindRecoveredNames, request);
+      FIRN_CO_RETURN_IF_ERROR(page);
+      for (const pb::RecoveryName& name : page->directory_names())
+        directories_[name.fid()] = {name.parent(), name.name()};
+      std::map<ShardId, Reconcile> records;
+      Reconcile removal;
+      for (const pb::RecoveryName& name : page->file_names()) {
+        *records[GetShard(name.fid())].add_recorded_names() = name;
+        if (searched_files_.at(name.fid())) *removal.add_removed_names() = name;
+      }
+      // A repeat of the restore could not report a name that is removed and not recorded.
+      for (auto& [file_shard, record] : records)
+        FIRN_CO_RETURN_IF_ERROR(co_await ReconcileShard(context_, file_shard, std::move(record)));
+      if (!removal.removed_names().empty())
+        FIRN_CO_RETURN_IF_ERROR(co_await ReconcileShard(context_, shard, std::move(removal)));
+      context_.AddProgress(page->scanned_count());
+      request.set_cursor(page->cursor());
+    } while (!request.cursor().empty());
+    co_return Status();
+  }
+
+  Task<Status> ResolveBatch(ShardId shard, Findings findings) {
+    std::map<ShardId, Reconcile> additions;
+    Reconcile lost_found;
+    Reconcile own;
+    for (const Finding& finding : findings) {
+      if (LosesNames(finding)) own.add_unlinked_fids(finding.fid());
+      if (finding.kind() != Finding::ADOPTED && finding.kind() != Finding::OLDER_VERSION) continue;
+      const bool has_directory = finding.parent() == kRootFid || directories_.contains(finding.parent());
+      pb::RecoveryName& name = finding.kind() == Finding::ADOPTED && has_directory
+                                   ? *additions[GetShard(finding.parent())].add_added_names()
+                                   : *lost_found.add_lost_found_names();
+      name.set_parent(finding.parent());
+      name.set_name(finding.name());
+      name.set_fid(finding.fid());
+      name.set_uid(finding.uid());
+    }
+    for (const auto& [parent_shard, addition] : additions) {
+      const Result<pb::RecoveryResult> result = co_await ReconcileShard(context_, parent_shard, addition);
+      FIRN_CO_RETURN_IF_ERROR(result);
+      for (int index = 0; index < result->names_size(); ++index) {
+        if (result->names(index).parent() != 0) {
+          *own.add_linked_names() = result->names(index);
+        } else {
+          *lost_found.add_lost_found_names() = addition.added_names(index);
+        }
+      }
+    }
+    const Result<pb::RecoveryResult> result = co_await ReconcileShard(context_, kFirstShard, std::move(lost_found));
+    FIRN_CO_RETURN_IF_ERROR(result);
+    own.mutable_linked_names()->MergeFrom(result->names());
+    FIRN_CO_RETURN_IF_ERROR(co_await ReconcileShard(context_, shard, std::move(own)));
+
+    std::map<Fid, std::string> lost_found_paths;
+    for (int index = 0; index < result->names_size(); ++index)
+      lost_found_paths[result->names(index).fid()] = result->lost_found_paths(index);
+    for (const Finding& finding : findings) report_.AddFile(finding, GetPath(finding), lost_found_paths[finding.fid()]);
+    context_.AddProgress(findings.size());
+    co_return Status();
+  }
+
+  std::string GetPath(const Finding& finding) const {
+    std::string path = "/" + finding.name();
+    size_t depth = 0;
+    for (Fid fid = finding.parent(); fid != kRootFid;) {
+      const auto directory = directories_.find(fid);
+      if (directory == directories_.end() || ++depth > directories_.size()) return {};
+      path.insert(0, "/" + directory->second.second);
+      fid = directory->second.first;
+    }
+    return path;
+  }
+
+  Context& context_;
+  Report& report_;
+  bool has_findings_ = false;
+  bool has_directories_ = false;
+  std::map<Fid, bool> searched_files_;                                 // Whether each loses its names.
+  absl::flat_hash_map<Fid, std::pair<Fid, std::string>> directories_;  // The parent and the name of each.
+};
+
+}  // namespace
+
+Task<Status> ResolveFindings(Context& context, Report& report) {
+  FindingResolver resolver(context, report);
+  co_return co_await resolver.Run();
+}
+
+}  // namespace firn::backup

@@ -1,0 +1,226 @@
+#include <iostream>
+
+#include <absl/strings/ascii.h>
+#include <fmt/chrono.h>
+
+#include "backup/create.h"
+#include "backup/restore.h"
+#include "cli/cluster_operator.h"
+#include "cli/commands.h"
+#include "cli/config_options.h"
+#include "cli/progress_bar.h"
+#include "cluster/units.h"
+#include "common/escape.h"
+
+namespace firn {
+namespace {
+
+using backup::BackupDirectory;
+
+struct BackupOptions {
+  ClusterFiles files;
+  std::string directory;
+  std::string rate = FormatSize(backup::CreateOptions().bytes_per_second);
+  size_t kept_count = backup::CreateOptions().kept_count;
+  std::optional<uint64_t> number;
+  bool prints_json = false;
+};
+
+// A bar on a terminal, and otherwise a line every 10 s.
+class ProgressPrinter {
+ public:
+  void Update(std::string_view step, uint64_t done_count, uint64_t total_count) {
+    if (bar_.IsEnabled()) {
+      if (std::exchange(step_, step) != step) PrintLine(fmt::format("{}...", step));
+      bar_.Update(done_count, total_count);
+    } else if (GetNow() >= next_line_time_) {
+      next_line_time_ = GetNow() + kLineInterval;
+      PrintLine(fmt::format("{}: {}{}", step, done_count, total_count == 0 ? "" : fmt::format(" of {}", total_count)));
+    }
+  }
+  void Erase() { bar_.Erase(); }
+
+ private:
+  static constexpr Duration kLineInterval = 10s;
+
+  void PrintLine(std::string_view line) {
+    bar_.Erase();
+    std::cerr << line << '\n';
+  }
+
+  ProgressBar bar_{true};
+  std::string_view step_;
+  TimePoint next_line_time_ = GetNow() + kLineInterval;
+};
+
+// One line for each file that differs from the backup, and then the totals.
+class PrintedReport final : public backup::Report {
+ public:
+  PrintedReport(bool prints_json, ProgressPrinter& progress) : prints_json_(prints_json), progress_(progress) {
+    for (const char* kind : {"adopted", "updated", "older_version", "lost", "damaged", "unreadable", "not_imported"})
+      totals_[kind] = 0;
+  }
+
+  void AddBackup(uint64_t number, WallTime time) override {
+    const std::string time_text = fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<time_t>(time / 1'000'000'000)));
+    Print({{"kind", "backup"}, {"number", number}, {"time", number == 0 ? Json() : Json(time_text)}},
+          number == 0 ? "The directory is empty: restoring from the volumes alone."
+                      : fmt::format("Restoring backup {} of {}.", number, time_text));
+  }
+
+  void AddFile(const pb::RecoveryFinding& finding, const std::string& path,
+               const std::string& lost_found_path) override {
+    const std::string kind = absl::AsciiStrToLower(pb::RecoveryFinding::Kind_Name(finding.kind()));
+    const std::string name = EscapeName(path.empty() ? finding.name() : path);
+    Json line = {{"kind", kind},
+                 {"fid", finding.fid()},
+                 {"uid", finding.uid()},
+                 {"size", finding.size()},
+                 {path.empty() ? "name" : "path", name}};
+    if (!lost_found_path.empty()) line["lost_found_path"] = EscapeName(lost_found_path);
+    Print(line,
+          fmt::format("{:<13} {}{}", kind, name, lost_found_path.empty() ? "" : " -> " + EscapeName(lost_found_path)));
+    Count(kind);
+  }
+
+  void AddUnreadableObject(const pb::ArchiveObject& object) override {
+    const pb::ArchiveLocation& location = object.locations(0);
+    Print({{"kind", "unreadable"},
+           {"fid", object.id().fid()},
+           {"size", object.size()},
+           {"volume", location.volume()},
+           {"offset", location.offset()}},
+          fmt::format("unreadable    the copy of FID {} in volume {:#x} at offset {}", object.id().fid(),
+                      location.volume(), location.offset()));
+    Count("unreadable");
+  }
+
+  void AddImportedFile() override { Count("not_imported"); }
+
+  Status Finish() override {
+    Json line = {{"kind", "totals"}};
+    std::vector<std::string> counts;
+    for (const auto& [kind, count] : totals_.items()) {
+      line[kind] = count;
+      counts.push_back(fmt::format("{} {}", count.get<uint64_t>(), kind));
+    }
+    Print(line, fmt::format("Files: {}.", fmt::join(counts, ", ")));
+    return std::cout.flush() ? Status() : Status(pb::IO_ERROR, "cannot write the report to standard output");
+  }
+
+ private:
+  void Count(const std::string& kind) { totals_[kind] = totals_[kind].get<uint64_t>() + 1; }
+
+  void Print(const Json& line, std::string_view text) {
+    progress_.Erase();
+    prints_json_ ? PrintJson(line) : void(std::cout << text << '\n');
+  }
+
+  const bool prints_json_;
+  ProgressPrinter& progress_;
+  Json totals_;
+};
+
+using Operation = Function<Task<Status>(backup::Context&, std::shared_ptr<BackupDirectory>, ProgressPrinter&)>;
+
+ExitStatus RunOperation(const BackupOptions& options, BackupDirectory::Mode mode, Operation operation) {
+  const auto cluster = ClusterOperator::Connect(options.files);
+  if (!cluster.ok()) return ReportOperatorError(cluster.status());
+  const Result<Network*> network = (*cluster)->GetPrivilegedNetwork();
+  if (!network.ok()) return ReportStatus(network.status());
+  Result<BackupDirectory> directory = BackupDirectory::Open(options.directory, mode);
+  if (!directory.ok()) return ReportStatus(directory.status());
+  ProgressPrinter progress;
+  backup::Context context(**network, (*cluster)->GetConfig(), std::bind_front(&ProgressPrinter::Update, &progress));
+  const Status status =
+      (*cluster)->Run(operation(context, std::make_shared<BackupDirectory>(*std::move(directory)), progress));
+  progress.Erase();
+  return ReportStatus(status);
+}
+
+void PrintSummary(const backup::CreateSummary& summary, bool prints_json) {
+  if (prints_json) {
+    return PrintJson({{"number", summary.number},
+                      {"files", summary.file_count},
+                      {"directories", summary.directory_count},
+                      {"pages", summary.page_count},
+                      {"new_pages", summary.new_page_count},
+                      {"scanned_bytes", summary.scanned_bytes},
+                      {"written_bytes", summary.written_bytes}});
+  }
+  std::cout << fmt::format("Backup {} has {} files and {} directories. {} of its {} pages are new, with {}.\n",
+                           summary.number, summary.file_count, summary.directory_count, summary.new_page_count,
+                           summary.page_count, FormatApproximateSize(summary.written_bytes));
+}
+
+ExitStatus RunCreate(const BackupOptions& options) {
+  const Result<uint64_t> rate = ParseSize(options.rate);
+  if (!rate.ok()) return ReportUsageError({rate.code(), "--rate: " + rate.status().message()});
+  if (*rate == 0) return ReportUsageError({pb::INVALID_ARGUMENT, "--rate must be positive"});
+  return RunOperation(options, BackupDirectory::Mode::kWrite,
+                      [&](backup::Context& context, auto directory, ProgressPrinter& progress) -> Task<Status> {
+                        const Result<backup::CreateSummary> summary =
+                            co_await backup::CreateBackup(context, directory, {*rate, options.kept_count});
+                        progress.Erase();
+                        if (summary.ok()) PrintSummary(*summary, options.prints_json);
+                        co_return summary.status();
+                      });
+}
+
+ExitStatus RunRestore(const BackupOptions& options) {
+  return RunOperation(options, BackupDirectory::Mode::kRead,
+                      [&](backup::Context& context, auto directory, ProgressPrinter& progress) -> Task<Status> {
+                        PrintedReport report(options.prints_json, progress);
+                        co_return co_await backup::RestoreBackup(context, directory, options.number, report);
+                      });
+}
+
+CLI::App& AddSubcommand(CLI::App& group, const std::string& name, const std::string& description,
+                        BackupOptions& options) {
+  CLI::App& command = *group.add_subcommand(name, description);
+  AddConfigOptions(command, options.files)->required();
+  command.add_option("DIRECTORY", options.directory, "The directory of the backups, outside this file system")
+      ->required();
+  command.add_flag("--json", options.prints_json, "Print JSON, one object a line");
+  return command;
+}
+
+}  // namespace
+
+void AddBackupCommand(CLI::App& app, ExitStatus& exit_status) {
+  auto options = std::make_shared<BackupOptions>();
+  CLI::App& group = *app.add_subcommand("backup", "Back up the metadata, or rebuild it after its loss");
+  group.require_subcommand(1);
+  group.footer(R"(Both commands need a metadata node's key.
+
+Example:
+  firn backup create --config /etc/firn/firn.toml /backup/firn)");
+
+  CLI::App& create = AddSubcommand(group, "create", "Write a consistent backup while the cluster is in use", *options);
+  create.add_option("--rate", options->rate, "Bytes of records that all shards together read per second")
+      ->type_name("SIZE")
+      ->capture_default_str();
+  create.add_option("--keep", options->kept_count, "Backups to keep in DIRECTORY")
+      ->type_name("COUNT")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  create.footer(R"(After the first backup in DIRECTORY, only what has changed is transferred and stored.
+
+Example:
+  firn backup create --config /etc/firn/firn.toml /backup/firn)");
+  create.callback([options, &exit_status] { exit_status = RunCreate(*options); });
+
+  CLI::App& restore =
+      AddSubcommand(group, "restore", "Rebuild lost metadata from a backup and the archive's volumes", *options);
+  restore.add_option("--number", options->number, "The backup to load, instead of the latest")->type_name("N");
+  restore.footer(
+      R"(All nodes must be running, the metadata nodes on empty data directories. With an empty DIRECTORY, the files
+come from the volumes alone. The report on standard output lists each file that differs from the backup. If the command
+is interrupted, run it again.
+
+Example:
+  firn backup restore --config /etc/firn/firn.toml /backup/firn | tee report.txt)");
+  restore.callback([options, &exit_status] { exit_status = RunRestore(*options); });
+}
+
+}  // namespace firn

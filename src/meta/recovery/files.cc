@@ -1,0 +1,244 @@
+// Brings the inodes of a loaded backup into agreement with what the archive nodes and the data nodes store.
+#include <sys/stat.h>
+
+#include "common/sparse_map.h"
+#include "meta/hsm/file_actions.h"
+#include "meta/recovery/recovery.h"
+#include "meta/state/archive_state.h"
+#include "meta/state/history.h"
+
+namespace firn::meta {
+namespace {
+
+using Finding = pb::RecoveryFinding;
+
+std::optional<Finding> GetFinding(const ShardState& state, Fid fid) {
+  return state.GetRecord<Finding>(MakeFindingKey(fid));
+}
+
+void PutFinding(ShardState& state, const Finding& finding) {
+  state.Put(MakeFindingKey(finding.fid()), finding.SerializeAsString());
+}
+
+void RecordFinding(ShardState& state, const pb::Inode& inode, Finding::Kind kind) {
+  Finding finding = GetFinding(state, inode.attributes().fid()).value_or(Finding());
+  // These still need their names changed.
+  if (finding.kind() == Finding::ADOPTED || finding.kind() == Finding::LOST) return;
+  if (finding.kind() == Finding::OLDER_VERSION && kind != Finding::LOST) return;
+  finding.set_fid(inode.attributes().fid());
+  finding.set_kind(kind);
+  finding.set_uid(inode.attributes().uid());
+  finding.set_size(inode.attributes().size());
+  PutFinding(state, finding);
+}
+
+std::optional<pb::Inode> GetNamedFile(const ShardState& state, Fid fid) {
+  std::optional<pb::Inode> inode = state.GetInode(fid);
+  return inode && S_ISREG(inode->attributes().mode()) && inode->attributes().link_count() > 0 ? inode : std::nullopt;
+}
+
+uint32_t GetGeneration(const pb::ObjectId& object) { return GetEntryGeneration(object.action_id() / 2); }
+
+// Returns the action that it has ended.
+pb::Action EndActions(ShardState& state, pb::Inode& inode) {
+  hsm::FileActions actions(state, inode);
+  pb::Action action = actions.action();
+  actions.EndAll(pb::CANCELED);
+  actions.Store();
+  inode.mutable_hsm()->clear_restore_failure();
+  inode.mutable_hsm()->clear_archive_failure();
+  return action;
+}
+
+void QueueActions(ShardState& state, pb::Inode& inode, const pb::Action& action) {
+  if (inode.attributes().is_released() && !inode.hsm().has_object()) return;
+  hsm::FileActions actions(state, inode);
+  if (action.restore_id() != 0 && inode.attributes().is_released()) actions.QueueRestore(action.restore_uid(), false);
+  if (action.archive_id() != 0 && (!IsArchivedAndClean(inode) || hsm::NeedsOwnCopies(inode))) {
+    pb::HsmFile file;
+    file.set_parent(action.parent());
+    file.set_name(action.name());
+    actions.QueueArchive(action.archive_uid(), file);
+  }
+  actions.Store();
+}
+
+// Makes the content of the file that of its archive object.
+void ReplaceContent(ShardState& state, pb::Inode& inode, uint64_t data_version) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_size(GetFileSize(inode.hsm().object()));
+  attributes.set_data_version(data_version);
+  attributes.set_ctime(state.entry_time());
+  inode.mutable_hsm()->set_archived_data_version(attributes.data_version());
+  hsm::ReleaseContent(state, inode);
+}
+
+// A header has no ACL, and a lost chmod or write may have removed a privilege bit.
+void SetDescribedAttributes(const pb::CopyDescriptor& descriptor, pb::Attributes& attributes) {
+  const bool lacks_acl = descriptor.has_access_acl() && attributes.access_acl().empty();
+  if (!descriptor.has_access_acl()) attributes.clear_access_acl();
+  attributes.set_mode(S_IFREG | (descriptor.mode() & (lacks_acl ? S_IRWXU : ACCESSPERMS)));
+  attributes.set_uid(descriptor.uid());
+  attributes.set_gid(descriptor.gid());
+  attributes.set_mtime(descriptor.mtime());
+}
+
+void AttachObject(ShardState& state, pb::Inode& inode, const pb::RecoveryCommand::Adoption& adoption) {
+  hsm::RetireObject(state, inode);
+  hsm::RemovePurgeRecord(state, adoption.object().id());
+  pb::HsmState& hsm = *inode.mutable_hsm();
+  *hsm.mutable_object() = adoption.object();
+  hsm.mutable_object()->mutable_id()->clear_fid();
+  if (adoption.copy_descriptor().has_sparse())
+    *hsm.mutable_object()->mutable_sparse() = adoption.copy_descriptor().sparse();
+  hsm.set_archived_data_version(adoption.copy_descriptor().data_version());
+  state.mutable_counters().set_archive_objects(state.header().counters().archive_objects() + 1);
+}
+
+void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& adoption) {
+  const pb::CopyDescriptor& descriptor = adoption.copy_descriptor();
+  pb::Inode inode;
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_fid(descriptor.id().fid());
+  attributes.set_link_count(1);
+  attributes.set_atime(descriptor.mtime());
+  SetDescribedAttributes(descriptor, attributes);
+  AttachObject(state, inode, adoption);
+  ReplaceContent(state, inode, descriptor.data_version());
+  state.PutInode(inode);
+  state.mutable_counters().set_files(state.header().counters().files() + 1);
+  SkipFidsThrough(state, attributes.fid());
+
+  RecordFinding(state, inode, Finding::ADOPTED);
+  pb::RecoveryName name;
+  name.set_fid(attributes.fid());
+  name.set_parent(descriptor.parent());
+  name.set_name(descriptor.name());
+  RecordFindingName(state, name);
+}
+
+void UpdateKnownFile(ShardState& state, pb::Inode& inode, const pb::RecoveryCommand::Adoption& adoption) {
+  const pb::CopyDescriptor& descriptor = adoption.copy_descriptor();
+  const uint64_t data_version = inode.attributes().data_version();
+  // Another history counts its own data versions.
+  const bool is_newer = descriptor.data_version() > data_version ||
+                        GetGeneration(descriptor.id()) > state.header().recovery().backup_generation();
+  const bool is_released = inode.attributes().is_released();
+  if (!is_newer && descriptor.data_version() < data_version && is_released) return;
+  const pb::Action action = EndActions(state, inode);
+  AttachObject(state, inode, adoption);
+  if (is_newer) {
+    SetDescribedAttributes(descriptor, *inode.mutable_attributes());
+    ReplaceContent(state, inode, std::max(descriptor.data_version(), data_version + 1));
+    RecordFinding(state, inode, Finding::UPDATED);
+  } else if (is_released) {
+    hsm::ReleaseContent(state, inode);  // Its extents lay on top of the earlier object.
+  }
+  QueueActions(state, inode, action);
+  state.PutInode(inode);
+}
+
+// Keeps the location on each node that lacks its copy, so that the node rebuilds it.
+void UpdateLocations(ShardState& state, pb::Inode& inode, const pb::RecoveryCommand::ObjectCheck& check) {
+  std::vector<NodeId> stale_nodes;
+  for (const pb::ArchiveLocation& location : inode.hsm().object().locations()) {
+    if (std::ranges::count(check.locations(), location.node(), &pb::ArchiveLocation::node) == 0)
+      stale_nodes.push_back(location.node());
+  }
+  hsm::FileActions actions(state, inode);
+  for (const pb::ArchiveLocation& location : check.locations()) {
+    const bool is_named =
+        std::ranges::count(inode.hsm().object().locations(), location.node(), &pb::ArchiveLocation::node) != 0;
+    if (is_named) {
+      actions.RelocateCopy(location, 0);
+    } else if (!stale_nodes.empty()) {
+      actions.RelocateCopy(location, stale_nodes.back());
+      stale_nodes.pop_back();
+    }
+  }
+}
+
+}  // namespace
+
+bool IsNewerObject(const ShardState& state, const pb::ObjectId& object) {
+  const pb::RecoveryState& recovery = state.header().recovery();
+  if (GetShard(object.fid()) != state.shard()) return false;
+  if (!state.GetInode(object.fid())) return object.fid() > MakeFid(state.shard(), recovery.backup_fid_sequence());
+  const std::optional<pb::Inode> inode = GetNamedFile(state, object.fid());
+  if (!inode) return false;
+  const pb::ObjectId& named = inode->hsm().object().id();
+  if (std::pair(object.action_id(), object.attempt()) <= std::pair(named.action_id(), named.attempt())) return false;
+  // Any other object of an earlier generation belongs to a history that an operator has given up.
+  const std::optional<pb::Action> action = hsm::GetAction(state, object.fid());
+  return GetGeneration(object) >= recovery.backup_generation() ||
+         (action && action->archive_id() == object.action_id());
+}
+
+void AdoptObject(ShardState& state, const pb::RecoveryCommand::Adoption& adoption) {
+  if (!IsNewerObject(state, adoption.object().id())) return;
+  std::optional<pb::Inode> inode = state.GetInode(adoption.object().id().fid());
+  inode ? UpdateKnownFile(state, *inode, adoption) : CreateAdoptedFile(state, adoption);
+}
+
+void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck& check) {
+  std::optional<pb::Inode> inode = GetNamedFile(state, check.fid());
+  if (!inode) return;
+  const pb::Action action = EndActions(state, *inode);
+  if (check.error() == pb::NOT_FOUND) {
+    hsm::RetireObject(state, *inode);
+    if (inode->attributes().is_released()) RecordFinding(state, *inode, Finding::LOST);
+  } else if (check.error() != pb::OK) {
+    RecordFinding(state, *inode, Finding::DAMAGED);
+  } else if (inode->hsm().has_object()) {
+    UpdateLocations(state, *inode, check);
+  }
+  QueueActions(state, *inode, action);
+  state.PutInode(*inode);
+}
+
+void HandleLostChunks(ShardState& state, Fid fid) {
+  std::optional<pb::Inode> inode = GetNamedFile(state, fid);
+  if (!inode) return;
+  EndActions(state, *inode);
+  if (IsArchivedAndClean(*inode)) {
+    hsm::ReleaseContent(state, *inode);
+  } else if (inode->hsm().has_object()) {
+    ReplaceContent(state, *inode, inode->attributes().data_version() + 1);
+    RecordFinding(state, *inode, Finding::OLDER_VERSION);
+  } else {
+    RecordFinding(state, *inode, Finding::LOST);
+  }
+  state.PutInode(*inode);
+}
+
+void RecordFindingName(ShardState& state, const pb::RecoveryName& name) {
+  std::optional<Finding> finding = GetFinding(state, name.fid());
+  if (!finding || finding->parent() != 0) return;
+  finding->set_parent(name.parent());
+  finding->set_name(name.name());
+  PutFinding(state, *finding);
+}
+
+void HandleRemovedNames(ShardState& state, Fid fid) {
+  const std::optional<Finding> finding = GetFinding(state, fid);
+  const std::optional<pb::Inode> inode = GetNamedFile(state, fid);
+  if (!finding || !inode) return;
+  const int remaining_count = finding->kind() == Finding::LOST ? 0 : 1;
+  Steps steps;
+  pb::Step::ChangeLinks& step = *steps.Add()->mutable_change_links();
+  step.set_fid(fid);
+  step.set_type(S_IFREG);
+  step.set_delta(remaining_count - static_cast<int>(inode->attributes().link_count()));
+  ApplySteps(state, steps, {});
+}
+
+void HandleAddedName(ShardState& state, const pb::RecoveryName& name) {
+  std::optional<pb::Inode> inode = GetNamedFile(state, name.fid());
+  if (!inode) return;
+  inode->clear_parents();
+  inode->add_parents(name.parent());
+  inode->mutable_attributes()->set_project(name.project());
+  state.PutInode(*inode);
+}
+
+}  // namespace firn::meta

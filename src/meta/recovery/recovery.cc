@@ -1,0 +1,121 @@
+#include "meta/recovery/recovery.h"
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "meta/state/history.h"
+#include "meta/state/record_page.h"
+
+namespace firn::meta {
+namespace {
+
+// Their records describe the processes and the log of the lost history. The header arrives with the first command.
+constexpr auto kUnloadedTables = std::to_array({Table::kHeader, Table::kBranch, Table::kChunkEvent, Table::kSession,
+                                                Table::kReply, Table::kLock, Table::kDecision, Table::kFinding});
+
+void BeginRecovery(ShardState& state, const pb::RecoveryCommand::Begin& begin, WriteBatch& batch) {
+  pb::ShardHeader& header = state.mutable_header();
+  pb::RecoveryState recovery;
+  if (!begin.header().empty()) {
+    auto restored = ParseStored<pb::ShardHeader>(begin.header());
+    recovery.set_backup_fid_sequence(restored.last_fid_sequence());
+    recovery.set_backup_generation(restored.history().position().generation());
+    restored.set_last_fid_sequence(std::max(restored.last_fid_sequence(), header.last_fid_sequence()));
+    restored.set_first_chunk_event(header.next_chunk_event());
+    restored.set_next_chunk_event(header.next_chunk_event());
+    *restored.mutable_history() = header.history();
+    header = std::move(restored);
+    batch.DeleteRange("\x01", "\xff");
+  }
+  AcceptHistory(state, recovery.backup_generation());
+  recovery.set_phase(pb::RecoveryState::LOADING);
+  recovery.set_backup_id(begin.backup_id());
+  recovery.set_generation(header.history().position().generation());
+  *header.mutable_recovery() = recovery;
+}
+
+void LoadRecord(const ShardState& state, std::string_view key, std::string_view value, WriteBatch& batch) {
+  const auto table = static_cast<Table>(key.front());
+  if (std::ranges::count(kUnloadedTables, table) != 0) return;
+  if (table != Table::kPurge) return batch.Put(std::string(key), std::string(value));
+  // The lost history may have undeleted the file, so its owner gets the whole purge_delay to do that again.
+  auto record = ParseStored<pb::PurgeRecord>(value);
+  record.set_purge_clock_ns(state.header().purge_clock_ns());
+  batch.Put(std::string(key), record.SerializeAsString());
+}
+
+void LoadPages(ShardState& state, const pb::RecoveryCommand::LoadPages& load, WriteBatch& batch) {
+  pb::RecoveryState& recovery = *state.mutable_uncounted_header().mutable_recovery();
+  if (load.first_number() != recovery.loaded_page_count()) return;
+  for (const std::string& compressed : load.pages()) {
+    const Result<std::string> page = DecompressPage(compressed);
+    ForEachPageRecord(*page, [&](auto key, auto value) { LoadRecord(state, key, value, batch); });
+  }
+  recovery.set_loaded_page_count(recovery.loaded_page_count() + load.pages_size());
+}
+
+void EndLoad(ShardState& state, IntentTable& intents, const pb::RecoveryCommand::EndLoad& end) {
+  if (end.page_count() != state.header().recovery().loaded_page_count()) return;
+  state.Reload();
+  intents.Reload();
+  while (!intents.GetIntents().empty()) {
+    const uint64_t index = intents.GetIntents().begin()->first;
+    intents.Finish(index, /*commit=*/std::ranges::count(end.committed_intents(), index) != 0);
+  }
+  state.mutable_header().mutable_recovery()->set_phase(pb::RecoveryState::RECONCILING);
+}
+
+void Reconcile(ShardState& state, const pb::RecoveryCommand::Reconcile& command, pb::RecoveryResult& result) {
+  for (const auto& adoption : command.adoptions()) AdoptObject(state, adoption);
+  for (const auto& check : command.object_checks()) ApplyObjectCheck(state, check);
+  for (const Fid fid : command.fids_with_lost_chunks()) HandleLostChunks(state, fid);
+  for (const auto& name : command.recorded_names()) RecordFindingName(state, name);
+  for (const auto& name : command.removed_names()) RemoveName(state, name);
+  for (const Fid fid : command.unlinked_fids()) HandleRemovedNames(state, fid);
+  for (const auto& name : command.added_names()) *result.add_names() = AddName(state, name);
+  for (const auto& name : command.lost_found_names()) AddLostFoundName(state, name, result);
+  for (const auto& name : command.linked_names()) HandleAddedName(state, name);
+}
+
+void FinishRecovery(ShardState& state) {
+  std::vector<std::string> keys;
+  state.ScanPrefix(MakeKey(Table::kFinding), [&](std::string_view key, std::string_view /*value*/) {
+    keys.emplace_back(key);
+    return keys.size() < kMaxBatchSize;
+  });
+  if (keys.size() < kMaxBatchSize) state.mutable_header().mutable_recovery()->set_phase(pb::RecoveryState::FINISHED);
+  for (std::string& key : keys) state.Delete(std::move(key));
+}
+
+}  // namespace
+
+bool IsEmptyShard(const ShardState& state) {
+  const pb::ShardHeader& header = state.header();
+  const uint64_t root_count = state.shard() == kFirstShard ? 1 : 0;
+  // Accepting the empty history has skipped FIDs.
+  const bool is_accepted = header.history().position().generation() > 0 && !header.has_recovery();
+  if (header.last_fid_sequence() > root_count && !is_accepted) return false;
+  uint64_t record_count = 0;
+  for (const Table table : {Table::kInode, Table::kEntry, Table::kPurge}) {
+    state.ScanPrefix(MakeKey(table), [&](auto /*key*/, auto /*value*/) { return ++record_count <= root_count; });
+  }
+  return record_count <= root_count;
+}
+
+bool ApplyRecoveryCommand(ShardState& state, IntentTable& intents, const pb::RecoveryCommand& command,
+                          WriteBatch& batch, pb::CommandResult& result) {
+  const pb::RecoveryState::Phase phase = state.header().recovery().phase();
+  if (phase == pb::RecoveryState::LOADING) {
+    if (command.has_load_pages()) LoadPages(state, command.load_pages(), batch);
+    if (command.has_end_load()) EndLoad(state, intents, command.end_load());
+  } else if (phase == pb::RecoveryState::RECONCILING) {
+    Reconcile(state, command.reconcile(), *result.mutable_recovery());
+    if (command.finish()) FinishRecovery(state);
+  } else if (command.has_begin() && IsEmptyShard(state)) {
+    BeginRecovery(state, command.begin(), batch);
+  }
+  *result.mutable_recovery()->mutable_state() = state.header().recovery();
+  return state.header().recovery().phase() != phase;
+}
+
+}  // namespace firn::meta

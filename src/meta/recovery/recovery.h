@@ -1,0 +1,40 @@
+#pragma once
+
+#include "meta/txn/intent_table.h"
+
+// The transitions by which `firn backup restore` rebuilds a shard. Deterministic; see journal/backup.md.
+namespace firn::meta {
+
+// Whether the shard has nothing that a restore would replace.
+bool IsEmptyShard(const ShardState& state);
+
+// Adds to `batch` the changes that bypass `state`, because no counter or index may be derived from them again. If it
+// returns true, what is kept in memory must be loaded again after the entry.
+bool ApplyRecoveryCommand(ShardState& state, IntentTable& intents, const pb::RecoveryCommand& command,
+                          WriteBatch& batch, pb::CommandResult& result);
+
+// ---- In files.cc
+
+// Whether `object` was archived after the backup, and after the object that its file names.
+bool IsNewerObject(const ShardState& state, const pb::ObjectId& object);
+
+void AdoptObject(ShardState& state, const pb::RecoveryCommand::Adoption& adoption);
+// Also gives the file's actions new ids, because the lost history has used up their attempts.
+void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck& check);
+void HandleLostChunks(ShardState& state, Fid fid);
+void RecordFindingName(ShardState& state, const pb::RecoveryName& name);
+void HandleRemovedNames(ShardState& state, Fid fid);
+void HandleAddedName(ShardState& state, const pb::RecoveryName& name);
+
+// Newer files come first, so that they get a name that several have had.
+inline std::string MakeFindingKey(Fid fid) { return MakeKey(Table::kFinding, ~fid); }
+
+// ---- In names.cc. The inodes of the files, which may be on other shards, do not change.
+
+void RemoveName(ShardState& state, const pb::RecoveryName& name);
+// Never replaces a name. The result has no parent if `name` is invalid or taken, or its directory does not exist.
+pb::RecoveryName AddName(ShardState& state, pb::RecoveryName name);
+// Adds /lost+found/UID/PARENT/NAME or, where a part is taken, a variant of it.
+void AddLostFoundName(ShardState& state, const pb::RecoveryName& name, pb::RecoveryResult& result);
+
+}  // namespace firn::meta

@@ -1,0 +1,222 @@
+#include "meta/server/recovery_service.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "archive/imported_volume.h"
+#include "data/data_methods.h"
+#include "meta/hsm/records.h"
+#include "meta/recovery/recovery.h"
+#include "meta/state/inode_encoding.h"
+
+namespace firn::meta {
+namespace {
+
+// Each blocks the shard's event loop for about 10 ms.
+constexpr uint64_t kInodesPerScan = 16'384;
+constexpr uint64_t kNamesPerScan = 32'768;
+constexpr size_t kFilesPerEntry = 1024;
+constexpr Duration kStorageNodeTimeout = 5s;
+
+bool IsSynthetic(const pb::ArchiveObject& object) {
+  return std::ranges::any_of(object.locations(), IsSyntheticVolume, &pb::ArchiveLocation::volume);
+}
+
+bool NamesLocation(const pb::Inode& inode, const pb::ArchiveLocation& location) {
+  return std::ranges::any_of(inode.hsm().object().locations(), [&](const pb::ArchiveLocation& named) {
+    return named.node() == location.node() && named.volume() == location.volume() &&
+           named.offset() == location.offset();
+  });
+}
+
+// Absence counts only if every node has answered.
+Status DescribeSilence(const pb::ClusterMap& map, NodeId node, const Status& error) {
+  return {pb::IO_ERROR, fmt::format("{} does not answer: {}", FindNode(map, node)->name(), error.ToString())};
+}
+
+}  // namespace
+
+Task<Result<pb::RecoveryStatus>> RecoveryService::GetRecoveryStatus(const CallContext& /*context*/,
+                                                                    const pb::Empty& /*request*/) {
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  // The reports of the storage nodes tell which FIDs and generations the lost history has used.
+  const pb::ShardHistory& history = core_.GetState().header().history();
+  if (history.branch_term() != core_.GetTerm() || history.is_unverified()) {
+    co_return Status(pb::UNAVAILABLE,
+                     fmt::format("no data or archive node has reported to shard {}", core_.GetShardId()));
+  }
+  pb::RecoveryStatus status;
+  *status.mutable_state() = core_.GetState().header().recovery();
+  status.set_is_empty(IsEmptyShard(core_.GetState()));
+  co_return status;
+}
+
+Task<Result<pb::RecoveryResult>> RecoveryService::Recover(const CallContext& /*context*/,
+                                                          pb::RecoveryCommand& request) {
+  pb::Command command;
+  *command.mutable_recovery() = std::move(request);
+  Result<pb::CommandResult> result = co_await core_.Execute(std::move(command));
+  FIRN_CO_RETURN_IF_ERROR(result);
+  co_return std::move(*result->mutable_recovery());
+}
+
+Task<Status> RecoveryService::ConfirmReconciling() {
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  if (core_.GetState().header().recovery().phase() == pb::RecoveryState::RECONCILING) co_return Status();
+  co_return Status(pb::STALE, fmt::format("shard {} has no loaded backup to reconcile", core_.GetShardId()));
+}
+
+Task<Result<pb::SelectObjectsResponse>> RecoveryService::SelectObjects(const CallContext& /*context*/,
+                                                                       const pb::SelectObjectsRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await ConfirmReconciling());
+  pb::SelectObjectsResponse response;
+  for (const pb::ObjectId& object : request.objects()) response.add_is_newer(IsNewerObject(core_.GetState(), object));
+  co_return response;
+}
+
+Task<Result<pb::VerifyFilesResponse>> RecoveryService::VerifyFiles(const CallContext& context,
+                                                                   const pb::VerifyFilesRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await ConfirmReconciling());
+  pb::VerifyFilesResponse response;
+  pb::RecoveryCommand command;
+  Reconcile& reconcile = *command.mutable_reconcile();
+  if (request.has_chunks_after()) {
+    FIRN_CO_RETURN_IF_ERROR(co_await VerifyChunks(ChunkId::FromProto(request.chunks_after()), response, reconcile));
+  } else {
+    FIRN_CO_RETURN_IF_ERROR(co_await VerifyObjects(ListFilesToVerify(request, response), reconcile));
+  }
+  if (reconcile.ByteSizeLong() > 0) FIRN_CO_RETURN_IF_ERROR(co_await Recover(context, command));
+  co_return response;
+}
+
+// Asking about a synthetic copy would catalogue it, and only a purge can remove one.
+std::vector<pb::Inode> RecoveryService::ListFilesToVerify(const pb::VerifyFilesRequest& request,
+                                                          pb::VerifyFilesResponse& response) {
+  const ShardState& state = core_.GetState();
+  std::vector<pb::Inode> inodes;
+  for (const Fid fid : request.purged_fids()) {
+    std::optional<pb::Inode> inode = state.GetInode(fid);
+    if (inode && IsSynthetic(inode->hsm().object())) inodes.push_back(*std::move(inode));
+  }
+  if (!request.has_objects_after_fid()) return inodes;
+  state.Scan(MakeKey(Table::kInode, request.objects_after_fid(), uint8_t{0}), GetPrefixEnd(MakeKey(Table::kInode)),
+             [&](std::string_view key, std::string_view value) {
+               pb::Inode inode = DecodeInode(value);
+               inode.mutable_attributes()->set_fid(GetKeyInteger(key, 0));
+               const bool has_stored_object = inode.hsm().has_object() && !IsSynthetic(inode.hsm().object());
+               if (has_stored_object || inode.attributes().action() != pb::ACTION_NONE)
+                 inodes.push_back(std::move(inode));
+               response.set_scanned_count(response.scanned_count() + 1);
+               if (response.scanned_count() < kInodesPerScan && inodes.size() < kFilesPerEntry) return true;
+               response.mutable_cursor()->set_fid(GetKeyInteger(key, 0));
+               return false;
+             });
+  return inodes;
+}
+
+Task<Status> RecoveryService::VerifyObjects(std::vector<pb::Inode> inodes, Reconcile& command) {
+  std::vector<pb::ArchiveObject> objects;
+  for (const pb::Inode& inode : inodes) {
+    if (inode.hsm().has_object()) objects.push_back(hsm::GetObject(inode));
+  }
+  const SharedMap map = core_.GetRouter().GetMapClient().GetSharedMap();
+  const std::vector<NodeId> nodes = objects.empty() ? std::vector<NodeId>() : GetArchiveSources(*map);
+  const std::unique_ptr<ArchiveClient> archive = ArchiveClient::Create(core_.GetNetwork(), core_.GetConfig());
+  std::vector<Task<Result<std::vector<pb::CopyResult>>>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeId node : nodes) calls.push_back(archive->ConfirmCopies(node, objects, kStorageNodeTimeout));
+  const std::vector<Result<std::vector<pb::CopyResult>>> responses = co_await WhenAll(std::move(calls));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!responses[index].ok()) co_return DescribeSilence(*map, nodes[index], responses[index].status());
+  }
+
+  size_t object_index = 0;
+  for (const pb::Inode& inode : inodes) {
+    pb::RecoveryCommand::ObjectCheck check;
+    check.set_fid(inode.attributes().fid());
+    if (inode.hsm().has_object()) {
+      ErrorCode error = pb::NOT_FOUND;
+      for (const auto& response : responses) {
+        const pb::CopyResult& copy = response->at(object_index);
+        if (copy.code() == pb::OK) *check.add_locations() = copy.location();
+        if (copy.code() == pb::CORRUPTED) error = pb::CORRUPTED;
+      }
+      ++object_index;
+      if (check.locations().empty()) check.set_error(error);
+    }
+    const bool has_moved = !std::ranges::all_of(check.locations(), std::bind_front(NamesLocation, std::cref(inode)));
+    if (check.error() != pb::OK || has_moved || inode.attributes().action() != pb::ACTION_NONE)
+      *command.add_object_checks() = std::move(check);
+  }
+  co_return Status();
+}
+
+Task<Status> RecoveryService::VerifyChunks(ChunkId after, pb::VerifyFilesResponse& response, Reconcile& command) {
+  const SharedMap map = core_.GetRouter().GetMapClient().GetSharedMap();
+  pb::FindChunksRequest request;
+  request.set_placement_version(map->chunk_placement_version());
+  core_.GetState().Scan(MakeKey(Table::kChunk, after, uint8_t{0}), GetPrefixEnd(MakeKey(Table::kChunk)),
+                        [&](std::string_view key, std::string_view /*value*/) {
+                          *request.add_ids() =
+                              ChunkId{GetKeyInteger(key, 0), GetKeyInteger(key, 1), GetKeyInteger(key, 2)}.ToProto();
+                          return std::cmp_less(request.ids_size(), kFilesPerEntry);
+                        });
+  if (request.ids().empty()) co_return Status();
+  *response.mutable_cursor() = *request.ids().rbegin();
+
+  std::vector<NodeId> nodes = GetNodesWithRole(*map, kDataRole);
+  std::erase_if(nodes, [&](NodeId node) { return !HoldsData(*map, node); });
+  std::vector<Task<Result<pb::FindChunksResponse>>> calls;
+  calls.reserve(nodes.size());
+  for (const NodeId node : nodes)
+    calls.push_back(CallNode(core_.GetNetwork(), {node}, methods::kFindChunks, request, kStorageNodeTimeout));
+  const std::vector<Result<pb::FindChunksResponse>> responses = co_await WhenAll(std::move(calls));
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!responses[index].ok()) co_return DescribeSilence(*map, nodes[index], responses[index].status());
+  }
+  auto& fids = *command.mutable_fids_with_lost_chunks();
+  for (int index = 0; index < request.ids_size(); ++index) {
+    if (std::ranges::any_of(responses, [index](const auto& found) { return found->is_intact(index); })) continue;
+    if (fids.empty() || *fids.rbegin() != request.ids(index).fid()) fids.Add(request.ids(index).fid());
+  }
+  co_return Status();
+}
+
+Task<Result<pb::ListFindingsResponse>> RecoveryService::ListFindings(const CallContext& /*context*/,
+                                                                     const pb::ListFindingsRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await ConfirmReconciling());
+  pb::ListFindingsResponse response;
+  core_.GetState().Scan(MakeFindingKey(request.below_fid()) + '\0', GetPrefixEnd(MakeKey(Table::kFinding)),
+                        [&](std::string_view /*key*/, std::string_view value) {
+                          *response.add_findings() = ParseStored<pb::RecoveryFinding>(value);
+                          return std::cmp_less(response.findings_size(), kFilesPerEntry);
+                        });
+  co_return response;
+}
+
+Task<Result<pb::FindNamesResponse>> RecoveryService::FindNames(const CallContext& /*context*/,
+                                                               const pb::FindNamesRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await ConfirmReconciling());
+  pb::FindNamesResponse response;
+  const std::string prefix = MakeKey(Table::kEntry);
+  core_.GetState().Scan(std::max(request.cursor(), prefix), GetPrefixEnd(prefix), [&](auto key, auto value) {
+    if (response.scanned_count() == kNamesPerScan || std::cmp_equal(response.file_names_size(), kFilesPerEntry)) {
+      response.set_cursor(key.data(), key.size());
+      return false;
+    }
+    response.set_scanned_count(response.scanned_count() + 1);
+    const pb::DirectoryEntry entry = ShardState::DecodeEntry(key, value);
+    const bool is_directory = entry.type() == S_IFDIR;
+    if (is_directory ? !request.includes_directories() : !std::ranges::binary_search(request.fids(), entry.fid()))
+      return true;
+    pb::RecoveryName& name = is_directory ? *response.add_directory_names() : *response.add_file_names();
+    name.set_parent(GetKeyInteger(key, 0));
+    name.set_name(entry.name());
+    name.set_fid(entry.fid());
+    return true;
+  });
+  co_return response;
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "archive/archive_client.h"
+#include "meta/server/leader_core.h"
+#include "proto/backup.pb.h"
+
+namespace firn::meta {
+
+// Serves `firn backup restore`, while the shard is halted. It keeps no state between requests.
+class RecoveryService {
+ public:
+  explicit RecoveryService(LeaderCore& core) : core_(core) {}
+
+  Task<Result<pb::RecoveryStatus>> GetRecoveryStatus(const CallContext& context, const pb::Empty& request);
+  Task<Result<pb::RecoveryResult>> Recover(const CallContext& context, pb::RecoveryCommand& request);
+  Task<Result<pb::SelectObjectsResponse>> SelectObjects(const CallContext& context,
+                                                        const pb::SelectObjectsRequest& request);
+  Task<Result<pb::VerifyFilesResponse>> VerifyFiles(const CallContext& context, const pb::VerifyFilesRequest& request);
+  Task<Result<pb::ListFindingsResponse>> ListFindings(const CallContext& context,
+                                                      const pb::ListFindingsRequest& request);
+  Task<Result<pb::FindNamesResponse>> FindNames(const CallContext& context, const pb::FindNamesRequest& request);
+
+ private:
+  using Reconcile = pb::RecoveryCommand::Reconcile;
+
+  Task<Status> ConfirmReconciling();
+  std::vector<pb::Inode> ListFilesToVerify(const pb::VerifyFilesRequest& request, pb::VerifyFilesResponse& response);
+  Task<Status> VerifyObjects(std::vector<pb::Inode> inodes, Reconcile& command);
+  Task<Status> VerifyChunks(ChunkId after, pb::VerifyFilesResponse& response, Reconcile& command);
+
+  LeaderCore& core_;
+};
+
+}  // namespace firn::meta
