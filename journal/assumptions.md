@@ -7,7 +7,7 @@ versions of Linux, not the one that the tests run on. "Not opened" marks a verdi
 
 | Assumption | Source | Verdict |
 | --- | --- | --- |
-| A reply is processed within 100 ms | `dir.c`: `fuse_dentry_revalidate`, `fuse_time_to_jiffies` | **False.** The caller's thread starts the timeout whenever it runs. Narrowed by `ReplyMonitor`; see `kernel-caching.md`. |
+| A reply is processed within 100 ms | `dir.c`: `fuse_dentry_revalidate`, `fuse_time_to_jiffies` | **False.** The caller's thread starts the timeout whenever it runs. A stall of the mount is accounted for, one of the caller only for attributes; see `kernel-caching.md`. |
 | `inval_inode` defeats a reply in flight | `inode.c`: `fuse_reverse_inval_inode`, `fuse_change_attributes` | True if the inode exists, by `attr_version`. If it is evicted meanwhile, only with the patch "fuse: check attributes staleness on fuse_iget()" of November 2024. |
 | `inval_inode` with offset -1 never blocks | The same; `fuse_lowlevel.h` 3.18 | True: it takes no page lock and no inode lock. |
 | `inval_entry` and `expire_entry` need the parent's lock | `dir.c`: `fuse_reverse_inval_entry` | True. So a mount acknowledges the revocations of its own call with the dentry still cached. If the call fails and another mount then changes that name, other threads see it for up to 1 s. **Open**, and in the manual. |

@@ -442,7 +442,7 @@ name, byte or request.
 | D | A hidden caller's repeated write got `ESTALE` again, in 17 of 18 runs of its test on a busy machine | Fixed: 0 of 18 |
 | E | After my fix of C, reads stalled for 20 s: a failing fill waited for a thread that waited for its page | Fixed: the slowest read takes 0.5 s |
 | F | After my fix of C, a read never returned. Each restart asked for the size, and that reply disqualified the next fill | Fixed, with a test |
-| G | Two reads returned zeros beyond the file's size, up to a size from before their `open` | Reproduced and narrowed; see below |
+| G | Two reads returned zeros beyond the file's size, up to a size from before their `open` | Reproduced, narrowed, and then fixed by a new design; see below |
 | H | Before Linux 6.16 another mount can open a file before a mapping's last writeback is committed | Unchanged. A test shows that the commit follows |
 
 In both reads of G, another mount had shortened the file before the `open`, and a `truncate` on the reader's own mount was in
@@ -454,9 +454,8 @@ truncations took 1.04 s, which is close to `kLockedUpdateTimeout`.
 
 That guess was right. With syncs of 300 ms, `test_concurrent_truncation.py` read 3,000 bytes of a file of 100 at its first try. A short
 fill now fails, and its call is restarted, while a `truncate` or `fallocate` of that inode is in flight. The window was a whole commit.
-What remains is a thread's wakeup at each end: a call that begins after the fill's reply but before the reader has processed it,
-and a fill between the call's reply and its processing. The mount gets no request in the first, so only lowering the kernel's size
-at `open` would close it. The audit has not been repeated at length since.
+What remained was a thread's wakeup at each end of that call, for which the mount gets no request. So short fills no longer lower the
+size at all (`page-cache.md`). The audit then ran for 2 minutes with seed 9101: 273,777 calls, 18 faults and no violation.
 
 ## Second reading of the tests changed since 872ef2c
 
@@ -469,7 +468,7 @@ at `open` would close it. The audit has not been repeated at length since.
 | The simulator's drift counts from its start | As strict: the rates are the same |
 | `hold_duration` in `test_node_faults.py` | As strict: it keeps the earlier measurement of the rate |
 | `own_directories_test.cc` deleted | Five cases moved; `StartIncludesNamesInTheLogAndInIntents` replaces the sixth |
-| `reply_monitor_test.cc` deleted with its class | **The promise is weaker**: a stall of over 100 ms can leave a stale name for 1 s, as the mount's limits say. 214 checks beside starved threads, and the runs above, showed none |
+| `reply_monitor_test.cc` deleted with its class | **The promise is weaker**: a stall of over 100 ms can leave a stale name for 1 s, as the mount's limits say. 214 checks beside starved threads, and the runs above, showed none. A stall of the mount has since been reproduced and fixed (`kernel-caching.md`) |
 | The seed of `drive_load_test.cc` | Hides nothing: seeds 1, 2 and 3 pass too |
 | No jump of the wall clock before the simulator's leak check; exact lease durations; fewer skips for mappings | Stricter |
 | Punching a hole in a stub no longer fails; network tests pause the I/O thread; `O_RDWR` for a direct descriptor; the simulator's check of sparse copies | Follow the product, and are as strict |

@@ -78,6 +78,18 @@ asks nobody, and the kernel installs the timeout regardless. Only timeouts of 0 
 The race follows from the kernel's source and is tested with a fake scheduler. I did not reproduce it on a real mount:
 with the caller at `SCHED_IDLE` beside a busy loop, 24 renames showed no stale name before the change, and 25 after.
 
+`ReplyMonitor` was deleted for its cost (`caller-inspection.md`). A fault that delays the mount's `writev` by 1.2 s then showed a
+stale name and a stale mode at the first try: the mount took the grant for expired, and skipped its invalidation.
+
+| Who stalls | Now |
+| --- | --- |
+| The mount, within its lease | Fixed. 10 ms after a grant, and before each revocation, it checks that its replies have been written. If that took over 50 ms, it postpones the end of those grants. That costs one timer for each 10 ms, and nothing for each reply |
+| The mount, beyond its lease | The same check invalidates the grants. They are stale from the write until that notification, which for a name needs the directory's lock |
+| The caller, for attributes | Each revocation by another mount invalidates them, also after their presumed end. That leaves an inode that the reply has yet to create, and a lease that ends without a revocation |
+| The caller, for a name | Unchanged. `fuse_change_entry_timeout` runs on its thread, checks no version, and is followed by no request |
+
+Reading the clock after each write would have measured the stall more exactly, but the output thread does not know a reply's grants.
+
 ## Not tried
 
 After a term change the mount attaches only once its dentries have expired, which blocks behind its own waiting calls

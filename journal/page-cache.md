@@ -28,45 +28,85 @@ replies to all earlier requests. The mount dropped the last page before such a r
 
 That order is not a documented interface. It holds on 6.1 and 7.3, and `test_open_sees_growth_despite_an_idle_descriptor` fails
 on a kernel that changes it. The mount keeps bounds on the kernel's size for open files and for 65,536 closed ones with pages.
-Any other `stat` costs two table lookups. The first open of a file stores its size in any case, without leaving the event loop.
+For every other regular file that the kernel knows, it keeps only an upper bound. The first open of a file stores its size in any case, without leaving the event loop.
 
 ## Lowering the size
 
-No notification lowers it. A reply does, with the late zeroing, and so does a short read, without it.
+No notification lowers it. A reply with attributes does, with the late zeroing, and so does a short read. The kernel ignores
+the size in a short read, a lookup or a `GETATTR` if `attr_version` has risen since the request, or while `FUSE_I_SIZE_UNSTABLE` is
+set. It keeps the padding of the short read in any case, which then shows as data.
 
-- While a cached read or write may run, the mount makes the kernel discard replies with a smaller size. The exceptions hold
-  the inode's lock: `SETATTR`, `LINK` and the `GETATTR` of `lseek`. This is what makes cached writes safe. In its own
-  PID namespace the mount cannot tell `lseek` from `read`. Failing both made the descriptor useless, so there it passes the
-  size on, and for a second fails the writes that have a zero where the kernel would have put one.
-- The size is not raised until each reply that could lower it has been processed. The thread's next request shows that, or
-  else its state in `/proc`.
-- A short read is discarded like any reply, and its padding then shows as data. The first version missed that, and a test
-  that truncates and extends from another mount failed at once.
+### First design: predict when a short read counts
 
-The rows are steps, each on top of the last. One mount rewrites a file 100 to 180 times a second, while three or four
-processes read it on another, at a load average of 55 to 90.
+The mount failed short reads below the kernel's size, and accepted one when it expected the kernel to apply it. The rows are
+steps. One mount rewrote a file 100 to 180 times a second, while three or four processes read it on another.
 
-| Short reads below the kernel's size | Zeros | `ESTALE` | Reads |
+| Step | Zeros | `ESTALE` | Reads |
 | --- | --- | --- | --- |
-| Fail a read-ahead, so that single pages follow; fail those soon after an invalidation | 7 | 48 | 7,563 |
+| Fail a read-ahead, so that single pages follow; fail those within 10 ms of an invalidation | 7 | 48 | 7,563 |
 | Count accepted replies like invalidations; restart the failed call (`page-faults.md`) | 5 | 0 | 5,791 |
 | Never let two short reads with different ends be in flight | 0 | 0 | 24,648 |
 
-A wrong guess cost the second row: a read beyond an end already reported seemed harmless, but the kernel may process it
-first and then discard the other. Three more causes were found later, with the mount stopped in short cycles, and on Linux 6.1
-under emulation, where every thread wakes late:
+Each longer audit then needed another guard (`audit.md`, findings C, E, F and G), and the last one could not be complete: a
+`truncate` sets the flag before it sends its request. A stress with six readers beside `truncate`, `fallocate`, `chmod`, `lseek`
+and appends on their own mount got zeros in 10 of about 4,900 reads, and stalls of 5 s. Reading the code for the second design
+showed three more holes. An `open` took the shard's size for the kernel's, although the lookup may have carried a larger one. A
+`SETATTR` counted as applied once its reply was sent. And `fallocate` raised the size unnoticed.
 
-| Cause | Change |
+### Second design: observe the size
+
+A fill that ends below the upper bound of the kernel's size is never answered. That bound falls only on evidence.
+
+| Way to lower the size | Outcome |
 | --- | --- |
-| A request that arrived 10 ms after an event counted as newer than it. After a stall of the mount it is not | Only the repeat of a failed fill is accepted. The failed one kept the page locked, so the repeat is newer whatever has stalled |
-| A late read-ahead counted as proof that its thread had processed a later reply | Only a single page that was requested after the reply counts. This was my first guess for the zeros on 6.1. The trace showed the next row instead, so only a unit test shows this one |
-| `read` fills the empty pages of a failed read-ahead even beyond the size. It holds the padded page meanwhile, and afterwards copies it up to the size at that time | The size is raised only when the pages have been dropped and such threads have moved on |
+| Direct handles while it may be too large | Not built. Descriptors that are already open keep their mode, and mappings have no other |
+| A new inode for each `open` of a shortened file | Not built. The same, and two inodes of one file would have separate locks and mappings |
+| The mount calls `lseek` or `stat` | Not built. The kernel may discard the reply, and every concurrent `stat` causes that |
+| The mount calls `utimensat` (chosen) | The kernel always applies the reply to a `SETATTR`, and holds the inode's lock, so no write is zeroed |
 
-The first change needs the empty page dropped before a restarted `read` gets its size, and the third a bound on the wait of a
-failing fill (`audit.md`, findings E and F). Zeros during a truncation on the reader's own mount are still open (finding G).
-Two other windows remain, both within the kernel and without a request that could be refused: a thread that processes a reply with
-attributes over 10 ms late, exactly during another's short read, and a reader that is preempted between taking the padded page
-and reading the size. Neither has been seen. A read that races a truncation on a local disk can get zeros too.
+The call (`ResizeCall`) reaches the inode by a name of 256 bytes in the root, which no file can have. `open_by_handle_at` would
+avoid the root's lock, but needs `CAP_DAC_READ_SEARCH`. On a read-only mount it falls back to `statx`, since there is no writer.
+
+The fill waits with its page locked, and the `SETATTR` cannot return without that page. But the kernel sets the size first, and
+`statx` with `AT_STATX_DONT_SYNC` reads it without a request or a lock. A second thread polls that, and the fill is then
+answered, so most readers see no error and need no tracing. If the holder of the inode's lock needs the page, the fill fails after
+20 ms and its call is restarted. A caller that cannot be traced gets `ESTALE` after at most 1 s.
+
+- The kernel zeroes the page at the new size while a reader that has seen the old size may be copying from it. So the mount
+  drops that page first, which leaves the reader its content, and holds back fills of it until the size has been observed.
+- While a file is open, no lookup or `GETATTR` lowers its size. `lseek` holds the lock that the call needs, so it is restarted. My
+  first version still passed the size to callers that the mount cannot see, and the stress got zeros once in 340 reads there.
+- The size is not raised until each reply that could lower it has been processed. The thread's next request shows that, or
+  a request of the next holder of the inode's lock, or else its state in `/proc`. Without the second of these, a thread that
+  waited for the lock in its next call looked busy, which caused the stalls of 5 s.
+- `read` fills the empty pages of a failed read-ahead even beyond the size, and holds the padded page meanwhile. So the size is
+  raised only when the pages have been dropped and such threads have moved on.
+
+The settling delay of 10 ms, the lists of failed fills, the predicted size, the count of running truncations and the check of
+writes for zeroed bytes are gone. The remaining timeouts choose between waiting and failing, with three exceptions below.
+
+The same stress, for 45 s with a running mount and 45 s with one that is stopped for 20 of every 25 ms, at a load average of 40 to 100:
+
+| Callers | Reads | Zeros | `ESTALE` | Other errors |
+| --- | --- | --- | --- | --- |
+| Visible | 33,660 | 0 | 0 | 0 |
+| Not visible | 27,999 | 0 | 512 | 0 |
+
+`strace` counted the calls for 100 files of 3 kB: none for a first or repeated read, a rewrite, or a `truncate` and read by one
+thread, and one each for the first `open` after another mount's `truncate`. That open and read took a median of 2.7 to 6.9 ms, against
+0.3 to 0.9 ms before, in three alternating runs at a load average of about 70. The times of the other reads differed more between runs
+than between the builds.
+
+### What remains
+
+`filemap_read` takes a page and then reads the size, with no lock and no request. A reader that gets no CPU between the two, while
+the file grows and the mount drops that page and raises the size, copies the old padding. A store of the new bytes would not help,
+because the kernel raises the size before it copies them. This has not been seen.
+
+Three waits still go on after a timeout, and could then let a reader meet the late zeroing: the drop of the last page after 1 s, or
+after 50 ms in a `truncate` if the page may be dirty, and the wait of 100 ms for a caller that the mount cannot see, before it raises
+the size. Lookups of a closed file are not followed either, so one whose thread stalls within `fuse_change_attributes` across another
+thread's `open` and read can do the same. The second design has not run on Linux 6.1, whose source has the same order of steps.
 
 ## Writers
 
