@@ -455,7 +455,7 @@ truncations took 1.04 s, which is close to `kLockedUpdateTimeout`.
 That guess was right. With syncs of 300 ms, `test_concurrent_truncation.py` read 3,000 bytes of a file of 100 at its first try. A short
 fill now fails, and its call is restarted, while a `truncate` or `fallocate` of that inode is in flight. The window was a whole commit.
 What remained was a thread's wakeup at each end of that call, for which the mount gets no request. So short fills no longer lower the
-size at all (`page-cache.md`). The audit then ran for 2 minutes with seed 9101: 273,777 calls, 18 faults and no violation.
+size at all (`page-cache.md`). Two audits of 2 minutes followed, with seeds 9101 and 9102: 533,889 calls, 35 faults and no violation.
 
 ## Second reading of the tests changed since 872ef2c
 

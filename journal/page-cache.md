@@ -106,7 +106,9 @@ because the kernel raises the size before it copies them. This has not been seen
 Three waits still go on after a timeout, and could then let a reader meet the late zeroing: the drop of the last page after 1 s, or
 after 50 ms in a `truncate` if the page may be dirty, and the wait of 100 ms for a caller that the mount cannot see, before it raises
 the size. Lookups of a closed file are not followed either, so one whose thread stalls within `fuse_change_attributes` across another
-thread's `open` and read can do the same. The second design has not run on Linux 6.1, whose source has the same order of steps.
+thread's `open` and read can do the same.
+
+On Linux 6.1 under emulation, the 19 tests of truncation and of cached reads passed in one run.
 
 ## Writers
 
