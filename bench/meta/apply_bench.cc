@@ -110,6 +110,7 @@ class ApplyBenchmark {
 
   std::string Serialize(pb::Command& command) {
     command.set_time(kStartTime + static_cast<WallTime>(++sequence_));
+    command.set_version(pb::CommandVersion_MAX);
     return command.SerializeAsString();
   }
 

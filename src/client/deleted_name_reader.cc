@@ -12,7 +12,7 @@ DeletedNameReader::DeletedNameReader(ShardRouter& router, const std::vector<Fid>
                                      const pb::ListDeletedRequest& filter)
     : router_(router) {
   for (const Fid directory : directories) {
-    for (ShardId shard = kFirstShard; router.HasShard(shard); ++shard) {
+    for (ShardId shard = kFirstShard; shard <= router.GetMap().open_shard_count(); ++shard) {
       streams_.push_back({.shard = shard, .request = filter});
       streams_.back().request.set_parent(directory);
     }

@@ -10,7 +10,7 @@
 namespace firn {
 
 // Lists the deleted names of some directories. A record is on the shard of its inode, so this merges the listings of
-// all shards. It checks no permission.
+// all shards that the router's map shows as open. It checks no permission.
 class DeletedNameReader {
  public:
   // The records of one name, in no particular order.

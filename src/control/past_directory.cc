@@ -22,6 +22,11 @@ std::vector<Fid> ListDistinctFids(const std::vector<SharedPastDirectory>& direct
 
 bool DeletedEntry::IsDirectory() const { return S_ISDIR(name.attributes().mode()); }
 
+bool DeletedEntry::IsReadableBy(const Caller& caller) const {
+  return caller.HasAccess(name.attributes(), kReadAccess) &&
+         (!name.is_owner_only() || IsOwnerOrSuperuser(caller.GetCredentials(), name.attributes()));
+}
+
 PastDirectory MakePastDirectory(const DeletedEntry& entry) {
   const bool is_moved = entry.name.kind() == pb::DELETION_MOVE;
   const WallTime move_time = entry.directory->move_time;
@@ -31,6 +36,7 @@ PastDirectory MakePastDirectory(const DeletedEntry& entry) {
           .successor = entry.name.successor(),
           .is_deleted = !is_moved && entry.name.time() <= move_time,
           .deletion_time = entry.name.time(),
+          .min_entry_count = entry.name.min_entry_count(),
           .move_time = is_moved ? std::min(move_time, entry.name.time()) : move_time,
           .removal_start_time = entry.directory->removal_start_time};
 }

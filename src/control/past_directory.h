@@ -21,6 +21,7 @@ struct PastDirectory {
   Fid successor = 0;  // The directory that an earlier undelete has created from `id`.
   bool is_deleted = false;
   WallTime deletion_time = 0;
+  uint64_t min_entry_count = 0;  // As in pb::DeletedName.
   // The directory has had another path since then, so later deletions do not count.
   WallTime move_time = std::numeric_limits<WallTime>::max();
   // When the removal of its tree began. Unset above the root of that tree.
@@ -31,6 +32,7 @@ using SharedPastDirectory = std::shared_ptr<const PastDirectory>;
 // A deleted name that the caller may know of, and the directory that had it.
 struct DeletedEntry {
   bool IsDirectory() const;
+  bool IsReadableBy(const Caller& caller) const;
 
   SharedPastDirectory directory;
   pb::DeletedName name;

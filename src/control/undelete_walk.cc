@@ -24,6 +24,16 @@ bool IsRemoval(const DeletedEntry& entry) { return !IsMove(entry); }
 // A directory keeps its record for the sake of its entries.
 bool IsRecoverable(const DeletedEntry& entry) { return entry.IsDirectory() || entry.name.successor() == 0; }
 
+// Fails if a deleted directory had more names than the `name_count` that still have records.
+Status CheckNameCount(const UndeleteDestination& directory, uint64_t name_count) {
+  for (const SharedPastDirectory& source : directory.sources) {
+    if (!source->is_deleted || source->min_entry_count <= name_count) continue;
+    return {pb::NOT_FOUND, fmt::format("Incomplete: the records of at least {} of its entries have expired",
+                                       source->min_entry_count - name_count)};
+  }
+  return {};
+}
+
 Status ExplainAbsence(const UndeleteDestination& directory) {
   if (directory.has_hidden_sources) return pb::ACCESS_DENIED;
   return {pb::NOT_FOUND, "No deleted file has this path; it may have been purged"};
@@ -32,6 +42,9 @@ Status ExplainAbsence(const UndeleteDestination& directory) {
 }  // namespace
 
 Task<> UndeleteWalk::VisitTargets(Fid directory, pb::TargetBatch batch) {
+  // An idle mount may not know of a new shard, and would miss its records.
+  if (!has_fetched_map_) co_await context_.client.GetRouter().GetMapClient().FetchLatestMap();
+  has_fetched_map_ = true;
   std::vector<std::string> names = absl::StrSplit(batch.subdirectory(), '/', absl::SkipEmpty());
   // A target such as "." has earlier generations too, which its parent records.
   const auto itself = std::ranges::find(batch.targets(), std::string(), &pb::TargetBatch::Target::name);
@@ -239,10 +252,12 @@ Task<Status> UndeleteWalk::VisitEntries(SharedDestination directory, TargetPath 
   TaskScope tasks;
   std::vector<UndeleteWriter::File> files;
   Result<std::vector<Entries>> page = std::vector<Entries>();
+  uint64_t name_count = 0;
   do {
     co_await context_.output.WaitForSpace();
     page = co_await reader.ReadNext();
     if (!page.ok()) break;
+    name_count += page->size();
     for (Entries& entries : *page) {
       const std::string name = entries.front().name.id().name();
       std::vector<PastDirectory> sources;
@@ -264,7 +279,7 @@ Task<Status> UndeleteWalk::VisitEntries(SharedDestination directory, TargetPath 
         tasks, VisitSubdirectory(directory, name, std::move(sources), get_path(name), depth + 1));
   }
   co_await tasks.WaitUntilAtMost(0);
-  co_return page.status();
+  co_return page.ok() ? CheckNameCount(*directory, name_count) : page.status();
 }
 
 // A renamed directory is left out, because the walk finds its deleted entries under its present name.
@@ -310,7 +325,7 @@ Task<Status> UndeleteWalk::ListSubdirectories(Fid directory,
 bool UndeleteWalk::ListEntries(const TargetPath& path, Entries entries) {
   std::erase_if(entries, [this](const DeletedEntry& entry) {
     return IsMove(entry) || entry.name.successor() != 0 || entry.name.time() > entry.directory->move_time ||
-           !context_.caller.HasAccess(entry.name.attributes(), kReadAccess);
+           !entry.IsReadableBy(context_.caller);
   });
   std::ranges::sort(entries, std::greater(), [](const DeletedEntry& entry) { return entry.name.time(); });
   for (DeletedEntry& entry : entries) {

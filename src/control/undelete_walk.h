@@ -57,6 +57,7 @@ class UndeleteWalk {
   JobContext& context_;
   UndeleteWriter writer_;
   TaskSlots slots_;
+  bool has_fetched_map_ = false;
 };
 
 }  // namespace firn

@@ -75,7 +75,7 @@ Task<> UndeleteWriter::UndeleteFiles(UndeleteDestination& destination, std::vect
 // The shard checks the same. This keeps a refused file from creating its directories, and explains the refusal.
 Status UndeleteWriter::CheckEntry(const DeletedEntry& entry) const {
   const pb::Attributes& attributes = entry.name.attributes();
-  if (!context_.caller.HasAccess(attributes, kReadAccess)) return pb::ACCESS_DENIED;
+  if (!entry.IsReadableBy(context_.caller)) return pb::ACCESS_DENIED;
   if (entry.name.content() == pb::CONTENT_MISSING) return {pb::NOT_ARCHIVED, "Had no archive copy"};
   if (entry.name.content() != pb::CONTENT_OUTDATED) return {};
   if (!context_.options.undelete().accepts_outdated()) {

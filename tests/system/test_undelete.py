@@ -186,10 +186,13 @@ def test_files_without_a_current_copy_are_named(shared_cluster, directory):
     assert (root / "modified").read_bytes() == b"archived"
 
 
-def test_removed_hard_link_of_an_existing_file(shared_cluster, directory):
+def test_only_the_owner_brings_back_a_link_to_an_existing_file(shared_cluster, directory, run_firn_as):
+    directory.chmod(0o777)
     (directory / "kept").write_bytes(b"never archived")
     os.link(directory / "kept", directory / "removed")
     (directory / "removed").unlink()
+    assert "Permission denied" in run_firn_as(OTHER_USER, "undelete", directory / "removed").stderr
+    assert run_firn_as(OTHER_USER, "undelete", "--list", directory).stdout == ""
     shared_cluster.run_firn("undelete", directory / "removed")
     assert (directory / "removed").samefile(directory / "kept")
 
@@ -287,6 +290,19 @@ def test_race_with_the_purge_has_one_outcome(cluster):
     assert actual == [{0: content, 1: None}[status] for content, status in zip(contents, statuses, strict=True)]
     assert cluster.get_status()["archive"]["objects"] == statuses.count(0)
     cluster.assert_fsck_passes()
+
+
+@pytest.mark.cluster_options(purge_delay="5s")
+def test_partly_expired_tree_is_reported(cluster):
+    root = cluster.mounts[0] / "tree"
+    write_archived_file(cluster, root / "expired", b"purged")
+    (root / "empty").touch()
+    (root / "expired").unlink()
+    wait_until(lambda: cluster.get_status()["hsm"]["pending_purges"] == 0, "the purge")
+    shutil.rmtree(root)
+    result = cluster.run_firn("undelete", "-r", root, check=False)
+    assert (result.returncode, os.listdir(root)) == (1, ["empty"])
+    assert f"{root}: Incomplete: the records of at least 1 of its entries have expired" in result.stderr
 
 
 @pytest.mark.load

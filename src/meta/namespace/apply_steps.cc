@@ -21,17 +21,10 @@ pb::Inode GetCheckedInode(const ShardState& state, Fid fid) {
 
 int CountDirectory(const pb::DirectoryEntry& entry) { return entry.type() == S_IFDIR ? 1 : 0; }
 
-enum class EntryChange : uint8_t { kRemoval, kAddition, kRecovery };
-
 void TouchDirectory(ShardState& state, Fid fid, EntryChange change, int subdirectory_delta) {
   pb::Inode inode = GetCheckedInode(state, fid);
   pb::Attributes& attributes = *inode.mutable_attributes();
-  if (change == EntryChange::kAddition) {
-    inode.clear_mtime_before_removals();
-  } else if (change == EntryChange::kRemoval && !inode.has_mtime_before_removals() &&
-             state.entry_version() >= pb::COMMAND_VERSION_DELETION_RECORDS) {
-    inode.set_mtime_before_removals(attributes.mtime());
-  }
+  RecordEntryChange(state, change, inode);
   if (change != EntryChange::kRecovery) attributes.set_mtime(state.entry_time());
   attributes.set_ctime(state.entry_time());
   attributes.set_link_count(attributes.link_count() + subdirectory_delta);
@@ -50,7 +43,8 @@ void CountInodes(ShardState& state, uint32_t mode, int delta) {
 void RemoveEntry(ShardState& state, const pb::Step::RemoveEntry& step) {
   if (step.is_check_only()) return;
   state.DeleteEntry(step.parent(), step.entry().name());
-  TouchDirectory(state, step.parent(), EntryChange::kRemoval, -CountDirectory(step.entry()));
+  TouchDirectory(state, step.parent(), step.is_deletion() ? EntryChange::kDeletion : EntryChange::kRenameFrom,
+                 -CountDirectory(step.entry()));
 }
 
 void AddEntry(ShardState& state, const pb::Step::AddEntry& step, Fid created_fid) {

@@ -9,6 +9,7 @@
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/plan.h"
+#include "meta/state/deletions.h"
 #include "meta/state/inode_encoding.h"
 
 namespace firn::meta {
@@ -71,6 +72,7 @@ ErrorCode ImportFiles(ShardState& state, const pb::Credentials& caller, const pb
     ++created_count;
   }
   if (created_count == 0) return pb::OK;
+  RecordEntryChange(state, EntryChange::kAddition, *parent);
   parent->mutable_attributes()->set_mtime(state.entry_time());
   parent->mutable_attributes()->set_ctime(state.entry_time());
   state.PutInode(*parent);

@@ -4,11 +4,12 @@
 
 namespace firn::meta {
 
-void Plan::RemoveEntry(Fid parent, const pb::DirectoryEntry& entry, bool is_check_only) {
+pb::Step::RemoveEntry& Plan::RemoveEntry(Fid parent, const pb::DirectoryEntry& entry, bool is_check_only) {
   pb::Step::RemoveEntry& step = *steps.Add()->mutable_remove_entry();
   step.set_parent(parent);
   *step.mutable_entry() = entry;
   step.set_is_check_only(is_check_only);
+  return step;
 }
 
 pb::Step::AddEntry& Plan::AddEntry(Fid parent, const std::string& name, Fid fid, uint32_t type) {

@@ -11,7 +11,7 @@ struct Plan {
   Steps steps;
   pb::CheckResults check_results;  // Holds an error that applies only if the names turn out to be as expected.
 
-  void RemoveEntry(Fid parent, const pb::DirectoryEntry& entry, bool is_check_only = false);
+  pb::Step::RemoveEntry& RemoveEntry(Fid parent, const pb::DirectoryEntry& entry, bool is_check_only = false);
   pb::Step::AddEntry& AddEntry(Fid parent, const std::string& name, Fid fid, uint32_t type);
   pb::Step::ChangeLinks& ChangeLinks(Fid fid, uint32_t type, int delta);
   // Also leaves a deletion record of the name.

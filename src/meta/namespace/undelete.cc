@@ -50,6 +50,7 @@ ErrorCode CheckSource(const pb::Credentials& caller, const pb::Undelete& request
   const uint32_t type = attributes.mode() & S_IFMT;
   if (type != request.type()) return pb::INVALID_ARGUMENT;
   if (!HasAccess(caller, attributes, type == S_IFDIR ? kExecuteAccess : kReadAccess)) return pb::ACCESS_DENIED;
+  if (file.is_owner_only && !IsOwnerOrSuperuser(caller, attributes)) return pb::ACCESS_DENIED;
   if ((type == S_IFCHR || type == S_IFBLK) && !IsSuperuser(caller)) return pb::NOT_PERMITTED;
   if (file.content == pb::CONTENT_LINKED) return pb::ENTRY_CHANGED;
   if (file.content == pb::CONTENT_CURRENT) return pb::OK;

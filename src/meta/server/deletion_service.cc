@@ -13,7 +13,8 @@ constexpr Duration kTrimInterval = 1s;
 
 // For each shard. The purge records bound the number of archived files.
 constexpr uint64_t kMaxStructureRecordCount = 8'000'000;
-constexpr uint64_t kMaxOtherFileRecordCount = 1'000'000;
+constexpr uint64_t kMaxOtherFileRecordCount = 4'000'000;
+constexpr uint64_t kMaxRecentEmptyFileRecordCount = 1'000'000;
 
 // A page blocks the shard for about a millisecond.
 constexpr int kRecordsPerPage = 512;
@@ -71,6 +72,8 @@ class PageBuilder {
     if (!file) return;
     name.set_allocated_attributes(file->record.mutable_inode()->release_attributes());
     name.set_content(file->content);
+    name.set_is_owner_only(file->is_owner_only);
+    name.set_min_entry_count(file->record.inode().deletion_count());
     *response_.add_names() = std::move(name);
   }
 
@@ -113,8 +116,8 @@ Task<Status> DeletionService::WaitForEarlierRemovals(Fid parent) {
 Task<> DeletionService::TrimQueues() {
   pb::HsmCommand command;
   // In the order of DeletionQueue.
-  for (const uint64_t limit :
-       {std::numeric_limits<uint64_t>::max(), kMaxStructureRecordCount, kMaxOtherFileRecordCount}) {
+  for (const uint64_t limit : {std::numeric_limits<uint64_t>::max(), kMaxStructureRecordCount, kMaxOtherFileRecordCount,
+                               kMaxRecentEmptyFileRecordCount}) {
     command.mutable_trim_deletions()->add_queue_limits(limit);
   }
   while (true) {

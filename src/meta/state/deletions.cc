@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "meta/state/archive_state.h"
 #include "meta/state/history.h"
@@ -14,16 +15,29 @@ namespace {
 // Keeps one entry's apply time below a millisecond.
 constexpr size_t kMaxTrimCount = 256;
 
+constexpr Duration kMaxRecentFileAge = 10min;
+constexpr Duration kMaxDeletionPause = 1min;
+
 std::string MakeQueueKey(int queue, uint64_t sequence) {
   return MakeKey(Table::kDeletionQueue, static_cast<uint8_t>(queue), sequence);
 }
 
-DeletionQueue ChooseQueue(const pb::Inode& inode) {
+DeletionQueue ChooseQueue(const pb::Inode& inode, WallTime now) {
   const pb::Attributes& attributes = inode.attributes();
   if (attributes.link_count() != 0 || S_ISDIR(attributes.mode()) || S_ISLNK(attributes.mode())) {
     return DeletionQueue::kStructure;
   }
-  return inode.hsm().has_object() ? DeletionQueue::kArchivedFiles : DeletionQueue::kOtherFiles;
+  if (inode.hsm().has_object()) return DeletionQueue::kArchivedFiles;
+  const bool is_recent = attributes.mtime() > now - kMaxRecentFileAge.count();
+  return attributes.size() == 0 && is_recent ? DeletionQueue::kRecentEmptyFiles : DeletionQueue::kOtherFiles;
+}
+
+bool HaveSameContentAndReaders(const pb::Attributes& first, const pb::Attributes& second) {
+  const auto get_fields = [](const pb::Attributes& attributes) {
+    return std::tuple(attributes.data_version(), attributes.mode() & ACCESSPERMS, attributes.uid(), attributes.gid(),
+                      std::string_view(attributes.access_acl()));
+  };
+  return get_fields(first) == get_fields(second);
 }
 
 void PutExpiringRecord(ShardState& state, DeletionQueue kind, std::string key, std::string value) {
@@ -105,12 +119,22 @@ std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step,
   record.unsafe_arena_release_inode();
 
   std::string key = MakeDeletionKey(step.removed_parent(), step.old_name(), GetUniqueEntryIndex(state));
-  const DeletionQueue queue = ChooseQueue(inode);
+  const DeletionQueue queue = ChooseQueue(inode, state.entry_time());
   PutExpiringRecord(state, queue, key, std::move(value));
   if (attributes.link_count() == 0 && inode.has_deleted_links()) {
     PutExpiringRecord(state, queue, MakeKey(Table::kLastLink, attributes.fid()), key);
   }
   return key;
+}
+
+void RecordEntryChange(const ShardState& state, EntryChange change, pb::Inode& directory) {
+  if (change == EntryChange::kAddition) directory.clear_mtime_before_removals();
+  if (change == EntryChange::kAddition || change == EntryChange::kRecovery) return directory.clear_deletion_count();
+  if (state.entry_version() < pb::COMMAND_VERSION_DELETION_RECORDS) return;
+  const WallTime mtime = directory.attributes().mtime();
+  if (!directory.has_mtime_before_removals()) directory.set_mtime_before_removals(mtime);
+  if (mtime < state.entry_time() - kMaxDeletionPause.count()) directory.clear_deletion_count();
+  if (change == EntryChange::kDeletion) directory.set_deletion_count(directory.deletion_count() + 1);
 }
 
 void RecordOrphanChange(ShardState& state, const pb::Inode& orphan) {
@@ -125,20 +149,27 @@ void RecordOrphanChange(ShardState& state, const pb::Inode& orphan) {
 
 std::optional<DeletedFile> FindDeletedFile(const ShardState& state, std::string key, pb::DeletionRecord record) {
   if (HasExpired(state, record.purge_clock_ns())) return std::nullopt;
-  // Each successor has a higher FID, so the loop ends.
-  for (Fid fid = record.inode().attributes().fid(); record.inode().has_deleted_links() && fid != 0;
-       fid = record.successor()) {
-    if (std::optional<pb::Inode> inode = state.GetInode(fid); inode && inode->attributes().link_count() != 0) {
-      *record.mutable_inode() = std::move(*inode);
-      return DeletedFile{.record = std::move(record), .content = pb::CONTENT_LINKED};
-    }
-    key = state.Get(MakeKey(Table::kLastLink, fid)).value_or("");
-    std::optional<pb::DeletionRecord> last = key.empty() ? std::nullopt : state.GetRecord<pb::DeletionRecord>(key);
-    if (!last || HasExpired(state, last->purge_clock_ns())) return std::nullopt;
-    record = std::move(*last);
+  if (!record.inode().has_deleted_links()) {
+    const pb::DeletedContent content = GetContent(record.inode());
+    return DeletedFile{std::move(key), std::move(record), content};
   }
-  const pb::DeletedContent content = GetContent(record.inode());
-  return DeletedFile{std::move(key), std::move(record), content};
+  const pb::Attributes& former = record.inode().attributes();
+  DeletedFile file;
+  // Each successor has a higher FID, so the loop ends.
+  for (Fid fid = former.fid(); fid != 0; fid = file.record.successor()) {
+    if (std::optional<pb::Inode> inode = state.GetInode(fid); inode && inode->attributes().link_count() != 0) {
+      file = {.content = pb::CONTENT_LINKED, .is_owner_only = fid == former.fid()};
+      *file.record.mutable_inode() = std::move(*inode);
+      break;
+    }
+    file.key = state.Get(MakeKey(Table::kLastLink, fid)).value_or("");
+    auto last = file.key.empty() ? std::nullopt : state.GetRecord<pb::DeletionRecord>(file.key);
+    if (!last || HasExpired(state, last->purge_clock_ns())) return std::nullopt;
+    file.record = std::move(*last);
+    file.content = GetContent(file.record.inode());
+  }
+  file.is_owner_only |= !HaveSameContentAndReaders(former, file.record.inode().attributes());
+  return file;
 }
 
 bool HasDeletions(const ShardState& state) {

@@ -14,6 +14,7 @@ enum class DeletionQueue : uint8_t {
   kArchivedFiles,
   kStructure,  // Directories, symbolic links, and hard links other than the last.
   kOtherFiles,
+  kRecentEmptyFiles,  // Lock files and markers, which programs create and remove at the highest rates.
 };
 
 // A directory's records sort by name, and then from the newest to the oldest.
@@ -26,6 +27,11 @@ pb::DeletionId DecodeDeletionKey(std::string_view key);
 // Records that `inode`, whose link count is already updated, has lost the name of `step`. Returns the record's key, or
 // an empty string if the step leaves none. The caller stores the inode.
 std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step, pb::Inode& inode);
+
+enum class EntryChange : uint8_t { kDeletion, kRenameFrom, kAddition, kRecovery };
+
+// Notes in `directory` what its undelete needs to know about `change`. Precedes the update of its mtime.
+void RecordEntryChange(const ShardState& state, EntryChange change, pb::Inode& directory);
 
 // The content of the unlinked file `orphan` has changed. The write may have been buffered since before the unlink.
 void RecordOrphanChange(ShardState& state, const pb::Inode& orphan);
@@ -41,6 +47,7 @@ struct DeletedFile {
   // For a file that had several names, the record of the last. With CONTENT_LINKED it has only the current inode.
   pb::DeletionRecord record;
   pb::DeletedContent content = pb::CONTENT_CURRENT;
+  bool is_owner_only = false;  // As in pb::DeletedName.
 };
 
 // `record` is stored under `key`. Returns no value if a record that the file needs has expired.

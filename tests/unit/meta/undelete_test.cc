@@ -73,7 +73,7 @@ class UndeleteTest : public StateMachineFixture {
 
   void TrimQueues(uint64_t limit) {
     pb::Command command;
-    command.mutable_hsm()->mutable_trim_deletions()->mutable_queue_limits()->Resize(3, limit);
+    command.mutable_hsm()->mutable_trim_deletions()->mutable_queue_limits()->Resize(4, limit);
     Apply(command);
   }
 };
