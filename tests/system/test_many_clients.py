@@ -20,7 +20,7 @@ QUEUE_SECONDS = 1.5
 def create_memory_gauges(cluster):
     """Returns a function for each metadata server that measures its memory.
 
-    A sanitizer replaces jemalloc, and its shadow memory and quarantine count as resident. Then only the heap is measured.
+    A sanitizer replaces jemalloc, and its shadow memory and quarantine are resident. Then only the heap is measured.
     """
     servers = cluster.list_processes("meta")
     if "libjemalloc" in Path(f"/proc/{servers[0].pid}/maps").read_text():
