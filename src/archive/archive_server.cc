@@ -212,11 +212,13 @@ class ArchiveServer final : public Service {
   }
 
   Task<> FindMissingCopies(ShardId shard) {
-    return ScanObjects(router_, shard, [this](const pb::ListObjectsResponse& page) -> Task<> {
-      for (const pb::ArchiveObject& object : page.objects()) repairer_.CheckObject(object);
-      co_await pacer_.ThrottleScan(page.scanned_count());
-      co_await repairer_.WaitForCapacity();
-    });
+    return ScanObjects(router_, shard, [this](const pb::ListObjectsResponse& page) { return CheckObjects(page); });
+  }
+
+  Task<> CheckObjects(const pb::ListObjectsResponse& page) {
+    for (const pb::ArchiveObject& object : page.objects()) repairer_.CheckObject(object);
+    co_await pacer_.ThrottleScan(page.scanned_count());
+    co_await repairer_.WaitForCapacity();
   }
 
   Task<> RunTombstoneExpiry() {

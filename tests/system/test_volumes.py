@@ -15,7 +15,7 @@ from support.files import KIB, assert_same_bytes, write_file
 from support.manifest import format_manifest, get_volume_path, run_import, write_volumes
 from support.marks import requires_root
 from support.users import OWNER
-from support.waiting import wait_until
+from support.waiting import map_in_parallel, wait_until
 
 REPACK_TIMEOUT = 150
 FILE_SIZE = 60 * KIB
@@ -36,13 +36,12 @@ def create_sparse_archive(cluster, file_count):
     """Archives and releases files, and purges a random 90%. Returns the others' indexes, and the space before."""
     tree = cluster.mounts[0] / "tree"
     tree.mkdir()
-    for index in range(file_count):
-        (tree / str(index)).write_bytes(make_content(index))
+    map_in_parallel(lambda index: (tree / str(index)).write_bytes(make_content(index)), range(file_count), thread_count=32)
     cluster.archive_and_release(tree)
     initial_space = measure_volume_files(cluster)
     kept_indexes = set(random.Random(1).sample(range(file_count), file_count // 10))
-    for index in set(range(file_count)) - kept_indexes:
-        (tree / str(index)).unlink()
+    purged_paths = "\n".join(str(tree / str(index)) for index in range(file_count) if index not in kept_indexes)
+    cluster.run_firn("rm", "--files-from", "-", input=purged_paths)
     wait_until(lambda: cluster.get_status()["hsm"]["pending_purges"] == 0, "the purges", 60, 0.5)
     return kept_indexes, initial_space
 

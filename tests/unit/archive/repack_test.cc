@@ -57,6 +57,25 @@ struct RepackCluster : ArchiveCluster {
   }
 };
 
+// Takes the volumes of two objects without waiting, for a second.
+Task<> HoldReaders(ArchiveCluster& cluster, uint64_t first_number, uint64_t second_number) {
+  const auto first =
+      co_await cluster.client.OpenReader(kFirstNode, cluster.GetLocation(kFirstNode, first_number).volume(), GetNow());
+  const auto second =
+      co_await cluster.client.OpenReader(kFirstNode, cluster.GetLocation(kFirstNode, second_number).volume(), GetNow());
+  EXPECT_TRUE(first.ok() && second.ok());
+  co_await Sleep(1s);
+}
+
+// For 30 s, with jobs between which a waiting request gets its turn.
+Task<> KeepDrivesBusy(ArchiveCluster& cluster) {
+  for (int count = 0; count < 100; ++count) {
+    const auto first = co_await cluster.client.OpenWriter(kFirstNode, GetNow());
+    const auto second = co_await cluster.client.OpenWriter(kFirstNode, GetNow());
+    co_await Sleep(300ms);
+  }
+}
+
 TEST(RepackTest, NodesRepackAloneAndKeepTheirVolumesInPairs) {
   RepackCluster cluster;
   cluster.CreateSparseVolumes(110);
@@ -109,15 +128,7 @@ TEST(RepackTest, ReadersGetBothDrivesAtOnceAndKeepThemBetweenJobs) {
     cluster.world.RunFor(100ms);
   }
   for (int job = 0; job < 10; ++job) {
-    const auto hold_drives = [&]() -> Task<> {
-      const auto first =
-          co_await cluster.client.OpenReader(kFirstNode, cluster.GetLocation(kFirstNode, 5).volume(), GetNow());
-      const auto second =
-          co_await cluster.client.OpenReader(kFirstNode, cluster.GetLocation(kFirstNode, 11).volume(), GetNow());
-      EXPECT_TRUE(first.ok() && second.ok());
-      co_await Sleep(1s);
-    };
-    cluster.world.Start(cluster.mover, hold_drives());
+    cluster.world.Start(cluster.mover, HoldReaders(cluster, 5, 11));
     cluster.world.RunFor(1500ms);
     EXPECT_EQ(count_repacking_drives(), 0);
   }
@@ -133,14 +144,7 @@ TEST(RepackTest, RetirementOvertakesRepackThatWaitsForIdleDrives) {
   cluster.CreateSparseVolumes(11);
   cluster.Archive(MakeObjects(101, 11, kObjectSize));
   const uint64_t volume = cluster.GetLocation(kFirstNode, 101).volume();
-  const auto keep_drives_busy = [&]() -> Task<> {
-    for (int count = 0; count < 100; ++count) {
-      const auto first = co_await cluster.client.OpenWriter(kFirstNode, GetNow());
-      const auto second = co_await cluster.client.OpenWriter(kFirstNode, GetNow());
-      co_await Sleep(300ms);
-    }
-  };
-  cluster.world.Start(cluster.mover, keep_drives_busy());
+  cluster.world.Start(cluster.mover, KeepDrivesBusy(cluster));
   ASSERT_TRUE(cluster.RequestRepack(kFirstNode).ok());
   cluster.world.RunFor(2s);
   EXPECT_EQ(cluster.GetNodeStatus(kFirstNode).bytes_repacked(), 0);
