@@ -36,7 +36,9 @@ def create_sparse_archive(cluster, file_count):
     """Archives and releases files, and purges a random 90%. Returns the others' indexes, and the space before."""
     tree = cluster.mounts[0] / "tree"
     tree.mkdir()
-    map_in_parallel(lambda index: (tree / str(index)).write_bytes(make_content(index)), range(file_count), thread_count=32)
+    map_in_parallel(
+        lambda index: (tree / str(index)).write_bytes(make_content(index)), range(file_count), thread_count=32
+    )
     cluster.archive_and_release(tree)
     initial_space = measure_volume_files(cluster)
     kept_indexes = set(random.Random(1).sample(range(file_count), file_count // 10))
@@ -92,7 +94,7 @@ def test_repack_frees_space_while_archive_nodes_are_killed(cluster, is_full_size
     cluster.assert_fsck_passes()
 
 
-@pytest.mark.cluster_options(archive_volume_size="1MiB", repack_delay="2s")
+@pytest.mark.cluster_options(archive_volume_size="1MiB", archive_seek_time="10ms", repack_delay="2s")
 def test_background_repack_and_bulk_restore_by_new_volumes(cluster):
     indexes, _ = create_sparse_archive(cluster, 400)
 
@@ -118,7 +120,7 @@ def test_background_repack_and_bulk_restore_by_new_volumes(cluster):
     cluster.assert_fsck_passes()
 
 
-@pytest.mark.cluster_options(archive_volume_size="1MiB", repack_delay="0s", purge_delay="3s")
+@pytest.mark.cluster_options(archive_volume_size="1MiB", archive_seek_time="10ms", repack_delay="0s", purge_delay="3s")
 @pytest.mark.parametrize("is_removed", [False, True], ids=["rolled_back", "removed"])
 def test_old_or_lost_catalogs_find_moved_copies(cluster, is_removed):
     indexes, _ = create_sparse_archive(cluster, 200)
