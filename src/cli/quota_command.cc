@@ -123,9 +123,9 @@ std::vector<std::string> FormatAsRow(const pb::QuotaEvent& event) {
           GetAccountName(event),
           std::to_string(usage.files()) + mark_if_full(usage.files(), limits.files()),
           limits.files() == 0 ? "-" : std::to_string(limits.files()),
-          FormatSize(usage.bytes()) + mark_if_full(usage.bytes(), limits.bytes()),
-          limits.bytes() == 0 ? "-" : FormatSize(limits.bytes()),
-          FormatSize(usage.resident_bytes())};
+          FormatApproximateSize(usage.bytes()) + mark_if_full(usage.bytes(), limits.bytes()),
+          limits.bytes() == 0 ? "-" : FormatApproximateSize(limits.bytes()),
+          FormatApproximateSize(usage.resident_bytes())};
 }
 
 ExitStatus RunReport(const QuotaArguments& arguments) {

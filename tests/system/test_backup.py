@@ -1,6 +1,7 @@
 """`firn backup create` and `firn backup restore`, following the runbook (docs/backup.md)."""
 
 import contextlib
+import errno
 import hashlib
 import json
 import os
@@ -14,9 +15,11 @@ import time
 import pytest
 
 from support.campaign import Campaign
+from support.errors import get_errno
 from support.files import KIB, MIB, append_bytes, assert_tree_content, create_tree, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import requires_root
+from support.usage import read_usage, walk_usage
 from support.users import OTHER_USER, OWNER
 from support.waiting import map_in_parallel, start_call, wait_until
 
@@ -379,3 +382,18 @@ def test_damaged_or_foreign_backup_and_a_cluster_with_metadata_are_refused(clust
     restore_backup(cluster)
     assert (cluster.mounts[0] / "file").read_bytes() == content
     assert_restore_is_refused(cluster, "still has its metadata")
+
+
+def test_projects_and_limits_return_and_adopted_files_count(cluster):
+    project = cluster.mounts[0] / "project"
+    project.mkdir()
+    cluster.run_firn("quota", "set", "--project", project, "--files", 3, project)
+    write_file(project / "old", KIB)
+    create_backup(cluster)
+    write_file(project / "new", KIB)
+    cluster.run_firn("hsm", "archive", "--wait", project / "new")
+    destroy_metadata(cluster)
+    restore_backup(cluster)
+    assert sorted(os.listdir(project)) == ["new", "old"]
+    assert read_usage(cluster) == walk_usage(cluster, [project])
+    assert get_errno(os.mknod, project / "third") == errno.EDQUOT

@@ -54,6 +54,11 @@ void QuotaAdministrator::RemoveLimits() {
   for (const Account& account : limited_accounts_) process_.Invoke([&] { tasks_.Spawn(RemoveLimit(account)); });
 }
 
+void QuotaAdministrator::Shutdown() {
+  Stop();
+  context_.world.Run(process_, client_.Shutdown());
+}
+
 Task<> QuotaAdministrator::RemoveLimit(Account account) {
   pb::SetQuota change;
   *change.mutable_account() = account.ToProto();

@@ -18,6 +18,8 @@ class QuotaAdministrator {
 
   // Lets the later phases of the run add files.
   void RemoveLimits();
+  // Closes its sessions, whose polls would otherwise reach the wrong disks of HistoryFaults.
+  void Shutdown();
 
  private:
   Task<> RunChanges();

@@ -138,6 +138,7 @@ class Simulation {
     WaitUntil([&] { return monitor_.GetUsage().DescribeUnfinishedWork(shard_count); }, kRecoveryTimeout);
     quota_administrator_.RemoveLimits();
     WaitUntil([this] { return DescribeRecords({meta::Table::kQuota}); }, kRecoveryTimeout);
+    quota_administrator_.Shutdown();
   }
 
   void InterruptFirstStart() {
