@@ -11,7 +11,7 @@ from pathlib import Path
 ROOT_DIRECTORY = Path(__file__).resolve().parents[1]
 # The directories of a module, from the bottom. Each includes only those before it. "" is the module's own directory.
 LAYERS = {
-    "meta": ("state", "hsm", "namespace", "txn", "recovery", "lease", "coordinator", "membership", "server"),
+    "meta": ("state", "hsm", "namespace", "txn", "quota", "recovery", "lease", "coordinator", "membership", "server"),
     "fuse": ("callers", "kernel", "handlers", ""),
 }
 

@@ -64,7 +64,7 @@ Result<uint64_t> ParseCount(std::string_view text) {
 
 Result<uint64_t> ParseLimit(std::string_view option, const std::string& text,
                             Result<uint64_t> (*parse)(std::string_view)) {
-  const Result<uint64_t> limit = absl::AsciiStrToLower(text) == "none" ? Result<uint64_t>(uint64_t{0}) : parse(text);
+  Result<uint64_t> limit = absl::AsciiStrToLower(text) == "none" ? Result<uint64_t>(uint64_t{0}) : parse(text);
   if (limit.ok()) return limit;
   return Status(pb::INVALID_ARGUMENT, fmt::format("{}: {}", option, limit.status().message()));
 }
