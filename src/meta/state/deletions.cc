@@ -64,23 +64,13 @@ pb::DeletedContent GetContent(const pb::Inode& inode) {
   return inode.hsm().has_object() ? pb::CONTENT_OUTDATED : pb::CONTENT_MISSING;
 }
 
-// The keys that the first items of a queue name, as far as those are due. At most `max_count`.
-std::vector<std::string> ListDueKeys(const ShardState& state, const pb::TrimDeletionsCommand& command, int index,
-                                     size_t max_count) {
-  std::vector<std::string> keys;
-  if (index >= state.header().deletion_queues_size()) return keys;
-  const pb::DeletionQueue& queue = state.header().deletion_queues(index);
-  if (queue.begin() == queue.end()) return keys;
-  state.Scan(MakeQueueKey(index, queue.begin()), MakeQueueKey(index, queue.end()),
-             [&](std::string_view /*key*/, std::string_view item) {
-               const bool has_expired = HasExpired(state, ConsumeBigEndian<uint64_t>(item));
-               if (!has_expired && queue.end() - queue.begin() - keys.size() <= command.queue_limits(index)) {
-                 return false;
-               }
-               keys.emplace_back(item);
-               return keys.size() < max_count;
-             });
-  return keys;
+// Whether the first `item` of a queue with `length` items is to be removed.
+bool IsDue(const ShardState& state, std::string_view item, uint64_t length, uint64_t limit) {
+  return length > limit || HasExpired(state, ConsumeBigEndian<uint64_t>(item));
+}
+
+int GetQueueCount(const ShardState& state, const pb::TrimDeletionsCommand& command) {
+  return std::min(state.header().deletion_queues_size(), command.queue_limits_size());
 }
 
 }  // namespace
@@ -177,20 +167,25 @@ bool HasDeletions(const ShardState& state) {
                              [](const pb::DeletionQueue& queue) { return queue.begin() != queue.end(); });
 }
 
+// Uses no scan, which would make the store's write buffer order the whole table.
 bool CanTrimDeletions(const ShardState& state, const pb::TrimDeletionsCommand& command) {
-  for (int index = 0; index < command.queue_limits_size(); ++index) {
-    if (!ListDueKeys(state, command, index, 1).empty()) return true;
+  for (int index = 0; index < GetQueueCount(state, command); ++index) {
+    const pb::DeletionQueue& queue = state.header().deletion_queues(index);
+    const std::optional<std::string> item = state.Get(MakeQueueKey(index, queue.begin()));
+    if (item && IsDue(state, *item, queue.end() - queue.begin(), command.queue_limits(index))) return true;
   }
   return false;
 }
 
 void TrimDeletions(ShardState& state, const pb::TrimDeletionsCommand& command) {
-  for (int index = 0; index < command.queue_limits_size(); ++index) {
-    for (std::string& key : ListDueKeys(state, command, index, kMaxTrimCount)) {
-      pb::DeletionQueue& queue = *state.mutable_uncounted_header().mutable_deletion_queues(index);
+  for (int index = 0; index < GetQueueCount(state, command); ++index) {
+    pb::DeletionQueue& queue = *state.mutable_uncounted_header().mutable_deletion_queues(index);
+    for (size_t count = 0; count < kMaxTrimCount; ++count, queue.set_begin(queue.begin() + 1)) {
+      std::string key = MakeQueueKey(index, queue.begin());
+      const std::optional<std::string> item = state.Get(key);
+      if (!item || !IsDue(state, *item, queue.end() - queue.begin(), command.queue_limits(index))) break;
+      state.Delete(item->substr(sizeof(uint64_t)));
       state.Delete(std::move(key));
-      state.Delete(MakeQueueKey(index, queue.begin()));
-      queue.set_begin(queue.begin() + 1);
     }
   }
 }
