@@ -13,6 +13,7 @@ from conftest import manage_cluster
 from support.files import KIB, MIB, append_bytes, assert_same_bytes, create_tree, write_file
 from support.users import GROUP_MEMBER, OTHER_USER, OWNER
 from support.waiting import map_in_parallel, wait_until
+from test_backup import create_backup, destroy_metadata, restore_backup
 
 
 @pytest.fixture(scope="module")
@@ -303,6 +304,24 @@ def test_partly_expired_tree_is_reported(cluster):
     result = cluster.run_firn("undelete", "-r", root, check=False)
     assert (result.returncode, os.listdir(root)) == (1, ["empty"])
     assert f"{root}: Incomplete: the records of at least 1 of its entries have expired" in result.stderr
+
+
+@pytest.mark.cluster_options(purge_delay="1h", mounts=1)
+def test_restored_backup_offers_only_the_copies_that_still_exist(cluster):
+    purged, kept = cluster.mounts[0] / "purged", cluster.mounts[0] / "kept"
+    for path in (purged, kept):
+        write_archived_file(cluster, path, path.name.encode())
+        path.unlink()
+    create_backup(cluster)
+    cluster.run_firn("undelete", kept)
+    cluster.restart_all(purge_delay="1s")
+    wait_until(lambda: cluster.get_status()["hsm"]["pending_purges"] == 0, "the purge")
+    cluster.restart_all(purge_delay="1h")
+    destroy_metadata(cluster)
+    restore_backup(cluster)
+    assert cluster.run_firn("undelete", purged, kept, check=False).stderr.startswith(f"firn: {purged}: No deleted file")
+    assert (purged.exists(), kept.read_bytes()) == (False, b"kept")
+    cluster.assert_fsck_passes()
 
 
 @pytest.mark.load

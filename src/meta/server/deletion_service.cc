@@ -3,13 +3,18 @@
 #include <algorithm>
 #include <limits>
 
+#include "cluster/cluster_map.h"
 #include "meta/coordinator/execute.h"
+#include "meta/hsm/detached_objects.h"
+#include "meta/hsm/records.h"
 #include "meta/state/deletions.h"
+#include "meta/state/history.h"
 
 namespace firn::meta {
 namespace {
 
 constexpr Duration kTrimInterval = 1s;
+constexpr Duration kConfirmTimeout = 2s;
 
 // For each shard. The purge records bound the number of archived files.
 constexpr uint64_t kMaxStructureRecordCount = 8'000'000;
@@ -26,7 +31,7 @@ class PageBuilder {
  public:
   PageBuilder(const ShardState& state, const pb::ListDeletedRequest& request) : state_(state), request_(request) {}
 
-  pb::ListDeletedResponse Build() {
+  DeletionPage Build() {
     const Fid parent = request_.parent();
     if (request_.names().empty()) {
       ScanRange(MakeKeyAfterDeletions(parent, request_.after_name()), GetPrefixEnd(MakeKey(Table::kDeletion, parent)));
@@ -35,7 +40,7 @@ class PageBuilder {
       if (name <= request_.after_name() || !response_.last_name().empty()) continue;
       ScanRange(MakeKey(Table::kDeletion, parent, name, uint8_t{0}), MakeKeyAfterDeletions(parent, name));
     }
-    return std::move(response_);
+    return {std::move(response_), std::move(unverified_objects_)};
   }
 
  private:
@@ -70,6 +75,13 @@ class PageBuilder {
     if (record.is_recovered()) name.set_successor(record.successor());
     std::optional<DeletedFile> file = FindDeletedFile(state_, std::string(key), std::move(record));
     if (!file) return;
+    const pb::Inode& inode = file->record.inode();
+    if (GetEntryGeneration(name.id().sequence()) < state_.header().history().position().generation() &&
+        inode.hsm().has_object()) {
+      if (auto object = hsm::FindDeletedObject(state_, hsm::GetObject(inode).id())) {
+        unverified_objects_.emplace(response_.names_size(), *std::move(object));
+      }
+    }
     name.set_allocated_attributes(file->record.mutable_inode()->release_attributes());
     name.set_content(file->content);
     name.set_is_owner_only(file->is_owner_only);
@@ -80,6 +92,7 @@ class PageBuilder {
   const ShardState& state_;
   const pb::ListDeletedRequest& request_;
   pb::ListDeletedResponse response_;
+  std::map<int, pb::ArchiveObject> unverified_objects_;
   std::string name_;
   int record_count_ = 0;
   int generation_count_ = 0;
@@ -87,14 +100,43 @@ class PageBuilder {
 
 }  // namespace
 
-DeletionService::DeletionService(LeaderCore& core) : core_(core) { tasks_.Spawn(TrimQueues()); }
+DeletionService::DeletionService(LeaderCore& core)
+    : core_(core), archive_(ArchiveClient::Create(core.GetNetwork(), core.GetConfig())) {
+  tasks_.Spawn(TrimQueues());
+}
 
 Task<Result<pb::ListDeletedResponse>> DeletionService::List(const CallContext& /*context*/,
                                                             const pb::ListDeletedRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(hsm::CheckBatchSize("names", request.names_size()));
   FIRN_CO_RETURN_IF_ERROR(co_await WaitForEarlierRemovals(request.parent()));
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
-  co_return PageBuilder(core_.GetState(), request).Build();
+  DeletionPage page = PageBuilder(core_.GetState(), request).Build();
+  if (!page.unverified_objects.empty()) FIRN_CO_RETURN_IF_ERROR(co_await DropPurgedNames(page));
+  co_return std::move(page.response);
+}
+
+Task<Status> DeletionService::DropPurgedNames(DeletionPage& page) {
+  Status status;
+  for (const NodeId node : GetArchiveSources(core_.GetRouter().GetMap())) {
+    std::vector<pb::ArchiveObject> objects;
+    objects.reserve(page.unverified_objects.size());
+    for (const auto& [index, object] : page.unverified_objects) objects.push_back(object);
+    const auto results = co_await archive_->ConfirmCopies(node, std::move(objects), kConfirmTimeout);
+    if (!results.ok()) {
+      status = {pb::UNAVAILABLE, fmt::format("archive node {} does not answer: {}", node, results.status().ToString())};
+      continue;
+    }
+    auto object = page.unverified_objects.begin();
+    for (const pb::CopyResult& result : *results) {
+      object = result.code() == pb::OK ? page.unverified_objects.erase(object) : std::next(object);
+    }
+    if (page.unverified_objects.empty()) co_return Status();
+  }
+  FIRN_CO_RETURN_IF_ERROR(status);
+  for (auto object = page.unverified_objects.rbegin(); object != page.unverified_objects.rend(); ++object) {
+    page.response.mutable_names()->DeleteSubrange(object->first, 1);
+  }
+  co_return Status();
 }
 
 // A cross-shard removal is acknowledged before this shard commits its intent. This waits as any read of that name does.
