@@ -184,6 +184,7 @@ Task<std::optional<UndeleteWriter::File>> UndeleteWalk::VisitTarget(SharedDestin
   if (is_file && child->fid == 0 && !is_listing) co_return UndeleteWriter::File{path, *newest};
   if (newest == nullptr && GetOptions().fid() != 0) child = Child();
   if (newest != nullptr && !is_file) child->sources.push_back(MakePastDirectory(*newest));
+  const bool is_renamed = newest != nullptr && IsMove(*newest) && child->fid == 0 && !child->is_other_file;
 
   Status status;
   const bool has_listed = is_listing && ListEntries(path, std::move(entries));
@@ -192,8 +193,12 @@ Task<std::optional<UndeleteWriter::File>> UndeleteWalk::VisitTarget(SharedDestin
       status = child->is_other_file && !is_listing ? Status(pb::ALREADY_EXISTS) : ExplainAbsence(*directory);
   } else if (is_recursive || is_listing) {
     co_await VisitTree(directory, *std::move(child), path, /*depth=*/0);
+    if (is_renamed && !is_listing) {
+      child = co_await LookUpChild(*directory, target.name());
+      if (child.ok() && child->fid == 0) status = {pb::NOT_FOUND, "Was renamed; name the path that it had afterwards"};
+    }
   } else {
-    status = pb::IS_DIRECTORY;
+    status = {pb::IS_DIRECTORY, "Is a directory; -r brings back a tree"};
   }
   if (!status.ok()) context_.output.AddError(path, status.code(), status.message());
   co_return std::nullopt;

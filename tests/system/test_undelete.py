@@ -229,7 +229,9 @@ def test_user_recovers_only_what_it_could_read(shared_cluster, directory, run_fi
 
 
 def test_exit_statuses(shared_cluster, directory):
-    (directory / "tree").mkdir()
+    (directory / "renamed").mkdir()
+    (directory / "renamed").rename(directory / "tree")
+    assert "Was renamed" in shared_cluster.run_firn("undelete", "-r", directory / "renamed", check=False).stderr
     (directory / "tree").rmdir()
     for path in (directory / "absent", directory / "absent/file", directory / "tree", "/etc/passwd"):
         result = shared_cluster.run_firn("undelete", path, check=False)
