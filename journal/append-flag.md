@@ -71,3 +71,9 @@ of the size and the request, while another mount has extended the file. That has
 
 The kernel derives it from its own size, and a buffered append has no offset before its commit. An exact position beside another
 writer would cost a commit and a restart of the call for each write, so it is exact only for a sole writer and at the checks.
+
+## A close that a reader overtakes
+
+The simulator found an open that waited the full 2 s without any fault. The sole writer had closed the file, but an open for reading
+on the same client reached the shard before the poll with that close. The shard ignored the close as outdated, kept the write mode,
+and recalled a client that no longer had one. An outdated close now still ends a write mode that is not newer than it.

@@ -17,6 +17,7 @@ void HandleTable::Open(uint64_t session_id, Fid fid, uint64_t sequence, pb::Writ
   const bool is_latest = sequence >= registration.sequence;
   registration.sequence = std::max(registration.sequence, sequence);
   if (write_mode == pb::WRITE_NONE || (!is_latest && registration.write_mode != pb::WRITE_NONE)) return;
+  registration.write_sequence = sequence;
   if (std::exchange(registration.write_mode, write_mode) != pb::WRITE_SOLE || write_mode == pb::WRITE_SOLE) return;
   registration.query_count = 0;
   changed_.NotifyAll();
@@ -24,9 +25,14 @@ void HandleTable::Open(uint64_t session_id, Fid fid, uint64_t sequence, pb::Writ
 
 void HandleTable::Close(uint64_t session_id, const pb::Handle& handle) {
   const auto registration = registrations_.find({handle.fid(), session_id});
-  if (registration == registrations_.end() || registration->second.sequence > handle.sequence()) return;
-  registrations_.erase(registration);
-  session_files_.erase({session_id, handle.fid()});
+  if (registration == registrations_.end()) return;
+  if (registration->second.sequence <= handle.sequence()) {
+    registrations_.erase(registration);
+    session_files_.erase({session_id, handle.fid()});
+  } else if (registration->second.write_sequence <= handle.sequence()) {
+    // An open for reading has overtaken the close of the writer.
+    registration->second = {.sequence = registration->second.sequence};
+  }
   changed_.NotifyAll();
 }
 
@@ -65,7 +71,8 @@ std::optional<HandleTable::Recall> HandleTable::RecallSoleWriter(uint64_t sessio
     if (registration.query_count <= kMaxQueryCount) {
       return Recall{handle->first.second, is_query_due, registration.next_query_time};
     }
-    registration = {.sequence = registration.sequence, .write_mode = pb::WRITE_SHARED};
+    registration.write_mode = pb::WRITE_SHARED;
+    registration.query_count = 0;
   }
   return std::nullopt;
 }

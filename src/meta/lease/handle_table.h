@@ -47,6 +47,7 @@ class HandleTable {
  private:
   struct Registration {
     uint64_t sequence = 0;
+    uint64_t write_sequence = 0;  // Of the request that has set write_mode.
     pb::WriteMode write_mode = pb::WRITE_NONE;
     int query_count = 0;  // Of the current recall.
     TimePoint next_query_time;

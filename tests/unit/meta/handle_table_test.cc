@@ -1,0 +1,36 @@
+#include "meta/lease/handle_table.h"
+
+#include <gtest/gtest.h>
+
+namespace firn::meta {
+namespace {
+
+constexpr uint64_t kSessionId = 1;
+constexpr uint64_t kOtherSessionId = 2;
+
+pb::Handle MakeHandle(uint64_t sequence) {
+  pb::Handle handle;
+  handle.set_fid(kRootFid);
+  handle.set_sequence(sequence);
+  return handle;
+}
+
+TEST(HandleTableTest, CloseThatAReaderHasOvertakenEndsTheWriteMode) {
+  HandleTable handles;
+  handles.Open(kSessionId, kRootFid, 1, pb::WRITE_SOLE);
+  handles.Open(kSessionId, kRootFid, 2);
+  handles.Close(kSessionId, MakeHandle(1));
+  EXPECT_TRUE(handles.IsOpen(kRootFid));
+  EXPECT_FALSE(handles.HasOtherWriter(kOtherSessionId, kRootFid));
+}
+
+TEST(HandleTableTest, CloseThatAWriterHasOvertakenChangesNothing) {
+  HandleTable handles;
+  handles.Open(kSessionId, kRootFid, 1, pb::WRITE_SOLE);
+  handles.Open(kSessionId, kRootFid, 2, pb::WRITE_SOLE);
+  handles.Close(kSessionId, MakeHandle(1));
+  EXPECT_TRUE(handles.HasOtherWriter(kOtherSessionId, kRootFid));
+}
+
+}  // namespace
+}  // namespace firn::meta
