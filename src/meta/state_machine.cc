@@ -87,7 +87,8 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
       break;
     case pb::Command::kHsm:
       hsm::ApplyCommand(state_, command.hsm(), *result.mutable_hsm());
-      if (command.hsm().has_retention_ns()) AdvanceExpiryClock(state_, intents_, command.hsm().retention_ns());
+      if (command.hsm().has_retention_ns())
+        AdvanceExpiryClock(state_, intents_.GetIntents(), command.hsm().retention_ns());
       TrimDeletions(state_, command.hsm().trim_deletions());
       break;
     case pb::Command::kQuota:
@@ -184,7 +185,7 @@ void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& st
                                         pb::CommandResult& result) {
   result.set_blocking_intent(intents_.FindConflict(steps));
   if (result.blocking_intent() != 0) return;
-  CheckRecovery(state_, intents_, caller, steps, check_results);
+  CheckRecovery(state_, intents_.GetIntents(), caller, steps, check_results);
   CheckSteps(state_, caller, steps, check_results);
   result.set_error(GetFinalError(check_results));
   if (result.error() != pb::OK) return;
@@ -263,7 +264,8 @@ pb::CommandResult ShardStateMachine::ApplyPrepare(pb::PrepareRequest& prepare) {
   if (index == 0) {
     result.set_blocking_intent(intents_.FindConflict(prepare.steps()));
     if (result.blocking_intent() != 0) return result;
-    CheckRecovery(state_, intents_, prepare.caller(), *prepare.mutable_steps(), *prepare.mutable_check_results());
+    CheckRecovery(state_, intents_.GetIntents(), prepare.caller(), *prepare.mutable_steps(),
+                  *prepare.mutable_check_results());
     CheckSteps(state_, prepare.caller(), *prepare.mutable_steps(), *prepare.mutable_check_results());
     intents_.Add(prepare);
     index = state_.entry_index();

@@ -18,9 +18,9 @@ namespace {
 std::string MakeRecordKey(const pb::DeletionId& id) { return MakeDeletionKey(id.parent(), id.name(), id.sequence()); }
 
 // The recoveries that intents may still commit.
-std::vector<const pb::Step::Recovery*> ListPendingRecoveries(const IntentTable& intents) {
+std::vector<const pb::Step::Recovery*> ListPendingRecoveries(const Intents& intents) {
   std::vector<const pb::Step::Recovery*> recoveries;
-  for (const auto& [index, intent] : intents.GetIntents()) {
+  for (const auto& [index, intent] : intents) {
     for (const pb::Step& step : intent.steps()) {
       const pb::Step::Recovery& recovery = step.create_inode().recovery();
       if (!recovery.record_key().empty()) recoveries.push_back(&recovery);
@@ -84,7 +84,7 @@ void SetReleasedContent(pb::ArchiveObject object, pb::Inode& inode) {
   *inode.mutable_hsm()->mutable_object() = std::move(object);
 }
 
-ErrorCode FillCreation(const ShardState& state, const IntentTable& intents, const pb::Credentials& caller,
+ErrorCode FillCreation(const ShardState& state, const Intents& intents, const pb::Credentials& caller,
                        pb::Step::CreateInode& step) {
   pb::Step::Recovery& recovery = *step.mutable_recovery();
   const pb::Undelete& request = recovery.request();
@@ -149,7 +149,7 @@ Result<Plan> PlanUndelete(const ShardState& state, const pb::Undelete& request, 
   return plan;
 }
 
-void CheckRecovery(const ShardState& state, const IntentTable& intents, const pb::Credentials& caller, Steps& steps,
+void CheckRecovery(const ShardState& state, const Intents& intents, const pb::Credentials& caller, Steps& steps,
                    pb::CheckResults& check_results) {
   for (pb::Step& step : steps) {
     if (!step.create_inode().has_recovery()) continue;
@@ -170,7 +170,7 @@ void ApplyRecovery(ShardState& state, const pb::Step::Recovery& recovery, pb::In
   SetSuccessor(state, std::move(name_key), fid, /*is_recovered=*/true);
 }
 
-void AdvanceExpiryClock(ShardState& state, const IntentTable& intents, uint64_t retention_ns) {
+void AdvanceExpiryClock(ShardState& state, const Intents& intents, uint64_t retention_ns) {
   const uint64_t clock_ns = state.header().purge_clock_ns();
   if (clock_ns < retention_ns) return;
   // A record that is added later must not be expired from its start, even if `retention_ns` is 0.
