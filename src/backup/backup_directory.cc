@@ -1,8 +1,10 @@
 #include "backup/backup_directory.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -45,7 +47,10 @@ Result<BackupDirectory> BackupDirectory::Open(const fs::path& path, Mode mode) {
   if (flock(descriptor->Get(), LOCK_NB | (mode == Mode::kWrite ? LOCK_EX : LOCK_SH)) != 0 && errno == EWOULDBLOCK) {
     return Status(pb::UNAVAILABLE, fmt::format("another `firn backup` is using {}", path.native()));
   }
+  struct statfs file_system = {};
+  if (fstatfs(descriptor->Get(), &file_system) != 0) return MakeErrnoStatus(errno, path.native());
   BackupDirectory directory;
+  directory.ignores_syncfs_ = file_system.f_type == FUSE_SUPER_MAGIC;
   directory.path_ = path;
   directory.descriptor_ = *std::move(descriptor);
   std::error_code error;
@@ -104,6 +109,7 @@ Status BackupDirectory::WritePage(std::string_view hash, std::string_view compre
   if (access(path.c_str(), F_OK) == 0) return ReadPage(hash).ok() ? Status() : ReplaceLocalFile(path, compressed, 0600);
   FIRN_RETURN_IF_ERROR(CreatePrivateDirectory(path_ / kPageDirectory));
   FIRN_RETURN_IF_ERROR(CreatePrivateDirectory(path.parent_path()));
+  if (ignores_syncfs_) return ReplaceLocalFile(path, compressed, 0600);
   const Result<UniqueDescriptor> file = OpenLocalFile(path, O_WRONLY | O_CREAT);
   FIRN_RETURN_IF_ERROR(file);
   return WriteFully(file->Get(), 0, compressed, path.native());
@@ -111,6 +117,10 @@ Status BackupDirectory::WritePage(std::string_view hash, std::string_view compre
 
 Result<uint64_t> BackupDirectory::AddManifest(const pb::BackupManifest& manifest) {
   if (syncfs(descriptor_.Get()) != 0) return MakeErrnoStatus(errno, fmt::format("cannot sync {}", path_.native()));
+  if (ignores_syncfs_) {
+    FIRN_RETURN_IF_ERROR(SyncLocalDirectory(path_ / kPageDirectory));
+    FIRN_RETURN_IF_ERROR(SyncLocalDirectory(path_));
+  }
   const std::string message = manifest.SerializeAsString();
   std::string content(kMagic);
   AppendBigEndian(content, kFormatVersion);

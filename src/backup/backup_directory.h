@@ -40,6 +40,7 @@ class BackupDirectory {
   std::filesystem::path path_;
   UniqueDescriptor descriptor_;
   bool is_empty_ = true;
+  bool ignores_syncfs_ = false;  // The kernel does not pass syncfs(2) to a FUSE file system.
   std::vector<uint64_t> numbers_;
 };
 
