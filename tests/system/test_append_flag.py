@@ -3,10 +3,12 @@
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
 import signal
 import subprocess
 import threading
+import time
 
 import pytest
 
@@ -73,16 +75,24 @@ def append_with_aio(descriptor, record):
 parametrize_append = pytest.mark.parametrize("append", [append_with_pwritev2, append_with_io_uring, append_with_aio])
 
 
-def append_durably(append, descriptor, record):
+def is_flag_readable(cluster, append):
+    return append is append_with_pwritev2 and not cluster.isolates_mounts
+
+
+def append_durably(cluster, append, descriptor, record):
     """Repeats the append after ESTALE, which is allowed only if the mount cannot read the flag."""
     if (error_number := get_errno(append, descriptor, record)) != 0:
         assert error_number == errno.ESTALE
+        assert not is_flag_readable(cluster, append)
         append(descriptor, record)
     os.fsync(descriptor)
 
 
 @parametrize_append
-@pytest.mark.parametrize(("flags", "other_flags"), [(0, 0), (os.O_TRUNC, os.O_APPEND), (os.O_EXCL, os.O_APPEND)])
+@pytest.mark.parametrize(
+    ("flags", "other_flags"),
+    [(0, 0), (0, os.O_APPEND), (os.O_TRUNC, 0), (os.O_TRUNC, os.O_APPEND), (os.O_EXCL, os.O_APPEND)],
+)
 def test_buffered_append_precedes_that_of_a_later_opener(paths, append, flags, other_flags):
     with open_descriptor(paths[0], flags) as first:
         append(first, b"first\n")
@@ -103,20 +113,20 @@ def test_buffered_append_does_not_replace_a_later_plain_write(paths, append):
 @parametrize_append
 @pytest.mark.parametrize("flags", [0, os.O_TRUNC])
 @pytest.mark.parametrize("other_flags", [0, os.O_APPEND])
-def test_append_keeps_what_another_mount_has_written_since_the_open(paths, append, flags, other_flags):
+def test_append_keeps_what_another_mount_has_written_since_the_open(append_cluster, paths, append, flags, other_flags):
     with open_descriptor(paths[0], flags) as first:
         with open_descriptor(paths[1], other_flags) as second:
             os.write(second, b"second\n")
-        append_durably(append, first, b"first\n")
+        append_durably(append_cluster, append, first, b"first\n")
     assert paths[1].read_bytes() == b"second\nfirst\n"
 
 
 @parametrize_append
-def test_alternating_appends_are_all_stored(paths, append):
+def test_alternating_appends_are_all_stored(append_cluster, paths, append):
     records = [bytes([letter]) * size for letter, size in zip(b"abcdef", (4, 4, 5000, 9000, 4, 4), strict=True)]
     with paths[0].open("w+b", buffering=0) as first, paths[1].open("r+b", buffering=0) as second:
         for file, record in zip([first, second] * 3, records, strict=True):
-            append_durably(append, file.fileno(), record)
+            append_durably(append_cluster, append, file.fileno(), record)
         for file in (first, second):
             assert_same_bytes(os.pread(file.fileno(), MIB, 0), b"".join(records))
 
@@ -128,13 +138,59 @@ def test_one_of_two_buffered_appends_is_stored_after_the_other_or_fails(append_c
         descriptors = [first, second]
         write_errors = [get_errno(append, *pair) for pair in zip(descriptors, records, strict=True)]
         errors = [error or get_errno(os.fsync, each) for error, each in zip(write_errors, descriptors, strict=True)]
-    is_identified = append is append_with_pwritev2 and not append_cluster.isolates_mounts
-    assert sorted(errors) == [0, 0 if is_identified else errno.ESTALE]
+    assert sorted(errors) == [0, 0 if is_flag_readable(append_cluster, append) else errno.ESTALE]
     expected = [record for record, error in zip(records, errors, strict=True) if error == 0]
     assert sorted(paths[1].read_bytes().splitlines(keepends=True)) == expected
 
 
-def test_repeat_of_an_interrupted_append_succeeds(paths):
+@pytest.mark.parametrize("other_flags", [0, os.O_APPEND], ids=["flag", "mode"])
+def test_overlapping_appends_with_the_flag_are_all_stored(visible_paths, other_flags):
+    with open_descriptor(visible_paths[0]) as first, open_descriptor(visible_paths[1], other_flags) as second:
+        append_with_pwritev2(first, b"first\n")
+        append_with_pwritev2(second, b"second\n")
+        os.fsync(second)
+        os.fsync(first)
+    assert sorted(visible_paths[1].read_bytes().splitlines()) == [b"first", b"second"]
+
+
+def test_append_that_a_lock_overtakes_replaces_nothing(append_cluster, paths):
+    """The kernel chooses the offset, and then waits for the record's page, which a paused mount has to fill."""
+    record_path = paths[1].with_name("record")
+    record_path.write_bytes(b"first\n")
+    with (
+        open_descriptor(paths[0]) as descriptor,
+        record_path.open("rb") as record_file,
+        mmap.mmap(record_file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as record,
+    ):
+        append_bytes(paths[1], b"second\n")
+        os.posix_fadvise(record_file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        with append_cluster.pause(append_cluster.list_processes("mount")[1]):
+            append = start_call(append_durably, append_cluster, append_with_pwritev2, descriptor, record)
+            time.sleep(0.2)
+            lock = start_call(fcntl.flock, descriptor, fcntl.LOCK_EX)
+            time.sleep(0.2)
+            assert not append.done()
+        append.result()
+        lock.result()
+    assert paths[1].read_bytes() == b"second\nfirst\n"
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT, os.O_DIRECT | os.O_NONBLOCK], ids=["cached", "direct", "nonblock"])
+def test_linked_append_within_another_system_call_replaces_nothing(append_cluster, paths, flags):
+    """io_uring issues a linked request on the submitter's thread, so /proc shows an unrelated system call."""
+
+    def append_linked(descriptor, record):
+        with IoUring() as ring:
+            assert ring.write_after_poll(descriptor, record, os.RWF_APPEND) == len(record)
+
+    with open_descriptor(paths[0], flags) as descriptor:
+        append_bytes(paths[1], b"second\n")
+        with open_descriptor(paths[1]):
+            append_durably(append_cluster, append_linked, descriptor, b"first\n")
+    assert paths[1].read_bytes() == b"second\nfirst\n"
+
+
+def test_repeat_of_an_interrupted_append_succeeds(append_cluster, paths):
     """After a signal the thread waits in state D, which must not keep the mount from raising the kernel's size."""
     thread_id = threading.get_ident()
     has_finished = threading.Event()
@@ -148,7 +204,7 @@ def test_repeat_of_an_interrupted_append_succeeds(paths):
         previous_handler = signal.signal(signal.SIGUSR1, lambda *_: None)
         sender = start_call(send_signals)
         try:
-            append_durably(append_with_aio, descriptor, b"first\n")
+            append_durably(append_cluster, append_with_aio, descriptor, b"first\n")
         finally:
             has_finished.set()
             sender.result()
@@ -251,8 +307,9 @@ def test_lock_holder_overwrites_what_another_mount_has_written(paths):
     assert paths[1].read_bytes() == b"1122"
 
 
-def test_ranks_write_the_same_header(visible_paths):
-    with open_descriptor(visible_paths[0]) as first, open_descriptor(visible_paths[1]) as second:
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["cached", "direct"])
+def test_ranks_write_the_same_header(visible_paths, flags):
+    with open_descriptor(visible_paths[0], flags) as first, open_descriptor(visible_paths[1], flags) as second:
         for descriptor in (first, second):
             os.write(descriptor, b"header")
     assert visible_paths[0].read_bytes() == b"header"

@@ -17,6 +17,7 @@ from support.processes import throttle_process
 from support.waiting import call_within, start_call
 
 STRESS_SECONDS = 5
+SIZE_CALLS = ["truncate", "fallocate", "chmod", "seek", "stat", "rewrite"]
 # Each process repeats one call. No byte of the file is ever zero, and its size is never below 100.
 REPEAT_CALL = """
 import collections, json, os, random, sys, time
@@ -43,6 +44,7 @@ calls = {
     "read": lambda: check_content(os.pread(descriptor, 1 << 20, 0)),
     "reopen": reopen_file,
     "rewrite": rewrite_file,
+    "overwrite": lambda: os.pwrite(descriptor, b"x" * 10, 5) and None,
     "truncate": lambda: os.ftruncate(descriptor, 100),
     "fallocate": lambda: os.posix_fallocate(descriptor, 0, 100),
     "chmod": lambda: os.fchmod(descriptor, 0o644),
@@ -62,11 +64,18 @@ print(json.dumps(outcomes))
 """
 
 
-@pytest.mark.parametrize("is_stalling", [False, True], ids=["running", "stalling"])
-def test_readers_get_no_zeros_while_both_mounts_change_the_size(request, shared_cluster, directories, is_stalling):
+@pytest.mark.parametrize(
+    ("is_stalling", "other_calls"),
+    [(False, SIZE_CALLS), (True, SIZE_CALLS), (False, ["overwrite"] * 2)],
+    ids=["running", "stalling", "overwriting"],
+)
+def test_readers_get_no_zeros_while_both_mounts_change_the_size(
+    request, shared_cluster, directories, is_stalling, other_calls
+):
+    """A cached write waits for a page fill while it holds the inode's lock, which that fill's ResizeCall needs."""
     remote, local = (directory / "file" for directory in directories[:2])
     remote.write_bytes(b"x" * 100)
-    local_calls = ["read", "reopen"] * 3 + ["truncate", "fallocate", "chmod", "seek", "stat", "rewrite"]
+    local_calls = ["read", "reopen"] * 3 + other_calls
     calls = [(remote, "rewrite")] * 2 + [(local, call_name) for call_name in local_calls]
     mount = shared_cluster.list_processes("mount")[1]
     stalls = throttle_process(mount.pid, stop_seconds=0.02, run_seconds=0.005)

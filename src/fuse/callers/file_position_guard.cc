@@ -60,8 +60,7 @@ bool SearchSubmissionQueues(pid_t thread, Fid fid, uint64_t offset, bool is_asyn
   }
   return std::ranges::any_of(descriptors, [&](int descriptor) {
     const std::string status = ReadProcFile(thread, fmt::format("fdinfo/{}", descriptor));
-    return status.starts_with(fmt::format("pos:\t{}\n", offset)) &&
-           status.find(fmt::format("\nino:\t{}\n", fid)) != std::string::npos;
+    return status.starts_with(fmt::format("pos:\t{}\n", offset)) && HasInodeNumber(status, fid);
   });
 }
 

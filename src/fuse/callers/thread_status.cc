@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <bit>
 #include <csignal>
 #include <cstdint>
@@ -15,6 +16,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include "io/notifier.h"
 #include "runtime/proc_files.h"
@@ -43,6 +45,12 @@ constexpr int kCompatPwritev2 = 379;
 bool IsAsynchronousIo(pid_t thread, const SystemCall& call) {
   return call.number == SYS_io_submit || call.number == kCompatIoSubmit || call.number == SYS_io_uring_enter ||
          ReadProcFile(thread, "comm").starts_with("iou-");
+}
+
+bool IsWriteToFile(pid_t thread, const SystemCall& call, Fid fid) {
+  constexpr std::array kNumbers = {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2};
+  return std::ranges::find(kNumbers, call.number) != kNumbers.end() &&
+         HasInodeNumber(ReadProcFile(thread, fmt::format("fdinfo/{}", static_cast<int>(call.arguments[0]))), fid);
 }
 
 std::optional<uint64_t> ReadVectorLength(pid_t thread, uintptr_t address, uint64_t segment_count) {
@@ -130,6 +138,10 @@ bool HasTerminationSignalInStatus(std::string_view status) {
   return (deliverable & (kTerminationRequests | fatal)) != 0;
 }
 
+bool HasInodeNumber(std::string_view descriptor_info, Fid fid) {
+  return descriptor_info.find(fmt::format("\nino:\t{}\n", fid)) != std::string_view::npos;
+}
+
 bool HasTerminationSignal(pid_t thread) { return HasTerminationSignalInStatus(ReadProcFile(thread, "status")); }
 
 Task<std::optional<std::pair<PathArgument, PathArgument>>> ReadRenameArguments(pid_t thread) {
@@ -158,8 +170,10 @@ Task<bool> MayBeWriting(pid_t thread) {
   co_return number != SYS_truncate&& number != SYS_ftruncate;
 }
 
-Task<std::optional<uint64_t>> GetWriteFlags(pid_t thread) {
+Task<std::optional<uint64_t>> GetWriteFlags(pid_t thread, Fid fid, bool has_direct_flag) {
   const SystemCall call = co_await ReadSystemCall(thread);
+  // io_uring issues a linked O_DIRECT request on the submitter's thread, within whatever call that is making.
+  if (has_direct_flag && !IsWriteToFile(thread, call, fid)) co_return std::nullopt;
   if (call.number == SYS_pwritev2 || call.number == kCompatPwritev2) co_return call.arguments[5];
   if (call.IsUnknown() || IsAsynchronousIo(thread, call)) co_return std::nullopt;
   co_return 0;

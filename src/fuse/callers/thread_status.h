@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/ids.h"
 #include "common/time.h"
 #include "io/task.h"
 
@@ -44,6 +45,9 @@ bool HasTerminationSignal(pid_t thread);
 // The same from the text of /proc/PID/status.
 bool HasTerminationSignalInStatus(std::string_view status);
 
+// Whether the text of /proc/PID/fdinfo/N is that of a descriptor of `fid`.
+bool HasInodeNumber(std::string_view descriptor_info, Fid fid);
+
 // Whether the thread is blocked in a chdir or an open. False if that is unknown.
 Task<bool> IsEnteringPath(pid_t thread);
 
@@ -60,8 +64,9 @@ struct PathArgument {
 // The source and the target, if the thread is blocked in a rename system call.
 Task<std::optional<std::pair<PathArgument, PathArgument>>> ReadRenameArguments(pid_t thread);
 
-// The RWF_ flags of the write that the thread waits for. Unset if they are unknown, as for AIO and io_uring.
-Task<std::optional<uint64_t>> GetWriteFlags(pid_t thread);
+// The RWF_ flags of the write to `fid` that the thread waits for. Unset if they are unknown, as for AIO and io_uring.
+// `has_direct_flag` is whether the descriptor has O_DIRECT.
+Task<std::optional<uint64_t>> GetWriteFlags(pid_t thread, Fid fid, bool has_direct_flag);
 
 // The length of the write(2), writev(2) or variant in which the thread is blocked. Unset if that is unknown.
 Task<std::optional<uint64_t>> GetWriteLength(pid_t thread);

@@ -89,7 +89,8 @@ Task<Status> FileHandlers::WriteData(const Request& request, const fuse_file_inf
                             .offset = offset,
                             .length = data.size(),
                             .is_direct = state.cache.is_direct,
-                            .is_append = (info.flags & O_APPEND) != 0};
+                            .is_append = (info.flags & O_APPEND) != 0,
+                            .has_direct_flag = (info.flags & O_DIRECT) != 0};
   if (write.thread == 0 && !write.is_append)
     FIRN_CO_RETURN_IF_ERROR(CheckInvisiblePosition(info.fh, offset, data.size()));
   const bool checks_position = write.is_direct && !write.is_append &&
@@ -164,9 +165,9 @@ std::optional<FileHandlers::WriteKind> FileHandlers::ClassifyWrite(FileHandle fi
 }
 
 Task<FileHandlers::WriteKind> FileHandlers::InspectWrite(FileHandle file, PageCache::Write write) {
-  const bool is_at_kernel_size =
-      page_cache_.MayBeKernelSize(files_.at(file).fid, write.offset, /*ignores_sizes_before_lock=*/true);
-  const std::optional<uint64_t> flags = co_await GetWriteFlags(write.thread);
+  const Fid fid = files_.at(file).fid;
+  const bool is_at_kernel_size = page_cache_.MayBeKernelSize(fid, write.offset);
+  const std::optional<uint64_t> flags = co_await GetWriteFlags(write.thread, fid, write.has_direct_flag);
   if (write.is_append) co_return (flags.value_or(0) & kNoAppendFlag) != 0 ? WriteKind::kPositioned : WriteKind::kAppend;
   if (!flags) co_return is_at_kernel_size ? WriteKind::kUnidentified : WriteKind::kPositioned;
   if ((*flags & RWF_APPEND) == 0) co_return WriteKind::kPositioned;

@@ -92,21 +92,18 @@ void PageCache::BeginFill(Fid fid, const Handle& handle, const Fill& fill) {
   file.running_fills.push_back(fill);
 }
 
-bool PageCache::MayBeKernelSize(Fid fid, uint64_t offset, bool ignores_sizes_before_lock) const {
+bool PageCache::MayBeKernelSize(Fid fid, uint64_t offset) const {
   const File& file = open_files_.at(fid);
-  const auto is_match = [&](const FormerSize& former) {
-    return former.size == offset && !(ignores_sizes_before_lock && former.precedes_lock);
-  };
   return (std::max(file.min_size, file.written_end) <= offset && offset <= file.max_size) ||
-         std::ranges::any_of(file.former_sizes, is_match);
+         std::ranges::find(file.former_sizes, offset) != file.former_sizes.end();
 }
 
 void PageCache::RecordFormerSize(File& file, uint64_t new_size) {
   const uint64_t size = std::max(file.min_size, file.written_end);
   if (new_size <= size || file.writer_count == 0) return;
-  if (!file.former_sizes.empty() && file.former_sizes.back().size == size) return;
+  if (!file.former_sizes.empty() && file.former_sizes.back() == size) return;
   if (file.former_sizes.size() == kMaxFormerSizeCount) file.former_sizes.erase(file.former_sizes.begin());
-  file.former_sizes.push_back({size});
+  file.former_sizes.push_back(size);
 }
 
 bool PageCache::NeedsWriteBack(Fid fid, const Write& write) const {
@@ -126,8 +123,8 @@ void PageCache::BeginWrite(Fid fid, const Write& write) {
   file.has_pages |= !write.is_direct && file.has_reader;
   file.was_written = file.was_written_since_size_reply = true;
   // The next request of the same system call starts at the end of this one.
-  std::erase_if(file.former_sizes, [&](const FormerSize& former) { return former.size != write.offset; });
-  for (FormerSize& former : file.former_sizes) former.size += write.length;
+  std::erase_if(file.former_sizes, [&](uint64_t size) { return size != write.offset; });
+  for (uint64_t& size : file.former_sizes) size += write.length;
   file.has_failed_write = false;
   file.has_write_gap = write.offset > file.max_size;
   file.writing_thread = write.thread;

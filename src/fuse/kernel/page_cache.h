@@ -56,6 +56,7 @@ class PageCache {
     uint64_t length = 0;
     bool is_direct = false;
     bool is_append = false;
+    bool has_direct_flag = false;  // O_DIRECT, which a cached handle can have too.
   };
 
   // A read into the page cache.
@@ -120,8 +121,7 @@ class PageCache {
                                     TimePoint deadline);
 
   // Whether a write with RWF_APPEND could have `offset`. The size may have been raised since the kernel read it.
-  // A writer that holds a lock is expected to overwrite what the lock has shown, hence `ignores_sizes_before_lock`.
-  bool MayBeKernelSize(Fid fid, uint64_t offset, bool ignores_sizes_before_lock = false) const;
+  bool MayBeKernelSize(Fid fid, uint64_t offset) const;
   // Before Linux 6.6 a direct write leaves dirty pages in place, whose writeback would then undo it.
   bool NeedsWriteBack(Fid fid, const Write& write) const;
   // These enclose a write other than a writeback.
@@ -160,12 +160,6 @@ class PageCache {
     bool operator==(const ResizingReply&) const = default;
   };
 
-  // A size from which the kernel's has been raised.
-  struct FormerSize {
-    uint64_t size = 0;
-    bool precedes_lock = false;
-  };
-
   // An open file, or a closed one with cached pages.
   struct File {
     // The kernel's size is in this range once it has processed the replies. A cached page that ends in padding is not
@@ -202,7 +196,8 @@ class PageCache {
     // The kernel raises its size to written_end before the last write returns to writing_thread.
     pid_t writing_thread = 0;
     uint64_t written_end = 0;
-    std::vector<FormerSize> former_sizes;  // Since the last write.
+    // From which the kernel's size has been raised since a write or a ResizeCall last held the inode's lock.
+    std::vector<uint64_t> former_sizes;
 
     uint64_t GetSizeBound() const { return std::max({max_size, unconfirmed_size, update_size}); }
   };

@@ -142,6 +142,7 @@ Task<Status> PageCache::PrepareReply(pb::Attributes& attributes, ReplyKind kind,
     file->pending_size = attributes.size() < bound ? std::optional(attributes.size()) : std::nullopt;
     RecordShrink(*file, attributes.size());
     file->min_size = file->max_size = attributes.size();
+    if (kind == ReplyKind::kResize) file->former_sizes.clear();
     if (IsResize(kind)) {
       if (resizes_.contains(fid)) resizes_.at(fid).has_reply = true;
     } else {
@@ -321,8 +322,13 @@ Task<> PageCache::Revalidate(pb::Attributes attributes) {
   if (is_overtaken && file.has_pages) co_await notifier_.InvalidatePages(attributes.fid(), 0, kNoDeadline);
   co_await Synchronize(attributes.fid(), attributes.size(), attributes.data_version(), /*drops_stale_pages=*/true,
                        kNoDeadline);
-  if (File* current = FindFile(attributes.fid())) {
-    for (FormerSize& former : current->former_sizes) former.precedes_lock = true;
+  // The holder may write at a former size. An append reads the size under the inode's lock, so none with such an
+  // offset follows a ResizeCall. Without that proof the holder's write can fail, but no append replaces data.
+  const File* current = FindFile(attributes.fid());
+  if (current == nullptr || current->former_sizes.empty()) co_return;
+  const Future<int> result = StartResize(attributes.fid());
+  const TimePoint deadline = GetNow() + kUpdateTimeout;
+  while (!result.IsReady() && co_await updated_.Wait(deadline)) {
   }
 }
 
