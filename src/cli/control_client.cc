@@ -12,8 +12,7 @@
 
 #include <absl/strings/str_split.h>
 
-#include "cli/progress_bar.h"
-#include "common/escape.h"
+#include "cli/output.h"
 #include "control/framing.h"
 
 namespace firn {
@@ -59,16 +58,11 @@ Result<pb::ControlResponse> CallMount(int descriptor, pb::ControlRequest request
 }
 
 Result<pb::JobEvent> WaitForReport(const std::string& path, const pb::JobOptions& options) {
-  const Result<MountDirectory> directory = OpenMountDirectory(path);
-  FIRN_RETURN_IF_ERROR(directory);
-  Result<ControlJob> job = ControlJob::Start(*directory, options);
+  Result<ControlJob> job = ControlJob::Start(path, options);
   FIRN_RETURN_IF_ERROR(job);
   pb::JobEvent report;
   ProgressBar progress_bar(options.has_fsck());
-  while (!job->IsIdle()) {
-    FIRN_RETURN_IF_ERROR(job->Poll([&report](const pb::JobEvent& event) { report = event; }));
-    progress_bar.Update(job->GetProgress().done_count(), job->GetProgress().total_count());
-  }
+  FIRN_RETURN_IF_ERROR(job->PollUntilIdle([&report](const pb::JobEvent& event) { report = event; }, &progress_bar));
   return report;
 }
 
@@ -127,6 +121,12 @@ Result<ControlJob> ControlJob::Start(const MountDirectory& directory, const pb::
   return job;
 }
 
+Result<ControlJob> ControlJob::Start(const std::string& path, const pb::JobOptions& options) {
+  const Result<MountDirectory> directory = OpenMountDirectory(path);
+  FIRN_RETURN_IF_ERROR(directory);
+  return Start(*directory, options);
+}
+
 Result<bool> ControlJob::OfferTargets(const MountDirectory& directory, const pb::TargetBatch& batch,
                                       EventHandler handle_event) {
   pb::ControlRequest request;
@@ -135,6 +135,14 @@ Result<bool> ControlJob::OfferTargets(const MountDirectory& directory, const pb:
 }
 
 Status ControlJob::Poll(EventHandler handle_event) { return ContinueJob(directory_.Get(), {}, handle_event).status(); }
+
+Status ControlJob::PollUntilIdle(EventHandler handle_event, ProgressBar* progress_bar) {
+  while (!is_idle_) {
+    FIRN_RETURN_IF_ERROR(Poll(handle_event));
+    if (progress_bar != nullptr) progress_bar->Update(progress_.done_count(), progress_.total_count());
+  }
+  return {};
+}
 
 Result<bool> ControlJob::ContinueJob(int descriptor, pb::ControlRequest request, EventHandler handle_event) {
   request.set_job_id(id_);
@@ -154,7 +162,7 @@ Result<bool> ControlJob::ContinueJob(int descriptor, pb::ControlRequest request,
 Result<pb::JobEvent> RunReportJob(const std::string& path, const pb::JobOptions& options) {
   Result<pb::JobEvent> report = WaitForReport(path, options);
   if (report.ok()) return report;
-  return Status(report.code(), fmt::format("{}: {}", EscapeName(path), report.status().message()));
+  return PrefixError(path, report.status());
 }
 
 }  // namespace firn

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/progress_bar.h"
 #include "common/function.h"
 #include "proto/control.pb.h"
 #include "runtime/local_file.h"
@@ -35,12 +36,16 @@ class ControlJob {
 
   // `directory` must not have started another job.
   static Result<ControlJob> Start(const MountDirectory& directory, const pb::JobOptions& options);
+  // The same for the directory at `path`. Error messages do not name `path`.
+  static Result<ControlJob> Start(const std::string& path, const pb::JobOptions& options);
 
   // Offers entries of `directory`, which is on the job's mount. Returns whether the job has accepted them.
   Result<bool> OfferTargets(const MountDirectory& directory, const pb::TargetBatch& batch, EventHandler handle_event);
 
   // Waits for output for a fraction of a second.
   Status Poll(EventHandler handle_event);
+  // Updates `progress_bar`, unless it is null, after each poll.
+  Status PollUntilIdle(EventHandler handle_event, ProgressBar* progress_bar = nullptr);
 
   // As of the last call. A job is also idle after a failed Poll.
   bool IsIdle() const { return is_idle_; }

@@ -3,8 +3,6 @@
 #include <filesystem>
 #include <iostream>
 
-#include <absl/strings/escaping.h>
-
 #include "cli/control_client.h"
 #include "cli/user_names.h"
 #include "cluster/units.h"
@@ -69,11 +67,9 @@ class QueuePrinter {
 };
 
 Status PrintQueue(const QueueArguments& arguments) {
-  const Result<MountDirectory> directory = OpenMountDirectory(arguments.mount);
-  FIRN_RETURN_IF_ERROR(directory);
   pb::JobOptions options;
   options.mutable_queue();
-  Result<ControlJob> job = ControlJob::Start(*directory, options);
+  Result<ControlJob> job = ControlJob::Start(arguments.mount, options);
   FIRN_RETURN_IF_ERROR(job);
   if (!arguments.is_json) {
     std::cout << fmt::format(kRowFormat, "POSITION", "ACTION", "STATUS", "USER", "AGE", "SIZE", "VOLUME", "MOVER",
@@ -90,7 +86,7 @@ Status PrintQueue(const QueueArguments& arguments) {
       printer.PrintAsText(event.queue_entry());
     }
   };
-  while (!job->IsIdle()) FIRN_RETURN_IF_ERROR(job->Poll(handle_event));
+  FIRN_RETURN_IF_ERROR(job->PollUntilIdle(handle_event));
   return status;
 }
 
@@ -100,14 +96,6 @@ const char* GetActionName(pb::ActionKind action) {
   if (action == pb::ACTION_NONE) return "none";
   return action == pb::ACTION_ARCHIVE ? "archive" : "restore";
 }
-
-void SetJsonPath(Json& object, const std::string& path) {
-  const bool is_text = IsValidUtf8(path);
-  object["path"] = is_text ? path : EscapeName(path);
-  if (!is_text) object["path_base64"] = absl::Base64Escape(path);
-}
-
-Json FormatErrorAsJson(ErrorCode error) { return error == pb::OK ? Json() : Json(DescribeError(error)); }
 
 void AddHsmQueueCommand(CLI::App& hsm, ExitStatus& exit_status) {
   auto arguments = std::make_shared<QueueArguments>();
@@ -119,12 +107,8 @@ POSITION is the rank among all users' queued requests, by priority and then by a
 
 Example:
   firn hsm queue /mnt/firn)");
-  command.callback([arguments, &exit_status] {
-    const Status status = PrintQueue(*arguments);
-    exit_status = ReportStatus(status.ok() ? status
-                                           : Status(status.code(), fmt::format("{}: {}", EscapeName(arguments->mount),
-                                                                               DescribeError(status))));
-  });
+  command.callback(
+      [arguments, &exit_status] { exit_status = ReportStatus(PrefixError(arguments->mount, PrintQueue(*arguments))); });
 }
 
 }  // namespace firn

@@ -4,9 +4,21 @@
 #include <iostream>
 #include <system_error>
 
+#include <absl/strings/escaping.h>
+
+#include "common/escape.h"
+
 namespace firn {
 
 void PrintJson(const Json& value) { std::cout << value.dump(-1, ' ', false, Json::error_handler_t::replace) << '\n'; }
+
+void SetJsonPath(Json& object, const std::string& path) {
+  const bool is_text = IsValidUtf8(path);
+  object["path"] = is_text ? path : EscapeName(path);
+  if (!is_text) object["path_base64"] = absl::Base64Escape(path);
+}
+
+Json FormatErrorAsJson(ErrorCode error) { return error == pb::OK ? Json() : Json(DescribeError(error)); }
 
 void PrintTable(const std::vector<std::vector<std::string>>& rows) {
   std::vector<size_t> widths(rows.front().size());
@@ -43,6 +55,11 @@ std::string DescribeError(const Status& status) {
   }
 }
 
+Status PrefixError(std::string_view path, const Status& status) {
+  if (status.ok()) return status;
+  return {status.code(), fmt::format("{}: {}", EscapeName(path), DescribeError(status))};
+}
+
 ExitStatus ReportStatus(const Status& status) {
   if (status.ok()) return ExitStatus::kSuccess;
   PrintError(DescribeError(status));
@@ -52,6 +69,10 @@ ExitStatus ReportStatus(const Status& status) {
 ExitStatus ReportUsageError(const Status& status) {
   PrintError(DescribeError(status));
   return ExitStatus::kUsageError;
+}
+
+ExitStatus CombineExitStatuses(ExitStatus previous, ExitStatus error) {
+  return previous == ExitStatus::kFailure ? previous : error;
 }
 
 }  // namespace firn

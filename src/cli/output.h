@@ -18,6 +18,12 @@ using Json = nlohmann::ordered_json;
 // Prints `value` as one line of standard output.
 void PrintJson(const Json& value);
 
+// Sets object["path"], and also "path_base64" if `path` is not UTF-8.
+void SetJsonPath(Json& object, const std::string& path);
+
+// The description of `error`, or null for OK.
+Json FormatErrorAsJson(ErrorCode error);
+
 // Prints left-aligned columns. The first row is the header.
 void PrintTable(const std::vector<std::vector<std::string>>& rows);
 
@@ -30,8 +36,14 @@ bool IsRetryable(ErrorCode code);
 // The message of `status`, or a description of its code if it has none.
 std::string DescribeError(const Status& status);
 
+// Gives an error the message "PATH: DESCRIPTION", with `path` escaped. Returns success unchanged.
+Status PrefixError(std::string_view path, const Status& status);
+
 // Prints an error, if `status` is one, and returns the exit status for it.
 ExitStatus ReportStatus(const Status& status);
 ExitStatus ReportUsageError(const Status& status);
+
+// The exit status after one more error. A permanent failure takes precedence over a retryable one.
+ExitStatus CombineExitStatuses(ExitStatus previous, ExitStatus error);
 
 }  // namespace firn

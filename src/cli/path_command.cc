@@ -7,7 +7,6 @@
 
 #include "cli/commands.h"
 #include "cli/control_client.h"
-#include "cli/hsm_queue_command.h"
 #include "common/escape.h"
 #include "common/ids.h"
 
@@ -82,8 +81,7 @@ class PathPrinter {
   }
 
   void ReportFailure(Fid fid, const Status& error) {
-    const ExitStatus status = ReportStatus(Status(error.code(), fmt::format("{}: {}", fid, DescribeError(error))));
-    if (exit_status_ != ExitStatus::kFailure) exit_status_ = status;
+    exit_status_ = CombineExitStatuses(exit_status_, ReportStatus(PrefixError(std::to_string(fid), error)));
   }
 
   const PathCommandArguments& arguments_;
@@ -92,13 +90,9 @@ class PathPrinter {
 };
 
 Status QueryPaths(const std::string& mount, const pb::JobOptions& options, PathPrinter& printer) {
-  const Result<MountDirectory> directory = OpenMountDirectory(mount);
-  FIRN_RETURN_IF_ERROR(directory);
-  Result<ControlJob> job = ControlJob::Start(*directory, options);
+  Result<ControlJob> job = ControlJob::Start(mount, options);
   FIRN_RETURN_IF_ERROR(job);
-  const auto handle_event = [&printer](const pb::JobEvent& event) { printer.PrintAnswer(event.file_paths()); };
-  while (!job->IsIdle()) FIRN_RETURN_IF_ERROR(job->Poll(handle_event));
-  return {};
+  return job->PollUntilIdle([&printer](const pb::JobEvent& event) { printer.PrintAnswer(event.file_paths()); });
 }
 
 ExitStatus RunPathCommand(PathCommandArguments arguments) {
@@ -119,8 +113,7 @@ ExitStatus RunPathCommand(PathCommandArguments arguments) {
   PathPrinter printer(arguments, FindMountPoint(*mount));
   for (const pb::JobOptions& options : jobs) {
     const Status status = QueryPaths(*mount, options, printer);
-    if (status.ok()) continue;
-    return ReportStatus(Status(status.code(), fmt::format("{}: {}", EscapeName(*mount), DescribeError(status))));
+    if (!status.ok()) return ReportStatus(PrefixError(*mount, status));
   }
   return printer.GetExitStatus();
 }

@@ -8,7 +8,6 @@
 
 #include "cli/commands.h"
 #include "cli/file_command.h"
-#include "cli/hsm_queue_command.h"
 #include "cli/path_list.h"
 #include "cli/user_names.h"
 #include "cluster/units.h"

@@ -5,7 +5,6 @@
 #include "cli/control_client.h"
 #include "cli/progress_bar.h"
 #include "cluster/units.h"
-#include "common/escape.h"
 
 namespace firn {
 namespace {
@@ -50,12 +49,10 @@ void PrintVolume(const std::string& node_name, const pb::VolumeInfo& volume, boo
 
 // Sets `exit_status` for the errors of single nodes.
 Status RunJob(const VolumeArguments& arguments, const pb::VolumeJobOptions& volume_options, ExitStatus& exit_status) {
-  const Result<MountDirectory> directory = OpenMountDirectory(arguments.mount);
-  FIRN_RETURN_IF_ERROR(directory);
   pb::JobOptions options;
   *options.mutable_volumes() = volume_options;
   options.mutable_volumes()->set_wait(arguments.wait);
-  Result<ControlJob> job = ControlJob::Start(*directory, options);
+  Result<ControlJob> job = ControlJob::Start(arguments.mount, options);
   FIRN_RETURN_IF_ERROR(job);
   if (volume_options.has_list() && !arguments.is_json) {
     std::cout << fmt::format(kRowFormat, "NODE", "VOLUME", "STATE", "COPIES", "BAD", "LIVE", "TOTAL", "LIVE%", "");
@@ -72,21 +69,16 @@ Status RunJob(const VolumeArguments& arguments, const pb::VolumeJobOptions& volu
                 << std::flush;
     } else {
       const ExitStatus error_status = ReportStatus(Status(job_event.file().error(), job_event.file().error_message()));
-      if (exit_status != ExitStatus::kFailure) exit_status = error_status;
+      exit_status = CombineExitStatuses(exit_status, error_status);
     }
   };
-  while (!job->IsIdle()) {
-    FIRN_RETURN_IF_ERROR(job->Poll(handle_event));
-    progress_bar.Update(job->GetProgress().done_count(), job->GetProgress().total_count());
-  }
-  return {};
+  return job->PollUntilIdle(handle_event, &progress_bar);
 }
 
 ExitStatus RunVolumeCommand(const VolumeArguments& arguments, const pb::VolumeJobOptions& options) {
   ExitStatus exit_status = ExitStatus::kSuccess;
   const Status status = RunJob(arguments, options, exit_status);
-  if (status.ok()) return exit_status;
-  return ReportStatus(Status(status.code(), fmt::format("{}: {}", EscapeName(arguments.mount), DescribeError(status))));
+  return status.ok() ? exit_status : ReportStatus(PrefixError(arguments.mount, status));
 }
 
 }  // namespace
