@@ -42,7 +42,6 @@ Task<> ReportPaths(Client& client, Caller caller, pb::PathQuery query, JobOutput
     }
     output.AddEvent(event);
   }
-  output.GetReaderNotifier().NotifyAll();
 }
 
 }  // namespace firn

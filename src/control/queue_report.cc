@@ -43,7 +43,6 @@ class QueueReport {
       co_await output_.WaitForSpace();
       co_await ReportPage(begin, std::min(requests_.size(), begin + kLookupsInFlight));
     }
-    output_.GetReaderNotifier().NotifyAll();
   }
 
  private:

@@ -75,7 +75,6 @@ Task<> RunQuotaJob(Client& client, Caller caller, Fid directory, pb::QuotaJobOpt
     event.mutable_quota()->set_error_message(status.message());
     output.AddEvent(event);
   }
-  output.GetReaderNotifier().NotifyAll();
 }
 
 }  // namespace firn

@@ -149,7 +149,6 @@ class VolumeJob {
 Task<> RunVolumeJob(Network& network, const ClusterConfig& config, pb::VolumeJobOptions options, JobOutput& output) {
   VolumeJob job(network, config, std::move(options), output);
   co_await job.Run();
-  output.GetReaderNotifier().NotifyAll();
 }
 
 }  // namespace firn

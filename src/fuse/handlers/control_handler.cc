@@ -5,15 +5,10 @@
 #include <algorithm>
 #include <map>
 
-#include "admin/fsck.h"
-#include "admin/status.h"
 #include "common/permissions.h"
+#include "control/cluster_job.h"
 #include "control/file_job.h"
 #include "control/framing.h"
-#include "control/path_report.h"
-#include "control/queue_report.h"
-#include "control/quota_job.h"
-#include "control/volume_job.h"
 
 namespace firn {
 namespace {
@@ -22,12 +17,12 @@ constexpr Duration kMaxPollDuration = 200ms;
 constexpr int kMaxJobsPerUser = 1024;
 
 struct Job {
-  bool IsIdle() const { return report_tasks.GetTaskCount() == 0 && (!files || files->IsIdle()); }
+  bool IsIdle() const { return cluster_job.GetTaskCount() == 0 && (!files || files->IsIdle()); }
 
   uint32_t uid = 0;
   JobOutput output;
   std::unique_ptr<FileJob> files;
-  TaskScope report_tasks;
+  TaskScope cluster_job;
 };
 
 class ControlHandler : public IoctlHandler {
@@ -97,11 +92,11 @@ class ControlHandler : public IoctlHandler {
 
   Result<pb::ControlResponse> StartJob(const IoctlRequest& ioctl, const pb::JobOptions& options) {
     // The user who runs the mount holds the client certificate anyway.
-    if (options.has_fsck() && !IsSuperuser(ioctl.caller) && ioctl.caller.uid() != geteuid()) {
+    const bool is_privileged = IsSuperuser(ioctl.caller) || ioctl.caller.uid() == geteuid();
+    if (options.has_fsck() && !is_privileged) {
       return Status(pb::NOT_PERMITTED, "fsck reads the whole namespace, so only root may run it");
     }
-    if (options.has_volumes() && !options.volumes().has_list() && !IsSuperuser(ioctl.caller) &&
-        ioctl.caller.uid() != geteuid()) {
+    if (options.has_volumes() && !options.volumes().has_list() && !is_privileged) {
       return Status(pb::NOT_PERMITTED, "only root may repack or retire volumes");
     }
     ReleaseHandle(ioctl.handle);
@@ -115,38 +110,15 @@ class ControlHandler : public IoctlHandler {
     job->uid = ioctl.caller.uid();
     if (options.has_files()) {
       job->files = std::make_unique<FileJob>(JobContext{client_, ioctl.caller, options.files(), job->output});
-    } else if (options.has_paths()) {
-      job->report_tasks.Spawn(ReportPaths(client_, ioctl.caller, options.paths(), job->output));
-    } else if (options.has_volumes()) {
-      job->report_tasks.Spawn(RunVolumeJob(network_, config_, options.volumes(), job->output));
-    } else if (options.has_quota()) {
-      job->report_tasks.Spawn(RunQuotaJob(client_, ioctl.caller, ioctl.fid, options.quota(), job->output));
-    } else if (options.has_queue()) {
-      job->report_tasks.Spawn(ReportQueue(client_, config_, ioctl.caller, job->output));
     } else {
-      job->report_tasks.Spawn(CollectReport(options, job->output));
+      job->cluster_job.Spawn(
+          RunClusterJob({client_, network_, config_, job->output}, ioctl.caller, ioctl.fid, options));
     }
     pb::ControlResponse response;
     response.set_job_id(GetRandom());
     jobs_[response.job_id()] = std::move(job);
     job_ids_by_handle_[ioctl.handle] = response.job_id();
     return response;
-  }
-
-  Task<> CollectReport(pb::JobOptions options, JobOutput& output) {
-    pb::JobEvent event;
-    if (options.has_fsck()) {
-      const auto store_progress = [&output](uint64_t done_count, uint64_t total_count) {
-        output.GetProgress().set_done_count(done_count);
-        output.GetProgress().set_total_count(total_count);
-      };
-      FsckOptions fsck_options{.verify_content = options.fsck().verify_content(), .on_progress = store_progress};
-      *event.mutable_fsck() = co_await RunFsck(network_, config_, std::move(fsck_options));
-    } else {
-      *event.mutable_status() = co_await CollectStatus(network_, config_);
-    }
-    output.AddEvent(event);
-    output.GetReaderNotifier().NotifyAll();
   }
 
   Client& client_;
