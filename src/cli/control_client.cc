@@ -1,24 +1,19 @@
 #include "cli/control_client.h"
 
 #include <fcntl.h>
-#include <mntent.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <map>
 #include <system_error>
 
-#include <absl/strings/str_split.h>
-
+#include "cli/mount_table.h"
 #include "cli/output.h"
 #include "control/framing.h"
 
 namespace firn {
 namespace {
-
-constexpr size_t kMountOptionsField = 5;
 
 Status MakeForeignDirectoryError() { return {pb::NOT_SUPPORTED, "Not inside a Firn mount"}; }
 
@@ -27,18 +22,6 @@ Status MakeSystemError(int error_number) {
     return {pb::UNAVAILABLE, "The process of the mount has ended; start it again"};
   }
   return {MakeErrnoStatus(error_number, "").code(), std::generic_category().message(error_number)};
-}
-
-// Whether each FUSE mount is read-only, by mount id. statfs would say the same, but it waits for the data nodes.
-std::map<uint64_t, bool> ReadFuseMounts() {
-  std::map<uint64_t, bool> mounts;
-  std::ifstream table("/proc/self/mountinfo");
-  for (std::string line; std::getline(table, line);) {
-    if (line.find(" - fuse") == std::string::npos) continue;
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    mounts[std::stoull(fields.front())] = fields.at(kMountOptionsField).starts_with("ro");
-  }
-  return mounts;
 }
 
 Result<pb::ControlResponse> CallMount(int descriptor, pb::ControlRequest request) {
@@ -82,31 +65,6 @@ Result<MountDirectory> OpenMountDirectory(const std::string& path) {
   if (mount == fuse_mounts.end()) return MakeForeignDirectoryError();
   directory.is_read_only = mount->second;
   return directory;
-}
-
-std::filesystem::path FindMountPoint(const std::string& path) {
-  const auto get_device = [](const std::filesystem::path& directory) {
-    struct stat status = {};
-    return stat(directory.c_str(), &status) == 0 ? status.st_dev : dev_t{0};
-  };
-  std::error_code error;
-  std::filesystem::path directory = std::filesystem::canonical(path, error);
-  while (directory.has_relative_path() && get_device(directory.parent_path()) == get_device(directory)) {
-    directory = directory.parent_path();
-  }
-  return directory;
-}
-
-std::vector<std::string> ListFirnMountPoints() {
-  std::vector<std::string> mount_points;
-  FILE* table = setmntent("/proc/self/mounts", "re");
-  if (table == nullptr) return mount_points;
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): the command has one thread.
-  while (const mntent* entry = getmntent(table)) {
-    if (std::string_view(entry->mnt_type) == "fuse.firn") mount_points.emplace_back(entry->mnt_dir);
-  }
-  endmntent(table);
-  return mount_points;
 }
 
 Result<ControlJob> ControlJob::Start(const MountDirectory& directory, const pb::JobOptions& options) {

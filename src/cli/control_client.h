@@ -2,9 +2,7 @@
 
 #include <sys/types.h>
 
-#include <filesystem>
 #include <string>
-#include <vector>
 
 #include "cli/progress_bar.h"
 #include "common/function.h"
@@ -22,11 +20,6 @@ struct MountDirectory {
 
 // Fails with NOT_SUPPORTED for a directory of another kind of file system. Error messages do not name `path`.
 Result<MountDirectory> OpenMountDirectory(const std::string& path);
-
-// The highest ancestor of `path` on the same device.
-std::filesystem::path FindMountPoint(const std::string& path);
-
-std::vector<std::string> ListFirnMountPoints();
 
 // The command's side of one job of proto/control.proto. The mount cancels the job when this object is destroyed or the
 // process ends.

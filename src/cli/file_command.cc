@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <iostream>
 
+#include "cli/mount_table.h"
 #include "common/escape.h"
 #include "common/limits.h"
 #include "control/framing.h"

@@ -4,6 +4,7 @@
 #include <iostream>
 
 #include "cli/control_client.h"
+#include "cli/mount_table.h"
 #include "cli/user_names.h"
 #include "cluster/units.h"
 #include "common/escape.h"

@@ -7,6 +7,7 @@
 
 #include "cli/commands.h"
 #include "cli/control_client.h"
+#include "cli/mount_table.h"
 #include "common/escape.h"
 #include "common/ids.h"
 

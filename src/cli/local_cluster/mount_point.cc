@@ -1,7 +1,6 @@
 #include "cli/local_cluster/mount_point.h"
 
 #include <fcntl.h>
-#include <mntent.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -11,21 +10,13 @@
 #include <thread>
 
 #include "cli/local_cluster/process.h"
+#include "cli/mount_table.h"
 #include "runtime/local_file.h"
 
 namespace firn {
 namespace {
 
 constexpr Duration kProbeRetryDelay = 20ms;
-
-// Reads the mount table, because any access to a mount whose daemon is paused would block.
-bool IsMounted(const std::filesystem::path& path) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"), endmntent);
-  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
-    if (path.native() == entry->mnt_dir) return true;
-  }
-  return false;
-}
 
 // The abort file of a connection belongs to the user who has mounted it.
 bool DetachAsOrdinaryUser(const std::filesystem::path& path) {
