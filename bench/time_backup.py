@@ -72,6 +72,7 @@ def measure_cluster(directory: Path, file_count: int, change_count: int, rate: s
     print("incremental", time_firn(*create_command), flush=True)
     print(f"incremental at {rate}", time_firn(*create_command, "--rate", rate), flush=True)
     print(f"backup at {rate}", time_firn(*create_command[:-1], directory / "second", "--rate", rate), flush=True)
+    shutil.rmtree(directory / "second")
     archive_new_files(mount / "after", change_count)
 
     run_firn("cluster", "down", "--dir", cluster)

@@ -44,8 +44,13 @@ class Adopter {
   }
 
   Task<Status> AdoptCandidates() {
-    for (int index = 0; std::cmp_less(index, kArchiveCopyCount); ++index)
-      FIRN_CO_RETURN_IF_ERROR(co_await ReadHeaders(index));
+    for (bool has_moved = true; has_moved;) {
+      for (int index = 0; std::cmp_less(index, kArchiveCopyCount); ++index)
+        FIRN_CO_RETURN_IF_ERROR(co_await ReadHeaders(index));
+      const Result<bool> refreshed = co_await RefreshLocations();
+      FIRN_CO_RETURN_IF_ERROR(refreshed);
+      has_moved = *refreshed;
+    }
     std::map<ShardId, std::vector<pb::RecoveryCommand::Reconcile>> commands;
     Fid adopted_fid = 0;
     for (auto candidate = candidates_.rbegin(); candidate != candidates_.rend(); ++candidate) {
@@ -105,6 +110,24 @@ class Adopter {
       if (response->is_newer(index)) *candidates_.emplace_back().mutable_object() = std::move(objects.at(index));
     }
     co_return candidates_.size() < kMaxCandidateCount ? Status() : co_await AdoptCandidates();
+  }
+
+  // A repack may have moved the copies whose headers were not found. Returns whether it has.
+  Task<Result<bool>> RefreshLocations() {
+    const std::unique_ptr<ArchiveClient> archive = ArchiveClient::Create(context_.GetNetwork(), context_.GetConfig());
+    bool has_moved = false;
+    for (Adoption& candidate : candidates_) {
+      if (candidate.has_copy_descriptor()) continue;
+      for (pb::ArchiveLocation& location : *candidate.mutable_object()->mutable_locations()) {
+        const auto results = co_await archive->ConfirmCopies(location.node(), {candidate.object()}, kRequestTimeout);
+        FIRN_CO_RETURN_IF_ERROR(results);
+        const pb::CopyResult& copy = results->at(0);
+        if (copy.code() != pb::OK || copy.location().volume() == location.volume()) continue;
+        location = copy.location();
+        has_moved = true;
+      }
+    }
+    co_return has_moved;
   }
 
   // Tries the copy `location_index` of each candidate that has no descriptor yet, a volume at a time on each drive.

@@ -17,6 +17,8 @@ Task<Status> VerifyRange(Context& context, ShardId shard, pb::VerifyFilesRequest
     if (!response->has_cursor()) co_return Status();
     if (request.has_chunks_after()) {
       *request.mutable_chunks_after() = response->cursor();
+    } else if (request.has_deleted_objects_after_fid()) {
+      request.set_deleted_objects_after_fid(response->cursor().fid());
     } else {
       request.set_objects_after_fid(response->cursor().fid());
     }
@@ -41,6 +43,8 @@ Task<Status> VerifyShard(Context& context, ShardId shard) {
     FIRN_CO_RETURN_IF_ERROR(co_await VerifyPurgedImports(context, shard, node));
   pb::VerifyFilesRequest request;
   request.set_objects_after_fid(0);
+  FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(context, shard, request));
+  request.set_deleted_objects_after_fid(0);
   FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(context, shard, request));
   request.mutable_chunks_after();
   co_return co_await VerifyRange(context, shard, request);

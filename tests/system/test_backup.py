@@ -397,3 +397,54 @@ def test_projects_and_limits_return_and_adopted_files_count(cluster):
     assert sorted(os.listdir(project)) == ["new", "old"]
     assert read_usage(cluster) == walk_usage(cluster, [project])
     assert get_errno(os.mknod, project / "third") == errno.EDQUOT
+
+
+@pytest.mark.timeout(240)
+@pytest.mark.cluster_options(shards=2, meta_threads=2)
+def test_restore_after_changes_of_the_cluster_map(cluster):
+    old_paths = create_tree(cluster.mounts, "old", 20, CHUNKED_SIZE, files_per_directory=5)
+    create_backup(cluster)
+    config_options = ["--config", cluster.directory / "firn.toml"]
+    cluster.run_firn("cluster", "add", "--dir", cluster.directory, "meta")
+    cluster.run_firn("shard", "add", *config_options, 2)
+    cluster.run_firn("node", "drain", *config_options, "meta-0", "--wait")
+    create_tree(cluster.mounts, "new", 40, KIB, files_per_directory=5)
+    cluster.run_firn("hsm", "archive", "-r", "--wait", cluster.mounts[0] / "new")
+
+    # `cluster up` would wait a minute for the shards, which cannot elect leaders from empty logs.
+    for server in wipe_metadata(cluster):
+        cluster.start(server)
+    _, totals = restore_backup(cluster)
+
+    assert totals["adopted"] == 40
+    cluster.run_firn("cluster", "add", "--dir", cluster.directory, "meta")
+    cluster.run_firn("node", "drain", *config_options, "meta-1", "--wait")
+    cluster.restart_all()
+    assert_tree_content(cluster.mounts[0], old_paths, CHUNKED_SIZE)
+    cluster.assert_fsck_passes()
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.cluster_options(purge_delay="1h")
+def test_deleted_file_can_be_undeleted_unless_the_lost_history_has_purged_it(cluster):
+    root = cluster.mounts[0] / "project"
+    root.mkdir()
+    contents = {name: write_file(root / name, CHUNKED_SIZE) for name in ("undeleted", "purged")}
+    cluster.archive_and_release(root)
+    for name in contents:
+        (root / name).unlink()
+    create_backup(cluster)
+    cluster.run_firn("undelete", root / "undeleted")
+    cluster.restart_all(purge_delay="1s")
+    write_file(root / "new", CHUNKED_SIZE)
+    cluster.archive_and_release(root / "new")
+    wait_until_collected(cluster)
+    cluster.restart_all(purge_delay="1h")
+
+    destroy_metadata(cluster)
+    restore_backup(cluster)
+
+    assert cluster.run_firn("undelete", root / "purged", check=False).returncode == 1
+    cluster.run_firn("undelete", root / "undeleted")
+    assert (root / "undeleted").read_bytes() == contents["undeleted"]
+    cluster.assert_fsck_passes()

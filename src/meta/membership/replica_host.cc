@@ -87,6 +87,7 @@ Task<Status> ReplicaHost::StartAssignedReplicas(const pb::ClusterMap& map) {
         hosted != nullptr && hosted->GetReplica().GetStatus().term() == 0 &&
         !std::ranges::equal(hosted->GetReplica().GetMembership().voters(), placement.initial_voters())) {
       replicas_.erase(group);
+      co_await host_.DeleteLog(group);
     }
     if (!replicas_.contains(group)) {
       absent_groups_.erase(group);

@@ -172,7 +172,7 @@ void ApplyRecovery(ShardState& state, const pb::Step::Recovery& recovery, pb::In
 
 void AdvanceExpiryClock(ShardState& state, const Intents& intents, uint64_t retention_ns) {
   const uint64_t clock_ns = state.header().purge_clock_ns();
-  if (clock_ns < retention_ns) return;
+  if (clock_ns < state.header().recovery().purge_clock_ns() + retention_ns) return;
   // A record that is added later must not be expired from its start, even if `retention_ns` is 0.
   uint64_t expiry_clock_ns = std::min(clock_ns, clock_ns - retention_ns + 1);
   for (const pb::Step::Recovery* recovery : ListPendingRecoveries(intents)) {

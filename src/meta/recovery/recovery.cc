@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/limits.h"
+#include "meta/hsm/records.h"
 #include "meta/state/history.h"
 #include "meta/state/record_page.h"
 
@@ -20,6 +21,7 @@ void BeginRecovery(ShardState& state, const pb::RecoveryCommand::Begin& begin, W
     auto restored = ParseStored<pb::ShardHeader>(begin.header());
     recovery.set_backup_fid_sequence(restored.last_fid_sequence());
     recovery.set_backup_generation(restored.history().position().generation());
+    recovery.set_purge_clock_ns(restored.purge_clock_ns());
     restored.set_last_fid_sequence(std::max(restored.last_fid_sequence(), header.last_fid_sequence()));
     restored.set_first_chunk_event(header.next_chunk_event());
     restored.set_next_chunk_event(header.next_chunk_event());
@@ -34,22 +36,15 @@ void BeginRecovery(ShardState& state, const pb::RecoveryCommand::Begin& begin, W
   *header.mutable_recovery() = recovery;
 }
 
-void LoadRecord(const ShardState& state, std::string_view key, std::string_view value, WriteBatch& batch) {
-  const auto table = static_cast<Table>(key.front());
-  if (std::ranges::count(kUnloadedTables, table) != 0) return;
-  if (table != Table::kPurge) return batch.Put(std::string(key), std::string(value));
-  // The lost history may have undeleted the file, so its owner gets the whole purge_delay to do that again.
-  auto record = ParseStored<pb::PurgeRecord>(value);
-  record.set_purge_clock_ns(state.header().purge_clock_ns());
-  batch.Put(std::string(key), record.SerializeAsString());
-}
-
 void LoadPages(ShardState& state, const pb::RecoveryCommand::LoadPages& load, WriteBatch& batch) {
   pb::RecoveryState& recovery = *state.mutable_uncounted_header().mutable_recovery();
   if (load.first_number() != recovery.loaded_page_count()) return;
   for (const std::string& compressed : load.pages()) {
     const Result<std::string> page = DecompressPage(compressed);
-    ForEachPageRecord(*page, [&](auto key, auto value) { LoadRecord(state, key, value, batch); });
+    ForEachPageRecord(*page, [&batch](std::string_view key, std::string_view value) {
+      if (std::ranges::count(kUnloadedTables, static_cast<Table>(key.front())) == 0)
+        batch.Put(std::string(key), std::string(value));
+    });
   }
   recovery.set_loaded_page_count(recovery.loaded_page_count() + load.pages_size());
 }
@@ -68,6 +63,7 @@ void EndLoad(ShardState& state, IntentTable& intents, const pb::RecoveryCommand:
 void Reconcile(ShardState& state, const pb::RecoveryCommand::Reconcile& command, pb::RecoveryResult& result) {
   for (const auto& adoption : command.adoptions()) AdoptObject(state, adoption);
   for (const auto& check : command.object_checks()) ApplyObjectCheck(state, check);
+  for (const auto& object : command.purged_objects()) hsm::RemovePurgeRecord(state, object);
   for (const Fid fid : command.fids_with_lost_chunks()) HandleLostChunks(state, fid);
   for (const auto& name : command.recorded_names()) RecordFindingName(state, name);
   for (const auto& name : command.removed_names()) RemoveName(state, name);

@@ -9,6 +9,7 @@
 #include "meta/hsm/records.h"
 #include "meta/recovery/recovery.h"
 #include "meta/state/inode_encoding.h"
+#include "proto/undelete.pb.h"
 
 namespace firn::meta {
 namespace {
@@ -83,6 +84,8 @@ Task<Result<pb::VerifyFilesResponse>> RecoveryService::VerifyFiles(const CallCon
   Reconcile& reconcile = *command.mutable_reconcile();
   if (request.has_chunks_after()) {
     FIRN_CO_RETURN_IF_ERROR(co_await VerifyChunks(ChunkId::FromProto(request.chunks_after()), response, reconcile));
+  } else if (request.has_deleted_objects_after_fid()) {
+    FIRN_CO_RETURN_IF_ERROR(co_await VerifyDeletedObjects(request.deleted_objects_after_fid(), response, reconcile));
   } else {
     FIRN_CO_RETURN_IF_ERROR(co_await VerifyObjects(ListFilesToVerify(request, response), reconcile));
   }
@@ -115,11 +118,8 @@ std::vector<pb::Inode> RecoveryService::ListFilesToVerify(const pb::VerifyFilesR
   return inodes;
 }
 
-Task<Status> RecoveryService::VerifyObjects(std::vector<pb::Inode> inodes, Reconcile& command) {
-  std::vector<pb::ArchiveObject> objects;
-  for (const pb::Inode& inode : inodes) {
-    if (inode.hsm().has_object()) objects.push_back(hsm::GetObject(inode));
-  }
+Task<Result<std::vector<pb::RecoveryCommand::ObjectCheck>>> RecoveryService::ConfirmObjects(
+    std::vector<pb::ArchiveObject> objects) {
   const SharedMap map = core_.GetRouter().GetMapClient().GetSharedMap();
   const std::vector<NodeId> nodes = objects.empty() ? std::vector<NodeId>() : GetArchiveSources(*map);
   const std::unique_ptr<ArchiveClient> archive = ArchiveClient::Create(core_.GetNetwork(), core_.GetConfig());
@@ -130,21 +130,49 @@ Task<Status> RecoveryService::VerifyObjects(std::vector<pb::Inode> inodes, Recon
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (!responses[index].ok()) co_return DescribeSilence(*map, nodes[index], responses[index].status());
   }
-
-  size_t object_index = 0;
-  for (const pb::Inode& inode : inodes) {
-    pb::RecoveryCommand::ObjectCheck check;
-    check.set_fid(inode.attributes().fid());
-    if (inode.hsm().has_object()) {
-      ErrorCode error = pb::NOT_FOUND;
-      for (const auto& response : responses) {
-        const pb::CopyResult& copy = response->at(object_index);
-        if (copy.code() == pb::OK) *check.add_locations() = copy.location();
-        if (copy.code() == pb::CORRUPTED) error = pb::CORRUPTED;
-      }
-      ++object_index;
-      if (check.locations().empty()) check.set_error(error);
+  std::vector<pb::RecoveryCommand::ObjectCheck> checks(objects.size());
+  for (size_t index = 0; index < objects.size(); ++index) {
+    ErrorCode error = pb::NOT_FOUND;
+    for (const auto& response : responses) {
+      const pb::CopyResult& copy = response->at(index);
+      if (copy.code() == pb::OK) *checks[index].add_locations() = copy.location();
+      if (copy.code() == pb::CORRUPTED) error = pb::CORRUPTED;
     }
+    if (checks[index].locations().empty()) checks[index].set_error(error);
+  }
+  co_return checks;
+}
+
+Task<Status> RecoveryService::VerifyDeletedObjects(Fid after_fid, pb::VerifyFilesResponse& response,
+                                                   Reconcile& command) {
+  std::vector<pb::ArchiveObject> objects;
+  core_.GetState().Scan(GetPrefixEnd(MakeKey(Table::kDetachedObject, after_fid)),
+                        GetPrefixEnd(MakeKey(Table::kDetachedObject)),
+                        [&](std::string_view key, std::string_view value) {
+                          auto record = ParseStored<pb::DetachedObject>(value);
+                          if (record.has_object()) objects.push_back(std::move(*record.mutable_object()));
+                          response.mutable_cursor()->set_fid(GetKeyInteger(key, 0));
+                          return objects.size() < kFilesPerEntry;
+                        });
+  const auto checks = co_await ConfirmObjects(objects);
+  FIRN_CO_RETURN_IF_ERROR(checks);
+  for (size_t index = 0; index < objects.size(); ++index) {
+    if ((*checks)[index].error() == pb::NOT_FOUND) *command.add_purged_objects() = objects[index].id();
+  }
+  co_return Status();
+}
+
+Task<Status> RecoveryService::VerifyObjects(std::vector<pb::Inode> inodes, Reconcile& command) {
+  std::vector<pb::ArchiveObject> objects;
+  for (const pb::Inode& inode : inodes) {
+    if (inode.hsm().has_object()) objects.push_back(hsm::GetObject(inode));
+  }
+  const auto checks = co_await ConfirmObjects(std::move(objects));
+  FIRN_CO_RETURN_IF_ERROR(checks);
+  for (auto next_check = checks->begin(); const pb::Inode& inode : inodes) {
+    pb::RecoveryCommand::ObjectCheck check =
+        inode.hsm().has_object() ? *next_check++ : pb::RecoveryCommand::ObjectCheck();
+    check.set_fid(inode.attributes().fid());
     const bool has_moved = !std::ranges::all_of(check.locations(), std::bind_front(NamesLocation, std::cref(inode)));
     if (check.error() != pb::OK || has_moved || inode.attributes().action() != pb::ACTION_NONE)
       *command.add_object_checks() = std::move(check);

@@ -25,6 +25,8 @@ class RecoveryService {
 
   Task<Status> ConfirmReconciling();
   std::vector<pb::Inode> ListFilesToVerify(const pb::VerifyFilesRequest& request, pb::VerifyFilesResponse& response);
+  Task<Result<std::vector<pb::RecoveryCommand::ObjectCheck>>> ConfirmObjects(std::vector<pb::ArchiveObject> objects);
+  Task<Status> VerifyDeletedObjects(Fid after_fid, pb::VerifyFilesResponse& response, Reconcile& command);
   Task<Status> VerifyObjects(std::vector<pb::Inode> inodes, Reconcile& command);
   Task<Status> VerifyChunks(ChunkId after, pb::VerifyFilesResponse& response, Reconcile& command);
 
