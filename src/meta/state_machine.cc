@@ -175,10 +175,22 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
         request.directory(), [&](pb::Inode& inode) { return quota::SetProject(state_, caller, request, inode); },
         result);
   } else if (mutation.has_hsm()) {
-    hsm::ApplyRequest(state_, command, *result.mutable_mutate());
+    result.set_blocking_intent(FindPendingCreation(mutation.hsm()));
+    if (result.blocking_intent() == 0) hsm::ApplyRequest(state_, command, *result.mutable_mutate());
   } else {
     ApplyLocalSteps(caller, *command.mutable_steps(), *command.mutable_check_results(), result);
   }
+}
+
+// A mkdir or an undelete across shards is answered before the intent that creates its inode is committed. The other
+// requests that ignore intents follow an open, which has waited for it.
+uint64_t ShardStateMachine::FindPendingCreation(const pb::Hsm& request) const {
+  if (state_.entry_version() < pb::COMMAND_VERSION_DELETION_RECORDS) return 0;
+  for (const pb::HsmFile& file : request.files()) {
+    const uint64_t intent = intents_.FindOverlap(MakeInodeLease(file.fid(), pb::LEASE_PERM));
+    if (intent != 0 && !state_.GetSharedInode(file.fid())) return intent;
+  }
+  return 0;
 }
 
 void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::CheckResults& check_results,

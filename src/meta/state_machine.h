@@ -35,6 +35,7 @@ class ShardStateMachine {
   void ApplyHistory(const pb::HistoryCommand& command);
   pb::CommandResult ApplyMutation(pb::MutateCommand& command);
   void ApplyNewMutation(pb::MutateCommand& command, pb::CommandResult& result);
+  uint64_t FindPendingCreation(const pb::Hsm& request) const;
   void ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::CheckResults& check_results,
                        pb::CommandResult& result);
   void ApplyCommitWrite(const pb::Credentials& caller, const pb::CommitWrite& request, pb::CommandResult& result);

@@ -58,7 +58,8 @@ Status UsageAggregator::RecordRequest(const pb::ExchangeUsageRequest& request) {
 void UsageAggregator::SetUsage(Sender& sender, const Account& account, const Usage& usage) {
   const Usage delta = usage - std::exchange(sender.accounts[account], usage);
   if (usage == Usage()) sender.accounts.erase(account);
-  if ((totals_[account] += delta) == Usage()) totals_.erase(account);
+  const Usage total = totals_[account] += delta;
+  if (total == Usage()) totals_.erase(account);
   if (delta != Usage() && context_.GetState().usage().GetQuotas().contains(account)) RecordChange(account);
 }
 

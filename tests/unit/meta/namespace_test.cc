@@ -156,6 +156,17 @@ TEST_F(NamespaceTest, IntentOnANameBlocksRemovalOfItsDirectory) {
   EXPECT_EQ(Apply(removal).error(), pb::OK);
 }
 
+TEST_F(NamespaceTest, HsmRequestWaitsForTheIntentThatCreatesItsInode) {
+  const pb::PrepareResponse prepared = Prepare(PlanCreation(kRootFid, "a", S_IFREG), 1).prepare();
+  pb::Command request = MakeRequest();
+  pb::Hsm& hsm = *request.mutable_mutate()->mutable_mutation()->mutable_hsm();
+  hsm.set_verb(pb::HSM_CANCEL);
+  hsm.add_files()->set_fid(prepared.check_results().created_fid());
+  ASSERT_EQ(Apply(request).blocking_intent(), prepared.intent().index());
+  Finish(prepared.intent().index(), /*commit=*/true);
+  EXPECT_EQ(Apply(request).mutate().items(0).error(), pb::OK);
+}
+
 TEST_F(NamespaceTest, InvalidNamesAreRefused) {
   for (const std::string& name : {std::string(), std::string("."), std::string("a/b"), std::string("a\0b", 3)}) {
     EXPECT_EQ(ValidateName(name).code(), pb::INVALID_ARGUMENT);
