@@ -16,7 +16,9 @@
 namespace firn {
 namespace {
 
-constexpr int kDirectoryVersion = 1;
+// Version 2 has every record of version 1, and others that a program for version 1 would ignore or misread.
+constexpr int kDirectoryVersion = 2;
+constexpr int kUpgradableVersion = 1;
 constexpr std::string_view kStampName = "identity.toml";
 
 // A killed process holds its lock until the kernel has finished its I/O.
@@ -48,8 +50,8 @@ std::string FormatInitialNodes(const ClusterConfig& config, Role role) {
 }
 
 // These values define the initial cluster map, so an edit could lose committed changes or misplace chunks.
-Stamp MakeStamp(const ClusterConfig& config, const NodeConfig& owner) {
-  return {{"format_version", std::to_string(kDirectoryVersion)},
+Stamp MakeStamp(const ClusterConfig& config, const NodeConfig& owner, int version) {
+  return {{"format_version", std::to_string(version)},
           {"cluster_id", config.cluster_id},
           {"node", std::to_string(owner.id)},
           {"role", std::string(GetRoleName(owner.role))},
@@ -74,10 +76,16 @@ Status CheckStamp(const std::filesystem::path& path, std::string_view text, cons
   }
 }
 
-Status CheckOrWriteStamp(const std::filesystem::path& path, const Stamp& stamp) {
+// An upgrade raises the version before anything else is written, so that the earlier program refuses the directory.
+Status CheckOrWriteStamp(const std::filesystem::path& path, const ClusterConfig& config, const NodeConfig& owner) {
+  const Stamp stamp = MakeStamp(config, owner, kDirectoryVersion);
   const Result<std::string> stored = ReadLocalFile(path);
-  if (stored.ok()) return CheckStamp(path, *stored, stamp);
-  if (stored.code() != pb::NOT_FOUND) return stored.status();
+  if (!stored.ok() && stored.code() != pb::NOT_FOUND) return stored.status();
+  if (stored.ok()) {
+    const Stamp old_stamp = MakeStamp(config, owner, kUpgradableVersion);
+    if (!CheckStamp(path, *stored, {old_stamp.front()}).ok()) return CheckStamp(path, *stored, stamp);
+    FIRN_RETURN_IF_ERROR(CheckStamp(path, *stored, old_stamp));
+  }
   std::string text;
   for (const auto& [key, value] : stamp) text += fmt::format("{} = \"{}\"\n", key, value);
   return ReplaceLocalFile(path, text);
@@ -93,7 +101,7 @@ Result<UniqueDescriptor> LockDataDirectory(const std::filesystem::path& path, co
   // Whoever created the directory may not have synced its name. The parent need not be readable.
   if (Status status = SyncLocalDirectory(path / ".."); status.code() == pb::IO_ERROR) return status;
   FIRN_RETURN_IF_ERROR(AcquireLock(directory->Get(), path));
-  FIRN_RETURN_IF_ERROR(CheckOrWriteStamp(path / kStampName, MakeStamp(config, owner)));
+  FIRN_RETURN_IF_ERROR(CheckOrWriteStamp(path / kStampName, config, owner));
   return directory;
 }
 

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import shutil
 import socket
 import tomllib
 
@@ -12,10 +13,12 @@ import pytest
 from support.files import KIB, write_file
 from support.marks import requires_root
 from support.stored_cluster import (
+    BACKUP_NAME,
     STORED_CLUSTER_DIRECTORY,
     compute_digest,
     describe_inodes,
     describe_states,
+    list_accounts,
     load_cluster,
 )
 from support.usage import read_usage, walk_usage
@@ -68,7 +71,7 @@ def release_tree(cluster, directory):
     wait_until(try_release, "the release", timeout=2 * SESSION_TIMEOUT, interval=1)
 
 
-@pytest.mark.parametrize("name", ["version-1", "version-1-inline"])
+@pytest.mark.parametrize("name", ["version-1", "version-1-inline", "version-2"])
 def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     cluster = stopped_cluster
     expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / f"{name}.tar.xz")
@@ -77,6 +80,8 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     start_on_new_ports(cluster, mounts=1, archive_mount_latency="1h", purge_delay="36500d")
     mount = cluster.mounts[0]
     assert describe_inodes(mount) == expected["inodes"]
+    stamps = [tomllib.loads(path.read_text()) for path in cluster.directory.glob("data/*/identity.toml")]
+    assert {stamp["format_version"] for stamp in stamps} == {"2"}
     assert_paths_are_found(cluster, expected["inodes"])
     assert describe_states(cluster, list(expected["states"])) == expected["states"]
     assert cluster.get_status()["hsm"]["pending_purges"] >= expected["pending_purges"] > 0
@@ -85,7 +90,7 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     assert all(0 < volume["live_bytes"] <= volume["total_bytes"] for volume in stored_volumes)
     # lstat does not show the resident bytes of sparse and partly released files. fsck checks those below.
     cluster.run_firn("quota", "set", "--project", mount / "other_shard", mount)
-    counted, walked = read_usage(cluster), walk_usage(cluster, [mount / "other_shard"])
+    counted, walked = read_usage(cluster), walk_usage(cluster, [mount / "other_shard", *mount.glob("project")])
     assert {key: usage[:2] for key, usage in counted.items()} == {key: usage[:2] for key, usage in walked.items()}
 
     cluster.restart_all(archive_mount_latency="100ms", purge_delay="1s")
@@ -113,4 +118,28 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
 
     cluster.run_firn("rm", "-r", *mount.iterdir())
     cluster.wait_until_empty()
+    cluster.assert_fsck_passes()
+
+
+@pytest.mark.parametrize("uses_backup", [False, True], ids=["data_directories", "backup"])
+def test_stored_accounts_and_deleted_files_are_intact(stopped_cluster, uses_backup):
+    cluster = stopped_cluster
+    expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / "version-2.tar.xz")
+    # The mount latency keeps the stored restore from changing the resident bytes.
+    start_on_new_ports(cluster, mounts=1, archive_mount_latency="1h", purge_delay="36500d")
+    mount = cluster.mounts[0]
+    assert list_accounts(cluster) == expected["accounts"]
+    cluster.restart_all(archive_mount_latency="100ms")
+    if uses_backup:
+        cluster.stop_all()
+        for directory in cluster.directory.glob("data/meta-*"):
+            shutil.rmtree(directory)
+        cluster.run_firn("cluster", "up", "--dir", cluster.directory, check=False)
+        cluster.run_firn(
+            "backup", "restore", "--config", cluster.directory / "firn.toml", cluster.directory / BACKUP_NAME
+        )
+        cluster.start_all()
+    assert describe_inodes(mount) == expected["inodes"]
+    cluster.run_firn("undelete", "-r", mount / "deleted")
+    assert_digests(mount, expected["digests"] | expected["deleted_digests"])
     cluster.assert_fsck_passes()

@@ -10,12 +10,20 @@ from pathlib import Path
 from support.cluster import COLLECTION_TIMEOUT, Cluster
 from support.files import KIB, MIB, make_content, write_file
 from support.manifest import format_manifest, run_import, write_volumes
-from support.stored_cluster import compute_digest, describe_inodes, describe_states, save_cluster
+from support.stored_cluster import (
+    BACKUP_NAME,
+    compute_digest,
+    describe_inodes,
+    describe_states,
+    list_accounts,
+    save_cluster,
+)
 from support.users import OWNER
 from support.waiting import wait_until
 
 FILE_SIZE = 5 * KIB
 FID_SEQUENCE_BITS = 48
+CHECKSUM_COLUMN = 7
 # No timer may expire between writing the cluster and a test that opens it years later.
 LONG_DELAY = "36500d"
 CLUSTER_OPTIONS = {
@@ -102,10 +110,40 @@ def write_inline_files(cluster):
     return contents
 
 
-def import_file(cluster):
-    contents = {"imported": make_content("imported", FILE_SIZE)}
-    run_import(cluster, format_manifest(write_volumes(cluster, contents)))
+def import_files(cluster):
+    contents = {name: make_content(name, FILE_SIZE) for name in ("imported", "imported_without_checksum")}
+    rows = write_volumes(cluster, contents)
+    rows[-1][CHECKSUM_COLUMN] = "-"
+    run_import(cluster, format_manifest(rows))
     return contents
+
+
+def write_accounted_files(cluster):
+    """Returns the content of a released sparse file, in a project with limits."""
+    mount = cluster.mounts[0]
+    (mount / "project").mkdir()
+    cluster.run_firn("quota", "set", "--project", mount / "project", "--files", 100, mount)
+    cluster.run_firn("quota", "set", "--user", OWNER.uid, "--bytes", "1GiB", mount)
+    path = mount / "project/sparse"
+    content = overwrite_range(path, write_file(path, FILE_SIZE), 5 * MIB)
+    cluster.archive_and_release(path)
+    return {"project/sparse": content}
+
+
+def delete_tree(cluster):
+    """Returns the digests of its files."""
+    mount = cluster.mounts[0]
+    (mount / "deleted/nested").mkdir(parents=True)
+    names = ["deleted/file", "deleted/nested/file"]
+    digests = {name: compute_digest(cluster.create_released_file(name, FILE_SIZE)) for name in names}
+    shutil.rmtree(mount / "deleted")
+    return digests
+
+
+def retire_volume(cluster):
+    """The metadata keeps the earlier location of each moved copy."""
+    volume = next(volume for volume in cluster.list_volumes() if volume["copies"] and volume["state"] != "imported")
+    cluster.run_firn("volume", "retire", "--wait", cluster.mounts[0], volume["volume"])
 
 
 def flush_stores(cluster):
@@ -148,7 +186,10 @@ def write_queued_files(cluster):
 def write_cluster(cluster, output_path):
     """The final crash leaves the latest changes only in the logs, so a start must recover them."""
     create_cluster(cluster)
-    contents = write_settled_files(cluster) | write_inline_files(cluster) | import_file(cluster)
+    contents = write_settled_files(cluster) | write_inline_files(cluster) | import_files(cluster)
+    contents |= write_accounted_files(cluster)
+    deleted_digests = delete_tree(cluster)
+    retire_volume(cluster)
     flush_stores(cluster)
     cluster.assert_fsck_passes()
     contents |= write_queued_files(cluster)
@@ -157,7 +198,10 @@ def write_cluster(cluster, output_path):
         "states": describe_states(cluster, list(contents)),
         "digests": {name: compute_digest(content) for name, content in contents.items()},
         "pending_purges": cluster.get_status()["hsm"]["pending_purges"],
+        "deleted_digests": deleted_digests,
+        "accounts": list_accounts(cluster),
     }
+    cluster.run_firn("backup", "create", "--config", cluster.directory / "firn.toml", cluster.directory / BACKUP_NAME)
     cluster.kill_all()
     save_cluster(cluster, description, output_path)
 

@@ -9,6 +9,8 @@ from pathlib import Path
 
 STORED_CLUSTER_DIRECTORY = Path(__file__).parents[1] / "stored_clusters"
 DESCRIPTION_NAME = "expected.json"
+BACKUP_NAME = "backup"
+ACCOUNT_FIELDS = ("kind", "id", "files", "bytes", "resident_bytes", "files_limit", "bytes_limit")
 STAT_FIELDS = ("st_ino", "st_mode", "st_nlink", "st_uid", "st_gid", "st_size", "st_mtime_ns", "st_ctime_ns")
 STATE_FIELDS = ("archived", "released", "dirty", "action", "flags")
 
@@ -37,6 +39,11 @@ def describe_states(cluster, names):
     return {name: {field: state[field] for field in STATE_FIELDS} for name, state in zip(names, states, strict=True)}
 
 
+def list_accounts(cluster):
+    lines = cluster.run_firn("quota", "report", "--json", cluster.mounts[0]).stdout.splitlines()
+    return [{field: account[field] for field in ACCOUNT_FIELDS} for account in map(json.loads, lines)]
+
+
 def save_cluster(cluster, description, output_path):
     """Leaves out the certificates, their keys and all diagnostic logs."""
 
@@ -45,7 +52,7 @@ def save_cluster(cluster, description, output_path):
 
     (cluster.directory / DESCRIPTION_NAME).write_text(json.dumps(description, indent=1))
     with tarfile.open(output_path, "x:xz", preset=9) as archive:
-        for name in (DESCRIPTION_NAME, "firn.toml", "data"):
+        for name in (DESCRIPTION_NAME, "firn.toml", "data", BACKUP_NAME):
             archive.add(cluster.directory / name, name, filter=filter_member)
 
 
