@@ -12,7 +12,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import MIB, append_bytes
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.processes import throttle_process
 from support.waiting import call_within, start_call
 
@@ -134,7 +134,6 @@ def test_calls_fail_if_the_mount_cannot_lower_the_size(cluster):
         assert os.pread(reader.fileno(), 2000, 0) == b"x" * 100
 
 
-@requires_visible_callers
 @pytest.mark.parametrize(
     "resize",
     [lambda descriptor: os.ftruncate(descriptor, 50), lambda descriptor: os.posix_fallocate(descriptor, 0, 200)],

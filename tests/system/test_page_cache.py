@@ -13,7 +13,7 @@ import time
 import pytest
 
 from support.files import KIB, MIB, append_bytes, assert_same_bytes, write_file
-from support.marks import KERNEL_VERSION, requires_root, requires_visible_callers
+from support.marks import KERNEL_VERSION, requires_root
 from support.processes import throttle_process
 from support.waiting import map_in_parallel, wait_until
 
@@ -147,7 +147,6 @@ def test_reader_gets_no_zeros_while_another_mount_truncates_and_extends(
 
 
 @requires_root
-@requires_visible_callers
 @pytest.mark.parametrize("size", [2000, 20000])
 def test_read_ends_after_a_truncation_has_failed_its_read_ahead(directories, size):
     writer_path, path = (directory / "file" for directory in directories[:2])

@@ -61,6 +61,14 @@ TEST_F(FillReplyTest, OnlyAPageFillOfTheSameThreadConfirmsATruncation) {
   EXPECT_TRUE(IsFillAccepted(2, 100, kOtherThread));
 }
 
+TEST_F(FillReplyTest, PageFillThatPrecedesATruncationDoesNotConfirmIt) {
+  const PageCache::Fill fill = {0, GetPageSize(), GetNow() - 1ms};
+  TruncateFile(100);
+  EXPECT_NE(
+      loop_.RunUntilComplete(cache_.PrepareFillReply(kFid, fill, 100, kThread, cache_.GetSizeBound(kFid), kNoDeadline)),
+      PageCache::FillAction::kReply);
+}
+
 TEST_F(FillReplyTest, DataThatAPendingTruncationWouldZeroIsHeldBack) {
   TruncateFile(100);
   EXPECT_FALSE(IsFillAccepted(1, GetPageSize(), kOtherThread));
