@@ -45,7 +45,7 @@ longer causes an inspection, unless that mount has also written to the file sinc
 
 | Case | Change |
 | --- | --- |
-| A `stat` raises the kernel's size after an append has read it, so the request looks like a plain overwrite | The sizes since the last write count too, up to 1,024 of them. For an unidentified write, only those since the last file lock do, or a database that another mount has created would get errors |
+| A `stat` raises the kernel's size after an append has read it, so the request looks like a plain overwrite | The sizes since the last write count too, up to 1,024 of them. A file lock discards them, or a database that another mount has created would get errors |
 | A recall arrives between two requests of one flagged call | The rest is stored after the first part and committed at once, or fails |
 | Another mount truncates the file by its path, so an append would leave a gap | A truncation recalls too |
 | `RWF_NOAPPEND` on an `O_APPEND` descriptor was appended | A request that is not at the kernel's size is inspected |
@@ -62,10 +62,10 @@ two concurrent `echo >file` still failed within 20 rounds. It now starts before 
 
 An unidentified append that meets no data is stored at the kernel's size, also in a hole or beyond a new end. Refusing the first
 would fail ranks that write adjacent blocks. Refusing the second would fail every write of `program >log` after a log
-rotation, since only the caller can make the kernel lower its size.
+rotation, or at least the first one.
 
-An unidentified append can still replace data if another thread of its mount gets a lock on the file between the kernel's reading
-of the size and the request, while another mount has extended the file. That has not been seen.
+A lock that overtook an unidentified append, and a linked io_uring request, could still replace data. `assumptions-third-review.md`
+has both fixes.
 
 ## The position after O_APPEND
 

@@ -1,0 +1,65 @@
+# Third review of assumptions
+
+2027-01-08, model-labelled, by a model that wrote none of the code under review. `assumptions.md` has the first two. The sources
+opened were `fuse_do_setattr`, `fuse_sync_fs` and patches to `fuse_cache_write_iter` from several versions of Linux, and libfuse's
+`fuse_lowlevel.c`. The experiments ran on Linux 7.3 only. "Not opened" marks a verdict from the code of Firn and from memory.
+
+## Faults
+
+Each has a test that failed before its fix.
+
+| Assumption | How it failed | Fix |
+| --- | --- | --- |
+| After a file lock, no append has an earlier size as its offset | The kernel reads its size before it touches the caller's buffer, so a page fault there holds the append for any time. A hidden caller's `first\n` then replaced another mount's `second\n` without an error | The lock waits for a `ResizeCall`, whose `SETATTR` holds the inode's lock. Only that discards the earlier sizes |
+| A thread that is not in `io_uring_enter`, and is no `iou-` worker, makes a plain write | io_uring issues a linked `O_DIRECT` request on the submitter's thread, within its current system call. The append replaced data without an error, with a visible caller | With `O_DIRECT`, only a write call on a descriptor of this file identifies the request |
+| `syncfs` makes a backup's pages durable | `fuse_sync_fs` returns 0 unless the connection has `sync_fs`, and the result of `close` was ignored. None of 21 pages was synced before the manifest | On a FUSE file system, each page and directory is synced by itself |
+
+The options for the first:
+
+| Option | Outcome |
+| --- | --- |
+| Keep the earlier sizes across a lock | A lock holder that uses AIO would get `ESTALE` for overwriting what the lock has shown |
+| Start the `ResizeCall` without waiting | The same, whenever the holder's write gets the inode's lock first |
+| Wait for it, for up to 10 s (chosen) | Only if the file is open for writing here and its size has been raised since the last write |
+
+Two mounts that take turns to lock and extend a file pay for it at every lock. The medians of 400 turns, in three alternating
+runs at a load average of 110, were 3.2 to 3.5 ms before and 9.5 to 9.9 ms after for the lock, and 13.0 to 13.2 ms and 21.9 to
+22.6 ms for a turn. The call starts two threads. It was not timed on an idle machine.
+
+## What stays silent
+
+- An unidentified append is stored in a hole, or beyond an end that another mount has lowered. It replaces no data. The same
+  requests come from ranks that fill a preallocated file and from `program >log` after a rotation, so an error would break those.
+- A linked `O_DIRECT` request that runs within a write call of the same thread on the same file takes that call's flags. Such a
+  program mixes plain writes and appends at the end of one file, and its plain write can replace the same data. Not run.
+
+## Read without a finding
+
+| Subject | What it rests on |
+| --- | --- |
+| The mount's own `SETATTR` | `fuse_do_setattr` sets the size whatever `attr_version` is, and before it waits for pages. Without `default_permissions` it adds `ATTR_FORCE`, so the file's owner does not matter |
+| A cached write beside a held page fill | A cycle: the write has the inode's lock and needs the page, whose fill needs the `ResizeCall`. Timers end it. In 8 s of stress, visible callers saw no error and waited up to 0.4 s; hidden ones got the documented `ESTALE` in 73 of 1,696 reads and waited up to 2.2 s. No zeros. The stress test now has this case |
+| The lock probe | Its requests are refused before they change anything. `open_by_handle_at` was not opened |
+| The recall of a sole writer | I6: the open is a suspended request with a timer. I7: the recall is a handle query, and no acknowledgement waits for it. I9: the open waits for a commit, which has no higher rank, so only the 2 s timer excludes a cycle; the shard holds nothing meanwhile. A paused or dead writer becomes a shared one, and the log refuses its late commit |
+| The output thread | Jobs keep their order, and each notification and direct write drains them first. An offloaded reply always reports success to libfuse, which is wrong only once the connection has ended |
+| Offloaded TLS sends | The thread gets only ciphertext and calls no OpenSSL function. Refused bytes return in order |
+| The log's thread | Durability is reported after `WriteAndSync`, and a failure aborts the process |
+| A node's FID above the shard's | A FID reaches a node only after its entry has committed, and the leader confirms its term before it judges a claim |
+| Backup snapshots | They are RocksDB snapshots, not checkpoints, taken after the store's cache has been written back. A reused page is read and hashed first. RocksDB was not opened again |
+| Repacking | The order is: sync the new volume, read it back, sync the catalog, erase. Recovery syncs a volume before it prefers a copy in it |
+
+## Changed tests
+
+The tests that were changed, moved or skipped with the work on appends, truncation, undelete, quotas and backup:
+
+| Test | Verdict |
+| --- | --- |
+| `append_durably` in `test_append_flag.py` | **Weaker:** it accepted `ESTALE` from an identified `pwritev2`, which the old test did not. Restored |
+| An overlapping flagged append against `O_APPEND`, and two combinations of open flags | **Lost** in the move. Restored |
+| The other moved append tests | As strict or stricter: they fix the order and the content |
+| `page_cache_test.cc` | Follows the new design, which never accepts a short fill below the kernel's size. **Lost:** a single page that was requested before a reply must not confirm it. Restored |
+| The heap in `test_many_clients.py` | The same bound. With jemalloc it still measures resident memory, and a gauge of 0 fails |
+| `isolation.py` | No skip was added, and two were replaced by cases with hidden callers. Each group matches a documented effect |
+| `requires_visible_callers` | Two tests of truncation pass without it, so they lost it. `test_zero_copy.py` needs tracing |
+| `content_change_test.cc` | Follows the replacement of a field that was never released |
+| The simulator's checks | Extended. The usage model checks `QUOTA_EXCEEDED` instead of the namespace model. The latter accepts `CROSS_PROJECT` from any link |
