@@ -106,6 +106,18 @@ TEST_F(UndeleteTest, IntentDelaysTheExpiryAndExcludesAnotherUndelete) {
   EXPECT_EQ(Undelete(request), pb::NOT_FOUND);
 }
 
+TEST_F(UndeleteTest, RestoreOfTheNewFileWaitsForTheIntent) {
+  const Fid old_fid = CreateArchivedFile("file").fid();
+  const uint64_t intent = Prepare(Remove("file"));
+  pb::Command command = MakeRequest();
+  pb::Hsm& request = *command.mutable_mutate()->mutable_mutation()->mutable_hsm();
+  request.set_verb(pb::HSM_RESTORE);
+  request.add_files()->set_fid(old_fid + 1);
+  EXPECT_EQ(Apply(command).blocking_intent(), intent);
+  FinishIntent(intent, /*commit=*/true);
+  EXPECT_NE(Apply(command).mutate().items(0).action_id(), 0);
+}
+
 TEST_F(UndeleteTest, AbortedIntentLeavesThePurge) {
   const pb::ObjectId object = CreateArchivedFile("file");
   FinishIntent(Prepare(Remove("file")), /*commit=*/false);
