@@ -180,12 +180,21 @@ bool CanTrimDeletions(const ShardState& state, const pb::TrimDeletionsCommand& c
 void TrimDeletions(ShardState& state, const pb::TrimDeletionsCommand& command) {
   for (int index = 0; index < GetQueueCount(state, command); ++index) {
     pb::DeletionQueue& queue = *state.mutable_uncounted_header().mutable_deletion_queues(index);
-    for (size_t count = 0; count < kMaxTrimCount; ++count, queue.set_begin(queue.begin() + 1)) {
-      std::string key = MakeQueueKey(index, queue.begin());
-      const std::optional<std::string> item = state.Get(key);
-      if (!item || !IsDue(state, *item, queue.end() - queue.begin(), command.queue_limits(index))) break;
-      state.Delete(item->substr(sizeof(uint64_t)));
+    if (queue.begin() == queue.end()) continue;
+    std::vector<std::string> keys;
+    // One scan costs less than a read for each item.
+    state.Scan(MakeQueueKey(index, queue.begin()), MakeQueueKey(index, queue.end()),
+               [&](std::string_view /*key*/, std::string_view item) {
+                 if (!IsDue(state, item, queue.end() - queue.begin() - keys.size(), command.queue_limits(index))) {
+                   return false;
+                 }
+                 keys.emplace_back(item.substr(sizeof(uint64_t)));
+                 return keys.size() < kMaxTrimCount;
+               });
+    for (std::string& key : keys) {
       state.Delete(std::move(key));
+      state.Delete(MakeQueueKey(index, queue.begin()));
+      queue.set_begin(queue.begin() + 1);
     }
   }
 }
