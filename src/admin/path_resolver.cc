@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cluster/meta_methods.h"
+#include "common/transient_errors.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -82,7 +83,7 @@ class AncestorGraph {
     if (shard < kFirstShard) co_return pb::STALE;
     if (!silent_shards_.contains(shard)) {
       Result<Response> response = co_await router_.Call(shard, method, request, GetNow() + kRequestTimeout);
-      if (response.code() != pb::UNAVAILABLE && response.code() != pb::TIMED_OUT) co_return response;
+      if (!IsTransient(response.code())) co_return response;
       silent_shards_.insert(shard);
     }
     co_return Status(pb::UNAVAILABLE, fmt::format("Shard {} does not answer", shard));

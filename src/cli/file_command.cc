@@ -10,6 +10,7 @@
 #include "cli/mount_table.h"
 #include "common/escape.h"
 #include "common/limits.h"
+#include "common/transient_errors.h"
 #include "control/framing.h"
 
 namespace firn {

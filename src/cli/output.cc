@@ -7,6 +7,7 @@
 #include <absl/strings/escaping.h>
 
 #include "common/escape.h"
+#include "common/transient_errors.h"
 
 namespace firn {
 
@@ -34,8 +35,6 @@ void PrintTable(const std::vector<std::vector<std::string>>& rows) {
 }
 
 void PrintError(std::string_view message) { std::cerr << fmt::format("firn: {}\n", message); }
-
-bool IsRetryable(ErrorCode code) { return code == pb::UNAVAILABLE || code == pb::TIMED_OUT || code == pb::UNREACHABLE; }
 
 std::string DescribeError(const Status& status) {
   if (!status.message().empty()) return status.message();

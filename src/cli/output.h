@@ -30,9 +30,6 @@ void PrintTable(const std::vector<std::vector<std::string>>& rows);
 // Prints "firn: MESSAGE" to standard error.
 void PrintError(std::string_view message);
 
-// Whether the operation may succeed if it is repeated unchanged.
-bool IsRetryable(ErrorCode code);
-
 // The message of `status`, or a description of its code if it has none.
 std::string DescribeError(const Status& status);
 

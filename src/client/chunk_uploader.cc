@@ -4,6 +4,7 @@
 
 #include "cluster/meta_methods.h"
 #include "common/retry_delays.h"
+#include "common/transient_errors.h"
 
 namespace firn {
 namespace {
@@ -25,7 +26,7 @@ Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::s
     has_failed_for_space_ = status.code() == pb::NO_SPACE;
     if (status.ok()) co_return id;
     if (has_failed_for_space_ && co_await WaitForDiskSpace(fid, data->size(), space_deadline)) continue;
-    if (status.code() != pb::UNAVAILABLE && status.code() != pb::TIMED_OUT) co_return status;
+    if (!IsTransient(status.code())) co_return status;
     co_await Sleep(kForegroundRetryDelay);
   }
 }

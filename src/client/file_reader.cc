@@ -3,14 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "common/retry_delays.h"
+#include "common/transient_errors.h"
 
 namespace firn {
 namespace {
 
 // How long a read waits for repair, or for the shard to fall back to the archive copy, after a chunk was lost.
 constexpr Duration kDamageTimeout = 8s;
-
-bool IsTransient(ErrorCode code) { return code == pb::UNAVAILABLE || code == pb::TIMED_OUT; }
 
 }  // namespace
 

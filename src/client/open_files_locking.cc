@@ -1,6 +1,8 @@
 // The part of OpenFiles that serves file locks.
 #include "client/open_files.h"
 
+#include "common/transient_errors.h"
+
 namespace firn {
 namespace {
 
@@ -33,7 +35,7 @@ Task<Status> OpenFiles::WaitForLock(FileHandle handle, pb::FileLock lock) {
   FIRN_CO_RETURN_IF_ERROR(state);
   while (true) {
     const auto test = co_await (*state)->file->locks.Test(lock, kLongPollDuration);
-    if (test.code() == pb::UNAVAILABLE || test.code() == pb::TIMED_OUT) continue;
+    if (IsTransient(test.code())) continue;
     if (!test.ok() || !test->has_timed_out()) co_return test.status();
   }
 }

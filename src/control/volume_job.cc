@@ -6,6 +6,7 @@
 #include "archive/archive_methods.h"
 #include "cluster/map_client.h"
 #include "common/retry_delays.h"
+#include "common/transient_errors.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -14,8 +15,6 @@ namespace {
 constexpr Duration kAttemptTimeout = 2s;
 constexpr Duration kNodeTimeout = 5s;  // Without options.wait.
 constexpr Duration kPollInterval = 200ms;
-
-bool IsNodeDown(ErrorCode code) { return code == pb::UNAVAILABLE || code == pb::UNREACHABLE || code == pb::TIMED_OUT; }
 
 class VolumeJob {
  public:
@@ -45,7 +44,7 @@ class VolumeJob {
  private:
   static Status AddNodeName(const pb::MapNode& node, const Status& status) {
     if (status.ok()) return status;
-    if (IsNodeDown(status.code())) return {pb::UNAVAILABLE, fmt::format("{} does not answer", node.name())};
+    if (IsRetryable(status.code())) return {pb::UNAVAILABLE, fmt::format("{} does not answer", node.name())};
     return {status.code(), fmt::format("{}: {}", node.name(), status.message())};
   }
 
@@ -58,7 +57,7 @@ class VolumeJob {
     const TimePoint deadline = GetNow() + kNodeTimeout;
     while (true) {
       Result<Response> response = co_await CallNode(network_, {node}, method, request, kAttemptTimeout);
-      if (!IsNodeDown(response.code())) co_return response;
+      if (!IsRetryable(response.code())) co_return response;
       if (GetNow() >= deadline) {
         if (!options_.wait()) co_return response;
         co_await maps_.FetchLatestMap();

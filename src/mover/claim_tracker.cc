@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/retry_delays.h"
+#include "common/transient_errors.h"
 
 namespace firn::mover {
 namespace {
@@ -134,7 +135,7 @@ Task<> ClaimTracker::DeliverCompletions(ShardId shard, pb::CompletionList reques
     const Result<pb::Empty> result =
         co_await router_.Call(shard, methods::kComplete, request, GetNow() + kRequestTimeout, kCompleteAttemptTimeout);
     // After any other error the claims are left to expire.
-    if (result.code() != pb::UNAVAILABLE && result.code() != pb::TIMED_OUT) break;
+    if (!IsTransient(result.code())) break;
     co_await Sleep(kForegroundRetryDelay);
   }
   for (const pb::Completion& completion : request.completions()) {
