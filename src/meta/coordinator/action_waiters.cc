@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "meta/coordinator/execute.h"
+#include "meta/batch_size.h"
 
 namespace firn::meta::hsm {
 namespace {

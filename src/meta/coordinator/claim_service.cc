@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/hsm_methods.h"
+#include "meta/batch_size.h"
 #include "meta/coordinator/execute.h"
 #include "meta/state/layout.h"
 

@@ -13,10 +13,4 @@ inline Task<Result<pb::HsmResult>> ExecuteCommand(LeaderContext& context, pb::Hs
   co_return std::move(*result->mutable_hsm());
 }
 
-// Refuses a request whose list `field_name` has more than `limit` items.
-inline Status CheckBatchSize(std::string_view field_name, int item_count, int limit = kMaxBatchSize) {
-  if (item_count <= limit) return {};
-  return {pb::INVALID_ARGUMENT, fmt::format("{} has {} items; the limit is {}", field_name, item_count, limit)};
-}
-
 }  // namespace firn::meta::hsm

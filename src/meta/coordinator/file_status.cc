@@ -1,6 +1,6 @@
 #include "meta/coordinator/file_status.h"
 
-#include "meta/coordinator/execute.h"
+#include "meta/batch_size.h"
 #include "meta/state/pins.h"
 #include "meta/state/policy_index.h"
 

@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_map.h"
 #include "io/task_scope.h"
+#include "meta/batch_size.h"
 #include "meta/coordinator/execute.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "cluster/cluster_map.h"
+#include "meta/batch_size.h"
 #include "meta/coordinator/execute.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
@@ -107,7 +108,7 @@ DeletionService::DeletionService(LeaderCore& core)
 
 Task<Result<pb::ListDeletedResponse>> DeletionService::List(const CallContext& /*context*/,
                                                             const pb::ListDeletedRequest& request) {
-  FIRN_CO_RETURN_IF_ERROR(hsm::CheckBatchSize("names", request.names_size()));
+  FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("names", request.names_size()));
   FIRN_CO_RETURN_IF_ERROR(co_await WaitForEarlierRemovals(request.parent()));
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
   DeletionPage page = PageBuilder(core_.GetState(), request).Build();

@@ -7,7 +7,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "meta/coordinator/execute.h"
+#include "meta/batch_size.h"
 #include "meta/state/parents.h"
 
 namespace firn::meta {
@@ -26,7 +26,7 @@ ParentRecorder::ParentRecorder(LeaderContext& context) : context_(context) { tas
 
 Task<Result<pb::Empty>> ParentRecorder::RecordParents(const CallContext& /*context*/,
                                                       const pb::RecordParents& request) {
-  FIRN_CO_RETURN_IF_ERROR(hsm::CheckBatchSize("names", request.names_size()));
+  FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("names", request.names_size()));
   pb::RecordParents parents = request;
   parents.clear_cursor();
   FIRN_CO_RETURN_IF_ERROR(co_await Execute(std::move(parents)));
