@@ -26,7 +26,7 @@ struct QuotaArguments {
 Result<MountDirectory> OpenDirectory(const std::string& path) {
   Result<MountDirectory> directory = OpenMountDirectory(path);
   if (directory.ok()) return directory;
-  return Status(directory.code(), fmt::format("{}: {}", EscapeName(path), directory.status().message()));
+  return PrefixError(path, directory.status());
 }
 
 Result<std::vector<pb::QuotaEvent>> RunJob(const QuotaArguments& arguments, const pb::JobOptions& options) {
@@ -40,8 +40,7 @@ Result<std::vector<pb::QuotaEvent>> RunJob(const QuotaArguments& arguments, cons
   Result<ControlJob> job = ControlJob::Start(*directory, options);
   FIRN_RETURN_IF_ERROR(job);
   std::vector<pb::QuotaEvent> events;
-  while (!job->IsIdle())
-    FIRN_RETURN_IF_ERROR(job->Poll([&](const pb::JobEvent& event) { events.push_back(event.quota()); }));
+  FIRN_RETURN_IF_ERROR(job->PollUntilIdle([&](const pb::JobEvent& event) { events.push_back(event.quota()); }));
   if (events.empty() || events.back().error() == pb::OK) return events;
   return Status(static_cast<ErrorCode>(events.back().error()), events.back().error_message());
 }
