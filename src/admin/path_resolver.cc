@@ -20,7 +20,7 @@ class AncestorGraph {
  public:
   explicit AncestorGraph(ShardRouter& router) : router_(router) {}
 
-  Task<> Load(const std::vector<Fid>& fids) {
+  Task<> LoadAncestors(const std::vector<Fid>& fids) {
     for (std::vector<Fid> level = fids; !level.empty();) {
       for (const Fid fid : level) {
         if (const auto [node, is_new] = nodes_.try_emplace(fid); is_new)
@@ -81,10 +81,10 @@ class AncestorGraph {
   Task<Result<Response>> CallShard(Fid fid, Method<Request, Response> method, Request request) {
     const ShardId shard = GetShard(fid);
     if (shard < kFirstShard) co_return pb::STALE;
-    if (!silent_shards_.contains(shard)) {
+    if (!unavailable_shards_.contains(shard)) {
       Result<Response> response = co_await router_.Call(shard, method, request, GetNow() + kRequestTimeout);
       if (!IsTransient(response.code())) co_return response;
-      silent_shards_.insert(shard);
+      unavailable_shards_.insert(shard);
     }
     co_return Status(pb::UNAVAILABLE, fmt::format("Shard {} does not answer", shard));
   }
@@ -165,7 +165,7 @@ class AncestorGraph {
   ShardRouter& router_;
   std::map<Fid, Node> nodes_;
   std::map<Fid, std::set<Fid>> children_;  // By directory: the nodes that list it as a parent.
-  std::set<ShardId> silent_shards_;
+  std::set<ShardId> unavailable_shards_;
   TaskScope calls_;
 };
 
@@ -192,7 +192,7 @@ Task<std::map<Fid, ResolvedFile>> ResolvePaths(ShardRouter& router, std::vector<
   std::optional<Status> recording_status;  // Checked before the attempt whose incomplete results it judges.
   for (int attempt = 0; attempt < kMaxAttemptCount && !fids.empty(); ++attempt) {
     AncestorGraph graph(router);
-    co_await graph.Load(fids);
+    co_await graph.LoadAncestors(fids);
     bool needs_recording_status = false;
     for (const Fid fid : std::exchange(fids, {})) {
       ResolvedFile& file = files[fid] = graph.GetFile(fid);

@@ -63,9 +63,9 @@ class PrintedReport final : public backup::Report {
 
   void AddBackup(uint64_t number, WallTime time) override {
     const std::string time_text = fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<time_t>(time / 1'000'000'000)));
-    Print({{"kind", "backup"}, {"number", number}, {"time", number == 0 ? Json() : Json(time_text)}},
-          number == 0 ? "The directory is empty: restoring from the volumes alone."
-                      : fmt::format("Restoring backup {} of {}.", number, time_text));
+    PrintRecord({{"kind", "backup"}, {"number", number}, {"time", number == 0 ? Json() : Json(time_text)}},
+                number == 0 ? "The directory is empty: restoring from the volumes alone."
+                            : fmt::format("Restoring backup {} of {}.", number, time_text));
   }
 
   void AddFile(const pb::RecoveryFinding& finding, const std::string& path,
@@ -78,24 +78,24 @@ class PrintedReport final : public backup::Report {
                  {"size", finding.size()},
                  {path.empty() ? "name" : "path", name}};
     if (!lost_found_path.empty()) line["lost_found_path"] = EscapeName(lost_found_path);
-    Print(line,
-          fmt::format("{:<13} {}{}", kind, name, lost_found_path.empty() ? "" : " -> " + EscapeName(lost_found_path)));
-    Count(kind);
+    PrintRecord(line, fmt::format("{:<13} {}{}", kind, name,
+                                  lost_found_path.empty() ? "" : " -> " + EscapeName(lost_found_path)));
+    IncrementTotal(kind);
   }
 
   void AddUnreadableObject(const pb::ArchiveObject& object) override {
     const pb::ArchiveLocation& location = object.locations(0);
-    Print({{"kind", "unreadable"},
-           {"fid", object.id().fid()},
-           {"size", object.size()},
-           {"volume", location.volume()},
-           {"offset", location.offset()}},
-          fmt::format("unreadable    the copy of FID {} in volume {:#x} at offset {}", object.id().fid(),
-                      location.volume(), location.offset()));
-    Count("unreadable");
+    PrintRecord({{"kind", "unreadable"},
+                 {"fid", object.id().fid()},
+                 {"size", object.size()},
+                 {"volume", location.volume()},
+                 {"offset", location.offset()}},
+                fmt::format("unreadable    the copy of FID {} in volume {:#x} at offset {}", object.id().fid(),
+                            location.volume(), location.offset()));
+    IncrementTotal("unreadable");
   }
 
-  void AddImportedFile() override { Count("not_imported"); }
+  void AddImportedFile() override { IncrementTotal("not_imported"); }
 
   Status Finish() override {
     Json line = {{"kind", "totals"}};
@@ -104,14 +104,14 @@ class PrintedReport final : public backup::Report {
       line[kind] = count;
       counts.push_back(fmt::format("{} {}", count.get<uint64_t>(), kind));
     }
-    Print(line, fmt::format("Files: {}.", fmt::join(counts, ", ")));
+    PrintRecord(line, fmt::format("Files: {}.", fmt::join(counts, ", ")));
     return std::cout.flush() ? Status() : Status(pb::IO_ERROR, "cannot write the report to standard output");
   }
 
  private:
-  void Count(const std::string& kind) { totals_[kind] = totals_[kind].get<uint64_t>() + 1; }
+  void IncrementTotal(const std::string& kind) { totals_[kind] = totals_[kind].get<uint64_t>() + 1; }
 
-  void Print(const Json& line, std::string_view text) {
+  void PrintRecord(const Json& line, std::string_view text) {
     progress_.Erase();
     prints_json_ ? PrintJson(line) : void(std::cout << text << '\n');
   }

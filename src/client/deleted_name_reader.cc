@@ -22,7 +22,7 @@ DeletedNameReader::DeletedNameReader(ShardRouter& router, const std::vector<Fid>
 Task<Result<std::vector<DeletedNameReader::Generations>>> DeletedNameReader::ReadNext() {
   std::vector<Task<Status>> refills;
   for (Stream& stream : streams_) {
-    if (stream.names.empty() && !stream.has_ended) refills.push_back(Refill(stream));
+    if (stream.names.empty() && !stream.has_ended) refills.push_back(RefillStream(stream));
   }
   for (const Status& status : co_await WhenAll(std::move(refills))) FIRN_CO_RETURN_IF_ERROR(status);
 
@@ -46,7 +46,7 @@ Task<Result<std::vector<DeletedNameReader::Generations>>> DeletedNameReader::Rea
   co_return page;
 }
 
-Task<Status> DeletedNameReader::Refill(Stream& stream) {
+Task<Status> DeletedNameReader::RefillStream(Stream& stream) {
   while (stream.names.empty() && !stream.has_ended) {
     Result<pb::ListDeletedResponse> response =
         co_await router_.Call(stream.shard, methods::kListDeleted, stream.request, GetNow() + kRequestTimeout);

@@ -30,7 +30,7 @@ class DeletedNameReader {
     bool has_ended = false;
   };
 
-  Task<Status> Refill(Stream& stream);
+  Task<Status> RefillStream(Stream& stream);
 
   ShardRouter& router_;
   std::vector<Stream> streams_;

@@ -45,7 +45,7 @@ uint64_t JoinProject(ShardState& state, const IntentTable& intents, Fid fid, Fid
   return 0;
 }
 
-uint64_t Propagate(ShardState& state, const IntentTable& intents, const pb::QuotaCommand::Propagate& page) {
+uint64_t PropagateProject(ShardState& state, const IntentTable& intents, const pb::QuotaCommand::Propagate& page) {
   // Bounds the entry's time, if many names have been added since the leader read the page.
   constexpr size_t kMaxEntryCount = 256;
   std::string key = MakeKey(Table::kPropagation, page.directory());
@@ -76,7 +76,7 @@ uint64_t Propagate(ShardState& state, const IntentTable& intents, const pb::Quot
   return intent;
 }
 
-uint64_t Inherit(ShardState& state, const IntentTable& intents, const pb::QuotaCommand::Inherit& request) {
+uint64_t InheritProject(ShardState& state, const IntentTable& intents, const pb::QuotaCommand::Inherit& request) {
   return JoinProject(state, intents, request.fid(), request.project(), [&](const pb::Attributes& inode) {
     const pb::QuotaCommand::Inherit current = MakeInheritCondition(inode);
     return current.ctime() == request.ctime() && current.parent() == request.parent() &&
@@ -98,9 +98,9 @@ uint64_t ApplyCommand(ShardState& state, const IntentTable& intents, const pb::Q
       ChargeOrphans(state, command.charge_orphans());
       break;
     case pb::QuotaCommand::kPropagate:
-      return Propagate(state, intents, command.propagate());
+      return PropagateProject(state, intents, command.propagate());
     case pb::QuotaCommand::kInherit:
-      return Inherit(state, intents, command.inherit());
+      return InheritProject(state, intents, command.inherit());
     case pb::QuotaCommand::KIND_NOT_SET:
       AbortProcess(fmt::format("entry {} of shard {} has a quota command that this version does not know",
                                state.entry_index(), state.shard()));

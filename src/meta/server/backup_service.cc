@@ -55,7 +55,8 @@ class PageCollector {
 
 }  // namespace
 
-Task<Result<pb::Empty>> BackupService::Prepare(const CallContext& /*context*/, const pb::SnapshotRequest& request) {
+Task<Result<pb::Empty>> BackupService::PrepareSnapshot(const CallContext& /*context*/,
+                                                       const pb::SnapshotRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
   // A restore aborts staged intents, so those that may have been acknowledged by now must get their decisions first.
   std::vector<uint64_t> staged_indexes;
@@ -74,8 +75,8 @@ Task<Result<pb::Empty>> BackupService::Prepare(const CallContext& /*context*/, c
   co_return pb::Empty();
 }
 
-Task<Result<pb::TakeSnapshotResponse>> BackupService::Take(const CallContext& /*context*/,
-                                                           const pb::SnapshotRequest& request) {
+Task<Result<pb::TakeSnapshotResponse>> BackupService::TakeSnapshot(const CallContext& /*context*/,
+                                                                   const pb::SnapshotRequest& request) {
   core_.GetSnapshots().TakeSnapshot(request.backup_id());
   const Result<std::shared_ptr<KeyValueReader>> snapshot = co_await UseSnapshot(request.backup_id());
   FIRN_CO_RETURN_IF_ERROR(snapshot);
@@ -94,8 +95,8 @@ Task<Result<pb::TakeSnapshotResponse>> BackupService::Take(const CallContext& /*
   co_return response;
 }
 
-Task<Result<pb::ReadSnapshotResponse>> BackupService::Read(const CallContext& /*context*/,
-                                                           const pb::ReadSnapshotRequest& request) {
+Task<Result<pb::ReadSnapshotResponse>> BackupService::ReadSnapshot(const CallContext& /*context*/,
+                                                                   const pb::ReadSnapshotRequest& request) {
   const Result<std::shared_ptr<KeyValueReader>> snapshot = co_await UseSnapshot(request.backup_id());
   FIRN_CO_RETURN_IF_ERROR(snapshot);
   const auto collector = std::make_shared<PageCollector>(request);
@@ -105,7 +106,8 @@ Task<Result<pb::ReadSnapshotResponse>> BackupService::Read(const CallContext& /*
   co_return collector->TakeResponse();
 }
 
-Task<Result<pb::Empty>> BackupService::Drop(const CallContext& /*context*/, const pb::SnapshotRequest& request) {
+Task<Result<pb::Empty>> BackupService::DropSnapshot(const CallContext& /*context*/,
+                                                    const pb::SnapshotRequest& request) {
   backups_.erase(request.backup_id());
   co_return pb::Empty();
 }

@@ -10,10 +10,11 @@ class BackupService {
  public:
   explicit BackupService(LeaderCore& core) : core_(core), backups_(core.GetSnapshots().GetBackups()) {}
 
-  Task<Result<pb::Empty>> Prepare(const CallContext& context, const pb::SnapshotRequest& request);
-  Task<Result<pb::TakeSnapshotResponse>> Take(const CallContext& context, const pb::SnapshotRequest& request);
-  Task<Result<pb::ReadSnapshotResponse>> Read(const CallContext& context, const pb::ReadSnapshotRequest& request);
-  Task<Result<pb::Empty>> Drop(const CallContext& context, const pb::SnapshotRequest& request);
+  Task<Result<pb::Empty>> PrepareSnapshot(const CallContext& context, const pb::SnapshotRequest& request);
+  Task<Result<pb::TakeSnapshotResponse>> TakeSnapshot(const CallContext& context, const pb::SnapshotRequest& request);
+  Task<Result<pb::ReadSnapshotResponse>> ReadSnapshot(const CallContext& context,
+                                                      const pb::ReadSnapshotRequest& request);
+  Task<Result<pb::Empty>> DropSnapshot(const CallContext& context, const pb::SnapshotRequest& request);
 
  private:
   Task<Result<std::shared_ptr<KeyValueReader>>> UseSnapshot(uint64_t backup_id);

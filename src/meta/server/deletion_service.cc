@@ -32,7 +32,7 @@ class PageBuilder {
  public:
   PageBuilder(const ShardState& state, const pb::ListDeletedRequest& request) : state_(state), request_(request) {}
 
-  DeletionPage Build() {
+  DeletionPage BuildPage() {
     const Fid parent = request_.parent();
     if (request_.names().empty()) {
       ScanRange(MakeKeyAfterDeletions(parent, request_.after_name()), GetPrefixEnd(MakeKey(Table::kDeletion, parent)));
@@ -106,12 +106,12 @@ DeletionService::DeletionService(LeaderCore& core)
   tasks_.Spawn(TrimQueues());
 }
 
-Task<Result<pb::ListDeletedResponse>> DeletionService::List(const CallContext& /*context*/,
-                                                            const pb::ListDeletedRequest& request) {
+Task<Result<pb::ListDeletedResponse>> DeletionService::ListDeleted(const CallContext& /*context*/,
+                                                                   const pb::ListDeletedRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("names", request.names_size()));
   FIRN_CO_RETURN_IF_ERROR(co_await WaitForEarlierRemovals(request.parent()));
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
-  DeletionPage page = PageBuilder(core_.GetState(), request).Build();
+  DeletionPage page = PageBuilder(core_.GetState(), request).BuildPage();
   if (!page.unverified_objects.empty()) FIRN_CO_RETURN_IF_ERROR(co_await DropPurgedNames(page));
   co_return std::move(page.response);
 }

@@ -21,7 +21,7 @@ class DeletionService {
  public:
   explicit DeletionService(LeaderCore& core);
 
-  Task<Result<pb::ListDeletedResponse>> List(const CallContext& context, const pb::ListDeletedRequest& request);
+  Task<Result<pb::ListDeletedResponse>> ListDeleted(const CallContext& context, const pb::ListDeletedRequest& request);
 
  private:
   Task<Status> WaitForEarlierRemovals(Fid parent);

@@ -96,7 +96,7 @@ void MetaLane::RegisterMethods() {
   reads.Register(methods::kGetInode, &ReadService::GetInode);
   reads.Register(methods::kReadDirectory, &ReadService::ReadDirectory);
 
-  MakeDispatcher<DeletionService>(&Leader::deletions).Register(methods::kListDeleted, &DeletionService::List);
+  MakeDispatcher<DeletionService>(&Leader::deletions).Register(methods::kListDeleted, &DeletionService::ListDeleted);
   MakeDispatcher<LockService>(&Leader::locks).Register(methods::kTestLock, &LockService::Test);
   MakeDispatcher<MutationService>(&Leader::mutations).Register(methods::kMutate, &MutationService::Mutate);
   MakeDispatcher<TransactionCoordinator>(&Leader::transactions)
@@ -119,10 +119,10 @@ void MetaLane::RegisterMethods() {
   history.Register(methods::kAcceptHistory, &HistoryService::Accept);
 
   auto backups = MakeDispatcher<BackupService>(&Leader::backups);
-  backups.Register(methods::kPrepareSnapshot, &BackupService::Prepare);
-  backups.Register(methods::kTakeSnapshot, &BackupService::Take);
-  backups.Register(methods::kReadSnapshot, &BackupService::Read);
-  backups.Register(methods::kDropSnapshot, &BackupService::Drop);
+  backups.Register(methods::kPrepareSnapshot, &BackupService::PrepareSnapshot);
+  backups.Register(methods::kTakeSnapshot, &BackupService::TakeSnapshot);
+  backups.Register(methods::kReadSnapshot, &BackupService::ReadSnapshot);
+  backups.Register(methods::kDropSnapshot, &BackupService::DropSnapshot);
 
   auto recovery = MakeDispatcher<RecoveryService>(&Leader::recovery);
   recovery.Register(methods::kGetRecoveryStatus, &RecoveryService::GetRecoveryStatus);
