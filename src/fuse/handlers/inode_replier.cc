@@ -64,16 +64,15 @@ fuse_entry_param InodeReplier::MakeEntry(const Request& request, const EntryKey&
   return entry;
 }
 
-Task<> InodeReplier::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode) {
+Task<> InodeReplier::ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode, ReplyKind kind) {
   if (!inode.ok()) {
     request.GetCall().RecordLookup({.key = std::move(key)});
     co_return request.Reply(inode.status());
   }
-  if (IsOpenedByKernel(inode->attributes.mode()) && request.IsLookup()) {
+  if (IsOpenedByKernel(inode->attributes.mode()) && kind == ReplyKind::kLookup) {
     if (!co_await MayLookUpSpecialFile(request, inode->attributes)) co_return request.Reply(pb::ACCESS_DENIED);
     inode->attributes_expiry = {};  // The lease may have been revoked meanwhile.
   }
-  const ReplyKind kind = request.IsLookup() ? ReplyKind::kLookup : ReplyKind::kLocked;
   if (NeedsPreparation(*inode, kind)) std::ignore = co_await PrepareReply(*inode, kind, request.GetThread());
   const fuse_entry_param entry = MakeEntry(request, key, *inode);
   const Node node = ToNode(entry.ino);

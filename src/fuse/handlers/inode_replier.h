@@ -37,7 +37,8 @@ class InodeReplier {
   fuse_entry_param MakeEntry(const Request& request, const EntryKey& key, const InodeInfo& inode,
                              bool is_listed = false);
 
-  Task<> ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode);
+  // `kind` is kLookup for a lookup, and kLocked for a request that has created the name.
+  Task<> ReplyEntry(Request& request, EntryKey key, Result<InodeInfo> inode, ReplyKind kind);
   // Shows `attributes` under a node of their own; see LookupGuard.
   void ReplyPlaceholder(Request& request, EntryKey key, const pb::Attributes& attributes);
   Task<> ReplyAttributes(Request& request, Node node, Result<InodeInfo> inode, ReplyKind kind);

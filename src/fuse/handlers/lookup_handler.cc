@@ -32,7 +32,7 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
     if (reply == LookupGuard::Reply::kAbsent) inode = pb::NOT_FOUND;
     if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
   }
-  co_await replier_.ReplyEntry(request, std::move(key), std::move(inode));
+  co_await replier_.ReplyEntry(request, std::move(key), std::move(inode), ReplyKind::kLookup);
 }
 
 Task<> LookupHandler::RefuseOpen(fuse_req_t handle, Fid fid) {
@@ -48,7 +48,7 @@ Task<> LookupHandler::LookupForDentryMover(Request& request, EntryKey key) {
   if (!inode.ok() && inode.code() != pb::NOT_FOUND) co_return co_await ReplyError(request, key, inode.status());
   if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};
   if (inode.ok() && !S_ISDIR(inode->attributes.mode())) co_return request.ReplyErrno(ENOTDIR);
-  co_await replier_.ReplyEntry(request, std::move(key), std::move(inode));
+  co_await replier_.ReplyEntry(request, std::move(key), std::move(inode), ReplyKind::kLookup);
 }
 
 Task<Result<InodeInfo>> LookupHandler::LookupAndPin(const Caller& caller, Fid parent, std::string_view name) {
@@ -77,7 +77,7 @@ Task<> LookupHandler::ReplyError(Request& request, EntryKey key, Status status) 
                  request.GetThread(), status.ToString());
     co_return request.ReplyErrno(ENOMEM);
   }
-  co_await replier_.ReplyEntry(request, std::move(key), std::move(status));
+  co_await replier_.ReplyEntry(request, std::move(key), std::move(status), ReplyKind::kLookup);
 }
 
 }  // namespace firn

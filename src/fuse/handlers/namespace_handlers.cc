@@ -124,7 +124,8 @@ Task<> NamespaceHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, d
                                           : S_ISLNK(mode) ? client_.CreateSymlink(caller, parent, name, target)
                                                           : client_.CreateNode(caller, parent, name, mode, device);
   Result<pb::Attributes> attributes = co_await creation;
-  co_await replier_.ReplyEntry(request, key, MapRemovedParent(ToUnleasedInode(std::move(attributes))));
+  co_await replier_.ReplyEntry(request, key, MapRemovedParent(ToUnleasedInode(std::move(attributes))),
+                               ReplyKind::kLocked);
 }
 
 Task<> NamespaceHandlers::Link(fuse_req_t handle, Fid fid, EntryKey key) {
@@ -133,7 +134,7 @@ Task<> NamespaceHandlers::Link(fuse_req_t handle, Fid fid, EntryKey key) {
   request.HoldLocks({parent}, LockMode::kExclusive);
   Result<pb::Attributes> attributes = co_await client_.Link(request.GetCaller(), fid, parent, key.second);
   if (attributes.code() == pb::STALE) co_return request.ReplyToPathRequest(attributes.status());
-  co_await replier_.ReplyEntry(request, key, ToUnleasedInode(std::move(attributes)));
+  co_await replier_.ReplyEntry(request, key, ToUnleasedInode(std::move(attributes)), ReplyKind::kLocked);
 }
 
 }  // namespace firn

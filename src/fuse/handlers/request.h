@@ -46,7 +46,6 @@ class Request {
   // The id in the mount's PID namespace, even if /proc belongs to another.
   pid_t GetRawThread() const { return static_cast<pid_t>(caller_.thread_id); }
   CallRecord& GetCall() const { return *call_; }
-  bool IsLookup() const { return std::string_view(operation_) == "lookup"; }
   fuse_req_t GetHandle() const { return request_; }
 
   // Declares the kernel locks that the system call holds. If their queues are overdue, the caller's timeout shrinks:
