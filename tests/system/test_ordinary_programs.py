@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from support.files import KIB, MIB, write_file
+from support.files import KIB, MIB, list_regular_files, write_file
 from support.marks import KERNEL_VERSION
 from support.waiting import map_in_parallel
 
@@ -72,10 +72,6 @@ def run_shell(script, directory, environment):
     return result.stdout.splitlines(), result.stderr
 
 
-def list_files(directory):
-    return sorted(path for path in directory.rglob("*") if path.is_file() and not path.is_symlink())
-
-
 def describe_entry(path):
     status = path.lstat()
     if stat.S_ISREG(status.st_mode):
@@ -125,7 +121,7 @@ def input_directory(tmp_path_factory, environment):
     for name, size in {"data.bin": MIB + 123, "tree/first.bin": 150 * KIB, "tree/nested/small": 100}.items():
         write_file(template / name, size)
     run_shell(CREATE_FILES, template, environment)
-    for path in list_files(template):
+    for path in list_regular_files(template):
         os.utime(path, (FILE_TIME, FILE_TIME))
     root = tmp_path_factory.mktemp("input")
     for name in COMMANDS:
@@ -144,7 +140,7 @@ def residency(request, shared_cluster, input_directory):
         return request.param
     shared_cluster.archive_and_release(root)
     if request.param == "partly_released":
-        sources = [path for path in list_files(input_directory) if os.access(path, os.W_OK)]
+        sources = [path for path in list_regular_files(input_directory) if os.access(path, os.W_OK)]
         map_in_parallel(lambda path: rewrite_start(path, root / path.relative_to(input_directory)), sources)
     assert all(state["released"] for state in shared_cluster.list_states(*root.glob("*/data*")))
     return request.param

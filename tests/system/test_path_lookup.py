@@ -8,7 +8,7 @@ import threading
 
 import pytest
 
-from support.files import MIB, write_file
+from support.files import MIB, create_directories, write_file
 from support.manifest import format_manifest, get_volume_path, run_import, write_volumes
 from support.marks import requires_root
 from support.users import OTHER_USER, OWNER
@@ -17,20 +17,12 @@ from support.waiting import start_call
 MAX_PARENT_COUNT = 32
 
 
-def run_path(cluster, *arguments, **options):
+def run_path_command(cluster, *arguments, **options):
     return cluster.run_firn("path", "--mount", cluster.mounts[0], *arguments, **options)
 
 
 def list_paths(cluster, *fids):
-    return [json.loads(line)["path"] for line in run_path(cluster, "--json", *fids).stdout.splitlines()]
-
-
-def create_directories(parent, count):
-    """`parent` is near the root, so they go to the shards in turn."""
-    directories = [parent / f"directory{index:02}" for index in range(count)]
-    for directory in directories:
-        directory.mkdir()
-    return directories
+    return [json.loads(line)["path"] for line in run_path_command(cluster, "--json", *fids).stdout.splitlines()]
 
 
 def test_every_type_of_inode_has_a_path(shared_cluster, directory):
@@ -78,7 +70,7 @@ def test_concurrent_renames_never_give_a_path_that_did_not_exist(shared_cluster,
 
     renames = start_call(rename_repeatedly)
     try:
-        results = [run_path(shared_cluster, fid, check=False) for _ in range(40)]
+        results = [run_path_command(shared_cluster, fid, check=False) for _ in range(40)]
     finally:
         stop.set()
         renames.result()
@@ -101,7 +93,7 @@ def test_hard_links_are_listed_as_far_as_the_inode_records_them(shared_cluster, 
 
     for subdirectory in subdirectories[2:]:
         os.link(names[0], subdirectory / "link")
-    result = run_path(shared_cluster, fid, check=False)
+    result = run_path_command(shared_cluster, fid, check=False)
     assert result.returncode == 1
     assert [os.stat(path).st_ino for path in set(result.stdout.splitlines())] == [fid] * MAX_PARENT_COUNT
     assert f"2 of its {MAX_PARENT_COUNT + 2} names" in result.stderr
@@ -121,8 +113,8 @@ def test_name_of_arbitrary_bytes_stays_text(shared_cluster, directory):
     path = os.fsencode(directory) + b"/line\nbreak\xff\x1b"
     os.mknod(path)
     fid = os.stat(path).st_ino
-    assert run_path(shared_cluster, fid).stdout == rf"{directory}/line\nbreak\377\033" + "\n"
-    assert base64.b64decode(json.loads(run_path(shared_cluster, "--json", fid).stdout)["path_base64"]) == path
+    assert run_path_command(shared_cluster, fid).stdout == rf"{directory}/line\nbreak\377\033" + "\n"
+    assert base64.b64decode(json.loads(run_path_command(shared_cluster, "--json", fid).stdout)["path_base64"]) == path
     command = [shared_cluster.binary_directory / "firn", "path", "-0", str(fid)]
     assert subprocess.check_output(command, cwd=directory) == path + b"\0"
 
@@ -131,11 +123,11 @@ def test_deleted_and_invalid_fids_are_named(shared_cluster, directory):
     with (directory / "orphan").open("w") as file:
         (directory / "orphan").unlink()
         for fid in (os.fstat(file.fileno()).st_ino, 0, 2**48 + 2**40, 2**64 - 1):
-            result = run_path(shared_cluster, fid, directory.stat().st_ino, check=False)
+            result = run_path_command(shared_cluster, fid, directory.stat().st_ino, check=False)
             assert (result.returncode, result.stdout) == (1, f"{directory.stat().st_ino}  {directory}\n")
             assert result.stderr.startswith(f"firn: {fid}: ")
     for text in ("abc", "1.5", str(2**64), ""):
-        assert run_path(shared_cluster, text, check=False).returncode == 2
+        assert run_path_command(shared_cluster, text, check=False).returncode == 2
 
 
 @requires_root

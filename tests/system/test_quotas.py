@@ -13,7 +13,7 @@ import time
 import pytest
 
 from support.errors import get_errno, raises_errno
-from support.files import KIB, MIB, write_file
+from support.files import KIB, MIB, create_directories, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import requires_root
 from support.usage import Usage, parse_report, read_usage, walk_usage
@@ -47,15 +47,6 @@ def run_as(user, *command):
 
 def get_project_usage(cluster, directory):
     return read_usage(cluster).get(("project", directory.stat().st_ino))
-
-
-def make_directories(parent, count):
-    """They are on different shards, since `parent` is near the root."""
-    paths = [parent / f"directory-{index}" for index in range(count)]
-    for path in paths:
-        path.mkdir()
-        path.chmod(0o777)
-    return paths
 
 
 def test_usage_follows_each_change_of_a_file(shared_cluster, directory, user):
@@ -98,7 +89,7 @@ def test_imported_files_join_the_project_even_above_its_limit(shared_cluster, di
 
 @pytest.mark.cluster_options(purge_delay="1h")
 def test_undeleted_file_counts_again_and_must_fit(cluster):
-    (project,) = make_directories(cluster.mounts[0], 1)
+    (project,) = create_directories(cluster.mounts[0], 1, mode=0o777)
     set_quota(cluster, "--project", project, "--bytes", KIB)
     write_file(project / "old", KIB)
     cluster.run_firn("hsm", "archive", "--wait", project / "old")
@@ -181,7 +172,7 @@ def test_released_file_is_restored_above_the_limit(shared_cluster, directory, us
 
 def test_limit_holds_over_all_shards_within_the_stated_time(shared_cluster, directory):
     limit = 300
-    directories = make_directories(directory, 8)
+    directories = create_directories(directory, 8, mode=0o777)
     set_quota(shared_cluster, "--project", directory, "--files", limit + len(directories) + 1)
 
     def create_until_refused(parent):
@@ -211,7 +202,7 @@ def test_limit_holds_over_all_shards_within_the_stated_time(shared_cluster, dire
 
 
 def test_rename_moves_usage_between_projects_and_link_is_refused(shared_cluster, directory):
-    first, second, outside = make_directories(directory, 3)
+    first, second, outside = create_directories(directory, 3, mode=0o777)
     (first / "tree/nested").mkdir(parents=True)
     for name in ["file", "linked", "tree/file", "tree/nested/file"]:
         write_file(first / name, KIB)
@@ -240,7 +231,7 @@ def test_rename_moves_usage_between_projects_and_link_is_refused(shared_cluster,
 
 
 def test_user_sees_own_usage_and_changes_nothing(shared_cluster, directory, user, run_firn_as):
-    public, private = make_directories(directory, 2)
+    public, private = create_directories(directory, 2, mode=0o777)
     (private / "project").mkdir()
     private.chmod(0o700)
     user.call(write_file, public / "file", KIB)
@@ -298,7 +289,7 @@ def change_random_files(roots, seed, stop):
 
 
 def test_usage_equals_a_walk_after_faults_during_the_assignment_of_projects(cluster):
-    projects = make_directories(cluster.mounts[0], 3)[:2]
+    projects = create_directories(cluster.mounts[0], 3, mode=0o777)[:2]
     for index in range(600):
         write_file(projects[0] / f"old-{index}", 10)
     cluster.archive_and_release(*(projects[0] / f"old-{index}" for index in range(100)))

@@ -12,7 +12,7 @@ from support.marks import requires_root
 from support.users import OTHER_USER, OWNER
 
 
-def run_dry(cluster, *arguments):
+def estimate_restore(cluster, *arguments):
     return json.loads(cluster.run_firn("hsm", "restore", "--dry-run", "--json", *arguments).stdout)
 
 
@@ -22,7 +22,7 @@ def test_each_released_file_counts_once_and_nothing_starts(shared_cluster, direc
     shared_cluster.archive_and_release(directory)
     write_file(directory / "resident", KIB)
     os.link(directory / "a", directory / "link")
-    report = run_dry(shared_cluster, "-r", directory, directory / "b")
+    report = estimate_restore(shared_cluster, "-r", directory, directory / "b")
     assert (report["files"], report["bytes"], report["resident_files"]) == (2, 200 * KIB, 1)
     states = shared_cluster.list_states(directory / "a", directory / "b")
     assert report["volumes"] == len({state["volume"] for state in states})
@@ -31,7 +31,7 @@ def test_each_released_file_counts_once_and_nothing_starts(shared_cluster, direc
     result = shared_cluster.run_firn("hsm", "restore", "-n", directory / "a", directory / "absent", check=False)
     assert (result.returncode, "absent" in result.stderr) == (1, True)
     assert "Files to restore: 1 " in result.stdout
-    assert run_dry(shared_cluster, directory / "resident")["estimated_seconds"] == 0
+    assert estimate_restore(shared_cluster, directory / "resident")["estimated_seconds"] == 0
     assert shared_cluster.run_firn("hsm", "restore", "--json", directory / "a", check=False).returncode == 2
 
 
@@ -57,7 +57,7 @@ def test_estimate_matches_the_drive_time_of_the_restore(cluster):
         rows += write_volumes(cluster, {f"run/{volume}-{index}": os.urandom(MIB) for index in range(2)}, [0])
         rows += write_volumes(cluster, {f"other/{volume}": b"x"}, [1])
     run_import(cluster, format_manifest(rows))
-    report = run_dry(cluster, "-r", cluster.mounts[0] / "run")
+    report = estimate_restore(cluster, "-r", cluster.mounts[0] / "run")
     assert (report["files"], report["bytes"], report["volumes"]) == (8, 8 * MIB, 4)
 
     cluster.kill(cluster.get_process("archive-1"))  # No archive takes the drive.

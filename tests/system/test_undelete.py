@@ -25,14 +25,14 @@ def shared_cluster(request):
         cluster.assert_fsck_passes()
 
 
-def archive(cluster, *paths):
+def archive_files(cluster, *paths):
     cluster.run_firn("hsm", "archive", "-r", "--wait", *paths)
 
 
 def write_archived_file(cluster, path, content):
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(content)
-    archive(cluster, path)
+    archive_files(cluster, path)
 
 
 def list_deleted(cluster, *arguments):
@@ -75,7 +75,7 @@ def create_varied_tree(cluster, root):
         os.setxattr(path, "user.experiment", b"historical")
         subprocess.run(["setfacl", "-m", f"u:{OTHER_USER.uid}:r-x", path], check=True)
     subprocess.run(["setfacl", "-d", "-m", f"u:{OTHER_USER.uid}:rwx", root / "run4"], check=True)
-    archive(cluster, root)
+    archive_files(cluster, root)
     (root / "run5/__init__.py").touch()
     os.mkfifo(root / "run5/fifo")
 
@@ -263,7 +263,7 @@ def test_undeleted_file_has_a_complete_life_cycle(cluster):
 
     cluster.restart_all(purge_delay="1s")
     (cluster.mounts[0] / "other").write_bytes(b"purged")
-    archive(cluster, cluster.mounts[0] / "other")
+    archive_files(cluster, cluster.mounts[0] / "other")
     (cluster.mounts[0] / "other").unlink()
     wait_until(lambda: cluster.get_status()["hsm"]["pending_purges"] == 0, "the purge")
     assert cluster.run_firn("undelete", cluster.mounts[0] / "other", check=False).returncode == 1

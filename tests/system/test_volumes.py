@@ -27,7 +27,7 @@ def measure_volume_files(cluster):
     return [sum(path.stat().st_blocks * 512 for path in Path(node.data_dir).glob("volumes/*/*")) for node in nodes]
 
 
-def make_content(index):
+def make_varied_content(index):
     generator = random.Random(index)
     return generator.randbytes(generator.randrange(FILE_SIZE // 2, FILE_SIZE * 3 // 2))
 
@@ -37,7 +37,7 @@ def create_sparse_archive(cluster, file_count):
     tree = cluster.mounts[0] / "tree"
     tree.mkdir()
     map_in_parallel(
-        lambda index: (tree / str(index)).write_bytes(make_content(index)), range(file_count), thread_count=32
+        lambda index: (tree / str(index)).write_bytes(make_varied_content(index)), range(file_count), thread_count=32
     )
     cluster.archive_and_release(tree)
     initial_space = measure_volume_files(cluster)
@@ -53,7 +53,7 @@ def assert_files_are_intact(cluster, indexes):
     cluster.run_firn("hsm", "restore", "-r", "--wait", tree)
     assert sorted(map(int, os.listdir(tree))) == sorted(indexes)
     for index in indexes:
-        assert_same_bytes((tree / str(index)).read_bytes(), make_content(index))
+        assert_same_bytes((tree / str(index)).read_bytes(), make_varied_content(index))
     assert cluster.get_status()["hsm"]["restores_failed"] == 0
 
 

@@ -46,6 +46,20 @@ def create_tree(mounts, name, file_count, file_size, files_per_directory=100):
     return paths
 
 
+def create_directories(parent, count, mode=None):
+    """If `parent` is near the root, they go to the shards in turn."""
+    directories = [parent / f"directory{index:02}" for index in range(count)]
+    for directory in directories:
+        directory.mkdir()
+        if mode is not None:
+            directory.chmod(mode)
+    return directories
+
+
+def list_regular_files(root):
+    return sorted(path for path in root.rglob("*") if path.is_file() and not path.is_symlink())
+
+
 def append_bytes(path, content):
     with path.open("ab") as file:
         file.write(content)
