@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <atomic>
 #include <ctime>
 
 namespace firn {
@@ -21,6 +22,16 @@ constexpr int kLostTimeFactor = 10;
 constexpr Duration kMaxDebt = kLostTimeFactor * 10ms;
 constexpr Duration kSuspension = 200ms;
 
+std::atomic<int> awake_thread_count = 0;
+
+int GetMaxAwakeThreadCount() {
+  static const int max_count = [] {
+    cpu_set_t cores;
+    return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) / 2 : CPU_SETSIZE;
+  }();
+  return max_count;
+}
+
 }  // namespace
 
 TimePoint ReadMonotonicClock() {
@@ -29,10 +40,27 @@ TimePoint ReadMonotonicClock() {
   return TimePoint(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
 }
 
+AdaptivePoller::AdaptivePoller(Duration max_poll_duration) : max_poll_duration_(max_poll_duration) {
+  AddAwakeThreads(1);
+}
+
+AdaptivePoller::~AdaptivePoller() { AddAwakeThreads(-1); }
+
+// A thread that never polls mostly waits for the disk.
+void AdaptivePoller::AddAwakeThreads(int count) const {
+  if (max_poll_duration_ > 0s) awake_thread_count.fetch_add(count, std::memory_order_relaxed);
+}
+
+void AdaptivePoller::RunSleep(FunctionRef<void()> sleep) const {
+  AddAwakeThreads(-1);
+  sleep();
+  AddAwakeThreads(1);
+}
+
 void AdaptivePoller::Wait(FunctionRef<bool()> is_ready, FunctionRef<void()> sleep) {
   const TimePoint start = ReadMonotonicClock();
   const bool should_poll = average_wait_ < max_poll_duration_ && start >= suspended_until_;
-  if (!should_poll || !Poll(start, is_ready)) sleep();
+  if (!should_poll || !Poll(start, is_ready)) RunSleep(sleep);
   average_wait_ += (std::min(ReadMonotonicClock() - start, kMaxRecordedWait) - average_wait_) / kAverageWeight;
 }
 
@@ -44,6 +72,7 @@ bool AdaptivePoller::PollUnlessSuspended(FunctionRef<bool()> is_ready) {
 bool AdaptivePoller::Poll(TimePoint start, FunctionRef<bool()> is_ready) {
   for (TimePoint now = start; now < start + max_poll_duration_;) {
     if (is_ready()) return true;
+    if (awake_thread_count.load(std::memory_order_relaxed) > GetMaxAwakeThreadCount()) return false;
     const TimePoint previous = now;
     sched_yield();
     now = ReadMonotonicClock();

@@ -9,10 +9,14 @@ namespace firn {
 TimePoint ReadMonotonicClock();
 
 // Lets a thread poll briefly for work before it sleeps, which saves the wakeup. It polls only while the thread's
-// waits are short on average and no other thread needs its core. See journal/event_loop.md.
+// waits are short on average and no other thread needs its core. The threads that have a poller also leave half of the
+// process's cores free: one that is woken while all cores are occupied preempts another, often the busiest. See
+// journal/event_loop.md.
 class AdaptivePoller {
  public:
-  explicit AdaptivePoller(Duration max_poll_duration) : max_poll_duration_(max_poll_duration) {}
+  explicit AdaptivePoller(Duration max_poll_duration);
+  AdaptivePoller(const AdaptivePoller&) = delete;
+  ~AdaptivePoller();
 
   // Returns once `is_ready` has returned true or `sleep` has returned.
   void Wait(FunctionRef<bool()> is_ready, FunctionRef<void()> sleep);
@@ -20,8 +24,13 @@ class AdaptivePoller {
   // Polls however long the earlier waits were. Returns whether `is_ready` has returned true.
   bool PollUnlessSuspended(FunctionRef<bool()> is_ready);
 
+  // Runs `sleep`, during which the thread does not count as occupying a core.
+  void RunSleep(FunctionRef<void()> sleep) const;
+
  private:
   bool Poll(TimePoint start, FunctionRef<bool()> is_ready);
+
+  void AddAwakeThreads(int count) const;
 
   const Duration max_poll_duration_;
   Duration average_wait_ = 10ms;

@@ -77,7 +77,7 @@ void OutputThread::RunJobs() {
     } else if (!poller.PollUnlessSuspended([&] { return state_ != count; }) || (state_ & kSleeping) != 0) {
       uint64_t expected = count;
       state_.compare_exchange_strong(expected, count | kSleeping);
-      if (!is_stopping_) state_.wait(count | kSleeping);
+      if (!is_stopping_) poller.RunSleep([&] { state_.wait(count | kSleeping); });
     }
   }
 }
