@@ -10,6 +10,9 @@ constexpr Duration kSlowRequestDuration = 5ms;
 
 // A faster request says nothing about the backlog of a shard, and causes no inspection of callers.
 constexpr Duration kMinBacklogAge = 20ms;
+// An age lasts this many times as long as the wait that caused it. A shard that is 80% busy needs four times an outage
+// to work off its backlog, and the requests that overtake that backlog are too fast to renew the age.
+constexpr int kBacklogDurationFactor = 5;
 
 // The kernel wakes a waiter at once, so a lock that saw no request for this long has no queue.
 constexpr Duration kDrainedAfter = 100ms;
@@ -71,11 +74,10 @@ TimePoint LockQueueMonitor::GetAcquisitionTime(const Call& call, Fid lock) {
   return call.start_time - directory_wait;
 }
 
-// A queue gets as much time to drain as it has waited.
 void LockQueueMonitor::RecordBacklog(Duration age, TimePoint now) {
-  if (age < kMinBacklogAge || now + age <= backlog_end_) return;
+  if (age < kMinBacklogAge || age < GetBacklogAge(now)) return;
   backlog_age_ = age;
-  backlog_end_ = now + std::min(age, kMaxWait);
+  backlog_end_ = now + std::min(kBacklogDurationFactor * age, kMaxWait);
 }
 
 bool LockQueueMonitor::MayHaveQueued(Duration idle_time, TimePoint now) const {

@@ -128,7 +128,7 @@ TEST_F(LockQueueMonitorTest, OnlyAnIdleThreadBehindSlowRequestsIsInspected) {
   EXPECT_FALSE(monitor_.MayHaveQueued(Duration::max(), now_ + 2s));
 }
 
-TEST(LockBacklogTest, AgeAddsUpBehindALockAndEndsAfterAsLongAgain) {
+TEST(LockBacklogTest, AgeAddsUpBehindALockAndOutlastsTheBacklogOfAFailover) {
   LockQueueMonitor monitor([](pid_t /*thread*/) { return Duration(1h); });
   const Fid lock = kRootFid;
   TimePoint now = TimePoint() + 1h;
@@ -139,8 +139,8 @@ TEST(LockBacklogTest, AgeAddsUpBehindALockAndEndsAfterAsLongAgain) {
     now += 1s;
     monitor.RecordEnd(call, now, /*has_failed=*/false);
   }
-  EXPECT_EQ(monitor.GetBacklogAge(now + 1s), 2s);
-  EXPECT_EQ(monitor.GetBacklogAge(now + 2s), 0s);
+  EXPECT_EQ(monitor.GetBacklogAge(now + 8s), 2s);
+  EXPECT_EQ(monitor.GetBacklogAge(now + LockQueueMonitor::kMaxWait), 0s);
 }
 
 }  // namespace
