@@ -133,6 +133,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} leaves leadership to its peers: {{ $labels.reason }}"
           runbook: runbook.md#a-slow-node
+      - alert: FirnSlowMoverOrArchive
+        expr: max by (slow_node) (firn_shard_slow_nodes) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.slow_node }} gets no archives or restores because it is slow"
+          runbook: runbook.md#a-slow-node
       - alert: FirnSlowClient
         expr: max by (client) (firn_shard_slow_clients) > 0
         for: 2m

@@ -175,7 +175,7 @@ The two shards had different successors in every later run of the table.
 
 In the second run the host took up to 52% of one generator's processor time. Its 750 clients share one tunnel, which dropped up to a tenth of
 its packets for 30 s. Their calls timed out on healthy nodes, and the probes, forwarding and retries kept the tunnel full. The other three machines had no
-error. **This is not fixed.** Later runs have 125 or 375 clients on a machine.
+error. [The remedy](#retries-on-a-congested-link) came afterwards. Later runs have 125 or 375 clients on a machine.
 
 ### The former leader was copied whole
 
@@ -201,3 +201,64 @@ One copy had not finished after 8 minutes of intermittent load, against about 5 
 The busiest node's tunnel is 87% busy at 80% of the held rate, and the others' 60 to 70%. Each successor gains half or more of its own load, reaches
 85 to 88%, and works off the backlog for 10 to 25 s. A call on a mount waits for that queue several times. The overload rule moves one more shard only after 10 s.
 Not tried: letting a successor pass on one of its own shards at once, so that the load spreads beyond the two followers.
+
+## Six nodes, second attempt
+
+A new small cluster, whose hosts differ: two of the six lost 5 to 13% of their time and needed about 1.5 times as much CPU for a request. The busiest shard
+leads on a fast one, and both its followers are the slow ones. Which directories are busiest matters too, so from the third run on they are the same,
+imported again before each run. Every run, in order. No call failed, and no answer was wrong.
+
+| Offered | Directories | Build | Slowest on a mount | Slowest in the library |
+| --- | --- | --- | --- | --- |
+| 36,000 | 0 to 999, another leader | Unchanged | 3.1 s | 2.9 s |
+| 36,000 | 3,000 to 3,999 | Unchanged | 10.6 s | 8.9 s |
+| 36,000, for 50 s | 7,000 to 7,999 | Unchanged | 10.8 s | 8.1 s |
+| 36,000, for 50 s | The same | Unchanged, restarted without polling | 4.9 s | 4.0 s |
+| 36,000 | The same | Polling on half of the cores; a shard passed on after 2 s | 7.9 s | 6.4 s |
+| 36,000 | The same | Also no handover before the term has begun | 17.6 s | 10.7 s |
+| 32,000 | The same | The same | 5.6 s | 3.5 s |
+| 32,000 | The same | Also queueable waits and a longer age, on a new import | 2.9, 2.8 s | 3.1, 2.6 s |
+
+**36,000 was not 80% of what this cluster holds.** I had taken the 45,000 of the earlier clusters. A ladder on these directories, with the build of the sixth run,
+held 40,000 (p99 202 ms) and not 44,000 (512 ms). An earlier one on other directories, with the unchanged build, did not hold 40,000. So the runs at
+36,000 are at 90%. **The unchanged build was not run at 32,000,** so the table does not say how much of the gain is the lower rate's.
+
+### The successor's thread, not only its network
+
+**Wrong guess:** that the tunnel was the limit again. In the failing runs it was 75 to 85% busy, while the rate stayed at 60 to 90% for half a minute.
+The shard's thread ran 65 to 70% of the time, and waited for a core for another 25% (`schedstat`), on a machine with 8 cores and 11 threads that may poll.
+It served 6,400 to 9,500 requests a second of the 10,000 offered. No order of a queue helps then, and the generators' limit of calls in flight sets the wait.
+
+| Change | Evidence |
+| --- | --- |
+| Threads poll only while at most half of the cores run one of them | Without any polling the run passed, but that also followed a restart. The wait for a core stayed at 20 to 28% either way, so the gain, if any, is in the cores' sibling threads. A server on 32 cores does not reach the limit. |
+| A node that has inherited a shard passes one on after 2 s of overload, not 10, also while a replica moves | It acted 5 s after the election in the fifth run, and the rate was back at once. In the sixth it found no follower with a lower rate: served requests understate the load of a slow host. |
+| The same for any gained shard | Rejected: the restarted leader took its shard back, was cold for 2 s, and passed it on again |
+| Passing a shard on at the moment of the failure | Not built. It needs a rate above which the second outage pays, and that depends on the hardware. |
+| Waits for restores are queueable | They were 300 requests a second with 800 actions each, about a tenth of the thread's profile. Not measured apart. |
+| A mount's age lasts five times as long as the wait | The requests that overtook the backlog were too fast to renew the age, so the mount queued again every few seconds. In the seventh run the mounts' slowest call was 2.1 s above the library's. |
+
+### A handover that looked like a cold start
+
+In the fifth run both shards answered `UNAVAILABLE` for over 2 s after their elections, and the clients' retries brought a follower to 173,000 packets a second. The winners had
+passed the shards to the planned successors before their own first entries were applied. A term without a branch [counts as a possible cold start](metadata-history.md), so the
+successors waited for the storage nodes, and those quarantined the chunks in flight. The winner now begins its term first. It takes a slow first commit, which
+the test gets from a sync of 120 ms.
+
+Not built: holding requests at a node that is about to lead, or one search for the leader in each client instead of one for each call. Without the stall the retries were 2,400 a second.
+
+## Retries on a congested link
+
+With a round trip above the attempt timeout of 1 s, no answer is ever accepted, and each timeout adds a repeat, a probe and three requests for the map. The test
+puts 60 callers behind a link that carries 30 requests a second.
+
+| Option | Verdict |
+| --- | --- |
+| A budget of retries | Bounds the traffic, but the calls still discard their answers and fail. Not built. |
+| Keep the first attempt open beside its repeat | The session lease counts from the latest send, so an earlier attempt's answer would extend it too far. Not built. |
+| 3 s more for each attempt, once two nodes have timed out within 2 s | Too short: the first round of repeats had already doubled the queue. Calls failed. |
+| 6 s more | Two calls failed, and half as many requests again were sent. Polls ran into their own deadlines, and each marked a healthy leader as unreachable. |
+| Also longer deadlines for polls, and no conclusion from an attempt that its deadline cut short | No failure, and under 10% repeats. But two tests with lost messages failed, because a call had only two attempts. |
+| Also an end to it at any answer within 20 ms | Chosen. A congested link has a standing queue, and loss without one needs quick repeats. |
+
+It was not run on separate machines with a starved client.

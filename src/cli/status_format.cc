@@ -98,6 +98,9 @@ pb::Impairment FindImpairment(const pb::StatusReport& report, const pb::NodeRepo
     const auto& slow_peers = peer.meta().health().slow_peers();
     if (const auto entry = slow_peers.find(node.id()); entry != slow_peers.end()) return entry->second;
   }
+  for (const pb::ShardReport& shard : report.shards()) {
+    if (std::ranges::count(shard.status().slow_nodes(), node.id()) > 0) return pb::IMPAIRMENT_SLOW_NETWORK;
+  }
   return pb::IMPAIRMENT_NONE;
 }
 
@@ -224,7 +227,8 @@ void PrintTotals(const Json& status) {
                               archive["volume_mounts"].dump())}};
   for (const Json& node : status["nodes"]) {
     if (std::ranges::count(status["slow_nodes"], node["name"]) == 0) continue;
-    rows.push_back({"Slow node", fmt::format("{} leaves leadership to its peers: {}", node["name"].get<std::string>(),
+    rows.push_back({"Slow node", fmt::format("{} leaves {} to its peers: {}", node["name"].get<std::string>(),
+                                             node["role"] == "meta" ? "leadership" : "work",
                                              node["impairment"].get<std::string>())});
   }
   for (const Json& name : status["slow_clients"]) {

@@ -179,8 +179,9 @@ Task<> Session::Open() {
   request.set_client_name(context_.options.name);
   if (open_request_id_ == 0) open_request_id_ = ++context_.last_request_id;
   request.set_request_id(open_request_id_);
-  const auto response = co_await context_.router.Call(shard_, methods::kOpenSession, request, GetNow() + kPollTimeout,
-                                                      kPollAttemptTimeout);
+  const auto response =
+      co_await context_.router.Call(shard_, methods::kOpenSession, request,
+                                    GetNow() + kPollTimeout + context_.router.GetExtraTimeout(), kPollAttemptTimeout);
   if (!response.ok()) {
     is_reachable_ = false;
     co_await Sleep(kForegroundRetryDelay);
@@ -241,7 +242,7 @@ Task<> Session::Poll(pb::PollRequest request) {
   while (is_current()) {
     request.set_wait_ms(ToMilliseconds(poll_duration_));
     const Duration timeout = poll_duration_ + kPollMargin;
-    const TimePoint deadline = GetNow() + timeout + kPollAttemptTimeout;
+    const TimePoint deadline = GetNow() + timeout + kPollAttemptTimeout + context_.router.GetExtraTimeout();
     const TimePoint send_time = GetNow();
     auto response = co_await context_.router.Call(shard_, methods::kPoll, request, deadline, timeout);
     if (response.code() == pb::SESSION_EXPIRED) {

@@ -26,6 +26,9 @@ inline constexpr Method<pb::NodeHealth, pb::NodeHealth> kProbePeer{710, "ProbePe
 // each call has the kind of the method that it carries.
 inline constexpr Method<pb::ForwardRequest, pb::ForwardResponse> kForward{711, "Forward", kNodeRoles | kClientRole};
 inline constexpr Method<pb::ForwardRequest, pb::ForwardResponse> kServeForwarded{712, "ServeForwarded", kMetaRole};
+// Replaces the second if the caller is a client.
+inline constexpr Method<pb::ForwardRequest, pb::ForwardResponse> kServeForwardedClient{
+    kForwardedClientMethod, "ServeForwardedClient", kMetaRole};
 
 constexpr bool IsMapMethod(MethodId id) { return id / 100 == kGetClusterMap.id / 100; }
 

@@ -20,7 +20,10 @@ inline constexpr Method<pb::ReadDirectoryRequest, pb::ReadDirectoryResponse> kRe
     205, "ReadDirectory", kClientRole, MethodKind::kQueueable};
 inline constexpr Method<pb::MutateRequest, pb::MutateResponse> kMutate{206, "Mutate", kClientRole,
                                                                        MethodKind::kQueueable};
-inline constexpr Method<pb::WaitActionsRequest, pb::WaitActionsResponse> kWaitActions{207, "WaitActions", kClientRole};
+// Queueable, so that an overloaded shard answers the waiters of a bulk restore less often, with more outcomes each
+// time.
+inline constexpr Method<pb::WaitActionsRequest, pb::WaitActionsResponse> kWaitActions{207, "WaitActions", kClientRole,
+                                                                                      MethodKind::kQueueable};
 inline constexpr Method<pb::TestLockRequest, pb::TestLockResponse> kTestLock{215, "TestLock", kClientRole};
 inline constexpr Method<pb::ListDeletedRequest, pb::ListDeletedResponse> kListDeleted{212, "ListDeleted", kClientRole,
                                                                                       MethodKind::kQueueable};

@@ -14,6 +14,12 @@ constexpr Duration kEntryLifetime = 30s;
 
 }  // namespace
 
+Task<bool> SendProbe(Network& network, NodeId node, Duration timeout) {
+  pb::GetClusterMapRequest request;
+  request.set_known_version(std::numeric_limits<uint64_t>::max());  // The response then has no map.
+  co_return (co_await CallNode(network, {node, 0}, methods::kGetClusterMap, request, timeout)).ok();
+}
+
 void ReachabilityTable::MarkUnreachable(NodeId node) {
   Entry& entry = entries_[node];
   entry.failure_time = GetNow();
@@ -35,9 +41,9 @@ bool ReachabilityTable::CheckEntry(NodeId node) {
 Task<> ReachabilityTable::ProbeNode(NodeId node) {
   entries_.at(node).is_probing = true;
   const TimePoint start_time = GetNow();
-  pb::GetClusterMapRequest request;
-  request.set_known_version(std::numeric_limits<uint64_t>::max());  // The response then has no map.
-  if ((co_await CallNode(network_, {node, 0}, methods::kGetClusterMap, request, kProbeTimeout)).ok()) {
+  const Duration timeout = kProbeTimeout + congestion_.GetExtraTimeout(start_time);
+  if (co_await SendProbe(network_, node, timeout)) {
+    congestion_.RecordAnswer(GetNow() - start_time, GetNow());
     entries_.erase(node);
     co_return;
   }

@@ -55,6 +55,12 @@ void ShardRouter::UpdateRoute(const CallState& call, const Status& error) {
   // each client a TLS handshake with a follower of each of them.
   if (error.code() == pb::TIMED_OUT && error.detail() == kTermEnded) return;
   const bool is_silent = error.code() == pb::TIMED_OUT || error.code() == pb::UNREACHABLE;
+  if (is_silent && GetNow() >= call.attempt_end) {
+    const bool was_congested = congestion_.IsCongested(GetNow());
+    congestion_.RecordTimeout(call.follower != 0 ? call.follower : call.node, GetNow());
+    // An attempt that its call's deadline has cut short says nothing about the node.
+    if (was_congested && GetNow() < call.attempt_end + GetExtraTimeout() && GetNow() >= call.deadline) return;
+  }
   if (is_silent && call.follower != 0) return AvoidNode(call.follower);
   if (GetLeader(call.shard) != call.node) return;  // Another call has already moved on.
   if (error.code() == pb::NOT_LEADER && error.detail() != 0 && error.detail() != call.node) {
@@ -119,8 +125,14 @@ Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
   }
 
   UpdateRoute(call, error);
+  // The probe that has just started may show that the next attempt needs no longer timeout.
+  if (error.code() == pb::TIMED_OUT && congestion_.IsCongested(GetNow())) {
+    co_await SleepUntil(std::min(call.deadline, GetNow() + CongestionDetector::kFastLatency));
+  }
   if (call.failure_count == 0) call.first_failure_time = GetNow();
-  if (GetNow() - call.first_failure_time >= kMapRefreshDelay) maps_.StartRefresh();
+  if (GetNow() - call.first_failure_time >= kMapRefreshDelay &&
+      !(error.code() == pb::TIMED_OUT && congestion_.IsCongested(GetNow())))
+    maps_.StartRefresh();
 
   if (++call.failure_count > kImmediateRetryCount) {
     const Duration backoff = std::min(kMaxBackoff, kBackoffStep * (call.failure_count - kImmediateRetryCount));

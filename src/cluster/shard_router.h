@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "cluster/congestion_detector.h"
 #include "cluster/map_client.h"
 #include "cluster/map_methods.h"
 #include "cluster/reachability.h"
@@ -23,7 +24,7 @@ class ShardRouter {
   // Repeats `request`, which must be idempotent, until a leader answers. At `deadline` it fails with UNAVAILABLE if
   // no attempt can have taken effect, and otherwise with TIMED_OUT. If an attempt may have taken effect before the
   // shard answered SESSION_EXPIRED, the detail of that error is 1. A long poll needs an `attempt_timeout` above
-  // kLongPollDuration. An attempt lasts longer while its node reports progress.
+  // kLongPollDuration. An attempt lasts longer while its node reports progress, or this endpoint's link is congested.
   // `update_request` runs before each attempt.
   template <typename Request, typename Response>
   Task<Result<Response>> Call(ShardId shard, Method<Request, Response> method,
@@ -38,11 +39,15 @@ class ShardRouter {
       const TimePoint now = GetNow();
       maps_.RecordUse(now);
       if (update_request) update_request();
-      const Duration timeout = std::min(attempt_timeout, deadline - now);
+      call.attempt_end = now + attempt_timeout;
+      const Duration timeout = std::min(attempt_timeout + congestion_.GetExtraTimeout(now), deadline - now);
       Task<Result<Response>> attempt =
           call.follower == 0 ? CallNode(network_, {call.node, shard}, method, request, timeout, deadline - now)
                              : CallThroughFollower(call, method, request, timeout);
       Result<Response> result = co_await attempt;
+      if ((result.ok() && attempt_timeout <= kDefaultAttemptTimeout) || result.code() == pb::NOT_LEADER) {
+        congestion_.RecordAnswer(GetNow() - now, GetNow());
+      }
       if (result.ok()) co_return result;
       FIRN_CO_RETURN_IF_ERROR(co_await PrepareRetry(call, result.status()));
     }
@@ -50,6 +55,9 @@ class ShardRouter {
 
   // Stops calling `node` directly until it answers a probe, as after a call to it that has timed out.
   void AvoidNode(NodeId node);
+
+  // How much longer attempts last at present. A caller with a short deadline of its own choice adds this to it.
+  Duration GetExtraTimeout() const { return congestion_.GetExtraTimeout(GetNow()); }
 
   // Whether the known map has `shard`. A FID may name a shard that was added since.
   bool HasShard(ShardId shard) const { return shard >= kFirstShard && shard <= GetShardCount(GetMap()); }
@@ -66,7 +74,8 @@ class ShardRouter {
     ShardId shard;
     TimePoint deadline;
     NodeId node = 0;
-    NodeId follower = 0;  // If set, the attempt goes through this node.
+    NodeId follower = 0;    // If set, the attempt goes through this node.
+    TimePoint attempt_end;  // Without any extension. An earlier failure is a refusal or a reset, not silence.
     int failure_count = 0;
     TimePoint first_failure_time;
     bool may_have_applied = false;
@@ -97,7 +106,8 @@ class ShardRouter {
 
   Network& network_;
   MapClient maps_;
-  ReachabilityTable reachability_{network_};
+  CongestionDetector congestion_;
+  ReachabilityTable reachability_{network_, congestion_};
   std::vector<NodeId> leaders_;                                     // By group: the node to try next.
   std::map<std::pair<ShardId, NodeId>, uint64_t> failure_numbers_;  // Orders the last failures of the replicas.
   uint64_t failure_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "cluster/placement.h"
 #include "io/task_scope.h"
@@ -93,13 +94,22 @@ Task<> ReplicaReader::AskReplica(Round& round, size_t index, const pb::ReadChunk
   Result<pb::ReadChunkResponse> response =
       co_await CallNode(network_, {node, lane_key_}, methods::kReadChunk, request, timeout);
   if (response.ok()) {
-    average_latency_ += (GetNow() - start - average_latency_) / 8;
+    RecordLatency(node, GetNow() - start, response->data().size());
     round.data = std::move(*response->mutable_data());
   } else {
     if (response.code() == pb::TIMED_OUT || response.code() == pb::UNREACHABLE) suspects_.Add(node);
     round.errors[index] = response.status();
   }
   round.answered.NotifyAll();
+}
+
+void ReplicaReader::RecordLatency(NodeId node, Duration latency, uint64_t length) {
+  average_latency_ += (latency - average_latency_) / 8;
+  if (const NodeId previous = std::exchange(last_node_, node); previous != node && previous != 0)
+    other_node_latency_ = last_latency_;
+  last_latency_ = latency;
+  const Duration expected_latency = other_node_latency_ + kHedgeDelayPerByte * static_cast<int64_t>(length);
+  if (late_answers_.RecordAnswer(node, latency, expected_latency)) suspects_.Add(node);
 }
 
 // Follows the observed latency, so that an overloaded cluster does not get every read three times.

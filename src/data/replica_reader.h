@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "common/limits.h"
 #include "data/data_methods.h"
 
 namespace firn {
@@ -22,6 +24,25 @@ class SuspectList {
 
  private:
   std::map<NodeId, TimePoint> expiries_;
+};
+
+// Finds a node whose answers keep taking several times as long as those of others, although each beats its timeout.
+class LateAnswerCounter {
+ public:
+  // Returns whether the node is slow.
+  bool RecordAnswer(NodeId node, Duration latency, Duration expected_latency) {
+    int& late_count = late_counts_[node];
+    late_count =
+        latency > kSlowFactor * expected_latency + kLatencyMargin ? std::min(late_count + 1, kMaxLateCount) : 0;
+    return late_count == kMaxLateCount;
+  }
+
+ private:
+  static constexpr int kSlowFactor = 4;
+  static constexpr Duration kLatencyMargin = 2ms;
+  static constexpr int kMaxLateCount = 3;
+
+  std::map<NodeId, int> late_counts_;  // Consecutive.
 };
 
 // Of the map that `network` has now.
@@ -49,12 +70,17 @@ class ReplicaReader {
   Task<Result<std::string>> RunRound(const pb::ReadChunkRequest& request, const std::vector<NodeId>& replicas,
                                      Duration timeout);
   Task<> AskReplica(Round& round, size_t index, const pb::ReadChunkRequest& request, Duration timeout);
+  void RecordLatency(NodeId node, Duration latency, uint64_t length);
   Duration GetHedgeDelay(uint64_t length) const;
 
   Network& network_;
   SuspectList& suspects_;
   const uint32_t lane_key_;
   Duration average_latency_ = 0s;
+  NodeId last_node_ = 0;
+  Duration last_latency_ = 0s;
+  Duration other_node_latency_ = kRequestTimeout;  // Of the latest answer from a node other than last_node_.
+  LateAnswerCounter late_answers_;
 };
 
 }  // namespace firn

@@ -65,8 +65,7 @@ Task<Status> ReplicaWriter::Write(ChunkId id, std::vector<NodeId> replicas, std:
   const Status status = co_await WaitForMajority(write, deadline);
   if (status.code() == pb::STALE && returned_data != nullptr) *returned_data = chunk.data();
   FIRN_CO_RETURN_IF_ERROR(status);
-  const Duration straggler_delay = std::max(kMinStragglerDelay, 2 * (GetNow() - start));
-  co_await WaitForRemainingReplicas(*write, std::min(deadline, GetNow() + straggler_delay));
+  co_await WaitForRemainingReplicas(*write, start, deadline);
   co_return Status();
 }
 
@@ -101,11 +100,15 @@ Task<Status> ReplicaWriter::WaitForMajority(const std::shared_ptr<PendingWrite>&
 }
 
 // Waiting for a healthy third replica keeps it from falling behind, which repair would have to make up for.
-Task<> ReplicaWriter::WaitForRemainingReplicas(PendingWrite& write, TimePoint deadline) {
+Task<> ReplicaWriter::WaitForRemainingReplicas(PendingWrite& write, TimePoint start_time, TimePoint deadline) {
+  const Duration majority_latency = GetNow() - start_time;
+  deadline = std::min(deadline, GetNow() + std::max(kMinStragglerDelay, 2 * majority_latency));
   for (const PendingWrite::Replica& replica : write.replicas) {
+    if (replica.state != PendingWrite::State::kQueued || IsSuspect(replica.node)) continue;
     while (replica.state == PendingWrite::State::kQueued && !IsSuspect(replica.node)) {
       if (!co_await write.changed.Wait(deadline)) suspects_.Add(replica.node);
     }
+    if (late_answers_.RecordAnswer(replica.node, GetNow() - start_time, majority_latency)) suspects_.Add(replica.node);
   }
 }
 

@@ -43,7 +43,7 @@ class ReplicaWriter {
   };
 
   Task<Status> WaitForMajority(const std::shared_ptr<PendingWrite>& write, TimePoint deadline);
-  Task<> WaitForRemainingReplicas(PendingWrite& write, TimePoint deadline);
+  Task<> WaitForRemainingReplicas(PendingWrite& write, TimePoint start_time, TimePoint deadline);
   bool IsSuspect(NodeId node) const;
   void Enqueue(NodeId node, Delivery delivery);
   Task<> RunChannel(NodeId node, Channel& channel);
@@ -53,6 +53,7 @@ class ReplicaWriter {
   SuspectList& suspects_;
   const uint32_t lane_key_;
   std::map<NodeId, Channel> channels_;
+  LateAnswerCounter late_answers_;
   TaskScope tasks_;
 };
 

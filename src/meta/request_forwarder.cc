@@ -23,6 +23,7 @@ RequestForwarder::RequestForwarder(Network& network, LeaderFinder find_leader)
     : network_(network), find_leader_(std::move(find_leader)), server_(network) {
   server_.Register(methods::kForward, std::bind_front(&RequestForwarder::ForwardRequest, this));
   server_.Register(methods::kServeForwarded, std::bind_front(&RequestForwarder::ServeRequest, this));
+  server_.Register(methods::kServeForwardedClient, std::bind_front(&RequestForwarder::ServeRequest, this));
 }
 
 Task<RequestForwarder::Outcome> RequestForwarder::ForwardRequest(const CallContext& context,
@@ -47,7 +48,7 @@ Task<RequestForwarder::Outcome> RequestForwarder::ForwardRequest(const CallConte
 }
 
 Task<> RequestForwarder::CallLeader(ShardId group, const pb::ForwardRequest& request, Future<Outcome> outcome) {
-  auto method = methods::kServeForwarded;
+  auto method = request.caller_role() == kClientRole ? methods::kServeForwardedClient : methods::kServeForwarded;
   for (const MethodKind kind : {MethodKind::kQueueable, MethodKind::kLongPoll}) {
     if (request.kind() == static_cast<uint32_t>(kind)) method.kind = kind;
   }
@@ -68,8 +69,10 @@ Task<RequestForwarder::Outcome> RequestForwarder::ServeRequest(const CallContext
   if (handler == handlers_.end()) {
     co_return Status(pb::INVALID_ARGUMENT, fmt::format("method {} is not a method of a leader", request.method()));
   }
-  const CallContext caller{
-      .role = static_cast<Role>(request.caller_role()), .node = request.caller_node(), .lane_key = context.lane_key};
+  const CallContext caller{.role = static_cast<Role>(request.caller_role()),
+                           .node = request.caller_node(),
+                           .lane_key = context.lane_key,
+                           .queue_time = context.queue_time};
   co_return co_await handler->second(caller, request.payload());
 }
 

@@ -106,7 +106,7 @@ class Scrape {
       if (!status || !status->history_conflict().empty()) continue;  // A halted shard does not serve.
       AddFields("firn_shard_", *status, MakeShardLabels(shard));
       AddFields("firn_shard_", status->counters(), MakeShardLabels(shard));
-      AddSlowClients(shard, *status);
+      AddSlowPeers(shard, *status);
     }
   }
 
@@ -118,17 +118,24 @@ class Scrape {
     }
   }
 
-  void AddSlowClients(ShardId shard, const pb::ShardStatus& status) {
-    Labels labels = MakeShardLabels(shard);
-    const auto add_sample = [&](double value) {
-      AddSample("firn_shard_slow_clients", "Clients that get no leases because they answer late", labels, value);
-    };
-    if (status.slow_clients().empty()) add_sample(0);
-    for (const std::string& name : std::set(status.slow_clients().begin(), status.slow_clients().end())) {
-      labels = MakeShardLabels(shard);
-      labels.push_back({"client", name});
-      add_sample(1);
+  // A sample of 1 for each of `members`, with its name in the label `label_name`. One of 0 if there is none.
+  void AddMembers(const std::string& name, const std::string& help, ShardId shard, const std::string& label_name,
+                  const std::set<std::string>& members) {
+    if (members.empty()) AddSample(name, help, MakeShardLabels(shard), 0);
+    for (const std::string& member : members) {
+      Labels labels = MakeShardLabels(shard);
+      labels.push_back({label_name, member});
+      AddSample(name, help, labels, 1);
     }
+  }
+
+  void AddSlowPeers(ShardId shard, const pb::ShardStatus& status) {
+    AddMembers("firn_shard_slow_clients", "Clients that get no leases because they answer late", shard, "client",
+               {status.slow_clients().begin(), status.slow_clients().end()});
+    std::set<std::string> node_ids;
+    for (const NodeId node : status.slow_nodes()) node_ids.insert(std::to_string(node));
+    AddMembers("firn_shard_slow_nodes", "Movers and archive nodes that get no work because they are slow", shard,
+               "slow_node", node_ids);
   }
 
   void AddDataNode() {

@@ -8,6 +8,7 @@
 #include "cluster/map_follower.h"
 #include "common/retry_delays.h"
 #include "mover/job.h"
+#include "mover/link_monitor.h"
 
 namespace firn::mover {
 namespace {
@@ -27,7 +28,8 @@ class Mover final : public Service {
         archive_(ArchiveClient::Create(network, config_)),
         chunks_(ChunkClient::Create(network, config_)),
         claims_(router_),
-        temporary_files_(*chunks_) {
+        temporary_files_(*chunks_),
+        links_(network, router_.GetMapClient()) {
     poll_request_.set_incarnation(GetRandom());
     tasks_.Spawn(RunPolls());
     tasks_.Spawn(ReportCapacity(network, router_, config_));
@@ -50,6 +52,8 @@ class Mover final : public Service {
       poll_request_.set_sequence(poll_request_.sequence() + 1);
       poll_request_.clear_assignments();
       for (const auto& [id, job] : jobs_) *poll_request_.add_assignments() = job.control.assignment;
+      links_.SetHasJobs(!jobs_.empty());
+      links_.ReportDelays(poll_request_);
       TaskScope poll;
       poll.Spawn(Poll(poll_request_));
       while (!needs_poll_) co_await poll_needed_.Wait();
@@ -61,6 +65,7 @@ class Mover final : public Service {
         kSchedulerShard, methods::kPollAssignments, request, GetNow() + kRequestTimeout, kPollAttemptTimeout);
     if (response.ok()) {
       for (const pb::Assignment& assignment : response->assignments()) HandleAssignment(assignment);
+      if (response->is_slow()) temporary_files_.CancelClaims();
     } else {
       spdlog::warn("the scheduler does not answer: {}", response.status().ToString());
       co_await Sleep(kForegroundRetryDelay);
@@ -108,6 +113,7 @@ class Mover final : public Service {
   std::unique_ptr<ChunkClient> chunks_;
   ClaimTracker claims_;
   TemporaryFileWriter temporary_files_;
+  LinkMonitor links_;
   std::map<uint64_t, Job> jobs_;
   pb::PollAssignmentsRequest poll_request_;
   bool needs_poll_ = false;

@@ -71,11 +71,17 @@ void TemporaryFileWriter::AddPiece(const std::shared_ptr<TemporaryFile>& file, C
   CompleteIfDurable(*file);
 }
 
+void TemporaryFileWriter::CancelClaims() {
+  for (TemporaryFile* file : writing_files_) file->claim->Fail(pb::CANCELED);
+}
+
 Task<> TemporaryFileWriter::WriteChunk(std::shared_ptr<TemporaryFile> file, ChunkId id, std::string data) {
   const uint64_t size = data.size();
   bytes_in_flight_ += size;
   ++file->pending_write_count;
+  const auto entry = writing_files_.insert(writing_files_.end(), file.get());
   const Status status = co_await chunks_.WriteChunk(id, std::move(data), GetNow() + kWriteTimeout);
+  writing_files_.erase(entry);
   --file->pending_write_count;
   bytes_in_flight_ -= size;
   write_finished_.NotifyAll();

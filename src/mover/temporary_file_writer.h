@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <string>
 
@@ -33,11 +34,15 @@ class TemporaryFileWriter {
   // are durable.
   void AddPiece(const std::shared_ptr<TemporaryFile>& file, CopyPiece piece);
 
+  // Gives up the claims of the files that have writes in flight, so that another mover restores them.
+  void CancelClaims();
+
  private:
   Task<> WriteChunk(std::shared_ptr<TemporaryFile> file, ChunkId id, std::string data);
 
   ChunkClient& chunks_;
   uint64_t bytes_in_flight_ = 0;
+  std::list<TemporaryFile*> writing_files_;  // One for each write, which keeps it alive.
   Notifier write_finished_;
   TaskScope writes_;
 };

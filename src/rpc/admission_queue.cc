@@ -41,8 +41,8 @@ void AdmissionQueue::Push(Flow& flow, TimePoint deadline, Duration age, Callback
   request.position = std::prev(flow.requests_.end());
   request.deadline = deadline;
   // The limit keeps a request with a long timeout from starving.
-  request.priority = std::min(deadline, loop_.GetNow() + kRequestTimeout) - age +
-                     static_cast<int64_t>(flow.requests_.size()) * kPenaltyPerWaitingRequest;
+  request.priority = std::min(deadline, loop_.GetNow() + kRequestTimeout) - age;
+  if (!flow.has_many_clients_) request.priority += std::ssize(flow.requests_) * kPenaltyPerWaitingRequest;
   request.callback = std::move(callback);
   waiting_requests_.insert(request);
 }

@@ -35,11 +35,15 @@ class AdmissionQueue {
   // The waiting requests of one connection. Its destruction drops them.
   class Flow {
    public:
+    // A follower's connection carries the requests of many clients, so its backlog does not make them later.
+    explicit Flow(bool has_many_clients = false) : has_many_clients_(has_many_clients) {}
+
     // Refuses the requests whose deadline is before `time`.
     void RefuseExpired(TimePoint time);
 
    private:
     friend class AdmissionQueue;
+    bool has_many_clients_;
     std::list<Request> requests_;
   };
 

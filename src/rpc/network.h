@@ -30,6 +30,9 @@ enum Role : uint32_t {
 
 using MethodId = uint16_t;
 
+// A server calls this method on behalf of a client, so its requests are admitted as those of a client.
+inline constexpr MethodId kForwardedClientMethod = 713;
+
 // Where a request goes. The node handles it on event loop number `lane_key % loop_count`.
 // For a metadata server the lane key is the shard id. A data node serves the reading and writing of chunks
 // under any key, and clients spread large transfers over the keys from 1 to kTransferLaneCount.

@@ -85,7 +85,8 @@ class InboundFlow::PendingRequest {
 
 void InboundFlow::HandleRequest(const FrameHeader& header, std::string_view payload, Duration wait_time) {
   const bool is_full = header.kind == FrameKind::kRequest && pending_charge_ >= kMaxPendingCharge;
-  const bool needs_admission = header.max_timeout_ms != 0 && caller_.role == kClientRole;
+  const bool needs_admission =
+      header.max_timeout_ms != 0 && (caller_.role == kClientRole || header.method == kForwardedClientMethod);
   Network::Responder responder = CreateResponder(header, payload.size(), wait_time);
   if (is_full) {
     responder({pb::UNAVAILABLE, "too many requests of this connection are in progress"}, nullptr);

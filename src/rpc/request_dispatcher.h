@@ -39,7 +39,8 @@ class RequestDispatcher {
 class InboundFlow : public std::enable_shared_from_this<InboundFlow> {
  public:
   // `dispatcher` must outlive the flow.
-  InboundFlow(RequestDispatcher& dispatcher, const CallContext& caller) : dispatcher_(dispatcher), caller_(caller) {}
+  InboundFlow(RequestDispatcher& dispatcher, const CallContext& caller)
+      : dispatcher_(dispatcher), caller_(caller), queued_requests_(/*has_many_clients=*/caller.role != kClientRole) {}
   InboundFlow(const InboundFlow&) = delete;
   InboundFlow& operator=(const InboundFlow&) = delete;
 

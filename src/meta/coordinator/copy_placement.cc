@@ -16,6 +16,7 @@ constexpr uint64_t kSpaceMargin = 1 * kGiB;
 
 struct TargetPair {
   bool SharesDomain() const { return !first->domain.empty() && first->domain == second->domain; }
+  bool IsSlow() const { return first->is_slow || second->is_slow; }
   uint64_t GetAvailableBytes() const { return std::min(first->available_bytes, second->available_bytes); }
 
   const CopyTarget* first;
@@ -38,9 +39,9 @@ std::vector<NodeId> ChooseCopyNodes(const std::vector<CopyTarget>& targets, uint
 
   const uint64_t max_available_bytes = std::ranges::max(pairs, {}, &TargetPair::GetAvailableBytes).GetAvailableBytes();
   const uint64_t required_bytes = std::min(max_file_size + kSpaceMargin, max_available_bytes);
-  std::erase_if(pairs, [&](TargetPair pair) {
-    return pair.GetAvailableBytes() < required_bytes || !pair.first->drive_cost || !pair.second->drive_cost;
-  });
+  std::erase_if(pairs, [&](TargetPair pair) { return pair.GetAvailableBytes() < required_bytes; });
+  if (!std::ranges::all_of(pairs, &TargetPair::IsSlow)) std::erase_if(pairs, std::mem_fn(&TargetPair::IsSlow));
+  std::erase_if(pairs, [](TargetPair pair) { return !pair.first->drive_cost || !pair.second->drive_cost; });
   if (pairs.empty()) return {};
   const TargetPair best = std::ranges::max(pairs, {}, [](TargetPair pair) {
     return std::pair(-*pair.first->drive_cost - *pair.second->drive_cost, pair.GetAvailableBytes());

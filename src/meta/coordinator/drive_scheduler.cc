@@ -74,6 +74,28 @@ void DriveScheduler::AbortArchivesToLeavingNodes() {
   }
 }
 
+void DriveScheduler::AbortAssignmentsOnSlowRoutes(TimePoint now) {
+  for (const RouteTable::Route route : routes_.UpdateVerdicts(now)) {
+    spdlog::warn("the route between mover {} and archive node {} is slow", route.mover, route.archive_node);
+    for (auto& [id, assignment] : assignments_) {
+      if (assignment.mover != route.mover || std::ranges::count(assignment.message.nodes(), route.archive_node) == 0)
+        continue;
+      assignment.message.set_state(pb::ASSIGNMENT_ABORTED);
+    }
+  }
+}
+
+// The least busy of those with the fewest slow routes.
+NodeId DriveScheduler::ChooseMover(const pb::Assignment& assignment) const {
+  std::map<NodeId, std::pair<int64_t /*slow routes*/, int /*assignments*/>> costs;
+  for (const auto& [mover, state] : movers_) {
+    costs[mover].first =
+        std::ranges::count_if(assignment.nodes(), [&](NodeId node) { return routes_.IsSlow({mover, node}); });
+  }
+  for (const auto& [id, other] : assignments_) ++costs[other.mover].second;
+  return std::ranges::min_element(costs, {}, [](const auto& item) { return item.second; })->first;
+}
+
 void DriveScheduler::HandleReport(pb::DemandReport report, TimePoint now) {
   const ShardId shard = report.shard();
   if (report.demands().empty()) {
@@ -87,6 +109,7 @@ void DriveScheduler::HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& 
   Mover& state = movers_[mover];
   if (state.incarnation == request.incarnation() && state.sequence >= request.sequence()) return;
   state = {request.incarnation(), request.sequence(), now, request.highest_assignment_id()};
+  routes_.SetDelays(mover, request);
   std::erase_if(assignments_, [&](const auto& item) {
     return item.second.mover == mover && item.first <= request.highest_assignment_id() &&
            std::ranges::count(request.assignments(), item.first, &pb::Assignment::id) == 0;
@@ -109,6 +132,7 @@ void DriveScheduler::HandleNodeStatus(NodeId node, bool is_reachable, std::set<u
 void DriveScheduler::Schedule(TimePoint now, uint64_t& next_id) {
   DropSilentPeers(now);
   AbortArchivesToLeavingNodes();
+  AbortAssignmentsOnSlowRoutes(now);
   Usage usage = MeasureUsage(now);
   std::vector<Candidate> candidates = MergeDemands(now);
   MarkCriticalCandidates(candidates, usage);
@@ -140,6 +164,7 @@ void DriveScheduler::Schedule(TimePoint now, uint64_t& next_id) {
 
 pb::PollAssignmentsResponse DriveScheduler::GetAssignments(NodeId mover) const {
   pb::PollAssignmentsResponse response;
+  response.set_is_slow(routes_.IsNodeSlow(mover));
   for (const auto& [id, assignment] : assignments_) {
     if (assignment.mover == mover) *response.add_assignments() = assignment.message;
   }
@@ -175,7 +200,11 @@ void DriveScheduler::Commit(const pb::Assignment& assignment, int delta, Usage& 
 
 void DriveScheduler::DropSilentPeers(TimePoint now) {
   std::erase_if(reports_, [now](const auto& item) { return now - item.second.time > kSilenceTimeout; });
-  std::erase_if(movers_, [now](const auto& item) { return now - item.second.poll_time > kSilenceTimeout; });
+  std::erase_if(movers_, [this, now](const auto& item) {
+    const bool is_silent = now - item.second.poll_time > kSilenceTimeout;
+    if (is_silent) routes_.RemoveMover(item.first);
+    return is_silent;
+  });
   std::erase_if(assignments_, [this](const auto& item) { return !movers_.contains(item.second.mover); });
 }
 
@@ -325,7 +354,8 @@ std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& cand
     std::vector<CopyTarget> targets;
     for (const auto& [id, node] : nodes_) {
       if (!node.takes_copies) continue;
-      targets.push_back({id, node.domain, node.is_reachable, node.available_bytes, GetDriveCost(id, rank, usage, now)});
+      targets.push_back({id, node.domain, node.is_reachable, node.available_bytes, GetDriveCost(id, rank, usage, now),
+                         IsNodeSlow(id)});
     }
     for (NodeId node : ChooseCopyNodes(targets, candidate.max_action_size)) assignment.add_nodes(node);
     assignment.set_archive_shard(candidate.archive_shard);
@@ -340,7 +370,11 @@ std::optional<pb::Volume> DriveScheduler::ChooseVolume(const Candidate& candidat
                                                        TimePoint now) const {
   std::optional<pb::Volume> best;
   std::pair<int /*cost*/, TimePoint /*preemption_time of the victim*/> best_key;
+  const bool has_fast_copy = std::ranges::any_of(candidate.demand->volumes(), [this](const pb::Volume& volume) {
+    return nodes_.contains(volume.node()) && nodes_.at(volume.node()).is_reachable && !IsNodeSlow(volume.node());
+  });
   for (const pb::Volume& volume : candidate.demand->volumes()) {
+    if (has_fast_copy && IsNodeSlow(volume.node())) continue;
     const Target target{volume.id(), 0, 0};
     if (GetCount(usage.target_drives, target) > 0 || usage.ending_targets.contains(target)) continue;
     std::optional<int> cost = GetDriveCost(volume.node(), rank, usage, now);
@@ -409,15 +443,12 @@ bool DriveScheduler::AcquireDrives(const pb::Assignment& assignment, Rank rank, 
 
 void DriveScheduler::Start(pb::Assignment message, Rank rank, const Usage& usage, TimePoint now) {
   spdlog::debug("assigning {{{}}} at rank {}", message.ShortDebugString(), static_cast<int>(rank));
-  std::map<NodeId, int> assignment_counts;
-  for (const auto& [mover, state] : movers_) assignment_counts[mover] = 0;
-  for (const auto& [id, assignment] : assignments_) ++assignment_counts[assignment.mover];
-  const auto least_busy = std::ranges::min_element(assignment_counts, {}, [](const auto& item) { return item.second; });
+  const NodeId mover = ChooseMover(message);
 
   // The first claim takes the blocked readers' restores, and what follows on that volume is bulk work.
   const Rank regular_rank = message.has_archive_shard() ? Rank::kArchive : Rank::kRestore;
   Assignment& assignment = assignments_[message.id()];
-  assignment = {std::move(message), least_busy->first, std::max(rank, regular_rank)};
+  assignment = {std::move(message), mover, std::max(rank, regular_rank)};
   const auto max_size = usage.max_bulk_sizes.find(assignment.message.restore_volume());
   assignment.preemption_time = now + (max_size == usage.max_bulk_sizes.end() ? 0s : GetTransferTime(max_size->second));
   if (rank == Rank::kBlockedReader) {

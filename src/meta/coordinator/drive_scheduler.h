@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/config.h"
+#include "meta/coordinator/route_table.h"
 #include "proto/hsm.pb.h"
 
 namespace firn::meta::hsm {
@@ -44,8 +45,12 @@ class DriveScheduler {
 
   pb::PollAssignmentsResponse GetAssignments(NodeId mover) const;
   bool HasWork() const { return !reports_.empty() || !assignments_.empty(); }
+  // Whether Schedule must run several times a second.
+  bool NeedsPeriodicScheduling() const { return HasWork() || routes_.HasDelays(); }
   // False if there is work and too few archive nodes answer for an archive.
   bool CanArchive() const;
+  // For a mover or an archive node. It then gets only work that no other can do.
+  bool IsNodeSlow(NodeId node) const { return routes_.IsNodeSlow(node); }
   size_t GetMoverCount() const { return movers_.size(); }
 
  private:
@@ -115,6 +120,8 @@ class DriveScheduler {
 
   void DropSilentPeers(TimePoint now);
   void AbortArchivesToLeavingNodes();
+  void AbortAssignmentsOnSlowRoutes(TimePoint now);
+  NodeId ChooseMover(const pb::Assignment& assignment) const;
   Usage MeasureUsage(TimePoint now) const;
   std::vector<Candidate> MergeDemands(TimePoint now) const;
   void MarkCriticalCandidates(std::vector<Candidate>& candidates, const Usage& usage) const;
@@ -142,6 +149,7 @@ class DriveScheduler {
   std::map<NodeId, Node> nodes_;
   std::map<ShardId, Report> reports_;
   std::map<NodeId, Mover> movers_;
+  RouteTable routes_;
   std::map<uint64_t, Assignment> assignments_;
   std::map<Flow, TimePoint> waiting_flows_;  // Since when each has had queued work and no drive.
 };

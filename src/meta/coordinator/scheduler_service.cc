@@ -72,6 +72,9 @@ Task<pb::PollAssignmentsResponse> SchedulerService::PollAssignments(NodeId mover
 }
 
 void SchedulerService::ReportMovers(pb::ShardStatus& status) const {
+  for (const pb::MapNode& node : maps_.GetMap().nodes()) {
+    if (scheduler_.IsNodeSlow(node.id())) status.add_slow_nodes(node.id());
+  }
   for (NodeId mover : GetNodesWithRole(maps_.GetMap(), kMoverRole)) {
     const auto poll = poll_times_.find(mover);
     if (GetNow() - (poll == poll_times_.end() ? start_time_ : poll->second) > kClaimTimeout) {
@@ -101,7 +104,7 @@ Task<> SchedulerService::RunScheduler() {
     scheduled_.NotifyAll();
     co_await Sleep(kMinSchedulingInterval);
     if (has_new_input_) continue;
-    TimePoint deadline = scheduler_.HasWork() ? GetNow() + kMaxSchedulingInterval : kNoDeadline;
+    TimePoint deadline = scheduler_.NeedsPeriodicScheduling() ? GetNow() + kMaxSchedulingInterval : kNoDeadline;
     if (scheduler_.GetBulkStartTime() > GetNow()) deadline = std::min(deadline, scheduler_.GetBulkStartTime());
     co_await input_changed_.Wait(deadline);
   }

@@ -6,8 +6,8 @@
 
 #include "cluster/cluster_map.h"
 #include "cluster/lane_runner.h"
+#include "cluster/slowness.h"
 #include "meta/membership/health_view.h"
-#include "meta/membership/slowness.h"
 #include "raft/replica.h"
 #include "rpc/server.h"
 

@@ -11,6 +11,10 @@ namespace {
 // A transfer stalls its shard for up to a second, so only a lasting queue justifies one.
 constexpr Duration kOverloadQueueTime = 20ms;
 constexpr int kRequiredIntervalCount = 10;
+// A node that has just inherited a shard has a reason for its queue to last. A preferred leader that takes its shard
+// back is only cold.
+constexpr int kRequiredIntervalCountAfterGain = 2;
+constexpr int kIntervalCountAfterGain = 10;
 // After a transfer, neither node has more than this share of the source's rate. So it is never reversed at once.
 constexpr double kMaxResultingShare = 0.9;
 constexpr double kSmoothingWeight = 0.25;
@@ -23,18 +27,22 @@ std::optional<LoadPolicy::Transfer> LoadPolicy::AddInterval(const std::vector<Sh
                                                             const std::map<NodeId, double>& peer_rates) {
   const std::map<ShardId, double> previous_rates = std::exchange(rates_, {});
   bool is_overloaded = false;
+  intervals_after_gain_ = std::max(intervals_after_gain_ - 1, 0);
   for (const ShardLoad& load : loads) {
     const double rate = static_cast<double>(load.request_count) / std::chrono::duration<double>(kInterval).count();
     const auto previous = previous_rates.find(load.shard);
     rates_[load.shard] = previous == previous_rates.end() ? rate : std::lerp(previous->second, rate, kSmoothingWeight);
+    if (previous == previous_rates.end() && load.is_inherited) intervals_after_gain_ = kIntervalCountAfterGain;
     is_overloaded |= load.queue_time > static_cast<int64_t>(load.request_count) * kOverloadQueueTime;
   }
   if (busy_rate_ && GetRequestRate() <= *busy_rate_ / 2) busy_rate_.reset();
   overloaded_interval_count_ = is_overloaded ? overloaded_interval_count_ + 1 : 0;
-  if (overloaded_interval_count_ < kRequiredIntervalCount) return std::nullopt;
+  const int required_count = intervals_after_gain_ > 0 ? kRequiredIntervalCountAfterGain : kRequiredIntervalCount;
+  if (overloaded_interval_count_ < required_count) return std::nullopt;
 
-  overloaded_interval_count_ = 0;
   const std::optional<Transfer> transfer = ChooseTransfer(loads, peer_rates);
+  if (!transfer && overloaded_interval_count_ < kRequiredIntervalCount) return std::nullopt;
+  overloaded_interval_count_ = intervals_after_gain_ = 0;
   busy_rate_ = GetRequestRate() - (transfer ? rates_.at(transfer->shard) : 0);
   return transfer;
 }

@@ -15,6 +15,7 @@ struct ShardLoad {
   uint64_t request_count = 0;
   Duration queue_time{};           // The sum over those requests.
   std::vector<NodeId> successors;  // The voters to which it could be transferred now.
+  bool is_inherited = false;       // This node is not the preferred leader.
 };
 
 // Decides when an overloaded node passes a leadership to a peer, and which peers succeed a failed node. Does no I/O.
@@ -48,6 +49,7 @@ class LoadPolicy {
 
   std::map<ShardId, double> rates_;
   int overloaded_interval_count_ = 0;
+  int intervals_after_gain_ = 0;     // Counts down from when this node inherited a leadership.
   std::optional<double> busy_rate_;  // The rate that remained after the last overload.
 };
 

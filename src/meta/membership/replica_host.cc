@@ -65,7 +65,11 @@ std::vector<ShardLoad> ReplicaHost::TakeLoads() {
     if (group == kMapGroup || entry.replica->GetReplica().GetLeaderHint() != environment_.node) continue;
     load.shard = group;
     const pb::GroupPlacement& placement = map_->groups(static_cast<int>(group));
-    if (!placement.is_changing()) load.successors.assign(placement.voters().begin(), placement.voters().end());
+    load.is_inherited = placement.voters(0) != environment_.node;
+    // While a replica moves, only the voters that stay can take over.
+    const pb::Membership membership = entry.replica->GetReplica().GetMembership();
+    std::ranges::copy_if(placement.voters(), std::back_inserter(load.successors),
+                         [&membership](NodeId node) { return Contains(membership.voters(), node); });
     loads.push_back(std::move(load));
   }
   return loads;
@@ -175,7 +179,8 @@ bool ReplicaHost::PassToFailoverSuccessor(ShardId group, Entry& entry) {
     return false;
   }
   if (entry.has_passed_to_successor || !health_.healthy_peers.contains(successor->second)) return false;
-  entry.has_passed_to_successor = entry.replica->GetReplica().TransferLeadership(successor->second).ok();
+  entry.has_passed_to_successor =
+      entry.replica->HasBegunTerm() && entry.replica->GetReplica().TransferLeadership(successor->second).ok();
   return !entry.has_passed_to_successor;
 }
 

@@ -20,6 +20,9 @@ class HostedReplica {
   virtual raft::Replica& GetReplica() = 0;
   // False while a new leader would have to wait before it serves.
   virtual bool IsTransferCheap() { return true; }
+  // False until this leader has proposed the entries that begin its term. Without them, its successor would take the
+  // term for a cold start, and wait for the storage nodes.
+  virtual bool HasBegunTerm() const { return true; }
 };
 
 // The store's directory.

@@ -67,6 +67,7 @@ class Shard final : public HostedReplica, public raft::StateMachine {
   // Fails with NOT_LEADER.
   Result<Leader*> GetLeader();
   raft::Replica& GetReplica() override { return *replica_; }
+  bool HasBegunTerm() const override { return leader_ != nullptr; }
   bool IsTransferCheap() override { return leader_ && leader_->core.GetSessions().AreAllSessionsPolling(); }
 
   void Apply(uint64_t index, std::string_view command_bytes, WriteBatch& batch) override;

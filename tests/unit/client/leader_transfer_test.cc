@@ -47,7 +47,7 @@ TEST_F(LeaderTransferTest, RepeatedOpenSessionLeavesNoUnusedSession) {
   filter_ = [&](const sim::Message& message) {
     // The repeat may go through a follower, since the leader has not answered.
     const bool is_forwarded_repeat =
-        message.method == methods::kServeForwarded.id && message.response_status == nullptr &&
+        message.method == methods::kServeForwardedClient.id && message.response_status == nullptr &&
         static_cast<const pb::ForwardRequest*>(message.body)->method() == methods::kOpenSession.id;
     response_count += is_forwarded_repeat ? 1 : 0;
     const bool is_response = message.method == methods::kOpenSession.id && message.response_status != nullptr;

@@ -169,7 +169,12 @@ TEST_F(SessionTest, MutationWhoseResponseIsLostIsAppliedOnce) {
   CreateFile(first_, "source");
   int dropped_count = 0;
   filter_ = [&](const sim::Message& message) {
-    const bool is_response = message.method == methods::kMutate.id && message.response_status != nullptr;
+    // A repeat goes through a follower if that answers before the leader has answered the probe.
+    pb::ForwardRequest forwarded;
+    const bool is_forwarded =
+        message.method == methods::kForward.id && forwarded.ParseFromString(std::string(message.request_payload));
+    const bool is_response = (is_forwarded ? forwarded.method() : message.method) == methods::kMutate.id &&
+                             message.response_status != nullptr;
     return !is_response || !message.response_status->ok() || dropped_count++ >= 2;
   };
   EXPECT_OK(Run(first_, first_->Rename(root_, kRootFid, "source", kRootFid, "target")));

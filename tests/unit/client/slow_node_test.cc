@@ -85,6 +85,15 @@ class SlowNodeTest : public ClientTest {
     }
   }
 
+  Task<> CreateSymlinks(Host& host, Fid directory) {
+    while (true) {
+      const auto link = co_await host->CreateSymlink(root_, directory, std::to_string(GetRandom()), "target");
+      EXPECT_OK(link);
+      if (!link.ok()) co_return;
+      ++cycle_count_;
+    }
+  }
+
   double MeasureRate() {
     cycle_count_ = 0;
     world_.RunFor(2s);
@@ -249,6 +258,23 @@ TEST_F(SlowNodeTest, MoversAndDataNodesReachTheLeaderThroughAFollower) {
   EXPECT_LT(world_.GetNow() - start_time, 25s);
 }
 
+// The link carries about 30 requests a second, and 60 callers keep it full, so each round trip takes over a second.
+TEST_F(SlowNodeTest, CallsBehindACongestedLinkSucceedWithoutRepeats) {
+  std::vector<Fid> directories;
+  for (const ShardId shard : {1, 2, 3}) directories.push_back(CreateDirectory(first_, std::to_string(shard), shard));
+  slow_processes_.emplace_back(world_, *first_.process, sim::Slowness{.bytes_per_second = 6000});
+  for (int index = 0; index < 60; ++index) {
+    first_.process->Spawn(CreateSymlinks(first_, directories[index % directories.size()]));
+  }
+  world_.RunFor(15s);
+  cycle_count_ = 0;
+  first_.request_counts.clear();
+  world_.RunFor(30s);
+  EXPECT_GT(cycle_count_, 30 * 20);
+  EXPECT_LT(first_.request_counts[methods::kMutate.id] + first_.request_counts[methods::kForward.id],
+            1.1 * cycle_count_);
+}
+
 TEST_F(SlowNodeTest, ForwardingKeepsTheRoleOfTheCaller) {
   const auto forward = [this](auto forward_method, NodeId node, MethodId method) {
     pb::ForwardRequest request;
@@ -301,6 +327,32 @@ TEST_F(OverloadedNodeTest, BusyShardsOfAFailedNodeGetDifferentLeaders) {
   const std::vector<uint64_t> terms = ListTerms();
   world_.RunFor(5s);
   EXPECT_EQ(ListTerms(), terms);
+}
+
+// A successor of a term without a branch in the history would wait for the storage nodes, as after a cold start.
+TEST_F(OverloadedNodeTest, PlannedSuccessorDoesNotWaitForAStorageNode) {
+  StartLoad({1, 4}, 8);
+  world_.RunFor(4s);
+  data_nodes_.front()->Crash();
+  for (const NodeId node : {2, 3}) SlowDown(node, {.sync_latency = 120ms});
+  world_.GetFabric().Partition({&world_.GetNode(1)}, {&world_.GetNode(3)});
+  world_.RunFor(100ms);
+  world_.GetNode(1).Crash();
+  world_.RunFor(2s);
+  for (const NodeId node : {2, 3}) {
+    const std::vector<ShardId> groups = ListLedGroups(node);
+    ASSERT_THAT(groups, testing::Contains(testing::AnyOf(1, 4)).Times(1));
+    const ShardId shard = Contains(groups, 1) ? 1 : 4;
+    EXPECT_OK(world_.Run(CallNode(world_.GetNetwork(), {node, shard}, methods::kOpenSession, {}, 1s)));
+  }
+}
+
+TEST_F(OverloadedNodeTest, ForwardedRequestsWaitInTheLeadersQueue) {
+  world_.GetFabric().Partition({&world_.GetNode(1)}, {first_.process});
+  for (int index = 0; index < 50; ++index) first_.process->Spawn(CreateSymlinks(first_, kRootFid));
+  world_.RunFor(3s);
+  // Each of the two followers could admit 500 a second.
+  EXPECT_THAT(MeasureRate(), testing::AllOf(testing::Gt(400), testing::Lt(550)));
 }
 
 TEST_F(OverloadedNodeTest, NothingMovesWhileAllNodesAreOverloaded) {

@@ -18,7 +18,8 @@ class LoadPolicyTest : public testing::Test {
       std::vector<ShardLoad> loads;
       loads.reserve(rates_.size());
       for (const auto& [shard, rate] : rates_) {
-        loads.push_back({shard, static_cast<uint64_t>(rate), rate * mean_queue_time, {2, 3}});
+        loads.push_back(
+            {shard, static_cast<uint64_t>(rate), rate * mean_queue_time, {2, 3}, shard == inherited_shard_});
       }
       if (const std::optional<Transfer> transfer = policy_.AddInterval(loads, peer_rates_)) {
         peer_rates_[transfer->target] += rates_.extract(transfer->shard).mapped();
@@ -29,6 +30,7 @@ class LoadPolicyTest : public testing::Test {
   }
 
   LoadPolicy policy_;
+  ShardId inherited_shard_ = 0;
   std::map<ShardId, int> rates_ = {{1, 20'000}, {2, 15'000}, {3, 1000}};
   std::map<NodeId, double> peer_rates_ = {{2, 12'000}, {3, 2000}, {4, 0}};
 };
@@ -43,6 +45,22 @@ TEST_F(LoadPolicyTest, UnevenLoadAndShortOverloadsMoveNothing) {
     EXPECT_THAT(RunIntervals(20, 5ms), IsEmpty());
   }
   EXPECT_FALSE(policy_.IsBusy());
+}
+
+TEST_F(LoadPolicyTest, NodeThatIsOverloadedByAnInheritedShardPassesOneOnWithinTwoIntervals) {
+  const auto gained = rates_.extract(1);
+  RunIntervals(20, 0ms);
+  rates_[inherited_shard_ = 1] = gained.mapped();
+  EXPECT_THAT(RunIntervals(2, 50ms), ElementsAre(Transfer{2, 3}));
+}
+
+TEST_F(LoadPolicyTest, InheritedShardWithAShortBacklogMovesNothing) {
+  const auto gained = rates_.extract(1);
+  RunIntervals(20, 0ms);
+  rates_[inherited_shard_ = 1] = gained.mapped();
+  EXPECT_THAT(RunIntervals(1, 1s), IsEmpty());
+  EXPECT_THAT(RunIntervals(20, 0ms), IsEmpty());
+  EXPECT_THAT(RunIntervals(9, 1s), IsEmpty());
 }
 
 TEST_F(LoadPolicyTest, SuccessorsOfBusyShardsEvenOutTheFollowers) {

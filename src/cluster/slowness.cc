@@ -1,10 +1,10 @@
-#include "meta/membership/slowness.h"
+#include "cluster/slowness.h"
 
 #include <algorithm>
 #include <numeric>
 #include <utility>
 
-namespace firn::meta {
+namespace firn {
 namespace {
 
 constexpr size_t kMinSampleCount = 5;
@@ -108,4 +108,4 @@ void SlownessFilter::AddObservation(pb::Impairment observed, TimePoint now) {
   slow_time_ = now;
 }
 
-}  // namespace firn::meta
+}  // namespace firn

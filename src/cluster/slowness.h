@@ -10,7 +10,7 @@
 #include "rpc/network.h"
 
 // Decides from measured delays whether a node is slow. Does no I/O. See docs/replication.md.
-namespace firn::meta {
+namespace firn {
 
 inline constexpr size_t kWindowCapacity = 30;
 
@@ -64,4 +64,4 @@ class SlownessFilter {
   TimePoint slow_time_;  // When the verdict was last confirmed.
 };
 
-}  // namespace firn::meta
+}  // namespace firn

@@ -1,8 +1,8 @@
-#include "meta/membership/slowness.h"
+#include "cluster/slowness.h"
 
 #include <gtest/gtest.h>
 
-namespace firn::meta {
+namespace firn {
 namespace {
 
 pb::NodeHealth MakeHealth(Duration network_delay, Duration disk_delay, Duration cpu_delay) {
@@ -59,4 +59,4 @@ TEST(SlownessTest, NodeThatIsSlowOnlyWhileItLeadsRelapsesEverMoreRarely) {
 }
 
 }  // namespace
-}  // namespace firn::meta
+}  // namespace firn

@@ -1,0 +1,46 @@
+# Slow and half-connected data nodes, archive nodes and movers
+
+2027-01-08. Only metadata nodes judged their own speed ([slow-nodes.md](slow-nodes.md)). The scheduler gave half of all restores to an archive
+node or a mover for as long as it answered at all. A mover that was cut off from an archive node was worse than that: its jobs failed
+quickly, so it was always the least busy one, and got them again. [docs/coordinator.md](../docs/coordinator.md#slow-routes) has the rules that resulted.
+
+## Archive nodes and movers
+
+| Option | Verdict |
+| --- | --- |
+| The scheduler probes archive nodes and movers | It does not see the links between them, nor those to the data nodes. Not built. |
+| Compare the throughput of jobs | It depends on file sizes, seeks and mounts, and says nothing before a job has been slow. Not built. |
+| Movers report failed jobs | Covers cut links only. Not built. |
+| Each mover probes the links that its transfers use, and the scheduler compares the routes | Chosen. A slow archive node, a slow mover and a cut link are one case. |
+
+**Round trips under 40 ms count as none.** A healthy link queues behind its own transfers. With the 5 ms margin of the metadata nodes, a
+mover with one large job would look slow beside an idle one, and the job would move back and forth. Above 40 ms that can still happen. The hold
+time then doubles with each move, so the job finishes.
+
+**Ending the assignment was not enough.** A job ends once its volume has been read, and up to 128 MiB of writes go on without it.
+They keep their claims for 20 s, against the 6 s after which a dead mover's expire. So the scheduler tells a mover that it is slow, and that mover gives them up.
+
+**A link that is only narrow looks healthy without traffic.** Such a node is tried again after each hold time, which costs its
+share of the work about 5 s. Padded probes would not help against a token bucket.
+
+## Data nodes
+
+Readers hedged after 30 ms and writers stopped waiting after 50 ms, which handled 200 ms of delay and 10% loss. A node that stays just under
+these limits was never suspected: at 2 Mbit/s, a read of 4 KiB takes 16 ms. Now three answers in a row that take four times as long as another node's also make it a suspect.
+
+The first version counted reads and writes together, and changed nothing at 2 Mbit/s: the node's short acknowledgements of writes reset the count.
+
+## Results
+
+In virtual time (`mover_test --gtest_filter='*Slow*:*HalfConnected*'`). Seconds to restore 200 files of 256 KiB, with the fault from the first second on:
+
+| Node | Cut off | 200 ms late | 2 Mbit/s | 10% loss | Cut off from one archive node | From the data nodes |
+| --- | --- | --- | --- | --- | --- | --- |
+| Data | 18.5 | 18.5 | 18.5 | 18.5 | | |
+| Archive | 33.4 | 31.2 | 33.3 | 29.0 | | |
+| Mover | 19.0 | 19.9 | 20.3 | 19.4 | 20.7 | 20.3 |
+
+A slow mover costs up to 1.7 s more than a silent one, once, because slowness must last for 4 s. The old scheduler was not measured.
+
+2,000 writes and reads of 4 KiB, one at a time, take 6.5 s with a data node cut off, and 6.6 to 6.7 s with each kind of slowness. With the
+first version of the rule they took 18.5 s at 2 Mbit/s.
