@@ -8,7 +8,6 @@
 #include "common/sparse_map.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
-#include "meta/state/archive_state.h"
 #include "meta/state/deletions.h"
 #include "meta/state/xattr_records.h"
 
@@ -106,7 +105,7 @@ ErrorCode FillCreation(const ShardState& state, const Intents& intents, const pb
   if (request.type() == S_IFREG && !IsOwnerOrSuperuser(caller, attributes)) {
     attributes.set_mode(attributes.mode() & ~(S_ISUID | S_ISGID));
   }
-  if (file->content == pb::CONTENT_OUTDATED || IsArchivedAndClean(source)) {
+  if (file->NeedsObject()) {
     std::optional<pb::ArchiveObject> object = hsm::FindDeletedObject(state, hsm::GetObject(source).id());
     if (!object) return pb::NOT_FOUND;
     SetReleasedContent(std::move(*object), inode);

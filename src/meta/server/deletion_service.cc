@@ -76,10 +76,12 @@ class PageBuilder {
     if (record.is_recovered()) name.set_successor(record.successor());
     std::optional<DeletedFile> file = FindDeletedFile(state_, std::string(key), std::move(record));
     if (!file) return;
-    const pb::Inode& inode = file->record.inode();
-    if (GetEntryGeneration(name.id().sequence()) < state_.header().history().position().generation() &&
-        inode.hsm().has_object()) {
-      if (auto object = hsm::FindDeletedObject(state_, hsm::GetObject(inode).id())) {
+    if (file->NeedsObject() && name.successor() == 0) {
+      // A restore of a backup drops the objects that no archive node has.
+      std::optional<pb::ArchiveObject> object =
+          hsm::FindDeletedObject(state_, hsm::GetObject(file->record.inode()).id());
+      if (!object) return;
+      if (GetEntryGeneration(name.id().sequence()) < state_.header().history().position().generation()) {
         unverified_objects_.emplace(response_.names_size(), *std::move(object));
       }
     }

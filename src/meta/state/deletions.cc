@@ -137,6 +137,10 @@ void RecordOrphanChange(ShardState& state, const pb::Inode& orphan) {
   state.Put(std::move(key), record->SerializeAsString());
 }
 
+bool DeletedFile::NeedsObject() const {
+  return content == pb::CONTENT_OUTDATED || (content == pb::CONTENT_CURRENT && IsArchivedAndClean(record.inode()));
+}
+
 std::optional<DeletedFile> FindDeletedFile(const ShardState& state, std::string key, pb::DeletionRecord record) {
   if (HasExpired(state, record.purge_clock_ns())) return std::nullopt;
   if (!record.inode().has_deleted_links()) {

@@ -43,6 +43,9 @@ inline bool HasExpired(const ShardState& state, uint64_t purge_clock_ns) {
 
 // The present state of the file to which a deleted name referred.
 struct DeletedFile {
+  // Whether an undelete gives the file's archive object to the new inode.
+  bool NeedsObject() const;
+
   std::string key;  // That of `record`.
   // For a file that had several names, the record of the last. With CONTENT_LINKED it has only the current inode.
   pb::DeletionRecord record;
