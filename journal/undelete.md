@@ -1,0 +1,64 @@
+# Undelete
+
+A deleted file's copies stayed on tape for `purge_delay`, but the unlink dropped everything that could find them: the purge
+record had only the object's id. Undelete needs the name, the inode and the locations. It must not scan, add a wait to the
+lock order, or cost the main job more than 3%, and 14% of that job's operations delete a never-archived empty file.
+
+## Decisions
+
+The rejected options in this table were reasoned about, not built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where is a record? | On the inode's shard, under the old parent's FID and the name. One log orders it with the purge. A listing asks all shards | On the parent's shard, which does not know whether a remote inode was archived, and would need a second record. A trash directory, which makes each unlink a cross-shard rename |
+| What is a path? | Resolved at the undelete, from the directories that have or had each name. A directory's rename leaves a record too | A path in each record: an unlink would have to read its ancestors on other shards |
+| Who wins against the purge? | The entry that advances the purge clock also sets an expiry clock, which never decreases. The purger and the undelete both compare with it. An intent holds it back | Comparing with `purge_delay`: a longer delay after a restart would revive a half-purged copy. A log entry before each batch of purges |
+| How does a new FID own a copy that names the old one? | The inode keeps the whole id, and table `o` maps it to the owner. The new inode is on the same shard | Renaming the copy, whose id is in the volume's header |
+| Two undeletes of one file? | The second fails at once and asks again. So nothing waits for the intent that is taken out of shard order | A lock on the old FID, which would allow a cycle |
+| Do empty files leave records? | Yes. The policy never archives them, and a tree without its `__init__.py` is not the same tree | Recording only archived files, which also could not name the files that had no copy |
+| What bounds the records? | Four queues in log order, each with a limit. One shard at 55,000 operations a second fills the million of the recent empty files in two minutes, and evicts nothing else | One queue. Time segments in the key, which save the queue's write but multiply the seeks of each listing |
+| Which entries belong to a deleted tree? | The last run of deletions without a pause above a minute, twice the bound on a call. The command counts what it leaves out | Everything since the directory's last addition, which loses files if a job still writes during `rm -rf`. The caller's process, which `xargs rm` changes |
+
+## Cost to the main job
+
+`apply_bench 100` applies 192,000 creates, renames and unlinks, a third each, as in the main job's mutations. Its variants differ
+only in the entries' version, and in a trim of 256 records in every fifth round. The machine had 32 cores and a load average of 110.
+
+| Variant | Instructions in `Apply` (callgrind) | CPU us for each entry, median (range) of 7 concurrent runs |
+| --- | --- | --- |
+| No records | 6.84 billion | 8.4 (7.0 to 10.1) |
+| Records | 7.27 billion, +6.4% | 8.7 (8.4 to 10.5) |
+| Records, and as many trimmed | 7.70 billion, +12.7% | 8.7 (8.0 to 10.1) |
+| The same with a point read for each queue item instead of a scan (not kept) | 8.56 billion, +25% | |
+
+The times are too noisy to show a difference. Mutations are 42% of the operations, and applying one takes 7.3 us of a leader
+that needs 21 us for each operation (`shard-thread.md`). So the instruction counts amount to 0.9% of the leader's thread, and
+1.9% once a queue is full. That is an estimate, and it leaves out the store's worker threads. The cost is spread over the
+store's handling of two more keys.
+
+## A tree of 200,000 files
+
+`test_undelete.py -k large_tree --full-size`: 1 KiB files in 200 directories, archived and released, on the default local
+cluster, at a load average of about 95. One run.
+
+| Step | Seconds |
+| --- | --- |
+| `rm -rf` | 575 |
+| `firn undelete -r` | 4.1 |
+| `firn hsm restore -r --wait` | 5.7 |
+| `diff -r` through another mount, which found no difference | 240 |
+
+`rm` and `diff` make one call at a time. The undelete sends 128 files in a log entry, for up to 64 directories at once.
+
+## What went wrong
+
+- The listing asked every shard of the cluster map. The simulator added a shard that had no leader yet, and the call failed.
+  It now asks the open ones, after fetching the map, because an idle mount's old map would silently miss a shard.
+- An HSM request right after a cross-shard undelete got `STALE`: the reply precedes the intent that creates the inode. Before,
+  only directories were created that way. The simulator found it once in 700 seeds.
+- Bringing back a removed hard link gave any former reader a live file that had since been reachable only through a private
+  directory. That is now for the owner.
+- A tree whose first records had expired came back in part and without a word. A directory now counts its deletions.
+- A restored backup offered files that the lost history had purged.
+- A write that is still buffered at the unlink commits to the orphan, and the record would have called the archive copy current.
+  Any change to an orphan now marks it as outdated, also one that was made after the unlink.
