@@ -42,7 +42,13 @@ def run_locally(options: argparse.Namespace) -> int:
     durations = {"restores": restores_duration, options.profile: options.duration - restores_duration}
     try:
         local_run.record_local_run(
-            cluster, directory / "history", durations, selected, options.seed, faults.SESSION_EXPIRY_DURATION
+            cluster,
+            directory / "history",
+            durations,
+            selected,
+            options.seed,
+            faults.SESSION_EXPIRY_DURATION,
+            options.purge_delay,
         )
     finally:
         for problem in cluster.destroy():
@@ -68,6 +74,7 @@ def parse_options() -> argparse.Namespace:
         command.add_argument("--history", type=Path, required=True, help="a directory outside the mounts")
     for command in (run, record, idle, finish):
         command.add_argument("--firn", type=Path, default=DEFAULT_EXECUTABLE, help="the executable")
+        command.add_argument("--purge-delay", type=float, default=0.001, help="the cluster's purge_delay, in seconds")
     record.add_argument("--remove-old", action="store_true", help="read and remove old directories; for one host only")
     check = commands.add_parser("check", help="check the histories of one run")
     check.add_argument("histories", type=Path, nargs="+", metavar="DIRECTORY")
@@ -82,7 +89,7 @@ def main() -> int:
         return run_locally(options)
     if options.command == "check":
         return report_history(options.histories, options.clock_error, options.partial)
-    target = recorder.Target(options.mount, options.firn.resolve(), options.history)
+    target = recorder.Target(options.mount, options.firn.resolve(), options.history, options.purge_delay)
     if options.command == "record":
         with recorder.run_workloads(target, options.profile, options.seed, options.remove_old):
             time.sleep(options.duration)

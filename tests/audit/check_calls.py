@@ -25,11 +25,12 @@ RECOVERY_TIME = 5
 SESSION_TIMEOUT = 30
 NAMESPACE_CALLS = CHANGES | MODE_CALLS | XATTR_CALLS | {"lookup", "open", "open_permanent", "chdir", "stat", "readdir"}
 DATA_CHANGES = frozenset({"fill", "write", "truncate", "append"})
-CHECKED_CALLS = NAMESPACE_CALLS | DATA_CHANGES | READS | {"firn", "increment", "getcwd"}
+CHECKED_CALLS = NAMESPACE_CALLS | DATA_CHANGES | READS | {"firn", "increment", "getcwd", "read_tree"}
 DEAD_MOUNT_ERRORS = frozenset({"ENOTCONN", "ECONNABORTED", NO_RETURN})
 # What another process's request or write can cause.
 RACE_MESSAGES = {
     "release": re.compile("No verified archive copy|Device or resource busy"),
+    "retire": re.compile("no archive node has volume"),
     "archive": re.compile("cancel|Device or resource busy", re.IGNORECASE),
 }
 
@@ -60,14 +61,15 @@ class CallChecker:
         elif call.operation == "increment" and call.error == "EIO":
             is_allowed = any(fault.end - fault.start > SESSION_TIMEOUT for fault in own_faults)
         elif call.operation == "firn":
-            is_allowed = is_mount_dead or is_command_result_allowed(call, is_outage or self.may_refuse_release(call))
+            is_allowed = is_mount_dead or is_command_result_allowed(call, is_outage or self.may_lack_archive(call))
         else:
             is_allowed = call.error is None or self.is_race_error(call, calls_of_group)
         if not is_allowed:
             yield Violation("A3", f"no fault or race allows the outcome of {call}")
 
-    def may_refuse_release(self, call: Call) -> bool:
-        return "release" in call.arguments["command"] and any(
+    def may_lack_archive(self, call: Call) -> bool:
+        """A release and the commands for volumes need every archive node."""
+        return not {"release", "volume"}.isdisjoint(call.arguments["command"]) and any(
             fault.start - self.clock_error < call.end and call.start < get_release_refusal_end(fault)
             for fault in self.faults
         )
@@ -136,8 +138,10 @@ def is_command_result_allowed(call: Call, is_retryable: bool) -> bool:
         return True  # check_hsm.py judges the last of these reports.
     if call.result["status"] == 75:
         return is_retryable
-    # Nothing races with the commands of a restore batch.
-    race_pattern = RACE_MESSAGES.get(command[1]) if not call.group.startswith("restores") else None
+    if command[0] == "undelete":
+        return True  # administration.py judges a refusal by the age of the deletion.
+    # Nothing races with the commands of a batch.
+    race_pattern = RACE_MESSAGES.get(command[1]) if not call.group.startswith(("restores", "undelete")) else None
     return all(
         (race_pattern and race_pattern.search(line)) or (is_retryable and re.search("unavailable|timed out", line))
         for line in call.result["errors"]

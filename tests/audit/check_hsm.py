@@ -5,9 +5,9 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 
+from audit.batches import BATCH_FILE_COUNT
 from audit.history import Call, Violation, is_before
 from audit.recorder import list_leftovers
-from audit.workloads import RESTORE_BATCH_SIZE
 
 RESTORE_COUNTERS = ("restores_completed", "restores_cancelled", "restores_failed")
 
@@ -43,7 +43,7 @@ def check_restore_batch(calls: list[Call]) -> Iterator[Violation]:
         if any(state["action"] != "none" for state in states):
             continue
         is_after_removal = bool(removals) and removals[0].end < call.start
-        expected_count = RESTORE_BATCH_SIZE // 2 if is_after_removal else RESTORE_BATCH_SIZE
+        expected_count = BATCH_FILE_COUNT // 2 if is_after_removal else BATCH_FILE_COUNT
         if len(states) != expected_count:
             yield Violation("N2", f"{len(states)} files, expected {expected_count}: {call}")
         if any(not state["archived"] or state["dirty"] or state["released"] for state in states):
@@ -61,7 +61,7 @@ def check_counters(calls: list[Call]) -> Iterator[Violation]:
             yield Violation("H4", counts)
         between = [call for call in calls if first.end < call.start < second.start]
         if {call.arguments["profile"] for call in between if call.operation == "load"} == {"restores"}:
-            requested = RESTORE_BATCH_SIZE * len(list_successful_commands(between, "restore"))
+            requested = BATCH_FILE_COUNT * len(list_successful_commands(between, "restore"))
             if completed + cancelled != requested or cancelled > requested // 2:
                 yield Violation("H4", f"{counts}, for {requested} requests, of which half were deleted")
 
@@ -93,7 +93,7 @@ def check_reports(calls: list[Call]) -> Iterator[Violation]:
     for call in (call for call in calls if not call.error):
         if call.operation == "final_fsck" and any(call.result.values()):
             yield Violation("G1", f"fsck: {call.result}")
-        elif call.operation == "empty_status" and list_leftovers(call.result):
+        elif call.operation in ("empty_status", "restored_empty_status") and list_leftovers(call.result):
             yield Violation("G1", f"left after the removal of all files: {list_leftovers(call.result)}")
         elif call.operation == "idle_status" and (call.result["hsm"]["queued"] or call.result["hsm"]["running"]):
             yield Violation("H3", f"requests do not end: {call.result['hsm']}")

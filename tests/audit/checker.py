@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from audit import check_hsm, locks
+from audit import administration, check_hsm, locks
 from audit.check_calls import CHECKED_CALLS, RESTORE_TIME_LIMIT, check_calls, get_release_refusal_end, list_fault_events
 from audit.check_content import check_content
 from audit.check_names import check_names
@@ -19,6 +19,7 @@ from audit.history import EVENT_GROUP, Call, Violation, list_group_files, read_c
 
 # A fault is recorded at its end, so a partial check cannot judge calls that are younger than the longest fault.
 PARTIAL_CHECK_DELAY = 60
+COUNTED_COMMANDS = ("backup", "undelete")
 
 
 @dataclasses.dataclass
@@ -53,6 +54,8 @@ def check_group(group: str, calls: list[Call], faults: list[Call], clock_error: 
     if group.startswith("restores"):
         violations += check_hsm.check_restore_batch(calls)
         calls = [call for call in calls if call.operation != "readdir"]
+    if group.startswith(administration.UNDELETE_PREFIX):
+        violations += administration.check_undelete_batch(calls)
     removal_start = next((call.start for call in calls if check_hsm.is_group_removal(call)), math.inf)
     return violations + check_names([call for call in calls if call.start < removal_start], clock_error)
 
@@ -62,6 +65,7 @@ def select_events(group: str, calls: list[Call]) -> list[Call]:
         return [call for call in calls if call.operation != "firn"]
     events = [call for call in calls if call.operation == "scan_end" or check_hsm.is_group_removal(call)]
     events += [call for call in calls if call.operation == "mkdir" and not call.error][:1]
+    events += [call for verb in COUNTED_COMMANDS for call in administration.list_commands(calls, verb)]
     return events + (check_hsm.list_successful_commands(calls, "restore") if group.startswith("restores") else [])
 
 
@@ -111,7 +115,11 @@ def summarize_report(report: Report) -> Iterator[str]:
     yield f"{sum(count for (name, _), count in report.counts.items() if name in CHECKED_CALLS)} calls"
     faults = Counter("{kind} {target}".format(**call.arguments) for call in report.events if call.operation == "fault")
     yield f"{faults.total()} faults: {dict(sorted(faults.items()))}"
+    for verb in COUNTED_COMMANDS:
+        commands = administration.list_commands(report.events, verb)
+        yield f"exit statuses of {verb}: {dict(Counter(call.result['status'] for call in commands if call.result))}"
     for event in report.events:
         if event.operation == "empty_status" and event.result:
             yield f"hsm: {event.result['hsm']}"
+            yield f"{event.result['archive']['bytes_repacked']} bytes repacked since the archive nodes started"
     yield from summarize_resources(report.events)

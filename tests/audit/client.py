@@ -69,11 +69,12 @@ class Client:
     Every call names one component relative to an open directory, because the kernel does not resolve a path atomically.
     """
 
-    def __init__(self, mount: Path, executable: Path, writer: HistoryWriter) -> None:
+    def __init__(self, mount: Path, executable: Path, writer: HistoryWriter, purge_delay: float) -> None:
         os.umask(0o022)  # Leaves DIRECTORY_MODE unchanged.
         self._mount = mount
         self._executable = executable
         self._writer = writer
+        self.purge_delay = purge_delay
         self._group = ""
         self._descriptors: list[int] = []
         self._root: Handle | None = None
@@ -323,9 +324,8 @@ class Client:
                 result = subprocess.run([self._executable, *command], cwd=directory, **options)
             except subprocess.TimeoutExpired:
                 return {"status": None, "output": [], "errors": [f"no exit within {COMMAND_TIMEOUT} s"]}
-            output = [json.loads(line) for line in result.stdout.splitlines()] if "state" in command else []
-            if command[0] in ("status", "fsck") and result.stdout:
-                output = [json.loads(result.stdout)]
+            lines = [result.stdout] if command[0] in ("status", "fsck") else result.stdout.splitlines()
+            output = [json.loads(line) for line in lines if line and "--json" in command]
             return {"status": result.returncode, "output": output, "errors": result.stderr.splitlines()}
 
         return self.record_call("firn", run_command, command=command)

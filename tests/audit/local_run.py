@@ -6,7 +6,8 @@ import multiprocessing
 import os
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from audit import recorder
@@ -20,8 +21,9 @@ CLUSTER_OPTIONS = {
     "archive_seek_time": "100ms",
     # Space returns a volume at a time, so a run must fill many volumes to reach a steady state.
     "archive_volume_size": "16MiB",
-    "purge_delay": "1ms",
+    "repack_delay": "5s",
 }
+BACKUP_INTERVAL = 10
 STEADY_FRACTION = 0.75
 # The first quarter of a shorter steady period ends before the number of files has levelled off.
 MIN_PERIOD_DURATION = 900
@@ -49,9 +51,9 @@ def measure_process(process: Process) -> dict[str, int]:
     return values
 
 
-def record_samples(cluster: Cluster, history_directory: Path) -> None:
+def record_samples(cluster: Cluster, history_directory: Path, stop_event: Event) -> None:
     writer = HistoryWriter(history_directory, "samples")
-    while True:
+    while not stop_event.is_set():
         start = time.time()
         samples = {}
         for process in cluster.list_processes():
@@ -65,18 +67,55 @@ def record_samples(cluster: Cluster, history_directory: Path) -> None:
             samples["cluster"] |= {name: status[name] for name in ("files", "directories", "orphans")}
             samples["cluster"] |= {name: status["hsm"][name] for name in ("temporary_files", "pending_purges")}
         writer.write_event("sample", start, **samples)
-        time.sleep(SAMPLE_INTERVAL)
+        stop_event.wait(SAMPLE_INTERVAL)
+
+
+def record_backup_command(cluster: Cluster, writer: HistoryWriter, *arguments: str) -> None:
+    command = [
+        "backup",
+        *arguments,
+        "--config",
+        f"{cluster.directory}/firn.toml",
+        f"{cluster.scratch_directory}/backup",
+    ]
+    call_id = writer.write_start("firn", {"command": command}, "backups")
+    result = cluster.run_firn(*command, check=False, launcher=cluster.launcher)
+    output = result.stdout.splitlines()[-1:]
+    writer.write_end(call_id, {"status": result.returncode, "output": output, "errors": result.stderr.splitlines()})
+
+
+def record_backups(cluster: Cluster, history_directory: Path, stop_event: Event) -> None:
+    writer = HistoryWriter(history_directory, "backups")
+    while not stop_event.wait(BACKUP_INTERVAL):
+        record_backup_command(cluster, writer, "create", "--keep", "2")
 
 
 @contextlib.contextmanager
-def run_sampler(cluster: Cluster, history_directory: Path) -> Iterator[None]:
-    sampler = multiprocessing.Process(target=record_samples, args=(cluster, history_directory))
-    sampler.start()
+def run_monitor(record: Callable[[Cluster, Path, Event], None], cluster: Cluster, directory: Path) -> Iterator[None]:
+    """Runs `record` in a process of its own for the duration of a with block."""
+    stop_event = multiprocessing.Event()
+    process = recorder.WorkerProcess(target=record, args=(cluster, directory, stop_event))
+    process.start()
     try:
         yield
     finally:
-        sampler.kill()
-        sampler.join()
+        stop_event.set()
+        process.join()
+    if process.exitcode != 0:
+        HistoryWriter(directory, "crash").write_event("crash", time.time(), reason=f"{record.__name__} failed")
+
+
+def record_disaster_recovery(cluster: Cluster, target: recorder.Target) -> None:
+    """Replaces the metadata by the last backup, which was taken under faults and names data that is gone by now."""
+    servers = cluster.list_processes("meta")
+    cluster.kill(*servers)
+    for server in servers:
+        cluster.wipe(server)
+        cluster.start(server)
+    record_backup_command(cluster, HistoryWriter(target.history_directory, "backups"), "restore")
+    cluster.start_all()
+    recorder.poll_command(target, "final_fsck", "fsck", lambda _: True)
+    recorder.record_removal(target, "restored_empty_status")
 
 
 def record_unreclaimed_space(cluster: Cluster, history_directory: Path) -> None:
@@ -97,14 +136,19 @@ def record_local_run(
     faults: list[tuple[str, str]],
     seed: int,
     max_fault_duration: float,
+    purge_delay: float,
 ) -> None:
     """Starts `cluster`, and runs each profile in `durations` for that many seconds."""
+    cluster.options["purge_delay"] = f"{round(purge_delay * 1000)}ms"
     injector = FaultInjector(cluster, history_directory, seed)
-    target = recorder.Target(cluster.mounts, cluster.binary_directory / "firn", history_directory)
-    with run_sampler(cluster, history_directory):
+    target = recorder.Target(cluster.mounts, cluster.binary_directory / "firn", history_directory, purge_delay)
+    with run_monitor(record_samples, cluster, history_directory):
         for profile, duration in durations.items():
             recorder.record_idle_status(target)
-            with recorder.run_workloads(target, profile, seed, removes_old_groups=True):
+            with (
+                recorder.run_workloads(target, profile, seed, removes_old_groups=True),
+                run_monitor(record_backups, cluster, history_directory),
+            ):
                 deadline = time.monotonic() + duration
                 if duration * STEADY_FRACTION >= MIN_PERIOD_DURATION:
                     with injector.enter_steady_period():
@@ -112,3 +156,4 @@ def record_local_run(
                 injector.run_faults(faults, deadline - time.monotonic(), max_fault_duration)
         recorder.record_final_state(target)
     record_unreclaimed_space(cluster, history_directory)
+    record_disaster_recovery(cluster, target)

@@ -13,7 +13,7 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 from typing import Any
 
-from audit import locks, main_job, scans, workloads
+from audit import administration, locks, main_job, scans, workloads
 from audit.client import ROOT_NAME, Client
 from audit.history import HistoryWriter
 
@@ -29,9 +29,10 @@ class Target:
     mounts: list[Path]
     executable: Path
     history_directory: Path
+    purge_delay: float  # The cluster's, in seconds.
 
     def create_client(self, mount: Path, label: str) -> Client:
-        return Client(mount, self.executable, HistoryWriter(self.history_directory, label))
+        return Client(mount, self.executable, HistoryWriter(self.history_directory, label), self.purge_delay)
 
 
 class WorkerProcess(multiprocessing.Process):
@@ -122,6 +123,9 @@ def scan_groups(target: Target, mount: Path, groups: list[str]) -> None:
             elif group == locks.GROUP:
                 for name in locks.LOCK_FUNCTIONS:
                     locks.increment_counter(client, name)
+            elif group.startswith(administration.UNDELETE_PREFIX):
+                with client.enter_group(group) as root:
+                    administration.read_tree(client, root, group)
             else:
                 scans.scan_group(client, group)
 
@@ -177,8 +181,15 @@ def record_final_state(target: Target) -> None:
     record_idle_status(target)
     poll_command(target, "final_fsck", "fsck", lambda _: True)
     scan_all_groups(target)
+    record_removal(target, "empty_status")
+
+
+def record_removal(target: Target, status_label: str) -> None:
+    """Removes everything, and records what is left."""
     client = target.create_client(target.mounts[0], "removal")
+    paths = [ROOT_NAME + "/" + name for name in os.listdir(target.mounts[0] / ROOT_NAME)]
+    paths += [name for name in os.listdir(target.mounts[0]) if name == "lost+found"]
     with client.enter_group("health"):
-        client.run_firn("rm", "-r", *os.listdir(target.mounts[0] / ROOT_NAME))
-    poll_command(target, "empty_status", "status", lambda status: not list_leftovers(status))
+        client.run_firn("rm", "-r", *(f"../{path}" for path in paths))
+    poll_command(target, status_label, "status", lambda status: not list_leftovers(status))
     poll_command(target, "final_fsck", "fsck", lambda _: True)

@@ -12,7 +12,8 @@ import random
 import time
 from collections.abc import Callable
 
-from audit import content, locks, main_job
+from audit import administration, content, locks, main_job
+from audit.batches import INLINE_FILE_SIZE, create_immutable_file, run_restore_batch
 from audit.client import Client, Handle
 
 EPOCH_DURATION = 5
@@ -23,20 +24,9 @@ FILE_NAMES = tuple(f"f{index}" for index in range(8))
 FILE_WEIGHTS = (20, 20, 2, 1, 1, 0.5, 0.2, 0.1)
 SUBDIRECTORY_NAMES = ("a", "b", "c")
 MAX_CELL_COUNT = 160
-# The default of max_inline_file_size. Smaller files are stored in their shard.
-INLINE_FILE_SIZE = 8192
 # Files with this prefix keep crossing INLINE_FILE_SIZE.
 SMALL_PREFIX = "small-"
 SMALL_CELL_COUNT = INLINE_FILE_SIZE // content.CELL_SIZE + 5
-# The size ranges of immutable files, and their weights.
-SIZE_WEIGHTS = {
-    (1, INLINE_FILE_SIZE): 100,
-    (INLINE_FILE_SIZE - 1, INLINE_FILE_SIZE + 1): 30,
-    (INLINE_FILE_SIZE + 1, INLINE_FILE_SIZE + 4096): 300,
-    (1, 300_000): 40,
-    (1, 9 << 20): 1,
-}
-RESTORE_BATCH_SIZE = 24
 
 
 def get_epoch() -> int:
@@ -55,15 +45,6 @@ def parse_epoch(group: str) -> int:
 
 def choose_file_name(generator: random.Random) -> str:
     return generator.choices(FILE_NAMES, FILE_WEIGHTS)[0]
-
-
-def create_immutable_file(client: Client, generator: random.Random, parent: Handle, name: str) -> None:
-    size = generator.randint(*generator.choices(list(SIZE_WEIGHTS), list(SIZE_WEIGHTS.values()))[0])
-    file = client.create_file(parent, name)
-    data = content.generate_bytes(file.inode, size)
-    client.write_and_commit(
-        "fill", file, data, generator.random() < 0.3, size=size, sets_times=generator.random() < 0.2
-    )
 
 
 def read_mutable_file(client: Client, parent: Handle, name: str) -> None:
@@ -273,47 +254,6 @@ def race_with_hsm_commands(client: Client, generator: random.Random) -> None:
         client.run_firn("hsm", "state", "-r", "--json", group)
 
 
-def run_restore_batch(client: Client, generator: random.Random) -> None:
-    """Requests exactly one restore for each file of a private directory, and deletes half of them meanwhile.
-
-    Each request is repeated until it is acknowledged, and never afterwards, so a lost request shows in the states.
-    """
-    group = f"restores-{generator.getrandbits(48):x}"
-
-    def repeat_until_true(step: Callable[[Handle], object]) -> None:
-        while True:
-            with contextlib.suppress(OSError), client.enter_group(group) as root:
-                if step(root):
-                    return
-            time.sleep(0.1)
-
-    def run_until_success(*command: str) -> None:
-        repeat_until_true(lambda _: client.run_firn(*command)["status"] == 0)
-
-    def create_files(root: Handle) -> bool:
-        top = client.open_or_make_directory(root, group)
-        for directory_name in ("kept", "removed"):
-            directory = client.open_or_make_directory(top, directory_name)
-            for name in map(str, range(RESTORE_BATCH_SIZE // 2)):
-                with contextlib.suppress(FileNotFoundError):
-                    client.unlink_file(directory, name)
-                create_immutable_file(client, generator, directory, name)
-        return True
-
-    def has_no_action(_: Handle) -> bool:
-        result = client.run_firn("hsm", "state", "-r", "--json", group)
-        return result["status"] == 0 and all(state["action"] == "none" for state in result["output"])
-
-    repeat_until_true(create_files)
-    run_until_success("hsm", "archive", "-r", group)
-    repeat_until_true(has_no_action)
-    run_until_success("hsm", "release", "-r", group)
-    run_until_success("hsm", "restore", "-r", group)
-    time.sleep(generator.uniform(0, 0.5))
-    run_until_success("rm", "-r", f"{group}/removed")
-    repeat_until_true(has_no_action)
-
-
 @dataclasses.dataclass(frozen=True)
 class Workload:
     run_step: Callable[[Client, random.Random], None]
@@ -337,6 +277,8 @@ PROFILES: dict[str, tuple[Workload, ...]] = {
         Workload(locks.race_on_locks, 2, 0.1),
         Workload(main_job.run_job_batch, 4, 0.01),
         Workload(main_job.run_bulk_restore, 1, 0.5),
+        Workload(administration.run_undelete_batch, 1, 0.1),
+        Workload(administration.move_volumes, 1, 2),
     ),
     # The restore counters can be predicted only while nothing else runs.
     "restores": (Workload(run_restore_batch, 3, 0.1),),

@@ -5,6 +5,7 @@ import dataclasses
 import pytest
 
 from audit import content, local_run
+from audit.administration import check_undelete_batch
 from audit.check_calls import check_calls, list_fault_events
 from audit.check_hsm import check_completeness, check_counters, check_removals, check_reports
 from audit.check_resources import GROWTH_LIMITS, check_resources
@@ -29,7 +30,9 @@ FAULTS = [
 def test_history_under_faults_has_no_violation(stopped_cluster):
     history_directory = stopped_cluster.scratch_directory / "history"
     durations = {"restores": 4, "races": 25}
-    local_run.record_local_run(stopped_cluster, history_directory, durations, FAULTS, seed=1, max_fault_duration=1.5)
+    local_run.record_local_run(
+        stopped_cluster, history_directory, durations, FAULTS, seed=1, max_fault_duration=1.5, purge_delay=0.001
+    )
     report = check_history([history_directory])
     assert not report.violations, "\n".join([*map(str, report.violations[:10]), *summarize_report(report)])
     assert report.counts["fault", None] >= 3
@@ -179,6 +182,38 @@ def test_checker_counts_each_restore_once(completed, expected):
     restore = Call("firn", 2, 2, {"command": ["hsm", "restore"]}, {"status": 0})
     calls = [make_status(0, 0, 0), load, restore, make_status(4, completed, 4)]
     assert [violation.promise for violation in check_counters(calls)] == expected
+
+
+def make_command(start, *command, status=0, output=()):
+    return Call("firn", start, start, {"command": list(command)}, {"status": status, "output": output}, group="group")
+
+
+@pytest.mark.parametrize(
+    ("changed_file", "status", "age", "byte_count", "expected"),
+    [
+        ([200, *make_digest(0, 10)], 0, 1, 240, set()),
+        (None, 1, 6, 230, set()),
+        (None, 1, 4, 230, {"H7"}),
+        (None, 0, 6, 230, {"H7"}),
+        ([0, *make_digest(0, 10)], 0, 1, 240, {"H7"}),
+        ([200, *make_digest(1, 10)], 0, 1, 240, {"H7"}),
+        ([200, *make_digest(0, 10)], 0, 1, 230, {"Q1"}),
+    ],
+    ids=["complete", "expired", "early_refusal", "silent_loss", "old_fid", "other_content", "wrong_usage"],
+)
+def test_checker_judges_undelete_and_usage(changed_file, status, age, byte_count, expected):
+    before = {f"removed/{index}": [index, *make_digest(index, 10)] for index in range(24)}
+    after = {path: [inode + 100, *digest] for path, (inode, *digest) in before.items()} | {"removed/0": changed_file}
+    after = {path: file for path, file in after.items() if file}
+    usage = {"kind": "project", "id": ROOT, "files": len(after) + 2, "bytes": byte_count}
+    calls = [
+        Call("read_tree", 0, 0, {"purge_delay": 5}, {"files": before}),
+        make_command(1, "rm"),
+        make_command(1 + age, "undelete", status=status),
+        Call("read_tree", 10, 10, result={"inode": ROOT, "directory_count": 2, "files": after}),
+        make_command(11, "quota", "report", output=[usage]),
+    ]
+    assert {violation.promise for violation in check_undelete_batch(calls)} == expected
 
 
 def test_checker_finds_leak_and_incomplete_history():
