@@ -29,7 +29,11 @@ BUGS = {
         "if (record.copy_count() == 0 || record.repack_reason() != 0) update.batch.Put(",
     ),
     "moved_copy_rejected": ("mover/unreadable_copies.cc", "result.has_location() &&", "false &&"),
-    "restore_checksum_skipped": ("archive/volume_reader.cc", "if (!part.IsLast() ||", "if (true ||"),
+    "restore_checksum_skipped": (
+        "archive/volume_reader.cc",
+        "if (piece.checksum == part.copy.checksum ||",
+        "if (true ||",
+    ),
     "attempt_check_skipped": ("meta/hsm/records.cc", "action.attempt() == attempt.attempt()", "true"),
     "unlink_keeps_action": ("meta/hsm/requests.cc", "actions.EndAll(pb::STALE);", ""),
     "unlink_keeps_archive_copy": ("meta/hsm/requests.cc", "RetireObject(state, inode);", ""),
