@@ -46,7 +46,9 @@ unprivileged user wait together. git merges, repacks and clones a fully released
 Anything that cannot be stopped keeps the old behaviour, which blocks nothing either: a fault within a system call gives
 `EFAULT`, and a thread that a debugger already traces, or that the mount may not trace, gets SIGBUS. The design relies on
 the kernel's order of checks in the fault path, which is not a documented interface; on a kernel with another order the
-result is SIGBUS, not a hang. `restore_on_fault = false` turns it off for sites that forbid tracing.
+result is SIGBUS, not a hang. `restore_on_fault = false` turns it off for sites that forbid tracing. Those can set
+`restore_on_open`, which restores a file before it can be mapped. It is off by default, because a program that opens a
+file and reads nothing would then wait for tape.
 
 ## System calls
 

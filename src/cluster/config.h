@@ -46,6 +46,8 @@ struct ClusterConfig {
   Duration purge_delay = 7 * 24h;
   Duration restore_timeout = 0s;  // 0 waits without limit.
   bool restore_on_read = true;    // Otherwise a read of released data fails with ENOMEDIUM and starts no restore.
+  // An open for reading waits for the restore, so no later page fault can fail. Off, because a program that only opens
+  // a file then restores it. Turn it on where the mount may not trace its callers; see journal/page-faults.md.
   bool restore_on_open = false;
   bool restore_on_fault = true;  // A page fault on released data waits, where the mount may trace its thread.
   bool root_squash = false;      // A mount treats uid 0 as nobody.
