@@ -73,11 +73,11 @@ ExitStatus RunUndelete(const UndeleteArguments& arguments) {
   if (!max_pause.ok()) return ReportUsageError(max_pause.status());
   pb::FileJobOptions options;
   options.set_is_recursive(arguments.paths.is_recursive);
-  pb::FileJobOptions::Recovery& recovery = *options.mutable_undelete();
-  recovery.set_is_listing(arguments.is_listing);
-  recovery.set_accepts_outdated(arguments.accepts_outdated);
-  recovery.set_fid(arguments.fid);
-  recovery.set_max_pause_ms(ToMilliseconds(*max_pause));
+  pb::FileJobOptions::Undeletion& undeletion = *options.mutable_undelete();
+  undeletion.set_is_listing(arguments.is_listing);
+  undeletion.set_accepts_outdated(arguments.accepts_outdated);
+  undeletion.set_fid(arguments.fid);
+  undeletion.set_max_pause_ms(ToMilliseconds(*max_pause));
 
   FileCommand::Printer print;
   if (arguments.accepts_outdated) print = PrintOutdatedWarning;

@@ -28,7 +28,7 @@ class UndeleteWalk {
     bool is_other_file = false;  // A file that is no directory has it.
   };
 
-  const pb::FileJobOptions::Recovery& GetOptions() const { return context_.options.undelete(); }
+  const pb::FileJobOptions::Undeletion& GetOptions() const { return context_.options.undelete(); }
 
   Task<Result<SharedDestination>> ResolveDirectory(Fid start, std::vector<std::string> names);
   Task<Result<std::map<std::string, Entries>>> ReadNames(const UndeleteDestination& directory,

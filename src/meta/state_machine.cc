@@ -197,7 +197,7 @@ void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& st
                                         pb::CommandResult& result) {
   result.set_blocking_intent(intents_.FindConflict(steps));
   if (result.blocking_intent() != 0) return;
-  CheckRecovery(state_, intents_.GetIntents(), caller, steps, check_results);
+  CheckUndelete(state_, intents_.GetIntents(), caller, steps, check_results);
   CheckSteps(state_, caller, steps, check_results);
   result.set_error(GetFinalError(check_results));
   if (result.error() != pb::OK) return;
@@ -276,7 +276,7 @@ pb::CommandResult ShardStateMachine::ApplyPrepare(pb::PrepareRequest& prepare) {
   if (index == 0) {
     result.set_blocking_intent(intents_.FindConflict(prepare.steps()));
     if (result.blocking_intent() != 0) return result;
-    CheckRecovery(state_, intents_.GetIntents(), prepare.caller(), *prepare.mutable_steps(),
+    CheckUndelete(state_, intents_.GetIntents(), prepare.caller(), *prepare.mutable_steps(),
                   *prepare.mutable_check_results());
     CheckSteps(state_, prepare.caller(), *prepare.mutable_steps(), *prepare.mutable_check_results());
     intents_.Add(prepare);

@@ -40,8 +40,8 @@ BUGS = {
     "undelete_keeps_purge_record": ("meta/hsm/detached_objects.cc", "RemovePurgeRecord(state, id);", ""),
     "expiry_ignores_intents": (
         "meta/namespace/undelete.cc",
-        "recovery->purge_clock_ns());",
-        "recovery ? clock_ns : 0);",
+        "undelete->purge_clock_ns());",
+        "undelete ? clock_ns : 0);",
     ),
     "write_keeps_archive_attempt": ("meta/hsm/requests.cc", "actions.FailAttempt(pb::BUSY);", ""),
     "epoch_fence_ignored": (

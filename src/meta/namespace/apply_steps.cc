@@ -57,7 +57,7 @@ void AddEntry(ShardState& state, const pb::Step::AddEntry& step, Fid created_fid
 
 void CreateInode(ShardState& state, const pb::Step::CreateInode& step) {
   pb::Inode inode = step.inode();
-  if (step.has_recovery()) ApplyRecovery(state, step.recovery(), inode);
+  if (step.has_undelete_source()) ApplyUndelete(state, step.undelete_source(), inode);
   state.PutInode(inode);
   CountInodes(state, inode.attributes().mode(), 1);
 }

@@ -16,16 +16,16 @@ namespace {
 
 std::string MakeRecordKey(const pb::DeletionId& id) { return MakeDeletionKey(id.parent(), id.name(), id.sequence()); }
 
-// The recoveries that intents may still commit.
-std::vector<const pb::Step::Recovery*> ListPendingRecoveries(const Intents& intents) {
-  std::vector<const pb::Step::Recovery*> recoveries;
+// The undeletes that intents may still commit.
+std::vector<const pb::Step::UndeleteSource*> ListPendingUndeletes(const Intents& intents) {
+  std::vector<const pb::Step::UndeleteSource*> undeletes;
   for (const auto& [index, intent] : intents) {
     for (const pb::Step& step : intent.steps()) {
-      const pb::Step::Recovery& recovery = step.create_inode().recovery();
-      if (!recovery.record_key().empty()) recoveries.push_back(&recovery);
+      const pb::Step::UndeleteSource& undelete = step.create_inode().undelete_source();
+      if (!undelete.record_key().empty()) undeletes.push_back(&undelete);
     }
   }
-  return recoveries;
+  return undeletes;
 }
 
 // A directory may serve any number of times, because its copy shares nothing with it.
@@ -85,13 +85,15 @@ void SetReleasedContent(pb::ArchiveObject object, pb::Inode& inode) {
 
 ErrorCode FillCreation(const ShardState& state, const Intents& intents, const pb::Credentials& caller,
                        pb::Step::CreateInode& step) {
-  pb::Step::Recovery& recovery = *step.mutable_recovery();
-  const pb::Undelete& request = recovery.request();
+  pb::Step::UndeleteSource& undelete = *step.mutable_undelete_source();
+  const pb::Undelete& request = undelete.request();
   std::optional<DeletedFile> file = FindSource(state, request.id());
   if (!file) return pb::NOT_FOUND;
   if (const ErrorCode error = CheckSource(caller, request, *file); error != pb::OK) return error;
-  const auto has_same_record = [&file](const pb::Step::Recovery* other) { return other->record_key() == file->key; };
-  if (request.type() != S_IFDIR && std::ranges::any_of(ListPendingRecoveries(intents), has_same_record)) {
+  const auto has_same_record = [&file](const pb::Step::UndeleteSource* other) {
+    return other->record_key() == file->key;
+  };
+  if (request.type() != S_IFDIR && std::ranges::any_of(ListPendingUndeletes(intents), has_same_record)) {
     return pb::ENTRY_CHANGED;
   }
 
@@ -110,9 +112,9 @@ ErrorCode FillCreation(const ShardState& state, const Intents& intents, const pb
     if (!object) return pb::NOT_FOUND;
     SetReleasedContent(std::move(*object), inode);
   }
-  recovery.set_record_key(std::move(file->key));
-  recovery.set_purge_clock_ns(file->record.purge_clock_ns());
-  recovery.set_allocated_xattrs(file->record.release_xattrs());
+  undelete.set_record_key(std::move(file->key));
+  undelete.set_purge_clock_ns(file->record.purge_clock_ns());
+  undelete.set_allocated_xattrs(file->record.release_xattrs());
   return pb::OK;
 }
 
@@ -131,7 +133,7 @@ Result<Plan> PlanUndelete(const ShardState& state, const pb::Undelete& request, 
   Plan plan;
   pb::Step::CreateInode& step = *plan.steps.Add()->mutable_create_inode();
   step.set_shard(GetShard(request.id().fid()));
-  *step.mutable_recovery()->mutable_request() = request;
+  *step.mutable_undelete_source()->mutable_request() = request;
   pb::Attributes& attributes = *step.mutable_inode()->mutable_attributes();
   attributes.set_link_count(request.type() == S_IFDIR ? 2 : 1);
   if (request.type() == S_IFDIR) {
@@ -148,24 +150,24 @@ Result<Plan> PlanUndelete(const ShardState& state, const pb::Undelete& request, 
   return plan;
 }
 
-void CheckRecovery(const ShardState& state, const Intents& intents, const pb::Credentials& caller, Steps& steps,
+void CheckUndelete(const ShardState& state, const Intents& intents, const pb::Credentials& caller, Steps& steps,
                    pb::CheckResults& check_results) {
   for (pb::Step& step : steps) {
-    if (!step.create_inode().has_recovery()) continue;
+    if (!step.create_inode().has_undelete_source()) continue;
     const ErrorCode error = FillCreation(state, intents, caller, *step.mutable_create_inode());
     if (error != pb::OK) RecordError(check_results, error, ErrorPrecedence::kInode);
   }
 }
 
-void ApplyRecovery(ShardState& state, const pb::Step::Recovery& recovery, pb::Inode& inode) {
+void ApplyUndelete(ShardState& state, const pb::Step::UndeleteSource& undelete, pb::Inode& inode) {
   const Fid fid = inode.attributes().fid();
   if (inode.attributes().xattr_version() != 0) {
-    state.Put(MakeKey(Table::kXattrs, fid), recovery.xattrs().SerializeAsString());
+    state.Put(MakeKey(Table::kXattrs, fid), undelete.xattrs().SerializeAsString());
   }
   if (inode.hsm().has_object()) hsm::AttachObject(state, inode);
-  if (recovery.record_key().empty()) return;
-  std::string name_key = MakeRecordKey(recovery.request().id());
-  if (name_key != recovery.record_key()) SetSuccessor(state, recovery.record_key(), fid, /*is_recovered=*/false);
+  if (undelete.record_key().empty()) return;
+  std::string name_key = MakeRecordKey(undelete.request().id());
+  if (name_key != undelete.record_key()) SetSuccessor(state, undelete.record_key(), fid, /*is_recovered=*/false);
   SetSuccessor(state, std::move(name_key), fid, /*is_recovered=*/true);
 }
 
@@ -174,8 +176,8 @@ void AdvanceExpiryClock(ShardState& state, const Intents& intents, uint64_t rete
   if (clock_ns < state.header().recovery().purge_clock_ns() + retention_ns) return;
   // A record that is added later must not be expired from its start, even if `retention_ns` is 0.
   uint64_t expiry_clock_ns = std::min(clock_ns, clock_ns - retention_ns + 1);
-  for (const pb::Step::Recovery* recovery : ListPendingRecoveries(intents)) {
-    expiry_clock_ns = std::min(expiry_clock_ns, recovery->purge_clock_ns());
+  for (const pb::Step::UndeleteSource* undelete : ListPendingUndeletes(intents)) {
+    expiry_clock_ns = std::min(expiry_clock_ns, undelete->purge_clock_ns());
   }
   state.mutable_uncounted_header().set_expiry_clock_ns(std::max(state.header().expiry_clock_ns(), expiry_clock_ns));
 }
