@@ -118,3 +118,63 @@ None was misread. One message, for `format_version = "1"`, did not name its caus
    returns or an operator decides. Shard 1 also holds the drive scheduler and the directory-move lock.
 3. **The archive is a simulation.** No real tape has tested its interface, volumes are never repacked, and the read-back
    that permits a release goes through the page cache.
+
+## Third review
+
+2027-01-08, model-labelled, by a model that wrote none of the product. It covered what came after commit `0176881`:
+undelete, quotas, backups, repacking, path lookup and the mount's calls on itself. These were written at the same time,
+so it looked for twins. It read the new commands and control jobs, the path resolver, the mount's own calls, the new
+background tasks of a shard's leader, the repacker and most of `backup/`. It read only parts of the undelete walk and of
+`meta/recovery/`, and not the new size logic of the page cache or the simulator's models.
+
+The search for repeated lines since `872ef2c` found 48 pairs. One is equal to the letter, in a unit test; the others are
+lists of fields, includes or constants. As before, the real repeats were shorter than six lines.
+
+### Changed
+
+No change alters the product's behaviour.
+
+| Finding | Outcome |
+| --- | --- |
+| Five commands each opened a mount, started a job, polled it and prefixed its error. Two merged exit statuses alike. | `ControlJob::PollUntilIdle`, `PrefixError` and `CombineExitStatuses`. |
+| `firn path` and `firn undelete` included the header of `firn hsm queue` for its JSON helpers. | They are in `cli/output`. |
+| `/proc/self/mounts` was read in two files, and the control client also found mount points. | `cli/mount_table`. |
+| The FUSE handler of the control channel selected among six jobs and ran two itself. Each job had to notify its reader at its end; one that forgot would have delayed its command by 200 ms. | `control/cluster_job` selects and notifies. |
+| The set of transient error codes was written out eight times, under three names. | `common/transient_errors.h`. One copy remains in `client/session.cc`, which was being changed. |
+| Undelete and the recording of parents included the HSM coordinator to check a batch's size. | `meta/batch_size.h`. |
+| The permission check for special files ran if the request's *log label* was "lookup". | `ReplyEntry` takes the kind of its reply. |
+| "Recovery" meant an undelete and the loading of a backup, once within one function. | `Step.UndeleteSource`, `CheckUndelete`, `ApplyUndelete`. The field numbers are the same. |
+| Handlers named `Prepare`, `Take`, `Read`, `Drop` and `List`, and other bare verbs. | The handlers have the names of their methods. |
+| `restore_on_open` lacked the note that a switch needs. `Status::detail` had three undocumented meanings. | Documented in `config.h` and `common.proto`. |
+| One of the simulator's planted bugs no longer matched the source, and a rename of this review outdated a second. CI runs none of them. | Both updated; `test_planted_bugs.py` compares all patterns with the source. The planted bugs themselves were not run again. |
+| Test helpers for directories and file lists were written twice. Eight test files were missing from the manual. | `support/files.py`; the table is complete. |
+
+`meta/namespace/undelete.h` included the transaction layer above it, and `check_includes.py` crashed on the unlisted
+directory `meta/quota/`. Both were corrected by the work on those features while this review ran.
+
+### Apparent twins that stay
+
+| Twins | Why |
+| --- | --- |
+| `LockProber` reaches an inode by a file handle, and `ResizeCall` by a reserved name. | They share `OwnCall`. The name needs the root's lock, which may be the very queue that a probe measures. The handle needs `CAP_DAC_READ_SEARCH`, and right reads must not depend on a capability. |
+| `ParentRecorder`, the count of usage, `ProjectPropagator` and `PolicyTimeCorrector` each work page by page on a leader. | Only a loop of five lines is common. One scans on the leader and calls other shards, one scans inside the log's apply so that the count is exact, one follows a durable queue, and one has no durable state. |
+| `ResolvePaths` and the paths in a restore's report. | The second is built while no shard serves, from a scan that the restore needs anyway. The queue, fsck, quotas and `firn path` all use the first. |
+| Three checks of who may see a path, in the reports of paths, quotas and the queue. | They are three documented rules. |
+| `PrintTable` and the fixed columns of the queue, the volumes and undelete. | The first needs all rows; the others print millions as they arrive. |
+| The repairer and the repacker. | They already share `CopyTransfer` and `ScanObjects`. |
+
+Nothing new duplicates a library: pages use Zstandard, and hashes, numbers and options go through the existing ones.
+
+### Left open
+
+- `backup` depends on all of `meta`, for its method table, page format and table ids. `meta/server/` has 48 files, among
+  them services of undelete, quotas and backups whose other halves are elsewhere: they need `LeaderCore` (finding 1).
+- Method tables are in `cluster/`, in `meta/*/methods.h` and in `parent_recorder.h`.
+- A quota job reports its error in fields of its own event, and the other jobs as a file event.
+- `firn undelete --fid` is parsed by CLI11, and `firn path` by `ParseFid`, so a leading zero means octal only in the first.
+- `Status::detail` still has five meanings, and `requires_last_link` still brings a kernel workaround into the log, where
+  stored entries now keep it.
+- `client/` and `fuse/` have one assertion between them, and few of over 380 durations are related by `static_assert`.
+  Adding assertions just before an audit would risk crashes that no test has had time to show.
+- `RenameLoopGuard`, `DirectoryFollower` and `FilePositionGuard` remain, with 550 lines. Removing any changes behaviour.
+- The one-round commit has no measured gain (`main-job-runs.md`). This review measured nothing.
