@@ -16,6 +16,7 @@ constexpr size_t kItemsPerRequest = 1024;
 constexpr Duration kDriveTimeout = 10min;
 
 using Adoption = pb::RecoveryCommand::Adoption;
+using CandidatesByVolume = std::map<uint64_t, std::vector<Adoption*>>;
 
 class Adopter {
  public:
@@ -67,14 +68,16 @@ class Adopter {
       *batches.back().add_adoptions() = std::move(*candidate);
     }
     candidates_.clear();
-    co_return co_await context_.RunForEachShard([&](ShardId shard) -> Task<Status> {
-      for (auto& batch : commands[shard])
-        FIRN_CO_RETURN_IF_ERROR(co_await ReconcileShard(context_, shard, std::move(batch)));
-      co_return Status();
-    });
+    co_return co_await context_.RunForEachShard(
+        [&](ShardId shard) { return SendBatches(shard, std::move(commands[shard])); });
   }
 
  private:
+  Task<Status> SendBatches(ShardId shard, std::vector<pb::RecoveryCommand::Reconcile> batches) {
+    for (auto& batch : batches) FIRN_CO_RETURN_IF_ERROR(co_await ReconcileShard(context_, shard, std::move(batch)));
+    co_return Status();
+  }
+
   // The object with the lowest id in any of the catalogs, with its intact copies first. It has no id at the end.
   static Task<Result<pb::ArchiveObject>> MergeNextObject(std::vector<CatalogCursor>& cursors) {
     std::vector<std::pair<const pb::ListCopiesResponse::Copy*, CatalogCursor*>> heads;
@@ -132,25 +135,27 @@ class Adopter {
 
   // Tries the copy `location_index` of each candidate that has no descriptor yet, a volume at a time on each drive.
   Task<Status> ReadHeaders(int location_index) {
-    std::map<NodeId, std::map<uint64_t, std::vector<Adoption*>>> volumes;
+    std::map<NodeId, CandidatesByVolume> volumes;
     for (Adoption& candidate : candidates_) {
       if (candidate.has_copy_descriptor() || location_index >= candidate.object().locations_size()) continue;
       const pb::ArchiveLocation& location = candidate.object().locations(location_index);
       volumes[location.node()][location.volume()].push_back(&candidate);
     }
-    const auto run_drive = [&](NodeId node) -> Task<Status> {
-      while (!volumes[node].empty()) {
-        auto volume = volumes[node].extract(volumes[node].begin());
-        FIRN_CO_RETURN_IF_ERROR(co_await ReadVolume(node, volume.key(), std::move(volume.mapped()), location_index));
-      }
-      co_return Status();
-    };
     std::vector<Task<Status>> drives;
-    for (const auto& [node, node_volumes] : volumes) {
+    for (auto& [node, node_volumes] : volumes) {
       for (size_t index = 0; index < std::max<size_t>(1, GetDriveCount(context_.GetConfig(), node)); ++index)
-        drives.push_back(run_drive(node));
+        drives.push_back(ReadVolumes(node, node_volumes, location_index));
     }
     for (const Status& status : co_await WhenAll(std::move(drives))) FIRN_CO_RETURN_IF_ERROR(status);
+    co_return Status();
+  }
+
+  // Several tasks share `volumes`, each with one drive.
+  Task<Status> ReadVolumes(NodeId node, CandidatesByVolume& volumes, int location_index) {
+    while (!volumes.empty()) {
+      auto volume = volumes.extract(volumes.begin());
+      FIRN_CO_RETURN_IF_ERROR(co_await ReadVolume(node, volume.key(), std::move(volume.mapped()), location_index));
+    }
     co_return Status();
   }
 

@@ -43,12 +43,9 @@ class Context {
   Task<Status> RunForEachShard(Function<Task<Status>(ShardId)> step) {
     Future<Status> outcome;
     ShardId remaining_count = shard_count_;
-    const auto run_step = [&](ShardId shard) -> Task<> {
-      Status status = co_await step(shard);
-      if (!status.ok() || --remaining_count == 0) outcome.Set(std::move(status));
-    };
     TaskScope tasks;
-    for (ShardId shard = kFirstShard; shard <= shard_count_; ++shard) tasks.Spawn(run_step(shard));
+    for (ShardId shard = kFirstShard; shard <= shard_count_; ++shard)
+      tasks.Spawn(RunStep(step(shard), remaining_count, outcome));
     co_return co_await outcome.Take();
   }
 
@@ -62,6 +59,11 @@ class Context {
 
  private:
   static constexpr Duration kCallTimeout = 30s;
+
+  static Task<> RunStep(Task<Status> step, ShardId& remaining_count, Future<Status> outcome) {
+    Status status = co_await step;
+    if (!status.ok() || --remaining_count == 0) outcome.Set(std::move(status));
+  }
 
   Network& network_;
   const ClusterConfig& config_;

@@ -100,9 +100,8 @@ class BackupWriter {
     request_.set_backup_id(manifest_.backup_id());
     summary_.file_count = summary_.directory_count = summary_.page_count = 0;
 
-    FIRN_CO_RETURN_IF_ERROR(co_await context_.RunForEachShard([this](ShardId shard) -> Task<Status> {
-      co_return (co_await context_.CallShard(shard, methods::kPrepareSnapshot, request_)).status();
-    }));
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await context_.RunForEachShard([this](ShardId shard) { return PrepareSnapshot(shard); }));
     manifest_.set_time(GetWallTime());
     FIRN_CO_RETURN_IF_ERROR(co_await context_.RunForEachShard([this](ShardId shard) { return TakeSnapshot(shard); }));
     FIRN_CO_RETURN_IF_ERROR(co_await context_.FetchLatestMap());
@@ -110,6 +109,10 @@ class BackupWriter {
 
     context_.BeginStep("copying the inodes and names", 2 * (summary_.file_count + summary_.directory_count));
     co_return co_await context_.RunForEachShard([this](ShardId shard) { return CopySnapshot(shard); });
+  }
+
+  Task<Status> PrepareSnapshot(ShardId shard) {
+    co_return (co_await context_.CallShard(shard, methods::kPrepareSnapshot, request_)).status();
   }
 
   Task<Status> TakeSnapshot(ShardId shard) {

@@ -94,6 +94,12 @@ class Restorer {
                         damage.message(), fmt::join(directory_->GetNumbers(), ", "))};
   }
 
+  Task<Status> FetchStatus(ShardId shard, pb::RecoveryStatus& status) {
+    const Result<pb::RecoveryStatus> response = co_await context_.CallShard(shard, methods::kGetRecoveryStatus, {});
+    if (response.ok()) status = *response;
+    co_return response.status();
+  }
+
   Task<Status> CheckShards() {
     if (std::cmp_greater(manifest_.shards_size(), context_.GetShardCount())) {
       co_return Status(pb::NOT_PERMITTED,
@@ -101,11 +107,8 @@ class Restorer {
                                    manifest_.shards_size(), context_.GetShardCount()));
     }
     std::map<ShardId, pb::RecoveryStatus> statuses;
-    FIRN_CO_RETURN_IF_ERROR(co_await context_.RunForEachShard([&](ShardId shard) -> Task<Status> {
-      const Result<pb::RecoveryStatus> status = co_await context_.CallShard(shard, methods::kGetRecoveryStatus, {});
-      if (status.ok()) statuses[shard] = *status;
-      co_return status.status();
-    }));
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await context_.RunForEachShard([&](ShardId shard) { return FetchStatus(shard, statuses[shard]); }));
     const auto count_phase = [&](Phase::Phase phase) {
       return std::ranges::count_if(statuses, [&](const auto& entry) {
         return entry.second.state().phase() == phase && entry.second.state().backup_id() == manifest_.backup_id();

@@ -153,26 +153,30 @@ void PrintSummary(const backup::CreateSummary& summary, bool prints_json) {
                            summary.page_count, FormatApproximateSize(summary.written_bytes));
 }
 
+Task<Status> CreateAndPrint(const BackupOptions& options, uint64_t rate, backup::Context& context,
+                            std::shared_ptr<BackupDirectory> directory, ProgressPrinter& progress) {
+  const Result<backup::CreateSummary> summary =
+      co_await backup::CreateBackup(context, std::move(directory), {rate, options.kept_count});
+  progress.Erase();
+  if (summary.ok()) PrintSummary(*summary, options.prints_json);
+  co_return summary.status();
+}
+
+Task<Status> RestoreAndPrint(const BackupOptions& options, backup::Context& context,
+                             std::shared_ptr<BackupDirectory> directory, ProgressPrinter& progress) {
+  PrintedReport report(options.prints_json, progress);
+  co_return co_await backup::RestoreBackup(context, std::move(directory), options.number, report);
+}
+
 ExitStatus RunCreate(const BackupOptions& options) {
   const Result<uint64_t> rate = ParseSize(options.rate);
   if (!rate.ok()) return ReportUsageError({rate.code(), "--rate: " + rate.status().message()});
   if (*rate == 0) return ReportUsageError({pb::INVALID_ARGUMENT, "--rate must be positive"});
-  return RunOperation(options, BackupDirectory::Mode::kWrite,
-                      [&](backup::Context& context, auto directory, ProgressPrinter& progress) -> Task<Status> {
-                        const Result<backup::CreateSummary> summary =
-                            co_await backup::CreateBackup(context, directory, {*rate, options.kept_count});
-                        progress.Erase();
-                        if (summary.ok()) PrintSummary(*summary, options.prints_json);
-                        co_return summary.status();
-                      });
+  return RunOperation(options, BackupDirectory::Mode::kWrite, std::bind_front(CreateAndPrint, options, *rate));
 }
 
 ExitStatus RunRestore(const BackupOptions& options) {
-  return RunOperation(options, BackupDirectory::Mode::kRead,
-                      [&](backup::Context& context, auto directory, ProgressPrinter& progress) -> Task<Status> {
-                        PrintedReport report(options.prints_json, progress);
-                        co_return co_await backup::RestoreBackup(context, directory, options.number, report);
-                      });
+  return RunOperation(options, BackupDirectory::Mode::kRead, std::bind_front(RestoreAndPrint, options));
 }
 
 CLI::App& AddSubcommand(CLI::App& group, const std::string& name, const std::string& description,

@@ -448,3 +448,40 @@ def test_deleted_file_can_be_undeleted_unless_the_lost_history_has_purged_it(clu
     cluster.run_firn("undelete", root / "undeleted")
     assert (root / "undeleted").read_bytes() == contents["undeleted"]
     cluster.assert_fsck_passes()
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.cluster_options(archive_bandwidth="1MiB")
+def test_copy_of_an_archive_that_was_running_during_the_backup_is_not_purged(cluster):
+    path = cluster.mounts[0] / "file"
+    content = write_file(path, 2 * MIB)
+    cluster.run_firn("hsm", "archive", path)
+    wait_until(lambda: cluster.get_status()["hsm"]["running"] == 1, "the archive attempt")
+    with cluster.pause(*cluster.list_processes("mover")):
+        create_backup(cluster)
+    cluster.archive_and_release(path)
+    wait_until(lambda: cluster.get_status()["data"]["bytes_used"] == 0, "the removal of chunks")
+
+    destroy_metadata(cluster)
+    restore_backup(cluster)
+
+    wait_until_collected(cluster)
+    assert cluster.get_state(path)["released"]
+    assert path.read_bytes() == content
+
+
+@pytest.mark.timeout(180)
+def test_files_on_lost_volumes_are_reported_and_never_read(cluster):
+    cluster.create_released_file("old", CHUNKED_SIZE)
+    create_backup(cluster)
+    cluster.create_released_file("new", CHUNKED_SIZE)
+    for volume in cluster.directory.glob("data/archive-*/volumes/*/*"):
+        os.truncate(volume, 0)
+
+    destroy_metadata(cluster)
+    report, totals = restore_backup(cluster)
+
+    assert report["/old"]["kind"] == "damaged"
+    assert (totals["unreadable"], totals["adopted"]) == (1, 0)
+    assert os.listdir(cluster.mounts[0]) == ["old"]
+    assert get_errno((cluster.mounts[0] / "old").read_bytes) == errno.EIO
