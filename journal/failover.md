@@ -196,11 +196,11 @@ A checkpoint now pauses for four times the queueing delay of each page, up to 20
 resignation. That is weak evidence: their hosts then took only 8 to 12%, and other replicas were being moved. Its cost in copy time was not measured.
 One copy had not finished after 8 minutes of intermittent load, against about 5 before.
 
-### Six nodes still miss 5 s
+### Six nodes missed 5 s
 
 The busiest node's tunnel is 87% busy at 80% of the held rate, and the others' 60 to 70%. Each successor gains half or more of its own load, reaches
 85 to 88%, and works off the backlog for 10 to 25 s. A call on a mount waits for that queue several times. The overload rule moves one more shard only after 10 s.
-Not tried: letting a successor pass on one of its own shards at once, so that the load spreads beyond the two followers.
+The next section continues from here.
 
 ## Six nodes, second attempt
 
@@ -217,7 +217,7 @@ imported again before each run. Every run, in order. No call failed, and no answ
 | 36,000 | The same | Polling on half of the cores; a shard passed on after 2 s | 7.9 s | 6.4 s |
 | 36,000 | The same | Also no handover before the term has begun | 17.6 s | 10.7 s |
 | 32,000 | The same | The same | 5.6 s | 3.5 s |
-| 32,000 | The same | Also queueable waits and a longer age, on a new import | 2.9, 2.8 s | 3.1, 2.6 s |
+| 32,000 | The same | Also queueable waits and a longer age, on a new import | 2.9, 2.8, 4.4 s | 3.1, 2.6, 3.3 s |
 
 **36,000 was not 80% of what this cluster holds.** I had taken the 45,000 of the earlier clusters. A ladder on these directories, with the build of the sixth run,
 held 40,000 (p99 202 ms) and not 44,000 (512 ms). An earlier one on other directories, with the unchanged build, did not hold 40,000. So the runs at
@@ -261,4 +261,7 @@ puts 60 callers behind a link that carries 30 requests a second.
 | Also longer deadlines for polls, and no conclusion from an attempt that its deadline cut short | No failure, and under 10% repeats. But two tests with lost messages failed, because a call had only two attempts. |
 | Also an end to it at any answer within 20 ms | Chosen. A congested link has a standing queue, and loss without one needs quick repeats. |
 
-It was not run on separate machines with a starved client.
+**That does not end all failures behind a full link.** On the small cluster at 32,000 a second, one machine with 369 library clients and 5 mounts was limited to 15 Mbit/s, under
+half of what it sends, for 30 s. The link dropped about 15% of its packets, and TCP had 700 to 1,000 timeouts a second. The machine completed about half of its operations throughout, but 1,018 library calls and 57 on its mounts failed,
+and one took 25.7 s. The likely cause is single connections in TCP's exponential backoff, which no timeout of ours shortens. The other machines had no failure, and no call on their mounts took over 0.8 s.
+It is one run, without one of the old build. Not tried: limiting a client's requests in flight by its measured round trip.

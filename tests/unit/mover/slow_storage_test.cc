@@ -1,4 +1,5 @@
 // A slow or half-connected data node, archive node or mover costs no more than one that is cut off (I14).
+#include <array>
 #include <map>
 #include <optional>
 #include <tuple>
@@ -94,8 +95,8 @@ void ExpectNoCostAboveIsolation(Role role, FunctionRef<void(FaultyCluster&)> inj
   EXPECT_LT(ToMilliseconds(duration), ToMilliseconds(isolated_duration + kDetectionMargin));
 }
 
-const std::vector<sim::Slowness> kSlownessKinds = {
-    {.send_delay = 200ms}, {.bytes_per_second = 250'000}, {.loss_probability = 0.1}};
+constexpr std::array<sim::Slowness, 3> kSlownessKinds = {
+    {{.send_delay = 200ms}, {.bytes_per_second = 250'000}, {.loss_probability = 0.1}}};
 
 class SlowRestoreTest : public testing::TestWithParam<std::tuple<Role, size_t>> {};
 
