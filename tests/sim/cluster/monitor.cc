@@ -208,6 +208,12 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
     if (table == meta::Table::kInode) {
       const Fid fid = meta::GetKeyInteger(change.key, 0);
       earlier_inodes.emplace(fid, mirror.FindInode(fid));
+    } else if (table == meta::Table::kDetachedObject && change.kind == WriteBatch::Kind::kPut) {
+      // From the expiry on, the purge may start at any moment.
+      const Fid owner = ParseStored<pb::DetachedObject>(change.value).owner();
+      if (owner != 0 && mirror.HasObjectExpired(change.key)) {
+        ReportViolation("file {} was undeleted with an archive copy that had expired", FormatFid(owner));
+      }
     } else if (table == meta::Table::kDeletion && change.kind == WriteBatch::Kind::kPut) {
       undeletes_.AddName(meta::DecodeDeletionKey(change.key), world_.GetNow());
     } else if (table == meta::Table::kReply && change.kind == WriteBatch::Kind::kPut && !one_round_cause) {

@@ -1,6 +1,7 @@
 #include "sim/cluster/shard_mirror.h"
 
 #include "common/checksum.h"
+#include "proto/undelete.pb.h"
 #include "raft/applied_state.h"
 #include "sim/cluster/violation.h"
 
@@ -60,6 +61,12 @@ size_t ShardMirror::CountRecords(meta::Table table) const {
   const std::string prefix = meta::MakeKey(table);
   const MemoryStore::Entries& entries = store_.GetEntries();
   return std::distance(entries.lower_bound(prefix), entries.lower_bound(meta::GetPrefixEnd(prefix)));
+}
+
+bool ShardMirror::HasObjectExpired(const std::string& key) const {
+  const auto object = state_.GetRecord<pb::DetachedObject>(key);
+  const auto header = state_.GetRecord<pb::ShardHeader>(MakeKey(meta::Table::kHeader));
+  return !object || (header && object->purge_clock_ns() < header->expiry_clock_ns());
 }
 
 }  // namespace firn::sim

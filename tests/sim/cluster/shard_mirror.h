@@ -24,6 +24,8 @@ class ShardMirror {
     return state_.Get(MakeKey(meta::Table::kSession, session_id)).has_value();
   }
   pb::ShardHeader GetHeader() const;
+  // `key` is that of a pb::DetachedObject. Also true if it is absent.
+  bool HasObjectExpired(const std::string& key) const;
   pb::ShardCounters GetCounters() const { return GetHeader().counters(); }
   void ScanTable(meta::Table table, FunctionRef<void(std::string_view key, std::string_view value)> visitor) const;
   size_t CountRecords(meta::Table table) const;
