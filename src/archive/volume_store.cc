@@ -292,7 +292,8 @@ Task<Status> VolumeStore::ReclaimVolumes() {
   FIRN_CO_RETURN_IF_ERROR(co_await catalog_->Sync());
   FIRN_CO_RETURN_IF_ERROR(co_await device_->Remove(volumes));
   for (VolumeId volume : volumes) catalog_->RemoveVolume(volume);
-  co_return Status();
+  // Otherwise a restart would list the erased volumes again.
+  co_return co_await catalog_->Sync();
 }
 
 }  // namespace firn

@@ -138,6 +138,14 @@ def test_old_or_lost_catalogs_find_moved_copies(cluster, is_removed):
     assert cluster.get_status()["archive"]["copy_count"] == 2 * len(indexes)
 
 
+def test_erased_volume_is_not_listed_after_a_restart(cluster):
+    cluster.create_released_file("file", FILE_SIZE)
+    volume_id = cluster.list_volumes()[0]["volume"]
+    cluster.run_firn("volume", "retire", "--wait", cluster.mounts[0], volume_id)
+    cluster.restart_all()
+    assert volume_id not in [volume["volume"] for volume in cluster.list_volumes()]
+
+
 def test_retire_takes_unreadable_copies_from_other_node(cluster):
     mount = cluster.mounts[0]
     contents = {name: cluster.create_released_file(name, FILE_SIZE) for name in ("intact", "damaged")}
