@@ -67,9 +67,16 @@ struct Client::Parts {
   Task<Result<InodeInfo>> Lookup(const Caller& caller, Fid parent, std::string_view name, uint32_t lease_bits) {
     Result<InodeInfo> inode = co_await reader.Lookup(caller, parent, name, lease_bits, GetDeadline(caller));
     if (!inode.ok()) co_return inode;
-    files.RecordName(inode->attributes, parent, name);
+    files.RecordName(inode->attributes.fid(), inode->attributes.mode(), parent, name);
     files.ApplyUncommittedWrites(inode->attributes);
     co_return inode;
+  }
+
+  Task<Status> Rename(const Caller& caller, pb::Rename rename, TimePoint deadline) {
+    const Fid parent = rename.target_parent();
+    const Result<pb::DirectoryEntry> entry = co_await writer.Rename(caller, std::move(rename), deadline);
+    if (entry.ok()) files.RecordName(entry->fid(), entry->type(), parent, entry->name());
+    co_return entry.status();
   }
 
   Task<Result<pb::Attributes>> CreateInode(const Caller& caller, pb::Create create) {
@@ -121,7 +128,7 @@ Task<Result<InodeInfo>> Client::LookupForTraversal(const Caller& caller, Fid par
 std::optional<InodeInfo> Client::FindCachedEntry(const Caller& caller, Fid parent, std::string_view name) {
   std::optional<InodeInfo> inode = parts_->reader.FindCachedEntry(caller, parent, name);
   if (!inode) return inode;
-  parts_->files.RecordName(inode->attributes, parent, name);
+  parts_->files.RecordName(inode->attributes.fid(), inode->attributes.mode(), parent, name);
   parts_->files.ApplyUncommittedWrites(inode->attributes);
   return inode;
 }
@@ -222,7 +229,9 @@ Task<Result<pb::Attributes>> Client::CreateSymlink(const Caller& caller, Fid par
 
 Task<Result<pb::Attributes>> Client::Link(const Caller& caller, Fid fid, Fid parent, std::string_view name) {
   Result<pb::Attributes> attributes = co_await parts_->writer.Link(caller, fid, parent, name, GetDeadline(caller));
-  if (attributes.ok()) parts_->files.ApplyUncommittedWrites(*attributes);
+  FIRN_CO_RETURN_IF_ERROR(attributes);
+  parts_->files.RecordName(fid, attributes->mode(), parent, name);
+  parts_->files.ApplyUncommittedWrites(*attributes);
   co_return attributes;
 }
 
@@ -242,7 +251,7 @@ Task<Status> Client::Rename(const Caller& caller, Fid source_parent, std::string
   rename.set_target_parent(target_parent);
   rename.mutable_target()->set_name(target_name.data(), target_name.size());
   rename.set_no_replace(no_replace);
-  return parts_->writer.Rename(caller, std::move(rename), GetDeadline(caller));
+  return parts_->Rename(caller, std::move(rename), GetDeadline(caller));
 }
 
 Task<Result<pb::Attributes>> Client::SetAttributes(const Caller& caller, pb::SetAttributes change) {

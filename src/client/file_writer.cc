@@ -294,7 +294,9 @@ Result<pb::Mutation> FileWriter::BuildCommit(const Batch& batch) const {
   }
   commit.set_write_time(batch.write_time);
   commit.set_lock_session_id(lock_session_id_);
-  *commit.mutable_name_hint() = name_hint_;
+  // The file may have been renamed since it was opened.
+  const pb::HsmFile latest_hint = context_.names.Find(fid_);
+  *commit.mutable_name_hint() = latest_hint.parent() != 0 ? latest_hint : name_hint_;
   for (const Chunk& chunk : batch.chunks) {
     if (!batch.is_inline) FIRN_RETURN_IF_ERROR(*chunk.id);
     uint64_t chunk_offset = 0;

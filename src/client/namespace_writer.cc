@@ -126,7 +126,7 @@ Task<Status> NamespaceWriter::UpdateTargetProject(pb::Rename& rename, TimePoint 
   co_return Status();
 }
 
-Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, TimePoint deadline) {
+Task<Result<pb::DirectoryEntry>> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, TimePoint deadline) {
   const TimePoint start_time = GetNow();
   const Fid source_parent = rename.source_parent();
   const Fid target_parent = rename.target_parent();
@@ -162,7 +162,7 @@ Task<Status> NamespaceWriter::Rename(const Caller& caller, pb::Rename rename, Ti
   sessions_.GetCache(source_parent).EraseName(source_parent, source.name());
   source.set_name(target.name());
   sessions_.GetCache(target_parent).StoreHint(target_parent, source);
-  co_return Status();
+  co_return std::move(source);
 }
 
 Task<std::vector<pb::ItemResult>> NamespaceWriter::MutateItems(const Caller& caller, pb::Mutation mutation,

@@ -17,8 +17,8 @@ class NamespaceWriter {
   Task<Result<pb::Attributes>> Link(const Caller& caller, Fid fid, Fid parent, std::string_view name,
                                     TimePoint deadline, bool keeps_parent_mtime = false);
   Task<Status> Remove(const Caller& caller, Fid parent, std::string_view name, bool is_directory, TimePoint deadline);
-  // `rename` needs only the names of its source and target.
-  Task<Status> Rename(const Caller& caller, pb::Rename rename, TimePoint deadline);
+  // `rename` needs only the names of its source and target. Returns the new entry.
+  Task<Result<pb::DirectoryEntry>> Rename(const Caller& caller, pb::Rename rename, TimePoint deadline);
 
   Task<std::vector<Status>> RemoveBatch(const Caller& caller, Fid parent, std::vector<pb::DirectoryEntry> entries);
   Task<std::vector<pb::ItemResult>> RequestHsm(const Caller& caller, pb::HsmVerb verb, std::vector<pb::HsmFile> files);

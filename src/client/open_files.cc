@@ -213,8 +213,8 @@ Task<> OpenFiles::FlushAllFiles(TimePoint deadline) {
   co_await WhenAll(std::move(flushes));
 }
 
-void OpenFiles::RecordName(const pb::Attributes& attributes, Fid parent, std::string_view name) {
-  if (S_ISREG(attributes.mode())) context_.names.Record(attributes.fid(), parent, name);
+void OpenFiles::RecordName(Fid fid, uint32_t mode, Fid parent, std::string_view name) {
+  if (S_ISREG(mode)) context_.names.Record(fid, parent, name);
 }
 
 void OpenFiles::ApplyUncommittedWrites(pb::Attributes& attributes) {

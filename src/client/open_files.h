@@ -49,7 +49,7 @@ class OpenFiles {
   Task<> FlushAllFiles(TimePoint deadline);
 
   // Remembers the name for a following open.
-  void RecordName(const pb::Attributes& attributes, Fid parent, std::string_view name);
+  void RecordName(Fid fid, uint32_t mode, Fid parent, std::string_view name);
 
   void ApplyUncommittedWrites(pb::Attributes& attributes);
 

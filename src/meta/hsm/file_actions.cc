@@ -104,8 +104,10 @@ pb::Claim FileActions::StartAttempt(NodeId mover) {
   if (GetCurrentKind(action_) == pb::ACTION_ARCHIVE) {
     pb::Claim::Archive& archive = *claim.mutable_archive();
     *archive.mutable_attributes() = inode_.attributes();
-    archive.set_parent(action_.parent());
-    archive.set_name(action_.name());
+    // The hint follows a rename while the request is queued.
+    const pb::HsmFile& hint = inode_.tiering().name_hint();
+    archive.set_parent(hint.parent() != 0 ? hint.parent() : action_.parent());
+    archive.set_name(hint.parent() != 0 ? hint.name() : action_.name());
     return claim;
   }
 

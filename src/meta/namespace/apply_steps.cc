@@ -73,7 +73,8 @@ void MakeOrphan(ShardState& state, pb::Inode& inode, std::string deletion_key) {
   state.effects().new_orphans.push_back(fid);
 }
 
-void UpdateNameHint(const Steps& steps, pb::Inode& inode) {
+void UpdateNameHint(const pb::Step::ChangeLinks& change, const Steps& steps, pb::Inode& inode) {
+  if (!change.added_name().empty()) SetNameHint(inode, change.added_parent(), change.added_name());
   for (const pb::Step& step : steps) {
     const pb::Step::AddEntry& added = step.add_entry();
     if (added.entry().fid() == inode.attributes().fid()) SetNameHint(inode, added.parent(), added.entry().name());
@@ -82,7 +83,7 @@ void UpdateNameHint(const Steps& steps, pb::Inode& inode) {
 
 void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step, const Steps& steps) {
   pb::Inode inode = GetCheckedInode(state, step.fid());
-  if (inode.has_tiering()) UpdateNameHint(steps, inode);
+  if (inode.has_tiering()) UpdateNameHint(step, steps, inode);
   pb::Attributes& attributes = *inode.mutable_attributes();
   const bool is_removed_directory = step.delta() < 0 && S_ISDIR(attributes.mode());
   attributes.set_link_count(is_removed_directory ? 0 : attributes.link_count() + step.delta());

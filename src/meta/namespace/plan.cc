@@ -29,6 +29,14 @@ pb::Step::ChangeLinks& Plan::ChangeLinks(Fid fid, uint32_t type, int delta) {
   return step;
 }
 
+pb::Step::ChangeLinks& Plan::ChangeLinks(const pb::Step::AddEntry& addition, int delta) {
+  const pb::DirectoryEntry& entry = addition.entry();
+  pb::Step::ChangeLinks& step = ChangeLinks(entry.fid(), entry.type(), delta);
+  step.set_added_parent(addition.parent());
+  if (GetShard(addition.parent()) != GetShard(entry.fid())) step.set_added_name(entry.name());
+  return step;
+}
+
 pb::Step::ChangeLinks& Plan::ChangeLinks(Fid old_parent, const pb::DirectoryEntry& old_entry, int delta) {
   pb::Step::ChangeLinks& step = ChangeLinks(old_entry.fid(), old_entry.type(), delta);
   step.set_removed_parent(old_parent);

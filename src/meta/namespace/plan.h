@@ -14,6 +14,8 @@ struct Plan {
   pb::Step::RemoveEntry& RemoveEntry(Fid parent, const pb::DirectoryEntry& entry, bool is_check_only = false);
   pb::Step::AddEntry& AddEntry(Fid parent, const std::string& name, Fid fid, uint32_t type);
   pb::Step::ChangeLinks& ChangeLinks(Fid fid, uint32_t type, int delta);
+  // For the inode of `addition`, which is a step of this plan.
+  pb::Step::ChangeLinks& ChangeLinks(const pb::Step::AddEntry& addition, int delta);
   // Also leaves a deletion record of the name.
   pb::Step::ChangeLinks& ChangeLinks(Fid old_parent, const pb::DirectoryEntry& old_entry, int delta);
 };

@@ -41,9 +41,8 @@ Result<Plan> PlanRename(const pb::Rename& rename) {
     PlanTargetRemoval(rename, plan);
   }
 
-  pb::Step::ChangeLinks& move = plan.ChangeLinks(source.fid(), source.type(), 0);
+  pb::Step::ChangeLinks& move = plan.ChangeLinks(addition, 0);
   move.set_removed_parent(rename.source_parent());
-  move.set_added_parent(rename.target_parent());
   if (source.type() == S_IFDIR) move.set_old_name(source.name());
   if (rename.has_target_project()) move.set_new_project(rename.target_project());
   if (source.type() == S_IFDIR && rename.source_parent() != rename.target_parent()) {
