@@ -140,7 +140,7 @@ No change alters the product's behaviour.
 | `firn path` and `firn undelete` included the header of `firn hsm queue` for its JSON helpers. | They are in `cli/output`. |
 | `/proc/self/mounts` was read in two files, and the control client also found mount points. | `cli/mount_table`. |
 | The FUSE handler of the control channel selected among six jobs and ran two itself. Each job had to notify its reader at its end; one that forgot would have delayed its command by 200 ms. | `control/cluster_job` selects and notifies. |
-| The set of transient error codes was written out eight times, under three names. | `common/transient_errors.h`. One copy remains in `client/session.cc`, which was being changed. |
+| The set of transient error codes was written out eight times, three of them as named functions. | `common/transient_errors.h`. |
 | Undelete and the recording of parents included the HSM coordinator to check a batch's size. | `meta/batch_size.h`. |
 | The permission check for special files ran if the request's *log label* was "lookup". | `ReplyEntry` takes the kind of its reply. |
 | "Recovery" meant an undelete and the loading of a backup, once within one function. | `Step.UndeleteSource`, `CheckUndelete`, `ApplyUndelete`. The field numbers are the same. |

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/retry_delays.h"
+#include "common/transient_errors.h"
 
 namespace firn {
 namespace {
@@ -96,7 +97,7 @@ bool Session::HandleFailure(uint64_t session_id, Status& error, bool is_mutation
     MarkExpired(session_id);
     if (!is_mutation || error.detail() == 0) return true;
     error = Status(pb::TIMED_OUT, fmt::format("the session with shard {} expired during a request", shard_));
-  } else if (error.code() == pb::TIMED_OUT || error.code() == pb::UNAVAILABLE) {
+  } else if (IsTransient(error.code())) {
     if (GetNow() - start_time >= kMaxFailFastDuration) context_.fail_fast_window.Open();
     if (!is_mutation) error = Status(pb::UNAVAILABLE, error.message());
   }
