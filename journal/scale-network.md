@@ -40,6 +40,7 @@ suggested nine segments for each operation and a search for hidden traffic. The 
 | Tried | Result |
 | --- | --- |
 | Polling for 1,000 us instead of 200, with a thread for the log | The same held rate. A lightly loaded node went from 61% to 78% of its 8 cores. Other directories were busiest in the two runs. |
+| Polling on at most half of the cores | On 6 nodes, 40,000 held. The unchanged build did not hold that on the same machines, but with other directories. There the busiest shard's thread was the limit, not the tunnel: see [failover.md](failover.md#six-nodes-second-attempt). |
 | Spreading one directory over shards | Not built. It is the only design here that would lift the Zipf rate. |
 
 ## Slow nodes and clients

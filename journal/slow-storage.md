@@ -44,3 +44,18 @@ A slow mover costs up to 1.7 s more than a silent one, once, because slowness mu
 
 2,000 writes and reads of 4 KiB, one at a time, take 6.5 s with a data node cut off, and 6.6 to 6.7 s with each kind of slowness. With the
 first version of the rule they took 18.5 s at 2 Mbit/s.
+
+### On separate machines
+
+Restores of 40,000 files on the small cluster of [docs/scale.md](../docs/scale.md), one run each. No call failed, and every restored byte was verified.
+**The comparison is weak.** I had expected each restore to take 12 s, but the volumes' length makes it 53 s. So consecutive restores overlapped, each met
+up to three faults, and a fault lasted only 14 s on a data node, 25 s on a mover and 32 s on an archive node. Seconds for the restore that began 3 s before the fault, and
+until the scheduler logged a slow route:
+
+| Node | Cut off | 200 ms late | 2 Mbit/s | 10% loss |
+| --- | --- | --- | --- | --- |
+| Data | 53 | 53 | 55 | 55 |
+| Mover | 58 | 61; 5 | 55; 20 | 64; 9 and 16 for its two routes |
+| Archive | 90 | 88; 5 | 87; 5 | 71; 7 |
+
+Why the narrow mover took 20 s to be noticed is not known. The scheduler had just moved to another node.
