@@ -96,7 +96,8 @@ def list_fault_events(events: list[Call]) -> list[Call]:
         if event.operation == "fault":
             faults.append(event)
         elif event.operation == "recovery":
-            faults[-1].arguments["repair_end"] = event.end
+            for fault in faults:
+                fault.arguments.setdefault("repair_end", event.end)
     return faults
 
 

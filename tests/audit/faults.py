@@ -89,7 +89,7 @@ class FaultInjector:
         target_count = {"kill_all": len(candidates), "pause_majority": len(candidates) // 2 + 1}.get(kind, 1)
         targets = sorted(self._generator.sample(candidates, target_count), key=processes.index)
         if kind == "roll_back" and targets[0].name not in self._snapshots:
-            self._snapshots[targets[0].name] = self._cluster.take_snapshot(targets[0])
+            self._take_snapshot(targets[0])
             time.sleep(2)
         start = time.time()
         try:
@@ -110,7 +110,14 @@ class FaultInjector:
         if kind == "wipe" and role != "mover":
             # Makes the next rollback return to a state from before the wipe has been repaired.
             shutil.rmtree(self._snapshots.pop(targets[0].name, "/nonexistent"), ignore_errors=True)
-            self._snapshots[targets[0].name] = self._cluster.take_snapshot(self._cluster.get_process(targets[0].name))
+            self._take_snapshot(self._cluster.get_process(targets[0].name))
+
+    def _take_snapshot(self, process: Process) -> None:
+        """The process is paused while its directory is copied, which is a fault like any other pause."""
+        start = time.time()
+        self._snapshots[process.name] = self._cluster.take_snapshot(process)
+        arguments = {"kind": "snapshot", "target": process.role, "names": [process.name], "scope": "server"}
+        self._writer.write_event("fault", start, **arguments)
 
     @contextlib.contextmanager
     def _apply_fault(self, kind: str, targets: list[Process]) -> Iterator[None]:
