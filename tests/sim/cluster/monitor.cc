@@ -215,7 +215,7 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
         ReportViolation("file {} was undeleted with an archive copy that had expired", FormatFid(owner));
       }
     } else if (table == meta::Table::kDeletion && change.kind == WriteBatch::Kind::kPut) {
-      undeletes_.AddName(meta::DecodeDeletionKey(change.key), world_.GetNow());
+      undeletes_.AddName(shard, meta::DecodeDeletionKey(change.key), world_.GetNow());
     } else if (table == meta::Table::kReply && change.kind == WriteBatch::Kind::kPut && !one_round_cause) {
       cause = ObserveReply({shard, meta::GetKeyInteger(change.key, 0), meta::GetKeyInteger(change.key, 1)},
                            ParseStored<pb::StoredReply>(change.value).result(), world_.GetNow());

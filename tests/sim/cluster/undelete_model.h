@@ -14,7 +14,9 @@ class UndeleteModel {
   UndeleteModel(Duration purge_delay, ContentModel& contents) : purge_delay_(purge_delay), contents_(contents) {}
 
   // A committed entry has written the deletion record `id`, which has no FID.
-  void AddName(const pb::DeletionId& id, TimePoint now) { deletion_times_.try_emplace(MakeNameKey(id), now); }
+  void AddName(ShardId shard, const pb::DeletionId& id, TimePoint now) {
+    deletion_times_.try_emplace(MakeNameKey(shard, id), now);
+  }
   // The file `before` has lost its last name.
   void AddFile(const pb::Attributes& before);
 
@@ -25,7 +27,8 @@ class UndeleteModel {
   bool ExplainsError(const Operation& operation, ErrorCode code, TimePoint now) const;
 
  private:
-  using NameKey = std::tuple<Fid /*parent*/, std::string, uint64_t /*sequence*/>;
+  // Each shard has its own sequence.
+  using NameKey = std::tuple<ShardId, Fid /*parent*/, std::string, uint64_t /*sequence*/>;
   struct File {
     pb::Attributes attributes;
     std::string content;
@@ -33,7 +36,10 @@ class UndeleteModel {
     Fid successor = 0;
   };
 
-  static NameKey MakeNameKey(const pb::DeletionId& id) { return {id.parent(), id.name(), id.sequence()}; }
+  static NameKey MakeNameKey(ShardId shard, const pb::DeletionId& id) {
+    return {shard, id.parent(), id.name(), id.sequence()};
+  }
+  static NameKey MakeNameKey(const pb::DeletionId& id) { return MakeNameKey(GetShard(id.fid()), id); }
   // The last of the files that undeletes have made from `fid`, or `fid` itself.
   Fid FindLastSuccessor(Fid fid) const;
 
