@@ -24,11 +24,15 @@ class CongestionDetector {
 
   // A probe, or an attempt that is not a long poll, was answered after `latency`.
   void RecordAnswer(Duration latency, TimePoint now) {
-    if (latency < kFastLatency) congestion_end_ = last_timeout_time_ = TimePoint::min();
+    if (latency < kFastLatency) {
+      congestion_end_ = last_timeout_time_ = TimePoint::min();
+      last_fast_answer_time_ = now;
+    }
     if (latency >= kSlowLatency && IsCongested(now)) congestion_end_ = now + kCongestionDuration;
   }
 
   bool IsCongested(TimePoint now) const { return now < congestion_end_; }
+  bool HasFastAnswerSince(TimePoint time) const { return last_fast_answer_time_ >= time; }
   // To be added to the timeout of each attempt and probe.
   Duration GetExtraTimeout(TimePoint now) const { return IsCongested(now) ? kExtraTimeout : 0s; }
 
@@ -41,6 +45,7 @@ class CongestionDetector {
 
   NodeId last_node_ = 0;
   TimePoint last_timeout_time_ = TimePoint::min();
+  TimePoint last_fast_answer_time_ = TimePoint::min();
   TimePoint congestion_end_ = TimePoint::min();
 };
 

@@ -10,6 +10,7 @@ constexpr Duration kBackoffStep = 5ms;
 constexpr Duration kMaxBackoff = 100ms;
 // Longer than an election, which is no reason to doubt the map.
 constexpr Duration kMapRefreshDelay = 700ms;
+constexpr Duration kLinkProbeInterval = 250ms;
 
 }  // namespace
 
@@ -89,6 +90,22 @@ Task<Result<pb::ForwardResponse>> ShardRouter::ForwardRequest(const CallState& c
   auto forward_method = methods::kForward;
   forward_method.kind = kind;
   co_return co_await CallNode(network_, {call.follower, call.shard}, forward_method, forwarded, timeout, max_timeout);
+}
+
+Task<> ShardRouter::WaitUntilExtensionEnds(const CallState& call) {
+  const TimePoint start_time = GetNow();
+  co_await SleepUntil(call.attempt_end);
+  while (!congestion_.HasFastAnswerSince(start_time)) {
+    const TimePoint now = GetNow();
+    if (now < next_link_probe_time_) {
+      co_await SleepUntil(next_link_probe_time_);
+      continue;
+    }
+    next_link_probe_time_ = now + kLinkProbeInterval;
+    const std::vector<NodeId> hosts = GetGroupHosts(GetMap(), call.shard);
+    const NodeId node = hosts.empty() ? call.node : hosts[GetRandom() % hosts.size()];
+    if (co_await SendProbe(network_, node, kLinkProbeInterval)) congestion_.RecordAnswer(GetNow() - now, GetNow());
+  }
 }
 
 Task<Status> ShardRouter::FindShard(ShardId shard, TimePoint deadline) {

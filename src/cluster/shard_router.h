@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "cluster/congestion_detector.h"
@@ -44,6 +45,7 @@ class ShardRouter {
       Task<Result<Response>> attempt =
           call.follower == 0 ? CallNode(network_, {call.node, shard}, method, request, timeout, deadline - now)
                              : CallThroughFollower(call, method, request, timeout);
+      if (congestion_.IsCongested(now)) attempt = RunExtendedAttempt(call, std::move(attempt));
       Result<Response> result = co_await attempt;
       if ((result.ok() && attempt_timeout <= kDefaultAttemptTimeout) || result.code() == pb::NOT_LEADER) {
         congestion_.RecordAnswer(GetNow() - now, GetNow());
@@ -94,6 +96,21 @@ class ShardRouter {
   Task<Result<pb::ForwardResponse>> ForwardRequest(const CallState& call, MethodId method, MethodKind kind,
                                                    const google::protobuf::MessageLite& request, Duration timeout);
 
+  // A partition looks like congestion. Once it has healed, an attempt that it lost must not wait for its extra timeout.
+  template <typename Response>
+  Task<Result<Response>> RunExtendedAttempt(const CallState& call, Task<Result<Response>> attempt) {
+    std::optional<Result<Response>> result;
+    TaskScope scope;
+    scope.Spawn(internal::StoreResult(std::move(attempt), result));
+    scope.Spawn(WaitUntilExtensionEnds(call));
+    co_await scope.WaitUntilAtMost(1);
+    if (result) co_return std::move(*result);
+    co_return Status(pb::TIMED_OUT, "no response in time");
+  }
+  // Returns after `call.attempt_end`, once a fast answer has shown that the link has no queue. Probes the link
+  // meanwhile.
+  Task<> WaitUntilExtensionEnds(const CallState& call);
+
   // Sets the node and the follower of the next attempt.
   void ChooseRoute(CallState& call);
   void UpdateRoute(const CallState& call, const Status& error);
@@ -111,6 +128,7 @@ class ShardRouter {
   std::vector<NodeId> leaders_;                                     // By group: the node to try next.
   std::map<std::pair<ShardId, NodeId>, uint64_t> failure_numbers_;  // Orders the last failures of the replicas.
   uint64_t failure_count_ = 0;
+  TimePoint next_link_probe_time_ = TimePoint::min();
 };
 
 }  // namespace firn

@@ -275,6 +275,17 @@ TEST_F(SlowNodeTest, CallsBehindACongestedLinkSucceedWithoutRepeats) {
             1.1 * cycle_count_);
 }
 
+TEST_F(SlowNodeTest, CallsContinueSoonAfterAPartitionThatLookedLikeCongestion) {
+  first_.process->Spawn(CreateSymlinks(first_, kRootFid));
+  for (const Duration duration : {3s, 4s, 5s, 6s}) {
+    world_.GetFabric().Partition({first_.process}, {&world_.GetNode(1), &world_.GetNode(2), &world_.GetNode(3)});
+    world_.RunFor(duration);
+    world_.GetFabric().Heal();
+    EXPECT_GT(MeasureRate(), 0) << ToMilliseconds(duration);
+    world_.RunFor(1s);
+  }
+}
+
 TEST_F(SlowNodeTest, ForwardingKeepsTheRoleOfTheCaller) {
   const auto forward = [this](auto forward_method, NodeId node, MethodId method) {
     pb::ForwardRequest request;
