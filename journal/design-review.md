@@ -132,7 +132,8 @@ lists of fields, includes or constants. As before, the real repeats were shorter
 
 ### Changed
 
-No change alters the product's behaviour.
+No change below alters the product's behaviour. Testing them exposed one fault, an outdated claim of a storage node, which
+`metadata-history.md` describes.
 
 | Finding | Outcome |
 | --- | --- |

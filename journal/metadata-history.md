@@ -68,6 +68,14 @@ the temporary file of every killed mover. A rollback needs a cold start, so only
 The node also stores its position in the event log now, which is safe once the history is checked, and so learns of missed
 removals from records. What remains after a power cut is the writes that were in flight.
 
+## A repeated poll carried an outdated claim
+
+A backup test wiped the metadata two seconds after the cluster's start, while the storage nodes kept running. On a busy
+machine it passed; on a quick one the empty shards served, and an archive copy went into quarantine. A node built its claim
+once for each call, and the router repeated that call across the restart. So the new leader judged a claim from before the
+copy was stored, and the node then adopted the new branch. The claim is now built again for each repeated attempt.
+The first attempt after an answer still reuses the FID, which saves a search of the index for each shard every second.
+
 ## Clocks
 
 A purge record had the leader's wall time. A clock one day ahead for 12 s blocked the queue behind such a record for a

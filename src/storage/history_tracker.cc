@@ -105,12 +105,14 @@ Task<> HistoryTracker::FollowShard(ShardId shard) {
   ShardState& state = GetState(shard);
   pb::HistoryClaim claim;
   bool is_serving = false;
-  for (std::string logged_conflict;;) {
-    // The items matter only to a shard that may have restarted.
+  // The items matter only to a shard that may have restarted, which any repeated attempt can reach.
+  const auto update_claim = [&] {
     if (!std::exchange(is_serving, false)) claim = MakeClaim(shard);
     if (state.record.has_position()) *claim.mutable_position() = state.record.position();
+  };
+  for (std::string logged_conflict;;) {
     const Result<pb::FollowHistoryResponse> response = co_await router_.Call(
-        shard, methods::kFollowHistory, claim, GetNow() + kRequestTimeout, kBackgroundAttemptTimeout);
+        shard, methods::kFollowHistory, claim, GetNow() + kRequestTimeout, kBackgroundAttemptTimeout, update_claim);
     if (!response.ok()) {
       co_await Sleep(kForegroundRetryDelay);
       continue;

@@ -89,6 +89,18 @@ def test_wrong_metadata_halts_the_cluster_until_the_right_disks_return(cluster, 
     cluster.assert_fsck_passes()
 
 
+@pytest.mark.cluster_options(mounts=1)
+def test_chunk_stored_during_the_last_poll_halts_an_empty_shard(cluster):
+    """The data nodes keep running, and repeat a poll that began before they had the chunk."""
+    servers = cluster.list_processes("meta")
+    write_file(cluster.mounts[0] / "file", 100 * KIB)
+    cluster.kill(*servers)
+    for server in servers:
+        cluster.wipe(server)
+
+    start_halted_cluster(cluster)
+
+
 @pytest.mark.cluster_options(mounts=1, purge_delay="1h")
 def test_accepted_rollback_keeps_newer_data_in_quarantine_and_issues_new_fids(cluster):
     old_contents = write_files(cluster, "first")
