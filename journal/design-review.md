@@ -148,7 +148,7 @@ No change below alters the product's behaviour. Testing them exposed one fault, 
 | Handlers named `Prepare`, `Take`, `Read`, `Drop` and `List`, and other bare verbs. | The handlers have the names of their methods. |
 | `restore_on_open` lacked the note that a switch needs. `Status::detail` had three undocumented meanings. | Documented in `config.h` and `common.proto`. |
 | One of the simulator's planted bugs no longer matched the source, and a rename of this review outdated a second. CI runs none of them. | Both updated; `test_planted_bugs.py` compares all patterns with the source. The planted bugs themselves were not run again. |
-| Test helpers for directories and file lists were written twice. Eight test files were missing from the manual. | `support/files.py`; the table is complete. |
+| Test helpers for directories and file lists were written twice. Nine test files were missing from the manual. | `support/files.py`; the table is complete. |
 
 `meta/namespace/undelete.h` included the transaction layer above it, and `check_includes.py` crashed on the unlisted
 directory `meta/quota/`. Both were corrected by the work on those features while this review ran.

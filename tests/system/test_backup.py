@@ -16,7 +16,7 @@ import pytest
 
 from support.campaign import Campaign
 from support.errors import get_errno
-from support.files import KIB, MIB, append_bytes, assert_tree_content, create_tree, write_file
+from support.files import KIB, MIB, append_bytes, assert_tree_content, create_tree, list_regular_files, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import requires_root
 from support.usage import read_usage, walk_usage
@@ -66,17 +66,13 @@ def assert_restore_is_refused(cluster, message, *arguments):
     assert message in result.stderr
 
 
-def list_files(root):
-    return [path for path in root.rglob("*") if path.is_file() and not path.is_symlink()]
-
-
 def compute_digests(paths):
     """By inode number."""
     return dict(map_in_parallel(lambda path: (path.stat().st_ino, hashlib.sha1(path.read_bytes()).digest()), paths))
 
 
 def list_pages(cluster):
-    return list_files(cluster.scratch_directory / "backup/pages")
+    return list_regular_files(cluster.scratch_directory / "backup/pages")
 
 
 def import_synthetic_files(cluster, file_count):
@@ -116,7 +112,7 @@ def test_backup_under_the_main_job_and_newer_archives_survive_the_loss_of_all_me
     assert totals["adopted"] >= len(newer_paths)
     assert totals["damaged"] == totals["unreadable"] == 0
     assert_tree_content(cluster.mounts[1], resident_paths, CHUNKED_SIZE)
-    assert archived_digests.items() <= compute_digests(list_files(mount)).items()
+    assert archived_digests.items() <= compute_digests(list_regular_files(mount)).items()
     later_paths = create_tree(cluster.mounts, "later", 100, CHUNKED_SIZE, files_per_directory=10)
     assert not lost_fids & {path.stat().st_ino for path in (mount / "later").rglob("*")}
     cluster.archive_and_release(mount / "later", mount / "resident")
@@ -137,7 +133,7 @@ def test_each_change_after_the_backup_has_its_documented_result(cluster):
     run_import(cluster, format_manifest(write_volumes(cluster, {"project/imported": contents["imported"]})))
     import_synthetic_files(cluster, 2)
     purged_import, kept_import = sorted(
-        set(list_files(cluster.mounts[0])) - {*root.iterdir(), root.with_name("deleted-link")}
+        set(list_regular_files(cluster.mounts[0])) - {*root.iterdir(), root.with_name("deleted-link")}
     )
     cluster.archive_and_release(*(root / name for name in ("purged", "deleted-before")))
     cluster.run_firn("hsm", "archive", "--wait", root / "stale", root / "rewritten")
@@ -256,7 +252,7 @@ def test_volumes_alone_give_back_bytes_owners_and_names_twice(cluster):
             shutil.rmtree(cluster.directory / "data/archive-0")
         cluster.run_firn("cluster", "up", "--dir", cluster.directory, check=False)
         _, totals = restore_backup(cluster)
-        paths = sorted(list_files(mount), key=lambda path: path.name != "tas_0.nc")
+        paths = sorted(list_regular_files(mount), key=lambda path: path.name != "tas_0.nc")
         assert totals["adopted"] == len(expected) == len(paths)
         assert describe_files(paths) == expected
         cluster.assert_fsck_passes()
