@@ -46,8 +46,17 @@ removal of their records was not synced. It is now.
 | A disaster under running mounts with open files | Both mounts show the backup's names and attributes at once |
 | A damaged page, a directory without a manifest, an absent directory, a cluster that has its metadata | Refused |
 
-## Open
+## An undelete after the backup
 
-A file that was deleted before the backup and undeleted after it is deleted again by a restore, and the report cannot name
-it, because an undelete changes nothing on a storage node. It can be undeleted for a whole `purge_delay` after the restore.
-To report it, an undelete would have to leave a mark in the archive nodes' catalogs.
+A file that was deleted before the backup and undeleted after it is deleted again by a restore. The report did not mention
+it, so its owner could miss the purge. An undelete changes nothing on a storage node, so the restore cannot tell that file
+from one that stayed deleted.
+
+| Option | Verdict |
+| --- | --- |
+| Name every deleted file in the report | That is a week of deletions, among which the `lost` lines would be missed, and `firn undelete -r --list` already prints it |
+| Count them, and name the commands | Chosen. The restore already asks the archive nodes about each such copy, so the count costs no request |
+| Have an undelete leave a mark in the archive nodes' catalogs | Not built. It alone would name exactly these files, but an undelete would then depend on the archive nodes |
+
+The purge was never early. Purge records, deletion records and detached objects all expire by one clock, which stands still
+while a shard is halted and then waits for a whole `purge_delay`. No test had checked that; one does now.

@@ -9,11 +9,12 @@ namespace {
 
 constexpr int kPurgedFidsPerRequest = 1024;
 
-Task<Status> VerifyRange(Context& context, ShardId shard, pb::VerifyFilesRequest request) {
+Task<Status> VerifyRange(Context& context, ShardId shard, pb::VerifyFilesRequest request, Report& report) {
   while (true) {
     const Result<pb::VerifyFilesResponse> response = co_await context.CallShard(shard, methods::kVerifyFiles, request);
     FIRN_CO_RETURN_IF_ERROR(response);
     context.AddProgress(response->scanned_count());
+    report.AddDeletedFiles(response->deleted_file_count());
     if (!response->has_cursor()) co_return Status();
     if (request.has_chunks_after()) {
       *request.mutable_chunks_after() = response->cursor();
@@ -25,36 +26,36 @@ Task<Status> VerifyRange(Context& context, ShardId shard, pb::VerifyFilesRequest
   }
 }
 
-Task<Status> VerifyPurgedImports(Context& context, ShardId shard, NodeId node) {
+Task<Status> VerifyPurgedImports(Context& context, ShardId shard, NodeId node, Report& report) {
   CatalogCursor cursor(context, node, shard, /*lists_tombstones=*/true);
   for (pb::VerifyFilesRequest request;; cursor.Advance()) {
     const Result<const pb::ListCopiesResponse::Copy*> tombstone = co_await cursor.Peek();
     FIRN_CO_RETURN_IF_ERROR(tombstone);
-    if (*tombstone == nullptr) co_return co_await VerifyRange(context, shard, request);
+    if (*tombstone == nullptr) co_return co_await VerifyRange(context, shard, request, report);
     if ((*tombstone)->id().action_id() == 0) request.add_purged_fids((*tombstone)->id().fid());
     if (request.purged_fids_size() == kPurgedFidsPerRequest)
-      FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(context, shard, std::exchange(request, {})));
+      FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(context, shard, std::exchange(request, {}), report));
   }
 }
 
 // The objects come first: a file that has lost chunks falls back on its object.
-Task<Status> VerifyShard(Context& context, ShardId shard) {
+Task<Status> VerifyShard(Context& context, ShardId shard, Report& report) {
   for (const NodeId node : GetArchiveSources(*context.GetMap()))
-    FIRN_CO_RETURN_IF_ERROR(co_await VerifyPurgedImports(context, shard, node));
+    FIRN_CO_RETURN_IF_ERROR(co_await VerifyPurgedImports(context, shard, node, report));
   pb::VerifyFilesRequest request;
   request.set_objects_after_fid(0);
-  FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(context, shard, request));
+  FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(context, shard, request, report));
   request.set_deleted_objects_after_fid(0);
-  FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(context, shard, request));
+  FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(context, shard, request, report));
   request.mutable_chunks_after();
-  co_return co_await VerifyRange(context, shard, request);
+  co_return co_await VerifyRange(context, shard, request, report);
 }
 
 }  // namespace
 
-Task<Status> VerifyFiles(Context& context, uint64_t inode_count) {
+Task<Status> VerifyFiles(Context& context, uint64_t inode_count, Report& report) {
   context.BeginStep("verifying the files' content", inode_count);
-  return context.RunForEachShard([&context](ShardId shard) { return VerifyShard(context, shard); });
+  return context.RunForEachShard([&context, &report](ShardId shard) { return VerifyShard(context, shard, report); });
 }
 
 CatalogCursor::CatalogCursor(Context& context, NodeId node, ShardId shard, bool lists_tombstones)

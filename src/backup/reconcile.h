@@ -11,8 +11,8 @@ namespace firn::backup {
 // Gives the shards the archive copies that are newer than the backup. `states` are those of the shards.
 Task<Status> AdoptCopies(Context& context, const std::map<ShardId, pb::RecoveryState>& states, Report& report);
 
-// Has the shards compare their files with the archive nodes and the data nodes.
-Task<Status> VerifyFiles(Context& context, uint64_t inode_count);
+// Has the shards compare their files with the archive nodes and the data nodes, and counts the deleted files.
+Task<Status> VerifyFiles(Context& context, uint64_t inode_count, Report& report);
 
 // Removes the names of the files whose content is gone, names the adopted ones, and reports all findings.
 Task<Status> ResolveFindings(Context& context, Report& report);

@@ -22,6 +22,9 @@ class Report {
   virtual void AddUnreadableObject(const pb::ArchiveObject& object) = 0;
   // The file was imported after the backup, and an imported copy has no header.
   virtual void AddImportedFile() = 0;
+  // `file_count` files are deleted in the backup and still have a copy. The lost history may have undeleted any of
+  // them.
+  virtual void AddDeletedFiles(uint64_t file_count) = 0;
   // An error stops the restore while the shards still have their findings.
   virtual Status Finish() = 0;
 };

@@ -40,7 +40,7 @@ class Restorer {
       context_.BeginStep("loading the backup", record_count_);
       FIRN_CO_RETURN_IF_ERROR(co_await RunForEachShard(&Restorer::LoadPages));
       FIRN_CO_RETURN_IF_ERROR(co_await AdoptCopies(context_, states_, report_));
-      FIRN_CO_RETURN_IF_ERROR(co_await VerifyFiles(context_, inode_count_));
+      FIRN_CO_RETURN_IF_ERROR(co_await VerifyFiles(context_, inode_count_, report_));
       FIRN_CO_RETURN_IF_ERROR(co_await ResolveFindings(context_, report_));
     }
     FIRN_CO_RETURN_IF_ERROR(report_.Finish());

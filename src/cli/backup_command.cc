@@ -56,12 +56,15 @@ class ProgressPrinter {
 // One line for each file that differs from the backup, and then the totals.
 class PrintedReport final : public backup::Report {
  public:
-  PrintedReport(bool prints_json, ProgressPrinter& progress) : prints_json_(prints_json), progress_(progress) {
-    for (const char* kind : {"adopted", "updated", "older_version", "lost", "damaged", "unreadable", "not_imported"})
+  PrintedReport(bool prints_json, Duration purge_delay, ProgressPrinter& progress)
+      : prints_json_(prints_json), purge_delay_(purge_delay), progress_(progress) {
+    for (const char* kind :
+         {"adopted", "updated", "older_version", "lost", "damaged", "unreadable", "not_imported", "deleted"})
       totals_[kind] = 0;
   }
 
   void AddBackup(uint64_t number, WallTime time) override {
+    has_backup_ = number != 0;
     const std::string time_text = fmt::format("{:%FT%TZ}", fmt::gmtime(static_cast<time_t>(time / 1'000'000'000)));
     PrintRecord({{"kind", "backup"}, {"number", number}, {"time", number == 0 ? Json() : Json(time_text)}},
                 number == 0 ? "The directory is empty: restoring from the volumes alone."
@@ -97,6 +100,8 @@ class PrintedReport final : public backup::Report {
 
   void AddImportedFile() override { IncrementTotal("not_imported"); }
 
+  void AddDeletedFiles(uint64_t file_count) override { IncrementTotal("deleted", file_count); }
+
   Status Finish() override {
     Json line = {{"kind", "totals"}};
     std::vector<std::string> counts;
@@ -104,12 +109,25 @@ class PrintedReport final : public backup::Report {
       line[kind] = count;
       counts.push_back(fmt::format("{} {}", count.get<uint64_t>(), kind));
     }
-    PrintRecord(line, fmt::format("Files: {}.", fmt::join(counts, ", ")));
+    std::string text = fmt::format("Files: {}.", fmt::join(counts, ", "));
+    // Also with a count of 0, which leaves out directories, links and empty files.
+    if (has_backup_) {
+      const std::string warning = fmt::format(
+          "Files that were undeleted after the backup are deleted again; those with an archive copy are among the {} "
+          "`deleted`. They can be recovered for purge_delay ({}) from now: `firn undelete -r --list MOUNT` lists them, "
+          "and `firn undelete PATH` recovers one.",
+          totals_["deleted"].get<uint64_t>(), FormatDuration(purge_delay_));
+      line["warning"] = warning;
+      text += "\n" + warning;
+    }
+    PrintRecord(line, text);
     return std::cout.flush() ? Status() : Status(pb::IO_ERROR, "cannot write the report to standard output");
   }
 
  private:
-  void IncrementTotal(const std::string& kind) { totals_[kind] = totals_[kind].get<uint64_t>() + 1; }
+  void IncrementTotal(const std::string& kind, uint64_t count = 1) {
+    totals_[kind] = totals_[kind].get<uint64_t>() + count;
+  }
 
   void PrintRecord(const Json& line, std::string_view text) {
     progress_.Erase();
@@ -117,8 +135,10 @@ class PrintedReport final : public backup::Report {
   }
 
   const bool prints_json_;
+  const Duration purge_delay_;
   ProgressPrinter& progress_;
   Json totals_;
+  bool has_backup_ = false;
 };
 
 using Operation = Function<Task<Status>(backup::Context&, std::shared_ptr<BackupDirectory>, ProgressPrinter&)>;
@@ -164,7 +184,7 @@ Task<Status> CreateAndPrint(const BackupOptions& options, uint64_t rate, backup:
 
 Task<Status> RestoreAndPrint(const BackupOptions& options, backup::Context& context,
                              std::shared_ptr<BackupDirectory> directory, ProgressPrinter& progress) {
-  PrintedReport report(options.prints_json, progress);
+  PrintedReport report(options.prints_json, context.GetConfig().purge_delay, progress);
   co_return co_await backup::RestoreBackup(context, std::move(directory), options.number, report);
 }
 

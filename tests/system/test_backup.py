@@ -438,12 +438,41 @@ def test_deleted_file_can_be_undeleted_unless_the_lost_history_has_purged_it(clu
     cluster.restart_all(purge_delay="1h")
 
     destroy_metadata(cluster)
-    restore_backup(cluster)
+    _, totals = restore_backup(cluster)
 
+    assert totals["deleted"] == 1
     assert cluster.run_firn("undelete", root / "purged", check=False).returncode == 1
     cluster.run_firn("undelete", root / "undeleted")
     assert (root / "undeleted").read_bytes() == contents["undeleted"]
     cluster.assert_fsck_passes()
+
+
+@pytest.mark.timeout(180)
+@pytest.mark.cluster_options(purge_delay="1h")
+def test_file_that_was_undeleted_after_the_backup_is_reported_and_gets_a_whole_purge_delay(cluster):
+    purge_delay_seconds = 16
+    mount = cluster.mounts[0]
+    path = mount / "project" / "undeleted"
+    path.parent.mkdir()
+    content = write_file(path, CHUNKED_SIZE)
+    cluster.archive_and_release(path)
+    cluster.restart_all(purge_delay=f"{purge_delay_seconds}s")
+    path.unlink()
+    time.sleep(purge_delay_seconds / 2)
+    create_backup(cluster)
+    cluster.run_firn("undelete", path)
+
+    destroy_metadata(cluster)
+    _, totals = restore_backup(cluster)
+    # Longer than the remainder of purge_delay in the backup.
+    time.sleep(purge_delay_seconds * 3 / 4)
+
+    listing = cluster.run_firn("undelete", "-r", "--list", mount).stdout
+    cluster.run_firn("undelete", path)
+    assert path.read_bytes() == content
+    assert str(path) in listing
+    assert totals["deleted"] == 1
+    assert "`firn undelete -r --list MOUNT`" in totals["warning"]
 
 
 @pytest.mark.timeout(180)

@@ -6,6 +6,7 @@
 
 #include "archive/imported_volume.h"
 #include "data/data_methods.h"
+#include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
 #include "meta/recovery/recovery.h"
 #include "meta/state/inode_encoding.h"
@@ -157,7 +158,11 @@ Task<Status> RecoveryService::VerifyDeletedObjects(Fid after_fid, pb::VerifyFile
   const auto checks = co_await ConfirmObjects(objects);
   FIRN_CO_RETURN_IF_ERROR(checks);
   for (size_t index = 0; index < objects.size(); ++index) {
-    if ((*checks)[index].error() == pb::NOT_FOUND) *command.add_purged_objects() = objects[index].id();
+    if ((*checks)[index].error() == pb::NOT_FOUND) {
+      *command.add_purged_objects() = objects[index].id();
+    } else if (hsm::FindDeletedObject(core_.GetState(), objects[index].id())) {
+      response.set_deleted_file_count(response.deleted_file_count() + 1);
+    }
   }
   co_return Status();
 }
