@@ -42,3 +42,8 @@ The price is CPU time: above roughly 1,250 events a second a thread polls after 
 core. `FIRN_POLL_MICROSECONDS=0` turns it off.
 
 Later the duration rose to 1 ms, and one slow yield no longer suspends polling: `request-path.md`.
+
+## Lanes are now reactors
+
+2027-01-08. "Lane" was a metaphor. "Event loop" is already the name of one of its members, and "worker" that of the blocking pools' threads.
+A reactor is the usual term for a thread with its own event loop and I/O. Earlier entries of this journal keep the old word.

@@ -16,7 +16,7 @@ namespace firn {
 namespace {
 
 constexpr uint32_t kNodeCount = 3;
-constexpr uint32_t kLaneCount = 2;
+constexpr uint32_t kReactorCount = 2;
 constexpr size_t kCommandSize = 200;
 
 // A state machine that, while it leads, keeps a fixed number of proposals in flight.
@@ -52,10 +52,10 @@ struct Cluster {
   void StartNode(const ServerOptions& options, uint32_t group_count) {
     ServerHost& server = *servers.emplace_back(*ServerHost::Create(options));
     Environment& environment = server.GetEnvironment();
-    raft::Host& host = *hosts.emplace_back(*server.GetLaneThread(0).RunTask(raft::Host::Open(environment)));
+    raft::Host& host = *hosts.emplace_back(*server.GetReactorThread(0).RunTask(raft::Host::Open(environment)));
     for (raft::GroupId group = 1; group <= group_count; ++group) {
       LoadGenerator& generator = generators.emplace_back();
-      generator.thread = &server.GetLaneThread(group % kLaneCount);
+      generator.thread = &server.GetReactorThread(group % kReactorCount);
       generator.store = *generator.thread->RunTask(environment.disk->OpenStore(std::to_string(group), {false}));
       std::vector<NodeId> voters = {1, 2, 3};
       std::ranges::rotate(voters, voters.begin() + group % kNodeCount);
@@ -116,7 +116,7 @@ int main(int argc, char** argv) {
     const ReservedAddress third_address;
     setup.config.nodes.push_back({kNodeCount, "meta-3", kMetaRole, third_address.address});
     for (NodeId node = 1; node <= kNodeCount; ++node)
-      cluster.StartNode(setup.GetServerOptions(node, kLaneCount), group_count);
+      cluster.StartNode(setup.GetServerOptions(node, kReactorCount), group_count);
     const auto start_time = std::chrono::steady_clock::now();
     for (uint32_t leader_count = 0; leader_count < group_count; std::this_thread::sleep_for(1ms)) {
       leader_count = 0;

@@ -33,7 +33,7 @@ class LocalNodes {
     for (NodeId node = 1; node <= count; ++node) {
       ServerHost& host = *hosts_.emplace_back(
           *ServerHost::Create({config, node, directory_.GetPath() / std::to_string(node), Issue(role, node), 1}));
-      services_.push_back(*host.GetLaneThread(0).RunTask(factory(host.GetEnvironment())));
+      services_.push_back(*host.GetReactorThread(0).RunTask(factory(host.GetEnvironment())));
     }
     const ClientNetworkFactory networks = *ClientNetworkFactory::Create(config, Issue(kMoverRole, count + 2));
     network = thread.RunFunction([&] { return networks.CreateNetwork(); });
@@ -41,7 +41,7 @@ class LocalNodes {
   ~LocalNodes() {
     thread.RunFunction([this] { network.reset(); });
     for (size_t index = 0; index < hosts_.size(); ++index) {
-      hosts_[index]->GetLaneThread(0).RunFunction([&] { services_[index].reset(); });
+      hosts_[index]->GetReactorThread(0).RunFunction([&] { services_[index].reset(); });
     }
   }
 

@@ -8,7 +8,7 @@ namespace firn {
 // A drive lease lapses this long after its holder's last request.
 inline constexpr Duration kDriveLeaseDuration = 3s;
 
-// Methods of an archive node, on lane key 0. Call them through an ArchiveClient.
+// Methods of an archive node, on reactor key 0. Call them through an ArchiveClient.
 namespace methods {
 
 // An archive node reads from the other one to rebuild its copies, and `firn backup restore` reads their headers.

@@ -269,7 +269,7 @@ Task<Result<std::unique_ptr<Service>>> StartArchiveServer(Environment& environme
       co_await VolumeStore::Open(*environment.disk, std::move(device), environment.node);
   FIRN_CO_RETURN_IF_ERROR(store);
   co_return std::unique_ptr<Service>(
-      std::make_unique<ArchiveServer>(environment, *environment.lanes.front().network, *std::move(store)));
+      std::make_unique<ArchiveServer>(environment, *environment.reactors.front().network, *std::move(store)));
 }
 
 }  // namespace firn

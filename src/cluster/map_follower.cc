@@ -52,12 +52,12 @@ Task<Result<uint64_t>> LoadStoredMap(const Environment& environment) {
   FIRN_CO_RETURN_IF_ERROR(CheckMapFormat(**map));
   // After a crash of only the process, the file's name may not be on disk yet.
   const Status synced = co_await environment.disk->SyncDirectory(".");
-  AdoptMap(*environment.lanes.front().network, *map);
+  AdoptMap(*environment.reactors.front().network, *map);
   co_return synced.ok() ? (*map)->version() : 0;
 }
 
 MapFollower::MapFollower(const Environment& environment, uint64_t stored_version, Hooks hooks)
-    : network_(*environment.lanes.front().network),
+    : network_(*environment.reactors.front().network),
       disk_(*environment.disk),
       hooks_(std::move(hooks)),
       router_(network_, environment.config),

@@ -6,11 +6,11 @@
 
 namespace firn {
 
-// Gives the first lane the map in the data directory, if it has one that is intact, and returns its version or 0.
+// Gives the first reactor the map in the data directory, if it has one that is intact, and returns its version or 0.
 Task<Result<uint64_t>> LoadStoredMap(const Environment& environment);
 Task<Status> StoreMap(Disk& disk, const pb::ClusterMap& map);
 
-// A node's part in the cluster map, on its first lane: reports to the leader of group 0, which answers with each new
+// A node's part in the cluster map, on its first reactor: reports to the leader of group 0, which answers with each new
 // version; stores the map; and serves it to other processes.
 class MapFollower {
  public:

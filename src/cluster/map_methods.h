@@ -7,7 +7,7 @@ namespace firn::methods {
 
 inline constexpr uint32_t kNodeRoles = kMetaRole | kDataRole | kArchiveRole | kMoverRole;
 
-// Every metadata, data and archive node answers this on lane key 0, with the newest map that it knows.
+// Every metadata, data and archive node answers this on reactor key 0, with the newest map that it knows.
 inline constexpr Method<pb::GetClusterMapRequest, pb::GetClusterMapResponse> kGetClusterMap{700, "GetClusterMap",
                                                                                             kNodeRoles | kClientRole};
 
@@ -16,13 +16,13 @@ inline constexpr Method<pb::Heartbeat, pb::GetClusterMapResponse> kHeartbeat{701
 // Returns the map that includes the change.
 inline constexpr Method<pb::ChangeClusterRequest, pb::ClusterMap> kChangeCluster{702, "ChangeCluster", kMetaRole};
 
-// A metadata node, on lane key 0, takes this map if it is newer. The leader of group 0 then continues from it.
+// A metadata node, on reactor key 0, takes this map if it is newer. The leader of group 0 then continues from it.
 inline constexpr Method<pb::ClusterMap, pb::Empty> kAdoptClusterMap{706, "AdoptClusterMap", kMetaRole};
 
-// Metadata nodes exchange their health, on lane key 0.
+// Metadata nodes exchange their health, on reactor key 0.
 inline constexpr Method<pb::NodeHealth, pb::NodeHealth> kProbePeer{710, "ProbePeer", kMetaRole};
 
-// A ShardRouter sends the first to a follower, which sends the second to the leader. The lane key is the group, and
+// A ShardRouter sends the first to a follower, which sends the second to the leader. The reactor key is the group, and
 // each call has the kind of the method that it carries.
 inline constexpr Method<pb::ForwardRequest, pb::ForwardResponse> kForward{711, "Forward", kNodeRoles | kClientRole};
 inline constexpr Method<pb::ForwardRequest, pb::ForwardResponse> kServeForwarded{712, "ServeForwarded", kMetaRole};

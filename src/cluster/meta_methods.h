@@ -47,7 +47,7 @@ inline constexpr Method<pb::HistoryClaim, pb::FollowHistoryResponse> kFollowHist
                                                                                     kDataRole | kArchiveRole};
 inline constexpr Method<pb::Empty, pb::AcceptHistoryResponse> kAcceptHistory{236, "AcceptHistory", kMetaRole};
 
-// Any metadata node answers this, on lane key 0, whether or not it leads a shard.
+// Any metadata node answers this, on reactor key 0, whether or not it leads a shard.
 inline constexpr Method<pb::Empty, pb::MetaNodeStatus> kGetMetaNodeStatus{240, "GetMetaNodeStatus",
                                                                           kClientRole | kMetaRole};
 

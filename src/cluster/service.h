@@ -11,19 +11,20 @@
 namespace firn {
 
 // An event loop with its network endpoint.
-struct Lane {
+struct Reactor {
   EventLoop* loop = nullptr;
   Network* network = nullptr;
 };
 
 // Everything outside a server that it may touch. The real runtime and the simulator each provide one, and it
-// outlives the service. Only metadata and data servers have more than one lane.
+// outlives the service. Only metadata and data servers have more than one reactor.
 struct Environment {
   ClusterConfig config;
   NodeId node = 0;
-  std::vector<Lane> lanes;
+  std::vector<Reactor> reactors;
   Disk* disk = nullptr;
-  // A loop that does nothing else than write the log, so File::WriteAndSync may block it. Null selects the first lane.
+  // A loop that does nothing else than write the log, so File::WriteAndSync may block it. Null selects the first
+  // reactor.
   EventLoop* log_loop = nullptr;
 };
 
@@ -34,7 +35,7 @@ class Service {
   virtual ~Service() = default;
 };
 
-// Each role has a function of this type. It runs on the first lane.
+// Each role has a function of this type. It runs on the first reactor.
 using ServiceFactory = Task<Result<std::unique_ptr<Service>>> (*)(Environment& environment);
 
 }  // namespace firn

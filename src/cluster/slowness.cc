@@ -82,7 +82,7 @@ pb::Impairment FindSlowResource(const pb::NodeHealth& own, LoopDelays loop_delay
   for (const Metric& metric :
        {Metric{pb::IMPAIRMENT_SLOW_CPU, &Health::has_cpu_delay_us, &Health::cpu_delay_us, kCpuMargin},
         Metric{pb::IMPAIRMENT_SLOW_NETWORK, &Health::has_network_delay_us, &Health::network_delay_us,
-               kNetworkMargin + kSlowFactor * loop_delays.first_lane},
+               kNetworkMargin + kSlowFactor * loop_delays.first_reactor},
         Metric{pb::IMPAIRMENT_SLOW_NETWORK, &Health::has_loss_delay_us, &Health::loss_delay_us, kNetworkMargin},
         Metric{pb::IMPAIRMENT_SLOW_DISK, &Health::has_disk_delay_us, &Health::disk_delay_us,
                kDiskMargin + kSlowFactor * loop_delays.maximum}}) {

@@ -41,7 +41,7 @@ class LossWindow {
 
 // How late timers fire on a node's event loops. Load causes these delays, and they are part of its other delays.
 struct LoopDelays {
-  Duration first_lane{};
+  Duration first_reactor{};
   Duration maximum{};
 };
 

@@ -18,11 +18,11 @@ constexpr Duration kStatusTimeout = 500ms;
 
 class ReplicatedChunkClient final : public ChunkClient {
  public:
-  ReplicatedChunkClient(Network& network, const ClusterConfig& config, uint32_t lane_key)
+  ReplicatedChunkClient(Network& network, const ClusterConfig& config, uint32_t reactor_key)
       : network_(network),
         maps_(network, config),
-        reader_(network, suspects_, lane_key),
-        writer_(network, suspects_, lane_key) {}
+        reader_(network, suspects_, reactor_key),
+        writer_(network, suspects_, reactor_key) {}
 
   Task<Status> WriteChunk(ChunkId id, std::string data, TimePoint deadline) override {
     FIRN_CHECK(!data.empty() && data.size() <= kMaxChunkSize, "chunk of {} bytes", data.size());
@@ -120,8 +120,8 @@ class ReplicatedChunkClient final : public ChunkClient {
 
 }  // namespace
 
-std::unique_ptr<ChunkClient> ChunkClient::Create(Network& network, const ClusterConfig& config, uint32_t lane_key) {
-  return std::make_unique<ReplicatedChunkClient>(network, config, lane_key);
+std::unique_ptr<ChunkClient> ChunkClient::Create(Network& network, const ClusterConfig& config, uint32_t reactor_key) {
+  return std::make_unique<ReplicatedChunkClient>(network, config, reactor_key);
 }
 
 }  // namespace firn

@@ -13,8 +13,8 @@ namespace firn {
 // Reads and writes chunks on the data nodes. Clients and movers use it.
 class ChunkClient {
  public:
-  // For `lane_key`, see Destination.
-  static std::unique_ptr<ChunkClient> Create(Network& network, const ClusterConfig& config, uint32_t lane_key = 0);
+  // For `reactor_key`, see Destination.
+  static std::unique_ptr<ChunkClient> Create(Network& network, const ClusterConfig& config, uint32_t reactor_key = 0);
 
   virtual ~ChunkClient() = default;
 

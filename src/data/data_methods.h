@@ -10,7 +10,7 @@ inline constexpr Duration kFenceDelay = 15s;
 
 }  // namespace firn
 
-// Methods of a data node, on lane key 0. proto/data.proto gives the contracts.
+// Methods of a data node, on reactor key 0. proto/data.proto gives the contracts.
 namespace firn::methods {
 
 inline constexpr Method<pb::WriteChunksRequest, pb::Empty> kWriteChunks{400, "WriteChunks", kClientRole | kMoverRole};

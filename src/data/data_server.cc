@@ -7,8 +7,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/lane_runner.h"
 #include "cluster/map_follower.h"
+#include "cluster/reactor_runner.h"
 #include "data/chunk_migrator.h"
 #include "data/data_methods.h"
 #include "data/shard_follower.h"
@@ -33,19 +33,20 @@ class DataServer final : public Service {
  public:
   DataServer(Environment& environment, uint64_t stored_map_version, std::unique_ptr<ChunkStore> store)
       : store_(std::move(store)),
-        router_(*environment.lanes.front().network, environment.config),
+        router_(*environment.reactors.front().network, environment.config),
         history_(store_->GetIndexStore(), {.prefix = ChunkIndex::kChunkPrefix, .index_multiplier = 1},
-                 *environment.lanes.front().network, environment.config),
+                 *environment.reactors.front().network, environment.config),
         quarantine_(
             store_->GetIndexStore(), environment.config.purge_delay,
             [this](ShardId shard, std::vector<ChunkId> ids) { return CollectExpiredChunks(shard, std::move(ids)); }),
-        repairer_(*environment.lanes.front().network, environment.node, *store_, router_,
+        repairer_(*environment.reactors.front().network, environment.node, *store_, router_,
                   [this](std::vector<ChunkWrite> writes) { return StoreChunks(std::move(writes)); }),
-        migrator_(*environment.lanes.front().network, environment.node, *store_, quarantine_, router_.GetMapClient()),
+        migrator_(*environment.reactors.front().network, environment.node, *store_, quarantine_,
+                  router_.GetMapClient()),
         map_follower_(environment, stored_map_version,
                       {[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); }}),
-        server_(*environment.lanes.front().network),
-        transfer_servers_(environment.lanes.size()),
+        server_(*environment.reactors.front().network),
+        transfer_servers_(environment.reactors.size()),
         runner_(environment) {
     store_->SetBadChunkHandler([this](const ChunkId& id) { repairer_.Schedule(id, 0s); });
     tasks_.Spawn(FollowMap());
@@ -59,20 +60,22 @@ class DataServer final : public Service {
     tasks_.Spawn(RunScrubber());
   }
 
-  // The first lane owns the store. The others only receive and send chunks, which is most of the work for large ones.
-  Task<> StartTransferLanes(Environment& environment) {
-    for (size_t index = 1; index < environment.lanes.size(); ++index) {
-      co_await runner_.RunOnLane(index, RegisterTransfers(index, *environment.lanes[index].network));
+  // The first reactor owns the store. The others only receive and send chunks, which is most of the work for large
+  // ones.
+  Task<> StartTransferReactors(Environment& environment) {
+    for (size_t index = 1; index < environment.reactors.size(); ++index) {
+      co_await runner_.RunOnReactor(index, RegisterTransfers(index, *environment.reactors[index].network));
     }
   }
 
  private:
-  Task<bool> RegisterTransfers(size_t lane_index, Network& network) {
-    RpcServer& server = transfer_servers_[lane_index].emplace(network);
-    server.Register(methods::kWriteChunks,
-                    [this](const CallContext&, auto& request) { return runner_.RunOnLane(0, WriteChunks(request)); });
+  Task<bool> RegisterTransfers(size_t reactor_index, Network& network) {
+    RpcServer& server = transfer_servers_[reactor_index].emplace(network);
+    server.Register(methods::kWriteChunks, [this](const CallContext&, auto& request) {
+      return runner_.RunOnReactor(0, WriteChunks(request));
+    });
     server.Register(methods::kReadChunk,
-                    [this](const CallContext&, auto& request) { return runner_.RunOnLane(0, ReadChunk(request)); });
+                    [this](const CallContext&, auto& request) { return runner_.RunOnReactor(0, ReadChunk(request)); });
     co_return true;
   }
 
@@ -231,7 +234,7 @@ class DataServer final : public Service {
   TaskScope tasks_;
   RpcServer server_;
   std::vector<std::optional<RpcServer>> transfer_servers_;
-  LaneRunner runner_;  // Its tasks refer to the requests of transfer_servers_.
+  ReactorRunner runner_;  // Its tasks refer to the requests of transfer_servers_.
 };
 
 }  // namespace
@@ -242,7 +245,7 @@ Task<Result<std::unique_ptr<Service>>> StartDataServer(Environment& environment)
   Result<std::unique_ptr<ChunkStore>> store = co_await ChunkStore::Open(*environment.disk);
   FIRN_CO_RETURN_IF_ERROR(store);
   auto server = std::make_unique<DataServer>(environment, *map_version, *std::move(store));
-  co_await server->StartTransferLanes(environment);
+  co_await server->StartTransferReactors(environment);
   co_return std::unique_ptr<Service>(std::move(server));
 }
 

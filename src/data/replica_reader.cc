@@ -92,7 +92,7 @@ Task<> ReplicaReader::AskReplica(Round& round, size_t index, const pb::ReadChunk
   const NodeId node = round.replicas[index];
   const TimePoint start = GetNow();
   Result<pb::ReadChunkResponse> response =
-      co_await CallNode(network_, {node, lane_key_}, methods::kReadChunk, request, timeout);
+      co_await CallNode(network_, {node, reactor_key_}, methods::kReadChunk, request, timeout);
   if (response.ok()) {
     RecordLatency(node, GetNow() - start, response->data().size());
     round.data = std::move(*response->mutable_data());

@@ -56,8 +56,8 @@ inline constexpr uint64_t kAllReplicasAnswered = 1;
 // Reads a chunk from whichever replica delivers it, and asks the next one when a replica is slower than usual.
 class ReplicaReader {
  public:
-  ReplicaReader(Network& network, SuspectList& suspects, uint32_t lane_key = 0)
-      : network_(network), suspects_(suspects), lane_key_(lane_key) {}
+  ReplicaReader(Network& network, SuspectList& suspects, uint32_t reactor_key = 0)
+      : network_(network), suspects_(suspects), reactor_key_(reactor_key) {}
 
   // Errors are those of ChunkClient::ReadChunk. A `length` of 0 reads to the end of the chunk. Fails with
   // STALE if a newer placement than that of `replicas` exists, and they do not deliver the chunk.
@@ -75,7 +75,7 @@ class ReplicaReader {
 
   Network& network_;
   SuspectList& suspects_;
-  const uint32_t lane_key_;
+  const uint32_t reactor_key_;
   Duration average_latency_ = 0s;
   NodeId last_node_ = 0;
   Duration last_latency_ = 0s;

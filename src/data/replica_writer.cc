@@ -164,7 +164,7 @@ Task<> ReplicaWriter::SendBatch(NodeId node, Channel& channel) {
   const Duration timeout = kFirstAttemptTimeout * (1 << std::min(channel.timeout_count, kMaxTimeoutDoublings));
   const pb::WriteChunksRequest& request = batch.size() > 1 ? merged : batch.front().write->request;
   const Result<pb::Empty> result =
-      co_await CallNode(network_, {node, lane_key_}, methods::kWriteChunks, request, timeout);
+      co_await CallNode(network_, {node, reactor_key_}, methods::kWriteChunks, request, timeout);
 
   channel.sent_bytes -= size;
   --channel.request_count;

@@ -15,8 +15,8 @@ namespace firn {
 // together, and the memory held for a node that does not answer is bounded.
 class ReplicaWriter {
  public:
-  ReplicaWriter(Network& network, SuspectList& suspects, uint32_t lane_key = 0)
-      : network_(network), suspects_(suspects), lane_key_(lane_key) {}
+  ReplicaWriter(Network& network, SuspectList& suspects, uint32_t reactor_key = 0)
+      : network_(network), suspects_(suspects), reactor_key_(reactor_key) {}
 
   // The contract is that of ChunkClient::WriteChunk. Fails with STALE if the placement of `replicas` is outdated, and
   // then sets `returned_data`, unless that is null.
@@ -51,7 +51,7 @@ class ReplicaWriter {
 
   Network& network_;
   SuspectList& suspects_;
-  const uint32_t lane_key_;
+  const uint32_t reactor_key_;
   std::map<NodeId, Channel> channels_;
   LateAnswerCounter late_answers_;
   TaskScope tasks_;

@@ -15,15 +15,15 @@ namespace {
 constexpr uint64_t kMinThreadedTransferSize = 256 * kKiB;
 // A thread transfers this much in about the time that another one needs for its first handshake.
 constexpr uint64_t kMaxSharedByteCount = 2 * kMiB;
-constexpr size_t kMaxThreadCount = 2 * kTransferLaneCount;
+constexpr size_t kMaxThreadCount = 2 * kTransferReactorCount;
 
 // A ChunkClient on a loop of its own. Only the loop that constructs it may call.
 class TransferThread {
  public:
-  TransferThread(const ClusterConfig& config, const ClientNetworkFactory& factory, uint32_t lane_key) {
+  TransferThread(const ClusterConfig& config, const ClientNetworkFactory& factory, uint32_t reactor_key) {
     thread_.RunFunction([&] {
       network_ = factory.CreateNetwork();
-      chunks_ = ChunkClient::Create(*network_, config, lane_key);
+      chunks_ = ChunkClient::Create(*network_, config, reactor_key);
     });
   }
 
@@ -122,14 +122,15 @@ class ThreadedChunkClient final : public ChunkClient {
     }
     if (threads_.size() == kMaxThreadCount)
       return *std::ranges::min_element(threads_, {}, &TransferThread::GetByteCount);
-    return threads_.emplace_back(config_, factory_, 1 + (first_lane_index_ + threads_.size()) % kTransferLaneCount);
+    return threads_.emplace_back(config_, factory_,
+                                 1 + (first_reactor_index_ + threads_.size()) % kTransferReactorCount);
   }
 
   Network& network_;
   const ClusterConfig& config_;
   const ClientNetworkFactory factory_;
   const std::unique_ptr<ChunkClient> local_;
-  const uint64_t first_lane_index_ = GetRandom() % kTransferLaneCount;
+  const uint64_t first_reactor_index_ = GetRandom() % kTransferReactorCount;
   std::deque<TransferThread> threads_;
 };
 

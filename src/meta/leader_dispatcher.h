@@ -12,7 +12,7 @@
 
 namespace firn::meta {
 
-// Routes one lane's requests to the `Target` of the shard that each names, while this node leads that shard.
+// Routes one reactor's requests to the `Target` of the shard that each names, while this node leads that shard.
 template <typename Target>
 class LeaderDispatcher {
  public:
@@ -21,7 +21,7 @@ class LeaderDispatcher {
     Target* target;
     TaskScope* term_tasks;
   };
-  // Fails with NOT_LEADER if this node does not lead the shard `context.lane_key`.
+  // Fails with NOT_LEADER if this node does not lead the shard `context.reactor_key`.
   using RouteFinder = std::function<Result<Route>(const CallContext& context)>;
 
   LeaderDispatcher(RpcServer& server, RequestForwarder& forwarder, RouteFinder find_route)

@@ -28,7 +28,7 @@ RequestForwarder::RequestForwarder(Network& network, LeaderFinder find_leader)
 
 Task<RequestForwarder::Outcome> RequestForwarder::ForwardRequest(const CallContext& context,
                                                                  pb::ForwardRequest& request) {
-  const ShardId group = context.lane_key;
+  const ShardId group = context.reactor_key;
   if (const NodeId leader = find_leader_(group); leader == 0 || leader != request.leader()) {
     co_return Status(pb::NOT_LEADER, {}, leader);
   }
@@ -71,7 +71,7 @@ Task<RequestForwarder::Outcome> RequestForwarder::ServeRequest(const CallContext
   }
   const CallContext caller{.role = static_cast<Role>(request.caller_role()),
                            .node = request.caller_node(),
-                           .lane_key = context.lane_key,
+                           .reactor_key = context.reactor_key,
                            .queue_time = context.queue_time};
   co_return co_await handler->second(caller, request.payload());
 }

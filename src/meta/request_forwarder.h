@@ -8,7 +8,7 @@
 
 namespace firn::meta {
 
-// Both ends of a forwarded request, on one lane. A follower passes the request of a caller that cannot reach the
+// Both ends of a forwarded request, on one reactor. A follower passes the request of a caller that cannot reach the
 // leader on, with the identity in that caller's certificate. The leader checks that identity, not the follower's.
 class RequestForwarder {
  public:

@@ -87,8 +87,8 @@ RequestObserver& MetricsExporter::AddLoop() {
 }
 
 void MetricsExporter::AddServer(ServerHost& host) {
-  for (const Lane& lane : host.GetEnvironment().lanes) {
-    lane.loop->Post([network = lane.network, observer = &AddLoop()] { network->SetObserver(observer); });
+  for (const Reactor& reactor : host.GetEnvironment().reactors) {
+    reactor.loop->Post([network = reactor.network, observer = &AddLoop()] { network->SetObserver(observer); });
   }
   status_ = std::make_shared<StatusMetrics>(host);
   exposer_->RegisterCollectable(status_);

@@ -35,7 +35,7 @@ class MetricsExporter {
   // An observer for the network of one event loop. It lives as long as the exporter.
   RequestObserver& AddLoop();
 
-  // Exports the requests of all lanes and the server's status. `host` must outlive the exporter.
+  // Exports the requests of all reactors and the server's status. `host` must outlive the exporter.
   void AddServer(ServerHost& host);
 
  private:

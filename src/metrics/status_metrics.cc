@@ -70,17 +70,18 @@ class Scrape {
 
  private:
   template <typename Response>
-  std::future<std::optional<Response>> StartQuery(Method<pb::Empty, Response> method, uint32_t lane_key = 0) {
+  std::future<std::optional<Response>> StartQuery(Method<pb::Empty, Response> method, uint32_t reactor_key = 0) {
     auto promise = std::make_shared<std::promise<std::optional<Response>>>();
     // The handler may drop its responder, and std::future would report that with an exception.
     promises_.push_back(promise);
-    const size_t lane = lane_key % host_.GetEnvironment().lanes.size();
+    const size_t reactor = reactor_key % host_.GetEnvironment().reactors.size();
     auto future = promise->get_future();
-    host_.GetLaneThread(lane).GetLoop().Post([&network = host_.GetLaneNetwork(lane), method, lane_key, promise] {
-      network.CallOwnHandler(method.id, lane_key, [promise](const Status& status, const auto* response) {
-        promise->set_value(status.ok() ? std::optional(static_cast<const Response&>(*response)) : std::nullopt);
-      });
-    });
+    host_.GetReactorThread(reactor).GetLoop().Post(
+        [&network = host_.GetReactorNetwork(reactor), method, reactor_key, promise] {
+          network.CallOwnHandler(method.id, reactor_key, [promise](const Status& status, const auto* response) {
+            promise->set_value(status.ok() ? std::optional(static_cast<const Response&>(*response)) : std::nullopt);
+          });
+        });
     return future;
   }
 

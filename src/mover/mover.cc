@@ -128,7 +128,8 @@ namespace firn {
 
 Task<Result<std::unique_ptr<Service>>> StartMover(Environment& environment) {
   FIRN_CO_RETURN_IF_ERROR(co_await LoadStoredMap(environment));
-  co_return std::unique_ptr<Service>(std::make_unique<mover::Mover>(environment, *environment.lanes.front().network));
+  co_return std::unique_ptr<Service>(
+      std::make_unique<mover::Mover>(environment, *environment.reactors.front().network));
 }
 
 }  // namespace firn

@@ -17,7 +17,7 @@ constexpr Duration kPageRetryInterval = 20ms;
 
 using SharedPage = std::shared_ptr<pb::CheckpointPage>;
 
-// Fills `page` from the key `begin` on. The scan would otherwise hold up the lane's requests for milliseconds.
+// Fills `page` from the key `begin` on. The scan would otherwise hold up the reactor's requests for milliseconds.
 Task<> ReadPage(const KeyValueReader& snapshot, std::string begin, uint64_t page_size, SharedPage page) {
   return snapshot.ScanInBackground(std::move(begin), [page, page_size, byte_count = uint64_t{0}](
                                                          std::string_view key, std::string_view value) mutable {
@@ -49,7 +49,7 @@ Task<> SendCheckpoint(Network& network, Destination destination, const Core& cor
   co_await ReadPage(snapshot, std::string(kFirstStateMachineKey), page_size, page);
   CheckpointPacer pacer;
   for (uint64_t page_number = 0;; ++page_number) {
-    page->set_group(destination.lane_key);
+    page->set_group(destination.reactor_key);
     *page->mutable_header() = header;
     page->set_page_number(page_number);
     auto next_page = std::make_shared<pb::CheckpointPage>();

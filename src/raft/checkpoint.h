@@ -10,7 +10,7 @@
 namespace firn::raft {
 
 // Sends `snapshot` to `destination`, one page of about `page_size` bytes at a time, until the follower has installed
-// it or `core` has abandoned the transfer. The lane key is the group.
+// it or `core` has abandoned the transfer. The reactor key is the group.
 Task<> SendCheckpoint(Network& network, Destination destination, const Core& core, const pb::CheckpointHeader& header,
                       const KeyValueReader& snapshot, uint64_t page_size);
 

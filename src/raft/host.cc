@@ -1,6 +1,6 @@
 #include <utility>
 
-#include "raft/lane_driver.h"
+#include "raft/reactor_driver.h"
 #include "raft/replica.h"
 #include "raft/replica_driver.h"
 
@@ -11,15 +11,15 @@ class ProcessHost final : public Host {
  public:
   ProcessHost(Environment& environment, std::unique_ptr<WriteAheadLog> wal)
       : environment_(environment), wal_(std::move(wal)) {
-    for (size_t index = 0; index < environment.lanes.size(); ++index) {
-      lanes_.push_back(std::make_unique<LaneDriver>(environment, *wal_, lanes_, index));
+    for (size_t index = 0; index < environment.reactors.size(); ++index) {
+      reactors_.push_back(std::make_unique<ReactorDriver>(environment, *wal_, reactors_, index));
     }
-    for (const auto& lane : lanes_) lane->Post([driver = lane.get()] { driver->StartServing(); });
+    for (const auto& reactor : reactors_) reactor->Post([driver = reactor.get()] { driver->StartServing(); });
   }
 
   Task<Result<std::unique_ptr<Replica>>> StartReplica(ReplicaOptions options) override {
-    LaneDriver& lane = *lanes_[options.group % lanes_.size()];
-    return ReplicaDriver::Start(environment_, *wal_, lane, std::move(options));
+    ReactorDriver& reactor = *reactors_[options.group % reactors_.size()];
+    return ReplicaDriver::Start(environment_, *wal_, reactor, std::move(options));
   }
 
   Task<> DeleteLog(GroupId group) override { return wal_->DeleteGroup(group); }
@@ -28,7 +28,7 @@ class ProcessHost final : public Host {
  private:
   Environment& environment_;
   std::unique_ptr<WriteAheadLog> wal_;
-  std::vector<std::unique_ptr<LaneDriver>> lanes_;
+  std::vector<std::unique_ptr<ReactorDriver>> reactors_;
 };
 
 }  // namespace

@@ -5,10 +5,10 @@
 
 namespace firn::methods {
 
-// One-way. The lane key is the index of the sender's lane.
+// One-way. The reactor key is the index of the sender's reactor.
 inline constexpr Method<pb::RaftMessageBatch, pb::Empty> kDeliverRaftMessages{100, "DeliverRaftMessages", kMetaRole};
 
-// For the methods below, the lane key is the group.
+// For the methods below, the reactor key is the group.
 inline constexpr Method<pb::CheckpointPage, pb::CheckpointPageResponse> kInstallCheckpointPage{
     101, "InstallCheckpointPage", kMetaRole};
 

@@ -90,7 +90,7 @@ class Replica {
 };
 
 struct ReplicaOptions {
-  GroupId group = 0;                   // Also the lane key of the group's messages.
+  GroupId group = 0;                   // Also the reactor key of the group's messages.
   std::vector<NodeId> initial_voters;  // The first one is preferred at the first election.
   KeyValueStore* store = nullptr;      // Opened without its own log. Outlives the replica.
   StateMachine* state_machine = nullptr;
@@ -99,19 +99,19 @@ struct ReplicaOptions {
 // A process's write-ahead log and Raft endpoints, shared by its replicas. Outlives them.
 class Host {
  public:
-  // Recovers the write-ahead log in the directory "wal". Runs on the first lane.
+  // Recovers the write-ahead log in the directory "wal". Runs on the first reactor.
   static Task<Result<std::unique_ptr<Host>>> Open(Environment& environment);
 
   virtual ~Host() = default;
 
-  // Runs on lane `options.group % lane_count`, to which the replica then belongs. The state machine gets no call
+  // Runs on reactor `options.group % reactor_count`, to which the replica then belongs. The state machine gets no call
   // before this task has returned.
   virtual Task<Result<std::unique_ptr<Replica>>> StartReplica(ReplicaOptions options) = 0;
 
-  // Runs on the group's lane, while it has no replica. Drops its log records, after which it can be started again.
+  // Runs on the group's reactor, while it has no replica. Drops its log records, after which it can be started again.
   virtual Task<> DeleteLog(GroupId group) = 0;
 
-  // Runs on any lane. How long the log's last write took, or the one in progress has taken if that is longer. Unset
+  // Runs on any reactor. How long the log's last write took, or the one in progress has taken if that is longer. Unset
   // if there has been no write since the previous call.
   virtual std::optional<Duration> TakeWriteDelay() = 0;
 };

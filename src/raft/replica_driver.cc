@@ -6,28 +6,29 @@
 #include <spdlog/spdlog.h>
 
 #include "raft/applied_state.h"
-#include "raft/lane_driver.h"
+#include "raft/reactor_driver.h"
 
 namespace firn::raft {
 namespace {
 
-// Bounds how long a backlog keeps the lane from its heartbeats.
+// Bounds how long a backlog keeps the reactor from its heartbeats.
 constexpr int kMaxEntriesPerFlush = 512;
 // The same for expensive entries, such as batches of an import. A longer backlog is not deferred, so that a follower
 // that applies more slowly than its leader delays its acknowledgements instead of falling behind without limit.
 constexpr Duration kApplyTimeSlice = 20ms;
 constexpr uint64_t kMaxDeferredEntries = 128;
 
-// As a fraction of ClusterConfig::raft_retained_bytes. The follower's lane serves nothing while it writes a page.
+// As a fraction of ClusterConfig::raft_retained_bytes. The follower's reactor serves nothing while it writes a page.
 constexpr uint64_t kPageDivisor = 256;
 
 }  // namespace
 
-ReplicaDriver::ReplicaDriver(Environment& environment, WriteAheadLog& wal, LaneDriver& lane, ReplicaOptions options)
-    : environment_(environment), wal_(wal), lane_(lane), options_(std::move(options)) {}
+ReplicaDriver::ReplicaDriver(Environment& environment, WriteAheadLog& wal, ReactorDriver& reactor,
+                             ReplicaOptions options)
+    : environment_(environment), wal_(wal), reactor_(reactor), options_(std::move(options)) {}
 
 Task<Result<std::unique_ptr<Replica>>> ReplicaDriver::Start(Environment& environment, WriteAheadLog& wal,
-                                                            LaneDriver& lane, ReplicaOptions options) {
+                                                            ReactorDriver& reactor, ReplicaOptions options) {
   FIRN_CHECK(!options.initial_voters.empty());
   KeyValueStore& store = *options.store;
   Result<AppliedState> applied = LoadAppliedState(store);
@@ -41,20 +42,20 @@ Task<Result<std::unique_ptr<Replica>>> ReplicaDriver::Start(Environment& environ
 
   const CoreOptions core_options{options.group, environment.node, GetRandom() | 1,
                                  environment.config.raft_retained_bytes};
-  std::unique_ptr<ReplicaDriver> replica(new ReplicaDriver(environment, wal, lane, std::move(options)));
+  std::unique_ptr<ReplicaDriver> replica(new ReplicaDriver(environment, wal, reactor, std::move(options)));
   Result<DurableState> durable = wal.Attach(core_options.group, *replica);
   FIRN_CO_RETURN_IF_ERROR(durable);
   replica->applied_index_ = replica->synced_index_ = applied->position.index;
   replica->core_.emplace(core_options, std::move(*durable), std::move(*applied), GetNow());
   replica->receiver_.emplace(*replica->core_, store, [driver = replica.get()] { driver->HandleInstalledCheckpoint(); });
-  lane.AddReplica(core_options.group, *replica);
+  reactor.AddReplica(core_options.group, *replica);
   replica->ScheduleFlush();
   co_return std::unique_ptr<Replica>(std::move(replica));
 }
 
 ReplicaDriver::~ReplicaDriver() {
   if (!core_) return;
-  lane_.RemoveReplica(options_.group);
+  reactor_.RemoveReplica(options_.group);
   wal_.Detach(options_.group);
 }
 
@@ -144,15 +145,15 @@ void ReplicaDriver::HandleDurableRecords(size_t record_count) {
 }
 
 void ReplicaDriver::ScheduleFlush() {
-  if (!std::exchange(is_flush_scheduled_, true)) lane_.ScheduleFlush(options_.group);
+  if (!std::exchange(is_flush_scheduled_, true)) reactor_.ScheduleFlush(options_.group);
 }
 
 void ReplicaDriver::QueueOutput() {
   is_flush_scheduled_ = false;
   const TimePoint now = GetNow();
   if (std::optional<pb::WalRecord> record = core_->TakeRecord(now)) wal_.Append(std::move(*record));
-  for (OutgoingMessage& outgoing : core_->TakeMessages(now)) lane_.QueueMessage(std::move(outgoing));
-  lane_.ScheduleTimer(core_->GetTimerDeadline());
+  for (OutgoingMessage& outgoing : core_->TakeMessages(now)) reactor_.QueueMessage(std::move(outgoing));
+  reactor_.ScheduleTimer(core_->GetTimerDeadline());
 }
 
 void ReplicaDriver::ApplyCommittedEntries() {
@@ -215,7 +216,7 @@ Task<> ReplicaDriver::RewriteLog() {
 Task<> ReplicaDriver::RunCheckpointTransfer(NodeId follower, pb::CheckpointHeader header) {
   spdlog::info("shard {}: sending a checkpoint at index {} to node {}", options_.group, header.last_index(), follower);
   const std::unique_ptr<KeyValueReader> snapshot = options_.store->CreateSnapshot();
-  co_await SendCheckpoint(lane_.GetNetwork(), {follower, options_.group}, *core_, header, *snapshot,
+  co_await SendCheckpoint(reactor_.GetNetwork(), {follower, options_.group}, *core_, header, *snapshot,
                           environment_.config.raft_retained_bytes / kPageDivisor);
   core_->EndCheckpoint(follower, header);
   ScheduleFlush();

@@ -9,13 +9,13 @@
 
 namespace firn::raft {
 
-class LaneDriver;
+class ReactorDriver;
 
-// Connects a Core to its lane's timers and messages, the write-ahead log, the store and the state machine.
+// Connects a Core to its reactor's timers and messages, the write-ahead log, the store and the state machine.
 class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
  public:
-  static Task<Result<std::unique_ptr<Replica>>> Start(Environment& environment, WriteAheadLog& wal, LaneDriver& lane,
-                                                      ReplicaOptions options);
+  static Task<Result<std::unique_ptr<Replica>>> Start(Environment& environment, WriteAheadLog& wal,
+                                                      ReactorDriver& reactor, ReplicaOptions options);
   ~ReplicaDriver() override;
 
   Result<uint64_t> Propose(std::string command) override;
@@ -34,18 +34,18 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   NodeId GetLeaderHint() const override { return core_->GetLeader(); }
   pb::ReplicaStatus GetStatus() const override;
 
-  // Inputs from the lane.
+  // Inputs from the reactor.
   void HandleTimer();
   void Receive(NodeId sender, pb::RaftMessage& message);
   pb::CheckpointPageResponse ReceiveCheckpointPage(pb::CheckpointPage& page);
   Status ForceElection(std::vector<NodeId> lost_voters);
 
-  // The two halves of a flush. Between them the lane starts the write and sends the messages.
+  // The two halves of a flush. Between them the reactor starts the write and sends the messages.
   void QueueOutput();
   void ApplyCommittedEntries();
 
  private:
-  ReplicaDriver(Environment& environment, WriteAheadLog& wal, LaneDriver& lane, ReplicaOptions options);
+  ReplicaDriver(Environment& environment, WriteAheadLog& wal, ReactorDriver& reactor, ReplicaOptions options);
 
   void HandleDurableRecords(size_t record_count) override;
   void HandleRewriteRequest() override;
@@ -61,7 +61,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
 
   Environment& environment_;
   WriteAheadLog& wal_;
-  LaneDriver& lane_;
+  ReactorDriver& reactor_;
   const ReplicaOptions options_;
   EventLoop& loop_ = EventLoop::GetCurrent();
 

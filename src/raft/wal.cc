@@ -61,7 +61,7 @@ void WriteAheadLog::StartWriting() {
     const std::lock_guard lock(mutex_);
     if (queue_.empty() || std::exchange(is_writing_, true)) return;
   }
-  EventLoop& loop = environment_.log_loop != nullptr ? *environment_.log_loop : *environment_.lanes.front().loop;
+  EventLoop& loop = environment_.log_loop != nullptr ? *environment_.log_loop : *environment_.reactors.front().loop;
   loop.Post([this, guard = writer_guard_] {
     const std::lock_guard lock(guard->mutex);
     if (!guard->is_destroyed) writer_task_.Spawn(WriteQueuedRecords());
@@ -118,24 +118,24 @@ bool WriteAheadLog::StartSegment() {
   segment.header = {used_segments_.empty() ? 1 : used_segments_.back().header.sequence + 1, GetRandom()};
   segment.end_offset = 0;
   used_segments_.push_back(std::move(segment));
-  PostToLane(0, [this] { segment_started_.NotifyAll(); });
+  PostToReactor(0, [this] { segment_started_.NotifyAll(); });
   return true;
 }
 
 void WriteAheadLog::CompleteWrite(const Write& write) {
-  std::map<size_t, std::map<GroupId, size_t>> record_counts_by_lane;
+  std::map<size_t, std::map<GroupId, size_t>> record_counts_by_reactor;
   {
     const std::lock_guard lock(mutex_);
     for (const QueuedRecord& record : write.records) {
       TrackRecord(record, write.segment.header.sequence);
-      ++record_counts_by_lane[GetLaneIndex(record.group)][record.group];
+      ++record_counts_by_reactor[GetReactorIndex(record.group)][record.group];
     }
     if (write.segment.end_offset == 0 || std::ranges::any_of(write.records, &QueuedRecord::is_full_state)) {
       ReclaimSegments();
     }
   }
-  for (auto& [lane, record_counts] : record_counts_by_lane) {
-    PostToLane(lane, [this, counts = std::move(record_counts)] {
+  for (auto& [reactor, record_counts] : record_counts_by_reactor) {
+    PostToReactor(reactor, [this, counts = std::move(record_counts)] {
       for (const auto& [group, record_count] : counts) {
         if (Listener* listener = FindListener(group)) listener->HandleDurableRecords(record_count);
       }
@@ -144,7 +144,7 @@ void WriteAheadLog::CompleteWrite(const Write& write) {
   for (const QueuedRecord& record : write.records) {
     if (!record.is_deletion) continue;
     // After the notifications above, which the group's next listener must not get.
-    PostToLane(GetLaneIndex(record.group), [this, group = record.group] {
+    PostToReactor(GetReactorIndex(record.group), [this, group = record.group] {
       const std::lock_guard lock(mutex_);
       groups_.erase(group);
     });
@@ -176,7 +176,7 @@ void WriteAheadLog::ReclaimSegments() {
     // A group whose full state is recent would only flush a small memory table.
     if (group.first_sequence == 0 || group.first_sequence + segment_limit / 2 > last_sequence) continue;
     if (group.listener == nullptr || std::exchange(group.is_rewrite_requested, true)) continue;
-    PostToLane(GetLaneIndex(id), [this, id] {
+    PostToReactor(GetReactorIndex(id), [this, id] {
       if (Listener* listener = FindListener(id)) listener->HandleRewriteRequest();
     });
   }
@@ -188,8 +188,8 @@ WriteAheadLog::Listener* WriteAheadLog::FindListener(GroupId group) {
   return entry == groups_.end() ? nullptr : entry->second.listener;
 }
 
-void WriteAheadLog::PostToLane(size_t lane_index, Function<void()> callback) {
-  environment_.lanes[lane_index].loop->Post(
+void WriteAheadLog::PostToReactor(size_t reactor_index, Function<void()> callback) {
+  environment_.reactors[reactor_index].loop->Post(
       [lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)]() mutable {
         if (!lifetime.expired()) callback();
       });

@@ -18,13 +18,13 @@
 
 namespace firn::raft {
 
-// A process's write-ahead log, shared by the groups of all lanes. Environment::log_loop writes everything that is
+// A process's write-ahead log, shared by the groups of all reactors. Environment::log_loop writes everything that is
 // pending, and continues until nothing is.
 //
 // A segment is recycled once every group has written a full state to a later one.
 class WriteAheadLog {
  public:
-  // Called on the group's lane, never from inside a call to the log.
+  // Called on the group's reactor, never from inside a call to the log.
   class Listener {
    public:
     virtual ~Listener() = default;
@@ -34,13 +34,13 @@ class WriteAheadLog {
     virtual void HandleRewriteRequest() = 0;
   };
 
-  // Runs on the first lane.
+  // Runs on the first reactor.
   static Task<Result<std::unique_ptr<WriteAheadLog>>> Open(Environment& environment);
 
   // Waits for a write that blocks the log's loop.
   ~WriteAheadLog();
 
-  // The methods below run on the lane of the group, `group % lane_count`.
+  // The methods below run on the reactor of the group, `group % reactor_count`.
 
   // Returns the group's recovered state. A group can be attached once, and again after DeleteGroup.
   Result<DurableState> Attach(GroupId group, Listener& listener);
@@ -96,8 +96,8 @@ class WriteAheadLog {
   std::optional<Write> PrepareWrite();
   void CompleteWrite(const Write& write);
   Listener* FindListener(GroupId group);
-  void PostToLane(size_t lane_index, Function<void()> callback);
-  size_t GetLaneIndex(GroupId group) const { return group % environment_.lanes.size(); }
+  void PostToReactor(size_t reactor_index, Function<void()> callback);
+  size_t GetReactorIndex(GroupId group) const { return group % environment_.reactors.size(); }
 
   // These need the mutex.
   bool StartSegment();
@@ -116,7 +116,7 @@ class WriteAheadLog {
   bool is_writing_ = false;
   bool is_out_of_space_ = false;
 
-  uint64_t next_file_number_ = 1;  // First lane only, as is the notifier.
+  uint64_t next_file_number_ = 1;  // First reactor only, as is the notifier.
   Notifier segment_started_;
   std::shared_ptr<int> lifetime_ = std::make_shared<int>();
   // Held while the log's loop runs in this object.

@@ -1,4 +1,4 @@
-// The files of the write-ahead log: recovery, and the supply of pre-written segments. All on the first lane.
+// The files of the write-ahead log: recovery, and the supply of pre-written segments. All on the first reactor.
 #include <algorithm>
 #include <charconv>
 #include <utility>

@@ -59,7 +59,7 @@ class AdmissionQueue {
   void HoldLaterRequests(TimePoint deadline, TimePoint end_time);
 
   // Counts each start as taking `cost` longer than the clock shows. Virtual time stands still while a request starts,
-  // so without this no simulated lane would have a queue.
+  // so without this no simulated reactor would have a queue.
   void SetRequestCost(Duration cost) { request_cost_ = cost; }
 
  private:

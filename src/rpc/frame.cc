@@ -22,7 +22,7 @@ Result<size_t> GetFrameSize(std::string_view bytes) {
   if (bytes.size() < kFrameHeaderSize) return kFrameHeaderSize;
   const auto payload_size = ConsumeBigEndian<uint32_t>(bytes);
   const auto kind = static_cast<FrameKind>(ConsumeBigEndian<uint8_t>(bytes));
-  if (kind < FrameKind::kHello || kind > FrameKind::kLaneStall) {
+  if (kind < FrameKind::kHello || kind > FrameKind::kReactorStall) {
     return Status(pb::CORRUPTED, fmt::format("unknown frame kind {}", static_cast<int>(kind)));
   }
   if (payload_size > kMaxMessageSize) {
@@ -35,7 +35,7 @@ Status VisitFrame(std::string_view frame, FrameDecoder::Visitor visitor) {
   frame.remove_prefix(sizeof(uint32_t));
   FrameHeader header{.kind = static_cast<FrameKind>(ConsumeBigEndian<uint8_t>(frame)),
                      .method = ConsumeBigEndian<MethodId>(frame),
-                     .lane_key = ConsumeBigEndian<uint32_t>(frame),
+                     .reactor_key = ConsumeBigEndian<uint32_t>(frame),
                      .call_id = ConsumeBigEndian<uint64_t>(frame)};
   const auto age_and_timeout = ConsumeBigEndian<uint32_t>(frame);
   header.age = age_and_timeout >> kFrameTimeoutBits;
@@ -49,7 +49,7 @@ void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_size, char* o
   output = StoreBigEndian(output, payload_size);
   output = StoreBigEndian(output, static_cast<uint8_t>(header.kind));
   output = StoreBigEndian(output, header.method);
-  output = StoreBigEndian(output, header.lane_key);
+  output = StoreBigEndian(output, header.reactor_key);
   output = StoreBigEndian(output, header.call_id);
   StoreBigEndian(output, uint32_t{header.age} << kFrameTimeoutBits | header.max_timeout_ms);
 }
@@ -78,8 +78,8 @@ void FrameSink::QueueResponse(uint64_t call_id, const Status& status, const goog
   QueueMessage({.kind = FrameKind::kResponse, .call_id = call_id}, *response, size);
 }
 
-FrameHeader MakeRequestHeader(MethodId method, uint32_t lane_key, uint64_t call_id, const CallOptions& options) {
-  FrameHeader header{FrameKind::kRequest, method, lane_key, call_id};
+FrameHeader MakeRequestHeader(MethodId method, uint32_t reactor_key, uint64_t call_id, const CallOptions& options) {
+  FrameHeader header{FrameKind::kRequest, method, reactor_key, call_id};
   if (options.kind == MethodKind::kQueueable) {
     header.max_timeout_ms = std::clamp<int64_t>(options.max_timeout / 1ms, 1, kMaxFrameTimeoutMs);
     header.age = std::clamp<int64_t>(options.age / kFrameAgeUnit, 0, UINT8_MAX);
@@ -110,7 +110,7 @@ Status FrameDecoder::Decode(std::string_view bytes, Visitor visitor) {
 std::string EncodeHello(const Hello& hello) {
   std::string payload;
   AppendBigEndian(payload, hello.version);
-  AppendBigEndian(payload, hello.lane_count);
+  AppendBigEndian(payload, hello.reactor_count);
   return payload + hello.cluster_id;
 }
 

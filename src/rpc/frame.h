@@ -18,8 +18,8 @@ inline constexpr int kFrameTimeoutBits = 24;
 inline constexpr uint32_t kMaxFrameTimeoutMs = (1U << kFrameTimeoutBits) - 1;
 inline constexpr Duration kFrameAgeUnit = 50ms;
 
-// The lane key in the hello of a shared connection, which carries a client's requests to all lanes of a node.
-inline constexpr uint32_t kAllLanes = UINT32_MAX;
+// The reactor key in the hello of a shared connection, which carries a client's requests to all reactors of a node.
+inline constexpr uint32_t kAllReactors = UINT32_MAX;
 
 enum class FrameKind : uint8_t {
   kHello = 1,
@@ -30,13 +30,13 @@ enum class FrameKind : uint8_t {
   kKeepalive,
   kProgress,
   kDirectOffer,
-  kLaneStall
+  kReactorStall
 };
 
 struct FrameHeader {
   FrameKind kind = FrameKind::kKeepalive;
   MethodId method = 0;
-  uint32_t lane_key = 0;
+  uint32_t reactor_key = 0;
   uint64_t call_id = 0;
   uint32_t max_timeout_ms = 0;  // Nonzero for a queueable request: how long its caller waits at most.
   uint8_t age = 0;              // Of a queueable request, in kFrameAgeUnit.
@@ -44,7 +44,7 @@ struct FrameHeader {
   bool operator==(const FrameHeader&) const = default;
 };
 
-FrameHeader MakeRequestHeader(MethodId method, uint32_t lane_key, uint64_t call_id, const CallOptions& options);
+FrameHeader MakeRequestHeader(MethodId method, uint32_t reactor_key, uint64_t call_id, const CallOptions& options);
 
 // Writes kFrameHeaderSize bytes to `output`.
 void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_size, char* output);
@@ -83,7 +83,7 @@ class FrameDecoder {
 // The payload of the first frame in each direction.
 struct Hello {
   uint32_t version = kWireVersion;
-  uint32_t lane_count = 0;  // Of the accepting node. The caller sends 0.
+  uint32_t reactor_count = 0;  // Of the accepting node. The caller sends 0.
   std::string cluster_id;
 };
 

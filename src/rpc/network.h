@@ -33,15 +33,15 @@ using MethodId = uint16_t;
 // A server calls this method on behalf of a client, so its requests are admitted as those of a client.
 inline constexpr MethodId kForwardedClientMethod = 713;
 
-// Where a request goes. The node handles it on event loop number `lane_key % loop_count`.
-// For a metadata server the lane key is the shard id. A data node serves the reading and writing of chunks
-// under any key, and clients spread large transfers over the keys from 1 to kTransferLaneCount.
+// Where a request goes. The node handles it on event loop number `reactor_key % loop_count`.
+// For a metadata server the reactor key is the shard id. A data node serves the reading and writing of chunks
+// under any key, and clients spread large transfers over the keys from 1 to kTransferReactorCount.
 struct Destination {
   NodeId node = 0;
-  uint32_t lane_key = 0;
+  uint32_t reactor_key = 0;
 };
 
-inline constexpr uint32_t kTransferLaneCount = 4;
+inline constexpr uint32_t kTransferReactorCount = 4;
 
 enum class MethodKind : uint8_t {
   kImmediate,  // Starts when it arrives, so other requests may depend on it.
@@ -62,7 +62,7 @@ struct CallOptions {
 struct CallContext {
   Role role = kClientRole;
   NodeId node = 0;  // 0 for a client.
-  uint32_t lane_key = 0;
+  uint32_t reactor_key = 0;
   Duration queue_time{0};  // How long this node has queued the request.
 };
 

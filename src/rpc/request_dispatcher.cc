@@ -140,7 +140,7 @@ void InboundFlow::Enqueue(const FrameHeader& header, std::string_view payload, D
 
 void InboundFlow::RunHandler(const FrameHeader& header, std::string_view payload, Duration wait_time,
                              Network::Responder responder) {
-  dispatcher_.RunHandler(header.method, {caller_.role, caller_.node, header.lane_key, wait_time}, payload,
+  dispatcher_.RunHandler(header.method, {caller_.role, caller_.node, header.reactor_key, wait_time}, payload,
                          std::move(responder));
 }
 

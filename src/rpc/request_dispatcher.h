@@ -10,7 +10,7 @@
 // The serving half of a Network, without a transport. The real runtime and the simulator both use it.
 namespace firn {
 
-// The handlers and the admission queue of one lane.
+// The handlers and the admission queue of one reactor.
 class RequestDispatcher {
  public:
   explicit RequestDispatcher(EventLoop& loop) : loop_(loop), admission_queue_(loop) {}
@@ -33,9 +33,9 @@ class RequestDispatcher {
   AdmissionQueue admission_queue_;
 };
 
-// The requests of one connection to one lane. It limits and admits them, and reports progress from the lane's loop, so
-// a report proves that the lane runs. Create it with std::make_shared. Its destruction drops the queued requests and
-// the responses of started ones.
+// The requests of one connection to one reactor. It limits and admits them, and reports progress from the reactor's
+// loop, so a report proves that the reactor runs. Create it with std::make_shared. Its destruction drops the queued
+// requests and the responses of started ones.
 class InboundFlow : public std::enable_shared_from_this<InboundFlow> {
  public:
   // `dispatcher` must outlive the flow.

@@ -26,7 +26,7 @@ constexpr Duration kUnreadDataDelay = 50ms;
 // offer.
 constexpr size_t kMinDirectUseCount = 20;
 
-constexpr uint32_t kMaxLaneCount = 65536;
+constexpr uint32_t kMaxReactorCount = 65536;
 
 }  // namespace
 
@@ -68,7 +68,7 @@ Task<Status> Channel::OpenConnection() {
   FIRN_CO_RETURN_IF_ERROR(socket);
   connection_ = std::make_shared<Connection>(*std::move(socket), context_, TlsStream::Side::kCaller);
   connection_->Attach(*this);
-  connection_->QueueFrame({.kind = FrameKind::kHello, .lane_key = lane_key_}, context_.EncodeOwnHello(0));
+  connection_->QueueFrame({.kind = FrameKind::kHello, .reactor_key = reactor_key_}, context_.EncodeOwnHello(0));
   co_return Status();
 }
 
@@ -79,11 +79,11 @@ Status Channel::HandleFrame(const FrameHeader& header, std::string_view payload)
   } else if (header.kind == FrameKind::kError) {
     owner_.HandleResponse(header.call_id, DecodeError(payload));
   } else if (header.kind == FrameKind::kProgress) {
-    progress_reports_[header.lane_key % progress_reports_.size()] = {header.call_id, loop_.GetNow()};
-  } else if (header.kind == FrameKind::kDirectOffer && lane_key_ == kAllLanes) {
-    owner_.HandleDirectOffer(header.lane_key);
-  } else if (header.kind == FrameKind::kLaneStall && lane_key_ == kAllLanes) {
-    owner_.HandleLaneStall(*this, header.lane_key);
+    progress_reports_[header.reactor_key % progress_reports_.size()] = {header.call_id, loop_.GetNow()};
+  } else if (header.kind == FrameKind::kDirectOffer && reactor_key_ == kAllReactors) {
+    owner_.HandleDirectOffer(header.reactor_key);
+  } else if (header.kind == FrameKind::kReactorStall && reactor_key_ == kAllReactors) {
+    owner_.HandleReactorStall(*this, header.reactor_key);
   } else {
     return {pb::CORRUPTED, fmt::format("unexpected frame kind {}", static_cast<int>(header.kind))};
   }
@@ -98,18 +98,18 @@ Status Channel::FinishHandshake(const FrameHeader& header, std::string_view payl
   }
   const Result<Hello> hello = context_.CheckHello(header, payload);
   FIRN_RETURN_IF_ERROR(hello);
-  if (hello->lane_count == 0 || hello->lane_count > kMaxLaneCount) {
-    return {pb::CORRUPTED, fmt::format("invalid lane count {}", hello->lane_count)};
+  if (hello->reactor_count == 0 || hello->reactor_count > kMaxReactorCount) {
+    return {pb::CORRUPTED, fmt::format("invalid reactor count {}", hello->reactor_count)};
   }
   state_ = State::kEstablished;
-  progress_reports_.assign(lane_key_ == kAllLanes ? hello->lane_count : 1, {});
+  progress_reports_.assign(reactor_key_ == kAllReactors ? hello->reactor_count : 1, {});
   use_count_ = 0;
   is_draining_ = false;
   backoff_ = 0s;
   last_error_.clear();
   // Servers are few, and a new connection between two would delay an election.
   if (context_.identity.role == kClientRole) ScheduleIdleCheck();
-  owner_.HandleEstablished(*this, hello->lane_count);
+  owner_.HandleEstablished(*this, hello->reactor_count);
   return {};
 }
 
@@ -139,7 +139,7 @@ void Channel::Disconnect() {
 }
 
 void Channel::ScheduleIdleCheck() {
-  const bool is_direct = lane_key_ != kAllLanes;
+  const bool is_direct = reactor_key_ != kAllReactors;
   const Duration interval = is_direct ? context_.direct_connection_interval : context_.idle_connection_timeout;
   idle_timer_ = loop_.StartTimer(loop_.GetNow() + interval, [this, is_direct] {
     is_draining_ = is_direct && use_count_ < kMinDirectUseCount;
@@ -151,9 +151,9 @@ void Channel::ScheduleIdleCheck() {
   });
 }
 
-TimePoint Channel::GetExtendedDeadline(uint32_t lane_key, uint64_t call_id) const {
+TimePoint Channel::GetExtendedDeadline(uint32_t reactor_key, uint64_t call_id) const {
   const TimePoint now = loop_.GetNow();
-  const TimePoint deadline = progress_reports_[lane_key % progress_reports_.size()].GetExtendedDeadline(call_id);
+  const TimePoint deadline = progress_reports_[reactor_key % progress_reports_.size()].GetExtendedDeadline(call_id);
   if (deadline > now) return deadline;
   return connection_ && connection_->GetUnreadSize() > 0 ? now + kUnreadDataDelay : now;
 }

@@ -14,31 +14,31 @@ namespace firn {
 // The name and address of `node`, for messages.
 std::string DescribeNode(const NetworkContext& context, NodeId node);
 
-// The calling end of successive connections to a node, either direct to one lane or shared by all: connects on demand,
-// verifies the peer, backs off after failures and closes a connection that is unused or whose peer is silent.
+// The calling end of successive connections to a node, either direct to one reactor or shared by all: connects on
+// demand, verifies the peer, backs off after failures and closes a connection that is unused or whose peer is silent.
 class Channel final : private Connection::Owner {
  public:
   // Its methods run only from the loop, never inside a method of the channel.
   class Owner {
    public:
-    virtual void HandleEstablished(Channel& channel, uint32_t lane_count) = 0;
+    virtual void HandleEstablished(Channel& channel, uint32_t reactor_count) = 0;
     // May destroy the channel.
     virtual void HandleResponse(uint64_t call_id, Result<std::string_view> result) = 0;
     // An attempt to connect has failed, or the connection is closed.
     virtual void HandleFailure(Channel& channel) = 0;
     // The peer has sent nothing for an interval in which an answer was expected.
     virtual void HandleSilence() = 0;
-    virtual void HandleDirectOffer(uint32_t lane) = 0;
-    virtual void HandleLaneStall(Channel& channel, uint32_t lane) = 0;
+    virtual void HandleDirectOffer(uint32_t reactor) = 0;
+    virtual void HandleReactorStall(Channel& channel, uint32_t reactor) = 0;
     virtual bool HasPendingCalls(const Channel& channel, bool counts_long_polls) const = 0;
 
    protected:
     ~Owner() = default;
   };
 
-  // `lane_key` is kAllLanes for a shared channel.
-  Channel(const NetworkContext& context, NodeId node, uint32_t lane_key, Owner& owner)
-      : context_(context), node_(node), lane_key_(lane_key), owner_(owner) {}
+  // `reactor_key` is kAllReactors for a shared channel.
+  Channel(const NetworkContext& context, NodeId node, uint32_t reactor_key, Owner& owner)
+      : context_(context), node_(node), reactor_key_(reactor_key), owner_(owner) {}
   ~Channel() { Disconnect(); }
 
   // Starts to connect if there is no connection. Fails with UNREACHABLE if a message should not wait for one, because
@@ -58,10 +58,10 @@ class Channel final : private Connection::Owner {
   void ExpectResponse();
 
   // Until when the call `call_id`, which was sent on the present connection, is worth waiting for although its timeout
-  // has passed: the lane of `lane_key` has reported progress, or this loop has yet to read what the peer sent.
-  TimePoint GetExtendedDeadline(uint32_t lane_key, uint64_t call_id) const;
+  // has passed: the reactor of `reactor_key` has reported progress, or this loop has yet to read what the peer sent.
+  TimePoint GetExtendedDeadline(uint32_t reactor_key, uint64_t call_id) const;
 
-  uint32_t GetLaneKey() const { return lane_key_; }
+  uint32_t GetReactorKey() const { return reactor_key_; }
   const std::string& GetLastError() const { return last_error_; }
 
  private:
@@ -79,7 +79,7 @@ class Channel final : private Connection::Owner {
 
   const NetworkContext& context_;
   const NodeId node_;
-  const uint32_t lane_key_;
+  const uint32_t reactor_key_;
   Owner& owner_;
   EventLoop& loop_ = EventLoop::GetCurrent();
   State state_ = State::kDisconnected;
@@ -89,7 +89,7 @@ class Channel final : private Connection::Owner {
   Duration backoff_{0};     // Zero unless the latest attempt to connect has failed.
   TimePoint connect_time_;  // The start of the current attempt, or the earliest start of the next.
 
-  std::vector<ProgressReport> progress_reports_;  // Indexed by lane. A direct channel has one.
+  std::vector<ProgressReport> progress_reports_;  // Indexed by reactor. A direct channel has one.
 
   EventLoop::TimerId idle_timer_ = 0;
   size_t use_count_ = 0;  // Since the last idle check.

@@ -6,15 +6,15 @@
 namespace firn {
 namespace {
 
-// A connection that adds to a lane's backlog of this size is not read until the backlog is smaller.
+// A connection that adds to a reactor's backlog of this size is not read until the backlog is smaller.
 constexpr size_t kMaxBacklogSize = 32 * kMiB;
 constexpr Duration kResumeCheckInterval = 2ms;
 
-// A stall is counted in checks, not in time, so that a pause of the whole process is not attributed to a lane.
+// A stall is counted in checks, not in time, so that a pause of the whole process is not attributed to a reactor.
 constexpr Duration kStallCheckInterval = 500ms;
-// From then on a full lane refuses requests, so that the connections can go on with other lanes.
+// From then on a full reactor refuses requests, so that the connections can go on with other reactors.
 constexpr int kChecksBeforeUnblocking = 2;
-// From then on the lane's calls fail, as those on a silent connection do after the same time.
+// From then on the reactor's calls fail, as those on a silent connection do after the same time.
 constexpr int kChecksBeforeFailure = 8;
 
 }  // namespace
@@ -25,65 +25,65 @@ class ConnectionMultiplexer::SharedConnection final : private Connection::Owner 
       : multiplexer_(multiplexer),
         id_(id),
         connection_(std::move(connection)),
-        is_lane_used_(multiplexer.lanes_.size()) {
+        is_reactor_used_(multiplexer.reactors_.size()) {
     connection_->Attach(*this);
   }
   ~SharedConnection() { connection_->Detach(); }
 
   Connection& GetConnection() { return *connection_; }
-  bool HasUsedLane(size_t lane) const { return is_lane_used_[lane]; }
+  bool HasUsedReactor(size_t reactor) const { return is_reactor_used_[reactor]; }
 
  private:
   Status HandleFrame(const FrameHeader& header, std::string_view payload) override {
     FIRN_RETURN_IF_ERROR(CheckRequestKind(header));
-    const size_t lane = header.lane_key % is_lane_used_.size();
-    const LaneState& state = multiplexer_.lanes_[lane];
+    const size_t reactor = header.reactor_key % is_reactor_used_.size();
+    const ReactorState& state = multiplexer_.reactors_[reactor];
     if (!state.RefusesRequests()) {
-      is_lane_used_[lane] = true;
-      multiplexer_.ForwardFrame(id_, lane, header, payload);
-      if (state.IsFull()) multiplexer_.PauseConnection(id_, lane);
+      is_reactor_used_[reactor] = true;
+      multiplexer_.ForwardFrame(id_, reactor, header, payload);
+      if (state.IsFull()) multiplexer_.PauseConnection(id_, reactor);
     } else if (header.kind == FrameKind::kRequest) {
-      connection_->QueueResponse(header.call_id, {pb::UNAVAILABLE, fmt::format("event loop {} is stalled", lane)},
+      connection_->QueueResponse(header.call_id, {pb::UNAVAILABLE, fmt::format("event loop {} is stalled", reactor)},
                                  nullptr);
     }
     return {};
   }
 
-  // The caller misses an answer, perhaps from a lane that stalled after it had consumed the request.
+  // The caller misses an answer, perhaps from a reactor that stalled after it had consumed the request.
   void HandleKeepalive() override {
-    for (size_t lane = 0; lane < is_lane_used_.size(); ++lane) {
-      if (is_lane_used_[lane] && multiplexer_.lanes_[lane].pipes.requests->GetBacklogSize() == 0) {
-        multiplexer_.ForwardFrame(id_, lane, {.kind = FrameKind::kKeepalive});
+    for (size_t reactor = 0; reactor < is_reactor_used_.size(); ++reactor) {
+      if (is_reactor_used_[reactor] && multiplexer_.reactors_[reactor].pipes.requests->GetBacklogSize() == 0) {
+        multiplexer_.ForwardFrame(id_, reactor, {.kind = FrameKind::kKeepalive});
       }
     }
   }
 
   void HandleClose(const Status& reason) override {
     LogInboundClose({}, reason);
-    for (size_t lane = 0; lane < is_lane_used_.size(); ++lane) {
-      if (is_lane_used_[lane]) multiplexer_.ForwardFrame(id_, lane, {.kind = FrameKind::kError});
+    for (size_t reactor = 0; reactor < is_reactor_used_.size(); ++reactor) {
+      if (is_reactor_used_[reactor]) multiplexer_.ForwardFrame(id_, reactor, {.kind = FrameKind::kError});
     }
-    multiplexer_.full_lane_by_paused_connection_.erase(id_);
+    multiplexer_.full_reactor_by_paused_connection_.erase(id_);
     multiplexer_.connections_.erase(ConnectionId{id_});
   }
 
   ConnectionMultiplexer& multiplexer_;
   const ConnectionId id_;
   const std::shared_ptr<Connection> connection_;
-  std::vector<bool> is_lane_used_;
+  std::vector<bool> is_reactor_used_;
 };
 
-bool ConnectionMultiplexer::LaneState::IsFull() const { return pipes.requests->GetBacklogSize() >= kMaxBacklogSize; }
+bool ConnectionMultiplexer::ReactorState::IsFull() const { return pipes.requests->GetBacklogSize() >= kMaxBacklogSize; }
 
-bool ConnectionMultiplexer::LaneState::RefusesRequests() const {
+bool ConnectionMultiplexer::ReactorState::RefusesRequests() const {
   return stall_count > 0 && GetStallCount() >= (IsFull() ? kChecksBeforeUnblocking : kChecksBeforeFailure);
 }
 
-ConnectionMultiplexer::ConnectionMultiplexer(const NetworkContext& context, const std::vector<LanePipes>& pipes)
+ConnectionMultiplexer::ConnectionMultiplexer(const NetworkContext& context, const std::vector<ReactorPipes>& pipes)
     : context_(context) {
-  for (const LanePipes& lane_pipes : pipes) {
-    lanes_.push_back({lane_pipes});
-    lane_pipes.responses->SetConsumer(
+  for (const ReactorPipes& reactor_pipes : pipes) {
+    reactors_.push_back({reactor_pipes});
+    reactor_pipes.responses->SetConsumer(
         [this](ConnectionId id, const FrameHeader& header, std::string_view payload, Duration /*wait_time*/) {
           const auto entry = connections_.find(id);
           if (entry != connections_.end()) entry->second->GetConnection().QueueFrame(header, payload);
@@ -94,18 +94,18 @@ ConnectionMultiplexer::ConnectionMultiplexer(const NetworkContext& context, cons
 ConnectionMultiplexer::~ConnectionMultiplexer() {
   loop_.CancelTimer(stall_timer_);
   loop_.CancelTimer(resume_timer_);
-  for (const LaneState& lane : lanes_) lane.pipes.responses->SetConsumer(nullptr);
+  for (const ReactorState& reactor : reactors_) reactor.pipes.responses->SetConsumer(nullptr);
 }
 
 void ConnectionMultiplexer::AdoptConnection(std::shared_ptr<Connection> connection) {
   const ConnectionId id = ++last_connection_id_;
   connections_[id] = std::make_unique<SharedConnection>(*this, id, connection);
-  connection->QueueFrame({.kind = FrameKind::kHello}, context_.EncodeOwnHello(lanes_.size()));
+  connection->QueueFrame({.kind = FrameKind::kHello}, context_.EncodeOwnHello(reactors_.size()));
 }
 
-void ConnectionMultiplexer::ForwardFrame(ConnectionId connection, size_t lane, const FrameHeader& header,
+void ConnectionMultiplexer::ForwardFrame(ConnectionId connection, size_t reactor, const FrameHeader& header,
                                          std::string_view payload) {
-  std::ranges::copy(payload, lanes_[lane].pipes.requests->AppendFrame(connection, header, payload.size()));
+  std::ranges::copy(payload, reactors_[reactor].pipes.requests->AppendFrame(connection, header, payload.size()));
   if (stall_timer_ == 0) ScheduleStallCheck();
 }
 
@@ -115,35 +115,35 @@ void ConnectionMultiplexer::ScheduleStallCheck() {
 
 void ConnectionMultiplexer::CheckStalls() {
   stall_timer_ = 0;
-  for (uint32_t index = 0; index < lanes_.size(); ++index) {
-    LaneState& lane = lanes_[index];
-    const int previous_count = lane.GetStallCount();
-    lane.checked_size = lane.pipes.requests->GetConsumedSize();
-    lane.stall_count = lane.pipes.requests->GetBacklogSize() == 0 ? 0 : previous_count + 1;
-    if (lane.stall_count > 0 && stall_timer_ == 0) ScheduleStallCheck();
-    if (lane.stall_count != kChecksBeforeFailure) continue;
+  for (uint32_t index = 0; index < reactors_.size(); ++index) {
+    ReactorState& reactor = reactors_[index];
+    const int previous_count = reactor.GetStallCount();
+    reactor.checked_size = reactor.pipes.requests->GetConsumedSize();
+    reactor.stall_count = reactor.pipes.requests->GetBacklogSize() == 0 ? 0 : previous_count + 1;
+    if (reactor.stall_count > 0 && stall_timer_ == 0) ScheduleStallCheck();
+    if (reactor.stall_count != kChecksBeforeFailure) continue;
     for (const auto& [id, connection] : connections_) {
-      if (connection->HasUsedLane(index)) {
-        connection->GetConnection().QueueFrame({.kind = FrameKind::kLaneStall, .lane_key = index});
+      if (connection->HasUsedReactor(index)) {
+        connection->GetConnection().QueueFrame({.kind = FrameKind::kReactorStall, .reactor_key = index});
       }
     }
   }
 }
 
-void ConnectionMultiplexer::PauseConnection(ConnectionId connection, size_t full_lane) {
+void ConnectionMultiplexer::PauseConnection(ConnectionId connection, size_t full_reactor) {
   connections_.at(connection)->GetConnection().SetPaused(true);
-  full_lane_by_paused_connection_[connection] = full_lane;
+  full_reactor_by_paused_connection_[connection] = full_reactor;
   if (resume_timer_ == 0) ResumeConnections();
 }
 
 void ConnectionMultiplexer::ResumeConnections() {
-  absl::erase_if(full_lane_by_paused_connection_, [this](const auto& entry) {
-    const LaneState& lane = lanes_[entry.second];
-    if (lane.IsFull() && !lane.RefusesRequests()) return false;
+  absl::erase_if(full_reactor_by_paused_connection_, [this](const auto& entry) {
+    const ReactorState& reactor = reactors_[entry.second];
+    if (reactor.IsFull() && !reactor.RefusesRequests()) return false;
     connections_.at(entry.first)->GetConnection().SetPaused(false);
     return true;
   });
-  resume_timer_ = full_lane_by_paused_connection_.empty()
+  resume_timer_ = full_reactor_by_paused_connection_.empty()
                       ? 0
                       : loop_.StartTimer(loop_.GetNow() + kResumeCheckInterval, [this] { ResumeConnections(); });
 }

@@ -58,9 +58,9 @@ class FramePipe : public std::enable_shared_from_this<FramePipe> {
   Consumer consumer_;
 };
 
-// The two directions between an I/O thread and a lane. In `requests`, a kError frame means that the connection has
-// closed, and a kKeepalive frame only tests whether the lane runs.
-struct LanePipes {
+// The two directions between an I/O thread and a reactor. In `requests`, a kError frame means that the connection has
+// closed, and a kKeepalive frame only tests whether the reactor runs.
+struct ReactorPipes {
   std::shared_ptr<FramePipe> requests;
   std::shared_ptr<FramePipe> responses;
 };

@@ -29,12 +29,12 @@ class Handshake final : private Connection::Owner {
     const Result<Identity> peer = connection_.GetPeerIdentity();
     Status status = context_.CheckIdentity(peer);
     if (status.ok()) status = context_.CheckHello(header, payload).status();
-    if (status.ok() && header.lane_key == kAllLanes && peer->role != kClientRole) {
+    if (status.ok() && header.reactor_key == kAllReactors && peer->role != kClientRole) {
       status = {pb::NOT_PERMITTED, "only a client may open a shared connection"};
     }
     if (status.ok()) {
       connection_.Detach();
-      caller_.Set(CallContext{peer->role, peer->node, header.lane_key});
+      caller_.Set(CallContext{peer->role, peer->node, header.reactor_key});
     } else {
       connection_.QueueFrame({.kind = FrameKind::kError}, EncodeError(status));
     }

@@ -7,7 +7,7 @@
 namespace firn {
 
 // Accepts connections on the current loop and authenticates them. A handshake costs as much as hundreds of requests,
-// so that loop should not be a lane. Several listeners, each on its own loop, may share a socket.
+// so that loop should not be a reactor. Several listeners, each on its own loop, may share a socket.
 class Listener {
  public:
   // Receives a detached connection whose caller awaits the answer to its hello.

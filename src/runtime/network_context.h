@@ -36,9 +36,9 @@ struct NetworkContext {
   // Decodes the first frame of a connection, and checks its version and cluster.
   Result<Hello> CheckHello(const FrameHeader& header, std::string_view payload) const;
 
-  // The payload of this process's hello. A caller passes a `lane_count` of 0.
-  std::string EncodeOwnHello(uint32_t lane_count) const {
-    return EncodeHello({.lane_count = lane_count, .cluster_id = config.cluster_id});
+  // The payload of this process's hello. A caller passes a `reactor_count` of 0.
+  std::string EncodeOwnHello(uint32_t reactor_count) const {
+    return EncodeHello({.reactor_count = reactor_count, .cluster_id = config.cluster_id});
   }
 
   ClusterConfig config;

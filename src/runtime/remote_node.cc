@@ -14,30 +14,31 @@ constexpr size_t kMaxQueuedOneWaySize = 64 * kMiB;
 RemoteNode::RemoteNode(const NetworkContext& context, NodeId node)
     : context_(context), node_(node), direct_channels_(1) {
   if (context.identity.role != kClientRole) return;
-  shared_channel_ = std::make_unique<Channel>(context, node, kAllLanes, static_cast<Channel::Owner&>(*this));
+  shared_channel_ = std::make_unique<Channel>(context, node, kAllReactors, static_cast<Channel::Owner&>(*this));
 }
 
 RemoteNode::~RemoteNode() {
   for (const auto& [call_id, call] : calls_) loop_.CancelTimer(call.timer);
 }
 
-void RemoteNode::Call(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& request,
+void RemoteNode::Call(MethodId method, uint32_t reactor_key, const google::protobuf::MessageLite& request,
                       CallOptions options, Network::ResponseCallback callback) {
   const uint64_t call_id = next_call_id_++;
   const TimePoint now = loop_.GetNow();
   calls_[call_id] = {std::move(callback),
                      loop_.StartTimer(AddTimeout(now, options.timeout), [this, call_id] { ExpireCall(call_id); }),
-                     AddTimeout(now, options.max_timeout), lane_key, options.kind == MethodKind::kLongPoll};
-  const Status status = Submit(MakeRequestHeader(method, lane_key, call_id, options), request, kMaxQueuedRequestSize);
+                     AddTimeout(now, options.max_timeout), reactor_key, options.kind == MethodKind::kLongPoll};
+  const Status status =
+      Submit(MakeRequestHeader(method, reactor_key, call_id, options), request, kMaxQueuedRequestSize);
   if (!status.ok()) FailCall(call_id, status.code(), status.message());
 }
 
-void RemoteNode::Send(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& message) {
-  std::ignore = Submit({FrameKind::kOneWay, method, lane_key}, message, kMaxQueuedOneWaySize);
+void RemoteNode::Send(MethodId method, uint32_t reactor_key, const google::protobuf::MessageLite& message) {
+  std::ignore = Submit({FrameKind::kOneWay, method, reactor_key}, message, kMaxQueuedOneWaySize);
 }
 
-SegmentCounts RemoteNode::GetSegmentCounts(uint32_t lane_key) {
-  const Connection* connection = GetDirectChannel(lane_key).GetEstablishedConnection();
+SegmentCounts RemoteNode::GetSegmentCounts(uint32_t reactor_key) {
+  const Connection* connection = GetDirectChannel(reactor_key).GetEstablishedConnection();
   return connection == nullptr ? SegmentCounts() : connection->GetSegmentCounts();
 }
 
@@ -47,7 +48,7 @@ Status RemoteNode::Submit(const FrameHeader& header, const google::protobuf::Mes
   if (size > kMaxMessageSize) {
     return {pb::INVALID_ARGUMENT, fmt::format("request size {} exceeds the limit {}", size, kMaxMessageSize)};
   }
-  Channel& channel = SelectChannel(header.lane_key);
+  Channel& channel = SelectChannel(header.reactor_key);
   FIRN_RETURN_IF_ERROR(channel.EnsureConnecting());
   Connection* connection = channel.GetEstablishedConnection();
   if ((connection != nullptr ? connection->GetQueuedSize() : waiting_size_) >= max_queued_size) {
@@ -65,15 +66,15 @@ Status RemoteNode::Submit(const FrameHeader& header, const google::protobuf::Mes
   return {};
 }
 
-Channel& RemoteNode::SelectChannel(uint32_t lane_key) {
-  if (!shared_channel_) return GetDirectChannel(lane_key);
-  const std::unique_ptr<Channel>& direct = direct_channels_[lane_key % direct_channels_.size()];
+Channel& RemoteNode::SelectChannel(uint32_t reactor_key) {
+  if (!shared_channel_) return GetDirectChannel(reactor_key);
+  const std::unique_ptr<Channel>& direct = direct_channels_[reactor_key % direct_channels_.size()];
   return direct && direct->AcceptsFrames() ? *direct : *shared_channel_;
 }
 
-Channel& RemoteNode::GetDirectChannel(uint32_t lane_key) {
-  std::unique_ptr<Channel>& channel = direct_channels_[lane_key % direct_channels_.size()];
-  if (!channel) channel = std::make_unique<Channel>(context_, node_, lane_key, static_cast<Channel::Owner&>(*this));
+Channel& RemoteNode::GetDirectChannel(uint32_t reactor_key) {
+  std::unique_ptr<Channel>& channel = direct_channels_[reactor_key % direct_channels_.size()];
+  if (!channel) channel = std::make_unique<Channel>(context_, node_, reactor_key, static_cast<Channel::Owner&>(*this));
   return *channel;
 }
 
@@ -92,7 +93,7 @@ void RemoteNode::RecordTransmission(const FrameHeader& header, Channel& channel)
 void RemoteNode::DispatchWaitingFrames() {
   std::erase_if(waiting_frames_, [this](const WaitingFrame& frame) {
     if (!IsAbandoned(frame)) {
-      Channel& channel = SelectChannel(frame.header.lane_key);
+      Channel& channel = SelectChannel(frame.header.reactor_key);
       if (const Status status = channel.EnsureConnecting(); !status.ok()) {
         FailCall(frame.header.call_id, status.code(), status.message());
       } else if (Connection* connection = channel.GetEstablishedConnection()) {
@@ -118,7 +119,7 @@ void RemoteNode::ExpireCall(uint64_t call_id) {
   const bool may_be_sent = call.channel != nullptr;
   if (may_be_sent) {
     const TimePoint deadline =
-        std::min(call.latest_deadline, call.channel->GetExtendedDeadline(call.lane_key, call_id));
+        std::min(call.latest_deadline, call.channel->GetExtendedDeadline(call.reactor_key, call_id));
     if (deadline > loop_.GetNow()) {
       call.timer = loop_.StartTimer(deadline, [this, call_id] { ExpireCall(call_id); });
       return;
@@ -154,12 +155,13 @@ void RemoteNode::CompleteCall(uint64_t call_id, Result<std::string_view> result)
   call.mapped().callback(std::move(result));
 }
 
-void RemoteNode::HandleEstablished(Channel& channel, uint32_t lane_count) {
-  if (lane_count != direct_channels_.size()) {
-    // Any other connection leads to an earlier process of the node, or was chosen by the wrong lane count.
-    for (std::unique_ptr<Channel>& previous : std::exchange(direct_channels_, decltype(direct_channels_)(lane_count))) {
+void RemoteNode::HandleEstablished(Channel& channel, uint32_t reactor_count) {
+  if (reactor_count != direct_channels_.size()) {
+    // Any other connection leads to an earlier process of the node, or was chosen by the wrong reactor count.
+    for (std::unique_ptr<Channel>& previous :
+         std::exchange(direct_channels_, decltype(direct_channels_)(reactor_count))) {
       if (previous.get() == &channel) {
-        direct_channels_[channel.GetLaneKey() % lane_count] = std::move(previous);
+        direct_channels_[channel.GetReactorKey() % reactor_count] = std::move(previous);
       } else if (previous) {
         FailSentCalls(*previous, "the node has restarted");
       }
@@ -182,16 +184,16 @@ void RemoteNode::HandleSilence() {
   if (shared_channel_ && shared_channel_->AcceptsFrames()) shared_channel_->ExpectResponse();
 }
 
-void RemoteNode::HandleDirectOffer(uint32_t lane) {
-  Channel& channel = GetDirectChannel(lane);
+void RemoteNode::HandleDirectOffer(uint32_t reactor) {
+  Channel& channel = GetDirectChannel(reactor);
   channel.StopDraining();
   std::ignore = channel.EnsureConnecting();
 }
 
-void RemoteNode::HandleLaneStall(Channel& channel, uint32_t lane) {
+void RemoteNode::HandleReactorStall(Channel& channel, uint32_t reactor) {
   for (const auto& [call_id, call] : calls_) {
-    if (call.channel == &channel && call.lane_key % direct_channels_.size() == lane) {
-      FailCall(call_id, pb::TIMED_OUT, fmt::format("event loop {} is stalled", lane));
+    if (call.channel == &channel && call.reactor_key % direct_channels_.size() == reactor) {
+      FailCall(call_id, pb::TIMED_OUT, fmt::format("event loop {} is stalled", reactor));
     }
   }
 }

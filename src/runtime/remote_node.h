@@ -10,24 +10,24 @@
 
 namespace firn {
 
-// One network's calls to one node. A server has a direct Channel to each lane that it calls. A client has one shared
-// Channel, and a direct one only while a lane that has offered it is in frequent use.
+// One network's calls to one node. A server has a direct Channel to each reactor that it calls. A client has one shared
+// Channel, and a direct one only while a reactor that has offered it is in frequent use.
 class RemoteNode final : private Channel::Owner {
  public:
   RemoteNode(const NetworkContext& context, NodeId node);
   ~RemoteNode();
 
-  void Call(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& request, CallOptions options,
+  void Call(MethodId method, uint32_t reactor_key, const google::protobuf::MessageLite& request, CallOptions options,
             Network::ResponseCallback callback);
-  void Send(MethodId method, uint32_t lane_key, const google::protobuf::MessageLite& message);
-  SegmentCounts GetSegmentCounts(uint32_t lane_key);
+  void Send(MethodId method, uint32_t reactor_key, const google::protobuf::MessageLite& message);
+  SegmentCounts GetSegmentCounts(uint32_t reactor_key);
 
  private:
   struct PendingCall {
     Network::ResponseCallback callback;
     EventLoop::TimerId timer = 0;
     TimePoint latest_deadline;
-    uint32_t lane_key = 0;
+    uint32_t reactor_key = 0;
     bool is_long_poll = false;
     Channel* channel = nullptr;  // Null unless the request may have been sent.
   };
@@ -38,8 +38,8 @@ class RemoteNode final : private Channel::Owner {
   };
 
   Status Submit(const FrameHeader& header, const google::protobuf::MessageLite& message, size_t max_queued_size);
-  Channel& SelectChannel(uint32_t lane_key);
-  Channel& GetDirectChannel(uint32_t lane_key);
+  Channel& SelectChannel(uint32_t reactor_key);
+  Channel& GetDirectChannel(uint32_t reactor_key);
   void RecordTransmission(const FrameHeader& header, Channel& channel);
   void DispatchWaitingFrames();
   bool IsAbandoned(const WaitingFrame& frame) const;
@@ -48,19 +48,20 @@ class RemoteNode final : private Channel::Owner {
   void FailSentCalls(const Channel& channel, std::string_view reason);
   void CompleteCall(uint64_t call_id, Result<std::string_view> result);
 
-  void HandleEstablished(Channel& channel, uint32_t lane_count) override;
+  void HandleEstablished(Channel& channel, uint32_t reactor_count) override;
   void HandleResponse(uint64_t call_id, Result<std::string_view> result) override;
   void HandleFailure(Channel& channel) override;
   void HandleSilence() override;
-  void HandleDirectOffer(uint32_t lane) override;
-  void HandleLaneStall(Channel& channel, uint32_t lane) override;
+  void HandleDirectOffer(uint32_t reactor) override;
+  void HandleReactorStall(Channel& channel, uint32_t reactor) override;
   bool HasPendingCalls(const Channel& channel, bool counts_long_polls) const override;
 
   const NetworkContext& context_;
   const NodeId node_;
   EventLoop& loop_ = EventLoop::GetCurrent();
   std::unique_ptr<Channel> shared_channel_;  // Null in a server.
-  // Indexed by lane, and created on first use. Until a handshake tells the node's lane count, it is taken to be 1.
+  // Indexed by reactor, and created on first use. Until a handshake tells the node's reactor count, it is taken to
+  // be 1.
   std::vector<std::unique_ptr<Channel>> direct_channels_;
   std::vector<WaitingFrame> waiting_frames_;
   size_t waiting_size_ = 0;

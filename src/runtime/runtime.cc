@@ -38,13 +38,13 @@ Status RunService(ServerOptions options, ServiceFactory factory) {
   const Result<std::unique_ptr<ServerHost>> host = ServerHost::Create(options);
   FIRN_RETURN_IF_ERROR(host);
   Environment& environment = (*host)->GetEnvironment();
-  LoopThread& first_lane = (*host)->GetLaneThread(0);
-  // The factory need not be a coroutine, so even its call belongs on the lane.
-  const auto service = first_lane.RunTask(first_lane.RunFunction([&] { return factory(environment); }));
+  LoopThread& first_reactor = (*host)->GetReactorThread(0);
+  // The factory need not be a coroutine, so even its call belongs on the reactor.
+  const auto service = first_reactor.RunTask(first_reactor.RunFunction([&] { return factory(environment); }));
   FIRN_RETURN_IF_ERROR(service);
-  spdlog::info("node {} is serving, with lane_count {}", options.node, environment.lanes.size());
+  spdlog::info("node {} is serving, with reactor_count {}", options.node, environment.reactors.size());
   if (options.on_started) options.on_started(**host);
-  if (options.on_ready) first_lane.GetLoop().Post(std::move(options.on_ready));
+  if (options.on_ready) first_reactor.GetLoop().Post(std::move(options.on_ready));
   while (true) pause();
 }
 

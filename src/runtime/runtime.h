@@ -22,20 +22,20 @@ struct ServerOptions {
   std::filesystem::path data_directory;
   CredentialPaths credentials;
   // 0 selects a count from the role and, for a metadata server, from meta_thread_count or the shards.
-  uint32_t lane_count = 0;
+  uint32_t reactor_count = 0;
   // The threads that serve shared connections. 0 selects a count from the role and the machine's cores.
   uint32_t io_thread_count = 0;
-  // For each lane. 0 sends all requests of clients through the I/O threads; see journal/transport.md.
+  // For each reactor. 0 sends all requests of clients through the I/O threads; see journal/transport.md.
   size_t max_direct_client_count = 16;
   // Runs on the calling thread before on_ready. From then on the host lives until the process exits.
   Function<void(ServerHost& host)> on_started;
-  // Runs on the first lane once the service has started and accepts requests.
+  // Runs on the first reactor once the service has started and accepts requests.
   Function<void()> on_ready;
 };
 
 // Runs a server process: calls PrepareProcess, creates and locks the data directory, checks its stamp, listens on the
-// node's address and runs `factory` on the first lane. Returns only if that fails. SIGTERM and SIGINT end the process
-// at once with exit status 0.
+// node's address and runs `factory` on the first reactor. Returns only if that fails. SIGTERM and SIGINT end the
+// process at once with exit status 0.
 Status RunService(ServerOptions options, ServiceFactory factory);
 
 // Ignores SIGPIPE and raises RLIMIT_NOFILE to its hard limit.

@@ -12,18 +12,18 @@ namespace {
 
 constexpr size_t kMaxListenerCount = 4;
 constexpr uint32_t kMaxIoThreadCount = 4;
-constexpr uint32_t kMinSpareLaneCount = 16;
-constexpr uint32_t kMaxDefaultLaneCount = 1024;
+constexpr uint32_t kMinSpareReactorCount = 16;
+constexpr uint32_t kMaxDefaultReactorCount = 1024;
 
-uint32_t GetLaneCount(const ServerOptions& options, Role role) {
-  if (options.lane_count != 0) return options.lane_count;
-  if (role == kDataRole) return std::clamp(std::thread::hardware_concurrency() / 2, 1U, 1 + kTransferLaneCount);
+uint32_t GetReactorCount(const ServerOptions& options, Role role) {
+  if (options.reactor_count != 0) return options.reactor_count;
+  if (role == kDataRole) return std::clamp(std::thread::hardware_concurrency() / 2, 1U, 1 + kTransferReactorCount);
   if (role != kMetaRole) return 1;
   if (options.config.meta_thread_count != 0) return options.config.meta_thread_count;
-  // A group runs on lane `group % lane_count`, so each shard has its own thread, and so has the cluster map's group.
-  // The threads of shards that are not on this node, or not added yet, sleep.
+  // A group runs on reactor `group % reactor_count`, so each shard has its own thread, and so has the cluster map's
+  // group. The threads of shards that are not on this node, or not added yet, sleep.
   const uint32_t shard_count = options.config.shard_count;
-  return std::min(1 + shard_count + std::max(shard_count, kMinSpareLaneCount), kMaxDefaultLaneCount);
+  return std::min(1 + shard_count + std::max(shard_count, kMinSpareReactorCount), kMaxDefaultReactorCount);
 }
 
 uint32_t GetIoThreadCount(const ServerOptions& options, Role role) {
@@ -58,7 +58,7 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
   host->socket_ = *std::move(socket);
   host->disk_ = CreateLocalDisk(options.data_directory, options.config.store_memory_limit);
   host->environment_ = {.config = options.config, .node = node->id, .disk = host->disk_.get()};
-  host->StartThreads(GetLaneCount(options, node->role), GetIoThreadCount(options, node->role),
+  host->StartThreads(GetReactorCount(options, node->role), GetIoThreadCount(options, node->role),
                      options.max_direct_client_count);
   if (node->role == kMetaRole) {
     host->log_thread_ = std::make_unique<LoopThread>("firn-log", LoopOptions{.may_block = true});
@@ -71,25 +71,26 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
 ServerHost::~ServerHost() {
   for (auto& listener : listeners_) listener.thread->RunFunction([&] { listener.object.reset(); });
   for (auto& io_thread : io_threads_) io_thread.thread->RunFunction([&] { io_thread.object.reset(); });
-  for (auto& lane : lanes_) lane.thread->RunFunction([&] { lane.object.reset(); });
+  for (auto& reactor : reactors_) reactor.thread->RunFunction([&] { reactor.object.reset(); });
 }
 
-void ServerHost::StartThreads(uint32_t lane_count, uint32_t io_thread_count, size_t max_direct_client_count) {
+void ServerHost::StartThreads(uint32_t reactor_count, uint32_t io_thread_count, size_t max_direct_client_count) {
   for (uint32_t index = 0; index < io_thread_count; ++index) {
     io_threads_.emplace_back(std::make_unique<LoopThread>(fmt::format("firn-io-{}", index)));
   }
-  std::vector<std::vector<LanePipes>> pipes_by_io_thread(io_thread_count);
-  for (uint32_t index = 0; index < lane_count; ++index) {
-    auto& lane = lanes_.emplace_back(std::make_unique<LoopThread>(fmt::format("firn-lane-{}", index)));
-    std::vector<LanePipes> pipes;
+  std::vector<std::vector<ReactorPipes>> pipes_by_io_thread(io_thread_count);
+  for (uint32_t index = 0; index < reactor_count; ++index) {
+    auto& reactor = reactors_.emplace_back(std::make_unique<LoopThread>(fmt::format("firn-reactor-{}", index)));
+    std::vector<ReactorPipes> pipes;
     for (uint32_t io_index = 0; io_index < io_thread_count; ++io_index) {
-      pipes.push_back({std::make_shared<FramePipe>(lane.thread->GetLoop()),
+      pipes.push_back({std::make_shared<FramePipe>(reactor.thread->GetLoop()),
                        std::make_shared<FramePipe>(io_threads_[io_index].thread->GetLoop())});
       pipes_by_io_thread[io_index].push_back(pipes.back());
     }
-    lane.object = lane.thread->RunFunction(
-        [&] { return std::make_unique<LaneEndpoint>(context_, index, lane_count, pipes, max_direct_client_count); });
-    environment_.lanes.push_back({&lane.thread->GetLoop(), &lane.object->network});
+    reactor.object = reactor.thread->RunFunction([&] {
+      return std::make_unique<ReactorEndpoint>(context_, index, reactor_count, pipes, max_direct_client_count);
+    });
+    environment_.reactors.push_back({&reactor.thread->GetLoop(), &reactor.object->network});
   }
   for (uint32_t index = 0; index < io_thread_count; ++index) {
     io_threads_[index].object = io_threads_[index].thread->RunFunction(
@@ -98,7 +99,7 @@ void ServerHost::StartThreads(uint32_t lane_count, uint32_t io_thread_count, siz
 }
 
 void ServerHost::StartListeners() {
-  while (listeners_.size() < std::min(lanes_.size(), kMaxListenerCount)) {
+  while (listeners_.size() < std::min(reactors_.size(), kMaxListenerCount)) {
     auto& listener = listeners_.emplace_back(std::make_unique<LoopThread>("firn-accept", LoopOptions{0s}));
     listener.object = listener.thread->RunFunction([this] {
       return std::make_unique<Listener>(*context_, socket_.Get(), std::bind_front(&ServerHost::HandOver, this));
@@ -107,14 +108,14 @@ void ServerHost::StartListeners() {
 }
 
 void ServerHost::HandOver(std::shared_ptr<Connection> connection, const CallContext& caller) {
-  if (caller.lane_key == kAllLanes) {
+  if (caller.reactor_key == kAllReactors) {
     auto& io_thread = io_threads_[shared_connection_count_++ % io_threads_.size()];
     io_thread.thread->GetLoop().Post(
         [&io_thread, connection = std::move(connection)] { io_thread.object->AdoptConnection(connection); });
   } else {
-    auto& lane = lanes_[caller.lane_key % lanes_.size()];
-    lane.thread->GetLoop().Post([&lane, connection = std::move(connection), caller] {
-      lane.object->acceptor.AdoptConnection(connection, caller);
+    auto& reactor = reactors_[caller.reactor_key % reactors_.size()];
+    reactor.thread->GetLoop().Post([&reactor, connection = std::move(connection), caller] {
+      reactor.object->acceptor.AdoptConnection(connection, caller);
     });
   }
 }

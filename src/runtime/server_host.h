@@ -5,26 +5,26 @@
 #include <vector>
 
 #include "runtime/connection_multiplexer.h"
-#include "runtime/lane_acceptor.h"
 #include "runtime/listener.h"
 #include "runtime/output_thread.h"
+#include "runtime/reactor_acceptor.h"
 #include "runtime/runtime.h"
 #include "runtime/tcp_network.h"
 
 namespace firn {
 
 // The threads, networks and disk of one node: all of RunService but the process-wide settings, so that a test or a
-// benchmark can run several nodes in one process. Use it from a thread that is not one of its lanes.
+// benchmark can run several nodes in one process. Use it from a thread that is not one of its reactors.
 class ServerHost {
  public:
   // Locks the data directory and starts to listen.
   static Result<std::unique_ptr<ServerHost>> Create(const ServerOptions& options);
-  // Destroy any service first, on its lanes.
+  // Destroy any service first, on its reactors.
   ~ServerHost();
 
   Environment& GetEnvironment() { return environment_; }
-  LoopThread& GetLaneThread(size_t index) { return *lanes_[index].thread; }
-  TcpNetwork& GetLaneNetwork(size_t index) { return lanes_[index].object->network; }
+  LoopThread& GetReactorThread(size_t index) { return *reactors_[index].thread; }
+  TcpNetwork& GetReactorNetwork(size_t index) { return reactors_[index].object->network; }
   LoopThread& GetIoThread(size_t index) { return *io_threads_[index].thread; }
 
  private:
@@ -34,19 +34,19 @@ class ServerHost {
     std::unique_ptr<T> object;
   };
 
-  struct LaneEndpoint {
-    LaneEndpoint(const std::shared_ptr<const NetworkContext>& context, uint32_t lane, uint32_t lane_count,
-                 const std::vector<LanePipes>& pipes, size_t max_direct_client_count)
+  struct ReactorEndpoint {
+    ReactorEndpoint(const std::shared_ptr<const NetworkContext>& context, uint32_t reactor, uint32_t reactor_count,
+                    const std::vector<ReactorPipes>& pipes, size_t max_direct_client_count)
         : network(context),
-          acceptor(*context, network.GetDispatcher(), lane, lane_count, pipes, max_direct_client_count) {}
+          acceptor(*context, network.GetDispatcher(), reactor, reactor_count, pipes, max_direct_client_count) {}
 
     OutputThread output_thread;
     TcpNetwork network;
-    LaneAcceptor acceptor;
+    ReactorAcceptor acceptor;
   };
 
   ServerHost() = default;
-  void StartThreads(uint32_t lane_count, uint32_t io_thread_count, size_t max_direct_client_count);
+  void StartThreads(uint32_t reactor_count, uint32_t io_thread_count, size_t max_direct_client_count);
   void StartListeners();
   void HandOver(std::shared_ptr<Connection> connection, const CallContext& caller);
 
@@ -56,7 +56,7 @@ class ServerHost {
   std::unique_ptr<Disk> disk_;
   Environment environment_;
   std::unique_ptr<LoopThread> log_thread_;
-  std::vector<ThreadWith<LaneEndpoint>> lanes_;
+  std::vector<ThreadWith<ReactorEndpoint>> reactors_;
   std::vector<ThreadWith<ConnectionMultiplexer>> io_threads_;
   std::atomic<size_t> shared_connection_count_ = 0;  // Since the start.
   std::vector<ThreadWith<Listener>> listeners_;

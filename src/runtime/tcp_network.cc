@@ -7,11 +7,11 @@ namespace firn {
 void TcpNetwork::Call(Destination destination, MethodId method, const google::protobuf::MessageLite& request,
                       CallOptions options, ResponseCallback callback) {
   options.age = GetAge();
-  GetRemoteNode(destination.node).Call(method, destination.lane_key, request, options, std::move(callback));
+  GetRemoteNode(destination.node).Call(method, destination.reactor_key, request, options, std::move(callback));
 }
 
 void TcpNetwork::Send(Destination destination, MethodId method, const google::protobuf::MessageLite& message) {
-  GetRemoteNode(destination.node).Send(method, destination.lane_key, message);
+  GetRemoteNode(destination.node).Send(method, destination.reactor_key, message);
 }
 
 void TcpNetwork::SetHandler(MethodId method, RequestHandler handler) {
@@ -27,8 +27,8 @@ void TcpNetwork::SetClusterMap(SharedMap map) {
   Network::SetClusterMap(std::move(map));
 }
 
-void TcpNetwork::CallOwnHandler(MethodId method, uint32_t lane_key, Responder responder) {
-  dispatcher_.RunHandler(method, {.lane_key = lane_key}, "", std::move(responder));
+void TcpNetwork::CallOwnHandler(MethodId method, uint32_t reactor_key, Responder responder) {
+  dispatcher_.RunHandler(method, {.reactor_key = reactor_key}, "", std::move(responder));
 }
 
 RemoteNode& TcpNetwork::GetRemoteNode(NodeId node) {

@@ -12,7 +12,7 @@
 namespace firn {
 
 // The Network of a real process. It belongs to the loop on which it is constructed. Calls go over connections that it
-// opens, and in a server a LaneAcceptor passes requests to its dispatcher.
+// opens, and in a server a ReactorAcceptor passes requests to its dispatcher.
 class TcpNetwork final : public Network {
  public:
   explicit TcpNetwork(std::shared_ptr<const NetworkContext> context) : context_(std::move(context)) {}
@@ -24,12 +24,12 @@ class TcpNetwork final : public Network {
   void YieldToBacklog(TimePoint arrival_time) override;
   bool CanAcceptClients() const override;
   SegmentCounts GetSegmentCounts(Destination destination) override {
-    return GetRemoteNode(destination.node).GetSegmentCounts(destination.lane_key);
+    return GetRemoteNode(destination.node).GetSegmentCounts(destination.reactor_key);
   }
   void SetClusterMap(SharedMap map) override;
 
   // Runs this network's handler of `method` on an empty request, as if a client had sent it.
-  void CallOwnHandler(MethodId method, uint32_t lane_key, Responder responder);
+  void CallOwnHandler(MethodId method, uint32_t reactor_key, Responder responder);
 
   RequestDispatcher& GetDispatcher() { return dispatcher_; }
 

@@ -42,26 +42,26 @@ struct ReservedAddress {
   std::string address;
 };
 
-// A node of the real runtime that serves kEcho and kDiscard on each lane.
+// A node of the real runtime that serves kEcho and kDiscard on each reactor.
 class EchoServer {
  public:
   explicit EchoServer(const ServerOptions& options) : host_(*ServerHost::Create(options)) {
-    for (const Lane& lane : host_->GetEnvironment().lanes)
-      servers_.push_back(std::make_unique<RpcServer>(*lane.network));
-    RunOnEachLane([](RpcServer& server, size_t /*lane*/) {
+    for (const Reactor& reactor : host_->GetEnvironment().reactors)
+      servers_.push_back(std::make_unique<RpcServer>(*reactor.network));
+    RunOnEachReactor([](RpcServer& server, size_t /*reactor*/) {
       server.Register(kEcho, &Echo);
       server.Register(kDiscard, &Discard);
     });
   }
   ~EchoServer() {
-    RunOnEachLane([this](RpcServer& /*server*/, size_t lane) { servers_[lane].reset(); });
+    RunOnEachReactor([this](RpcServer& /*server*/, size_t reactor) { servers_[reactor].reset(); });
   }
 
   ServerHost& GetHost() { return *host_; }
 
-  void RunOnEachLane(FunctionRef<void(RpcServer&, size_t lane)> function) {
-    for (size_t lane = 0; lane < servers_.size(); ++lane) {
-      host_->GetLaneThread(lane).RunFunction([&] { function(*servers_[lane], lane); });
+  void RunOnEachReactor(FunctionRef<void(RpcServer&, size_t reactor)> function) {
+    for (size_t reactor = 0; reactor < servers_.size(); ++reactor) {
+      host_->GetReactorThread(reactor).RunFunction([&] { function(*servers_[reactor], reactor); });
     }
   }
 
@@ -87,9 +87,9 @@ class EchoCluster {
     return *IssueCertificate(directory_.GetPath(), fmt::format("holder-{}", ++certificate_count_), identity, validity);
   }
 
-  ServerOptions GetServerOptions(NodeId node, uint32_t lane_count = 1) {
+  ServerOptions GetServerOptions(NodeId node, uint32_t reactor_count = 1) {
     return {config, node, directory_.GetPath() / std::to_string(node), Issue({config.cluster_id, kMetaRole, node}),
-            lane_count};
+            reactor_count};
   }
 
   ClientNetworkFactory CreateClientFactory() {

@@ -40,10 +40,10 @@ Duration GetLowerMedian(std::vector<Duration>& delays) {
 
 HealthMonitor::HealthMonitor(Environment& environment, raft::Host& host, Function<void(const HealthView&)> publish_view)
     : environment_(environment),
-      network_(*environment.lanes.front().network),
+      network_(*environment.reactors.front().network),
       host_(host),
       publish_view_(std::move(publish_view)),
-      loop_delays_(environment.lanes.size()),
+      loop_delays_(environment.reactors.size()),
       runner_(environment),
       server_(network_) {
   server_.Register(methods::kProbePeer, std::bind_front(&HealthMonitor::AnswerProbe, this));
@@ -87,8 +87,9 @@ Task<> HealthMonitor::ProbePeer(NodeId node) {
   peer->second.inbound_loss_delay = std::chrono::microseconds(report->caller_loss_delay_us());
 }
 
-Task<> HealthMonitor::SampleLoopDelay(size_t lane_index) {
-  while (true) loop_delays_[lane_index].AddSample(co_await runner_.RunOnLane(lane_index, SleepForSampleInterval()));
+Task<> HealthMonitor::SampleLoopDelay(size_t reactor_index) {
+  while (true)
+    loop_delays_[reactor_index].AddSample(co_await runner_.RunOnReactor(reactor_index, SleepForSampleInterval()));
 }
 
 Task<Result<pb::NodeHealth>> HealthMonitor::AnswerProbe(const CallContext& context, const pb::NodeHealth& report) {
@@ -141,18 +142,18 @@ LoopDelays HealthMonitor::UpdateDelays() {
       loss_delays.push_back(std::max(*mean, peer.inbound_loss_delay));
     }
   }
-  std::vector<Duration> lane_delays;
+  std::vector<Duration> reactor_delays;
   for (const DelayWindow& window : loop_delays_) {
-    if (const std::optional<Duration> mean = window.GetMean()) lane_delays.push_back(*mean);
+    if (const std::optional<Duration> mean = window.GetMean()) reactor_delays.push_back(*mean);
   }
   health_ = load_;
   if (!round_trips.empty()) health_.set_network_delay_us(GetLowerMedian(round_trips) / 1us);
   if (!loss_delays.empty()) health_.set_loss_delay_us(GetLowerMedian(loss_delays) / 1us);
   if (const std::optional<Duration> median = write_delays_.GetMedian()) health_.set_disk_delay_us(*median / 1us);
-  if (lane_delays.empty()) return {};
+  if (reactor_delays.empty()) return {};
   // Load delays the loops of busy shards, whereas a lack of CPU time delays all of them.
-  health_.set_cpu_delay_us(std::ranges::min(lane_delays) / 1us);
-  return {.first_lane = lane_delays.front(), .maximum = std::ranges::max(lane_delays)};
+  health_.set_cpu_delay_us(std::ranges::min(reactor_delays) / 1us);
+  return {.first_reactor = reactor_delays.front(), .maximum = std::ranges::max(reactor_delays)};
 }
 
 void HealthMonitor::UpdateImpairment(LoopDelays loop_delays) {

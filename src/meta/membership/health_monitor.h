@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/cluster_map.h"
-#include "cluster/lane_runner.h"
+#include "cluster/reactor_runner.h"
 #include "cluster/slowness.h"
 #include "meta/membership/health_view.h"
 #include "raft/replica.h"
@@ -14,7 +14,7 @@
 namespace firn::meta {
 
 // Measures this node's network, disk and CPU delays, and exchanges them with the nodes with which it shares a group.
-// Each node judges only itself. Runs on the first lane.
+// Each node judges only itself. Runs on the first reactor.
 class HealthMonitor {
  public:
   // `publish_view` gets each change of the view.
@@ -25,8 +25,8 @@ class HealthMonitor {
   void SetLoad(double request_rate, bool is_busy, const std::map<ShardId, NodeId>& successors);
   std::map<NodeId, double> GetAvailablePeerRates() const;
 
-  // Includes the lane in the measurements from now on. Call it once for each lane that has work.
-  void WatchLane(size_t lane_index) { tasks_.Spawn(SampleLoopDelay(lane_index)); }
+  // Includes the reactor in the measurements from now on. Call it once for each reactor that has work.
+  void WatchReactor(size_t reactor_index) { tasks_.Spawn(SampleLoopDelay(reactor_index)); }
 
  private:
   struct Peer {
@@ -40,7 +40,7 @@ class HealthMonitor {
 
   Task<> RunProbes();
   Task<> ProbePeer(NodeId node);
-  Task<> SampleLoopDelay(size_t lane_index);
+  Task<> SampleLoopDelay(size_t reactor_index);
   Task<Result<pb::NodeHealth>> AnswerProbe(const CallContext& context, const pb::NodeHealth& report);
   void StoreReport(NodeId node, const pb::NodeHealth& report);
   void UpdatePeerSet();
@@ -56,14 +56,14 @@ class HealthMonitor {
   Function<void(const HealthView&)> publish_view_;
   SharedMap map_;  // The map from which peers_ was computed.
   std::map<NodeId, Peer> peers_;
-  std::vector<DelayWindow> loop_delays_;  // By lane.
+  std::vector<DelayWindow> loop_delays_;  // By reactor.
   DelayWindow write_delays_;
   TimePoint last_write_time_;
   SlownessFilter filter_;
   pb::NodeHealth load_;  // Only the fields that SetLoad sets.
   pb::NodeHealth health_;
   HealthView view_;
-  LaneRunner runner_;
+  ReactorRunner runner_;
   TaskScope tasks_;
   RpcServer server_;
 };

@@ -7,7 +7,7 @@
 
 namespace firn::meta {
 
-// What the lanes of a metadata node need to know of its health and that of its peers.
+// What the reactors of a metadata node need to know of its health and that of its peers.
 struct HealthView {
   bool is_impaired = false;
   std::set<NodeId> healthy_peers;    // They answer, and report no impairment.

@@ -45,13 +45,13 @@ void MapGroup::Reload() {
 }
 
 void MapGroup::StartLeading(uint64_t /*term*/) {
-  leader_ = std::make_unique<MapLeader>(environment_.config, *environment_.lanes.front().network, *replica_, map_);
+  leader_ = std::make_unique<MapLeader>(environment_.config, *environment_.reactors.front().network, *replica_, map_);
 }
 
 void MapGroup::SetMap(pb::ClusterMap map) {
   if (const Status status = CheckMapFormat(map); !status.ok()) AbortProcess(status.message());
   map_ = std::make_shared<const pb::ClusterMap>(std::move(map));
-  AdoptMap(*environment_.lanes.front().network, map_);
+  AdoptMap(*environment_.reactors.front().network, map_);
   if (leader_) leader_->HandleAppliedMap(map_);
 }
 

@@ -7,7 +7,8 @@
 
 namespace firn::meta {
 
-// This node's replica of group 0, on the first lane. Each command is a whole cluster map, and replaces the stored one.
+// This node's replica of group 0, on the first reactor. Each command is a whole cluster map, and replaces the stored
+// one.
 class MapGroup final : public HostedReplica, public raft::StateMachine {
  public:
   static Task<Result<std::unique_ptr<HostedReplica>>> Start(const Environment& environment, raft::Host& host,

@@ -9,15 +9,15 @@ namespace {
 
 constexpr Duration kChangeStepInterval = 20ms;
 constexpr Duration kIdleStepInterval = 1s;
-// Every client of a shard attaches to its new leader, so one lane hands over one shard at a time.
+// Every client of a shard attaches to its new leader, so one reactor hands over one shard at a time.
 constexpr Duration kMinTransferInterval = 900ms;
 // Each new leader would wait anew for the leases of a dead client. This is longer than such a session lasts.
 constexpr Duration kMaxTransferDelay = 40s;
 
 }  // namespace
 
-ReplicaHost::ReplicaHost(const Environment& environment, size_t lane_index, raft::Host& host, Starter start_replica)
-    : environment_(environment), lane_index_(lane_index), host_(host), start_replica_(std::move(start_replica)) {}
+ReplicaHost::ReplicaHost(const Environment& environment, size_t reactor_index, raft::Host& host, Starter start_replica)
+    : environment_(environment), reactor_index_(reactor_index), host_(host), start_replica_(std::move(start_replica)) {}
 
 Task<Status> ReplicaHost::Start(SharedMap map) {
   map_ = map;
@@ -51,7 +51,7 @@ std::vector<pb::ReplicaStatus> ReplicaHost::GetStatuses() const {
 }
 
 HostedReplica* ReplicaHost::FindForRequest(const CallContext& context) {
-  const auto entry = replicas_.find(context.lane_key);
+  const auto entry = replicas_.find(context.reactor_key);
   if (entry == replicas_.end()) return nullptr;
   ++entry->second.load.request_count;
   entry->second.load.queue_time += context.queue_time;
@@ -77,7 +77,7 @@ std::vector<ShardLoad> ReplicaHost::TakeLoads() {
 
 std::vector<ShardId> ReplicaHost::ListGroups(const pb::ClusterMap& map, bool is_assigned) const {
   std::vector<ShardId> groups;
-  for (size_t group = lane_index_; group <= GetShardCount(map); group += environment_.lanes.size()) {
+  for (size_t group = reactor_index_; group <= GetShardCount(map); group += environment_.reactors.size()) {
     if (Contains(GetGroupHosts(map, group), environment_.node) == is_assigned) groups.push_back(group);
   }
   return groups;

@@ -28,7 +28,7 @@ class HostedReplica {
 // The store's directory.
 inline std::string GetStorePath(ShardId group) { return fmt::format("shard-{}", group); }
 
-// Keeps the replicas of one lane as the cluster map describes them: starts and deletes replicas, and moves the
+// Keeps the replicas of one reactor as the cluster map describes them: starts and deletes replicas, and moves the
 // membership and the leadership of the groups that they lead toward the map. An impaired node gives its
 // leaderships up.
 class ReplicaHost {
@@ -36,7 +36,7 @@ class ReplicaHost {
   using Starter = Function<Task<Result<std::unique_ptr<HostedReplica>>>(raft::ReplicaOptions)>;
 
   // `start_replica` gets options with only the group and its initial voters.
-  ReplicaHost(const Environment& environment, size_t lane_index, raft::Host& host, Starter start_replica);
+  ReplicaHost(const Environment& environment, size_t reactor_index, raft::Host& host, Starter start_replica);
 
   // Starts the replicas of `map`, and then follows SetMap. Each map must be on this node's disk already, or a restart
   // could delete a replica that has joined its group.
@@ -48,9 +48,9 @@ class ReplicaHost {
   HostedReplica* Find(ShardId group) const;
   std::vector<pb::ReplicaStatus> GetStatuses() const;
 
-  // As Find, for a request that counts toward the load of `context.lane_key`.
+  // As Find, for a request that counts toward the load of `context.reactor_key`.
   HostedReplica* FindForRequest(const CallContext& context);
-  // The loads since the previous call, of the shards that this lane leads.
+  // The loads since the previous call, of the shards that this reactor leads.
   std::vector<ShardLoad> TakeLoads();
 
  private:
@@ -75,7 +75,7 @@ class ReplicaHost {
   std::vector<ShardId> ListGroups(const pb::ClusterMap& map, bool is_assigned) const;
 
   const Environment& environment_;
-  const size_t lane_index_;
+  const size_t reactor_index_;
   raft::Host& host_;
   Starter start_replica_;
   SharedMap map_;

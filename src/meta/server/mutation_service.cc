@@ -148,7 +148,7 @@ Task<Result<LeaderCore::Applied>> MutationService::Execute(pb::Command& command,
   co_return co_await core_.Propose(command, GetNow() + kRequestTimeout);
 }
 
-// Fails with STALE, and the shard as its detail, if a step is on a shard that this lane's cluster map lacks.
+// Fails with STALE, and the shard as its detail, if a step is on a shard that this reactor's cluster map lacks.
 Result<Plan> MutationService::MakePlan(const pb::MutateCommand& command) const {
   const pb::Mutation& mutation = command.mutation();
   Result<Plan> plan = pb::INVALID_ARGUMENT;

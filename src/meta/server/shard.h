@@ -56,7 +56,7 @@ struct Leader {
 // This node's replica of one shard.
 class Shard final : public HostedReplica, public raft::StateMachine {
  public:
-  // Runs on the shard's lane.
+  // Runs on the shard's reactor.
   static Task<Result<std::unique_ptr<HostedReplica>>> Start(const Environment& environment, Network& network,
                                                             ShardRouter& router, raft::Host& host,
                                                             raft::ReplicaOptions options);

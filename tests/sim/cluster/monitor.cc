@@ -102,7 +102,7 @@ void Monitor::ObserveRequest(const Message& message) {
     ReportViolation("{} waits for {}, which has a lower rank", message.source.GetName(), message.target.GetName());
   }
   if (const auto* request = MatchRequest(message, methods::kMutate)) ObserveMutation(message, *request);
-  if (const auto* request = MatchRequest(message, methods::kPrepare)) CheckIntentOrder(message.lane_key, *request);
+  if (const auto* request = MatchRequest(message, methods::kPrepare)) CheckIntentOrder(message.reactor_key, *request);
   if (const auto* request = MatchRequest(message, methods::kPurgeObjects)) {
     for (const pb::ObjectId& object : request->ids()) CheckPurge(ObjectId::FromProto(object));
   }
@@ -116,7 +116,7 @@ void Monitor::ObserveForwardedRequest(const Message& message, const pb::ForwardR
   if (forwarded.method() == methods::kMutate.id) body = &mutate;
   if (forwarded.method() == methods::kPrepare.id) body = &prepare;
   FIRN_CHECK(body == nullptr || body->ParseFromString(forwarded.payload()));
-  ObserveRequest({message.source, message.target, static_cast<MethodId>(forwarded.method()), message.lane_key, body,
+  ObserveRequest({message.source, message.target, static_cast<MethodId>(forwarded.method()), message.reactor_key, body,
                   nullptr, forwarded.payload()});
 }
 
@@ -136,7 +136,7 @@ void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& r
     }
     id = writers_.at({&message.source, mutation.commit_write().fid()});
   }
-  const RequestKey key(message.lane_key, request.session().session_id(), request.request_id());
+  const RequestKey key(message.reactor_key, request.session().session_id(), request.request_id());
   operation_ids_.emplace(key, id);
 }
 
@@ -157,11 +157,11 @@ void Monitor::CheckIntentOrder(ShardId shard, const pb::PrepareRequest& request)
 // whereas a read would also have to race with a change.
 void Monitor::CheckPollResponse(const Message& message) {
   const uint64_t term = static_cast<const pb::PollResponse*>(message.body)->term();
-  auto& first_response_times = first_poll_response_times_[message.lane_key];
+  auto& first_response_times = first_poll_response_times_[message.reactor_key];
   first_response_times.try_emplace(term, world_.GetNow());
   const auto later_term = first_response_times.upper_bound(term);
   if (later_term != first_response_times.end() && later_term->second < message.handler_start_time) {
-    ReportViolation("shard {} used a read lease of term {} after one of term {}", message.lane_key, term,
+    ReportViolation("shard {} used a read lease of term {} after one of term {}", message.reactor_key, term,
                     later_term->first);
   }
 }

@@ -102,7 +102,7 @@ std::vector<NodeId> ListAllNodes(const ClusterConfig& config, Role role) {
 Scenario DrawScenario(Random& random) {
   Scenario scenario;
   scenario.config = DrawConfig(random);
-  scenario.meta_lane_count = random.GetBetween(1, 2);
+  scenario.meta_reactor_count = random.GetBetween(1, 2);
   scenario.client_options.cache_capacity = random.ChooseOneOf({4, 32768, 32768});
   scenario.client_options.idle_session_timeout = random.ChooseOneOf<Duration>({2s, 60s, 60s});
   scenario.client_options.misses_before_subscription = random.ChooseOneOf({1, 1, 8});
@@ -147,7 +147,7 @@ Scenario DrawScenario(Random& random) {
   if (random.Draw(0.35) && scenario.max_offset == scenario.max_write_length) {
     DrawTieringPolicy(random, scenario.max_write_length, scenario.config);
   }
-  // At 4 ms the workload overloads a lane, and a call is then promised only the bound of unlimited faults.
+  // At 4 ms the workload overloads a reactor, and a call is then promised only the bound of unlimited faults.
   const Duration max_request_cost = scenario.fault_profile == kUnlimited ? 4ms : 500us;
   scenario.queue.request_cost = random.ChooseOneOf<Duration>({0ms, 0ms, 500us, max_request_cost});
   // Without reports, every attempt of a call would time out in a long queue. A real server always reports.
@@ -189,8 +189,8 @@ ProcessClock DrawClientClock(const Scenario& scenario, Random& random) {
 std::string Scenario::ToString() const {
   constexpr std::array kProfileNames = {"none", "frozen archive", "single", "unlimited"};
   return fmt::format(
-      "faults: {}; {} nodes, {} shards, {} lanes, {} clients with {} workers, lease {} ms, {} ms of load",
-      kProfileNames[static_cast<size_t>(fault_profile)], config.nodes.size(), config.shard_count, meta_lane_count,
+      "faults: {}; {} nodes, {} shards, {} reactors, {} clients with {} workers, lease {} ms, {} ms of load",
+      kProfileNames[static_cast<size_t>(fault_profile)], config.nodes.size(), config.shard_count, meta_reactor_count,
       client_count, workers_per_client, ToMilliseconds(config.lease_duration), ToMilliseconds(duration));
 }
 

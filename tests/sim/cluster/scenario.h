@@ -21,7 +21,7 @@ enum class FaultProfile {
 // which reaches states that an even mix would not.
 struct Scenario {
   ClusterConfig config;
-  size_t meta_lane_count = 1;
+  size_t meta_reactor_count = 1;
   ClientOptions client_options;
   bool has_kernel_cache = false;
   bool has_clock_skew = false;

@@ -46,8 +46,8 @@ Scenario DrawAndStartServers(World& world, bool is_contended) {
   world.GetFabric().GetConditions().max_latency = scenario.network.max_latency;
   world.GetFabric().GetQueueConditions() = scenario.queue;
   for (const NodeConfig& node : scenario.config.nodes) {
-    const size_t lane_count = node.role == kMetaRole ? scenario.meta_lane_count : 1;
-    Process& server = world.AddProcess({node.name, node.role, node.id, lane_count, scenario.config,
+    const size_t reactor_count = node.role == kMetaRole ? scenario.meta_reactor_count : 1;
+    Process& server = world.AddProcess({node.name, node.role, node.id, reactor_count, scenario.config,
                                         GetFactory(node.role), DrawClock(scenario, world.GetRandom())});
     server.GetDisk().GetConditions() = scenario.disk;
   }

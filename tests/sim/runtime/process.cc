@@ -19,15 +19,15 @@ Process::Process(World& world, ProcessOptions options)
     return are_aborts_allowed_ || (disk_.HasInjectedFault() && !message.starts_with("check failed"));
   };
   group_.handle_abort = [this] { HandleAbort(); };
-  for (size_t lane = 0; lane < options.lane_count; ++lane) {
+  for (size_t reactor = 0; reactor < options.reactor_count; ++reactor) {
     SimLoop& loop = loops_.emplace_back(world.GetScheduler(), group_);
-    environment_.lanes.push_back({&loop, &networks_.emplace_back(world.GetFabric(), *this, loop)});
+    environment_.reactors.push_back({&loop, &networks_.emplace_back(world.GetFabric(), *this, loop)});
   }
 }
 
-void Process::Spawn(Task<> task, size_t lane) {
+void Process::Spawn(Task<> task, size_t reactor) {
   FIRN_CHECK(IsRunning(), "{} is down", GetName());
-  loops_[lane].Post([this, task = std::move(task)]() mutable { state_->tasks.Spawn(std::move(task)); });
+  loops_[reactor].Post([this, task = std::move(task)]() mutable { state_->tasks.Spawn(std::move(task)); });
 }
 
 void Process::Crash(UnsyncedFate fate) {
@@ -82,9 +82,9 @@ void Process::Stop() {
     state->tasks.CancelAll();
     for (; !state->objects.empty(); state->objects.pop_back()) state->objects.back().reset();
   }
-  for (size_t lane = 0; lane < loops_.size(); ++lane) {
-    EventLoop::SetCurrent(&loops_[lane]);
-    networks_[lane].Reset();
+  for (size_t reactor = 0; reactor < loops_.size(); ++reactor) {
+    EventLoop::SetCurrent(&loops_[reactor]);
+    networks_[reactor].Reset();
   }
   for (SimLoop& loop : loops_) {
     EventLoop::SetCurrent(&loop);

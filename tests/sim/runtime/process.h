@@ -23,13 +23,13 @@ struct ProcessOptions {
   std::string name;
   Role role = kClientRole;
   NodeId node = 0;  // Other processes can call it only if this is not 0.
-  size_t lane_count = 1;
+  size_t reactor_count = 1;
   ClusterConfig config;
   ServiceStarter start_service;  // Optional. Runs at every start.
   ProcessClock clock;
 };
 
-// One simulated machine with one process on it. Its lanes, network endpoints and disk survive restarts.
+// One simulated machine with one process on it. Its reactors, network endpoints and disk survive restarts.
 class Process {
  public:
   Process(World& world, ProcessOptions options);
@@ -39,9 +39,9 @@ class Process {
   const std::string& GetName() const { return group_.name; }
   Role GetRole() const { return role_; }
   NodeId GetNodeId() const { return environment_.node; }
-  size_t GetLaneCount() const { return loops_.size(); }
-  SimLoop& GetLoop(size_t lane = 0) { return loops_[lane]; }
-  SimNetwork& GetNetwork(size_t lane = 0) { return networks_[lane]; }
+  size_t GetReactorCount() const { return loops_.size(); }
+  SimLoop& GetLoop(size_t reactor = 0) { return loops_[reactor]; }
+  SimNetwork& GetNetwork(size_t reactor = 0) { return networks_[reactor]; }
   SimDisk& GetDisk() { return disk_; }
   Environment& GetEnvironment() { return environment_; }
 
@@ -56,8 +56,8 @@ class Process {
   // The error of the latest start, after which the process has exited.
   const Status& GetStartStatus() const { return start_status_; }
 
-  // Runs `task` on a lane, from the world's next event on. A crash cancels it.
-  void Spawn(Task<> task, size_t lane = 0);
+  // Runs `task` on a reactor, from the world's next event on. A crash cancels it.
+  void Spawn(Task<> task, size_t reactor = 0);
 
   // Keeps `object` until the process ends, and then destroys it after the spawned tasks.
   template <typename T>
@@ -67,10 +67,10 @@ class Process {
     return reference;
   }
 
-  // Calls `function` now, with a lane as the current loop: to construct or call this process's objects.
+  // Calls `function` now, with a reactor as the current loop: to construct or call this process's objects.
   template <typename Callable>
-  decltype(auto) Invoke(Callable function, size_t lane = 0) {
-    const CurrentLoopScope scope(loops_[lane]);
+  decltype(auto) Invoke(Callable function, size_t reactor = 0) {
+    const CurrentLoopScope scope(loops_[reactor]);
     return function();
   }
 

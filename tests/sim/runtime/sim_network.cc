@@ -13,8 +13,8 @@ std::string Message::ToString() const {
   constexpr size_t kMaxBodyLength = 1500;
   const std::string content = body == nullptr ? response_status->ToString()
                                               : static_cast<const google::protobuf::Message*>(body)->ShortDebugString();
-  return fmt::format("{} {} to {} lane {}: {}", response_status == nullptr ? "request" : "response", method,
-                     target.GetName(), lane_key, content.substr(0, kMaxBodyLength));
+  return fmt::format("{} {} to {} reactor {}: {}", response_status == nullptr ? "request" : "response", method,
+                     target.GetName(), reactor_key, content.substr(0, kMaxBodyLength));
 }
 
 void Fabric::Partition(const std::vector<Process*>& first_side, const std::vector<Process*>& second_side) {
@@ -83,7 +83,7 @@ class SimNetwork::Flow final : public InboundFlow {
 
   void SendResponse(uint64_t number, const Status& status, const google::protobuf::MessageLite* body) override {
     FIRN_CHECK(&EventLoop::GetCurrent() == &network_.loop_ || !network_.process_.IsRunning(),
-               "response from another lane");
+               "response from another reactor");
     const OpenRequest open = std::move(open_requests_.extract(number).mapped());
     network_.SendResponse(*open.request, open.arrival_time, status, body);
   }
@@ -126,14 +126,14 @@ void SimNetwork::Call(Destination destination, MethodId method, const google::pr
     FailCallLater(call_id, Status(pb::UNREACHABLE));
   } else {
     options.age = GetAge();
-    SendRequest(*target, MakeRequestHeader(method, destination.lane_key, call_id, options), request);
+    SendRequest(*target, MakeRequestHeader(method, destination.reactor_key, call_id, options), request);
   }
 }
 
 void SimNetwork::Send(Destination destination, MethodId method, const google::protobuf::MessageLite& message) {
   Process* target = FindRunningNode(destination.node);
   if (process_.IsRunning() && target != nullptr) {
-    SendRequest(*target, {FrameKind::kOneWay, method, destination.lane_key}, message);
+    SendRequest(*target, {FrameKind::kOneWay, method, destination.reactor_key}, message);
   }
 }
 
@@ -164,9 +164,9 @@ void SimNetwork::SendRequest(Process& target, const FrameHeader& header, const g
   const auto request = std::make_shared<const Request>(Request{this, header, body.SerializeAsString(), is_duplicated});
   FIRN_CHECK(request->payload.size() <= kMaxMessageSize, "method {} sends {} bytes", header.method,
              request->payload.size());
-  SimNetwork& receiver = target.GetNetwork(header.lane_key % target.GetLaneCount());
+  SimNetwork& receiver = target.GetNetwork(header.reactor_key % target.GetReactorCount());
   for (int copy = 0; copy < (is_duplicated ? 2 : 1); ++copy) {
-    fabric_.Transmit({process_, target, header.method, header.lane_key, &body, nullptr, request->payload},
+    fabric_.Transmit({process_, target, header.method, header.reactor_key, &body, nullptr, request->payload},
                      request->payload.size(), receiver.loop_,
                      [&receiver, request] { receiver.HandleRequest(request); });
   }
@@ -190,7 +190,7 @@ void SimNetwork::SendResponse(const Request& request, TimePoint start_time, cons
   const size_t payload_size = payload.size();
   FIRN_CHECK(payload_size <= kMaxMessageSize, "method {} answers with {} bytes", request.header.method, payload_size);
   SimNetwork& caller = *request.caller;
-  fabric_.Transmit({process_, caller.process_, request.header.method, request.header.lane_key, body, &status,
+  fabric_.Transmit({process_, caller.process_, request.header.method, request.header.reactor_key, body, &status,
                     request.payload, start_time},
                    payload_size, caller.loop_,
                    [&caller, call_id = request.header.call_id, outcome, payload = std::move(payload)] {

@@ -33,7 +33,7 @@ struct NetworkConditions {
 // How servers treat queueable requests. By default they start each at once and no timeout is extended, which gives the
 // protocols the most repeats.
 struct QueueConditions {
-  Duration request_cost{0};  // A lane starts at most one queueable request of a client in this time.
+  Duration request_cost{0};  // A reactor starts at most one queueable request of a client in this time.
   bool reports_progress = false;
 };
 
@@ -42,7 +42,7 @@ struct Message {
   const Process& source;
   const Process& target;
   MethodId method;
-  uint32_t lane_key;
+  uint32_t reactor_key;
   const google::protobuf::MessageLite* body;  // Null for an error response.
   const Status* response_status;              // Null for a request.
   std::string_view request_payload;           // For a response, the serialized request.
@@ -102,7 +102,7 @@ class Fabric {
   uint64_t message_count_ = 0;
 };
 
-// The endpoint of one lane.
+// The endpoint of one reactor.
 class SimNetwork final : public Network {
  public:
   SimNetwork(Fabric& fabric, Process& process, SimLoop& loop)

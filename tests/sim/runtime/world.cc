@@ -58,17 +58,17 @@ Process& World::AddProcess(ProcessOptions options) {
   return process;
 }
 
-Process& World::AddNode(const ClusterConfig& config, NodeId node, ServiceStarter start_service, size_t lane_count) {
+Process& World::AddNode(const ClusterConfig& config, NodeId node, ServiceStarter start_service, size_t reactor_count) {
   const NodeConfig* node_config = FindNode(config, node);
   FIRN_CHECK(node_config != nullptr, "the configuration has no node {}", node);
-  return AddProcess({node_config->name, node_config->role, node, lane_count, config, std::move(start_service)});
+  return AddProcess({node_config->name, node_config->role, node, reactor_count, config, std::move(start_service)});
 }
 
 std::vector<Process*> World::AddNodes(const ClusterConfig& config, Role role, ServiceFactory factory,
-                                      size_t lane_count) {
+                                      size_t reactor_count) {
   std::vector<Process*> processes;
   for (const NodeId node : GetNodesWithRole(config, role)) {
-    processes.push_back(&AddNode(config, node, factory, lane_count));
+    processes.push_back(&AddNode(config, node, factory, reactor_count));
   }
   return processes;
 }
@@ -94,7 +94,8 @@ bool World::RunUntil(FunctionRef<bool()> condition, Duration timeout) {
 
 void World::BreakConnections(NodeId node) {
   for (Process& process : processes_) {
-    for (size_t lane = 0; lane < process.GetLaneCount(); ++lane) process.GetNetwork(lane).BreakConnections(node);
+    for (size_t reactor = 0; reactor < process.GetReactorCount(); ++reactor)
+      process.GetNetwork(reactor).BreakConnections(node);
   }
 }
 

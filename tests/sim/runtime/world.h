@@ -37,8 +37,10 @@ class World {
   Process& AddProcess(ProcessOptions options);
   Process& AddClient(std::string name) { return AddProcess({.name = std::move(name)}); }
   // The node `node` of `config`. Without `start_service`, the test uses the node's endpoints directly.
-  Process& AddNode(const ClusterConfig& config, NodeId node, ServiceStarter start_service = {}, size_t lane_count = 1);
-  std::vector<Process*> AddNodes(const ClusterConfig& config, Role role, ServiceFactory factory, size_t lane_count = 1);
+  Process& AddNode(const ClusterConfig& config, NodeId node, ServiceStarter start_service = {},
+                   size_t reactor_count = 1);
+  std::vector<Process*> AddNodes(const ClusterConfig& config, Role role, ServiceFactory factory,
+                                 size_t reactor_count = 1);
 
   Process& GetNode(NodeId node);
   Process& GetMainProcess() { return processes_.front(); }
@@ -59,8 +61,8 @@ class World {
 
   // Runs `task` in `process` and returns its result. Aborts if it has not finished after kDefaultRunTimeout.
   template <typename T>
-  T Run(Process& process, Task<T> task, size_t lane = 0) {
-    const auto result = Start(process, std::move(task), lane);
+  T Run(Process& process, Task<T> task, size_t reactor = 0) {
+    const auto result = Start(process, std::move(task), reactor);
     FIRN_CHECK(RunUntil([&result] { return result->has_value(); }), "a task of {} did not finish", process.GetName());
     if constexpr (!std::is_void_v<T>) return std::move(**result);
   }
@@ -71,9 +73,9 @@ class World {
 
   // Starts `task` in the background. The optional gets its result, or `true` for a Task<>.
   template <typename T>
-  auto Start(Process& process, Task<T> task, size_t lane = 0) {
+  auto Start(Process& process, Task<T> task, size_t reactor = 0) {
     auto result = std::make_shared<std::optional<std::conditional_t<std::is_void_v<T>, bool, T>>>();
-    process.Spawn(StoreResult(std::move(task), result), lane);
+    process.Spawn(StoreResult(std::move(task), result), reactor);
     return result;
   }
   template <typename T>

@@ -49,7 +49,7 @@ template <typename Request, typename Response, typename Handler>
 void FakeCluster::RegisterHandler(Method<Request, Response> method, Handler handler) {
   servers_.back()->Register(method, [this, handler](const CallContext& context, Request& request) {
     if (before_each_request) before_each_request();
-    return ReturnResult<Response>(handler(context.lane_key, request));
+    return ReturnResult<Response>(handler(context.reactor_key, request));
   });
 }
 

@@ -17,7 +17,7 @@ TEST(SlownessTest, BusyLoopsExplainTheDelaysOfProbesAndWrites) {
   const pb::NodeHealth peer = MakeHealth(200us, 1ms, 100us);
   const pb::NodeHealth own = MakeHealth(40ms, 40ms, 100us);
   EXPECT_EQ(FindSlowResource(own, {}, {&peer, &peer}), pb::IMPAIRMENT_SLOW_NETWORK);
-  EXPECT_EQ(FindSlowResource(own, {.first_lane = 15ms, .maximum = 15ms}, {&peer, &peer}), pb::IMPAIRMENT_NONE);
+  EXPECT_EQ(FindSlowResource(own, {.first_reactor = 15ms, .maximum = 15ms}, {&peer, &peer}), pb::IMPAIRMENT_NONE);
 }
 
 TEST(SlownessTest, NodeMustBeSlowerThanMostOfItsPeers) {
@@ -42,7 +42,7 @@ TEST(SlownessTest, LossesCountWhateverTheRoundTripsAndTheLoad) {
   peer.set_loss_delay_us(0);
   pb::NodeHealth own;
   own.set_loss_delay_us(20'000);
-  EXPECT_EQ(FindSlowResource(own, {.first_lane = 15ms}, {&peer, &peer}), pb::IMPAIRMENT_SLOW_NETWORK);
+  EXPECT_EQ(FindSlowResource(own, {.first_reactor = 15ms}, {&peer, &peer}), pb::IMPAIRMENT_SLOW_NETWORK);
 }
 
 // As with a narrow link, or with an overload that is taken for slowness.

@@ -49,9 +49,9 @@ TEST_F(ChunkClientTest, ConcurrentSmallWritesShareRequestsAndSyncs) {
   EXPECT_EQ(nodes[0]->GetDisk().ListAllFiles().size(), 1);
 }
 
-TEST_F(ChunkClientTest, TransferLaneSharesTheStoreOfTheFirstLane) {
+TEST_F(ChunkClientTest, TransferReactorSharesTheStoreOfTheFirstReactor) {
   ASSERT_TRUE(Write(1, kMiB).ok());
-  client = ChunkClient::Create(world.GetNetwork(), config, /*lane_key=*/1);
+  client = ChunkClient::Create(world.GetNetwork(), config, /*reactor_key=*/1);
   ASSERT_TRUE(Write(2, kMiB).ok());
   EXPECT_TRUE(IsReadable(1, kMiB));
   EXPECT_TRUE(IsReadable(2, kMiB));

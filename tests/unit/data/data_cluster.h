@@ -153,7 +153,7 @@ struct DataCluster {
       sim::MakeClusterConfig({.meta_count = 1, .archive_count = 0, .mover_count = 0, .shard_count = 1});
   sim::Process& meta = world.AddNode(config, 1);
   FakeChunkShard& shard = meta.Own(std::make_unique<FakeChunkShard>(meta.GetNetwork()));
-  std::vector<sim::Process*> nodes = world.AddNodes(config, kDataRole, StartDataServer, /*lane_count=*/2);
+  std::vector<sim::Process*> nodes = world.AddNodes(config, kDataRole, StartDataServer, /*reactor_count=*/2);
   std::unique_ptr<ChunkClient> client = ChunkClient::Create(world.GetNetwork(), config);
 };
 

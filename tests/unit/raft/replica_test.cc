@@ -66,7 +66,7 @@ TEST(ReplicaTest, IdleGroupsShareHeartbeatsAndDoNotSync) {
   const uint64_t message_count = cluster.GetWorld().GetFabric().GetMessageCount();
   const uint64_t sync_count = cluster.GetNode(1).GetDisk().GetSyncCount();
   cluster.GetWorld().RunFor(10 * kHeartbeatInterval);
-  // Per interval: 3 nodes with 2 lanes send a request to each of 2 peers, and get a response.
+  // Per interval: 3 nodes with 2 reactors send a request to each of 2 peers, and get a response.
   EXPECT_LE(cluster.GetWorld().GetFabric().GetMessageCount() - message_count, 10 * 3 * 2 * 2 * 2);
   EXPECT_EQ(cluster.GetNode(1).GetDisk().GetSyncCount(), sync_count);
 }
@@ -180,7 +180,7 @@ TEST(ReplicaTest, WaitForReadLeaseEndsAtDeadlineOrWithLeadership) {
   const auto wait_for_lease = [&](Duration timeout) {
     Replica* replica = nullptr;
     cluster.CallReplica(1, 1, [&](Replica& target) { replica = &target; });
-    return world.Run(cluster.GetNode(1), replica->WaitForReadLease(world.GetNow() + timeout), /*lane=*/1).code();
+    return world.Run(cluster.GetNode(1), replica->WaitForReadLease(world.GetNow() + timeout), /*reactor=*/1).code();
   };
   EXPECT_EQ(wait_for_lease(0s), pb::OK);
   world.GetFabric().Isolate(cluster.GetNode(1));

@@ -105,7 +105,7 @@ Task<Result<std::unique_ptr<Service>>> StartService(Environment& environment, ui
     for (uint32_t index = 0; index < voter_count; ++index) {
       options.initial_voters[index] = (group - 1 + index) % voter_count + 1;
     }
-    environment.lanes[group % environment.lanes.size()].loop->Post([&, options, target = service.get()] {
+    environment.reactors[group % environment.reactors.size()].loop->Post([&, options, target = service.get()] {
       target->tasks.Spawn(target->StartGroup(environment, options, history));
     });
   }
@@ -127,7 +127,7 @@ SimCluster::SimCluster(SimClusterOptions options) : options_(options), world_(op
     };
     if (options.has_uneven_machines) {
       constexpr int64_t kMaxDrift = (1 << sim::ProcessClock::kDriftBits) / 20;
-      process.lane_count = world_.GetRandom().GetBetween(1, 3);
+      process.reactor_count = world_.GetRandom().GetBetween(1, 3);
       process.clock.monotonic_offset = world_.GetRandom().GetDuration(0s, 100h);
       process.clock.drift = world_.GetRandom().ChooseOneOf<int64_t>({-kMaxDrift, 0, kMaxDrift});
     }
@@ -143,7 +143,7 @@ bool SimCluster::CallReplica(NodeId node, GroupId group, FunctionRef<void(Replic
   sim::Process& process = GetNode(node);
   auto* service = process.GetService<TestService>();
   if (service == nullptr || service->groups[group].replica == nullptr) return false;
-  process.Invoke([&] { function(*service->groups[group].replica); }, group % process.GetLaneCount());
+  process.Invoke([&] { function(*service->groups[group].replica); }, group % process.GetReactorCount());
   return true;
 }
 

@@ -29,7 +29,7 @@ struct SimClusterOptions {
   uint64_t segment_size = 16 * kKiB;
   uint32_t segment_limit = 4;
   uint64_t retained_bytes = 64 * kKiB;
-  bool has_uneven_machines = false;  // Clock rates within 5% of true time, and different numbers of lanes.
+  bool has_uneven_machines = false;  // Clock rates within 5% of true time, and different numbers of reactors.
 };
 
 // Hosts and replicas in the simulator, with a state machine that checks each step against a GroupHistory.
@@ -41,7 +41,7 @@ class SimCluster {
   sim::Process& GetNode(NodeId node) { return world_.GetNode(node); }
   GroupHistory& GetHistory(GroupId group) { return histories_[group]; }
 
-  // Calls `function` on the replica's lane. Returns false if the replica is not running.
+  // Calls `function` on the replica's reactor. Returns false if the replica is not running.
   bool CallReplica(NodeId node, GroupId group, FunctionRef<void(Replica&)> function);
   // The node whose replica holds a read lease, or 0. Checks that there is only one, and that its store is up to date.
   NodeId FindLeader(GroupId group);

@@ -115,7 +115,7 @@ TEST(WalTest, FailedSyncAbortsWithoutAcknowledgement) {
   EXPECT_TRUE(cluster.Commit(1));
 }
 
-TEST(WalTest, GroupsOfAllLanesShareSyncs) {
+TEST(WalTest, GroupsOfAllReactorsShareSyncs) {
   SimCluster cluster({.node_count = 1, .voter_count = 1, .group_count = 8, .segment_size = kMiB});
   cluster.GetWorld().RunFor(1s);
   const uint64_t sync_count = cluster.GetNode(1).GetDisk().GetSyncCount();

@@ -36,7 +36,7 @@ class WorkService : public Service {
 };
 
 Task<Result<std::unique_ptr<Service>>> StartWorkService(Environment& environment) {
-  co_return std::unique_ptr<Service>(std::make_unique<WorkService>(*environment.lanes[0].network));
+  co_return std::unique_ptr<Service>(std::make_unique<WorkService>(*environment.reactors[0].network));
 }
 
 class OverloadTest : public testing::Test {

@@ -19,12 +19,12 @@ constexpr Duration kAttemptTimeout = 2s;
 class AdmissionTest : public testing::Test {
  protected:
   AdmissionTest() {
-    server.RunOnEachLane([this](RpcServer& rpc, size_t /*lane*/) {
-      rpc.Register(kWork, [this](const CallContext&, Bytes&) { return BlockLane(); });
+    server.RunOnEachReactor([this](RpcServer& rpc, size_t /*reactor*/) {
+      rpc.Register(kWork, [this](const CallContext&, Bytes&) { return BlockReactor(); });
     });
   }
 
-  Task<Result<Bytes>> BlockLane() {
+  Task<Result<Bytes>> BlockReactor() {
     std::this_thread::sleep_for(kWorkDuration);
     ++started_count;
     co_return Bytes();
@@ -118,13 +118,13 @@ TEST_F(AdmissionTest, CallsTimeOutWhenTheProgressReportsEnd) {
   StartCalls(10'000, 100s);
   loop.RunUntilComplete(calls.WaitUntilAtMost(10'000 - kAttemptTimeout / kWorkDuration));
   std::latch resumed(1);
-  server.GetHost().GetLaneThread(0).GetLoop().Post([&resumed] { resumed.wait(); });
+  server.GetHost().GetReactorThread(0).GetLoop().Post([&resumed] { resumed.wait(); });
   const TimePoint pause_time = GetNow();
   loop.RunUntilComplete(calls.WaitUntilAtMost(0));
   EXPECT_LT(GetNow() - pause_time, 3s);  // The connection itself is closed after 4 s.
   EXPECT_GT(outcome_counts[pb::TIMED_OUT], 0);
   resumed.count_down();
-  server.GetHost().GetLaneThread(0).RunFunction([] {});
+  server.GetHost().GetReactorThread(0).RunFunction([] {});
 }
 
 }  // namespace

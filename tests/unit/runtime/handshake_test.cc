@@ -99,7 +99,7 @@ TEST_F(HandshakeTest, RefusesARoleThatDiffersFromTheConfiguration) {
 
 TEST_F(HandshakeTest, RefusesASharedConnectionOfANode) {
   const std::string shared_hello =
-      EncodeFrame({.kind = FrameKind::kHello, .lane_key = kAllLanes}, EncodeHello({.cluster_id = cluster_id}));
+      EncodeFrame({.kind = FrameKind::kHello, .reactor_key = kAllReactors}, EncodeHello({.cluster_id = cluster_id}));
   EXPECT_EQ(ExchangeAs(client, {shared_hello, request}), "accepted");
   EXPECT_THAT(ExchangeAs(client, {shared_hello, shared_hello}), HasSubstr("closed"));
   EXPECT_THAT(ExchangeAs({cluster_id, kMetaRole, 2}, {shared_hello}), HasSubstr("only a client may"));

@@ -46,8 +46,8 @@ class ThreadPause {
 
 class NetworkTest : public testing::Test {
  protected:
-  void StartServer(uint32_t lane_count = 1) {
-    ServerOptions options = cluster.GetServerOptions(1, lane_count);
+  void StartServer(uint32_t reactor_count = 1) {
+    ServerOptions options = cluster.GetServerOptions(1, reactor_count);
     options.io_thread_count = 1;
     server.emplace(options);
   }
@@ -59,7 +59,7 @@ class NetworkTest : public testing::Test {
     network = std::make_unique<TcpNetwork>(std::make_shared<NetworkContext>(std::move(context)));
   }
 
-  // Calls lane 0 from each of `callers` until the process has `descriptor_count` descriptors.
+  // Calls reactor 0 from each of `callers` until the process has `descriptor_count` descriptors.
   void CallUntilDescriptorCount(const std::vector<Network*>& callers, size_t descriptor_count, Duration pause = 0s) {
     const TimePoint deadline = GetNow() + 30s;
     do {
@@ -74,7 +74,7 @@ class NetworkTest : public testing::Test {
     } while (CountDescriptors() != descriptor_count);
   }
 
-  // Makes the client busy until lane 0 serves it while the I/O thread is paused.
+  // Makes the client busy until reactor 0 serves it while the I/O thread is paused.
   void WaitForDirectConnection() {
     const TimePoint deadline = GetNow() + 30s;
     while (true) {
@@ -86,19 +86,20 @@ class NetworkTest : public testing::Test {
   }
 
   void RegisterCustom(auto handler) {
-    server->RunOnEachLane([&](RpcServer& rpc, size_t /*lane*/) { rpc.Register(kCustom, handler); });
+    server->RunOnEachReactor([&](RpcServer& rpc, size_t /*reactor*/) { rpc.Register(kCustom, handler); });
   }
 
-  // kCustom then answers with the index of the lane that handles it.
-  void RegisterLaneQuery() {
-    server->RunOnEachLane([](RpcServer& rpc, size_t lane) {
-      rpc.Register(kCustom, [lane](const CallContext&, Bytes&) { return Return(MakeBytes(std::to_string(lane))); });
+  // kCustom then answers with the index of the reactor that handles it.
+  void RegisterReactorQuery() {
+    server->RunOnEachReactor([](RpcServer& rpc, size_t reactor) {
+      rpc.Register(kCustom,
+                   [reactor](const CallContext&, Bytes&) { return Return(MakeBytes(std::to_string(reactor))); });
     });
   }
 
-  Task<Result<Bytes>> StartCall(Method<Bytes, Bytes> method, std::string value, uint32_t lane_key = 0,
+  Task<Result<Bytes>> StartCall(Method<Bytes, Bytes> method, std::string value, uint32_t reactor_key = 0,
                                 Duration timeout = kTimeout) {
-    co_return co_await CallNode(*network, {1, lane_key}, method, MakeBytes(std::move(value)), timeout);
+    co_return co_await CallNode(*network, {1, reactor_key}, method, MakeBytes(std::move(value)), timeout);
   }
 
   Result<Bytes> Call(Method<Bytes, Bytes> method, std::string value = {}, Duration timeout = kTimeout) {
@@ -113,14 +114,15 @@ class NetworkTest : public testing::Test {
     }
   }
 
-  void ExpectRouting(uint32_t lane_count) {
+  void ExpectRouting(uint32_t reactor_count) {
     std::vector<Task<Result<Bytes>>> calls;
     calls.reserve(24);
-    for (uint32_t lane_key = 0; lane_key < 24; ++lane_key) calls.push_back(StartCall(kCustom, "", lane_key + 1));
-    uint32_t lane_key = 0;
-    for (const Result<Bytes>& lane : loop.RunUntilComplete(WhenAll(std::move(calls)))) {
-      ASSERT_TRUE(lane.ok()) << lane.status().ToString();
-      EXPECT_EQ(lane->value(), std::to_string(++lane_key % lane_count));
+    for (uint32_t reactor_key = 0; reactor_key < 24; ++reactor_key)
+      calls.push_back(StartCall(kCustom, "", reactor_key + 1));
+    uint32_t reactor_key = 0;
+    for (const Result<Bytes>& reactor : loop.RunUntilComplete(WhenAll(std::move(calls)))) {
+      ASSERT_TRUE(reactor.ok()) << reactor.status().ToString();
+      EXPECT_EQ(reactor->value(), std::to_string(++reactor_key % reactor_count));
     }
   }
 
@@ -162,21 +164,21 @@ TEST_F(NetworkTest, ReturnsTheErrorOfTheHandler) {
   EXPECT_EQ(status.detail(), 7);
 }
 
-TEST_F(NetworkTest, ClientUsesOneConnectionForAllLanes) {
+TEST_F(NetworkTest, ClientUsesOneConnectionForAllReactors) {
   StartServer(3);
-  RegisterLaneQuery();
+  RegisterReactorQuery();
   const size_t descriptor_count = CountDescriptors();
   ExpectRouting(3);
   EXPECT_EQ(CountDescriptors() - descriptor_count, 2);
 }
 
-TEST_F(NetworkTest, NodeUsesADirectConnectionForEachLane) {
+TEST_F(NetworkTest, NodeUsesADirectConnectionForEachReactor) {
   StartServer(3);
   network = ClientNetworkFactory::Create(cluster.config, cluster.GetServerOptions(2).credentials)->CreateNetwork();
   const size_t descriptor_count = CountDescriptors();
   const ThreadPause pause(server->GetHost().GetIoThread(0));
-  for (uint32_t lane_key = 0; lane_key < 6; ++lane_key)
-    EXPECT_TRUE(loop.RunUntilComplete(StartCall(kEcho, "", lane_key)).ok());
+  for (uint32_t reactor_key = 0; reactor_key < 6; ++reactor_key)
+    EXPECT_TRUE(loop.RunUntilComplete(StartCall(kEcho, "", reactor_key)).ok());
   EXPECT_EQ(CountDescriptors() - descriptor_count, 2 * 3);
 }
 
@@ -207,15 +209,15 @@ TEST_F(NetworkTest, DirectConnectionsOfClientsAreBounded) {
   WaitForDirectConnection();
 }
 
-TEST_F(NetworkTest, StalledLaneFailsOnlyItsOwnCalls) {
+TEST_F(NetworkTest, StalledReactorFailsOnlyItsOwnCalls) {
   StartServer(2);
   RegisterCustom([](const CallContext&, Bytes& request) { return EchoAfter(6s, request); });
   WaitUntilReachable();
   {
-    const ThreadPause pause(server->GetHost().GetLaneThread(0));
+    const ThreadPause pause(server->GetHost().GetReactorThread(0));
     std::vector<Task<Result<Bytes>>> calls;
-    calls.push_back(StartCall(kEcho, "", /*lane_key=*/0));
-    calls.push_back(StartCall(kCustom, "slow", /*lane_key=*/1));
+    calls.push_back(StartCall(kEcho, "", /*reactor_key=*/0));
+    calls.push_back(StartCall(kCustom, "slow", /*reactor_key=*/1));
     const std::vector<Result<Bytes>> responses = loop.RunUntilComplete(WhenAll(std::move(calls)));
     EXPECT_EQ(responses[0].code(), pb::TIMED_OUT);
     EXPECT_THAT(responses[0].status().message(), HasSubstr("event loop 0 is stalled"));
@@ -225,32 +227,32 @@ TEST_F(NetworkTest, StalledLaneFailsOnlyItsOwnCalls) {
   WaitUntilReachable();
 }
 
-TEST_F(NetworkTest, LaneThatStallsAfterStartingARequestFailsIt) {
+TEST_F(NetworkTest, ReactorThatStallsAfterStartingARequestFailsIt) {
   StartServer();
   std::optional<ThreadPause> pause;
   RegisterCustom([&](const CallContext&, Bytes& request) {
-    loop.Post([&] { pause.emplace(server->GetHost().GetLaneThread(0)); });
+    loop.Post([&] { pause.emplace(server->GetHost().GetReactorThread(0)); });
     return EchoAfter(1h, request);
   });
   EXPECT_THAT(Call(kCustom).status().message(), HasSubstr("event loop 0 is stalled"));
 }
 
-TEST_F(NetworkTest, BacklogOfAStalledLaneIsBoundedAndDoesNotBlockTheOthers) {
+TEST_F(NetworkTest, BacklogOfAStalledReactorIsBoundedAndDoesNotBlockTheOthers) {
   StartServer(2);
-  server->RunOnEachLane([this](RpcServer& rpc, size_t /*lane*/) {
+  server->RunOnEachReactor([this](RpcServer& rpc, size_t /*reactor*/) {
     rpc.RegisterOneWay(kCustom, [this](const CallContext&, Bytes&) { ++request_count; });
   });
   WaitUntilReachable();
   {
-    const ThreadPause pause(server->GetHost().GetLaneThread(0));
+    const ThreadPause pause(server->GetHost().GetReactorThread(0));
     for (int index = 0; index < 60; ++index) network->Send({1, 0}, kCustom.id, MakeBytes(std::string(kMiB, 'x')));
-    EXPECT_TRUE(loop.RunUntilComplete(StartCall(kEcho, "", /*lane_key=*/1)).ok());
+    EXPECT_TRUE(loop.RunUntilComplete(StartCall(kEcho, "", /*reactor_key=*/1)).ok());
   }
   WaitUntilReachable();
   EXPECT_THAT(request_count.load(), testing::AllOf(testing::Gt(0), testing::Le(33)));
 }
 
-TEST_F(NetworkTest, SlowLaneDelaysItsCallersWithoutRefusingThem) {
+TEST_F(NetworkTest, SlowReactorDelaysItsCallersWithoutRefusingThem) {
   StartServer();
   RegisterCustom([](const CallContext&, Bytes&) {
     std::this_thread::sleep_for(5ms);
@@ -264,16 +266,16 @@ TEST_F(NetworkTest, SlowLaneDelaysItsCallersWithoutRefusingThem) {
   }
 }
 
-TEST_F(NetworkTest, ProgressOfOneLaneDoesNotExtendTheCallsOfAnother) {
+TEST_F(NetworkTest, ProgressOfOneReactorDoesNotExtendTheCallsOfAnother) {
   StartServer(2);
   constexpr Method<Bytes, Bytes> kQueueable{kCustom.id, kCustom.name, kClientRole, MethodKind::kQueueable};
   RegisterCustom([](const CallContext&, Bytes& request) { return EchoAfter(3s, request); });
   WaitUntilReachable();
-  const ThreadPause pause(server->GetHost().GetLaneThread(0));
+  const ThreadPause pause(server->GetHost().GetReactorThread(0));
   const Bytes request;
   std::vector<Task<Result<Bytes>>> calls;
-  for (const uint32_t lane_key : {0, 1})
-    calls.push_back(CallNode(*network, {1, lane_key}, kQueueable, request, 1s, kTimeout));
+  for (const uint32_t reactor_key : {0, 1})
+    calls.push_back(CallNode(*network, {1, reactor_key}, kQueueable, request, 1s, kTimeout));
   const std::vector<Result<Bytes>> responses = loop.RunUntilComplete(WhenAll(std::move(calls)));
   EXPECT_THAT(responses[0].status().message(), HasSubstr("no response in time"));
   EXPECT_TRUE(responses[1].ok());
@@ -284,8 +286,8 @@ TEST_F(NetworkTest, ServerShutsDownUnderLoad) {
     StartServer(3);
     WaitUntilReachable();
     int pending_count = 3000;
-    for (uint32_t lane_key = 0; lane_key < 3000; ++lane_key) {
-      network->Call({1, lane_key}, kEcho.id, Bytes(), {kTimeout}, [&](Result<std::string_view> /*payload*/) {
+    for (uint32_t reactor_key = 0; reactor_key < 3000; ++reactor_key) {
+      network->Call({1, reactor_key}, kEcho.id, Bytes(), {kTimeout}, [&](Result<std::string_view> /*payload*/) {
         server.reset();
         if (--pending_count == 0) loop.Stop();
       });
@@ -310,26 +312,26 @@ TEST_F(NetworkTest, ClientClosesAnUnusedConnectionButNotOneWithACall) {
   EXPECT_TRUE(Call(kEcho).ok());
 }
 
-TEST_F(NetworkTest, LearnsTheLaneCountAgainAfterARestart) {
-  for (const uint32_t lane_count : {4, 3, 1, 5}) {
-    StartServer(lane_count);
-    RegisterLaneQuery();
+TEST_F(NetworkTest, LearnsTheReactorCountAgainAfterARestart) {
+  for (const uint32_t reactor_count : {4, 3, 1, 5}) {
+    StartServer(reactor_count);
+    RegisterReactorQuery();
     loop.RunUntilComplete(SleepFor(50ms));  // Lets the network see that its connections are closed.
-    ExpectRouting(lane_count);
+    ExpectRouting(reactor_count);
   }
 }
 
 TEST_F(NetworkTest, NodeCallsItselfWithItsIdentity) {
   StartServer(2);
   constexpr Method<Bytes, Bytes> kDescribeCaller{4, "DescribeCaller", kMetaRole};
-  server->RunOnEachLane([&](RpcServer& rpc, size_t /*lane*/) {
+  server->RunOnEachReactor([&](RpcServer& rpc, size_t /*reactor*/) {
     rpc.Register(kDescribeCaller, [](const CallContext& context, Bytes&) {
-      return Return(MakeBytes(fmt::format("{} {}", context.node, context.lane_key)));
+      return Return(MakeBytes(fmt::format("{} {}", context.node, context.reactor_key)));
     });
   });
-  Network& own_network = *server->GetHost().GetEnvironment().lanes[1].network;
+  Network& own_network = *server->GetHost().GetEnvironment().reactors[1].network;
   const Result<Bytes> caller =
-      server->GetHost().GetLaneThread(1).RunTask(CallNode(own_network, {1, 7}, kDescribeCaller, {}, kTimeout));
+      server->GetHost().GetReactorThread(1).RunTask(CallNode(own_network, {1, 7}, kDescribeCaller, {}, kTimeout));
   EXPECT_EQ(caller->value(), "1 7");
   EXPECT_EQ(Call(kDescribeCaller).code(), pb::NOT_PERMITTED);
 }
@@ -344,7 +346,7 @@ TEST_F(NetworkTest, ResolvesAHostName) {
 
 TEST_F(NetworkTest, DeliversOneWayMessages) {
   StartServer();
-  server->RunOnEachLane([this](RpcServer& rpc, size_t /*lane*/) {
+  server->RunOnEachReactor([this](RpcServer& rpc, size_t /*reactor*/) {
     rpc.RegisterOneWay(kCustom, [this](const CallContext&, Bytes&) { ++request_count; });
   });
   for (int index = 0; index < 1000; ++index) network->Send({1, 0}, kCustom.id, MakeBytes("message"));
@@ -456,10 +458,10 @@ TEST_F(NetworkTest, AcceptSurvivesExhaustedDescriptors) {
   const ErrorCode new_connection_code = Call(kEcho, "", 200ms).code();
   const ErrorCode old_connection_code =
       loop.RunUntilComplete(CallNode(*established, {1, 0}, kEcho, {}, kTimeout)).code();
-  const bool could_accept_clients = server->GetHost().GetLaneNetwork(0).CanAcceptClients();
+  const bool could_accept_clients = server->GetHost().GetReactorNetwork(0).CanAcceptClients();
   setrlimit(RLIMIT_NOFILE, &original);
   EXPECT_FALSE(could_accept_clients);
-  EXPECT_TRUE(server->GetHost().GetLaneNetwork(0).CanAcceptClients());
+  EXPECT_TRUE(server->GetHost().GetReactorNetwork(0).CanAcceptClients());
   EXPECT_EQ(new_connection_code, pb::UNREACHABLE);
   EXPECT_EQ(old_connection_code, pb::OK);
   WaitUntilReachable();

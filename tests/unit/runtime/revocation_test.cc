@@ -53,7 +53,7 @@ TEST_F(RevocationTest, ExpiryClosesAnEstablishedConnection) {
 TEST_F(RevocationTest, ServerClosesTheConnectionOfARemovedNode) {
   const std::unique_ptr<Network> network = CreateNetwork(cluster.GetServerOptions(2).credentials);
   ASSERT_TRUE(CallServer(*network).ok());
-  server.GetHost().GetLaneThread(0).RunFunction([&] { RemoveNode(server.GetHost().GetLaneNetwork(0), 2); });
+  server.GetHost().GetReactorThread(0).RunFunction([&] { RemoveNode(server.GetHost().GetReactorNetwork(0), 2); });
   WaitForStatus(*network, "meta-2 has been removed");
 }
 

@@ -53,11 +53,11 @@ TEST_F(StartupTest, RefusesADirectoryOrAddressThatIsInUse) {
   EXPECT_THAT(GetStartError(), HasSubstr("cannot listen on " + cluster.config.nodes[0].address));
 }
 
-TEST_F(StartupTest, EachShardHasItsOwnLaneByDefault) {
-  options.lane_count = 0;
+TEST_F(StartupTest, EachShardHasItsOwnReactorByDefault) {
+  options.reactor_count = 0;
   options.config.shard_count = 48;
-  const size_t lane_count = (*ServerHost::Create(options))->GetEnvironment().lanes.size();
-  EXPECT_GT(lane_count, 2 * options.config.shard_count);
+  const size_t reactor_count = (*ServerHost::Create(options))->GetEnvironment().reactors.size();
+  EXPECT_GT(reactor_count, 2 * options.config.shard_count);
 }
 
 TEST_F(StartupTest, RefusesADirectoryWithAnotherStamp) {

@@ -29,7 +29,7 @@ class EchoService : public Service {
 };
 
 Task<Result<std::unique_ptr<Service>>> StartEchoService(Environment& environment) {
-  co_return std::unique_ptr<Service>(std::make_unique<EchoService>(*environment.lanes[0].network));
+  co_return std::unique_ptr<Service>(std::make_unique<EchoService>(*environment.reactors[0].network));
 }
 
 class WorldTest : public testing::Test {

@@ -12,16 +12,16 @@
 
 namespace firn {
 
-// Feeds the dispatcher of one lane from two sources: direct connections, whose sockets the lane reads itself, and the
-// shared connections of the I/O threads. A direct connection saves two handoffs between threads for each call, but
-// costs a descriptor and the lane's time. So other nodes have one, and a few busy clients are offered one. See
+// Feeds the dispatcher of one reactor from two sources: direct connections, whose sockets the reactor reads itself, and
+// the shared connections of the I/O threads. A direct connection saves two handoffs between threads for each call, but
+// costs a descriptor and the reactor's time. So other nodes have one, and a few busy clients are offered one. See
 // journal/transport.md. It belongs to the loop on which it is constructed.
-class LaneAcceptor {
+class ReactorAcceptor {
  public:
   // `context` and `dispatcher` must outlive the acceptor. `pipes` has an entry for each I/O thread.
-  LaneAcceptor(const NetworkContext& context, RequestDispatcher& dispatcher, uint32_t lane, uint32_t lane_count,
-               const std::vector<LanePipes>& pipes, size_t max_direct_client_count);
-  ~LaneAcceptor();
+  ReactorAcceptor(const NetworkContext& context, RequestDispatcher& dispatcher, uint32_t reactor,
+                  uint32_t reactor_count, const std::vector<ReactorPipes>& pipes, size_t max_direct_client_count);
+  ~ReactorAcceptor();
 
   // Answers the hello of `caller` and serves its requests, or closes the connection of a surplus client.
   void AdoptConnection(std::shared_ptr<Connection> connection, const CallContext& caller);
@@ -31,7 +31,7 @@ class LaneAcceptor {
   class SharedFlow;
 
   struct IoThreadState {
-    LanePipes pipes;
+    ReactorPipes pipes;
     absl::flat_hash_map<FramePipe::ConnectionId, std::shared_ptr<SharedFlow>> flows;
   };
 
@@ -41,8 +41,8 @@ class LaneAcceptor {
 
   const NetworkContext& context_;
   RequestDispatcher& dispatcher_;
-  const uint32_t lane_;
-  const uint32_t lane_count_;
+  const uint32_t reactor_;
+  const uint32_t reactor_count_;
   const size_t max_direct_client_count_;
   std::vector<IoThreadState> io_threads_;
   size_t direct_client_count_ = 0;

@@ -7,10 +7,10 @@
 namespace firn::meta {
 
 // The shards of one event loop, and the methods that serve them.
-class MetaLane {
+class MetaReactor {
  public:
-  // Constructed and used on the lane `index`.
-  MetaLane(const Environment& environment, size_t index, raft::Host& host);
+  // Constructed and used on the reactor `index`.
+  MetaReactor(const Environment& environment, size_t index, raft::Host& host);
 
   // As those of ReplicaHost.
   Task<Status> StartShards(SharedMap map);
@@ -20,7 +20,7 @@ class MetaLane {
 
   Status TransferLeadership(ShardId shard, NodeId target);
 
-  // True while this lane leads group 0 and has its read lease.
+  // True while this reactor leads group 0 and has its read lease.
   bool HasLatestMap();
   std::vector<pb::ReplicaStatus> GetReplicaStatuses() const { return replicas_.GetStatuses(); }
   RpcServer& GetServer() { return server_; }

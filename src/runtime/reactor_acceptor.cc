@@ -1,4 +1,4 @@
-#include "runtime/lane_acceptor.h"
+#include "runtime/reactor_acceptor.h"
 
 #include <utility>
 
@@ -7,7 +7,7 @@
 namespace firn {
 namespace {
 
-// A client is busy if its frames to and from the lane reach this weight within kLoadWindow. A frame weighs 1, and 1
+// A client is busy if its frames to and from the reactor reach this weight within kLoadWindow. A frame weighs 1, and 1
 // more for each kBytesPerWeight, so 16 small calls or 1 MiB suffice.
 constexpr size_t kBusyWeight = 32;
 constexpr size_t kBytesPerWeight = 32 * kKiB;
@@ -17,9 +17,9 @@ constexpr Duration kMinOfferInterval = 20ms;
 
 }  // namespace
 
-class LaneAcceptor::DirectFlow final : public InboundFlow, private Connection::Owner {
+class ReactorAcceptor::DirectFlow final : public InboundFlow, private Connection::Owner {
  public:
-  DirectFlow(LaneAcceptor& acceptor, std::shared_ptr<Connection> connection, const CallContext& caller)
+  DirectFlow(ReactorAcceptor& acceptor, std::shared_ptr<Connection> connection, const CallContext& caller)
       : InboundFlow(acceptor.dispatcher_, caller), acceptor_(acceptor), connection_(std::move(connection)) {
     connection_->Attach(*this);
   }
@@ -28,8 +28,8 @@ class LaneAcceptor::DirectFlow final : public InboundFlow, private Connection::O
  private:
   Status HandleFrame(const FrameHeader& header, std::string_view payload) override {
     FIRN_RETURN_IF_ERROR(CheckRequestKind(header));
-    if (header.lane_key % acceptor_.lane_count_ != acceptor_.lane_) {
-      return {pb::CORRUPTED, fmt::format("lane key {} belongs to another lane", header.lane_key)};
+    if (header.reactor_key % acceptor_.reactor_count_ != acceptor_.reactor_) {
+      return {pb::CORRUPTED, fmt::format("reactor key {} belongs to another reactor", header.reactor_key)};
     }
     HandleRequest(header, payload);
     return {};
@@ -46,16 +46,16 @@ class LaneAcceptor::DirectFlow final : public InboundFlow, private Connection::O
   }
 
   void SendProgress(uint64_t last_call_id) override {
-    connection_->QueueFrame({.kind = FrameKind::kProgress, .lane_key = acceptor_.lane_, .call_id = last_call_id});
+    connection_->QueueFrame({.kind = FrameKind::kProgress, .reactor_key = acceptor_.reactor_, .call_id = last_call_id});
   }
 
-  LaneAcceptor& acceptor_;
+  ReactorAcceptor& acceptor_;
   const std::shared_ptr<Connection> connection_;
 };
 
-class LaneAcceptor::SharedFlow final : public InboundFlow, private FrameSink {
+class ReactorAcceptor::SharedFlow final : public InboundFlow, private FrameSink {
  public:
-  SharedFlow(LaneAcceptor& acceptor, FramePipe& responses, FramePipe::ConnectionId connection)
+  SharedFlow(ReactorAcceptor& acceptor, FramePipe& responses, FramePipe::ConnectionId connection)
       : InboundFlow(acceptor.dispatcher_, {.role = kClientRole}),
         acceptor_(acceptor),
         responses_(responses),
@@ -68,7 +68,7 @@ class LaneAcceptor::SharedFlow final : public InboundFlow, private FrameSink {
     weight_ = 0;
     const TimePoint now = GetNow();
     if (now - std::exchange(window_start_, now) < kLoadWindow && acceptor_.TryReserveOffer(now)) {
-      QueueFrame({.kind = FrameKind::kDirectOffer, .lane_key = acceptor_.lane_});
+      QueueFrame({.kind = FrameKind::kDirectOffer, .reactor_key = acceptor_.reactor_});
     }
   }
 
@@ -85,46 +85,47 @@ class LaneAcceptor::SharedFlow final : public InboundFlow, private FrameSink {
   }
 
   void SendProgress(uint64_t last_call_id) override {
-    QueueFrame({.kind = FrameKind::kProgress, .lane_key = acceptor_.lane_, .call_id = last_call_id});
+    QueueFrame({.kind = FrameKind::kProgress, .reactor_key = acceptor_.reactor_, .call_id = last_call_id});
   }
 
-  LaneAcceptor& acceptor_;
+  ReactorAcceptor& acceptor_;
   FramePipe& responses_;
   const FramePipe::ConnectionId connection_;
   size_t weight_ = 0;  // Since window_start_.
   TimePoint window_start_ = GetNow();
 };
 
-LaneAcceptor::LaneAcceptor(const NetworkContext& context, RequestDispatcher& dispatcher, uint32_t lane,
-                           uint32_t lane_count, const std::vector<LanePipes>& pipes, size_t max_direct_client_count)
+ReactorAcceptor::ReactorAcceptor(const NetworkContext& context, RequestDispatcher& dispatcher, uint32_t reactor,
+                                 uint32_t reactor_count, const std::vector<ReactorPipes>& pipes,
+                                 size_t max_direct_client_count)
     : context_(context),
       dispatcher_(dispatcher),
-      lane_(lane),
-      lane_count_(lane_count),
+      reactor_(reactor),
+      reactor_count_(reactor_count),
       max_direct_client_count_(max_direct_client_count),
       io_threads_(pipes.size()) {
   for (size_t index = 0; index < pipes.size(); ++index) {
     io_threads_[index].pipes = pipes[index];
     pipes[index].requests->SetConsumer(
-        std::bind_front(&LaneAcceptor::HandleSharedFrame, this, std::ref(io_threads_[index])));
+        std::bind_front(&ReactorAcceptor::HandleSharedFrame, this, std::ref(io_threads_[index])));
   }
 }
 
-LaneAcceptor::~LaneAcceptor() {
+ReactorAcceptor::~ReactorAcceptor() {
   for (const IoThreadState& io_thread : io_threads_) io_thread.pipes.requests->SetConsumer(nullptr);
 }
 
-void LaneAcceptor::AdoptConnection(std::shared_ptr<Connection> connection, const CallContext& caller) {
+void ReactorAcceptor::AdoptConnection(std::shared_ptr<Connection> connection, const CallContext& caller) {
   if (caller.role == kClientRole) {
     if (direct_client_count_ >= max_direct_client_count_) return;
     ++direct_client_count_;
   }
   direct_flows_.insert(std::make_shared<DirectFlow>(*this, connection, caller));
-  connection->QueueFrame({.kind = FrameKind::kHello}, context_.EncodeOwnHello(lane_count_));
+  connection->QueueFrame({.kind = FrameKind::kHello}, context_.EncodeOwnHello(reactor_count_));
 }
 
-void LaneAcceptor::HandleSharedFrame(IoThreadState& io_thread, FramePipe::ConnectionId connection,
-                                     const FrameHeader& header, std::string_view payload, Duration wait_time) {
+void ReactorAcceptor::HandleSharedFrame(IoThreadState& io_thread, FramePipe::ConnectionId connection,
+                                        const FrameHeader& header, std::string_view payload, Duration wait_time) {
   if (header.kind == FrameKind::kError) {
     io_thread.flows.erase(connection);
   } else if (header.kind != FrameKind::kKeepalive) {
@@ -135,7 +136,7 @@ void LaneAcceptor::HandleSharedFrame(IoThreadState& io_thread, FramePipe::Connec
   }
 }
 
-bool LaneAcceptor::TryReserveOffer(TimePoint now) {
+bool ReactorAcceptor::TryReserveOffer(TimePoint now) {
   if (direct_client_count_ >= max_direct_client_count_ || now < next_offer_time_) return false;
   next_offer_time_ = now + kMinOfferInterval;
   return CanOpenConnection();

@@ -1,4 +1,4 @@
-#include "meta/server/meta_lane.h"
+#include "meta/server/meta_reactor.h"
 
 #include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
@@ -9,9 +9,9 @@
 
 namespace firn::meta {
 
-MetaLane::MetaLane(const Environment& environment, size_t index, raft::Host& host)
+MetaReactor::MetaReactor(const Environment& environment, size_t index, raft::Host& host)
     : environment_(environment),
-      network_(*environment.lanes[index].network),
+      network_(*environment.reactors[index].network),
       router_(network_, environment.config),
       replicas_(environment, index, host,
                 [this, &host](raft::ReplicaOptions options) {
@@ -28,33 +28,33 @@ MetaLane::MetaLane(const Environment& environment, size_t index, raft::Host& hos
   RegisterMapMethods();
 }
 
-Task<Status> MetaLane::StartShards(SharedMap map) {
+Task<Status> MetaReactor::StartShards(SharedMap map) {
   AdoptMap(network_, map);
   return replicas_.Start(std::move(map));
 }
 
-void MetaLane::SetMap(SharedMap map) {
+void MetaReactor::SetMap(SharedMap map) {
   AdoptMap(network_, map);
   replicas_.SetMap(std::move(map));
 }
 
-void MetaLane::SetHealth(HealthView health) {
-  // Each lane's router would otherwise learn of a silent node by a timeout of its own.
+void MetaReactor::SetHealth(HealthView health) {
+  // Each reactor's router would otherwise learn of a silent node by a timeout of its own.
   for (const NodeId node : health.silent_peers) router_.AvoidNode(node);
   replicas_.SetHealth(std::move(health));
 }
 
-Status MetaLane::TransferLeadership(ShardId shard, NodeId target) {
+Status MetaReactor::TransferLeadership(ShardId shard, NodeId target) {
   HostedReplica* replica = replicas_.Find(shard);
   return replica == nullptr ? pb::NOT_LEADER : replica->GetReplica().TransferLeadership(target);
 }
 
-bool MetaLane::HasLatestMap() {
+bool MetaReactor::HasLatestMap() {
   HostedReplica* group = replicas_.Find(kMapGroup);
   return group != nullptr && group->GetReplica().HasReadLease();
 }
 
-void MetaLane::RegisterMapMethods() {
+void MetaReactor::RegisterMapMethods() {
   using Route = LeaderDispatcher<MapLeader>::Route;
   LeaderDispatcher<MapLeader> dispatcher(server_, forwarder_, [this](const CallContext& /*context*/) -> Result<Route> {
     auto* group = static_cast<MapGroup*>(replicas_.Find(kMapGroup));
@@ -68,11 +68,11 @@ void MetaLane::RegisterMapMethods() {
 }
 
 template <typename Component, typename Selector>
-LeaderDispatcher<Component> MetaLane::MakeDispatcher(Selector get_component) {
+LeaderDispatcher<Component> MetaReactor::MakeDispatcher(Selector get_component) {
   using Route = typename LeaderDispatcher<Component>::Route;
   return {server_, forwarder_, [this, get_component](const CallContext& context) -> Result<Route> {
             auto* shard =
-                context.lane_key == kMapGroup ? nullptr : static_cast<Shard*>(replicas_.FindForRequest(context));
+                context.reactor_key == kMapGroup ? nullptr : static_cast<Shard*>(replicas_.FindForRequest(context));
             if (shard == nullptr) return pb::NOT_LEADER;
             const Result<Leader*> leader = shard->GetLeader();
             if (!leader.ok()) return leader.status();
@@ -85,7 +85,7 @@ LeaderDispatcher<Component> MetaLane::MakeDispatcher(Selector get_component) {
           }};
 }
 
-void MetaLane::RegisterMethods() {
+void MetaReactor::RegisterMethods() {
   auto sessions = MakeDispatcher<SessionService>(&Leader::sessions);
   sessions.Register(methods::kOpenSession, &SessionService::Open);
   sessions.Register(methods::kCloseSession, &SessionService::Close);

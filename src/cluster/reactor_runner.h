@@ -8,16 +8,16 @@
 
 namespace firn {
 
-// Runs tasks on the other event loops of a server. Any lane may call.
-class LaneRunner {
+// Runs tasks on the other event loops of a server. Any reactor may call.
+class ReactorRunner {
  public:
-  explicit LaneRunner(Environment& environment) : environment_(environment), scopes_(environment.lanes.size()) {}
+  explicit ReactorRunner(Environment& environment) : environment_(environment), scopes_(environment.reactors.size()) {}
 
-  // Runs `task` on the event loop of lane `index`, and resumes on the caller's. Cancelling does not cancel `task`.
+  // Runs `task` on the event loop of reactor `index`, and resumes on the caller's. Cancelling does not cancel `task`.
   template <typename T>
-  Task<T> RunOnLane(size_t index, Task<T> task) {
+  Task<T> RunOnReactor(size_t index, Task<T> task) {
     Future<T> future;
-    environment_.lanes[index].loop->Post(
+    environment_.reactors[index].loop->Post(
         [this, index, report = ReportToLoop(std::move(task), EventLoop::GetCurrent(), future)]() mutable {
           scopes_[index].Spawn(std::move(report));
         });

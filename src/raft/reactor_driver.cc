@@ -1,4 +1,4 @@
-#include "raft/lane_driver.h"
+#include "raft/reactor_driver.h"
 
 #include <utility>
 
@@ -12,17 +12,17 @@ constexpr uint64_t kMaxBatchBytes = 1 * kMiB;
 
 }  // namespace
 
-LaneDriver::LaneDriver(Environment& environment, WriteAheadLog& wal,
-                       const std::vector<std::unique_ptr<LaneDriver>>& lanes, size_t index)
-    : lane_(environment.lanes[index]), wal_(wal), lanes_(lanes), index_(index) {}
+ReactorDriver::ReactorDriver(Environment& environment, WriteAheadLog& wal,
+                             const std::vector<std::unique_ptr<ReactorDriver>>& reactors, size_t index)
+    : reactor_(environment.reactors[index]), wal_(wal), reactors_(reactors), index_(index) {}
 
-void LaneDriver::AddReplica(GroupId group, ReplicaDriver& replica) {
-  FIRN_CHECK(&EventLoop::GetCurrent() == lane_.loop, "group {} belongs to lane {}", group, index_);
+void ReactorDriver::AddReplica(GroupId group, ReplicaDriver& replica) {
+  FIRN_CHECK(&EventLoop::GetCurrent() == reactor_.loop, "group {} belongs to reactor {}", group, index_);
   replicas_[group] = &replica;
   StartServing();
 }
 
-void LaneDriver::StartServing() {
+void ReactorDriver::StartServing() {
   if (server_) return;
   server_.emplace(GetNetwork());
   server_->RegisterOneWay(methods::kDeliverRaftMessages,
@@ -36,35 +36,35 @@ void LaneDriver::StartServing() {
                     [this](const CallContext&, pb::ForceElectionRequest& request) { return ForceElection(request); });
 }
 
-void LaneDriver::Post(Function<void()> callback) {
-  lane_.loop->Post([lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)]() mutable {
+void ReactorDriver::Post(Function<void()> callback) {
+  reactor_.loop->Post([lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)]() mutable {
     if (!lifetime.expired()) callback();
   });
 }
 
-void LaneDriver::ScheduleFlush(GroupId group) {
+void ReactorDriver::ScheduleFlush(GroupId group) {
   scheduled_groups_.push_back(group);
   if (scheduled_groups_.size() > 1) return;
-  lane_.loop->PostWhenIdle([this, lifetime = std::weak_ptr(lifetime_)] {
+  reactor_.loop->PostWhenIdle([this, lifetime = std::weak_ptr(lifetime_)] {
     if (!lifetime.expired()) Flush();
   });
 }
 
-void LaneDriver::ScheduleTimer(TimePoint deadline) {
+void ReactorDriver::ScheduleTimer(TimePoint deadline) {
   if (timer_ != 0 && deadline >= timer_deadline_) return;
   CancelTimer();
   timer_deadline_ = deadline;
-  timer_ = lane_.loop->StartTimer(deadline, [this] {
+  timer_ = reactor_.loop->StartTimer(deadline, [this] {
     timer_ = 0;
     for (const auto& [group, replica] : replicas_) replica->HandleTimer();
   });
 }
 
-void LaneDriver::CancelTimer() {
-  if (timer_ != 0) lane_.loop->CancelTimer(std::exchange(timer_, 0));
+void ReactorDriver::CancelTimer() {
+  if (timer_ != 0) reactor_.loop->CancelTimer(std::exchange(timer_, 0));
 }
 
-void LaneDriver::Flush() {
+void ReactorDriver::Flush() {
   const std::vector<GroupId> groups = std::exchange(scheduled_groups_, {});
   const auto call_replicas = [&](void (ReplicaDriver::*method)()) {
     for (GroupId group : groups) {
@@ -77,7 +77,7 @@ void LaneDriver::Flush() {
   call_replicas(&ReplicaDriver::ApplyCommittedEntries);
 }
 
-void LaneDriver::QueueMessage(OutgoingMessage outgoing) {
+void ReactorDriver::QueueMessage(OutgoingMessage outgoing) {
   Outbox& outbox = outboxes_[outgoing.destination];
   for (const pb::LogEntry& entry : outgoing.message.append_request().entries()) {
     outbox.byte_count += entry.command().size();
@@ -86,36 +86,36 @@ void LaneDriver::QueueMessage(OutgoingMessage outgoing) {
   if (outbox.byte_count >= kMaxBatchBytes) SendBatch(outgoing.destination, outbox);
 }
 
-void LaneDriver::SendBatch(NodeId destination, Outbox& outbox) {
+void ReactorDriver::SendBatch(NodeId destination, Outbox& outbox) {
   if (outbox.batch.messages().empty()) return;
   GetNetwork().Send({destination, static_cast<uint32_t>(index_)}, methods::kDeliverRaftMessages.id, outbox.batch);
   outbox.batch.Clear();
   outbox.byte_count = 0;
 }
 
-void LaneDriver::DeliverMessage(NodeId sender, pb::RaftMessage& message) {
-  LaneDriver& owner = *lanes_[message.group() % lanes_.size()];
+void ReactorDriver::DeliverMessage(NodeId sender, pb::RaftMessage& message) {
+  ReactorDriver& owner = *reactors_[message.group() % reactors_.size()];
   if (&owner != this) {
-    // The sender has a different number of lanes.
+    // The sender has a different number of reactors.
     owner.Post([&owner, sender, message = std::move(message)]() mutable { owner.DeliverMessage(sender, message); });
   } else if (const auto found = replicas_.find(message.group()); found != replicas_.end()) {
     found->second->Receive(sender, message);
   }
 }
 
-Result<ReplicaDriver*> LaneDriver::FindReplica(GroupId group) {
+Result<ReplicaDriver*> ReactorDriver::FindReplica(GroupId group) {
   const auto found = replicas_.find(group);
   if (found == replicas_.end()) return Status(pb::UNAVAILABLE, fmt::format("no replica of shard {} runs here", group));
   return found->second;
 }
 
-Task<Result<pb::CheckpointPageResponse>> LaneDriver::InstallCheckpointPage(pb::CheckpointPage& page) {
+Task<Result<pb::CheckpointPageResponse>> ReactorDriver::InstallCheckpointPage(pb::CheckpointPage& page) {
   const Result<ReplicaDriver*> replica = FindReplica(page.group());
   FIRN_CO_RETURN_IF_ERROR(replica);
   co_return (*replica)->ReceiveCheckpointPage(page);
 }
 
-Task<Result<pb::Empty>> LaneDriver::ForceElection(const pb::ForceElectionRequest& request) {
+Task<Result<pb::Empty>> ReactorDriver::ForceElection(const pb::ForceElectionRequest& request) {
   const Result<ReplicaDriver*> replica = FindReplica(request.group());
   FIRN_CO_RETURN_IF_ERROR(replica);
   FIRN_CO_RETURN_IF_ERROR((*replica)->ForceElection({request.lost_voters().begin(), request.lost_voters().end()}));

@@ -13,13 +13,14 @@ namespace firn::raft {
 
 class ReplicaDriver;
 
-// The replicas of one lane. When the loop is idle it flushes them together: one write, and one message per peer.
-class LaneDriver {
+// The replicas of one reactor. When the loop is idle it flushes them together: one write, and one message per peer.
+class ReactorDriver {
  public:
-  // `lanes` are all drivers of the process. May be constructed on any lane; everything else runs on lane `index`.
-  LaneDriver(Environment& environment, WriteAheadLog& wal, const std::vector<std::unique_ptr<LaneDriver>>& lanes,
-             size_t index);
-  ~LaneDriver() { CancelTimer(); }
+  // `reactors` are all drivers of the process. May be constructed on any reactor; everything else runs on reactor
+  // `index`.
+  ReactorDriver(Environment& environment, WriteAheadLog& wal,
+                const std::vector<std::unique_ptr<ReactorDriver>>& reactors, size_t index);
+  ~ReactorDriver() { CancelTimer(); }
 
   void AddReplica(GroupId group, ReplicaDriver& replica);
   void RemoveReplica(GroupId group) { replicas_.erase(group); }
@@ -31,9 +32,9 @@ class LaneDriver {
   // Calls HandleTimer of every replica at `deadline` or earlier.
   void ScheduleTimer(TimePoint deadline);
   void QueueMessage(OutgoingMessage outgoing);
-  Network& GetNetwork() { return *lane_.network; }
+  Network& GetNetwork() { return *reactor_.network; }
 
-  // Runs `callback` on this lane, unless the driver has been destroyed. Any lane may call.
+  // Runs `callback` on this reactor, unless the driver has been destroyed. Any reactor may call.
   void Post(Function<void()> callback);
 
  private:
@@ -50,9 +51,9 @@ class LaneDriver {
   Task<Result<pb::CheckpointPageResponse>> InstallCheckpointPage(pb::CheckpointPage& page);
   Task<Result<pb::Empty>> ForceElection(const pb::ForceElectionRequest& request);
 
-  const Lane lane_;
+  const Reactor reactor_;
   WriteAheadLog& wal_;
-  const std::vector<std::unique_ptr<LaneDriver>>& lanes_;
+  const std::vector<std::unique_ptr<ReactorDriver>>& reactors_;
   const size_t index_;
   std::map<GroupId, ReplicaDriver*> replicas_;
   std::vector<GroupId> scheduled_groups_;
