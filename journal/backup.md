@@ -28,6 +28,9 @@ the snapshot, and a change of leader restarts the cut. The pages already stored 
 The restore decides all intents itself, from the decisions in all snapshots. A staged intent without a decision is aborted,
 which is consistent but could lose an acknowledged rename, so the backup first waits for those that exist when it starts.
 
+`backup_cut_test.cc` lets one shard take its snapshot before a rename, directory move, link or mkdir and the others after it. With the
+markers ignored, all 8 of those cases fail.
+
 What remains is causality through clients: the snapshots are taken by concurrent requests, so a call on one shard can be
 in the backup without an earlier call on another.
 
