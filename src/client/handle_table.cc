@@ -24,7 +24,10 @@ void HandleTable::Release(Fid fid) {
   has_urgent_close_ |= handle.is_queried || handle.write_mode == pb::WRITE_SHARED;
 }
 
-uint64_t HandleTable::BeginRegistration(Fid fid) { return handles_.at(fid).sequence = ++last_sequence_; }
+uint64_t HandleTable::BeginRegistration(Fid fid) {
+  Adopt(fid, ++last_sequence_);
+  return last_sequence_;
+}
 
 uint64_t HandleTable::BeginCreate() {
   create_sequences_.insert(++last_sequence_);
@@ -34,22 +37,36 @@ uint64_t HandleTable::BeginCreate() {
 void HandleTable::Adopt(Fid fid, uint64_t sequence) {
   Handle& handle = handles_.at(fid);
   handle.sequence = std::max(handle.sequence, sequence);
+  handle.first_sequence = std::min(handle.first_sequence, sequence);
 }
 
 void HandleTable::Query(Fid fid) {
   Handle& handle = handles_[fid];
   handle.is_queried = true;
   // An unknown handle may be that of a create whose response is on its way, and the close must not remove that one.
-  if (handle.sequence == 0)
-    handle.sequence = create_sequences_.empty() ? last_sequence_ : *create_sequences_.begin() - 1;
-  if (handle.reference_count > 0) return;
-  closed_fids_.insert(fid);
+  const uint64_t settled_sequence = create_sequences_.empty() ? last_sequence_ : *create_sequences_.begin() - 1;
+  if (handle.sequence == 0) handle.sequence = settled_sequence;
+  if (handle.reference_count == 0) {
+    closed_fids_.insert(fid);
+    has_urgent_close_ = true;
+    return;
+  }
+  // A cancelled create leaves this client as the sole writer of a file that it may since have opened for reading.
+  const uint64_t earlier_sequence = std::min(settled_sequence, handle.first_sequence - 1);
+  if (handle.write_mode != pb::WRITE_NONE || earlier_sequence <= handle.closed_sequence) return;
+  handle.closed_sequence = earlier_sequence;
+  pb::Handle& closed = earlier_closes_.emplace_back();
+  closed.set_fid(fid);
+  closed.set_sequence(earlier_sequence);
   has_urgent_close_ = true;
 }
 
 bool HandleTable::HasUrgentCloses() const { return has_urgent_close_ || closed_fids_.size() >= kCloseBatchSize; }
 
 void HandleTable::MoveClosesTo(pb::PollRequest& request) {
+  for (; !earlier_closes_.empty() && request.closed_handles_size() < kMaxBatchSize; earlier_closes_.pop_back()) {
+    *request.add_closed_handles() = earlier_closes_.back();
+  }
   while (!closed_fids_.empty() && request.closed_handles_size() < kMaxBatchSize) {
     const auto node = handles_.extract(*closed_fids_.begin());
     closed_fids_.erase(closed_fids_.begin());
@@ -57,7 +74,7 @@ void HandleTable::MoveClosesTo(pb::PollRequest& request) {
     closed.set_fid(node.key());
     closed.set_sequence(node.mapped().sequence);
   }
-  if (closed_fids_.empty()) has_urgent_close_ = false;
+  if (closed_fids_.empty() && earlier_closes_.empty()) has_urgent_close_ = false;
 }
 
 void HandleTable::ListOpenHandles(pb::PollRequest& request) {

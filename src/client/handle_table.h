@@ -48,6 +48,8 @@ class HandleTable {
  private:
   struct Handle {
     uint64_t sequence = 0;
+    uint64_t first_sequence = UINT64_MAX;  // The lowest of its registrations.
+    uint64_t closed_sequence = 0;          // The shard has been told to drop earlier registrations up to this one.
     uint64_t quota_size_limit = UINT64_MAX;
     uint32_t reference_count = 0;
     pb::WriteMode write_mode = pb::WRITE_NONE;
@@ -56,7 +58,8 @@ class HandleTable {
   };
 
   absl::btree_map<Fid, Handle> handles_;
-  absl::btree_set<Fid> closed_fids_;  // Handles without a reference.
+  std::vector<pb::Handle> earlier_closes_;  // Of registrations that precede those of an open handle.
+  absl::btree_set<Fid> closed_fids_;        // Handles without a reference.
   absl::btree_set<uint64_t> create_sequences_;
   uint64_t last_sequence_ = 1;
   bool has_urgent_close_ = false;

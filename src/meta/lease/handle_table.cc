@@ -14,9 +14,9 @@ constexpr int kMaxQueryCount = 20;
 void HandleTable::Open(uint64_t session_id, Fid fid, uint64_t sequence, pb::WriteMode write_mode) {
   session_files_.emplace(session_id, fid);
   Registration& registration = registrations_[{fid, session_id}];
-  const bool is_latest = sequence >= registration.sequence;
   registration.sequence = std::max(registration.sequence, sequence);
-  if (write_mode == pb::WRITE_NONE || (!is_latest && registration.write_mode != pb::WRITE_NONE)) return;
+  // Only a later write mode supersedes this one. An open for reading may have overtaken it.
+  if (write_mode == pb::WRITE_NONE || sequence < registration.write_sequence) return;
   registration.write_sequence = sequence;
   if (std::exchange(registration.write_mode, write_mode) != pb::WRITE_SOLE || write_mode == pb::WRITE_SOLE) return;
   registration.query_count = 0;

@@ -32,5 +32,13 @@ TEST(HandleTableTest, CloseThatAWriterHasOvertakenChangesNothing) {
   EXPECT_TRUE(handles.HasOtherWriter(kOtherSessionId, kRootFid));
 }
 
+TEST(HandleTableTest, SharingThatAReaderHasOvertakenEndsTheRecall) {
+  HandleTable handles;
+  handles.Open(kSessionId, kRootFid, 1, pb::WRITE_SOLE);
+  handles.Open(kSessionId, kRootFid, 3);
+  handles.Open(kSessionId, kRootFid, 2, pb::WRITE_SHARED);
+  EXPECT_FALSE(handles.RecallSoleWriter(kOtherSessionId, kRootFid));
+}
+
 }  // namespace
 }  // namespace firn::meta
