@@ -12,6 +12,13 @@ constexpr uint64_t kMaxBytesInFlight = 128 * kMiB;
 constexpr size_t kMaxWritesInFlight = 2048;
 constexpr Duration kWriteTimeout = 20s;
 
+// Each sync of a data node delays the syncs of a log on the same disk. See journal/restore-writes.md.
+constexpr Duration kBatchInterval = 100ms;
+constexpr uint64_t kMaxBatchedChunkSize = 1 * kMiB;  // A larger chunk has its own file and sync anyway.
+// A full batch does not wait, so the interval does not limit the throughput.
+constexpr uint64_t kMaxBatchBytes = 8 * kMiB;
+constexpr size_t kMaxBatchChunkCount = kMaxWritesInFlight / 8;
+
 bool IsAllZeros(std::string_view data) {
   return data.empty() || (data.front() == '\0' && data.substr(1) == data.substr(0, data.size() - 1));
 }
@@ -75,11 +82,24 @@ void TemporaryFileWriter::CancelClaims() {
   for (TemporaryFile* file : writing_files_) file->claim->Fail(pb::CANCELED);
 }
 
+Task<> TemporaryFileWriter::WaitForBatch(uint64_t size) {
+  batch_bytes_ += size;
+  // The deadline is a multiple of the interval in wall time, so that the batches of all movers share the syncs.
+  if (batch_chunk_count_++ == 0) batch_deadline_ = GetNow() + kBatchInterval - Duration(GetWallTime()) % kBatchInterval;
+  const bool is_full = batch_bytes_ >= kMaxBatchBytes || batch_chunk_count_ >= kMaxBatchChunkCount;
+  if (!is_full && co_await batch_released_.Wait(batch_deadline_)) co_return;
+  batch_bytes_ = 0;
+  batch_chunk_count_ = 0;
+  batch_released_.NotifyAll();
+}
+
 Task<> TemporaryFileWriter::WriteChunk(std::shared_ptr<TemporaryFile> file, ChunkId id, std::string data) {
   const uint64_t size = data.size();
   bytes_in_flight_ += size;
   ++file->pending_write_count;
   const auto entry = writing_files_.insert(writing_files_.end(), file.get());
+  if (size < kMaxBatchedChunkSize && !file->claim->message().restore().has_blocked_reader())
+    co_await WaitForBatch(size);
   const Status status = co_await chunks_.WriteChunk(id, std::move(data), GetNow() + kWriteTimeout);
   writing_files_.erase(entry);
   --file->pending_write_count;

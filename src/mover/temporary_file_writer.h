@@ -38,12 +38,18 @@ class TemporaryFileWriter {
   void CancelClaims();
 
  private:
+  // Waits until the small chunks of bulk restores are due, so that they share a request and a sync on each data node.
+  Task<> WaitForBatch(uint64_t size);
   Task<> WriteChunk(std::shared_ptr<TemporaryFile> file, ChunkId id, std::string data);
 
   ChunkClient& chunks_;
   uint64_t bytes_in_flight_ = 0;
   std::list<TemporaryFile*> writing_files_;  // One for each write, which keeps it alive.
   Notifier write_finished_;
+  uint64_t batch_bytes_ = 0;
+  size_t batch_chunk_count_ = 0;
+  TimePoint batch_deadline_;
+  Notifier batch_released_;
   TaskScope writes_;
 };
 

@@ -2,6 +2,8 @@
 #include <set>
 
 #include "common/permissions.h"
+#include "proto/archive.pb.h"
+#include "proto/data.pb.h"
 #include "proto/hsm.pb.h"
 #include "unit/mover/hsm_cluster.h"
 
@@ -28,6 +30,47 @@ TEST_F(TransferTest, RestoresFilesAroundTheChunkSize) {
   }
   EXPECT_EQ(SumCounter(&pb::ShardCounters::restores_completed), 4);
   EXPECT_EQ(CountCopies(), 8);
+}
+
+TEST_F(TransferTest, SmallChunksOfABulkRestoreShareRequests) {
+  constexpr size_t kFileCount = 200;
+  constexpr uint64_t kFileSize = 16 * kKiB;
+  const Files files = CreateReleasedFiles(kFileCount, kFileSize);
+  size_t request_count = 0;
+  size_t chunk_count = 0;
+  world.GetFabric().SetFilter([&](const sim::Message& message) {
+    if (const auto* request = dynamic_cast<const pb::WriteChunksRequest*>(message.body)) {
+      ++request_count;
+      chunk_count += request->chunks_size();
+    }
+    return true;
+  });
+  ASSERT_EQ(RunRequest(pb::HSM_RESTORE, files), pb::OK);
+  world.GetFabric().SetFilter({});
+  EXPECT_GE(chunk_count, kFileCount * data_nodes.size());
+  // One drive reads 25 files in each interval.
+  EXPECT_LE(request_count, chunk_count / 16);
+  ExpectOriginalContent(files, kFileSize);
+}
+
+TEST_F(TransferTest, ChunkOfABlockedReaderDoesNotWaitForABatch) {
+  constexpr uint64_t kFileSize = 16 * kKiB;
+  // One file at a time, so that no other file is restored meanwhile.
+  for (int round = 0; round < 5; ++round) {
+    const Fid fid = CreateReleasedFiles(1, kFileSize).front().fid();
+    TimePoint read_time;
+    std::optional<Duration> write_delay;
+    world.GetFabric().SetFilter([&](const sim::Message& message) {
+      if (dynamic_cast<const pb::ReadCopiesResponse*>(message.body) != nullptr) read_time = GetNow();
+      if (dynamic_cast<const pb::WriteChunksRequest*>(message.body) != nullptr && !write_delay) {
+        write_delay = GetNow() - read_time;
+      }
+      return true;
+    });
+    EXPECT_TRUE(*world.Run(ReadFile(fid)) == MakeContent(fid, kFileSize));
+    world.GetFabric().SetFilter({});
+    EXPECT_LT(write_delay.value_or(Duration::max()), 10ms);
+  }
 }
 
 TEST_F(TransferTest, ZeroChunksBecomeHoles) {
