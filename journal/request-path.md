@@ -21,7 +21,7 @@ A temporary build summed each step. Means in microseconds, one run each, with th
 **The tail at 8,000/s is the commit.** No lookup, revocation or single stall stands out: the longest log write and the
 longest Mutate took 7 ms. The restore lengthens each sync by 13%, and a call that queues on a kernel lock adds up two or three commits.
 I had expected waits for revocations; they are nothing. The first step of a run is worse (5.4 to 7.0 ms) with or without a
-restore, so that is cold caches and sessions, not the restore's first seconds. The restore still does not yield the disk to the log.
+restore, so that is cold caches and sessions, not the restore's first seconds. `restore-writes.md` continues this.
 
 At 19,000/s the metadata loops used 270 us of CPU time for each operation, and the queues at the busiest one doubled each hop.
 
@@ -97,7 +97,7 @@ So the limit is still the mount's loop, then the busiest metadata loop, and the 
 
 - **A create that waits in its OPEN.** It needs `CREATE` to answer `ENOSYS`, after which `open(O_CREAT)` and `mknod(2)` send
   the same `LOOKUP` and `MKNOD`. No `OPEN` follows the second, so it would be acknowledged before it is durable. Telling them
-  apart means reading `/proc` for every create. A prototype promised 17 to 21%; it was not measured in Firn.
+  apart means reading `/proc` for every create. A prototype promised 17 to 21%; in Firn it gained nothing (`request-path-variants.md`).
 - **Caching names below a 0750 directory.** The kernel's dentries are shared by all users, and a cached one skips the search
   check. Checking only the top directory leaks to a process whose working directory is below it.
 - **`default_permissions`,** under which those names could be cached. By the kernel's source it asks for a directory's attributes after
@@ -105,7 +105,7 @@ So the limit is still the mount's loop, then the busiest metadata loop, and the 
   lock instead of two local lookups outside it. Not measured.
 
 Next: answer the two lookups of each path from a second reader of `/dev/fuse`, which needs a table of names and permissions that
-two threads can read; and have restores yield the disk.
+two threads can read. `request-path-variants.md` has later variants, the causes of the stalls and the current roofline.
 
 On separate machines with 8 cores, polling for 1 ms raised lightly loaded metadata nodes from 55% to 75% CPU and did not raise the held
 rate: their round trip of 2 ms hides a wakeup. `FIRN_POLL_MICROSECONDS` trades this off.
