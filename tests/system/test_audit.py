@@ -35,7 +35,8 @@ def test_history_under_faults_has_no_violation(stopped_cluster):
     )
     report = check_history([history_directory])
     assert not report.violations, "\n".join([*map(str, report.violations[:10]), *summarize_report(report)])
-    assert report.counts["fault", None] >= 3
+    fault_kinds = [event.arguments["kind"] for event in report.events if event.operation == "fault"]
+    assert len(fault_kinds) - fault_kinds.count("snapshot") >= 3
 
 
 def make_call(operation, result=None, error=None, **arguments):

@@ -33,6 +33,7 @@ void AddObservations(const Operation& operation, std::vector<Step>& steps) {
   };
   const ErrorCode code = operation.code;
   if (operation.attributes) add_attributes(*operation.attributes);
+  // UsageModel judges these refusals.
   if (code == pb::QUOTA_EXCEEDED || (code == pb::CROSS_PROJECT && operation.kind == OperationKind::kLink)) return;
   if (code == pb::CROSS_PROJECT) {
     add([&operation](const NamespaceModel& model) {

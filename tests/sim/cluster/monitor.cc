@@ -227,7 +227,9 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
   for (const auto& [fid, earlier_inode] : earlier_inodes) {
     const std::optional<pb::Inode> inode = mirror.FindInode(fid);
     CheckInodeChange(fid, earlier_inode, inode);
-    if (inode) attributes_.AddVersion(inode->attributes(), cause);
+    if (!inode) continue;
+    attributes_.AddVersion(inode->attributes(), cause);
+    usage_.RecordProject(inode->attributes(), world_.GetNow());
   }
 }
 

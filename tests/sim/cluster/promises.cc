@@ -88,6 +88,7 @@ void CheckCallPromises(const RunContext& context, TimePoint fault_start, TimePoi
         operation, overlaps_faults ? context.scenario.fault_profile : FaultProfile::kNone, context.monitor);
     CheckDuration(operation, profile, context.monitor);
     if (!IsErrorAllowed(operation, profile, context)) ReportViolation("unexpected error: {}", operation.ToString());
+    context.monitor.GetUsage().CheckProjects(operation);
   }
 }
 

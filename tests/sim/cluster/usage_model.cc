@@ -58,6 +58,32 @@ void UsageModel::CheckEnforcement(ShardId shard, const Operation& call, ErrorCod
   }
 }
 
+void UsageModel::RecordProject(const pb::Attributes& attributes, TimePoint now) {
+  auto& changes = project_changes_[attributes.fid()];
+  if (changes.empty() || changes.back().second != attributes.project()) changes.emplace_back(now, attributes.project());
+}
+
+std::set<Fid> UsageModel::ListProjects(Fid fid, const Operation& call) const {
+  std::set<Fid> projects;
+  for (const auto& [time, project] : project_changes_.at(fid)) {
+    if (time < call.start) projects.clear();
+    if (time <= call.end) projects.insert(project);
+  }
+  return projects;
+}
+
+// The two inodes may be on different shards, which read their projects at different instants.
+void UsageModel::CheckProjects(const Operation& call) const {
+  const bool is_link = call.kind == OperationKind::kLink;
+  if (call.code != pb::CROSS_PROJECT && (call.code != pb::OK || !is_link)) return;
+  const std::set<Fid> source = ListProjects(is_link ? call.fid : call.parent, call);
+  const std::set<Fid> target = ListProjects(is_link ? call.parent : call.target_parent, call);
+  if (call.code == pb::CROSS_PROJECT && source.size() == 1 && source == target)
+    ReportViolation("refused within one project: {}", call.ToString());
+  if (call.code == pb::OK && std::ranges::find_first_of(source, target) == source.end())
+    ReportViolation("linked across projects: {}", call.ToString());
+}
+
 std::string UsageModel::DescribeUnfinishedWork(ShardId shard_count) const {
   for (ShardId shard = kFirstShard; shard <= shard_count; ++shard) {
     if (GetMirror(shard).CountRecords(Table::kPropagation) != 0)

@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "sim/cluster/history.h"
 #include "sim/cluster/shard_mirror.h"
@@ -21,6 +23,12 @@ class UsageModel {
   // Before the entry that answers `call` with `error`: it is refused exactly if it would exceed a stored quota.
   void CheckEnforcement(ShardId shard, const Operation& call, ErrorCode error) const;
 
+  // An entry has stored an inode with `attributes` at `now`.
+  void RecordProject(const pb::Attributes& attributes, TimePoint now);
+
+  // For an ended `call`: CROSS_PROJECT needs two different projects while it ran, and a successful link a common one.
+  void CheckProjects(const Operation& call) const;
+
   // Empty once each inode is in the project of its directory, and each of the first `shard_count` shards has the first
   // one's limits and the others' usage.
   std::string DescribeUnfinishedWork(ShardId shard_count) const;
@@ -37,11 +45,14 @@ class UsageModel {
   const ShardMirror& GetMirror(ShardId shard) const { return mirrors_[shard - kFirstShard]; }
   std::map<Account, pb::Quota> ReadQuotas(ShardId shard) const;
   Totals GetTotals(ShardId shard, const Account& account) const;
+  // The projects that the inode `fid` was in at any time from the start to the end of `call`.
+  std::set<Fid> ListProjects(Fid fid, const Operation& call) const;
   std::string DescribeWrongProject(ShardId shard) const;
   std::string DescribeWrongQuota(ShardId shard, ShardId shard_count) const;
 
   const std::deque<ShardMirror>& mirrors_;
   std::map<ShardId, std::map<Owner, Totals>> totals_;
+  std::map<Fid, std::vector<std::pair<TimePoint, Fid /*project*/>>> project_changes_;
   std::set<Fid> linked_files_;  // Those that have had several names, which may have been in different projects.
 };
 

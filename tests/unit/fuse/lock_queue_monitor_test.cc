@@ -143,5 +143,16 @@ TEST(LockBacklogTest, AgeAddsUpBehindALockAndOutlastsTheBacklogOfAFailover) {
   EXPECT_EQ(monitor.GetBacklogAge(now + LockQueueMonitor::kMaxWait), 0s);
 }
 
+TEST(LockBacklogTest, ShortAgeEndsAfterFiveTimesItsDuration) {
+  LockQueueMonitor monitor([](pid_t /*thread*/) { return Duration(1h); });
+  const Fid lock = kRootFid;
+  const LockQueueMonitor::Call call{{&lock, 1}, 1, LockMode::kExclusive, TimePoint() + 1h};
+  const TimePoint end_time = call.start_time + 100ms;
+  EXPECT_TRUE(monitor.Admit(call));
+  monitor.RecordEnd(call, end_time, /*has_failed=*/false);
+  EXPECT_EQ(monitor.GetBacklogAge(end_time + 499ms), 100ms);
+  EXPECT_EQ(monitor.GetBacklogAge(end_time + 500ms), 0s);
+}
+
 }  // namespace
 }  // namespace firn
