@@ -7,7 +7,7 @@
 namespace firn {
 
 Task<Result<std::vector<ShardId>>> AcceptHistory(Network& network, const ClusterConfig& config) {
-  FIRN_CO_RETURN_IF_ERROR(co_await RestartEmptyGroups(network, config));
+  FIRN_CO_RETURN_IF_ERROR(co_await RestartOutdatedGroups(network, config));
   ShardRouter router(network, config);
   co_await router.GetMapClient().FetchLatestMap();
   std::vector<ShardId> accepted_shards;

@@ -1,11 +1,12 @@
 #include "admin/empty_groups.h"
 
-#include <set>
+#include <map>
 
 #include "admin/status.h"
 #include "cluster/map_client.h"
 #include "cluster/map_methods.h"
 #include "common/limits.h"
+#include "raft/methods.h"
 
 namespace firn {
 namespace {
@@ -20,26 +21,63 @@ void RestartGroup(pb::GroupPlacement& group) {
   group = std::move(restarted);
 }
 
-}  // namespace
+using Replicas = std::map<NodeId, pb::ReplicaStatus>;
 
-Task<Status> RestartEmptyGroups(Network& network, const ClusterConfig& config) {
+bool IsEmpty(const Replicas::value_type& replica) { return replica.second.term() == 0; }
+
+// The voters in `replica`'s log that are no longer hosts of its group.
+std::vector<NodeId> ListFormerVoters(const pb::ReplicaStatus& replica, const Replicas& replicas) {
+  std::vector<NodeId> voters(replica.membership().voters().begin(), replica.membership().voters().end());
+  std::erase_if(voters, [&](NodeId voter) { return replicas.contains(voter); });
+  return voters;
+}
+
+bool PredatesMove(const Replicas& replicas) {
+  return std::ranges::all_of(replicas, [&](const auto& replica) {
+    return IsEmpty(replica) || !ListFormerVoters(replica.second, replicas).empty();
+  });
+}
+
+Task<Status> ForceElection(Network& network, ShardId group, const Replicas& replicas) {
+  for (const auto& [node, replica] : replicas) {
+    if (replica.term() == 0) continue;
+    pb::ForceElectionRequest request;
+    request.set_group(group);
+    for (const NodeId voter : ListFormerVoters(replica, replicas)) request.add_lost_voters(voter);
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await CallNode(network, {node, group}, methods::kForceElection, request, kRequestTimeout));
+  }
+  co_return Status();
+}
+
+Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool accepts_old_logs) {
   MapClient maps(network, config);
   co_await maps.FetchLatestMap();
   pb::ClusterMap map = maps.GetMap();
-  std::set<std::pair<ShardId, NodeId>> empty_replicas;
+  std::map<ShardId, Replicas> groups;
   std::vector<NodeId> nodes;
   for (const pb::NodeReport& report : co_await CollectNodeReports(network, config, GetNodesWithRole(map, kMetaRole))) {
     if (report.has_meta()) nodes.push_back(report.id());
     for (const pb::ReplicaStatus& replica : report.meta().replicas()) {
-      if (replica.term() == 0) empty_replicas.emplace(replica.shard(), report.id());
+      if (replica.shard() <= GetShardCount(map) && Contains(GetGroupHosts(map, replica.shard()), report.id())) {
+        groups[replica.shard()][report.id()] = replica;
+      }
     }
   }
   bool has_changed = false;
-  for (ShardId id = kMapGroup; id <= GetShardCount(map); ++id) {
+  for (const auto& [id, replicas] : groups) {
     pb::GroupPlacement& group = *map.mutable_groups(static_cast<int>(id));
-    const auto is_empty = [&](NodeId node) { return empty_replicas.contains({id, node}); };
-    if (group.committed_index() == 0 || !std::ranges::all_of(GetGroupHosts(map, id), is_empty)) continue;
-    RestartGroup(group);
+    if (group.committed_index() == 0 || replicas.size() < GetGroupHosts(map, id).size()) continue;
+    if (std::ranges::all_of(replicas, IsEmpty)) {
+      RestartGroup(group);
+    } else if (accepts_old_logs && PredatesMove(replicas)) {
+      FIRN_CO_RETURN_IF_ERROR(co_await ForceElection(network, id, replicas));
+      group.clear_committed_term();
+      group.clear_committed_index();
+      group.set_is_changing(true);
+    } else {
+      continue;
+    }
     has_changed = true;
   }
   if (!has_changed) co_return Status();
@@ -48,6 +86,16 @@ Task<Status> RestartEmptyGroups(Network& network, const ClusterConfig& config) {
     FIRN_CO_RETURN_IF_ERROR(co_await CallNode(network, {node}, methods::kAdoptClusterMap, map, kRequestTimeout));
   AdoptMap(network, std::make_shared<pb::ClusterMap>(std::move(map)));
   co_return Status();
+}
+
+}  // namespace
+
+Task<Status> RestartEmptyGroups(Network& network, const ClusterConfig& config) {
+  return RestartGroups(network, config, /*accepts_old_logs=*/false);
+}
+
+Task<Status> RestartOutdatedGroups(Network& network, const ClusterConfig& config) {
+  return RestartGroups(network, config, /*accepts_old_logs=*/true);
 }
 
 }  // namespace firn

@@ -301,6 +301,32 @@ TEST_F(HistoryTest, OldClusterMapIsReplacedByTheNewestThatANodeHas) {
   EXPECT_GT(set_shard_count(kShardCount + 2).version(), version);
 }
 
+TEST_F(HistoryTest, AcceptedDisksFromBeforeAMoveRepeatTheMove) {
+  config.nodes = sim::MakeClusterConfig({.meta_count = 4, .shard_count = kShardCount}).nodes;
+  StartCluster();
+  const Files files = CreateMixedFiles();
+  const Images old_images = TakeImages(meta_nodes);
+  pb::ChangeClusterRequest request;
+  request.mutable_set_node_state()->set_node(1);
+  request.mutable_set_node_state()->set_state(pb::NODE_DRAINING);
+  ShardRouter router(operator_process.GetNetwork(), config);
+  ASSERT_TRUE(
+      world.Run(operator_process, router.Call(kMapGroup, methods::kChangeCluster, request, world.GetNow() + 10s)).ok());
+  world.RunFor(2min);
+
+  ReplaceMetadata(old_images);
+  Accept();
+  world.RunFor(1min);
+  for (size_t index = 1; index < meta_nodes.size(); ++index) {
+    meta_nodes[index]->Crash();
+    world.RunFor(5s);
+    ExpectReadable(files);
+    meta_nodes[index]->Start();
+    world.RunFor(5s);
+  }
+  EXPECT_TRUE(IsFsckClean());
+}
+
 TEST_F(HistoryTest, WallClockNeitherAdvancesNorDelaysPurges) {
   StartCluster();
   const Files early_files = CreateReleasedFiles(kShardCount, kFileSize);
