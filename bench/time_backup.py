@@ -17,11 +17,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BINARY_DIRECTORY = Path(__file__).resolve().parents[1] / "build/bin"
+FIRN = str(BINARY_DIRECTORY / "firn")
 IMPORTER_COUNT = 8
 
 
 def run_firn(*arguments: object, check: bool = True) -> str:
-    command = [BINARY_DIRECTORY / "firn", *map(str, arguments)]
+    command = [FIRN, *map(str, arguments)]
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=check).stdout
 
 
@@ -29,14 +30,14 @@ def time_firn(*arguments: object) -> dict[str, object]:
     """Returns the last line of the JSON output, with the duration."""
     start_time = time.monotonic()
     output = run_firn(*arguments, "--json")
-    return {"seconds": round(time.monotonic() - start_time, 1)} | json.loads(output.splitlines()[-1])
+    return {"seconds": round(time.monotonic() - start_time, 1), **json.loads(output.splitlines()[-1])}
 
 
 def import_part(config: Path, file_count: int, part: int) -> None:
     options = f"--files {file_count} --archive archive-0 archive-1 --parts {IMPORTER_COUNT} --part {part}"
-    command = [BINARY_DIRECTORY / "client_load", "manifest", *options.split()]
+    command = [str(BINARY_DIRECTORY / "client_load"), "manifest", *options.split()]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as manifest:
-        importer = [BINARY_DIRECTORY / "firn", "import", "--config", config, "-"]
+        importer = [FIRN, "import", "--config", str(config), "-"]
         subprocess.run(importer, stdin=manifest.stdout, capture_output=True, check=True)
 
 

@@ -10,8 +10,6 @@ find_package(GTest REQUIRED)
 
 # The static libraries are faster: in the shared ones, each thread-local access calls the dynamic linker. The sanitizers
 # need the shared ones to tell their uninstrumented code apart.
-unset(zstd_INCLUDE_DIRS CACHE)
-unset(zstd_LIBRARIES CACHE)
 find_package(RocksDB REQUIRED)
 if(FIRN_SANITIZER)
   set(rocksdb_library RocksDB::rocksdb-shared)
