@@ -50,7 +50,18 @@ The one-round commit lowers the p99 by about 14% at 21,000/s in this run, and wa
 
 A yield gives up the rest of a slice of 2.8 ms, which would explain why a short slice helps. `sched_setattr` sets one without privilege from Linux 6.12.
 But the series that was to confirm it, 21 steps of each at 26,000/s, had 3 to 31% of steal time, and a p99 of 555 to 1,714 ms in every step of both.
-It is not in the product, and is the first thing to measure again. Never suspending would waste a machine whose cores are shared.
+A last series at 25,000/s favors it again. Its steps with at most 5% of steal time had these p99s; all others had 726 to 2,207 ms:
+
+| Series | Variant | p99 |
+| --- | --- | --- |
+| One cluster | Unchanged | 164, 410, 166, 604, 358 |
+| | Slice of 100 us | 84, 55, 79, 149, 48, 253 |
+| A cluster each | Unchanged | 427, 91, 18.1, 14.8, 64 |
+| | A create waits in its `OPEN` | 316, 56, 61, 40 |
+| | A third thread | 372, 168, 710, 585 |
+
+The short slice is not in the product: these builds predate the rule that pollers leave half of the cores free, so it must be measured
+together with that. Never suspending would waste a machine whose cores are shared.
 
 ## What a stall is
 
