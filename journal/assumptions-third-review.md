@@ -63,3 +63,25 @@ The tests that were changed, moved or skipped with the work on appends, truncati
 | `requires_visible_callers` | Two tests of truncation pass without it, so they lost it. `test_zero_copy.py` needs tracing |
 | `content_change_test.cc` | Follows the replacement of a field that was never released |
 | The simulator's checks | Extended. The usage model checks `QUOTA_EXCEEDED` instead of the namespace model. The latter accepts `CROSS_PROJECT` from any link |
+
+## Changed tests, second reading
+
+The later changes of existing tests, read by a model that made none of them:
+
+| Test | Verdict |
+| --- | --- |
+| `SessionTest.MutationWhoseResponseIsLostIsAppliedOnce` | As strict. It still drops two successful responses and requires the third, now on either route |
+| `leader_transfer_test.cc` | As strict. Only the id of the forwarding method changed, and the counts are the same |
+| `LockBacklogTest` | **Weaker:** its age now reaches `kMaxWait`, so nothing required a short age to end sooner. A second case restores that |
+| `MovedCopyTest` | As strict. The added restart resets the statistics, and the bounds are the same. `test_volumes.py` restores after a repack without a restart |
+| The quota administrator closes its sessions before the wrong disks | Justified. The other clients are cut off in that phase. With its sessions open, 1 of 5,200 seeds (3320) failed for that reason: the check of read leases compared terms of two histories |
+| The undelete model's key has the shard | Correct, since each shard numbers its own records. Undeleting one record twice is still a violation |
+| `CROSS_PROJECT` in the simulator | **Tightened.** A refused link or rename needs two projects during the call, and a successful link a common one. A planted wrong comparison fails 3 of the first 8 seeds; without it 3,800 pass |
+| The audit records its snapshot as a fault | Justified, since the process is stopped. It allows what any pause allows, including a refused release for 5 s. **Weaker** in `test_audit.py`, where a snapshot counted as one of three faults. Restored |
+| The audit's `repair_end` for all earlier faults | As strict. Each injected fault is followed by its own recovery or by a failure of the run |
+| The audit's undeletes, volumes and backups | The old limits and the restore batch are unchanged. With the default `--purge-delay` of 1 ms every refused undelete is allowed, and the final restore is checked by `fsck` and for leaks, but not for content |
+| `startup_test.cc`, `plant_bugs.py`, the shared helpers, the rename to reactors | The same assertions |
+
+`HistoryTracker` now builds its claim again for each repeated attempt, which is correct. The first attempt after an answered
+poll still reuses the old claim. A node that is paused from its last poll until empty metadata nodes run can therefore fail to
+halt them, and quarantines its items instead. Any other node with such an item halts them. Read, not run.
