@@ -60,8 +60,8 @@ A last series at 25,000/s favors it again. Its steps with at most 5% of steal ti
 | | A create waits in its `OPEN` | 316, 56, 61, 40 |
 | | A third thread | 372, 168, 710, 585 |
 
-The short slice is not in the product: these builds predate the rule that pollers leave half of the cores free, so it must be measured
-together with that. Never suspending would waste a machine whose cores are shared.
+The short slice is in the product, because it was better in three series and worse in none. These builds predate the rule that pollers leave
+half of the cores free, which needs 16 awake threads in one process here. On 8 cores the two were not measured together. Never suspending would waste a machine whose cores are shared.
 
 ## What a stall is
 

@@ -1,10 +1,14 @@
 #include "runtime/adaptive_poller.h"
 
 #include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
+#include <cstdint>
 #include <ctime>
+#include <utility>
 
 namespace firn {
 namespace {
@@ -21,6 +25,33 @@ constexpr Duration kMaxRecordedYield = 4ms;
 constexpr int kLostTimeFactor = 10;
 constexpr Duration kMaxDebt = kLostTimeFactor * 10ms;
 constexpr Duration kSuspension = 200ms;
+
+// The shortest that Linux allows. See journal/request-path-variants.md.
+constexpr Duration kTimeSlice = 100us;
+
+// The first version of the kernel's sched_attr, which glibc declares only from 2.41.
+struct SchedulingAttributes {
+  uint32_t size;
+  uint32_t policy;
+  uint64_t flags;
+  int32_t nice;
+  uint32_t priority;
+  uint64_t runtime;
+  uint64_t deadline;
+  uint64_t period;
+};
+
+// A yield gives up the rest of the thread's time slice, by default 3 ms. A shorter slice leaves its share of the CPU
+// unchanged and needs no privilege. Linux before 6.12 ignores it, and a failure costs only latency.
+void ShortenTimeSlice() {
+  thread_local bool is_shortened = false;
+  if (std::exchange(is_shortened, true)) return;
+  SchedulingAttributes attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 || attributes.policy != SCHED_OTHER) return;
+  attributes.size = sizeof attributes;
+  attributes.runtime = kTimeSlice.count();
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
 
 std::atomic<int> awake_thread_count = 0;
 
@@ -73,6 +104,7 @@ bool AdaptivePoller::Poll(TimePoint start, FunctionRef<bool()> is_ready) {
   for (TimePoint now = start; now < start + max_poll_duration_;) {
     if (is_ready()) return true;
     if (awake_thread_count.load(std::memory_order_relaxed) > GetMaxAwakeThreadCount()) return false;
+    ShortenTimeSlice();
     const TimePoint previous = now;
     sched_yield();
     now = ReadMonotonicClock();
