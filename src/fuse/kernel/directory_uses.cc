@@ -21,7 +21,7 @@ void DirectoryUses::RecordSearchAccess(pid_t thread, Node node) {
   }
   Use& use = AddUse(node);
   if (!use.working_directory) use.working_directory = {.thread = thread};
-  use.has_new_thread = true;
+  use.last_entry_time = GetNow();
 }
 
 DirectoryUses::Use& DirectoryUses::AddUse(Node node) {
@@ -39,9 +39,9 @@ Node DirectoryUses::FindOtherUsedNode(Node node) const {
 
 Task<> DirectoryUses::RefreshWorkingDirectories(const std::filesystem::path& mount_point) {
   has_new_use_ = false;
+  const TimePoint start_time = GetNow();
   WorkingDirectories candidates;
   for (auto& [node, use] : uses_) {
-    use.has_new_thread = false;
     use.has_invisible_thread &= nodes_.Contains(node);
     if (use.working_directory) candidates[node] = *use.working_directory;
   }
@@ -50,7 +50,7 @@ Task<> DirectoryUses::RefreshWorkingDirectories(const std::filesystem::path& mou
   for (auto& [node, use] : uses_) {
     if (const auto directory = directories.find(node); directory != directories.end()) {
       use.working_directory = directory->second;
-    } else if (!use.has_new_thread) {
+    } else if (use.last_entry_time + kMaxEntryDelay < start_time) {
       use.working_directory.reset();
     }
   }

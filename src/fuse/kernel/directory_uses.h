@@ -35,12 +35,14 @@ class DirectoryUses {
  private:
   // Bounds the checks for directories that invisible threads may have left long ago.
   static constexpr size_t kMaxUseCountForInvisibleThreads = 4096;
+  // A thread changes its working directory only when it runs again after the reply to its access request.
+  static constexpr Duration kMaxEntryDelay = 1s;
 
   struct Use {
     int open_count = 0;
     std::optional<WorkingDirectory> working_directory;
     bool has_invisible_thread = false;  // Its end is unknown, so this use lasts until the kernel forgets the node.
-    bool has_new_thread = false;        // Since the last refresh began.
+    TimePoint last_entry_time;
 
     bool HasEnded() const { return open_count == 0 && !working_directory && !has_invisible_thread; }
   };
