@@ -44,6 +44,7 @@ Request::Request(fuse_req_t request, const char* operation, Fid fid)
 
 Request::~Request() {
   if (request_ != nullptr) ReplyErrno(ENOTCONN);
+  call_->ExtendInodeRetry(start_time_);
 }
 
 void Request::HoldLocks(std::initializer_list<Fid> locks, LockMode mode) {

@@ -86,7 +86,13 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
 
   void BeginInodeRetry() { inode_retry_end_ = GetNow() + kInodeRetryDuration; }
   void EndInodeRetry() { inode_retry_end_ = {}; }
-  bool MayBeInInodeRetry() const { return GetNow() < inode_retry_end_; }
+  bool MayBeInInodeRetry() const { return request_time_ < inode_retry_end_; }
+  // For the end of a request that arrived at `start_time`. The time that a retry waits for the mount does not count,
+  // because on a slow link one lookup outlasts kInodeRetryDuration.
+  void ExtendInodeRetry(TimePoint start_time) {
+    if (!IsVisible() || start_time >= inode_retry_end_) return;
+    inode_retry_end_ = GetNow() + std::min(kInodeRetryDuration, inode_retry_end_ - start_time);
+  }
 
   GroupCache::ThreadEntry groups;
   // The last inspected lookup held an exclusive kernel lock, and no mutation has been admitted since.
