@@ -313,6 +313,13 @@ void SessionTable::QueryHandles(Fid fid) {
   }
 }
 
+bool SessionTable::AreHoldersSilentSince(Fid fid, TimePoint time) {
+  return std::ranges::all_of(handles_.GetHolders(fid), [&](uint64_t session_id) {
+    const Session* session = FindSession(session_id);
+    return session == nullptr || session->poll_end_time < time;
+  });
+}
+
 std::optional<TimePoint> SessionTable::RecallSoleWriter(uint64_t session_id, Fid fid) {
   const std::optional<HandleTable::Recall> recall = handles_.RecallSoleWriter(session_id, fid);
   if (!recall) return std::nullopt;

@@ -73,6 +73,8 @@ class SessionTable {
 
   // Asks the sessions with a handle for `fid` to report its close at once.
   void QueryHandles(Fid fid);
+  // Whether no session with a handle for `fid` has followed a poll response that is older than `time` with a new poll.
+  bool AreHoldersSilentSince(Fid fid, TimePoint time);
 
   // Precedes an open for writing or a truncation by `session_id`; see WriteMode. If another session is the sole writer
   // of `fid`, asks it to give that up, and returns the time at which to call again unless a handle changes earlier.

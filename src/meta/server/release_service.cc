@@ -10,6 +10,8 @@ namespace {
 // The kernel reports a close some time after close(2) has returned, so a release waits this long for open files.
 constexpr Duration kCloseTimeout = 700ms;
 constexpr Duration kHandleQueryInterval = 250ms;
+// A client that has not answered for this long may have closed its file.
+constexpr Duration kMinHolderSilence = 500ms;
 
 }  // namespace
 
@@ -22,7 +24,10 @@ Task<Result<LeaderCore::Applied>> ReleaseService::CheckAndPropose(const pb::Hsm&
   HandleTable& handles = core_.GetSessions().GetHandles();
   for (int index = 0; index < request.files_size(); ++index) {
     const Fid fid = request.files(index).fid();
-    if (checks[index].error() == pb::OK && handles.IsOpen(fid)) checks[index].set_error(pb::BUSY);
+    if (checks[index].error() == pb::OK && handles.IsOpen(fid)) {
+      const bool is_unknown = core_.GetSessions().AreHoldersSilentSince(fid, GetNow() - kMinHolderSilence);
+      checks[index].set_error(is_unknown ? pb::UNAVAILABLE : pb::BUSY);
+    }
     if (checks[index].error() == pb::OK && !are_handles_known) checks[index].set_error(pb::UNAVAILABLE);
     *output_checks.Add() = std::move(checks[index]);
     handles.Reserve(fid);

@@ -99,6 +99,14 @@ TEST_F(RestoreTest, ReleaseIsRefusedWhileOpenAndSucceedsRightAfterClose) {
   EXPECT_EQ(RunHsm(second_, pb::HSM_RELEASE, fid_), pb::OK);
 }
 
+TEST_F(RestoreTest, ReleaseIsRetryableWhileTheHolderIsSilent) {
+  ResumeMovers();
+  EXPECT_OK(Run(first_, first_->WaitUntilResident(handle_)));
+  first_.process->Pause();
+  EXPECT_EQ(RunHsm(second_, pb::HSM_RELEASE, fid_), pb::UNAVAILABLE);
+  first_.process->Resume();
+}
+
 TEST_F(RestoreTest, ManyReadersShareWaitRequests) {
   for (int index = 0; index < 200; ++index) read_ = world_.Start(*first_.process, first_->Read(handle_, 0, 100));
   world_.RunFor(10s);
