@@ -80,6 +80,7 @@ The later changes of existing tests, read by a model that made none of them:
 | The audit records its snapshot as a fault | Justified, since the process is stopped. It allows what any pause allows, including a refused release for 5 s. **Weaker** in `test_audit.py`, where a snapshot counted as one of three faults. Restored |
 | The audit's `repair_end` for all earlier faults | As strict. Each injected fault is followed by its own recovery or by a failure of the run |
 | The audit's undeletes, volumes and backups | The old limits and the restore batch are unchanged. With the default `--purge-delay` of 1 ms every refused undelete is allowed, and the final restore is checked by `fsck` and for leaks, but not for content |
+| `TransferTest.ChunkOfABlockedReaderDoesNotWaitForABatch` | Sound: it fails if the exception for a blocked reader is removed |
 | `startup_test.cc`, `plant_bugs.py`, the shared helpers, the rename to reactors | The same assertions |
 
 `HistoryTracker` now builds its claim again for each repeated attempt, which is correct. The first attempt after an answered
