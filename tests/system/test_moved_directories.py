@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import itertools
 import os
 import signal
 import subprocess
@@ -69,6 +70,23 @@ def test_working_directory_follows_a_move_on_another_mount(directories, source, 
         (first / source).mkdir()
         wait_for_path(evaluate_expression, second / expected)
         assert int(evaluate_expression("os.stat('..').st_ino")) == (first / expected).parent.stat().st_ino
+
+
+def test_directory_follows_a_move_before_its_chdir_has_returned(directories):
+    """The mount cannot tell access(X_OK) from a chdir whose thread has not run since the reply. It allows that 1 s."""
+    first, second = directories[:2]
+    indexes = itertools.count()
+
+    def move_after_access_request():
+        old_name, new_name = f"old{next(indexes)}", f"new{next(indexes)}"
+        (first / old_name).mkdir()
+        with open_directory(second / old_name, os.O_PATH) as descriptor:
+            assert os.access(second / old_name, os.X_OK)
+            os.rename(first / old_name, first / new_name)
+            time.sleep(0.5)
+            return os.readlink(f"/proc/self/fd/{descriptor}") == str(second / new_name)
+
+    wait_until(move_after_access_request, "a directory that follows")
 
 
 def test_inherited_working_directory_follows_after_the_parent_process_has_exited(directories):

@@ -80,3 +80,22 @@ def test_slow_mount_is_named_and_gets_no_leases_until_it_recovers(stopped_cluste
         assert count_revocations() == 0
     wait_until(count_revocations, "a lease after the recovery")
     assert not list_slow_clients(cluster)
+
+
+@requires_root
+def test_slow_mount_opens_a_file_that_keeps_being_replaced(stopped_cluster):
+    """The kernel repeats an open only once, and here that repeat's lookups take over a second."""
+    cluster = stopped_cluster
+    partition.create_network_namespace(cluster)
+    cluster.start_all()
+    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    slow, other = (mount / "directory" for mount in cluster.mounts)
+    other.mkdir()
+    (other / "target").touch()
+    with partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=0.3):
+        reader = start_call(lambda: [(slow / "target").read_bytes() for _ in range(2)])
+        while not reader.done():
+            (other / "new").touch()
+            (other / "new").rename(other / "target")
+            time.sleep(0.45)
+        reader.result()
