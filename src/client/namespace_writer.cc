@@ -151,11 +151,13 @@ Task<Result<pb::DirectoryEntry>> NamespaceWriter::Rename(const Caller& caller, p
     if (status.ok()) break;
     if (status.code() == pb::CROSS_PROJECT) {
       FIRN_CO_RETURN_IF_ERROR(co_await UpdateTargetProject(rename, deadline));
-      continue;
+    } else if (status.code() == pb::ENTRY_CHANGED && !caller.expects_last_link) {
+      FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
+      FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, target_parent, target, deadline));
+    } else {
+      co_return status;
     }
-    if (status.code() != pb::ENTRY_CHANGED || caller.expects_last_link) co_return status;
-    FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
-    FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, target_parent, target, deadline));
+    // A retry keeps its position in the queue for the move lock.
     if (!rename.has_ticket()) rename.mutable_ticket()->set_id(GetRandom());
     rename.mutable_ticket()->set_age_ms(ToMilliseconds(GetNow() - start_time));
   }

@@ -36,5 +36,25 @@ TEST_F(DirectoryMoveTest, MoveOfANameThatOtherMovesKeepReplacingNeedsAtMostThree
   world_.RunFor(10s);
 }
 
+TEST_F(DirectoryMoveTest, RetryForTheTargetProjectKeepsTheAgeOfTheMove) {
+  const Fid left = CreateDirectory(first_, "left", kFirstShard);
+  const Fid project = CreateDirectory(first_, "project", kFirstShard + 1);
+  EXPECT_OK(Run(first_, first_->CreateDirectory(root_, left, "moved", 0777)));
+  EXPECT_OK(Run(second_, second_->SetProject(root_, project, true)));
+  std::vector<pb::Rename> attempts;
+  filter_ = [&](const sim::Message& message) {
+    pb::MutateRequest request;
+    if (message.method == methods::kMutate.id && message.response_status == nullptr &&
+        request.ParseFromString(std::string(message.request_payload))) {
+      attempts.push_back(request.mutation().rename());
+    }
+    return true;
+  };
+  EXPECT_OK(Run(first_, first_->Rename(root_, left, "moved", project, "moved")));
+  filter_ = nullptr;
+  ASSERT_EQ(attempts.size(), 2);
+  EXPECT_GT(attempts.back().ticket().age_ms(), 0);
+}
+
 }  // namespace
 }  // namespace firn
