@@ -6,7 +6,6 @@
 #include "cluster/map_client.h"
 #include "cluster/map_methods.h"
 #include "common/limits.h"
-#include "raft/methods.h"
 
 namespace firn {
 namespace {
@@ -38,16 +37,17 @@ bool PredatesMove(const Replicas& replicas) {
   });
 }
 
-Task<Status> ForceElection(Network& network, ShardId group, const Replicas& replicas) {
+// The former voters start their replicas again, empty ones if they have deleted them.
+void RepeatMove(const Replicas& replicas, const pb::ClusterMap& map, pb::GroupPlacement& group) {
   for (const auto& [node, replica] : replicas) {
-    if (replica.term() == 0) continue;
-    pb::ForceElectionRequest request;
-    request.set_group(group);
-    for (const NodeId voter : ListFormerVoters(replica, replicas)) request.add_lost_voters(voter);
-    FIRN_CO_RETURN_IF_ERROR(
-        co_await CallNode(network, {node, group}, methods::kForceElection, request, kRequestTimeout));
+    for (const NodeId voter : ListFormerVoters(replica, replicas)) {
+      const bool is_host = Contains(group.extra_hosts(), voter);
+      if (!is_host && Contains(GetNodesWithRole(map, kMetaRole), voter)) group.add_extra_hosts(voter);
+    }
   }
-  co_return Status();
+  group.clear_committed_term();
+  group.clear_committed_index();
+  group.set_is_changing(true);
 }
 
 Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool accepts_old_logs) {
@@ -71,10 +71,7 @@ Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool a
     if (std::ranges::all_of(replicas, IsEmpty)) {
       RestartGroup(group);
     } else if (accepts_old_logs && PredatesMove(replicas)) {
-      FIRN_CO_RETURN_IF_ERROR(co_await ForceElection(network, id, replicas));
-      group.clear_committed_term();
-      group.clear_committed_index();
-      group.set_is_changing(true);
+      RepeatMove(replicas, map, group);
     } else {
       continue;
     }

@@ -11,8 +11,8 @@ namespace firn {
 // certificate of a metadata node.
 Task<Status> RestartEmptyGroups(Network& network, const ClusterConfig& config);
 
-// As RestartEmptyGroups. In addition, each group whose logs all predate a move elects a leader from those logs, without
-// the voters that have since deleted their replicas, and then repeats the move.
+// As RestartEmptyGroups. In addition, each group whose logs all predate a move elects a leader from those logs,
+// and then repeats the move.
 Task<Status> RestartOutdatedGroups(Network& network, const ClusterConfig& config);
 
 }  // namespace firn

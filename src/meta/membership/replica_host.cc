@@ -46,7 +46,10 @@ HostedReplica* ReplicaHost::Find(ShardId group) const {
 std::vector<pb::ReplicaStatus> ReplicaHost::GetStatuses() const {
   std::vector<pb::ReplicaStatus> statuses;
   statuses.reserve(replicas_.size());
-  for (const auto& [group, entry] : replicas_) statuses.push_back(entry.replica->GetReplica().GetStatus());
+  for (const auto& [group, entry] : replicas_) {
+    statuses.push_back(entry.replica->GetReplica().GetStatus());
+    statuses.back().set_is_halted(entry.replica->IsHaltedLeader());
+  }
   return statuses;
 }
 

@@ -23,6 +23,7 @@ class HostedReplica {
   // False until this leader has proposed the entries that begin its term. Without them, its successor would take the
   // term for a cold start, and wait for the storage nodes.
   virtual bool HasBegunTerm() const { return true; }
+  virtual bool IsHaltedLeader() { return false; }
 };
 
 // The store's directory.

@@ -41,6 +41,8 @@ class ReplicaPlanner {
     while (map_.open_shard_count() < GetShardCount(map_) && leaders_[map_.open_shard_count() + 1] != nullptr) {
       map_.set_open_shard_count(map_.open_shard_count() + 1);
     }
+    // The nodes may be on the wrong disks. After a move, its source would delete the replica on its right disk too.
+    if (std::ranges::any_of(leaders_, [](const auto* leader) { return leader && leader->is_halted(); })) return;
     for (ShardId id = 0; id < leaders_.size(); ++id) AdvanceMove(id);
     while (const std::optional<Move> move = ChooseMove()) StartMove(*move);
     if (may_balance_ && std::ranges::none_of(map_.groups(), &pb::GroupPlacement::is_changing)) BalanceLeaders(map_);

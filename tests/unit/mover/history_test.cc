@@ -96,6 +96,16 @@ class HistoryTest : public HsmClusterTest {
 
   bool IsFsckClean() { return IsClean(world.Run(RunFsck(world.GetNetwork(), config, {}))); }
 
+  void DrainNode(NodeId node) {
+    pb::ChangeClusterRequest request;
+    request.mutable_set_node_state()->set_node(node);
+    request.mutable_set_node_state()->set_state(pb::NODE_DRAINING);
+    ShardRouter router(operator_process.GetNetwork(), config);
+    ASSERT_TRUE(
+        world.Run(operator_process, router.Call(kMapGroup, methods::kChangeCluster, request, world.GetNow() + 10s))
+            .ok());
+  }
+
   void Accept() {
     ASSERT_TRUE(world.Run(operator_process, AcceptHistory(operator_process.GetNetwork(), config)).ok());
     world.RunFor(20s);
@@ -301,23 +311,36 @@ TEST_F(HistoryTest, OldClusterMapIsReplacedByTheNewestThatANodeHas) {
   EXPECT_GT(set_shard_count(kShardCount + 2).version(), version);
 }
 
+TEST_F(HistoryTest, DrainDuringAHaltDeletesNoReplicaOfTheRightDisks) {
+  config.nodes = sim::MakeClusterConfig({.meta_count = 6, .shard_count = kShardCount}).nodes;
+  StartCluster();
+  const Images old_images = TakeImages(meta_nodes);
+  const Files files = CreateMixedFiles();
+  const Images right_images = ReplaceMetadata(old_images);
+  for (const NodeId node : {1, 2, 3}) DrainNode(node);
+  world.RunFor(3min);
+
+  ReplaceMetadata(right_images);
+  ASSERT_TRUE(ListHaltedShards().empty());
+  ExpectReadable(files);
+  world.RunFor(3min);
+  for (size_t index = 0; index < 3; ++index) meta_nodes[index]->Crash();
+  world.RunFor(5s);
+  ExpectReadable(files);
+}
+
 TEST_F(HistoryTest, AcceptedDisksFromBeforeAMoveRepeatTheMove) {
-  config.nodes = sim::MakeClusterConfig({.meta_count = 4, .shard_count = kShardCount}).nodes;
+  config.nodes = sim::MakeClusterConfig({.meta_count = 5, .shard_count = kShardCount}).nodes;
   StartCluster();
   const Files files = CreateMixedFiles();
   const Images old_images = TakeImages(meta_nodes);
-  pb::ChangeClusterRequest request;
-  request.mutable_set_node_state()->set_node(1);
-  request.mutable_set_node_state()->set_state(pb::NODE_DRAINING);
-  ShardRouter router(operator_process.GetNetwork(), config);
-  ASSERT_TRUE(
-      world.Run(operator_process, router.Call(kMapGroup, methods::kChangeCluster, request, world.GetNow() + 10s)).ok());
+  for (const NodeId node : {1, 2}) DrainNode(node);
   world.RunFor(2min);
 
   ReplaceMetadata(old_images);
   Accept();
   world.RunFor(1min);
-  for (size_t index = 1; index < meta_nodes.size(); ++index) {
+  for (size_t index = 2; index < meta_nodes.size(); ++index) {
     meta_nodes[index]->Crash();
     world.RunFor(5s);
     ExpectReadable(files);
