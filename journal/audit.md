@@ -472,3 +472,45 @@ size at all (`page-cache.md`). Two audits of 2 minutes followed, with seeds 9101
 | The seed of `drive_load_test.cc` | Hides nothing: seeds 1, 2 and 3 pass too |
 | No jump of the wall clock before the simulator's leak check; exact lease durations; fewer skips for mappings | Stricter |
 | Punching a hole in a stub no longer fails; network tests pause the I/O thread; `O_RDWR` for a direct descriptor; the simulator's check of sparse copies | Follow the product, and are as strict |
+
+# The fifth audit
+
+2027-01-08, by a model. It wrote the checks and fixes below, and earlier the fix of zeros beside a truncation; it wrote none of the
+features that are new since the fourth audit. Nobody has read its fixes.
+
+## Promises
+
+The earlier ones keep their checks. The new ones:
+
+| Promise | Checked by |
+| --- | --- |
+| An undelete gives a new file with the old content, and cannot fail within `purge_delay` (H7) | The `undelete` workload, before, during and after the purge; the simulator |
+| Usage equals the sum over the files (Q1) | A project's report after each undelete, `fsck` for all accounts, and the simulator |
+| `firn path` prints the current path | The same workload, for files that nothing renames |
+| A repack or retirement loses no copy and delays no call | Random volumes are retired throughout, under D1, A2 and G1; the simulator |
+| A backup is consistent, and no call waits for it | One every 10 s under A2 and A3. After a local run its last backup replaces all metadata, and `fsck` must pass |
+| Not by this tool: what a restore adopts from volumes (H8), `EDQUOT`, the permissions of undelete, `RWF_APPEND` | `test_backup.py`, `test_quotas.py`, `test_undelete.py`, `test_append_flag.py`, and partly the simulator |
+
+## Findings of the fifth audit
+
+Each fix has a test. No run lost an acknowledged name, byte or request, but finding P could have.
+
+| | Found by | Cause | Fix |
+| --- | --- | --- | --- |
+| I | 3 of 12,000 seeds: `EAGAIN` up to 6 s after a client's partition had healed | An isolated client looks congested, so an attempt that the partition lost got 6 s more | The client probes its link during that time, and repeats the attempt after a fast answer |
+| J | 5 of 40,000 seeds: an open or truncate waited 2 s without a fault. Two were traced to a cause; all five pass now | A reader's open overtook the sole writer's request to share. Or it hid the handle of a cancelled create | Only a later write mode supersedes one. A queried reader closes registrations that precede its own |
+| K | 1 of 40,000 seeds: `accept-history` found no leader | Disks from before a replica's move are below the election floor | It lowers the floor, and repeats the move |
+| L | 2 audits on 8 cores: `getcwd` kept an old path for 90 s | A check of `/proc/PID/cwd` ran between the reply to `chdir` and the thread's wakeup, and ended the use. This is from reading the code; the test shows the mechanism, not that these two calls met it | A new use lasts at least 1 s. A thread that gets no CPU for longer can still be missed |
+| M | 1 audit: `ESTALE` from `open(O_CREAT)` on a slow mount | The kernel's one retry pins its file only within 500 ms, which its own slow lookups used up | Time in requests does not count |
+| N | 1 audit: `EBUSY` from a release, just after a mount's link was slow | The shard had not heard of the closes | `EAGAIN` if each holder has been silent for 500 ms |
+| O | 1 of 100,000 seeds: a directory move took 2.9 s without a fault | Each retry for a changed project queued last for the move lock | It keeps its age, like other retries |
+| P | 1 of 100,000 seeds: my first fix of K failed, with 2 of 3 replicas gone | A halted shard went on moving its replicas. When the right disks returned, the former voters deleted theirs. Three moves would have deleted the shard | No replica moves while any shard is halted. K's fix restarts the former voters instead of forcing an election |
+
+L to N did not appear on 32 cores, and all appeared within 7 minutes on saturated machines with 8.
+
+Two checks were themselves wrong. Both changes need a second reading.
+
+- The audit stopped a node to copy its directory, and recorded no fault. A release was refused during such a pause of an archive
+  node (twice, seed 9202). The pause is now a recorded fault of one server, which excuses only what `pause` excuses.
+- The simulator's undelete model identified a deletion by name and sequence number, but each shard has its own sequence
+  (3 of 12,000 seeds). The key now has the shard. In one of those seeds the trace shows the two records with sequence 162.
