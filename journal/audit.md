@@ -508,9 +508,12 @@ Each fix has a test. No run lost an acknowledged name, byte or request, but find
 
 L to N did not appear on 32 cores, and all appeared within 7 minutes on saturated machines with 8.
 
-Two checks were themselves wrong. Both changes need a second reading.
+Three checks were themselves wrong. These changes need a second reading.
 
 - The audit stopped a node to copy its directory, and recorded no fault. A release was refused during such a pause of an archive
   node (twice, seed 9202). The pause is now a recorded fault of one server, which excuses only what `pause` excuses.
 - The simulator's undelete model identified a deletion by name and sequence number, but each shard has its own sequence
   (3 of 12,000 seeds). The key now has the shard. In one of those seeds the trace shows the two records with sequence 162.
+- The simulator judged a purge on old metadata disks against the right disks (seed 95041457). A shard whose old disks lacked
+  nothing served, its policy archived a dirty file, and it purged the outdated copy, as it would have on the right disks. The check now
+  allows exactly that: the file is dirty and resident on the right disks, and a committed entry has named a copy of that same version.

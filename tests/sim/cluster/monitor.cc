@@ -13,6 +13,7 @@
 #include "common/checksum.h"
 #include "common/coding.h"
 #include "meta/state/deletions.h"
+#include "meta/state/inode_encoding.h"
 #include "meta/txn/methods.h"
 #include "sim/cluster/scenario.h"
 #include "sim/cluster/violation.h"
@@ -74,7 +75,8 @@ Monitor::Monitor(World& world, const ClusterConfig& config, uint32_t max_shard_c
   for (const NodeId node : ListAllNodes(config, kMetaRole)) {
     world.GetNode(node).GetDisk().SetStoreObserver([this](const std::string& path, const WriteBatch& batch) {
       const ShardId group = std::stoi(path.substr(path.rfind('-') + 1));
-      if (group != kMapGroup && !ignores_stores_) ObserveBatch(group, batch);
+      if (group == kMapGroup) return;
+      ignores_stores_ ? ObserveBatchOnWrongDisks(group, batch) : ObserveBatch(group, batch);
     });
   }
   world.GetFabric().SetFilter([this](const Message& message) {
@@ -166,8 +168,26 @@ void Monitor::CheckPollResponse(const Message& message) {
   }
 }
 
+// A shard whose old disks lack nothing serves, and its policy may archive a dirty file, as it would on the right disks.
+void Monitor::ObserveBatchOnWrongDisks(ShardId shard, const WriteBatch& batch) {
+  for (const WriteBatch::Operation& change : batch.operations) {
+    if (change.kind != WriteBatch::Kind::kPut || static_cast<meta::Table>(change.key.front()) != meta::Table::kInode)
+      continue;
+    const std::optional<pb::Inode> right_inode = GetMirror(shard).FindInode(meta::GetKeyInteger(change.key, 0));
+    if (!right_inode || !right_inode->attributes().is_dirty() || right_inode->attributes().is_released()) continue;
+    const auto hsm = meta::DecodeInode(change.value).hsm();
+    if (hsm.has_object() && hsm.archived_data_version() == right_inode->attributes().data_version()) {
+      superseded_objects_.insert(*GetNamedObject(right_inode));
+    }
+  }
+}
+
 // The mirror holds only committed entries, so the entry that dropped the object is durable.
 void Monitor::CheckPurge(const ObjectId& object) {
+  if (ignores_stores_ && superseded_objects_.contains(object)) {
+    named_objects_.erase(object);
+    return;
+  }
   const Fid owner = object_owners_.contains(object) ? object_owners_.at(object) : object.fid;
   if (GetNamedObject(GetMirror(GetShard(owner)).FindInode(owner)) == object) {
     ReportViolation("purge of the archive copy that file {} still names", FormatFid(owner));

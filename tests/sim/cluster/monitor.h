@@ -61,6 +61,7 @@ class Monitor {
   void ObserveMutation(const Message& message, const pb::MutateRequest& request);
   void CheckIntentOrder(ShardId shard, const pb::PrepareRequest& request);
   void CheckPollResponse(const Message& message);
+  void ObserveBatchOnWrongDisks(ShardId shard, const WriteBatch& batch);
   void CheckPurge(const ObjectId& object);
 
   void ObserveBatch(ShardId shard, const WriteBatch& batch);
@@ -101,6 +102,7 @@ class Monitor {
   uint64_t compaction_count_ = 0;
   bool is_archive_damaged_ = false;
   bool was_disk_full_ = false;
+  std::set<ObjectId> superseded_objects_;  // Outdated copies that a shard on old disks has replaced by a current one.
   bool ignores_stores_ = false;
 };
 
