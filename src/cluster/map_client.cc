@@ -94,6 +94,13 @@ Task<> MapClient::Refresh() {
   const std::vector<NodeId> sources = ListSources();
   std::vector<NodeId> nodes(std::min(kRefreshSourceCount, sources.size()));
   for (NodeId& node : nodes) node = sources[(*next_source_index_)++ % sources.size()];
+  // A frozen archive must delay no call that does not need it.
+  const std::vector<NodeId> archive_nodes = GetNodesWithRole(GetMap(), kArchiveRole);
+  const auto is_archive_node = [&](NodeId node) { return Contains(archive_nodes, node); };
+  if (!nodes.empty() && std::ranges::all_of(nodes, is_archive_node)) {
+    const std::vector<NodeId> meta_nodes = GetNodesWithRole(GetMap(), kMetaRole);
+    if (!meta_nodes.empty()) nodes.back() = meta_nodes[*next_source_index_ % meta_nodes.size()];
+  }
   co_await AskNodes(std::move(nodes));
   co_await SleepUntil(start + kMinRefreshInterval);
 }
