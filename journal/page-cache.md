@@ -167,3 +167,11 @@ differ in other ways too, so only the large differences count.
 
 A small file needs no more requests than before, and one notification. Its median time in three more runs each was 297 to
 440 us direct and 363 to 457 us cached, so that cost is not settled.
+
+## SIGBUS in SQLite, for hidden callers
+
+SQLite truncates its `-shm` file to 3 bytes, extends it with writes and maps it. In a mount with its own PID namespace, 6 of 416 rounds
+of four writers and a reader ended in SIGBUS, and none of 226 with visible callers. No later request confirmed a hidden caller's truncation, so
+the first page fault waited for a resize, whose invalidation waited for the fault's page. The fill gives way after 20 ms, and the kernel tries three times.
+
+A write holds the inode's lock, so it proves that the `SETATTR` has been processed, whichever thread sends it. That now confirms the truncation. None of 578 rounds failed afterwards.

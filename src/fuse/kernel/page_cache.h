@@ -171,6 +171,8 @@ class PageCache {
     uint64_t unconfirmed_size = 0;
     std::optional<uint64_t> pending_size;
     pid_t resizing_thread = 0;
+    // That thread is invisible, but holds the inode's lock, so the next holder shows that it has processed the reply.
+    bool is_confirmed_by_lock = false;
     bool has_failed_resize = false;
     uint64_t update_size = 0;  // To which the running update raises the size.
     std::vector<Fill> running_fills;
@@ -216,6 +218,7 @@ class PageCache {
 
   File* FindFile(Fid fid);
   // A request of `thread` shows that the kernel has finished its earlier ones.
+  static void ConfirmResize(File& file);
   static void ConfirmThread(File& file, pid_t thread, TimePoint receive_time = kNoDeadline);
   // A page fill or a close shows that the kernel has finished the open that saw `open_version`.
   static void ConfirmOpen(File& file, uint64_t open_version);

@@ -109,6 +109,7 @@ void PageCache::ConfirmSampledSize(Fid fid, ResizeCall& call) {
 
 void PageCache::RecordResizingReply(Fid fid, File& file, pid_t thread) {
   file.resizing_thread = thread;
+  file.is_confirmed_by_lock = false;
   const auto resize = resizes_.find(fid);
   if (resize != resizes_.end()) resize->second.call->PollSize(++resize->second.sequence);
 }

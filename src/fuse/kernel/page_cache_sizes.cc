@@ -28,6 +28,13 @@ bool IsResize(ReplyKind kind) { return kind == ReplyKind::kResize || kind == Rep
 
 }  // namespace
 
+void PageCache::ConfirmResize(File& file) {
+  file.resizing_thread = 0;
+  file.is_confirmed_by_lock = false;
+  file.unconfirmed_size = 0;
+  file.pending_size.reset();
+}
+
 void PageCache::ConfirmThread(File& file, pid_t thread, TimePoint receive_time) {
   const auto is_processed = [&](const ResizingReply& reply) {
     return (thread != 0 && reply.thread == thread && reply.send_time <= receive_time) ||
@@ -36,9 +43,7 @@ void PageCache::ConfirmThread(File& file, pid_t thread, TimePoint receive_time) 
   std::erase_if(file.resizing_replies, is_processed);
   if (thread != 0 && file.resizing_thread == thread &&
       std::ranges::find(file.resizing_replies, thread, &ResizingReply::thread) == file.resizing_replies.end()) {
-    file.resizing_thread = 0;
-    file.unconfirmed_size = 0;
-    file.pending_size.reset();
+    ConfirmResize(file);
   }
   if (thread != 0 && file.writing_thread == thread) {
     file.min_size = std::max(file.min_size, std::exchange(file.written_end, 0));
@@ -48,6 +53,7 @@ void PageCache::ConfirmThread(File& file, pid_t thread, TimePoint receive_time) 
 void PageCache::RecordInodeLock(Fid fid) {
   if (File* file = FindFile(fid)) {
     std::erase_if(file->resizing_replies, [](const ResizingReply& reply) { return reply.precedes_writes; });
+    if (file->is_confirmed_by_lock) ConfirmResize(*file);
   }
 }
 
@@ -149,6 +155,8 @@ Task<Status> PageCache::PrepareReply(pb::Attributes& attributes, ReplyKind kind,
       AddResizingReply(*file, thread, /*precedes_writes=*/true);
     }
     RecordResizingReply(fid, *file, IsResize(kind) ? 0 : thread);
+    // The kernel processes the reply to an open with O_TRUNC, whose size is 0, without the lock.
+    file->is_confirmed_by_lock = kind == ReplyKind::kTruncate && thread == 0 && size != 0;
   } else if (!is_current || size > file->min_size ||
              (size < file->GetSizeBound() && (!may_shrink || file->open_count > 0))) {
     DiscardSizes(fid);

@@ -29,9 +29,9 @@ class FillReplyTest : public testing::Test {
     EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareOpen(attributes_, kHandle, kind, kThread)).ok());
   }
 
-  void TruncateFile(uint64_t size) {
+  void TruncateFile(uint64_t size, pid_t thread = kThread) {
     attributes_.set_size(size);
-    EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareReply(attributes_, ReplyKind::kTruncate, kThread)).ok());
+    EXPECT_TRUE(loop_.RunUntilComplete(cache_.PrepareReply(attributes_, ReplyKind::kTruncate, thread)).ok());
   }
 
   // For a fill of the first `page_count` pages whose data ends at `end`.
@@ -59,6 +59,13 @@ TEST_F(FillReplyTest, OnlyAPageFillOfTheSameThreadConfirmsATruncation) {
   EXPECT_FALSE(IsFillAccepted(2, 100));
   EXPECT_TRUE(IsFillAccepted(1, 100));
   EXPECT_TRUE(IsFillAccepted(2, 100, kOtherThread));
+}
+
+TEST_F(FillReplyTest, WriteConfirmsATruncationOfAnInvisibleCaller) {
+  TruncateFile(3, /*thread=*/0);
+  EXPECT_FALSE(IsFillAccepted(1, GetPageSize(), /*thread=*/0));
+  cache_.BeginWrite(kFid, {.offset = GetPageSize() - 1, .length = 1});
+  EXPECT_TRUE(IsFillAccepted(1, GetPageSize(), /*thread=*/0));
 }
 
 TEST_F(FillReplyTest, PageFillThatPrecedesATruncationDoesNotConfirmIt) {
