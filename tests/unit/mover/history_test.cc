@@ -329,18 +329,24 @@ TEST_F(HistoryTest, DrainDuringAHaltDeletesNoReplicaOfTheRightDisks) {
   ExpectReadable(files);
 }
 
-TEST_F(HistoryTest, AcceptedDisksFromBeforeAMoveRepeatTheMove) {
-  config.nodes = sim::MakeClusterConfig({.meta_count = 5, .shard_count = kShardCount}).nodes;
+// The parameter is the number of drained nodes. With 1 the old logs have a majority, and with 2 they do not.
+class DrainedHistoryTest : public HistoryTest, public testing::WithParamInterface<uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(DrainedNodeCounts, DrainedHistoryTest, testing::Values(1, 2));
+
+TEST_P(DrainedHistoryTest, AcceptedDisksFromBeforeAMoveRepeatTheMove) {
+  const uint32_t drained_count = GetParam();
+  config.nodes = sim::MakeClusterConfig({.meta_count = 3 + drained_count, .shard_count = kShardCount}).nodes;
   StartCluster();
   const Files files = CreateMixedFiles();
   const Images old_images = TakeImages(meta_nodes);
-  for (const NodeId node : {1, 2}) DrainNode(node);
+  for (NodeId node = 1; node <= drained_count; ++node) DrainNode(node);
   world.RunFor(2min);
 
   ReplaceMetadata(old_images);
   Accept();
   world.RunFor(1min);
-  for (size_t index = 2; index < meta_nodes.size(); ++index) {
+  for (size_t index = drained_count; index < meta_nodes.size(); ++index) {
     meta_nodes[index]->Crash();
     world.RunFor(5s);
     ExpectReadable(files);
