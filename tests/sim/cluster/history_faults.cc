@@ -65,6 +65,9 @@ void HistoryFaults::RunOnWrongMetadata() {
   world_.RunFor(world_.GetRandom().GetDuration(5s, 60s));
   const std::set<ShardId> serving_shards = ListServingShards();
   if (is_empty && serving_shards.contains(kFirstShard)) ReportViolation("the root's shard serves on empty disks");
+  for (const ShardId shard : context_.monitor.GetPurgingShardsOnWrongDisks()) {
+    if (!serving_shards.contains(shard)) ReportViolation("shard {} purged an archive copy but does not serve", shard);
+  }
 
   spdlog::warn("the right metadata disks return");
   ReplaceDisks(std::move(right_images));

@@ -176,15 +176,15 @@ void Monitor::ObserveBatchOnWrongDisks(ShardId shard, const WriteBatch& batch) {
     const std::optional<pb::Inode> right_inode = GetMirror(shard).FindInode(meta::GetKeyInteger(change.key, 0));
     if (!right_inode || !right_inode->attributes().is_dirty() || right_inode->attributes().is_released()) continue;
     const auto hsm = meta::DecodeInode(change.value).hsm();
-    if (hsm.has_object() && hsm.archived_data_version() == right_inode->attributes().data_version()) {
-      superseded_objects_.insert(*GetNamedObject(right_inode));
-    }
+    if (!hsm.has_object() || hsm.archived_data_version() != right_inode->attributes().data_version()) continue;
+    superseded_objects_.emplace(*GetNamedObject(right_inode), shard);
   }
 }
 
 // The mirror holds only committed entries, so the entry that dropped the object is durable.
 void Monitor::CheckPurge(const ObjectId& object) {
   if (ignores_stores_ && superseded_objects_.contains(object)) {
+    purging_shards_on_wrong_disks_.insert(superseded_objects_.at(object));
     named_objects_.erase(object);
     return;
   }

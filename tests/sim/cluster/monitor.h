@@ -35,6 +35,8 @@ class Monitor {
 
   // While the metadata nodes run on disks that will be discarded.
   void SetIgnoresStores(bool ignores_stores) { ignores_stores_ = ignores_stores; }
+  // The shards that have meanwhile requested the purge of an outdated copy that the right disks still name.
+  const std::set<ShardId>& GetPurgingShardsOnWrongDisks() const { return purging_shards_on_wrong_disks_; }
 
   const ShardMirror& GetMirror(ShardId shard) const { return mirrors_[shard - kFirstShard]; }
   const AttributeModel& GetAttributes() const { return attributes_; }
@@ -102,7 +104,9 @@ class Monitor {
   uint64_t compaction_count_ = 0;
   bool is_archive_damaged_ = false;
   bool was_disk_full_ = false;
-  std::set<ObjectId> superseded_objects_;  // Outdated copies that a shard on old disks has replaced by a current one.
+  // Outdated copies that a shard on old disks has replaced by a current one.
+  std::map<ObjectId, ShardId> superseded_objects_;
+  std::set<ShardId> purging_shards_on_wrong_disks_;
   bool ignores_stores_ = false;
 };
 
