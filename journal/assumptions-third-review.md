@@ -86,3 +86,40 @@ The later changes of existing tests, read by a model that made none of them:
 `HistoryTracker` now builds its claim again for each repeated attempt, which is correct. The first attempt after an answered
 poll still reuses the old claim. A node that is paused from its last poll until empty metadata nodes run can therefore fail to
 halt them, and quarantines its items instead. Any other node with such an item halts them. Read, not run.
+
+## Changed tests, third reading
+
+The changes since cc1f5d9 and the three checks at the end of `audit.md`, read by a model that made none of them:
+
+| Change | Verdict |
+| --- | --- |
+| The snapshot as a fault (884db07) | The check was wrong: a stopped archive node must refuse releases. As strict as for any pause. The longer `repair_end` affects only a wipe or rollback of an archive node |
+| The undelete model's key (cdb8f75) | The check was wrong. A second use of one record is still a violation |
+| A purge on old disks (ac0c7ce) | The check was wrong: in seed 95041457 shard 1 serves and replaces an outdated copy, and only shard 3 halts. **Weaker:** the exception also covered a halted shard. The purging shard must now serve. With that condition inverted the seed fails; as it is, that seed and 700 others pass |
+| `AcceptedDisksFromBeforeAMoveRepeatTheMove` | **Lost:** two drained nodes replaced the case with one. Both run now |
+| `TruncateFile` in `page_cache_test.cc` | As strict. The new parameter defaults to the former value |
+| The other changes | They only add tests. `test_directory_follows_a_move_before_its_chdir_has_returned` repeats until one attempt succeeds, so it shows the mechanism and no bound |
+
+## The fixes of the fifth audit
+
+"Move no replica while a shard is halted" (0c378c7) left three faults. Each was reproduced with `HistoryTest`.
+
+| Old metadata disks, and | Result at 4a5d287 |
+| --- | --- |
+| A drain of three nodes while no storage node runs | An unverified shard is not halted, so its replicas move. After the right disks have returned, 0 of 6 files are readable |
+| An earlier drain and removal of one node | `accept-history` fails, since no leader is elected. By reading, `force-election` skips the groups that the removed node no longer hosts |
+| An earlier move of all three replicas of a shard | The former voters delete the old replicas. `accept-history` succeeds, and reads fail with `STALE` |
+
+The other fixes were read, not run:
+
+| Fix | Verdict |
+| --- | --- |
+| The map from a metadata node (2c80638) | Correct. The chosen node can be down too, which is a second fault |
+| A rename's position (9adf61b) | Correct. Both retries end under the same conditions as before |
+| `EAGAIN` for a silent holder (1c65932) | Safe, since both errors refuse. A repeated request that is over 200 ms old waits less than the 500 ms of silence, and can still get `EBUSY` |
+| The pin of a repeated open (7ea737e) | Correct for that call. The 500 ms now pass only between a thread's requests, so a busy thread's later calls count as retries for longer. They pin their files, and `link` or `opendir` of a removed inode gets no retry by the kernel |
+| A new working directory (2495ba2) | Correct, within its stated 1 s |
+| A write confirms a hidden truncation (4a5d287) | Correct: writeback does not reach `BeginWrite`, asynchronous direct I/O is off, and each later resizing reply clears the flag. A hidden `ftruncate` to 0 is not confirmed, because its reply looks like that of `O_TRUNC`. A program that then writes and maps the file may still get SIGBUS |
+
+A shard that serves on old disks can also archive and release a file. If the right disks return and are accepted, as the runbook says,
+that file's chunks are gone and its copy is in quarantine. `docs/history.md` states the resulting `EIO`. Read, not run.
