@@ -6,6 +6,7 @@
 #include "cluster/map_client.h"
 #include "cluster/map_methods.h"
 #include "common/limits.h"
+#include "raft/methods.h"
 
 namespace firn {
 namespace {
@@ -31,10 +32,29 @@ std::vector<NodeId> ListFormerVoters(const pb::ReplicaStatus& replica, const Rep
   return voters;
 }
 
-bool PredatesMove(const Replicas& replicas) {
+bool PredatesMove(const Replicas& replicas, const pb::GroupPlacement& group) {
   return std::ranges::all_of(replicas, [&](const auto& replica) {
-    return IsEmpty(replica) || !ListFormerVoters(replica.second, replicas).empty();
+    const pb::ReplicaStatus& status = replica.second;
+    return std::pair(status.term(), status.applied_index()) <
+               std::pair(group.committed_term(), group.committed_index()) ||
+           !ListFormerVoters(status, replicas).empty();
   });
+}
+
+// After a cold start an election waits for all voters, and a removed node cannot start.
+Task<Status> ElectWithoutRemovedVoters(Network& network, const pb::ClusterMap& map, ShardId group,
+                                       const Replicas& replicas) {
+  for (const auto& [node, replica] : replicas) {
+    pb::ForceElectionRequest request;
+    request.set_group(group);
+    for (const NodeId voter : ListFormerVoters(replica, replicas)) {
+      if (!Contains(GetNodesWithRole(map, kMetaRole), voter)) request.add_lost_voters(voter);
+    }
+    if (replica.term() == 0 || request.lost_voters().empty()) continue;
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await CallNode(network, {node, group}, methods::kForceElection, request, kRequestTimeout));
+  }
+  co_return Status();
 }
 
 // The former voters start their replicas again, empty ones if they have deleted them.
@@ -70,7 +90,8 @@ Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool a
     if (group.committed_index() == 0 || replicas.size() < GetGroupHosts(map, id).size()) continue;
     if (std::ranges::all_of(replicas, IsEmpty)) {
       RestartGroup(group);
-    } else if (accepts_old_logs && PredatesMove(replicas)) {
+    } else if (accepts_old_logs && PredatesMove(replicas, group)) {
+      FIRN_CO_RETURN_IF_ERROR(co_await ElectWithoutRemovedVoters(network, map, id, replicas));
       RepeatMove(replicas, map, group);
     } else {
       continue;

@@ -171,6 +171,8 @@ Status Core::TransferLeadership(NodeId target, TimePoint now) {
   if (!peer.is_current || !CountsAsLive(peer, now)) {
     return {pb::UNAVAILABLE, fmt::format("target {} is not current or does not answer", target)};
   }
+  // The group runs on disks from before a move, and could elect no successor.
+  if (log_.GetLast() < election_floor_) return {pb::UNAVAILABLE, "the log ends before the election floor"};
   transfer_target_ = target;
   transfer_deadline_ = now + kTransferTimeout;
   peer.needs_heartbeat = true;

@@ -48,7 +48,7 @@ std::vector<pb::ReplicaStatus> ReplicaHost::GetStatuses() const {
   statuses.reserve(replicas_.size());
   for (const auto& [group, entry] : replicas_) {
     statuses.push_back(entry.replica->GetReplica().GetStatus());
-    statuses.back().set_is_halted(entry.replica->IsHaltedLeader());
+    statuses.back().set_is_halted(!entry.replica->IsHistoryConfirmed());
   }
   return statuses;
 }

@@ -23,7 +23,8 @@ class HostedReplica {
   // False until this leader has proposed the entries that begin its term. Without them, its successor would take the
   // term for a cold start, and wait for the storage nodes.
   virtual bool HasBegunTerm() const { return true; }
-  virtual bool IsHaltedLeader() { return false; }
+  // For a leader: false while it is halted, or waits for a storage node after a cold start.
+  virtual bool IsHistoryConfirmed() { return true; }
 };
 
 // The store's directory.

@@ -20,7 +20,6 @@
 #include "meta/server/recovery_service.h"
 #include "meta/server/session_service.h"
 #include "meta/server/transaction_participant.h"
-#include "meta/state/history.h"
 
 namespace firn::meta {
 
@@ -69,7 +68,7 @@ class Shard final : public HostedReplica, public raft::StateMachine {
   Result<Leader*> GetLeader();
   raft::Replica& GetReplica() override { return *replica_; }
   bool HasBegunTerm() const override { return leader_ != nullptr; }
-  bool IsHaltedLeader() override { return leader_ && IsHalted(leader_->core.GetState()); }
+  bool IsHistoryConfirmed() override { return leader_ && leader_->core.CheckHistory().ok(); }
   bool IsTransferCheap() override { return leader_ && leader_->core.GetSessions().AreAllSessionsPolling(); }
 
   void Apply(uint64_t index, std::string_view command_bytes, WriteBatch& batch) override;

@@ -96,10 +96,10 @@ class HistoryTest : public HsmClusterTest {
 
   bool IsFsckClean() { return IsClean(world.Run(RunFsck(world.GetNetwork(), config, {}))); }
 
-  void DrainNode(NodeId node) {
+  void SetNodeState(NodeId node, pb::NodeState state) {
     pb::ChangeClusterRequest request;
     request.mutable_set_node_state()->set_node(node);
-    request.mutable_set_node_state()->set_state(pb::NODE_DRAINING);
+    request.mutable_set_node_state()->set_state(state);
     ShardRouter router(operator_process.GetNetwork(), config);
     ASSERT_TRUE(
         world.Run(operator_process, router.Call(kMapGroup, methods::kChangeCluster, request, world.GetNow() + 10s))
@@ -311,20 +311,28 @@ TEST_F(HistoryTest, OldClusterMapIsReplacedByTheNewestThatANodeHas) {
   EXPECT_GT(set_shard_count(kShardCount + 2).version(), version);
 }
 
-TEST_F(HistoryTest, DrainDuringAHaltDeletesNoReplicaOfTheRightDisks) {
+class DrainOnOldDisksTest : public HistoryTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(AreStorageNodesDown, DrainOnOldDisksTest, testing::Bool());
+
+TEST_P(DrainOnOldDisksTest, DeletesNoReplicaOfTheRightDisks) {
+  const std::vector<NodeId> drained_nodes = {1, 2, 3};
   config.nodes = sim::MakeClusterConfig({.meta_count = 6, .shard_count = kShardCount}).nodes;
   StartCluster();
   const Images old_images = TakeImages(meta_nodes);
   const Files files = CreateMixedFiles();
+  const std::vector<sim::Process*> stopped_nodes = GetParam() ? ListStorageNodes() : std::vector<sim::Process*>();
+  for (sim::Process* node : stopped_nodes) node->Crash();
   const Images right_images = ReplaceMetadata(old_images);
-  for (const NodeId node : {1, 2, 3}) DrainNode(node);
+  for (const NodeId node : drained_nodes) SetNodeState(node, pb::NODE_DRAINING);
   world.RunFor(3min);
+  for (sim::Process* node : stopped_nodes) node->Start();
+  world.RunFor(30s);
 
   ReplaceMetadata(right_images);
   ASSERT_TRUE(ListHaltedShards().empty());
   ExpectReadable(files);
   world.RunFor(3min);
-  for (size_t index = 0; index < 3; ++index) meta_nodes[index]->Crash();
+  for (const NodeId node : drained_nodes) world.GetNode(node).Crash();
   world.RunFor(5s);
   ExpectReadable(files);
 }
@@ -340,7 +348,7 @@ TEST_P(DrainedHistoryTest, AcceptedDisksFromBeforeAMoveRepeatTheMove) {
   StartCluster();
   const Files files = CreateMixedFiles();
   const Images old_images = TakeImages(meta_nodes);
-  for (NodeId node = 1; node <= drained_count; ++node) DrainNode(node);
+  for (NodeId node = 1; node <= drained_count; ++node) SetNodeState(node, pb::NODE_DRAINING);
   world.RunFor(2min);
 
   ReplaceMetadata(old_images);
@@ -354,6 +362,21 @@ TEST_P(DrainedHistoryTest, AcceptedDisksFromBeforeAMoveRepeatTheMove) {
     world.RunFor(5s);
   }
   EXPECT_TRUE(IsFsckClean());
+}
+
+TEST_F(HistoryTest, DisksFromBeforeTheRemovalOfANodeCanBeAccepted) {
+  config.nodes = sim::MakeClusterConfig({.meta_count = 4, .shard_count = kShardCount}).nodes;
+  StartCluster();
+  const Files files = CreateMixedFiles();
+  const Images old_images = TakeImages(meta_nodes);
+  for (const pb::NodeState state : {pb::NODE_DRAINING, pb::NODE_REMOVED}) {
+    SetNodeState(1, state);
+    world.RunFor(2min);
+  }
+  ReplaceMetadata(old_images);
+  Accept();
+  world.RunFor(1min);
+  ExpectReadable(files);
 }
 
 TEST_F(HistoryTest, WallClockNeitherAdvancesNorDelaysPurges) {
