@@ -123,3 +123,14 @@ The other fixes were read, not run:
 
 A shard that serves on old disks can also archive and release a file. If the right disks return and are accepted, as the runbook says,
 that file's chunks are gone and its copy is in quarantine. `docs/history.md` states the resulting `EIO`. Read, not run.
+
+### After "Move no replica until a shard's history is confirmed" (f8c4705)
+
+The same cases were run again, with the history tests and 600 seeds, which pass. Its changes of `history_test.cc` keep every assertion.
+
+| Old metadata disks, and | Result |
+| --- | --- |
+| A drain while no storage node runs | Fixed: all 6 files are readable |
+| An earlier removal of one voter | Fixed |
+| An earlier removal of two voters of a group | **Open:** `accept-history` fails with `INVALID_ARGUMENT`. Its advice to start those nodes cannot be followed, since they are removed |
+| An earlier move of all three replicas | **Open:** `accept-history` still succeeds with an empty shard. Only `docs/history.md` says so; the command should refuse |
