@@ -6,8 +6,9 @@
 
 namespace firn {
 
-Task<Result<std::vector<ShardId>>> AcceptHistory(Network& network, const ClusterConfig& config) {
-  FIRN_CO_RETURN_IF_ERROR(co_await RestartOutdatedGroups(network, config));
+Task<Result<std::vector<ShardId>>> AcceptHistory(Network& network, const ClusterConfig& config,
+                                                 bool allows_empty_shards) {
+  FIRN_CO_RETURN_IF_ERROR(co_await RestartOutdatedGroups(network, config, allows_empty_shards));
   ShardRouter router(network, config);
   co_await router.GetMapClient().FetchLatestMap();
   std::vector<ShardId> accepted_shards;

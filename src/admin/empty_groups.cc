@@ -70,7 +70,8 @@ void RepeatMove(const Replicas& replicas, const pb::ClusterMap& map, pb::GroupPl
   group.set_is_changing(true);
 }
 
-Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool accepts_old_logs) {
+Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool accepts_old_logs,
+                           bool allows_empty_shards) {
   MapClient maps(network, config);
   co_await maps.FetchLatestMap();
   pb::ClusterMap map = maps.GetMap();
@@ -84,10 +85,21 @@ Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool a
       }
     }
   }
+  std::erase_if(groups, [&](const auto& group) {
+    const auto& [id, replicas] = group;
+    return map.groups(static_cast<int>(id)).committed_index() == 0 || replicas.size() < GetGroupHosts(map, id).size();
+  });
+  for (const auto& [id, replicas] : groups) {
+    if (allows_empty_shards || id == kMapGroup || !std::ranges::all_of(replicas, IsEmpty)) continue;
+    co_return Status(
+        pb::NOT_PERMITTED,
+        fmt::format("shard {} would start without any file: its replicas have moved to nodes that have none "
+                    "of its metadata; use `firn backup restore`, or add --allow-empty-shards",
+                    id));
+  }
   bool has_changed = false;
   for (const auto& [id, replicas] : groups) {
     pb::GroupPlacement& group = *map.mutable_groups(static_cast<int>(id));
-    if (group.committed_index() == 0 || replicas.size() < GetGroupHosts(map, id).size()) continue;
     if (std::ranges::all_of(replicas, IsEmpty)) {
       RestartGroup(group);
     } else if (accepts_old_logs && PredatesMove(replicas, group)) {
@@ -109,11 +121,11 @@ Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool a
 }  // namespace
 
 Task<Status> RestartEmptyGroups(Network& network, const ClusterConfig& config) {
-  return RestartGroups(network, config, /*accepts_old_logs=*/false);
+  return RestartGroups(network, config, /*accepts_old_logs=*/false, /*allows_empty_shards=*/true);
 }
 
-Task<Status> RestartOutdatedGroups(Network& network, const ClusterConfig& config) {
-  return RestartGroups(network, config, /*accepts_old_logs=*/true);
+Task<Status> RestartOutdatedGroups(Network& network, const ClusterConfig& config, bool allows_empty_shards) {
+  return RestartGroups(network, config, /*accepts_old_logs=*/true, allows_empty_shards);
 }
 
 }  // namespace firn

@@ -12,7 +12,8 @@ namespace firn {
 Task<Status> RestartEmptyGroups(Network& network, const ClusterConfig& config);
 
 // As RestartEmptyGroups. In addition, each group whose logs all predate a move elects a leader from those logs,
-// and then repeats the move.
-Task<Status> RestartOutdatedGroups(Network& network, const ClusterConfig& config);
+// and then repeats the move. The replicas of a shard are also empty on old disks if all of them have moved since, so
+// without `allows_empty_shards` such a shard fails the call before any change.
+Task<Status> RestartOutdatedGroups(Network& network, const ClusterConfig& config, bool allows_empty_shards);
 
 }  // namespace firn

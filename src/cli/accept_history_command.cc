@@ -8,12 +8,13 @@
 namespace firn {
 namespace {
 
-ExitStatus RunAcceptHistory(const ClusterFiles& files) {
+ExitStatus RunAcceptHistory(const ClusterFiles& files, bool allows_empty_shards) {
   const auto cluster = ClusterOperator::Connect(files);
   if (!cluster.ok()) return ReportOperatorError(cluster.status());
   const Result<Network*> network = (*cluster)->GetPrivilegedNetwork();
   if (!network.ok()) return ReportStatus(network.status());
-  const Result<std::vector<ShardId>> shards = (*cluster)->Run(AcceptHistory(**network, (*cluster)->GetConfig()));
+  const Result<std::vector<ShardId>> shards =
+      (*cluster)->Run(AcceptHistory(**network, (*cluster)->GetConfig(), allows_empty_shards));
   if (!shards.ok()) return ReportStatus(shards.status());
   for (ShardId shard : *shards) std::cout << fmt::format("Shard {} serves its present metadata.\n", shard);
   if (shards->empty()) std::cout << "No shard is halted.\n";
@@ -24,8 +25,11 @@ ExitStatus RunAcceptHistory(const ClusterFiles& files) {
 
 void AddAcceptHistoryCommand(CLI::App& app, ExitStatus& exit_status) {
   auto files = std::make_shared<ClusterFiles>();
+  auto allows_empty_shards = std::make_shared<bool>(false);
   CLI::App& command = *app.add_subcommand("accept-history", "Let halted shards continue with older or empty metadata");
   AddConfigOptions(command, *files)->required();
+  command.add_flag("--allow-empty-shards", *allows_empty_shards,
+                   "Start a shard empty if its replicas have moved to nodes that have none of its metadata");
   command.footer(
       R"(A shard halts when a data or archive node has seen changes that its metadata lacks. If the right metadata
 disks still exist, restart the metadata nodes on them instead. This command gives those changes up. Chunks and archive
@@ -33,7 +37,7 @@ copies that only they named are deleted after purge_delay. Unmount all clients f
 
 Example:
   firn accept-history --config /etc/firn/firn.toml)");
-  command.callback([files, &exit_status] { exit_status = RunAcceptHistory(*files); });
+  command.callback([=, &exit_status] { exit_status = RunAcceptHistory(*files, *allows_empty_shards); });
 }
 
 }  // namespace firn

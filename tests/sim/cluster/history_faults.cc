@@ -74,8 +74,8 @@ void HistoryFaults::RunOnWrongMetadata() {
   context_.monitor.SetIgnoresStores(false);
   world_.RunFor(10s);
   // A shard whose old disks lacked nothing has served, and may have finished a purge that its right disks now lack.
-  const Result<std::vector<ShardId>> halted_shards =
-      world_.Run(operator_, AcceptHistory(operator_.GetNetwork(), context_.scenario.config));
+  const Result<std::vector<ShardId>> halted_shards = world_.Run(
+      operator_, AcceptHistory(operator_.GetNetwork(), context_.scenario.config, /*allows_empty_shards=*/true));
   if (!halted_shards.ok()) ReportViolation("on the right disks: {}", halted_shards.status().ToString());
   for (const ShardId shard : *halted_shards) {
     if (is_empty || !serving_shards.contains(shard)) ReportViolation("shard {} is halted on the right disks", shard);

@@ -107,7 +107,9 @@ class HistoryTest : public HsmClusterTest {
   }
 
   void Accept() {
-    ASSERT_TRUE(world.Run(operator_process, AcceptHistory(operator_process.GetNetwork(), config)).ok());
+    ASSERT_TRUE(
+        world.Run(operator_process, AcceptHistory(operator_process.GetNetwork(), config, /*allows_empty_shards=*/false))
+            .ok());
     world.RunFor(20s);
   }
 
@@ -362,6 +364,22 @@ TEST_P(DrainedHistoryTest, AcceptedDisksFromBeforeAMoveRepeatTheMove) {
     world.RunFor(5s);
   }
   EXPECT_TRUE(IsFsckClean());
+}
+
+TEST_F(HistoryTest, DisksFromBeforeAllReplicasMovedAreNotAcceptedAsEmptyShards) {
+  config.nodes = sim::MakeClusterConfig({.meta_count = 6, .shard_count = kShardCount}).nodes;
+  StartCluster();
+  const Files files = CreateMixedFiles();
+  const Images old_images = TakeImages(meta_nodes);
+  for (const NodeId node : {1, 2, 3}) SetNodeState(node, pb::NODE_DRAINING);
+  world.RunFor(2min);
+
+  const Images right_images = ReplaceMetadata(old_images);
+  Network& network = operator_process.GetNetwork();
+  EXPECT_EQ(world.Run(operator_process, AcceptHistory(network, config, /*allows_empty_shards=*/false)).code(),
+            pb::NOT_PERMITTED);
+  ReplaceMetadata(right_images);
+  ExpectReadable(files);
 }
 
 TEST_F(HistoryTest, DisksFromBeforeTheRemovalOfANodeCanBeAccepted) {
