@@ -53,6 +53,7 @@ Task<Result<bool>> PageCache::PrepareOpen(pb::Attributes& attributes, Handle han
   if (is_cached_writer && file->min_size < file->max_size) co_await WaitForResizingReplies(fid);
   if (kind != ReplyKind::kLookup) {
     FIRN_CO_RETURN_IF_ERROR(co_await PrepareReply(attributes, kind, thread));
+    open_files_.at(fid).is_confirmed_by_lock = false;  // The kernel may process an open's reply without the lock.
   } else if (!co_await Synchronize(fid, attributes.size(), handle.open_version, /*drops_stale_pages=*/false,
                                    GetNow() + kRequestTimeout / 2)) {
     co_return Status(pb::TIMED_OUT, "slow reads keep the kernel's pages of the file locked");

@@ -155,8 +155,7 @@ Task<Status> PageCache::PrepareReply(pb::Attributes& attributes, ReplyKind kind,
       AddResizingReply(*file, thread, /*precedes_writes=*/true);
     }
     RecordResizingReply(fid, *file, IsResize(kind) ? 0 : thread);
-    // The kernel processes the reply to an open with O_TRUNC, whose size is 0, without the lock.
-    file->is_confirmed_by_lock = kind == ReplyKind::kTruncate && thread == 0 && size != 0;
+    file->is_confirmed_by_lock = kind == ReplyKind::kTruncate && thread == 0;
   } else if (!is_current || size > file->min_size ||
              (size < file->GetSizeBound() && (!may_shrink || file->open_count > 0))) {
     DiscardSizes(fid);

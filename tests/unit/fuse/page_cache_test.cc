@@ -68,6 +68,12 @@ TEST_F(FillReplyTest, WriteConfirmsATruncationOfAnInvisibleCaller) {
   EXPECT_TRUE(IsFillAccepted(1, GetPageSize(), /*thread=*/0));
 }
 
+TEST_F(FillReplyTest, WriteConfirmsATruncationToZeroOfAnInvisibleCaller) {
+  TruncateFile(0, /*thread=*/0);
+  cache_.BeginWrite(kFid, {.offset = 99, .length = 1});
+  EXPECT_TRUE(IsFillAccepted(1, 100, /*thread=*/0));
+}
+
 TEST_F(FillReplyTest, PageFillThatPrecedesATruncationDoesNotConfirmIt) {
   const PageCache::Fill fill = {0, GetPageSize(), GetNow() - 1ms};
   TruncateFile(100);
