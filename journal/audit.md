@@ -131,9 +131,11 @@ timeout first would add up to 1 s to each `rmdir`; a real fix delays other mount
 rename could commit between the two. The mount compared the second answer with the first instead of with the source.
 The existing test failed in each of 4 runs. The mount now remembers the last two names of each thread.
 
-**13. Open: two mounts made the same rename of a directory, and both succeeded.** Seen once, in machines 4. The directory
+**13. Two mounts made the same rename of a directory, and both succeeded.** Seen once, in machines 4. The directory
 was moved once. The cause is not confirmed. A candidate: a thread counts as repeating a call for 500 ms after an `ESTALE`,
 even in a later call, and then gets no placeholder for a source that came from the dentry cache.
+Since `81aa537` a moved directory gets a new node, so the kernel no longer sees one inode under both names, with or without a placeholder.
+It has not recurred in any later audit, and `test_only_one_of_two_equal_renames_succeeds` now races directories too.
 
 A release before the rebuild of a lost archive copy exited with 1 and the advice to archive the file. It now exits with 75.
 

@@ -38,8 +38,10 @@ def race(*functions):
 
 
 @pytest.mark.parametrize("has_target", [False, True], ids=["new_target", "existing_target"])
-def test_only_one_of_two_equal_renames_succeeds(directories, has_target):
+@pytest.mark.parametrize("is_directory", [False, True], ids=["file", "directory"])
+def test_only_one_of_two_equal_renames_succeeds(directories, has_target, is_directory):
     """The loser must look up the source before, and the target after, the winner's rename."""
+    create, remove = (Path.mkdir, Path.rmdir) if is_directory else (Path.touch, Path.unlink)
     for name in ("queued", "claimed"):
         (directories[0] / name).mkdir()
 
@@ -48,13 +50,13 @@ def test_only_one_of_two_equal_renames_succeeds(directories, has_target):
         os.rename(directory / "queued/job", directory / "claimed/job")
 
     for index in range(400):
-        (directories[0] / "queued/job").touch()
+        create(directories[0] / "queued/job")
         if has_target:
-            (directories[1] / "claimed/job").touch()
+            create(directories[1] / "claimed/job")
         delay = index % 40 * 0.0001
         successes = race(lambda: claim_job(directories[0], 0), lambda delay=delay: claim_job(directories[1], delay))
         assert successes.count(True) == 1, f"round {index}"
-        (directories[0] / "claimed/job").unlink()
+        remove(directories[0] / "claimed/job")
 
 
 @pytest.mark.parametrize("target_name", ["renamed", "claimed/job"])
