@@ -63,6 +63,8 @@ Task<> ChunkRepairer::RepairChunk(ChunkId id) {
   chunks_in_progress_.erase(id);
   if (status.ok()) {
     ++repaired_count_;
+    // The new copy may have failed a read already, while Schedule ignored it.
+    if (store_.HasBadChunk(id)) Schedule(id, kRepairRetryDelay);
   } else if (is_lost) {
     lost_chunks_.Schedule(id, GetNow());
   } else if (!is_garbage) {

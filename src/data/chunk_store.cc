@@ -102,7 +102,7 @@ Task<Result<std::string>> ChunkStore::Read(ChunkId id, uint64_t offset, uint64_t
     }
     Result<std::string> data =
         co_await ReadRecord(*record, offset, length == 0 ? record->length() - offset : length, ReadSource::kCache);
-    if (data.ok() || MarkBad(id, record->segment(), data.status())) co_return data;
+    if (data.ok() || MarkBad(id, *record, data.status())) co_return data;
   }
 }
 
@@ -124,9 +124,11 @@ Task<Result<std::string>> ChunkStore::ReadRecord(const pb::ChunkRecord& record, 
   co_return data;
 }
 
-bool ChunkStore::MarkBad(const ChunkId& id, SegmentId segment, const Status& cause) {
+bool ChunkStore::MarkBad(const ChunkId& id, const pb::ChunkRecord& failed_record, const Status& cause) {
   std::optional<pb::ChunkRecord> record = index_->FindChunk(id);
-  if (!record || record->segment() != segment) return false;
+  // A repair may have appended a new copy to the same segment meanwhile.
+  if (!record || record->segment() != failed_record.segment() || record->offset() != failed_record.offset())
+    return false;
   if (!record->is_bad()) {
     spdlog::warn("the copy of chunk {} is bad: {}", FormatChunkId(id), cause.ToString());
     ++bad_chunk_count_;
@@ -170,7 +172,7 @@ Task<Result<pb::ListStoredChunksResponse>> ChunkStore::List(ChunkId after, size_
     pb::ListStoredChunksResponse::Chunk& chunk = *page.add_chunks();
     *chunk.mutable_id() = id.ToProto();
     chunk.set_length(record.length());
-    chunk.set_is_bad(status.ok() ? record.is_bad() : MarkBad(id, record.segment(), status));
+    chunk.set_is_bad(status.ok() ? record.is_bad() : MarkBad(id, record, status));
   }
   page.set_is_last_page(entries.size() < limit && std::cmp_equal(page.chunks_size(), entries.size()));
   co_return page;
@@ -253,7 +255,7 @@ Task<Status> ChunkStore::CompactSegment(SegmentId segment) {
     const std::optional<pb::ChunkRecord> current = index_->FindChunk(id);
     if (!current || current->segment() != segment || current->offset() != record.offset()) continue;
     if (record.is_bad()) {
-      MarkBad(id, segment, Status(pb::CORRUPTED, fmt::format("checksum mismatch in {}", files_.GetPath(segment))));
+      MarkBad(id, *current, Status(pb::CORRUPTED, fmt::format("checksum mismatch in {}", files_.GetPath(segment))));
     } else {
       writes.push_back({id, bytes.substr(record.offset(), record.length()), segment});
     }

@@ -30,6 +30,7 @@ class ChunkStore {
   void Remove(const std::vector<ChunkId>& ids);
 
   bool HasChunk(const ChunkId& id) const { return index_->FindChunk(id).has_value(); }
+  bool HasBadChunk(const ChunkId& id) const { return index_->FindChunk(id).value_or(pb::ChunkRecord()).is_bad(); }
   // Present and not known to be bad.
   bool HasIntactChunk(const ChunkId& id) const;
 
@@ -53,8 +54,8 @@ class ChunkStore {
 
   Task<Result<std::string>> ReadRecord(const pb::ChunkRecord& record, uint64_t offset, uint64_t length,
                                        ReadSource source);
-  // Does nothing and returns false if the chunk has left `segment` meanwhile.
-  bool MarkBad(const ChunkId& id, SegmentId segment, const Status& cause);
+  // Does nothing and returns false if the chunk is no longer at `failed_record`.
+  bool MarkBad(const ChunkId& id, const pb::ChunkRecord& failed_record, const Status& cause);
 
   void ScheduleMaintenance();
   Task<> RunMaintenance();

@@ -79,6 +79,23 @@ TEST_F(ChunkRepairTest, ReadRepairsBadCopies) {
   ExpectAllNodesHold({1});
 }
 
+TEST_F(ChunkRepairTest, LateReadOfABadCopyDoesNotMarkItsRepair) {
+  WriteCommitted(1, 1, 1000);
+  sim::Process& node = GetReplica(1, 0);
+  ASSERT_EQ(CorruptStoredBytes(node.GetDisk(), MakeContent(1, 1000).substr(500, 16)), 1);
+  node.GetDisk().GetConditions().latency = 200ms;
+  pb::ReadChunkRequest request;
+  *request.mutable_id() = MakeId(1).ToProto();
+  for (int index = 0; index < 300; ++index) {
+    world.Start(world.GetMainProcess(),
+                CallNode(world.GetNetwork(), {node.GetNodeId()}, methods::kReadChunk, request, 1s));
+    world.RunFor(10ms);
+  }
+  world.RunFor(2s);
+  EXPECT_EQ(GetNodeStatus(node).bad_chunks_found(), 1);
+  ExpectAllNodesHold({1});
+}
+
 TEST_F(ChunkRepairTest, ScrubbingRepairsCopyThatNobodyReads) {
   WriteCommitted(1, 50, 10 * kKiB);
   ASSERT_EQ(CorruptStoredBytes(nodes[2]->GetDisk(), MakeContent(40, 16)), 1);
