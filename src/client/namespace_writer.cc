@@ -121,7 +121,12 @@ Task<Status> NamespaceWriter::UpdateTargetProject(pb::Rename& rename, TimePoint 
   const Result<InodeInfo> parent = co_await reader_.GetInode(rename.target_parent(), pb::LEASE_PERM, deadline);
   FIRN_CO_RETURN_IF_ERROR(parent);
   const Fid project = parent->attributes.project();
-  if (rename.has_target_project() && rename.target_project() == project) co_return pb::CROSS_PROJECT;
+  // Either the file has several names, or the target has changed its project and changed it back.
+  if (rename.has_target_project() && rename.target_project() == project && !S_ISDIR(rename.source().type())) {
+    const Result<InodeInfo> source = co_await reader_.GetInode(rename.source().fid(), pb::LEASE_ATTR, deadline);
+    if (source.code() != pb::STALE) FIRN_CO_RETURN_IF_ERROR(source);
+    if (source.ok() && source->attributes.link_count() > 1) co_return pb::CROSS_PROJECT;
+  }
   rename.set_target_project(project);
   co_return Status();
 }

@@ -56,5 +56,24 @@ TEST_F(DirectoryMoveTest, RetryForTheTargetProjectKeepsTheAgeOfTheMove) {
   EXPECT_GT(attempts.back().ticket().age_ms(), 0);
 }
 
+TEST_F(DirectoryMoveTest, MoveSucceedsIfTheTargetChangesItsProjectBack) {
+  const Fid left = CreateDirectory(first_, "left", kFirstShard);
+  const Fid project = CreateDirectory(first_, "project", kFirstShard);
+  EXPECT_OK(Run(first_, first_->CreateDirectory(root_, left, "moved", 0777)));
+  EXPECT_OK(Run(second_, second_->SetProject(root_, project, true)));
+  world_.GetFabric().SetDelayFunction([this](const sim::Message& message) {
+    const bool is_own = &message.source == first_.process || &message.target == first_.process;
+    return is_own && message.method == methods::kMutate.id ? 200ms : 0ms;
+  });
+  const auto move = world_.Start(*first_.process, first_->Rename(root_, left, "moved", project, "moved"));
+  // The second attempt arrives after 600 ms, and its refusal 200 ms later.
+  for (const bool is_project : {false, true}) {
+    world_.RunFor(is_project ? 170ms : 500ms);
+    EXPECT_OK(Run(second_, second_->SetProject(root_, project, is_project)));
+  }
+  ASSERT_TRUE(world_.RunUntil([&] { return move->has_value(); }, 10s));
+  EXPECT_OK(**move);
+}
+
 }  // namespace
 }  // namespace firn
