@@ -99,6 +99,8 @@ class Core {
 
   bool IsLeader() const { return state_ == State::kLeader; }
   bool IsCurrent() const { return is_current_; }
+  // Such a replica may vote, but helps to commit nothing until it has the missing entries or a checkpoint.
+  bool IsRejectingAppends() const { return !IsLeader() && (is_installing_ || was_append_rejected_); }
   bool HasReadLease(TimePoint now) const;
   uint64_t GetTerm() const { return term_; }
   // On the leader, the index of the first entry of its term.
@@ -245,6 +247,7 @@ class Core {
   NodeId leader_ = 0;
   bool is_current_ = false;
   bool is_installing_;
+  bool was_append_rejected_ = false;
   bool is_disk_full_ = false;
   bool is_impaired_ = false;
   TimePoint next_tick_;

@@ -18,7 +18,8 @@ void Core::ReceiveAppendRequest(NodeId sender, pb::AppendRequest& request, TimeP
   session_.send_time = std::max(session_.send_time, request.send_time());
   if (request.confirmed_incarnation() == options_.incarnation) session_.catch_up_index = request.catch_up_index();
   if (request.entries().empty()) session_.needs_response = true;
-  if (!AppendLeaderEntries(request)) return;
+  was_append_rejected_ = !AppendLeaderEntries(request);
+  if (was_append_rejected_) return;
   // Entries beyond the matched index may be left from another leader.
   commit_index_ = std::max(commit_index_, std::min(request.commit_index(), session_.matched_index));
   replicated_index_ = request.replicated_index();

@@ -111,7 +111,7 @@ pb::ReplicaStatus ReplicaDriver::GetStatus() const {
   status.set_leader(core_->GetLeader());
   status.set_term(core_->GetTerm());
   status.set_applied_index(applied_index_);
-  status.set_is_current(core_->IsCurrent());
+  status.set_is_current(core_->IsCurrent() && !core_->IsRejectingAppends());
   status.set_wait_reason(core_->GetWaitReason(loop_.GetNow()));
   *status.mutable_membership() = core_->GetMembership();
   status.set_is_membership_committed(applied_index_ >= core_->GetMembershipIndex());

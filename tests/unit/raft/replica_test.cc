@@ -83,6 +83,23 @@ TEST(ReplicaTest, ShortOutageNeedsNoCheckpointAndLongOutageDoes) {
   }
 }
 
+TEST(ReplicaTest, ReplicaThatWaitsForACheckpointIsNotReportedAsCurrent) {
+  SimCluster cluster({.group_count = 1});
+  ASSERT_TRUE(cluster.WaitUntilHealthy());
+  sim::Fabric& fabric = cluster.GetWorld().GetFabric();
+  fabric.Isolate(cluster.GetNode(3));
+  ASSERT_TRUE(cluster.Commit(1, 2000));
+  for (const bool allows_checkpoint : {false, true}) {
+    fabric.SetFilter([allows_checkpoint](const sim::Message& message) {
+      return allows_checkpoint || message.method != methods::kInstallCheckpointPage.id;
+    });
+    fabric.Heal();
+    cluster.GetWorld().RunFor(20s);
+    ASSERT_TRUE(cluster.CallReplica(
+        3, 1, [&](Replica& replica) { EXPECT_EQ(replica.GetStatus().is_current(), allows_checkpoint); }));
+  }
+}
+
 // The store's applied index is far behind the log after a crash, and the others have discarded the entries in between.
 TEST(ReplicaTest, FormerLeaderWithUncommittedEntriesNeedsNoCheckpoint) {
   SimCluster cluster({.group_count = 1, .segment_size = kMiB});
