@@ -74,6 +74,8 @@ def test_archive_omits_holes_and_a_restore_keeps_them(cluster):
         write_ranges(first / name, size, ranges)
     wait_until(lambda: cluster.get_state(first / "terabyte")["archived"], "the archive by policy")
     cluster.archive_and_release(first)
+    # The policy may have archived a file between two commits of its writer.
+    wait_until(lambda: cluster.get_status()["hsm"]["pending_purges"] == 0, "the purge of superseded copies")
     data_size = sum(end - start for _, ranges in SPARSE_LAYOUTS.values() for start, end in ranges)
     assert cluster.get_status()["archive"]["bytes_stored"] < 2 * (data_size + MIB)
 
