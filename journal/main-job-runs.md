@@ -256,3 +256,104 @@ write 1M x4 512 MiB/s|612 549 582|281 273 321
 read 1M x4 64 MiB/s|1333 1524 1488|790 1422 1255
 read 1M x4 512 MiB/s|2306 2090 1939|732 1103 1724
 ```
+
+## Fifth measurement: the standard dataset on a disturbed host
+
+2027-01-08, commit `1c65932` (`firn`) against `872ef2c` (`old`), `307c98b` (`baseline`), `0176881` (`cost-before`) and default MooseFS,
+all with the `campaign` of `1c65932`. The commands are in `docs/performance.md`. These are all the runs, in order; the third round of
+`baseline` did not fit in the time. Each exited with 0 and had no wrong, stale or failed call. A line without `held` held nothing.
+
+- `sN` is the step's steal time in CPU seconds, of 960 in a step of 30 s. `t` is the run's seconds.
+- `old` and `baseline` have 8,000 files, 256 MiB, volumes of 16 MiB and no readers. Their `kill` runs have two steps of 5 s, with the kill in
+  the second; the first is the p99 with a restore. Their later ladders repeat only the rate that was held before.
+- `cost` runs have no restore and steps of 6 s. They add the achieved rate and the CPU time for each operation of metadata servers + mounts.
+- The `readers` runs of one round ran at once, as did the last six. `mounts` counts volume mounts; `reads` is count/slowest in seconds.
+- A `one-directory` step is offered=achieved/p99 in ms. `firn-small` ran later on another machine, on the dataset of `old` with 16 readers.
+
+```
+firn slowest=3174 restore=222.9/144.7 files=19433/567/0 8000=1.69/443/2610/s99 14700=2.35/702/1844/s87 18400d=3.11/3399/4507/s88 23000d=5128/9059/10864/s134 28800d=6410/12995/14466/s113 t=290
+firn-no-restore held=14700 slowest=235 14700=0.78/7.69/236/s9 t=38
+firn-kill killed=meta-0 slowest=1238 restore=16.1/9.9 files=3835/165/0 14700=1.36/682/1239/s2 t=24
+moosefs slowest=1319 20600=1.38/297/1440/s84 t=48
+cost-firn slowest=1100 14700=1.20/25.6/204/s9,14628/s,930+529us 60000d=1635/3645/4083/s4,27169/s,565+281us t=18
+cost-before slowest=1282 14700=1.32/26.4/167/s14,14647/s,854+522us 60000d=2106/4822/5313/s32,17325/s,729+418us t=19
+one-directory passed=True 30000=22188/288.2 42000=40921/123.0 55000=45589/209.9 70000=52251/197.8 s4
+firn-readers0 slowest=47 restore=29.2/25.6 files=7978/22/0 mounts=18 reads=0/0 s50 t=49
+old-readers0 slowest=55 restore=30.5/25.8 files=7986/14/0 mounts=20 reads=0/0 s34 t=53
+baseline-readers0 slowest=45 restore=28.9/26.1 files=7976/24/0 mounts=20 reads=0/0 s32 t=54
+firn-readers16 slowest=47 restore=38.5/25.5 files=7974/26/0 mounts=27 reads=750/18 s51 t=60
+old slowest=5499 restore=101.6/95.8 files=7793/207/0 8000=71.0/1617/5692/s34 5100=1.76/10.5/231/s2 6400=1.99/23.3/491/s2 t=116
+old-kill killed=meta-0 slowest=1399 restore=13.7/11.2 files=3874/126/0 4080=1.41/7.95/31.2/s0 4080=1.96/902/1399/s0 t=22
+old-no-restore slowest=31 4080=1.26/6.62/30.7/s0 t=10
+baseline held=5100 slowest=1614 restore=100.3/95.8 files=7791/209/0 8000=1.81/37.0/1614/s1 5100=1.50/7.60/32.9/s1 6400=1.63/30.1/1549/s1 t=113
+baseline-kill killed=meta-0 slowest=2331 restore=13.5/11.3 files=3869/131/0 4080=1.67/13.0/74.3/s1 4080=5.29/1421/2331/s1 t=23
+baseline-no-restore slowest=42 4080=1.22/6.78/41.7/s0 t=9
+
+firn slowest=2547 restore=182.0/145.5 files=19437/563/0 8000=1.18/10.0/43.5/s50 14700=1.22/418/2555/s30 18400=1.02/252/1353/s8 23000=2.25/646/1319/s28 28800d=2548/3323/4453/s14 t=236
+firn-no-restore slowest=717 14700=0.64/37.9/717/s2 t=36
+firn-kill killed=meta-0 slowest=1116 restore=16.9/9.9 files=3822/178/0 14700=0.95/671/1117/s0 t=24
+moosefs held=28800 slowest=997 20600=0.58/2.31/13.3/s0 25800=0.73/4.96/92.1/s1 28800=0.84/5.27/45.8/s1 32200=1.12/32.3/434/s3 36000=1.65/509/997/s2 t=167
+cost-before slowest=1328 14700=0.88/16.4/242/s4,14783/s,926+530us 60000d=1601/3473/4061/s4,28340/s,557+268us t=17
+cost-firn slowest=1261 14700=0.81/6.11/53.2/s3,14612/s,964+538us 60000d=1570/3465/4072/s2,28127/s,544+271us t=17
+one-directory passed=True 30000=30007/4.9 42000=41917/78.0 55000=50931/186.4 70000=51013/190.1 s0
+firn-readers0 slowest=21 restore=27.9/25.8 files=7980/20/0 mounts=18 reads=0/0 s0 t=44
+baseline-readers0 slowest=28 restore=27.7/25.8 files=7979/21/0 mounts=19 reads=0/0 s1 t=46
+old-readers0 slowest=22 restore=31.3/25.8 files=7977/23/0 mounts=19 reads=0/0 s1 t=50
+firn-readers16 slowest=23 restore=37.6/25.8 files=7971/29/0 mounts=30 reads=737/14 s1 t=54
+old held=5100 slowest=3988 restore=103.6/96.1 files=7789/211/0 8000=2.51/27.5/275/s0 5100=1.65/8.49/48.8/s1 6400=2.25/289/3988/s0 t=118
+old-kill killed=meta-0 slowest=1384 restore=13.8/11.3 files=3873/127/0 4080=1.45/7.27/27.8/s0 4080=2.03/907/1384/s0 t=22
+old-no-restore slowest=42 4080=1.42/7.88/41.7/s0 t=10
+baseline held=5100 slowest=277 restore=73.9/63.1 files=7793/207/0 8000=1.66/13.6/277/s0 5100=1.25/6.33/63.1/s0 t=86
+baseline-kill killed=meta-0 slowest=1565 restore=16.4/11.4 files=3874/126/0 4080=1.16/7.24/43.9/s0 4080=1.89/1004/1565/s0 t=24
+baseline-no-restore slowest=30 4080=1.19/5.92/30.1/s0 t=9
+
+firn slowest=5396 restore=174.7/145.2 files=19454/546/0 8000=2.74/655/2679/s167 14700d=1183/3627/5005/s173 18400d=8312/12791/13891/s237 23000d=762/12507/14264/s200 28800d=13630/25287/27675/s406 t=235
+firn-no-restore slowest=3571 14700d=4724/10857/12775/s282 t=44
+firn-kill killed=meta-0 slowest=1814 restore=15.0/10.4 files=3832/168/0 14700d=4.58/2193/3041/s46 t=26
+moosefs slowest=5341 28800d=4317/9851/12051/s202 t=70
+cost-firn slowest=1325 14700=2.79/222/670/s30,14513/s,803+507us 60000d=2518/4819/5159/s30,17754/s,721+415us t=18
+cost-before slowest=1363 14700=1.11/10.6/96.6/s9,14688/s,894+531us 60000d=1817/4266/4764/s18,21936/s,654+338us t=17
+one-directory passed=True 30000=29998/50.4 42000=39924/197.8 55000=37812/218.4 70000=40543/214.1 s2
+firn-readers0 slowest=36 restore=28.0/25.5 files=7980/20/0 mounts=18 reads=0/0 s1 t=49
+old-readers0 slowest=25 restore=28.3/25.8 files=7986/14/0 mounts=18 reads=0/0 s1 t=50
+baseline-readers0 slowest=25 restore=28.8/25.8 files=7975/25/0 mounts=19 reads=0/0 s4 t=51
+firn-readers16 slowest=19 restore=34.8/25.8 files=7970/30/0 mounts=26 reads=436/17 s5 t=56
+old held=5100 slowest=4237 restore=66.8/62.9 files=7779/221/0 8000=25.7/1091/4402/s3 5100=1.55/8.64/123/s0 t=81
+old-kill killed=meta-0 slowest=1748 restore=13.5/10.9 files=3877/123/0 4080=1.62/8.70/36.5/s0 4080=2.68/1012/1748/s0 t=22
+old-no-restore slowest=51 4080=1.65/8.90/51.3/s0 t=10
+
+baseline-readers16 slowest=27 restore=173.7/25.6 files=7857/143/0 mounts=401 reads=2536/8 s4 t=200
+baseline-readers16 slowest=29 restore=173.8/24.7 files=7852/148/0 mounts=391 reads=2561/7 s4 t=201
+old-readers16 slowest=27 restore=197.5/25.7 files=7837/163/0 mounts=476 reads=2799/7 s5 t=222
+old-readers16 slowest=18 restore=198.0/25.3 files=7852/148/0 mounts=480 reads=3437/7 s6 t=223
+old-readers16 slowest=23 restore=207.0/25.2 files=7822/178/0 mounts=506 reads=2640/10 s6 t=232
+baseline-readers16 slowest=24 restore=226.6/25.7 files=7826/174/0 mounts=555 reads=2919/7 s6 t=253
+
+firn-small slowest=10197 restore=107.1/81.9 files=7781/219/0 8000d=12551/23830/26788/s544 14700d=13859/26901/29368/s532 18400d=12802/25904/28789/s497 t=149
+```
+
+- Firn held no rate with the restore, and no ladder was free of steal time. The fourth measurement held 22,000/s once, with a quarter of the
+  bytes and a quiet host. Host, dataset and code are not separated, so a regression is not excluded.
+- The stalls remain: 0.7 s at 14,700/s with 0.2% steal time and no restore, and 1.4 s at 18,400/s with 0.8%.
+- Steal time was mostly high while Firn or MooseFS was under heavy load, and low during the older builds' light loads. Whether the load
+  provokes it was not tested. Firn uses 1.5 ms of CPU time for each operation at 14,700/s, which is 22 cores, polling included.
+- **The cost of the new features is not settled** against its limit of 3%. In the one pair with little steal time (1 to 2%), saturation fell by
+  0.8%, and the metadata servers' CPU time for each operation rose by 4.1% at 14,700/s and fell by 2.3% at saturation. The other pairs
+  differ in saturation by +57% and -19%, following their steal time. The comparison includes all changes since `0176881`: undelete, quotas,
+  path lookup, backups and repacking, but also those to polling, routing and the page cache.
+- A mistake of method: every ladder ran to its end whatever the steal time, which left no time for more runs.
+
+### Ordinary programs
+
+Each line is one run of `applications`, `tools`, `small-io` and `streaming`, each with its steal time and then its figures in the order of
+`bench/compare`. The disturbed first round was slow, so MooseFS got two runs and the older builds one.
+
+```
+firn |s24 0.743 4.34 0.41 1.86 0.665 6.29 0.638 4.01 |s33 100 2697 8240 3639 1436 161 311 104 5416 24240 16664 671 179 371 |s12 20.4 154 24.1 4.9 24.8 225 27.8 5.56 |s50 212 392 139 627 228 724 t=97
+moosefs |s115 1.19 8.26 0.539 2.79 2.56 19.3 0.525 4.28 |s8 273 3657 12452 5853 692 268 2003 245 3062 42361 8229 730 274 2272 |s6 29.9 250 12.5 7.87 20.1 372 16.3 8.98 |s74 153 378 125 660 90.4 295 t=127
+old |s128 2.08 14.7 0.79 3.14 2.74 19.4 0.859 6.81 |s14 149 3228 2475 2062 1391 247 483 134 2101 21837 2534 418 372 1021 |s0 60.6 105 66.7 5.15 76.2 112 72.1 7.92 |s1 441 900 395 1455 570 1778 t=123
+baseline |s86 1.1 6.44 0.409 3.9 2.59 15.5 0.984 11.2 |s2 160 3853 2684 2417 998 213 718 178 6052 19347 9371 1293 269 795 |s0 74.1 200 62.5 4.94 61.3 308 48.6 7.38 |s0 274 723 252 587 258 713 t=107
+firn |s0 0.501 3.41 0.277 1.33 0.417 3.33 0.246 1.4 |s0 419 5016 10441 5769 1917 705 1176 398 13556 67516 30117 1729 691 1278 |s0 42.6 182 51.3 13.1 81.2 552 54.4 15.4 |s0 507 981 388 1333 540 2393 t=58
+moosefs |s1 0.749 5.38 0.363 1.64 1.12 9.95 0.394 3.58 |s0 340 3426 15468 6160 931 340 2295 326 3924 58522 12647 994 357 2838 |s0 40.8 333 19.4 10.5 41 485 23.6 10.5 |s0 357 627 294 1524 318 1403 t=81
+firn |s0 0.598 3.73 0.333 1.38 0.436 3.36 0.242 1.46 |s0 335 4256 10697 6116 1913 606 1010 349 15087 70437 31505 1661 682 1386 |s0 48.8 182 48.8 10 61.8 552 54.4 16.6 |s0 456 892 395 1524 472 2349 t=60
+```
