@@ -478,7 +478,7 @@ size at all (`page-cache.md`). Two audits of 2 minutes followed, with seeds 9101
 # The fifth audit
 
 2027-01-08, by a model. It wrote the checks and fixes below, and earlier the fix of zeros beside a truncation; it wrote none of the
-features that are new since the fourth audit. Nobody has read its fixes.
+features that are new since the fourth audit. Another model read its fixes up to Q and R (`assumptions-third-review.md`); nobody has read S to U.
 
 ## Promises
 
@@ -506,11 +506,20 @@ Each fix has a test. No run lost an acknowledged name, byte or request, but find
 | M | 1 audit: `ESTALE` from `open(O_CREAT)` on a slow mount | The kernel's one retry pins its file only within 500 ms, which its own slow lookups used up | Time in requests does not count |
 | N | 1 audit: `EBUSY` from a release, just after a mount's link was slow | The shard had not heard of the closes | `EAGAIN` if each holder has been silent for 500 ms |
 | O | 1 of 100,000 seeds: a directory move took 2.9 s without a fault | Each retry for a changed project queued last for the move lock | It keeps its age, like other retries |
-| P | 1 of 100,000 seeds: my first fix of K failed, with 2 of 3 replicas gone | A halted shard went on moving its replicas. When the right disks returned, the former voters deleted theirs. Three moves would have deleted the shard | No replica moves while any shard is halted. K's fix restarts the former voters instead of forcing an election |
+| P | 1 of 100,000 seeds: my first fix of K failed, with 2 of 3 replicas gone | A halted shard went on moving its replicas. When the right disks returned, the former voters deleted theirs. Three moves would have deleted the shard | No replica moves while any shard is halted. K's fix restarts the former voters. The second reading found that moves still ran before the first report of a storage node; they now wait for that too |
+| Q | 1 of 100,000 seeds: a write took 2 s beside a frozen archive | Two refreshes of the map asked only archive nodes | Each refresh asks another node too |
+| R | 1 of 100,000 seeds: a shard on old disks served, and then had no leader | It handed over, and no log reached the election floor | Such a leader keeps its leadership. `accept-history` also compares positions, because a move may have been reversed |
+| S | 1 of 100,000 seeds: a chunk's third copy was never repaired | A late read of the bad copy marked the new one, in the same segment, while the repair still counted as running | The mark compares the offset too, and a finished repair checks its copy |
+| T | 1 of 100,000 seeds: `EXDEV` from a directory's rename | The target's project changed and changed back, which the client took for the refusal of a file with several names | It checks the link count |
+| U | 1 of 100,000 seeds: no leader for 12 s after one wiped disk | Another replica was waiting for its second checkpoint, but was reported as current, so the next fault began. An operator would have been misled too | Such a replica is not reported as current |
+| **V, open** | 1 of 100,000 seeds (95538352 on 54ad4ec): a listing took 3.0 s, against a bound of 2 s without faults | A node resigned for a slow disk 5 s after its 0.4 s of slowness had ended, and the new leaders waited out a grace period. Probably the median of an idle log's write delays still holds the slow samples | None yet. The call succeeded |
+| **W, open** | 1 of 2 hours: `ESTALE` from a `close` on a mount that was paused for 35 s, just after a plain write | By its log the buffered write was discarded. Probably it extended the file, another mount wrote there meanwhile, and the commit took it for a possible `RWF_APPEND`. The mount's table of errors allows that, but the program had not appended. The checker reports one A3, and three H2 because it takes any `ESTALE` for a deleted file | None yet. The write was not acknowledged |
+| **X, open** | 1 of 2 hours: a write with its `close` or `fsync` succeeded after 35.5 s, on a mount that was cut off for 35 s. The limit is 30 s | Not established. The record times two system calls together, and another writer of that file on the same mount timed out after 29.9 s | None yet |
 
-L to N did not appear on 32 cores, and all appeared within 7 minutes on saturated machines with 8.
+L to N did not appear on 32 cores, and all appeared within 7 minutes on saturated machines with 8. **Every batch of seeds found something
+new,** so further faults of that rarity are likely.
 
-Three checks were themselves wrong. These changes need a second reading.
+Three checks were themselves wrong. The second reading agreed, and narrowed the third to a shard that serves.
 
 - The audit stopped a node to copy its directory, and recorded no fault. A release was refused during such a pause of an archive
   node (twice, seed 9202). The pause is now a recorded fault of one server, which excuses only what `pause` excuses.
@@ -519,3 +528,68 @@ Three checks were themselves wrong. These changes need a second reading.
 - The simulator judged a purge on old metadata disks against the right disks (seed 95041457). A shard whose old disks lacked
   nothing served, its policy archived a dirty file, and it purged the outdated copy, as it would have on the right disks. The check now
   allows exactly that: the file is dirty and resident on the right disks, and a committed entry has named a copy of that same version.
+
+## Runs of the fifth audit
+
+A machine here is a virtual one with 8 cores, which the audit saturates. 54ad4ec has all fixes. None of them since 1c65932 concerns W or X.
+
+| Simulator | Seeds | Failures |
+| --- | --- | --- |
+| fd7401b | 3,000 from 94,000,001 | 2, of a fault that was fixed meanwhile |
+| 53b235f | 12,000 from 94,003,001 | 6: I (3), and the undelete model (3) |
+| b0b99d5, before a rebase to 8674360 | 40,000 from 94,100,001 | 6: J (5), K |
+| 1c65932 | 100,000 from 95,000,001 | 4: O, P, Q, and the check of purges |
+| 2c80638 | 100,000 from 95,200,001 | 3: R, T, U |
+| f8c4705 | 100,000 from 95,400,001 | 1: S |
+| **54ad4ec** | **100,000 from 95,500,001**: 91 million calls, 1.4 million faults | **1: V** |
+
+Two more batches, from 95,100,001 and 95,300,001, were stopped within 3 minutes for a newer build.
+
+| At full size, on one machine | b0b99d5 | 1c65932 | 2c80638 | 54ad4ec |
+| --- | --- | --- | --- | --- |
+| F1, `test_tree_removal.py`; F2, `test_mover_faults.py` | Pass | Pass | Pass | Pass |
+| F3, `test_many_clients.py` | **1 of 4 fails** | **1 of 4 fails** | | |
+
+The lease test failed in its precondition: 93,354 and 100,862 leases were held before the unlinks, and it requires 107,002.
+3,000 clients saturate 8 cores, so many counted as slow and got no leases, and in the second run leaders changed. Its limits held:
+at most 112,755 leases, none left after the unlinks, and at most 4% more memory in the second round. It needs a larger machine.
+
+The separate machines were 3 metadata, 3 data and 2 archive nodes, 2 movers and 2 clients with 4 mounts, each on a machine of its own,
+with clocks assumed to agree within 50 ms. Each such run ends with the same 26 faults of machines: 7 power losses (3 of one node, one each of
+all metadata and all data nodes, 2 of all machines), 13 partitions (4 one-way, 6 from some callers only) and 6 slow links or disks.
+Before those come kills, pauses, slow processors, wipes and rollbacks.
+
+| Audit | Commit | Load | Calls | Faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 32 cores, seed 9201 | fd7401b | 100 s | 301,311 | 18 | None |
+| 32 cores, seed 9202 | fd7401b | 7 min | 983,730 | 52 | 2: the unrecorded pause |
+| Seeds 9210 and 9211 | b0b99d5 | 7 min each | 1,026,960 in the second | 49 in the second | 4 and 2: L (2 calls, each counted twice), M, N |
+| Machines 9 | b0b99d5 | 10 min | 2,119,936 | 27 | None |
+| Machines 10 | 1c65932 | 16 min | 3,112,350 | 51 | 3 of A4; see below |
+| Machines 11 | 2c80638 | 24 min | 4,975,332 | 51 | None |
+| Seed 9505 | f8c4705 | 25 min | 4,307,843 | 173 | 3 of G3; see below |
+| **Machines 12** | **54ad4ec** | 16 min | 3,342,419 | 36 | **None** |
+| **Seed 9506** | **54ad4ec** | 23 min | 3,861,557 | 150 | **None** |
+| **Seed 9501**, `purge_delay` 1 ms | 1c65932 | **60 min** | 15,446,744 | 380 | **4, all from one call: W** |
+| **Seed 9502**, `purge_delay` 4 s | 1c65932 | **60 min** | 10,149,170 | 380 | **1: X** |
+
+In machines 10 the next fault came 6 to 22 s after the last, whether or not the repair had ended, and so `firn status` showed no
+moment without one for 76 s, through six faults. Machines 11 and 12 leave 20 s, or 60 s after the loss of a data or archive disk, and keep the limit of 60 s.
+
+With seed 9505, G3 flagged two processes that had 4 and 6 process ids in the second quarter, which is the baseline. Their medians were 278, 188,
+288 and 289 descriptors and 125, 103, 125 and 140 MiB, and 83, 69, 96 and 94 descriptors. That looks like restarts and not like growth, and the
+processes that were never restarted passed. The check was not changed.
+
+In machines 11 and 12 the slowest namespace call took 11.0 and 10.1 s, and none took over 10 s outside an outage or a fault of its own mount. No restore
+failed in any of these runs. The first hour had 1.06 million restores, 340 backups and 4,070 undeletes, and the second 1.08 million, 333 and 1,275.
+
+| Medians in the quarters of 44 minutes without a restart | Memory, MiB: seed 9501 | Seed 9502 | Descriptors: seed 9501 | Disk, MiB: seed 9501 |
+| --- | --- | --- | --- | --- |
+| Metadata server | 165, 178, 185, 188 | 136, 166, 178, 178 | 279, 281, 280, 283 | 85, 90, 92, 93 |
+| Data node | 85, 89, 94, 96 | 80, 86, 87, 89 | 144, 147, 147, 148 | 532, 541, 538, 542 |
+| Archive node | 72, 76, 80, 88 | 65, 66, 72, 77 | 156, 138, 153, 149 | 815, 713, 755, 737 |
+| Mover | 39, 38, 38, 39 | 37, 37, 37, 37 | 22, 22, 22, 22 | |
+| Mount | 49, 59, 72, 77 | 45, 52, 58, 72 | 42, 43, 43, 42 | |
+
+Leases were 6,763, 6,925, 7,025 and 7,042. Everything is within the limits of G3, but **the memory of the mount and of the archive node
+rose in every quarter of both hours,** the mount's to within 2 and 4 MiB of its limit. In the third audit it rose by 8 MiB; now by 28. That may be a leak.
