@@ -70,7 +70,7 @@ named other processes. The mount now checks both at its start, and treats such c
   A working directory never followed a move; it now counts as used until the kernel forgets it. And any thread's `close` ended a large append.
 
 What stays open: all invisible callers look like one thread, so a queue on a kernel lock cannot be told from one long-running
-program. Rejecting after 9 s would fail every `rm -r` on a slow network, so such queues are not bounded. `RENAME_NOREPLACE` can
+program. Rejecting after 9 s would fail every `rm -r` on a slow network, so such queues were not bounded until the probe of `lock-queues.md`. `RENAME_NOREPLACE` can
 give them `EEXIST` for `ENOENT`, and a rename next to an outdated dentry the kernel's `EINVAL` or `ENOTEMPTY`.
 
 ## RENAME_NOREPLACE

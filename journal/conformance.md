@@ -75,3 +75,15 @@ A test that passes says nothing until it has failed. These cover the faults that
 | Lock queues of hidden callers | Three cases of `test_slow_shards.py` | Without the probe: calls over 30 s |
 
 The C++ tests do not compile against `872ef2c`, so there the fix was taken out instead. The page size has no test: no machine with another was available.
+
+## After the own `SETATTR` and the recall of writers
+
+On `1c65932`: xfstests has the same 161 passes and 9 failures, and fsx passes. In its own PID namespace the mount passed 336 tests and failed one with SIGBUS
+(`page-cache.md`); two more lacked a library of the tests.
+
+Linux 6.1, nine modules, at a host load of 100 to 230: 239 passed, 3 failed and 4 lacked that library. A second try gave no output in 500 s, and in a third the
+guest was so starved that no call of a stress test completed. With one worker, 8 of those tests and their siblings passed. Two failed every time:
+
+- `test_large_reads_survive_closing_other_descriptors_during_their_prefetch` gets `ETIMEDOUT`. It had passed on an earlier build, and an idle host has not been tried.
+  If it fails there too, suspect the avoidance of slow data nodes.
+- `test_two_hosts_redirect_to_one_file_at_once[isolated]`: a write fails. The likely cause is that an emulated `echo` outlasts the 0.5 s for which a recall is delayed.
