@@ -203,3 +203,24 @@ Open, with no limit changed:
    build counts about 11,170, and 9,483 at a load average of 450; clients that are judged slow get no leases. Repeated under
    `address,undefined` with less load, it counted 11,147 and then failed the memory limit: the servers grew by 9.6 to 10.8%, from about 575 MB.
    The heap was not recorded. The test still needs to assert on the heap in these builds.
+
+## With undelete, quotas, repacks and backups
+
+Commit `4a5d287`, both builds at once beside other tests, at a load average of 50 to 270. No race, memory error or undefined behaviour was reported.
+
+| | `address,undefined` | `thread` |
+| --- | --- | --- |
+| CTest | 15 of 16; `mover_test` reached 1,200 s, and passes as six processes | The same |
+| 984 system tests | 983; see below | All, with the deepest walk, which is linear now |
+| 51 `load` tests, 5 at a time | 48 | 49 |
+| Their failures again, at a load average near 50 | 2 of 3 pass | Both pass |
+
+- `test_archive_omits_holes_and_a_restore_keeps_them` counted 5 MB too much, probably a superseded copy of a half-written file. It now waits for the purges, with the same bound.
+- In one `load` test of each build, `campaign` got SIGHUP, probably from the shell that had started the run.
+- `test_failover_needs_one_descriptor_for_each_client` failed in both builds on the saturated machine: its generator exited with 1. I did not find out which calls failed.
+- **Open:** under `address,undefined` the lease test held 10,451 and 6,457 leases before the unlinks, and needs 10,702. It passes under `thread`, now on the heap.
+  The same precondition fails at full size on 8 cores. The rule that gives slow clients no leases fires when the clients' own process is saturated, so the test
+  needs either a lower rate or a way to turn that rule off. It has not been run on an idle machine.
+
+One test of the release build failed in a run at a load average near 200, which my timeout ended before it printed the name. All 986 passed in the next run.
+At full size on 32 cores, the lease test passes: 111,707 leases, 12,001 after the unlinks, and no growth of memory.
