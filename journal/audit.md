@@ -513,8 +513,8 @@ Each fix has a test. No run lost an acknowledged name, byte or request, but find
 | T | 1 of 100,000 seeds: `EXDEV` from a directory's rename | The target's project changed and changed back, which the client took for the refusal of a file with several names | It checks the link count |
 | U | 1 of 100,000 seeds: no leader for 12 s after one wiped disk | Another replica was waiting for its second checkpoint, but was reported as current, so the next fault began. An operator would have been misled too | Such a replica is not reported as current |
 | **V, open** | 1 of 100,000 seeds (95538352 on 54ad4ec): a listing took 3.0 s, against a bound of 2 s without faults | A node resigned for a slow disk 5 s after its 0.4 s of slowness had ended, and the new leaders waited out a grace period. Probably the median of an idle log's write delays still holds the slow samples | None yet. The call succeeded |
-| **W, open** | 1 of 2 hours: `ESTALE` from a `close` on a mount that was paused for 35 s, just after a plain write | By its log the buffered write was discarded. Probably it extended the file, another mount wrote there meanwhile, and the commit took it for a possible `RWF_APPEND`. The mount's table of errors allows that, but the program had not appended. The checker reports one A3, and three H2 because it takes any `ESTALE` for a deleted file | None yet. The write was not acknowledged |
-| **X, open** | 1 of 2 hours: a write with its `close` or `fsync` succeeded after 35.5 s, on a mount that was cut off for 35 s. The limit is 30 s | Not established. The record times two system calls together, and another writer of that file on the same mount timed out after 29.9 s | None yet |
+| **W, open** | 1 of 3 hours: `ESTALE` from a `close` on a mount that was paused for 35 s, just after a plain write | By its log the buffered write was discarded. Probably it extended the file, another mount wrote there meanwhile, and the commit took it for a possible `RWF_APPEND`. The mount's table of errors allows that, but the program had not appended. The checker reports one A3, and three H2 because it takes any `ESTALE` for a deleted file | None yet. The write was not acknowledged |
+| **X, open** | 1 of 3 hours: a write with its `close` or `fsync` succeeded after 35.5 s, on a mount that was cut off for 35 s. The limit is 30 s | Not established. The record times two system calls together, and another writer of that file on the same mount timed out after 29.9 s | None yet |
 
 L to N did not appear on 32 cores, and all appeared within 7 minutes on saturated machines with 8. **Every batch of seeds found something
 new,** so further faults of that rarity are likely.
@@ -531,7 +531,8 @@ Three checks were themselves wrong. The second reading agreed, and narrowed the 
 
 ## Runs of the fifth audit
 
-A machine here is a virtual one with 8 cores, which the audit saturates. 54ad4ec has all fixes. None of them since 1c65932 concerns W or X.
+A machine here is a virtual one with 8 cores, which the audit saturates. 54ad4ec has all fixes. None of them since 1c65932 concerns W or X, so the
+clean hour on 0c378c7 does not show that those are gone. No hour ran on 54ad4ec.
 
 | Simulator | Seeds | Failures |
 | --- | --- | --- |
@@ -572,6 +573,7 @@ Before those come kills, pauses, slow processors, wipes and rollbacks.
 | **Seed 9506** | **54ad4ec** | 23 min | 3,861,557 | 150 | **None** |
 | **Seed 9501**, `purge_delay` 1 ms | 1c65932 | **60 min** | 15,446,744 | 380 | **4, all from one call: W** |
 | **Seed 9502**, `purge_delay` 4 s | 1c65932 | **60 min** | 10,149,170 | 380 | **1: X** |
+| **Seed 9503**, `purge_delay` 2 s | 0c378c7 | **60 min** | 11,660,228 | 381 | **None** |
 
 In machines 10 the next fault came 6 to 22 s after the last, whether or not the repair had ended, and so `firn status` showed no
 moment without one for 76 s, through six faults. Machines 11 and 12 leave 20 s, or 60 s after the loss of a data or archive disk, and keep the limit of 60 s.
@@ -592,4 +594,5 @@ failed in any of these runs. The first hour had 1.06 million restores, 340 backu
 | Mount | 49, 59, 72, 77 | 45, 52, 58, 72 | 42, 43, 43, 42 | |
 
 Leases were 6,763, 6,925, 7,025 and 7,042. Everything is within the limits of G3, but **the memory of the mount and of the archive node
-rose in every quarter of both hours,** the mount's to within 2 and 4 MiB of its limit. In the third audit it rose by 8 MiB; now by 28. That may be a leak.
+rose in every quarter of all three hours.** With seed 9503 the mount had 49, 54, 62 and 74 MiB, and the archive node 66, 71, 77 and 82.
+The mount ended 1 to 4 MiB below its limit each time. In the third audit it rose by 8 MiB; now by 25 to 28. That may be a leak.
