@@ -62,3 +62,5 @@ cluster, at a load average of about 95. One run.
 - A restored backup offered files that the lost history had purged.
 - A write that is still buffered at the unlink commits to the orphan, and the record would have called the archive copy current.
   Any change to an orphan now marks it as outdated, also one that was made after the unlink.
+
+Repeated on `54ad4ec` with 200,000 files, beside other tests: `rm -rf` 177 s, the undelete 2.9 s, the restore 5.2 s, and `diff -r` 100 s, equal.
