@@ -16,9 +16,8 @@
 namespace firn {
 namespace {
 
-// Version 2 has every record of version 1, and others that a program for version 1 would ignore or misread.
-constexpr int kDirectoryVersion = 2;
-constexpr int kUpgradableVersion = 1;
+// Each version has every record of the earlier ones, and others that an earlier program would ignore or misread.
+constexpr int kDirectoryVersion = 3;
 constexpr std::string_view kStampName = "identity.toml";
 
 // A killed process holds its lock until the kernel has finished its I/O.
@@ -82,9 +81,13 @@ Status CheckOrWriteStamp(const std::filesystem::path& path, const ClusterConfig&
   const Result<std::string> stored = ReadLocalFile(path);
   if (!stored.ok() && stored.code() != pb::NOT_FOUND) return stored.status();
   if (stored.ok()) {
-    const Stamp old_stamp = MakeStamp(config, owner, kUpgradableVersion);
-    if (!CheckStamp(path, *stored, {old_stamp.front()}).ok()) return CheckStamp(path, *stored, stamp);
-    FIRN_RETURN_IF_ERROR(CheckStamp(path, *stored, old_stamp));
+    int version = 1;
+    while (version < kDirectoryVersion &&
+           !CheckStamp(path, *stored, {MakeStamp(config, owner, version).front()}).ok()) {
+      ++version;
+    }
+    FIRN_RETURN_IF_ERROR(CheckStamp(path, *stored, MakeStamp(config, owner, version)));
+    if (version == kDirectoryVersion) return {};
   }
   std::string text;
   for (const auto& [key, value] : stamp) text += fmt::format("{} = \"{}\"\n", key, value);

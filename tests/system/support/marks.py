@@ -14,6 +14,11 @@ requires_visible_callers = pytest.mark.skipif("config.getoption('isolate_mounts'
 requires_shared_mappings = pytest.mark.shared_mappings
 
 
+def expect_failure(bug, *, strict=True):
+    """Marks a test that shows an open bug. `bug` names its trigger and effect; `strict` says that it always shows."""
+    return pytest.mark.xfail(reason=bug, strict=strict)
+
+
 def parametrize_handler_threads(test):
     """Runs a test with the default number of handler threads and with one."""
     one_thread = pytest.param("one_thread", marks=pytest.mark.cluster_options(meta_threads=1))
