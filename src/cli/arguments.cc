@@ -4,6 +4,12 @@
 #include <string>
 #include <vector>
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+
+#include "common/escape.h"
+
 namespace firn {
 namespace {
 
@@ -37,6 +43,15 @@ void ParseArguments(CLI::App& app, std::span<char*> arguments) {
   }
   std::ranges::reverse(marked_arguments);  // The order that this overload of parse expects.
   app.parse(marked_arguments);
+}
+
+Result<Fid> ParseFid(const std::string& text) {
+  Fid fid = 0;
+  const bool is_hexadecimal = absl::StartsWithIgnoreCase(absl::StripAsciiWhitespace(text), "0x");
+  if (is_hexadecimal ? absl::SimpleHexAtoi(text, &fid) : absl::SimpleAtoi(text, &fid)) return fid;
+  return Status(
+      pb::INVALID_ARGUMENT,
+      fmt::format("FID is \"{}\"; expected a decimal number, or a hexadecimal one after 0x", EscapeName(text)));
 }
 
 }  // namespace firn

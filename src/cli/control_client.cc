@@ -5,7 +5,6 @@
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
-#include <map>
 #include <system_error>
 
 #include "cli/mount_table.h"
@@ -51,6 +50,13 @@ Result<pb::JobEvent> WaitForReport(const std::string& path, const pb::JobOptions
 
 }  // namespace
 
+Result<std::filesystem::path> MountDirectory::ReadPath() const {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor.Get()), error);
+  if (error) return MakeSystemError(error.value());
+  return path;
+}
+
 Result<MountDirectory> OpenMountDirectory(const std::string& path) {
   MountDirectory directory{UniqueDescriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC))};
   struct statx attributes{};
@@ -60,10 +66,10 @@ Result<MountDirectory> OpenMountDirectory(const std::string& path) {
     return MakeSystemError(errno);
   }
   directory.device = makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
-  static const std::map<uint64_t, bool> fuse_mounts = ReadFuseMounts();
-  const auto mount = fuse_mounts.find(attributes.stx_mnt_id);
-  if (mount == fuse_mounts.end()) return MakeForeignDirectoryError();
-  directory.is_read_only = mount->second;
+  directory.mount_id = attributes.stx_mnt_id;
+  const auto mount = GetMountTable().find(directory.mount_id);
+  if (mount == GetMountTable().end() || !mount->second.type.starts_with("fuse")) return MakeForeignDirectoryError();
+  directory.is_read_only = mount->second.is_read_only;
   return directory;
 }
 

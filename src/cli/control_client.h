@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <string>
 
 #include "cli/progress_bar.h"
@@ -13,8 +14,12 @@ namespace firn {
 
 // An open directory of a FUSE mount.
 struct MountDirectory {
+  // In the command's mount namespace.
+  Result<std::filesystem::path> ReadPath() const;
+
   UniqueDescriptor descriptor;
-  dev_t device = 0;  // Identifies the mount.
+  dev_t device = 0;       // Identifies the mount's process. Bind mounts share it.
+  uint64_t mount_id = 0;  // In GetMountTable().
   bool is_read_only = false;
 };
 

@@ -7,7 +7,8 @@
 #include <filesystem>
 #include <iostream>
 
-#include "cli/mount_table.h"
+#include "cli/path_dependencies.h"
+#include "cli/target_directory.h"
 #include "common/escape.h"
 #include "common/limits.h"
 #include "common/transient_errors.h"
@@ -18,50 +19,14 @@ namespace {
 
 constexpr size_t kTargetFramingSize = 4;
 
-// A directory that the caller may search but not read cannot be opened for an ioctl. Then this opens the nearest
-// readable ancestor, and `subdirectory` gets the rest of the path.
-Result<MountDirectory> OpenDirectoryOrAncestor(const std::string& path, std::string& subdirectory) {
-  Result<MountDirectory> directory = OpenMountDirectory(path);
-  if (directory.code() != pb::ACCESS_DENIED) return directory;
-  std::error_code error;
-  const std::filesystem::path canonical = std::filesystem::canonical(path, error);
-  struct stat attributes{};
-  if (error || stat(canonical.c_str(), &attributes) != 0) return directory;
-  for (std::filesystem::path ancestor = canonical; ancestor.has_relative_path();) {
-    ancestor = ancestor.parent_path();
-    Result<MountDirectory> opened = OpenMountDirectory(ancestor);
-    if (opened.code() == pb::ACCESS_DENIED) continue;
-    if (!opened.ok() || opened->device != attributes.st_dev) break;
-    subdirectory = canonical.lexically_relative(ancestor);
-    return opened;
-  }
-  return directory;
-}
-
-// Any directory of a deleted file's path may be gone, or may have been replaced. So this opens the highest readable
-// directory of the path's mount, and `subdirectory` gets the rest of the path.
-Result<MountDirectory> OpenHighestDirectory(const std::string& path, std::string& subdirectory) {
-  std::error_code error;
-  std::filesystem::path canonical = std::filesystem::absolute(path, error);
-  if (!error) canonical = std::filesystem::weakly_canonical(canonical, error);
-  if (error) return Status(error == std::errc::permission_denied ? pb::ACCESS_DENIED : pb::NOT_FOUND, error.message());
-  Result<MountDirectory> directory = pb::NOT_FOUND;
-  for (std::filesystem::path ancestor = canonical;; ancestor = ancestor.parent_path()) {
-    Result<MountDirectory> opened = OpenMountDirectory(ancestor);
-    if (opened.code() == pb::NOT_SUPPORTED) return directory.ok() ? std::move(directory) : std::move(opened);
-    if (opened.ok() && directory.ok() && opened->device != directory->device) return directory;
-    if (opened.ok()) subdirectory = ancestor == canonical ? "" : canonical.lexically_relative(ancestor);
-    if (opened.ok() || !directory.ok()) directory = std::move(opened);
-    if (!ancestor.has_relative_path()) return directory;
-  }
-}
+Status MakeMountRootError() { return {pb::INVALID_ARGUMENT, "Refusing to remove the root of a mount"}; }
 
 // Why `path`, whose directory is not on a Firn mount, cannot be removed. NOT_FOUND if it does not exist.
 Status ExplainForeignRemoval(const std::string& path, const Status& error) {
   struct stat attributes{};
   if (lstat(path.c_str(), &attributes) != 0) return errno == ENOENT ? Status(pb::NOT_FOUND) : error;
   if (!S_ISDIR(attributes.st_mode) || !OpenMountDirectory(path).ok()) return error;
-  return {pb::INVALID_ARGUMENT, "Refusing to remove the root of a mount"};
+  return MakeMountRootError();
 }
 
 }  // namespace
@@ -73,17 +38,14 @@ FileCommand::FileCommand(pb::FileJobOptions options, std::vector<std::string> pa
 }
 
 ExitStatus FileCommand::Run() {
-  for (size_t index = 0; index < paths_.size(); ++index) QueuePath(index, paths_[index]);
-  const auto is_busy = [](const auto& entry) { return !entry.second.IsIdle(); };
-  while (!queued_targets_.empty() || std::ranges::any_of(jobs_, is_busy)) {
-    if (queued_targets_.empty()) {
-      PollJobs();
-      continue;
-    }
-    const auto node = queued_targets_.extract(queued_targets_.begin());
-    const Status status = SubmitTargets(node.key(), node.mapped());
-    if (!status.ok()) RejectTargets(node.mapped(), status);
+  const PathDependencies dependencies(options_.files().has_remove() ? paths_ : std::vector<std::string>());
+  for (size_t index = 0, count = paths_.size(); index < count; ++index) {
+    const bool runs_alone = dependencies.MayAffectOtherPaths(paths_[index]);
+    if (runs_alone) FinishQueuedTargets();
+    QueuePath(index, paths_[index]);
+    if (runs_alone) FinishQueuedTargets();
   }
+  FinishQueuedTargets();
   progress_bar_.Erase();
   for (const auto& [index, event] : deferred_events_) print_(paths_[index], event);
   if (failure_count_ == 0) return ExitStatus::kSuccess;
@@ -144,6 +106,19 @@ void FileCommand::QueuePath(size_t index, std::string path) {
   queued_targets_[path].push_back(std::move(target));
 }
 
+void FileCommand::FinishQueuedTargets() {
+  const auto is_busy = [](const auto& entry) { return !entry.second.IsIdle(); };
+  while (!queued_targets_.empty() || std::ranges::any_of(jobs_, is_busy)) {
+    if (queued_targets_.empty()) {
+      PollJobs();
+      continue;
+    }
+    auto node = queued_targets_.extract(queued_targets_.begin());
+    const Status status = SubmitTargets(node.key(), node.mapped());
+    if (!status.ok()) RejectTargets(node.mapped(), status);
+  }
+}
+
 // For a symbolic link, and for the root of a mount, whose directory is outside the mount.
 void FileCommand::QueueResolvedPath(size_t index, const Status& error_if_repeated) {
   if (is_resolved_[index]) return ReportFailure(paths_[index], error_if_repeated);
@@ -166,33 +141,55 @@ void FileCommand::QueueNestedSymlink(std::string path) {
   QueueResolvedPath(paths_.size() - 1, Status());
 }
 
-Status FileCommand::SubmitTargets(const std::string& directory_path, const Targets& targets) {
-  pb::TargetBatch batch;
-  const pb::FileJobOptions& job = options_.files();
-  const auto open_directory = job.has_undelete() ? OpenHighestDirectory : OpenDirectoryOrAncestor;
-  const Result<MountDirectory> directory = open_directory(directory_path, *batch.mutable_subdirectory());
+Status FileCommand::SubmitTargets(const std::string& directory_path, Targets& targets) {
+  const Result<TargetDirectory> directory = OpenTargetDirectory(directory_path, options_.files());
   FIRN_RETURN_IF_ERROR(directory);
-  const bool is_change = job.has_remove() || (job.has_undelete() && !job.undelete().is_listing()) ||
-                         (job.has_hsm() && job.hsm() != pb::HSM_RESTORE && job.hsm() != pb::HSM_UNPIN);
-  if (directory->is_read_only && is_change) return {pb::NOT_PERMITTED, "Read-only file system"};
-  if (!jobs_.contains(directory->device)) {
-    Result<ControlJob> job = ControlJob::Start(*directory, options_);
+  std::erase_if(targets, [&](const pb::TargetBatch::Target& target) {
+    if (std::ranges::count(directory->mount_points, std::filesystem::path(target.name())) == 0) return false;
+    HandleMountPointTarget(target.index());
+    return true;
+  });
+  if (targets.empty()) return {};
+  if (directory->is_refused_as_read_only) return {pb::NOT_PERMITTED, "Read-only file system"};
+  const MountDirectory& opened = directory->opened;
+  if (!jobs_.contains(opened.device)) {
+    Result<ControlJob> job = ControlJob::Start(opened, options_);
     FIRN_RETURN_IF_ERROR(job);
-    jobs_.emplace(directory->device, *std::move(job));
-    first_path_indexes_[directory->device] = targets.front().index();
-    mount_directory_ = batch.subdirectory().empty() ? directory_path : FindMountPoint(directory_path).string();
+    jobs_.emplace(opened.device, *std::move(job));
+    first_path_indexes_[opened.device] = targets.front().index();
+    const Result<std::filesystem::path> opened_path = opened.ReadPath();
+    mount_directory_ = directory->subdirectory.empty() || !opened_path.ok() ? directory_path : opened_path->string();
   }
+
+  pb::TargetBatch batch;
+  batch.set_subdirectory(directory->subdirectory);
   size_t batch_size = batch.subdirectory().size();
+  const auto reserve_space = [&](const google::protobuf::MessageLite& item) {
+    batch_size += item.ByteSizeLong() + kTargetFramingSize;
+    if (batch_size <= kControlPayloadSize) return Status();
+    FIRN_RETURN_IF_ERROR(SubmitBatch(opened, batch));
+    batch.clear_targets();
+    batch.clear_mount_points();
+    batch_size = batch.subdirectory().size() + item.ByteSizeLong() + kTargetFramingSize;
+    return Status();
+  };
   for (const pb::TargetBatch::Target& target : targets) {
-    batch_size += target.ByteSizeLong() + kTargetFramingSize;
-    if (batch_size > kControlPayloadSize) {
-      FIRN_RETURN_IF_ERROR(SubmitBatch(*directory, batch));
-      batch.clear_targets();
-      batch_size = batch.subdirectory().size() + target.ByteSizeLong() + kTargetFramingSize;
+    for (const std::string& path : directory->ListMountPoints(target.name())) {
+      pb::TargetBatch::MountPoint mount_point;
+      mount_point.set_target_index(target.index());
+      mount_point.set_relative_path(path);
+      FIRN_RETURN_IF_ERROR(reserve_space(mount_point));
+      *batch.add_mount_points() = std::move(mount_point);
     }
+    FIRN_RETURN_IF_ERROR(reserve_space(target));
     *batch.add_targets() = target;
   }
-  return SubmitBatch(*directory, batch);
+  return SubmitBatch(opened, batch);
+}
+
+void FileCommand::HandleMountPointTarget(size_t index) {
+  if (options_.files().has_remove()) return ReportFailure(paths_[index], MakeMountRootError());
+  QueueResolvedPath(index, Status(pb::NOT_SUPPORTED, "Is a mount point"));
 }
 
 Status FileCommand::SubmitBatch(const MountDirectory& directory, const pb::TargetBatch& batch) {
@@ -237,6 +234,11 @@ void FileCommand::HandleEvent(const pb::FileEvent& event) {
     missing_path_indexes_.push_back(event.target_index());
   } else if (event.has_error()) {
     ReportFailure(GetDisplayPath(event), Status(event.error(), event.error_message()));
+  } else if (event.has_is_mount_point() && options_.files().has_remove()) {
+    ReportFailure(GetDisplayPath(event), MakeMountRootError());
+  } else if (event.has_is_mount_point()) {
+    progress_bar_.Erase();
+    PrintError(fmt::format("{}: Skipped, because it is a mount point", EscapeName(GetDisplayPath(event))));
   } else if (event.has_is_symlink() && !event.relative_path().empty()) {
     QueueNestedSymlink(GetDisplayPath(event));
   } else if (event.has_is_symlink()) {

@@ -46,9 +46,12 @@ class FileCommand {
   using Targets = std::vector<pb::TargetBatch::Target>;
 
   void QueuePath(size_t index, std::string path);
+  void FinishQueuedTargets();
   void QueueResolvedPath(size_t index, const Status& error_if_repeated);
   void QueueNestedSymlink(std::string path);
-  Status SubmitTargets(const std::string& directory_path, const Targets& targets);
+  // Removes from `targets` those that it has handled without the mount.
+  Status SubmitTargets(const std::string& directory_path, Targets& targets);
+  void HandleMountPointTarget(size_t index);
   void RejectTargets(const Targets& targets, const Status& error);
   Status SubmitBatch(const MountDirectory& directory, const pb::TargetBatch& batch);
   void PollJobs();

@@ -26,7 +26,7 @@ const char* GetStatusName(const pb::HsmFileStatus& status) {
 
 class QueuePrinter {
  public:
-  explicit QueuePrinter(const std::string& mount) : mount_point_(FindMountPoint(mount)) {}
+  explicit QueuePrinter(uint64_t mount_id) : mount_id_(mount_id) {}
 
   void PrintAsJson(const pb::QueueEntry& entry) {
     const pb::HsmFileStatus& status = entry.status();
@@ -46,15 +46,15 @@ class QueuePrinter {
                    {"last_error", FormatErrorAsJson(status.error())},
                    {"blocked_reader", status.has_blocked_reader()},
                    {"by_policy", status.is_by_policy()}};
-    if (!entry.path().empty()) SetJsonPath(object, mount_point_ / entry.path());
+    if (const auto path = FindPath(entry)) SetJsonPath(object, *path);
     PrintJson(object);
   }
 
   void PrintAsText(const pb::QueueEntry& entry) {
     const pb::HsmFileStatus& status = entry.status();
     const bool is_running = status.mover() != 0;
-    std::string path = entry.path().empty() ? fmt::format("(fid {})", status.fid())
-                                            : EscapeName((mount_point_ / entry.path()).string());
+    const std::optional<std::filesystem::path> reachable = FindPath(entry);
+    std::string path = reachable ? EscapeName(reachable->string()) : fmt::format("(fid {})", status.fid());
     if (status.error() != pb::OK) path += fmt::format("  (last error: {})", DescribeError(status.error()));
     std::cout << fmt::format(kRowFormat, is_running ? "-" : std::to_string(entry.position()),
                              GetActionName(status.action()), GetStatusName(status), GetUserName(status.uid()),
@@ -64,19 +64,25 @@ class QueuePrinter {
   }
 
  private:
-  const std::filesystem::path mount_point_;
+  std::optional<std::filesystem::path> FindPath(const pb::QueueEntry& entry) const {
+    return entry.path().empty() ? std::nullopt : FindNamespacePath(mount_id_, entry.path());
+  }
+
+  const uint64_t mount_id_;
 };
 
 Status PrintQueue(const QueueArguments& arguments) {
   pb::JobOptions options;
   options.mutable_queue();
-  Result<ControlJob> job = ControlJob::Start(arguments.mount, options);
+  const Result<MountDirectory> directory = OpenMountDirectory(arguments.mount);
+  FIRN_RETURN_IF_ERROR(directory);
+  Result<ControlJob> job = ControlJob::Start(*directory, options);
   FIRN_RETURN_IF_ERROR(job);
   if (!arguments.is_json) {
     std::cout << fmt::format(kRowFormat, "POSITION", "ACTION", "STATUS", "USER", "AGE", "SIZE", "VOLUME", "MOVER",
                              "ATTEMPT", "PATH");
   }
-  QueuePrinter printer(arguments.mount);
+  QueuePrinter printer(directory->mount_id);
   Status status;
   const auto handle_event = [&](const pb::JobEvent& event) {
     if (!event.has_queue_entry()) {

@@ -1,5 +1,8 @@
 #include <iostream>
 
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include "cli/arguments.h"
 #include "cli/commands.h"
 
@@ -14,6 +17,9 @@ const char* malloc_conf = "narenas:4";  // NOLINT: jemalloc defines the name and
 int main(int argument_count, char** arguments) {
   using namespace firn;
   std::ios::sync_with_stdio(false);
+  // The default logger writes to standard output, which holds the results of commands.
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));
   CLI::App app("Firn: a networked file system whose cold files live in an archive and come back on demand.", "firn");
   app.set_version_flag("--version", "firn " FIRN_VERSION);
   app.require_subcommand(0, 1);

@@ -1,7 +1,7 @@
 #include "cli/monitoring_options.h"
 
 #include <fmt/chrono.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/formatter.h>
 #include <spdlog/spdlog.h>
 
 #include "cli/output.h"
@@ -51,8 +51,6 @@ void AddMonitoringOptions(CLI::App& command, MonitoringOptions& options) {
 
 Result<std::unique_ptr<MetricsExporter>> StartMonitoring(const MonitoringOptions& options, const std::string& name,
                                                          std::string_view role, const CredentialPaths& credentials) {
-  spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::stderr_color_sink_mt>()));
   spdlog::set_level(spdlog::level::from_str(options.log_level));
   if (options.log_format == "json") spdlog::set_formatter(std::make_unique<JsonLogFormatter>(name, role));
 

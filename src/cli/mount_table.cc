@@ -1,70 +1,67 @@
 #include "cli/mount_table.h"
 
-#include <mntent.h>
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <fstream>
-#include <memory>
-
-#include <absl/strings/str_split.h>
 
 namespace firn {
 namespace {
 
-constexpr size_t kMountOptionsField = 5;
-
-struct MountEntry {
-  std::string mount_point;
-  std::string type;
-};
-
-std::vector<MountEntry> ReadMountEntries() {
-  std::vector<MountEntry> entries;
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "re"), endmntent);
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): only the command's main thread calls this.
-  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
-    entries.push_back({entry->mnt_dir, entry->mnt_type});
-  }
-  return entries;
+MountTable ReadMountTable() {
+  std::ifstream text("/proc/self/mountinfo");
+  return ParseMountInfo(text);
 }
 
 }  // namespace
 
-std::map<uint64_t, bool> ReadFuseMounts() {
-  std::map<uint64_t, bool> mounts;
-  std::ifstream table("/proc/self/mountinfo");
-  for (std::string line; std::getline(table, line);) {
-    if (line.find(" - fuse") == std::string::npos) continue;
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    mounts[std::stoull(fields.front())] = fields.at(kMountOptionsField).starts_with("ro");
-  }
-  return mounts;
-}
-
-std::vector<std::string> ListFirnMountPoints() {
-  std::vector<std::string> mount_points;
-  for (MountEntry& entry : ReadMountEntries()) {
-    if (entry.type == "fuse.firn") mount_points.push_back(std::move(entry.mount_point));
-  }
-  return mount_points;
+const MountTable& GetMountTable() {
+  static const MountTable table = ReadMountTable();
+  return table;
 }
 
 bool IsMounted(const std::filesystem::path& path) {
-  return std::ranges::count(ReadMountEntries(), path.native(), &MountEntry::mount_point) != 0;
+  return std::ranges::any_of(ReadMountTable(), [&](const auto& mount) { return mount.second.mount_point == path; });
 }
 
-std::filesystem::path FindMountPoint(const std::string& path) {
-  const auto get_device = [](const std::filesystem::path& directory) {
-    struct stat status = {};
-    return stat(directory.c_str(), &status) == 0 ? status.st_dev : dev_t{0};
-  };
-  std::error_code error;
-  std::filesystem::path directory = std::filesystem::canonical(path, error);
-  while (directory.has_relative_path() && get_device(directory.parent_path()) == get_device(directory)) {
-    directory = directory.parent_path();
+bool ResolvesToMount(const std::filesystem::path& path, uint64_t mount_id) {
+  const MountTable& table = GetMountTable();
+  std::filesystem::path prefix = path;
+  uint64_t entered_id = mount_id;
+  for (auto mount = table.find(mount_id); mount != table.end(); mount = table.find(mount->second.parent_id)) {
+    const auto covers_prefix = [&](const MountTable::value_type& other) {
+      return other.second.parent_id == mount->first && other.first != mount->first && other.first != entered_id &&
+             RemovePathPrefix(prefix, other.second.mount_point).has_value();
+    };
+    if (std::ranges::any_of(table, covers_prefix)) return false;
+    if (mount->second.parent_id == mount->first) break;
+    prefix = mount->second.mount_point;
+    entered_id = mount->first;
   }
-  return directory;
+  return true;
+}
+
+std::optional<std::filesystem::path> FindNamespacePath(uint64_t mount_id, const std::string& path) {
+  const MountTable& table = GetMountTable();
+  const auto find_on_mount = [&](uint64_t id) {
+    const std::optional<std::filesystem::path> result = table.at(id).ToNamespacePath("/" + path);
+    return result && ResolvesToMount(*result, id) ? result : std::nullopt;
+  };
+  std::optional<std::filesystem::path> result = find_on_mount(mount_id);
+  for (auto mount = table.begin(); !result && mount != table.end(); ++mount) {
+    if (mount->second.device == table.at(mount_id).device) result = find_on_mount(mount->first);
+  }
+  return result;
+}
+
+std::vector<std::filesystem::path> ListCoveredPaths(uint64_t mount_id, bool includes_other_mounts) {
+  const MountTable& table = GetMountTable();
+  std::vector<std::filesystem::path> paths;
+  for (const auto& [id, mount] : table) {
+    const auto parent = table.find(mount.parent_id);
+    if (parent == table.end() || parent->first == id || parent->second.device != table.at(mount_id).device) continue;
+    if (parent->first != mount_id && !includes_other_mounts) continue;
+    if (auto path = parent->second.ToFileSystemPath(mount.mount_point)) paths.push_back(*std::move(path));
+  }
+  return paths;
 }
 
 }  // namespace firn

@@ -1,23 +1,31 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
-#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
-// Queries of the host's mounts. All but FindMountPoint read only /proc, so a paused mount process cannot block them.
+#include "runtime/mount_info.h"
+
+// Queries of the command's mount namespace. They read only /proc, so a paused mount process cannot block them.
 namespace firn {
 
-// Whether each FUSE mount is read-only, by mount id. statfs would say the same, but it waits for the data nodes.
-std::map<uint64_t, bool> ReadFuseMounts();
+// As of the first call. statfs would also tell whether a mount is read-only, but it waits for the data nodes.
+const MountTable& GetMountTable();
 
-std::vector<std::string> ListFirnMountPoints();
-
-// Whether `path`, which is canonical, is the mount point of any file system.
+// Whether `path`, which is canonical, is the mount point of any file system now.
 bool IsMounted(const std::filesystem::path& path);
 
-// The highest ancestor of `path` on the same device.
-std::filesystem::path FindMountPoint(const std::string& path);
+// Whether `path`, which is canonical and at or below the mount point of `mount_id`, is on that mount and not on one
+// that covers it.
+bool ResolvesToMount(const std::filesystem::path& path, uint64_t mount_id);
+
+// A path that leads to `path`, which is relative to the root of the file system of the mount `mount_id`. It is on that
+// mount if possible. Unset if each mount of the file system excludes `path`, or has another mount on top of it.
+std::optional<std::filesystem::path> FindNamespacePath(uint64_t mount_id, const std::string& path);
+
+// The paths, in the file system of the mount `mount_id`, on which that mount has other mounts. The kernel also refuses
+// to remove the mount points on other mounts of the file system, which `includes_other_mounts` adds.
+std::vector<std::filesystem::path> ListCoveredPaths(uint64_t mount_id, bool includes_other_mounts);
 
 }  // namespace firn

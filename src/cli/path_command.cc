@@ -1,10 +1,7 @@
 #include <algorithm>
 #include <iostream>
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-#include <absl/strings/numbers.h>
-
+#include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/control_client.h"
 #include "cli/mount_table.h"
@@ -23,21 +20,17 @@ struct PathCommandArguments {
   bool is_nul_terminated = false;
 };
 
-// `stat` and JSON give FIDs in decimal, and logs and fsck in hexadecimal.
-Result<Fid> ParseFid(const std::string& text) {
-  Fid fid = 0;
-  const bool is_hexadecimal = absl::StartsWithIgnoreCase(absl::StripAsciiWhitespace(text), "0x");
-  if (is_hexadecimal ? absl::SimpleHexAtoi(text, &fid) : absl::SimpleAtoi(text, &fid)) return fid;
-  return Status(
-      pb::INVALID_ARGUMENT,
-      fmt::format("FID is \"{}\"; expected a decimal number, or a hexadecimal one after 0x", EscapeName(text)));
-}
-
 // A FID means different files in different clusters, so with several mounts nothing is guessed.
 Result<std::string> ChooseMount() {
-  const std::vector<std::string> mount_points = ListFirnMountPoints();
-  std::string current = FindMountPoint(".");
-  if (std::ranges::count(mount_points, current) != 0) return current;
+  std::error_code error;
+  const std::filesystem::path working_directory = std::filesystem::current_path(error);
+  std::vector<std::string> mount_points;
+  for (const auto& [id, mount] : GetMountTable()) {
+    if (!mount.IsFirn()) continue;
+    if (mount.ToFileSystemPath(working_directory) && ResolvesToMount(working_directory, id))
+      return mount.mount_point.string();
+    mount_points.push_back(mount.mount_point);
+  }
   if (mount_points.size() == 1) return mount_points.front();
   return Status(pb::INVALID_ARGUMENT,
                 fmt::format("the working directory is not inside a Firn mount, and this host has {} of them; give "
@@ -47,23 +40,29 @@ Result<std::string> ChooseMount() {
 
 class PathPrinter {
  public:
-  PathPrinter(const PathCommandArguments& arguments, std::filesystem::path mount_point)
-      : arguments_(arguments), mount_point_(std::move(mount_point)) {}
+  PathPrinter(const PathCommandArguments& arguments, uint64_t mount_id) : arguments_(arguments), mount_id_(mount_id) {}
 
   void PrintAnswer(const pb::FilePaths& answer) {
     if (answer.error() != pb::OK) return ReportFailure(answer.fid(), Status(answer.error(), answer.error_message()));
-    for (const std::string& path : answer.paths()) PrintPath(answer, path.empty() ? mount_point_ : mount_point_ / path);
+    for (const std::string& path : answer.paths()) {
+      if (const std::optional<std::filesystem::path> reachable = FindNamespacePath(mount_id_, path)) {
+        PrintPath(answer, *reachable);
+      } else {
+        ReportFailure(answer.fid(), Status(pb::NOT_FOUND, "Has a name that no mount of this mount namespace shows"));
+      }
+    }
     const uint32_t known_count = answer.paths_size() + answer.hidden_count();
     if (answer.hidden_count() != 0) {
       PrintError(fmt::format("{}: {} of its {} names are in directories that you may not search or list", answer.fid(),
                              answer.hidden_count(), answer.name_count()));
     }
     if (known_count >= answer.name_count()) return;
-    ReportFailure(answer.fid(),
-                  Status(pb::NO_DATA, fmt::format("{} of its {} names are in directories that the inode does not "
-                                                  "record; `find {} -inum {}` finds all",
-                                                  answer.name_count() - known_count, answer.name_count(),
-                                                  EscapeName(mount_point_.string()), answer.fid())));
+    ReportFailure(
+        answer.fid(),
+        Status(pb::NO_DATA, fmt::format("{} of its {} names are in directories that the inode does not "
+                                        "record; `find {} -inum {}` finds all",
+                                        answer.name_count() - known_count, answer.name_count(),
+                                        EscapeName(GetMountTable().at(mount_id_).mount_point.string()), answer.fid())));
   }
 
   ExitStatus GetExitStatus() const { return exit_status_; }
@@ -86,7 +85,7 @@ class PathPrinter {
   }
 
   const PathCommandArguments& arguments_;
-  const std::filesystem::path mount_point_;
+  const uint64_t mount_id_;
   ExitStatus exit_status_ = ExitStatus::kSuccess;
 };
 
@@ -111,7 +110,9 @@ ExitStatus RunPathCommand(PathCommandArguments arguments) {
   }
   const Result<std::string> mount = arguments.mount.empty() ? ChooseMount() : arguments.mount;
   if (!mount.ok()) return ReportUsageError(mount.status());
-  PathPrinter printer(arguments, FindMountPoint(*mount));
+  const Result<MountDirectory> directory = OpenMountDirectory(*mount);
+  if (!directory.ok()) return ReportStatus(PrefixError(*mount, directory.status()));
+  PathPrinter printer(arguments, directory->mount_id);
   for (const pb::JobOptions& options : jobs) {
     const Status status = QueryPaths(*mount, options, printer);
     if (!status.ok()) return ReportStatus(PrefixError(*mount, status));

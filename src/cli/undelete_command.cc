@@ -6,6 +6,7 @@
 
 #include <fmt/chrono.h>
 
+#include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/file_command.h"
 #include "cli/path_list.h"
@@ -22,7 +23,7 @@ struct UndeleteArguments {
   bool is_listing = false;
   bool is_json = false;
   bool accepts_outdated = false;
-  Fid fid = 0;
+  std::string fid = "0";
   std::string max_pause = "1m";
 };
 
@@ -71,12 +72,14 @@ ExitStatus RunUndelete(const UndeleteArguments& arguments) {
   if (!paths.ok()) return ReportUsageError(paths.status());
   const Result<Duration> max_pause = ParseDuration(arguments.max_pause);
   if (!max_pause.ok()) return ReportUsageError(max_pause.status());
+  const Result<Fid> fid = ParseFid(arguments.fid);
+  if (!fid.ok()) return ReportUsageError(fid.status());
   pb::FileJobOptions options;
   options.set_is_recursive(arguments.paths.is_recursive);
   pb::FileJobOptions::Undeletion& undeletion = *options.mutable_undelete();
   undeletion.set_is_listing(arguments.is_listing);
   undeletion.set_accepts_outdated(arguments.accepts_outdated);
-  undeletion.set_fid(arguments.fid);
+  undeletion.set_fid(*fid);
   undeletion.set_max_pause_ms(ToMilliseconds(*max_pause));
 
   FileCommand::Printer print;

@@ -49,6 +49,11 @@ FileJob::FileJob(JobContext context)
 bool FileJob::HasBacklog() const { return walk_tasks_.GetTaskCount() >= kMaxWalkingBatchCount; }
 
 void FileJob::AddTargets(Fid directory, pb::TargetBatch batch) {
+  for (const pb::TargetBatch::MountPoint& mount_point : batch.mount_points()) {
+    for (JobContext* context : {&context_, &counter_context_}) {
+      context->mount_points[mount_point.target_index()].insert(mount_point.relative_path());
+    }
+  }
   if (context_.options.count_total() && counter_tasks_.GetTaskCount() < kMaxWalkingBatchCount) {
     counter_tasks_.Spawn(counter_walk_.VisitTargets(directory, batch));
   }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "client/client.h"
@@ -9,10 +11,21 @@
 namespace firn {
 
 struct JobContext {
+  // Whether another mount hides `path` from the caller. If so, tells the command.
+  bool SkipIfMountPoint(const TargetPath& path) const {
+    const auto paths = mount_points.find(path.target_index);
+    if (paths == mount_points.end() || !paths->second.contains(path.GetRelativePath())) return false;
+    pb::FileEvent event;
+    event.mutable_is_mount_point();
+    output.AddFileEvent(path, std::move(event));
+    return true;
+  }
+
   Client& client;
   Caller caller;
   pb::FileJobOptions options;
   JobOutput& output;
+  std::map<uint64_t, std::set<std::string>> mount_points;  // As in pb::TargetBatch, by target.
 };
 
 struct WalkEntry {

@@ -10,7 +10,7 @@
 
 namespace firn {
 
-inline constexpr uint32_t kControlVersion = 1;
+inline constexpr uint32_t kControlVersion = 2;
 
 // The largest size that an ioctl number can encode. The buffer holds one frame in each direction.
 inline constexpr size_t kControlBufferSize = _IOC_SIZEMASK;

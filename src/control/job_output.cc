@@ -14,16 +14,20 @@ constexpr size_t kMaxBufferedSize = 256 * kKiB;
 
 }  // namespace
 
+std::string TargetPath::GetRelativePath() const {
+  std::vector<absl::string_view> names;
+  for (const TargetPath* node = this; !node->IsTarget(); node = node->parent.get()) names.emplace_back(node->name);
+  return absl::StrJoin(names.rbegin(), names.rend(), "/");
+}
+
 void JobOutput::AddEvent(const pb::JobEvent& event) {
   AppendFrame(buffer_, event);
   if (GetSize() >= kControlPayloadSize) reader_notifier_.NotifyAll();
 }
 
 void JobOutput::AddFileEvent(const TargetPath& path, pb::FileEvent event) {
-  std::vector<absl::string_view> names;
-  for (const TargetPath* node = &path; !node->IsTarget(); node = node->parent.get()) names.emplace_back(node->name);
   event.set_target_index(path.target_index);
-  event.set_relative_path(absl::StrJoin(names.rbegin(), names.rend(), "/"));
+  event.set_relative_path(path.GetRelativePath());
   pb::JobEvent wrapper;
   *wrapper.mutable_file() = std::move(event);
   AddEvent(wrapper);

@@ -17,6 +17,8 @@ struct TargetPath {
   std::string name;
 
   bool IsTarget() const { return parent == nullptr; }
+  // Empty for the target itself.
+  std::string GetRelativePath() const;
 };
 
 // The events and progress of a job that its command has not fetched yet.

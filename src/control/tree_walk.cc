@@ -75,7 +75,13 @@ Task<Result<WalkEntry>> TreeWalk::ResolveTarget(Fid parent, pb::TargetBatch::Tar
 Task<> TreeWalk::VisitEntries(Fid parent, std::vector<WalkEntry> entries, int depth, VisitGroup& group) {
   std::vector<WalkEntry> files;
   std::vector<WalkEntry> directories;
-  for (WalkEntry& entry : entries) (entry.entry.type == S_IFDIR ? directories : files).push_back(std::move(entry));
+  for (WalkEntry& entry : entries) {
+    if (context_.SkipIfMountPoint(entry.path)) {
+      group.has_failed = true;
+    } else {
+      (entry.entry.type == S_IFDIR ? directories : files).push_back(std::move(entry));
+    }
+  }
   entries = std::vector<WalkEntry>();
   if (context_.options.includes_directories()) files.insert(files.end(), directories.begin(), directories.end());
   if (!context_.options.is_recursive()) directories.clear();

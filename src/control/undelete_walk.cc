@@ -233,6 +233,7 @@ Task<> UndeleteWalk::VisitTree(SharedDestination parent, Child child, TargetPath
 
 Task<> UndeleteWalk::VisitSubdirectory(SharedDestination parent, std::string name,
                                        std::vector<PastDirectory> deleted_sources, TargetPath path, int depth) {
+  if (context_.SkipIfMountPoint(path)) co_return;
   Result<Child> child = co_await LookUpChild(*parent, name);
   if (!child.ok()) co_return context_.output.AddError(path, child.code());
   std::ranges::move(deleted_sources, std::back_inserter(child->sources));

@@ -316,4 +316,16 @@ Result<Credentials> LoadCredentials(const CredentialPaths& paths) {
   return Credentials{*std::move(tls), *std::move(authorities), *identity, *expiry_time};
 }
 
+Result<Credentials> ReplaceAuthorities(const Credentials& credentials, const std::filesystem::path& path) {
+  Result<CertificateList> authorities = LoadPem<X509>(path, PEM_read_bio_X509);
+  FIRN_RETURN_IF_ERROR(authorities);
+  const KeyAndCertificate own{OpenSslPointer<EVP_PKEY>(SSL_CTX_get0_privatekey(credentials.tls.get())),
+                              OpenSslPointer<X509>(SSL_CTX_get0_certificate(credentials.tls.get()))};
+  EVP_PKEY_up_ref(own.key.get());
+  X509_up_ref(own.certificate.get());
+  Result<OpenSslPointer<SSL_CTX>> tls = CreateTlsContext(own, *authorities);
+  FIRN_RETURN_IF_ERROR(tls);
+  return Credentials{*std::move(tls), *std::move(authorities), credentials.identity, credentials.expiry_time};
+}
+
 }  // namespace firn

@@ -48,13 +48,17 @@ Status CredentialStore::LoadChangedFiles() {
   if (std::exchange(file_contents_, contents) == contents && previous != nullptr) return {};
 
   Result<Credentials> loaded = LoadCredentials(paths_);
-  FIRN_RETURN_IF_ERROR(loaded);
-  if (previous != nullptr) {
-    if (loaded->identity != previous->identity) {
-      return {pb::INVALID_ARGUMENT, paths_.certificate.native() + " is for another cluster, role or node"};
-    }
+  if (loaded.ok() && previous != nullptr && loaded->identity != previous->identity) {
+    loaded = Status(pb::INVALID_ARGUMENT, paths_.certificate.native() + " is for another cluster, role or node");
+  }
+  if (!loaded.ok() && previous != nullptr) {
+    // Removing an authority revokes a stolen key, which must not depend on the state of this process's own pair.
+    spdlog::warn("keeping the loaded key and certificate: {}", loaded.status().message());
+    loaded = ReplaceAuthorities(*previous, paths_.authority_certificate);
+  } else if (previous != nullptr) {
     spdlog::info("reloaded {}, with authority_count {}", paths_.certificate.native(), loaded->authorities.size());
   }
+  FIRN_RETURN_IF_ERROR(loaded);
   const std::lock_guard lock(mutex_);
   credentials_ = std::make_shared<const Credentials>(*std::move(loaded));
   return {};
@@ -63,7 +67,7 @@ Status CredentialStore::LoadChangedFiles() {
 void CredentialStore::WatchFiles() {
   while (stopped_.wait_for(kReloadInterval) == std::future_status::timeout) {
     const Status status = LoadChangedFiles();
-    if (!status.ok()) spdlog::warn("keeping the loaded credentials: {}", status.message());
+    if (!status.ok()) spdlog::warn("keeping the loaded authorities: {}", status.message());
   }
 }
 

@@ -11,7 +11,8 @@
 namespace firn {
 
 // The current credentials of a process. A thread loads the files again when they change, so that a certificate or an
-// authority is replaced without a restart. Invalid files are logged and ignored. Any thread may use the store.
+// authority is replaced without a restart. Invalid files are logged and ignored, but valid authorities take effect
+// even without a valid pair. Any thread may use the store.
 class CredentialStore {
  public:
   // All users of `paths` in a process share one store.

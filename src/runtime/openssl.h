@@ -46,4 +46,7 @@ struct Credentials {
 // Fails unless the key belongs to the certificate, and the certificate is valid.
 Result<Credentials> LoadCredentials(const CredentialPaths& paths);
 
+// The key and the certificate of `credentials` with the authorities in `path`, which need not have issued it.
+Result<Credentials> ReplaceAuthorities(const Credentials& credentials, const std::filesystem::path& path);
+
 }  // namespace firn

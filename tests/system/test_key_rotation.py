@@ -1,9 +1,12 @@
 """All keys of a running cluster are replaced without a restart."""
 
 import itertools
+import json
 import os
 import shutil
 import threading
+
+import pytest
 
 from support.waiting import start_call, wait_until
 
@@ -52,3 +55,37 @@ def test_rotation_refuses_the_old_keys_and_fails_no_call(cluster):
     load.result(timeout=60)
     assert [process.pid for process in cluster.list_processes()] == process_ids
     cluster.assert_fsck_passes()
+
+
+@pytest.mark.cluster_options(shards=2, mounts=0)
+def test_node_that_missed_its_new_pair_refuses_the_old_keys(cluster):
+    config = ("--config", cluster.directory / "firn.toml")
+    installed = cluster.directory / "certificates"
+    stolen, issued = (shutil.copytree(installed, cluster.scratch_directory / name) for name in ("stolen", "issued"))
+
+    def list_answering_nodes():
+        output = cluster.run_firn("status", *config, "--json", "--certificates", stolen, check=False).stdout
+        return [node["name"] for node in json.loads(output)["nodes"] if node["reachable"]]
+
+    assert "data-2" in list_answering_nodes()
+    cluster.run_firn("certificates", *config, "--certificates", issued, "--add-authority")
+    shutil.copy(issued / "ca.crt", stolen)
+    for option in ("--renew", "--remove-old-authorities"):
+        cluster.run_firn("certificates", *config, "--certificates", issued, option)
+    shutil.copytree(issued, installed, ignore=shutil.ignore_patterns("data-2.*"), dirs_exist_ok=True)
+    wait_until(lambda: not list_answering_nodes(), "no node answers the old key")
+
+
+@pytest.mark.cluster_options(shards=2, mounts=0)
+def test_refused_connections_are_logged_to_standard_error(cluster):
+    config = ("--config", cluster.directory / "firn.toml")
+    cluster.run_firn("certificates", *config, "--valid-for", "5s", "--renew", "data-2")
+
+    def run_status():
+        result = cluster.run_firn("status", *config, "--json", check=False)
+        return result if "[warning]" in result.stdout + result.stderr else None
+
+    assert "data-2" in json.loads(wait_until(run_status, "a refused connection").stdout)["unreachable_nodes"]
+    for arguments in (("node", "list"), ("backup", "create", cluster.scratch_directory / "backup")):
+        lines = cluster.run_firn(*arguments, *config, "--json", check=False).stdout.splitlines()
+        assert [json.loads(line) for line in lines]

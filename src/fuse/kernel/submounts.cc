@@ -2,15 +2,10 @@
 
 #include <filesystem>
 #include <fstream>
-#include <vector>
-
-#include <absl/container/flat_hash_map.h>
-#include <absl/strings/escaping.h>
-#include <absl/strings/str_split.h>
-
-#include "runtime/worker_pool.h"
 
 #include "runtime/kernel_version.h"
+#include "runtime/mount_info.h"
+#include "runtime/worker_pool.h"
 
 namespace firn {
 namespace {
@@ -41,22 +36,13 @@ bool KeepsDentryAfterError() {
 }
 
 absl::flat_hash_set<std::string> ListNamesAboveMounts(std::istream& mountinfo) {
-  enum Field { kId, kParentId, kDevice, kRoot, kMountPoint };
-  std::vector<std::vector<std::string>> mounts;
-  absl::flat_hash_map<std::string, size_t> firn_indexes;
-  for (std::string line; std::getline(mountinfo, line);) {
-    mounts.push_back(absl::StrSplit(line, ' '));
-    if (line.find(" - fuse.firn ") != std::string::npos) firn_indexes[mounts.back()[kId]] = mounts.size() - 1;
-  }
+  const MountTable table = ParseMountInfo(mountinfo);
   absl::flat_hash_set<std::string> names;
-  for (const std::vector<std::string>& mount : mounts) {
-    const auto index = firn_indexes.find(mount.at(kParentId));
-    if (index == firn_indexes.end()) continue;
-    const std::vector<std::string>& parent = mounts[index->second];
-    const size_t prefix_size = std::min(parent.at(kMountPoint).size(), mount.at(kMountPoint).size());
-    std::string path;
-    absl::CUnescape(parent[kRoot] + "/" + mount[kMountPoint].substr(prefix_size), &path);
-    names.merge(absl::flat_hash_set<std::string>(absl::StrSplit(path, '/', absl::SkipEmpty())));
+  for (const auto& [id, mount] : table) {
+    const auto parent = table.find(mount.parent_id);
+    if (parent == table.end() || !parent->second.IsFirn()) continue;
+    const std::optional<std::filesystem::path> path = parent->second.ToFileSystemPath(mount.mount_point);
+    for (const std::filesystem::path& name : path.value_or(parent->second.root).relative_path()) names.insert(name);
   }
   return names;
 }
