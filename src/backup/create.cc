@@ -6,6 +6,7 @@
 #include "common/coding.h"
 #include "meta/recovery/methods.h"
 #include "meta/state/keys.h"
+#include "meta/state/record_counts.h"
 #include "proto/meta_state.pb.h"
 #include "runtime/worker_pool.h"
 
@@ -133,11 +134,13 @@ class BackupWriter {
   Task<Status> CopySnapshot(ShardId shard) {
     pb::ReadSnapshotRequest request;
     request.set_backup_id(manifest_.backup_id());
+    pb::RecordCounts counts;
     while (true) {
       co_await known_pages_[shard].OfferPages(directory_, request);
       Result<pb::ReadSnapshotResponse> response = co_await context_.CallShard(shard, methods::kReadSnapshot, request);
       FIRN_CO_RETURN_IF_ERROR(response);
-      if (response->pages().empty()) co_return Status();
+      if (response->pages().empty()) co_return meta::VerifyRecordCounts(shard, GetShardBackup(shard).header(), counts);
+      meta::AddRecordCounts(response->counts(), counts);
       request.set_after_key(response->pages().rbegin()->last_key());
       const uint64_t scanned_bytes = response->scanned_bytes();
       FIRN_CO_RETURN_IF_ERROR(

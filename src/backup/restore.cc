@@ -10,6 +10,8 @@
 #include "cluster/meta_methods.h"
 #include "common/coding.h"
 #include "meta/recovery/methods.h"
+#include "meta/state/record_counts.h"
+#include "meta/state/record_page.h"
 #include "meta/state/shard_state.h"
 #include "runtime/worker_pool.h"
 
@@ -21,6 +23,16 @@ using Phase = pb::RecoveryState;
 // One log entry, which a replica applies in about 20 ms.
 constexpr uint64_t kRecordsPerBatch = 16'384;
 constexpr size_t kMaxPagesPerBatch = 16;
+
+pb::RecordCounts CountRecords(const pb::RecoveryCommand::LoadPages& load) {
+  pb::RecordCounts counts;
+  for (const std::string& compressed : load.pages()) {
+    meta::ForEachPageRecord(*meta::DecompressPage(compressed), [&](std::string_view key, std::string_view value) {
+      meta::CountRecord(key, value, counts);
+    });
+  }
+  return counts;
+}
 
 class Restorer {
  public:
@@ -155,12 +167,15 @@ class Restorer {
   }
 
   Task<Status> VerifyPages(ShardId shard) {
+    pb::RecordCounts counts;
     for (int index = 0; index < GetShardBackup(shard).pages_size();) {
       const Result<pb::RecoveryCommand> batch = co_await ReadBatch(shard, index);
       if (!batch.ok()) co_return DescribeRefusal(batch.status());
       index += batch->load_pages().pages_size();
+      meta::AddRecordCounts(co_await RunBlocking([load = batch->load_pages()] { return CountRecords(load); }), counts);
     }
-    co_return Status();
+    const Status status = meta::VerifyRecordCounts(shard, GetShardBackup(shard).header(), counts);
+    co_return status.ok() ? status : DescribeRefusal(status);
   }
 
   Task<Status> VerifyBackup() {

@@ -18,9 +18,11 @@ constexpr Duration kPageRetryInterval = 20ms;
 using SharedPage = std::shared_ptr<pb::CheckpointPage>;
 
 // Fills `page` from the key `begin` on. The scan would otherwise hold up the reactor's requests for milliseconds.
-Task<> ReadPage(const KeyValueReader& snapshot, std::string begin, uint64_t page_size, SharedPage page) {
-  return snapshot.ScanInBackground(std::move(begin), [page, page_size, byte_count = uint64_t{0}](
+Task<> ReadPage(const KeyValueReader& snapshot, std::string begin, uint64_t page_size, SharedPage page,
+                std::shared_ptr<CheckpointVerifier> verifier) {
+  return snapshot.ScanInBackground(std::move(begin), [page, verifier, page_size, byte_count = uint64_t{0}](
                                                          std::string_view key, std::string_view value) mutable {
+    verifier->AddRecord(key, value);
     pb::CheckpointPage::Pair& pair = *page->add_pairs();
     pair.set_key(key.data(), key.size());
     pair.set_value(value.data(), value.size());
@@ -43,10 +45,11 @@ Task<bool> DeliverPage(Network& network, Destination destination, const Core& co
 
 }  // namespace
 
-Task<> SendCheckpoint(Network& network, Destination destination, const Core& core, const pb::CheckpointHeader& header,
-                      const KeyValueReader& snapshot, uint64_t page_size) {
+Task<Status> SendCheckpoint(Network& network, Destination destination, const Core& core,
+                            const pb::CheckpointHeader& header, const KeyValueReader& snapshot,
+                            std::shared_ptr<CheckpointVerifier> verifier, uint64_t page_size) {
   auto page = std::make_shared<pb::CheckpointPage>();
-  co_await ReadPage(snapshot, std::string(kFirstStateMachineKey), page_size, page);
+  co_await ReadPage(snapshot, std::string(kFirstStateMachineKey), page_size, page, verifier);
   CheckpointPacer pacer;
   for (uint64_t page_number = 0;; ++page_number) {
     page->set_group(destination.reactor_key);
@@ -54,10 +57,13 @@ Task<> SendCheckpoint(Network& network, Destination destination, const Core& cor
     page->set_page_number(page_number);
     auto next_page = std::make_shared<pb::CheckpointPage>();
     TaskScope read;
-    if (!page->pairs().empty())
-      read.Spawn(ReadPage(snapshot, page->pairs().rbegin()->key() + '\0', page_size, next_page));
+    if (page->pairs().empty()) {
+      FIRN_CO_RETURN_IF_ERROR(verifier->Verify());
+    } else {
+      read.Spawn(ReadPage(snapshot, page->pairs().rbegin()->key() + '\0', page_size, next_page, verifier));
+    }
     const TimePoint send_time = GetNow();
-    if (!co_await DeliverPage(network, destination, core, *page)) co_return;
+    if (!co_await DeliverPage(network, destination, core, *page)) co_return Status();
     if (const Duration pause = pacer.ComputePause(GetNow() - send_time); pause > 0s) co_await Sleep(pause);
     co_await read.WaitUntilAtMost(0);
     page = std::move(next_page);

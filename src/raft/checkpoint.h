@@ -5,14 +5,17 @@
 #include "io/key_value_store.h"
 #include "io/task_scope.h"
 #include "raft/core.h"
+#include "raft/replica.h"
 #include "rpc/network.h"
 
 namespace firn::raft {
 
 // Sends `snapshot` to `destination`, one page of about `page_size` bytes at a time, until the follower has installed
-// it or `core` has abandoned the transfer. The reactor key is the group.
-Task<> SendCheckpoint(Network& network, Destination destination, const Core& core, const pb::CheckpointHeader& header,
-                      const KeyValueReader& snapshot, uint64_t page_size);
+// it or `core` has abandoned the transfer. The reactor key is the group. If `verifier` fails, so does this, and the
+// follower does not get the last page.
+Task<Status> SendCheckpoint(Network& network, Destination destination, const Core& core,
+                            const pb::CheckpointHeader& header, const KeyValueReader& snapshot,
+                            std::shared_ptr<CheckpointVerifier> verifier, uint64_t page_size);
 
 // Writes the pages of a checkpoint into a follower's store, in place. A crash leaves the store marked as invalid.
 class CheckpointReceiver {

@@ -13,6 +13,15 @@
 
 namespace firn::raft {
 
+// Gets all records of a checkpoint in key order, on any thread, and then tells whether some are missing.
+class CheckpointVerifier {
+ public:
+  virtual ~CheckpointVerifier() = default;
+
+  virtual void AddRecord(std::string_view /*key*/, std::string_view /*value*/) {}
+  virtual Status Verify() const { return {}; }
+};
+
 // What a replica drives. All calls come from the replica's event loop, and never from inside a call to the replica.
 // Keys that start with a zero byte belong to the replica; a checkpoint is the store's whole content.
 class StateMachine {
@@ -26,6 +35,9 @@ class StateMachine {
 
   // The store's content has been replaced by a checkpoint. Never called while leading.
   virtual void Reload() = 0;
+
+  // For a checkpoint of the store as it is now.
+  virtual std::shared_ptr<CheckpointVerifier> CreateVerifier() const { return std::make_shared<CheckpointVerifier>(); }
 
   // This replica leads in `term` and has applied every entry of earlier terms.
   virtual void StartLeading(uint64_t term) = 0;

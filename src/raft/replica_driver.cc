@@ -21,6 +21,8 @@ constexpr uint64_t kMaxDeferredEntries = 128;
 // As a fraction of ClusterConfig::raft_retained_bytes. The follower's reactor serves nothing while it writes a page.
 constexpr uint64_t kPageDivisor = 256;
 
+constexpr Duration kCorruptCheckpointDelay = 5s;
+
 }  // namespace
 
 ReplicaDriver::ReplicaDriver(Environment& environment, WriteAheadLog& wal, ReactorDriver& reactor,
@@ -216,8 +218,17 @@ Task<> ReplicaDriver::RewriteLog() {
 Task<> ReplicaDriver::RunCheckpointTransfer(NodeId follower, pb::CheckpointHeader header) {
   spdlog::info("shard {}: sending a checkpoint at index {} to node {}", options_.group, header.last_index(), follower);
   const std::unique_ptr<KeyValueReader> snapshot = options_.store->CreateSnapshot();
-  co_await SendCheckpoint(reactor_.GetNetwork(), {follower, options_.group}, *core_, header, *snapshot,
-                          environment_.config.raft_retained_bytes / kPageDivisor);
+  const Status status = co_await SendCheckpoint(reactor_.GetNetwork(), {follower, options_.group}, *core_, header,
+                                                *snapshot, options_.state_machine->CreateVerifier(),
+                                                environment_.config.raft_retained_bytes / kPageDivisor);
+  if (!status.ok()) {
+    spdlog::error("this node's store is corrupt, so node {} gets no checkpoint from it: {}", follower,
+                  status.message());
+    for (const NodeId voter : GetMembership().voters()) {
+      if (voter != follower && Resign(voter).ok()) break;
+    }
+    co_await Sleep(kCorruptCheckpointDelay);
+  }
   core_->EndCheckpoint(follower, header);
   ScheduleFlush();
 }

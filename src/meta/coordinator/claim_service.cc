@@ -56,8 +56,10 @@ Task<Result<pb::ClaimResponse>> ClaimService::ClaimArchives(NodeId mover, const 
   // If the content has changed since the entry, the attempt has ended and its completion will be ignored.
   for (pb::Claim& granted : *response->mutable_claims()) {
     const std::optional<pb::Inode> inode = context_.GetState().GetInode(granted.attempt().fid());
-    if (inode)
-      *granted.mutable_archive()->mutable_layout() = ReadLayout(context_.GetState(), *inode, 0, kClaimedExtentCount);
+    if (!inode) continue;
+    // Without a layout the mover calls GetClaimedLayout, whose error fails only this attempt.
+    Result<pb::Layout> layout = ReadLayout(context_.GetState(), *inode, 0, kClaimedExtentCount);
+    if (layout.ok()) *granted.mutable_archive()->mutable_layout() = *std::move(layout);
   }
   co_return response;
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "meta/state/record_counts.h"
 #include "meta/state/record_page.h"
 #include "raft/applied_state.h"
 
@@ -23,6 +24,7 @@ class PageCollector {
   bool AddRecord(std::string_view key, std::string_view value) {
     if (!page_.empty() && key.front() != last_key_.front()) EndPage();
     AppendPageRecord(page_, key, value);
+    CountRecord(key, value, *response_.mutable_counts());
     last_key_ = key;
     ++record_count_;
     if (!IsPageEnd(key, page_.size())) return true;

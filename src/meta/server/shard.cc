@@ -2,7 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
+#include "meta/state/record_counts.h"
+
 namespace firn::meta {
+namespace {
+
+class RecordCountVerifier final : public raft::CheckpointVerifier {
+ public:
+  explicit RecordCountVerifier(const ShardState& state)
+      : shard_(state.shard()), header_(state.header().SerializeAsString()) {}
+
+  void AddRecord(std::string_view key, std::string_view value) override { CountRecord(key, value, counts_); }
+  Status Verify() const override { return VerifyRecordCounts(shard_, header_, counts_); }
+
+ private:
+  const ShardId shard_;
+  const std::string header_;
+  pb::RecordCounts counts_;
+};
+
+}  // namespace
 
 Task<Result<std::unique_ptr<HostedReplica>>> Shard::Start(const Environment& environment, Network& network,
                                                           ShardRouter& router, raft::Host& host,
@@ -67,6 +86,10 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
 void Shard::Reload() {
   state_machine_.Reload();
   if (const Status status = CheckFormatVersion(); !status.ok()) AbortProcess(status.message());
+}
+
+std::shared_ptr<raft::CheckpointVerifier> Shard::CreateVerifier() const {
+  return std::make_shared<RecordCountVerifier>(state_machine_.GetState());
 }
 
 void Shard::StartLeading(uint64_t term) {

@@ -73,6 +73,7 @@ class Shard final : public HostedReplica, public raft::StateMachine {
 
   void Apply(uint64_t index, std::string_view command_bytes, WriteBatch& batch) override;
   void Reload() override;
+  std::shared_ptr<raft::CheckpointVerifier> CreateVerifier() const override;
   void StartLeading(uint64_t term) override;
   void StopLeading() override;
 

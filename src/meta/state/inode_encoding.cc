@@ -183,6 +183,10 @@ Charge DecodeCharge(std::string_view bytes) {
   return GetCharge(attributes, /*resident_bytes=*/0, /*is_charged_orphan=*/false);
 }
 
+uint64_t DecodeExtentCount(std::string_view bytes) {
+  return IsStub(bytes) ? 0 : ParseStored<pb::Inode>(bytes).extent_count();
+}
+
 std::string EncodeImportedStub(const pb::Import::File& file, Fid parent, int64_t ctime, Fid project) {
   Fields fields{};
   fields[kMode] = S_IFREG | file.mode();

@@ -4,6 +4,8 @@
 #include <limits>
 #include <vector>
 
+#include <spdlog/spdlog.h>
+
 #include "common/extents.h"
 
 namespace firn::meta {
@@ -71,9 +73,21 @@ void IncreaseGeneration(pb::Inode& inode) {
   inode.mutable_attributes()->set_layout_generation(inode.attributes().layout_generation() + 1);
 }
 
+// A missing extent would read as a hole, so the gaps in `layout` must fit into the bytes that the inode counts as such.
+bool HasAllExtents(const pb::Inode& inode, const pb::Layout& layout) {
+  const bool is_whole = layout.begin() == 0 && layout.end() == kMaxOffset;
+  if (is_whole && std::cmp_less(layout.extents_size(), inode.extent_count())) return false;
+  const uint64_t size = inode.attributes().size();
+  uint64_t max_resident_bytes = std::min(size, layout.begin()) + (size - std::min(size, layout.end()));
+  for (const pb::Extent& extent : layout.extents()) {
+    if (!IsHoleExtent(extent)) max_resident_bytes += GetEnd(extent) - std::max(extent.offset(), layout.begin());
+  }
+  return max_resident_bytes >= inode.resident_bytes();
+}
+
 }  // namespace
 
-pb::Layout ReadLayout(const ShardState& state, const pb::Inode& inode, uint64_t offset, int max_extent_count) {
+Result<pb::Layout> ReadLayout(const ShardState& state, const pb::Inode& inode, uint64_t offset, int max_extent_count) {
   pb::Layout layout;
   layout.set_begin(offset);
   layout.set_end(kMaxOffset);
@@ -86,7 +100,11 @@ pb::Layout ReadLayout(const ShardState& state, const pb::Inode& inode, uint64_t 
     *layout.add_extents() = std::move(extent);
     return true;
   });
-  return layout;
+  if (HasAllExtents(inode, layout)) return layout;
+  const std::string message = fmt::format("this node's store of shard {} lacks extents of FID {:#x} from offset {} on",
+                                          state.shard(), inode.attributes().fid(), offset);
+  spdlog::error("{}", message);
+  return Status(pb::CORRUPTED, message);
 }
 
 bool HasData(const ShardState& state, const pb::Inode& inode, uint64_t begin, uint64_t end) {

@@ -8,8 +8,8 @@
 // A file's extents. Functions that change them increase layout_generation in `inode`; the caller stores the inode.
 namespace firn::meta {
 
-// The layout from `offset`, with at most `max_extent_count` extents.
-pb::Layout ReadLayout(const ShardState& state, const pb::Inode& inode, uint64_t offset, int max_extent_count);
+// The layout from `offset`, with at most `max_extent_count` extents. Fails with CORRUPTED if the store lacks one.
+Result<pb::Layout> ReadLayout(const ShardState& state, const pb::Inode& inode, uint64_t offset, int max_extent_count);
 
 // Whether [begin, end) has resident or released data.
 bool HasData(const ShardState& state, const pb::Inode& inode, uint64_t begin, uint64_t end);

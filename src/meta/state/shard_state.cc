@@ -230,7 +230,9 @@ void ShardState::PutEntry(Fid parent, const pb::DirectoryEntry& entry) {
   std::string value;
   AppendBigEndian(value, static_cast<uint8_t>(entry.type() >> kTypeShift));
   AppendBigEndian(value, entry.fid());
-  Put(MakeKey(Table::kEntry, parent, entry.name()), std::move(value));
+  std::string key = MakeKey(Table::kEntry, parent, entry.name());
+  if (!Get(key)) CountEntries(1);
+  Put(std::move(key), std::move(value));
   // No counter of this shard changes with such a name, and a root often has no others.
   if (GetShard(entry.fid()) != shard_ && header_.has_history()) mutable_header();
   RecordEntryChange(parent, entry.name());
@@ -238,7 +240,13 @@ void ShardState::PutEntry(Fid parent, const pb::DirectoryEntry& entry) {
 
 void ShardState::DeleteEntry(Fid parent, std::string_view name) {
   Delete(MakeKey(Table::kEntry, parent, name));
+  CountEntries(-1);
   RecordEntryChange(parent, name);
+}
+
+void ShardState::CountEntries(int delta) {
+  if (entry_version_ < pb::COMMAND_VERSION_FORMAT_3) return;
+  mutable_uncounted_header().set_min_entry_count(header_.min_entry_count() + delta);
 }
 
 void ShardState::RecordEntryChange(Fid parent, std::string_view name) {

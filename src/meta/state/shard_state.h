@@ -110,6 +110,7 @@ class ShardState {
   std::optional<pb::Inode> LoadInode(Fid fid) const;
   void Write(std::string key, std::optional<std::string> value);
   void FinishChunkReferences();
+  void CountEntries(int delta);
   void RecordEntryChange(Fid parent, std::string_view name);
 
   const ShardId shard_;

@@ -40,7 +40,7 @@ class LayoutTest : public StateMachineFixture {
     const pb::Inode inode = GetInode(fid);
     ByteMap bytes(inode.attributes().size());
     for (uint64_t offset = 0; offset < bytes.size();) {
-      const pb::Layout layout = ReadLayout(machine.GetState(), inode, offset, 3);
+      const pb::Layout layout = *ReadLayout(machine.GetState(), inode, offset, 3);
       for (const pb::Extent& extent : layout.extents()) {
         for (uint64_t index = 0; index < extent.length(); ++index) {
           bytes.at(extent.offset() + index) = {extent.chunk().nonce(), extent.chunk_offset() + index};

@@ -49,7 +49,7 @@ class HsmTransitionsTest : public StateMachineFixture {
 
   // The offset and the chunk's nonce of each extent.
   std::vector<std::pair<uint64_t, uint64_t>> ListExtents() const {
-    const pb::Layout layout = ReadLayout(GetState(), GetInode(fid), 0, kMaxBatchSize);
+    const pb::Layout layout = *ReadLayout(GetState(), GetInode(fid), 0, kMaxBatchSize);
     std::vector<std::pair<uint64_t, uint64_t>> extents;
     for (const pb::Extent& extent : layout.extents()) extents.emplace_back(extent.offset(), extent.chunk().nonce());
     return extents;
@@ -284,7 +284,7 @@ TEST_F(HsmTransitionsTest, WritesAndTruncatesDuringARestoreSurviveTheSwap) {
   Succeed(claim);
   EXPECT_THAT(ListExtents(),
               ElementsAre(Pair(0, kFirstNonce), Pair(50, 50), Pair(70, kFirstNonce), Pair(100, kFirstNonce + 1)));
-  EXPECT_EQ(ReadLayout(GetState(), GetInode(fid), 100, 1).extents(0).length(), 50);
+  EXPECT_EQ(ReadLayout(GetState(), GetInode(fid), 100, 1)->extents(0).length(), 50);
   EXPECT_TRUE(GetAttributes().is_dirty());
 }
 
