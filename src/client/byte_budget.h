@@ -20,9 +20,7 @@ class ByteBudget {
   }
 
   bool CanCharge(uint64_t byte_count) const { return HasCapacity(charged_total_ + byte_count); }
-  bool HasCapacity(uint64_t ticket, uint64_t excess_bytes = 0) const {
-    return ticket <= released_total_ + limit_ + excess_bytes;
-  }
+  bool HasCapacity(uint64_t ticket) const { return ticket <= released_total_ + limit_; }
 
   // Returns false if `deadline` passes first.
   Task<bool> WaitForCapacity(uint64_t ticket, TimePoint deadline) {

@@ -105,7 +105,7 @@ Task<Result<std::string>> FileReader::ReadWindow(uint64_t offset, uint64_t end, 
 Task<Status> FileReader::CommitWrites(Progress& progress) {
   progress.has_uncommitted_tail = false;
   const uint64_t error_count = writer_.GetErrorCount();
-  FIRN_CO_RETURN_IF_ERROR(co_await writer_.Flush(progress.io_deadline));
+  FIRN_CO_RETURN_IF_ERROR(co_await writer_.FlushReturnedWrites(progress.io_deadline));
   // A refusal is for the writer's handle to report. The file is intact without those writes.
   const Status status = writer_.GetErrorSince(error_count);
   co_return status.code() == pb::QUOTA_EXCEEDED ? Status() : status;

@@ -87,9 +87,22 @@ struct OpenedFile {
 };
 
 struct WriteOptions {
-  bool is_incomplete = false;  // See Client::Append.
+  // See Client::Append.
+  bool is_incomplete = false;
+  uint64_t remaining_length = 0;  // Of an incomplete append after this part; 0 if it is unknown.
+  // The write succeeds only once it is committed. Ignored with `is_incomplete`.
+  bool is_synchronous = false;
+  // The dirty pages of a mapping. Nobody can repeat this write, so no earlier failure refuses it.
+  bool is_writeback = false;
   // The write may be an append at an outdated size. Its commit fails with STALE instead of replacing any data.
   bool must_not_replace = false;
+};
+
+// What a flush does with the failure of earlier writes that it returns.
+enum class FlushMode {
+  kSync,       // Clears it, as fsync(2) does.
+  kClose,      // Keeps it: the kernel ignores the result of the closes that execve and exit make.
+  kWriteback,  // Keeps it, and does not wait for a running append, which may be waiting for the writeback.
 };
 
 struct LockResult {

@@ -4,6 +4,7 @@
 
 #include "fuse/callers/fault_suspender.h"
 #include "fuse/callers/file_position_guard.h"
+#include "fuse/callers/write_call.h"
 #include "fuse/handlers/inode_replier.h"
 #include "fuse/handlers/mapped_page_writer.h"
 #include "runtime/worker_pool.h"
@@ -53,15 +54,18 @@ class FileHandlers {
 
   // A write(2) with O_APPEND of which further requests may follow.
   struct IncompleteAppend {
+    uint64_t id = 0;  // Of its latest request.
     pid_t thread = 0;
     uint64_t next_offset = 0;
-    std::optional<uint64_t> remaining_length;  // Unset if the length of the system call is unknown.
+    std::optional<WriteCall> call;  // Unset if it is unknown.
+    uint64_t remaining_length = 0;  // Of `call`.
   };
   struct OpenFile {
     Fid fid = 0;
     PageCache::Handle cache;
     bool was_released = false;
     bool has_written = false;
+    bool has_unsynced_write = false;  // Without O_DSYNC, since the last fsync.
     std::optional<IncompleteAppend> append;
     FilePositionGuard position_guard;  // Only for direct I/O.
     // From this time on, a write that cannot be inspected checks whether another mount has extended the file.
@@ -95,9 +99,13 @@ class FileHandlers {
   Task<WriteKind> InspectWrite(FileHandle file, PageCache::Write write);
   // Fails an unidentified write with STALE if another mount has committed data there, and raises the kernel's size.
   Task<Status> CheckUnidentifiedWrite(FileHandle file, uint64_t offset, size_t length);
-  Task<Status> Append(FileHandle file, pid_t thread, uint64_t offset, std::string_view data);
+  // Whether another request of the same write(2) may follow.
+  static bool MayBeSplit(bool is_direct, uint64_t offset, size_t length);
+  Task<Status> Append(FileHandle file, PageCache::Write write, std::string_view data, WriteOptions options);
+  Task<> EndAppendAfterCall(FileHandle file, IncompleteAppend append);
+  void EndAppend(FileHandle file);
   void SendReadReply(fuse_req_t handle, std::string data);
-  Task<Status> CommitWrites(const Request& request, FileHandle file);
+  Task<Status> CommitWrites(const Request& request, FileHandle file, FlushMode mode);
   Task<> CloseFile(FileHandle file);
 
   const ClusterConfig& config_;
@@ -110,6 +118,8 @@ class FileHandlers {
   absl::flat_hash_map<FileHandle, OpenFile> files_;
   absl::flat_hash_set<Fid> committing_fids_;  // For which WriteDirtyPages is waiting for a commit.
   Notifier pages_committed_;
+  uint64_t last_append_id_ = 0;
+  TaskScope append_watchers_;
   WorkerPool reply_threads_{"firn-reply", 8};
 };
 

@@ -134,7 +134,7 @@ std::vector<MappedPageWriter::Range> MappedPageWriter::TakeChanges(File& file, u
 Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t offset, std::string_view data) {
   client_.RecordMapping(file);
   const std::shared_ptr<File> state = FindFile(fid);
-  if (!state) co_return co_await client_.Write(file, offset, data);
+  if (!state) co_return co_await client_.Write(file, offset, data, {.is_writeback = true});
   ++state->running_write_count;
   const Status status = co_await WriteChanges(file, offset, std::string(data), TakeChanges(*state, offset, data));
   --state->running_write_count;
@@ -165,7 +165,8 @@ Task<Status> MappedPageWriter::WriteChanges(FileHandle file, uint64_t offset, st
   }
   Status status;
   for (const auto [begin, end] : changes) {
-    status = co_await client_.Write(file, offset + begin, std::string_view(data).substr(begin, end - begin));
+    status = co_await client_.Write(file, offset + begin, std::string_view(data).substr(begin, end - begin),
+                                    {.is_writeback = true});
     if (!status.ok()) break;
   }
   guard.set_type(pb::LOCK_NONE);

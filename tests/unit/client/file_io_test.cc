@@ -267,5 +267,29 @@ TEST_F(SmallBufferTest, WriterWaitsForBufferSpace) {
   EXPECT_TRUE(ReadFile(second_, fid) == block + block + block);
 }
 
+TEST_F(SmallBufferTest, WriteThatTimesOutIsNotStored) {
+  const Fid fid = CreateFile(first_, "file");
+  const FileHandle handle = Open(first_, fid);
+  const std::string block = MakeContent(2 * kMiB);
+  for (sim::Process* node : data_nodes_) node->Pause();
+  EXPECT_OK(Run(first_, first_->Append(handle, block)));
+  EXPECT_EQ(Run(first_, first_->Append(handle, "refused")).code(), pb::TIMED_OUT);
+  for (sim::Process* node : data_nodes_) node->Resume();
+  EXPECT_OK(Run(first_, first_->Close(handle)));
+  EXPECT_TRUE(ReadFile(second_, fid) == block);
+}
+
+TEST_F(FileIoTest, ReadDoesNotWaitForAnAppendWithFurtherParts) {
+  const Fid fid = CreateFile(first_, "log");
+  const FileHandle handle = Open(first_, fid);
+  EXPECT_OK(Run(first_, first_->Append(handle, "a")));
+  EXPECT_OK(Run(first_, first_->Append(handle, "b", {.is_incomplete = true, .remaining_length = 1})));
+  EXPECT_EQ(*Run(first_, first_->Read(handle, 0, 10)), "a");
+  world_.RunFor(10s);
+  EXPECT_EQ(ReadFile(second_, fid), "a");
+  EXPECT_OK(Run(first_, first_->Append(handle, "c")));
+  EXPECT_EQ(*Run(first_, first_->Read(handle, 0, 10)), "abc");
+}
+
 }  // namespace
 }  // namespace firn

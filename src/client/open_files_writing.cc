@@ -1,0 +1,95 @@
+// The part of OpenFiles that admits writes and reports their failures.
+#include <absl/cleanup/cleanup.h>
+
+#include "client/open_files.h"
+
+namespace firn {
+
+Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset, std::string_view data,
+                              WriteOptions options) {
+  const auto found = FindHandle(handle);
+  FIRN_CO_RETURN_IF_ERROR(found);
+  Handle& state = **found;
+  if (!state.is_writable) co_return Status(pb::ACCESS_DENIED, fmt::format("handle {} is not open for writing", handle));
+  FileWriter& writer = state.file->writer;
+  const uint64_t size = data.size();
+  const TimePoint start_time = GetNow();
+
+  // The later parts of an append can neither wait nor be refused alone.
+  std::string copy;
+  if (offset || !writer.HasIncompleteAppend(state.errors)) {
+    const uint64_t length = size + options.remaining_length;
+    const bool checks_quota = length > size && writer.MayExceedQuota(offset, length);
+    if (checks_quota || !writer.HasBufferSpace(options)) {
+      data = copy = data;
+      ++state.waiting_write_count;
+      const absl::Cleanup end_wait = [&] {
+        --state.waiting_write_count;
+        state.write_admitted.NotifyAll();
+      };
+      const TimePoint deadline = start_time + kRequestTimeout;
+      if (checks_quota) FIRN_CO_RETURN_IF_ERROR(co_await CheckAppendQuota(*state.file, length, deadline));
+      FIRN_CO_RETURN_IF_ERROR(co_await writer.WaitForBufferSpace(options, deadline));
+    }
+  }
+  if (!options.is_writeback) FIRN_CO_RETURN_IF_ERROR(state.errors->TakeWriteError());
+  FIRN_CO_RETURN_IF_ERROR(state.file->locks.CheckLocksAreHeld());
+  state.has_written = true;
+
+  // Many programs ignore an error from close, so the write that does not fit must be the one that fails.
+  const bool may_not_fit =
+      context_.uploader.RecordWrite(size) || context_.pacer.IsAtMinimumRate() || writer.MayExceedQuota(offset, size);
+  std::optional<TimePoint> commit_deadline;
+  if (may_not_fit && !options.is_writeback) commit_deadline = start_time + kRequestTimeout;
+  if (options.is_synchronous) commit_deadline = start_time + kFileIoTimeout;
+  const TimePoint resume_time = context_.pacer.ScheduleWrite(size);
+  FIRN_CO_RETURN_IF_ERROR(
+      co_await writer.Write(state.GetWriter(), state.errors, offset, data, options, commit_deadline));
+  // A pause inside an append could let its first parts commit alone.
+  if (!options.is_incomplete && resume_time > GetNow()) co_await SleepUntil(resume_time);
+  co_return Status();
+}
+
+Task<Status> OpenFiles::CheckAppendQuota(File& file, uint64_t length, TimePoint deadline) {
+  FIRN_CO_RETURN_IF_ERROR(co_await file.writer.Flush(deadline));
+  Result<pb::Attributes> attributes =
+      co_await RegisterHandle(Caller(), file, /*access_bits=*/0, pb::WRITE_NONE, deadline);
+  if (!attributes.ok()) co_return Status();  // The commit decides.
+  file.writer.ApplyUncommittedWrites(*attributes);
+  co_return file.writer.MayExceedQuota(std::nullopt, length) ? Status(pb::QUOTA_EXCEEDED) : Status();
+}
+
+void OpenFiles::EndAppend(FileHandle handle) {
+  const Handle& state = *handles_.at(handle);
+  state.file->writer.EndAppend(state.errors);
+}
+
+bool OpenFiles::HasBufferSpace(FileHandle handle) { return handles_.at(handle)->file->writer.HasBufferSpace({}); }
+
+Task<Status> OpenFiles::WaitForBufferSpace(FileHandle handle) {
+  const std::shared_ptr<File> file = handles_.at(handle)->file;
+  co_return co_await file->writer.WaitForBufferSpace({}, GetNow() + kRequestTimeout);
+}
+
+Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode) {
+  FileWriter& writer = handle.file->writer;
+  const TimePoint deadline = GetNow() + kFileIoTimeout;
+  FIRN_CO_RETURN_IF_ERROR(
+      co_await (mode == FlushMode::kWriteback ? writer.FlushReturnedWrites(deadline) : writer.Flush(deadline)));
+  Status error = writer.GetErrorSince(
+      std::max(handle.reported_error_count, mode == FlushMode::kSync ? 0 : handle.open_error_count));
+  if (error.ok() && mode != FlushMode::kWriteback) error = handle.errors->GetFlushError();
+  if (mode == FlushMode::kSync) {
+    handle.reported_error_count = handle.file->reported_error_count = writer.GetErrorCount();
+    *handle.errors = {};
+  }
+  co_return error;
+}
+
+Task<Status> OpenFiles::Flush(FileHandle handle, FlushMode mode) {
+  const auto state = FindHandle(handle);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return co_await FlushHandle(**state, mode);
+}
+
+}  // namespace firn
