@@ -1,0 +1,65 @@
+"""Calls through a descriptor that another thread or process uses at the same time."""
+
+import concurrent.futures
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+
+from support.files import MIB
+from support.marks import expect_failure, requires_visible_callers
+from support.waiting import start_call
+
+APPEND_DURATION = 5
+RECORD_SIZE = 70000
+WRITE_TIMEOUT = 5
+# Appends a record for each input line, while a thread closes duplicates of the descriptor.
+APPEND_RECORDS = f"""
+import os, sys, threading
+descriptor = os.open(sys.argv[1], os.O_WRONLY)
+def close_duplicates():
+    while True:
+        os.close(os.dup(descriptor))
+threading.Thread(target=close_duplicates, daemon=True).start()
+for _ in sys.stdin:
+    os.pwritev(descriptor, [b"r" * {RECORD_SIZE}], 0, os.RWF_APPEND)
+    print(flush=True)
+"""
+
+
+@expect_failure("a close commits half an append", strict=False)
+def test_crash_of_the_mount_leaves_whole_appends(cluster):
+    first_path, second_path = (mount / "file" for mount in cluster.mounts)
+    first_path.touch()
+    mount = cluster.list_processes("mount")[0]
+    command = [sys.executable, "-c", APPEND_RECORDS, first_path]
+    writer = cluster.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    deadline = time.monotonic() + APPEND_DURATION
+    while time.monotonic() < deadline:
+        writer.stdin.write(b"\n")
+        assert writer.stdout.readline() == b"\n"
+        with cluster.pause(mount):
+            if second_path.stat().st_size % RECORD_SIZE != 0:
+                cluster.kill(mount)
+                break
+    assert second_path.stat().st_size % RECORD_SIZE == 0
+
+
+@requires_visible_callers
+@pytest.mark.parametrize(
+    "sharing", ["private", pytest.param("shared", marks=expect_failure("a write waits for a restore", strict=False))]
+)
+def test_write_does_not_wait_behind_a_blocked_read(cluster, sharing):
+    cluster.create_released_file("file", MIB)
+    first_path, second_path = (mount / "file" for mount in cluster.mounts)
+    with first_path.open("r+b", buffering=0) as first, first_path.open("r+b", buffering=0) as second:
+        with cluster.pause_archive():
+            read = start_call(os.read, first.fileno(), 10)
+            cluster.wait_until_restoring(second_path)
+            write = start_call(os.write, (first if sharing == "shared" else second).fileno(), b"x")
+            finished, _ = concurrent.futures.wait([write], WRITE_TIMEOUT)
+        read.result()
+        write.result()
+    assert finished
