@@ -87,6 +87,7 @@ void FileLocks::FinishChange(const OwnerKey& key, bool is_holder) {
   if (--owner.queued_count == 0 && !is_holder) owners_.erase(key);
   if (std::ranges::none_of(owners_, [](const auto& entry) { return entry.second.is_holder; })) session_id_ = 0;
   writer_.SetLockSession(session_id_);
+  context_.sessions.SetLockSession(fid_, session_id_);
   change_sent_.NotifyAll();
 }
 

@@ -189,6 +189,7 @@ Task<> Session::Open() {
     co_return;
   }
   is_reachable_ = true;
+  leader_clock_.AddSample(response->leader_time());
   id_ = response->session_id();
   open_request_id_ = 0;
   announced_term_ = std::max(announced_term_, response->term());
@@ -256,6 +257,7 @@ Task<> Session::Poll(pb::PollRequest request) {
       is_reachable_ = true;
       poll_duration_ = std::clamp<Duration>(std::chrono::milliseconds(response->next_wait_ms()), kLongPollDuration,
                                             kMaxSessionPollDuration);
+      leader_clock_.AddSample(response->leader_time());
       ObserveTerm(response->term());
       if (!is_current()) break;
       for (const pb::Revocation& revocation : response->revocations()) revocations_.Spawn(Revoke(revocation, 0s));

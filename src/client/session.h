@@ -7,6 +7,7 @@
 
 #include "client/caller.h"
 #include "client/handle_table.h"
+#include "client/leader_clock.h"
 #include "client/lease_cache.h"
 #include "client/types.h"
 #include "cluster/meta_methods.h"
@@ -52,7 +53,8 @@ class Session {
   template <typename Request, typename Response>
   Task<Result<Response>> Read(Method<Request, Response> method, Request& request, TimePoint deadline);
 
-  // Sets the request's id. Returns once the leases that it revoked have left every cache of this client.
+  // Sets the request's id. Returns once the leases that it revoked have left every cache of this client. After
+  // TIMED_OUT the mutation is in the shard's log already, or never will be.
   Task<Result<pb::MutateResponse>> Mutate(pb::MutateRequest& request, uint64_t kernel_call_id, TimePoint deadline);
 
   // Opens the session unless it is open, and restarts its idle timeout.
@@ -129,6 +131,7 @@ class Session {
   const ShardId shard_;
   LeaseCache cache_;
   HandleTable handles_;
+  LeaderClock leader_clock_;
 
   uint64_t id_ = 0;              // 0 while there is no session.
   uint64_t term_ = 0;            // The term of the cached leases; 0 while they are being dropped.
@@ -162,13 +165,23 @@ Task<Result<Response>> Session::Call(Method<Request, Response> method, Request& 
   constexpr bool kIsMutation = std::is_same_v<Request, pb::MutateRequest>;
   const auto record_attempt = [&] {
     send_times.latest = GetNow();
-    if constexpr (kIsMutation) request.set_age_ms(ToMilliseconds(send_times.latest - send_times.first));
+    if constexpr (kIsMutation) {
+      request.set_age_ms(ToMilliseconds(send_times.latest - send_times.first));
+      if (deadline != kNoDeadline) *request.mutable_deadline() = leader_clock_.ConvertTime(deadline);
+    }
+  };
+  const auto accept_response = [&](const Response& response) {
+    if constexpr (kIsMutation) {
+      leader_clock_.AddSample(response.leader_time());
+      return !response.is_deadline_rejected();
+    }
+    return true;
   };
   while (true) {
     Status error = co_await BeginAttempt(*request.mutable_session(), deadline);
     if (error.ok()) {
-      Result<Response> response = co_await context_.router.Call(shard_, method, request, deadline,
-                                                                ShardRouter::kDefaultAttemptTimeout, record_attempt);
+      Result<Response> response = co_await context_.router.Call(
+          shard_, method, request, deadline, ShardRouter::kDefaultAttemptTimeout, record_attempt, accept_response);
       is_reachable_ |= response.ok();
       if (response.ok()) co_return response;
       error = response.status();

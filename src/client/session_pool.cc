@@ -30,6 +30,9 @@ void SessionPool::RecordAddedNames(const pb::Mutation& mutation) {
 
 Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::Mutation mutation, TimePoint deadline) {
   Session& session = GetShardSession(GetHomeShard(mutation));
+  if (const auto locked = lock_session_ids_.find(GetUpdatedInode(mutation)); locked != lock_session_ids_.end()) {
+    mutation.set_lock_session_id(locked->second);
+  }
   pb::MutateRequest request;
   *request.mutable_mutation() = std::move(mutation);
   while (true) {
@@ -37,6 +40,14 @@ Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::M
     RecordAddedNames(request.mutation());  // No subscription can start between this and the choice of the request id.
     Result<pb::MutateResponse> response = co_await session.Mutate(request, caller.kernel_call_id, deadline);
     if (!LoadGroupsIfDenied(caller, response.code())) co_return response;
+  }
+}
+
+void SessionPool::SetLockSession(Fid fid, uint64_t session_id) {
+  if (session_id == 0) {
+    lock_session_ids_.erase(fid);
+  } else {
+    lock_session_ids_[fid] = session_id;
   }
 }
 

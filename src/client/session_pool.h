@@ -33,6 +33,9 @@ class SessionPool {
 
   Task<Result<pb::MutateResponse>> Mutate(const Caller& caller, pb::Mutation mutation, TimePoint deadline);
 
+  // Unless `session_id` is 0, that session holds locks on `fid`, and in any other a change of it fails with LOCK_LOST.
+  void SetLockSession(Fid fid, uint64_t session_id);
+
   // Returns when a request has had to open its session.
   Task<> WaitForDemand() { co_await context_.session_demanded.Wait(); }
   // `callback` gets each file whose handle a shard queries.
@@ -50,6 +53,7 @@ class SessionPool {
 
   SessionContext context_;
   std::map<ShardId, Session> sessions_;
+  absl::flat_hash_map<Fid, uint64_t> lock_session_ids_;
 };
 
 }  // namespace firn

@@ -55,6 +55,7 @@ void ShardRouter::UpdateRoute(const CallState& call, const Status& error) {
   // A former leader names its successor at the next attempt, and still leads its other shards. Guessing would cost
   // each client a TLS handshake with a follower of each of them.
   if (error.code() == pb::TIMED_OUT && error.detail() == kTermEnded) return;
+  if (error.code() == pb::OVERLOADED) return;
   const bool is_silent = error.code() == pb::TIMED_OUT || error.code() == pb::UNREACHABLE;
   if (is_silent && GetNow() >= call.attempt_end) {
     const bool was_congested = congestion_.IsCongested(GetNow());
@@ -133,6 +134,8 @@ Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
     case pb::UNAVAILABLE:
       break;
     case pb::OVERLOADED:
+      // An earlier attempt can be applied until the deadline, so the caller must not give up before it.
+      if (call.is_mutation && call.may_have_applied) break;
       co_return Status(call.may_have_applied ? pb::TIMED_OUT : pb::UNAVAILABLE,
                        fmt::format("shard {} is overloaded: {}", call.shard, error.message()));
     case pb::SESSION_EXPIRED:

@@ -8,6 +8,7 @@
 #include "cluster/map_client.h"
 #include "cluster/map_methods.h"
 #include "cluster/reachability.h"
+#include "proto/meta.pb.h"
 #include "rpc/method.h"
 
 namespace firn {
@@ -26,15 +27,16 @@ class ShardRouter {
   // no attempt can have taken effect, and otherwise with TIMED_OUT. If an attempt may have taken effect before the
   // shard answered SESSION_EXPIRED, the detail of that error is 1. A long poll needs an `attempt_timeout` above
   // kLongPollDuration. An attempt lasts longer while its node reports progress, or this endpoint's link is congested.
-  // `update_request` runs before each attempt.
+  // `update_request` runs before each attempt, and a response for which `accept_response` is false causes another.
   template <typename Request, typename Response>
   Task<Result<Response>> Call(ShardId shard, Method<Request, Response> method,
                               const std::type_identity_t<Request>& request, TimePoint deadline,
                               Duration attempt_timeout = kDefaultAttemptTimeout,
-                              Function<void()> update_request = nullptr) {
+                              Function<void()> update_request = nullptr,
+                              Function<bool(const std::type_identity_t<Response>&)> accept_response = nullptr) {
     if (!HasShard(shard) && !methods::IsMapMethod(method.id))
       FIRN_CO_RETURN_IF_ERROR(co_await FindShard(shard, deadline));
-    CallState call{.shard = shard, .deadline = deadline};
+    CallState call{.shard = shard, .deadline = deadline, .is_mutation = std::is_same_v<Request, pb::MutateRequest>};
     while (true) {
       ChooseRoute(call);
       const TimePoint now = GetNow();
@@ -50,7 +52,9 @@ class ShardRouter {
       if ((result.ok() && attempt_timeout <= kDefaultAttemptTimeout) || result.code() == pb::NOT_LEADER) {
         congestion_.RecordAnswer(GetNow() - now, GetNow());
       }
-      if (result.ok()) co_return result;
+      if (result.ok() && (!accept_response || accept_response(*result))) co_return result;
+      if (result.ok() && GetNow() < deadline) continue;
+      if (result.ok()) result = Status(pb::UNAVAILABLE, "the request arrived after its deadline");
       FIRN_CO_RETURN_IF_ERROR(co_await PrepareRetry(call, result.status()));
     }
   }
@@ -75,6 +79,7 @@ class ShardRouter {
   struct CallState {
     ShardId shard;
     TimePoint deadline;
+    bool is_mutation = false;
     NodeId node = 0;
     NodeId follower = 0;    // If set, the attempt goes through this node.
     TimePoint attempt_end;  // Without any extension. An earlier failure is a refusal or a reset, not silence.

@@ -47,4 +47,8 @@ ShardId GetHomeShard(const pb::Mutation& mutation) {
   return 0;
 }
 
+Fid GetUpdatedInode(const pb::Mutation& mutation) {
+  return std::max({mutation.set_attributes().fid(), mutation.set_xattr().fid(), mutation.allocate().fid()});
+}
+
 }  // namespace firn

@@ -10,4 +10,7 @@ namespace firn {
 // its parent's shard, because nothing can wait for an inode that has no name yet.
 ShardId GetHomeShard(const pb::Mutation& mutation);
 
+// The inode of a SetAttributes, SetXattr or Allocate; 0 for any other mutation.
+Fid GetUpdatedInode(const pb::Mutation& mutation);
+
 }  // namespace firn

@@ -21,11 +21,11 @@ namespace {
 // Fewer names are read one by one, because a scan cannot use the Bloom filters.
 constexpr int kMinPrefetchCount = 4;
 
-// Writes that were made under a lock must not land after another client may have taken it.
+// Changes that were made under a lock must not land after another client may have taken it.
 bool HasLostLocks(const pb::MutateCommand& command) {
   const pb::Mutation& mutation = command.mutation();
-  const uint64_t session_id =
-      mutation.has_set_lock() ? mutation.set_lock().lock_session_id() : mutation.commit_write().lock_session_id();
+  const uint64_t session_id = std::max(
+      {mutation.lock_session_id(), mutation.set_lock().lock_session_id(), mutation.commit_write().lock_session_id()});
   return session_id != 0 && session_id != command.session_id();
 }
 

@@ -18,6 +18,11 @@ constexpr Duration kReadLeaseTimeout = 500ms;
 // Bounded, so that holding back a transaction is never an edge in a cycle of waits.
 constexpr Duration kMaxYieldDuration = 100ms;
 
+// Lets the revocations of a late proposal arrive before its caller times out.
+constexpr Duration kLateProposalMargin = 1s;
+// A caller with a short timeout makes no entry late that commits at the usual speed.
+constexpr Duration kMinLateProposalAge = 100ms;
+
 void AppendAddedNames(const Steps& steps, std::vector<pb::Lease>& names) {
   for (const pb::Step& step : steps) {
     if (step.has_add_entry())
@@ -53,6 +58,17 @@ Task<> LeaderCore::LogGracePeriod() {
   co_await sessions_.WaitForGracePeriod();
   spdlog::info("shard {}: the grace period ended after {} ms, with {} sessions not attached", GetShardId(),
                ToMilliseconds(GetNow() - start_time), sessions_.GetDetachedCount());
+}
+
+pb::LeaderTime LeaderCore::GetLeaderTime() const {
+  pb::LeaderTime time;
+  time.set_term(term_);
+  time.set_time_ns(GetNow().time_since_epoch().count());
+  return time;
+}
+
+bool LeaderCore::HasPassed(const pb::LeaderTime& time) const {
+  return time.term() != term_ || time.time_ns() <= GetLeaderTime().time_ns();
 }
 
 Status LeaderCore::CheckHistory() const {
@@ -93,6 +109,9 @@ Task<> LeaderCore::WaitForRevocations(pb::Lease lease) {
 Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, TimePoint deadline) {
   for (bool has_waited = false;; has_waited = true) {
     if (!command.has_history() && !command.has_recovery()) FIRN_CO_RETURN_IF_ERROR(CheckHistory());
+    const TimePoint caller_deadline =
+        command.has_deadline_ns() ? TimePoint(Duration(command.deadline_ns())) : kNoDeadline;
+    if (GetNow() >= caller_deadline) co_return Status(pb::UNAVAILABLE, "the request's deadline has passed");
     command.set_time(GetWallTime());
     command.set_version(pb::CommandVersion_MAX);
     const Result<uint64_t> index = resources_.replica.Propose(command.SerializeAsString());
@@ -100,7 +119,13 @@ Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, Time
     Proposal& proposal = proposals_[*index];
     proposal.added_names = ListAddedNames(command);
     for (const pb::Lease& name : proposal.added_names) sessions_.AnnounceName(name, GetRequester(command).origin);
-    Applied applied = co_await proposal.applied.Take();
+    const Future<Applied> future = proposal.applied;
+    std::optional<Applied> timely =
+        co_await future.TakeUntil(caller_deadline == kNoDeadline ? kNoDeadline
+                                                                 : std::max(caller_deadline - kLateProposalMargin,
+                                                                            GetNow() + kMinLateProposalAge));
+    if (!timely) sessions_.Revoke(late_proposals_.Add(*index, command), {}, {});
+    Applied applied = timely ? std::move(*timely) : co_await future.Take();
     if (applied.result.blocking_intent() == 0) co_return applied;
     FIRN_CO_RETURN_IF_ERROR(co_await WaitForIntent(applied.result.blocking_intent(), deadline, has_waited));
   }
@@ -194,15 +219,22 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
       sessions_.GetBarrier().IsEmpty() ? std::vector<pb::Lease>() : GetReadLeases(command);
   std::shared_ptr<PendingChange> change = sessions_.Revoke(outcome.effects.changed_leases, read, GetRequester(command));
   QueuePushes(command, outcome.effects.changed_leases);
+  late_proposals_.Remove(index);
   if (auto proposal = proposals_.extract(index)) {
     proposal.mapped().applied.Set({index, std::move(outcome.result), std::move(change)});
   }
 }
 
 Task<> LeaderCore::ExpireSessions() {
-  while (true) {
+  for (TimePoint now = GetNow();;) {
     co_await Sleep(SessionTable::kExpiryInterval);
-    for (const uint64_t session_id : sessions_.Expire()) tasks_.Spawn(CloseSession(session_id));
+    const TimePoint previous_time = std::exchange(now, GetNow());
+    // No poll is read while this process stalls, and none is answered without a majority or while the shard is halted.
+    const bool was_stalled = now - previous_time > 2 * SessionTable::kExpiryInterval;
+    if (was_stalled || !resources_.replica.HasReadLease() || !CheckHistory().ok()) {
+      sessions_.DiscountOutage(previous_time, now);
+    }
+    for (const uint64_t session_id : sessions_.Expire(now)) tasks_.Spawn(CloseSession(session_id));
   }
 }
 

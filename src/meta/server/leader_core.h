@@ -7,6 +7,7 @@
 #include "meta/leader_context.h"
 #include "meta/lease/session_table.h"
 #include "meta/recovery/snapshot_table.h"
+#include "meta/server/late_proposals.h"
 #include "meta/state/history.h"
 #include "meta/state_machine.h"
 #include "raft/replica.h"
@@ -51,8 +52,13 @@ class LeaderCore final : public LeaderContext {
   const SessionStore& GetStoredSessions() const { return resources_.state_machine.GetSessions(); }
   SessionTable& GetSessions() { return sessions_; }
   SnapshotTable& GetSnapshots() { return snapshots_; }
+  LateProposals& GetLateProposals() { return late_proposals_; }
   // Comparable with ShardState::entry_index.
   uint64_t GetAppliedIndex() const { return GetIndexOffset(GetState()) + resources_.replica.GetAppliedIndex(); }
+
+  pb::LeaderTime GetLeaderTime() const;
+  // Also true for a time of another term.
+  bool HasPassed(const pb::LeaderTime& time) const;
 
   void SetHasBranch(bool has_branch) { has_branch_ = has_branch; }
 
@@ -61,7 +67,8 @@ class LeaderCore final : public LeaderContext {
   Task<Status> WaitUntilReadsCanBeServed();
 
   // Proposes `command` and waits until it is applied. If it meets an intent, waits for that intent to end and
-  // proposes it again, until `deadline`. After an error the command has had no effect and will have none.
+  // proposes it again, until `deadline`. It proposes nothing after the command's own deadline_ns. After an error
+  // the command has had no effect and will have none.
   Task<Result<Applied>> Propose(pb::Command& command, TimePoint deadline);
 
   // Waits until the intent `index` has ended. For a waiter that has already waited for another intent, new transactions
@@ -97,6 +104,7 @@ class LeaderCore final : public LeaderContext {
   bool has_branch_ = false;
   SessionTable sessions_;
   SnapshotTable snapshots_{GetState()};
+  LateProposals late_proposals_;
   std::map<uint64_t, Proposal> proposals_;    // By log index.
   std::map<uint64_t, Notifier> intent_ends_;  // By intent.
   absl::btree_multiset<Fid> awaited_fids_;

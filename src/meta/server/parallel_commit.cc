@@ -51,6 +51,7 @@ Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command,
     *prepares.try_emplace(GetStepShard(step), common).first->second.add_steps() = step;
   }
   pb::Command own_prepare;
+  if (command.has_deadline_ns()) own_prepare.set_deadline_ns(command.deadline_ns());
   *own_prepare.mutable_prepare() = std::move(prepares.extract(core_.GetShardId()).mapped());
   pb::Staging& staging = *own_prepare.mutable_prepare()->mutable_staging();
   staging.set_session_id(mutate.session_id());

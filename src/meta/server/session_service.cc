@@ -17,6 +17,7 @@ Task<Result<pb::OpenSessionResponse>> SessionService::Open(const CallContext& /*
   response.set_session_id(response.is_repeat() ? sessions.FindOpenedSession(request) : new_id);
   if (response.session_id() == 0) co_return Status(pb::UNAVAILABLE, "the session was closed while it was opened");
   response.set_term(core_.GetTerm());
+  *response.mutable_leader_time() = core_.GetLeaderTime();
   co_return response;
 }
 
@@ -33,6 +34,7 @@ Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& /*context
   Result<pb::PollResponse> response = co_await core_.GetSessions().Poll(request);
   // A subscriber's poll ends at the next announcement anyway, so pushes need no message of their own.
   if (response.ok() && !response->revocations().empty()) reads_.PushEntries(request.session().session_id(), *response);
+  if (response.ok()) *response->mutable_leader_time() = core_.GetLeaderTime();
   co_return response;
 }
 

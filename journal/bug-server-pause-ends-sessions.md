@@ -1,0 +1,15 @@
+# A pause of the servers ended healthy sessions
+
+**Found by** a model's independent test of locks under pauses.
+
+**Symptom.** After all metadata servers had been paused for 33 s, healthy mounts had lost their locks and their open unlinked files.
+
+**Cause.** Raft discounts its own stall and stays leader. The session table counted the same time as the clients' silence,
+before it had read their queued polls.
+
+**Fix.** Time in which the leader's timer was over 100 ms late, the leader had no read lease, or the shard was halted counts
+toward no session's timeout. Polls are not answered in any of the three.
+
+**Cost.** A dead mount's locks last longer by that time.
+
+**Test.** `test_session_fencing.py::test_pause_of_all_servers_ends_no_session`.

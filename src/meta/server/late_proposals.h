@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "common/ids.h"
+#include "io/notifier.h"
+#include "io/task.h"
+#include "proto/meta_state.pb.h"
+
+namespace firn::meta {
+
+// The log entries that are still uncommitted when their callers are about to time out. Reads of what they change wait
+// for them, so that a check after that timeout shows the final outcome.
+class LateProposals {
+ public:
+  // Returns the leases that `command`, the entry at `index`, may change.
+  const std::vector<pb::Lease>& Add(uint64_t index, const pb::Command& command);
+  void Remove(uint64_t index);
+
+  bool HasOverlap(std::span<const pb::Lease> leases) const;
+  // Returns false at `deadline`.
+  Task<bool> WaitForRemoval(TimePoint deadline) { co_return co_await removed_.Wait(deadline); }
+
+ private:
+  std::map<uint64_t, std::vector<pb::Lease>> changed_leases_;  // By log index.
+  std::multiset<std::tuple<Fid, std::string, uint32_t>>
+      changed_bits_;  // The FID, the name and each single bit of those.
+  Notifier removed_;
+};
+
+}  // namespace firn::meta
