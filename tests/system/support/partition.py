@@ -46,12 +46,17 @@ def cut_off_from_group(cluster, server):
     return drop_packets(cluster, [f"meta skgid {ISOLATED_GID} tcp dport {get_port(server)} counter drop"])
 
 
-@contextlib.contextmanager
 def slow_down_link(cluster, process, delay=0.0, bits_per_second=float("inf"), loss_rate=0.0, is_inbound=False):
     """Applies to all that `process` sends, or else to all that is sent to its address."""
     group_id = os.stat(f"/proc/{process.pid}").st_gid
     assert group_id >= ISOLATED_GID, "the process needs a group id of its own"
     match = f"tcp dport {get_port(process)}" if is_inbound else f"meta skgid {group_id}"
+    return slow_down_packets(cluster, match, delay, bits_per_second, loss_rate)
+
+
+@contextlib.contextmanager
+def slow_down_packets(cluster, match, delay=0.0, bits_per_second=float("inf"), loss_rate=0.0):
+    """The packets that the nftables expression `match` selects share one slow link."""
     command = [*cluster.launcher, sys.executable, slow_link.__file__, match, delay, bits_per_second, loss_rate]
     relay = cluster.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     assert relay.stdout.readline() == "ready\n"

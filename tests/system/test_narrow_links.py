@@ -1,0 +1,68 @@
+"""Repairs, restores and archives of large chunks over a link with little bandwidth."""
+
+import pytest
+
+from support.files import MIB, assert_same_bytes, write_file
+from support.marks import expect_failure, requires_root
+from support.partition import create_network_namespace, get_port, slow_down_packets
+from support.waiting import wait_until
+
+pytestmark = [requires_root, pytest.mark.cluster_options(shards=2, mounts=1, movers=1)]
+
+# Each transfer needs at most a third of this time on its link.
+TRANSFER_TIMEOUT = 60
+
+
+@pytest.fixture
+def cluster(stopped_cluster):
+    create_network_namespace(stopped_cluster)
+    stopped_cluster.start_all()
+    return stopped_cluster
+
+
+def limit_bandwidth(cluster, port_field, servers, bits_per_second):
+    """`port_field` is "dport" for the requests to `servers`, and "sport" for their responses."""
+    ports = ", ".join(map(get_port, servers))
+    return slow_down_packets(cluster, f"tcp {port_field} {{ {ports} }}", bits_per_second=bits_per_second)
+
+
+def wait_until_request_ends(cluster, path):
+    wait_until(lambda: cluster.get_state(path)["action"] == "none", "the request's end", TRANSFER_TIMEOUT, interval=1)
+
+
+@expect_failure("a data node behind a narrow link repeats its fetches without storing a chunk", strict=False)
+def test_wiped_data_node_is_repaired(cluster):
+    file_size = 96 * MIB
+    write_file(cluster.mounts[0] / "file", file_size)
+
+    def has_all_replicas():
+        return cluster.get_status()["data"]["bytes_used"] == 3 * file_size
+
+    wait_until(has_all_replicas, "three replicas")
+    wiped_node, *peers = cluster.list_processes("data")
+    cluster.kill(wiped_node)
+    cluster.wipe(wiped_node)
+    with limit_bandwidth(cluster, "sport", peers, 50e6):
+        cluster.start(wiped_node)
+        wait_until(has_all_replicas, "the repair", TRANSFER_TIMEOUT, interval=1)
+
+
+@expect_failure("a mover behind a narrow link restarts the restore of a large file without end", strict=False)
+def test_restore_ends(cluster):
+    path = cluster.mounts[0] / "file"
+    content = cluster.create_released_file(path.name, 128 * MIB)
+    with limit_bandwidth(cluster, "dport", cluster.list_processes("data"), 160e6):
+        cluster.run_firn("hsm", "restore", path)
+        wait_until_request_ends(cluster, path)
+    assert not cluster.get_state(path)["released"]
+    assert_same_bytes(path.read_bytes(), content)
+
+
+@expect_failure("a mover behind a narrow link restarts the archive of a large file without end", strict=False)
+def test_archive_ends(cluster):
+    path = cluster.mounts[0] / "file"
+    write_file(path, 96 * MIB)
+    with limit_bandwidth(cluster, "sport", cluster.list_processes("data"), 50e6):
+        cluster.run_firn("hsm", "archive", path)
+        wait_until_request_ends(cluster, path)
+    assert cluster.get_state(path)["archived"]
