@@ -13,6 +13,7 @@ namespace {
 
 // Group 0 may have a leader, whose next versions must not equal this one.
 constexpr uint64_t kSkippedVersionCount = 1000;
+constexpr Duration kReportInterval = 100ms;
 
 void RestartGroup(pb::GroupPlacement& group) {
   pb::GroupPlacement restarted;
@@ -70,14 +71,33 @@ void RepeatMove(const Replicas& replicas, const pb::ClusterMap& map, pb::GroupPl
   group.set_is_changing(true);
 }
 
-Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool accepts_old_logs,
-                           bool allows_empty_shards) {
-  MapClient maps(network, config);
-  co_await maps.FetchLatestMap();
-  pb::ClusterMap map = maps.GetMap();
+// Whether the node answers, but has yet to start a replica that `map` assigns to it.
+bool LacksReplica(const pb::ClusterMap& map, const pb::NodeReport& report) {
+  for (ShardId group = kMapGroup; report.has_meta() && group <= GetShardCount(map); ++group) {
+    const bool has_replica = std::ranges::count(report.meta().replicas(), group, &pb::ReplicaStatus::shard) != 0;
+    if (!has_replica && Contains(GetGroupHosts(map, group), report.id())) return true;
+  }
+  return false;
+}
+
+// Gives the nodes time to follow a map that they have only just received.
+Task<std::vector<pb::NodeReport>> CollectMetaReports(Network& network, const ClusterConfig& config,
+                                                     const pb::ClusterMap& map) {
+  for (const TimePoint deadline = GetNow() + kRequestTimeout;; co_await Sleep(kReportInterval)) {
+    std::vector<pb::NodeReport> reports =
+        co_await CollectNodeReports(network, config, GetNodesWithRole(map, kMetaRole));
+    if (GetNow() >= deadline || std::ranges::none_of(reports, std::bind_front(LacksReplica, std::cref(map))))
+      co_return reports;
+  }
+}
+
+}  // namespace
+
+Task<Status> RestartOutdatedGroups(Network& network, const ClusterConfig& config, OutdatedGroupPolicy policy) {
+  pb::ClusterMap map = *network.GetClusterMap();
   std::map<ShardId, Replicas> groups;
   std::vector<NodeId> nodes;
-  for (const pb::NodeReport& report : co_await CollectNodeReports(network, config, GetNodesWithRole(map, kMetaRole))) {
+  for (const pb::NodeReport& report : co_await CollectMetaReports(network, config, map)) {
     if (report.has_meta()) nodes.push_back(report.id());
     for (const pb::ReplicaStatus& replica : report.meta().replicas()) {
       if (replica.shard() <= GetShardCount(map) && Contains(GetGroupHosts(map, replica.shard()), report.id())) {
@@ -90,7 +110,7 @@ Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool a
     return map.groups(static_cast<int>(id)).committed_index() == 0 || replicas.size() < GetGroupHosts(map, id).size();
   });
   for (const auto& [id, replicas] : groups) {
-    if (allows_empty_shards || id == kMapGroup || !std::ranges::all_of(replicas, IsEmpty)) continue;
+    if (policy.allows_empty_shards || id == kMapGroup || !std::ranges::all_of(replicas, IsEmpty)) continue;
     co_return Status(
         pb::NOT_PERMITTED,
         fmt::format("shard {} would start without any file: its replicas have moved to nodes that have none "
@@ -102,7 +122,7 @@ Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool a
     pb::GroupPlacement& group = *map.mutable_groups(static_cast<int>(id));
     if (std::ranges::all_of(replicas, IsEmpty)) {
       RestartGroup(group);
-    } else if (accepts_old_logs && PredatesMove(replicas, group)) {
+    } else if (PredatesMove(replicas, group)) {
       FIRN_CO_RETURN_IF_ERROR(co_await ElectWithoutRemovedVoters(network, map, id, replicas));
       RepeatMove(replicas, map, group);
     } else {
@@ -116,16 +136,6 @@ Task<Status> RestartGroups(Network& network, const ClusterConfig& config, bool a
     FIRN_CO_RETURN_IF_ERROR(co_await CallNode(network, {node}, methods::kAdoptClusterMap, map, kRequestTimeout));
   AdoptMap(network, std::make_shared<pb::ClusterMap>(std::move(map)));
   co_return Status();
-}
-
-}  // namespace
-
-Task<Status> RestartEmptyGroups(Network& network, const ClusterConfig& config) {
-  return RestartGroups(network, config, /*accepts_old_logs=*/false, /*allows_empty_shards=*/true);
-}
-
-Task<Status> RestartOutdatedGroups(Network& network, const ClusterConfig& config, bool allows_empty_shards) {
-  return RestartGroups(network, config, /*accepts_old_logs=*/true, allows_empty_shards);
 }
 
 }  // namespace firn

@@ -6,14 +6,16 @@
 
 namespace firn {
 
-// Once a replica of a group has moved, only a log that has this move can win an election. For each such group whose
-// replicas are all empty, this makes the present voters start a new log. It changes no other group. `network` needs the
-// certificate of a metadata node.
-Task<Status> RestartEmptyGroups(Network& network, const ClusterConfig& config);
+struct OutdatedGroupPolicy {
+  bool allows_empty_shards = false;
+};
 
-// As RestartEmptyGroups. In addition, each group whose logs all predate a move elects a leader from those logs,
-// and then repeats the move. The replicas of a shard are also empty on old disks if all of them have moved since, so
-// without `allows_empty_shards` such a shard fails the call before any change.
-Task<Status> RestartOutdatedGroups(Network& network, const ClusterConfig& config, bool allows_empty_shards);
+// Once a replica of a group has moved, only a log that has this move can win an election. For each such group whose
+// replicas are all empty, this makes the present voters start a new log. Each group whose logs all predate a move
+// elects a leader from those logs, and then repeats the move. It changes no other group.
+//
+// Without `allows_empty_shards`, a shard that would start empty fails the call before any change. `network` needs the
+// certificate of a metadata node, and the newest map.
+Task<Status> RestartOutdatedGroups(Network& network, const ClusterConfig& config, OutdatedGroupPolicy policy);
 
 }  // namespace firn

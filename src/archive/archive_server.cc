@@ -36,7 +36,7 @@ class ArchiveServer final : public Service {
       : store_(std::move(store)),
         router_(network, environment.config),
         history_(store_->GetCatalog().GetStore(), {.prefix = Catalog::kCopyPrefix, .index_multiplier = 2}, network,
-                 environment.config),
+                 environment.config, [this] { quarantine_.StartRetention(); }),
         quarantine_(
             store_->GetCatalog().GetStore(), environment.config.purge_delay,
             [this](ShardId shard, std::vector<ObjectId> ids) { return PurgeExpiredCopies(shard, std::move(ids)); }),
@@ -46,8 +46,7 @@ class ArchiveServer final : public Service {
         repacker_(network, environment.config, *store_, router_, transfer_, repairer_),
         scrubber_(environment.node, *store_, drive_service_.GetDrives()),
         evacuator_(router_, repairer_),
-        map_follower_(environment, 0,
-                      {[this](pb::Heartbeat& heartbeat) { return evacuator_.FillHeartbeat(heartbeat); }}),
+        map_follower_(environment, 0, {[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); }}),
         server_(network) {
     store_->SetBadCopyHandler([this](const CatalogEntry& copy) { repairer_.RepairBadCopy(copy); });
     server_.RegisterOneWay(methods::kReportBadCopies, [this](const CallContext&, auto& request) { MarkBad(request); });
@@ -62,6 +61,17 @@ class ArchiveServer final : public Service {
   }
 
  private:
+  Task<> FillHeartbeat(pb::Heartbeat& heartbeat) {
+    heartbeat.set_retains_items(quarantine_.IsRetaining() && quarantine_.GetItemCount() > 0);
+    return evacuator_.FillHeartbeat(heartbeat);
+  }
+
+  Task<Status> PurgeCopies(ShardId shard, std::vector<ObjectId> ids) {
+    return store_->PurgeObjects(quarantine_.SelectDeletable(
+        std::move(ids), history_.GetRecord(shard).position().generation(),
+        [this](const ObjectId& id) { return store_->GetCatalog().FindCopy(id).has_value(); }));
+  }
+
   void MarkBad(const pb::ObjectIds& request) {
     for (const pb::ObjectId& proto_id : request.ids()) {
       const ObjectId id = ObjectId::FromProto(proto_id);
@@ -88,8 +98,7 @@ class ArchiveServer final : public Service {
     if (!router_.HasShard(shard) || !co_await history_.Confirm(shard, request.position())) {
       co_return Status(pb::UNAVAILABLE, fmt::format("this node has not confirmed the history of shard {}", shard));
     }
-    quarantine_.Release(ids);
-    FIRN_CO_RETURN_IF_ERROR(co_await store_->PurgeObjects(std::move(ids)));
+    FIRN_CO_RETURN_IF_ERROR(co_await PurgeCopies(shard, std::move(ids)));
     co_return pb::Empty();
   }
 
@@ -205,8 +214,7 @@ class ArchiveServer final : public Service {
     ids = co_await FindUnnamedCopies(shard, ids);
     if (ids.empty()) co_return;
     spdlog::warn("purging {} copies of shard {} whose quarantine has ended", ids.size(), shard);
-    quarantine_.Release(ids);
-    if (const Status status = co_await store_->PurgeObjects(std::move(ids)); !status.ok()) {
+    if (const Status status = co_await PurgeCopies(shard, std::move(ids)); !status.ok()) {
       spdlog::error("cannot purge copies of shard {}: {}", shard, status.ToString());
     }
   }

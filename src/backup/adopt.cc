@@ -5,7 +5,9 @@
 #include "archive/remote_drive.h"
 #include "backup/reconcile.h"
 #include "cluster/placement.h"
+#include "common/generation.h"
 #include "meta/recovery/methods.h"
+#include "meta/state/versions.h"
 
 namespace firn::backup {
 namespace {
@@ -20,9 +22,10 @@ using CandidatesByVolume = std::map<uint64_t, std::vector<Adoption*>>;
 
 class Adopter {
  public:
-  Adopter(Context& context, Report& report) : context_(context), report_(report) {}
+  explicit Adopter(RecoveryRun& run) : run_(run) {}
 
-  Task<Status> CollectCandidates(ShardId shard, Fid last_backup_fid) {
+  Task<Status> CollectCandidates(ShardId shard) {
+    const Fid last_backup_fid = MakeFid(shard, run_.GetStates().at(shard).backup_fid_sequence());
     std::vector<CatalogCursor> cursors;
     for (const NodeId node : GetArchiveSources(*map_)) cursors.emplace_back(context_, node, shard, false);
     std::vector<pb::ArchiveObject> objects;
@@ -31,14 +34,15 @@ class Adopter {
       FIRN_CO_RETURN_IF_ERROR(object);
       if (!object->has_id()) break;
       context_.AddProgress(1);
-      // The objects of one file stay together, so that its newest is adopted first.
+      FIRN_CO_RETURN_IF_ERROR(co_await ExceedGeneration(shard, GetGeneration(ObjectId::FromProto(object->id()))));
+      // The objects of one file stay together, so that its newest content can be chosen.
       if (objects.size() >= kItemsPerRequest && objects.back().id().fid() != object->id().fid())
         FIRN_CO_RETURN_IF_ERROR(co_await SelectCandidates(shard, std::exchange(objects, {})));
       if (object->id().action_id() != 0) {
         objects.push_back(*std::move(object));
       } else if (object->id().fid() > std::max(last_backup_fid, last_imported_fid)) {
         last_imported_fid = object->id().fid();
-        report_.AddImportedFile();
+        run_.GetTotals().set_imported_file_count(run_.GetTotals().imported_file_count() + 1);
       }
     }
     co_return co_await SelectCandidates(shard, std::move(objects));
@@ -53,15 +57,12 @@ class Adopter {
       has_moved = *refreshed;
     }
     std::map<ShardId, std::vector<pb::RecoveryCommand::Reconcile>> commands;
-    Fid adopted_fid = 0;
-    for (auto candidate = candidates_.rbegin(); candidate != candidates_.rend(); ++candidate) {
-      const Fid fid = candidate->object().id().fid();
-      if (fid == adopted_fid) continue;
-      if (!candidate->has_copy_descriptor()) {
-        report_.AddUnreadableObject(candidate->object());
-        continue;
-      }
-      adopted_fid = fid;
+    for (auto begin = candidates_.begin(); begin != candidates_.end();) {
+      const Fid fid = begin->object().id().fid();
+      const auto end = std::find_if(begin, candidates_.end(),
+                                    [fid](const Adoption& other) { return other.object().id().fid() != fid; });
+      Adoption* candidate = ChooseNewest({std::exchange(begin, end), end});
+      if (candidate == nullptr) continue;
       AddMissingLocation(*candidate->mutable_object());
       auto& batches = commands[GetShard(fid)];
       if (batches.empty() || std::cmp_equal(batches.back().adoptions_size(), kItemsPerRequest)) batches.emplace_back();
@@ -73,8 +74,34 @@ class Adopter {
   }
 
  private:
+  // A node whose catalog was rebuilt has no position, and so has not reported the generation of its copies.
+  Task<Status> ExceedGeneration(ShardId shard, uint32_t stored_generation) {
+    if (stored_generation < run_.GetStates().at(shard).generation()) co_return Status();
+    pb::RecoveryCommand::Reconcile command;
+    command.set_stored_generation(stored_generation);
+    co_return (co_await run_.Reconcile(shard, std::move(command))).status();
+  }
+
+  // The candidate with the newest content, or null if none has a header. A later copy can have earlier content, if it
+  // was archived after the restore of an earlier backup.
+  Adoption* ChooseNewest(std::span<Adoption> file_candidates) {
+    Adoption* newest = nullptr;
+    for (auto candidate = file_candidates.rbegin(); candidate != file_candidates.rend(); ++candidate) {
+      if (!candidate->has_copy_descriptor()) {
+        if (newest != nullptr) continue;
+        run_.GetReport().AddUnreadableObject(candidate->object());
+        run_.GetTotals().set_unreadable_object_count(run_.GetTotals().unreadable_object_count() + 1);
+      } else if (newest == nullptr || (meta::HasOrderedVersion(newest->copy_descriptor()) &&
+                                       meta::GetStoredVersion(candidate->copy_descriptor().data_version()) >
+                                           meta::GetStoredVersion(newest->copy_descriptor().data_version()))) {
+        newest = &*candidate;
+      }
+    }
+    return newest;
+  }
+
   Task<Status> SendBatches(ShardId shard, std::vector<pb::RecoveryCommand::Reconcile> batches) {
-    for (auto& batch : batches) FIRN_CO_RETURN_IF_ERROR(co_await ReconcileShard(context_, shard, std::move(batch)));
+    for (auto& batch : batches) FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(shard, std::move(batch)));
     co_return Status();
   }
 
@@ -181,7 +208,8 @@ class Adopter {
       Result<pb::ReadCopiesResponse> response = co_await (*drive)->Call(methods::kReadCopies, std::move(request), 0);
       FIRN_CO_RETURN_IF_ERROR(response);
       for (auto candidate = batch.begin(); pb::ReadCopiesResponse::Range & range : *response->mutable_ranges()) {
-        if (range.has_copy() &&
+        // A copy that was rebuilt without a readable header has no mode, owner or sparse map.
+        if (range.copy().mode() != 0 &&
             ObjectId::FromProto(range.copy().id()) == ObjectId::FromProto((*candidate)->object().id()))
           *(*candidate)->mutable_copy_descriptor() = std::move(*range.mutable_copy());
         ++candidate;
@@ -202,19 +230,19 @@ class Adopter {
     }
   }
 
-  Context& context_;
-  Report& report_;
+  RecoveryRun& run_;
+  Context& context_ = run_.GetContext();
   const SharedMap map_ = context_.GetMap();
   std::vector<Adoption> candidates_;  // In id order.
 };
 
 }  // namespace
 
-Task<Status> AdoptCopies(Context& context, const std::map<ShardId, pb::RecoveryState>& states, Report& report) {
-  context.BeginStep("adopting newer archive copies", 0);
-  Adopter adopter(context, report);
-  for (const auto& [shard, state] : states)
-    FIRN_CO_RETURN_IF_ERROR(co_await adopter.CollectCandidates(shard, MakeFid(shard, state.backup_fid_sequence())));
+Task<Status> AdoptCopies(RecoveryRun& run) {
+  run.GetContext().BeginStep("adopting newer archive copies", 0);
+  Adopter adopter(run);
+  for (const ShardId shard : run.ListUnfinishedShards())
+    FIRN_CO_RETURN_IF_ERROR(co_await adopter.CollectCandidates(shard));
   co_return co_await adopter.AdoptCandidates();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <numeric>
 #include <string_view>
 
 #include "cluster/shard_router.h"
@@ -39,13 +40,18 @@ class Context {
     return router_.Call(shard, method, request, GetNow() + kCallTimeout, kRequestTimeout);
   }
 
-  // Runs `step` for all shards at once. The first error cancels the others.
+  // Both run `step` for the shards at once. The first error cancels the others.
   Task<Status> RunForEachShard(Function<Task<Status>(ShardId)> step) {
+    std::vector<ShardId> shards(shard_count_);
+    std::iota(shards.begin(), shards.end(), kFirstShard);
+    return RunForShards(std::move(shards), std::move(step));
+  }
+  static Task<Status> RunForShards(std::vector<ShardId> shards, Function<Task<Status>(ShardId)> step) {
+    if (shards.empty()) co_return Status();
     Future<Status> outcome;
-    ShardId remaining_count = shard_count_;
+    ShardId remaining_count = shards.size();
     TaskScope tasks;
-    for (ShardId shard = kFirstShard; shard <= shard_count_; ++shard)
-      tasks.Spawn(RunStep(step(shard), remaining_count, outcome));
+    for (const ShardId shard : shards) tasks.Spawn(RunStep(step(shard), remaining_count, outcome));
     co_return co_await outcome.Take();
   }
 

@@ -17,40 +17,47 @@ using Findings = std::vector<Finding>;
 // Each such batch of files costs one scan of all names.
 constexpr size_t kMaxSearchedFidCount = 250'000;
 
-bool LosesNames(const Finding& finding) {
-  return finding.kind() == Finding::LOST || finding.kind() == Finding::OLDER_VERSION;
+Task<Status> VisitFindings(Context& context, ShardId shard, Function<Task<Status>(Findings)> visit) {
+  pb::ListFindingsRequest request;
+  for (request.set_below_fid(MakeFid(shard + 1, 0));;) {
+    const Result<pb::ListFindingsResponse> page = co_await context.CallShard(shard, methods::kListFindings, request);
+    FIRN_CO_RETURN_IF_ERROR(page);
+    if (page->findings().empty()) co_return Status();
+    request.set_below_fid(page->findings().rbegin()->fid());
+    FIRN_CO_RETURN_IF_ERROR(co_await visit({page->findings().begin(), page->findings().end()}));
+  }
+}
+
+Task<Status> ReportBatch(Report& report, Findings findings) {
+  for (const Finding& finding : findings) report.AddFile(finding);
+  co_return Status();
 }
 
 class FindingResolver {
  public:
-  FindingResolver(Context& context, Report& report) : context_(context), report_(report) {}
+  explicit FindingResolver(RecoveryRun& run) : run_(run) {}
 
   // Names are removed first, so that an adopted file can take the name of the file that it has replaced.
   Task<Status> Run() {
     context_.BeginStep("finding the names of changed files", 0);
-    FIRN_CO_RETURN_IF_ERROR(
-        co_await VisitFindings([this](ShardId, Findings findings) { return QueueSearch(std::move(findings)); }));
+    for (const ShardId shard : run_.ListUnfinishedShards()) {
+      FIRN_CO_RETURN_IF_ERROR(
+          co_await VisitFindings(context_, shard, std::bind_front(&FindingResolver::QueueSearch, this)));
+    }
     if (!searched_files_.empty() || (has_findings_ && !has_directories_))
       FIRN_CO_RETURN_IF_ERROR(co_await SearchNames());
     context_.BeginStep("naming the adopted files", 0);
-    co_return co_await VisitFindings(
-        [this](ShardId shard, Findings findings) { return ResolveBatch(shard, std::move(findings)); });
+    for (const ShardId shard : run_.ListUnfinishedShards()) {
+      FIRN_CO_RETURN_IF_ERROR(
+          co_await VisitFindings(context_, shard, std::bind_front(&FindingResolver::ResolveBatch, this, shard)));
+    }
+    co_return Status();
   }
 
  private:
-  Task<Status> VisitFindings(Function<Task<Status>(ShardId, Findings)> visit) {
-    for (ShardId shard = kFirstShard; shard <= context_.GetShardCount(); ++shard) {
-      pb::ListFindingsRequest request;
-      for (request.set_below_fid(MakeFid(shard + 1, 0));;) {
-        const Result<pb::ListFindingsResponse> page =
-            co_await context_.CallShard(shard, methods::kListFindings, request);
-        FIRN_CO_RETURN_IF_ERROR(page);
-        if (page->findings().empty()) break;
-        request.set_below_fid(page->findings().rbegin()->fid());
-        FIRN_CO_RETURN_IF_ERROR(co_await visit(shard, {page->findings().begin(), page->findings().end()}));
-      }
-    }
-    co_return Status();
+  bool LosesNames(const Finding& finding) const {
+    return !run_.GetStates().at(GetShard(finding.fid())).is_rollback() &&
+           (finding.kind() == Finding::LOST || finding.kind() == Finding::OLDER_VERSION);
   }
 
   Task<Status> QueueSearch(Findings findings) {
@@ -86,9 +93,8 @@ class FindingResolver {
       }
       // A repeat of the restore could not report a name that is removed and not recorded.
       for (auto& [file_shard, record] : records)
-        FIRN_CO_RETURN_IF_ERROR(co_await ReconcileShard(context_, file_shard, std::move(record)));
-      if (!removal.removed_names().empty())
-        FIRN_CO_RETURN_IF_ERROR(co_await ReconcileShard(context_, shard, std::move(removal)));
+        FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(file_shard, std::move(record)));
+      if (!removal.removed_names().empty()) FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(shard, std::move(removal)));
       context_.AddProgress(page->scanned_count());
       request.set_cursor(page->cursor());
     } while (!request.cursor().empty());
@@ -112,7 +118,7 @@ class FindingResolver {
       name.set_uid(finding.uid());
     }
     for (const auto& [parent_shard, addition] : additions) {
-      const Result<pb::RecoveryResult> result = co_await ReconcileShard(context_, parent_shard, addition);
+      const Result<pb::RecoveryResult> result = co_await run_.Reconcile(parent_shard, addition);
       FIRN_CO_RETURN_IF_ERROR(result);
       for (int index = 0; index < result->names_size(); ++index) {
         if (result->names(index).parent() != 0) {
@@ -122,15 +128,20 @@ class FindingResolver {
         }
       }
     }
-    const Result<pb::RecoveryResult> result = co_await ReconcileShard(context_, kFirstShard, std::move(lost_found));
-    FIRN_CO_RETURN_IF_ERROR(result);
-    own.mutable_linked_names()->MergeFrom(result->names());
-    FIRN_CO_RETURN_IF_ERROR(co_await ReconcileShard(context_, shard, std::move(own)));
-
     std::map<Fid, std::string> lost_found_paths;
-    for (int index = 0; index < result->names_size(); ++index)
-      lost_found_paths[result->names(index).fid()] = result->lost_found_paths(index);
-    for (const Finding& finding : findings) report_.AddFile(finding, GetPath(finding), lost_found_paths[finding.fid()]);
+    if (!lost_found.lost_found_names().empty()) {
+      const Result<pb::RecoveryResult> result = co_await run_.Reconcile(kFirstShard, std::move(lost_found));
+      FIRN_CO_RETURN_IF_ERROR(result);
+      own.mutable_linked_names()->MergeFrom(result->names());
+      for (int index = 0; index < result->names_size(); ++index)
+        lost_found_paths[result->names(index).fid()] = result->lost_found_paths(index);
+    }
+    for (const Finding& finding : findings) {
+      Finding& resolved = *own.add_resolved_findings() = finding;
+      resolved.set_path(GetPath(finding));
+      resolved.set_lost_found_path(lost_found_paths[finding.fid()]);
+    }
+    FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(shard, std::move(own)));
     context_.AddProgress(findings.size());
     co_return Status();
   }
@@ -147,8 +158,8 @@ class FindingResolver {
     return path;
   }
 
-  Context& context_;
-  Report& report_;
+  RecoveryRun& run_;
+  Context& context_ = run_.GetContext();
   bool has_findings_ = false;
   bool has_directories_ = false;
   std::map<Fid, bool> searched_files_;                                 // Whether each loses its names.
@@ -157,9 +168,17 @@ class FindingResolver {
 
 }  // namespace
 
-Task<Status> ResolveFindings(Context& context, Report& report) {
-  FindingResolver resolver(context, report);
+Task<Status> ResolveFindings(RecoveryRun& run) {
+  FindingResolver resolver(run);
   co_return co_await resolver.Run();
+}
+
+Task<Status> ReportFindings(RecoveryRun& run) {
+  for (const auto& [shard, state] : run.GetStates()) {
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await VisitFindings(run.GetContext(), shard, std::bind_front(ReportBatch, std::ref(run.GetReport()))));
+  }
+  co_return Status();
 }
 
 }  // namespace firn::backup

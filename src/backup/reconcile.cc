@@ -9,12 +9,15 @@ namespace {
 
 constexpr int kPurgedFidsPerRequest = 1024;
 
-Task<Status> VerifyRange(Context& context, ShardId shard, pb::VerifyFilesRequest request, Report& report) {
+Task<Status> VerifyRange(RecoveryRun& run, ShardId shard, pb::VerifyFilesRequest request) {
+  Context& context = run.GetContext();
+  request.set_run_id(run.GetId());
+  request.set_map_version(run.GetMapVersion());
   while (true) {
     const Result<pb::VerifyFilesResponse> response = co_await context.CallShard(shard, methods::kVerifyFiles, request);
     FIRN_CO_RETURN_IF_ERROR(response);
     context.AddProgress(response->scanned_count());
-    report.AddDeletedFiles(response->deleted_file_count());
+    run.GetTotals().set_deleted_file_count(run.GetTotals().deleted_file_count() + response->deleted_file_count());
     if (!response->has_cursor()) co_return Status();
     if (request.has_chunks_after()) {
       *request.mutable_chunks_after() = response->cursor();
@@ -26,36 +29,36 @@ Task<Status> VerifyRange(Context& context, ShardId shard, pb::VerifyFilesRequest
   }
 }
 
-Task<Status> VerifyPurgedImports(Context& context, ShardId shard, NodeId node, Report& report) {
-  CatalogCursor cursor(context, node, shard, /*lists_tombstones=*/true);
+Task<Status> VerifyPurgedImports(RecoveryRun& run, ShardId shard, NodeId node) {
+  CatalogCursor cursor(run.GetContext(), node, shard, /*lists_tombstones=*/true);
   for (pb::VerifyFilesRequest request;; cursor.Advance()) {
     const Result<const pb::ListCopiesResponse::Copy*> tombstone = co_await cursor.Peek();
     FIRN_CO_RETURN_IF_ERROR(tombstone);
-    if (*tombstone == nullptr) co_return co_await VerifyRange(context, shard, request, report);
+    if (*tombstone == nullptr) co_return co_await VerifyRange(run, shard, request);
     if ((*tombstone)->id().action_id() == 0) request.add_purged_fids((*tombstone)->id().fid());
     if (request.purged_fids_size() == kPurgedFidsPerRequest)
-      FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(context, shard, std::exchange(request, {}), report));
+      FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(run, shard, std::exchange(request, {})));
   }
 }
 
 // The objects come first: a file that has lost chunks falls back on its object.
-Task<Status> VerifyShard(Context& context, ShardId shard, Report& report) {
-  for (const NodeId node : GetArchiveSources(*context.GetMap()))
-    FIRN_CO_RETURN_IF_ERROR(co_await VerifyPurgedImports(context, shard, node, report));
+Task<Status> VerifyShard(RecoveryRun& run, ShardId shard) {
+  for (const NodeId node : GetArchiveSources(*run.GetContext().GetMap()))
+    FIRN_CO_RETURN_IF_ERROR(co_await VerifyPurgedImports(run, shard, node));
   pb::VerifyFilesRequest request;
   request.set_objects_after_fid(0);
-  FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(context, shard, request, report));
+  FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(run, shard, request));
   request.set_deleted_objects_after_fid(0);
-  FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(context, shard, request, report));
+  FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(run, shard, request));
   request.mutable_chunks_after();
-  co_return co_await VerifyRange(context, shard, request, report);
+  co_return co_await VerifyRange(run, shard, request);
 }
 
 }  // namespace
 
-Task<Status> VerifyFiles(Context& context, uint64_t inode_count, Report& report) {
-  context.BeginStep("verifying the files' content", inode_count);
-  return context.RunForEachShard([&context, &report](ShardId shard) { return VerifyShard(context, shard, report); });
+Task<Status> VerifyFiles(RecoveryRun& run, uint64_t inode_count) {
+  run.GetContext().BeginStep("verifying the files' content", inode_count);
+  return Context::RunForShards(run.ListUnfinishedShards(), [&run](ShardId shard) { return VerifyShard(run, shard); });
 }
 
 CatalogCursor::CatalogCursor(Context& context, NodeId node, ShardId shard, bool lists_tombstones)
@@ -84,15 +87,6 @@ Task<Result<const pb::ListCopiesResponse::Copy*>> CatalogCursor::Peek() {
   }
   const bool is_at_end = index_ == page_.copies_size() || GetShard(page_.copies(index_).id().fid()) != shard_;
   co_return is_at_end ? nullptr : &page_.copies(index_);
-}
-
-Task<Result<pb::RecoveryResult>> ReconcileShard(Context& context, ShardId shard,
-                                                pb::RecoveryCommand::Reconcile command) {
-  pb::RecoveryCommand request;
-  *request.mutable_reconcile() = std::move(command);
-  Result<pb::RecoveryResult> result = co_await context.CallShard(shard, methods::kRecover, request);
-  if (!result.ok() || result->state().phase() == pb::RecoveryState::RECONCILING) co_return result;
-  co_return Status(pb::STALE, fmt::format("shard {} has no loaded backup to reconcile", shard));
 }
 
 }  // namespace firn::backup

@@ -1,21 +1,22 @@
 #pragma once
 
-#include <map>
+#include "backup/recovery_run.h"
 
-#include "backup/report.h"
-#include "proto/backup.pb.h"
-
-// The steps of a restore that follow the load, in their order. Each can be repeated.
+// The steps that bring the unfinished shards of a run into agreement with the storage nodes. Each can be repeated.
 namespace firn::backup {
 
-// Gives the shards the archive copies that are newer than the backup. `states` are those of the shards.
-Task<Status> AdoptCopies(Context& context, const std::map<ShardId, pb::RecoveryState>& states, Report& report);
+// Gives the shards the archive copies that are newer than their metadata.
+Task<Status> AdoptCopies(RecoveryRun& run);
 
 // Has the shards compare their files with the archive nodes and the data nodes, and counts the deleted files.
-Task<Status> VerifyFiles(Context& context, uint64_t inode_count, Report& report);
+Task<Status> VerifyFiles(RecoveryRun& run, uint64_t inode_count);
 
-// Removes the names of the files whose content is gone, names the adopted ones, and reports all findings.
-Task<Status> ResolveFindings(Context& context, Report& report);
+// Stores the paths of all findings. A restore also removes the names of the files whose content is gone, and names the
+// adopted ones.
+Task<Status> ResolveFindings(RecoveryRun& run);
+
+// Reports the resolved findings, also those of finished shards.
+Task<Status> ReportFindings(RecoveryRun& run);
 
 // Iterates over the copies or tombstones of `shard` on the archive node `node`.
 class CatalogCursor {
@@ -34,9 +35,5 @@ class CatalogCursor {
   pb::ListCopiesResponse page_;
   int index_ = 0;
 };
-
-// Applies `command` on `shard`. Fails unless the shard is reconciling.
-Task<Result<pb::RecoveryResult>> ReconcileShard(Context& context, ShardId shard,
-                                                pb::RecoveryCommand::Reconcile command);
 
 }  // namespace firn::backup

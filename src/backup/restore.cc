@@ -4,12 +4,9 @@
 
 #include <fmt/format.h>
 
-#include "admin/empty_groups.h"
 #include "backup/create.h"
 #include "backup/reconcile.h"
-#include "cluster/meta_methods.h"
 #include "common/coding.h"
-#include "meta/recovery/methods.h"
 #include "meta/state/record_counts.h"
 #include "meta/state/record_page.h"
 #include "meta/state/shard_state.h"
@@ -37,27 +34,23 @@ pb::RecordCounts CountRecords(const pb::RecoveryCommand::LoadPages& load) {
 class Restorer {
  public:
   Restorer(Context& context, std::shared_ptr<const BackupDirectory> directory, Report& report)
-      : context_(context), directory_(std::move(directory)), report_(report) {}
+      : context_(context), directory_(std::move(directory)), run_(context, report) {}
 
   Task<Status> Run(std::optional<uint64_t> number) {
     FIRN_CO_RETURN_IF_ERROR(LoadManifest(number));
     FIRN_CO_RETURN_IF_ERROR(co_await VerifyBackup());
-    FIRN_CO_RETURN_IF_ERROR(co_await RestartEmptyGroups(context_.GetNetwork(), context_.GetConfig()));
-    FIRN_CO_RETURN_IF_ERROR(co_await context_.FetchLatestMap());
     FIRN_CO_RETURN_IF_ERROR(co_await CheckShards());
-    report_.AddBackup(number_, manifest_.time());
+    run_.GetReport().AddBackup(number_, manifest_.time());
+    FIRN_CO_RETURN_IF_ERROR(co_await RunForEachShard(&Restorer::BeginRecovery));
     // No shard finishes before all have been reconciled.
     if (!is_finishing_) {
-      FIRN_CO_RETURN_IF_ERROR(co_await RunForEachShard(&Restorer::BeginRecovery));
       context_.BeginStep("loading the backup", record_count_);
       FIRN_CO_RETURN_IF_ERROR(co_await RunForEachShard(&Restorer::LoadPages));
-      FIRN_CO_RETURN_IF_ERROR(co_await AdoptCopies(context_, states_, report_));
-      FIRN_CO_RETURN_IF_ERROR(co_await VerifyFiles(context_, inode_count_, report_));
-      FIRN_CO_RETURN_IF_ERROR(co_await ResolveFindings(context_, report_));
+      FIRN_CO_RETURN_IF_ERROR(co_await AdoptCopies(run_));
+      FIRN_CO_RETURN_IF_ERROR(co_await VerifyFiles(run_, inode_count_));
+      FIRN_CO_RETURN_IF_ERROR(co_await ResolveFindings(run_));
     }
-    FIRN_CO_RETURN_IF_ERROR(report_.Finish());
-    FIRN_CO_RETURN_IF_ERROR(co_await RunForEachShard(&Restorer::FinishRecovery));
-    co_return co_await RunForEachShard(&Restorer::WaitUntilServing);
+    co_return co_await run_.Finish();
   }
 
  private:
@@ -106,33 +99,39 @@ class Restorer {
                         damage.message(), fmt::join(directory_->GetNumbers(), ", "))};
   }
 
-  Task<Status> FetchStatus(ShardId shard, pb::RecoveryStatus& status) {
-    const Result<pb::RecoveryStatus> response = co_await context_.CallShard(shard, methods::kGetRecoveryStatus, {});
-    if (response.ok()) status = *response;
-    co_return response.status();
+  bool IsInPhase(const pb::RecoveryStatus& status, Phase::Phase phase) const {
+    const pb::RecoveryState& state = status.state();
+    return state.phase() == phase && !state.is_rollback() && state.backup_id() == manifest_.backup_id();
+  }
+
+  // Whether an earlier run has ended between finishing its first shard and dropping the findings.
+  bool IsFinishing(const RecoveryRun::Statuses& statuses) const {
+    size_t finished_count = 0;
+    size_t reported_count = 0;
+    for (const auto& [shard, status] : statuses) {
+      if (IsInPhase(status, Phase::RECONCILING)) continue;
+      if (!IsInPhase(status, Phase::FINISHED)) return false;
+      ++finished_count;
+      if (!status.state().has_totals()) ++reported_count;
+    }
+    return finished_count > 0 && (finished_count < statuses.size() || reported_count == 0);
   }
 
   Task<Status> CheckShards() {
+    const Result<RecoveryRun::Statuses> statuses = co_await run_.FetchStatuses({.allows_empty_shards = true});
+    FIRN_CO_RETURN_IF_ERROR(statuses);
     if (std::cmp_greater(manifest_.shards_size(), context_.GetShardCount())) {
       co_return Status(pb::NOT_PERMITTED,
                        fmt::format("the backup has {} shards and the cluster {}; run `firn shard add` first",
                                    manifest_.shards_size(), context_.GetShardCount()));
     }
-    std::map<ShardId, pb::RecoveryStatus> statuses;
-    FIRN_CO_RETURN_IF_ERROR(
-        co_await context_.RunForEachShard([&](ShardId shard) { return FetchStatus(shard, statuses[shard]); }));
-    const auto count_phase = [&](Phase::Phase phase) {
-      return std::ranges::count_if(statuses, [&](const auto& entry) {
-        return entry.second.state().phase() == phase && entry.second.state().backup_id() == manifest_.backup_id();
-      });
-    };
-    is_finishing_ = count_phase(Phase::FINISHED) > 0 && count_phase(Phase::RECONCILING) > 0 &&
-                    count_phase(Phase::FINISHED) + count_phase(Phase::RECONCILING) == std::ssize(statuses);
-    for (const auto& [shard, status] : statuses) {
-      states_[shard] = status.state();
-      const bool has_begun = status.state().phase() == Phase::LOADING || status.state().phase() == Phase::RECONCILING;
-      if (is_finishing_ || status.is_empty() || (has_begun && status.state().backup_id() == manifest_.backup_id()))
-        continue;
+    is_finishing_ = IsFinishing(*statuses);
+    for (const auto& [shard, status] : *statuses) {
+      const pb::RecoveryState& state = status.state();
+      if (is_finishing_ && state.phase() == Phase::FINISHED) run_.IncludeFinishedShard(shard, state);
+      const bool has_begun =
+          !state.is_rollback() && (state.phase() == Phase::LOADING || state.phase() == Phase::RECONCILING);
+      if (is_finishing_ || (has_begun ? state.backup_id() == manifest_.backup_id() : status.is_empty())) continue;
       co_return Status(
           pb::NOT_PERMITTED,
           fmt::format("shard {} {}, so nothing is restored. To replace all metadata, stop the metadata nodes and move "
@@ -187,57 +186,35 @@ class Restorer {
     co_return Status();
   }
 
-  Task<Status> ApplyCommand(ShardId shard, const pb::RecoveryCommand& command) {
-    const Result<pb::RecoveryResult> result = co_await context_.CallShard(shard, methods::kRecover, command);
-    FIRN_CO_RETURN_IF_ERROR(result);
-    states_[shard] = result->state();
-    const bool has_ended =
-        result->state().phase() == Phase::NONE || (result->state().phase() == Phase::FINISHED && !command.finish());
-    if (!has_ended && result->state().backup_id() == manifest_.backup_id()) co_return Status();
-    co_return Status(pb::NOT_PERMITTED, fmt::format("something else has changed shard {} during the restore", shard));
-  }
-
   Task<Status> BeginRecovery(ShardId shard) {
-    pb::RecoveryCommand command;
-    command.mutable_begin()->set_backup_id(manifest_.backup_id());
-    command.mutable_begin()->set_header(GetShardBackup(shard).header());
-    co_return co_await ApplyCommand(shard, command);
+    if (run_.GetStates().contains(shard)) co_return Status();
+    pb::RecoveryCommand::Begin begin;
+    begin.set_backup_id(manifest_.backup_id());
+    begin.set_header(GetShardBackup(shard).header());
+    co_return co_await run_.Begin(shard, std::move(begin));
   }
 
   Task<Status> LoadPages(ShardId shard) {
     const pb::ShardBackup& backup = GetShardBackup(shard);
-    while (std::cmp_less(states_[shard].loaded_page_count(), backup.pages_size())) {
-      const Result<pb::RecoveryCommand> batch = co_await ReadBatch(shard, states_[shard].loaded_page_count());
+    const pb::RecoveryState& state = run_.GetStates().at(shard);
+    while (std::cmp_less(state.loaded_page_count(), backup.pages_size())) {
+      Result<pb::RecoveryCommand> batch = co_await ReadBatch(shard, state.loaded_page_count());
       FIRN_CO_RETURN_IF_ERROR(batch);
-      FIRN_CO_RETURN_IF_ERROR(co_await ApplyCommand(shard, *batch));
+      FIRN_CO_RETURN_IF_ERROR(co_await run_.Apply(shard, *std::move(batch)));
     }
     pb::RecoveryCommand command;
     command.mutable_end_load()->set_page_count(backup.pages_size());
     *command.mutable_end_load()->mutable_committed_intents() = backup.committed_intents();
-    co_return co_await ApplyCommand(shard, command);
-  }
-
-  Task<Status> FinishRecovery(ShardId shard) {
-    pb::RecoveryCommand command;
-    command.set_finish(true);
-    while (states_[shard].phase() != Phase::FINISHED) FIRN_CO_RETURN_IF_ERROR(co_await ApplyCommand(shard, command));
-    co_return Status();
-  }
-
-  Task<Status> WaitUntilServing(ShardId shard) {
-    const Result<pb::ShardStatus> status = co_await context_.CallShard(shard, methods::kGetShardStatus, {});
-    FIRN_CO_RETURN_IF_ERROR(status);
-    co_return status->history_conflict().empty() ? Status() : Status(pb::CORRUPTED, status->history_conflict());
+    co_return (co_await run_.Apply(shard, std::move(command))).status();
   }
 
   Context& context_;
   const std::shared_ptr<const BackupDirectory> directory_;
-  Report& report_;
+  RecoveryRun run_;
   uint64_t number_ = 0;
   pb::BackupManifest manifest_;
   uint64_t record_count_ = 0;
   uint64_t inode_count_ = 0;
-  std::map<ShardId, pb::RecoveryState> states_;
   bool is_finishing_ = false;
 };
 

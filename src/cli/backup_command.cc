@@ -1,6 +1,5 @@
 #include <iostream>
 
-#include <absl/strings/ascii.h>
 #include <fmt/chrono.h>
 
 #include "backup/create.h"
@@ -8,6 +7,7 @@
 #include "cli/cluster_operator.h"
 #include "cli/commands.h"
 #include "cli/config_options.h"
+#include "cli/finding_format.h"
 #include "cli/progress_bar.h"
 #include "cluster/units.h"
 #include "common/escape.h"
@@ -71,19 +71,16 @@ class PrintedReport final : public backup::Report {
                             : fmt::format("Restoring backup {} of {}.", number, time_text));
   }
 
-  void AddFile(const pb::RecoveryFinding& finding, const std::string& path,
-               const std::string& lost_found_path) override {
-    const std::string kind = absl::AsciiStrToLower(pb::RecoveryFinding::Kind_Name(finding.kind()));
-    const std::string name = EscapeName(path.empty() ? finding.name() : path);
+  void AddFile(const pb::RecoveryFinding& finding) override {
+    const std::string kind = GetKindName(finding);
     Json line = {{"kind", kind},
                  {"fid", finding.fid()},
                  {"uid", finding.uid()},
                  {"size", finding.size()},
-                 {path.empty() ? "name" : "path", name}};
-    if (!lost_found_path.empty()) line["lost_found_path"] = EscapeName(lost_found_path);
-    PrintRecord(line, fmt::format("{:<13} {}{}", kind, name,
-                                  lost_found_path.empty() ? "" : " -> " + EscapeName(lost_found_path)));
-    IncrementTotal(kind);
+                 {finding.path().empty() ? "name" : "path", FormatLocation(finding)}};
+    if (!finding.lost_found_path().empty()) line["lost_found_path"] = EscapeName(finding.lost_found_path());
+    PrintRecord(line, FormatFinding(finding));
+    totals_[kind] = totals_[kind].get<uint64_t>() + 1;
   }
 
   void AddUnreadableObject(const pb::ArchiveObject& object) override {
@@ -93,16 +90,13 @@ class PrintedReport final : public backup::Report {
                  {"size", object.size()},
                  {"volume", location.volume()},
                  {"offset", location.offset()}},
-                fmt::format("unreadable    the copy of FID {} in volume {:#x} at offset {}", object.id().fid(),
-                            location.volume(), location.offset()));
-    IncrementTotal("unreadable");
+                FormatUnreadableObject(object));
   }
 
-  void AddImportedFile() override { IncrementTotal("not_imported"); }
-
-  void AddDeletedFiles(uint64_t file_count) override { IncrementTotal("deleted", file_count); }
-
-  Status Finish() override {
+  Status Finish(const pb::RecoveryTotals& totals) override {
+    totals_["unreadable"] = totals.unreadable_object_count();
+    totals_["not_imported"] = totals.imported_file_count();
+    totals_["deleted"] = totals.deleted_file_count();
     Json line = {{"kind", "totals"}};
     std::vector<std::string> counts;
     for (const auto& [kind, count] : totals_.items()) {
@@ -121,14 +115,10 @@ class PrintedReport final : public backup::Report {
       text += "\n" + warning;
     }
     PrintRecord(line, text);
-    return std::cout.flush() ? Status() : Status(pb::IO_ERROR, "cannot write the report to standard output");
+    return FlushReport();
   }
 
  private:
-  void IncrementTotal(const std::string& kind, uint64_t count = 1) {
-    totals_[kind] = totals_[kind].get<uint64_t>() + count;
-  }
-
   void PrintRecord(const Json& line, std::string_view text) {
     progress_.Erase();
     prints_json_ ? PrintJson(line) : void(std::cout << text << '\n');

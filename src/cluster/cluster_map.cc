@@ -151,6 +151,12 @@ bool HoldsData(const pb::ClusterMap& map, NodeId node) {
          Contains(GetArchiveSources(map), node);
 }
 
+std::vector<NodeId> GetStorageNodes(const pb::ClusterMap& map) {
+  std::vector<NodeId> nodes = GetServers(map);
+  std::erase_if(nodes, [&](NodeId node) { return FindNode(map, node)->role() == kMetaRole || !HoldsData(map, node); });
+  return nodes;
+}
+
 bool IsSettled(const pb::ClusterMap& map) {
   return std::ranges::none_of(map.groups(), &pb::GroupPlacement::is_changing) &&
          map.open_shard_count() == GetShardCount(map) && map.chunk_placements_size() == 1 &&

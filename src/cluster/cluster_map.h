@@ -64,6 +64,9 @@ std::vector<NodeId> GetArchiveSources(const pb::ClusterMap& map);
 // Whether `node` has a replica, chunks or archive copies that the cluster still counts on.
 bool HoldsData(const pb::ClusterMap& map, NodeId node);
 
+// The data and archive nodes that hold data.
+std::vector<NodeId> GetStorageNodes(const pb::ClusterMap& map);
+
 // Whether no replica, chunk or archive copy is being moved, and every shard is open.
 bool IsSettled(const pb::ClusterMap& map);
 

@@ -35,7 +35,7 @@ class DataServer final : public Service {
       : store_(std::move(store)),
         router_(*environment.reactors.front().network, environment.config),
         history_(store_->GetIndexStore(), {.prefix = ChunkIndex::kChunkPrefix, .index_multiplier = 1},
-                 *environment.reactors.front().network, environment.config),
+                 *environment.reactors.front().network, environment.config, [this] { quarantine_.StartRetention(); }),
         quarantine_(
             store_->GetIndexStore(), environment.config.purge_delay,
             [this](ShardId shard, std::vector<ChunkId> ids) { return CollectExpiredChunks(shard, std::move(ids)); }),
@@ -98,6 +98,7 @@ class DataServer final : public Service {
   }
 
   Task<> FillHeartbeat(pb::Heartbeat& heartbeat) {
+    heartbeat.set_retains_items(quarantine_.IsRetaining() && quarantine_.GetItemCount() > 0);
     if (migrator_.IsSettled(reconciled_placement_version_) && repairer_.GetPendingCount() == 0 &&
         std::ranges::none_of(followers_, &ShardFollower::IsReconciling)) {
       heartbeat.set_settled_placement_version(reconciled_placement_version_);

@@ -1,5 +1,7 @@
 #include "data/shard_follower.h"
 
+#include <set>
+
 #include "data/data_methods.h"
 #include "storage/shard_calls.h"
 
@@ -75,15 +77,17 @@ Task<> ShardFollower::FollowEvents() {
 }
 
 void ShardFollower::ApplyEvents(const pb::ReadChunkEventsResponse& response) {
-  std::vector<ChunkId> removed_chunks;
+  std::set<ChunkId> removed_chunks;
   for (const pb::ChunkEvent& event : response.events()) {
     const ChunkId id = ChunkId::FromProto(event.chunk());
     unconfirmed_.Cancel(id);
-    quarantine_.Release({id});
     if (event.is_removed()) {
       repairer_.Cancel(id);
-      removed_chunks.push_back(id);
-    } else if (!repairer_.IsFull()) {
+      removed_chunks.insert(id);
+      continue;
+    }
+    quarantine_.Release({id});
+    if (!repairer_.IsFull()) {
       repairer_.Schedule(id, kLateWriteDelay);
     } else {
       // Events are never held up for repairs: on a full disk it is the removals that make repairs possible.
@@ -91,7 +95,12 @@ void ShardFollower::ApplyEvents(const pb::ReadChunkEventsResponse& response) {
       repairs_skipped_.NotifyAll();
     }
   }
-  store_.Remove(removed_chunks);
+  RemoveChunks({removed_chunks.begin(), removed_chunks.end()});
+}
+
+void ShardFollower::RemoveChunks(std::vector<ChunkId> ids) {
+  store_.Remove(quarantine_.SelectDeletable(std::move(ids), history_.GetRecord(shard_).position().generation(),
+                                            [this](const ChunkId& id) { return store_.HasChunk(id); }));
 }
 
 Task<> ShardFollower::RunCollection() {
@@ -134,8 +143,7 @@ Task<> ShardFollower::CheckChunks(std::vector<ChunkId> ids, CheckKind kind) {
   }
   quarantine_.Add(unexplained_ids);
   quarantine_.Release(live_ids);
-  quarantine_.Release(garbage_ids);
-  store_.Remove(garbage_ids);
+  RemoveChunks(garbage_ids);
   if (kind == CheckKind::kExpired && !garbage_ids.empty()) {
     spdlog::warn("deleted {} chunks of shard {} whose quarantine has ended", garbage_ids.size(), shard_);
   }

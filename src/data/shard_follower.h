@@ -39,6 +39,7 @@ class ShardFollower {
   Task<> FollowRestarts();
   Task<> FollowEvents();
   void ApplyEvents(const pb::ReadChunkEventsResponse& response);
+  void RemoveChunks(std::vector<ChunkId> ids);
   Task<> RunCollection();
   Task<> CheckChunks(std::vector<ChunkId> ids, CheckKind kind);
   Task<> RunReconciliation();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/checksum.h"
+
 namespace firn::mover {
 namespace {
 
@@ -31,6 +33,7 @@ ClaimedFile::ClaimedFile(JobContext context, std::shared_ptr<ActiveClaim> claim)
   descriptor_.set_gid(archive.attributes().gid());
   descriptor_.set_mode(archive.attributes().mode());
   descriptor_.set_has_access_acl(!archive.attributes().access_acl().empty());
+  descriptor_.set_access_acl_hash(ComputeHash(archive.attributes().access_acl()));
   descriptor_.set_mtime(archive.attributes().mtime());
   descriptor_.set_data_version(archive.attributes().data_version());
 }

@@ -43,8 +43,11 @@ uint64_t FindHighestFidSequence(const KeyValueReader& store, char prefix, ShardI
 }  // namespace
 
 HistoryTracker::HistoryTracker(KeyValueStore& store, ItemKeyFormat item_key_format, Network& network,
-                               const ClusterConfig& config)
-    : store_(store), item_key_format_(item_key_format), router_(network, config) {
+                               const ClusterConfig& config, Function<void()> handle_new_generation)
+    : store_(store),
+      item_key_format_(item_key_format),
+      handle_new_generation_(std::move(handle_new_generation)),
+      router_(network, config) {
   tasks_.Spawn(RunSyncs());
 }
 
@@ -59,7 +62,9 @@ HistoryTracker::ShardState& HistoryTracker::GetState(ShardId shard) {
 
 void HistoryTracker::UpdateRecord(ShardId shard, FunctionRef<void(pb::HistoryRecord&)> update) {
   pb::HistoryRecord& record = GetState(shard).record;
+  const uint32_t generation = record.position().generation();
   update(record);
+  if (record.position().generation() > generation) handle_new_generation_();
   WriteBatch batch;
   batch.Put(MakeHistoryKey(shard), record.SerializeAsString());
   store_.Write(batch);

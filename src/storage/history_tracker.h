@@ -20,7 +20,9 @@ class HistoryTracker {
     uint64_t index_multiplier;
   };
 
-  HistoryTracker(KeyValueStore& store, ItemKeyFormat item_key_format, Network& network, const ClusterConfig& config);
+  // `handle_new_generation` runs before a position of a higher generation is stored or confirmed.
+  HistoryTracker(KeyValueStore& store, ItemKeyFormat item_key_format, Network& network, const ClusterConfig& config,
+                 Function<void()> handle_new_generation);
 
   // Starts to report to `shard`, unless an earlier call of any method has done so.
   void Follow(ShardId shard) { GetState(shard); }
@@ -53,6 +55,7 @@ class HistoryTracker {
 
   KeyValueStore& store_;
   const ItemKeyFormat item_key_format_;
+  Function<void()> handle_new_generation_;
   ShardRouter
       router_;  // Its own, because the calls that an unverified shard refuses would steer it away from the leader.
   std::map<ShardId, ShardState> shards_;

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <vector>
 
 #include <spdlog/spdlog.h>
 
-#include "common/ids.h"
+#include "common/generation.h"
 #include "common/limits.h"
 #include "io/task_scope.h"
 #include "proto/history.pb.h"
@@ -16,6 +17,9 @@ namespace firn {
 
 // The chunks or copies that no shard names, although no committed record has removed them. They stay readable for
 // `delay` of the node's running time, so a wall clock that is ahead cannot shorten it. `Id` is ChunkId or ObjectId.
+//
+// For `delay` after a restore or a rollback it also retains the earlier items that a record has removed, because the
+// operator may have chosen the wrong history.
 template <typename Id>
 class Quarantine {
  public:
@@ -34,21 +38,37 @@ class Quarantine {
   uint64_t GetItemCount() const { return summary_.item_count(); }
   bool Contains(const Id& id) const { return GetItemCount() > 0 && store_.Get(MakeKey(id)).has_value(); }
 
+  void StartRetention() {
+    summary_.set_retention_start_ns(GetClock().count());
+    Commit({});
+  }
+  bool IsRetaining() const {
+    return summary_.has_retention_start_ns() && GetClock() - Duration(summary_.retention_start_ns()) < delay_;
+  }
+
+  // Every deletion that a shard causes goes through this. `ids` are garbage of one shard, which is in `generation`.
+  // Returns those that may be deleted now, and keeps the others that are stored until the retention ends.
+  std::vector<Id> SelectDeletable(std::vector<Id> ids, uint32_t generation, FunctionRef<bool(const Id&)> is_stored) {
+    std::set<Id> retained_ids;
+    if (IsRetaining()) {
+      std::erase_if(ids, [&](const Id& id) {
+        if (GetGeneration(id) >= generation) return false;
+        if (is_stored(id) && !Contains(id)) retained_ids.insert(id);
+        return true;
+      });
+    }
+    Insert({retained_ids.begin(), retained_ids.end()}, Duration(summary_.retention_start_ns()));
+    Release(ids);
+    return ids;
+  }
+
   // Both take distinct ids, and skip those that need no change.
   void Add(std::vector<Id> ids) {
     std::erase_if(ids, [this](const Id& id) { return Contains(id); });
     if (ids.empty()) return;
-    std::string start_time;
-    AppendBigEndian(start_time, static_cast<uint64_t>(GetClock().count()));
-    WriteBatch batch;
+    Insert(ids, GetClock());
     std::vector<std::string> names;
-    for (const Id& id : ids) {
-      batch.Put(MakeKey(id), start_time);
-      const auto& [fid, index, number] = id;
-      names.push_back(fmt::format("{:#x}:{}:{:#x}", fid, index, number));
-    }
-    summary_.set_item_count(GetItemCount() + ids.size());
-    Commit(std::move(batch));
+    for (const auto& [fid, index, number] : ids) names.push_back(fmt::format("{:#x}:{}:{:#x}", fid, index, number));
     spdlog::warn("shard {} does not name {} stored items, which stay in quarantine for purge_delay: {}",
                  GetShard(ids.front().fid), ids.size(), fmt::join(names, " "));
   }
@@ -85,6 +105,16 @@ class Quarantine {
 
   Duration GetClock() const { return GetNow() - clock_origin_; }
 
+  void Insert(const std::vector<Id>& ids, Duration start_time) {
+    if (ids.empty()) return;
+    std::string value;
+    AppendBigEndian(value, static_cast<uint64_t>(start_time.count()));
+    WriteBatch batch;
+    for (const Id& id : ids) batch.Put(MakeKey(id), value);
+    summary_.set_item_count(GetItemCount() + ids.size());
+    Commit(std::move(batch));
+  }
+
   void Commit(WriteBatch batch) {
     summary_.set_clock_ns(GetClock().count());
     batch.Put(std::string(kClockKey), summary_.SerializeAsString());
@@ -94,9 +124,10 @@ class Quarantine {
   Task<> RunExpiry() {
     for (Duration earliest_start = 0s;;) {
       co_await Sleep(std::clamp(delay_ / 8, kMinTickInterval, kMaxTickInterval));
-      if (GetItemCount() == 0) continue;
+      if (GetItemCount() == 0 && !summary_.has_retention_start_ns()) continue;
+      if (!IsRetaining()) summary_.clear_retention_start_ns();
       Commit({});
-      if (GetClock() - earliest_start >= delay_) earliest_start = co_await ExpireItems();
+      if (!IsRetaining() && GetClock() - earliest_start >= delay_) earliest_start = co_await ExpireItems();
     }
   }
 
@@ -114,7 +145,7 @@ class Quarantine {
         cursor = MakeKey(id);
         ++item_count;
       });
-      if (item_count == 0) co_return earliest_start;
+      if (item_count == 0 || IsRetaining()) co_return earliest_start;
       for (auto& [shard, ids] : expired_ids) co_await handle_expiry_(shard, std::move(ids));
       co_await Sleep(10ms);
     }

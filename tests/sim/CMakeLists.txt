@@ -1,6 +1,6 @@
 file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc)
 add_executable(firn_sim ${cluster_sources})
-target_link_libraries(firn_sim firn_sim_runtime firn_meta firn_mover firn_client firn_admin CLI11::CLI11)
+target_link_libraries(firn_sim firn_sim_runtime firn_meta firn_mover firn_client firn_backup CLI11::CLI11)
 
 add_test(NAME sim_seeds COMMAND firn_sim --seed 1 --count 300 --jobs 8)
 

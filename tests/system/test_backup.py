@@ -19,6 +19,7 @@ from support.errors import get_errno
 from support.files import KIB, MIB, append_bytes, assert_tree_content, create_tree, list_regular_files, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import requires_root
+from support.recovery import open_full_pipe
 from support.usage import read_usage, walk_usage
 from support.users import OTHER_USER, OWNER
 from support.waiting import map_in_parallel, start_call, wait_until
@@ -322,8 +323,8 @@ def test_backup_is_incremental_and_survives_interruptions_and_so_does_the_restor
     interrupted.wait()
 
     destroy_metadata(cluster)
-    with cluster.pause(cluster.get_process("archive-1")):
-        interrupted = cluster.spawn(firn, *format_backup_command(cluster, "restore"))
+    with open_full_pipe() as output:
+        interrupted = cluster.spawn(firn, *format_backup_command(cluster, "restore"), stdout=output)
         status_command = ["status", "--config", cluster.directory / "firn.toml"]
         wait_until(lambda: "has ended" in cluster.run_firn(*status_command, check=False).stderr, "the restore", 60)
         cluster.kill_all()

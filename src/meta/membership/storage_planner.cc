@@ -30,6 +30,14 @@ bool HaveSettled(const ClusterHealth& health, const auto& nodes, uint64_t placem
   });
 }
 
+// No other node takes over an item that is in quarantine, so a node of `former_nodes` that retains some stays a source.
+bool RetainsItems(const ClusterHealth& health, const auto& former_nodes, const std::vector<NodeId>& nodes) {
+  return std::ranges::any_of(former_nodes, [&](NodeId node) {
+    const pb::Heartbeat* heartbeat = health.FindHeartbeat(node);
+    return !Contains(nodes, node) && heartbeat != nullptr && heartbeat->retains_items();
+  });
+}
+
 void PlanChunks(const ClusterHealth& health, pb::ClusterMap& map) {
   auto& placements = *map.mutable_chunk_placements();
   const auto& present = placements.rbegin()->nodes();
@@ -40,7 +48,8 @@ void PlanChunks(const ClusterHealth& health, pb::ClusterMap& map) {
     map.set_chunk_placement_version(map.version());
   } else if (std::ranges::none_of(nodes, [&](NodeId node) { return health.dead_nodes.contains(node); }) &&
              std::ranges::all_of(placements, [&](const pb::NodeSet& placement) {
-               return HaveSettled(health, placement.nodes(), map.chunk_placement_version());
+               return HaveSettled(health, placement.nodes(), map.chunk_placement_version()) &&
+                      !RetainsItems(health, placement.nodes(), nodes);
              })) {
     placements.DeleteSubrange(0, placements.size() - 1);
   }
@@ -56,7 +65,8 @@ void PlanArchive(const ClusterHealth& health, pb::ClusterMap& map) {
     map.mutable_archive_nodes()->Assign(nodes.begin(), nodes.end());
     map.set_archive_placement_version(map.version());
   } else if (std::ranges::all_of(nodes, [&](NodeId node) { return health.IsLive(node); }) &&
-             HaveSettled(health, nodes, map.archive_placement_version())) {
+             HaveSettled(health, nodes, map.archive_placement_version()) &&
+             !RetainsItems(health, map.leaving_archive_nodes(), nodes)) {
     map.clear_leaving_archive_nodes();
   }
 }

@@ -9,6 +9,7 @@
 #include "meta/namespace/inode_operations.h"
 #include "meta/state/layout.h"
 #include "meta/state/policy_index.h"
+#include "meta/state/versions.h"
 
 namespace firn::meta {
 namespace {
@@ -52,7 +53,7 @@ void RecordModification(const ShardState& state, const pb::Credentials& caller, 
 void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode,
                          std::optional<WallTime> write_time) {
   pb::Attributes& attributes = *inode.mutable_attributes();
-  attributes.set_data_version(attributes.data_version() + 1);
+  attributes.set_data_version(GetNextDataVersion(state.header(), attributes));
   RecordModification(state, caller, attributes, write_time);
   ShortenReleasedRange(state, inode);
   hsm::HandleContentChange(state, inode);

@@ -9,6 +9,7 @@
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
 #include "meta/state/deletions.h"
+#include "meta/state/versions.h"
 #include "meta/state/xattr_records.h"
 
 namespace firn::meta {
@@ -69,7 +70,7 @@ void CopyMetadata(const pb::Inode& source, pb::Inode& inode) {
   attributes.set_mtime(source.has_mtime_before_removals() ? source.mtime_before_removals() : old_attributes.mtime());
   attributes.set_device(old_attributes.device());
   attributes.set_size(old_attributes.size());
-  attributes.set_data_version(old_attributes.data_version());
+  attributes.set_data_version(GetStoredVersion(old_attributes.data_version()));
   if (!source.symlink_target().empty()) inode.set_symlink_target(source.symlink_target());
   inode.set_hsm_flags(source.hsm_flags());
   inode.set_has_deleted_links(source.has_deleted_links());

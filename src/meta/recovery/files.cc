@@ -1,11 +1,13 @@
 // Brings the inodes of a loaded backup into agreement with what the archive nodes and the data nodes store.
 #include <sys/stat.h>
 
+#include "common/checksum.h"
 #include "common/sparse_map.h"
 #include "meta/hsm/file_actions.h"
 #include "meta/recovery/recovery.h"
 #include "meta/state/archive_state.h"
 #include "meta/state/history.h"
+#include "meta/state/versions.h"
 
 namespace firn::meta {
 namespace {
@@ -14,10 +16,6 @@ using Finding = pb::RecoveryFinding;
 
 std::optional<Finding> GetFinding(const ShardState& state, Fid fid) {
   return state.GetRecord<Finding>(MakeFindingKey(fid));
-}
-
-void PutFinding(ShardState& state, const Finding& finding) {
-  state.Put(MakeFindingKey(finding.fid()), finding.SerializeAsString());
 }
 
 void RecordFinding(ShardState& state, const pb::Inode& inode, Finding::Kind kind) {
@@ -37,7 +35,12 @@ std::optional<pb::Inode> GetNamedFile(const ShardState& state, Fid fid) {
   return inode && S_ISREG(inode->attributes().mode()) && inode->attributes().link_count() > 0 ? inode : std::nullopt;
 }
 
-uint32_t GetGeneration(const pb::ObjectId& object) { return GetEntryGeneration(object.action_id() / 2); }
+bool IsRollback(const ShardState& state) { return state.header().recovery().is_rollback(); }
+
+bool IsContentGone(const ShardState& state, const pb::Inode& inode) {
+  const Finding::Kind kind = GetFinding(state, inode.attributes().fid()).value_or(Finding()).kind();
+  return kind == Finding::LOST || (kind == Finding::DAMAGED && inode.attributes().is_released());
+}
 
 // Returns the action that it has ended.
 pb::Action EndActions(ShardState& state, pb::Inode& inode) {
@@ -73,10 +76,19 @@ void ReplaceContent(ShardState& state, pb::Inode& inode, uint64_t data_version) 
   hsm::ReleaseContent(state, inode);
 }
 
+// Whether the file had an ACL when it was archived that `attributes` lack.
+bool LacksAcl(const ShardState& state, const pb::CopyDescriptor& descriptor, const pb::Attributes& attributes) {
+  const bool has_acl = !attributes.access_acl().empty();
+  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return descriptor.has_access_acl() && !has_acl;
+  // A header of version 0.1.0 does not tell whether there was an ACL.
+  if (!descriptor.has_access_acl_hash()) return descriptor.has_access_acl() || has_acl;
+  return descriptor.has_access_acl() && descriptor.access_acl_hash() != ComputeHash(attributes.access_acl());
+}
+
 // A header has no ACL, and a lost chmod or write may have removed a privilege bit.
-void SetDescribedAttributes(const pb::CopyDescriptor& descriptor, pb::Attributes& attributes) {
-  const bool lacks_acl = descriptor.has_access_acl() && attributes.access_acl().empty();
-  if (!descriptor.has_access_acl()) attributes.clear_access_acl();
+void SetDescribedAttributes(const ShardState& state, const pb::CopyDescriptor& descriptor, pb::Attributes& attributes) {
+  const bool lacks_acl = LacksAcl(state, descriptor, attributes);
+  if (lacks_acl || !descriptor.has_access_acl()) attributes.clear_access_acl();
   attributes.set_mode(S_IFREG | (descriptor.mode() & (lacks_acl ? S_IRWXU : ACCESSPERMS)));
   attributes.set_uid(descriptor.uid());
   attributes.set_gid(descriptor.gid());
@@ -91,7 +103,8 @@ void AttachObject(ShardState& state, pb::Inode& inode, const pb::RecoveryCommand
   hsm.mutable_object()->mutable_id()->clear_fid();
   if (adoption.copy_descriptor().has_sparse())
     *hsm.mutable_object()->mutable_sparse() = adoption.copy_descriptor().sparse();
-  hsm.set_archived_data_version(adoption.copy_descriptor().data_version());
+  hsm.set_archived_data_version(GetStoredVersion(adoption.copy_descriptor().data_version()));
+  AddVersionOffset(state.header(), inode);
   state.mutable_counters().set_archive_objects(state.header().counters().archive_objects() + 1);
 }
 
@@ -102,9 +115,9 @@ void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& a
   attributes.set_fid(descriptor.id().fid());
   attributes.set_link_count(1);
   attributes.set_atime(descriptor.mtime());
-  SetDescribedAttributes(descriptor, attributes);
+  SetDescribedAttributes(state, descriptor, attributes);
   AttachObject(state, inode, adoption);
-  ReplaceContent(state, inode, descriptor.data_version());
+  ReplaceContent(state, inode, GetStoredVersion(descriptor.data_version()));
   state.PutInode(inode);
   state.mutable_counters().set_files(state.header().counters().files() + 1);
   SkipFidsThrough(state, attributes.fid());
@@ -117,22 +130,44 @@ void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& a
   RecordFindingName(state, name);
 }
 
+// Orders the content of the copy against that of the file.
+std::strong_ordering CompareContent(const ShardState& state, const pb::CopyDescriptor& descriptor,
+                                    const pb::Attributes& attributes) {
+  const bool is_ordered = state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 && HasOrderedVersion(descriptor);
+  if (!is_ordered &&
+      GetGeneration(ObjectId::FromProto(descriptor.id())) > state.header().recovery().backup_generation()) {
+    return std::strong_ordering::greater;
+  }
+  const auto order = GetStoredVersion(descriptor.data_version()) <=> GetStoredVersion(attributes.data_version());
+  // Two histories share a generation, and its versions, if a shard has served on old disks without halting.
+  const uint64_t size = descriptor.has_sparse() ? descriptor.sparse().file_size() : descriptor.size();
+  const bool has_diverged =
+      IsRollback(state) && (size != attributes.size() || descriptor.mtime() != attributes.mtime());
+  return order == 0 && has_diverged ? std::strong_ordering::greater : order;
+}
+
+// For a copy of earlier content: whether it is better than the object that the file names.
+bool IsBetterFallback(const ShardState& state, const pb::CopyDescriptor& descriptor, const pb::Inode& inode) {
+  if (inode.attributes().is_released() || IsRollback(state)) return false;
+  return state.entry_version() < pb::COMMAND_VERSION_FORMAT_3 || !inode.hsm().has_object() ||
+         GetStoredVersion(descriptor.data_version()) >= GetStoredVersion(inode.hsm().archived_data_version());
+}
+
 void UpdateKnownFile(ShardState& state, pb::Inode& inode, const pb::RecoveryCommand::Adoption& adoption) {
   const pb::CopyDescriptor& descriptor = adoption.copy_descriptor();
-  const uint64_t data_version = inode.attributes().data_version();
-  // Another history counts its own data versions.
-  const bool is_newer = descriptor.data_version() > data_version ||
-                        GetGeneration(descriptor.id()) > state.header().recovery().backup_generation();
-  const bool is_released = inode.attributes().is_released();
-  if (!is_newer && descriptor.data_version() < data_version && is_released) return;
+  const std::strong_ordering order = CompareContent(state, descriptor, inode.attributes());
+  if (order < 0 && !IsBetterFallback(state, descriptor, inode)) return;
   const pb::Action action = EndActions(state, inode);
   AttachObject(state, inode, adoption);
-  if (is_newer) {
-    SetDescribedAttributes(descriptor, *inode.mutable_attributes());
-    ReplaceContent(state, inode, std::max(descriptor.data_version(), data_version + 1));
+  if (IsRollback(state)) state.Delete(MakeFindingKey(inode.attributes().fid()));
+  if (order > 0) {
+    SetDescribedAttributes(state, descriptor, *inode.mutable_attributes());
+    ReplaceContent(
+        state, inode,
+        std::max(GetStoredVersion(descriptor.data_version()), GetStoredVersion(inode.attributes().data_version()) + 1));
     RecordFinding(state, inode, Finding::UPDATED);
-  } else if (is_released) {
-    hsm::ReleaseContent(state, inode);  // Its extents lay on top of the earlier object.
+  } else if (inode.attributes().is_released() || IsRollback(state)) {
+    hsm::ReleaseContent(state, inode);  // Its extents lay on top of the earlier object, or their chunks are gone.
   }
   QueueActions(state, inode, action);
   state.PutInode(inode);
@@ -163,14 +198,15 @@ void UpdateLocations(ShardState& state, pb::Inode& inode, const pb::RecoveryComm
 bool IsNewerObject(const ShardState& state, const pb::ObjectId& object) {
   const pb::RecoveryState& recovery = state.header().recovery();
   if (GetShard(object.fid()) != state.shard()) return false;
-  if (!state.GetInode(object.fid())) return object.fid() > MakeFid(state.shard(), recovery.backup_fid_sequence());
+  if (!state.GetInode(object.fid()))
+    return !IsRollback(state) && object.fid() > MakeFid(state.shard(), recovery.backup_fid_sequence());
   const std::optional<pb::Inode> inode = GetNamedFile(state, object.fid());
-  if (!inode) return false;
+  if (!inode || (IsRollback(state) && !IsContentGone(state, *inode))) return false;
   const pb::ObjectId& named = inode->hsm().object().id();
   if (std::pair(object.action_id(), object.attempt()) <= std::pair(named.action_id(), named.attempt())) return false;
   // Any other object of an earlier generation belongs to a history that an operator has given up.
   const std::optional<pb::Action> action = hsm::GetAction(state, object.fid());
-  return GetGeneration(object) >= recovery.backup_generation() ||
+  return GetGeneration(ObjectId::FromProto(object)) >= recovery.backup_generation() ||
          (action && action->archive_id() == object.action_id());
 }
 
@@ -185,8 +221,10 @@ void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck&
   if (!inode) return;
   const pb::Action action = EndActions(state, *inode);
   if (check.error() == pb::NOT_FOUND) {
-    hsm::RetireObject(state, *inode);
-    if (inode->attributes().is_released()) RecordFinding(state, *inode, Finding::LOST);
+    const bool is_released = inode->attributes().is_released();
+    // After a rollback the file keeps its names, and a released file must name an object.
+    if (!is_released || !IsRollback(state)) hsm::RetireObject(state, *inode);
+    if (is_released) RecordFinding(state, *inode, Finding::LOST);
   } else if (check.error() != pb::OK) {
     RecordFinding(state, *inode, Finding::DAMAGED);
   } else if (inode->hsm().has_object()) {
@@ -202,13 +240,17 @@ void HandleLostChunks(ShardState& state, Fid fid) {
   EndActions(state, *inode);
   if (IsArchivedAndClean(*inode)) {
     hsm::ReleaseContent(state, *inode);
-  } else if (inode->hsm().has_object()) {
-    ReplaceContent(state, *inode, inode->attributes().data_version() + 1);
+  } else if (inode->hsm().has_object() && !IsRollback(state)) {
+    ReplaceContent(state, *inode, GetNextDataVersion(state.header(), inode->attributes()));
     RecordFinding(state, *inode, Finding::OLDER_VERSION);
   } else {
     RecordFinding(state, *inode, Finding::LOST);
   }
   state.PutInode(*inode);
+}
+
+void PutFinding(ShardState& state, const Finding& finding) {
+  state.Put(MakeFindingKey(finding.fid()), finding.SerializeAsString());
 }
 
 void RecordFindingName(ShardState& state, const pb::RecoveryName& name) {

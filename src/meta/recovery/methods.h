@@ -14,7 +14,8 @@ inline constexpr Method<pb::ReadSnapshotRequest, pb::ReadSnapshotResponse> kRead
 inline constexpr Method<pb::SnapshotRequest, pb::Empty> kDropSnapshot{263, "DropSnapshot", kMetaRole};
 
 // A halted shard answers these too.
-inline constexpr Method<pb::Empty, pb::RecoveryStatus> kGetRecoveryStatus{264, "GetRecoveryStatus", kMetaRole};
+inline constexpr Method<pb::RecoveryStatusRequest, pb::RecoveryStatus> kGetRecoveryStatus{264, "GetRecoveryStatus",
+                                                                                          kMetaRole};
 inline constexpr Method<pb::RecoveryCommand, pb::RecoveryResult> kRecover{265, "Recover", kMetaRole};
 inline constexpr Method<pb::SelectObjectsRequest, pb::SelectObjectsResponse> kSelectObjects{266, "SelectObjects",
                                                                                             kMetaRole};

@@ -14,14 +14,34 @@ namespace {
 constexpr auto kUnloadedTables = std::to_array({Table::kHeader, Table::kBranch, Table::kChunkEvent, Table::kSession,
                                                 Table::kReply, Table::kLock, Table::kDecision, Table::kFinding});
 
+void DropFindings(WriteBatch& batch) {
+  batch.DeleteRange(MakeKey(Table::kFinding), GetPrefixEnd(MakeKey(Table::kFinding)));
+}
+
+void BeginGeneration(ShardState& state, uint32_t lost_generation) {
+  AcceptHistory(state, lost_generation);
+  pb::ShardHeader& header = state.mutable_header();
+  header.mutable_recovery()->set_generation(header.history().position().generation());
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+    header.mutable_recovery()->set_last_lost_fid_sequence(header.last_fid_sequence());
+}
+
+pb::RecoveryState DescribeBackup(const pb::ShardHeader& header) {
+  pb::RecoveryState recovery;
+  recovery.set_backup_fid_sequence(header.last_fid_sequence());
+  recovery.set_backup_generation(header.history().position().generation());
+  recovery.set_purge_clock_ns(header.purge_clock_ns());
+  return recovery;
+}
+
 void BeginRecovery(ShardState& state, const pb::RecoveryCommand::Begin& begin, WriteBatch& batch) {
   pb::ShardHeader& header = state.mutable_header();
-  pb::RecoveryState recovery;
-  if (!begin.header().empty()) {
+  pb::RecoveryState recovery = begin.is_rollback() ? DescribeBackup(header) : pb::RecoveryState();
+  if (begin.header().empty()) {
+    DropFindings(batch);
+  } else {
     auto restored = ParseStored<pb::ShardHeader>(begin.header());
-    recovery.set_backup_fid_sequence(restored.last_fid_sequence());
-    recovery.set_backup_generation(restored.history().position().generation());
-    recovery.set_purge_clock_ns(restored.purge_clock_ns());
+    recovery = DescribeBackup(restored);
     restored.set_last_fid_sequence(std::max(restored.last_fid_sequence(), header.last_fid_sequence()));
     restored.set_first_chunk_event(header.next_chunk_event());
     restored.set_next_chunk_event(header.next_chunk_event());
@@ -29,11 +49,27 @@ void BeginRecovery(ShardState& state, const pb::RecoveryCommand::Begin& begin, W
     header = std::move(restored);
     batch.DeleteRange("\x01", "\xff");
   }
-  AcceptHistory(state, recovery.backup_generation());
-  recovery.set_phase(pb::RecoveryState::LOADING);
+  recovery.set_phase(begin.is_rollback() ? pb::RecoveryState::RECONCILING : pb::RecoveryState::LOADING);
   recovery.set_backup_id(begin.backup_id());
-  recovery.set_generation(header.history().position().generation());
+  recovery.set_is_rollback(begin.is_rollback());
   *header.mutable_recovery() = recovery;
+  BeginGeneration(state, recovery.backup_generation());
+}
+
+// Begins the recovery, or takes it over from an earlier run.
+void ApplyBegin(ShardState& state, const pb::RecoveryCommand& command, WriteBatch& batch) {
+  const pb::RecoveryCommand::Begin& begin = command.begin();
+  const pb::RecoveryState& recovery = state.header().recovery();
+  const bool has_conflict = !state.header().history().conflicts().empty();
+  if (IsRecovering(state) && recovery.is_rollback() == begin.is_rollback()) {
+    if (recovery.backup_id() != begin.backup_id() || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+    if (has_conflict) BeginGeneration(state, 0);
+  } else {
+    const bool is_restoring = IsRecovering(state) && !recovery.is_rollback();
+    if (is_restoring || !(begin.is_rollback() ? has_conflict : IsEmptyShard(state))) return;
+    BeginRecovery(state, begin, batch);
+  }
+  state.mutable_header().mutable_recovery()->set_run_id(command.run_id());
 }
 
 void LoadPages(ShardState& state, const pb::RecoveryCommand::LoadPages& load, WriteBatch& batch) {
@@ -71,9 +107,18 @@ void Reconcile(ShardState& state, const pb::RecoveryCommand::Reconcile& command,
   for (const auto& name : command.added_names()) *result.add_names() = AddName(state, name);
   for (const auto& name : command.lost_found_names()) AddLostFoundName(state, name, result);
   for (const auto& name : command.linked_names()) HandleAddedName(state, name);
+  for (const auto& finding : command.resolved_findings()) PutFinding(state, finding);
+  if (command.stored_generation() >= state.header().recovery().generation())
+    BeginGeneration(state, command.stored_generation());
 }
 
-void FinishRecovery(ShardState& state) {
+void FinishRecovery(ShardState& state, const pb::RecoveryTotals& totals) {
+  pb::RecoveryState& recovery = *state.mutable_header().mutable_recovery();
+  recovery.set_phase(pb::RecoveryState::FINISHED);
+  *recovery.mutable_totals() = totals;
+}
+
+void FinishInBatches(ShardState& state) {
   std::vector<std::string> keys;
   state.ScanPrefix(MakeKey(Table::kFinding), [&](std::string_view key, std::string_view /*value*/) {
     keys.emplace_back(key);
@@ -83,13 +128,27 @@ void FinishRecovery(ShardState& state) {
   for (std::string& key : keys) state.Delete(std::move(key));
 }
 
+void ContinueRecovery(ShardState& state, IntentTable& intents, const pb::RecoveryCommand& command, WriteBatch& batch,
+                      pb::RecoveryResult& result) {
+  const pb::RecoveryState::Phase phase = state.header().recovery().phase();
+  if (phase == pb::RecoveryState::LOADING) {
+    if (command.has_load_pages()) LoadPages(state, command.load_pages(), batch);
+    if (command.has_end_load()) EndLoad(state, intents, command.end_load());
+  } else if (phase == pb::RecoveryState::RECONCILING) {
+    Reconcile(state, command.reconcile(), result);
+    if (command.has_finish_with_totals()) FinishRecovery(state, command.finish_with_totals());
+    if (command.finish()) FinishInBatches(state);
+  }
+}
+
 }  // namespace
 
 bool IsEmptyShard(const ShardState& state) {
   const pb::ShardHeader& header = state.header();
   const uint64_t root_count = state.shard() == kFirstShard ? 1 : 0;
   // Accepting the empty history has skipped FIDs.
-  const bool is_accepted = header.history().position().generation() > 0 && !header.has_recovery();
+  const bool is_accepted =
+      header.history().position().generation() > 0 && (!header.has_recovery() || header.recovery().is_rollback());
   if (header.last_fid_sequence() > root_count && !is_accepted) return false;
   uint64_t record_count = 0;
   for (const Table table : {Table::kInode, Table::kEntry, Table::kPurge}) {
@@ -101,17 +160,20 @@ bool IsEmptyShard(const ShardState& state) {
 bool ApplyRecoveryCommand(ShardState& state, IntentTable& intents, const pb::RecoveryCommand& command,
                           WriteBatch& batch, pb::CommandResult& result) {
   const pb::RecoveryState::Phase phase = state.header().recovery().phase();
-  if (phase == pb::RecoveryState::LOADING) {
-    if (command.has_load_pages()) LoadPages(state, command.load_pages(), batch);
-    if (command.has_end_load()) EndLoad(state, intents, command.end_load());
-  } else if (phase == pb::RecoveryState::RECONCILING) {
-    Reconcile(state, command.reconcile(), *result.mutable_recovery());
-    if (command.finish()) FinishRecovery(state);
-  } else if (command.has_begin() && IsEmptyShard(state)) {
-    BeginRecovery(state, command.begin(), batch);
+  const uint32_t generation = state.header().recovery().generation();
+  if (command.has_begin()) {
+    ApplyBegin(state, command, batch);
+  } else if (phase == pb::RecoveryState::FINISHED) {
+    if (command.drop_findings()) {
+      DropFindings(batch);
+      state.mutable_uncounted_header().mutable_recovery()->clear_totals();
+    }
+  } else if (command.run_id() == state.header().recovery().run_id()) {
+    ContinueRecovery(state, intents, command, batch, *result.mutable_recovery());
   }
-  *result.mutable_recovery()->mutable_state() = state.header().recovery();
-  return state.header().recovery().phase() != phase;
+  const pb::RecoveryState& recovery = state.header().recovery();
+  *result.mutable_recovery()->mutable_state() = recovery;
+  return recovery.phase() != phase || recovery.generation() != generation;
 }
 
 }  // namespace firn::meta

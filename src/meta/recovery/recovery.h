@@ -2,7 +2,8 @@
 
 #include "meta/txn/intent_table.h"
 
-// The transitions by which `firn backup restore` rebuilds a shard. Deterministic; see journal/backup.md.
+// The transitions by which `firn backup restore` and `firn accept-history` rebuild a shard. Deterministic; see
+// journal/backup.md.
 namespace firn::meta {
 
 // Whether the shard has nothing that a restore would replace.
@@ -15,13 +16,15 @@ bool ApplyRecoveryCommand(ShardState& state, IntentTable& intents, const pb::Rec
 
 // ---- In files.cc
 
-// Whether `object` was archived after the backup, and after the object that its file names.
+// Whether `object` was archived after the backup, and after the object that its file names. A rollback takes it only
+// for a file whose content is gone.
 bool IsNewerObject(const ShardState& state, const pb::ObjectId& object);
 
 void AdoptObject(ShardState& state, const pb::RecoveryCommand::Adoption& adoption);
 // Also gives the file's actions new ids, because the lost history has used up their attempts.
 void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck& check);
 void HandleLostChunks(ShardState& state, Fid fid);
+void PutFinding(ShardState& state, const pb::RecoveryFinding& finding);
 void RecordFindingName(ShardState& state, const pb::RecoveryName& name);
 void HandleRemovedNames(ShardState& state, Fid fid);
 void HandleAddedName(ShardState& state, const pb::RecoveryName& name);

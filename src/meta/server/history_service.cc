@@ -53,13 +53,16 @@ Task<> HistoryService::RunStart(bool is_cold) {
   while (!(co_await Execute(command)).ok()) co_await Sleep(kLeaderRetryDelay);
 }
 
+NodeId HistoryService::FindUnreportedNode() const {
+  for (const NodeId node : GetStorageNodes(core_.GetRouter().GetMap())) {
+    if (!reported_nodes_.contains(node)) return node;
+  }
+  return 0;
+}
+
 Task<> HistoryService::WaitForReports() {
-  const auto is_awaited = [this](const pb::MapNode& node) {
-    return (node.role() == kDataRole || node.role() == kArchiveRole) && !reported_nodes_.contains(node.id()) &&
-           HoldsData(core_.GetRouter().GetMap(), node.id());
-  };
   TimePoint deadline = kNoDeadline;
-  while (GetNow() < deadline && std::ranges::any_of(core_.GetRouter().GetMap().nodes(), is_awaited)) {
+  while (GetNow() < deadline && FindUnreportedNode() != 0) {
     if (!reported_nodes_.empty()) deadline = std::min(deadline, GetNow() + kReportTimeout);
     co_await node_reported_.Wait(deadline);
   }
@@ -108,21 +111,6 @@ Task<Result<pb::FollowHistoryResponse>> HistoryService::Follow(const CallContext
   } else if (!GetHistory().conflicts().empty()) {
     response.set_conflict(status.message());
   }
-  co_return response;
-}
-
-Task<Result<pb::AcceptHistoryResponse>> HistoryService::Accept(const CallContext& /*context*/,
-                                                               const pb::Empty& /*request*/) {
-  FIRN_CO_RETURN_IF_ERROR(co_await WaitForBranch());
-  // The reports tell which FIDs and generations the lost history has used.
-  if (GetHistory().is_unverified()) co_return Status(pb::UNAVAILABLE, core_.CheckHistory().message());
-  pb::AcceptHistoryResponse response;
-  response.set_was_halted(!GetHistory().conflicts().empty());
-  if (!response.was_halted()) co_return response;
-  pb::HistoryCommand command;
-  command.set_accept(true);
-  FIRN_CO_RETURN_IF_ERROR(co_await Execute(command));
-  spdlog::warn("shard {}: an operator has accepted the history", core_.GetShardId());
   co_return response;
 }
 

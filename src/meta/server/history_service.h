@@ -14,7 +14,8 @@ class HistoryService {
   HistoryService(LeaderCore& core, uint64_t predecessor_term);
 
   Task<Result<pb::FollowHistoryResponse>> Follow(const CallContext& context, const pb::HistoryClaim& claim);
-  Task<Result<pb::AcceptHistoryResponse>> Accept(const CallContext& context, const pb::Empty& request);
+  // A node of GetStorageNodes whose claim this leader has not judged, or 0.
+  NodeId FindUnreportedNode() const;
 
  private:
   const pb::ShardHistory& GetHistory() const { return core_.GetState().header().history(); }

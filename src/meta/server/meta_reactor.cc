@@ -114,9 +114,7 @@ void MetaReactor::RegisterMethods() {
   chunks.Register(methods::kReadChunkEvents, &ChunkService::ReadEvents);
   chunks.Register(methods::kCheckChunks, &ChunkService::CheckChunks);
 
-  auto history = MakeDispatcher<HistoryService>(&Leader::history);
-  history.Register(methods::kFollowHistory, &HistoryService::Follow);
-  history.Register(methods::kAcceptHistory, &HistoryService::Accept);
+  MakeDispatcher<HistoryService>(&Leader::history).Register(methods::kFollowHistory, &HistoryService::Follow);
 
   auto backups = MakeDispatcher<BackupService>(&Leader::backups);
   backups.Register(methods::kPrepareSnapshot, &BackupService::PrepareSnapshot);

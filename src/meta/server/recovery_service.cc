@@ -39,18 +39,29 @@ Status DescribeSilence(const pb::ClusterMap& map, NodeId node, const Status& err
 
 }  // namespace
 
+Status RecoveryService::CheckMapVersion(uint64_t version) const {
+  if (core_.GetRouter().GetMap().version() >= version) return {};
+  return {pb::UNAVAILABLE, fmt::format("shard {} lacks version {} of the cluster map", core_.GetShardId(), version)};
+}
+
 Task<Result<pb::RecoveryStatus>> RecoveryService::GetRecoveryStatus(const CallContext& /*context*/,
-                                                                    const pb::Empty& /*request*/) {
+                                                                    const pb::RecoveryStatusRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  FIRN_CO_RETURN_IF_ERROR(CheckMapVersion(request.map_version()));
   // The reports of the storage nodes tell which FIDs and generations the lost history has used.
+  if (const NodeId node = history_.FindUnreportedNode()) {
+    co_return Status(pb::UNAVAILABLE,
+                     fmt::format("{} has not reported to shard {}", FindNode(core_.GetRouter().GetMap(), node)->name(),
+                                 core_.GetShardId()));
+  }
   const pb::ShardHistory& history = core_.GetState().header().history();
   if (history.branch_term() != core_.GetTerm() || history.is_unverified()) {
-    co_return Status(pb::UNAVAILABLE,
-                     fmt::format("no data or archive node has reported to shard {}", core_.GetShardId()));
+    co_return Status(pb::UNAVAILABLE, fmt::format("shard {} has not confirmed its history", core_.GetShardId()));
   }
   pb::RecoveryStatus status;
   *status.mutable_state() = core_.GetState().header().recovery();
   status.set_is_empty(IsEmptyShard(core_.GetState()));
+  status.set_has_conflict(!history.conflicts().empty());
   co_return status;
 }
 
@@ -80,8 +91,10 @@ Task<Result<pb::SelectObjectsResponse>> RecoveryService::SelectObjects(const Cal
 Task<Result<pb::VerifyFilesResponse>> RecoveryService::VerifyFiles(const CallContext& context,
                                                                    const pb::VerifyFilesRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await ConfirmReconciling());
+  FIRN_CO_RETURN_IF_ERROR(CheckMapVersion(request.map_version()));
   pb::VerifyFilesResponse response;
   pb::RecoveryCommand command;
+  command.set_run_id(request.run_id());
   Reconcile& reconcile = *command.mutable_reconcile();
   if (request.has_chunks_after()) {
     FIRN_CO_RETURN_IF_ERROR(co_await VerifyChunks(ChunkId::FromProto(request.chunks_after()), response, reconcile));
@@ -218,7 +231,7 @@ Task<Status> RecoveryService::VerifyChunks(ChunkId after, pb::VerifyFilesRespons
 
 Task<Result<pb::ListFindingsResponse>> RecoveryService::ListFindings(const CallContext& /*context*/,
                                                                      const pb::ListFindingsRequest& request) {
-  FIRN_CO_RETURN_IF_ERROR(co_await ConfirmReconciling());
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
   pb::ListFindingsResponse response;
   core_.GetState().Scan(MakeFindingKey(request.below_fid()) + '\0', GetPrefixEnd(MakeKey(Table::kFinding)),
                         [&](std::string_view /*key*/, std::string_view value) {
@@ -230,7 +243,7 @@ Task<Result<pb::ListFindingsResponse>> RecoveryService::ListFindings(const CallC
 
 Task<Result<pb::FindNamesResponse>> RecoveryService::FindNames(const CallContext& /*context*/,
                                                                const pb::FindNamesRequest& request) {
-  FIRN_CO_RETURN_IF_ERROR(co_await ConfirmReconciling());
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
   pb::FindNamesResponse response;
   const std::string prefix = MakeKey(Table::kEntry);
   core_.GetState().Scan(std::max(request.cursor(), prefix), GetPrefixEnd(prefix), [&](auto key, auto value) {

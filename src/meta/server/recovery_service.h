@@ -1,17 +1,19 @@
 #pragma once
 
 #include "archive/archive_client.h"
-#include "meta/server/leader_core.h"
+#include "meta/server/history_service.h"
 #include "proto/backup.pb.h"
 
 namespace firn::meta {
 
-// Serves `firn backup restore`, while the shard is halted. It keeps no state between requests.
+// Serves `firn backup restore` and `firn accept-history`, while the shard is halted. It keeps no state between
+// requests.
 class RecoveryService {
  public:
-  explicit RecoveryService(LeaderCore& core) : core_(core) {}
+  RecoveryService(LeaderCore& core, const HistoryService& history) : core_(core), history_(history) {}
 
-  Task<Result<pb::RecoveryStatus>> GetRecoveryStatus(const CallContext& context, const pb::Empty& request);
+  Task<Result<pb::RecoveryStatus>> GetRecoveryStatus(const CallContext& context,
+                                                     const pb::RecoveryStatusRequest& request);
   Task<Result<pb::RecoveryResult>> Recover(const CallContext& context, pb::RecoveryCommand& request);
   Task<Result<pb::SelectObjectsResponse>> SelectObjects(const CallContext& context,
                                                         const pb::SelectObjectsRequest& request);
@@ -23,6 +25,7 @@ class RecoveryService {
  private:
   using Reconcile = pb::RecoveryCommand::Reconcile;
 
+  Status CheckMapVersion(uint64_t version) const;
   Task<Status> ConfirmReconciling();
   std::vector<pb::Inode> ListFilesToVerify(const pb::VerifyFilesRequest& request, pb::VerifyFilesResponse& response);
   Task<Result<std::vector<pb::RecoveryCommand::ObjectCheck>>> ConfirmObjects(std::vector<pb::ArchiveObject> objects);
@@ -31,6 +34,7 @@ class RecoveryService {
   Task<Status> VerifyChunks(ChunkId after, pb::VerifyFilesResponse& response, Reconcile& command);
 
   LeaderCore& core_;
+  const HistoryService& history_;
 };
 
 }  // namespace firn::meta

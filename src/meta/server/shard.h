@@ -49,7 +49,7 @@ struct Leader {
   ProjectPropagator projects{core};
   InspectionService inspection{core, *coordinator, tiering};
   BackupService backups{core};
-  RecoveryService recovery{core};
+  RecoveryService recovery{core, history};
   TaskScope request_tasks;
 };
 

@@ -7,6 +7,7 @@
 
 #include "meta/state/archive_state.h"
 #include "meta/state/history.h"
+#include "meta/state/versions.h"
 #include "meta/state/xattr_records.h"
 
 namespace firn::meta {
@@ -34,8 +35,8 @@ DeletionQueue ChooseQueue(const pb::Inode& inode, WallTime now) {
 
 bool HaveSameContentAndReaders(const pb::Attributes& first, const pb::Attributes& second) {
   const auto get_fields = [](const pb::Attributes& attributes) {
-    return std::tuple(attributes.data_version(), attributes.mode() & ACCESSPERMS, attributes.uid(), attributes.gid(),
-                      std::string_view(attributes.access_acl()));
+    return std::tuple(GetStoredVersion(attributes.data_version()), attributes.mode() & ACCESSPERMS, attributes.uid(),
+                      attributes.gid(), std::string_view(attributes.access_acl()));
   };
   return get_fields(first) == get_fields(second);
 }

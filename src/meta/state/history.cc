@@ -11,8 +11,6 @@ namespace {
 
 // The lost history may have issued FIDs that no storage node has seen.
 constexpr uint64_t kSkippedFidCount = uint64_t{1} << 32;
-constexpr int kEntryIndexBits = 48;
-constexpr uint64_t kEntryIndexMask = (uint64_t{1} << kEntryIndexBits) - 1;
 constexpr int kTermBits = 20;
 constexpr uint64_t kSessionPrefixMask = 0x7fff'ff00'0000'0000;
 
@@ -34,6 +32,17 @@ void RemoveConflict(ShardState& state, NodeId node) {
   if (conflict != conflicts.end()) conflicts.erase(conflict);
 }
 
+bool IsOfEarlierGeneration(const ShardState& state, const pb::HistoryClaim& claim) {
+  return claim.position().generation() < state.header().history().position().generation();
+}
+
+void AddConflict(ShardState& state, const pb::HistoryConflict& conflict) {
+  RemoveConflict(state, conflict.node());
+  // A generation may have begun since the leader judged the claim.
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 && IsOfEarlierGeneration(state, conflict.claim())) return;
+  *state.mutable_uncounted_header().mutable_history()->add_conflicts() = conflict;
+}
+
 }  // namespace
 
 void AcceptHistory(ShardState& state, uint32_t min_generation) {
@@ -43,8 +52,12 @@ void AcceptHistory(ShardState& state, uint32_t min_generation) {
   uint64_t fid_sequence = header.last_fid_sequence();
   for (const pb::HistoryConflict& conflict : history.conflicts()) {
     generation = std::max(generation, conflict.claim().position().generation());
-    fid_sequence = std::max(fid_sequence, conflict.claim().highest_fid_sequence());
+    fid_sequence = std::max(
+        {fid_sequence, conflict.claim().highest_fid_sequence(), conflict.claim().position().last_fid_sequence()});
   }
+  // Each earlier generation has skipped FIDs too, also if no node has a position of it.
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+    fid_sequence = std::max(fid_sequence, generation * kSkippedFidCount);
   history.mutable_position()->set_generation(generation + 1);
   header.set_last_fid_sequence(fid_sequence + kSkippedFidCount);
   history.clear_conflicts();
@@ -53,8 +66,11 @@ void AcceptHistory(ShardState& state, uint32_t min_generation) {
 
 void SkipFidsThrough(ShardState& state, Fid fid) {
   const uint64_t sequence = fid - MakeFid(state.shard(), 0);
-  if (sequence > state.header().last_fid_sequence())
-    state.mutable_header().set_last_fid_sequence(sequence + kSkippedFidCount);
+  if (sequence <= state.header().last_fid_sequence()) return;
+  pb::ShardHeader& header = state.mutable_header();
+  header.set_last_fid_sequence(sequence + kSkippedFidCount);
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+    header.mutable_recovery()->set_last_lost_fid_sequence(header.last_fid_sequence());
 }
 
 bool IsRecovering(const ShardState& state) {
@@ -79,9 +95,7 @@ void ApplyHistoryCommand(ShardState& state, const pb::HistoryCommand& command) {
     case pb::HistoryCommand::kFinishVerification:
       return state.mutable_uncounted_header().mutable_history()->set_is_unverified(false);
     case pb::HistoryCommand::kAddConflict:
-      RemoveConflict(state, command.add_conflict().node());
-      *state.mutable_uncounted_header().mutable_history()->add_conflicts() = command.add_conflict();
-      return;
+      return AddConflict(state, command.add_conflict());
     case pb::HistoryCommand::kRemoveConflict:
       return RemoveConflict(state, command.remove_conflict());
     case pb::HistoryCommand::kAccept:
@@ -103,7 +117,7 @@ bool ContainsPosition(const ShardState& state, const pb::HistoryPosition& positi
 }
 
 bool IsConflicting(const ShardState& state, uint64_t applied_index, const pb::HistoryClaim& claim) {
-  if (claim.position().generation() < state.header().history().position().generation()) return false;
+  if (IsOfEarlierGeneration(state, claim)) return false;
   // The node's position lags behind the items that it has stored, so their FIDs count whatever the position is.
   if (claim.highest_fid_sequence() > state.header().last_fid_sequence()) return true;
   if (claim.position().change_count() > 0) return !ContainsPosition(state, claim.position());
@@ -112,8 +126,8 @@ bool IsConflicting(const ShardState& state, uint64_t applied_index, const pb::Hi
 
 std::string DescribeHalt(const ShardState& state, const pb::ClusterMap& map) {
   if (IsRecovering(state)) {
-    return fmt::format("shard {} is halted until `firn backup restore` has ended. If it was interrupted, run it again",
-                       state.shard());
+    return fmt::format("shard {} is halted until `firn {}` has ended. If it was interrupted, run it again",
+                       state.shard(), state.header().recovery().is_rollback() ? "accept-history" : "backup restore");
   }
   std::vector<std::string> names;
   for (const pb::HistoryConflict& conflict : state.header().history().conflicts()) {
@@ -137,7 +151,5 @@ uint64_t GetUniqueEntryIndex(const ShardState& state) {
   return (uint64_t{state.header().history().position().generation()} << kEntryIndexBits) +
          (state.entry_index() & kEntryIndexMask);
 }
-
-uint32_t GetEntryGeneration(uint64_t unique_entry_index) { return unique_entry_index >> kEntryIndexBits; }
 
 }  // namespace firn::meta

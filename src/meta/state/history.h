@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "common/generation.h"
 #include "meta/state/shard_state.h"
 #include "proto/cluster.pb.h"
 
@@ -17,12 +18,12 @@ void AcceptHistory(ShardState& state, uint32_t min_generation = 0);
 // Makes sure that neither `fid`, which a lost history has issued, nor its later FIDs are issued again.
 void SkipFidsThrough(ShardState& state, Fid fid);
 
-// Whether a restore from a backup has begun and not ended.
+// Whether a restore or the acceptance of a rollback has begun and not ended.
 bool IsRecovering(const ShardState& state);
 bool IsHalted(const ShardState& state);
 
-// A restored shard has a new log. These are added to its indexes and terms, because records, mounts and movers still
-// have those of the lost one.
+// After a restore or a rollback these are added to the shard's indexes and terms, because records, mounts and movers
+// still have those of the lost log.
 uint64_t GetIndexOffset(const ShardState& state);
 uint64_t GetTermOffset(const ShardState& state);
 
@@ -41,6 +42,5 @@ uint64_t MakeSessionId(const ShardState& state, uint64_t index);
 
 // The index of the entry being applied, made distinct from the indexes of every history that an operator has given up.
 uint64_t GetUniqueEntryIndex(const ShardState& state);
-uint32_t GetEntryGeneration(uint64_t unique_entry_index);
 
 }  // namespace firn::meta

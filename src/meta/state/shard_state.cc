@@ -7,6 +7,7 @@
 #include "meta/state/inode_encoding.h"
 #include "meta/state/lease_keys.h"
 #include "meta/state/policy_index.h"
+#include "meta/state/versions.h"
 
 namespace firn::meta {
 namespace {
@@ -18,11 +19,18 @@ constexpr int kTypeShift = 12;
 constexpr size_t kTypicalChangedLeaseCount = 8;
 
 // Attributes that follow from the key or from other fields take no space in the store.
-void SetUnstoredAttributes(Fid fid, pb::Inode& inode) {
+void SetUnstoredAttributes(const pb::ShardHeader& header, Fid fid, pb::Inode& inode) {
   const auto& locations = inode.hsm().object().locations();
   inode.mutable_attributes()->set_fid(fid);
   inode.mutable_attributes()->set_archive_volume(locations.empty() ? 0 : locations[0].volume());
   inode.set_resident_bytes(GetResidentBytes(inode));
+  AddVersionOffset(header, inode);
+}
+
+// Whether the loss of a change to this record would be visible to a user.
+bool IsVisibleRecord(std::string_view key) {
+  const auto table = static_cast<Table>(key.front());
+  return table == Table::kInode || table == Table::kEntry || table == Table::kXattrs || table == Table::kQuota;
 }
 
 uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
@@ -77,6 +85,7 @@ Effects ShardState::FinishEntry(WriteBatch& batch) {
     pb::HistoryPosition& position = *header_.mutable_history()->mutable_position();
     position.set_change_count(position.change_count() + 1);
     position.set_change_branch(position.branch());
+    if (entry_version_ >= pb::COMMAND_VERSION_FORMAT_3) position.set_last_fid_sequence(header_.last_fid_sequence());
   }
   if (std::exchange(is_header_changed_, false)) batch.Put(MakeKey(Table::kHeader), header_.SerializeAsString());
   for (auto& [key, value] : writes_) value ? batch.Put(key, std::move(*value)) : batch.Delete(key);
@@ -121,6 +130,7 @@ void ShardState::Write(std::string key, std::optional<std::string> value) {
     const Fid fid = GetKeyInteger(key, 0);
     if (DecodedInode& slot = GetDecodedInodeSlot(fid); slot.fid == fid) slot = {};
   }
+  if (entry_version_ >= pb::COMMAND_VERSION_FORMAT_3 && IsVisibleRecord(key)) mutable_header();
   writes_.insert_or_assign(std::move(key), std::move(value));
 }
 
@@ -143,7 +153,7 @@ std::optional<pb::Inode> ShardState::LoadInode(Fid fid) const {
   const std::optional<std::string> value = Get(MakeKey(Table::kInode, fid));
   if (!value) return std::nullopt;
   pb::Inode inode = DecodeInode(*value);
-  SetUnstoredAttributes(fid, inode);
+  SetUnstoredAttributes(header_, fid, inode);
   return inode;
 }
 
@@ -154,7 +164,7 @@ void ShardState::PutInode(pb::Inode& inode) {
   attributes.set_hole_bytes(static_cast<int64_t>(attributes.size() - inode.released_length() - inode.resident_bytes()));
   attributes.set_is_archived(inode.hsm().has_object());
   attributes.set_is_dirty(attributes.is_archived() && inode.hsm().archived_data_version() != attributes.data_version());
-  SetUnstoredAttributes(fid, inode);
+  SetUnstoredAttributes(header_, fid, inode);
   const std::shared_ptr<const pb::Inode> previous = GetSharedInode(fid);
   if (previous && attributes.link_count() == 0 && attributes.size() > previous->attributes().size() &&
       usage_.IsCounted(fid)) {
@@ -169,8 +179,9 @@ void ShardState::PutInode(pb::Inode& inode) {
   attributes.clear_fid();
   attributes.clear_archive_volume();
   inode.clear_resident_bytes();
+  RemoveVersionOffset(inode);
   Put(MakeKey(Table::kInode, fid), EncodeInode(inode));
-  SetUnstoredAttributes(fid, inode);
+  SetUnstoredAttributes(header_, fid, inode);
   if (S_ISDIR(attributes.mode())) GetDecodedInodeSlot(fid) = {fid, std::make_shared<pb::Inode>(inode)};
 }
 

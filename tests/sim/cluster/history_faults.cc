@@ -1,7 +1,7 @@
 #include "sim/cluster/history_faults.h"
 
-#include "admin/accept_history.h"
 #include "admin/status.h"
+#include "backup/accept_history.h"
 #include "sim/cluster/violation.h"
 
 namespace firn::sim {
@@ -74,8 +74,10 @@ void HistoryFaults::RunOnWrongMetadata() {
   context_.monitor.SetIgnoresStores(false);
   world_.RunFor(10s);
   // A shard whose old disks lacked nothing has served, and may have finished a purge that its right disks now lack.
+  backup::Report report;
   const Result<std::vector<ShardId>> halted_shards = world_.Run(
-      operator_, AcceptHistory(operator_.GetNetwork(), context_.scenario.config, /*allows_empty_shards=*/true));
+      operator_,
+      backup::AcceptHistory(operator_.GetNetwork(), context_.scenario.config, /*allows_empty_shards=*/true, report));
   if (!halted_shards.ok()) ReportViolation("on the right disks: {}", halted_shards.status().ToString());
   for (const ShardId shard : *halted_shards) {
     if (is_empty || !serving_shards.contains(shard)) ReportViolation("shard {} is halted on the right disks", shard);

@@ -1,9 +1,9 @@
 // Metadata that is empty, old or from another history, and wall clocks that are wrong. See docs/history.md.
 #include <set>
 
-#include "admin/accept_history.h"
 #include "admin/fsck.h"
 #include "admin/status.h"
+#include "backup/accept_history.h"
 #include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
 #include "cluster/shard_router.h"
@@ -107,9 +107,12 @@ class HistoryTest : public HsmClusterTest {
   }
 
   void Accept() {
-    ASSERT_TRUE(
-        world.Run(operator_process, AcceptHistory(operator_process.GetNetwork(), config, /*allows_empty_shards=*/false))
-            .ok());
+    backup::Report report;
+    const Status status = world
+                              .Run(operator_process, backup::AcceptHistory(operator_process.GetNetwork(), config,
+                                                                           /*allows_empty_shards=*/false, report))
+                              .status();
+    ASSERT_TRUE(status.ok()) << status.ToString();
     world.RunFor(20s);
   }
 
@@ -376,8 +379,10 @@ TEST_F(HistoryTest, DisksFromBeforeAllReplicasMovedAreNotAcceptedAsEmptyShards) 
 
   const Images right_images = ReplaceMetadata(old_images);
   Network& network = operator_process.GetNetwork();
-  EXPECT_EQ(world.Run(operator_process, AcceptHistory(network, config, /*allows_empty_shards=*/false)).code(),
-            pb::NOT_PERMITTED);
+  backup::Report report;
+  EXPECT_EQ(
+      world.Run(operator_process, backup::AcceptHistory(network, config, /*allows_empty_shards=*/false, report)).code(),
+      pb::NOT_PERMITTED);
   ReplaceMetadata(right_images);
   ExpectReadable(files);
 }

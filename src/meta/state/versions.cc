@@ -1,0 +1,46 @@
+#include "meta/state/versions.h"
+
+#include <algorithm>
+
+#include "common/generation.h"
+
+namespace firn::meta {
+namespace {
+
+// A generation has 15 bits.
+constexpr int kChangeCountBits = kEntryIndexBits - 15;
+
+uint32_t GetOffsetGeneration(const pb::ShardHeader& header, Fid fid) {
+  const pb::RecoveryState& recovery = header.recovery();
+  return fid <= MakeFid(GetShard(fid), recovery.last_lost_fid_sequence()) ? recovery.generation() : 0;
+}
+
+void SetVersionOffset(uint64_t offset, pb::Inode& inode) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_data_version(offset + GetStoredVersion(attributes.data_version()));
+  attributes.set_layout_generation(offset + GetStoredVersion(attributes.layout_generation()));
+  if (inode.hsm().has_object())
+    inode.mutable_hsm()->set_archived_data_version(offset + GetStoredVersion(inode.hsm().archived_data_version()));
+}
+
+}  // namespace
+
+void AddVersionOffset(const pb::ShardHeader& header, pb::Inode& inode) {
+  const uint32_t generation = GetOffsetGeneration(header, inode.attributes().fid());
+  if (generation != 0) SetVersionOffset(uint64_t{generation} << kEntryIndexBits, inode);
+}
+
+void RemoveVersionOffset(pb::Inode& inode) { SetVersionOffset(0, inode); }
+
+uint64_t GetStoredVersion(uint64_t version) { return version & kEntryIndexMask; }
+
+uint64_t GetNextDataVersion(const pb::ShardHeader& header, const pb::Attributes& attributes) {
+  const uint64_t generation = GetOffsetGeneration(header, attributes.fid());
+  return std::max(attributes.data_version() + 1, (generation << kEntryIndexBits) + (generation << kChangeCountBits));
+}
+
+bool HasOrderedVersion(const pb::CopyDescriptor& descriptor) {
+  return GetEntryGeneration(descriptor.data_version()) >= GetGeneration(ObjectId::FromProto(descriptor.id()));
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "proto/archive.pb.h"
+#include "proto/meta_state.pb.h"
+
+// Keeps the versions of a file rising across a restore or a rollback, although the metadata returns to an earlier
+// state.
+//
+// A stored data_version orders contents: the first change in a generation raises it above the stored versions of all
+// earlier generations. A loaded inode that predates the generation also has that generation in the high bits of its
+// versions, which therefore exceed all that a mount has seen in the lost history.
+namespace firn::meta {
+
+void AddVersionOffset(const pb::ShardHeader& header, pb::Inode& inode);
+void RemoveVersionOffset(pb::Inode& inode);
+uint64_t GetStoredVersion(uint64_t version);
+
+// The data_version of the next content of a loaded inode.
+uint64_t GetNextDataVersion(const pb::ShardHeader& header, const pb::Attributes& attributes);
+
+// Whether the stored form of the copy's data_version can be compared with those of earlier generations. Version 0.2.0
+// counted on from the version in the backup.
+bool HasOrderedVersion(const pb::CopyDescriptor& descriptor);
+
+}  // namespace firn::meta

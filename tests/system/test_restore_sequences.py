@@ -1,0 +1,257 @@
+"""Restores that are repeated, overlap, start early or run under mounts that stay up (docs/backup.md)."""
+
+import os
+import shutil
+import stat
+import subprocess
+import time
+
+import pytest
+
+from support.files import KIB, MIB, append_bytes, create_directories, list_regular_files, make_content, write_file
+from support.marks import requires_root
+from support.recovery import (
+    POSITION_DELAY,
+    find_shard_leader,
+    read_cluster_status,
+    run_operator_command,
+    spawn_with_small_pipe,
+    swap_metadata_disks,
+    wait_for_chunk_bytes,
+)
+from support.users import GROUP_MEMBER, OTHER_USER, OWNER
+from support.waiting import call_within, start_call, wait_until
+from test_backup import create_backup, format_backup_command, restore_backup
+
+SIZE = 200 * KIB
+# Longer than lease_duration, for which a mount may show the lost metadata.
+LEASE_DELAY = 4
+
+pytestmark = [
+    requires_root,
+    pytest.mark.timeout(180),
+    pytest.mark.cluster_options(mounts=1, shards=2, purge_delay="1h"),
+]
+
+
+def lose_and_restore_metadata(cluster, *arguments):
+    swap_metadata_disks(cluster)
+    return restore_backup(cluster, *arguments)
+
+
+def test_restore_waits_for_the_storage_nodes_that_know_added_nodes_and_shards(cluster):
+    first_archive_nodes = cluster.list_processes("archive")
+    for _ in first_archive_nodes:
+        cluster.run_firn("cluster", "add", "--dir", cluster.directory, "archive")
+    create_backup(cluster)
+    run_operator_command(cluster, "shard", "add", 2)
+    cluster.restart_all()
+    cluster.kill(*first_archive_nodes)
+    paths = [directory / directory.name for directory in create_directories(cluster.mounts[0], 8)]
+    contents = {path.name: write_file(path, SIZE) for path in paths}
+    cluster.archive_and_release(*paths)
+
+    empty_node, *late_nodes = cluster.list_processes("data") + cluster.list_processes("archive")
+    servers = [empty_node, *cluster.list_processes("meta")]
+    cluster.kill(*(process for process in cluster.list_processes() if process.pid))
+    for server in servers:
+        cluster.wipe(server)
+        cluster.start(server)
+    wait_until(lambda: all(find_shard_leader(cluster, shard) for shard in (1, 2)), "the elections")
+    restore = start_call(cluster.run_firn, *format_backup_command(cluster, "restore"))
+    time.sleep(1)
+    for node in late_nodes:
+        cluster.start(node)
+    restore.result()
+
+    cluster.start_all()
+    assert {path.name: path.read_bytes() for path in list_regular_files(cluster.mounts[0])} == contents
+
+
+def test_restore_of_an_earlier_backup_destroys_nothing_of_the_later_one(cluster):
+    root = cluster.mounts[0]
+    old_content, update = write_file(root / "overwritten", 16 * MIB), make_content("update", 8 * MIB)
+    log_content = write_file(root / "log", SIZE)
+    create_backup(cluster)
+    with (root / "overwritten").open("r+b") as file:
+        file.write(update)
+    append_bytes(root / "log", update[:SIZE])
+    create_backup(cluster)
+    wait_for_chunk_bytes(cluster, 16 * MIB + 2 * SIZE)
+
+    lose_and_restore_metadata(cluster, "--number", 1)
+    cluster.run_firn("hsm", "archive", "--wait", root / "log")
+    # The lost file is collected once every mount has reported its handles.
+    cluster.restart_all()
+    cluster.assert_fsck_passes()
+    report, _ = lose_and_restore_metadata(cluster, "--number", 2)
+
+    assert report == {}
+    cluster.restart_all()
+    assert (root / "overwritten").read_bytes() == update + old_content[len(update) :]
+    assert (root / "log").read_bytes() == log_content + update[:SIZE]
+
+
+def test_restore_prefers_the_copy_with_the_latest_content_to_the_latest_copy(cluster):
+    path = cluster.mounts[0] / "log"
+    content = write_file(path, SIZE)
+    create_backup(cluster)
+    append_bytes(path, b"archived")
+    cluster.run_firn("hsm", "archive", "--wait", path)
+    lose_and_restore_metadata(cluster)
+    cluster.restart_all()
+    assert path.read_bytes() == content + b"archived"
+    # The count of changes is lower than in the history of the first copy.
+    write_file(path, KIB, seed="latest")
+    cluster.run_firn("hsm", "archive", "--wait", path)
+
+    lose_and_restore_metadata(cluster)
+
+    cluster.restart_all()
+    assert path.read_bytes() == make_content("latest", KIB)
+
+
+@pytest.mark.cluster_options(mounts=2)
+def test_mount_that_stays_up_reads_the_restored_content_and_later_changes(cluster):
+    writer, reader = cluster.mounts
+    contents = {name: write_file(writer / name, SIZE) for name in ("restored", "changed")}
+    create_backup(cluster)
+    for name, content in contents.items():
+        append_bytes(writer / name, b"lost")
+        assert (reader / name).read_bytes() == content + b"lost"
+
+    lose_and_restore_metadata(cluster)
+    time.sleep(LEASE_DELAY)
+    append_bytes(writer / "changed", b"kept")
+
+    assert call_within(30, (reader / "changed").read_bytes) == contents["changed"] + b"kept"
+    assert call_within(30, (reader / "restored").read_bytes) == contents["restored"]
+
+
+def test_each_restore_from_one_backup_issues_new_fids(cluster):
+    write_file(cluster.mounts[0] / "file", SIZE)
+    create_backup(cluster)
+    fids = set()
+    for index in range(3):
+        lose_and_restore_metadata(cluster)
+        path = cluster.mounts[0] / f"empty-{index}"
+        path.touch()
+        fids.add(path.stat().st_ino)
+    assert len(fids) == 3
+
+
+def test_restore_after_the_loss_of_all_indexes_begins_a_new_generation(cluster):
+    path = cluster.mounts[0] / "file"
+
+    def archive_version(content, change_count=1):
+        for _ in range(change_count):
+            path.write_bytes(content)
+        cluster.run_firn("hsm", "archive", "--wait", path)
+
+    archive_version(b"first")
+    create_backup(cluster)
+    lose_and_restore_metadata(cluster)
+    archive_version(b"second", change_count=100)
+    cluster.stop_all()
+    for pattern in ("meta-*", "data-*", "archive-*/catalog"):
+        for directory in cluster.directory.glob(f"data/{pattern}"):
+            shutil.rmtree(directory)
+    cluster.run_firn("cluster", "up", "--dir", cluster.directory, check=False)
+    restore_backup(cluster)
+    archive_version(b"third")
+
+    lose_and_restore_metadata(cluster)
+
+    cluster.restart_all()
+    assert path.read_bytes() == b"third"
+
+
+def test_updated_file_keeps_the_acl_of_the_backup_only_if_its_content_had_that_acl(cluster):
+    revoked, unchanged = paths = [cluster.mounts[0] / name for name in ("revoked", "unchanged")]
+    for path in paths:
+        path.write_bytes(b"draft")
+        os.chown(path, OWNER.uid, OWNER.gid)
+        path.chmod(0o600)
+        subprocess.run(["setfacl", "-m", f"u:{OTHER_USER.uid}:r,u:{GROUP_MEMBER.uid}:r", path], check=True)
+    create_backup(cluster)
+    subprocess.run(["setfacl", "-x", f"u:{OTHER_USER.uid}", revoked], check=True)
+    for path in paths:
+        path.write_bytes(b"final text")
+    cluster.run_firn("hsm", "archive", "--wait", *paths)
+
+    lose_and_restore_metadata(cluster)
+
+    cluster.restart_all()
+    with pytest.raises(PermissionError):
+        OTHER_USER.call(revoked.read_bytes)
+    assert stat.S_IMODE(revoked.stat().st_mode) == 0o600
+    assert OWNER.call(revoked.read_bytes) == OTHER_USER.call(unchanged.read_bytes) == b"final text"
+
+
+def create_files_with_older_versions(cluster, file_count):
+    """After this, a restore moves each file to lost+found, and its report exceeds a small pipe."""
+    directories = create_directories(cluster.mounts[0], 4)
+    paths = [directories[index % len(directories)] / f"file-{index}" for index in range(file_count)]
+    for version in range(3):
+        for path in paths:
+            write_file(path, 10 * KIB, seed=version)
+        if version == 0:
+            cluster.run_firn("hsm", "archive", "-r", "--wait", cluster.mounts[0])
+        elif version == 1:
+            create_backup(cluster)
+    wait_for_chunk_bytes(cluster, file_count * 10 * KIB)
+
+
+def test_overlapping_restores_leave_each_file_with_a_name(cluster):
+    file_count = 240
+    create_files_with_older_versions(cluster, file_count)
+    swap_metadata_disks(cluster)
+
+    first_run, first_lines = spawn_with_small_pipe(cluster, format_backup_command(cluster, "restore"))
+    next(line for line in first_lines if line.get("fid", 0) >> 48 == 2)
+    second_run, second_lines = spawn_with_small_pipe(cluster, format_backup_command(cluster, "restore"))
+    next(line for line in second_lines if "fid" in line)
+    list(first_lines)
+    first_run.wait()
+    *_, totals = second_lines
+
+    assert (first_run.returncode, second_run.wait()) == (1, 0)
+    assert totals["older_version"] == file_count
+    cluster.restart_all()
+    assert len(list_regular_files(cluster.mounts[0] / "lost+found")) == file_count
+    cluster.assert_fsck_passes()
+
+
+def test_restore_that_died_after_the_shards_finished_repeats_its_report(cluster):
+    file_count = 240
+    create_files_with_older_versions(cluster, file_count)
+    swap_metadata_disks(cluster)
+    first_run, lines = spawn_with_small_pipe(cluster, format_backup_command(cluster, "restore"))
+    next(line for line in lines if line.get("fid", 0) >> 48 == 2)
+
+    # The shards finish, but do not serve before a storage node has reported, and the command waits for that.
+    with cluster.pause(*cluster.list_processes("data"), *cluster.list_processes("archive")):
+        next(line for line in lines if line["kind"] == "totals")
+        time.sleep(1)
+        first_run.kill()
+    report, totals = restore_backup(cluster)
+
+    assert len(report) == totals["older_version"] == file_count
+    assert all((cluster.mounts[0] / line["lost_found_path"][1:]).exists() for line in report.values())
+
+
+def test_report_that_arrives_as_the_restore_begins_does_not_halt_the_shard(cluster):
+    for directory in create_directories(cluster.mounts[0], 4):
+        write_file(directory / "file", SIZE)
+    create_backup(cluster)
+    time.sleep(POSITION_DELAY)
+    late_nodes = cluster.list_processes("archive") + cluster.list_processes("data")[1:]
+    with cluster.pause(*late_nodes):
+        swap_metadata_disks(cluster)
+        wait_until(lambda: all(shard["halted"] for shard in read_cluster_status(cluster)["shards"]), "the halts")
+        restore = start_call(restore_backup, cluster)
+        time.sleep(1)
+        # No generation begins before every node has reported the generations and FIDs that it has seen.
+        assert "has ended" not in run_operator_command(cluster, "status", check=False).stderr
+    restore.result()
+    cluster.assert_fsck_passes()
