@@ -60,7 +60,7 @@ const DeletedEntry* FindNewest(const std::vector<DeletedEntry>& entries,
 
 DeletedEntryReader::DeletedEntryReader(JobContext& context, std::vector<SharedPastDirectory> directories,
                                        const pb::ListDeletedRequest& filter)
-    : caller_(context.caller),
+    : context_(context),
       directories_(std::move(directories)),
       reader_(context.client.GetRouter(), ListDistinctFids(directories_), filter) {}
 
@@ -73,20 +73,37 @@ Task<Result<std::vector<std::vector<DeletedEntry>>>> DeletedEntryReader::ReadNex
     for (DeletedNameReader::Generations& generations : *names) {
       std::vector<DeletedEntry> entries;
       for (pb::DeletedName& name : generations) {
-        // Only its owner follows a directory, because it may have moved to where the caller cannot reach it.
-        if (name.kind() == pb::DELETION_MOVE && !IsOwnerOrSuperuser(caller_.GetCredentials(), name.attributes())) {
-          continue;
-        }
         const auto directory = std::ranges::find_if(directories_, [&](const SharedPastDirectory& candidate) {
+          // A subdirectory that was removed after the move still leads to what was deleted in it before.
           return candidate->GetFid() == name.id().parent() &&
-                 (name.time() <= candidate->move_time || S_ISDIR(name.attributes().mode()));
+                 (name.time() <= candidate->move_time ||
+                  (S_ISDIR(name.attributes().mode()) && IsOwned(name.attributes())));
         });
-        if (directory != directories_.end()) entries.push_back({*directory, std::move(name)});
+        if (directory == directories_.end()) continue;
+        Result<bool> is_visible = true;
+        if (name.kind() == pb::DELETION_MOVE) is_visible = co_await MayFollowMove(name.attributes());
+        FIRN_CO_RETURN_IF_ERROR(is_visible);
+        if (*is_visible) entries.push_back({*directory, std::move(name)});
       }
       if (!entries.empty()) page.push_back(std::move(entries));
     }
   }
   co_return page;
+}
+
+bool DeletedEntryReader::IsOwned(const pb::Attributes& inode) const {
+  return IsOwnerOrSuperuser(context_.caller.GetLoadedCredentials(), inode);
+}
+
+// Only its owner follows a directory, because it may have moved to where the caller cannot reach it. There it may also
+// have been given to another user.
+Task<Result<bool>> DeletedEntryReader::MayFollowMove(pb::Attributes directory) {
+  if (!IsOwned(directory)) co_return false;
+  if (IsSuperuser(context_.caller.GetLoadedCredentials())) co_return true;
+  const Result<InodeInfo> present = co_await context_.client.GetAttributes(context_.caller, directory.fid());
+  if (HasVanished(present.code())) co_return true;
+  FIRN_CO_RETURN_IF_ERROR(present);
+  co_return IsOwned(present->attributes);
 }
 
 }  // namespace firn

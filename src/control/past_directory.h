@@ -57,7 +57,10 @@ class DeletedEntryReader {
   Task<Result<std::vector<std::vector<DeletedEntry>>>> ReadNext();
 
  private:
-  const Caller& caller_;
+  bool IsOwned(const pb::Attributes& inode) const;
+  Task<Result<bool>> MayFollowMove(pb::Attributes directory);
+
+  JobContext& context_;
   std::vector<SharedPastDirectory> directories_;
   DeletedNameReader reader_;
 };

@@ -83,8 +83,8 @@ Task<Result<UndeleteWalk::SharedDestination>> UndeleteWalk::ResolveDirectory(Fid
                                                                              std::vector<std::string> names) {
   Result<InodeInfo> inode = co_await context_.client.GetAttributes(context_.caller, start);
   FIRN_CO_RETURN_IF_ERROR(inode);
-  SharedDestination directory =
-      MakeDestination(nullptr, {.sources = {{.permissions = std::move(inode->attributes)}}, .fid = start});
+  SharedDestination directory = MakeDestination(
+      nullptr, {.sources = {{.permissions = inode->attributes}}, .fid = start, .permissions = inode->attributes});
   for (const std::string& name : names) {
     FIRN_CO_RETURN_IF_ERROR(ValidateName(name));
     Result<Child> child = co_await LookUpChild(*directory, name);
@@ -128,15 +128,18 @@ Task<Result<UndeleteWalk::Child>> UndeleteWalk::LookUpChild(const UndeleteDestin
       child.is_other_file |= is_current;
       continue;
     }
-    if (is_current) child.fid = inode->attributes.fid();
+    if (is_current) {
+      child.fid = inode->attributes.fid();
+      child.permissions = inode->attributes;
+    }
     child.sources.push_back(MakePastDirectory(source, name, std::move(inode->attributes)));
   }
   co_return child;
 }
 
 UndeleteWalk::SharedDestination UndeleteWalk::MakeDestination(SharedDestination parent, Child child) const {
-  auto destination =
-      std::make_shared<UndeleteDestination>(UndeleteDestination{.parent = std::move(parent), .fid = child.fid});
+  auto destination = std::make_shared<UndeleteDestination>(
+      UndeleteDestination{.parent = std::move(parent), .fid = child.fid, .permissions = std::move(child.permissions)});
   for (PastDirectory& source : child.sources) {
     destination->keeps_mtime |= child.fid != 0 && source.successor == child.fid;
     if (context_.caller.HasAccess(source.permissions, kExecuteAccess)) {
@@ -225,7 +228,7 @@ Task<> UndeleteWalk::VisitTree(SharedDestination parent, Child child, TargetPath
   // The other sources have moved. They are copied only for an entry that needs its old path.
   const auto deleted = std::ranges::find_if(directory->sources, &PastDirectory::is_deleted);
   if (status.ok() && !is_listing && deleted != directory->sources.end()) {
-    status = co_await writer_.CreateDirectory(*directory, **deleted);
+    status = co_await writer_.PrepareDirectory(*directory, **deleted);
   }
   if (status.ok()) status = co_await VisitEntries(directory, path, depth);
   if (!status.ok()) context_.output.AddError(path, status.code(), status.message());

@@ -25,6 +25,7 @@ class UndeleteWalk {
   struct Child {
     std::vector<PastDirectory> sources;
     Fid fid = 0;                 // Of the directory that has the name now.
+    pb::Attributes permissions;  // Of that directory.
     bool is_other_file = false;  // A file that is no directory has it.
   };
 

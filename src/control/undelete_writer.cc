@@ -2,36 +2,87 @@
 
 #include <sys/stat.h>
 
+#include "cluster/quota_methods.h"
 #include "common/permissions.h"
+#include "common/transient_errors.h"
+#include "common/usage.h"
+#include "control/undelete_protection.h"
 
 namespace firn {
 namespace {
 
 constexpr Duration kLinkRetryDelay = 10ms;
 
+void AddCharge(const pb::Attributes& inode, Fid project, pb::CheckQuotasRequest& request) {
+  pb::OwnerUsage& charge = *request.add_charges();
+  charge.set_uid(inode.uid());
+  charge.set_gid(inode.gid());
+  charge.set_project(project);
+  GetCharge(inode, /*resident_bytes=*/0, /*is_charged_orphan=*/true).usage.CopyTo(charge);
+}
+
 }  // namespace
+
+Task<Status> UndeleteWriter::PrepareDirectory(UndeleteDestination& destination, const PastDirectory& source,
+                                              const DeletedEntry* file) {
+  FIRN_CO_RETURN_IF_ERROR(CheckProtection(context_.caller, destination, source));
+  if (destination.fid != 0) co_return Status();
+  const Status refusal = co_await CheckCreation(destination, source, file);
+  // Another task may have created the directories meanwhile, which the quotas have then counted twice.
+  if (destination.fid == 0) FIRN_CO_RETURN_IF_ERROR(refusal);
+  FIRN_CO_RETURN_IF_ERROR(co_await CreateDirectory(destination, source));
+  co_return CheckProtection(context_.caller, destination, source);
+}
+
+// The shards check each creation again. A directory cannot be taken back when a later one is refused: its removal would
+// leave a newer generation, and the caller may not even be allowed to remove it.
+Task<Status> UndeleteWriter::CheckCreation(const UndeleteDestination& destination, const PastDirectory& source,
+                                           const DeletedEntry* file) {
+  std::vector<const pb::Attributes*> new_inodes;
+  if (file != nullptr && file->name.content() != pb::CONTENT_LINKED) new_inodes.push_back(&file->name.attributes());
+  bool gets_entry = file != nullptr || source.min_entry_count != 0;
+  const UndeleteDestination* directory = &destination;
+  for (const PastDirectory* past = &source; directory->fid == 0; past = past->parent.get()) {
+    if (gets_entry && !context_.caller.HasAccess(past->permissions, kWriteAccess)) co_return pb::ACCESS_DENIED;
+    gets_entry = true;
+    new_inodes.push_back(&past->permissions);
+    directory = directory->parent.get();
+  }
+  if (new_inodes.size() == 1 && file == nullptr) co_return Status();
+  pb::CheckQuotasRequest request;
+  for (const pb::Attributes* inode : new_inodes) AddCharge(*inode, directory->permissions.project(), request);
+  const ShardId shard = GetShard(new_inodes.front()->fid());
+  co_return (
+      co_await context_.client.GetRouter().Call(shard, methods::kCheckQuotas, request, GetNow() + kRequestTimeout))
+      .status();
+}
 
 Task<Status> UndeleteWriter::CreateDirectory(UndeleteDestination& destination, const PastDirectory& source) {
   if (destination.fid != 0) co_return Status();
   UndeleteDestination& parent = *destination.parent;
   FIRN_CO_RETURN_IF_ERROR(co_await CreateDirectory(parent, *source.parent));
+  // Somebody else may have taken the name of `parent` first.
+  FIRN_CO_RETURN_IF_ERROR(CheckProtection(context_.caller, parent, *source.parent));
   const pb::ItemResult result = (co_await context_.client.Undelete(
                                      context_.caller, {MakeRequest(parent, source.id, S_IFDIR)}, parent.keeps_mtime))
                                     .front();
-  Fid fid = result.fid();
+  pb::Attributes permissions = source.permissions;
+  permissions.set_fid(result.fid());
+  permissions.set_project(parent.permissions.project());
   if (result.error() == pb::ALREADY_EXISTS) {
     // Usually another task of this job has created it.
     const Result<InodeInfo> existing =
         co_await context_.client.LookupForTraversal(context_.caller, parent.fid, source.id.name());
     FIRN_CO_RETURN_IF_ERROR(existing);
     if (!S_ISDIR(existing->attributes.mode())) co_return pb::ALREADY_EXISTS;
-    fid = existing->attributes.fid();
+    permissions = existing->attributes;
   } else if (result.error() != pb::OK) {
     co_return result.error();
   } else {
     context_.output.AddDoneCount(1);
   }
-  destination.fid = fid;
+  destination.fid = permissions.fid();
+  destination.permissions = std::move(permissions);
   destination.keeps_mtime = true;
   co_return Status();
 }
@@ -39,7 +90,7 @@ Task<Status> UndeleteWriter::CreateDirectory(UndeleteDestination& destination, c
 Task<> UndeleteWriter::UndeleteFiles(UndeleteDestination& destination, std::vector<File> files) {
   std::vector<File> accepted_files;
   std::vector<pb::Undelete> requests;
-  Status creation;
+  Status outage;  // Each further file would wait for the same timeout.
   for (File& file : files) {
     // A walk passes over a version that was replaced while the replacement has its name.
     if (file.entry.name.kind() == pb::DELETION_RENAME_OVER && !file.path.IsTarget() && destination.fid != 0 &&
@@ -47,8 +98,9 @@ Task<> UndeleteWriter::UndeleteFiles(UndeleteDestination& destination, std::vect
       continue;
     }
     Status status = CheckEntry(file.entry);
-    if (status.ok() && creation.ok()) creation = co_await CreateDirectory(destination, *file.entry.directory);
-    if (status.ok()) status = creation;
+    if (status.ok()) status = outage;
+    if (status.ok()) status = co_await PrepareDirectory(destination, *file.entry.directory, &file.entry);
+    if (IsRetryable(status.code())) outage = status;
     if (!status.ok()) {
       ReportOutcome(file, status);
       continue;

@@ -9,6 +9,7 @@ struct UndeleteDestination {
   std::shared_ptr<UndeleteDestination> parent;
   std::vector<SharedPastDirectory> sources;  // Those that the caller may search.
   Fid fid = 0;                               // Of the directory that has the path now, or 0.
+  pb::Attributes permissions;                // Of that directory.
   bool keeps_mtime = false;                  // An undelete has created that directory.
   bool has_hidden_sources = false;
 };
@@ -23,12 +24,17 @@ class UndeleteWriter {
 
   explicit UndeleteWriter(JobContext& context) : context_(context) {}
 
-  // Unless `destination` exists, creates it and its missing ancestors from `source` and its ancestors.
-  Task<Status> CreateDirectory(UndeleteDestination& destination, const PastDirectory& source);
+  // Readies `destination` for the entries of `source`, one of which is `file` unless that is null. Creates the missing
+  // directories of its path from `source` and its ancestors, unless they could not then receive the entries.
+  Task<Status> PrepareDirectory(UndeleteDestination& destination, const PastDirectory& source,
+                                const DeletedEntry* file = nullptr);
 
   Task<> UndeleteFiles(UndeleteDestination& destination, std::vector<File> files);
 
  private:
+  Task<Status> CheckCreation(const UndeleteDestination& destination, const PastDirectory& source,
+                             const DeletedEntry* file);
+  Task<Status> CreateDirectory(UndeleteDestination& destination, const PastDirectory& source);
   Status CheckEntry(const DeletedEntry& entry) const;
   pb::Undelete MakeRequest(const UndeleteDestination& destination, const pb::DeletionId& id, uint32_t mode) const;
   // For an entry that is another name of an existing file, or that is about to become one.

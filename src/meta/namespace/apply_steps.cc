@@ -93,6 +93,7 @@ void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step, const Ste
   std::string deletion_key = RecordDeletion(state, step, inode);
   if (step.has_new_project() && !IsProjectDirectory(attributes)) ChangeProject(state, inode, step.new_project());
   if (attributes.link_count() != 0) {
+    QueueProjectReview(state, inode);
     state.PutInode(inode);
     return;
   }

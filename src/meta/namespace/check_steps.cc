@@ -5,6 +5,7 @@
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/steps.h"
+#include "meta/state/deletions.h"
 
 namespace firn::meta {
 namespace {
@@ -93,7 +94,8 @@ class StepChecker {
     if (S_ISDIR(attributes.mode())) before.usage.bytes = 1;
     Charge after = before;
     after.owner.project = step.new_project();
-    CheckQuotas(before, after);
+    if (state_.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return CheckQuotas(before, after);
+    check_results_.set_exceeds_target_project(state_.usage().CheckChange(before, after) != pb::OK);
   }
 
   std::shared_ptr<const pb::Inode> FindSearchableDirectory(Fid fid) {
@@ -148,7 +150,10 @@ void CheckSteps(ShardState& state, const pb::Credentials& caller, Steps& steps, 
   for (pb::Step& step : steps) {
     if (step.has_remove_entry()) checker.CheckRemoveEntry(step.remove_entry());
     if (step.has_add_entry()) checker.CheckAddEntry(step.add_entry());
-    if (step.has_change_links()) checker.CheckChangeLinks(step.change_links());
+    if (step.has_change_links()) {
+      checker.CheckChangeLinks(step.change_links());
+      StampRemoval(state, *step.mutable_change_links());
+    }
     if (step.has_create_inode()) creation = step.mutable_create_inode();
   }
   if (creation != nullptr)
@@ -167,6 +172,10 @@ ErrorCode GetFinalError(pb::CheckResults& check_results) {
     }
   }
   const Fid project = check_results.target_project();
+  // Within a project, only an inode that the propagation has not reached, or one with other names, changes its project.
+  if (check_results.exceeds_target_project() && check_results.source_project() != project) {
+    RecordError(check_results, pb::QUOTA_EXCEEDED, ErrorPrecedence::kQuota);
+  }
   const bool splits_links = check_results.moves_linked_file() && check_results.source_project() != project;
   if (splits_links || (check_results.inode_project() != project && !check_results.is_project_directory())) {
     RecordError(check_results, pb::CROSS_PROJECT, ErrorPrecedence::kProject);

@@ -90,6 +90,8 @@ ErrorCode FillCreation(const ShardState& state, const Intents& intents, const pb
   const pb::Undelete& request = undelete.request();
   std::optional<DeletedFile> file = FindSource(state, request.id());
   if (!file) return pb::NOT_FOUND;
+  const bool is_empty = file->content == pb::CONTENT_OUTDATED && file->record.inode().attributes().size() == 0;
+  if (is_empty && state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) file->content = pb::CONTENT_CURRENT;
   if (const ErrorCode error = CheckSource(caller, request, *file); error != pb::OK) return error;
   const auto has_same_record = [&file](const pb::Step::UndeleteSource* other) {
     return other->record_key() == file->key;

@@ -37,7 +37,10 @@ void ChargeOrphans(ShardState& state, const pb::QuotaCommand::Orphans& orphans) 
 uint64_t JoinProject(ShardState& state, const IntentTable& intents, Fid fid, Fid project,
                      FunctionRef<bool(const pb::Attributes&)> condition) {
   std::optional<pb::Inode> inode = state.GetInode(fid);
-  if (inode && (inode->attributes().project() == project || IsProjectDirectory(inode->attributes()))) return 0;
+  if (inode && (inode->attributes().project() == project || IsProjectDirectory(inode->attributes()))) {
+    QueueProjectReview(state, *inode);  // A running one may have read the directory's earlier project.
+    return 0;
+  }
   if (const uint64_t intent = intents.FindOverlap(MakeInodeLease(fid, kAllInodeBits)); intent != 0) return intent;
   if (!inode || !condition(inode->attributes())) return 0;
   ChangeProject(state, *inode, project);

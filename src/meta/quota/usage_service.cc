@@ -126,6 +126,20 @@ Task<Status> UsageService::StoreQuotas(const pb::ExchangeUsageResponse& response
   co_return Status();
 }
 
+Task<Result<pb::Empty>> UsageService::CheckQuotas(const CallContext& /*context*/,
+                                                  const pb::CheckQuotasRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await context_.ConfirmLeadership());
+  absl::btree_map<Account, Usage> growths;
+  for (const pb::OwnerUsage& charge : request.charges()) {
+    Owner{charge.uid(), charge.gid(), charge.project()}.ForEachAccount(
+        [&](const Account& account) { growths[account] += Usage::FromProto(charge); });
+  }
+  for (const auto& [account, growth] : growths) {
+    if (!usage_.HasRoom(account, growth)) co_return pb::QUOTA_EXCEEDED;
+  }
+  co_return pb::Empty();
+}
+
 Task<Result<pb::ListUsageResponse>> UsageService::ListUsage(const CallContext& /*context*/,
                                                             const pb::ListUsageRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(co_await context_.ConfirmLeadership());

@@ -16,6 +16,7 @@ class UsageService {
   void HandleEffects(const Effects& effects);
 
   Task<Result<pb::ListUsageResponse>> ListUsage(const CallContext& context, const pb::ListUsageRequest& request);
+  Task<Result<pb::Empty>> CheckQuotas(const CallContext& context, const pb::CheckQuotasRequest& request);
 
  private:
   using Response = Result<pb::ExchangeUsageResponse>;

@@ -134,7 +134,9 @@ void MetaReactor::RegisterMethods() {
   inspection.Register(methods::kGetShardStatus, &InspectionService::GetShardStatus);
   inspection.Register(methods::kScanShard, &InspectionService::ScanShard);
 
-  MakeDispatcher<quota::UsageService>(&Leader::usage).Register(methods::kListUsage, &quota::UsageService::ListUsage);
+  auto usage = MakeDispatcher<quota::UsageService>(&Leader::usage);
+  usage.Register(methods::kListUsage, &quota::UsageService::ListUsage);
+  usage.Register(methods::kCheckQuotas, &quota::UsageService::CheckQuotas);
   MakeDispatcher<ProjectPropagator>(&Leader::projects)
       .Register(methods::kInheritProject, &ProjectPropagator::InheritProject);
   auto aggregator = MakeDispatcher<quota::UsageAggregator>(&Leader::usage_aggregator);

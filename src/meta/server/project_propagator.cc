@@ -1,5 +1,7 @@
 #include "meta/server/project_propagator.h"
 
+#include <set>
+
 #include <absl/cleanup/cleanup.h>
 
 #include "cluster/meta_methods.h"
@@ -102,7 +104,7 @@ Task<Result<pb::Empty>> ProjectPropagator::InheritProject(const CallContext& /*c
     }
     const std::optional<pb::Inode> inode = core_.GetState().GetInode(fid);
     if (!inode || IsProjectDirectory(inode->attributes())) co_return pb::Empty();
-    const Result<Fid> project = co_await FetchProject(request, inode->attributes());
+    const Result<Fid> project = co_await FetchProject(request, *inode);
     FIRN_CO_RETURN_IF_ERROR(project);
     if (*project == inode->attributes().project()) co_return pb::Empty();
     pb::Command command;
@@ -113,21 +115,43 @@ Task<Result<pb::Empty>> ProjectPropagator::InheritProject(const CallContext& /*c
   co_return pb::UNAVAILABLE;
 }
 
-Task<Result<Fid>> ProjectPropagator::FetchProject(const pb::InheritProjectRequest& request,
-                                                  const pb::Attributes& inode) {
-  const TimePoint deadline = GetNow() + kRequestTimeout;
-  if (S_ISDIR(inode.mode())) {
-    pb::GetInodeRequest read;
-    read.set_fid(inode.parent());
-    read.set_needs_only_permissions(true);
-    const auto parent = co_await core_.GetRouter().Call(GetShard(read.fid()), methods::kGetInode, read, deadline);
-    if (parent.ok()) co_return parent->attributes().project();
-    co_return parent.code() == pb::STALE ? Result<Fid>(inode.project()) : parent.status();
+Task<Result<Fid>> ProjectPropagator::FetchDirectoryProject(Fid directory) {
+  pb::GetInodeRequest read;
+  read.set_fid(directory);
+  read.set_needs_only_permissions(true);
+  const auto inode =
+      co_await core_.GetRouter().Call(GetShard(directory), methods::kGetInode, read, GetNow() + kRequestTimeout);
+  FIRN_CO_RETURN_IF_ERROR(inode);
+  co_return inode->attributes().project();
+}
+
+// A limit would be void if a link outside of its project could take a file out of it.
+Task<Result<Fid>> ProjectPropagator::ChooseProjectOfLinks(const pb::Inode& file) {
+  const Fid current = file.attributes().project();
+  std::set<Fid> projects;
+  for (const Fid parent : std::set<Fid>(file.parents().begin(), file.parents().end())) {
+    const Result<Fid> project = co_await FetchDirectoryProject(parent);
+    if (project.code() == pb::STALE) continue;
+    FIRN_CO_RETURN_IF_ERROR(project);
+    projects.insert(*project);
   }
+  const bool knows_all_names = std::cmp_greater_equal(file.parents_size(), file.attributes().link_count());
+  if (projects.empty() || (current != 0 && (projects.contains(current) || !knows_all_names))) co_return current;
+  co_return *projects.rbegin();
+}
+
+Task<Result<Fid>> ProjectPropagator::FetchProject(const pb::InheritProjectRequest& request, const pb::Inode& source) {
+  const pb::Attributes& inode = source.attributes();
+  if (S_ISDIR(inode.mode())) {
+    const Result<Fid> project = co_await FetchDirectoryProject(inode.parent());
+    co_return project.code() == pb::STALE ? inode.project() : project;
+  }
+  if (request.parent() == 0) co_return co_await ChooseProjectOfLinks(source);
   pb::LookupRequest lookup;
   lookup.set_parent(request.parent());
   lookup.set_name(request.name());
-  const auto name = co_await core_.GetRouter().Call(GetShard(lookup.parent()), methods::kLookup, lookup, deadline);
+  const auto name =
+      co_await core_.GetRouter().Call(GetShard(lookup.parent()), methods::kLookup, lookup, GetNow() + kRequestTimeout);
   if (name.code() != pb::STALE) FIRN_CO_RETURN_IF_ERROR(name);
   // If the file has lost the name, its rename has put it into the right project.
   co_return name.ok() && name->entry().fid() == inode.fid() ? name->parent_permissions().project() : inode.project();

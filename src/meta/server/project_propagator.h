@@ -24,8 +24,10 @@ class ProjectPropagator {
   Task<> PropagateDirectory(Fid directory);
   Task<Status> PropagatePage(Fid directory, pb::Propagation propagation);
   Task<Result<pb::Empty>> RequestInheritance(Fid parent, pb::DirectoryEntry entry);
-  // The project that `inode` should have, as of a time during the call.
-  Task<Result<Fid>> FetchProject(const pb::InheritProjectRequest& request, const pb::Attributes& inode);
+  // The project that `source` should have, as of a time during the call.
+  Task<Result<Fid>> FetchProject(const pb::InheritProjectRequest& request, const pb::Inode& source);
+  Task<Result<Fid>> FetchDirectoryProject(Fid directory);
+  Task<Result<Fid>> ChooseProjectOfLinks(const pb::Inode& file);
 
   LeaderCore& core_;
   absl::btree_set<Fid> queued_directories_;

@@ -61,8 +61,9 @@ pb::DeletionKind GetKind(const pb::Step::ChangeLinks& step) {
 
 pb::DeletedContent GetContent(const pb::Inode& inode) {
   const pb::Attributes& attributes = inode.attributes();
-  if (!S_ISREG(attributes.mode()) || attributes.size() == 0 || IsArchivedAndClean(inode)) return pb::CONTENT_CURRENT;
-  return inode.hsm().has_object() ? pb::CONTENT_OUTDATED : pb::CONTENT_MISSING;
+  if (!S_ISREG(attributes.mode()) || IsArchivedAndClean(inode)) return pb::CONTENT_CURRENT;
+  if (inode.hsm().has_object()) return pb::CONTENT_OUTDATED;
+  return attributes.size() == 0 ? pb::CONTENT_CURRENT : pb::CONTENT_MISSING;
 }
 
 // Whether the first `item` of a queue with `length` items is to be removed.
@@ -94,6 +95,12 @@ pb::DeletionId DecodeDeletionKey(std::string_view key) {
   return id;
 }
 
+void StampRemoval(const ShardState& state, pb::Step::ChangeLinks& step) {
+  if (step.old_name().empty() || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+  step.set_removal_time(state.entry_time());
+  step.set_removal_sequence(GetUniqueEntryIndex(state));
+}
+
 std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step, pb::Inode& inode) {
   if (step.old_name().empty() || state.entry_version() < pb::COMMAND_VERSION_DELETION_RECORDS) return {};
   const pb::Attributes& attributes = inode.attributes();
@@ -101,7 +108,7 @@ std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step,
 
   pb::DeletionRecord record;
   if (attributes.xattr_version() != 0) *record.mutable_xattrs() = ReadXattrs(state, attributes);
-  record.set_time(state.entry_time());
+  record.set_time(step.removal_sequence() != 0 ? step.removal_time() : state.entry_time());
   record.set_purge_clock_ns(state.header().purge_clock_ns());
   record.set_kind(GetKind(step));
   // The record borrows the inode, because every unlink would otherwise allocate a copy.
@@ -109,7 +116,8 @@ std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step,
   std::string value = record.SerializeAsString();
   record.unsafe_arena_release_inode();
 
-  std::string key = MakeDeletionKey(step.removed_parent(), step.old_name(), GetUniqueEntryIndex(state));
+  const uint64_t sequence = step.removal_sequence() != 0 ? step.removal_sequence() : GetUniqueEntryIndex(state);
+  std::string key = MakeDeletionKey(step.removed_parent(), step.old_name(), sequence);
   const DeletionQueue queue = ChooseQueue(inode, state.entry_time());
   PutExpiringRecord(state, queue, key, std::move(value));
   if (attributes.link_count() == 0 && inode.has_deleted_links()) {

@@ -24,6 +24,10 @@ std::string MakeKeyAfterDeletions(Fid parent, std::string_view name);
 // The result has no FID.
 pb::DeletionId DecodeDeletionKey(std::string_view key);
 
+// Orders the record of `step` by the entry that checks it. The commit of an intent can follow the reply, and so the
+// next removal of the same name.
+void StampRemoval(const ShardState& state, pb::Step::ChangeLinks& step);
+
 // Records that `inode`, whose link count is already updated, has lost the name of `step`. Returns the record's key, or
 // an empty string if the step leaves none. The caller stores the inode.
 std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step, pb::Inode& inode);

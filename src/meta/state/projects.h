@@ -4,20 +4,15 @@
 
 // Every inode is in the project of its directory, unless it is a project's directory itself or its directory has a
 // Propagation record. Creates, links and renames keep that true; the leader's ProjectPropagator removes the records.
+//
+// The rename of a directory can leave the names of a file in several projects. Unless such a file has a record itself,
+// it is in one of those, and outside of all projects only if all its names are.
 namespace firn::meta {
 
 // The caller stores `inode`. No intent may overlap it, other than the one that is being committed.
-inline void ChangeProject(ShardState& state, pb::Inode& inode, Fid project, bool needs_parent_project = false) {
-  pb::Attributes& attributes = *inode.mutable_attributes();
-  if (attributes.project() == project) return;
-  attributes.set_project(project);
-  if (!S_ISDIR(attributes.mode())) return;
-  pb::Propagation propagation;
-  propagation.set_id(state.entry_index());
-  propagation.set_needs_parent_project(needs_parent_project);
-  state.Put(MakeKey(Table::kPropagation, attributes.fid()), propagation.SerializeAsString());
-  state.mutable_header().mutable_usage()->set_last_propagation_id(propagation.id());
-  state.effects().new_propagations.push_back(attributes.fid());
-}
+void ChangeProject(ShardState& state, pb::Inode& inode, Fid project, bool needs_parent_project = false);
+
+// For a file one of whose directories has changed its project, or whose names have changed.
+void QueueProjectReview(ShardState& state, const pb::Inode& file);
 
 }  // namespace firn::meta

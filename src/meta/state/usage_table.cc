@@ -130,15 +130,17 @@ UsageTable::Headroom UsageTable::GetHeadroom(const Account& account) const {
   return {SubtractFromLimit(limits.files(), used.files), SubtractFromLimit(limits.bytes(), used.bytes)};
 }
 
+bool UsageTable::HasRoom(const Account& account, const Usage& growth) const {
+  const Headroom headroom = GetHeadroom(account);
+  return std::cmp_less_equal(growth.files, headroom.files) && std::cmp_less_equal(growth.bytes, headroom.bytes);
+}
+
 ErrorCode UsageTable::CheckChange(const Charge& before, const Charge& after) const {
   if (quotas_.empty()) return pb::OK;
   ErrorCode error = pb::OK;
   after.owner.ForEachAccount([&](const Account& account) {
     const Usage growth = before.owner.HasAccount(account) ? after.usage - before.usage : after.usage;
-    const Headroom headroom = GetHeadroom(account);
-    if (std::cmp_greater(growth.files, headroom.files) || std::cmp_greater(growth.bytes, headroom.bytes)) {
-      error = pb::QUOTA_EXCEEDED;
-    }
+    if (!HasRoom(account, growth)) error = pb::QUOTA_EXCEEDED;
   });
   return error;
 }

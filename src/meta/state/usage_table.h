@@ -42,6 +42,7 @@ class UsageTable {
   // Removes the record if `quota` has no limit.
   void PutQuota(const pb::Quota& quota);
 
+  bool HasRoom(const Account& account, const Usage& growth) const;
   // QUOTA_EXCEEDED if the change would raise an account's files or bytes above its limit.
   ErrorCode CheckChange(const Charge& before, const Charge& after) const;
   // The same for an inode that is to have `size`, and `owner` unless that is unset.

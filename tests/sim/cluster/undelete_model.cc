@@ -22,6 +22,7 @@ void UndeleteModel::Apply(Operation& operation) {
   if (file == files_.end() || !used_names_.emplace(MakeNameKey(operation.deletion), operation.fid).second) {
     ReportViolation("undeleted a file that exists, or one name twice: {}", operation.ToString());
   }
+  if (file->second.attributes.is_dirty()) ReportViolation("undeleted an outdated file: {}", operation.ToString());
   file->second.successor = operation.fid;
   operation.mode = file->second.attributes.mode() & ALLPERMS;
   contents_.AddFile(operation, file->second.content);
@@ -38,7 +39,7 @@ bool UndeleteModel::ExplainsError(const Operation& operation, ErrorCode code, Ti
   for (auto file = files_.find(operation.deletion.fid()); file != files_.end();
        file = files_.find(file->second.successor)) {
     const pb::Attributes& attributes = file->second.attributes;
-    if (attributes.size() != 0 && (!attributes.is_archived() || attributes.is_dirty())) return true;
+    if (attributes.is_dirty() || (attributes.size() != 0 && !attributes.is_archived())) return true;
     if (contents_.GetVersionCount(file->first) != file->second.version_count) return true;
   }
   return false;

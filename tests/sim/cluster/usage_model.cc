@@ -13,7 +13,6 @@ void UsageModel::CheckUsage(ShardId shard) {
   mirror.ScanTable(Table::kInode, [&](std::string_view key, std::string_view /*value*/) {
     const pb::Inode inode = *mirror.FindInode(meta::GetKeyInteger(key, 0));
     const pb::Attributes& file = inode.attributes();
-    if (S_ISREG(file.mode()) && file.link_count() > 1) linked_files_.insert(file.fid());
     if (file.fid() >= header.count_cursor() || (file.link_count() == 0 && !inode.is_charged_orphan())) return;
     Totals& totals = expected[{file.uid(), file.gid(), file.project()}];
     ++totals.files;
@@ -100,8 +99,10 @@ std::string UsageModel::DescribeWrongProject(ShardId shard) const {
     const Fid fid = meta::ShardState::DecodeEntry(key, value).fid();
     const Fid expected =
         GetMirror(shard).FindInode(meta::GetKeyInteger(key, 0)).value_or(pb::Inode()).attributes().project();
-    const Fid project = GetMirror(GetShard(fid)).FindInode(fid).value_or(pb::Inode()).attributes().project();
-    if (project == expected || project == fid || linked_files_.contains(fid)) return;
+    const pb::Attributes attributes = GetMirror(GetShard(fid)).FindInode(fid).value_or(pb::Inode()).attributes();
+    const Fid project = attributes.project();
+    const bool has_other_names = !S_ISDIR(attributes.mode()) && attributes.link_count() > 1;
+    if (project == expected || project == fid || (has_other_names && project != 0)) return;
     problem = fmt::format("inode {} is in project {}, and its directory in {}", FormatFid(fid), FormatFid(project),
                           FormatFid(expected));
   });

@@ -53,7 +53,6 @@ class UsageModel {
   const std::deque<ShardMirror>& mirrors_;
   std::map<ShardId, std::map<Owner, Totals>> totals_;
   std::map<Fid, std::vector<std::pair<TimePoint, Fid /*project*/>>> project_changes_;
-  std::set<Fid> linked_files_;  // Those that have had several names, which may have been in different projects.
 };
 
 }  // namespace firn::sim

@@ -1,0 +1,32 @@
+#include "meta/state/projects.h"
+
+namespace firn::meta {
+namespace {
+
+void AddPropagation(ShardState& state, Fid fid, bool needs_parent_project) {
+  pb::Propagation propagation;
+  propagation.set_id(state.entry_index());
+  propagation.set_needs_parent_project(needs_parent_project);
+  state.Put(MakeKey(Table::kPropagation, fid), propagation.SerializeAsString());
+  state.mutable_header().mutable_usage()->set_last_propagation_id(propagation.id());
+  state.effects().new_propagations.push_back(fid);
+}
+
+}  // namespace
+
+void ChangeProject(ShardState& state, pb::Inode& inode, Fid project, bool needs_parent_project) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  if (attributes.project() == project) return;
+  attributes.set_project(project);
+  if (S_ISDIR(attributes.mode())) return AddPropagation(state, attributes.fid(), needs_parent_project);
+  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+  inode.set_may_span_projects(attributes.link_count() > 1);
+  QueueProjectReview(state, inode);
+}
+
+void QueueProjectReview(ShardState& state, const pb::Inode& file) {
+  if (!file.may_span_projects() || file.attributes().link_count() == 0) return;
+  AddPropagation(state, file.attributes().fid(), /*needs_parent_project=*/true);
+}
+
+}  // namespace firn::meta
