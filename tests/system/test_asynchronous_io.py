@@ -7,17 +7,27 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
 from support.errors import raises_errno
-from support.files import MIB, append_bytes
+from support.files import MIB, append_bytes, write_file
 from support.io_uring import IoUring
 from support.marks import expect_failure, requires_root, requires_visible_callers
 from support.waiting import call_within, start_call, wait_until
 
 CALL_TIMEOUT = 30
 QUOTA_UID = 61500
+READ_AFTER_INPUT = """
+import os, sys
+from support.io_uring import IoUring
+descriptor = os.open(sys.argv[1], os.O_RDONLY)
+print(flush=True)
+input()
+with IoUring() as ring:
+    os.write(1, ring.read(descriptor, 16, 0) if sys.argv[2] == "io_uring" else os.read(descriptor, 16))
+"""
 # Prints the number of failed reads. Python itself would repeat a read after EINTR.
 READ_BESIDE_TIMER = """
 import ctypes, os, signal, sys
@@ -149,3 +159,20 @@ def test_signal_does_not_interrupt_a_read_of_resident_data(stopped_cluster, is_i
     path = stopped_cluster.mounts[0] / "file"
     path.write_bytes(b"a" * (8 * MIB))
     assert int(subprocess.check_output([sys.executable, "-c", READ_BESIDE_TIMER, path])) == 0
+
+
+@requires_visible_callers
+@expect_failure("io_uring gets EINVAL for a file that was released during a pause of its mount", strict=False)
+def test_read_waits_for_a_file_released_during_a_pause(cluster):
+    first_path, second_path = (mount / "file" for mount in cluster.mounts)
+    content = write_file(second_path, MIB)
+    cluster.run_firn("hsm", "archive", "--wait", second_path)
+    mount = cluster.list_processes("mount")[0]
+    # Another process holds the descriptor, because each new child of this one would close a copy on the paused mount.
+    command = [sys.executable, "-c", READ_AFTER_INPUT, first_path, "io_uring"]
+    reader = cluster.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=Path(__file__).parent)
+    assert reader.stdout.readline() == b"\n"
+    with cluster.pause(mount):
+        arguments = ("hsm", "release", second_path)
+        wait_until(lambda: cluster.run_firn(*arguments, check=False).returncode == 0, "the release", 45, interval=1)
+    assert reader.communicate(b"\n")[0] == content[:16]

@@ -1,10 +1,18 @@
-"""Calls on a file's new name by a caller that the mount cannot see. No two calls overlap."""
+"""Calls on moved and linked files by callers that the mount cannot see."""
 
+import collections
+import errno
 import os
+import random
+import time
 
 import pytest
 
+from support.errors import get_errno
 from support.marks import expect_failure, requires_root
+from support.waiting import map_in_parallel
+
+RACE_DURATION = 4
 
 pytestmark = requires_root
 STALE_TRUNCATION = expect_failure("a truncation by the new name misses open descriptors", strict=False)
@@ -51,3 +59,26 @@ def test_moved_file_can_be_renamed_to_its_own_name(isolated_mounts):
     os.rename(second_mount / "old", second_mount / "new")
     os.rename(first_mount / "new", first_mount / "new")
     assert os.listdir(first_mount) == ["new"]
+
+
+@expect_failure("concurrent calls on hard links get ESTALE", strict=False)
+def test_concurrent_calls_on_hard_links_give_only_local_errors(isolated_mounts):
+    paths = [isolated_mounts[0] / name for name in "abc"]
+    calls = {
+        "create": lambda path, _: path.open("ab").close(),
+        "link": os.link,
+        "unlink": lambda path, _: path.unlink(),
+        "open": lambda path, _: path.open("rb").close(),
+    }
+    deadline = time.monotonic() + RACE_DURATION
+
+    def count_errors(seed):
+        generator, counts = random.Random(seed), collections.Counter()
+        while time.monotonic() < deadline:
+            name = generator.choice(list(calls))
+            error_number = get_errno(calls[name], *generator.sample(paths, 2))
+            if error_number not in (0, errno.ENOENT, errno.EEXIST):
+                counts[name, errno.errorcode[error_number]] += 1
+        return counts
+
+    assert not sum(map_in_parallel(count_errors, range(6)), collections.Counter())

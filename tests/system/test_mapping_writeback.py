@@ -104,15 +104,16 @@ def test_page_cached_before_the_lock_keeps_both_updates(directories, lock_mode):
 
 @SMALL_TIER
 @pytest.mark.parametrize(
-    "has_lock",
+    ("has_lock", "calls_fsync"),
     [
-        pytest.param(False, id="unlocked"),
+        pytest.param(False, True, id="unlocked"),
+        pytest.param(True, True, id="locked", marks=expect_failure("a repeated store is never written", strict=False)),
         pytest.param(
-            True, id="locked", marks=expect_failure("a repeated store after ENOSPC is never written", strict=False)
+            False, False, id="without_fsync", marks=expect_failure("every later msync fails too", strict=False)
         ),
     ],
 )
-def test_store_can_be_repeated_after_a_failed_msync(cluster, has_lock):
+def test_store_can_be_repeated_after_a_failed_msync(cluster, has_lock, calls_fsync):
     first_path, second_path = create_shared_file(cluster.mounts, b"0" * MIB)
     with first_path.open("r+b", buffering=0) as file:
         if has_lock:
@@ -125,9 +126,13 @@ def test_store_can_be_repeated_after_a_failed_msync(cluster, has_lock):
 
             def repeat_store():
                 mapping[: MIB - 100] = content[:-100]
-                return get_errno(mapping.flush) == 0 and get_errno(os.fsync, file.fileno()) == 0
+                if get_errno(mapping.flush) == 0:
+                    return True
+                if calls_fsync:
+                    get_errno(os.fsync, file.fileno())
+                return False
 
-            wait_until(repeat_store, "a successful msync", timeout=60)
+            wait_until(repeat_store, "a successful msync", timeout=60 if calls_fsync else 20)
     assert_same_bytes(second_path.read_bytes(), content)
 
 
