@@ -75,15 +75,15 @@ def append_with_aio(descriptor, record):
 parametrize_append = pytest.mark.parametrize("append", [append_with_pwritev2, append_with_io_uring, append_with_aio])
 
 
-def is_flag_readable(cluster, append):
-    return append is append_with_pwritev2 and not cluster.isolates_mounts
+def is_flag_readable(cluster):
+    return not cluster.isolates_mounts
 
 
 def append_durably(cluster, append, descriptor, record):
     """Repeats the append after ESTALE, which is allowed only if the mount cannot read the flag."""
     if (error_number := get_errno(append, descriptor, record)) != 0:
         assert error_number == errno.ESTALE
-        assert not is_flag_readable(cluster, append)
+        assert not is_flag_readable(cluster)
         append(descriptor, record)
     os.fsync(descriptor)
 
@@ -138,7 +138,7 @@ def test_one_of_two_buffered_appends_is_stored_after_the_other_or_fails(append_c
         descriptors = [first, second]
         write_errors = [get_errno(append, *pair) for pair in zip(descriptors, records, strict=True)]
         errors = [error or get_errno(os.fsync, each) for error, each in zip(write_errors, descriptors, strict=True)]
-    assert sorted(errors) == [0, 0 if is_flag_readable(append_cluster, append) else errno.ESTALE]
+    assert sorted(errors) == [0, 0 if is_flag_readable(append_cluster) else errno.ESTALE]
     expected = [record for record, error in zip(records, errors, strict=True) if error == 0]
     assert sorted(paths[1].read_bytes().splitlines(keepends=True)) == expected
 
@@ -352,7 +352,7 @@ def test_sole_writer_is_not_inspected(append_cluster, visible_paths, tmp_path):
         def is_write_uninspected():
             with trace_opens(append_cluster.list_processes("mount")[0].pid, tmp_path / "trace"):
                 for _ in range(20):
-                    os.write(descriptor, b"x" * KIB)
+                    os.write(descriptor, b"x" * mmap.PAGESIZE)
                     os.fsync(descriptor)
             return "/syscall" not in (tmp_path / "trace").read_text()
 

@@ -42,14 +42,7 @@ signal.setitimer(signal.ITIMER_REAL, 0)
 
 
 @requires_visible_callers
-@pytest.mark.parametrize(
-    "state",
-    [
-        "resident",
-        pytest.param("released", marks=expect_failure("an io_uring read across the end repeats bytes", strict=False)),
-        pytest.param("appending", marks=expect_failure("an io_uring read across the end repeats bytes", strict=False)),
-    ],
-)
+@pytest.mark.parametrize("state", ["resident", "released", "appending"])
 def test_read_across_the_end_returns_each_byte_once(shared_cluster, directory, state):
     path = directory / "file"
     path.write_bytes(b"0123456789")
@@ -59,7 +52,7 @@ def test_read_across_the_end_returns_each_byte_once(shared_cluster, directory, s
         assert ring.read(file.fileno(), 32, 0) == b"0123456789"
 
 
-@expect_failure("an O_DSYNC append is split", strict=False)
+@requires_visible_callers
 def test_large_synchronous_append_is_not_split(directories):
     first_path, second_path = (directory / "file" for directory in directories)
     first_path.touch()
@@ -83,10 +76,7 @@ def test_large_synchronous_append_is_not_split(directories):
     assert span_length == 3 * MIB
 
 
-@pytest.mark.parametrize(
-    "submission",
-    ["direct", pytest.param("linked", marks=expect_failure("a linked O_APPEND write gets ESTALE", strict=False))],
-)
+@pytest.mark.parametrize("submission", ["direct", "linked"])
 def test_append_follows_the_record_of_another_mount(directories, submission):
     first_path, second_path = (directory / "file" for directory in directories)
 
@@ -104,9 +94,8 @@ def test_append_follows_the_record_of_another_mount(directories, submission):
     assert second_path.read_bytes() == b"ba"
 
 
-@pytest.mark.parametrize(
-    "offset", [17, pytest.param(16, marks=expect_failure("a write at a former size gets ESTALE", strict=False))]
-)
+@requires_visible_callers
+@pytest.mark.parametrize("offset", [16, 17])
 def test_closed_record_of_another_mount_can_be_overwritten(directories, offset):
     first_path, second_path = (directory / "file" for directory in directories)
     first_path.write_bytes(b"0" * 16)

@@ -29,7 +29,7 @@ for _ in sys.stdin:
 """
 
 
-@expect_failure("a close commits half an append", strict=False)
+@requires_visible_callers
 def test_crash_of_the_mount_leaves_whole_appends(cluster):
     first_path, second_path = (mount / "file" for mount in cluster.mounts)
     first_path.touch()

@@ -6,14 +6,13 @@ import time
 
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import wait_until
 
 QUOTA_UID = 61510
 
 
 @requires_root
-@expect_failure("fsync of a later descriptor succeeds", strict=False)
 def test_fsync_reports_a_discard_that_no_descriptor_has_reported(cluster):
     path, other_path = cluster.mounts[0] / "file", cluster.mounts[1] / "other"
     for new_path in (path, other_path):

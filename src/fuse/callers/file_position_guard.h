@@ -35,8 +35,11 @@ class FilePositionGuard {
   std::optional<uint64_t> continuation_offset_;
 };
 
+// Linux 6.1 is the newest kernel that is known to advance the position.
+bool MayPositionBeStuck();
+
 // Whether a submission queue of `thread` has a read or write at the position of a descriptor of `fid`, and that
-// position is `offset`. False if that is unknown after 1 s.
+// position is `offset`. False for a call with an explicit offset, and if that is unknown after 1 s.
 Task<bool> HasStuckFilePosition(pid_t thread, Fid fid, uint64_t offset);
 
 }  // namespace firn

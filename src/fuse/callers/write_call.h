@@ -5,15 +5,16 @@
 // What /proc tells about the system call behind a write request.
 namespace firn {
 
-// A write(2), writev(2) or variant.
+// A write(2), writev(2) or variant, or a submission.
 struct WriteCall {
-  SystemCall call;
+  std::optional<SystemCall> call;  // Unset for a request of io_uring or AIO.
   uint64_t length = 0;
   bool is_vector = false;
 };
 
-// The call in which `thread` waits for a reply. Unset if that is another one, or unknown.
-Task<std::optional<WriteCall>> ReadWriteCall(pid_t thread);
+// The call for which `thread` waits for a reply. Unset if that is another one, or unknown. `has_direct_flag` is whether
+// the descriptor has O_DIRECT.
+Task<std::optional<WriteCall>> ReadWriteCall(pid_t thread, bool has_direct_flag);
 
 // Whether `thread`, which need not be waiting for a reply, has returned from `call`. False while it gets no CPU.
 Task<bool> HasLeftSystemCall(pid_t thread, SystemCall call);

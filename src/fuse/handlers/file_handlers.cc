@@ -73,6 +73,8 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
                                    .is_readable = access_mode != O_WRONLY,
                                    .is_writable = access_mode != O_RDONLY};
   files_[file.handle] = {.fid = file.attributes.fid(), .cache = cache, .was_released = was_released};
+  if (cache.is_direct)
+    files_[file.handle].retry_guard = std::make_shared<RetryGuard>(file.attributes.fid(), GetMinFullRequestSize());
   const Result<bool> keeps_pages = co_await page_cache_.PrepareOpen(file.attributes, cache, kind, request.GetThread());
   if (!keeps_pages.ok()) {
     co_await CloseFile(file.handle);
@@ -179,6 +181,9 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
 
 Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length) {
   using enum Request::Interruption;
+  const std::shared_ptr<RetryGuard> retry_guard = files_.at(file).retry_guard;
+  const RetryGuard::Transfer transfer = {.thread = request.GetThread(), .offset = offset, .length = length};
+  if (retry_guard && retry_guard->TakeRetry(transfer)) co_return request.ReplyErrno(EINVAL);
   auto data =
       co_await request.RunInterruptibly(client_.Read(file, offset, length, RestoreMode::kSkip), kTerminationSignal);
   if (data && data->code() == pb::NOT_RESIDENT) {
@@ -194,6 +199,7 @@ Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
         co_await request.RunInterruptibly(client_.Read(file, offset, length, RestoreMode::kWait), kTerminationSignal);
   }
   if (!data) co_return;
+  if (retry_guard) co_await retry_guard->RecordResult(transfer, data->ok() ? (*data)->size() : 0);
   if (!data->ok()) co_return request.ReplyToDataRequest(data->status());
   OpenFile& state = files_.at(file);
   if (request.GetThread() == 0) {
@@ -221,7 +227,7 @@ Task<Status> FileHandlers::CheckFilePosition(const Request& request, FileHandle 
 
 Status FileHandlers::CheckInvisiblePosition(FileHandle file, uint64_t offset, size_t length) {
   OpenFile& state = files_.at(file);
-  const bool is_full = length + GetPageSize() > kMaxFuseWriteSize;
+  const bool is_full = length >= GetMinFullRequestSize();
   if (!state.cache.is_direct || !state.position_guard.RecordInvisibleTransfer(offset, length, is_full)) return {};
   spdlog::warn("a second request at offset {} of FID {:#x} gets EINVAL: it may be io_uring's with offset -1", offset,
                state.fid);

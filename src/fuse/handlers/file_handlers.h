@@ -4,6 +4,8 @@
 
 #include "fuse/callers/fault_suspender.h"
 #include "fuse/callers/file_position_guard.h"
+#include "fuse/callers/retry_guard.h"
+#include "fuse/callers/submissions.h"
 #include "fuse/callers/write_call.h"
 #include "fuse/handlers/inode_replier.h"
 #include "fuse/handlers/mapped_page_writer.h"
@@ -67,10 +69,12 @@ class FileHandlers {
     bool has_written = false;
     bool has_unsynced_write = false;  // Without O_DSYNC, since the last fsync.
     std::optional<IncompleteAppend> append;
-    FilePositionGuard position_guard;  // Only for direct I/O.
+    FilePositionGuard position_guard;         // Only for direct I/O.
+    std::shared_ptr<RetryGuard> retry_guard;  // Null unless the handle has direct I/O.
     // From this time on, a write that cannot be inspected checks whether another mount has extended the file.
     TimePoint append_check_time;
     bool uses_append_flag = false;
+    uint64_t submitted_length = 0;  // Of the append that InspectWrite has just found among the submissions, or 0.
     // The end and the time of the last write, if that was uninspected and the kernel may have split it there.
     std::pair<uint64_t, TimePoint> uninspected_split;
   };
@@ -96,12 +100,15 @@ class FileHandlers {
   Task<bool> RestartStaleAppend(const Request& request, FileHandle file, uint64_t offset);
   // Unset if the caller has to be inspected.
   std::optional<WriteKind> ClassifyWrite(FileHandle file, const PageCache::Write& write);
-  Task<WriteKind> InspectWrite(FileHandle file, PageCache::Write write);
+  Task<WriteKind> InspectWrite(FileHandle file, PageCache::Write write, std::string_view data);
+  // Whether `write` may be the next request of the incomplete append.
+  bool ContinuesAppend(FileHandle file, const PageCache::Write& write) const;
   // Fails an unidentified write with STALE if another mount has committed data there, and raises the kernel's size.
   Task<Status> CheckUnidentifiedWrite(FileHandle file, uint64_t offset, size_t length);
-  // Whether another request of the same write(2) may follow.
+  // Whether another request of the same write(2) may follow, unless its buffer is a vector or is being paged in.
   static bool MayBeSplit(bool is_direct, uint64_t offset, size_t length);
   Task<Status> Append(FileHandle file, PageCache::Write write, std::string_view data, WriteOptions options);
+  Task<std::optional<WriteCall>> FindAppendingCall(FileHandle file, PageCache::Write write, std::string_view data);
   Task<> EndAppendAfterCall(FileHandle file, IncompleteAppend append);
   void EndAppend(FileHandle file);
   void SendReadReply(fuse_req_t handle, std::string data);

@@ -19,4 +19,7 @@ inline constexpr size_t kMaxFuseWriteSize = 1 << 20;
 
 inline size_t GetPageSize() { return static_cast<size_t>(getpagesize()); }
 
+// A request has kMaxFuseWriteSize in pages, of which the first may be partial.
+inline size_t GetMinFullRequestSize() { return kMaxFuseWriteSize - GetPageSize() + 1; }
+
 }  // namespace firn

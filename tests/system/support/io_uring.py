@@ -52,15 +52,24 @@ class IoUring:
 
     def write_after_poll(self, descriptor, data, flags):
         """Links the write to a poll of a pipe, so that the kernel issues it within a write(2) to that pipe."""
-        buffer = ctypes.create_string_buffer(data, len(data))
         read_end, write_end = os.pipe()
         with open(read_end, "rb"), open(write_end, "wb"):
-            self._queue_request(OP_POLL_ADD, SQE_IO_LINK, read_end, 0, 0, 0, select.POLLIN)
-            self._queue_request(OP_WRITE, 0, descriptor, 0, ctypes.addressof(buffer), len(buffer), flags)
-            assert syscall(SYS_IO_URING_ENTER, self._descriptor, 2, 0, 0, None, None) == 2
+            wait_for_result = self.write_after_poll_of(read_end, descriptor, data, flags)
             os.write(write_end, b"x")
+            return wait_for_result()
+
+    def write_after_poll_of(self, polled_descriptor, descriptor, data, flags):
+        """Only submits the linked write. Returns a function that waits for its result."""
+        buffer = ctypes.create_string_buffer(data, len(data))
+        self._queue_request(OP_POLL_ADD, SQE_IO_LINK, polled_descriptor, 0, 0, 0, select.POLLIN)
+        self._queue_request(OP_WRITE, 0, descriptor, 0, ctypes.addressof(buffer), len(buffer), flags)
+        assert syscall(SYS_IO_URING_ENTER, self._descriptor, 2, 0, 0, None, None) == 2
+
+        def wait_for_result(_buffer=buffer):
             assert syscall(SYS_IO_URING_ENTER, self._descriptor, 0, 2, ENTER_GETEVENTS, None, None) == 0
-        return self._take_last_result()
+            return self._take_last_result()
+
+        return wait_for_result
 
     def _run_request(self, opcode, descriptor, buffer, offset, flags=0):
         self._queue_request(opcode, 0, descriptor, offset, ctypes.addressof(buffer), len(buffer), flags)

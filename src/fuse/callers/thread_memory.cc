@@ -1,0 +1,35 @@
+#include "fuse/callers/thread_memory.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+
+namespace firn {
+
+ThreadBuffer::ThreadBuffer(pid_t thread, uintptr_t address, uint64_t count, bool is_vector)
+    : thread_(thread),
+      segments_(is_vector ? ReadArray<iovec>(thread, address, std::min<uint64_t>(count, UIO_MAXIOV))
+                          : std::vector<iovec>{{std::bit_cast<void*>(address), count}}) {}
+
+uint64_t ThreadBuffer::GetLength() const {
+  const uint64_t max_length = INT_MAX - INT_MAX % getpagesize();  // The kernel's MAX_RW_COUNT.
+  uint64_t length = 0;
+  for (const iovec& segment : segments_) length += std::min<uint64_t>(segment.iov_len, max_length - length);
+  return length;
+}
+
+bool ThreadBuffer::HasBytes(uint64_t offset, std::string_view bytes) const {
+  for (const iovec& segment : segments_) {
+    const uint64_t skipped_length = std::min<uint64_t>(offset, segment.iov_len);
+    offset -= skipped_length;
+    const std::string_view part = bytes.substr(0, segment.iov_len - skipped_length);
+    if (part.empty()) continue;
+    const uintptr_t address = std::bit_cast<uintptr_t>(segment.iov_base) + skipped_length;
+    if (!std::ranges::equal(ReadArray<char>(thread_, address, part.size()), part)) return false;
+    bytes.remove_prefix(part.size());
+  }
+  return bytes.empty();
+}
+
+}  // namespace firn

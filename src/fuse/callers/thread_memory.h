@@ -1,0 +1,40 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <bit>
+#include <cstdint>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+// Reads of a caller's memory. They wait for the lock of its address space, which a page fault on this mount may hold,
+// so they must run on a worker.
+namespace firn {
+
+// Empty unless all `count` elements are readable.
+template <typename T>
+std::vector<T> ReadArray(pid_t thread, uintptr_t address, size_t count) {
+  std::vector<T> elements(count);
+  const iovec local = {elements.data(), count * sizeof(T)};
+  const iovec remote = {std::bit_cast<void*>(address), local.iov_len};
+  if (std::cmp_not_equal(process_vm_readv(thread, &local, 1, &remote, 1, 0), local.iov_len)) return {};
+  return elements;
+}
+
+// The buffer of a read or write.
+class ThreadBuffer {
+ public:
+  // With `is_vector`, `address` is that of `count` segments. The buffer is empty if those are unreadable.
+  ThreadBuffer(pid_t thread, uintptr_t address, uint64_t count, bool is_vector);
+
+  // As far as one call transfers it.
+  uint64_t GetLength() const;
+  bool HasBytes(uint64_t offset, std::string_view bytes) const;
+
+ private:
+  pid_t thread_;
+  std::vector<iovec> segments_;
+};
+
+}  // namespace firn
