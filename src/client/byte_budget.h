@@ -19,6 +19,11 @@ class ByteBudget {
     released_.NotifyAll();
   }
 
+  uint64_t GetLimit() const { return limit_; }
+  // Waiters notice a higher limit at the next release.
+  void SetLimit(uint64_t limit) { limit_ = limit; }
+  uint64_t GetUsedBytes() const { return charged_total_ - released_total_; }
+
   bool CanCharge(uint64_t byte_count) const { return HasCapacity(charged_total_ + byte_count); }
   bool HasCapacity(uint64_t ticket) const { return ticket <= released_total_ + limit_; }
 

@@ -15,20 +15,30 @@ constexpr Duration kCapacityCheckInterval = 2s;
 
 Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::string> data) {
   const TimePoint space_deadline = GetNow() + kSpaceTimeout;
-  const uint64_t ticket = bytes_in_flight_.Charge(data->size());
-  const absl::Cleanup release = [this, size = data->size()] { bytes_in_flight_.Release(size); };
-  co_await bytes_in_flight_.WaitForCapacity(ticket, kNoDeadline);
-  const Session& session = sessions_.GetSession(fid);
-  if (session.GetWriteEpoch() == 0) FIRN_CO_RETURN_IF_ERROR(co_await RefreshEpoch(fid));
+  if (sessions_.GetSession(fid).GetWriteEpoch() == 0) FIRN_CO_RETURN_IF_ERROR(co_await RefreshEpoch(fid));
   while (true) {
-    const ChunkId id{.fid = fid, .epoch = session.GetWriteEpoch(), .nonce = GetRandom()};
-    const Status status = co_await chunks_.WriteSharedChunk(id, data, GetNow() + kRequestTimeout);
-    has_failed_for_space_ = status.code() == pb::NO_SPACE;
-    if (status.ok()) co_return id;
+    Result<ChunkId> id = co_await Upload(fid, data);
+    has_failed_for_space_ = id.code() == pb::NO_SPACE;
     if (has_failed_for_space_ && co_await WaitForDiskSpace(fid, data->size(), space_deadline)) continue;
-    if (!IsTransient(status.code())) co_return status;
+    if (id.ok() || !IsTransient(id.code())) co_return id;
     co_await Sleep(kForegroundRetryDelay);
   }
+}
+
+Task<Result<ChunkId>> ChunkUploader::Upload(Fid fid, std::shared_ptr<const std::string> data) {
+  const uint64_t ticket = window_.Add(data->size());
+  write_buffer_.SetUploadBacklogFull(window_.IsBacklogFull());
+  const absl::Cleanup remove = [this, size = data->size()] {
+    window_.Remove(size);
+    write_buffer_.SetUploadBacklogFull(window_.IsBacklogFull());
+  };
+  co_await window_.WaitUntilStart(ticket);
+  const TimePoint start_time = GetNow();
+  const ChunkId id{.fid = fid, .epoch = sessions_.GetSession(fid).GetWriteEpoch(), .nonce = GetRandom()};
+  const Status status = co_await chunks_.WriteSharedChunk(id, data, start_time + kRequestTimeout);
+  window_.RecordUpload(data->size(), GetNow() - start_time);
+  FIRN_CO_RETURN_IF_ERROR(status);
+  co_return id;
 }
 
 // Polls the capacity, because a repeated write would send the data each time and leave it on any node that has space.
@@ -61,7 +71,7 @@ Task<> ChunkUploader::CheckCapacity() {
   const auto capacity = co_await chunks_.GetCapacity(next_check_time_);
   if (!capacity.ok()) co_return;
   // For data that was buffered before the check, and for other clients.
-  const uint64_t margin = std::min({write_buffer_size_, capacity->total_bytes / 8, capacity->available_bytes});
+  const uint64_t margin = std::min({write_buffer_.GetLimit(), capacity->total_bytes / 8, capacity->available_bytes});
   safe_total_ = start_total + capacity->available_bytes - margin;
 }
 

@@ -3,8 +3,9 @@
 #include <memory>
 #include <string>
 
-#include "client/byte_budget.h"
 #include "client/namespace_reader.h"
+#include "client/upload_window.h"
+#include "client/write_buffer.h"
 #include "data/chunk_client.h"
 
 namespace firn {
@@ -18,8 +19,8 @@ static_assert(kSpaceTimeout + kSpaceRetryDelay < kRequestTimeout);
 // Stores new chunks under current epochs, and tracks whether the data nodes are running out of space.
 class ChunkUploader {
  public:
-  ChunkUploader(ChunkClient& chunks, SessionPool& sessions, NamespaceReader& reader, uint64_t write_buffer_size)
-      : chunks_(chunks), sessions_(sessions), reader_(reader), write_buffer_size_(write_buffer_size) {}
+  ChunkUploader(ChunkClient& chunks, SessionPool& sessions, NamespaceReader& reader, WriteBuffer& write_buffer)
+      : chunks_(chunks), sessions_(sessions), reader_(reader), write_buffer_(write_buffer) {}
 
   // Retries until the chunk is durable or has failed permanently. Fails with NO_SPACE if the disks are full and
   // the tiering policy does not free enough of them within kSpaceTimeout.
@@ -32,16 +33,15 @@ class ChunkUploader {
   bool RecordWrite(uint64_t byte_count);
 
  private:
-  static constexpr uint64_t kMaxBytesInFlight = 32 * kMaxChunkSize;
-
+  Task<Result<ChunkId>> Upload(Fid fid, std::shared_ptr<const std::string> data);
   Task<> CheckCapacity();
   Task<bool> WaitForDiskSpace(Fid fid, uint64_t byte_count, TimePoint deadline);
 
   ChunkClient& chunks_;
   SessionPool& sessions_;
   NamespaceReader& reader_;
-  const uint64_t write_buffer_size_;
-  ByteBudget bytes_in_flight_{kMaxBytesInFlight};
+  WriteBuffer& write_buffer_;
+  UploadWindow window_;
   uint64_t written_total_ = 0;
   uint64_t safe_total_ = UINT64_MAX;  // Up to this written_total_, the last check found enough space.
   bool has_failed_for_space_ = false;

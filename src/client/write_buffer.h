@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "common/ids.h"
 #include "io/notifier.h"
@@ -22,10 +23,18 @@ class WriteBuffer {
     released_.NotifyAll();
   }
 
+  uint64_t GetLimit() const { return limit_; }
+
+  // While the uploads have a backlog of several seconds, the buffer counts as full.
+  void SetUploadBacklogFull(bool is_full) {
+    if (std::exchange(is_upload_backlog_full_, is_full) && !is_full) released_.NotifyAll();
+  }
+
   // Each shard may use 1/16 of the limit in any case, because a shard that is down never releases its bytes.
   bool HasSpace(ShardId shard, uint64_t excess_bytes = 0) const {
     const auto count = shard_byte_counts_.find(shard);
-    return byte_count_ < limit_ + excess_bytes || count == shard_byte_counts_.end() || count->second < limit_ / 16;
+    const bool is_full = byte_count_ >= limit_ + excess_bytes || (excess_bytes == 0 && is_upload_backlog_full_);
+    return !is_full || count == shard_byte_counts_.end() || count->second < limit_ / 16;
   }
 
   // Waiters resume in the order of their arrival.
@@ -34,6 +43,7 @@ class WriteBuffer {
  private:
   const uint64_t limit_;
   uint64_t byte_count_ = 0;
+  bool is_upload_backlog_full_ = false;
   std::map<ShardId, uint64_t> shard_byte_counts_;
   Notifier released_;
 };

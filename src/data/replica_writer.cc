@@ -16,6 +16,8 @@ constexpr uint64_t kMaxRequestBytes = 1 * kMiB;  // A larger chunk travels alone
 constexpr uint64_t kMaxBacklogBytes = 32 * kMiB;
 constexpr uint64_t kOverheadPerChunk = 512;
 constexpr Duration kFirstAttemptTimeout = 3s;
+// A repeat of a request that is still being sent would only queue behind it.
+constexpr Duration kTimeoutPerMebibyte = 1s;
 constexpr int kMaxTimeoutDoublings = 2;
 constexpr Duration kMinStragglerDelay = 50ms;
 constexpr Duration kStallDuration = 1s;
@@ -161,7 +163,8 @@ Task<> ReplicaWriter::SendBatch(NodeId node, Channel& channel) {
   channel.sent_bytes += size;
   if (channel.request_count++ == 0 && channel.timeout_count == 0) channel.last_progress = GetNow();
 
-  const Duration timeout = kFirstAttemptTimeout * (1 << std::min(channel.timeout_count, kMaxTimeoutDoublings));
+  const Duration timeout = kFirstAttemptTimeout * (1 << std::min(channel.timeout_count, kMaxTimeoutDoublings)) +
+                           kTimeoutPerMebibyte * (size / kMiB);
   const pb::WriteChunksRequest& request = batch.size() > 1 ? merged : batch.front().write->request;
   const Result<pb::Empty> result =
       co_await CallNode(network_, {node, reactor_key_}, methods::kWriteChunks, request, timeout);
