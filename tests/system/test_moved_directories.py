@@ -7,36 +7,14 @@ import itertools
 import os
 import signal
 import subprocess
-import sys
 import time
 
 import pytest
 
 from support.errors import get_errno, raises_errno
+from support.evaluator import start_evaluator
+from support.marks import expect_failure
 from support.waiting import wait_until
-
-EVALUATOR = """
-import os, sys
-for line in sys.stdin:
-    try:
-        print(eval(line), flush=True)
-    except OSError as error:
-        print(error.errno, flush=True)
-"""
-
-
-@contextlib.contextmanager
-def start_evaluator(working_directory):
-    """Yields a function that evaluates an expression in a process in `working_directory`."""
-    command = [sys.executable, "-Ic", EVALUATOR]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen(command, cwd=working_directory, text=True, **pipes) as process:
-
-        def evaluate_expression(expression):
-            print(expression, file=process.stdin, flush=True)
-            return process.stdout.readline().strip()
-
-        yield evaluate_expression
 
 
 def wait_for_path(evaluate_expression, path):
@@ -215,3 +193,18 @@ def test_entry_with_the_name_of_a_former_ancestor_can_be_renamed(directories, ta
         os.rename(first / "job/inner", first / "inner")
         os.rename("job", target, src_dir_fd=inner, dst_dir_fd=inner)
     assert (first / "inner" / target).is_dir()
+
+
+@expect_failure("`..` is the former parent right after another mount's move", strict=False)
+@pytest.mark.parametrize(("working_directory", "path"), [("job", "../result"), ("job/run", "../../result")])
+def test_removal_through_dot_dot_follows_a_move_at_once(directories, working_directory, path):
+    for index in range(5):
+        first, second = (directory / str(index) for directory in directories[:2])
+        (first / "old/job/run").mkdir(parents=True)
+        (first / "new").mkdir()
+        for parent in ("old", "new"):
+            (first / parent / "result").touch()
+        with contextlib.chdir(second / "old" / working_directory):
+            os.rename(first / "old/job", first / "new/job")
+            os.unlink(path)
+        assert (os.listdir(first / "old"), os.listdir(first / "new")) == (["result"], ["job"])

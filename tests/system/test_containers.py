@@ -1,0 +1,85 @@
+"""Bind mounts, chroots and mounts on top of Firn's, in a mount namespace of their own."""
+
+import contextlib
+import errno
+import os
+
+import pytest
+
+from support.errors import get_errno
+from support.evaluator import MOUNT_NAMESPACE_LAUNCHER, start_evaluator
+from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.users import OTHER_USER
+from support.waiting import wait_until
+
+pytestmark = [requires_root, requires_visible_callers, pytest.mark.xdist_group("containers")]
+
+MOVED_ANCESTOR = expect_failure("another mount's rename takes a working directory out of its container", strict=False)
+
+
+@contextlib.contextmanager
+def start_container(working_directory, *commands):
+    with start_evaluator(working_directory, MOUNT_NAMESPACE_LAUNCHER) as evaluate_expression:
+        for command in commands:
+            assert evaluate_expression(f"os.system({command!r})") == "0"
+        yield evaluate_expression
+
+
+@pytest.fixture
+def job(directories):
+    """The path on the second mount of a directory with `work`, `scratch` and `input`."""
+    for name in ("work", "scratch"):
+        (directories[0] / "old/job" / name).mkdir(parents=True)
+    (directories[0] / "old/job/input").touch()
+    return directories[1] / "old/job"
+
+
+@pytest.fixture(params=["itself", "ancestor"])
+def move_job(request, directories, job):
+    """A function that moves `job` on the first mount, and returns when the second has followed."""
+    source, target, new_path = ("old/job", "job", "job") if request.param == "itself" else ("old", "new", "new/job")
+
+    def move_directory():
+        with start_evaluator(job / "work") as evaluate_expression:
+            os.rename(directories[0] / source, directories[0] / target)
+            expected = str(directories[1] / new_path / "work")
+            wait_until(lambda: evaluate_expression("os.getcwd()") == expected, f"getcwd returns {expected}")
+
+    return move_directory
+
+
+@MOVED_ANCESTOR
+def test_bind_mount_survives_a_move_on_another_mount(job, move_job, tmp_path):
+    with start_container("/", f"mount --bind {job} {tmp_path}") as evaluate_expression:
+        evaluate_expression(f"os.chdir('{tmp_path}/work')")
+        move_job()
+        assert evaluate_expression("os.getcwd()") == str(tmp_path / "work")
+        assert evaluate_expression("os.path.exists('../input')") == "True"
+
+
+@MOVED_ANCESTOR
+def test_dot_dot_stays_in_a_chroot_after_a_move_on_another_mount(job, move_job):
+    with start_container(job / "work") as evaluate_expression:
+        evaluate_expression("os.chroot('..')")
+        move_job()
+        assert evaluate_expression("os.getcwd()") == "/work"
+        assert evaluate_expression("sorted(os.listdir('../..'))") == str(["input", "scratch", "work"])
+
+
+@MOVED_ANCESTOR
+def test_inner_mount_survives_a_move_on_another_mount(job, move_job):
+    commands = ("mount -t tmpfs -o size=1m tmpfs ../scratch", "touch ../scratch/restart")
+    with start_container(job / "work", *commands) as evaluate_expression:
+        move_job()
+        assert evaluate_expression("os.listdir('../scratch')") == str(["restart"])
+
+
+@expect_failure("a denied removal detaches the mount on its name")
+@pytest.mark.parametrize("call", ["unlink", "rename"])
+def test_denied_removal_keeps_the_mounts_on_its_name(job, call):
+    os.link(job / "input", job / "link")
+    commands = ("mount --bind /etc/passwd input", "mount -t tmpfs -o size=1m tmpfs scratch")
+    arguments = (os.unlink, job / "input") if call == "unlink" else (os.rename, job / "work", job / "scratch")
+    with start_container(job, *commands) as evaluate_expression:
+        assert OTHER_USER.call(get_errno, *arguments) == errno.EACCES
+        assert evaluate_expression(f"open('/proc/self/mountinfo').read().count(' {job}/')") == "2"

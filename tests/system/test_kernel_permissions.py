@@ -1,0 +1,72 @@
+"""Permissions for calls that send no request of their own, so that only the kernel can check them."""
+
+import ctypes
+import errno
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support.errors import get_errno
+from support.marks import expect_failure, requires_root
+from support.users import OTHER_USER, OWNER
+
+pytestmark = [requires_root, pytest.mark.xdist_group("kernel_permissions")]
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+IN_ALL_EVENTS = 0xFFF
+UNCHECKED = expect_failure("the kernel checks no permission")
+
+
+def reopen_for_reading(path):
+    descriptor = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
+    os.open(f"/proc/self/fd/{descriptor}", os.O_RDONLY | os.O_NONBLOCK)
+
+
+def watch_directory(path):
+    if LIBC.inotify_add_watch(LIBC.inotify_init(), bytes(path), IN_ALL_EVENTS) < 0:
+        raise OSError(ctypes.get_errno(), "inotify_add_watch")
+
+
+def open_program_memory(path):
+    with subprocess.Popen([path], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as process:
+        process.stdin.write(b"x")
+        process.stdout.read(1)
+        Path(f"/proc/{process.pid}/mem").open("rb").close()
+
+
+@UNCHECKED
+def test_write_only_fifo_cannot_be_reopened_for_reading(directory):
+    os.mkfifo(directory / "fifo")
+    (directory / "fifo").chmod(0o622)
+    with (directory / "fifo").open("r+b", buffering=0):
+        assert OTHER_USER.call(get_errno, reopen_for_reading, directory / "fifo") == errno.EACCES
+
+
+@UNCHECKED
+@pytest.mark.skipif(Path("/proc/sys/fs/protected_hardlinks").read_text() != "1\n", reason="needs protected_hardlinks")
+def test_private_file_of_another_user_cannot_be_linked(directory):
+    (directory / "secret").touch(0o600)
+    os.chown(directory, OWNER.uid, OWNER.gid)
+    assert OWNER.call(get_errno, os.link, directory / "secret", directory / "link") == errno.EPERM
+
+
+@UNCHECKED
+def test_private_directory_cannot_be_watched(directory):
+    (directory / "private").mkdir(0o700)
+    assert OTHER_USER.call(get_errno, watch_directory, directory / "private") == errno.EACCES
+
+
+@UNCHECKED
+def test_execute_only_program_cannot_be_read_from_memory(directory):
+    shutil.copy(shutil.which("cat"), directory / "cat")
+    (directory / "cat").chmod(0o711)
+    assert OTHER_USER.call(get_errno, open_program_memory, directory / "cat") == errno.EACCES
+
+
+@UNCHECKED
+def test_dot_dot_needs_search_permission(directory):
+    (directory / "private").mkdir(0o700)
+    assert OTHER_USER.call(get_errno, os.stat, directory / "private/..") == errno.EACCES

@@ -1,0 +1,69 @@
+"""Workers on two mounts that claim a job by renaming it."""
+
+import errno
+import os
+import random
+import subprocess
+import threading
+import time
+
+import pytest
+
+from support.errors import get_errno
+from support.marks import expect_failure, requires_visible_callers
+from support.rename import rename_noreplace
+from support.waiting import map_in_parallel, start_call
+
+pytestmark = requires_visible_callers
+
+RACE_DURATION = 8
+
+
+@pytest.fixture
+def caching_mount(cluster):
+    """The process and the mount point of a mount with --cache-file-names."""
+    mount_point = cluster.scratch_directory / "mount"
+    mount_point.mkdir()
+    options = ["--config", cluster.directory / "firn.toml", "--cache-file-names", "--ready-fd", 1]
+    process = cluster.spawn(cluster.binary_directory / "firn", "mount", mount_point, *options, stdout=subprocess.PIPE)
+    assert process.stdout.readline() == b"\n"
+    yield process, mount_point
+    process.terminate()
+    assert process.wait(timeout=30) == 0
+
+
+@expect_failure("both renames succeed if the loser's kernel has cached the source", strict=False)
+@pytest.mark.parametrize("rename", [os.rename, rename_noreplace], ids=["replace", "noreplace"])
+def test_one_of_two_equal_renames_of_a_cached_name_succeeds(cluster, caching_mount, rename):
+    """The pause only delays the lookup of the target."""
+    slow_mount, mount_point = caching_mount
+    for index in range(4):
+        first, second = cluster.mounts[0] / str(index), mount_point / str(index)
+        first.mkdir()
+        (first / "job").touch()
+        (second / "job").stat()
+        with cluster.pause(slow_mount):
+            claims = [start_call(get_errno, rename, second / "job", second / "claimed")]
+            time.sleep(0.02)
+            claims.append(start_call(get_errno, rename, first / "job", first / "claimed"))
+            time.sleep(0.1)
+        assert sorted(claim.result(30) for claim in claims) == [0, errno.ENOENT]
+
+
+@expect_failure("the loser for a directory gets ESTALE or EEXIST", strict=False)
+def test_loser_of_a_race_for_a_directory_gets_enoent(directories):
+    barrier = threading.Barrier(2)
+
+    def claim_job(directory):
+        (directory / "claimed").stat()
+        (directory / "job").stat()
+        barrier.wait(30)
+        time.sleep(random.uniform(0, 0.002))
+        return get_errno(rename_noreplace, directory / "job", directory / "claimed/job")
+
+    deadline = time.monotonic() + RACE_DURATION
+    while (now := time.monotonic()) < deadline:
+        paths = [directory / str(now) for directory in directories[:2]]
+        for name in ("claimed", "job"):
+            (paths[0] / name).mkdir(parents=True)
+        assert sorted(map_in_parallel(claim_job, paths)) == [0, errno.ENOENT]
