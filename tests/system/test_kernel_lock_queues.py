@@ -1,0 +1,239 @@
+"""The 30 s bound of a system call includes its wait for the kernel's locks on inodes and pages."""
+
+import concurrent.futures
+import contextlib
+import ctypes
+import errno
+import os
+import signal
+import time
+
+import pytest
+
+from support.errors import get_errno
+from support.files import KIB, MIB, write_file
+from support.marks import expect_failure, requires_root
+from support.partition import create_network_namespace, get_port, slow_down_packets
+from support.processes import send_signal, throttle_process
+from support.waiting import start_call
+
+pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, mounts=1, movers=1)]
+
+CALL_TIMEOUT = 30
+# Lets a call reach the kernel's lock before the next one starts.
+START_INTERVAL = 0.2
+MNT_FORCE = 1
+SLOW_ARCHIVE = {"archive_bandwidth": "256KiB", "data_nodes": 1}
+
+
+class TimedCalls:
+    """System calls that run in parallel, each with its own deadline."""
+
+    def __init__(self):
+        self._calls = []
+        self.descriptors = []
+
+    def open_file(self, path, flags):
+        self.descriptors.append(os.open(path, flags))
+        return self.descriptors[-1]
+
+    def start_call(self, function, *arguments, interval=START_INTERVAL):
+        def run_call():
+            return get_errno(function, *arguments), time.monotonic()
+
+        self._calls.append((function.__name__, time.monotonic() + CALL_TIMEOUT, start_call(run_call)))
+        time.sleep(interval)
+
+    def start_calls_on_other_names(self, directory):
+        self.start_call(os.stat, directory / "absent")
+        self.start_call(os.mknod, directory / "new")
+
+    def wait_for_errnos(self):
+        """Fails the test as soon as a call has exceeded its deadline."""
+        for name, deadline, future in self._calls:
+            concurrent.futures.wait([future], max(0, deadline - time.monotonic()))
+            assert future.done(), f"{name} did not return within {CALL_TIMEOUT} s"
+            assert future.result()[1] <= deadline, f"{name} took over {CALL_TIMEOUT} s"
+        return [future.result()[0] for _, _, future in self._calls]
+
+
+@contextlib.contextmanager
+def time_calls(cluster):
+    """Yields TimedCalls. Afterwards kills the mounts, which ends the calls that are still blocked."""
+    mounts = cluster.list_processes("mount")
+    calls = TimedCalls()
+    try:
+        yield calls
+    finally:
+        for mount in mounts:
+            cluster.expected_down.add(mount.name)
+            send_signal(mount.pid, signal.SIGKILL)
+        # A mount cannot exit while one of its threads waits for a page. A child process would block in its own close.
+        for mount_point in cluster.mounts:
+            ctypes.CDLL(None).umount2(bytes(mount_point), MNT_FORCE)
+        for descriptor in calls.descriptors:
+            get_errno(os.close, descriptor)
+
+
+def create_directory(mount):
+    (mount / "run").mkdir()
+    return mount / "run"
+
+
+def fill_tier(mount, mebibyte_count):
+    with (mount / "earlier-output").open("wb", buffering=0) as file:
+        for _ in range(mebibyte_count):
+            file.write(b"x" * MIB)
+
+
+@expect_failure("an unlink behind large writes to one file blocks its directory for over 30 s", strict=False)
+def test_unlink_during_large_writes(stopped_cluster):
+    cluster = stopped_cluster
+    create_network_namespace(cluster)
+    cluster.start_all(data_nodes=1)
+    directory = create_directory(cluster.mounts[0])
+    link = slow_down_packets(cluster, f"tcp dport {get_port(cluster.get_process('data-0'))}", bits_per_second=120e6)
+    block = b"y" * (24 * MIB)
+    with link, time_calls(cluster) as calls:
+        descriptors = [calls.open_file(directory / "checkpoint", os.O_CREAT | os.O_WRONLY) for _ in range(48)]
+        for rank, descriptor in enumerate(descriptors):
+            start_call(os.pwrite, descriptor, block, rank % 8 * len(block))
+        time.sleep(0.5)
+        calls.start_call(os.unlink, directory / "checkpoint")
+        calls.start_calls_on_other_names(directory)
+        assert calls.wait_for_errnos() == [0, errno.ENOENT, 0]
+
+
+@expect_failure("a rename behind one large throttled write blocks its directory for over 30 s", strict=False)
+@pytest.mark.cluster_options(fast_tier_capacity="640MiB", **SLOW_ARCHIVE)
+def test_rename_during_throttled_write(cluster):
+    directory = create_directory(cluster.mounts[0])
+    fill_tier(cluster.mounts[0], 550)
+    with time_calls(cluster) as calls:
+        descriptor = calls.open_file(directory / "output.tmp", os.O_CREAT | os.O_WRONLY)
+        start_call(os.write, descriptor, b"y" * (85 * MIB))
+        time.sleep(0.5)
+        calls.start_call(os.rename, directory / "output.tmp", directory / "output")
+        calls.start_calls_on_other_names(directory)
+        assert calls.wait_for_errnos() == [0, errno.ENOENT, 0]
+
+
+@expect_failure("in an outage each queued fsync adds 20 s to the calls in its file's directory", strict=False)
+def test_unlink_behind_fsync_queue(cluster):
+    directory = create_directory(cluster.mounts[0])
+    write_file(directory / "job.log", 100 * KIB)
+    data_nodes = cluster.list_processes("data")
+    with cluster.pause(*data_nodes[:2]), time_calls(cluster) as calls:
+        descriptors = [calls.open_file(directory / "job.log", os.O_WRONLY | os.O_APPEND) for _ in range(4)]
+        for descriptor in descriptors:
+            os.write(descriptor, b"step done\n")
+        for descriptor in descriptors:
+            start_call(os.fsync, descriptor)
+            time.sleep(START_INTERVAL)
+        calls.start_call(os.unlink, directory / "job.log")
+        calls.start_calls_on_other_names(directory)
+        assert calls.wait_for_errnos() == [0, errno.ENOENT, 0]
+
+
+@expect_failure("on a mount that reaches no server each queued fsync of a file waits 20 s more", strict=False)
+def test_fsync_queue_without_servers(cluster):
+    path = cluster.mounts[0] / "file"
+    write_file(path, 100 * KIB)
+    servers = cluster.list_processes("meta") + cluster.list_processes("data")
+    with time_calls(cluster) as calls:
+        *descriptors, late_descriptor = [calls.open_file(path, os.O_WRONLY) for _ in range(4)]
+        for index, descriptor in enumerate(descriptors):
+            os.pwrite(descriptor, b"x" * 100, 100 * index)
+        with cluster.pause(*servers):
+            for descriptor in descriptors:
+                calls.start_call(os.fsync, descriptor)
+            calls.start_call(os.pwrite, late_descriptor, b"x" * 100, 300)
+            assert len(calls.wait_for_errnos()) == 4
+
+
+@expect_failure("on a full tier the unlinks in one directory add up their files' waits of 8 s", strict=False)
+@pytest.mark.cluster_options(fast_tier_capacity="32MiB", archive_mount_latency="5m")
+def test_unlinks_behind_writers_on_full_tier(cluster):
+    directory = create_directory(cluster.mounts[0])
+    paths = [directory / f"rank-{index}" for index in range(8)]
+
+    def write_log(descriptor):
+        while get_errno(os.write, descriptor, b"x" * 200_000) in (0, errno.ENOSPC, errno.ETIMEDOUT):
+            time.sleep(0.001)
+
+    with time_calls(cluster) as calls:
+        descriptors = [calls.open_file(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND) for path in paths]
+        fill_tier(cluster.mounts[0], 31)
+        for descriptor in reversed(descriptors):
+            start_call(write_log, descriptor)
+            time.sleep(0.1)
+        time.sleep(3)
+        for path in paths:
+            calls.start_call(os.unlink, path, interval=0.01)
+        calls.start_calls_on_other_names(directory)
+        assert calls.wait_for_errnos()[: len(paths)] == [0] * len(paths)
+
+
+@expect_failure("calls on names wait behind the failing page fills of a file that was shortened", strict=False)
+@pytest.mark.cluster_options(mounts=2)
+def test_unlink_behind_page_fills(cluster):
+    remote_path = create_directory(cluster.mounts[1]) / "input"
+    write_file(remote_path, 4 * MIB)
+    path = cluster.mounts[0] / "run/input"
+    cluster.kill(*cluster.list_processes("data"))
+    with time_calls(cluster) as calls:
+        for index, descriptor in enumerate([calls.open_file(path, os.O_RDONLY) for _ in range(6)]):
+            start_call(os.pread, descriptor, 100, index // 2 * MIB)
+            time.sleep(START_INTERVAL)
+        os.truncate(remote_path, 3 * MIB)
+        calls.start_call(os.stat, path, interval=0.7)
+        calls.start_call(os.unlink, path)
+        calls.start_calls_on_other_names(path.parent)
+        assert calls.wait_for_errnos() == [0, 0, errno.ENOENT, 0]
+
+
+@expect_failure("each reader of an unreachable page waits its own 20 s, one after another", strict=False)
+@pytest.mark.cluster_options(mounts=2)
+def test_readers_of_unreachable_page(cluster):
+    write_file(cluster.mounts[1] / "input", MIB)
+    cluster.kill(*cluster.list_processes("data"))
+    with time_calls(cluster) as calls:
+        for descriptor in [calls.open_file(cluster.mounts[0] / "input", os.O_RDONLY) for _ in range(4)]:
+            calls.start_call(os.pread, descriptor, 64 * KIB, 0, interval=0)
+        assert calls.wait_for_errnos() == [errno.ETIMEDOUT] * 4
+
+
+@expect_failure("open by a caller that the mount cannot see waits for a restore")
+def test_hidden_caller_opens_released_file(stopped_cluster):
+    cluster = stopped_cluster
+    cluster.isolates_mounts = True
+    cluster.start_all()
+    cluster.create_released_file("file", 100 * KIB)
+    with cluster.pause(*cluster.list_processes("mover")), time_calls(cluster) as calls:
+        calls.start_call(calls.open_file, cluster.mounts[0] / "file", os.O_RDONLY)
+        assert calls.wait_for_errnos() == [0]
+
+
+@expect_failure("without CAP_DAC_READ_SEARCH, hidden callers queue in one directory for over 30 s", strict=False)
+@pytest.mark.cluster_options(meta_nodes=1)
+def test_hidden_callers_queue_without_capability(stopped_cluster):
+    cluster = stopped_cluster
+    cluster.isolates_mounts = True
+    cluster.launcher = ["setpriv", "--bounding-set", "-dac_read_search"]
+    cluster.start_all()
+    with throttle_process(cluster.get_process("meta-0").pid, 0.15, 0.001), time_calls(cluster) as calls:
+        for index in range(400):
+            calls.start_call(os.mkdir, cluster.mounts[0] / str(index), interval=0)
+        assert 0 in calls.wait_for_errnos()
+
+
+@expect_failure("throttled writers of one file get ETIMEDOUT although their data fits", strict=False)
+@pytest.mark.cluster_options(fast_tier_capacity="200MiB", **SLOW_ARCHIVE)
+def test_throttled_writers_of_one_file(cluster):
+    fill_tier(cluster.mounts[0], 172)
+    block = b"y" * (512 * KIB)
+    with time_calls(cluster) as calls:
+        descriptors = [calls.open_file(cluster.mounts[0] / "output", os.O_CREAT | os.O_WRONLY) for _ in range(32)]
+        for rank, descriptor in enumerate(descriptors):
+            calls.start_call(os.pwrite, descriptor, block, rank * len(block), interval=0)
+        assert calls.wait_for_errnos() == [0] * len(descriptors)
