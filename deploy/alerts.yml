@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} still has {{ $value }} copies to repair"
           runbook: runbook.md#a-dead-node
+      - alert: FirnInventoryIncomplete
+        expr: firn_data_is_reconciling > 0 or firn_archive_is_reconciling > 0
+        for: 24h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not know yet which copies it lacks"
+          runbook: runbook.md#a-dead-node
       - alert: FirnCorruptionFound
         expr: >
           increase(firn_data_bad_chunks_found_total[1h]) > 0 or increase(firn_archive_bad_copies_found_total[1h]) >

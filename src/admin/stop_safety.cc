@@ -1,10 +1,12 @@
 #include "admin/stop_safety.h"
 
 #include <map>
+#include <set>
 
 #include <fmt/format.h>
 
 #include "cluster/placement.h"
+#include "cluster/repair_count.h"
 
 namespace firn {
 namespace {
@@ -15,6 +17,7 @@ class StopCheck {
       : map_(map), stopping_nodes_(nodes) {
     for (const pb::NodeReport& report : reports) {
       if (!Contains(nodes, report.id()) && !report.has_error()) remaining_nodes_[report.id()] = &report;
+      if (report.meta().health().is_disk_nearly_full()) full_nodes_.insert(report.id());
       for (const pb::ReplicaStatus& replica : report.meta().replicas())
         replicas_[replica.shard()][report.id()] = &replica;
     }
@@ -39,6 +42,7 @@ class StopCheck {
     std::vector<std::string> reasons;
     for (NodeId node : lacking_nodes) {
       const char* reason = remaining_nodes_.contains(node) ? "is catching up" : "does not answer";
+      if (full_nodes_.contains(node)) reason = "has a full disk";
       const pb::MapNode* entry = FindNode(map_, node);
       reasons.push_back(fmt::format("{} {}", entry != nullptr ? entry->name() : std::to_string(node),
                                     Contains(stopping_nodes_, node) ? "would be stopped" : reason));
@@ -56,8 +60,12 @@ class StopCheck {
   }
 
   Status CheckVoters(ShardId group, const google::protobuf::RepeatedField<uint32_t>& voters) {
+    // A group whose majority is nearly full refuses new records already, and its nodes must stop to get larger disks.
+    const auto is_full = [this](NodeId node) { return full_nodes_.contains(node); };
+    const bool accepts_records = 2 * std::ranges::count_if(voters, is_full) < voters.size();
     std::vector<NodeId> lacking_nodes;
     std::ranges::copy_if(voters, std::back_inserter(lacking_nodes), [&](NodeId node) {
+      if (accepts_records && is_full(node)) return true;
       const auto replica = replicas_[group].find(node);
       return !remaining_nodes_.contains(node) || replica == replicas_[group].end() || !replica->second->is_current();
     });
@@ -73,8 +81,7 @@ class StopCheck {
     std::vector<NodeId> lacking_nodes;
     std::ranges::copy_if(nodes, std::back_inserter(lacking_nodes), [&](NodeId node) {
       if (!remaining_nodes_.contains(node)) return true;
-      const NodeStatus& status = (remaining_nodes_.at(node)->*get_status)();
-      return status.is_reconciling() || status.pending_repairs() > 0;
+      return CountRepairs((remaining_nodes_.at(node)->*get_status)()) != 0;
     });
     return lacking_nodes;
   }
@@ -95,6 +102,7 @@ class StopCheck {
   const pb::ClusterMap& map_;
   const std::vector<NodeId>& stopping_nodes_;
   std::map<NodeId, const pb::NodeReport*> remaining_nodes_;  // Those that answer and would keep running.
+  std::set<NodeId> full_nodes_;                              // The metadata nodes whose disks are nearly full.
   std::map<ShardId, std::map<NodeId, const pb::ReplicaStatus*>> replicas_;
 };
 

@@ -129,7 +129,7 @@ class ArchiveServer final : public Service {
     status.set_volume_count(summary.volume_count());
     status.set_pending_repairs(repairer_.GetPendingCount());
     status.set_lost_copies(repairer_.GetLostCount());
-    status.set_is_reconciling(unreconciled_shard_count_ > 0);
+    status.set_is_reconciling(!unreconciled_shards_.empty());
     status.set_quarantined_copies(quarantine_.GetItemCount());
     status.set_copies_repaired(repairer_.GetRepairedCount());
     status.set_bad_copies_found(store_->GetBadCopyCount());
@@ -153,7 +153,7 @@ class ArchiveServer final : public Service {
     for (ShardId shard = kFirstShard;; ++shard) {
       while (!router_.HasShard(shard)) co_await router_.GetMapClient().WaitForNewerMap(router_.GetMap().version());
       history_.Follow(shard);
-      ++unreconciled_shard_count_;
+      unreconciled_shards_.insert(shard);
       tasks_.Spawn(RunReconciliation(shard));
     }
   }
@@ -163,15 +163,15 @@ class ArchiveServer final : public Service {
          interval = std::min(2 * interval, kMaxReconciliationInterval)) {
       const TimePoint start = GetNow();
       const uint64_t restart_count = history_.GetRestartCount(shard);
-      if (const Status status = co_await CheckStoredCopies(shard); !status.ok()) {
-        spdlog::error("cannot check the stored copies of shard {}: {}", shard, status.ToString());
-      }
+      const Status status = co_await CheckStoredCopies(shard);
+      if (!status.ok()) spdlog::error("cannot check the stored copies of shard {}: {}", shard, status.ToString());
       co_await FindMissingCopies(shard);
       const Duration busy_time = GetNow() - start;
-      if (interval == kFirstReconciliationInterval) --unreconciled_shard_count_;
+      if (status.ok()) unreconciled_shards_.erase(shard);
       // Metadata that was replaced may name other copies.
       co_await history_.WaitForRestart(shard, restart_count,
                                        GetNow() + std::max(interval, kReconciliationPauseFactor * busy_time));
+      if (history_.GetRestartCount(shard) != restart_count) unreconciled_shards_.insert(shard);
     }
   }
 
@@ -249,7 +249,7 @@ class ArchiveServer final : public Service {
   CopyRepairer repairer_;
   VolumeRepacker repacker_;
   VolumeScrubber scrubber_;
-  uint32_t unreconciled_shard_count_ = 0;
+  std::set<ShardId> unreconciled_shards_;  // No comparison with their present history has been completed.
   Evacuator evacuator_;
   MapFollower map_follower_;
   ScanPacer pacer_{kScannedRecordsPerSecond};

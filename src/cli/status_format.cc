@@ -14,6 +14,7 @@
 #include "cluster/fast_tier_usage.h"
 #include "cluster/impairment.h"
 #include "cluster/placement.h"
+#include "cluster/repair_count.h"
 #include "cluster/units.h"
 
 namespace firn {
@@ -227,9 +228,10 @@ void PrintTotals(const Json& status) {
                               archive["volume_mounts"].dump())}};
   for (const Json& node : status["nodes"]) {
     if (std::ranges::count(status["slow_nodes"], node["name"]) == 0) continue;
-    rows.push_back({"Slow node", fmt::format("{} leaves {} to its peers: {}", node["name"].get<std::string>(),
-                                             node["role"] == "meta" ? "leadership" : "work",
-                                             node["impairment"].get<std::string>())});
+    rows.push_back(
+        {node["impairment"] == GetImpairmentName(pb::IMPAIRMENT_FULL_DISK) ? "Full disk" : "Slow node",
+         fmt::format("{} leaves {} to its peers: {}", node["name"].get<std::string>(),
+                     node["role"] == "meta" ? "leadership" : "work", node["impairment"].get<std::string>())});
   }
   for (const Json& name : status["slow_clients"]) {
     rows.push_back({"Slow client", name.get<std::string>() + " answers late, and gets no leases"});
@@ -294,8 +296,10 @@ void PrintDrives(const Json& drives) {
 }
 
 std::string DescribeStorage(const auto& node, uint64_t item_count, std::string_view items, uint64_t lost_count) {
-  return fmt::format("{} of {} available, {} {}, {} to repair, {} lost", FormatApproximateSize(node.available_bytes()),
-                     FormatApproximateSize(node.total_bytes()), item_count, items, node.pending_repairs(), lost_count);
+  const std::optional<uint64_t> repair_count = CountRepairs(node);
+  const std::string repairs = repair_count ? fmt::format("{} to repair", *repair_count) : "comparing inventories";
+  return fmt::format("{} of {} available, {} {}, {}, {} lost", FormatApproximateSize(node.available_bytes()),
+                     FormatApproximateSize(node.total_bytes()), item_count, items, repairs, lost_count);
 }
 
 std::string DescribeNode(const pb::NodeReport& node) {

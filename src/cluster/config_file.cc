@@ -258,6 +258,7 @@ Status ValidateConfig(const ClusterConfig& config) {
   FIRN_RETURN_IF_ERROR(RequireRange("store_memory_limit", config.store_memory_limit, 16 * kMiB));
   FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_size", config.wal_segment_size, 4 * kKiB, kGiB));
   FIRN_RETURN_IF_ERROR(RequireRange("wal_segment_limit", config.wal_segment_limit, 2));
+  FIRN_RETURN_IF_ERROR(RequireRange("raft_retained_bytes", config.raft_retained_bytes, kMiB, 1024 * kGiB));
   FIRN_RETURN_IF_ERROR(RequireRange("lease_duration", config.lease_duration, 1ms, 24h));
   FIRN_RETURN_IF_ERROR(RequireRange("session_lease_duration", config.session_lease_duration, 1ms, 24h));
   FIRN_RETURN_IF_ERROR(RequireRange("high_watermark_percent", config.high_watermark_percent, 2, 99));

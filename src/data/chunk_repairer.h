@@ -27,7 +27,7 @@ class ChunkRepairer {
   bool IsFull() const;
   Task<> WaitForCapacity();
 
-  uint64_t GetPendingCount() const { return queue_.GetSize() + repairs_.GetTaskCount(); }
+  uint64_t GetPendingCount() const { return queue_.GetSize() + repairs_.GetTaskCount() + lost_chunks_.GetSize(); }
   uint64_t GetRepairedCount() const { return repaired_count_; }
   uint64_t GetLostCount() const { return losses_.GetCount(); }
 

@@ -14,6 +14,7 @@ constexpr Duration kLateWriteDelay = 2s;
 constexpr Duration kCollectionInterval = 1s;
 constexpr Duration kEventPollInterval = 50ms;
 constexpr Duration kReconciliationInterval = 6h;
+constexpr Duration kMaxEventLag = kLongPollDuration + 4s;
 constexpr int kFullPageSize = 256;
 // Each chunk of a page may cost a file operation.
 constexpr size_t kInventoryPageSize = 1024;
@@ -27,6 +28,8 @@ ShardFollower::ShardFollower(ShardId shard, ShardRouter& router, ChunkStore& sto
 }
 
 void ShardFollower::TrackChunk(const ChunkId& id) { unconfirmed_.Schedule(id, GetNow() + kFenceDelay); }
+
+bool ShardFollower::IsReconciling() const { return is_reconciling_ || GetNow() > caught_up_time_ + kMaxEventLag; }
 
 void ShardFollower::RequestReconciliation() {
   is_reconciling_ = has_skipped_repairs_ = true;
@@ -52,6 +55,7 @@ Task<> ShardFollower::FollowEvents() {
   while (true) {
     is_reconciling_ = true;
     const pb::ListChunksResponse start = co_await CallUntilAnswered(router_, shard_, methods::kListChunks, {});
+    caught_up_time_ = GetNow();
     const pb::HistoryRecord& record = history_.GetRecord(shard_);
     pb::ReadChunkEventsRequest request;
     request.set_sequence(record.has_next_chunk_event() ? record.next_chunk_event() : start.next_event_sequence());
@@ -69,6 +73,7 @@ Task<> ShardFollower::FollowEvents() {
       }
       if (response.is_trimmed()) break;
       request.set_sequence(response.next_sequence());
+      if (response.events_size() < kMaxBatchSize) caught_up_time_ = GetNow();
       if (response.events_size() < kFullPageSize) co_await Sleep(kEventPollInterval);
     }
     spdlog::warn("shard {} has trimmed chunk event {}; comparing inventories", shard_, request.sequence());

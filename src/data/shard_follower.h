@@ -31,7 +31,8 @@ class ShardFollower {
   Task<> CollectExpiredChunks(std::vector<ChunkId> ids) { return CheckChunks(std::move(ids), CheckKind::kExpired); }
 
   size_t GetUnconfirmedCount() const { return unconfirmed_.GetSize(); }
-  bool IsReconciling() const { return is_reconciling_; }
+  // True unless this node has compared its inventory with the shard's, and has read the shard's events until just now.
+  bool IsReconciling() const;
 
  private:
   enum class CheckKind { kInventory, kUnconfirmed, kExpired };
@@ -55,6 +56,7 @@ class ShardFollower {
   DueQueue<ChunkId> unconfirmed_;
   bool is_reconciling_ = true;
   bool has_skipped_repairs_ = false;
+  TimePoint caught_up_time_ = TimePoint::min();  // Of the last response that had all remaining events.
   Notifier repairs_skipped_;
   ScanPacer pacer_{10'000};
   TaskScope tasks_;

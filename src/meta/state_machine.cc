@@ -40,6 +40,7 @@ void ShardStateMachine::Reload() {
 
 ShardStateMachine::Outcome ShardStateMachine::Apply(uint64_t index, pb::Command& command, WriteBatch& batch) {
   state_.BeginEntry(GetIndexOffset(state_) + index, command.time(), command.version());
+  state_.set_is_disk_nearly_full(command.is_disk_nearly_full());
   Outcome outcome;
   if (command.has_recovery()) {
     outcome.is_reloaded = ApplyRecoveryCommand(state_, intents_, command.recovery(), batch, outcome.result);

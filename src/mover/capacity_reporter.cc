@@ -27,7 +27,7 @@ Task<uint64_t> MeasureCapacity(Network& network, std::vector<NodeId> nodes) {
     if (!status.ok() || status->total_bytes() == 0) continue;
     if (smallest_size == 0 || status->total_bytes() < smallest_size) smallest_size = status->total_bytes();
   }
-  const uint64_t usable_size = smallest_size - SpaceGuard::ComputeReserve(smallest_size);
+  const uint64_t usable_size = smallest_size - ComputeDiskReserve(smallest_size);
   co_return usable_size* std::max(nodes.size(), kReplicaCount) / kReplicaCount;
 }
 

@@ -28,6 +28,8 @@ inline constexpr Duration kQuorumTimeout = 1s;
 inline constexpr Duration kStuckDiskTimeout = 2s;
 // An impaired replica stands for election no sooner than this after a leader's message.
 inline constexpr Duration kImpairedElectionTimeout = 1500ms;
+// A follower that has not stored an entry this long after it heard of its commit lags.
+inline constexpr Duration kMaxFollowerLag = 3s;
 inline constexpr uint64_t kMaxUncommittedBytes = 16 * kMiB;
 
 struct CoreOptions {
@@ -100,7 +102,7 @@ class Core {
   bool IsLeader() const { return state_ == State::kLeader; }
   bool IsCurrent() const { return is_current_; }
   // Such a replica may vote, but helps to commit nothing until it has the missing entries or a checkpoint.
-  bool IsRejectingAppends() const { return !IsLeader() && (is_installing_ || was_append_rejected_); }
+  bool IsLagging(TimePoint now) const;
   bool HasReadLease(TimePoint now) const;
   uint64_t GetTerm() const { return term_; }
   // On the leader, the index of the first entry of its term.
@@ -165,6 +167,9 @@ class Core {
     int64_t transfer_id = INT64_MIN;
     std::optional<uint64_t> catch_up_index;
     bool needs_response = false;
+    // A commit index of the leader, and when it arrived. It stays until this replica has stored that entry.
+    uint64_t target_index = 0;
+    TimePoint target_time;
   };
 
   struct PendingRecord {

@@ -18,11 +18,21 @@ void Core::ReceiveAppendRequest(NodeId sender, pb::AppendRequest& request, TimeP
   session_.send_time = std::max(session_.send_time, request.send_time());
   if (request.confirmed_incarnation() == options_.incarnation) session_.catch_up_index = request.catch_up_index();
   if (request.entries().empty()) session_.needs_response = true;
+  if (std::min(durable_index_, session_.matched_index) >= session_.target_index) {
+    session_.target_index = request.commit_index();
+    session_.target_time = now;
+  }
   was_append_rejected_ = !AppendLeaderEntries(request);
   if (was_append_rejected_) return;
   // Entries beyond the matched index may be left from another leader.
   commit_index_ = std::max(commit_index_, std::min(request.commit_index(), session_.matched_index));
   replicated_index_ = request.replicated_index();
+}
+
+bool Core::IsLagging(TimePoint now) const {
+  if (IsLeader()) return false;
+  const bool has_missed_target = durable_index_ < session_.target_index && now - session_.target_time > kMaxFollowerLag;
+  return is_installing_ || was_append_rejected_ || has_missed_target;
 }
 
 bool Core::AppendLeaderEntries(pb::AppendRequest& request) {

@@ -24,6 +24,7 @@ class ProcessHost final : public Host {
 
   Task<> DeleteLog(GroupId group) override { return wal_->DeleteGroup(group); }
   std::optional<Duration> TakeWriteDelay() override { return wal_->GetWriteTimer().TakeDelay(GetNow()); }
+  bool IsLogOutOfSpace() const override { return wal_->IsOutOfSpace(); }
 
  private:
   Environment& environment_;

@@ -126,6 +126,9 @@ class Host {
   // Runs on any reactor. How long the log's last write took, or the one in progress has taken if that is longer. Unset
   // if there has been no write since the previous call.
   virtual std::optional<Duration> TakeWriteDelay() = 0;
+
+  // Runs on any reactor. True while the disk has no space for another segment of the log.
+  virtual bool IsLogOutOfSpace() const = 0;
 };
 
 }  // namespace firn::raft

@@ -20,6 +20,7 @@ constexpr uint64_t kMaxDeferredEntries = 128;
 
 // As a fraction of ClusterConfig::raft_retained_bytes. The follower's reactor serves nothing while it writes a page.
 constexpr uint64_t kPageDivisor = 256;
+constexpr uint64_t kMaxPageSize = kMiB;
 
 constexpr Duration kCorruptCheckpointDelay = 5s;
 
@@ -113,7 +114,7 @@ pb::ReplicaStatus ReplicaDriver::GetStatus() const {
   status.set_leader(core_->GetLeader());
   status.set_term(core_->GetTerm());
   status.set_applied_index(applied_index_);
-  status.set_is_current(core_->IsCurrent() && !core_->IsRejectingAppends());
+  status.set_is_current(core_->IsCurrent() && !core_->IsLagging(loop_.GetNow()) && !wal_.IsFull());
   status.set_wait_reason(core_->GetWaitReason(loop_.GetNow()));
   *status.mutable_membership() = core_->GetMembership();
   status.set_is_membership_committed(applied_index_ >= core_->GetMembershipIndex());
@@ -218,9 +219,10 @@ Task<> ReplicaDriver::RewriteLog() {
 Task<> ReplicaDriver::RunCheckpointTransfer(NodeId follower, pb::CheckpointHeader header) {
   spdlog::info("shard {}: sending a checkpoint at index {} to node {}", options_.group, header.last_index(), follower);
   const std::unique_ptr<KeyValueReader> snapshot = options_.store->CreateSnapshot();
-  const Status status = co_await SendCheckpoint(reactor_.GetNetwork(), {follower, options_.group}, *core_, header,
-                                                *snapshot, options_.state_machine->CreateVerifier(),
-                                                environment_.config.raft_retained_bytes / kPageDivisor);
+  const Status status =
+      co_await SendCheckpoint(reactor_.GetNetwork(), {follower, options_.group}, *core_, header, *snapshot,
+                              options_.state_machine->CreateVerifier(),
+                              std::min(environment_.config.raft_retained_bytes / kPageDivisor, kMaxPageSize));
   if (!status.ok()) {
     spdlog::error("this node's store is corrupt, so node {} gets no checkpoint from it: {}", follower,
                   status.message());

@@ -6,9 +6,11 @@
 namespace firn::raft {
 namespace {
 
-// As fractions of CoreOptions::retained_bytes.
+// As fractions of CoreOptions::retained_bytes, or of kMaxFlowControlBytes if that is less.
 constexpr uint64_t kWindowDivisor = 4;
 constexpr uint64_t kMessageDivisor = 32;
+// A connection refuses a message above kMaxMessageSize, and limits the bytes that are queued.
+constexpr uint64_t kMaxFlowControlBytes = 64 * kMiB;
 
 int64_t EncodeTime(TimePoint time) { return time.time_since_epoch().count(); }
 
@@ -22,11 +24,12 @@ void Core::SendAppendRequests(NodeId node, Peer& peer, TimePoint now) {
     if (peer.mode == Peer::Mode::kReplicate) StartProbe(peer, log_.GetBase().index);
     peer.sent_index = log_.GetBase().index;
   }
+  const uint64_t flow_control_bytes = std::min(options_.retained_bytes, kMaxFlowControlBytes);
   while (peer.mode == Peer::Mode::kReplicate && peer.sent_index < log_.GetLastIndex() &&
          log_.GetBytesAfter(peer.durable_index) <
-             log_.GetBytesAfter(peer.sent_index) + options_.retained_bytes / kWindowDivisor) {
+             log_.GetBytesAfter(peer.sent_index) + flow_control_bytes / kWindowDivisor) {
     Log::Entries& entries = *AddAppendRequest(node, peer, now).mutable_entries();
-    log_.CopyEntriesAfter(peer.sent_index, options_.retained_bytes / kMessageDivisor, entries);
+    log_.CopyEntriesAfter(peer.sent_index, flow_control_bytes / kMessageDivisor, entries);
     peer.sent_index += entries.size();
   }
   // A heartbeat names the last entry sent, so a follower that has lost a request rejects it.

@@ -55,6 +55,9 @@ class WriteAheadLog {
   // True while the last segment is in use and no other can be created. Its space is needed for full states.
   bool IsFull() const { return is_full_.load(std::memory_order_relaxed); }
 
+  // True while no further segment can be created.
+  bool IsOutOfSpace() const { return is_out_of_space_; }
+
   WriteTimer& GetWriteTimer() { return write_timer_; }
 
  private:
@@ -114,7 +117,7 @@ class WriteAheadLog {
   std::deque<Segment> used_segments_;  // Oldest first.
   std::deque<Segment> spare_segments_;
   bool is_writing_ = false;
-  bool is_out_of_space_ = false;
+  std::atomic<bool> is_out_of_space_ = false;
 
   uint64_t next_file_number_ = 1;  // First reactor only, as is the notifier.
   Notifier segment_started_;

@@ -233,7 +233,9 @@ class LocalDisk final : public Disk {
     return pools_.bulk.Run([this]() -> Result<DiskSpace> {
       struct statvfs space{};
       FIRN_RETURN_IF_ERROR(CheckCall(statvfs(root_.c_str(), &space), "get the free space of", root_.native()));
-      return DiskSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
+      const DiskSpace result{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize};
+      store_factory_.SetDiskSpace(result);
+      return result;
     });
   }
 

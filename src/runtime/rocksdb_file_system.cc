@@ -9,6 +9,7 @@
 
 #include "common/function.h"
 #include "common/time.h"
+#include "runtime/ballast_file.h"
 
 namespace firn {
 namespace {
@@ -19,8 +20,16 @@ using rocksdb::IOStatus;
 
 constexpr Duration kFullDiskRetryInterval = 100ms;
 
-IOStatus RetryWhileFull(FunctionRef<IOStatus()> operation) {
+thread_local bool is_opening_store = false;
+
+// `operation` writes the file `path`.
+IOStatus RetryWhileFull(const std::string& path, FunctionRef<IOStatus()> operation) {
+  // The table files of RocksDB's background threads would use up the ballast, and no deletion waits for them.
+  const bool may_use_ballast = !path.ends_with(".sst") || is_opening_store;
   IOStatus status = operation();
+  while (status.IsNoSpace() && may_use_ballast && ShrinkBallastFile(std::filesystem::path(path).parent_path())) {
+    status = operation();
+  }
   if (status.IsNoSpace()) spdlog::error("waiting for disk space: {}", status.ToString());
   while (status.IsNoSpace()) {
     std::this_thread::sleep_for(kFullDiskRetryInterval);
@@ -32,18 +41,22 @@ IOStatus RetryWhileFull(FunctionRef<IOStatus()> operation) {
 // A new file whose appends wait for disk space.
 class RetryingFile : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+  RetryingFile(std::unique_ptr<rocksdb::FSWritableFile> file, std::string path)
+      : FSWritableFileOwnerWrapper(std::move(file)), path_(std::move(path)) {}
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, IODebugContext* debug) override {
     // At an explicit offset, because a failed attempt may have written a part.
     const uint64_t offset = target()->GetFileSize(options, debug);
-    return RetryWhileFull([&] { return target()->PositionedAppend(data, offset, options, debug); });
+    return RetryWhileFull(path_, [&] { return target()->PositionedAppend(data, offset, options, debug); });
   }
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                   const rocksdb::DataVerificationInfo& /*checksum*/, IODebugContext* debug) override {
     return Append(data, options, debug);
   }
+
+ private:
+  const std::string path_;
 };
 
 static_assert(ROCKSDB_MAJOR * 100 + ROCKSDB_MINOR >= 707, "RocksDB before 7.7 may never sync the tail of a log");
@@ -86,15 +99,22 @@ class StoreFileSystem final : public rocksdb::FileSystemWrapper {
 
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* debug) override {
-    IOStatus status = RetryWhileFull([&] { return target()->NewWritableFile(path, options, file, debug); });
+    IOStatus status = RetryWhileFull(path, [&] { return target()->NewWritableFile(path, options, file, debug); });
     if (!status.ok()) return status;
-    *file = path.ends_with(".log") ? std::make_unique<LogFile>(std::move(*file))
-                                   : std::make_unique<RetryingFile>(std::move(*file));
+    *file = path.ends_with(".log") ? std::make_unique<LogFile>(std::move(*file), path)
+                                   : std::make_unique<RetryingFile>(std::move(*file), path);
     return status;
   }
 };
 
 }  // namespace
+
+rocksdb::Status OpenRocksDb(const rocksdb::Options& options, const std::string& path, rocksdb::DB** db) {
+  is_opening_store = true;  // Recovery writes a table file.
+  const rocksdb::Status status = rocksdb::DB::Open(options, path, db);
+  is_opening_store = false;
+  return status;
+}
 
 rocksdb::Env* GetRocksDbEnvironment() {
   static rocksdb::Env* const environment = rocksdb::NewCompositeEnv(std::make_shared<StoreFileSystem>()).release();

@@ -6,6 +6,7 @@
 #include "io/disk.h"
 
 namespace rocksdb {
+class SstFileManager;
 class WriteBufferManager;
 }  // namespace rocksdb
 
@@ -21,10 +22,14 @@ class RocksDbFactory {
   // Blocks. The directory `path` must exist.
   Result<std::unique_ptr<KeyValueStore>> OpenStore(const std::filesystem::path& path, StoreOptions options) const;
 
+  // Until the next call, the stores without their own log start only compactions whose output fits into `space`.
+  void SetDiskSpace(const DiskSpace& space) const;
+
  private:
   uint64_t memory_limit_;
   std::shared_ptr<BlockCache> block_cache_;
   std::shared_ptr<rocksdb::WriteBufferManager> write_buffers_;
+  std::shared_ptr<rocksdb::SstFileManager> table_files_;
 };
 
 }  // namespace firn

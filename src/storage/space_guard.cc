@@ -5,12 +5,9 @@
 namespace firn {
 namespace {
 
-constexpr uint64_t kReserveDivisor = 8;
 constexpr Duration kEstimateLifetime = 200ms;  // Other processes may fill the same disk.
 
 }  // namespace
-
-uint64_t SpaceGuard::ComputeReserve(uint64_t disk_size) { return std::min(disk_size / kReserveDivisor, kMaxReserve); }
 
 Task<Status> SpaceGuard::Admit(uint64_t bytes) {
   if (GetNow() >= estimate_expiry_ || estimated_bytes_ < bytes) {
@@ -30,7 +27,7 @@ Task<Status> SpaceGuard::Admit(uint64_t bytes) {
 Task<Result<DiskSpace>> SpaceGuard::GetUsableSpace() {
   Result<DiskSpace> space = co_await disk_.GetSpace();
   FIRN_CO_RETURN_IF_ERROR(space);
-  reserve_ = ComputeReserve(space->total_bytes) * reserve_percent_ / 100;
+  reserve_ = ComputeDiskReserve(space->total_bytes) * reserve_percent_ / 100;
   space->available_bytes -= std::min(space->available_bytes, reserve_);
   co_return space;
 }

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "common/limits.h"
+#include "common/disk_reserve.h"
 #include "io/disk.h"
 #include "io/event_loop.h"
 
@@ -11,11 +11,7 @@ namespace firn {
 // Keeps a reserve free on a disk, because deleting data needs space too: for the index and for compaction.
 class SpaceGuard {
  public:
-  static constexpr uint64_t kMaxReserve = 1 * kGiB;
-
-  static uint64_t ComputeReserve(uint64_t disk_size);
-
-  // Keeps `reserve_percent` of ComputeReserve free.
+  // Keeps `reserve_percent` of ComputeDiskReserve free.
   explicit SpaceGuard(Disk& disk, uint64_t reserve_percent = 100) : disk_(disk), reserve_percent_(reserve_percent) {}
 
   // Accounts for `bytes` that are about to be written, or fails with NO_SPACE. Usually does not suspend.
@@ -30,7 +26,7 @@ class SpaceGuard {
  private:
   Disk& disk_;
   uint64_t reserve_percent_;
-  uint64_t reserve_ = kMaxReserve;
+  uint64_t reserve_ = kMaxDiskReserve;
   uint64_t estimated_bytes_ = 0;  // Usable at the last measurement, less what has been admitted since.
   TimePoint estimate_expiry_;
 };

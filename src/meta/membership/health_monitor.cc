@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/map_methods.h"
+#include "common/disk_reserve.h"
 
 namespace firn::meta {
 namespace {
@@ -21,6 +22,9 @@ constexpr int kSilentProbeCount = 5;
 constexpr Duration kSuccessionWindow = 1500ms;
 // An idle disk keeps its verdict for this long.
 constexpr Duration kWriteSampleLifetime = 5min;
+constexpr Duration kDiskSpaceInterval = 250ms;
+// A nearly full disk must gain this fraction of the reserve, so that its node does not lead and resign in turn.
+constexpr uint64_t kReserveHysteresisDivisor = 16;
 
 // Returns by how much the current loop was late to end the interval.
 Task<Duration> SleepForSampleInterval() {
@@ -47,6 +51,7 @@ HealthMonitor::HealthMonitor(Environment& environment, raft::Host& host, Functio
       runner_(environment),
       server_(network_) {
   server_.Register(methods::kProbePeer, std::bind_front(&HealthMonitor::AnswerProbe, this));
+  tasks_.Spawn(WatchDiskSpace());
   tasks_.Spawn(RunProbes());
 }
 
@@ -71,6 +76,17 @@ Task<> HealthMonitor::RunProbes() {
     UpdateView();
     for (const auto& [node, peer] : peers_) tasks_.Spawn(ProbePeer(node));
     co_await SleepForSampleInterval();
+  }
+}
+
+Task<> HealthMonitor::WatchDiskSpace() {
+  while (true) {
+    if (const Result<DiskSpace> space = co_await environment_.disk->GetSpace(); space.ok()) {
+      const uint64_t reserve = ComputeDiskReserve(space->total_bytes);
+      const uint64_t hysteresis = is_disk_nearly_full_ ? reserve / kReserveHysteresisDivisor : 0;
+      is_disk_nearly_full_ = space->available_bytes < reserve + hysteresis || host_.IsLogOutOfSpace();
+    }
+    co_await Sleep(kDiskSpaceInterval);
   }
 }
 
@@ -166,12 +182,16 @@ void HealthMonitor::UpdateImpairment(LoopDelays loop_delays) {
   }
   filter_.AddObservation(FindSlowResource(health_, loop_delays, reports), GetNow());
   health_.set_impairment(network_.CanAcceptClients() ? filter_.GetVerdict() : pb::IMPAIRMENT_REFUSES_CLIENTS);
+  health_.set_is_disk_nearly_full(is_disk_nearly_full_);
+  if (is_disk_nearly_full_) health_.set_impairment(pb::IMPAIRMENT_FULL_DISK);
 }
 
 void HealthMonitor::UpdateView() {
   HealthView view{.is_impaired = health_.impairment() != pb::IMPAIRMENT_NONE};
   view.own_successors.insert(load_.successors().begin(), load_.successors().end());
+  if (health_.is_disk_nearly_full()) view.full_nodes.insert(environment_.node);
   for (const auto& [node, peer] : peers_) {
+    if (peer.health.is_disk_nearly_full()) view.full_nodes.insert(node);
     if (peer.unanswered_count >= kSilentProbeCount) {
       view.silent_peers.insert(node);
       if (peer.report_time + kSuccessionWindow >= GetNow()) {

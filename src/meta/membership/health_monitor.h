@@ -13,8 +13,8 @@
 
 namespace firn::meta {
 
-// Measures this node's network, disk and CPU delays, and exchanges them with the nodes with which it shares a group.
-// Each node judges only itself. Runs on the first reactor.
+// Measures this node's network, disk and CPU delays and its free space, and exchanges them with the nodes with which it
+// shares a group. Each node judges only itself. Runs on the first reactor.
 class HealthMonitor {
  public:
   // `publish_view` gets each change of the view.
@@ -39,6 +39,7 @@ class HealthMonitor {
   };
 
   Task<> RunProbes();
+  Task<> WatchDiskSpace();
   Task<> ProbePeer(NodeId node);
   Task<> SampleLoopDelay(size_t reactor_index);
   Task<Result<pb::NodeHealth>> AnswerProbe(const CallContext& context, const pb::NodeHealth& report);
@@ -59,6 +60,7 @@ class HealthMonitor {
   std::vector<DelayWindow> loop_delays_;  // By reactor.
   DelayWindow write_delays_;
   TimePoint last_write_time_;
+  bool is_disk_nearly_full_ = false;
   SlownessFilter filter_;
   pb::NodeHealth load_;  // Only the fields that SetLoad sets.
   pb::NodeHealth health_;

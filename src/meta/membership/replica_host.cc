@@ -144,6 +144,7 @@ Task<> ReplicaHost::ReconcileGroups() {
       is_changing |= PassToFailoverSuccessor(group, entry);
       ReconcileLeadership(entry, placement);
       entry.replica->GetReplica().SetImpaired(health_.is_impaired);
+      entry.replica->is_short_of_space = IsShortOfSpace(entry.replica->GetReplica().GetMembership());
       if (health_.is_impaired) ResignToHealthyVoter(group, entry.replica->GetReplica());
     }
     co_await goal_changed_.Wait(GetNow() + (is_changing ? kChangeStepInterval : kIdleStepInterval));
@@ -185,6 +186,14 @@ bool ReplicaHost::PassToFailoverSuccessor(ShardId group, Entry& entry) {
   entry.has_passed_to_successor =
       entry.replica->HasBegunTerm() && entry.replica->GetReplica().TransferLeadership(successor->second).ok();
   return !entry.has_passed_to_successor;
+}
+
+// A full disk outside a majority that has space is a failed node, which causes no error.
+bool ReplicaHost::IsShortOfSpace(const pb::Membership& membership) const {
+  const auto is_full = [this](NodeId node) { return health_.full_nodes.contains(node); };
+  const auto is_lacking = [&](NodeId node) { return is_full(node) || health_.silent_peers.contains(node); };
+  return std::ranges::any_of(membership.voters(), is_full) &&
+         2 * std::ranges::count_if(membership.voters(), is_lacking) >= membership.voters_size();
 }
 
 void ReplicaHost::ResignToHealthyVoter(ShardId group, raft::Replica& replica) {

@@ -25,6 +25,9 @@ class HostedReplica {
   virtual bool HasBegunTerm() const { return true; }
   // For a leader: false while it is halted, or waits for a storage node after a cold start.
   virtual bool IsHistoryConfirmed() { return true; }
+
+  // Whether the group's commits depend on a nearly full disk.
+  bool is_short_of_space = false;
 };
 
 // The store's directory.
@@ -73,6 +76,7 @@ class ReplicaHost {
   void ReconcileLeadership(Entry& entry, const pb::GroupPlacement& placement);
   // Returns true if this replica would still have to pass the leadership on, should it win the current election.
   bool PassToFailoverSuccessor(ShardId group, Entry& entry);
+  bool IsShortOfSpace(const pb::Membership& membership) const;
   void ResignToHealthyVoter(ShardId group, raft::Replica& replica);
   std::vector<ShardId> ListGroups(const pb::ClusterMap& map, bool is_assigned) const;
 

@@ -114,6 +114,7 @@ Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, Time
     if (GetNow() >= caller_deadline) co_return Status(pb::UNAVAILABLE, "the request's deadline has passed");
     command.set_time(GetWallTime());
     command.set_version(pb::CommandVersion_MAX);
+    command.set_is_disk_nearly_full(IsShortOfSpace());
     const Result<uint64_t> index = resources_.replica.Propose(command.SerializeAsString());
     if (!index.ok()) co_return index.status();
     Proposal& proposal = proposals_[*index];

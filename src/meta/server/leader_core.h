@@ -21,6 +21,7 @@ struct ShardResources {
   ShardRouter& router;
   raft::Replica& replica;
   const ShardStateMachine& state_machine;
+  const bool& is_short_of_space;  // See HostedReplica.
 };
 
 // Connects the log to the leader's soft state: proposes commands, revokes leases as they are applied, and decides when
@@ -46,6 +47,7 @@ class LeaderCore final : public LeaderContext {
   Task<> WaitForRevocations(pb::Lease lease) override;
 
   const Environment& GetEnvironment() const { return resources_.environment; }
+  bool IsShortOfSpace() const { return resources_.is_short_of_space; }
   ShardId GetShardId() const { return GetState().shard(); }
   const IntentTable& GetIntents() const { return resources_.state_machine.GetIntents(); }
   const LockStore& GetLocks() const { return resources_.state_machine.GetLocks(); }

@@ -37,7 +37,6 @@ class MutationService {
   ReleaseService& releases_;
   TieringService& tiering_;
   std::map<RequestKey, Notifier> running_attempts_;
-  bool is_disk_nearly_full_ = false;
   bool is_disk_accepting_inline_data_ = false;
   TaskScope tasks_;
 };

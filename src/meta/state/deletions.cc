@@ -16,6 +16,9 @@ namespace {
 // Keeps one entry's apply time below a millisecond.
 constexpr size_t kMaxTrimCount = 256;
 
+// A larger record takes several positions of its queue, so that the queue's limit also bounds its bytes.
+constexpr size_t kBytesPerQueuePosition = 1024;
+
 constexpr Duration kMaxRecentFileAge = 10min;
 constexpr Duration kMaxDeletionPause = 1min;
 
@@ -50,7 +53,8 @@ void PutExpiringRecord(ShardState& state, DeletionQueue kind, std::string key, s
   item.reserve(sizeof(uint64_t) + key.size());
   AppendBigEndian(item, header.purge_clock_ns());
   state.Put(MakeQueueKey(index, queue.end()), std::move(item.append(key)));
-  queue.set_end(queue.end() + 1);
+  const bool counts_bytes = state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3;
+  queue.set_end(queue.end() + 1 + (counts_bytes ? value.size() / kBytesPerQueuePosition : 0));
   state.Put(std::move(key), std::move(value));
 }
 
@@ -66,7 +70,7 @@ pb::DeletedContent GetContent(const pb::Inode& inode) {
   return attributes.size() == 0 ? pb::CONTENT_CURRENT : pb::CONTENT_MISSING;
 }
 
-// Whether the first `item` of a queue with `length` items is to be removed.
+// Whether the first `item` of a queue with `length` positions is to be removed.
 bool IsDue(const ShardState& state, std::string_view item, uint64_t length, uint64_t limit) {
   return length > limit || HasExpired(state, ConsumeBigEndian<uint64_t>(item));
 }
@@ -103,6 +107,7 @@ void StampRemoval(const ShardState& state, pb::Step::ChangeLinks& step) {
 
 std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step, pb::Inode& inode) {
   if (step.old_name().empty() || state.entry_version() < pb::COMMAND_VERSION_DELETION_RECORDS) return {};
+  if (state.is_disk_nearly_full()) return {};  // The record would take more space than the removal frees.
   const pb::Attributes& attributes = inode.attributes();
   if (attributes.link_count() != 0 && !S_ISDIR(attributes.mode())) inode.set_has_deleted_links(true);
 
@@ -195,20 +200,23 @@ void TrimDeletions(ShardState& state, const pb::TrimDeletionsCommand& command) {
     pb::DeletionQueue& queue = *state.mutable_uncounted_header().mutable_deletion_queues(index);
     if (queue.begin() == queue.end()) continue;
     std::vector<std::string> keys;
+    uint64_t new_begin = queue.end();
     // One scan costs less than a read for each item.
     state.Scan(MakeQueueKey(index, queue.begin()), MakeQueueKey(index, queue.end()),
-               [&](std::string_view /*key*/, std::string_view item) {
-                 if (!IsDue(state, item, queue.end() - queue.begin() - keys.size(), command.queue_limits(index))) {
+               [&](std::string_view key, std::string_view item) {
+                 std::string_view position_bytes = key.substr(key.size() - sizeof(uint64_t));
+                 const auto position = ConsumeBigEndian<uint64_t>(position_bytes);
+                 if (keys.size() == 2 * kMaxTrimCount ||
+                     !IsDue(state, item, queue.end() - position, command.queue_limits(index))) {
+                   new_begin = position;
                    return false;
                  }
+                 keys.emplace_back(key);
                  keys.emplace_back(item.substr(sizeof(uint64_t)));
-                 return keys.size() < kMaxTrimCount;
+                 return true;
                });
-    for (std::string& key : keys) {
-      state.Delete(std::move(key));
-      state.Delete(MakeQueueKey(index, queue.begin()));
-      queue.set_begin(queue.begin() + 1);
-    }
+    for (std::string& key : keys) state.Delete(std::move(key));
+    queue.set_begin(new_begin);
   }
 }
 

@@ -1,0 +1,42 @@
+#include "runtime/ballast_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/limits.h"
+#include "runtime/local_file.h"
+
+namespace firn {
+namespace {
+
+constexpr const char* kFileName = "ballast";
+constexpr off_t kFullSize = 8 * kMiB;
+// Small, because the program that has filled the disk may take what the store does not use at once.
+constexpr off_t kShrinkSize = 64 * kKiB;
+
+}  // namespace
+
+void GrowBallastFile(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kFileName;
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) == 0 && attributes.st_blocks * S_BLKSIZE >= kFullSize) return;
+  struct statvfs space{};
+  if (statvfs(directory.c_str(), &space) != 0 || space.f_bavail * space.f_frsize < uint64_t{kFullSize} * 3 / 2) return;
+  // After a failure the next call tries again.
+  const Result<UniqueDescriptor> descriptor = OpenLocalFile(path, O_WRONLY | O_CREAT);
+  if (descriptor.ok()) posix_fallocate(descriptor->Get(), 0, kFullSize);
+}
+
+bool ShrinkBallastFile(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kFileName;
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) return false;
+  if (attributes.st_size == 0) return unlink(path.c_str()) == 0;
+  return truncate(path.c_str(), std::max<off_t>(0, attributes.st_size - kShrinkSize)) == 0;
+}
+
+}  // namespace firn

@@ -1,0 +1,96 @@
+"""Disks that really are full, or nearly so."""
+
+import errno
+import os
+import random
+import shutil
+import time
+
+import pytest
+
+from support.errors import get_errno
+from support.files import KIB, MIB, assert_tree_content, create_tree, write_file
+from support.manifest import format_manifest, run_import
+from support.marks import requires_root
+from support.small_disks import fill_disk, free_disk, get_available_bytes, move_to_small_disks
+from support.waiting import wait_until
+
+pytestmark = [requires_root, pytest.mark.cluster_options(meta_nodes=3, data_nodes=3)]
+
+
+def check_safe_to_stop(cluster, name):
+    return cluster.run_firn("node", "safe-to-stop", "--config", cluster.directory / "firn.toml", name, check=False)
+
+
+def are_replicas_current(cluster):
+    return all(replica.get("current") for shard in cluster.get_status()["shards"] for replica in shard["replicas"])
+
+
+@pytest.mark.cluster_options(shards=1)
+def test_leader_with_full_disk_is_a_failed_node(cluster):
+    node = cluster.get_process("meta-0")
+    move_to_small_disks(cluster, [node], 128 * MIB)
+    wait_until(lambda: cluster.get_status()["shards"][0]["leader"] == node.name, "the preferred leader")
+    fill_disk(node)
+    # More than the segments of the log can hold.
+    paths = create_tree(cluster.mounts, "tree", 3000, 8 * KIB)
+    (cluster.mounts[0] / paths.pop()).unlink()
+    assert "meta-0 leaves leadership to its peers: full_disk" in cluster.run_firn("status", cluster.mounts[0]).stdout
+    for _ in range(10):
+        assert not are_replicas_current(cluster)
+        assert "meta-0 has a full disk" in check_safe_to_stop(cluster, "meta-1").stderr
+        time.sleep(0.1)
+
+    free_disk(node)
+    wait_until(lambda: check_safe_to_stop(cluster, "meta-1").returncode == 0, "the recovery of meta-0")
+    cluster.kill(cluster.get_process("meta-1"))
+    (cluster.mounts[0] / paths.pop()).unlink()
+    assert_tree_content(cluster.mounts[1], paths[::20], 8 * KIB)
+
+
+@pytest.mark.cluster_options(shards=1)
+def test_leader_refuses_creates_before_it_fills_its_followers(cluster):
+    followers = cluster.list_processes("meta")[1:]
+    move_to_small_disks(cluster, followers, 128 * MIB)
+    (cluster.mounts[0] / "file").touch()
+    for node in followers:
+        fill_disk(node, 12 * MIB)
+    wait_until(lambda: get_errno(os.mknod, cluster.mounts[0] / str(time.time())) == errno.ENOSPC, "ENOSPC", 10)
+    (cluster.mounts[0] / "file").unlink()
+
+
+@pytest.mark.cluster_options(shards=1, purge_delay="1h")
+def test_renames_and_removals_do_not_fill_nearly_full_metadata_disks(cluster):
+    nodes = cluster.list_processes("meta")
+    move_to_small_disks(cluster, nodes, 384 * MIB)
+    directories = [cluster.mounts[0] / name for name in ("first", "second")]
+    directories[0].mkdir()
+    os.setxattr(directories[0], "user.large", random.randbytes(60_000))
+    row = [100, 0, 0, 644, 1, 1, "-", "archive-0", "synthetic-1", 0]
+    run_import(cluster, format_manifest([f"/tree/{random.randbytes(120).hex()}", *row] for _ in range(20_000)))
+    for node in nodes:
+        fill_disk(node, 47 * MIB)
+    wait_until(lambda: get_errno(os.mknod, cluster.mounts[0] / str(time.time())) == errno.ENOSPC, "ENOSPC", 10)
+
+    for index in range(2000):
+        directories[index % 2].rename(directories[1 - index % 2])
+    cluster.run_firn("rm", "-r", cluster.mounts[0] / "tree")
+    assert min(map(get_available_bytes, nodes)) > 0
+
+
+@pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])
+@pytest.mark.cluster_options(archive_volume_size="4MiB")
+def test_deletion_frees_completely_full_storage_disks(cluster, is_restarted):
+    nodes = cluster.list_processes("data") + cluster.list_processes("archive")
+    move_to_small_disks(cluster, nodes, 96 * MIB)
+    create_tree(cluster.mounts, "tree", 150, 200 * KIB)
+    cluster.run_firn("hsm", "archive", "-r", "--wait", cluster.mounts[0] / "tree")
+    if is_restarted:
+        cluster.kill(*cluster.list_processes("data"), *cluster.list_processes("archive"))
+    for node in nodes:
+        fill_disk(node)
+    if is_restarted:
+        cluster.start_all()
+    shutil.rmtree(cluster.mounts[0] / "tree")
+    wait_until(lambda: min(map(get_available_bytes, nodes)) > 16 * MIB, "free space", 60, interval=0.5)
+    wait_until(lambda: get_errno(write_file, cluster.mounts[0] / "new", 200 * KIB) == 0, "a write", interval=0.5)
