@@ -16,7 +16,7 @@ span mounts, survive a failover, end with their holder and carry cache coherence
 Only the second was built. Under the lock a writer commits a log entry anyway, so soft state could save two of three.
 
 Waiting is separate from taking: a long poll that changes nothing and can be cancelled at any time, then the mutation,
-which is never abandoned. So a signal cannot leave a lock whose state is unknown. Waking all waiters would cost a log
+which is never abandoned. So a signal cannot leave a lock whose state is unknown; see [bug-interrupted-lock.md](bug-interrupted-lock.md). Waking all waiters would cost a log
 entry for each of them at each release, so the leader gives one a *turn* of 100 ms. The unit test holds 100 contending
 workers to five mutations each.
 

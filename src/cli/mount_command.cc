@@ -1,5 +1,8 @@
 #include <unistd.h>
 
+#include <fstream>
+#include <random>
+
 #include <array>
 #include <climits>
 
@@ -14,6 +17,15 @@
 
 namespace firn {
 namespace {
+
+// Containers and cloned machines can share a host name and a mount point. Without /proc, no other mount has this scope.
+std::string GetMountScope() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  std::error_code error;
+  const std::filesystem::path mount_namespace = std::filesystem::read_symlink("/proc/self/ns/mnt", error);
+  return error || boot_id.empty() ? std::to_string(std::random_device()()) : boot_id + mount_namespace.native();
+}
 
 struct MountArguments {
   ClusterFiles files;
@@ -49,6 +61,7 @@ ExitStatus RunMountCommand(const MountArguments& arguments) {
   };
   ClientOptions client = arguments.client;
   client.name = name;
+  client.scope = GetMountScope();
   client.connect_eagerly = true;
   return ReportStatus(RunMount({.config = *config,
                                 .credentials = credentials,

@@ -2,8 +2,17 @@
 
 #include <algorithm>
 
+#include "common/retry_delays.h"
+#include "common/transient_errors.h"
+
 namespace firn {
 namespace {
+
+// Well within the time for which a request on another mount waits for an unlock that it has not heard of.
+constexpr Duration kUnlockReportDelay = 50ms;
+// How long after a close(2) and its reads the kernel may take to report that it was the last one.
+constexpr Duration kLateCloseTimeout = 100ms;
+constexpr Duration kReadPollInterval = 10ms;
 
 bool IsFullUnlock(const pb::FileLock& lock) {
   return lock.type() == pb::LOCK_NONE && lock.begin() == 0 && lock.end() == kLockEndOfFile;
@@ -11,9 +20,29 @@ bool IsFullUnlock(const pb::FileLock& lock) {
 
 }  // namespace
 
-Future<Result<LockResult>> FileLocks::Set(FileHandle handle, pb::FileLock lock) {
-  if (lock.type() != pb::LOCK_NONE) owners_[{lock.owner(), lock.is_flock()}].handles.insert(handle);
-  return Enqueue(std::move(lock));
+std::shared_ptr<FileLocks::Change> FileLocks::Set(FileHandle handle, pb::FileLock lock) {
+  if (lock.type() != pb::LOCK_NONE) owners_[GetOwnerKey(lock)].handles.insert(handle);
+  return Enqueue(std::move(lock), changes_.end());
+}
+
+bool FileLocks::Cancel(const std::shared_ptr<Change>& change) {
+  auto position = std::ranges::find(changes_, change);
+  if (!change->previous) {
+    if (position == changes_.end()) return true;  // An unlock by an owner without locks.
+    changes_.erase(position);
+    change->result.Set(pb::CANCELED);
+    FinishChange(GetOwnerKey(change->lock));
+    return false;
+  }
+  const auto is_raised = [&](const pb::FileLock& part) { return part.type() < change->lock.type(); };
+  if (std::ranges::none_of(*change->previous, is_raised)) return true;
+  const auto owner = owners_.find(GetOwnerKey(change->lock));
+  if (owner == owners_.end() || owner->second.handles.empty()) return false;  // Its locks end anyway.
+  if (position != changes_.end()) ++position;
+  for (const pb::FileLock& part : *change->previous) {
+    if (part.type() != change->lock.type()) Enqueue(part, position);
+  }
+  return false;
 }
 
 void FileLocks::UnlockOwner(uint64_t owner, bool is_flock) {
@@ -24,41 +53,60 @@ void FileLocks::UnlockOwner(uint64_t owner, bool is_flock) {
   lock.set_owner(owner);
   lock.set_is_flock(is_flock);
   lock.set_end(kLockEndOfFile);
-  Enqueue(std::move(lock));
+  Enqueue(std::move(lock), changes_.end());
 }
 
 void FileLocks::UnlockHandle(FileHandle handle) {
   for (auto& [key, owner] : owners_) {
     if (owner.handles.erase(handle) != 0 && owner.handles.empty()) UnlockOwner(key.first, key.second);
   }
+  close_ended_.NotifyAll();
 }
 
-Future<Result<LockResult>> FileLocks::Enqueue(pb::FileLock lock) {
-  Future<Result<LockResult>> result;
-  if (const auto owner = owners_.find({lock.owner(), lock.is_flock()}); owner != owners_.end()) {
+bool FileLocks::HasHandle(FileHandle handle) const {
+  return std::ranges::any_of(owners_, [handle](const auto& entry) { return entry.second.handles.contains(handle); });
+}
+
+std::shared_ptr<FileLocks::Change> FileLocks::Enqueue(pb::FileLock lock, Changes::iterator position) {
+  lock.set_fid(fid_);
+  lock.set_is_file_mapped(is_mapped_);
+  auto change = std::make_shared<Change>(std::move(lock));
+  if (const auto owner = owners_.find(GetOwnerKey(change->lock)); owner != owners_.end()) {
     ++owner->second.queued_count;
-    lock.set_fid(fid_);
-    lock.set_is_file_mapped(is_mapped_);
-    changes_.push_back({std::move(lock), result});
+    changes_.insert(position, change);
   } else {
-    result.Set(LockResult());
+    change->result.Set(LockResult());
   }
-  return result;
+  return change;
 }
 
 Task<> FileLocks::SendChanges(std::shared_ptr<void> /*file*/) {
-  if (std::exchange(is_sending_, true)) co_return;
+  if (changes_.empty() || std::exchange(is_sending_, true)) co_return;
+  TaskScope reporter;
+  reporter.Spawn(ReportLateUnlocks());
   for (; !changes_.empty(); changes_.pop_front()) {
-    const Change& change = changes_.front();
-    const OwnerKey key(change.lock.owner(), change.lock.is_flock());
-    bool is_holder = owners_.at(key).is_holder;
-    change.result.Set(co_await SendChange(change.lock, is_holder));
-    FinishChange(key, is_holder);
+    Change& change = *changes_.front();
+    change.previous = GetLockRange(owners_.at(GetOwnerKey(change.lock)).ranges, change.lock);
+    change.result.Set(co_await SendChange(change.lock));
+    FinishChange(GetOwnerKey(change.lock));
   }
   is_sending_ = false;
 }
 
-Task<Result<LockResult>> FileLocks::SendChange(const pb::FileLock& lock, bool& is_holder) {
+Task<> FileLocks::ReportLateUnlocks() {
+  const auto is_unlock = [](const auto& change) { return change->lock.type() == pb::LOCK_NONE; };
+  TaskScope report;
+  while (true) {
+    co_await Sleep(kUnlockReportDelay);
+    if (std::ranges::none_of(changes_, is_unlock)) {
+      report.CancelAll();
+    } else if (report.GetTaskCount() == 0) {
+      report.Spawn(context_.sessions.GetSession(fid_).ReportPendingUnlock(fid_));
+    }
+  }
+}
+
+Task<Result<LockResult>> FileLocks::SendChange(const pb::FileLock& lock) {
   // A failure of these writes is reported by their handles.
   std::ignore = co_await writer_.Flush(kNoDeadline);
   // The mapping may index other files, such as SQLite's write-ahead log, and the next holder may be on another mount.
@@ -68,24 +116,33 @@ Task<Result<LockResult>> FileLocks::SendChange(const pb::FileLock& lock, bool& i
   mutation.mutable_set_lock()->set_lock_session_id(session_id_);
   const Caller caller;
   Result<pb::MutateResponse> response = pb::TIMED_OUT;
-  // TIMED_OUT means that the session has ended, and whatever the request did has ended with it.
-  while (response.code() == pb::TIMED_OUT) response = co_await context_.sessions.Mutate(caller, mutation, kNoDeadline);
-  if (IsFullUnlock(lock)) is_holder = false;
+  // TIMED_OUT means that the session has ended, and whatever the request did has ended with it. An unlock that an
+  // overloaded shard has refused has no caller that could repeat it.
+  while (true) {
+    response = co_await context_.sessions.Mutate(caller, mutation, kNoDeadline);
+    if (!IsTransient(response.code())) break;
+    co_await Sleep(kForegroundRetryDelay);
+  }
+  LockRanges& ranges = owners_.at(GetOwnerKey(lock)).ranges;
+  if (IsFullUnlock(lock)) ranges.Clear();
   FIRN_CO_RETURN_IF_ERROR(response);
 
   const pb::LockOutcome& outcome = response->lock();
-  is_holder = outcome.is_holder();
-  if (is_holder) session_id_ = outcome.session_id();
+  if (!outcome.has_conflict()) ranges = ReplaceLockRange(ranges, lock);
+  if (outcome.is_holder()) {
+    session_id_ = outcome.session_id();
+  } else {
+    ranges.Clear();
+  }
   co_return LockResult{.is_granted = !outcome.has_conflict(),
                        .is_conflict_remote = outcome.has_conflict() && outcome.conflict().pid() == 0,
                        .attributes = response->attributes()};
 }
 
-void FileLocks::FinishChange(const OwnerKey& key, bool is_holder) {
+void FileLocks::FinishChange(const OwnerKey& key) {
   Owner& owner = owners_.at(key);
-  owner.is_holder = is_holder;
-  if (--owner.queued_count == 0 && !is_holder) owners_.erase(key);
-  if (std::ranges::none_of(owners_, [](const auto& entry) { return entry.second.is_holder; })) session_id_ = 0;
+  if (--owner.queued_count == 0 && owner.ranges.empty()) owners_.erase(key);
+  if (std::ranges::all_of(owners_, [](const auto& entry) { return entry.second.ranges.empty(); })) session_id_ = 0;
   writer_.SetLockSession(session_id_);
   context_.sessions.SetLockSession(fid_, session_id_);
   change_sent_.NotifyAll();
@@ -93,11 +150,38 @@ void FileLocks::FinishChange(const OwnerKey& key, bool is_holder) {
 
 Task<bool> FileLocks::WaitUntilSent(TimePoint deadline) {
   if (changes_.empty()) co_return true;
-  const Future<Result<LockResult>> last_result = changes_.back().result;
-  while (!last_result.IsReady()) {
-    if (!co_await change_sent_.Wait(deadline)) co_return false;
+  // A cancelled change ends before the earlier ones.
+  const Changes changes = changes_;
+  for (const std::shared_ptr<Change>& change : changes) {
+    while (!change->result.IsReady()) {
+      if (!co_await change_sent_.Wait(deadline)) co_return false;
+    }
   }
   co_return true;
+}
+
+Task<> FileLocks::AwaitClose(FileHandle handle, std::weak_ptr<void> reads, std::shared_ptr<void> /*file*/) {
+  const uint64_t number = ++close_count_;
+  awaited_closes_.insert(number);
+  const TimePoint start_time = GetNow();
+  TaskScope report;
+  while (HasHandle(handle) && !reads.expired() && GetNow() < start_time + kRequestTimeout) {
+    if (report.GetTaskCount() == 0 && GetNow() >= start_time + kUnlockReportDelay) {
+      report.Spawn(context_.sessions.GetSession(fid_).ReportPendingUnlock(fid_));
+    }
+    co_await close_ended_.Wait(GetNow() + kReadPollInterval);
+  }
+  const TimePoint deadline = GetNow() + kLateCloseTimeout;
+  while (HasHandle(handle) && co_await close_ended_.Wait(deadline)) continue;
+  awaited_closes_.erase(number);
+  close_ended_.NotifyAll();
+  // Leaves no gap before ReportLateUnlocks.
+  if (report.GetTaskCount() != 0 && !HasHandle(handle)) co_await WaitUntilSent(GetNow() + 2 * kUnlockReportDelay);
+}
+
+Task<> FileLocks::WaitForCloses() {
+  const uint64_t last_number = close_count_;
+  while (!awaited_closes_.empty() && *awaited_closes_.begin() <= last_number) co_await close_ended_.Wait();
 }
 
 Task<Result<pb::TestLockResponse>> FileLocks::Test(pb::FileLock lock, Duration wait_duration) {
@@ -111,11 +195,6 @@ Task<Result<pb::TestLockResponse>> FileLocks::Test(pb::FileLock lock, Duration w
   request.set_wait_ms(ToMilliseconds(wait_duration));
   co_return co_await context_.sessions.GetRouter().Call(GetShard(fid_), methods::kTestLock, request, deadline,
                                                         wait_duration + ShardRouter::kDefaultAttemptTimeout);
-}
-
-Status FileLocks::CheckLocksAreHeld() const {
-  if (session_id_ == 0 || session_id_ == context_.sessions.GetSession(fid_).GetId()) return {};
-  return {pb::LOCK_LOST, fmt::format("the locks on FID {:#x} ended with session {}", fid_, session_id_)};
 }
 
 }  // namespace firn

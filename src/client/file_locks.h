@@ -9,24 +9,33 @@
 #include <absl/container/btree_set.h>
 
 #include "client/file_writer.h"
+#include "common/lock_ranges.h"
 #include "io/future.h"
 
 namespace firn {
 
-// One client's flock and fcntl locks on one file. The shard holds the ranges; this knows only which owners may have
-// any, so that a close needs no request otherwise. The contracts are those of Client.
+// One client's flock and fcntl locks on one file. The shard decides; this mirrors the ranges, so that a close needs no
+// request without any, and so that an interrupted change can be reversed. The contracts are those of Client.
 //
 // Changes go to the shard in order, each after the writes before it, and without a deadline: an abandoned request could
 // take a lock after the unlock that was meant to follow it.
 class FileLocks {
  public:
+  struct Change {
+    pb::FileLock lock;
+    Future<Result<LockResult>> result;
+    std::optional<LockRanges> previous;  // Set when it is sent: what the owner had on its range.
+  };
+
   FileLocks(FileContext& context, Fid fid, FileWriter& writer, std::function<Task<>()> flush_all_files)
       : context_(context), fid_(fid), writer_(writer), flush_all_files_(std::move(flush_all_files)) {}
 
   void RecordMapping() { is_mapped_ = true; }
 
   // These only queue changes, which SendChanges sends. `file` must keep this object alive.
-  Future<Result<LockResult>> Set(FileHandle handle, pb::FileLock lock);
+  std::shared_ptr<Change> Set(FileHandle handle, pb::FileLock lock);
+  // See LockCanceller.
+  bool Cancel(const std::shared_ptr<Change>& change);
   void UnlockOwner(uint64_t owner, bool is_flock);
   // Unlocks the owners that took their locks only through `handle`.
   void UnlockHandle(FileHandle handle);
@@ -35,40 +44,50 @@ class FileLocks {
   // Returns false at `deadline`.
   Task<bool> WaitUntilSent(TimePoint deadline);
 
+  // The kernel reports the last close of a descriptor after close(2) has returned, and after the reads that it had
+  // started, which hold `reads`. This runs until `handle` has been closed, or is known to have another descriptor.
+  Task<> AwaitClose(FileHandle handle, std::weak_ptr<void> reads, std::shared_ptr<void> file);
+  bool HasAwaitedCloses() const { return !awaited_closes_.empty(); }
+  // Waits for the calls of AwaitClose that are running now.
+  Task<> WaitForCloses();
+
   Task<Result<pb::TestLockResponse>> Test(pb::FileLock lock, Duration wait_duration);
 
   bool IsEmpty() const { return owners_.empty(); }
+  bool HasHandle(FileHandle handle) const;
   bool HasOwner(uint64_t owner, bool is_flock) const { return owners_.contains({owner, is_flock}); }
 
   // Fails if the session that held the locks has ended, until all their owners have closed the file.
-  Status CheckLocksAreHeld() const;
+  Status CheckLocksAreHeld() const { return context_.sessions.CheckLocksAreHeld(fid_); }
 
  private:
   using OwnerKey = std::pair<uint64_t, bool>;
   struct Owner {
     absl::btree_set<FileHandle> handles;
     size_t queued_count = 0;
-    bool is_holder = false;
+    LockRanges ranges;
   };
-  struct Change {
-    pb::FileLock lock;
-    Future<Result<LockResult>> result;
-  };
+  using Changes = std::list<std::shared_ptr<Change>>;
 
-  Future<Result<LockResult>> Enqueue(pb::FileLock lock);
-  Task<Result<LockResult>> SendChange(const pb::FileLock& lock, bool& is_holder);
-  void FinishChange(const OwnerKey& key, bool is_holder);
+  static OwnerKey GetOwnerKey(const pb::FileLock& lock) { return {lock.owner(), lock.is_flock()}; }
+  std::shared_ptr<Change> Enqueue(pb::FileLock lock, Changes::iterator position);
+  Task<Result<LockResult>> SendChange(const pb::FileLock& lock);
+  void FinishChange(const OwnerKey& key);
+  Task<> ReportLateUnlocks();
 
   FileContext& context_;
   const Fid fid_;
   FileWriter& writer_;
   const std::function<Task<>()> flush_all_files_;
   absl::btree_map<OwnerKey, Owner> owners_;
-  std::list<Change> changes_;
+  Changes changes_;
+  absl::btree_set<uint64_t> awaited_closes_;  // The numbers of the running calls of AwaitClose.
+  uint64_t close_count_ = 0;
   uint64_t session_id_ = 0;  // The session that holds the locks; 0 if no owner is a holder.
   bool is_sending_ = false;
   bool is_mapped_ = false;
   Notifier change_sent_;
+  Notifier close_ended_;
 };
 
 }  // namespace firn

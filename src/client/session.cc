@@ -115,7 +115,16 @@ TimePoint Session::AcceptGrant(uint64_t session_id, pb::LeaseGrant& grant, SendT
   if (!RenewSessionLease(session_id, grant.term(), send_times.latest, grant.session_duration_ms()))
     grant.clear_leases();
   cache_.RemoveRevokedLeases(grant);
+  // Without a lease on the attributes, the kernel asks for them before each cached read, which can then fail.
+  for (pb::Lease& lease : *grant.mutable_leases()) {
+    if (HasLostLocks(lease.fid())) lease.set_bits(lease.bits() & ~pb::LEASE_ATTR);
+  }
   return send_times.first + std::chrono::milliseconds(grant.duration_ms());
+}
+
+bool Session::HasLostLocks(Fid fid) const {
+  const auto lock_session = context_.lock_session_ids.find(fid);
+  return lock_session != context_.lock_session_ids.end() && lock_session->second != id_;
 }
 
 void Session::FillHeader(pb::SessionHeader& header) {
@@ -144,6 +153,21 @@ void Session::ReleaseHandle(Fid fid) {
   if (handles_.HasUrgentCloses()) state_changed_.NotifyAll();
 }
 
+Task<> Session::ReportPendingUnlock(Fid fid) {
+  const auto schedule_poll = [this] {
+    have_pending_unlocks_changed_ = true;
+    state_changed_.NotifyAll();
+  };
+  pending_unlocks_.insert(fid);
+  schedule_poll();
+  const absl::Cleanup remove = [&] {
+    pending_unlocks_.erase(pending_unlocks_.find(fid));
+    schedule_poll();
+  };
+  Notifier never_notified;
+  co_await never_notified.Wait();
+}
+
 Task<> Session::Run() {
   while (!IsIdle() || id_ != 0) {
     if (IsIdle()) {
@@ -155,9 +179,9 @@ Task<> Session::Run() {
     } else {
       if (acknowledged_sequences_.empty()) next_poll_time_ = kNoDeadline;
       const bool can_poll = poll_count_ < kMaxOutstandingPolls;
-      if (poll_count_ == 0 || (can_poll && (next_poll_time_ <= GetNow() || handles_.HasUrgentCloses()))) {
-        pb::PollRequest request;
-        FillHeader(*request.mutable_session());
+      const bool is_urgent = handles_.HasUrgentCloses() || have_pending_unlocks_changed_;
+      if (poll_count_ == 0 || (can_poll && (next_poll_time_ <= GetNow() || is_urgent))) {
+        pb::PollRequest request = MakePollRequest();
         handles_.MoveClosesTo(request);
         cache_.GetSubscriptions().MoveCancellationsTo(request);
         polls_.Spawn(Poll(std::move(request)));
@@ -178,6 +202,7 @@ Task<> Session::Open() {
   pb::OpenSessionRequest request;
   request.set_client_id(context_.client_id);
   request.set_client_name(context_.options.name);
+  request.set_client_scope(context_.options.scope);
   if (open_request_id_ == 0) open_request_id_ = ++context_.last_request_id;
   request.set_request_id(open_request_id_);
   const auto response =
@@ -227,11 +252,18 @@ Task<> Session::Attach() {
   co_await DropLeases();
   if (id_ == 0) co_return;
   term_ = announced_term_;
-  pb::PollRequest request;
-  FillHeader(*request.mutable_session());
+  pb::PollRequest request = MakePollRequest();
   request.set_is_attach(true);
   handles_.ListOpenHandles(request);
   co_await Poll(std::move(request));
+}
+
+pb::PollRequest Session::MakePollRequest() {
+  pb::PollRequest request;
+  FillHeader(*request.mutable_session());
+  request.mutable_pending_unlocks()->Assign(pending_unlocks_.begin(), pending_unlocks_.end());
+  have_pending_unlocks_changed_ = false;
+  return request;
 }
 
 Task<> Session::Poll(pb::PollRequest request) {

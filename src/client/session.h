@@ -37,6 +37,7 @@ struct SessionContext {
   uint64_t client_id = GetRandom();
   uint64_t last_request_id = 0;
   absl::flat_hash_map<uint64_t, uint64_t> kernel_call_ids;  // By the request id of each running mutation.
+  absl::flat_hash_map<Fid, uint64_t> lock_session_ids;      // By locked file: the session that took its locks.
   FailFastWindow fail_fast_window;
   Notifier session_demanded;         // A request has had to open its session.
   Function<void(Fid)> report_query;  // Called for each handle that a shard queries.
@@ -70,8 +71,14 @@ class Session {
 
   void ReleaseHandle(Fid fid);
 
+  // Lists `fid` in PollRequest.pending_unlocks until the task is cancelled.
+  Task<> ReportPendingUnlock(Fid fid);
+
   LeaseCache& GetCache() { return cache_; }
   HandleTable& GetHandles() { return handles_; }
+
+  // Whether `fid` has locks that ended with an earlier session.
+  bool HasLostLocks(Fid fid) const;
 
   // 0 while there is no session.
   uint64_t GetId() const { return id_; }
@@ -123,6 +130,7 @@ class Session {
   Task<> Close();
   Task<> Attach();
   Task<> DropLeases();
+  pb::PollRequest MakePollRequest();
   Task<> Poll(pb::PollRequest request);
   Task<> Revoke(pb::Revocation revocation, Duration acknowledgement_delay);
   void SchedulePoll(Duration delay);
@@ -140,6 +148,8 @@ class Session {
   uint64_t max_inline_file_size_ = 0;
   std::vector<uint64_t> acknowledged_sequences_;
   absl::btree_set<uint64_t> live_request_ids_;
+  absl::btree_multiset<Fid> pending_unlocks_;
+  bool have_pending_unlocks_changed_ = false;  // Since the last poll.
 
   bool is_running_ = false;
   bool has_expired_ = false;

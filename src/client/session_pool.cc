@@ -30,7 +30,8 @@ void SessionPool::RecordAddedNames(const pb::Mutation& mutation) {
 
 Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::Mutation mutation, TimePoint deadline) {
   Session& session = GetShardSession(GetHomeShard(mutation));
-  if (const auto locked = lock_session_ids_.find(GetUpdatedInode(mutation)); locked != lock_session_ids_.end()) {
+  if (const auto locked = context_.lock_session_ids.find(GetUpdatedInode(mutation));
+      locked != context_.lock_session_ids.end()) {
     mutation.set_lock_session_id(locked->second);
   }
   pb::MutateRequest request;
@@ -45,10 +46,16 @@ Task<Result<pb::MutateResponse>> SessionPool::Mutate(const Caller& caller, pb::M
 
 void SessionPool::SetLockSession(Fid fid, uint64_t session_id) {
   if (session_id == 0) {
-    lock_session_ids_.erase(fid);
+    context_.lock_session_ids.erase(fid);
   } else {
-    lock_session_ids_[fid] = session_id;
+    context_.lock_session_ids[fid] = session_id;
   }
+}
+
+Status SessionPool::CheckLocksAreHeld(Fid fid) {
+  if (!GetSession(fid).HasLostLocks(fid)) return {};
+  return {pb::LOCK_LOST,
+          fmt::format("the locks on FID {:#x} ended with session {}", fid, context_.lock_session_ids.at(fid))};
 }
 
 void SessionPool::StartSessions() {

@@ -35,6 +35,8 @@ class SessionPool {
 
   // Unless `session_id` is 0, that session holds locks on `fid`, and in any other a change of it fails with LOCK_LOST.
   void SetLockSession(Fid fid, uint64_t session_id);
+  // Fails with LOCK_LOST if that session has ended.
+  Status CheckLocksAreHeld(Fid fid);
 
   // Returns when a request has had to open its session.
   Task<> WaitForDemand() { co_await context_.session_demanded.Wait(); }
@@ -53,7 +55,6 @@ class SessionPool {
 
   SessionContext context_;
   std::map<ShardId, Session> sessions_;
-  absl::flat_hash_map<Fid, uint64_t> lock_session_ids_;
 };
 
 }  // namespace firn

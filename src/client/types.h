@@ -28,6 +28,7 @@ class CacheObserver {
 
 struct ClientOptions {
   std::string name;                         // See OpenSessionRequest.client_name.
+  std::string scope;                        // See OpenSessionRequest.client_scope.
   size_t cache_capacity = 32768;            // Names, and inodes, for each shard.
   uint64_t write_buffer_size = 256 * kMiB;  // Uncommitted bytes of all files.
   uint64_t read_ahead_size = 256 * kMiB;    // Prefetched bytes of all files.
@@ -104,6 +105,10 @@ enum class FlushMode {
   kClose,      // Keeps it: the kernel ignores the result of the closes that execve and exit make.
   kWriteback,  // Keeps it, and does not wait for a running append, which may be waiting for the writeback.
 };
+
+// Set by SetLock, for use after its task has been cancelled. Returns true if the change takes effect nevertheless, as
+// one does that is on its way and gives up rights only. Otherwise it withdraws or reverses the change.
+using LockCanceller = std::function<bool()>;
 
 struct LockResult {
   bool is_granted = true;

@@ -37,7 +37,6 @@ exit $status
 
 
 @requires_root
-@expect_failure("a mount with the same host name and path ends a paused mount's locks after 4 s", strict=False)
 def test_lock_survives_a_short_pause_beside_a_mount_with_the_same_path(cluster):
     path = cluster.mounts[0] / "file"
     path.touch()

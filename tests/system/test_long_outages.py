@@ -19,7 +19,6 @@ pytestmark = pytest.mark.cluster_options(shards=1)
 OUTAGE_DURATION = 35
 
 
-@expect_failure("mounts lose their locks if the storage nodes start over 30 s after the metadata nodes")
 def test_lock_survives_a_cold_start_with_late_storage_nodes(cluster):
     holder_path, other_path = (mount / "lock" for mount in cluster.mounts)
     write_file(holder_path, 100 * KIB)

@@ -28,7 +28,8 @@ class PosixHandlers {
   Task<> Allocate(fuse_req_t handle, Fid fid, FileHandle file, int mode, uint64_t offset, uint64_t length);
 
  private:
-  Task<Result<LockResult>> ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait, bool is_mapped);
+  Task<Result<LockResult>> ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait, bool is_mapped,
+                                      LockCanceller& canceller);
 
   Client& client_;
   KernelCache& kernel_cache_;

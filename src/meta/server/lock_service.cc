@@ -18,8 +18,13 @@ Task<Result<pb::TestLockResponse>> LockService::Test(const CallContext& /*contex
   const Duration wait_duration = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kLongPollDuration);
   if (request.wait_ms() != 0) response.set_has_timed_out(!co_await WaitForTurn(request, GetNow() + wait_duration));
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
-  if (auto conflict = locks_.FindConflict(request.session_id(), request.lock()))
+  if (auto conflict = locks_.FindConflict(request.session_id(), request.lock())) {
     *response.mutable_conflict() = *conflict;
+    const Fid fid = request.lock().fid();
+    response.set_may_unlock_be_pending(std::ranges::any_of(locks_.ListSessions(fid), [&](uint64_t session_id) {
+      return core_.GetSessions().MayUnlockBePending(session_id, fid);
+    }));
+  }
   co_return response;
 }
 

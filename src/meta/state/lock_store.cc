@@ -4,35 +4,20 @@
 #include <vector>
 
 #include "common/limits.h"
+#include "common/lock_ranges.h"
 
 namespace firn::meta {
 namespace {
-
-void AddPart(pb::LockRecord& record, const pb::FileLock& lock, uint64_t begin, uint64_t end) {
-  begin = std::max(begin, lock.begin());
-  end = std::min(end, lock.end());
-  if (begin >= end || lock.type() == pb::LOCK_NONE) return;
-  if (!record.locks().empty()) {
-    pb::FileLock& last = *record.mutable_locks()->rbegin();
-    if (last.end() == begin && last.type() == lock.type()) return last.set_end(end);
-  }
-  pb::FileLock& part = *record.add_locks() = lock;
-  part.set_begin(begin);
-  part.set_end(end);
-}
 
 // Locks on the whole file already keep a writer's mapping apart from all others.
 bool IsPartialLock(const pb::FileLock& lock) {
   return lock.type() != pb::LOCK_NONE && (lock.begin() != 0 || lock.end() < kLockEndOfFile);
 }
 
-// `record` with `lock` in place of what it had on that range. Adjacent ranges of one type are merged.
 pb::LockRecord ReplaceRange(const pb::LockRecord& record, const pb::FileLock& lock) {
   pb::LockRecord result;
   result.set_is_file_mapped(record.is_file_mapped() || (lock.is_file_mapped() && IsPartialLock(lock)));
-  for (const pb::FileLock& held : record.locks()) AddPart(result, held, 0, lock.begin());
-  AddPart(result, lock, 0, UINT64_MAX);
-  for (const pb::FileLock& held : record.locks()) AddPart(result, held, lock.end(), UINT64_MAX);
+  *result.mutable_locks() = ReplaceLockRange(record.locks(), lock);
   return result;
 }
 
@@ -120,6 +105,15 @@ Result<pb::LockOutcome> LockStore::Set(uint64_t session_id, const pb::FileLock& 
   }
   outcome.set_is_holder(records_.contains(key));
   return outcome;
+}
+
+std::set<uint64_t> LockStore::ListSessions(Fid fid) const {
+  std::set<uint64_t> session_ids;
+  for (auto entry = records_.lower_bound({fid, 0, false, 0});
+       entry != records_.end() && std::get<0>(entry->first) == fid; ++entry) {
+    session_ids.insert(std::get<1>(entry->first));
+  }
+  return session_ids;
 }
 
 void LockStore::RemoveSession(uint64_t session_id) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <tuple>
 
 #include "meta/state/shard_state.h"
@@ -30,6 +31,9 @@ class LockStore {
   // Replaces the owner's locks on the range of `lock`, unless another owner's lock is in conflict. An owner that
   // holds a lock gets NO_LOCKS for a conflict of mappings: waiting could deadlock where a local disk would not.
   Result<pb::LockOutcome> Set(uint64_t session_id, const pb::FileLock& lock);
+
+  // Those that have a lock on `fid`.
+  std::set<uint64_t> ListSessions(Fid fid) const;
 
   void RemoveSession(uint64_t session_id);
 

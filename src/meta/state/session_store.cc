@@ -39,6 +39,7 @@ void SessionStore::Open(const pb::OpenSessionRequest& request) {
   pb::SessionRecord record;
   record.set_client_id(request.client_id());
   record.set_client_name(request.client_name());
+  record.set_client_scope(request.client_scope());
   record.set_open_request_id(request.request_id());
   const uint64_t session_id = MakeSessionId(state_, state_.entry_index());
   state_.Put(MakeKey(Table::kSession, session_id), record.SerializeAsString());
