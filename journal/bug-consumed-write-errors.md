@@ -18,3 +18,7 @@ if the descriptor has unsynced writes.
 **Cost.** After a loss, writes through the descriptor fail until `fsync`; closing a duplicate no longer ends that.
 
 **Test.** `test_write_errors.py`: `test_no_other_call_consumes_the_error_of_discarded_writes` and the three after it.
+
+**A failed first version.** A writeback returned the handle's uncleared error. The kernel sends no fsync request after a failed
+writeback, so every later `msync` failed too; a model's independent test found that. A writeback now returns only failures since
+its start, and `fsync` leaves those to the kernel (`test_mapping_writeback.py::test_store_can_be_repeated_after_a_failed_msync`).

@@ -73,12 +73,11 @@ Task<Status> OpenFiles::WaitForBufferSpace(FileHandle handle) {
 
 Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode) {
   FileWriter& writer = handle.file->writer;
-  const TimePoint deadline = GetNow() + kFileIoTimeout;
-  FIRN_CO_RETURN_IF_ERROR(
-      co_await (mode == FlushMode::kWriteback ? writer.FlushReturnedWrites(deadline) : writer.Flush(deadline)));
-  Status error = writer.GetErrorSince(
-      std::max(handle.reported_error_count, mode == FlushMode::kSync ? 0 : handle.open_error_count));
-  if (error.ok() && mode != FlushMode::kWriteback) error = handle.errors->GetFlushError();
+  FIRN_CO_RETURN_IF_ERROR(co_await writer.Flush(GetNow() + kFileIoTimeout));
+  Status error = mode == FlushMode::kSync
+                     ? writer.GetWriteErrorSince(handle.reported_error_count)
+                     : writer.GetErrorSince(std::max(handle.reported_error_count, handle.open_error_count));
+  if (error.ok()) error = handle.errors->GetFlushError();
   if (mode == FlushMode::kSync) {
     handle.reported_error_count = handle.file->reported_error_count = writer.GetErrorCount();
     *handle.errors = {};
@@ -90,6 +89,12 @@ Task<Status> OpenFiles::Flush(FileHandle handle, FlushMode mode) {
   const auto state = FindHandle(handle);
   FIRN_CO_RETURN_IF_ERROR(state);
   co_return co_await FlushHandle(**state, mode);
+}
+
+Task<Status> OpenFiles::FlushWritebacks(FileHandle handle, uint64_t error_count) {
+  const std::shared_ptr<File> file = handles_.at(handle)->file;
+  FIRN_CO_RETURN_IF_ERROR(co_await file->writer.FlushReturnedWrites(GetNow() + kFileIoTimeout));
+  co_return file->writer.GetErrorSince(error_count);
 }
 
 }  // namespace firn

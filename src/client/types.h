@@ -101,9 +101,8 @@ struct WriteOptions {
 
 // What a flush does with the failure of earlier writes that it returns.
 enum class FlushMode {
-  kSync,       // Clears it, as fsync(2) does.
-  kClose,      // Keeps it: the kernel ignores the result of the closes that execve and exit make.
-  kWriteback,  // Keeps it, and does not wait for a running append, which may be waiting for the writeback.
+  kSync,   // Clears it, as fsync(2) does.
+  kClose,  // Keeps it: the kernel ignores the result of the closes that execve and exit make.
 };
 
 // Set by SetLock, for use after its task has been cancelled. Returns true if the change takes effect nevertheless, as

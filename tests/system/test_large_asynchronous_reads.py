@@ -4,11 +4,10 @@ import pytest
 
 from support.files import MIB, assert_same_bytes, write_file
 from support.io_uring import IoUring
-from support.marks import expect_failure, requires_visible_callers
+from support.marks import requires_visible_callers
 
 
 @requires_visible_callers
-@expect_failure("a large io_uring read across the end repeats bytes", strict=False)
 @pytest.mark.parametrize("buffer_size", [MIB, 4 * MIB])
 def test_large_read_across_the_end_returns_each_byte_once(directory, buffer_size):
     content = write_file(directory / "file", 50000)

@@ -108,9 +108,7 @@ def test_page_cached_before_the_lock_keeps_both_updates(directories, lock_mode):
     [
         pytest.param(False, True, id="unlocked"),
         pytest.param(True, True, id="locked", marks=expect_failure("a repeated store is never written", strict=False)),
-        pytest.param(
-            False, False, id="without_fsync", marks=expect_failure("every later msync fails too", strict=False)
-        ),
+        pytest.param(False, False, id="without_fsync"),
     ],
 )
 def test_store_can_be_repeated_after_a_failed_msync(cluster, has_lock, calls_fsync):
