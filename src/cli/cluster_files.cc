@@ -21,7 +21,7 @@ std::vector<NodeConfig> ListCertificateHolders(const ClusterConfig& config) {
 }
 
 Status CheckNameIsNotReserved(const NodeConfig& node) {
-  if (node.name != kClientCertificateName) return {};
+  if (node.name != kClientCertificateName && node.name != kAuthorityName) return {};
   return {pb::INVALID_ARGUMENT, fmt::format("the node name \"{}\" is reserved", node.name)};
 }
 

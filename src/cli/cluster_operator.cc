@@ -105,8 +105,13 @@ Status ClusterOperator::ChangeCluster(const pb::ChangeClusterRequest& request) {
 Status ClusterOperator::AddNode(const NodeConfig& node) {
   FIRN_RETURN_IF_ERROR(CheckNameIsNotReserved(node));
   // What could fail later is checked first, so that a failure changes nothing.
-  FIRN_RETURN_IF_ERROR(RequireAccess(files_.GetCredentials("ca").private_key, R_OK));
+  FIRN_RETURN_IF_ERROR(RequireAccess(files_.GetCredentials(kAuthorityName).private_key, R_OK));
   FIRN_RETURN_IF_ERROR(RequireAccess(files_.config_path, W_OK));
+  const auto listed = std::ranges::find(config_.nodes, node.name, &NodeConfig::name);
+  if (listed != config_.nodes.end() && !listed->is_removed && listed->address != node.address) {
+    return {pb::INVALID_ARGUMENT, fmt::format("{} has the address {} in {}; to move the node, edit that first",
+                                              node.name, listed->address, files_.config_path)};
+  }
   pb::ChangeClusterRequest request;
   *request.mutable_add_node() = ToMapNode(node);
   FIRN_RETURN_IF_ERROR(ChangeCluster(request));

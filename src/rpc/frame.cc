@@ -111,16 +111,23 @@ std::string EncodeHello(const Hello& hello) {
   std::string payload;
   AppendBigEndian(payload, hello.version);
   AppendBigEndian(payload, hello.reactor_count);
+  AppendBigEndian(payload, hello.membership_hash);
   return payload + hello.cluster_id;
 }
 
 Result<Hello> DecodeHello(std::string_view payload) {
   if (payload.size() < 2 * sizeof(uint32_t)) return Status(pb::CORRUPTED, "truncated hello frame");
-  Hello hello{ConsumeBigEndian<uint32_t>(payload), ConsumeBigEndian<uint32_t>(payload), std::string(payload)};
-  if (hello.version == kWireVersion) return hello;
-  return Status(pb::NOT_SUPPORTED,
-                fmt::format("the caller has wire version {} and the server has wire version {}; upgrade the older one",
-                            hello.version, kWireVersion));
+  Hello hello{ConsumeBigEndian<uint32_t>(payload), ConsumeBigEndian<uint32_t>(payload)};
+  if (hello.version != kWireVersion) {
+    return Status(
+        pb::NOT_SUPPORTED,
+        fmt::format("the caller has wire version {} and the server has wire version {}; upgrade the older one",
+                    hello.version, kWireVersion));
+  }
+  if (payload.size() < sizeof(uint64_t)) return Status(pb::CORRUPTED, "truncated hello frame");
+  hello.membership_hash = ConsumeBigEndian<uint64_t>(payload);
+  hello.cluster_id = payload;
+  return hello;
 }
 
 std::string EncodeError(const Status& error) {

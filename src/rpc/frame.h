@@ -85,6 +85,7 @@ struct Hello {
   uint32_t version = kWireVersion;
   uint32_t reactor_count = 0;  // Of the accepting node. The caller sends 0.
   std::string cluster_id;
+  uint64_t membership_hash = 0;  // Of the initial nodes and shards in the sender's configuration.
 };
 
 std::string EncodeHello(const Hello& hello);

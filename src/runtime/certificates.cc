@@ -19,7 +19,6 @@
 namespace firn {
 namespace {
 
-constexpr std::string_view kAuthorityName = "ca";
 constexpr int kBackdatingDays = 365;  // A machine whose clock is behind must still accept a new certificate.
 
 // The attributes of a certificate's subject.

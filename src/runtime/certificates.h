@@ -12,6 +12,8 @@
 
 namespace firn {
 
+inline constexpr std::string_view kAuthorityName = "ca";
+
 // Of an authority, and the default for the certificates that it issues.
 inline constexpr Duration kMaxCertificateValidity = 20 * 365 * 24h;
 

@@ -11,6 +11,7 @@
 
 #include "cluster/config_file.h"
 #include "cluster/placement.h"
+#include "common/checksum.h"
 #include "runtime/adaptive_poller.h"
 
 namespace firn {
@@ -95,6 +96,11 @@ Status CheckOrWriteStamp(const std::filesystem::path& path, const ClusterConfig&
 }
 
 }  // namespace
+
+uint64_t HashInitialMembership(const ClusterConfig& config) {
+  return ComputeHash(fmt::format("{};{};{};{}", config.shard_count, FormatInitialNodes(config, kMetaRole),
+                                 FormatInitialNodes(config, kDataRole), FormatInitialNodes(config, kArchiveRole)));
+}
 
 Result<UniqueDescriptor> LockDataDirectory(const std::filesystem::path& path, const ClusterConfig& config,
                                            const NodeConfig& owner) {

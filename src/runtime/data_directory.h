@@ -7,6 +7,9 @@
 
 namespace firn {
 
+// Covers the values of `config` that a directory is stamped with, and from which each process derives the initial map.
+uint64_t HashInitialMembership(const ClusterConfig& config);
+
 // Creates the directory `path` if it is absent, and locks it until the returned descriptor is closed. Stamps a new
 // directory with the format version, the identity of `owner` and the layout of the shards, and refuses one that has
 // another stamp.

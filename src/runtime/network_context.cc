@@ -4,6 +4,7 @@
 
 #include "cluster/config_file.h"
 #include "cluster/placement.h"
+#include "runtime/data_directory.h"
 
 namespace firn {
 
@@ -21,7 +22,10 @@ Result<std::shared_ptr<const NetworkContext>> NetworkContext::Create(const Clust
                                                                      const CredentialPaths& credentials) {
   const Result<std::shared_ptr<const CredentialStore>> store = CredentialStore::Open(credentials);
   FIRN_RETURN_IF_ERROR(store);
-  NetworkContext context{.config = config, .credentials = *store, .identity = (*store)->GetCredentials()->identity};
+  NetworkContext context{.config = config,
+                         .credentials = *store,
+                         .identity = (*store)->GetCredentials()->identity,
+                         .membership_hash = HashInitialMembership(config)};
   if (const Status status = context.CheckIdentity(context.identity); !status.ok()) {
     return Status(status.code(), fmt::format("{}: {}", credentials.certificate.native(), status.message()));
   }
@@ -58,9 +62,17 @@ Result<Hello> NetworkContext::CheckHello(const FrameHeader& header, std::string_
   if (header.kind == FrameKind::kError) return DecodeError(payload);
   if (header.kind != FrameKind::kHello) return Status(pb::CORRUPTED, "the first frame is not a hello");
   Result<Hello> hello = DecodeHello(payload);
-  if (!hello.ok() || hello->cluster_id == config.cluster_id) return hello;
-  return Status(pb::NOT_PERMITTED,
-                fmt::format("the hello is for cluster {:?}, not {:?}", hello->cluster_id, config.cluster_id));
+  FIRN_RETURN_IF_ERROR(hello);
+  if (hello->cluster_id != config.cluster_id) {
+    return Status(pb::NOT_PERMITTED,
+                  fmt::format("the hello is for cluster {:?}, not {:?}", hello->cluster_id, config.cluster_id));
+  }
+  // Such a process would place chunks where no other looks for them, or leave shards out of a backup.
+  if (hello->membership_hash == membership_hash) return hello;
+  return Status(
+      pb::NOT_PERMITTED,
+      "the configurations of the caller and the server differ in shard_count, or in the ids, order or domains of "
+      "the initial servers; copy the server's file");
 }
 
 }  // namespace firn

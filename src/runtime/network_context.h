@@ -33,17 +33,19 @@ struct NetworkContext {
   // From the configuration if it lists `id`, so that an address can be changed there; otherwise from the cluster map.
   std::optional<NodeConfig> LookUpNode(NodeId id) const;
 
-  // Decodes the first frame of a connection, and checks its version and cluster.
+  // Decodes the first frame of a connection, and checks its version, cluster and initial membership.
   Result<Hello> CheckHello(const FrameHeader& header, std::string_view payload) const;
 
   // The payload of this process's hello. A caller passes a `reactor_count` of 0.
   std::string EncodeOwnHello(uint32_t reactor_count) const {
-    return EncodeHello({.reactor_count = reactor_count, .cluster_id = config.cluster_id});
+    return EncodeHello(
+        {.reactor_count = reactor_count, .cluster_id = config.cluster_id, .membership_hash = membership_hash});
   }
 
   ClusterConfig config;
   std::shared_ptr<const CredentialStore> credentials;
   Identity identity;
+  uint64_t membership_hash = 0;
   // For the acceptor. It is long, because one caller may run thousands of handshakes on one thread.
   Duration handshake_timeout = 30s;
   // A client closes a shared connection that it has not used for between one and two times this.

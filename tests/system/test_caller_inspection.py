@@ -82,11 +82,10 @@ def list_errors_around_loss_of_group(path):
     os.seteuid(0)
     os.setgroups([])
     os.seteuid(OTHER_USER.uid)
-    time.sleep(1)
     return first_error, get_errno(path.read_bytes)
 
 
-def test_change_of_groups_takes_effect_within_a_second(directory):
+def test_change_of_groups_takes_effect_at_once(directory):
     path = directory / "file"
     path.touch(0o640)
     os.chown(path, OWNER.uid, OWNER.gid)

@@ -172,7 +172,6 @@ def test_drained_mover_gets_no_work(cluster):
         wait_until(lambda: cluster.get_state(path)["archived"], "an archive by the drained mover", 15)
 
 
-@expect_failure("node add changes the cluster map although it fails, or without changing the configuration file")
 @pytest.mark.parametrize("name", ["ca", "data-0"])
 def test_node_add_keeps_map_and_configuration_consistent(cluster, name):
     address = "127.0.0.1:1"
@@ -242,7 +241,6 @@ def test_restore_that_is_killed_after_its_report_can_be_repeated(cluster):
         cluster.run_firn(*arguments)
 
 
-@expect_failure("backup create with too low a shard_count in its configuration omits shards and succeeds")
 def test_backup_with_other_shard_count_is_refused_or_complete(cluster):
     for directory in create_directories(cluster.mounts[0], 4):
         write_file(directory / "file", FILE_SIZE)
@@ -253,7 +251,6 @@ def test_backup_with_other_shard_count_is_refused_or_complete(cluster):
     assert result.returncode != 0 or " 4 files" in result.stdout, result.stdout
 
 
-@expect_failure("a mount whose configuration lacks data nodes stores closed files where no other process finds them")
 @pytest.mark.cluster_options(data_nodes=6)
 def test_mount_with_other_initial_nodes_is_refused_or_loses_nothing(cluster):
     tables = (cluster.directory / "firn.toml").read_text().split("[[nodes]]")

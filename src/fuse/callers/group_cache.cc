@@ -38,11 +38,14 @@ const std::vector<uint32_t>& GroupCache::GetGroups(pid_t thread, uid_t uid, gid_
   entry = {{uid, gid}, process.empty() ? std::vector{kUnknownGroups} : ParseNumbers(status, "Groups"), now + kLifetime};
   // Without this capability a thread changes its groups only through execve, which ends the other threads.
   const uint64_t capabilities = ParseStatusMask(status, "CapPrm").value_or(~uint64_t{0});
-  if (!process.empty() && (capabilities >> CAP_SETGID & 1) == 0) {
-    entry.process = static_cast<pid_t>(process.front());
-    entry.sharing_expiry = now + kMaxSharingDuration;
-    process_groups_.Update({entry.process, uid, gid}) = entry.groups;
+  if (process.empty()) return entry.groups;
+  if ((capabilities >> CAP_SETGID & 1) != 0) {
+    if (uid != 0) entry.expiry = {};  // The groups of root decide nothing.
+    return entry.groups;
   }
+  entry.process = static_cast<pid_t>(process.front());
+  entry.sharing_expiry = now + kMaxSharingDuration;
+  process_groups_.Update({entry.process, uid, gid}) = entry.groups;
   return entry.groups;
 }
 

@@ -10,7 +10,8 @@
 namespace firn {
 
 // The supplementary groups of callers, which a FUSE request does not carry. A result is at most 1 s old. /proc is read
-// once for each thread, and then once a second for each process. See journal/caller-inspection.md.
+// once for each thread, and then once a second for each process; for a thread that can call setgroups, each time. See
+// journal/caller-inspection.md.
 class GroupCache {
  public:
   // The last read for one thread.

@@ -65,9 +65,18 @@ void DirectoryStream::SetPage(uint64_t offset, std::vector<Entry> entries, uint6
                {{{.name = ".", .fid = fid_, .type = S_IFDIR}, 0}, {{.name = "..", .fid = parent, .type = S_IFDIR}, 1}});
 }
 
+Task<Result<DirectoryPage>> DirectoryStream::ReadPage(std::string after_name, Client::Listing listing, uint32_t limit) {
+  Result<DirectoryPage> page = co_await client_.ReadDirectory(opener_, fid_, after_name, listing, limit);
+  if (page.code() != pb::ACCESS_DENIED) co_return page;
+  // Read permission counts only at the open. It gives the names, but not their attributes.
+  Caller superuser;
+  superuser.timeout = opener_.timeout;
+  co_return co_await client_.ReadDirectory(superuser, fid_, after_name, Client::Listing::kNames, limit);
+}
+
 Task<Status> DirectoryStream::FetchNextPage(Client::Listing listing) {
-  Result<DirectoryPage> page = co_await client_.ReadDirectory(opener_, fid_, last_name_, listing,
-                                                              records_.empty() ? kFirstPageSize : kPageEntryCount);
+  Result<DirectoryPage> page =
+      co_await ReadPage(last_name_, listing, records_.empty() ? kFirstPageSize : kPageEntryCount);
   FIRN_CO_RETURN_IF_ERROR(page);
   const uint64_t offset = end_offset_;
   PageRecord& record = records_[offset] = {.after_name = last_name_};
@@ -89,7 +98,7 @@ Task<Status> DirectoryStream::RefetchPage(const PageRecords::value_type& record,
   const std::vector<std::string> names = DecodeNames(record.second.encoded_names, after_name);
   std::vector<Entry> entries;
   while (true) {
-    Result<DirectoryPage> page = co_await client_.ReadDirectory(opener_, fid_, after_name, listing, kPageEntryCount);
+    Result<DirectoryPage> page = co_await ReadPage(after_name, listing, kPageEntryCount);
     FIRN_CO_RETURN_IF_ERROR(page);
     for (DirectoryPage::Entry& entry : page->entries) {
       after_name = entry.name;

@@ -34,6 +34,7 @@ class DirectoryStream {
   using PageRecords = std::map<uint64_t, PageRecord>;  // By the offset of the first name.
 
   void SetPage(uint64_t offset, std::vector<Entry> entries, uint64_t end_offset, Fid parent);
+  Task<Result<DirectoryPage>> ReadPage(std::string after_name, Client::Listing listing, uint32_t limit);
   Task<Status> FetchNextPage(Client::Listing listing);
   // Fetches those entries of an earlier page that still exist.
   Task<Status> RefetchPage(const PageRecords::value_type& record, Client::Listing listing);

@@ -58,16 +58,22 @@ Node NodeTable::AddPlaceholder(Fid fid) {
 }
 
 void NodeTable::RecordStatus(Node node, const struct stat& status) {
+  if (const auto file = special_files_.find(node); file != special_files_.end()) file->second.status = status;
   if (!S_ISDIR(status.st_mode)) return;
   if (const auto position = nodes_.find(node); position != nodes_.end()) position->second.status = status;
 }
 
 const struct stat* NodeTable::FindStatus(Node node) const {
+  if (const auto file = special_files_.find(node); file != special_files_.end()) return &file->second.status;
   const auto position = nodes_.find(node);
   return position != nodes_.end() && S_ISDIR(position->second.status.st_mode) ? &position->second.status : nullptr;
 }
 
 void NodeTable::Forget(Node node, uint64_t lookup_count) {
+  if (const auto file = special_files_.find(node); file != special_files_.end()) {
+    file->second.lookup_count -= std::min(lookup_count, file->second.lookup_count);
+    if (file->second.lookup_count == 0) special_files_.erase(file);
+  }
   const auto position = nodes_.find(node);
   if (position == nodes_.end()) return;
   Record& record = position->second;

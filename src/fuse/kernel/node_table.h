@@ -67,7 +67,11 @@ class NodeTable {
   // A node that no other lookup returns, so that what the kernel concludes about it has no effect.
   Node AddPlaceholder(Fid fid);
 
-  // The last attributes that the kernel has got for the directory `node`. The shards keep no removed directory.
+  // For a FIFO, a socket or a device.
+  void AddSpecialFile(Fid fid) { ++special_files_[fid].lookup_count; }
+
+  // The last attributes that the kernel has got for `node`, if that is a directory or a special file. The shards remove
+  // those with their last name, even if they are open.
   void RecordStatus(Node node, const struct stat& status);
   const struct stat* FindStatus(Node node) const;
 
@@ -96,10 +100,16 @@ class NodeTable {
     struct stat status = {};
   };
 
+  struct SpecialFile {
+    uint64_t lookup_count = 0;
+    struct stat status = {};
+  };
+
   Node AddAlias(Fid fid);
   void ClearKey(Record& record);
 
-  absl::flat_hash_map<Node, Record> nodes_;  // Directories and aliases. Other nodes need no state.
+  absl::flat_hash_map<Node, Record> nodes_;  // Directories and aliases.
+  absl::flat_hash_map<Fid, SpecialFile> special_files_;
   absl::btree_map<std::pair<EntryKey, Fid>, Node> nodes_by_key_;
   absl::btree_set<std::pair<Fid, Node>> aliases_;
   uint64_t alias_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/data_directory.h"
 #include "support/echo_cluster.h"
 
 namespace firn {
@@ -63,7 +64,9 @@ class HandshakeTest : public testing::Test {
   EchoServer server{cluster.GetServerOptions(1, 2)};
   const std::string cluster_id = cluster.config.cluster_id;
   const Identity client{cluster_id};
-  const std::string hello = EncodeFrame({FrameKind::kHello}, EncodeHello({.cluster_id = cluster_id}));
+  const std::string hello_payload =
+      EncodeHello({.cluster_id = cluster_id, .membership_hash = HashInitialMembership(cluster.config)});
+  const std::string hello = EncodeFrame({FrameKind::kHello}, hello_payload);
   const std::string request = EncodeFrame({FrameKind::kRequest, kEcho.id, 0, 1}, "");
 };
 
@@ -98,8 +101,7 @@ TEST_F(HandshakeTest, RefusesARoleThatDiffersFromTheConfiguration) {
 }
 
 TEST_F(HandshakeTest, RefusesASharedConnectionOfANode) {
-  const std::string shared_hello =
-      EncodeFrame({.kind = FrameKind::kHello, .reactor_key = kAllReactors}, EncodeHello({.cluster_id = cluster_id}));
+  const std::string shared_hello = EncodeFrame({.kind = FrameKind::kHello, .reactor_key = kAllReactors}, hello_payload);
   EXPECT_EQ(ExchangeAs(client, {shared_hello, request}), "accepted");
   EXPECT_THAT(ExchangeAs(client, {shared_hello, shared_hello}), HasSubstr("closed"));
   EXPECT_THAT(ExchangeAs({cluster_id, kMetaRole, 2}, {shared_hello}), HasSubstr("only a client may"));
