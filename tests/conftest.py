@@ -1,5 +1,6 @@
-"""Command-line options. Without a path argument, pytest 7.2 does not look for them any deeper."""
+"""Command-line options and progress. Without a path argument, pytest 7.2 does not look for options any deeper."""
 
+import os
 from pathlib import Path
 
 
@@ -12,3 +13,9 @@ def pytest_addoption(parser):
     parser.addoption("--small-clusters", action="store_true", help="use few servers, as an emulated machine needs")
     parser.addoption("--isolate-mounts", action="store_true", help="run each mount in its own PID namespace")
     parser.addoption("--pjdfstest", type=Path, help="a built checkout of pjdfstest; without it that suite is skipped")
+
+
+def pytest_runtest_logreport(report):
+    """Names a failed or timed-out test at once, because the summary is lost if the run is killed."""
+    if report.failed and "PYTEST_XDIST_WORKER" not in os.environ:
+        print(f"\nFAILED ({report.when}) {report.nodeid}", flush=True)
