@@ -8,6 +8,8 @@ namespace firn {
 
 struct OutdatedGroupPolicy {
   bool allows_empty_shards = false;
+  // On disks from before all its replicas moved, a shard continues from the replicas on its former nodes.
+  bool uses_former_replicas = false;
 };
 
 // Once a replica of a group has moved, only a log that has this move can win an election. For each such group whose

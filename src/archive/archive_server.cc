@@ -8,6 +8,7 @@
 #include "archive/evacuation.h"
 #include "archive/object_scan.h"
 #include "archive/simulated/simulated_library.h"
+#include "archive/undelete_marks.h"
 #include "archive/volume_repacker.h"
 #include "archive/volume_scrubber.h"
 #include "cluster/map_follower.h"
@@ -55,6 +56,12 @@ class ArchiveServer final : public Service {
     server_.Register(methods::kGetArchiveNodeStatus, [this](const CallContext&, auto&) { return GetNodeStatus(); });
     server_.Register(methods::kGetVolumeSize, [this](const CallContext&, auto& request) { return GetSize(request); });
     server_.Register(methods::kListCopies, [this](const CallContext&, auto& request) { return ListCopies(request); });
+    server_.Register(methods::kStoreUndeleteMarks, [this](const CallContext&, auto& request) {
+      return StoreUndeleteMarks(store_->GetCatalog().GetStore(), request);
+    });
+    server_.Register(methods::kListUndeleteMarks, [this](const CallContext&, auto& request) {
+      return ListUndeleteMarks(store_->GetCatalog().GetStore(), request);
+    });
     tasks_.Spawn(FollowMap());
     tasks_.Spawn(MeasureSpace());
     tasks_.Spawn(RunTombstoneExpiry());

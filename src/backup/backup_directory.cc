@@ -137,6 +137,12 @@ Status BackupDirectory::RemoveOldBackups(size_t kept_count) {
     const fs::path path = GetManifestPath(numbers_.front());
     if (fs::remove(path, error); error) return MakeErrnoStatus(error.value(), path.native());
   }
+  return RemoveUnusedPages();
+}
+
+Status BackupDirectory::RemoveUnusedPages() {
+  std::error_code error;
+  if (!fs::exists(path_ / kPageDirectory, error)) return {};
   FIRN_RETURN_IF_ERROR(SyncLocalDirectory(path_));
   absl::flat_hash_set<std::string> kept_names;
   for (const uint64_t number : numbers_) {

@@ -32,6 +32,8 @@ class BackupDirectory {
   Result<uint64_t> AddManifest(const pb::BackupManifest& manifest);
   // Keeps the latest `kept_count` backups, and the pages that they name.
   Status RemoveOldBackups(size_t kept_count);
+  // Those that no manifest names.
+  Status RemoveUnusedPages();
 
  private:
   std::filesystem::path GetManifestPath(uint64_t number) const;

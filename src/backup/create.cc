@@ -59,6 +59,8 @@ class BackupWriter {
 
   Task<Result<CreateSummary>> Run() {
     FIRN_CO_RETURN_IF_ERROR(LoadPreviousBackup());
+    // The pages of a failed run may take the space that this one needs.
+    FIRN_CO_RETURN_IF_ERROR(directory_->RemoveUnusedPages());
     Status status = pb::STALE;
     for (int attempt = 0; attempt < kMaxAttemptCount && status.code() == pb::STALE; ++attempt) {
       status = co_await CopySnapshots();

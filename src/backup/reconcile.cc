@@ -1,6 +1,7 @@
 #include "backup/reconcile.h"
 
 #include "archive/archive_methods.h"
+#include "archive/undelete_marks.h"
 #include "common/retry_delays.h"
 #include "meta/recovery/methods.h"
 
@@ -9,16 +10,29 @@ namespace {
 
 constexpr int kPurgedFidsPerRequest = 1024;
 
-Task<Status> VerifyRange(RecoveryRun& run, ShardId shard, pb::VerifyFilesRequest request) {
+template <typename Request, typename Response>
+Task<Result<Response>> CallArchiveNode(Context& context, NodeId node, Method<Request, Response> method,
+                                       const Request& request) {
+  for (const TimePoint deadline = GetNow() + kRequestTimeout;; co_await Sleep(kForegroundRetryDelay)) {
+    Result<Response> response = co_await CallNode(context.GetNetwork(), {node}, method, request, kRequestTimeout);
+    if (response.ok()) co_return response;
+    if (GetNow() < deadline) continue;
+    co_return Status(pb::UNAVAILABLE, fmt::format("{} does not answer: {}", FindNode(*context.GetMap(), node)->name(),
+                                                  response.status().ToString()));
+  }
+}
+
+// Returns the number of deleted files that it has found to have a copy.
+Task<Result<uint64_t>> VerifyRange(RecoveryRun& run, ShardId shard, pb::VerifyFilesRequest request) {
   Context& context = run.GetContext();
   request.set_run_id(run.GetId());
   request.set_map_version(run.GetMapVersion());
-  while (true) {
+  for (uint64_t deleted_file_count = 0;;) {
     const Result<pb::VerifyFilesResponse> response = co_await context.CallShard(shard, methods::kVerifyFiles, request);
     FIRN_CO_RETURN_IF_ERROR(response);
     context.AddProgress(response->scanned_count());
-    run.GetTotals().set_deleted_file_count(run.GetTotals().deleted_file_count() + response->deleted_file_count());
-    if (!response->has_cursor()) co_return Status();
+    deleted_file_count += response->deleted_file_count();
+    if (!response->has_cursor()) co_return deleted_file_count;
     if (request.has_chunks_after()) {
       *request.mutable_chunks_after() = response->cursor();
     } else if (request.has_deleted_objects_after_fid()) {
@@ -29,12 +43,47 @@ Task<Status> VerifyRange(RecoveryRun& run, ShardId shard, pb::VerifyFilesRequest
   }
 }
 
+// Returns whether an archive node knows of an undelete that is newer than the backup.
+Task<Result<bool>> RepeatUndeletes(RecoveryRun& run, ShardId shard) {
+  const pb::RecoveryState state = run.GetStates().at(shard);
+  bool has_marks = false;
+  for (const NodeId node :
+       state.is_rollback() ? std::vector<NodeId>() : GetArchiveSources(*run.GetContext().GetMap())) {
+    pb::ListUndeleteMarksRequest request;
+    for (request.set_after_fid(MakeFid(shard, state.backup_fid_sequence()));; has_marks = true) {
+      Result<pb::UndeleteMarks> page =
+          co_await CallArchiveNode(run.GetContext(), node, methods::kListUndeleteMarks, request);
+      FIRN_CO_RETURN_IF_ERROR(page);
+      if (page->marks().empty()) break;
+      request.set_after_fid(page->marks().rbegin()->fid());
+      pb::RecoveryCommand::Reconcile command;
+      command.mutable_undeletes()->Swap(page->mutable_marks());
+      FIRN_CO_RETURN_IF_ERROR(co_await run.Reconcile(shard, std::move(command)));
+    }
+  }
+  co_return has_marks;
+}
+
+// An undelete is repeated only once its object is known to exist.
+Task<Status> VerifyDeletedFiles(RecoveryRun& run, ShardId shard) {
+  pb::VerifyFilesRequest request;
+  request.set_deleted_objects_after_fid(0);
+  Result<uint64_t> file_count = co_await VerifyRange(run, shard, request);
+  FIRN_CO_RETURN_IF_ERROR(file_count);
+  const Result<bool> has_marks = co_await RepeatUndeletes(run, shard);
+  FIRN_CO_RETURN_IF_ERROR(has_marks);
+  if (*has_marks) file_count = co_await VerifyRange(run, shard, request);
+  FIRN_CO_RETURN_IF_ERROR(file_count);
+  run.GetTotals().set_deleted_file_count(run.GetTotals().deleted_file_count() + *file_count);
+  co_return Status();
+}
+
 Task<Status> VerifyPurgedImports(RecoveryRun& run, ShardId shard, NodeId node) {
   CatalogCursor cursor(run.GetContext(), node, shard, /*lists_tombstones=*/true);
   for (pb::VerifyFilesRequest request;; cursor.Advance()) {
     const Result<const pb::ListCopiesResponse::Copy*> tombstone = co_await cursor.Peek();
     FIRN_CO_RETURN_IF_ERROR(tombstone);
-    if (*tombstone == nullptr) co_return co_await VerifyRange(run, shard, request);
+    if (*tombstone == nullptr) co_return (co_await VerifyRange(run, shard, request)).status();
     if ((*tombstone)->id().action_id() == 0) request.add_purged_fids((*tombstone)->id().fid());
     if (request.purged_fids_size() == kPurgedFidsPerRequest)
       FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(run, shard, std::exchange(request, {})));
@@ -48,10 +97,9 @@ Task<Status> VerifyShard(RecoveryRun& run, ShardId shard) {
   pb::VerifyFilesRequest request;
   request.set_objects_after_fid(0);
   FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(run, shard, request));
-  request.set_deleted_objects_after_fid(0);
-  FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(run, shard, request));
+  FIRN_CO_RETURN_IF_ERROR(co_await VerifyDeletedFiles(run, shard));
   request.mutable_chunks_after();
-  co_return co_await VerifyRange(run, shard, request);
+  co_return (co_await VerifyRange(run, shard, request)).status();
 }
 
 }  // namespace
@@ -68,19 +116,9 @@ CatalogCursor::CatalogCursor(Context& context, NodeId node, ShardId shard, bool 
 }
 
 Task<Result<const pb::ListCopiesResponse::Copy*>> CatalogCursor::Peek() {
-  const TimePoint deadline = GetNow() + kRequestTimeout;
   while (index_ == page_.copies_size() && !page_.is_last_page()) {
-    Result<pb::ListCopiesResponse> page =
-        co_await CallNode(context_.GetNetwork(), {node_}, methods::kListCopies, request_, kRequestTimeout);
-    if (!page.ok()) {
-      if (GetNow() >= deadline) {
-        co_return Status(pb::UNAVAILABLE,
-                         fmt::format("{} does not answer: {}", FindNode(*context_.GetMap(), node_)->name(),
-                                     page.status().ToString()));
-      }
-      co_await Sleep(kForegroundRetryDelay);
-      continue;
-    }
+    Result<pb::ListCopiesResponse> page = co_await CallArchiveNode(context_, node_, methods::kListCopies, request_);
+    FIRN_CO_RETURN_IF_ERROR(page);
     page_ = *std::move(page);
     index_ = 0;
     if (!page_.copies().empty()) *request_.mutable_after() = page_.copies().rbegin()->id();

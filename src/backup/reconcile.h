@@ -8,7 +8,8 @@ namespace firn::backup {
 // Gives the shards the archive copies that are newer than their metadata.
 Task<Status> AdoptCopies(RecoveryRun& run);
 
-// Has the shards compare their files with the archive nodes and the data nodes, and counts the deleted files.
+// Has the shards compare their files with the archive nodes and the data nodes, and counts the deleted files. A
+// restore also repeats the undeletes that are newer than the backup.
 Task<Status> VerifyFiles(RecoveryRun& run, uint64_t inode_count);
 
 // Stores the paths of all findings. A restore also removes the names of the files whose content is gone, and names the

@@ -107,8 +107,9 @@ class PrintedReport final : public backup::Report {
     // Also with a count of 0, which leaves out directories, links and empty files.
     if (has_backup_) {
       const std::string warning = fmt::format(
-          "Files that were undeleted after the backup are deleted again; those with an archive copy are among the {} "
-          "`deleted`. They can be recovered for purge_delay ({}) from now: `firn undelete -r --list MOUNT` lists them, "
+          "An undelete after the backup is repeated only if an archive node has recorded it, which takes a moment and "
+          "needs an archive copy. The files that stay deleted, {} of them with a copy, can be recovered for "
+          "purge_delay ({}) from now: `firn undelete -r --list MOUNT` lists them, "
           "and `firn undelete PATH` recovers one.",
           totals_["deleted"].get<uint64_t>(), FormatDuration(purge_delay_));
       line["warning"] = warning;

@@ -62,7 +62,8 @@ class MetaServer final : public Service {
 
   void RecordUsedReactors(const pb::ClusterMap& map) {
     for (ShardId group = kMapGroup; group <= GetShardCount(map); ++group) {
-      if (group != kMapGroup && !Contains(GetGroupHosts(map, group), environment_.node)) continue;
+      if (group != kMapGroup && !Contains(GetGroupHosts(map, group), environment_.node) && !host_->HasLog(group))
+        continue;
       if (const auto [reactor, is_new] = used_reactors_.insert(group % reactors_.size()); is_new)
         health_->WatchReactor(*reactor);
     }
@@ -116,17 +117,13 @@ class MetaServer final : public Service {
     heartbeat.mutable_replicas()->Swap(status->mutable_replicas());
   }
 
-  Task<std::vector<pb::ReplicaStatus>> GetReactorStatus(size_t index) {
-    co_return reactors_[index]->GetReplicaStatuses();
-  }
+  Task<pb::MetaNodeStatus> GetReactorStatus(size_t index) { co_return reactors_[index]->GetReplicaStatuses(); }
 
   Task<Result<pb::MetaNodeStatus>> GetNodeStatus() {
     pb::MetaNodeStatus status;
     *status.mutable_health() = health_->GetHealth();
     for (const size_t index : used_reactors_) {
-      for (pb::ReplicaStatus& replica : co_await runner_.RunOnReactor(index, GetReactorStatus(index))) {
-        *status.add_replicas() = std::move(replica);
-      }
+      status.MergeFrom(co_await runner_.RunOnReactor(index, GetReactorStatus(index)));
     }
     co_return status;
   }

@@ -80,6 +80,9 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
     case pb::Command::kCollectOrphans:
       CollectOrphans(state_, command.collect_orphans());
       break;
+    case pb::Command::kFinishUndeleteMarks:
+      for (const Fid fid : command.finish_undelete_marks().fids()) state_.Delete(MakeKey(Table::kUndeleteMark, fid));
+      break;
     case pb::Command::kFenceChunks:
       FenceChunks(state_, command.fence_chunks());
       break;

@@ -38,6 +38,7 @@ Core::Core(CoreOptions options, DurableState durable, AppliedState applied, Time
 }
 
 void Core::Receive(NodeId sender, pb::RaftMessage& message, TimePoint now) {
+  if (is_suspended_) return;
   if (message.has_vote_request()) {
     return message.vote_request().is_pre_vote() ? ReceivePreVoteRequest(sender, message, now)
                                                 : ReceiveVoteRequest(sender, message, now);
@@ -57,6 +58,11 @@ void Core::Receive(NodeId sender, pb::RaftMessage& message, TimePoint now) {
   } else if (message.has_timeout_now() && !IsLeader() && CanCampaign()) {
     StartElection(term_ + 1, /*is_transfer=*/true, now);
   }
+}
+
+void Core::SetSuspended(bool is_suspended, TimePoint now) {
+  is_suspended_ = is_suspended;
+  if (is_suspended) BecomeFollower(now);
 }
 
 void Core::HandleTimer(TimePoint now) {

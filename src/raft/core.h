@@ -75,7 +75,9 @@ class Core {
   Status TransferLeadership(NodeId target, TimePoint now);
   Status Resign(NodeId target, TimePoint now);
   void SetImpaired(bool is_impaired) { is_impaired_ = is_impaired; }
+  void SetSuspended(bool is_suspended, TimePoint now);
   Status ForceElection(std::vector<NodeId> lost_voters, TimePoint now);
+  Status DropRemovedVoters(const std::vector<NodeId>& removed_voters, TimePoint now);
 
   // Outputs.
   std::optional<pb::WalRecord> TakeRecord(TimePoint now);
@@ -205,7 +207,9 @@ class Core {
   void CountVotes(TimePoint now);
   bool HasElectionQuorum(const Ballots& ballots, FunctionRef<bool(const Ballot&)> is_counted, TimePoint now) const;
   Ballot MakeOwnBallot() const;
-  bool CanCampaign() const { return IsVoter(options_.node) && !is_installing_ && IsElectable(log_.GetLast()); }
+  bool CanCampaign() const {
+    return IsVoter(options_.node) && !is_installing_ && !is_suspended_ && IsElectable(log_.GetLast());
+  }
   // Whether a log that ends at `position` may get this replica's vote. A forced election accepts the loss of entries.
   bool IsElectable(LogPosition position) const {
     return position >= log_.GetLast() && (position >= election_floor_ || !lost_voters_.empty());
@@ -255,6 +259,7 @@ class Core {
   bool was_append_rejected_ = false;
   bool is_disk_full_ = false;
   bool is_impaired_ = false;
+  bool is_suspended_ = false;
   TimePoint next_tick_;
   std::vector<OutgoingMessage> messages_;
 

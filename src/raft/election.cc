@@ -224,6 +224,26 @@ Status Core::ForceElection(std::vector<NodeId> lost_voters, TimePoint now) {
   return {};
 }
 
+// The entry has a term of its own, so it conflicts with whatever another log has at its index.
+Status Core::DropRemovedVoters(const std::vector<NodeId>& removed_voters, TimePoint now) {
+  if (leader_ != 0 || is_installing_ || !IsVoter(options_.node) ||
+      std::ranges::count(removed_voters, options_.node) != 0) {
+    return {pb::INVALID_ARGUMENT, fmt::format("node {} cannot continue shard {} without nodes {}", options_.node,
+                                              options_.group, fmt::join(removed_voters, ", "))};
+  }
+  AdvanceTerm(term_ + 1, now);
+  can_vote_ = false;
+  pb::LogEntry entry;
+  entry.set_term(term_);
+  pb::Membership& membership = *entry.mutable_membership() = GetMembership();
+  membership.clear_voters();
+  for (const NodeId voter : GetMembership().voters()) {
+    if (std::ranges::count(removed_voters, voter) == 0) membership.add_voters(voter);
+  }
+  AppendEntry(std::move(entry));
+  return {};
+}
+
 std::string Core::DescribeElection(TimePoint now) const {
   if (!CanCampaign()) return "no leader is known";
   std::vector<NodeId> silent_voters;

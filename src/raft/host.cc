@@ -23,6 +23,7 @@ class ProcessHost final : public Host {
   }
 
   Task<> DeleteLog(GroupId group) override { return wal_->DeleteGroup(group); }
+  bool HasLog(GroupId group) override { return wal_->HasGroup(group); }
   std::optional<Duration> TakeWriteDelay() override { return wal_->GetWriteTimer().TakeDelay(GetNow()); }
   bool IsLogOutOfSpace() const override { return wal_->IsOutOfSpace(); }
 

@@ -118,7 +118,7 @@ Task<Result<pb::CheckpointPageResponse>> ReactorDriver::InstallCheckpointPage(pb
 Task<Result<pb::Empty>> ReactorDriver::ForceElection(const pb::ForceElectionRequest& request) {
   const Result<ReplicaDriver*> replica = FindReplica(request.group());
   FIRN_CO_RETURN_IF_ERROR(replica);
-  FIRN_CO_RETURN_IF_ERROR((*replica)->ForceElection({request.lost_voters().begin(), request.lost_voters().end()}));
+  FIRN_CO_RETURN_IF_ERROR((*replica)->ForceElection(request));
   co_return pb::Empty();
 }
 

@@ -72,6 +72,9 @@ class Replica {
   // An impaired replica stands for election only after the others have had time to win.
   virtual void SetImpaired(bool is_impaired) = 0;
 
+  // A suspended replica keeps its log and its store, but does not lead, campaign or answer.
+  virtual void SetSuspended(bool is_suspended) = 0;
+
   // Proposes to give `node` the role `role`, and returns the entry's index: the change is final once GetAppliedIndex
   // reaches it in the same term. A new node starts its replica with the group's original `initial_voters`, joins as a
   // learner, and can become a voter once it is current. The leader cannot change its own role. Fails with NOT_LEADER,
@@ -122,6 +125,9 @@ class Host {
 
   // Runs on the group's reactor, while it has no replica. Drops its log records, after which it can be started again.
   virtual Task<> DeleteLog(GroupId group) = 0;
+
+  // Whether the log has records of the group, or a replica of it has been started since its last deletion.
+  virtual bool HasLog(GroupId group) = 0;
 
   // Runs on any reactor. How long the log's last write took, or the one in progress has taken if that is longer. Unset
   // if there has been no write since the previous call.

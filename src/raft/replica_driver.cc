@@ -101,9 +101,17 @@ void ReplicaDriver::StepTowardMembership(const std::vector<NodeId>& voters, uint
   core_->StepTowardMembership(voters, epoch, may_transfer, GetNow());
 }
 
-Status ReplicaDriver::ForceElection(std::vector<NodeId> lost_voters) {
+void ReplicaDriver::SetSuspended(bool is_suspended) {
+  ScheduleFlush();
+  core_->SetSuspended(is_suspended, GetNow());
+}
+
+Status ReplicaDriver::ForceElection(const pb::ForceElectionRequest& request) {
+  std::vector<NodeId> lost_voters(request.lost_voters().begin(), request.lost_voters().end());
   spdlog::warn("shard {}: the operator requests an election without node {}", options_.group,
                fmt::join(lost_voters, ", "));
+  ScheduleFlush();
+  if (request.are_removed()) return core_->DropRemovedVoters(lost_voters, GetNow());
   return core_->ForceElection(std::move(lost_voters), GetNow());
 }
 

@@ -24,6 +24,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   Status TransferLeadership(NodeId target) override;
   Status Resign(NodeId target) override;
   void SetImpaired(bool is_impaired) override { core_->SetImpaired(is_impaired); }
+  void SetSuspended(bool is_suspended) override;
   Result<uint64_t> ChangeMembership(NodeId node, MemberRole role) override;
   pb::Membership GetMembership() const override { return core_->GetMembership(); }
   void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer) override;
@@ -38,7 +39,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   void HandleTimer();
   void Receive(NodeId sender, pb::RaftMessage& message);
   pb::CheckpointPageResponse ReceiveCheckpointPage(pb::CheckpointPage& page);
-  Status ForceElection(std::vector<NodeId> lost_voters);
+  Status ForceElection(const pb::ForceElectionRequest& request);
 
   // The two halves of a flush. Between them the reactor starts the write and sends the messages.
   void QueueOutput();

@@ -34,19 +34,20 @@ void WriteAheadLog::Detach(GroupId group) {
   groups_[group].listener = nullptr;
 }
 
+bool WriteAheadLog::HasGroup(GroupId group) {
+  const std::lock_guard lock(mutex_);
+  return groups_.contains(group);
+}
+
 Task<> WriteAheadLog::DeleteGroup(GroupId group_id) {
-  const auto has_records = [this, group_id] {
-    const std::lock_guard lock(mutex_);
-    return groups_.contains(group_id);
-  };
-  if (!has_records()) co_return;
+  if (!HasGroup(group_id)) co_return;
   pb::WalRecord record;
   record.set_group(group_id);
   record.set_is_full_state(true);
   record.set_is_deletion(true);
   Append(std::move(record));
   StartWriting();
-  while (has_records()) co_await Sleep(kDeletionPollInterval);
+  while (HasGroup(group_id)) co_await Sleep(kDeletionPollInterval);
 }
 
 void WriteAheadLog::Append(pb::WalRecord record) {

@@ -45,6 +45,7 @@ class WriteAheadLog {
   // Returns the group's recovered state. A group can be attached once, and again after DeleteGroup.
   Result<DurableState> Attach(GroupId group, Listener& listener);
   void Detach(GroupId group);
+  bool HasGroup(GroupId group);
   // For a group that is not attached. Supersedes its records, so that it needs no segment.
   Task<> DeleteGroup(GroupId group);
 

@@ -110,9 +110,14 @@ Task<> HistoryTracker::FollowShard(ShardId shard) {
   ShardState& state = GetState(shard);
   pb::HistoryClaim claim;
   bool is_serving = false;
-  // The items matter only to a shard that may have restarted, which any repeated attempt can reach.
+  // Any attempt can reach a shard that has restarted. While it serves, one seek tells whether the claim has changed.
   const auto update_claim = [&] {
-    if (!std::exchange(is_serving, false)) claim = MakeClaim(shard);
+    bool has_new_fid = false;
+    ScanItems(store_, item_key_format_.prefix, shard, claim.highest_fid_sequence() + 1, [&](uint64_t /*number*/) {
+      has_new_fid = true;
+      return false;
+    });
+    if (!std::exchange(is_serving, false) || has_new_fid) claim = MakeClaim(shard);
     if (state.record.has_position()) *claim.mutable_position() = state.record.position();
   };
   for (std::string logged_conflict;;) {

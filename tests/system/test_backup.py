@@ -441,9 +441,8 @@ def test_deleted_file_can_be_undeleted_unless_the_lost_history_has_purged_it(clu
     destroy_metadata(cluster)
     _, totals = restore_backup(cluster)
 
-    assert totals["deleted"] == 1
+    assert totals["deleted"] == 0
     assert cluster.run_firn("undelete", root / "purged", check=False).returncode == 1
-    cluster.run_firn("undelete", root / "undeleted")
     assert (root / "undeleted").read_bytes() == contents["undeleted"]
     cluster.assert_fsck_passes()
 
@@ -461,6 +460,8 @@ def test_file_that_was_undeleted_after_the_backup_is_reported_and_gets_a_whole_p
     path.unlink()
     time.sleep(purge_delay_seconds / 2)
     create_backup(cluster)
+    # No archive node records this undelete.
+    cluster.kill(*cluster.list_processes("archive"))
     cluster.run_firn("undelete", path)
 
     destroy_metadata(cluster)

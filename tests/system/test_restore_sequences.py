@@ -255,3 +255,51 @@ def test_report_that_arrives_as_the_restore_begins_does_not_halt_the_shard(clust
         assert "has ended" not in run_operator_command(cluster, "status", check=False).stderr
     restore.result()
     cluster.assert_fsck_passes()
+
+
+def test_restore_repeats_the_undeletes_since_the_backup(cluster):
+    directories = create_directories(cluster.mounts[0], 2)
+    undeleted, changed, deleted = paths = [
+        directories[0] / "undeleted",
+        directories[1] / "changed",
+        directories[1] / "deleted",
+    ]
+    contents = {path: write_file(path, SIZE) for path in paths}
+    os.setxattr(undeleted, "user.key", b"value")
+    cluster.archive_and_release(*paths)
+    for path in paths:
+        path.unlink()
+    create_backup(cluster)
+    cluster.run_firn("undelete", undeleted, changed)
+    contents[changed] = write_file(changed, SIZE, seed="second")
+    cluster.run_firn("hsm", "archive", "--wait", changed)
+    time.sleep(POSITION_DELAY)
+
+    report, totals = lose_and_restore_metadata(cluster)
+
+    cluster.restart_all()
+    del contents[deleted]
+    assert {path: path.read_bytes() for path in list_regular_files(cluster.mounts[0])} == contents
+    assert os.getxattr(undeleted, "user.key") == b"value"
+    assert [line["kind"] for line in report.values()] == ["adopted"] * totals["adopted"] == ["adopted"] * 2
+    cluster.assert_fsck_passes()
+
+
+def test_backup_removes_the_pages_of_a_run_that_filled_the_disk(cluster):
+    backup_directory = cluster.scratch_directory / "backup"
+    backup_directory.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2M", "tmpfs", backup_directory], check=True)
+    write_file(cluster.mounts[0] / "kept", KIB)
+    create_backup(cluster)
+    for index in range(400):
+        write_file(cluster.mounts[0] / f"temporary-{index}", 8 * KIB)
+    assert "No space" in cluster.run_firn(*format_backup_command(cluster, "create"), check=False).stderr
+
+    cluster.run_firn("rm", *cluster.mounts[0].glob("temporary-*"))
+
+    # The records of the removed files stay until these are collected.
+    wait_until(
+        lambda: cluster.run_firn(*format_backup_command(cluster, "create"), check=False).returncode == 0,
+        "a backup",
+        interval=1,
+    )

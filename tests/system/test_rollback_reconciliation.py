@@ -3,12 +3,13 @@
 import errno
 import os
 import time
+from pathlib import Path
 
 import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB, make_content, write_file
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.recovery import (
     POSITION_DELAY,
     accept_metadata_disks,
@@ -138,3 +139,48 @@ def test_drained_node_is_not_removed_while_it_has_the_data_of_the_lost_history(c
         assert "still holds data" in run_operator_command(cluster, "node", "remove", node.name, check=False).stderr
     accept_metadata_disks(cluster, right_disks)
     assert path.read_bytes() == content
+
+
+@pytest.mark.parametrize(("drained_count", "is_removed"), [(3, False), (2, True)], ids=["three_drained", "two_removed"])
+def test_disks_from_before_the_replacement_of_metadata_nodes_can_be_accepted(cluster, drained_count, is_removed):
+    path = cluster.mounts[0] / "file"
+    content = write_file(path, SIZE)
+    snapshot = save_metadata_disks(cluster, "old")
+    servers = cluster.list_processes("meta")[:drained_count]
+    for _ in servers:
+        cluster.run_firn("cluster", "add", "--dir", cluster.directory, "meta")
+    for server in servers:
+        run_operator_command(cluster, "node", "drain", server.name, "--wait")
+        if is_removed:
+            run_operator_command(cluster, "node", "remove", server.name)
+            cluster.kill(server)
+
+    accept_metadata_disks(cluster, snapshot)
+
+    assert path.read_bytes() == content
+
+    def have_drained_nodes_deleted_their_replicas():
+        return is_removed or not any(list(Path(server.data_dir).glob("shard-*/CURRENT")) for server in servers)
+
+    wait_until(have_drained_nodes_deleted_their_replicas, "the repeated moves", 90)
+    cluster.assert_fsck_passes()
+
+
+@expect_failure("all metadata nodes start on old disks that lack only a change that no storage node has seen")
+def test_disks_that_lack_only_a_change_that_no_storage_node_has_seen_halt_the_shard(cluster):
+    path = cluster.mounts[0] / "file"
+    write_file(path, KIB)
+    snapshot = save_metadata_disks(cluster, "old")
+    storage_nodes = cluster.list_processes("data") + cluster.list_processes("archive")
+    cluster.kill(*storage_nodes)
+    path.rename(path.with_name("renamed"))
+
+    swap_metadata_disks(cluster, snapshot)
+    for node in storage_nodes:
+        cluster.start(node)
+
+    def get_first_shard():
+        shard = read_cluster_status(cluster)["shards"][0]
+        return shard if shard["halted"] or shard["leader"] else None
+
+    assert wait_until(get_first_shard, "the reports of the storage nodes")["halted"]

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/meta_methods.h"
 #include "common/retry_delays.h"
 
 namespace firn::meta {
@@ -24,6 +25,7 @@ Task<Status> ReplicaHost::Start(SharedMap map) {
   FIRN_CO_RETURN_IF_ERROR(co_await StartAssignedReplicas(*map));
   tasks_.Spawn(FollowMap());
   tasks_.Spawn(ReconcileGroups());
+  tasks_.Spawn(WatchFormerReplicas());
   co_return Status();
 }
 
@@ -43,14 +45,16 @@ HostedReplica* ReplicaHost::Find(ShardId group) const {
   return entry == replicas_.end() ? nullptr : entry->second.replica.get();
 }
 
-std::vector<pb::ReplicaStatus> ReplicaHost::GetStatuses() const {
-  std::vector<pb::ReplicaStatus> statuses;
-  statuses.reserve(replicas_.size());
+pb::MetaNodeStatus ReplicaHost::GetStatus() const {
+  pb::MetaNodeStatus status;
   for (const auto& [group, entry] : replicas_) {
-    statuses.push_back(entry.replica->GetReplica().GetStatus());
-    statuses.back().set_is_halted(!entry.replica->IsHistoryConfirmed());
+    pb::ReplicaStatus& replica = *status.add_replicas() = entry.replica->GetReplica().GetStatus();
+    replica.set_is_halted(!entry.replica->IsHistoryConfirmed());
   }
-  return statuses;
+  for (const auto& [group, former] : former_replicas_) {
+    if (former.replica) *status.add_former_replicas() = former.replica->GetReplica().GetStatus();
+  }
+  return status;
 }
 
 HostedReplica* ReplicaHost::FindForRequest(const CallContext& context) {
@@ -86,9 +90,32 @@ std::vector<ShardId> ReplicaHost::ListGroups(const pb::ClusterMap& map, bool is_
   return groups;
 }
 
+Task<Result<std::unique_ptr<HostedReplica>>> ReplicaHost::StartReplica(const pb::ClusterMap& map, ShardId group) {
+  absent_groups_.erase(group);
+  const auto& voters = map.groups(static_cast<int>(group)).initial_voters();
+  return start_replica_({.group = group, .initial_voters = {voters.begin(), voters.end()}});
+}
+
+// A crash in between leaves a replica that looks like one on an old disk, and that its group no longer counts.
+Task<Status> ReplicaHost::DeleteReplica(ShardId group) {
+  if (former_replicas_.erase(group) > 0) spdlog::info("shard {}: deleting this node's replica", group);
+  co_await host_.DeleteLog(group);
+  FIRN_CO_RETURN_IF_ERROR(co_await environment_.disk->RemoveStore(GetStorePath(group)));
+  absent_groups_.insert(group);
+  co_return Status();
+}
+
 Task<Status> ReplicaHost::StartAssignedReplicas(const pb::ClusterMap& map) {
   for (ShardId group : ListGroups(map, /*is_assigned=*/true)) {
     const pb::GroupPlacement& placement = map.groups(static_cast<int>(group));
+    // The target of a move starts empty, because the group may have begun a new log since. Otherwise the operator
+    // has accepted old disks.
+    if (former_replicas_.contains(group) && placement.pending_target() == environment_.node)
+      FIRN_CO_RETURN_IF_ERROR(co_await DeleteReplica(group));
+    if (auto former = former_replicas_.extract(group); former && former.mapped().replica) {
+      former.mapped().replica->GetReplica().SetSuspended(false);
+      replicas_[group].replica = std::move(former.mapped().replica);
+    }
     // The operator has restarted a group whose replicas are all empty; see admin/empty_groups.h.
     if (HostedReplica* hosted = Find(group);
         hosted != nullptr && hosted->GetReplica().GetStatus().term() == 0 &&
@@ -97,9 +124,7 @@ Task<Status> ReplicaHost::StartAssignedReplicas(const pb::ClusterMap& map) {
       co_await host_.DeleteLog(group);
     }
     if (!replicas_.contains(group)) {
-      absent_groups_.erase(group);
-      Result<std::unique_ptr<HostedReplica>> replica = co_await start_replica_(
-          {.group = group, .initial_voters = {placement.initial_voters().begin(), placement.initial_voters().end()}});
+      Result<std::unique_ptr<HostedReplica>> replica = co_await StartReplica(map, group);
       FIRN_CO_RETURN_IF_ERROR(replica);
       replicas_[group].replica = std::move(*replica);
     }
@@ -108,28 +133,73 @@ Task<Status> ReplicaHost::StartAssignedReplicas(const pb::ClusterMap& map) {
   co_return Status();
 }
 
-// A crash in between leaves a replica that looks like one on an old disk, and that its group no longer counts.
-Task<Status> ReplicaHost::DeleteUnassignedReplicas(const pb::ClusterMap& map) {
+Task<> ReplicaHost::SuspendReplica(const pb::ClusterMap& map, ShardId group) {
+  FormerReplica former;
+  if (auto hosted = replicas_.extract(group)) {
+    former.replica = std::move(hosted.mapped().replica);
+  } else if (Result<std::unique_ptr<HostedReplica>> started = co_await StartReplica(map, group); started.ok()) {
+    former.replica = std::move(*started);
+  } else {
+    spdlog::warn("shard {}: cannot open this node's former replica: {}", group, started.status().ToString());
+  }
+  if (former.replica) {
+    former.replica->GetReplica().SetSuspended(true);
+    former.is_superseded = former.replica->GetReplica().GetStatus().term() == 0;
+  }
+  former_replicas_[group] = std::move(former);
+  replica_retired_.NotifyAll();
+}
+
+Task<Status> ReplicaHost::RetireUnassignedReplicas(const pb::ClusterMap& map) {
   if (map.version() == 0) co_return Status();  // The stored map may have been lost.
   for (ShardId group : ListGroups(map, /*is_assigned=*/false)) {
     if (absent_groups_.contains(group)) continue;
-    if (replicas_.erase(group) > 0) spdlog::info("shard {}: deleting this node's replica", group);
-    co_await host_.DeleteLog(group);
-    FIRN_CO_RETURN_IF_ERROR(co_await environment_.disk->RemoveStore(GetStorePath(group)));
-    absent_groups_.insert(group);
+    if (!former_replicas_.contains(group) && host_.HasLog(group)) co_await SuspendReplica(map, group);
+    if (!former_replicas_.contains(group) || former_replicas_.at(group).is_superseded)
+      FIRN_CO_RETURN_IF_ERROR(co_await DeleteReplica(group));
   }
   co_return Status();
+}
+
+Task<bool> ReplicaHost::IsServedElsewhere(ShardId group) {
+  Network& network = *environment_.reactors[reactor_index_].network;
+  for (const NodeId node : GetGroupHosts(*map_, group)) {
+    const auto status = co_await CallNode(network, {node, 0}, methods::kGetMetaNodeStatus, {}, kIdleStepInterval);
+    if (!status.ok()) continue;
+    const auto replica = std::ranges::find(status->replicas(), group, &pb::ReplicaStatus::shard);
+    if (replica != status->replicas().end() && replica->is_leader() && !replica->is_halted() &&
+        replica->is_membership_committed() && !Contains(replica->membership().voters(), environment_.node)) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+Task<> ReplicaHost::WatchFormerReplicas() {
+  while (true) {
+    while (former_replicas_.empty()) co_await replica_retired_.Wait();
+    for (auto former = former_replicas_.begin(); former != former_replicas_.end();) {
+      const ShardId group = former->first;
+      if (co_await IsServedElsewhere(group) && former_replicas_.contains(group)) {
+        former_replicas_.at(group).is_superseded = true;
+        map_changed_.NotifyAll();
+      }
+      former = former_replicas_.upper_bound(group);
+    }
+    co_await replica_retired_.Wait(GetNow() + kIdleStepInterval);
+  }
 }
 
 Task<> ReplicaHost::FollowMap() {
   while (true) {
     const SharedMap map = map_;
-    Status status = co_await DeleteUnassignedReplicas(*map);
+    Status status = co_await RetireUnassignedReplicas(*map);
     if (status.ok()) status = co_await StartAssignedReplicas(*map);
     if (!status.ok()) {
       spdlog::error("cannot apply version {} of the cluster map: {}", map->version(), status.ToString());
       co_await Sleep(kBackgroundRetryDelay);
-    } else if (map == map_) {
+    } else if (map == map_ &&
+               std::ranges::none_of(former_replicas_, [](const auto& former) { return former.second.is_superseded; })) {
       co_await map_changed_.Wait();
     }
   }

@@ -51,7 +51,8 @@ class ReplicaHost {
 
   // Null if `group` has no replica here.
   HostedReplica* Find(ShardId group) const;
-  std::vector<pb::ReplicaStatus> GetStatuses() const;
+  // Fills in the replicas and the former replicas.
+  pb::MetaNodeStatus GetStatus() const;
 
   // As Find, for a request that counts toward the load of `context.reactor_key`.
   HostedReplica* FindForRequest(const CallContext& context);
@@ -67,8 +68,21 @@ class ReplicaHost {
     ShardLoad load;
   };
 
+  // A replica that the map places elsewhere. On old disks it may have the only copy of its group's state, so it is
+  // suspended, and deleted only once the group serves without it.
+  struct FormerReplica {
+    std::unique_ptr<HostedReplica> replica;  // Null if it cannot be opened.
+    bool is_superseded = false;
+  };
+
+  Task<Result<std::unique_ptr<HostedReplica>>> StartReplica(const pb::ClusterMap& map, ShardId group);
+  Task<Status> DeleteReplica(ShardId group);
   Task<Status> StartAssignedReplicas(const pb::ClusterMap& map);
-  Task<Status> DeleteUnassignedReplicas(const pb::ClusterMap& map);
+  Task<> SuspendReplica(const pb::ClusterMap& map, ShardId group);
+  Task<Status> RetireUnassignedReplicas(const pb::ClusterMap& map);
+  // Whether a host of `group` leads it with a confirmed history, and without this node.
+  Task<bool> IsServedElsewhere(ShardId group);
+  Task<> WatchFormerReplicas();
   Task<> FollowMap();
   Task<> ReconcileGroups();
   // Returns true if the membership is not yet that of `placement`.
@@ -87,6 +101,8 @@ class ReplicaHost {
   SharedMap map_;
   HealthView health_;
   std::map<ShardId, Entry> replicas_;
+  std::map<ShardId, FormerReplica> former_replicas_;
+  Notifier replica_retired_;
   std::set<ShardId> absent_groups_;  // Known to have nothing on this disk.
   TimePoint next_transfer_time_;
   Notifier map_changed_;

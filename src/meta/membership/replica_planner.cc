@@ -2,7 +2,7 @@
 //   1. The target becomes an extra host, and starts an empty replica.
 //   2. Once it has stored that map, it takes the source's position among the voters. The group's leader adds it as a
 //      learner, promotes it and removes the source.
-//   3. Once the group has committed that membership, the source stops being a host, and deletes its replica.
+//   3. Once the group has committed that membership, the source stops being a host, and retires its replica.
 #include <deque>
 #include <optional>
 #include <tuple>

@@ -168,6 +168,13 @@ void ApplyUndelete(ShardState& state, const pb::Step::UndeleteSource& undelete, 
     state.Put(MakeKey(Table::kXattrs, fid), undelete.xattrs().SerializeAsString());
   }
   if (inode.hsm().has_object()) hsm::AttachObject(state, inode);
+  if (inode.hsm().has_object() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) {
+    pb::UndeleteMark mark;
+    mark.set_fid(fid);
+    mark.set_request(undelete.request().SerializeAsString());
+    state.Put(MakeKey(Table::kUndeleteMark, fid), mark.SerializeAsString());
+    state.effects().has_undelete_marks = true;
+  }
   if (undelete.record_key().empty()) return;
   std::string name_key = MakeRecordKey(undelete.request().id());
   if (name_key != undelete.record_key()) SetSuccessor(state, undelete.record_key(), fid, /*is_recovered=*/false);

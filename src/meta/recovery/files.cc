@@ -4,6 +4,7 @@
 #include "common/checksum.h"
 #include "common/sparse_map.h"
 #include "meta/hsm/file_actions.h"
+#include "meta/namespace/undelete.h"
 #include "meta/recovery/recovery.h"
 #include "meta/state/archive_state.h"
 #include "meta/state/history.h"
@@ -108,6 +109,17 @@ void AttachObject(ShardState& state, pb::Inode& inode, const pb::RecoveryCommand
   state.mutable_counters().set_archive_objects(state.header().counters().archive_objects() + 1);
 }
 
+// The file gets its name later, on the shard of `parent`.
+void RecordAdoption(ShardState& state, const pb::Inode& inode, Fid parent, const std::string& file_name) {
+  SkipFidsThrough(state, inode.attributes().fid());
+  RecordFinding(state, inode, Finding::ADOPTED);
+  pb::RecoveryName name;
+  name.set_fid(inode.attributes().fid());
+  name.set_parent(parent);
+  name.set_name(file_name);
+  RecordFindingName(state, name);
+}
+
 void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& adoption) {
   const pb::CopyDescriptor& descriptor = adoption.copy_descriptor();
   pb::Inode inode;
@@ -120,14 +132,7 @@ void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& a
   ReplaceContent(state, inode, GetStoredVersion(descriptor.data_version()));
   state.PutInode(inode);
   state.mutable_counters().set_files(state.header().counters().files() + 1);
-  SkipFidsThrough(state, attributes.fid());
-
-  RecordFinding(state, inode, Finding::ADOPTED);
-  pb::RecoveryName name;
-  name.set_fid(attributes.fid());
-  name.set_parent(descriptor.parent());
-  name.set_name(descriptor.name());
-  RecordFindingName(state, name);
+  RecordAdoption(state, inode, descriptor.parent(), descriptor.name());
 }
 
 // Orders the content of the copy against that of the file.
@@ -232,6 +237,22 @@ void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck&
   }
   QueueActions(state, *inode, action);
   state.PutInode(*inode);
+}
+
+void RepeatUndelete(ShardState& state, const pb::UndeleteMark& mark) {
+  const auto request = ParseStored<pb::Undelete>(mark.request());
+  const Result<Plan> plan = PlanUndelete(state, request, /*keeps_parent_mtime=*/false);
+  if (!plan.ok() || GetShard(mark.fid()) != state.shard() || state.GetInode(mark.fid())) return;
+  Steps steps;
+  pb::Step::CreateInode& creation = *steps.Add()->mutable_create_inode() = plan->steps[0].create_inode();
+  pb::CheckResults check_results;
+  CheckUndelete(state, {}, pb::Credentials(), steps, check_results);
+  if (check_results.error() != pb::OK || !creation.inode().hsm().has_object()) return;
+  pb::Attributes& attributes = *creation.mutable_inode()->mutable_attributes();
+  attributes.set_fid(mark.fid());
+  attributes.set_mode(attributes.mode() & ~(S_ISUID | S_ISGID));
+  ApplySteps(state, steps, check_results);
+  RecordAdoption(state, creation.inode(), request.parent(), request.id().name());
 }
 
 void HandleLostChunks(ShardState& state, Fid fid) {

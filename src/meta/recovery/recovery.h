@@ -23,6 +23,8 @@ bool IsNewerObject(const ShardState& state, const pb::ObjectId& object);
 void AdoptObject(ShardState& state, const pb::RecoveryCommand::Adoption& adoption);
 // Also gives the file's actions new ids, because the lost history has used up their attempts.
 void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck& check);
+// Does nothing unless the file is deleted in the backup, and still has its archive object.
+void RepeatUndelete(ShardState& state, const pb::UndeleteMark& mark);
 void HandleLostChunks(ShardState& state, Fid fid);
 void PutFinding(ShardState& state, const pb::RecoveryFinding& finding);
 void RecordFindingName(ShardState& state, const pb::RecoveryName& name);

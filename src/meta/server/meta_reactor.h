@@ -22,7 +22,7 @@ class MetaReactor {
 
   // True while this reactor leads group 0 and has its read lease.
   bool HasLatestMap();
-  std::vector<pb::ReplicaStatus> GetReplicaStatuses() const { return replicas_.GetStatuses(); }
+  pb::MetaNodeStatus GetReplicaStatuses() const { return replicas_.GetStatus(); }
   RpcServer& GetServer() { return server_; }
 
  private:

@@ -5,6 +5,7 @@
 #include "meta/membership/replica_host.h"
 #include "meta/quota/usage_aggregator.h"
 #include "meta/quota/usage_service.h"
+#include "meta/recovery/undelete_marker.h"
 #include "meta/server/backup_service.h"
 #include "meta/server/chunk_service.h"
 #include "meta/server/deletion_service.h"
@@ -43,6 +44,7 @@ struct Leader {
   OrphanCollector orphans{core};
   ParentRecorder parents{core};
   DeletionService deletions{core};
+  UndeleteMarker undelete_marker{core};
   ChunkService chunks{core};
   quota::UsageService usage{core};
   quota::UsageAggregator usage_aggregator{core};

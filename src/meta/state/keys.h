@@ -36,6 +36,7 @@ enum class Table : char {
   kDeletionQueue = 'z',   // queue, sequence -> purge clock, the key that expires
   kLastLink = 'u',        // fid -> the kDeletion key of the last name of a file that had several
   kDetachedObject = 'o',  // object id -> DetachedObject
+  kUndeleteMark = 'M',    // fid -> UndeleteMark, until the archive nodes have it
 
   // The coordinator's tables; see meta/hsm.
   kAction = 'A',

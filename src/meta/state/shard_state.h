@@ -31,6 +31,7 @@ struct Effects {
   std::vector<Account> changed_limits;
   std::vector<Fid> new_propagations;
   bool has_chunk_events = false;
+  bool has_undelete_marks = false;
 };
 
 // A shard's records. Between BeginEntry and FinishEntry it buffers one log entry's writes, and reads see them. All of

@@ -342,10 +342,11 @@ TEST_P(DrainOnOldDisksTest, DeletesNoReplicaOfTheRightDisks) {
   ExpectReadable(files);
 }
 
-// The parameter is the number of drained nodes. With 1 the old logs have a majority, and with 2 they do not.
+// The parameter is the number of drained nodes. With 1 the old logs on the present hosts have a majority, with 2 they
+// do not, and with 3 only the former hosts have any.
 class DrainedHistoryTest : public HistoryTest, public testing::WithParamInterface<uint32_t> {};
 
-INSTANTIATE_TEST_SUITE_P(DrainedNodeCounts, DrainedHistoryTest, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(DrainedNodeCounts, DrainedHistoryTest, testing::Values(1, 2, 3));
 
 TEST_P(DrainedHistoryTest, AcceptedDisksFromBeforeAMoveRepeatTheMove) {
   const uint32_t drained_count = GetParam();
@@ -369,15 +370,14 @@ TEST_P(DrainedHistoryTest, AcceptedDisksFromBeforeAMoveRepeatTheMove) {
   EXPECT_TRUE(IsFsckClean());
 }
 
-TEST_F(HistoryTest, DisksFromBeforeAllReplicasMovedAreNotAcceptedAsEmptyShards) {
+TEST_F(HistoryTest, EmptyDisksAfterAllReplicasMovedAreNotAcceptedAsEmptyShards) {
   config.nodes = sim::MakeClusterConfig({.meta_count = 6, .shard_count = kShardCount}).nodes;
   StartCluster();
   const Files files = CreateMixedFiles();
-  const Images old_images = TakeImages(meta_nodes);
   for (const NodeId node : {1, 2, 3}) SetNodeState(node, pb::NODE_DRAINING);
   world.RunFor(2min);
 
-  const Images right_images = ReplaceMetadata(old_images);
+  const Images right_images = ReplaceMetadata();
   Network& network = operator_process.GetNetwork();
   backup::Report report;
   EXPECT_EQ(
@@ -387,13 +387,14 @@ TEST_F(HistoryTest, DisksFromBeforeAllReplicasMovedAreNotAcceptedAsEmptyShards) 
   ExpectReadable(files);
 }
 
-TEST_F(HistoryTest, DisksFromBeforeTheRemovalOfANodeCanBeAccepted) {
-  config.nodes = sim::MakeClusterConfig({.meta_count = 4, .shard_count = kShardCount}).nodes;
+TEST_P(DrainedHistoryTest, DisksFromBeforeTheRemovalOfNodesCanBeAccepted) {
+  const uint32_t removed_count = std::min(GetParam(), 2U);
+  config.nodes = sim::MakeClusterConfig({.meta_count = 3 + removed_count, .shard_count = kShardCount}).nodes;
   StartCluster();
   const Files files = CreateMixedFiles();
   const Images old_images = TakeImages(meta_nodes);
   for (const pb::NodeState state : {pb::NODE_DRAINING, pb::NODE_REMOVED}) {
-    SetNodeState(1, state);
+    for (NodeId node = 1; node <= removed_count; ++node) SetNodeState(node, state);
     world.RunFor(2min);
   }
   ReplaceMetadata(old_images);

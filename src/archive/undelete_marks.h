@@ -1,0 +1,23 @@
+#pragma once
+
+#include "io/key_value_store.h"
+#include "proto/recovery.pb.h"
+#include "rpc/method.h"
+
+// An undelete changes no copy, so each archive node keeps a record of it, from which `firn backup restore` repeats it.
+namespace firn {
+
+namespace methods {
+
+inline constexpr Method<pb::UndeleteMarks, pb::Empty> kStoreUndeleteMarks{560, "StoreUndeleteMarks", kMetaRole};
+inline constexpr Method<pb::ListUndeleteMarksRequest, pb::UndeleteMarks> kListUndeleteMarks{561, "ListUndeleteMarks",
+                                                                                            kMetaRole};
+
+}  // namespace methods
+
+// `store` is the catalog's.
+Task<Result<pb::Empty>> StoreUndeleteMarks(KeyValueStore& store, const pb::UndeleteMarks& request);
+Task<Result<pb::UndeleteMarks>> ListUndeleteMarks(const KeyValueStore& store,
+                                                  const pb::ListUndeleteMarksRequest& request);
+
+}  // namespace firn

@@ -1,0 +1,43 @@
+#include "meta/recovery/undelete_marker.h"
+
+#include "archive/undelete_marks.h"
+#include "common/retry_delays.h"
+
+namespace firn::meta {
+namespace {
+
+constexpr int kMarksPerBatch = 1024;
+constexpr Duration kBatchDelay = 50ms;
+constexpr Duration kStoreTimeout = 5s;
+
+}  // namespace
+
+Task<> UndeleteMarker::Run() {
+  while (true) {
+    pb::UndeleteMarks marks;
+    context_.GetState().ScanPrefix(MakeKey(Table::kUndeleteMark),
+                                   [&](std::string_view /*key*/, std::string_view value) {
+                                     *marks.add_marks() = ParseStored<pb::UndeleteMark>(value);
+                                     return marks.marks_size() < kMarksPerBatch;
+                                   });
+    if (marks.marks().empty()) {
+      co_await mark_added_.Wait();
+      co_await Sleep(kBatchDelay);
+    } else if (!(co_await SendMarks(marks)).ok()) {
+      co_await Sleep(kBackgroundRetryDelay);
+    }
+  }
+}
+
+Task<Status> UndeleteMarker::SendMarks(const pb::UndeleteMarks& marks) {
+  FIRN_CO_RETURN_IF_ERROR(context_.CheckHistory());
+  std::vector<Task<Result<pb::Empty>>> calls;
+  for (const NodeId node : context_.GetRouter().GetMap().archive_nodes())
+    calls.push_back(CallNode(context_.GetNetwork(), {node}, methods::kStoreUndeleteMarks, marks, kStoreTimeout));
+  for (const Result<pb::Empty>& response : co_await WhenAll(std::move(calls))) FIRN_CO_RETURN_IF_ERROR(response);
+  pb::Command command;
+  for (const pb::UndeleteMark& mark : marks.marks()) command.mutable_finish_undelete_marks()->add_fids(mark.fid());
+  co_return (co_await context_.Execute(std::move(command))).status();
+}
+
+}  // namespace firn::meta

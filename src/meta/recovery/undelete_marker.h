@@ -1,0 +1,26 @@
+#pragma once
+
+#include "io/task_scope.h"
+#include "meta/leader_context.h"
+
+namespace firn::meta {
+
+// Sends a shard's undelete marks to the archive nodes for one term. A mark stays until all of them have stored it.
+class UndeleteMarker {
+ public:
+  explicit UndeleteMarker(LeaderContext& context) : context_(context) { tasks_.Spawn(Run()); }
+
+  void HandleEffects(const Effects& effects) {
+    if (effects.has_undelete_marks) mark_added_.NotifyAll();
+  }
+
+ private:
+  Task<> Run();
+  Task<Status> SendMarks(const pb::UndeleteMarks& marks);
+
+  LeaderContext& context_;
+  Notifier mark_added_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn::meta
