@@ -132,6 +132,10 @@ class Restorer {
       const bool has_begun =
           !state.is_rollback() && (state.phase() == Phase::LOADING || state.phase() == Phase::RECONCILING);
       if (is_finishing_ || (has_begun ? state.backup_id() == manifest_.backup_id() : status.is_empty())) continue;
+      if (std::ranges::all_of(*statuses, [&](const auto& entry) { return IsInPhase(entry.second, Phase::FINISHED); })) {
+        co_return Status(pb::NOT_PERMITTED,
+                         "an earlier restore of this backup is complete, and each shard still has its metadata");
+      }
       co_return Status(
           pb::NOT_PERMITTED,
           fmt::format("shard {} {}, so nothing is restored. To replace all metadata, stop the metadata nodes and move "

@@ -195,9 +195,6 @@ def test_usage_does_not_wrap_around(cluster):
     assert read_usage(cluster)["user", 0].bytes >= min(file_count * MAX_FILE_SIZE, (1 << 63) - 1)
 
 
-@expect_failure(
-    "an accepted rollback purges a file that was undeleted after the snapshot before the quarantine ends", strict=False
-)
 @pytest.mark.cluster_options(purge_delay="40s")
 def test_undeleted_file_survives_accepted_rollback(cluster):
     path = cluster.mounts[0] / "file"
@@ -226,9 +223,6 @@ def test_undeleted_file_survives_accepted_rollback(cluster):
     assert path.read_bytes() == content
 
 
-@expect_failure(
-    "the rerun of a restore that was killed at its end advises removing the restored metadata", strict=False
-)
 def test_restore_that_is_killed_after_its_report_can_be_repeated(cluster):
     cluster.create_released_file("file", FILE_SIZE)
     create_backup(cluster)
@@ -237,8 +231,9 @@ def test_restore_that_is_killed_after_its_report_can_be_repeated(cluster):
     restore = cluster.spawn(cluster.binary_directory / "firn", *arguments, stdout=subprocess.PIPE, text=True)
     next(line for line in restore.stdout if '"totals"' in line)
     restore.kill()
-    if restore.wait() != 0:
-        cluster.run_firn(*arguments)
+    restore.wait()
+    rerun = cluster.run_firn(*arguments, check=False)
+    assert rerun.returncode == 0 or "an earlier restore of this backup is complete" in rerun.stderr
 
 
 def test_backup_with_other_shard_count_is_refused_or_complete(cluster):
@@ -274,7 +269,6 @@ def test_mount_with_other_initial_nodes_is_refused_or_loses_nothing(cluster):
     assert all(map_in_parallel(is_intact, contents))
 
 
-@expect_failure("a restore adopts a file under the name of its newest hard link, which was removed", strict=False)
 @pytest.mark.cluster_options(archive_quiet_time="3s")
 def test_adopted_file_keeps_its_name_after_removal_of_newest_link(cluster):
     path, link = cluster.mounts[0] / "file", cluster.mounts[0] / "link"

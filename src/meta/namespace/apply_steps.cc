@@ -1,5 +1,7 @@
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/steps.h"
@@ -73,6 +75,24 @@ void MakeOrphan(ShardState& state, pb::Inode& inode, std::string deletion_key) {
   state.effects().new_orphans.push_back(fid);
 }
 
+// An inode does not know its names, so it keeps the hint that a link replaces, for the removal of that link.
+void UpdateOtherNameHints(const pb::Step::ChangeLinks& change, pb::TieringState& tiering) {
+  constexpr int kMaxOtherHintCount = 4;
+  auto& others = *tiering.mutable_other_name_hints();
+  if (change.delta() > 0) {
+    if (tiering.has_name_hint() && others.size() < kMaxOtherHintCount) *others.Add() = tiering.name_hint();
+    return;
+  }
+  // A rename may not tell the old name.
+  const auto is_removed = [&change](const pb::HsmFile& hint) {
+    return hint.parent() == change.removed_parent() && (change.old_name().empty() || hint.name() == change.old_name());
+  };
+  others.erase(std::remove_if(others.begin(), others.end(), is_removed), others.end());
+  if (change.delta() == 0 || others.empty() || !is_removed(tiering.name_hint())) return;
+  *tiering.mutable_name_hint() = *others.rbegin();
+  others.RemoveLast();
+}
+
 void UpdateNameHint(const pb::Step::ChangeLinks& change, const Steps& steps, pb::Inode& inode) {
   if (!change.added_name().empty()) SetNameHint(inode, change.added_parent(), change.added_name());
   for (const pb::Step& step : steps) {
@@ -83,6 +103,8 @@ void UpdateNameHint(const pb::Step::ChangeLinks& change, const Steps& steps, pb:
 
 void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step, const Steps& steps) {
   pb::Inode inode = GetCheckedInode(state, step.fid());
+  if (inode.has_tiering() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+    UpdateOtherNameHints(step, *inode.mutable_tiering());
   if (inode.has_tiering()) UpdateNameHint(step, steps, inode);
   pb::Attributes& attributes = *inode.mutable_attributes();
   const bool is_removed_directory = step.delta() < 0 && S_ISDIR(attributes.mode());
