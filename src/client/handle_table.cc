@@ -1,5 +1,7 @@
 #include "client/handle_table.h"
 
+#include "common/clock_drift.h"
+#include "common/lease_terms.h"
 #include "common/limits.h"
 
 namespace firn {
@@ -27,6 +29,12 @@ void HandleTable::Release(Fid fid) {
 uint64_t HandleTable::BeginRegistration(Fid fid) {
   Adopt(fid, ++last_sequence_);
   return last_sequence_;
+}
+
+void HandleTable::SetWriteMode(Fid fid, pb::WriteMode write_mode, TimePoint request_time) {
+  Handle& handle = handles_.at(fid);
+  handle.write_mode = write_mode;
+  handle.write_mode_expiry = request_time + ShortenByClockDrift(kWriteModeDuration);
 }
 
 uint64_t HandleTable::BeginCreate() {

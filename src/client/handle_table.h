@@ -6,6 +6,7 @@
 #include <absl/container/btree_set.h>
 
 #include "common/ids.h"
+#include "io/event_loop.h"
 #include "proto/meta.pb.h"
 
 namespace firn {
@@ -26,7 +27,10 @@ class HandleTable {
 
   // The mode in which the acquired handle of `fid` is registered.
   pb::WriteMode GetWriteMode(Fid fid) const { return handles_.at(fid).write_mode; }
-  void SetWriteMode(Fid fid, pb::WriteMode write_mode) { handles_.at(fid).write_mode = write_mode; }
+  // `request_time` precedes the grant.
+  void SetWriteMode(Fid fid, pb::WriteMode write_mode, TimePoint request_time = {});
+  // Whether kWriteModeDuration may have passed since the grant.
+  bool HasWriteModeExpired(Fid fid) const { return GetNow() >= handles_.at(fid).write_mode_expiry; }
 
   // Kept for a reopen that needs no request; see FileWriter::MayExceedQuota. The handle of `fid` is acquired.
   uint64_t GetQuotaSizeLimit(Fid fid) const { return handles_.at(fid).quota_size_limit; }
@@ -53,6 +57,7 @@ class HandleTable {
     uint64_t quota_size_limit = UINT64_MAX;
     uint32_t reference_count = 0;
     pb::WriteMode write_mode = pb::WRITE_NONE;
+    TimePoint write_mode_expiry;
     bool is_registered = false;
     bool is_queried = false;
   };

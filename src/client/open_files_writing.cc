@@ -42,6 +42,10 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   std::optional<TimePoint> commit_deadline;
   if (may_not_fit && !options.is_writeback) commit_deadline = start_time + kRequestTimeout;
   if (options.is_synchronous) commit_deadline = start_time + kFileIoTimeout;
+  if (options.is_coherent && !options.is_synchronous && GetWriteMode(state.file) != pb::WRITE_EXCLUSIVE) {
+    options.is_synchronous = true;
+    commit_deadline = start_time + kRequestTimeout;
+  }
   const TimePoint resume_time = context_.pacer.ScheduleWrite(size);
   FIRN_CO_RETURN_IF_ERROR(
       co_await writer.Write(state.GetWriter(), state.errors, offset, data, options, commit_deadline));

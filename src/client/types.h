@@ -93,6 +93,9 @@ struct WriteOptions {
   uint64_t remaining_length = 0;  // Of an incomplete append after this part; 0 if it is unknown.
   // The write succeeds only once it is committed. Ignored with `is_incomplete`.
   bool is_synchronous = false;
+  // Other clients see the write once it has returned, and it replaces none of their later ones. So it is synchronous
+  // unless this client has pb::WRITE_EXCLUSIVE.
+  bool is_coherent = false;
   // The dirty pages of a mapping. Nobody can repeat this write, so no earlier failure refuses it.
   bool is_writeback = false;
   // The write may be an append at an outdated size. Its commit fails with STALE instead of replacing any data.

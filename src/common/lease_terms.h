@@ -1,6 +1,11 @@
 #pragma once
 
+#include "common/time.h"
+
 namespace firn {
+
+// No other client changes a file within this time of a grant of pb::WRITE_SOLE or more, unless its holder gives it up.
+inline constexpr Duration kWriteModeDuration = std::chrono::seconds(2);
 
 // The leases on a path that a client keeps using last this many lease durations. They rarely have to be revoked, and
 // the session lease bounds the wait if they are.

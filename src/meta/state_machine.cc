@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "meta/hsm/transitions.h"
+#include "meta/namespace/change_history.h"
 #include "meta/namespace/import.h"
 #include "meta/namespace/inode_operations.h"
 #include "meta/namespace/plan.h"
@@ -147,7 +148,8 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
     ApplySetLock(command.session_id(), mutation.set_lock().lock(), result);
   } else if (mutation.has_allocate()) {
     const pb::Allocate& request = mutation.allocate();
-    ChangeInode(request.fid(), [&](pb::Inode& inode) { return Allocate(state_, caller, request, inode); }, result);
+    ChangeContent(
+        command, request.fid(), [&](pb::Inode& inode) { return Allocate(state_, caller, request, inode); }, result);
   } else if (mutation.has_set_xattr()) {
     const pb::SetXattr& request = mutation.set_xattr();
     result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.fid(), kAllInodeBits)));
@@ -158,9 +160,12 @@ void ShardStateMachine::ApplyNewMutation(pb::MutateCommand& command, pb::Command
     const pb::SetAttributes& request = mutation.set_attributes();
     result.set_blocking_intent(intents_.FindOverlap(MakeInodeLease(request.fid(), kAllInodeBits)));
     if (result.blocking_intent() != 0) return;
-    ChangeInode(request.fid(), [&](pb::Inode& inode) { return SetAttributes(state_, caller, request, inode); }, result);
+    const auto set = [&](pb::Inode& inode) {
+      return SetAttributes(state_, caller, request, inode, command.has_other_writer());
+    };
+    ChangeContent(command, request.fid(), set, result);
   } else if (mutation.has_commit_write()) {
-    ApplyCommitWrite(caller, mutation.commit_write(), result);
+    ApplyCommitWrite(command, result);
   } else if (mutation.has_remove_batch()) {
     ApplyRemoveBatch(caller, mutation.remove_batch(), *result.mutable_mutate());
   } else if (mutation.has_undelete_batch()) {
@@ -211,9 +216,11 @@ void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& st
     result.mutable_mutate()->set_allocated_attributes(check_results.release_attributes());
 }
 
-void ShardStateMachine::ApplyCommitWrite(const pb::Credentials& caller, const pb::CommitWrite& request,
-                                         pb::CommandResult& result) {
+void ShardStateMachine::ApplyCommitWrite(pb::MutateCommand& command, pb::CommandResult& result) {
+  const pb::Credentials& caller = command.caller();
+  const pb::CommitWrite& request = command.mutation().commit_write();
   const auto commit = [&](pb::Inode& inode) {
+    if (!RemoveOvertakenBytes(command, sessions_.GetClientId(command.session_id()), inode)) return pb::STALE;
     const ErrorCode error = CommitWrite(state_, caller, request, inode);
     if (error != pb::OK || !request.has_set_times()) return error;
     // The data never waits for an intent. The client sends the times again by themselves.
@@ -222,7 +229,7 @@ void ShardStateMachine::ApplyCommitWrite(const pb::Credentials& caller, const pb
         has_intent ? pb::UNAVAILABLE : SetAttributes(state_, caller, request.set_times(), inode));
     return pb::OK;
   };
-  ChangeInode(request.fid(), commit, result);
+  ChangeContent(command, request.fid(), commit, result);
 }
 
 void ShardStateMachine::ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch,
@@ -268,6 +275,20 @@ void ShardStateMachine::ChangeInode(Fid fid, FunctionRef<ErrorCode(pb::Inode&)> 
   if (result.error() != pb::OK) return;
   state_.PutInode(*inode);
   *result.mutable_mutate()->mutable_attributes() = inode->attributes();
+}
+
+void ShardStateMachine::ChangeContent(const pb::MutateCommand& command, Fid fid,
+                                      FunctionRef<ErrorCode(pb::Inode&)> change, pb::CommandResult& result) {
+  const auto change_and_record = [&](pb::Inode& inode) {
+    const uint64_t size = inode.attributes().size();
+    const uint64_t data_version = inode.attributes().data_version();
+    const ErrorCode error = change(inode);
+    if (error != pb::OK || state_.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return error;
+    UpdateChangeHistory(command, sessions_.GetClientId(command.session_id()), size, data_version, inode);
+    result.mutable_mutate()->set_previous_data_version(data_version);
+    return pb::OK;
+  };
+  ChangeInode(fid, change_and_record, result);
 }
 
 pb::CommandResult ShardStateMachine::ApplyPrepare(pb::PrepareRequest& prepare) {

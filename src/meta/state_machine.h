@@ -38,13 +38,16 @@ class ShardStateMachine {
   uint64_t FindPendingCreation(const pb::Hsm& request) const;
   void ApplyLocalSteps(const pb::Credentials& caller, Steps& steps, pb::CheckResults& check_results,
                        pb::CommandResult& result);
-  void ApplyCommitWrite(const pb::Credentials& caller, const pb::CommitWrite& request, pb::CommandResult& result);
+  void ApplyCommitWrite(pb::MutateCommand& command, pb::CommandResult& result);
   void ApplyRemoveBatch(const pb::Credentials& caller, const pb::RemoveBatch& batch, pb::MutateResponse& response);
   void ApplyUndeleteBatch(const pb::Credentials& caller, const pb::Mutation& mutation, pb::MutateResponse& response);
   // Reports UNAVAILABLE if the item needs another shard or meets an intent.
   void ApplyBatchItem(const pb::Credentials& caller, Result<Plan> plan, pb::ItemResult& item);
   void ApplySetLock(uint64_t session_id, const pb::FileLock& lock, pb::CommandResult& result);
   void ChangeInode(Fid fid, FunctionRef<ErrorCode(pb::Inode&)> change, pb::CommandResult& result);
+  // The same for a `change` that may raise the data_version.
+  void ChangeContent(const pb::MutateCommand& command, Fid fid, FunctionRef<ErrorCode(pb::Inode&)> change,
+                     pb::CommandResult& result);
   void ApplyFinishIntent(const pb::FinishIntent& finish);
   pb::CommandResult ApplyPrepare(pb::PrepareRequest& prepare);
 

@@ -54,7 +54,6 @@ def test_lock_of_a_dead_mount_ends_despite_failovers(cluster):
 
 
 @requires_root
-@expect_failure("writes whose close failed in a partition replace what another mount has fsynced since")
 def test_failed_writes_do_not_replace_later_data(stopped_cluster):
     cluster = stopped_cluster
     create_network_namespace(cluster)

@@ -13,10 +13,14 @@ constexpr Duration kPollInterval = 500us;
 // One tick can be the rounding of a few microseconds.
 constexpr uint64_t kMinCpuTicks = 2;
 
-// Unset if the thread has exited or is neither running nor waiting for a lock. `stat` would wait for an execve.
+// Unset if the thread has exited or is neither running nor waiting for a page. `stat` would wait for an execve.
 std::optional<uint64_t> ReadTicksOfBusyThread(pid_t thread) {
   const std::string status = ReadProcFile(thread, "status");
-  if (status.find("\nState:\tD") != std::string::npos) return 0;
+  if (status.find("\nState:\tD") != std::string::npos) {
+    // The kernel takes no such lock to process a reply. Its holder may be the caller that waits for this thread.
+    const bool waits_for_inode_lock = ReadProcFile(thread, "wchan").starts_with("rwsem_down_write");
+    return waits_for_inode_lock ? std::nullopt : std::optional<uint64_t>(0);
+  }
   if (status.find("\nState:\tR") == std::string::npos) return std::nullopt;
   const std::optional<TaskStat> stat = ParseTaskStat(ReadProcFile(thread, "stat"));
   return stat ? std::optional(1 + stat->user_ticks + stat->system_ticks) : std::nullopt;

@@ -103,6 +103,14 @@ size_t LeaseTable::CountHolders(Fid fid) const {
   return entry == index_.end() ? 0 : entry->second->holders.size();
 }
 
+bool LeaseTable::HasOtherHolder(uint64_t session_id, Fid fid, uint32_t bits, TimePoint now) const {
+  const auto entry = index_.find(Key(fid, 0));
+  return entry != index_.end() && std::ranges::any_of(entry->second->holders, [&](const Holder& holder) {
+           return holder.session_id != session_id && (holder.bits & bits) != 0 && now < holder.expiry &&
+                  session_lease_counts_.contains(holder.session_id);
+         });
+}
+
 void LeaseTable::RemoveExpired(TimePoint now) {
   for (std::list<Subject>& subjects : subjects_) {
     while (!subjects.empty() && subjects.front().last_expiry <= now) {

@@ -40,6 +40,9 @@ class LeaseTable {
   // Includes holders whose lease has lapsed recently.
   size_t CountHolders(Fid fid) const;
 
+  // Whether a session other than `session_id` holds one of `bits` of an inode.
+  bool HasOtherHolder(uint64_t session_id, Fid fid, uint32_t bits, TimePoint now) const;
+
   void RemoveExpired(TimePoint now);
 
   // Ends the leases of a session, which is never used again, in amortized constant time for each.

@@ -7,8 +7,9 @@
 // Operations on one inode. Each changes `inode` and its extents, or fails and changes nothing. The caller stores it.
 namespace firn::meta {
 
+// With `has_other_writer`, a truncation to the current size changes the content too: it removes buffered writes.
 ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const pb::SetAttributes& request,
-                        pb::Inode& inode);
+                        pb::Inode& inode, bool has_other_writer = false);
 
 ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb::CommitWrite& request,
                       pb::Inode& inode);

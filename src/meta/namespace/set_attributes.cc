@@ -63,7 +63,6 @@ void SetOwnerAndMode(const ShardState& state, const pb::Credentials& caller, con
 }
 
 void Truncate(ShardState& state, const pb::Credentials& caller, uint64_t size, pb::Inode& inode) {
-  if (size == inode.attributes().size()) return RecordModification(state, caller, *inode.mutable_attributes());
   RemoveExtentsFrom(state, inode, size);
   inode.set_released_length(std::min(inode.released_length(), size));
   inode.mutable_attributes()->set_size(size);
@@ -73,14 +72,18 @@ void Truncate(ShardState& state, const pb::Credentials& caller, uint64_t size, p
 }  // namespace
 
 ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const pb::SetAttributes& request,
-                        pb::Inode& inode) {
+                        pb::Inode& inode, bool has_other_writer) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   if (const ErrorCode error = CheckTruncate(caller, request, attributes); error != pb::OK) return error;
   if (const ErrorCode error = CheckOwnership(caller, request, attributes); error != pb::OK) return error;
   if (const ErrorCode error = CheckQuotas(state, request, inode); error != pb::OK) return error;
 
   SetOwnerAndMode(state, caller, request, attributes);
-  if (request.has_size()) Truncate(state, caller, request.size(), inode);
+  if (request.has_size() && (request.size() != attributes.size() || has_other_writer)) {
+    Truncate(state, caller, request.size(), inode);
+  } else if (request.has_size()) {
+    RecordModification(state, caller, attributes);
+  }
   if (request.has_atime()) attributes.set_atime(request.atime());
   if (request.has_mtime()) attributes.set_mtime(request.mtime());
   if (request.set_atime_to_now()) attributes.set_atime(state.entry_time());

@@ -28,6 +28,8 @@ class ReadService {
     std::vector<pb::Lease> offered;
     LeaseTerm lease_term = LeaseTerm::kNormal;
     pb::Handle opened_handle;
+    Fid content_fid = 0;           // The response shows the size or the layout of this inode to the caller.
+    Fid optional_content_fid = 0;  // The caller would only cache them.
 
     ReadSet() {
       constexpr size_t kLeasesPerLookup = 3;
@@ -67,6 +69,7 @@ class ReadService {
   Result<std::shared_ptr<const pb::Inode>> ReadDirectoryInode(Fid fid, const pb::Credentials& caller,
                                                               uint32_t access_bits) const;
   uint64_t FindBlockingIntent(const ReadSet& read_set, uint64_t start_index) const;
+  std::optional<TimePoint> RecallConflictingWriter(uint64_t session_id, const ReadSet& read_set, TimePoint start_time);
   void GrantLeases(const pb::SessionHeader& header, Duration wait_time, ReadSet& read_set, pb::LeaseGrant& grant);
 
   LeaderCore& core_;

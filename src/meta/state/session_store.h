@@ -30,6 +30,7 @@ class SessionStore {
 
   // The order of iteration differs between processes.
   const absl::flat_hash_map<uint64_t, Session>& GetSessions() const { return sessions_; }
+  uint64_t GetClientId(uint64_t session_id) const { return sessions_.at(session_id).record.client_id(); }
 
   // The answer to a request that must not be executed: its stored reply, or a rejection if the session has ended or
   // has abandoned it.

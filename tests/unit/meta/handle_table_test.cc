@@ -37,7 +37,7 @@ TEST(HandleTableTest, SharingThatAReaderHasOvertakenEndsTheRecall) {
   handles.Open(kSessionId, kRootFid, 1, pb::WRITE_SOLE);
   handles.Open(kSessionId, kRootFid, 3);
   handles.Open(kSessionId, kRootFid, 2, pb::WRITE_SHARED);
-  EXPECT_FALSE(handles.RecallSoleWriter(kOtherSessionId, kRootFid));
+  EXPECT_EQ(handles.FindOtherWriter(kOtherSessionId, kRootFid, pb::WRITE_SOLE), 0);
 }
 
 }  // namespace

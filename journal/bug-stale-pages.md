@@ -1,0 +1,21 @@
+# Reads returned overwritten bytes, zeros or another line
+
+**Found by** a model's independent test of the mount.
+
+**How it showed.** A lock's holder read the value from before the previous holder's write, once in about 300 locks. `stat` refreshed no page of
+a file that its mount had written. A read after a write beyond the end returned zeros for another mount's block. A follower of a log got
+one line at the offset of another. After a truncation under a lock, the size was too large.
+
+**Cause.** Pages were dropped only at an `open`, a lock or a `stat`, and never while the mount counted as the file's writer, because it could not
+tell its own data versions from others'.
+
+**Fix.** The response to a commit gives the previous data version, and any other step marks the pages as stale. With `FUSE_AUTO_INVAL_DATA` each
+cached read needs valid attributes, which a remote commit revokes, and the mount drops stale pages before it answers that `GETATTR`. This also covers
+descriptors that were open before the sharing began, which direct I/O could not. The kernel drops all pages when it applies a new mtime, so a writer's
+mount makes it discard those replies. After a cached `RWF_APPEND`, the size is raised only under the inode's lock. A lock's attributes reach the write
+buffer, and lower the kernel's size.
+
+**Cost.** In the prototype, cached reads of 4 KiB fell from 603,000 to 25,700 a second in a file that their mount has written and still has open for
+writing, because each sends a `GETATTR`. Other cached reads did not change beyond the noise. A cached read now waits for a shard that is out of reach.
+
+**Tests.** `test_shared_files.py`.

@@ -1,0 +1,91 @@
+// The part of SessionTable that queries handles, and grants and recalls their write modes.
+#include <algorithm>
+
+#include "common/lease_terms.h"
+#include "meta/lease/session_table.h"
+
+namespace firn::meta {
+namespace {
+
+// A query can be lost, or ignored at first.
+constexpr Duration kQueryInterval = 100ms;
+
+// For a writer that answers, but has not committed its buffer.
+constexpr Duration kRecallTimeout = kRequestTimeout / 2;
+
+}  // namespace
+
+void SessionTable::Session::QueryHandle(Fid fid) {
+  queried_handles.insert(fid);
+  NotifyPendingEvents();
+}
+
+void SessionTable::QueryHandles(Fid fid) {
+  for (const uint64_t session_id : handles_.GetHolders(fid)) {
+    if (Session* session = FindSession(session_id)) session->QueryHandle(fid);
+  }
+}
+
+bool SessionTable::AreHoldersSilentSince(Fid fid, TimePoint time) {
+  return std::ranges::all_of(handles_.GetHolders(fid), [&](uint64_t session_id) {
+    const Session* session = FindSession(session_id);
+    return session == nullptr || session->poll_end_time < time;
+  });
+}
+
+// Other sessions may have opened the file while this one was silent.
+void SessionTable::ReassertHandle(uint64_t session_id, const pb::Handle& handle) {
+  const Fid fid = handle.fid();
+  if (handle.write_mode() > GetMaxWriteMode(session_id, fid)) FindSession(session_id)->QueryHandle(fid);
+  const bool is_replaced = handles_.FindOtherWriter(session_id, fid, pb::WRITE_SOLE) != 0;
+  handles_.Open(session_id, fid, handle.sequence(),
+                is_replaced ? std::min(handle.write_mode(), pb::WRITE_SHARED) : handle.write_mode());
+  handles_.RecordStaleReader(session_id, fid);
+}
+
+pb::WriteMode SessionTable::GetMaxWriteMode(uint64_t session_id, Fid fid) const {
+  const bool is_cached = leases_.HasOtherHolder(session_id, fid, kContentBits, GetNow());
+  return std::min(handles_.GetMaxWriteMode(session_id, fid), is_cached ? pb::WRITE_SOLE : pb::WRITE_EXCLUSIVE);
+}
+
+HandleTable::Recall& SessionTable::QueryWriter(uint64_t writer_id, Fid fid, pb::WriteMode mode) {
+  HandleTable::Recall& recall = handles_.StartRecall(writer_id, fid, mode);
+  const TimePoint now = GetNow();
+  if (now < recall.next_query_time) return recall;
+  if (now > recall.next_query_time + kWriteModeDuration / 2) recall.start_time = now;  // No request has been waiting.
+  recall.next_query_time = now + kQueryInterval;
+  FindSession(writer_id)->QueryHandle(fid);
+  return recall;
+}
+
+bool SessionTable::StartRecall(uint64_t session_id, Fid fid) {
+  const uint64_t writer_id = handles_.FindOtherWriter(session_id, fid, pb::WRITE_EXCLUSIVE);
+  const Session* writer = FindSession(writer_id);
+  if (writer == nullptr || writer->IsPollLate(GetNow())) return false;
+  return GetNow() < QueryWriter(writer_id, fid, pb::WRITE_EXCLUSIVE).start_time + kQueryInterval;
+}
+
+std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid fid, pb::WriteMode mode) {
+  const TimePoint now = GetNow();
+  const bool is_read = mode == pb::WRITE_EXCLUSIVE;
+  const Duration silence_timeout = is_read ? session_lease_duration_ : kWriteModeDuration;
+  const uint64_t writer_id = handles_.FindOtherWriter(session_id, fid, mode);
+  Session* writer = FindSession(writer_id);
+  if (writer == nullptr) {
+    const bool may_be_detached = !AreHandlesKnown() && handles_.GetWriteMode(session_id, fid) < pb::WRITE_SOLE;
+    const TimePoint deadline = start_time_ + silence_timeout;
+    return may_be_detached && now < deadline ? std::optional(deadline) : std::nullopt;
+  }
+  HandleTable::Recall& recall = QueryWriter(writer_id, fid, mode);
+  // A query ends the writer's poll.
+  if (writer->is_probably_dead || std::max(writer->poll_end_time, writer->last_contact) <= now - silence_timeout) {
+    recall.start_time = now;
+  } else {
+    recall.has_timed_out |= now >= recall.start_time + kRecallTimeout;
+    if (!recall.has_timed_out) return recall.next_query_time;
+  }
+  if (is_read || writer->is_probably_dead) handles_.RecordStaleReader(writer_id, fid);
+  return std::nullopt;
+}
+
+}  // namespace firn::meta

@@ -1,0 +1,117 @@
+#include "meta/namespace/change_history.h"
+
+#include <algorithm>
+
+#include "common/extents.h"
+#include "common/limits.h"
+
+namespace firn::meta {
+namespace {
+
+using Change = pb::ChangeHistory::Change;
+
+constexpr int kMaxChangeCount = 8;
+
+// A restore of the metadata changes the version without an entry in the history.
+bool EndsAtVersion(const pb::ChangeHistory& history, uint64_t data_version) {
+  return !history.changes().empty() && history.changes().rbegin()->data_version() == data_version;
+}
+
+// Sets the smallest range that includes all that `mutation` changes in a file of `old_size` bytes. Returns whether that
+// range is exact.
+bool SetChangedRange(const pb::Mutation& mutation, uint64_t old_size, Change& change) {
+  if (mutation.has_set_attributes()) {
+    change.set_begin(mutation.set_attributes().size());
+    change.set_end(kMaxFileSize);
+    return true;
+  }
+  if (mutation.has_allocate()) {
+    const pb::Allocate& request = mutation.allocate();
+    change.set_begin(request.offset());
+    change.set_end(request.offset() + (request.punch_hole() ? request.length() : 0));
+    return false;  // A hole does not extend the file, as the write that it replaces would.
+  }
+  const pb::CommitWrite& commit = mutation.commit_write();
+  const uint64_t base_offset = commit.is_append() ? old_size : 0;
+  bool is_exact = !commit.is_append() && commit.unwritten_ranges().empty() && !commit.has_base_data_version();
+  change.set_begin(base_offset + commit.extents(0).offset());
+  change.set_end(change.begin());
+  for (const pb::Extent& extent : commit.extents()) {
+    is_exact &= extent.offset() == change.end();
+    change.set_begin(std::min(change.begin(), base_offset + extent.offset()));
+    change.set_end(std::max(change.end(), base_offset + extent.offset() + extent.length()));
+  }
+  return is_exact;
+}
+
+void MergeChange(const Change& earlier, Change& later) {
+  if (earlier.client_id() != later.client_id()) later.clear_client_id();
+  if (later.client_id() != 0 && earlier.end() == later.begin() && earlier.has_exact_since_version() &&
+      later.has_exact_since_version()) {
+    later.set_exact_since_version(earlier.exact_since_version());
+  } else {
+    later.clear_exact_since_version();
+  }
+  later.set_begin(std::min(earlier.begin(), later.begin()));
+  later.set_end(std::max(earlier.end(), later.end()));
+}
+
+// Adds the part of `extent` within [begin, end) to `commit`.
+void AddPart(pb::Extent extent, uint64_t begin, uint64_t end, pb::CommitWrite& commit) {
+  if (ClipExtent(extent, begin, end)) *commit.add_extents() = std::move(extent);
+}
+
+}  // namespace
+
+bool RemoveOvertakenBytes(pb::MutateCommand& command, uint64_t client_id, const pb::Inode& inode) {
+  pb::CommitWrite& commit = *command.mutable_mutation()->mutable_commit_write();
+  const uint64_t base_version = commit.base_data_version();
+  if (!commit.has_base_data_version() || base_version == inode.attributes().data_version()) return true;
+  const pb::ChangeHistory& history = inode.change_history();
+  if (!EndsAtVersion(history, inode.attributes().data_version()) || base_version < history.start_data_version())
+    return false;
+  const bool is_ordered = commit.precedes_other_changes() && command.has_no_stale_readers();
+  for (const Change& change : history.changes()) {
+    const auto is_overtaken = [&](const pb::Extent& extent) {
+      return std::max(extent.offset(), change.begin()) < std::min(extent.offset() + extent.length(), change.end());
+    };
+    if (change.client_id() == client_id || change.data_version() <= base_version) continue;
+    if (std::ranges::none_of(commit.extents(), is_overtaken)) continue;
+    if (!is_ordered || !change.has_exact_since_version() || change.exact_since_version() < base_version) return false;
+    commit.clear_unwritten_ranges();  // The file did end there.
+    for (const pb::Extent& extent : std::exchange(*commit.mutable_extents(), {})) {
+      AddPart(extent, 0, change.begin(), commit);
+      AddPart(extent, change.end(), UINT64_MAX, commit);
+    }
+  }
+  return true;
+}
+
+void UpdateChangeHistory(const pb::MutateCommand& command, uint64_t client_id, uint64_t old_size,
+                         uint64_t old_data_version, pb::Inode& inode) {
+  const uint64_t version = inode.attributes().data_version();
+  if (version == old_data_version) return;
+  const pb::CommitWrite& commit = command.mutation().commit_write();
+  const bool is_exclusive =
+      !command.has_other_writer() && commit.has_base_data_version() && commit.base_data_version() == old_data_version;
+  if (is_exclusive || !EndsAtVersion(inode.change_history(), old_data_version)) {
+    inode.clear_change_history();
+    if (!command.has_other_writer()) return;
+    inode.mutable_change_history()->set_start_data_version(old_data_version);
+  }
+  auto& changes = *inode.mutable_change_history()->mutable_changes();
+  Change& change = *changes.Add();
+  change.set_client_id(client_id);
+  change.set_data_version(version);
+  if (SetChangedRange(command.mutation(), old_size, change)) change.set_exact_since_version(old_data_version);
+
+  const int previous_index = changes.size() - 2;
+  const bool is_sequential = previous_index >= 0 && changes[previous_index].client_id() == client_id &&
+                             changes[previous_index].end() == change.begin();
+  if (!is_sequential && changes.size() <= kMaxChangeCount) return;
+  const int merged_index = is_sequential ? previous_index : 0;
+  MergeChange(changes[merged_index], changes[merged_index + 1]);
+  changes.DeleteSubrange(merged_index, 1);
+}
+
+}  // namespace firn::meta

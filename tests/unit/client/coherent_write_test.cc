@@ -1,0 +1,105 @@
+#include "unit/client/client_fixture.h"
+
+namespace firn {
+namespace {
+
+// `first_` has the file open, and no other client has used it.
+class CoherentWriteTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    fid_ = CreateFile(first_, "file", "........");
+    handle_ = Open(first_, fid_);
+  }
+
+  Status Write(Host& host, FileHandle handle, uint64_t offset, std::string_view data) {
+    return Run(host, host->Write(handle, offset, data, {.is_coherent = true}));
+  }
+
+  void IsolateWriter() {
+    filter_ = [this](const sim::Message& message) {
+      return &message.source != first_.process && &message.target != first_.process;
+    };
+  }
+
+  ErrorCode HealAndClose() {
+    filter_ = nullptr;
+    return Run(first_, first_->Close(handle_)).code();
+  }
+
+  Fid fid_ = 0;
+  FileHandle handle_ = 0;
+};
+
+TEST_F(CoherentWriteTest, WriteIsBufferedOnlyWithoutOtherUsers) {
+  EXPECT_EQ(CountRequests(first_, first_->Write(handle_, 8, "a", {.is_coherent = true})), 0);
+  EXPECT_EQ(Run(second_, second_->GetAttributes(root_, fid_))->attributes.size(), 9);
+  EXPECT_OK(Write(first_, handle_, 9, "b"));
+  EXPECT_EQ(Run(second_, second_->GetAttributes(root_, fid_))->attributes.size(), 10);
+
+  world_.RunFor(5s);
+  Run(first_, first_->WaitForWriteMode(handle_));
+  EXPECT_EQ(CountRequests(first_, first_->Write(handle_, 10, "c", {.is_coherent = true})), 0);
+  EXPECT_EQ(ReadFile(second_, fid_), "........abc");
+}
+
+TEST_F(CoherentWriteTest, ChangeAfterAFailoverFollowsTheBuffer) {
+  EXPECT_OK(Write(first_, handle_, 2, "aaaa"));
+  GetLeader(GetShard(fid_)).Pause();
+  EXPECT_OK(Truncate(second_, fid_, 4));
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  EXPECT_EQ(ReadFile(second_, fid_), "..aa");
+}
+
+TEST_F(CoherentWriteTest, LateCommitOmitsTheBytesOfLaterChanges) {
+  EXPECT_OK(Write(first_, handle_, 0, "aaaaaaaaaa"));
+  IsolateWriter();
+  const FileHandle other = Open(second_, fid_, kWriteAccess);
+  EXPECT_OK(Write(second_, other, 1, "b"));
+  EXPECT_OK(Write(second_, other, 2, "b"));
+  EXPECT_OK(Write(second_, other, 4, "b"));
+  EXPECT_OK(Truncate(second_, fid_, 7));
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  EXPECT_EQ(ReadFile(second_, fid_), "abbabaa");
+}
+
+TEST_F(CoherentWriteTest, LateCommitFailsIfAChangeMayDependOnAStaleRead) {
+  EXPECT_OK(Write(first_, handle_, 0, "aaaa"));
+  IsolateWriter();
+  const FileHandle other = Open(second_, fid_);
+  EXPECT_EQ(*Run(second_, second_->Read(other, 0, 1)), ".");
+  EXPECT_OK(Write(second_, other, 0, "b"));
+  EXPECT_EQ(HealAndClose(), pb::STALE);
+  EXPECT_EQ(ReadFile(second_, fid_), "b.......");
+}
+
+TEST_F(CoherentWriteTest, WriteAfterTheModeHasExpiredIsNotTakenForAnEarlierOne) {
+  IsolateWriter();
+  EXPECT_OK(Write(second_, Open(second_, fid_, kWriteAccess), 0, "b"));
+  EXPECT_OK(Write(first_, handle_, 0, "aaaa"));
+  EXPECT_EQ(HealAndClose(), pb::STALE);
+  EXPECT_EQ(ReadFile(second_, fid_), "b.......");
+}
+
+TEST_F(CoherentWriteTest, MergedChangesStillRefuseALateCommit) {
+  EXPECT_OK(Write(first_, handle_, 0, "aaaa"));
+  IsolateWriter();
+  const FileHandle other = Open(second_, fid_, kWriteAccess);
+  for (uint64_t offset = 0; offset < 40; offset += 2) EXPECT_OK(Write(second_, other, offset, "b"));
+  EXPECT_EQ(HealAndClose(), pb::STALE);
+  EXPECT_EQ(ReadFile(second_, fid_).substr(0, 4), "b.b.");
+}
+
+TEST_F(CoherentWriteTest, LateCommitOfOtherRangesSucceeds) {
+  EXPECT_OK(Write(first_, handle_, 0, "aa"));
+  IsolateWriter();
+  const FileHandle other = Open(second_, fid_);
+  EXPECT_OK(Write(second_, other, 2, "b"));
+  world_.RunFor(20s);
+  EXPECT_OK(Write(second_, other, 3, "b"));
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  EXPECT_EQ(ReadFile(second_, fid_), "aabb....");
+}
+
+}  // namespace
+}  // namespace firn
