@@ -108,6 +108,8 @@ Task<Result<pb::CopyResults>> AppendSession::Flush() {
   }
   store_.GetCatalog().PutCopies(accepted_copies);
   FIRN_CO_RETURN_IF_ERROR(RecordFailure(co_await store_.GetCatalog().Sync()));
+  const auto is_damaged = [](const std::shared_ptr<OpenVolume>& volume) { return volume->is_damaged; };
+  if (!accepted_copies.empty() && std::ranges::none_of(volumes_, is_damaged)) store_.GetWriteHealth().RecordSuccess();
   copies_.clear();
   copy_indexes_.clear();
   for (size_t index = 0; index + 1 < volumes_.size(); ++index) store_.ReleaseVolume(volumes_[index], false);
@@ -134,6 +136,7 @@ Task<Status> AppendSession::VerifyBatch(std::vector<Status>& statuses) {
       if (statuses.back().ok()) continue;
       spdlog::error("the read-back of FID {:#x} failed: {}", copy.id.fid, statuses.back().ToString());
       volume->is_damaged = true;
+      store_.GetWriteHealth().RecordFailure(statuses.back());
     }
   }
   co_return Status();
@@ -165,7 +168,9 @@ bool AppendSession::IsAppendable(const OpenVolume& volume) const {
 }
 
 Status AppendSession::RecordFailure(const Status& status) {
-  if (failure_.ok()) failure_ = status;
+  if (!failure_.ok() || status.ok()) return failure_;
+  failure_ = status;
+  if (status.code() != pb::INVALID_ARGUMENT) store_.GetWriteHealth().RecordFailure(status);
   return failure_;
 }
 

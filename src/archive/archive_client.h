@@ -64,6 +64,8 @@ class VolumeWriter {
 
   // The size of the volume when the writer was opened.
   virtual uint64_t GetStartOffset() const = 0;
+  // The node's space for copies at that time.
+  virtual uint64_t GetAvailableBytes() const = 0;
 
   // Adds the next bytes (at most kMaxChunkSize) of the copy `descriptor`; a different id starts a new copy. An empty
   // object takes one call without data. A copy that is left short of its size is abandoned. Small pieces are batched

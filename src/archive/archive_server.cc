@@ -64,6 +64,7 @@ class ArchiveServer final : public Service {
     });
     tasks_.Spawn(FollowMap());
     tasks_.Spawn(MeasureSpace());
+    if (store_->GetRecovery().HasUnidentifiedRanges()) tasks_.Spawn(IdentifyDamagedCopies());
     tasks_.Spawn(RunTombstoneExpiry());
   }
 
@@ -154,6 +155,11 @@ class ArchiveServer final : public Service {
       if (const Result<DiskSpace> space = co_await store_->GetDevice().GetSpace(); space.ok()) space_ = *space;
       co_await space_requested_.Wait(GetNow() + kSpaceMeasurementInterval);
     }
+  }
+
+  Task<> IdentifyDamagedCopies() {
+    co_await ScanAllObjects(router_, [this](const pb::ArchiveObject& object) { store_->AdoptCopy(object); });
+    co_await store_->ReleaseUnidentifiedRanges();
   }
 
   Task<> FollowMap() {

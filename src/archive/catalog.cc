@@ -22,8 +22,9 @@ ObjectId ParseObjectKey(std::string_view key) {
   return {ConsumeBigEndian<uint64_t>(key), ConsumeBigEndian<uint64_t>(key), ConsumeBigEndian<uint32_t>(key)};
 }
 
-std::string MakePositionKey(const pb::CopyRecord& record) {
-  return MakeRecordKey(kPositionPrefix, record.volume(), GetEndOffset(record));
+// The id is part of the key because copies on an imported volume may be empty, or overlap.
+std::string MakePositionKey(const ObjectId& id, const pb::CopyRecord& record) {
+  return MakeRecordKey(kPositionPrefix, record.volume(), GetEndOffset(record), id.fid, id.action_id, id.attempt);
 }
 
 // `sign` is 1 to add the copy to its volume's counters, and -1 to subtract it.
@@ -42,6 +43,7 @@ Task<Result<std::unique_ptr<Catalog>>> Catalog::Open(Disk& disk) {
   FIRN_CO_RETURN_IF_ERROR(summary);
   auto catalog = std::make_unique<Catalog>(*std::move(store), *std::move(summary));
   if (!catalog->summary_.has_volume_counters()) catalog->ComputeVolumeCounters();
+  if (!catalog->summary_.has_unique_position_keys()) catalog->RewritePositionKeys();
   co_return catalog;
 }
 
@@ -59,6 +61,21 @@ void Catalog::ComputeVolumeCounters() {
   });
   summary_.set_has_volume_counters(true);
   Commit(std::move(update));
+}
+
+// The flag is written last, so a crash repeats the migration.
+void Catalog::RewritePositionKeys() {
+  for (std::vector<CatalogEntry> page = ListCopies({}, kMaxBatchSize); !page.empty();
+       page = ListCopies(page.back().id, kMaxBatchSize)) {
+    WriteBatch batch;
+    for (const auto& [id, record] : page) {
+      batch.Delete(MakeRecordKey(kPositionPrefix, record.volume(), GetEndOffset(record)));
+      batch.Put(MakePositionKey(id, record), MakeObjectKey(kCopyPrefix, id));
+    }
+    store_->Write(batch);
+  }
+  summary_.set_has_unique_position_keys(true);
+  Commit({});
 }
 
 Task<Status> Catalog::Sync() {
@@ -80,10 +97,11 @@ std::vector<CatalogEntry> Catalog::ListCopies(const ObjectId& after, size_t limi
   return entries;
 }
 
-std::vector<CatalogEntry> Catalog::ListVolumeCopies(VolumeId volume, uint64_t offset, size_t limit) const {
+std::vector<CatalogEntry> Catalog::ListVolumeCopies(VolumeId volume, const std::optional<CatalogEntry>& after,
+                                                    size_t limit) const {
   std::vector<CatalogEntry> entries;
-  store_->Scan(MakeRecordKey(kPositionPrefix, volume, offset + 1), MakeRecordKey(kPositionPrefix, volume + 1),
-               [&](std::string_view /*key*/, std::string_view copy_key) {
+  store_->Scan(after ? MakePositionKey(after->id, after->record) + '\0' : MakeRecordKey(kPositionPrefix, volume),
+               MakeRecordKey(kPositionPrefix, volume + 1), [&](std::string_view /*key*/, std::string_view copy_key) {
                  entries.push_back({.id = ParseObjectKey(copy_key.substr(1))});
                  return entries.size() < limit;
                });
@@ -101,7 +119,7 @@ void Catalog::PutCopies(const std::vector<CatalogEntry>& copies) {
     summary_.set_copy_count(summary_.copy_count() + 1);
     summary_.set_bytes_stored(summary_.bytes_stored() + record.size());
     update.batch.Put(MakeObjectKey(kCopyPrefix, id), record.SerializeAsString());
-    update.batch.Put(MakePositionKey(record), MakeObjectKey(kCopyPrefix, id));
+    update.batch.Put(MakePositionKey(id, record), MakeObjectKey(kCopyPrefix, id));
   }
   Commit(std::move(update));
 }
@@ -166,6 +184,23 @@ std::vector<VolumeEntry> Catalog::ListVolumes(VolumeId after, size_t limit) cons
 void Catalog::SetVolumeOpen(VolumeId volume, bool is_open) {
   Update update;
   EditVolume(update, volume).set_is_open(is_open);
+  Commit(std::move(update));
+}
+
+void Catalog::AddUnidentifiedRange(VolumeId volume, uint64_t begin, uint64_t end) {
+  Update update;
+  auto& ranges = *EditVolume(update, volume).mutable_unidentified_ranges();
+  // A scan that a crash has interrupted finds the ranges after its last copy again.
+  while (!ranges.empty() && ranges.rbegin()->begin() >= begin) ranges.RemoveLast();
+  pb::VolumeRecord::Range& range = *ranges.Add();
+  range.set_begin(begin);
+  range.set_end(end);
+  Commit(std::move(update));
+}
+
+void Catalog::ClearUnidentifiedRanges(VolumeId volume) {
+  Update update;
+  EditVolume(update, volume).clear_unidentified_ranges();
   Commit(std::move(update));
 }
 
@@ -235,7 +270,7 @@ void Catalog::RemoveCopy(Update& update, const ObjectId& id) {
   summary_.set_copy_count(summary_.copy_count() - 1);
   summary_.set_bytes_stored(summary_.bytes_stored() - record->size());
   update.batch.Delete(MakeObjectKey(kCopyPrefix, id));
-  update.batch.Delete(MakePositionKey(*record));
+  update.batch.Delete(MakePositionKey(id, *record));
 }
 
 void Catalog::Commit(Update update) {

@@ -42,8 +42,9 @@ class Catalog {
   std::optional<pb::CopyRecord> FindCopy(const ObjectId& id) const;
   // At most `limit` copies with ids above `after`, in id order.
   std::vector<CatalogEntry> ListCopies(const ObjectId& after, size_t limit) const;
-  // At most `limit` copies of `volume` that end after `offset`, in offset order.
-  std::vector<CatalogEntry> ListVolumeCopies(VolumeId volume, uint64_t offset, size_t limit) const;
+  // At most `limit` copies of `volume` that follow `after`, in the order of their end offsets and then ids.
+  std::vector<CatalogEntry> ListVolumeCopies(VolumeId volume, const std::optional<CatalogEntry>& after,
+                                             size_t limit) const;
   // Adds or replaces the copies, whose ids must be distinct.
   void PutCopies(const std::vector<CatalogEntry>& copies);
 
@@ -62,10 +63,13 @@ class Catalog {
   std::vector<VolumeEntry> ListVolumes(VolumeId after, size_t limit) const;
   // Adds the volume if it is unknown.
   void SetVolumeOpen(VolumeId volume, bool is_open);
+  // Call it in ascending order of `begin`.
+  void AddUnidentifiedRange(VolumeId volume, uint64_t begin, uint64_t end);
+  void ClearUnidentifiedRanges(VolumeId volume);
   // Forgets a volume without copies whose file is durably gone.
   void RemoveVolume(VolumeId volume);
   std::vector<VolumeId> ListEmptyVolumes() const;
-  // `volume` must be known. The reason stays until the volume is removed.
+  // Adds the volume if it is unknown. The reason stays until the volume is removed.
   void SetRepackReason(VolumeId volume, pb::RepackReason reason);
   std::vector<VolumeId> ListVolumesToRepack() const;
   void SetScrubCursor(VolumeId volume);
@@ -77,6 +81,7 @@ class Catalog {
   };
 
   void ComputeVolumeCounters();
+  void RewritePositionKeys();
   std::vector<VolumeId> ListIndexedVolumes(char prefix) const;
   // `sign` is 1 to add the volume to the summary's sums, and -1 to subtract it.
   void CountVolume(VolumeId volume, const pb::VolumeRecord& record, int64_t sign);

@@ -56,8 +56,9 @@ Result<std::vector<PlannedRange>> PlanRanges(VolumeStore& store, VolumeId volume
   uint64_t total_bytes = 0;
   for (const pb::ReadCopiesRequest::Range& range : request.ranges()) {
     pb::ReadCopiesResponse::Range* result = response.add_ranges();
-    if (IsImportedVolume(volume)) {
-      store.AdoptImportedCopy(DescribeObject(store.GetNode(), volume, range));
+    // A request for the header alone does not describe the copy.
+    if (IsImportedVolume(volume) || range.checksum() != 0) {
+      store.AdoptCopy(DescribeObject(store.GetNode(), volume, range));
     }
     const ObjectId id = ObjectId::FromProto(range.id());
     const std::optional<pb::CopyRecord> record = store.GetCatalog().FindCopy(id);

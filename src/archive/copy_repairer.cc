@@ -25,15 +25,15 @@ CopyRepairer::CopyRepairer(VolumeStore& store, ShardRouter& router, CopyTransfer
 void CopyRepairer::CheckObject(const pb::ArchiveObject& object) {
   const auto location = std::ranges::find(object.locations(), node_, &pb::ArchiveLocation::node);
   if (location == object.locations().end()) {
-    if (const NodeId replaced_node = FindReplacedNode(router_.GetMap(), object, node_, full_nodes_)) {
-      takeovers_[ObjectId::FromProto(object.id())] = {replaced_node, object};
+    if (const std::optional<NodeId> replaced_node = FindReplacedNode(router_.GetMap(), object, node_, full_nodes_)) {
+      takeovers_[ObjectId::FromProto(object.id())] = {*replaced_node, object};
       Schedule(ObjectId::FromProto(object.id()), object.size(), object.checksum());
     }
     return;
   }
   // A synthetic copy cannot be lost, and enters the catalog only when it is used.
   if (IsSyntheticVolume(location->volume())) return;
-  store_.AdoptImportedCopy(object);
+  store_.AdoptCopy(object);
   const ObjectId id = ObjectId::FromProto(object.id());
   const std::optional<pb::CopyRecord> record = store_.GetCatalog().FindCopy(id);
   if (!record || record->is_bad() || record->volume() != location->volume() || record->offset() != location->offset()) {
@@ -67,7 +67,7 @@ Task<> CopyRepairer::RefreshFullNodes() {
 bool CopyRepairer::IsTakenOverElsewhere(const ObjectId& id) const {
   const auto takeover = takeovers_.find(id);
   return takeover != takeovers_.end() &&
-         FindReplacedNode(router_.GetMap(), takeover->second.object, node_, full_nodes_) == 0;
+         !FindReplacedNode(router_.GetMap(), takeover->second.object, node_, full_nodes_);
 }
 
 Task<> CopyRepairer::WaitForCapacity() {
@@ -98,18 +98,10 @@ Task<> CopyRepairer::RunRepairs() {
     tasks_.Spawn(FinishRepairs(std::move(present_ids)));
 
     CopySources sources = co_await transfer_.FindSources(transfer_.ListPeers(), std::move(missing_objects));
-    const std::vector<ObjectId>& missing_ids = sources.missing_ids;
-    if (!sources.have_all_answered) {
-      tasks_.Spawn(FinishRepairs(missing_ids));
-    } else if (!missing_ids.empty()) {
-      // The next inventory comparison tries again.
-      spdlog::error("no archive node has an intact copy of {} objects, among them one of FID {:#x}", missing_ids.size(),
-                    missing_ids.front().fid);
-      for (const ObjectId& id : missing_ids) {
-        losses_.Add(id);
-        objects_.erase(id);
-        takeovers_.erase(id);
-      }
+    if (!sources.missing_ids.empty()) {
+      if (!sources.salvageable_copies.empty()) co_await rebuilds.WaitUntilAtMost(max_rebuild_count - 1);
+      rebuilds.Spawn(SalvageCopies(std::move(sources.salvageable_copies), std::move(sources.missing_ids),
+                                   sources.have_all_answered));
     }
     for (auto& [source, copies] : sources.copies) {
       co_await rebuilds.WaitUntilAtMost(max_rebuild_count - 1);
@@ -140,6 +132,40 @@ Task<> CopyRepairer::RebuildVolume(NodeId peer, VolumeId volume, std::vector<Cop
     tasks_.Spawn(FinishRepairs(std::move(ids)));
   }
   if (!status.ok()) spdlog::warn("cannot rebuild from volume {:#x} of node {}: {}", volume, peer, status.ToString());
+}
+
+// For objects without an intact copy. A copy that is written here has an empty header, which a restore of the metadata
+// cannot use, so this is the last resort.
+Task<> CopyRepairer::SalvageCopies(CopySources::CopiesByVolume sources, std::vector<ObjectId> ids,
+                                   bool is_failure_final) {
+  const std::set<ObjectId> missing_ids(ids.begin(), ids.end());
+  for (auto& [source, copies] : sources) {
+    std::erase_if(copies,
+                  [&](const CopyToRead& copy) { return !missing_ids.contains(copy.id) || !NeedsRebuild(copy.id); });
+    for (const std::span<const CopyToRead> batch : transfer_.SplitIntoBatches(copies)) {
+      const Result<TransferResult> result =
+          co_await transfer_.TransferBatch(source.first, source.second, batch, {.requires_descriptor = false});
+      if (!result.ok()) {
+        is_failure_final = false;
+        break;
+      }
+      repaired_count_ += result->stored_ids.size();
+    }
+  }
+  const auto lost_ids =
+      std::ranges::partition(ids, [&](const ObjectId& id) { return !is_failure_final || !NeedsRebuild(id); });
+  if (!lost_ids.empty()) {
+    // The next inventory comparison tries again.
+    spdlog::error("no archive node has an intact copy of {} objects, among them one of FID {:#x}", lost_ids.size(),
+                  lost_ids.front().fid);
+  }
+  for (const ObjectId& id : lost_ids) {
+    losses_.Add(id);
+    objects_.erase(id);
+    takeovers_.erase(id);
+  }
+  ids.erase(lost_ids.begin(), lost_ids.end());
+  tasks_.Spawn(FinishRepairs(std::move(ids)));
 }
 
 // Reports the locations of those of `ids` that are intact, and queues the others again.

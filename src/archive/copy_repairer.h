@@ -18,7 +18,8 @@ class CopyRepairer {
   CopyRepairer(VolumeStore& store, ShardRouter& router, CopyTransfer& transfer);
 
   // Makes sure that this node has an intact copy of `object`, at the location that `object` gives for this node.
-  // Without such a location, does nothing unless this node must take over the copy of one that has left.
+  // Without such a location, does nothing unless this node must take over the copy of one that has left, or
+  // add the second one.
   void CheckObject(const pb::ArchiveObject& object);
   void RepairBadCopy(const CatalogEntry& copy);
 
@@ -34,7 +35,7 @@ class CopyRepairer {
   uint64_t GetLostCount() const { return losses_.GetCount(); }
 
  private:
-  // The copy of a node that has left.
+  // The copy of a node that has left, or with replaced_node 0 a second copy.
   struct Takeover {
     NodeId replaced_node;
     pb::ArchiveObject object;  // A peer needs the locations to find an imported copy.
@@ -46,6 +47,7 @@ class CopyRepairer {
   Task<> RunRepairs();
   pb::ArchiveObject DescribeObject(const ObjectId& id) const;
   Task<> RebuildVolume(NodeId peer, VolumeId volume, std::vector<CopyToRead> copies);
+  Task<> SalvageCopies(CopySources::CopiesByVolume sources, std::vector<ObjectId> ids, bool is_failure_final);
   Task<> FinishRepairs(std::vector<ObjectId> ids);
 
   const NodeId node_;

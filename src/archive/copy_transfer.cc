@@ -78,7 +78,9 @@ Task<CopySources> CopyTransfer::FindSources(std::vector<NodeId> nodes, std::vect
   CopySources sources;
   for (const NodeId node : nodes) co_await QueryNode(node, objects, sources);
   for (const pb::ArchiveObject& object : objects) sources.missing_ids.push_back(ObjectId::FromProto(object.id()));
-  for (auto& [source, copies] : sources.copies) std::ranges::sort(copies, {}, &CopyToRead::offset);
+  for (CopySources::CopiesByVolume* volumes : {&sources.copies, &sources.salvageable_copies}) {
+    for (auto& [source, copies] : *volumes) std::ranges::sort(copies, {}, &CopyToRead::offset);
+  }
   co_return sources;
 }
 
@@ -96,10 +98,16 @@ Task<> CopyTransfer::QueryNode(NodeId node, std::vector<pb::ArchiveObject>& obje
     for (size_t index = 0; index < batch.size(); ++index) {
       const pb::ArchiveObject& object = batch[index];
       const pb::CopyResult& result = (*results)[index];
+      const auto add_copy = [&](CopySources::CopiesByVolume& volumes, const pb::ArchiveLocation& location) {
+        volumes[{node, location.volume()}].push_back(
+            {ObjectId::FromProto(object.id()), location.offset(), object.size(), object.checksum()});
+      };
       if (result.code() == pb::OK) {
-        sources.copies[{node, result.location().volume()}].push_back(
-            {ObjectId::FromProto(object.id()), result.location().offset(), object.size(), object.checksum()});
+        add_copy(sources.copies, result.location());
       } else {
+        if (result.has_salvageable_location() && object.checksum() != kUnknownChecksum) {
+          add_copy(sources.salvageable_copies, result.salvageable_location());
+        }
         remaining_objects.push_back(object);
       }
     }

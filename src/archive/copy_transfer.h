@@ -14,14 +14,17 @@ namespace firn {
 
 // Where intact copies of some objects can be read.
 struct CopySources {
-  std::map<std::pair<NodeId, VolumeId>, std::vector<CopyToRead>> copies;  // Each list is in offset order.
+  using CopiesByVolume = std::map<std::pair<NodeId, VolumeId>, std::vector<CopyToRead>>;  // Each in offset order.
+
+  CopiesByVolume copies;
+  CopiesByVolume salvageable_copies;  // Bad ones whose content may be intact.
   std::vector<ObjectId> missing_ids;
   bool have_all_answered = true;  // Otherwise a node may still have the copies of missing_ids.
 };
 
 struct TransferOptions {
   bool is_preemptible = false;            // Uses REPACKING leases.
-  bool requires_descriptor = false;       // Skips a source copy whose header is damaged.
+  bool requires_descriptor = true;        // Skips a source copy whose header is damaged.
   std::optional<uint64_t> append_offset;  // As in DriveLease.
 };
 

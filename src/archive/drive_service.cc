@@ -35,6 +35,7 @@ DriveService::DriveService(Network& network, VolumeStore& store, const ClusterCo
 
 void DriveService::FillStatus(pb::ArchiveNodeStatus& status) const {
   drives_.FillStatus(status);
+  store_.GetWriteHealth().FillStatus(status);
   status.set_bytes_read(bytes_read_);
   status.set_bytes_written(bytes_written_);
 }
@@ -64,6 +65,9 @@ Task<Result<pb::AcquireDriveResponse>> DriveService::AcquireDrive(const CallCont
     std::shared_ptr<Writer>& writer = writers_[lease->id];
     if (!writer) writer = std::make_shared<Writer>(store_, lease, volume_size_);
     response.set_append_offset(writer->session.GetAppendOffset());
+    const Result<DiskSpace> space = co_await store_.GetDevice().GetSpace();
+    FIRN_CO_RETURN_IF_ERROR(space);
+    response.set_available_bytes(space->available_bytes);
   }
   co_return response;
 }
@@ -75,7 +79,9 @@ Task<Status> DriveService::CheckDriveRequest(const pb::AcquireDriveRequest& requ
     co_return Status(pb::NO_SPACE, fmt::format("the archive has only {} bytes available", space->available_bytes));
   }
   const std::optional<pb::VolumeRecord> volume = store_.GetCatalog().FindVolume(request.volume());
-  if (IsImportedVolume(request.volume()) || (volume && volume->copy_count() > 0)) co_return Status();
+  if (IsImportedVolume(request.volume()) || (volume && volume->copy_count() > 0) ||
+      store_.GetRecovery().HasUnidentifiedRanges(request.volume()))
+    co_return Status();
   co_return Status(pb::NOT_FOUND, fmt::format("this node has no copy in volume {:#x}", request.volume()));
 }
 

@@ -14,27 +14,34 @@ constexpr Duration kMinPassPause = 1s;  // The pause is also at least as long as
 
 }  // namespace
 
-NodeId FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node,
-                        const std::set<NodeId>& full_nodes) {
-  if (map.archive_placement_version() == 0) return 0;
+std::optional<NodeId> FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node,
+                                       const std::set<NodeId>& full_nodes) {
+  if (map.archive_placement_version() == 0) return std::nullopt;
   std::vector<NodeId> candidates(map.archive_nodes().begin(), map.archive_nodes().end());
   std::vector<NodeId> holders;
   for (const pb::ArchiveLocation& location : object.locations()) {
     if (std::erase(candidates, location.node()) > 0) holders.push_back(location.node());
   }
-  for (const pb::ArchiveLocation& location : object.locations()) {
-    if (Contains(map.archive_nodes(), location.node()) || candidates.empty()) continue;
+  const auto choose_target = [&](const pb::ArchiveLocation& source) {
     std::string volume;
-    AppendBigEndian(volume, location.volume());
-    const NodeId target = std::ranges::max(candidates, {}, [&](NodeId other) {
+    AppendBigEndian(volume, source.volume());
+    return std::ranges::max(candidates, {}, [&](NodeId other) {
       return std::tuple(CountDomainConflicts(map, other, holders) == 0, !full_nodes.contains(other),
                         ComputeHash(volume, other));
     });
+  };
+  // It was archived while the cluster had one archive node. An import gets its second copy at its first restore.
+  if (object.locations_size() == 1 && object.id().action_id() != 0 && !holders.empty() && !candidates.empty()) {
+    return choose_target(object.locations(0)) == node ? std::optional<NodeId>(0) : std::nullopt;
+  }
+  for (const pb::ArchiveLocation& location : object.locations()) {
+    if (Contains(map.archive_nodes(), location.node()) || candidates.empty()) continue;
+    const NodeId target = choose_target(location);
     if (target == node) return location.node();
     std::erase(candidates, target);
     holders.push_back(target);
   }
-  return 0;
+  return std::nullopt;
 }
 
 Evacuator::Evacuator(ShardRouter& router, CopyRepairer& repairer) : router_(router), repairer_(repairer) {

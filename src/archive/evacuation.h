@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "archive/copy_repairer.h"
@@ -7,10 +8,11 @@
 // How the archive nodes in use take over the copies of nodes that have left.
 namespace firn {
 
-// The node whose copy of `object` `node` must take over, or 0. All nodes with the same map and `full_nodes` agree.
-// They prefer another failure domain than that of the other copy, then a node with space, and keep a volume together.
-NodeId FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node,
-                        const std::set<NodeId>& full_nodes);
+// The node whose copy of `object` `node` must take over, or 0 if it must add a second copy. All nodes with the same map
+// and `full_nodes` agree. They prefer another failure domain than that of the other copy, then a node with space, and
+// keep a volume together.
+std::optional<NodeId> FindReplacedNode(const pb::ClusterMap& map, const pb::ArchiveObject& object, NodeId node,
+                                       const std::set<NodeId>& full_nodes);
 
 // While the map has leaving archive nodes, lists the objects of all shards and has `repairer` rebuild this node's
 // share, until no inode names a copy on a node that is not in use.

@@ -26,6 +26,7 @@ constexpr uint64_t MakeImportedVolumeId(NodeId node, uint64_t number, bool is_sy
 }
 constexpr bool IsImportedVolume(uint64_t volume) { return (volume & kImportedVolumeFlag) != 0; }
 constexpr bool IsSyntheticVolume(uint64_t volume) { return (volume & kSyntheticVolumeFlag) != 0; }
+constexpr NodeId GetImportNode(uint64_t volume) { return (volume >> kVolumeNumberBits) & kMaxImportNode; }
 constexpr uint64_t GetVolumeNumber(uint64_t volume) { return volume & kMaxVolumeNumber; }
 
 // The synthetic volumes 2N and 2N + 1 hold the same objects, each shifted by the origin of its volume.

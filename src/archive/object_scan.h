@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/scan_pacer.h"
 #include "storage/shard_calls.h"
 
 namespace firn {
@@ -16,6 +17,18 @@ inline Task<> ScanObjects(ShardRouter& router, ShardId shard,
     co_await handle_page(page);
     request.set_after_fid(page.last_fid());
   } while (request.after_fid() != 0);
+}
+
+// Calls `visitor` for the objects of all shards, including those that the node's map does not have yet.
+inline Task<> ScanAllObjects(ShardRouter& router, Function<void(const pb::ArchiveObject&)> visitor) {
+  ScanPacer pacer(kScannedRecordsPerSecond);
+  for (ShardId shard = kFirstShard; shard <= router.GetMap().open_shard_count(); ++shard) {
+    co_await ScanObjects(router, shard, [&](const pb::ListObjectsResponse& page) {
+      for (const pb::ArchiveObject& object : page.objects()) visitor(object);
+      return pacer.ThrottleScan(page.scanned_count());
+    });
+    if (shard == router.GetMap().open_shard_count()) co_await router.GetMapClient().FetchLatestMap();
+  }
 }
 
 }  // namespace firn

@@ -24,6 +24,7 @@ Task<Result<std::unique_ptr<RemoteDrive>>> RemoteDrive::Acquire(Network& network
         co_await CallNode(network, {node}, methods::kAcquireDrive, request, wait + kControlTimeout);
     if (response.ok()) {
       drive->append_offset_ = response->append_offset();
+      drive->available_bytes_ = response->available_bytes();
       break;
     }
     if (response.code() != pb::BUSY || GetNow() >= wait_deadline) co_return response.status();

@@ -53,6 +53,7 @@ class RemoteDrive {
   void ReportBadCopy(const ObjectId& id);
 
   uint64_t GetAppendOffset() const { return append_offset_; }
+  uint64_t GetAvailableBytes() const { return available_bytes_; }
 
   // Small pieces are batched up to this many bytes: less on a slow drive, so that the first does not wait for the last.
   uint64_t GetBatchBytes() const { return batch_bytes_; }
@@ -77,6 +78,7 @@ class RemoteDrive {
   const uint64_t lease_ = GetRandom();
   const uint64_t batch_bytes_;
   uint64_t append_offset_ = 0;
+  uint64_t available_bytes_ = 0;
   uint64_t bytes_in_flight_ = 0;
   TimePoint last_contact_;
   Status failure_;

@@ -10,7 +10,6 @@ namespace firn {
 namespace {
 
 constexpr std::string_view kMagic = "FCPY";
-constexpr uint64_t kFixedHeaderSize = 16;  // Magic, version, the descriptor's size, and a checksum at the end.
 constexpr uint64_t kScanBufferSize = 4 * kMiB;
 
 }  // namespace
@@ -31,7 +30,7 @@ std::string EncodeCopyTrailer(uint64_t checksum) {
 }
 
 Result<CopyHeader> DecodeCopyHeader(std::string_view bytes) {
-  const auto make_error = [] { return Status(pb::CORRUPTED, "invalid copy header"); };
+  const auto make_error = [] { return Status(pb::CORRUPTED, "invalid copy header", kInvalidHeader); };
   if (bytes.size() < kFixedHeaderSize || !bytes.starts_with(kMagic)) return make_error();
   std::string_view input = bytes.substr(kMagic.size());
   const auto version = ConsumeBigEndian<uint32_t>(input);
@@ -60,7 +59,8 @@ Task<Result<VolumeScanner::ScannedCopy>> VolumeScanner::ScanCopy(uint64_t offset
   record.set_offset(offset);
   record.set_header_size(header->size);
   record.set_size(header->descriptor.size());
-  if (GetEndOffset(record) > end_offset_) co_return Status(pb::CORRUPTED, "the volume ends within the copy");
+  if (GetEndOffset(record) > end_offset_)
+    co_return Status(pb::CORRUPTED, "the volume ends within the copy", kIncompleteCopy);
 
   const Result<uint64_t> checksum = co_await ComputeChecksum(record);
   FIRN_CO_RETURN_IF_ERROR(checksum);
@@ -69,6 +69,17 @@ Task<Result<VolumeScanner::ScannedCopy>> VolumeScanner::ScanCopy(uint64_t offset
   record.set_checksum(ConsumeBigEndian<uint64_t>(*bytes));
   record.set_is_bad(record.checksum() != *checksum);
   co_return ScannedCopy{std::move(header->descriptor), std::move(record)};
+}
+
+Task<Result<uint64_t>> VolumeScanner::FindHeader(uint64_t offset) {
+  while (offset + kFixedHeaderSize <= end_offset_) {
+    const Result<std::string_view> bytes = co_await ReadBuffered(offset, kFixedHeaderSize + kMaxDescriptorSize);
+    FIRN_CO_RETURN_IF_ERROR(bytes);
+    if (DecodeCopyHeader(*bytes).ok()) co_return offset;
+    // The end of the buffer may hold a prefix of the magic.
+    offset += std::min(bytes->find(kMagic, 1), bytes->size() - kMagic.size() + 1);
+  }
+  co_return end_offset_;
 }
 
 Task<Result<uint64_t>> VolumeScanner::ComputeChecksum(const pb::CopyRecord& record) {

@@ -18,8 +18,13 @@ namespace firn {
 inline constexpr uint32_t kVolumeFormatVersion = 1;
 // Of the header of a sparse object, whose content a reader of version 1 would take for the file's.
 inline constexpr uint32_t kSparseCopyFormatVersion = 2;
+inline constexpr uint64_t kFixedHeaderSize = 16;  // Magic, version, the descriptor's size, and a checksum at the end.
 inline constexpr uint64_t kCopyTrailerSize = 8;
 inline constexpr uint64_t kMaxDescriptorSize = 1024;
+
+// Details of CORRUPTED.
+inline constexpr uint64_t kInvalidHeader = 1;   // The content may still match its checksum.
+inline constexpr uint64_t kIncompleteCopy = 2;  // The volume ends within the copy.
 
 std::string EncodeCopyHeader(const pb::CopyDescriptor& descriptor);
 std::string EncodeCopyTrailer(uint64_t checksum);
@@ -32,6 +37,10 @@ struct CopyHeader {
 // Decodes the start of `bytes`. Fails with CORRUPTED, or with NOT_SUPPORTED for an intact header of another version.
 Result<CopyHeader> DecodeCopyHeader(std::string_view bytes);
 
+// With the header and the trailer.
+inline uint64_t GetCopySize(const pb::CopyDescriptor& descriptor) {
+  return kFixedHeaderSize + descriptor.ByteSizeLong() + descriptor.size() + kCopyTrailerSize;
+}
 inline uint64_t GetContentOffset(const pb::CopyRecord& record) { return record.offset() + record.header_size(); }
 inline uint64_t GetEndOffset(const pb::CopyRecord& record) {
   return GetContentOffset(record) + record.size() + (IsImportedVolume(record.volume()) ? 0 : kCopyTrailerSize);
@@ -58,6 +67,9 @@ class VolumeScanner {
 
   // Fails with CORRUPTED if no complete record with an intact header starts at `offset`.
   Task<Result<ScannedCopy>> ScanCopy(uint64_t offset);
+
+  // The lowest offset from `offset` on that has an intact header, or the end offset.
+  Task<Result<uint64_t>> FindHeader(uint64_t offset);
 
   // Fails with CORRUPTED unless the volume holds an intact copy of `id` as `record` describes it.
   Task<Status> VerifyCopy(const ObjectId& id, const pb::CopyRecord& record);

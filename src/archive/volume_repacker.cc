@@ -9,7 +9,6 @@
 #include "archive/archive_methods.h"
 #include "archive/object_scan.h"
 #include "common/retry_delays.h"
-#include "storage/scan_pacer.h"
 
 namespace firn {
 namespace {
@@ -85,9 +84,11 @@ Task<> VolumeRepacker::QueueVolumes(pb::RepackVolumesRequest request) {
     co_await VisitSparseVolumes(request.max_live_percent(), [this](const VolumeEntry& volume) {
       store_.QueueRepack(volume.id, pb::REPACK_SPARSE);
     });
-  } else if (catalog_.FindVolume(request.retired_volume())) {
-    spdlog::warn("retiring volume {}", request.retired_volume());
-    store_.QueueRepack(request.retired_volume(), pb::REPACK_RETIRED);
+  } else if (const VolumeId volume = request.retired_volume();
+             catalog_.FindVolume(volume) || (IsImportedVolume(volume) && GetImportNode(volume) == store_.GetNode())) {
+    // A catalog that was lost or rolled back lacks imported volumes that still have copies.
+    spdlog::warn("retiring volume {}", volume);
+    store_.QueueRepack(volume, pb::REPACK_RETIRED);
   }
   failures_.clear();  // The operator may have removed their causes.
   needs_new_round_ = true;
@@ -160,7 +161,6 @@ Task<> VolumeRepacker::RunBackgroundSelection() {
 // The catalog learns of an imported copy only when it is used or compared with the shards, so only they know all the
 // copies of a retired imported volume.
 Task<> VolumeRepacker::RunImportScans() {
-  ScanPacer pacer(kScannedRecordsPerSecond);
   while (true) {
     std::set<VolumeId> volumes;
     for (const VolumeId volume : catalog_.ListVolumesToRepack()) {
@@ -171,14 +171,9 @@ Task<> VolumeRepacker::RunImportScans() {
       continue;
     }
     const auto is_retired = [&](const pb::ArchiveLocation& location) { return volumes.contains(location.volume()); };
-    for (ShardId shard = kFirstShard; shard <= router_.GetMap().open_shard_count(); ++shard) {
-      co_await ScanObjects(router_, shard, [&](const pb::ListObjectsResponse& page) {
-        for (const pb::ArchiveObject& object : page.objects()) {
-          if (std::ranges::any_of(object.locations(), is_retired)) store_.AdoptImportedCopy(object);
-        }
-        return pacer.ThrottleScan(page.scanned_count());
-      });
-    }
+    co_await ScanAllObjects(router_, [&](const pb::ArchiveObject& object) {
+      if (std::ranges::any_of(object.locations(), is_retired)) store_.AdoptCopy(object);
+    });
     scanned_imports_.merge(volumes);
   }
 }
@@ -214,10 +209,11 @@ std::vector<VolumeId> VolumeRepacker::PlanRound() {
     if (failure != failures_.end() && GetNow() < failure->second.retry_time) continue;
     const pb::VolumeRecord record = *catalog_.FindVolume(volume);
     if (record.copy_count() == 0 && scanned_imports_.erase(volume) > 0) catalog_.RemoveVolume(volume);
+    if (const Status error = store_.GetRecovery().GetScanError(volume); !error.ok()) RecordResult(volume, error);
     if (record.is_open() || record.copy_count() == 0) continue;
     order.emplace(record.repack_reason() != pb::REPACK_RETIRED,
                   record.live_bytes() * 10 / std::max<uint64_t>(record.size(), 1),
-                  catalog_.ListVolumeCopies(volume, 0, 1).front().id, volume);
+                  catalog_.ListVolumeCopies(volume, std::nullopt, 1).front().id, volume);
   }
   std::vector<VolumeId> volumes;
   volumes.reserve(order.size());
@@ -245,10 +241,10 @@ Task<Status> VolumeRepacker::MoveVolume(VolumeId volume) {
                                                space->available_bytes));
   }
   Status result;
-  for (uint64_t offset = 0;;) {
-    std::vector<CatalogEntry> copies = catalog_.ListVolumeCopies(volume, offset, kMaxBatchSize);
+  for (std::optional<CatalogEntry> cursor;;) {
+    std::vector<CatalogEntry> copies = catalog_.ListVolumeCopies(volume, cursor, kMaxBatchSize);
     if (copies.empty()) co_return result;
-    offset = GetEndOffset(copies.back().record);
+    cursor = copies.back();
     Status status = co_await MoveCopies(volume, std::move(copies));
     if (!status.ok() && status.code() != pb::CORRUPTED) co_return status;
     if (result.ok()) result = std::move(status);
@@ -282,8 +278,7 @@ Task<Status> VolumeRepacker::MoveCopies(VolumeId volume, std::vector<CatalogEntr
       // The copies of a retired volume are at risk, so they queue for drives like a repair.
       const bool is_retired =
           catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).repack_reason() == pb::REPACK_RETIRED;
-      const TransferOptions options{
-          .is_preemptible = !is_retired, .requires_descriptor = true, .append_offset = append_offset_};
+      const TransferOptions options{.is_preemptible = !is_retired, .append_offset = append_offset_};
       const Result<TransferResult> result =
           co_await transfer_.TransferBatch(source.first, source.second, batch, options);
       FIRN_CO_RETURN_IF_ERROR(result);

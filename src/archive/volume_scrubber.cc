@@ -34,12 +34,12 @@ Task<> VolumeScrubber::RunPasses() {
     co_await Sleep(kMinPassPause);
     while (const std::optional<VolumeId> volume = catalog.FindNextVolume(catalog.GetSummary().scrub_cursor())) {
       if (IsSyntheticVolume(*volume)) break;  // These have the highest ids.
-      uint64_t offset = 0;
+      std::optional<CatalogEntry> cursor;
       TimePoint start;
       do {
         co_await WaitForIdleDrives();
         start = GetNow();
-      } while (!(co_await ScrubVolume(*volume, offset)).ok());
+      } while (!(co_await ScrubVolume(*volume, cursor)).ok());
       catalog.SetScrubCursor(*volume);
       co_await Sleep(kPauseFactor * (GetNow() - start));
     }
@@ -54,8 +54,8 @@ Task<> VolumeScrubber::WaitForIdleDrives() {
   }
 }
 
-Task<Status> VolumeScrubber::ScrubVolume(VolumeId volume, uint64_t& offset) {
-  std::vector<CatalogEntry> copies = store_.GetCatalog().ListVolumeCopies(volume, offset, kPageSize);
+Task<Status> VolumeScrubber::ScrubVolume(VolumeId volume, std::optional<CatalogEntry>& cursor) {
+  std::vector<CatalogEntry> copies = store_.GetCatalog().ListVolumeCopies(volume, cursor, kPageSize);
   if (copies.empty()) co_return Status();
   LocalDriveLease holder(drives_, {.purpose = pb::DriveStatus::BACKGROUND, .volume = volume, .holder = node_});
   co_await holder.WaitUntilGranted();
@@ -70,9 +70,9 @@ Task<Status> VolumeScrubber::ScrubVolume(VolumeId volume, uint64_t& offset) {
       FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(lease));
       store_.SetCopyStatus(copy, status);
       scrubbed_bytes_ += copy.record.size();
-      offset = GetEndOffset(copy.record);
+      cursor = copy;
     }
-    copies = store_.GetCatalog().ListVolumeCopies(volume, offset, kPageSize);
+    copies = store_.GetCatalog().ListVolumeCopies(volume, cursor, kPageSize);
   }
   co_return Status();
 }

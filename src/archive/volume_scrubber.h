@@ -15,8 +15,8 @@ class VolumeScrubber {
  private:
   Task<> RunPasses();
   Task<> WaitForIdleDrives();
-  // Advances `offset` past each copy that it has checked. Fails if the drive is taken away.
-  Task<Status> ScrubVolume(VolumeId volume, uint64_t& offset);
+  // Advances `cursor` to each copy that it has checked. Fails if the drive is taken away.
+  Task<Status> ScrubVolume(VolumeId volume, std::optional<CatalogEntry>& cursor);
 
   const NodeId node_;
   VolumeStore& store_;

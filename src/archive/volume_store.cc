@@ -24,63 +24,13 @@ Task<Result<std::unique_ptr<VolumeStore>>> VolumeStore::Open(Disk& catalog_disk,
   Result<std::unique_ptr<Catalog>> catalog = co_await Catalog::Open(catalog_disk);
   FIRN_CO_RETURN_IF_ERROR(catalog);
   auto store = std::make_unique<VolumeStore>(std::move(device), node, *std::move(catalog));
-  FIRN_CO_RETURN_IF_ERROR(co_await store->Recover());
+  FIRN_CO_RETURN_IF_ERROR(co_await store->recovery_.ScanVolumes());
   store->tasks_.Spawn(store->RunReclamation());
   co_return store;
 }
 
 VolumeStore::VolumeStore(std::unique_ptr<VolumeDevice> device, NodeId node, std::unique_ptr<Catalog> catalog)
     : node_(node), catalog_(std::move(catalog)), device_(std::move(device)) {}
-
-Task<Status> VolumeStore::Recover() {
-  const Result<std::vector<uint64_t>> volumes = co_await device_->ListVolumes();
-  FIRN_CO_RETURN_IF_ERROR(volumes);
-  for (VolumeId volume : *volumes) {
-    const std::optional<pb::VolumeRecord> record = catalog_->FindVolume(volume);
-    if (!record || record->is_open()) FIRN_CO_RETURN_IF_ERROR(co_await RecoverVolume(volume));
-  }
-  // The volumes that are still open are missing from the device.
-  for (VolumeId cursor = 0; !IsImportedVolume(cursor);) {
-    const std::vector<VolumeEntry> page = catalog_->ListVolumes(cursor, kMaxBatchSize);
-    if (page.empty()) break;
-    for (const auto& [volume, record] : page) {
-      if (record.is_open()) catalog_->SetVolumeOpen(volume, false);
-    }
-    cursor = page.back().id;
-  }
-  co_return co_await catalog_->Sync();
-}
-
-// Catalogues the intact copies that follow the known ones. Those that nothing names are quarantined later.
-Task<Status> VolumeStore::RecoverVolume(VolumeId volume) {
-  const std::optional<pb::VolumeRecord> record = catalog_->FindVolume(volume);
-  const Result<uint64_t> size = co_await device_->GetSize(volume);
-  FIRN_CO_RETURN_IF_ERROR(size);
-  uint64_t offset = record ? record->size() : 0;
-  if (offset < *size) FIRN_CO_RETURN_IF_ERROR(co_await device_->Recover(volume));
-  catalog_->SetVolumeOpen(volume, true);
-  VolumeScanner scanner = CreateScanner(volume, *size);
-  while (offset < *size) {
-    const Result<VolumeScanner::ScannedCopy> copy = co_await scanner.ScanCopy(offset);
-    if (copy.code() == pb::CORRUPTED) break;
-    FIRN_CO_RETURN_IF_ERROR(copy);
-    const CatalogEntry entry{ObjectId::FromProto(copy->descriptor.id()), copy->record};
-    if (ShouldRecoverCopy(entry)) catalog_->PutCopies({entry});
-    offset = GetEndOffset(copy->record);
-  }
-  // In a volume that the catalog lacked, what follows a damaged header may have been acknowledged.
-  if (record && offset < *size) FIRN_CO_RETURN_IF_ERROR(co_await device_->Truncate(volume, offset));
-  catalog_->SetVolumeOpen(volume, false);
-  co_return Status();
-}
-
-// A copy that the scan has just verified replaces a catalogued one with the same content: a catalog that was rolled
-// back may name a volume that a repack has erased since.
-bool VolumeStore::ShouldRecoverCopy(const CatalogEntry& copy) const {
-  if (copy.record.is_bad() || catalog_->IsPurged(copy.id)) return false;
-  const std::optional<pb::CopyRecord> existing = catalog_->FindCopy(copy.id);
-  return !existing || HaveSameContent(*existing, copy.record);
-}
 
 pb::ArchiveLocation VolumeStore::GetLocation(const pb::CopyRecord& record) const {
   pb::ArchiveLocation location;
@@ -120,7 +70,7 @@ void VolumeStore::ReleaseVolume(std::shared_ptr<OpenVolume> volume, bool is_appe
 }
 
 void VolumeStore::QueueRepack(VolumeId volume, pb::RepackReason reason) {
-  if (catalog_->FindVolume(volume)->repack_reason() >= reason) return;
+  if (catalog_->FindVolume(volume).value_or(pb::VolumeRecord()).repack_reason() >= reason) return;
   catalog_->SetRepackReason(volume, reason);
   if (idle_volumes_.erase(volume) > 0) CloseVolume(volume);
   ScheduleReclamation();
@@ -131,9 +81,11 @@ bool VolumeStore::IsQueuedForRepack(VolumeId volume) const {
   return record && record->repack_reason() != pb::REPACK_NONE;
 }
 
-void VolumeStore::AdoptImportedCopy(const pb::ArchiveObject& object) {
+void VolumeStore::AdoptCopy(const pb::ArchiveObject& object) {
   const auto location = std::ranges::find(object.locations(), node_, &pb::ArchiveLocation::node);
-  if (location == object.locations().end() || !IsImportedVolume(location->volume())) return;
+  if (location == object.locations().end()) return;
+  const bool is_imported = IsImportedVolume(location->volume());
+  if (!is_imported && !recovery_.HasUnidentifiedRanges(location->volume())) return;
   const ObjectId id = ObjectId::FromProto(object.id());
   if (std::optional<pb::CopyRecord> existing = catalog_->FindCopy(id)) {
     if (existing->checksum() != kUnknownChecksum || object.checksum() == kUnknownChecksum) return;
@@ -146,34 +98,40 @@ void VolumeStore::AdoptImportedCopy(const pb::ArchiveObject& object) {
   record.set_offset(location->offset());
   record.set_size(object.size());
   record.set_checksum(object.checksum());
-  catalog_->PutCopies({{id, std::move(record)}});
+  if (is_imported || recovery_.IdentifyCopy(record)) catalog_->PutCopies({{id, std::move(record)}});
+}
+
+Task<> VolumeStore::ReleaseUnidentifiedRanges() {
+  co_await recovery_.ReleaseUnidentifiedRanges();
+  ScheduleReclamation();
 }
 
 void VolumeStore::SetCopyStatus(const CatalogEntry& copy, const Status& status) {
   std::optional<pb::CopyRecord> record = catalog_->FindCopy(copy.id);
   if (!record || record->volume() != copy.record.volume() || record->offset() != copy.record.offset()) return;
-  if (record->is_bad() == !status.ok()) return;
+  const bool was_bad = record->is_bad();
+  const bool is_salvageable =
+      status.code() == pb::CORRUPTED && status.detail() == kInvalidHeader && (!was_bad || record->is_salvageable());
+  if (was_bad == !status.ok() && record->is_salvageable() == is_salvageable) return;
   record->set_is_bad(!status.ok());
+  record->set_is_salvageable(is_salvageable);
   catalog_->PutCopies({{copy.id, *record}});
   ScheduleReclamation();  // Which syncs the catalog.
-  if (status.ok()) return;
+  if (status.ok() || was_bad) return;
   spdlog::warn("the copy of FID {:#x} in volume {:#x} at offset {} is bad: {}", copy.id.fid, record->volume(),
                record->offset(), status.ToString());
   ++bad_copy_count_;
   if (bad_copy_handler_) bad_copy_handler_(copy);
 }
 
-Task<Status> VolumeStore::CheckVolumeSizes(std::vector<CatalogEntry>& copies) {
-  std::map<VolumeId, uint64_t> volume_sizes;
+Task<> VolumeStore::CheckVolumeSizes(std::vector<CatalogEntry>& copies) {
+  std::map<VolumeId, Result<uint64_t>> volume_sizes;
   for (CatalogEntry& copy : copies) {
     const VolumeId volume = copy.record.volume();
     if (IsSyntheticVolume(volume)) continue;
-    if (!volume_sizes.contains(volume)) {
-      const Result<uint64_t> size = co_await device_->GetSize(volume);
-      FIRN_CO_RETURN_IF_ERROR(size);
-      volume_sizes[volume] = *size;
-    }
-    if (volume_sizes[volume] >= GetEndOffset(copy.record)) continue;
+    if (!volume_sizes.contains(volume)) volume_sizes.emplace(volume, co_await device_->GetSize(volume));
+    const Result<uint64_t>& size = volume_sizes.at(volume);
+    if (size.ok() && *size >= GetEndOffset(copy.record)) continue;
     // A repack may have moved the copy and erased the volume during the waits above.
     if (const auto current = catalog_->FindCopy(copy.id); current && current->volume() != volume) {
       copy.record = *current;
@@ -181,20 +139,20 @@ Task<Status> VolumeStore::CheckVolumeSizes(std::vector<CatalogEntry>& copies) {
     }
     // Later copies must not go into a volume that has lost its earlier content.
     if (idle_volumes_.erase(volume) > 0) CloseVolume(volume);
-    SetCopyStatus(copy, Status(pb::CORRUPTED, fmt::format("volume {:#x} is missing or truncated", volume)));
+    SetCopyStatus(copy, size.ok() ? Status(pb::CORRUPTED, fmt::format("volume {:#x} is missing or truncated", volume))
+                                  : size.status());
     copy.record.set_is_bad(true);
   }
-  co_return Status();
 }
 
 Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopiesRequest& request) {
   std::vector<CatalogEntry> copies;
   for (const pb::ArchiveObject& object : request.objects()) {
-    AdoptImportedCopy(object);
+    AdoptCopy(object);
     const ObjectId id = ObjectId::FromProto(object.id());
     if (std::optional<pb::CopyRecord> record = catalog_->FindCopy(id)) copies.push_back({id, *std::move(record)});
   }
-  FIRN_CO_RETURN_IF_ERROR(co_await CheckVolumeSizes(copies));
+  co_await CheckVolumeSizes(copies);
   pb::CopyResults response;
   for (const pb::ArchiveObject& object : request.objects()) {
     pb::CopyResult& result = *response.add_results();
@@ -205,6 +163,7 @@ Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopies
     } else if (record->is_bad() || record->size() != object.size() ||
                !AreChecksumsCompatible(record->checksum(), object.checksum())) {
       result.set_code(pb::CORRUPTED);
+      if (record->is_salvageable()) *result.mutable_salvageable_location() = GetLocation(*record);
     } else {
       *result.mutable_location() = GetLocation(*record);
     }
@@ -222,7 +181,7 @@ Task<Status> VolumeStore::PurgeObjects(std::vector<ObjectId> ids) {
 
 Task<Result<pb::ListCopiesResponse>> VolumeStore::ListCopies(ObjectId after) {
   std::vector<CatalogEntry> copies = catalog_->ListCopies(after, kMaxBatchSize);
-  FIRN_CO_RETURN_IF_ERROR(co_await CheckVolumeSizes(copies));
+  co_await CheckVolumeSizes(copies);
   pb::ListCopiesResponse page;
   page.set_is_last_page(copies.size() < kMaxBatchSize);
   for (const auto& [id, record] : copies) {
@@ -286,7 +245,8 @@ Task<Status> VolumeStore::ReclaimVolumes() {
       idle_volumes_.erase(idle);
       CloseVolume(volume);
     }
-    if (!catalog_->FindVolume(volume)->is_open()) volumes.push_back(volume);
+    const pb::VolumeRecord record = *catalog_->FindVolume(volume);
+    if (!record.is_open() && record.unidentified_ranges().empty()) volumes.push_back(volume);
   }
   // The catalog must not name a removed volume after a crash.
   FIRN_CO_RETURN_IF_ERROR(co_await catalog_->Sync());

@@ -6,6 +6,8 @@
 
 #include "archive/catalog.h"
 #include "archive/volume_device.h"
+#include "archive/volume_recovery.h"
+#include "archive/write_health.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -20,7 +22,6 @@ struct OpenVolume {
 // One archive node's volumes and their catalog. It knows nothing of drives.
 class VolumeStore {
  public:
-  // Reads only the tails of the volumes that were open, and volumes that the catalog lacks.
   static Task<Result<std::unique_ptr<VolumeStore>>> Open(Disk& catalog_disk, std::unique_ptr<VolumeDevice> device,
                                                          NodeId node);
   VolumeStore(std::unique_ptr<VolumeDevice> device, NodeId node, std::unique_ptr<Catalog> catalog);
@@ -28,6 +29,8 @@ class VolumeStore {
   NodeId GetNode() const { return node_; }
   Catalog& GetCatalog() { return *catalog_; }
   VolumeDevice& GetDevice() { return *device_; }
+  const VolumeRecovery& GetRecovery() const { return recovery_; }
+  WriteHealth& GetWriteHealth() { return write_health_; }
   pb::ArchiveLocation GetLocation(const pb::CopyRecord& record) const;
   // It reads the medium, so the range must have been synced.
   VolumeScanner CreateScanner(VolumeId volume, uint64_t end_offset);
@@ -39,12 +42,16 @@ class VolumeStore {
   std::shared_ptr<OpenVolume> AcquireVolume(VolumeId volume);
   void ReleaseVolume(std::shared_ptr<OpenVolume> volume, bool is_appendable);
 
-  // Raises the repack reason of a known volume, which then takes no further copy. Durable after Catalog::Sync.
+  // Raises the repack reason of a known or imported volume, which then takes no further copy. Durable after
+  // Catalog::Sync.
   void QueueRepack(VolumeId volume, pb::RepackReason reason);
   bool IsQueuedForRepack(VolumeId volume) const;
 
-  // Catalogues this node's copy of `object` if it is on an imported volume, and is neither known nor purged.
-  void AdoptImportedCopy(const pb::ArchiveObject& object);
+  // Catalogues this node's copy of `object` if it is on an imported volume or in an unidentified range, and is neither
+  // known nor purged.
+  void AdoptCopy(const pb::ArchiveObject& object);
+  // Call it once AdoptCopy has seen every object of every shard.
+  Task<> ReleaseUnidentifiedRanges();
 
   // `handler` is called when a copy is first found to be bad.
   void SetBadCopyHandler(Function<void(const CatalogEntry&)> handler) { bad_copy_handler_ = std::move(handler); }
@@ -52,8 +59,8 @@ class VolumeStore {
   void SetCopyStatus(const CatalogEntry& copy, const Status& status);
   uint64_t GetBadCopyCount() const { return bad_copy_count_; }
 
-  // Marks those of `copies` as bad, in the argument too, whose volume is missing or too short.
-  Task<Status> CheckVolumeSizes(std::vector<CatalogEntry>& copies);
+  // Marks those of `copies` as bad, in the argument too, whose volume is missing, too short or cannot be opened.
+  Task<> CheckVolumeSizes(std::vector<CatalogEntry>& copies);
 
   // The contracts are those of ArchiveClient.
   Task<Result<pb::CopyResults>> ConfirmCopies(const pb::ConfirmCopiesRequest& request);
@@ -61,9 +68,6 @@ class VolumeStore {
   Task<Result<pb::ListCopiesResponse>> ListCopies(ObjectId after);
 
  private:
-  Task<Status> Recover();
-  Task<Status> RecoverVolume(VolumeId volume);
-  bool ShouldRecoverCopy(const CatalogEntry& copy) const;
   void CloseVolume(VolumeId volume);
   void ScheduleReclamation();
   Task<> RunReclamation();
@@ -73,9 +77,11 @@ class VolumeStore {
   const NodeId node_;
   std::unique_ptr<Catalog> catalog_;
   std::unique_ptr<VolumeDevice> device_;
+  VolumeRecovery recovery_{*catalog_, *device_};
   std::map<VolumeId, std::shared_ptr<OpenVolume>> idle_volumes_;
   std::vector<std::shared_ptr<OpenVolume>> closing_volumes_;  // No longer appendable, and not closed yet.
   VolumeId next_volume_ = 0;
+  WriteHealth write_health_;
   Function<void(const CatalogEntry&)> bad_copy_handler_;
   uint64_t bad_copy_count_ = 0;
   bool needs_reclamation_ = true;

@@ -14,6 +14,7 @@ class RemoteVolumeWriter final : public VolumeWriter {
   explicit RemoteVolumeWriter(std::unique_ptr<RemoteDrive> drive) : drive_(std::move(drive)) {}
 
   uint64_t GetStartOffset() const override { return drive_->GetAppendOffset(); }
+  uint64_t GetAvailableBytes() const override { return drive_->GetAvailableBytes(); }
 
   Task<Status> Append(const pb::CopyDescriptor& descriptor, std::string data) override {
     FIRN_CHECK(data.size() <= kMaxChunkSize, "piece of {} bytes", data.size());

@@ -66,6 +66,7 @@ Task<Result<std::shared_ptr<File>>> NumberedFiles::Open(uint64_t number) {
   Result<std::shared_ptr<File>> file = co_await disk_.OpenFile(GetPath(number), GetOpenMode(number));
   // A removed file that stayed open would keep its space.
   if (!file.ok() || removal_count != removal_count_) co_return file;
+  if (GetOpenMode(number) == Disk::OpenMode::kReadOnly) co_return file;
   if (open_files_.size() >= kMaxOpenFiles) {
     open_files_.erase(std::next(open_files_.begin(), static_cast<int>(GetRandom() % kMaxOpenFiles)));
   }

@@ -44,6 +44,7 @@ class NumberedFiles {
   Task<Status> Remove(std::vector<uint64_t> numbers, TimePoint pacing_deadline = {});
 
  private:
+  // A read-only file is not kept open, because its owner may remove or replace it at any time.
   virtual Disk::OpenMode GetOpenMode(uint64_t /*number*/) const { return Disk::OpenMode::kExisting; }
   std::string GetDirectory(uint64_t number) const;
   Task<Status> RemoveName(uint64_t number);

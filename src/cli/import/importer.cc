@@ -44,6 +44,7 @@ Importer::Importer(Network& network, const ClusterConfig& config, size_t job_cou
     : config_(config),
       job_count_(job_count),
       client_(network, config),
+      maps_(network, config),
       archive_(ArchiveClient::Create(network, config)) {
   caller_.timeout = kImportTimeout;
 }
@@ -64,6 +65,7 @@ ImportProgress Importer::GetProgress() const {
 
 // A worker thread parses the next lines while this task sends the previous ones.
 Task<Status> Importer::ReadManifest(ManifestReader& reader, bool should_import) {
+  co_await maps_.FetchLatestMap();
   TaskScope reads;
   TaskScope jobs;
   Status status;
@@ -84,7 +86,20 @@ Task<Status> Importer::ReadManifest(ManifestReader& reader, bool should_import) 
   co_return failure_.ok() ? status : failure_;
 }
 
+Status Importer::CheckNodes(const ManifestReader& reader, const ManifestBatch& batch) const {
+  for (int index = 0; index < batch.request.files_size(); ++index) {
+    for (const pb::ArchiveLocation& location : batch.request.files(index).locations()) {
+      if (Contains(maps_.GetMap().archive_nodes(), location.node())) continue;
+      return reader.MakeLineError(pb::INVALID_ARGUMENT, batch.line_numbers[index],
+                                  fmt::format("node {} takes no copies: it is drained, removed or not yet in use",
+                                              FindNode(config_, location.node())->name));
+    }
+  }
+  return {};
+}
+
 Task<Status> Importer::CheckVolumes(const ManifestReader& reader, const ManifestBatch& batch) {
+  FIRN_CO_RETURN_IF_ERROR(CheckNodes(reader, batch));
   for (int index = 0; index < batch.request.files_size(); ++index) {
     const pb::Import::File& file = batch.request.files(index);
     for (const pb::ArchiveLocation& location : file.locations()) {
@@ -116,6 +131,11 @@ Task<> Importer::RunBatch(const ManifestReader& reader, ManifestBatch batch) {
   progress_.finished_line_count =
       batch.line_numbers.empty() ? batch.first_line_number : std::ranges::max(batch.line_numbers);
   const Status status = co_await ImportBatch(reader, batch);
+  if (status.code() == pb::INVALID_ARGUMENT) {
+    // A shard also refuses a node whose drain has begun since the check.
+    co_await maps_.FetchLatestMap();
+    if (failure_.ok()) failure_ = CheckNodes(reader, batch);
+  }
   if (status.ok()) {
     unfinished_lines_.erase(batch.first_line_number);
   } else if (failure_.ok()) {
@@ -126,9 +146,16 @@ Task<> Importer::RunBatch(const ManifestReader& reader, ManifestBatch batch) {
 
 Task<Status> Importer::ImportBatch(const ManifestReader& reader, ManifestBatch& batch) {
   const Result<Fid> parent = co_await ResolveDirectory(batch.directory);
+  if (parent.code() == pb::NOT_DIRECTORY) {
+    if (batch.owner) ReportConflict(reader, batch.first_line_number, parent.status().message());
+    for (const uint64_t line_number : batch.line_numbers)
+      ReportConflict(reader, line_number, parent.status().message());
+    co_return Status();
+  }
   FIRN_CO_RETURN_IF_ERROR(parent);
   if (batch.owner) {
     batch.owner->set_fid(*parent);
+    batch.owner->set_ignores_quotas(true);
     FIRN_CO_RETURN_IF_ERROR(co_await client_.SetAttributes(caller_, *batch.owner));
   }
   if (batch.request.files().empty()) co_return Status();
@@ -146,15 +173,18 @@ Task<Status> Importer::ImportBatch(const ManifestReader& reader, ManifestBatch& 
     } else if (item.fid() != 0) {
       ++progress_.unchanged_count;
     } else {
-      ++progress_.conflict_count;
-      const std::string problem =
-          fmt::format("{} exists with other content and is left as it is", EscapeName(file.name()));
-      PrintError(reader.MakeLineError(item.error(), batch.line_numbers[index], problem).message());
+      ReportConflict(reader, batch.line_numbers[index],
+                     fmt::format("{} exists with other content and is left as it is", EscapeName(file.name())));
       continue;
     }
     if (std::ranges::any_of(file.locations(), IsStoredCopy)) stored_objects.push_back(MakeObject(item.fid(), file));
   }
   co_return co_await RegisterCopies(std::move(stored_objects));
+}
+
+void Importer::ReportConflict(const ManifestReader& reader, uint64_t line_number, std::string_view problem) {
+  ++progress_.conflict_count;
+  PrintError(reader.MakeLineError(pb::ALREADY_EXISTS, line_number, problem).message());
 }
 
 // An archive node also finds these copies by itself, at a restore or at its next inventory comparison.
@@ -191,7 +221,7 @@ Task<Result<Fid>> Importer::CreateDirectory(const std::string& path) {
   FIRN_CO_RETURN_IF_ERROR(parent);
   const ShardId shard = kFirstShard + ComputeHash(path) % config_.shard_count;
   const Result<pb::Attributes> created =
-      co_await client_.CreateDirectory(caller_, *parent, name, kImplicitDirectoryMode, shard);
+      co_await client_.CreateDirectory(caller_, *parent, name, kImplicitDirectoryMode, shard, /*ignores_quotas=*/true);
   if (created.ok()) co_return created->fid();
   if (created.code() != pb::ALREADY_EXISTS) co_return created.status();
   const Result<InodeInfo> existing = co_await client_.LookupForTraversal(caller_, *parent, name);

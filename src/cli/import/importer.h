@@ -9,6 +9,7 @@
 #include "archive/archive_client.h"
 #include "cli/import/manifest.h"
 #include "client/client.h"
+#include "cluster/map_client.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -41,9 +42,11 @@ class Importer {
   };
 
   Task<Status> ReadManifest(ManifestReader& reader, bool should_import);
+  Status CheckNodes(const ManifestReader& reader, const ManifestBatch& batch) const;
   Task<Status> CheckVolumes(const ManifestReader& reader, const ManifestBatch& batch);
   Task<> RunBatch(const ManifestReader& reader, ManifestBatch batch);
   Task<Status> ImportBatch(const ManifestReader& reader, ManifestBatch& batch);
+  void ReportConflict(const ManifestReader& reader, uint64_t line_number, std::string_view problem);
   Task<Status> RegisterCopies(std::vector<pb::ArchiveObject> objects);
   Task<Result<Fid>> ResolveDirectory(std::string path);
   Task<Result<Fid>> CreateDirectory(const std::string& path);
@@ -52,6 +55,7 @@ class Importer {
   const size_t job_count_;
   Caller caller_;
   Client client_;
+  MapClient maps_;
   std::unique_ptr<ArchiveClient> archive_;
   std::map<uint64_t, uint64_t> volume_sizes_;
   std::map<std::string, std::shared_ptr<Directory>> directories_;

@@ -69,11 +69,11 @@ class StepChecker {
     }
   }
 
-  void CheckCreateInode(pb::Inode& inode, bool is_parent_local) {
+  void CheckCreateInode(pb::Inode& inode, bool is_parent_local, bool ignores_quotas) {
     // The parent's project may have changed since the plan was made.
     if (is_parent_local) inode.mutable_attributes()->set_project(check_results_.target_project());
     check_results_.set_inode_project(inode.attributes().project());
-    CheckQuotas({}, GetCharge(inode));
+    if (!ignores_quotas) CheckQuotas({}, GetCharge(inode));
   }
 
  private:
@@ -157,7 +157,8 @@ void CheckSteps(ShardState& state, const pb::Credentials& caller, Steps& steps, 
     if (step.has_create_inode()) creation = step.mutable_create_inode();
   }
   if (creation != nullptr)
-    checker.CheckCreateInode(*creation->mutable_inode(), std::ranges::any_of(steps, &pb::Step::has_add_entry));
+    checker.CheckCreateInode(*creation->mutable_inode(), std::ranges::any_of(steps, &pb::Step::has_add_entry),
+                             creation->ignores_quotas());
   if (creation != nullptr && check_results.error() == pb::OK) {
     check_results.set_created_fid(state.AllocateFid());
     creation->mutable_inode()->mutable_attributes()->set_fid(check_results.created_fid());

@@ -76,6 +76,7 @@ Result<Plan> PlanCreate(const ShardState& state, const pb::Credentials& caller, 
   pb::Step::CreateInode& step = *plan.steps.Add()->mutable_create_inode();
   const bool is_placed = S_ISDIR(create.mode()) && create.directory_shard() != 0;
   step.set_shard(is_placed ? create.directory_shard() : state.shard());
+  step.set_ignores_quotas(create.ignores_quotas() && IsSuperuser(caller));
   *step.mutable_inode() = std::move(inode);
   plan.AddEntry(create.parent(), create.name(), 0, create.mode() & S_IFMT).set_is_exclusive(true);
   return plan;

@@ -9,6 +9,7 @@
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/plan.h"
+#include "meta/state/archive_state.h"
 #include "meta/state/deletions.h"
 #include "meta/state/inode_encoding.h"
 
@@ -37,6 +38,7 @@ bool AreAllNamesNew(const ShardState& state, const pb::Import& request) {
 bool IsSameObject(const ShardState& state, Fid fid, const pb::Import::File& file) {
   const std::optional<pb::Inode> inode = state.GetInode(fid);
   if (!inode || !inode->hsm().has_object() || inode->hsm().object().size() != file.size()) return false;
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 && !IsArchivedAndClean(*inode)) return false;
   if (file.checksum() == kUnknownChecksum) return inode->attributes().mtime() == file.mtime();
   return inode->hsm().object().checksum() == file.checksum();
 }

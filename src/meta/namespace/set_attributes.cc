@@ -41,7 +41,9 @@ ErrorCode CheckOwnership(const pb::Credentials& caller, const pb::SetAttributes&
   return (request.set_atime_to_now() || request.set_mtime_to_now()) && !can_write ? pb::ACCESS_DENIED : pb::OK;
 }
 
-ErrorCode CheckQuotas(const ShardState& state, const pb::SetAttributes& request, const pb::Inode& inode) {
+ErrorCode CheckQuotas(const ShardState& state, const pb::Credentials& caller, const pb::SetAttributes& request,
+                      const pb::Inode& inode) {
+  if (request.ignores_quotas() && IsSuperuser(caller)) return pb::OK;
   const pb::Attributes& attributes = inode.attributes();
   const Owner owner{request.has_uid() ? request.uid() : attributes.uid(),
                     request.has_gid() ? request.gid() : attributes.gid(), attributes.project()};
@@ -76,7 +78,7 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
   pb::Attributes& attributes = *inode.mutable_attributes();
   if (const ErrorCode error = CheckTruncate(caller, request, attributes); error != pb::OK) return error;
   if (const ErrorCode error = CheckOwnership(caller, request, attributes); error != pb::OK) return error;
-  if (const ErrorCode error = CheckQuotas(state, request, inode); error != pb::OK) return error;
+  if (const ErrorCode error = CheckQuotas(state, caller, request, inode); error != pb::OK) return error;
 
   SetOwnerAndMode(state, caller, request, attributes);
   if (request.has_size() && (request.size() != attributes.size() || has_other_writer)) {

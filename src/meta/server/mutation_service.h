@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "meta/namespace/plan.h"
+#include "meta/server/import_guard.h"
 #include "meta/server/tiering_service.h"
 #include "meta/server/transaction_coordinator.h"
 
@@ -38,6 +39,7 @@ class MutationService {
   TransactionCoordinator& transactions_;
   ReleaseService& releases_;
   TieringService& tiering_;
+  ImportGuard imports_{core_.GetRouter().GetMapClient()};
   std::map<RequestKey, Notifier> running_attempts_;
   bool is_disk_accepting_inline_data_ = false;
   TaskScope tasks_;

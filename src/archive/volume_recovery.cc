@@ -1,0 +1,119 @@
+#include "archive/volume_recovery.h"
+
+#include <algorithm>
+
+#include <spdlog/spdlog.h>
+
+#include "common/limits.h"
+
+namespace firn {
+
+Task<Status> VolumeRecovery::ScanVolumes() {
+  const Result<std::vector<uint64_t>> volumes = co_await device_.ListVolumes();
+  FIRN_CO_RETURN_IF_ERROR(volumes);
+  for (VolumeId volume : *volumes) {
+    const std::optional<pb::VolumeRecord> record = catalog_.FindVolume(volume);
+    if (record && !record->is_open()) continue;
+    catalog_.SetVolumeOpen(volume, true);
+    Status status = co_await ScanVolume(volume);
+    if (status.code() == pb::NOT_SUPPORTED) co_return status;
+    if (status.ok()) continue;
+    spdlog::error("cannot scan volume {:#x}, which is kept for the next start: {}", volume, status.ToString());
+    scan_errors_[volume] = std::move(status);
+  }
+  doubtful_ids_.clear();
+  for (VolumeId cursor = 0; !IsImportedVolume(cursor);) {
+    const std::vector<VolumeEntry> page = catalog_.ListVolumes(cursor, kMaxBatchSize);
+    if (page.empty()) break;
+    for (const auto& [volume, record] : page) {
+      if (record.is_open() && !scan_errors_.contains(volume)) catalog_.SetVolumeOpen(volume, false);
+      if (!record.unidentified_ranges().empty()) damaged_volumes_.insert(volume);
+    }
+    cursor = page.back().id;
+  }
+  co_return co_await catalog_.Sync();
+}
+
+// Catalogues the intact copies that follow the known ones. Those that nothing names are quarantined later. Any of the
+// other bytes may have been acknowledged, because the catalog may be an old one.
+Task<Status> VolumeRecovery::ScanVolume(VolumeId volume) {
+  const Result<uint64_t> size = co_await device_.GetSize(volume);
+  FIRN_CO_RETURN_IF_ERROR(size);
+  uint64_t offset = catalog_.FindVolume(volume)->size();
+  if (offset < *size) FIRN_CO_RETURN_IF_ERROR(co_await device_.Recover(volume));
+  VolumeScanner scanner(volume, *size,
+                        [&](uint64_t begin, uint64_t length) { return device_.ReadBack(volume, begin, length); });
+  bool follows_damage = !catalog_.FindVolume(volume)->unidentified_ranges().empty();
+  while (offset < *size) {
+    const Result<VolumeScanner::ScannedCopy> copy = co_await scanner.ScanCopy(offset);
+    if (copy.ok() && !copy->record.is_bad()) {
+      RecoverCopy({ObjectId::FromProto(copy->descriptor.id()), copy->record}, follows_damage);
+      offset = GetEndOffset(copy->record);
+      continue;
+    }
+    if (copy.code() != pb::CORRUPTED) FIRN_CO_RETURN_IF_ERROR(copy);
+    if (copy.status().detail() == kIncompleteCopy && !follows_damage)
+      co_return co_await device_.Truncate(volume, offset);
+    // The length in a header that may be content could reach over real copies.
+    follows_damage |= !copy.ok();
+    const Result<uint64_t> end =
+        follows_damage ? co_await scanner.FindHeader(offset + 1) : Result<uint64_t>(GetEndOffset(copy->record));
+    FIRN_CO_RETURN_IF_ERROR(end);
+    spdlog::warn("volume {:#x} has no intact copy from offset {} to {}", volume, offset, *end);
+    catalog_.AddUnidentifiedRange(volume, offset, *end);
+    offset = *end;
+  }
+  co_return Status();
+}
+
+// A copy that the scan has just verified replaces a catalogued one with the same content: a catalog that was rolled
+// back may name a volume that a repack has erased since.
+void VolumeRecovery::RecoverCopy(const CatalogEntry& copy, bool follows_damage) {
+  if (catalog_.IsPurged(copy.id)) return;
+  const std::optional<pb::CopyRecord> existing = catalog_.FindCopy(copy.id);
+  const bool replaces_doubtful_copy = doubtful_ids_.erase(copy.id) > 0;
+  if (existing && !HaveSameContent(*existing, copy.record) && !replaces_doubtful_copy) return;
+  if (follows_damage && (!existing || replaces_doubtful_copy)) doubtful_ids_.insert(copy.id);
+  catalog_.PutCopies({copy});
+}
+
+Status VolumeRecovery::GetScanError(VolumeId volume) const {
+  const auto error = scan_errors_.find(volume);
+  if (error == scan_errors_.end()) return {};
+  return {pb::IO_ERROR, fmt::format("the node could not scan it at its start: {}", error->second.message())};
+}
+
+bool VolumeRecovery::IdentifyCopy(pb::CopyRecord& record) const {
+  if (!HasUnidentifiedRanges(record.volume())) return false;
+  const pb::VolumeRecord volume = *catalog_.FindVolume(record.volume());
+  const auto range = std::ranges::find_if(volume.unidentified_ranges(), [&](const pb::VolumeRecord::Range& candidate) {
+    return candidate.begin() <= record.offset() && record.offset() < candidate.end();
+  });
+  record.set_header_size(kFixedHeaderSize);
+  if (range == volume.unidentified_ranges().end() || GetEndOffset(record) > range->end()) return false;
+  // Exact for the last copy of the range. After a wrong guess the content fails its checksum, and the record only keeps
+  // the volume.
+  if (const uint64_t descriptor_size = range->end() - GetEndOffset(record); descriptor_size <= kMaxDescriptorSize) {
+    record.set_header_size(kFixedHeaderSize + descriptor_size);
+    record.set_is_salvageable(true);
+  }
+  record.set_is_bad(true);
+  return true;
+}
+
+Task<> VolumeRecovery::ReleaseUnidentifiedRanges() {
+  while (!damaged_volumes_.empty()) {
+    const VolumeId volume = damaged_volumes_.extract(damaged_volumes_.begin()).value();
+    if (scan_errors_.contains(volume)) continue;
+    const pb::VolumeRecord record = *catalog_.FindVolume(volume);
+    // The catalog must know the identified copies after a crash.
+    Status status = co_await catalog_.Sync();
+    if (status.ok() && record.unidentified_ranges().rbegin()->end() > record.size()) {
+      status = co_await device_.Truncate(volume, record.size());
+    }
+    if (!status.ok()) spdlog::error("cannot cut off the end of volume {:#x}: {}", volume, status.ToString());
+    catalog_.ClearUnidentifiedRanges(volume);
+  }
+}
+
+}  // namespace firn

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "archive/catalog.h"
+#include "archive/volume_device.h"
+
+namespace firn {
+
+// Accounts for the bytes of a node's own volumes that its catalog does not know; see docs/formats/volumes.md.
+class VolumeRecovery {
+ public:
+  VolumeRecovery(Catalog& catalog, VolumeDevice& device) : catalog_(catalog), device_(device) {}
+
+  // For the start of the node. Reads only the tails of the volumes that were open, and volumes that the catalog lacks.
+  Task<Status> ScanVolumes();
+
+  // An error if `volume` could not be read. It then stays open, so that it is kept and the next start scans it again.
+  Status GetScanError(VolumeId volume) const;
+
+  bool HasUnidentifiedRanges() const { return !damaged_volumes_.empty(); }
+  bool HasUnidentifiedRanges(VolumeId volume) const { return damaged_volumes_.contains(volume); }
+
+  // Completes `record`, which has the location, size and checksum that a shard gives for a copy, as that of a bad
+  // copy. Returns false unless it lies in an unidentified range.
+  bool IdentifyCopy(pb::CopyRecord& record) const;
+
+  // Call it once every object of every shard has been offered to IdentifyCopy. The rest of the ranges is then dead.
+  Task<> ReleaseUnidentifiedRanges();
+
+ private:
+  Task<Status> ScanVolume(VolumeId volume);
+  void RecoverCopy(const CatalogEntry& copy, bool follows_damage);
+
+  Catalog& catalog_;
+  VolumeDevice& device_;
+  std::map<VolumeId, Status> scan_errors_;
+  std::set<VolumeId> damaged_volumes_;  // Those with unidentified ranges.
+  // During the scan: copies that follow a damaged header, and so may be a part of that copy's content.
+  std::set<ObjectId> doubtful_ids_;
+};
+
+}  // namespace firn
