@@ -122,6 +122,7 @@ Json FormatNode(const pb::StatusReport& report, const pb::NodeReport& node) {
   }
   if (node.has_data()) object.update(FormatScalars(node.data()));
   if (node.has_archive()) object.update(FormatScalars(node.archive()));
+  if (!node.archive().last_write_error().empty()) object["last_write_error"] = node.archive().last_write_error();
   return object;
 }
 
@@ -232,6 +233,11 @@ void PrintTotals(const Json& status) {
         {node["impairment"] == GetImpairmentName(pb::IMPAIRMENT_FULL_DISK) ? "Full disk" : "Slow node",
          fmt::format("{} leaves {} to its peers: {}", node["name"].get<std::string>(),
                      node["role"] == "meta" ? "leadership" : "work", node["impairment"].get<std::string>())});
+  }
+  for (const Json& node : status["nodes"]) {
+    if (!node.contains("last_write_error")) continue;
+    rows.push_back({"Write error", fmt::format("{} cannot store copies: {}", node["name"].get<std::string>(),
+                                               node["last_write_error"].get<std::string>())});
   }
   for (const Json& name : status["slow_clients"]) {
     rows.push_back({"Slow client", name.get<std::string>() + " answers late, and gets no leases"});

@@ -46,9 +46,12 @@ Task<Status> Compactor::CompactFile(Fid fid, const Caller& caller) {
     const auto inode = co_await reader_.FetchInode(fid, pb::LEASE_NONE, offset, GetNow() + kRequestTimeout);
     FIRN_CO_RETURN_IF_ERROR(inode);
     if (inode->attributes().action() != pb::ACTION_NONE || inode->attributes().link_count() == 0) break;
-    const std::vector extents(inode->layout().extents().begin(), inode->layout().extents().end());
+    std::vector extents(inode->layout().extents().begin(), inode->layout().extents().end());
     if (extents.empty()) break;
     offset = inode->layout().end();
+    // A hole in released data stays as it is, like a gap.
+    std::erase_if(extents,
+                  [](const pb::Extent& extent) { return !extent.has_chunk() && extent.inline_data().empty(); });
 
     pb::Mutation mutation;
     pb::CommitWrite& commit = *mutation.mutable_commit_write();

@@ -1,8 +1,11 @@
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include <spdlog/spdlog.h>
 
+#include "archive/volume_format.h"
+#include "common/transient_errors.h"
 #include "mover/archive_source.h"
 
 namespace firn::mover {
@@ -22,10 +25,11 @@ class ArchiveJob {
 
   Task<Status> Run() {
     const Status status = co_await CopyFiles();
-    // Only a full archive counts as a failure of the files. After any other error they are queued again.
-    if (status.code() == pb::NO_SPACE) {
-      for (auto& [id, copy] : unflushed_copies_) copy.file->GetClaim().Fail(pb::NO_SPACE);
-    }
+    // A node that is silent or busy does not count as a failure of the files, which are queued again.
+    const ErrorCode code = status.code();
+    const bool is_transient =
+        IsRetryable(code) || code == pb::BUSY || code == pb::SESSION_EXPIRED || code == pb::OVERLOADED;
+    if (!status.ok() && !is_transient) source_.FailClaims(code == pb::NO_SPACE ? pb::NO_SPACE : pb::IO_ERROR);
     co_return status;
   }
 
@@ -42,9 +46,13 @@ class ArchiveJob {
     uint64_t unflushed_bytes = 0;
     while (std::optional<ArchiveSource::Piece> piece = co_await source_.ReadNext()) {
       const pb::CopyDescriptor& descriptor = piece->file->GetDescriptor();
-      unflushed_copies_.try_emplace(ObjectId::FromProto(descriptor.id()), UnflushedCopy{piece->file});
-      unflushed_bytes += piece->data.size();
+      current_file_ = piece->file;
       if (writers_.empty()) FIRN_CO_RETURN_IF_ERROR(co_await OpenWriters());
+      const ObjectId id = ObjectId::FromProto(descriptor.id());
+      if (!unflushed_copies_.contains(id) && !ReserveSpace(*piece->file)) continue;
+      unflushed_copies_.try_emplace(id, UnflushedCopy{piece->file});
+      unflushed_bytes += piece->data.size();
+      piece->file->GetClaim().RecordSentCopy();
       for (size_t index = 1; index < writers_.size(); ++index) {
         FIRN_CO_RETURN_IF_ERROR(co_await writers_[index]->Append(descriptor, piece->data));
       }
@@ -55,6 +63,21 @@ class ArchiveJob {
       }
     }
     co_return unflushed_copies_.empty() ? Status() : co_await FlushCopies();
+  }
+
+  // A write that the archive refuses fails its whole batch, so a file that does not fit is ended before it is sent. The
+  // job then claims no more, because the next assignment knows the current space and may get other nodes.
+  bool ReserveSpace(const ClaimedFile& file) {
+    const uint64_t size = GetCopySize(file.GetDescriptor());
+    const uint64_t available_bytes =
+        std::ranges::min(writers_ | std::views::transform(&VolumeWriter::GetAvailableBytes));
+    if (reserved_bytes_ + size <= available_bytes) {
+      reserved_bytes_ += size;
+      return true;
+    }
+    file.GetClaim().Fail(size > available_bytes ? pb::NO_SPACE : pb::CANCELED);
+    source_.StopClaiming();
+    return false;
   }
 
   // Waits only for the first drive. If another is busy, gives up those that it holds and waits for that one next.
@@ -123,6 +146,8 @@ class ArchiveJob {
   ArchiveSource source_;
   std::vector<std::unique_ptr<VolumeWriter>> writers_;
   std::map<ObjectId, UnflushedCopy> unflushed_copies_;
+  std::shared_ptr<ClaimedFile> current_file_;  // Keeps its claim until Run has recorded an error.
+  uint64_t reserved_bytes_ = 0;                // Since the writers were opened.
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "mover/archive_source.h"
 
 #include <algorithm>
+#include <functional>
 
 #include <spdlog/spdlog.h>
 
@@ -35,6 +36,12 @@ Task<std::optional<ArchiveSource::Piece>> ArchiveSource::ReadNext() {
   }
 }
 
+void ArchiveSource::FailClaims(ErrorCode error) {
+  for (const std::weak_ptr<ActiveClaim>& entry : claims_) {
+    if (const std::shared_ptr<ActiveClaim> claim = entry.lock()) claim->Fail(error);
+  }
+}
+
 Task<> ArchiveSource::ClaimFiles() {
   pb::ClaimArchivesRequest request;
   request.set_uid(control_.assignment.uid());
@@ -43,9 +50,14 @@ Task<> ArchiveSource::ClaimFiles() {
   while (!control_.IsDraining()) {
     // Claiming far ahead of the drives would leave nothing for another drive to share.
     while (pending_bytes_ > request.max_bytes()) co_await pieces_changed_.Wait();
+    if (!is_claiming_) break;
     ClaimBatch batch = co_await context_.claims.ClaimArchives(control_.assignment.archive_shard(), request).Take();
     if (batch.claims.empty()) break;
-    for (std::unique_ptr<ActiveClaim>& claim : batch.claims) co_await StartReads(std::move(claim));
+    std::vector<std::shared_ptr<ActiveClaim>> claims(std::make_move_iterator(batch.claims.begin()),
+                                                     std::make_move_iterator(batch.claims.end()));
+    std::erase_if(claims_, std::mem_fn(&std::weak_ptr<ActiveClaim>::expired));
+    claims_.insert(claims_.end(), claims.begin(), claims.end());
+    for (std::shared_ptr<ActiveClaim>& claim : claims) co_await StartReads(std::move(claim));
   }
   is_exhausted_ = true;
   pieces_changed_.NotifyAll();

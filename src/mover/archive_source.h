@@ -24,6 +24,12 @@ class ArchiveSource {
   // a claim that has ended, which includes one that cannot be read.
   Task<std::optional<Piece>> ReadNext();
 
+  // The files that are already claimed are still returned.
+  void StopClaiming() { is_claiming_ = false; }
+
+  // Ends all claims that have no outcome yet with `error`.
+  void FailClaims(ErrorCode error);
+
  private:
   struct PendingPiece {
     std::shared_ptr<ClaimedFile> file;
@@ -41,6 +47,8 @@ class ArchiveSource {
   const JobControl& control_;
   std::deque<PendingPiece> pieces_;
   uint64_t pending_bytes_ = 0;
+  std::deque<std::weak_ptr<ActiveClaim>> claims_;
+  bool is_claiming_ = true;
   bool is_exhausted_ = false;
   Notifier pieces_changed_;
   TaskScope tasks_;

@@ -32,6 +32,7 @@ void ActiveClaim::Complete(pb::Completion completion) {
   ClaimTracker::ShardClaims& shard = tracker_.shards_.at(GetShard(message_.attempt().fid()));
   shard.attempts[ObjectId::FromProto(message_.attempt())] = nullptr;
   *completion.mutable_attempt() = message_.attempt();
+  completion.set_has_sent_no_copy(message_.has_archive() && !has_sent_copy_);
   shard.completions.push_back(std::move(completion));
   shard.completion_added.NotifyAll();
 }

@@ -28,6 +28,9 @@ class ActiveClaim {
   // True once it has an outcome, or once its shard has ended the attempt: further work on it is wasted.
   bool HasEnded() const { return has_ended_; }
 
+  // For an archive, before its first byte goes to an archive node. An attempt without that leaves nothing to purge.
+  void RecordSentCopy() { has_sent_copy_ = true; }
+
   // Sets completion.attempt and delivers `completion` in the background.
   void Complete(pb::Completion completion);
   void Fail(ErrorCode error);
@@ -42,6 +45,7 @@ class ActiveClaim {
   ClaimTracker& tracker_;
   pb::Claim message_;
   bool has_ended_ = false;
+  bool has_sent_copy_ = false;
 };
 
 struct ClaimBatch {

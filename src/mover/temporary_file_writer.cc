@@ -64,9 +64,11 @@ void TemporaryFileWriter::AddPiece(const std::shared_ptr<TemporaryFile>& file, C
   // The bytes of a truncated file beyond its length were read only for the checksum.
   const uint64_t length = file->content.length();
   piece.data.resize(std::min<uint64_t>(piece.data.size(), length - std::min(length, piece.offset)));
-  if (!IsAllZeros(piece.data)) {
+  const pb::Claim& claim = file->claim->message();
+  // An imported object cannot tell holes from zeros. In any other, zeros are data.
+  const bool is_hole = claim.restore().object().id().action_id() == 0 ? IsAllZeros(piece.data) : piece.data.empty();
+  if (!is_hole) {
     const uint64_t index = piece.offset / kMaxChunkSize;
-    const pb::Claim& claim = file->claim->message();
     const ChunkId id{claim.attempt().fid(), claim.restore().temporary_epoch(), file->content.first_nonce() + index};
     AddChunkIndex(file->content, index);
     writes_.Spawn(WriteChunk(file, id, std::move(piece.data)));

@@ -9,6 +9,14 @@ namespace {
 
 constexpr Duration kRetryDelayStep = 250ms;
 constexpr uint32_t kMaxRetryDelaySteps = 8;
+// A node whose disk fails for some seconds should not use up the attempts of an archive.
+constexpr Duration kIoErrorDelay = 1s;
+
+Duration GetRetryDelay(const pb::Action& action) {
+  if (action.last_error() == pb::IO_ERROR)
+    return kIoErrorDelay * (1 << std::min(action.failure_count(), kMaxRetryDelaySteps));
+  return kRetryDelayStep * std::min(action.attempt(), kMaxRetryDelaySteps);
+}
 
 }  // namespace
 
@@ -18,7 +26,8 @@ void ActionIndex::Update(Fid fid, const pb::Action* action, TimePoint now) {
     previous = iterator->second;
     Detach(fid, iterator->second);
     entries_by_age_.erase({previous.priority == Priority::kBlockedReader, previous.action_id, fid});
-    if (previous.is_admitted) admitted_bytes_ -= previous.size;
+    if (previous.is_admitted) admitted_bytes_ -= previous.required_space;
+    if (previous.is_admitted || previous.priority == Priority::kArchive) pending_file_bytes_ -= previous.size;
     if (previous.priority == Priority::kArchive) --archive_count_;
     if (action == nullptr) entries_.erase(iterator);
   }
@@ -28,9 +37,9 @@ void ActionIndex::Update(Fid fid, const pb::Action* action, TimePoint now) {
   entries_by_age_.emplace(entry.priority == Priority::kBlockedReader, entry.action_id, fid);
   if (entry.priority == Priority::kArchive) {
     ++archive_count_;
+    pending_file_bytes_ += entry.size;
   } else if (action->mover() != 0 || (previous.is_admitted && previous.action_id == entry.action_id)) {
-    entry.is_admitted = true;
-    admitted_bytes_ += entry.size;
+    Admit(entry);
   } else if (HasBacklog() || !TryAdmit(entry)) {
     AddToBacklog(fid, entry, previous.state == State::kWaitingForSpace ? previous.deadline : now);
     return;
@@ -42,7 +51,7 @@ void ActionIndex::Update(Fid fid, const pb::Action* action, TimePoint now) {
   if (action->mover() != 0) {
     start_or_keep_timer(State::kRunning, kClaimTimeout);
   } else if (action->last_error() != pb::OK && !(is_same_attempt && previous.state == State::kQueued)) {
-    start_or_keep_timer(State::kDelayed, kRetryDelayStep * std::min(entry.attempt, kMaxRetryDelaySteps));
+    start_or_keep_timer(State::kDelayed, GetRetryDelay(*action));
   } else {
     Enqueue(fid, entry, now);
   }
@@ -133,16 +142,16 @@ void ActionIndex::ListDemands(TimePoint now, size_t limit, pb::DemandReport& rep
   while (iterator != demands_by_age_.end()) {
     const Priority priority = std::get<0>(*iterator);
     const uint32_t uid = std::get<1>(*iterator);
-    const auto end = demands_by_age_.lower_bound({priority, uid, TimePoint::max(), {}});
+    const auto end = demands_by_age_.lower_bound({priority, uid, std::get<2>(*iterator), TimePoint::max(), {}});
     for (size_t count = 0; count < limit && iterator != end; ++count, ++iterator) {
-      const Volumes& volumes = std::get<3>(*iterator);
+      const Volumes& volumes = std::get<4>(*iterator);
       pb::Demand& demand = *report.add_demands();
       demand.set_uid(uid);
       demand.set_has_blocked_reader(priority == Priority::kBlockedReader);
       const Demand& totals = demands_.at({priority, uid, volumes});
       demand.set_byte_count(totals.byte_count);
       demand.set_max_action_size(totals.max_action_size);
-      demand.set_age_ms(ToMilliseconds(now - std::get<2>(*iterator)));
+      demand.set_age_ms(ToMilliseconds(now - std::get<3>(*iterator)));
       for (const auto& [node, id] : volumes) {
         pb::Volume& volume = *demand.add_volumes();
         volume.set_node(node);
@@ -153,22 +162,40 @@ void ActionIndex::ListDemands(TimePoint now, size_t limit, pb::DemandReport& rep
   }
 }
 
-size_t ActionIndex::AdmitRestores(TimePoint now, size_t max_count) {
+size_t ActionIndex::AdmitRestores(TimePoint now, size_t max_count, pb::Overtaking overtaking) {
+  const auto try_admit = [&](std::optional<Fid> fid) {
+    if (!fid || !TryAdmit(entries_.at(*fid))) return false;
+    Detach(*fid, entries_.at(*fid));
+    Enqueue(*fid, entries_.at(*fid), now);
+    return true;
+  };
   size_t count = 0;
-  for (; count < max_count && HasBacklog(); ++count) {
-    const Fid fid = std::get<2>(*backlog_.begin());
-    Entry& entry = entries_.at(fid);
-    if (!TryAdmit(entry)) break;
-    Detach(fid, entry);
-    Enqueue(fid, entry, now);
+  while (count < max_count && HasBacklog() &&
+         (try_admit(std::get<2>(*backlog_.begin())) ||
+          (overtaking != pb::OVERTAKING_NONE && try_admit(FindSmallestWaiter(Priority::kBlockedReader))) ||
+          (overtaking == pb::OVERTAKING_ALL && try_admit(FindSmallestWaiter(Priority::kRestore))))) {
+    ++count;
   }
   return count;
+}
+
+void ActionIndex::ListRestores(const pb::Demand& demand, size_t max_count,
+                               google::protobuf::RepeatedPtrField<pb::ActionReference>& restores) const {
+  const uint64_t volume = demand.volumes(0).id();
+  for (auto key = restore_queue_.lower_bound({volume, Priority::kBlockedReader, 0, 0});
+       key != restore_queue_.end() && std::get<0>(*key) == volume && std::cmp_less(restores.size(), max_count); ++key) {
+    const Entry& entry = entries_.at(std::get<3>(*key));
+    if (!std::ranges::equal(entry.locations, demand.volumes(), {}, &Location::volume, &pb::Volume::id)) continue;
+    pb::ActionReference& restore = *restores.Add();
+    restore.set_fid(std::get<3>(*key));
+    restore.set_action_id(entry.action_id);
+  }
 }
 
 void ActionIndex::ListOversizedRestores(uint64_t max_size, size_t max_count,
                                         google::protobuf::RepeatedPtrField<pb::ActionReference>& restores) const {
   for (const auto& [priority, action_id, fid] : backlog_) {
-    if (std::cmp_equal(restores.size(), max_count) || entries_.at(fid).size <= max_size) return;
+    if (std::cmp_equal(restores.size(), max_count) || entries_.at(fid).required_space <= max_size) return;
     pb::ActionReference& restore = *restores.Add();
     restore.set_fid(fid);
     restore.set_action_id(action_id);
@@ -181,7 +208,11 @@ pb::SpaceReport::Backlog ActionIndex::GetBacklog(TimePoint now) const {
   const Entry& next = entries_.at(std::get<2>(*backlog_.begin()));
   backlog.set_reader_bytes(reader_backlog_bytes_);
   backlog.set_bulk_bytes(bulk_backlog_bytes_);
-  backlog.set_next_size(next.size);
+  backlog.set_next_size(next.required_space);
+  if (const auto fid = FindSmallestWaiter(Priority::kBlockedReader))
+    backlog.set_min_reader_size(entries_.at(*fid).required_space);
+  if (const auto fid = FindSmallestWaiter(Priority::kRestore))
+    backlog.set_min_bulk_size(entries_.at(*fid).required_space);
   backlog.set_next_wait_ms(ToMilliseconds(now - next.deadline));
   return backlog;
 }
@@ -192,24 +223,37 @@ bool ActionIndex::IsWaitingForSpace(Fid fid) const {
 }
 
 bool ActionIndex::TryAdmit(Entry& entry) {
-  if (entry.size > restore_allowance_) return false;
-  restore_allowance_ -= entry.size;
-  admitted_bytes_ += entry.size;
-  entry.is_admitted = true;
+  if (entry.required_space > restore_allowance_) return false;
+  restore_allowance_ -= entry.required_space;
+  Admit(entry);
   return true;
+}
+
+void ActionIndex::Admit(Entry& entry) {
+  admitted_bytes_ += entry.required_space;
+  pending_file_bytes_ += entry.size;
+  entry.is_admitted = true;
+}
+
+std::optional<Fid> ActionIndex::FindSmallestWaiter(Priority priority) const {
+  const auto key = backlog_by_size_.lower_bound({priority, 0, 0});
+  return key != backlog_by_size_.end() && std::get<0>(*key) == priority ? std::optional(std::get<2>(*key))
+                                                                        : std::nullopt;
 }
 
 void ActionIndex::AddToBacklog(Fid fid, Entry& entry, TimePoint start_time) {
   entry.state = State::kWaitingForSpace;
   entry.deadline = start_time;
   backlog_.emplace(entry.priority, entry.action_id, fid);
-  GetBacklogBytes(entry) += entry.size;
+  backlog_by_size_.emplace(entry.priority, entry.required_space, fid);
+  GetBacklogBytes(entry) += entry.required_space;
 }
 
 ActionIndex::Entry ActionIndex::MakeEntry(const pb::Action& action) {
   Entry entry{.action_id = GetCurrentActionId(action),
               .archive_id = action.archive_id(),
               .size = action.size(),
+              .required_space = action.size() - action.unneeded_size(),
               .parent = action.parent(),
               .attempt = action.attempt(),
               .uid = action.archive_uid(),
@@ -229,6 +273,12 @@ ActionIndex::DemandKey ActionIndex::MakeDemandKey(const Entry& entry) {
   return {entry.priority, entry.uid, std::move(volumes)};
 }
 
+ActionIndex::DemandAgeKey ActionIndex::MakeDemandAgeKey(const DemandKey& key, TimePoint start_time) {
+  const auto& [priority, uid, volumes] = key;
+  const Nodes nodes = volumes.empty() ? Nodes() : Nodes(volumes.front().first, volumes.back().first);
+  return {priority, uid, nodes, start_time, volumes};
+}
+
 void ActionIndex::Enqueue(Fid fid, Entry& entry, TimePoint now) {
   entry.state = State::kQueued;
   if (entry.priority == Priority::kArchive) archive_queue_.emplace(entry.uid, entry.parent, entry.action_id, fid);
@@ -236,7 +286,7 @@ void ActionIndex::Enqueue(Fid fid, Entry& entry, TimePoint now) {
     restore_queue_.emplace(location.volume, entry.priority, location.offset, fid);
   }
   const auto [iterator, is_new] = demands_.try_emplace(MakeDemandKey(entry), Demand{.start_time = now});
-  if (is_new) demands_by_age_.emplace(entry.priority, entry.uid, now, std::get<2>(iterator->first));
+  if (is_new) demands_by_age_.insert(MakeDemandAgeKey(iterator->first, now));
   ++iterator->second.action_count;
   iterator->second.byte_count += entry.size;
   iterator->second.max_action_size = std::max(iterator->second.max_action_size, entry.size);
@@ -255,7 +305,8 @@ void ActionIndex::Detach(Fid fid, Entry& entry) {
   if (state == State::kDelayed || state == State::kRunning) timers_.erase({entry.deadline, fid});
   if (state == State::kWaitingForSpace) {
     backlog_.erase({entry.priority, entry.action_id, fid});
-    GetBacklogBytes(entry) -= entry.size;
+    backlog_by_size_.erase({entry.priority, entry.required_space, fid});
+    GetBacklogBytes(entry) -= entry.required_space;
   }
   if (state != State::kQueued) return;
 
@@ -268,7 +319,7 @@ void ActionIndex::Detach(Fid fid, Entry& entry) {
   Demand& demand = iterator->second;
   demand.byte_count -= entry.size;
   if (--demand.action_count > 0) return;
-  demands_by_age_.erase({entry.priority, entry.uid, demand.start_time, std::get<2>(iterator->first)});
+  demands_by_age_.erase(MakeDemandAgeKey(iterator->first, demand.start_time));
   demands_.erase(iterator);
 }
 

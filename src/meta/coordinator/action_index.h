@@ -42,7 +42,8 @@ class ActionIndex {
   // True if the action is known to be queued or running.
   bool IsPending(const pb::ActionReference& action) const;
 
-  // The oldest `limit` demands of each user and priority.
+  // The oldest `limit` demands of each user, priority and set of archive nodes. So those that wait for one node hide no
+  // others.
   void ListDemands(TimePoint now, size_t limit, pb::DemandReport& report) const;
   // Increases whenever a demand changes.
   uint64_t GetDemandVersion() const { return demand_version_; }
@@ -50,8 +51,9 @@ class ActionIndex {
   // A restore is queued only once it is admitted, which takes its size from the allowance. Until then it waits in the
   // backlog: blocked readers first, then in the order of the requests. The allowance is unlimited at first.
   void SetRestoreAllowance(uint64_t byte_count) { restore_allowance_ = byte_count; }
-  // Admits up to `max_count` restores from the head of the backlog, and returns their number.
-  size_t AdmitRestores(TimePoint now, size_t max_count);
+  // Admits up to `max_count` restores from the head of the backlog, and returns their number. If the head does not fit,
+  // `overtaking` lets the smallest ones pass it.
+  size_t AdmitRestores(TimePoint now, size_t max_count, pb::Overtaking overtaking = pb::OVERTAKING_NONE);
   // Up to `max_count` restores from the head of the backlog, as long as they are larger than `max_size`.
   void ListOversizedRestores(uint64_t max_size, size_t max_count,
                              google::protobuf::RepeatedPtrField<pb::ActionReference>& restores) const;
@@ -62,6 +64,13 @@ class ActionIndex {
 
   // Of the files whose current action is an archive.
   size_t GetArchiveCount() const { return archive_count_; }
+
+  // The sizes of the files with an archive or an admitted restore, which can be released once that has ended.
+  uint64_t GetPendingFileBytes() const { return pending_file_bytes_; }
+
+  // Adds queued restores that have exactly the volumes of `demand` to `restores`, until it has `max_count`.
+  void ListRestores(const pb::Demand& demand, size_t max_count,
+                    google::protobuf::RepeatedPtrField<pb::ActionReference>& restores) const;
 
   // The file with the earliest request among those with, or those without, a blocked reader.
   std::optional<Fid> FindOldestAction(bool has_blocked_reader) const;
@@ -79,6 +88,7 @@ class ActionIndex {
     uint64_t action_id = 0;
     uint64_t archive_id = 0;
     uint64_t size = 0;
+    uint64_t required_space = 0;  // On the fast tier, for a restore.
     Fid parent = 0;
     TimePoint deadline;  // While delayed or running. In the backlog, when the wait began.
     uint32_t attempt = 0;
@@ -91,7 +101,8 @@ class ActionIndex {
 
   using Volumes = absl::InlinedVector<std::pair<NodeId, uint64_t>, 2>;
   using DemandKey = std::tuple<Priority, uint32_t /*uid*/, Volumes>;
-  using DemandAgeKey = std::tuple<Priority, uint32_t /*uid*/, TimePoint, Volumes>;
+  using Nodes = std::pair<NodeId, NodeId>;  // Of the first and the last volume.
+  using DemandAgeKey = std::tuple<Priority, uint32_t /*uid*/, Nodes, TimePoint, Volumes>;
   struct Demand {
     uint64_t action_count = 0;
     uint64_t byte_count = 0;
@@ -104,7 +115,10 @@ class ActionIndex {
 
   static Entry MakeEntry(const pb::Action& action);
   static DemandKey MakeDemandKey(const Entry& entry);
+  static DemandAgeKey MakeDemandAgeKey(const DemandKey& key, TimePoint start_time);
   bool TryAdmit(Entry& entry);
+  void Admit(Entry& entry);
+  std::optional<Fid> FindSmallestWaiter(Priority priority) const;
   void AddToBacklog(Fid fid, Entry& entry, TimePoint start_time);
   uint64_t& GetBacklogBytes(const Entry& entry) {
     return entry.priority == Priority::kBlockedReader ? reader_backlog_bytes_ : bulk_backlog_bytes_;
@@ -128,10 +142,12 @@ class ActionIndex {
   uint64_t demand_version_ = 0;
 
   absl::btree_set<std::tuple<Priority, uint64_t /*action id*/, Fid>> backlog_;
+  absl::btree_set<std::tuple<Priority, uint64_t /*required space*/, Fid>> backlog_by_size_;
   uint64_t reader_backlog_bytes_ = 0;
   uint64_t bulk_backlog_bytes_ = 0;
   uint64_t restore_allowance_ = std::numeric_limits<uint64_t>::max();
   uint64_t admitted_bytes_ = 0;
+  uint64_t pending_file_bytes_ = 0;
   size_t archive_count_ = 0;
 };
 

@@ -33,8 +33,8 @@ void ClaimService::RefreshAction(Fid fid) {
   index_changed_.NotifyAll();
 }
 
-size_t ClaimService::AdmitRestores(size_t max_count) {
-  const size_t count = index_.AdmitRestores(GetNow(), max_count);
+size_t ClaimService::AdmitRestores(size_t max_count, pb::Overtaking overtaking) {
+  const size_t count = index_.AdmitRestores(GetNow(), max_count, overtaking);
   if (count > 0) index_changed_.NotifyAll();
   return count;
 }
@@ -171,8 +171,25 @@ Task<> ClaimService::ReportDemand() {
     next_report_time = report.demands().empty() ? kNoDeadline : GetNow() + kMaxReportInterval;
     std::ignore = co_await context_.GetRouter().Call(kSchedulerShard, methods::kReportDemand, report,
                                                      GetNow() + kMaxReportInterval);
+    co_await FailUnreadableRestores(report);
     co_await Sleep(kMinReportInterval);
   }
+}
+
+// A removed node never returns, so a restore that has no other copy left would wait forever.
+Task<> ClaimService::FailUnreadableRestores(const pb::DemandReport& report) {
+  const auto is_removed = [this](const pb::Volume& volume) {
+    const pb::MapNode* node = FindNode(context_.GetRouter().GetMap(), volume.node());
+    return node != nullptr && node->state() == pb::NODE_REMOVED;
+  };
+  pb::HsmCommand command;
+  for (const pb::Demand& demand : report.demands()) {
+    if (demand.volumes().empty() || !std::ranges::all_of(demand.volumes(), is_removed)) continue;
+    index_.ListRestores(demand, kMaxCompletionsPerEntry, *command.mutable_policy()->mutable_unreadable_restores());
+  }
+  // After a failure, the next report has the same demands.
+  if (!command.policy().unreadable_restores().empty())
+    std::ignore = co_await ExecuteCommand(context_, std::move(command));
 }
 
 }  // namespace firn::meta::hsm

@@ -15,7 +15,7 @@ class ClaimService {
 
   // Reads the action record of `fid` again.
   void RefreshAction(Fid fid);
-  size_t AdmitRestores(size_t max_count);
+  size_t AdmitRestores(size_t max_count, pb::Overtaking overtaking);
 
   Task<Result<pb::ClaimResponse>> ClaimRestores(NodeId mover, const pb::ClaimRestoresRequest& request);
   Task<Result<pb::ClaimResponse>> ClaimArchives(NodeId mover, const pb::ClaimArchivesRequest& request);
@@ -31,6 +31,7 @@ class ClaimService {
   Task<> LoadActions();
   Task<> RunTimers();
   Task<> ReportDemand();
+  Task<> FailUnreadableRestores(const pb::DemandReport& report);
 
   LeaderContext& context_;
   ActionIndex index_;

@@ -43,7 +43,10 @@ class ShardCoordinator final : public Coordinator {
   }
 
   ActionIndex& GetActionIndex() override { return claims_.index(); }
-  size_t AdmitRestores(size_t max_count) override { return claims_.AdmitRestores(max_count); }
+  size_t AdmitRestores(size_t max_count, pb::Overtaking overtaking) override {
+    return claims_.AdmitRestores(max_count, overtaking);
+  }
+  const std::set<NodeId>& GetSilentArchiveNodes() const override { return objects_.GetSilentNodes(); }
 
   auto Handle(NodeId, pb::GetHsmStatusRequest& request) { return GetHsmStatus(context_, claims_.index(), request); }
   auto Handle(NodeId mover, pb::ClaimRestoresRequest& request) { return claims_.ClaimRestores(mover, request); }
@@ -73,6 +76,7 @@ class ShardCoordinator final : public Coordinator {
     Result<pb::SpaceDirective> directive =
         space_.HandleReport(std::move(request), GetShardCount(context_.GetRouter().GetMap()), GetNow());
     if (directive.ok() && directive->is_reclaiming()) directive->set_is_archive_stalled(scheduler_->IsArchiveStalled());
+    if (directive.ok()) space_.SetArchiveStalled(directive->is_archive_stalled());
     co_return directive;
   }
 

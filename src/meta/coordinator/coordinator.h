@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "meta/coordinator/action_index.h"
@@ -27,7 +28,9 @@ class Coordinator {
 
   // For the tiering policy. AdmitRestores is that of the index, and also tells the scheduler.
   virtual ActionIndex& GetActionIndex() = 0;
-  virtual size_t AdmitRestores(size_t max_count) = 0;
+  virtual size_t AdmitRestores(size_t max_count, pb::Overtaking overtaking) = 0;
+  // The archive nodes that have not answered since a confirmation failed.
+  virtual const std::set<NodeId>& GetSilentArchiveNodes() const = 0;
 };
 
 // Registers the movers' methods, those of the tiering policy, and WaitActions, ListObjects, CheckObjects,

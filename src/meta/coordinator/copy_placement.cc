@@ -16,6 +16,7 @@ constexpr uint64_t kSpaceMargin = 1 * kGiB;
 
 struct TargetPair {
   bool SharesDomain() const { return !first->domain.empty() && first->domain == second->domain; }
+  bool IsFailing() const { return first->is_failing_writes || second->is_failing_writes; }
   bool IsSlow() const { return first->is_slow || second->is_slow; }
   uint64_t GetAvailableBytes() const { return std::min(first->available_bytes, second->available_bytes); }
 
@@ -36,6 +37,7 @@ std::vector<NodeId> ChooseCopyNodes(const std::vector<CopyTarget>& targets, uint
     std::erase_if(pairs, std::mem_fn(&TargetPair::SharesDomain));
   std::erase_if(pairs, [](TargetPair pair) { return !pair.first->is_reachable || !pair.second->is_reachable; });
   if (pairs.empty()) return {};
+  if (!std::ranges::all_of(pairs, &TargetPair::IsFailing)) std::erase_if(pairs, std::mem_fn(&TargetPair::IsFailing));
 
   const uint64_t max_available_bytes = std::ranges::max(pairs, {}, &TargetPair::GetAvailableBytes).GetAvailableBytes();
   const uint64_t required_bytes = std::min(max_file_size + kSpaceMargin, max_available_bytes);

@@ -355,7 +355,7 @@ std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& cand
     for (const auto& [id, node] : nodes_) {
       if (!node.takes_copies) continue;
       targets.push_back({id, node.domain, node.is_reachable, node.available_bytes, GetDriveCost(id, rank, usage, now),
-                         IsNodeSlow(id)});
+                         IsNodeSlow(id), node.is_failing_writes});
     }
     for (NodeId node : ChooseCopyNodes(targets, candidate.max_action_size)) assignment.add_nodes(node);
     assignment.set_archive_shard(candidate.archive_shard);

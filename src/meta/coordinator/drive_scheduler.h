@@ -32,6 +32,7 @@ class DriveScheduler {
   void HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& request, TimePoint now);
   void HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes);
   void HandleNodeSpace(NodeId node, uint64_t available_bytes) { nodes_[node].available_bytes = available_bytes; }
+  void HandleWriteHealth(NodeId node, bool is_failing_writes) { nodes_[node].is_failing_writes = is_failing_writes; }
 
   // Until `time`, bulk restores get no drive.
   void DeferBulkRestores(TimePoint time) { bulk_start_time_ = time; }
@@ -85,6 +86,7 @@ class DriveScheduler {
     int drive_count = 0;
     bool takes_copies = true;
     bool is_reachable = true;
+    bool is_failing_writes = false;
     std::string domain;
     uint64_t available_bytes = ~uint64_t{0};
     std::set<uint64_t> mounted_volumes;

@@ -15,6 +15,7 @@ namespace firn::meta::hsm {
 namespace {
 
 constexpr Duration kConfirmTimeout = 2s;
+constexpr Duration kProbeInterval = 500ms;
 constexpr int kInodesPerPage = 512;  // A page blocks the shard for about a millisecond.
 constexpr int kMaxRelocationsPerEntry = 128;
 
@@ -52,7 +53,7 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
 
   std::vector<Task<CopyResults>> calls;
   for (NodeId node : GetArchiveSources(context_.GetRouter().GetMap())) {
-    calls.push_back(archive_.ConfirmCopies(node, objects, kConfirmTimeout));
+    calls.push_back(QueryNode(node, objects));
   }
   const std::vector<CopyResults> node_results = co_await WhenAll(std::move(calls));
   required_copy_count = std::max<size_t>(1, std::min(required_copy_count, node_results.size()));
@@ -69,6 +70,25 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
   // After a failure, the next release finds the same objects.
   if (command.has_forget_objects()) std::ignore = co_await ExecuteCommand(context_, std::move(command));
   co_return checks;
+}
+
+// A silent node does not delay the confirmation of objects that do not name it.
+Task<CopyResults> ObjectService::QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects) {
+  const auto names_node = [node](const pb::ArchiveObject& object) {
+    return std::ranges::count(object.locations(), node, &pb::ArchiveLocation::node) > 0;
+  };
+  if (silent_nodes_.contains(node) && std::ranges::none_of(objects, names_node)) co_return pb::UNAVAILABLE;
+  CopyResults results = co_await archive_.ConfirmCopies(node, std::move(objects), kConfirmTimeout);
+  if (!results.ok() && silent_nodes_.insert(node).second) probes_.Spawn(ProbeSilentNode(node));
+  co_return results;
+}
+
+Task<> ObjectService::ProbeSilentNode(NodeId node) {
+  do {
+    co_await Sleep(kProbeInterval);
+  } while (Contains(GetArchiveSources(context_.GetRouter().GetMap()), node) &&
+           !(co_await archive_.ConfirmCopies(node, {}, kConfirmTimeout)).ok());
+  silent_nodes_.erase(node);
 }
 
 Task<Result<pb::ListObjectsResponse>> ObjectService::ListObjects(const pb::ListObjectsRequest& request) {

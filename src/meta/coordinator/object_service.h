@@ -1,8 +1,10 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "archive/archive_client.h"
+#include "io/task_scope.h"
 #include "meta/leader_context.h"
 
 namespace firn::meta::hsm {
@@ -16,16 +18,23 @@ class ObjectService {
   // A resident file that has no copy left stops being archived, so that it can be archived again.
   Task<std::vector<pb::ReleaseCheck>> ConfirmCopies(std::vector<Fid> fids, size_t required_copy_count);
 
+  // The nodes that have not answered since a confirmation failed.
+  const std::set<NodeId>& GetSilentNodes() const { return silent_nodes_; }
+
   Task<Result<pb::ListObjectsResponse>> ListObjects(const pb::ListObjectsRequest& request);
   Task<Result<pb::CheckObjectsResponse>> CheckObjects(const pb::CheckObjectsRequest& request);
   Task<Result<pb::Empty>> RelocateObjects(NodeId caller, const pb::RelocateObjectsRequest& request);
   Task<Result<pb::Empty>> ReportLostChunks(const pb::ReportLostChunksRequest& request);
 
  private:
+  Task<Result<std::vector<pb::CopyResult>>> QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects);
+  Task<> ProbeSilentNode(NodeId node);
   pb::Verdict GetVerdict(const pb::ObjectId& object) const;
 
   LeaderContext& context_;
   ArchiveClient& archive_;
+  std::set<NodeId> silent_nodes_;
+  TaskScope probes_;
 };
 
 }  // namespace firn::meta::hsm

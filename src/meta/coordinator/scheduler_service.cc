@@ -119,6 +119,7 @@ Task<> SchedulerService::MonitorNode(NodeId node) {
       for (const pb::DriveStatus& drive : status->drives()) mounted_volumes.insert(drive.volume());
       // A node that has just started may not have measured its disk yet.
       if (status->total_bytes() != 0) scheduler_.HandleNodeSpace(node, status->available_bytes());
+      scheduler_.HandleWriteHealth(node, status->is_failing_writes());
     }
     scheduler_.HandleNodeStatus(node, status.ok(), std::move(mounted_volumes));
     RequestScheduling();

@@ -13,6 +13,8 @@ constexpr double kUnlimitedWriteRate = 16 * kGiB;
 constexpr double kFeedbackSeconds = 0.5;
 // From a close to the release of that file, apart from the mounts and the transfer.
 constexpr Duration kReleaseLatency = 2s;
+// For the restores that have overtaken to end, and for their release.
+constexpr Duration kOvertakingMargin = 15s;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -68,11 +70,13 @@ Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, 
       used_bytes + refused_write_bytes + (first_waiter != nullptr ? first_waiter->report.backlog().next_size() : 0);
   UpdateReclaiming(demand_bytes, now);
   const bool is_exhausted = exhaustion_time_ && now >= *exhaustion_time_ + kExhaustionDelay;
-  shard.used_bytes_limit = GetUsedBytesLimit(shard, first_waiter, is_exhausted);
+  UpdateUnreleasableBytes(now);
+  directive.set_overtaking(GetOvertaking(first_waiter));
+  shard.used_bytes_limit = GetUsedBytesLimit(shard, first_waiter, is_exhausted, directive.overtaking());
 
   directive.set_capacity(capacity);
   directive.set_used_bytes_limit(shard.used_bytes_limit);
-  directive.set_max_restore_size(is_exhausted ? SubtractOrZero(capacity, used_bytes) : capacity);
+  directive.set_max_restore_size(SubtractOrZero(capacity, is_exhausted ? used_bytes : GetUnreleasableBytes()));
   directive.set_is_above_high_watermark(demand_bytes > GetWatermark(config_.high_watermark_percent));
   directive.set_is_reclaiming(is_reclaiming_);
   directive.set_is_exhausted(is_exhausted);
@@ -92,6 +96,8 @@ void SpaceAllocator::DropExpiredReports(TimePoint now) {
     shard.report.clear_has_more_candidates();
     shard.report.set_is_reclaiming(true);
     shard.report.set_can_free_space(true);  // Its outage must not fail the restores of other shards.
+    shard.report.clear_max_freeable_bytes();
+    shard.report.set_has_blocked_candidates(true);
   }
 }
 
@@ -126,6 +132,31 @@ void SpaceAllocator::UpdateReclaiming(uint64_t demand_bytes, TimePoint now) {
   }
 }
 
+void SpaceAllocator::UpdateUnreleasableBytes(TimePoint now) {
+  uint64_t byte_count = 0;
+  for (const auto& [id, shard] : shards_) {
+    const pb::SpaceReport& report = shard.report;
+    if (report.has_max_freeable_bytes()) byte_count += SubtractOrZero(report.used_bytes(), report.max_freeable_bytes());
+  }
+  unreleasable_bytes_ = std::min(unreleasable_bytes_, byte_count);
+  if (now < period_start_ + kExhaustionDelay) return;
+  previous_unreleasable_bytes_ = std::exchange(unreleasable_bytes_, byte_count);
+  period_start_ = now;
+}
+
+// Restores that pass the first waiter keep their space for restore_grace_time, and a stream of them would starve it.
+// So periods with and without overtaking alternate, unless its space depends on a node that is down.
+pb::Overtaking SpaceAllocator::GetOvertaking(const Shard* first_waiter) const {
+  if (first_waiter == nullptr) return pb::OVERTAKING_NONE;
+  const Duration wait_time = std::chrono::milliseconds(first_waiter->report.backlog().next_wait_ms());
+  if (wait_time < kExhaustionDelay) return pb::OVERTAKING_NONE;
+  const auto is_blocked = [](const auto& entry) { return entry.second.report.has_blocked_candidates(); };
+  if (is_archive_stalled_ || std::ranges::any_of(shards_, is_blocked)) return pb::OVERTAKING_ALL;
+  const int64_t period_index = wait_time / (config_.restore_grace_time + kOvertakingMargin);
+  if (period_index % 2 == 1) return pb::OVERTAKING_NONE;
+  return period_index == 0 ? pb::OVERTAKING_READERS : pb::OVERTAKING_ALL;
+}
+
 // Merges the shards' candidates, as far as each shard's list is complete.
 uint64_t SpaceAllocator::GetReleaseCutoff(uint64_t excess_bytes) const {
   uint64_t complete_until_ms = std::numeric_limits<uint64_t>::max();
@@ -151,21 +182,38 @@ uint64_t SpaceAllocator::GetReleaseCutoff(uint64_t excess_bytes) const {
 
 // Bulk restores stop at the high watermark, which leaves the rest to writers and blocked readers. While no restore
 // waits, each shard has a share in advance, so that a restore normally needs no report before it starts.
-uint64_t SpaceAllocator::GetUsedBytesLimit(const Shard& shard, const Shard* first_waiter, bool is_exhausted) const {
+uint64_t SpaceAllocator::GetUsedBytesLimit(const Shard& shard, const Shard* first_waiter, bool is_exhausted,
+                                           pb::Overtaking overtaking) const {
   const uint64_t used_bytes = shard.report.used_bytes();
   uint64_t promised_bytes = used_bytes;
+  uint64_t reserved_bytes = 0;  // What the first waiter needs beyond its shard's limit.
   for (const auto& [id, other] : shards_) {
     if (&other == &shard) continue;
-    const uint64_t next_size = &other == first_waiter ? other.report.backlog().next_size() : 0;
-    promised_bytes += std::max(other.report.used_bytes() + next_size, other.used_bytes_limit);
+    const uint64_t other_bytes = std::max(other.report.used_bytes(), other.used_bytes_limit);
+    promised_bytes += other_bytes;
+    if (&other != first_waiter) continue;
+    reserved_bytes = SubtractOrZero(other.report.used_bytes() + other.report.backlog().next_size(), other_bytes);
   }
-  const uint64_t free_bytes = SubtractOrZero(GetCapacity(), promised_bytes);
+  const uint64_t high_watermark = GetWatermark(config_.high_watermark_percent);
+  const uint64_t free_bytes =
+      SubtractOrZero(GetCapacity(), promised_bytes + (overtaking == pb::OVERTAKING_NONE ? reserved_bytes : 0));
   const uint64_t bulk_free_bytes =
-      is_exhausted ? free_bytes : SubtractOrZero(GetWatermark(config_.high_watermark_percent), promised_bytes);
+      SubtractOrZero(is_exhausted ? GetCapacity() : high_watermark,
+                     promised_bytes + (overtaking == pb::OVERTAKING_ALL ? 0 : reserved_bytes));
   if (first_waiter == nullptr) return used_bytes + bulk_free_bytes / (2 * uint64_t{shard_count_});
   const pb::SpaceReport::Backlog& backlog = shard.report.backlog();
-  return used_bytes + std::max(std::min(backlog.reader_bytes(), free_bytes),
-                               std::min(backlog.reader_bytes() + backlog.bulk_bytes(), bulk_free_bytes));
+  // A share that no restore of the shard can use would only keep the other shards from overtaking.
+  const auto get_share = [overtaking](uint64_t demand_bytes, uint64_t min_size, uint64_t max_bytes) {
+    return overtaking == pb::OVERTAKING_NONE || min_size <= max_bytes ? std::min(demand_bytes, max_bytes) : 0;
+  };
+  const uint64_t reader_share = get_share(backlog.reader_bytes(), backlog.min_reader_size(), free_bytes);
+  const uint64_t bulk_share = backlog.bulk_bytes() == 0 ? 0
+                                                        : get_share(backlog.reader_bytes() + backlog.bulk_bytes(),
+                                                                    backlog.min_bulk_size(), bulk_free_bytes);
+  // No release can make space for this restore below the high watermark.
+  const bool needs_reserve = &shard == first_waiter && GetUnreleasableBytes() + backlog.next_size() > high_watermark &&
+                             backlog.next_size() <= free_bytes;
+  return used_bytes + std::max({reader_share, bulk_share, needs_reserve ? backlog.next_size() : 0});
 }
 
 }  // namespace firn::meta::hsm

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
@@ -24,6 +25,7 @@ class SpaceAllocator {
   SpaceAllocator(const ClusterConfig& config, TimePoint now) : config_(config), start_time_(now) {}
 
   void SetMeasuredCapacity(uint64_t capacity) { measured_capacity_ = capacity; }
+  void SetArchiveStalled(bool is_stalled) { is_archive_stalled_ = is_stalled; }
 
   // Fails with UNAVAILABLE while the first reports of other shards are due.
   Result<pb::SpaceDirective> HandleReport(pb::SpaceReport report, uint32_t shard_count, TimePoint now);
@@ -43,8 +45,13 @@ class SpaceAllocator {
   // The shard whose next restore goes first, or null if none waits.
   const Shard* FindFirstWaiter() const;
   void UpdateReclaiming(uint64_t demand_bytes, TimePoint now);
+  void UpdateUnreleasableBytes(TimePoint now);
+  // A lower bound of the space that the policy has been unable to free for kExhaustionDelay or longer.
+  uint64_t GetUnreleasableBytes() const { return std::min(unreleasable_bytes_, previous_unreleasable_bytes_); }
+  pb::Overtaking GetOvertaking(const Shard* first_waiter) const;
   uint64_t GetReleaseCutoff(uint64_t excess_bytes) const;
-  uint64_t GetUsedBytesLimit(const Shard& shard, const Shard* first_waiter, bool is_exhausted) const;
+  uint64_t GetUsedBytesLimit(const Shard& shard, const Shard* first_waiter, bool is_exhausted,
+                             pb::Overtaking overtaking) const;
 
   const ClusterConfig& config_;
   const TimePoint start_time_;
@@ -53,6 +60,11 @@ class SpaceAllocator {
   std::map<ShardId, Shard> shards_;
   bool is_reclaiming_ = false;
   std::optional<TimePoint> exhaustion_time_;  // Since when no shard can free space.
+  bool is_archive_stalled_ = false;
+  // The minima of the period that began at period_start_, and of the one before.
+  uint64_t unreleasable_bytes_ = 0;
+  uint64_t previous_unreleasable_bytes_ = 0;
+  TimePoint period_start_;
 };
 
 }  // namespace firn::meta::hsm

@@ -24,6 +24,7 @@ void ApplyCompletion(ShardState& state, const pb::Completion& completion, uint64
   if (!inode) return;
   FileActions actions(state, *inode);
   if (!IsCurrentAttempt(actions.action(), completion.attempt())) return;
+  if (completion.has_sent_no_copy()) actions.RecordAbsenceOfCopies();
   if (completion.has_restored()) {
     actions.CompleteRestore(completion.restored());
     ExtendGraceTime(state, *inode, restore_grace_ms);

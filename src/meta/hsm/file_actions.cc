@@ -8,6 +8,7 @@
 #include "meta/state/archive_state.h"
 #include "meta/state/history.h"
 #include "meta/state/layout.h"
+#include "meta/state/pins.h"
 #include "meta/state/policy_index.h"
 
 namespace firn::meta::hsm {
@@ -47,6 +48,13 @@ std::optional<std::vector<pb::Extent>> BuildExtents(const pb::RestoredContent& c
   return map ? std::optional(map->UnpackExtents(extents)) : std::nullopt;
 }
 
+// An upper bound of the bytes that are only in the archive. It is not 0, because that stands for no waiting restore.
+uint64_t GetMaxReleasedBytes(const pb::Inode& inode) {
+  // At least this much of the released range lies below extents.
+  const uint64_t covered_bytes = std::max<int64_t>(0, -inode.attributes().hole_bytes());
+  return std::max<uint64_t>(1, inode.released_length() - std::min(inode.released_length(), covered_bytes));
+}
+
 void IncrementLayoutGeneration(pb::Inode& inode) {
   inode.mutable_attributes()->set_layout_generation(inode.attributes().layout_generation() + 1);
 }
@@ -70,6 +78,9 @@ uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
     action_.set_restore_uid(uid);
     action_.set_request_time_ms(ToEpochMilliseconds(state_.entry_time()));
     action_.set_size(inode_.hsm().object().size());
+    if (state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) {
+      action_.set_unneeded_size(action_.size() - std::min(action_.size(), GetMaxReleasedBytes(inode_)));
+    }
     *action_.mutable_locations() = inode_.hsm().object().locations();
   }
   if (has_blocked_reader) action_.set_has_blocked_reader(true);
@@ -243,7 +254,7 @@ void FileActions::AbandonAttempt() {
   if (!IsRunning()) return;
   action_.set_mover(0);
   if (GetCurrentKind(action_) == pb::ACTION_ARCHIVE) {
-    AddPurgeRecord(state_, PurgeQueue::kImmediate, GetAttemptId());
+    if (may_have_copies_) AddPurgeRecord(state_, PurgeQueue::kImmediate, GetAttemptId());
     return;
   }
   state_.Delete(MakeKey(Table::kTemporaryFile, fid_, inode_.hsm().temporary_epoch()));
@@ -258,6 +269,7 @@ void FileActions::ClearRestore() {
   action_.clear_restore_uid();
   action_.clear_has_blocked_reader();
   action_.clear_locations();
+  action_.clear_unneeded_size();
   action_.clear_failure_count();
   action_.clear_last_error();
   action_.set_size(inode_.attributes().size());
@@ -291,6 +303,7 @@ ErrorCode ReleaseIfAllowed(ShardState& state, pb::Inode& inode, const pb::Releas
   if (check.error() != pb::OK) return check.error();
   if (!NamesObject(inode, check.confirmed_object())) return pb::NOT_ARCHIVED;
   ReleaseContent(state, inode);
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) RemovePins(inode, [](const pb::Pin&) { return true; });
   state.PutInode(inode);
   return pb::OK;
 }

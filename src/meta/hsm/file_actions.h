@@ -26,6 +26,9 @@ class FileActions {
   // Requires a queued action.
   pb::Claim StartAttempt(NodeId mover);
 
+  // The running archive has sent nothing, so its end needs no purge record.
+  void RecordAbsenceOfCopies() { may_have_copies_ = false; }
+
   // Each requires a running attempt, and does what proto/hsm.proto says for that outcome of a Completion.
   void CompleteRestore(const pb::RestoredContent& content);
   void CompleteArchive(const pb::ArchiveObject& object);
@@ -55,6 +58,7 @@ class FileActions {
   pb::Action action_;
   bool was_queued_ = false;
   bool was_running_ = false;
+  bool may_have_copies_ = true;
 };
 
 // Replaces the location on location.node() or, without one, on `replaced_node`.

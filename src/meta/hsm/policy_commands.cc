@@ -69,12 +69,12 @@ void CorrectTimes(ShardState& state, Fid fid) {
   state.PutInode(*inode);
 }
 
-void RefuseRestore(ShardState& state, const pb::ActionReference& restore) {
+void RefuseRestore(ShardState& state, const pb::ActionReference& restore, ErrorCode error) {
   std::optional<pb::Inode> inode = state.GetInode(restore.fid());
   if (!inode) return;
   FileActions actions(state, *inode);
   if (actions.IsRunning() || actions.action().restore_id() != restore.action_id()) return;
-  actions.EndAll(pb::NO_SPACE);
+  actions.EndAll(error);
   actions.Store();
   state.PutInode(*inode);
 }
@@ -89,7 +89,8 @@ void ApplyPolicyCommand(ShardState& state, const pb::PolicyCommand& command) {
   for (int index = 0; index < std::min(command.release().files_size(), command.release_checks_size()); ++index) {
     ApplyRelease(state, command.release().files(index).fid(), command.release_checks(index), command);
   }
-  for (const pb::ActionReference& restore : command.refused_restores()) RefuseRestore(state, restore);
+  for (const pb::ActionReference& restore : command.refused_restores()) RefuseRestore(state, restore, pb::NO_SPACE);
+  for (const pb::ActionReference& restore : command.unreadable_restores()) RefuseRestore(state, restore, pb::IO_ERROR);
 }
 
 }  // namespace firn::meta::hsm

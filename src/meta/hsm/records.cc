@@ -29,12 +29,6 @@ bool NamesObject(const pb::Inode& inode, const pb::ObjectId& object) {
          stored_id.action_id() == object.action_id() && stored_id.attempt() == object.attempt();
 }
 
-bool NeedsOwnCopies(const pb::Inode& inode) {
-  const pb::ArchiveObject& object = inode.hsm().object();
-  return object.id().action_id() == 0 &&
-         (object.locations_size() == 1 || object.checksum() == kUnknownChecksum || object.is_checksum_computed());
-}
-
 void RecordComputedChecksum(pb::ArchiveObject& object, uint64_t checksum) {
   if (object.id().action_id() != 0 || object.checksum() != kUnknownChecksum) return;
   object.set_checksum(checksum);

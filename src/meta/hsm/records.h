@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/result.h"
+#include "meta/state/archive_state.h"
 #include "meta/state/shard_state.h"
 
 // The coordinator's stored records; docs/formats/hsm.md lists them.
@@ -15,8 +16,7 @@ namespace firn::meta::hsm {
 pb::ArchiveObject GetObject(const pb::Inode& inode);
 bool NamesObject(const pb::Inode& inode, const pb::ObjectId& object);
 
-// True if the object was imported with one location or without a checksum, and so still needs an archive.
-bool NeedsOwnCopies(const pb::Inode& inode);
+using meta::NeedsOwnCopies;
 
 // Stores `checksum`, which was computed from a copy, if the object was imported without one and still has none.
 void RecordComputedChecksum(pb::ArchiveObject& object, uint64_t checksum);

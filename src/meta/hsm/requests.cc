@@ -65,6 +65,8 @@ uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, const
   }
   if (inode.released_length() == 0) {
     FinishRestore(state, inode);
+    if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 && IsArchivedAndClean(inode) && NeedsOwnCopies(inode))
+      RequestArchive(state, inode, uid, file);
     state.PutInode(inode);
     return 0;
   }
@@ -77,7 +79,12 @@ uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, const
 }
 
 ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCommand& command, int index) {
-  if (inode.attributes().is_released()) return IsArchivedAndClean(inode) ? pb::OK : pb::NOT_ARCHIVED;
+  if (inode.attributes().is_released()) {
+    if (!IsArchivedAndClean(inode)) return pb::NOT_ARCHIVED;
+    // Pins outlast a restore that has failed or was cancelled.
+    if (inode.attributes().action() == pb::ACTION_NONE) RequestUnpin(state, inode, pb::Credentials());
+    return pb::OK;
+  }
   if (index >= command.release_checks_size()) return pb::NOT_ARCHIVED;
   const pb::ReleaseCheck& check = command.release_checks(index);
   const ErrorCode error = ReleaseIfAllowed(state, inode, check);

@@ -15,6 +15,8 @@ constexpr Duration kBusyRoundInterval = 50ms;
 constexpr Duration kIdleRoundInterval = 1s;
 constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReleaseRetryDelay = 1s;
+constexpr Duration kRefusedFileDelay = 5s;
+constexpr Duration kBlockedFileDelay = 1min;  // Meanwhile its copy may have moved to another node.
 constexpr Duration kPinReportTimeout = 300ms;
 constexpr Duration kRefusalLifetime = 500ms;  // Exceeds the interval at which a client repeats a commit.
 constexpr Duration kChunkRemovalTime = 10s;
@@ -22,6 +24,7 @@ constexpr Duration kWriterWindow = 3s;
 constexpr Duration kPageInterval = 100us;
 
 constexpr size_t kFilesPerEntry = 128;
+constexpr size_t kMaxBlockedFilesPerScan = 1024;
 constexpr size_t kAdmissionsPerPage = 512;
 // The rest of the unarchived files wait in the store, where they cost no memory.
 constexpr size_t kMaxQueuedArchiveCount = 8192;
@@ -181,10 +184,11 @@ pb::SpaceReport TieringService::BuildReport() {
 }
 
 std::vector<PolicyKey> TieringService::AddCandidates(pb::SpaceReport& report) {
+  RetryCandidates();
   const uint64_t now_ms = GetNowMs();
   const auto is_unused = [this](const PolicyKey& key) {
     if (IsOpen(key.fid)) AddUsedFile(key.fid, key.time_ms);
-    return !IsOpen(key.fid);
+    return !IsOpen(key.fid) && !refused_fids_.contains(key.fid);
   };
   // Keys in the near future are those of files that have just been restored.
   uint64_t end_ms = now_ms + ToMilliseconds(config_.restore_grace_time);
@@ -197,16 +201,43 @@ std::vector<PolicyKey> TieringService::AddCandidates(pb::SpaceReport& report) {
     end_ms = keys.back().time_ms;
   }
   report.set_is_reclaiming(true);
+  report.set_has_blocked_candidates(skip_time_ || !refused_fids_.empty());
+  const bool may_free_more = report.has_blocked_candidates() || !core_.GetSessions().AreHandlesKnown();
   report.set_can_free_space(!keys.empty() || actions_.GetArchiveCount() > 0 || actions_.GetAdmittedBytes() > 0 ||
-                            !core_.GetSessions().AreHandlesKnown());
-  std::erase_if(keys, [now_ms](const PolicyKey& key) { return key.time_ms > now_ms; });
-  report.set_has_more_candidates(keys.size() == kFilesPerEntry);
+                            may_free_more);
+  uint64_t freeable_bytes = actions_.GetPendingFileBytes();
   for (const PolicyKey& key : keys) {
+    const uint64_t byte_count = core_.GetState().GetInode(key.fid).value_or(pb::Inode()).resident_bytes();
+    freeable_bytes += byte_count;
+    if (key.time_ms > now_ms) continue;
     pb::SpaceReport::Candidate& candidate = *report.add_candidates();
     candidate.set_use_time_ms(key.time_ms);
-    candidate.set_byte_count(core_.GetState().GetInode(key.fid).value_or(pb::Inode()).resident_bytes());
+    candidate.set_byte_count(byte_count);
   }
+  if (!may_free_more && keys.size() < kFilesPerEntry && actions_.GetArchiveCount() < kMaxQueuedArchiveCount) {
+    report.set_max_freeable_bytes(freeable_bytes);
+  }
+  keys.resize(report.candidates_size());
+  report.set_has_more_candidates(keys.size() == kFilesPerEntry);
   return keys;
+}
+
+void TieringService::RetryCandidates() {
+  std::erase_if(refused_fids_, [](const auto& item) { return item.second <= GetNow(); });
+  const std::set<NodeId>& silent_nodes = coordinator_.GetSilentArchiveNodes();
+  const bool has_node_returned = !std::ranges::includes(silent_nodes, silent_nodes_);
+  silent_nodes_ = silent_nodes;
+  if (!skip_time_ || (!has_node_returned && GetNow() < *skip_time_ + kBlockedFileDelay)) return;
+  min_times_ms_.fill(0);
+  skip_time_.reset();
+}
+
+bool TieringService::IsBlocked(const PolicyKey& key) const {
+  if (silent_nodes_.empty() || key.queue == kArchiveQueue || key.queue == kPinQueue) return false;
+  const pb::Inode inode = core_.GetState().GetInode(key.fid).value_or(pb::Inode());
+  return std::ranges::any_of(inode.hsm().object().locations(), [this](const pb::ArchiveLocation& location) {
+    return silent_nodes_.contains(location.node());
+  });
 }
 
 std::vector<PolicyKey> TieringService::ScanQueue(uint8_t queue, uint64_t end_ms, size_t max_count,
@@ -215,13 +246,22 @@ std::vector<PolicyKey> TieringService::ScanQueue(uint8_t queue, uint64_t end_ms,
   uint64_t& min_time_ms = min_times_ms_[queue];
   if (min_time_ms > end_ms) return keys;
   const PolicyKey begin{.queue = queue, .time_ms = std::exchange(min_time_ms, end_ms + 1)};
+  size_t blocked_count = 0;
   core_.GetState().Scan(begin.Encode(), PolicyKey{.queue = queue, .time_ms = end_ms + 1}.Encode(),
                         [&](std::string_view encoded_key, std::string_view /*value*/) {
                           const PolicyKey key = PolicyKey::Decode(encoded_key);
+                          // The next scan starts at a time, so this one must get past its first.
+                          const bool is_over = blocked_count >= kMaxBlockedFilesPerScan && key.time_ms > begin.time_ms;
+                          if (!is_over && IsBlocked(key)) {
+                            ++blocked_count;
+                            return true;
+                          }
                           min_time_ms = std::min(min_time_ms, key.time_ms);
+                          if (is_over) return false;
                           if (filter(key)) keys.push_back(key);
                           return keys.size() < max_count;
                         });
+  if (blocked_count > 0 && !skip_time_) skip_time_ = GetNow();
   return keys;
 }
 
@@ -277,16 +317,24 @@ Task<> TieringService::ReleaseFiles(std::vector<PolicyKey> candidates, uint64_t 
   }
   if (!policy.has_release()) co_return;
   std::ignore = co_await releases_.CheckAndPropose(policy.release(), *policy.mutable_release_checks(), command);
-  if (std::ranges::count(policy.release_checks(), pb::UNAVAILABLE, &pb::ReleaseCheck::error) > 0) {
-    co_await Sleep(kReleaseRetryDelay);
+  // They would otherwise stay the first candidates, and count as the space that is about to be freed.
+  int refused_count = 0;
+  for (int index = 0; index < policy.release_checks_size(); ++index) {
+    if (policy.release_checks(index).error() != pb::UNAVAILABLE) continue;
+    refused_fids_[policy.release().files(index).fid()] = GetNow() + kRefusedFileDelay;
+    ++refused_count;
   }
+  // The scans skip the files of a silent node. Any other cause may concern the whole shard.
+  if (refused_count == policy.release_checks_size() && coordinator_.GetSilentArchiveNodes().empty())
+    co_await Sleep(kReleaseRetryDelay);
 }
 
 Task<> TieringService::AdmitRestores() {
   const uint64_t limit =
       directive_.capacity() == 0 ? GetResidentBytes() + kProvisionalRestoreBytes : directive_.used_bytes_limit();
   actions_.SetRestoreAllowance(limit - std::min(limit, GetUsedBytes()));
-  while (coordinator_.AdmitRestores(kAdmissionsPerPage) == kAdmissionsPerPage) co_await Sleep(kPageInterval);
+  while (coordinator_.AdmitRestores(kAdmissionsPerPage, directive_.overtaking()) == kAdmissionsPerPage)
+    co_await Sleep(kPageInterval);
   if (directive_.capacity() == 0) co_return;
   pb::PolicyCommand command;
   actions_.ListOversizedRestores(directive_.max_restore_size(), kFilesPerEntry, *command.mutable_refused_restores());

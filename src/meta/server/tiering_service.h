@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -43,7 +45,12 @@ class TieringService {
   pb::SpaceReport BuildReport();
   // Returns the files that it has listed in `report`.
   std::vector<PolicyKey> AddCandidates(pb::SpaceReport& report);
-  // Up to `max_count` keys of `queue` with times up to `end_ms` that `filter` accepts.
+  // Makes the skipped and the refused files candidates again, once their release may succeed.
+  void RetryCandidates();
+  // True if `key` is that of a file to release, and the file has a copy on one of silent_nodes_.
+  bool IsBlocked(const PolicyKey& key) const;
+  // Up to `max_count` keys of `queue` with times up to `end_ms` that `filter` accepts. Passes a bounded number of
+  // blocked files, which later scans skip.
   std::vector<PolicyKey> ScanQueue(uint8_t queue, uint64_t end_ms, size_t max_count,
                                    FunctionRef<bool(const PolicyKey&)> filter);
 
@@ -79,8 +86,12 @@ class TieringService {
   TimePoint reclamation_end_;  // Of the last reclamation, including the time that the data nodes take.
   uint64_t refused_write_bytes_ = 0;
   TimePoint refusal_expiry_;  // Until then, refused_write_bytes_ is reported.
-  // No key of the queue has a lower time. Scans start here, and so do not pass the same deleted keys again and again.
+  // No key of the queue has a lower time, except those of blocked files. Scans start here, and so do not pass the same
+  // deleted keys again and again.
   std::array<uint64_t, kPolicyQueueCount> min_times_ms_{};
+  std::set<NodeId> silent_nodes_;                         // Archive nodes.
+  std::optional<TimePoint> skip_time_;                    // Since when min_times_ms_ skips blocked files.
+  std::map<Fid, TimePoint /*retry time*/> refused_fids_;  // Their release has failed with UNAVAILABLE.
   std::set<Fid> used_fids_;
   TimePoint next_use_flush_time_;
   std::set<uint64_t> writer_sessions_;  // Since writer_window_start_.

@@ -18,12 +18,21 @@ bool IsMostlyHoles(const pb::Inode& inode) {
   return inode.attributes().size() > kMaxExpansion * (inode.resident_bytes() + inode.released_length() + kMaxChunkSize);
 }
 
+// The files that need an archive although they are clean, or have no resident data.
+bool NeedsArchive(const ShardState& state, const pb::Inode& inode) {
+  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return false;
+  if (!IsArchivedAndClean(inode)) return inode.released_length() > 0;
+  return !inode.attributes().is_released() && NeedsOwnCopies(inode) && (inode.hsm_flags() & pb::HSM_NO_ARCHIVE) == 0;
+}
+
 void UpdateTieringState(const ShardState& state, const pb::Inode& previous, pb::Inode& inode) {
   const uint64_t now_ms = ToEpochMilliseconds(state.entry_time());
   const pb::Attributes& before = previous.attributes();
   const pb::Attributes& after = inode.attributes();
   const bool has_action = after.action() != pb::ACTION_NONE;
-  if (after.link_count() == 0 || (inode.resident_bytes() == 0 && !has_action)) {
+  const bool needs_archive = NeedsArchive(state, inode);
+  const bool keeps_pins = !inode.tiering().pins().empty() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3;
+  if (after.link_count() == 0 || (inode.resident_bytes() == 0 && !has_action && !needs_archive && !keeps_pins)) {
     if (state.entry_version() >= pb::COMMAND_VERSION_PARENTS) inode.set_last_use_time_s(GetLastUseSeconds(inode));
     inode.clear_tiering();
     return;
@@ -31,13 +40,14 @@ void UpdateTieringState(const ShardState& state, const pb::Inode& previous, pb::
   pb::TieringState& tiering = *inode.mutable_tiering();
   tiering.set_allows_sparse_archive(IsMostlyHoles(inode) &&
                                     state.entry_version() >= pb::COMMAND_VERSION_SPARSE_ARCHIVES);
+  tiering.set_needs_archive(needs_archive);
   const bool has_changed = before.data_version() != after.data_version();
   if (has_changed) tiering.set_change_time_ms(now_ms);
   if (has_changed || before.is_released() != after.is_released()) tiering.set_use_time_ms(now_ms);
   if (previous.hsm().archive_failure().action_id() < inode.hsm().archive_failure().action_id()) {
     tiering.set_change_time_ms(now_ms + ToMilliseconds(kPolicyRetryDelay));
   }
-  if (IsArchivedAndClean(inode) && !has_action) {
+  if (IsArchivedAndClean(inode) && !has_action && !needs_archive) {
     tiering.clear_change_time_ms();
     tiering.clear_name_hint();
   }
@@ -60,11 +70,12 @@ PolicyKey PolicyKey::Decode(std::string_view key) {
 
 std::optional<PolicyKey> GetPolicyKey(const pb::Inode& inode) {
   const pb::Attributes& attributes = inode.attributes();
-  if (inode.resident_bytes() == 0 || attributes.link_count() == 0 || attributes.action() != pb::ACTION_NONE) {
+  const pb::TieringState& tiering = inode.tiering();
+  if ((inode.resident_bytes() == 0 && !tiering.needs_archive()) || attributes.link_count() == 0 ||
+      attributes.action() != pb::ACTION_NONE) {
     return std::nullopt;
   }
-  const pb::TieringState& tiering = inode.tiering();
-  if (!IsArchivedAndClean(inode)) {
+  if (!IsArchivedAndClean(inode) || tiering.needs_archive()) {
     if ((inode.hsm_flags() & pb::HSM_NO_ARCHIVE) != 0 || (IsMostlyHoles(inode) && !tiering.allows_sparse_archive()))
       return std::nullopt;
     return PolicyKey{kArchiveQueue, tiering.change_time_ms(), attributes.fid()};
@@ -75,7 +86,7 @@ std::optional<PolicyKey> GetPolicyKey(const pb::Inode& inode) {
 }
 
 void UpdatePolicyIndex(ShardState& state, const pb::Inode& previous, pb::Inode& inode) {
-  if (inode.resident_bytes() == 0 && !inode.has_tiering()) return;
+  if (inode.resident_bytes() == 0 && !inode.has_tiering() && !NeedsArchive(state, inode)) return;
   UpdateTieringState(state, previous, inode);
   MoveKey(state, GetPolicyKey(previous), GetPolicyKey(inode));
   MoveKey(state, GetPinKey(previous), GetPinKey(inode));

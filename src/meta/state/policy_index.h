@@ -6,7 +6,8 @@
 
 #include "meta/state/shard_state.h"
 
-// The tiering policy's queues in a shard's store. Only a named file with resident data or a pin has keys.
+// The tiering policy's queues in a shard's store. Only a named file with resident data, a pin or needs_archive has
+// keys.
 namespace firn::meta {
 
 // Files whose content is not archived, by the time of their last change. Each higher queue holds the archived files

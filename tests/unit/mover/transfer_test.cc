@@ -73,7 +73,7 @@ TEST_F(TransferTest, ChunkOfABlockedReaderDoesNotWaitForABatch) {
   }
 }
 
-TEST_F(TransferTest, ZeroChunksBecomeHoles) {
+TEST_F(TransferTest, WrittenZerosAreRestoredAsChunks) {
   const Files files = CreateFiles(1, 1);
   WriteFile(files[0].fid(), 1, std::string(3 * kMaxChunkSize - 1, '\0') + "end");
   const std::string expected = *world.Run(ReadFile(files[0].fid()));
@@ -89,7 +89,7 @@ TEST_F(TransferTest, ZeroChunksBecomeHoles) {
   });
   EXPECT_TRUE(*world.Run(ReadFile(files[0].fid())) == expected);
   world.GetFabric().SetFilter({});
-  EXPECT_EQ(chunk_indexes, (std::set<uint64_t>{0, 3}));
+  EXPECT_EQ(chunk_indexes, (std::set<uint64_t>{0, 1, 2, 3}));
 }
 
 TEST_F(TransferTest, ArchivesALayoutThatNeedsSeveralRanges) {
