@@ -50,7 +50,6 @@ def test_reader_preempts_an_archive_to_its_volume(cluster):
     assert_same_bytes(call_within(10, (mount / "small").read_bytes), content)
 
 
-@expect_failure("the restore of a truncated file reserves its earlier size, and fails with ENOSPC")
 @pytest.mark.cluster_options(fast_tier_capacity="40MiB")
 def test_truncated_file_needs_only_its_current_size(cluster):
     path, other_path = cluster.mounts[0] / "truncated", cluster.mounts[0] / "resident"
