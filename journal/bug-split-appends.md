@@ -12,6 +12,9 @@ page, so the timer ended that cycle. Only requests of nearly 1 MiB were taken fo
 `/proc` gives the length of the call, no timer runs. The mount instead checks every 50 ms whether the thread is still in that call,
 since `EFAULT` or a signal can end it without a request. A direct request of 256 bytes or more may be part of a vector.
 
-**Cost.** One read of `/proc` for each append of 256 bytes or more.
+An append was also split at 256 MiB. One of known length is now held whole, up to the kernel's 2 GiB, and reserves its memory at
+its first request.
+
+**Cost.** One read of `/proc` for each cached append, and each other of 256 bytes or more. The mount holds a copy of a whole append.
 
 **Test.** `test_whole_appends.py`; `ReadDoesNotWaitForAnAppendWithFurtherParts`.

@@ -5,16 +5,24 @@
 #include "cluster/meta_methods.h"
 #include "common/retry_delays.h"
 #include "common/transient_errors.h"
+#include "data/data_methods.h"
 
 namespace firn {
 namespace {
 
 constexpr Duration kCapacityCheckInterval = 2s;
+constexpr Duration kPostponementInterval = kFenceDelay / 5;
 
 }  // namespace
 
 Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::string> data) {
   const TimePoint space_deadline = GetNow() + kSpaceTimeout;
+  if (uploading_files_.empty()) progress_time_ = GetNow();
+  ++uploading_files_[fid].chunk_count;
+  const absl::Cleanup end_upload = [this, fid] {
+    if (--uploading_files_.at(fid).chunk_count == 0) uploading_files_.erase(fid);
+  };
+  if (postponement_.GetTaskCount() == 0) postponement_.Spawn(PostponeFences());
   if (sessions_.GetSession(fid).GetWriteEpoch() == 0) FIRN_CO_RETURN_IF_ERROR(co_await RefreshEpoch(fid));
   while (true) {
     Result<ChunkId> id = co_await Upload(fid, data);
@@ -38,7 +46,36 @@ Task<Result<ChunkId>> ChunkUploader::Upload(Fid fid, std::shared_ptr<const std::
   const Status status = co_await chunks_.WriteSharedChunk(id, data, start_time + kRequestTimeout);
   window_.RecordUpload(data->size(), GetNow() - start_time);
   FIRN_CO_RETURN_IF_ERROR(status);
+  progress_time_ = GetNow();
   co_return id;
+}
+
+Task<> ChunkUploader::WaitForBacklog() {
+  const TimePoint deadline = GetNow() + kRequestTimeout;
+  while (IsBacklogFull()) {
+    const TimePoint wake_time = std::min(deadline, progress_time_ + kRequestTimeout);
+    if (GetNow() >= wake_time) break;
+    co_await write_buffer_.WaitForRelease(wake_time);
+  }
+}
+
+// Otherwise a commit whose chunks take longer than kFenceDelay would be refused at each attempt.
+Task<> ChunkUploader::PostponeFences() {
+  while (!uploading_files_.empty()) {
+    const TimePoint next_time = GetNow() + kPostponementInterval;
+    std::map<ShardId, pb::CheckChunksRequest> requests;
+    for (const auto& [fid, file] : uploading_files_) {
+      // Uploads that keep failing leave garbage, which must not pile up.
+      if (GetNow() >= file.start_time + kPostponementInterval && GetNow() < progress_time_ + kFenceDelay)
+        requests[GetShard(fid)].add_uploading_fids(fid);
+    }
+    std::vector<Task<Result<pb::CheckChunksResponse>>> calls;
+    calls.reserve(requests.size());
+    for (const auto& [shard, request] : requests)
+      calls.push_back(sessions_.GetRouter().Call(shard, methods::kCheckChunks, request, next_time));
+    co_await WhenAll(std::move(calls));
+    co_await SleepUntil(next_time);
+  }
 }
 
 // Polls the capacity, because a repeated write would send the data each time and leave it on any node that has space.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -26,6 +27,12 @@ class ChunkUploader {
   // the tiering policy does not free enough of them within kSpaceTimeout.
   Task<Result<ChunkId>> Store(Fid fid, std::shared_ptr<const std::string> data);
 
+  // The time of the latest upload that has succeeded or has ended a pause.
+  TimePoint GetProgressTime() const { return progress_time_; }
+  // For a write that must not fail: waits while the backlog is full and uploads succeed, for up to kRequestTimeout.
+  Task<> WaitForBacklog();
+  bool IsBacklogFull() const { return window_.IsBacklogFull(); }
+
   // After EPOCH_FENCED: makes later calls of Store use an epoch that is not fenced.
   Task<Status> RefreshEpoch(Fid fid);
 
@@ -34,6 +41,7 @@ class ChunkUploader {
 
  private:
   Task<Result<ChunkId>> Upload(Fid fid, std::shared_ptr<const std::string> data);
+  Task<> PostponeFences();
   Task<> CheckCapacity();
   Task<bool> WaitForDiskSpace(Fid fid, uint64_t byte_count, TimePoint deadline);
 
@@ -42,11 +50,18 @@ class ChunkUploader {
   NamespaceReader& reader_;
   WriteBuffer& write_buffer_;
   UploadWindow window_;
+  struct UploadingFile {
+    TimePoint start_time = GetNow();
+    size_t chunk_count = 0;
+  };
+  std::map<Fid, UploadingFile> uploading_files_;
+  TimePoint progress_time_;
   uint64_t written_total_ = 0;
   uint64_t safe_total_ = UINT64_MAX;  // Up to this written_total_, the last check found enough space.
   bool has_failed_for_space_ = false;
   TimePoint next_check_time_;
   TaskScope tasks_;
+  TaskScope postponement_;
 };
 
 }  // namespace firn

@@ -1,5 +1,6 @@
 // The part of OpenFiles that admits writes and reports their failures.
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include "client/open_files.h"
 
@@ -15,7 +16,7 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   const uint64_t size = data.size();
   const TimePoint start_time = GetNow();
 
-  // The later parts of an append can neither wait nor be refused alone.
+  // The later parts of an append cannot be refused alone.
   std::string copy;
   if (offset || !writer.HasIncompleteAppend(state.errors)) {
     const uint64_t length = size + options.remaining_length;
@@ -31,6 +32,9 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
       if (checks_quota) FIRN_CO_RETURN_IF_ERROR(co_await CheckAppendQuota(*state.file, length, deadline));
       FIRN_CO_RETURN_IF_ERROR(co_await writer.WaitForBufferSpace(options, deadline));
     }
+  } else if (options.remaining_length > 0 && context_.uploader.IsBacklogFull()) {
+    data = copy = data;
+    co_await context_.uploader.WaitForBacklog();
   }
   if (!options.is_writeback) FIRN_CO_RETURN_IF_ERROR(state.errors->TakeWriteError());
   FIRN_CO_RETURN_IF_ERROR(state.file->locks.CheckLocksAreHeld());
@@ -99,6 +103,25 @@ Task<Status> OpenFiles::FlushWritebacks(FileHandle handle, uint64_t error_count)
   const std::shared_ptr<File> file = handles_.at(handle)->file;
   FIRN_CO_RETURN_IF_ERROR(co_await file->writer.FlushReturnedWrites(GetNow() + kFileIoTimeout));
   co_return file->writer.GetErrorSince(error_count);
+}
+
+Task<Status> OpenFiles::CommitFile(std::shared_ptr<File> file) {
+  FileWriter& writer = file->writer;
+  const uint64_t error_count = writer.GetErrorCount();
+  Status status = co_await writer.FlushReturnedWrites(GetNow() + kFileIoTimeout);
+  while (!status.ok() && GetNow() < context_.uploader.GetProgressTime() + kFileIoTimeout)
+    status = co_await writer.FlushReturnedWrites(context_.uploader.GetProgressTime() + kFileIoTimeout);
+  if (status.ok()) status = writer.GetErrorSince(error_count);
+  if (!status.ok()) spdlog::error("buffered writes to FID {:#x} are lost: {}", file->fid, status.ToString());
+  co_return status;
+}
+
+Task<Status> OpenFiles::CommitAllFiles() {
+  std::vector<Task<Status>> commits;
+  for (const auto& [fid, file] : files_) commits.push_back(CommitFile(file.lock()));
+  const auto failure_count = std::ranges::count(co_await WhenAll(std::move(commits)), false, &Status::ok);
+  if (failure_count == 0) co_return Status();
+  co_return Status(pb::IO_ERROR, fmt::format("the buffered writes to {} files were not committed", failure_count));
 }
 
 }  // namespace firn

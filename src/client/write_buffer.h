@@ -23,6 +23,22 @@ class WriteBuffer {
     released_.NotifyAll();
   }
 
+  // A large append is held whole until its commit. It reserves its length beside the limit, so it blocks no other
+  // write.
+  bool CanReserve(ShardId shard, uint64_t byte_count) const {
+    const auto count = shard_reserved_counts_.find(shard);
+    return reserved_count_ + byte_count <= 3 * limit_ || count == shard_reserved_counts_.end() || count->second == 0;
+  }
+  void Reserve(ShardId shard, uint64_t byte_count) {
+    reserved_count_ += byte_count;
+    shard_reserved_counts_[shard] += byte_count;
+  }
+  void EndReservation(ShardId shard, uint64_t byte_count) {
+    reserved_count_ -= byte_count;
+    shard_reserved_counts_[shard] -= byte_count;
+    released_.NotifyAll();
+  }
+
   uint64_t GetLimit() const { return limit_; }
 
   // While the uploads have a backlog of several seconds, the buffer counts as full.
@@ -45,6 +61,8 @@ class WriteBuffer {
   uint64_t byte_count_ = 0;
   bool is_upload_backlog_full_ = false;
   std::map<ShardId, uint64_t> shard_byte_counts_;
+  uint64_t reserved_count_ = 0;
+  std::map<ShardId, uint64_t> shard_reserved_counts_;
   Notifier released_;
 };
 

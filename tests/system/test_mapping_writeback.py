@@ -162,9 +162,7 @@ def test_close_ends_locks_although_its_writeback_fails(cluster):
     assert lock_errno == 0
 
 
-@pytest.mark.parametrize(
-    "method", ["write", pytest.param("mapping", marks=expect_failure("SIGTERM drops dirty pages", strict=False))]
-)
+@pytest.mark.parametrize("method", ["write", "mapping"])
 def test_sigterm_commits_changes(cluster, method):
     first_path, second_path = create_shared_file(cluster.mounts, b"0000")
     mount = cluster.list_processes("mount")[0]

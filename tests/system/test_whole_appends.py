@@ -12,7 +12,7 @@ import time
 import pytest
 
 from support.files import MIB
-from support.marks import requires_visible_callers
+from support.marks import expect_failure, requires_root, requires_visible_callers
 from support.waiting import call_within, start_call, wait_until
 
 pytestmark = requires_visible_callers
@@ -94,6 +94,28 @@ def test_append_is_not_split_while_its_buffer_is_paged_in(cluster):
             time.sleep(3.5)  # Longer than the delay of a commit.
             assert not append.done()
         assert append.result(timeout=60) == 8 * MIB
+    assert list_record_lengths(paths[1]) == [8 * MIB]
+
+
+def test_append_of_more_than_the_write_buffer_is_not_split(directories):
+    length = 320 * MIB
+    with append_in_background(directories[1] / "log"), (directories[0] / "log").open("ab", buffering=0) as file:
+        assert file.write(bytes(length)) == length
+        os.fsync(file.fileno())
+    content = (directories[1] / "log").read_bytes()
+    (directories[1] / "log").unlink()
+    assert content.rindex(0) + 1 - content.index(0) == content.count(0) == length
+
+
+@requires_root
+@expect_failure("an O_SYNC append of a hidden caller is split", strict=False)
+def test_synchronous_append_of_a_hidden_caller_is_not_split(stopped_cluster):
+    stopped_cluster.isolates_mounts = True
+    stopped_cluster.start_all()
+    paths = [mount / "log" for mount in stopped_cluster.mounts]
+    flags = os.O_WRONLY | os.O_APPEND | os.O_SYNC
+    with append_in_background(paths[1]), open(os.open(paths[0], flags), "wb", buffering=0) as file:
+        assert file.write(make_record(8 * MIB)) == 8 * MIB
     assert list_record_lengths(paths[1]) == [8 * MIB]
 
 

@@ -42,6 +42,9 @@ class FileHandlers {
   Task<> RefuseCopy(fuse_req_t handle, FileHandle source);
   Task<> Release(fuse_req_t handle, FileHandle file);
 
+  // Makes the kernel send the dirty pages of all mappings.
+  Task<Status> WriteBackAllFiles();
+
  private:
   static constexpr Duration kAppendCheckInterval = 1s;
 

@@ -1,5 +1,6 @@
 #include "meta/server/chunk_service.h"
 
+#include "data/data_methods.h"
 #include "meta/state/garbage.h"
 
 namespace firn::meta {
@@ -64,11 +65,13 @@ Task<Result<pb::ReadChunkEventsResponse>> ChunkService::ReadEvents(const CallCon
 
 Task<Result<pb::CheckChunksResponse>> ChunkService::CheckChunks(const CallContext& context,
                                                                 const pb::CheckChunksRequest& request) {
+  std::erase_if(min_fence_times_, [](const auto& entry) { return entry.second <= GetNow(); });
+  for (const Fid fid : request.uploading_fids()) min_fence_times_[fid] = GetNow() + kFenceDelay;
   if (request.fence()) {
     if (context.role != kDataRole) co_return Status(pb::NOT_PERMITTED, "only a data node may fence chunks");
     pb::Command command;
     for (const pb::ChunkId& chunk : request.chunks()) {
-      if (CanFenceChunk(core_.GetState(), ChunkId::FromProto(chunk)))
+      if (!min_fence_times_.contains(chunk.fid()) && CanFenceChunk(core_.GetState(), ChunkId::FromProto(chunk)))
         *command.mutable_fence_chunks()->add_chunks() = chunk;
     }
     if (command.has_fence_chunks()) FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));

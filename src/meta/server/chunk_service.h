@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "meta/server/leader_core.h"
 
 namespace firn::meta {
@@ -20,6 +22,7 @@ class ChunkService {
   Task<> TrimEvents();
 
   LeaderCore& core_;
+  std::map<Fid, TimePoint> min_fence_times_;  // See CheckChunksRequest.uploading_fids.
   Notifier event_added_;
   TaskScope tasks_;
 };
