@@ -2,13 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/chunk_reclaimer.h"
+#include "common/extents.h"
+
 namespace firn {
 namespace {
 
 constexpr size_t kMaxQueueLength = 4096;
 constexpr Duration kStartDelay = 1s;
-
-uint64_t GetEnd(const pb::Extent& extent) { return extent.offset() + extent.length(); }
+constexpr int kMaxFailureCount = 30;
 
 // The longest prefix of `extents` that spans at most one chunk's size, and at least one extent.
 std::span<const pb::Extent> GetGroup(std::span<const pb::Extent> extents) {
@@ -28,17 +30,46 @@ bool IsWorthRewriting(std::span<const pb::Extent> group) {
 }  // namespace
 
 void Compactor::Schedule(Fid fid, const pb::Credentials& writer) {
-  if (queue_.size() < kMaxQueueLength) queue_[fid] = writer;
-  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(Run());
+  if (queue_.size() < kMaxQueueLength) QueueJob(fid, writer).is_fragmented = true;
 }
 
+// The queue has no limit for these, since nothing else would free the space.
+void Compactor::ObserveChange(const pb::Attributes& attributes, const pb::Credentials& writer) {
+  if (ChunkReclaimer::IsNeeded(attributes)) QueueJob(attributes.fid(), writer).has_replaced_bytes = true;
+}
+
+Compactor::Job& Compactor::QueueJob(Fid fid, const pb::Credentials& writer) {
+  if (tasks_.GetTaskCount() == 0) tasks_.Spawn(Run());
+  Job& job = queue_[fid];
+  job.writer = writer;
+  return job;
+}
+
+// A file that is queued again waits for all the others.
 Task<> Compactor::Run() {
-  co_await Sleep(kStartDelay);
-  while (!queue_.empty()) {
-    const auto node = queue_.extract(queue_.begin());
-    const Status status = co_await CompactFile(node.key(), Caller(node.mapped()));
-    if (!status.ok()) spdlog::debug("compaction of FID {:#x} stopped: {}", node.key(), status.ToString());
+  do {
+    co_await Sleep(kStartDelay);
+    for (auto& [fid, job] : std::exchange(queue_, {})) co_await RunJob(fid, std::move(job));
+  } while (!queue_.empty());
+}
+
+Task<> Compactor::RunJob(Fid fid, Job job) {
+  const Caller caller(job.writer);
+  if (job.is_fragmented) {
+    const Status status = co_await CompactFile(fid, caller);
+    if (!status.ok()) spdlog::debug("compaction of FID {:#x} stopped: {}", fid, status.ToString());
   }
+  if (!job.has_replaced_bytes) co_return;
+  ChunkReclaimer reclaimer(chunks_, uploader_, sessions_, reader_, fid, caller);
+  const Status status = co_await reclaimer.ReclaimChunks();
+  if (status.ok() || status.code() == pb::STALE) co_return;
+  if (++job.failure_count == kMaxFailureCount) {
+    spdlog::warn("overwritten chunks of FID {:#x} stay until its next change: {}", fid, status.ToString());
+    co_return;
+  }
+  Job& retry = QueueJob(fid, job.writer);
+  retry.has_replaced_bytes = true;
+  retry.failure_count = job.failure_count;
 }
 
 Task<Status> Compactor::CompactFile(Fid fid, const Caller& caller) {
@@ -50,8 +81,7 @@ Task<Status> Compactor::CompactFile(Fid fid, const Caller& caller) {
     if (extents.empty()) break;
     offset = inode->layout().end();
     // A hole in released data stays as it is, like a gap.
-    std::erase_if(extents,
-                  [](const pb::Extent& extent) { return !extent.has_chunk() && extent.inline_data().empty(); });
+    std::erase_if(extents, IsHoleExtent);
 
     pb::Mutation mutation;
     pb::CommitWrite& commit = *mutation.mutable_commit_write();
@@ -63,7 +93,9 @@ Task<Status> Compactor::CompactFile(Fid fid, const Caller& caller) {
       remaining = remaining.subspan(group.size());
     }
     if (commit.extents().empty()) continue;
-    FIRN_CO_RETURN_IF_ERROR(co_await sessions_.Mutate(caller, std::move(mutation), GetNow() + kRequestTimeout));
+    const auto response = co_await sessions_.Mutate(caller, std::move(mutation), GetNow() + kRequestTimeout);
+    FIRN_CO_RETURN_IF_ERROR(response);
+    ObserveChange(response->attributes(), caller.GetCredentials());
   }
   co_return Status();
 }

@@ -8,8 +8,8 @@
 
 namespace firn {
 
-// Rewrites the badly fragmented parts of layouts in the background, one file at a time. It holds no handle and gives
-// way to any other change of the layout, so it never delays or fails another call.
+// Rewrites the badly fragmented parts of layouts, and mostly overwritten chunks, in the background and one file at a
+// time. It holds no handle and gives way to any other change of the layout, so it never delays or fails another call.
 class Compactor {
  public:
   // A kMaxChunkSize range of a file is rewritten once it has this many extents.
@@ -23,8 +23,20 @@ class Compactor {
 
   void Schedule(Fid fid, const pb::Credentials& writer);
 
+  // Takes the result of a commit, a truncation or a punched hole.
+  void ObserveChange(const pb::Attributes& attributes, const pb::Credentials& writer);
+
  private:
+  struct Job {
+    pb::Credentials writer;
+    bool is_fragmented = false;
+    bool has_replaced_bytes = false;
+    int failure_count = 0;
+  };
+
+  Job& QueueJob(Fid fid, const pb::Credentials& writer);
   Task<> Run();
+  Task<> RunJob(Fid fid, Job job);
   Task<Status> CompactFile(Fid fid, const Caller& caller);
   // Copies the data of `extents` into one chunk, and adds the extents that replace them to `commit`.
   Task<Status> Rewrite(std::span<const pb::Extent> extents, pb::CommitWrite& commit);
@@ -33,7 +45,7 @@ class Compactor {
   ChunkUploader& uploader_;
   SessionPool& sessions_;
   NamespaceReader& reader_;
-  absl::btree_map<Fid, pb::Credentials> queue_;
+  absl::btree_map<Fid, Job> queue_;
   TaskScope tasks_;
 };
 

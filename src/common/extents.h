@@ -7,6 +7,8 @@
 
 namespace firn {
 
+inline uint64_t GetEnd(const pb::Extent& extent) { return extent.offset() + extent.length(); }
+
 // A hole that hides a part of the archive copy. Such extents exist only below the file's released_length.
 inline bool IsHoleExtent(const pb::Extent& extent) { return !extent.has_chunk() && extent.inline_data().empty(); }
 

@@ -1,6 +1,7 @@
 #include "data/chunk_client.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "cluster/map_client.h"
@@ -15,6 +16,23 @@ namespace {
 
 constexpr size_t kMaxConcurrentExtentReads = 32;
 constexpr Duration kStatusTimeout = 500ms;
+
+// Transferring this many unused bytes costs less than another request.
+constexpr uint64_t kMaxReadGap = 8 * kKiB;
+
+// The end of the chunk's range that one request reads for `extents`, which are sorted by chunk and chunk_offset, and
+// the number of extents in that range.
+std::pair<uint64_t, size_t> GetMergedRead(std::span<const pb::Extent> extents) {
+  uint64_t end = extents.front().chunk_offset();
+  size_t count = 0;
+  for (const pb::Extent& extent : extents) {
+    const bool is_same_chunk = ChunkId::FromProto(extent.chunk()) == ChunkId::FromProto(extents.front().chunk());
+    if (!is_same_chunk || extent.chunk_offset() > end + kMaxReadGap) break;
+    end = std::max(end, extent.chunk_offset() + extent.length());
+    ++count;
+  }
+  return {end, count};
+}
 
 class ReplicatedChunkClient final : public ChunkClient {
  public:
@@ -49,24 +67,32 @@ class ReplicatedChunkClient final : public ChunkClient {
   Task<Result<std::string>> ReadExtents(std::vector<pb::Extent> extents, uint64_t offset, uint64_t length,
                                         TimePoint deadline) override {
     std::string output;
+    for (pb::Extent& extent : extents) {
+      if (!ClipExtent(extent, offset, offset + length)) extent.Clear();
+      if (extent.has_chunk()) {
+        extent.set_offset(extent.offset() - offset);
+      } else if (!IsHoleExtent(extent)) {
+        output.resize(length);
+        output.replace(extent.offset() - offset, extent.length(), extent.inline_data());
+      }
+    }
+    std::erase_if(extents, [](const pb::Extent& extent) { return !extent.has_chunk(); });
+    std::ranges::sort(extents, {}, [](const pb::Extent& extent) {
+      return std::pair(ChunkId::FromProto(extent.chunk()), extent.chunk_offset());
+    });
     Status status;
     TaskScope scope;
-    for (const pb::Extent& extent : extents) {
-      const uint64_t begin = std::max(offset, extent.offset());
-      const uint64_t end = std::min(offset + length, extent.offset() + extent.length());
-      if (begin >= end || IsHoleExtent(extent)) continue;
-      if (!extent.has_chunk()) {
-        output.resize(length);
-        output.replace(begin - offset, end - begin, extent.inline_data(), begin - extent.offset(), end - begin);
-        continue;
-      }
-      Task<Result<std::string>> read = ReadChunk(
-          ChunkId::FromProto(extent.chunk()), extent.chunk_offset() + begin - extent.offset(), end - begin, deadline);
-      if (end - begin == length) co_return co_await read;
+    for (std::span<const pb::Extent> remaining = extents; !remaining.empty();) {
+      const pb::Extent& first = remaining.front();
+      const auto [end, count] = GetMergedRead(remaining);
+      Task<Result<std::string>> read =
+          ReadChunk(ChunkId::FromProto(first.chunk()), first.chunk_offset(), end - first.chunk_offset(), deadline);
+      if (first.length() == length) co_return co_await read;
       output.resize(length);
       co_await scope.WaitUntilAtMost(kMaxConcurrentExtentReads - 1);
       FIRN_CO_RETURN_IF_ERROR(status);
-      scope.Spawn(CopyInto(std::move(read), output, begin - offset, status));
+      scope.Spawn(CopyInto(std::move(read), remaining.first(count), output, status));
+      remaining = remaining.subspan(count);
     }
     co_await scope.WaitUntilAtMost(0);
     FIRN_CO_RETURN_IF_ERROR(status);
@@ -102,10 +128,15 @@ class ReplicatedChunkClient final : public ChunkClient {
     co_return Status(pb::UNAVAILABLE, "the data nodes have a newer chunk placement than this process could fetch");
   }
 
-  static Task<> CopyInto(Task<Result<std::string>> read, std::string& output, uint64_t position, Status& status) {
+  // `read` starts at the first of `extents`, whose offsets are those in `output`.
+  static Task<> CopyInto(Task<Result<std::string>> read, std::span<const pb::Extent> extents, std::string& output,
+                         Status& status) {
     const Result<std::string> data = co_await read;
     if (data.ok()) {
-      output.replace(position, data->size(), *data);
+      for (const pb::Extent& extent : extents) {
+        output.replace(extent.offset(), extent.length(), *data, extent.chunk_offset() - extents.front().chunk_offset(),
+                       extent.length());
+      }
     } else if (status.code() != pb::NOT_FOUND) {  // A stale layout explains any other error.
       status = data.status();
     }

@@ -4,6 +4,7 @@
 
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/change_history.h"
+#include "meta/namespace/clean_layout.h"
 #include "meta/namespace/import.h"
 #include "meta/namespace/inode_operations.h"
 #include "meta/namespace/plan.h"
@@ -84,6 +85,9 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
     case pb::Command::kFinishUndeleteMarks:
       for (const Fid fid : command.finish_undelete_marks().fids()) state_.Delete(MakeKey(Table::kUndeleteMark, fid));
       break;
+    case pb::Command::kCleanLayouts:
+      for (const Fid fid : command.clean_layouts().fids()) CleanLayout(state_, fid);
+      break;
     case pb::Command::kFenceChunks:
       FenceChunks(state_, command.fence_chunks());
       break;
@@ -107,7 +111,6 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
     case pb::Command::kRecordParents:
       ApplyRecordParents(state_, command.record_parents());
       break;
-    case pb::Command::kCleanLayouts:
     case pb::Command::KIND_NOT_SET:
       AbortProcess(fmt::format("entry {} of shard {} has a command that this version does not know",
                                state_.entry_index(), state_.shard()));

@@ -1,6 +1,7 @@
 #include "mover/claimed_file.h"
 
 #include <algorithm>
+#include <span>
 
 #include "common/checksum.h"
 
@@ -8,6 +9,8 @@ namespace firn::mover {
 namespace {
 
 constexpr Duration kReadTimeout = 20s;
+// Each extent may need its own request, so a piece with more is read in parts that each get kReadTimeout.
+constexpr size_t kMaxExtentsPerRead = 1024;
 // Fewer bytes of holes are stored as zeros: the stub of a sparse object takes more space in its shard.
 constexpr int64_t kMinHoleBytes = 4 * kKiB;
 // A file with too many ranges for a sparse object is stored with zeros, unless that multiplies its size by more.
@@ -84,7 +87,19 @@ Task<Result<std::string>> ClaimedFile::ReadData(uint64_t offset, uint64_t length
   Result<std::vector<pb::Extent>> extents = co_await ListExtents(begin, end, is_layout_stale);
   FIRN_CO_RETURN_IF_ERROR(extents);
   if (sparse_map_) extents = sparse_map_->PackExtents(*extents);
-  co_return co_await context_.chunks.ReadExtents(*std::move(extents), offset, length, GetNow() + kReadTimeout);
+  std::string data;
+  for (std::span<const pb::Extent> remaining = *extents; data.size() < length;) {
+    const auto part = remaining.first(std::min(remaining.size(), kMaxExtentsPerRead));
+    remaining = remaining.subspan(part.size());
+    const uint64_t part_begin = offset + data.size();
+    const uint64_t part_end = std::min(offset + length, remaining.empty() ? UINT64_MAX : remaining.front().offset());
+    if (part_end <= part_begin) continue;
+    Result<std::string> bytes = co_await context_.chunks.ReadExtents({part.begin(), part.end()}, part_begin,
+                                                                     part_end - part_begin, GetNow() + kReadTimeout);
+    FIRN_CO_RETURN_IF_ERROR(bytes);
+    data = data.empty() ? *std::move(bytes) : std::move(data) + *bytes;
+  }
+  co_return data;
 }
 
 Task<Result<std::vector<pb::Extent>>> ClaimedFile::ListExtents(uint64_t begin, uint64_t end,

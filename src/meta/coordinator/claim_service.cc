@@ -17,6 +17,7 @@ constexpr size_t kMinReportedDemandCount = 32;
 constexpr Duration kMinReportInterval = 10ms;
 constexpr Duration kMaxReportInterval = 1s;
 constexpr Duration kTimerResolution = 100ms;
+constexpr Duration kMaxCompletionDuration = 1s;  // Below the timeout of a mover's call.
 
 }  // namespace
 
@@ -78,10 +79,21 @@ Task<Result<pb::AttemptList>> ClaimService::Renew(const pb::AttemptList& request
 
 Task<Result<pb::Empty>> ClaimService::Complete(pb::CompletionList request) {
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("completions", request.completions_size(), kMaxCompletionsPerEntry));
-  pb::HsmCommand command;
-  *command.mutable_complete() = std::move(request);
-  command.set_restore_grace_ms(ToMilliseconds(context_.GetConfig().restore_grace_time));
-  FIRN_CO_RETURN_IF_ERROR(co_await ExecuteCommand(context_, std::move(command)));
+  const TimePoint deadline = GetNow() + kMaxCompletionDuration;
+  while (true) {
+    pb::HsmCommand command;
+    *command.mutable_complete() = request;
+    command.set_restore_grace_ms(ToMilliseconds(context_.GetConfig().restore_grace_time));
+    FIRN_CO_RETURN_IF_ERROR(co_await ExecuteCommand(context_, std::move(command)));
+    // The swap of a file with many extents takes several entries.
+    auto& completions = *request.mutable_completions();
+    const auto has_ended = [&](const pb::Completion& completion) {
+      return !completion.has_restored() || !IsAttemptRunning(context_.GetState(), completion.attempt());
+    };
+    completions.erase(std::remove_if(completions.begin(), completions.end(), has_ended), completions.end());
+    if (completions.empty()) break;
+    if (GetNow() >= deadline) co_return Status(pb::UNAVAILABLE, "the swap of a restored file has not ended yet");
+  }
   co_return pb::Empty();
 }
 

@@ -4,6 +4,7 @@
 #include "meta/hsm/file_actions.h"
 #include "meta/hsm/transitions.h"
 #include "meta/state/archive_state.h"
+#include "meta/state/extent_store.h"
 #include "meta/state/policy_index.h"
 
 namespace firn::meta::hsm {
@@ -12,6 +13,8 @@ namespace {
 void ApplyClaim(ShardState& state, NodeId mover, const pb::ClaimCommand::Item& item, pb::HsmResult& result) {
   std::optional<pb::Inode> inode = state.GetInode(item.fid());
   if (!inode || inode->attributes().action() == pb::ACTION_NONE || mover == 0) return;
+  // The mover decides by hole_bytes whether to keep holes.
+  if (inode->attributes().action() == pb::ACTION_ARCHIVE && GetMaxOvercount(*inode) != 0) return;
   FileActions actions(state, *inode);
   if (actions.IsRunning() || GetCurrentActionId(actions.action()) != item.action_id()) return;
   *result.add_claims() = actions.StartAttempt(mover);

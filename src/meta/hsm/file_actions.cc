@@ -1,6 +1,7 @@
 #include "meta/hsm/file_actions.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/placement.h"
 #include "common/limits.h"
@@ -28,24 +29,48 @@ bool HasValidRuns(const pb::RestoredContent& content, const pb::Inode& inode) {
   return true;
 }
 
-// The extents of the temporary file of `inode`. No value if `content` does not match the inode's object.
-std::optional<std::vector<pb::Extent>> BuildExtents(const pb::RestoredContent& content, const pb::Inode& inode) {
-  if (!HasValidRuns(content, inode)) return std::nullopt;
+// The extents of a temporary file from the offset `begin` up to the inode's released_length.
+struct RestoredRange {
+  uint64_t begin = 0;
   std::vector<pb::Extent> extents;
+};
+
+// Covers the last chunks below released_length, enough for one step of the swap. No value if `content` does not match
+// the inode's object.
+std::optional<RestoredRange> BuildExtents(const ShardState& state, const pb::RestoredContent& content,
+                                          const pb::Inode& inode) {
+  if (!HasValidRuns(content, inode)) return std::nullopt;
+  std::optional<SparseMap> map;
+  if (inode.hsm().object().has_sparse()) {
+    map = SparseMap::Decode(content.ranges(), inode.hsm().object().sparse());
+    if (!map) return std::nullopt;
+  }
+  const auto is_needed = [&](uint64_t index) {
+    const uint64_t offset = index * content.chunk_size();
+    return (map ? map->GetFileOffset(offset) : offset) < inode.released_length();
+  };
+  RestoredRange range;
   pb::Extent extent;
   extent.mutable_chunk()->set_fid(inode.attributes().fid());
   extent.mutable_chunk()->set_epoch(inode.hsm().temporary_epoch());
-  for (const pb::RestoredContent::ChunkRun& run : content.runs()) {
-    for (uint64_t index = run.first_index(); index < run.first_index() + run.count(); ++index) {
+  for (const pb::RestoredContent::ChunkRun& run : content.runs() | std::views::reverse) {
+    const auto indexes = std::views::iota(run.first_index(), run.first_index() + run.count());
+    for (uint64_t index = *std::ranges::partition_point(indexes, is_needed); index-- > run.first_index();) {
+      if (range.extents.size() >= GetFillLimit(state)) {
+        range.begin = range.extents.back().offset();
+        break;
+      }
       extent.set_offset(index * content.chunk_size());
       extent.set_length(std::min(content.chunk_size(), content.length() - extent.offset()));
       extent.mutable_chunk()->set_nonce(content.first_nonce() + index);
-      extents.push_back(extent);
+      if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) extent.set_chunk_length(extent.length());
+      for (pb::Extent& part : (map ? map->UnpackExtents({extent}) : std::vector{extent}) | std::views::reverse) {
+        if (part.offset() < inode.released_length()) range.extents.push_back(std::move(part));
+      }
     }
   }
-  if (!inode.hsm().object().has_sparse()) return extents;
-  const std::optional<SparseMap> map = SparseMap::Decode(content.ranges(), inode.hsm().object().sparse());
-  return map ? std::optional(map->UnpackExtents(extents)) : std::nullopt;
+  std::ranges::reverse(range.extents);
+  return range;
 }
 
 // An upper bound of the bytes that are only in the archive. It is not 0, because that stands for no waiting restore.
@@ -134,8 +159,8 @@ pb::Claim FileActions::StartAttempt(NodeId mover) {
 }
 
 void FileActions::CompleteRestore(const pb::RestoredContent& content) {
-  const std::optional<std::vector<pb::Extent>> extents = BuildExtents(content, inode_);
-  if (GetCurrentKind(action_) != pb::ACTION_RESTORE || !extents) {
+  std::optional<RestoredRange> range = BuildExtents(state_, content, inode_);
+  if (GetCurrentKind(action_) != pb::ACTION_RESTORE || !range) {
     FailAttempt(pb::IO_ERROR);
     return;
   }
@@ -144,7 +169,20 @@ void FileActions::CompleteRestore(const pb::RestoredContent& content) {
     // A rebuild has recorded another checksum since the claim. The next attempt verifies its copy against that one.
     if (inode_.hsm().object().checksum() != content.computed_checksum()) return FailAttempt(pb::CANCELED);
   }
-  FillReleasedRange(state_, inode_, *extents);
+  // A chunk that an earlier step has added is deleted once a change of the file removes its last extent.
+  const auto may_be_deleted = [&](const pb::Extent& extent) {
+    return extent.chunk().nonce() - content.first_nonce() >= action_.lowest_swapped_index() &&
+           !state_.Get(MakeKey(Table::kChunk, ChunkId::FromProto(extent.chunk())));
+  };
+  if (action_.has_lowest_swapped_index() && std::ranges::any_of(range->extents, may_be_deleted)) {
+    return FailAttempt(pb::CANCELED);
+  }
+  if (const auto chunk = FillReleasedRange(state_, inode_, std::move(range->extents), range->begin)) {
+    const uint64_t index = chunk->nonce - content.first_nonce();
+    action_.set_lowest_swapped_index(
+        action_.has_lowest_swapped_index() ? std::min(index, action_.lowest_swapped_index()) : index);
+  }
+  if (inode_.released_length() != 0) return;  // The completion is applied again.
   FinishRestore(state_, inode_);
   // The restore has read one imported copy. An archive replaces the object by a verified copy on each node.
   if (IsArchivedAndClean(inode_) && NeedsOwnCopies(inode_)) QueueArchive(action_.restore_uid(), pb::HsmFile());
@@ -259,6 +297,7 @@ void FileActions::AbandonAttempt() {
   }
   state_.Delete(MakeKey(Table::kTemporaryFile, fid_, inode_.hsm().temporary_epoch()));
   inode_.mutable_hsm()->clear_temporary_epoch();
+  action_.clear_lowest_swapped_index();
   state_.mutable_counters().set_temporary_files(state_.header().counters().temporary_files() - 1);
 }
 

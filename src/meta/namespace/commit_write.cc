@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/content_change.h"
+#include "common/extents.h"
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/hsm/transitions.h"
@@ -30,6 +31,17 @@ ErrorCode CheckExtent(const ShardState& state, const pb::Inode& inode, const pb:
     return pb::FILE_TOO_LARGE;
   }
   return extent.chunk().epoch() < inode.min_write_epoch() ? pb::EPOCH_FENCED : pb::OK;
+}
+
+bool HasValidSources(const pb::CommitWrite& request) {
+  const auto& sources = request.relocation().sources();
+  if (request.is_append() || sources.size() != request.extents_size()) return false;
+  for (int index = 0; index < sources.size(); ++index) {
+    const pb::Extent& copy = request.extents(index);
+    if (sources[index].offset() != copy.offset() || sources[index].length() != copy.length()) return false;
+    if (!copy.has_chunk() || (index > 0 && copy.offset() < GetEnd(sources[index - 1]))) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -64,27 +76,38 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
   pb::Attributes& attributes = *inode.mutable_attributes();
   if (!S_ISREG(attributes.mode())) return pb::INVALID_ARGUMENT;
   const bool is_compaction = request.has_compacted_layout_generation();
-  if (is_compaction && request.compacted_layout_generation() != attributes.layout_generation()) {
+  if (request.has_relocation()) {
+    if (!is_compaction || !HasValidSources(request)) return pb::INVALID_ARGUMENT;
+  } else if (is_compaction && request.compacted_layout_generation() != attributes.layout_generation()) {
     return pb::LAYOUT_CHANGED;
   }
+  std::vector<FileRange> unwritten_ranges;
   for (const pb::ByteRange& range : request.unwritten_ranges()) {
     if (range.offset() > kMaxFileSize || range.length() > kMaxFileSize) return pb::INVALID_ARGUMENT;
-    if (HasData(state, inode, range.offset(), range.offset() + range.length())) return pb::STALE;
+    unwritten_ranges.push_back({range.offset(), range.offset() + range.length()});
   }
+  if (HasData(state, inode, std::move(unwritten_ranges))) return pb::STALE;
   const uint64_t base_offset = request.is_append() ? attributes.size() : 0;
   uint64_t new_size = attributes.size();
   for (const pb::Extent& extent : request.extents()) {
     if (const ErrorCode error = CheckExtent(state, inode, extent, base_offset); error != pb::OK) return error;
+    if (request.has_relocation()) continue;
     new_size = std::max(new_size, base_offset + extent.offset() + extent.length());
     if (is_compaction && new_size > attributes.size()) return pb::INVALID_ARGUMENT;
   }
   if (const ErrorCode error = state.usage().CheckChange(inode, new_size); error != pb::OK) return error;
 
-  for (pb::Extent extent : request.extents()) {
-    extent.set_offset(base_offset + extent.offset());
-    OverwriteRange(state, inode, extent);
-    attributes.set_size(std::max(attributes.size(), extent.offset() + extent.length()));
+  std::vector extents(request.extents().begin(), request.extents().end());
+  if (request.has_relocation()) {
+    const pb::CommitWrite::Relocation& relocation = request.relocation();
+    attributes.set_replaced_bytes(attributes.replaced_bytes() -
+                                  std::min(attributes.replaced_bytes(), relocation.examined_bytes()));
+    RelocateExtents(state, inode, {relocation.sources().begin(), relocation.sources().end()}, std::move(extents));
+    return pb::OK;
   }
+  for (pb::Extent& extent : extents) extent.set_offset(base_offset + extent.offset());
+  OverwriteRanges(state, inode, std::move(extents));
+  attributes.set_size(new_size);
   if (!inode.tiering().has_name_hint()) SetNameHint(inode, request.name_hint().parent(), request.name_hint().name());
   if (is_compaction || request.extents().empty()) return pb::OK;
   RecordContentChange(state, caller, inode,

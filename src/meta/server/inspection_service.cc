@@ -2,6 +2,7 @@
 
 #include "common/extents.h"
 #include "meta/hsm/transitions.h"
+#include "meta/state/extent_store.h"
 #include "meta/state/inode_encoding.h"
 #include "meta/state/parents.h"
 
@@ -15,8 +16,7 @@ void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vect
   uint64_t extent_count = 0;
   uint64_t resident_bytes = 0;
   uint64_t previous_end = 0;
-  state.ScanPrefix(MakeKey(Table::kExtent, attributes.fid()), [&](std::string_view /*key*/, std::string_view value) {
-    const auto extent = ParseStored<pb::Extent>(value);
+  const auto check_extent = [&](const pb::Extent& extent) {
     if (extent.offset() < previous_end || extent.offset() + extent.length() > attributes.size()) {
       errors.push_back(fmt::format("the extent at offset {} overlaps another or exceeds the size", extent.offset()));
     }
@@ -32,11 +32,19 @@ void FindLayoutErrors(const ShardState& state, const pb::Inode& inode, std::vect
     ++extent_count;
     if (!is_hole) resident_bytes += extent.length();
     return true;
-  });
-  if (extent_count != inode.extent_count()) {
+  };
+  if (inode.has_layout_cleanup()) {
+    ScanExtents(state, inode, 0, kMaxOffset, check_extent);
+    if (!state.Get(MakeKey(Table::kLayoutCleanup, attributes.fid()))) errors.emplace_back("its cleanup is not queued");
+  } else {
+    state.ScanPrefix(MakeKey(Table::kExtent, attributes.fid()), [&](std::string_view /*key*/, std::string_view value) {
+      return check_extent(ParseStored<pb::Extent>(value));
+    });
+  }
+  if (extent_count != inode.extent_count() && inode.layout_cleanup().discarded().empty()) {
     errors.push_back(fmt::format("extent_count is {}, but {} extents exist", inode.extent_count(), extent_count));
   }
-  if (resident_bytes != inode.resident_bytes()) {
+  if (resident_bytes > inode.resident_bytes() || resident_bytes + GetMaxOvercount(inode) < inode.resident_bytes()) {
     errors.push_back(
         fmt::format("resident_bytes is {}, but the extents have {}", inode.resident_bytes(), resident_bytes));
   }

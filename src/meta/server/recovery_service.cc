@@ -10,6 +10,7 @@
 #include "meta/hsm/records.h"
 #include "meta/recovery/recovery.h"
 #include "meta/state/inode_encoding.h"
+#include "meta/state/layout.h"
 #include "proto/undelete.pb.h"
 
 namespace firn::meta {
@@ -221,10 +222,13 @@ Task<Status> RecoveryService::VerifyChunks(ChunkId after, pb::VerifyFilesRespons
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (!responses[index].ok()) co_return DescribeSilence(*map, nodes[index], responses[index].status());
   }
-  auto& fids = *command.mutable_fids_with_lost_chunks();
+  std::map<Fid, std::set<ChunkId>> lost_chunks;
   for (int index = 0; index < request.ids_size(); ++index) {
     if (std::ranges::any_of(responses, [index](const auto& found) { return found->is_intact(index); })) continue;
-    if (fids.empty() || *fids.rbegin() != request.ids(index).fid()) fids.Add(request.ids(index).fid());
+    lost_chunks[request.ids(index).fid()].insert(ChunkId::FromProto(request.ids(index)));
+  }
+  for (const auto& [fid, chunks] : lost_chunks) {
+    if (UsesAnyChunk(core_.GetState(), fid, chunks)) command.add_fids_with_lost_chunks(fid);
   }
   co_return Status();
 }

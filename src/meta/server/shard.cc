@@ -78,6 +78,7 @@ void Shard::Apply(uint64_t index, std::string_view command_bytes, WriteBatch& ba
   leader_->tiering.HandleEffects(outcome.effects);
   leader_->orphans.HandleEffects(outcome.effects);
   leader_->undelete_marker.HandleEffects(outcome.effects);
+  leader_->layouts.HandleEffects(outcome.effects);
   leader_->chunks.HandleEffects(outcome.effects);
   leader_->usage.HandleEffects(outcome.effects);
   leader_->usage_aggregator.HandleEffects(outcome.effects);

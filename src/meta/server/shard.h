@@ -11,6 +11,7 @@
 #include "meta/server/deletion_service.h"
 #include "meta/server/history_service.h"
 #include "meta/server/inspection_service.h"
+#include "meta/server/layout_cleaner.h"
 #include "meta/server/lock_service.h"
 #include "meta/server/mutation_service.h"
 #include "meta/server/orphan_collector.h"
@@ -42,6 +43,7 @@ struct Leader {
   MutationService mutations{core, transactions, releases, tiering};
   PolicyTimeCorrector time_corrector{core};
   OrphanCollector orphans{core};
+  LayoutCleaner layouts{core};
   ParentRecorder parents{core};
   DeletionService deletions{core};
   UndeleteMarker undelete_marker{core};

@@ -22,6 +22,7 @@ void CollectOrphans(ShardState& state, const pb::FidList& orphans) {
     FIRN_CHECK(inode.attributes().link_count() == 0);
     RemoveExtentsFrom(state, inode, 0);
     RemoveXattrs(state, *inode.mutable_attributes());
+    if (inode.has_layout_cleanup()) state.Put(MakeKey(Table::kLayoutCleanup, fid), inode.SerializeAsString());
     state.DeleteInode(fid);
     state.Delete(MakeKey(Table::kOrphan, fid));
     state.mutable_counters().set_orphans(state.header().counters().orphans() - 1);

@@ -16,7 +16,7 @@ enum class Table : char {
   kFinding = 'b',     // complement of a fid -> RecoveryFinding, during a restore
   kInode = 'i',       // fid -> Inode
   kEntry = 'e',       // parent, name -> fid, type
-  kExtent = 'x',      // fid, end offset -> Extent
+  kExtent = 'x',      // fid, layer unless it is 0, end offset -> Extent
   kChunk = 'c',       // chunk id -> number of extents that reference it
   kChunkEvent = 'C',  // sequence -> ChunkEvent
   kOrphan = 'O',      // fid -> its kDeletion key, or empty
@@ -26,6 +26,8 @@ enum class Table : char {
   kDecision = 'D',    // term, sequence -> Decision
   kXattrs = 'X',      // fid -> XattrList
   kLock = 'K',        // fid, session id, owner, is_flock -> LockRecord
+
+  kLayoutCleanup = 'w',  // fid -> empty, or the Inode of a collected orphan whose extents are still stored
 
   kUsage = 'g',        // uid, gid, project -> OwnerUsage
   kQuota = 'q',        // account kind, id -> Quota

@@ -50,7 +50,7 @@ uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
     const pb::Attributes& attributes = inode.attributes();
     return std::tuple(attributes.link_count(), attributes.atime(), attributes.mtime(), attributes.ctime(),
                       attributes.parent(), attributes.is_archived(), attributes.is_dirty(), attributes.action(),
-                      attributes.archive_volume());
+                      attributes.archive_volume(), attributes.hole_bytes());
   };
   // Two changes of a directory can set the same times. The second must still wait for the first's revocations of them.
   uint32_t bits = S_ISDIR(after.attributes().mode()) ? pb::LEASE_ATTR : pb::LEASE_NONE;
@@ -76,6 +76,7 @@ void ShardState::BeginEntry(uint64_t index, WallTime time, pb::CommandVersion ve
   entry_index_ = index;
   entry_time_ = time;
   entry_version_ = version;
+  extent_budget_ = kExtentBudget;
   effects_.changed_leases.reserve(kTypicalChangedLeaseCount);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <memory>
@@ -20,6 +21,9 @@ namespace firn::meta {
 
 inline constexpr uint32_t kShardFormatVersion = 1;
 
+// The existing extents that one log entry may handle, besides a few for each range that it names.
+inline constexpr int kExtentBudget = 4096;
+
 // What one log entry changed, for the leader's soft state.
 struct Effects {
   std::vector<pb::Lease> changed_leases;  // Derived from the records that the entry wrote.
@@ -32,6 +36,7 @@ struct Effects {
   std::vector<Fid> new_propagations;
   bool has_chunk_events = false;
   bool has_undelete_marks = false;
+  bool has_layout_cleanups = false;
 };
 
 // A shard's records. Between BeginEntry and FinishEntry it buffers one log entry's writes, and reads see them. All of
@@ -103,6 +108,12 @@ class ShardState {
   // records and events.
   void AddChunkReferences(const ChunkId& chunk, int delta) { chunk_reference_deltas_[chunk] += delta; }
 
+  // Counts one extent against kExtentBudget. Returns false if that is exhausted. Earlier formats have no budget.
+  bool TakeExtentBudget() { return entry_version_ < pb::COMMAND_VERSION_FORMAT_3 || --extent_budget_ >= 0; }
+  size_t GetExtentBudget() const {
+    return entry_version_ < pb::COMMAND_VERSION_FORMAT_3 ? SIZE_MAX / 2 : std::max(extent_budget_, 0);
+  }
+
  private:
   struct DecodedInode {
     Fid fid = 0;
@@ -124,6 +135,7 @@ class ShardState {
   WallTime entry_time_ = 0;
   pb::CommandVersion entry_version_ = pb::COMMAND_VERSION_INITIAL;
   bool is_disk_nearly_full_ = false;
+  int extent_budget_ = 0;
   bool is_header_changed_ = false;
   bool is_history_changed_ = false;
   Overlay writes_;

@@ -260,7 +260,7 @@ class Simulation {
         [this] {
           return DescribeRecords({kInode, kEntry, kExtent, kChunk, kOrphan, kIntent, kDecision, kAction, kTemporaryFile,
                                   kPurge, kPurgeByObject, kLock, kPolicy, kDeletion, kDeletionQueue, kLastLink,
-                                  kDetachedObject});
+                                  kDetachedObject, kLayoutCleanup});
         },
         kBackgroundWorkTimeout);
     WaitUntil([this] { return DescribeLeftovers(); }, kBackgroundWorkTimeout);

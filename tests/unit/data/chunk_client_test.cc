@@ -40,6 +40,24 @@ TEST_F(ChunkClientTest, AssemblesExtentsAndFillsGapsWithZeros) {
   EXPECT_EQ(world.Run(client->ReadExtents(extents, 0, 80, GetNow() + 1s)).code(), pb::NOT_FOUND);
 }
 
+TEST_F(ChunkClientTest, ReadsNearbyExtentsOfAChunkWithOneRequest) {
+  constexpr uint64_t kCount = 2000;
+  WriteCommitted(1, 2, 8 * kCount);
+  const std::array contents = {MakeContent(1, 8 * kCount), MakeContent(2, 8 * kCount)};
+  std::vector<pb::Extent> extents(kCount);
+  std::string file;
+  for (uint64_t index = 0; index < kCount; ++index) {
+    extents[index].set_offset(file.size());
+    extents[index].set_length(8);
+    extents[index].set_chunk_offset(8 * (kCount - 1 - index));
+    *extents[index].mutable_chunk() = MakeId(1 + index % 2).ToProto();
+    file += contents.at(index % 2).substr(extents[index].chunk_offset(), 8) + std::string(8, '\0');
+  }
+  const uint64_t message_count = world.GetFabric().GetMessageCount();
+  EXPECT_TRUE(*world.Run(client->ReadExtents(extents, 3, file.size() - 3, GetNow() + 1s)) == file.substr(3));
+  EXPECT_LT(world.GetFabric().GetMessageCount() - message_count, 50);
+}
+
 TEST_F(ChunkClientTest, ConcurrentSmallWritesShareRequestsAndSyncs) {
   const uint64_t message_count = world.GetFabric().GetMessageCount();
   const uint64_t sync_count = nodes[0]->GetDisk().GetSyncCount();
