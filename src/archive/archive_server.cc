@@ -70,7 +70,8 @@ class ArchiveServer final : public Service {
 
  private:
   Task<> FillHeartbeat(pb::Heartbeat& heartbeat) {
-    heartbeat.set_retains_items(quarantine_.IsRetaining() && quarantine_.GetItemCount() > 0);
+    heartbeat.set_retains_items(quarantine_.IsRetaining() &&
+                                (quarantine_.GetItemCount() > 0 || !unreconciled_shards_.empty()));
     return evacuator_.FillHeartbeat(heartbeat);
   }
 

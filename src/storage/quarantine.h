@@ -68,6 +68,7 @@ class Quarantine {
     if (ids.empty()) return;
     Insert(ids, GetClock());
     std::vector<std::string> names;
+    names.reserve(ids.size());
     for (const auto& [fid, index, number] : ids) names.push_back(fmt::format("{:#x}:{}:{:#x}", fid, index, number));
     spdlog::warn("shard {} does not name {} stored items, which stay in quarantine for purge_delay: {}",
                  GetShard(ids.front().fid), ids.size(), fmt::join(names, " "));

@@ -19,7 +19,7 @@ from support.errors import get_errno
 from support.files import KIB, MIB, append_bytes, assert_tree_content, create_tree, list_regular_files, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import requires_root
-from support.recovery import open_full_pipe
+from support.recovery import open_full_pipe, pause_running_archive
 from support.usage import read_usage, walk_usage
 from support.users import OTHER_USER, OWNER
 from support.waiting import map_in_parallel, start_call, wait_until
@@ -482,9 +482,7 @@ def test_file_that_was_undeleted_after_the_backup_is_reported_and_gets_a_whole_p
 def test_copy_of_an_archive_that_was_running_during_the_backup_is_not_purged(cluster):
     path = cluster.mounts[0] / "file"
     content = write_file(path, 2 * MIB)
-    cluster.run_firn("hsm", "archive", path)
-    wait_until(lambda: cluster.get_status()["hsm"]["running"] == 1, "the archive attempt")
-    with cluster.pause(*cluster.list_processes("mover")):
+    with pause_running_archive(cluster, path):
         create_backup(cluster)
     cluster.archive_and_release(path)
     wait_until(lambda: cluster.get_status()["data"]["bytes_used"] == 0, "the removal of chunks")

@@ -12,9 +12,11 @@ from support.files import KIB, MIB, append_bytes, create_directories, list_regul
 from support.marks import requires_root
 from support.recovery import (
     POSITION_DELAY,
+    accept_metadata_disks,
     find_shard_leader,
     read_cluster_status,
     run_operator_command,
+    save_metadata_disks,
     spawn_with_small_pipe,
     swap_metadata_disks,
     wait_for_chunk_bytes,
@@ -96,12 +98,15 @@ def test_restore_prefers_the_copy_with_the_latest_content_to_the_latest_copy(clu
     path = cluster.mounts[0] / "log"
     content = write_file(path, SIZE)
     create_backup(cluster)
+    snapshot = save_metadata_disks(cluster, "old")
     append_bytes(path, b"archived")
+    cluster.run_firn("hsm", "archive", "--wait", path)
+    time.sleep(POSITION_DELAY)
+    accept_metadata_disks(cluster, snapshot)
     cluster.run_firn("hsm", "archive", "--wait", path)
     lose_and_restore_metadata(cluster)
     cluster.restart_all()
     assert path.read_bytes() == content + b"archived"
-    # The count of changes is lower than in the history of the first copy.
     write_file(path, KIB, seed="latest")
     cluster.run_firn("hsm", "archive", "--wait", path)
 
@@ -188,8 +193,8 @@ def test_updated_file_keeps_the_acl_of_the_backup_only_if_its_content_had_that_a
     assert OWNER.call(revoked.read_bytes) == OTHER_USER.call(unchanged.read_bytes) == b"final text"
 
 
-def create_files_with_older_versions(cluster, file_count):
-    """After this, a restore moves each file to lost+found, and its report exceeds a small pipe."""
+def start_restore_of_older_versions(cluster, file_count):
+    """Returns a restore that moves all files to lost+found and is blocked in the report of shard 2, and its lines."""
     directories = create_directories(cluster.mounts[0], 4)
     paths = [directories[index % len(directories)] / f"file-{index}" for index in range(file_count)]
     for version in range(3):
@@ -200,15 +205,16 @@ def create_files_with_older_versions(cluster, file_count):
         elif version == 1:
             create_backup(cluster)
     wait_for_chunk_bytes(cluster, file_count * 10 * KIB)
+    swap_metadata_disks(cluster)
+    process, lines = spawn_with_small_pipe(cluster, format_backup_command(cluster, "restore"))
+    next(line for line in lines if line.get("fid", 0) >> 48 == 2)
+    return process, lines
 
 
 def test_overlapping_restores_leave_each_file_with_a_name(cluster):
     file_count = 240
-    create_files_with_older_versions(cluster, file_count)
-    swap_metadata_disks(cluster)
+    first_run, first_lines = start_restore_of_older_versions(cluster, file_count)
 
-    first_run, first_lines = spawn_with_small_pipe(cluster, format_backup_command(cluster, "restore"))
-    next(line for line in first_lines if line.get("fid", 0) >> 48 == 2)
     second_run, second_lines = spawn_with_small_pipe(cluster, format_backup_command(cluster, "restore"))
     next(line for line in second_lines if "fid" in line)
     list(first_lines)
@@ -224,10 +230,7 @@ def test_overlapping_restores_leave_each_file_with_a_name(cluster):
 
 def test_restore_that_died_after_the_shards_finished_repeats_its_report(cluster):
     file_count = 240
-    create_files_with_older_versions(cluster, file_count)
-    swap_metadata_disks(cluster)
-    first_run, lines = spawn_with_small_pipe(cluster, format_backup_command(cluster, "restore"))
-    next(line for line in lines if line.get("fid", 0) >> 48 == 2)
+    first_run, lines = start_restore_of_older_versions(cluster, file_count)
 
     # The shards finish, but do not serve before a storage node has reported, and the command waits for that.
     with cluster.pause(*cluster.list_processes("data"), *cluster.list_processes("archive")):
@@ -303,3 +306,29 @@ def test_backup_removes_the_pages_of_a_run_that_filled_the_disk(cluster):
         "a backup",
         interval=1,
     )
+
+
+@pytest.mark.parametrize("drained_count", [1, 3])
+def test_restore_after_the_initial_voters_have_elected_leaders_under_the_initial_map(cluster, drained_count):
+    content = write_file(cluster.mounts[0] / "file", SIZE)
+    create_backup(cluster)
+    drained_servers = cluster.list_processes("meta")[:drained_count]
+    for _ in drained_servers:
+        cluster.run_firn("cluster", "add", "--dir", cluster.directory, "meta")
+    for server in drained_servers:
+        run_operator_command(cluster, "node", "drain", server.name, "--wait")
+    storage_nodes = cluster.list_processes("data") + cluster.list_processes("archive")
+    cluster.kill(*storage_nodes, *cluster.list_processes("mover"), *cluster.list_processes("mount"))
+    swap_metadata_disks(cluster)
+    wait_until(lambda: find_shard_leader(cluster, 1), "an election")
+
+    restore = start_call(cluster.run_firn, *format_backup_command(cluster, "restore"))
+    for node in storage_nodes:
+        cluster.start(node)
+    restore.result()
+
+    cluster.start_all()
+    for server in drained_servers:
+        run_operator_command(cluster, "node", "drain", server.name, "--wait")
+    cluster.kill(*map(cluster.get_process, (server.name for server in drained_servers)))
+    assert (cluster.mounts[0] / "file").read_bytes() == content

@@ -13,6 +13,7 @@ from support.marks import expect_failure, requires_root
 from support.recovery import (
     POSITION_DELAY,
     accept_metadata_disks,
+    pause_running_archive,
     read_cluster_status,
     run_operator_command,
     save_metadata_disks,
@@ -54,9 +55,7 @@ def test_files_whose_chunks_are_gone_get_their_archive_copies_or_are_reported(cl
 def test_copy_of_an_archive_that_ran_during_the_snapshot_survives_until_the_right_disks_return(cluster):
     path = cluster.mounts[0] / "file"
     content = write_file(path, 2 * MIB)
-    cluster.run_firn("hsm", "archive", path)
-    wait_until(lambda: cluster.get_status()["hsm"]["running"] == 1, "the archive attempt")
-    with cluster.pause(*cluster.list_processes("mover")):
+    with pause_running_archive(cluster, path):
         snapshot = save_metadata_disks(cluster, "old")
     cluster.archive_and_release(path)
     wait_for_chunk_bytes(cluster, 0)

@@ -12,20 +12,26 @@ constexpr Duration kStoreTimeout = 5s;
 
 }  // namespace
 
+pb::UndeleteMarks UndeleteMarker::ReadMarks(Fid after_fid) const {
+  pb::UndeleteMarks marks;
+  context_.GetState().Scan(MakeKey(Table::kUndeleteMark, after_fid + 1), GetPrefixEnd(MakeKey(Table::kUndeleteMark)),
+                           [&](std::string_view /*key*/, std::string_view value) {
+                             *marks.add_marks() = ParseStored<pb::UndeleteMark>(value);
+                             return marks.marks_size() < kMarksPerBatch;
+                           });
+  return marks;
+}
+
 Task<> UndeleteMarker::Run() {
   while (true) {
-    pb::UndeleteMarks marks;
-    context_.GetState().ScanPrefix(MakeKey(Table::kUndeleteMark),
-                                   [&](std::string_view /*key*/, std::string_view value) {
-                                     *marks.add_marks() = ParseStored<pb::UndeleteMark>(value);
-                                     return marks.marks_size() < kMarksPerBatch;
-                                   });
-    if (marks.marks().empty()) {
-      co_await mark_added_.Wait();
-      co_await Sleep(kBatchDelay);
-    } else if (!(co_await SendMarks(marks)).ok()) {
-      co_await Sleep(kBackgroundRetryDelay);
-    }
+    if (ReadMarks(0).marks().empty()) co_await mark_added_.Wait();
+    co_await Sleep(kBatchDelay);
+    // A pass goes on after a failure, so that the nodes that answer get all marks.
+    bool has_failed = false;
+    for (pb::UndeleteMarks marks = ReadMarks(0); !marks.marks().empty();
+         marks = ReadMarks(marks.marks().rbegin()->fid()))
+      has_failed |= !(co_await SendMarks(marks)).ok();
+    if (has_failed) co_await Sleep(kBackgroundRetryDelay);
   }
 }
 

@@ -15,6 +15,7 @@ class UndeleteMarker {
   }
 
  private:
+  pb::UndeleteMarks ReadMarks(Fid after_fid) const;
   Task<> Run();
   Task<Status> SendMarks(const pb::UndeleteMarks& marks);
 

@@ -62,6 +62,13 @@ def accept_metadata_disks(cluster, source):
     return report
 
 
+def pause_running_archive(cluster, path):
+    """Requests an archive of `path`. For the duration of a with block, its attempt stays running."""
+    cluster.run_firn("hsm", "archive", path)
+    wait_until(lambda: cluster.get_status()["hsm"]["running"] == 1, "the archive attempt")
+    return cluster.pause(*cluster.list_processes("mover"))
+
+
 def wait_for_chunk_bytes(cluster, byte_count):
     """Waits until each data node stores `byte_count` bytes."""
     expected_count = byte_count * len(cluster.list_processes("data"))
