@@ -133,6 +133,26 @@ def test_mount_that_stays_up_reads_the_restored_content_and_later_changes(cluste
     assert call_within(30, (reader / "restored").read_bytes) == contents["restored"]
 
 
+def test_descriptor_that_stays_open_writes_and_reads_the_restored_file(cluster):
+    path = cluster.mounts[0] / "log"
+    content = write_file(path, SIZE)
+    create_backup(cluster)
+    with path.open("a+b", buffering=0) as file:
+        for _ in range(3):
+            file.write(make_content("lost", SIZE))
+            os.fsync(file.fileno())
+
+        lose_and_restore_metadata(cluster)
+        time.sleep(LEASE_DELAY)
+
+        assert os.fstat(file.fileno()).st_size == SIZE
+        file.write(b"kept")
+        os.fsync(file.fileno())
+        assert call_within(30, os.pread, file.fileno(), 4 * SIZE, 0) == content + b"kept"
+    cluster.restart_all()
+    assert path.read_bytes() == content + b"kept"
+
+
 def test_each_restore_from_one_backup_issues_new_fids(cluster):
     write_file(cluster.mounts[0] / "file", SIZE)
     create_backup(cluster)

@@ -13,6 +13,7 @@ from support.marks import expect_failure, requires_root
 from support.recovery import (
     POSITION_DELAY,
     accept_metadata_disks,
+    open_full_pipe,
     pause_running_archive,
     read_cluster_status,
     run_operator_command,
@@ -49,6 +50,33 @@ def test_files_whose_chunks_are_gone_get_their_archive_copies_or_are_reported(cl
     assert findings == {("updated", "/rewritten"), ("lost", "/deleted")}
     (root / "deleted").unlink()
     cluster.assert_fsck_passes()
+
+
+def test_interrupted_acceptance_keeps_the_shard_halted_and_can_be_repeated(cluster):
+    root = cluster.mounts[0]
+    content = write_file(root / "released", SIZE)
+    write_file(root / "deleted", SIZE)
+    snapshot = save_metadata_disks(cluster, "old")
+    (root / "deleted").unlink()
+    cluster.archive_and_release(root / "released")
+    wait_for_chunk_bytes(cluster, 0)
+    swap_metadata_disks(cluster, snapshot)
+
+    with open_full_pipe() as output:
+        command = [cluster.binary_directory / "firn", "accept-history", "--config", cluster.directory / "firn.toml"]
+        interrupted = cluster.spawn(*command, stdout=output)
+        wait_until(lambda: "has ended" in run_operator_command(cluster, "status", check=False).stderr, "the command")
+        cluster.kill_all()
+        interrupted.kill()
+    assert (
+        "`firn accept-history` has ended"
+        in cluster.run_firn("cluster", "up", "--dir", cluster.directory, check=False).stderr
+    )
+    report = run_operator_command(cluster, "accept-history").stdout
+
+    cluster.start_all()
+    assert report.split()[:2] == ["lost", "/deleted"]
+    assert (root / "released").read_bytes() == content
 
 
 @pytest.mark.cluster_options(archive_bandwidth="1MiB")
