@@ -9,7 +9,7 @@ the start. With one archive node, all its files gave `EIO`.
 after a crash during the rebuild, the rest was even cut off. A copy with a damaged trailer was dropped too, and one read error
 stopped the node's start.
 
-**Fix:** `VolumeRecovery` searches for the next intact header, and records the bytes between as an unidentified range, which keeps
+**Fix:** `VolumeRecovery` searches for the next header, and records the bytes between as an unidentified range, which keeps
 the volume. The shards know the offset, size and checksum of a copy in such a range, and its header's size follows from the
 range's end. So it is catalogued as bad, and its content stays readable. A volume that cannot be read stays open until a start has
 scanned it.
@@ -17,7 +17,8 @@ scanned it.
 **Rejected and left:** After a damaged header, the search also finds copies that are only the content of the damaged one, for
 example an archived volume file. Their lengths are not trusted unless their trailer matches, and they yield to a later copy with
 the same id. Otherwise they are quarantined like any unnamed copy, and a restore of the metadata within that time may adopt them.
-The damaged copy around them is not identified. Of two adjacent copies with damaged headers, only the second is readable.
+A copy with a damaged header is
+unreadable if the next one's magic or version is damaged too.
 
 **Cost:** One more listing of all objects after a start that has found such a range. Not measured.
 

@@ -12,7 +12,7 @@ against all shards.
 that fits only above the high watermark is admitted there. Smaller restores may pass a head that has waited for 3 s.
 
 **Rejected and left:** Unlimited overtaking would starve a large restore, because each small one keeps its space for the grace
-time. So periods with and without it alternate. A shard with 128 or more releasable files reports no bound.
+time. So periods with and without it alternate. A shard with 128 or more releasable files reports no bound, and its last one counts for a second.
 
 **Cost:** A second index of the backlog in memory. A large restore can wait for one more `restore_grace_time`. Not measured.
 

@@ -6,7 +6,8 @@
 
 **Cause:** A shard reported only a user's 32 oldest demands.
 
-**Fix:** The limit applies to each pair of nodes.
+**Fix:** The limit applies to each pair of nodes. Such restores also kept their reservations on the fast tier, which blocked
+others in the same way. When space is short, the leader now probes their nodes, and suspends them until one answers.
 
 **Cost:** Larger reports with many archive nodes. Not measured.
 

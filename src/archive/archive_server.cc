@@ -64,6 +64,7 @@ class ArchiveServer final : public Service {
     });
     tasks_.Spawn(FollowMap());
     tasks_.Spawn(MeasureSpace());
+    tasks_.Spawn(FindDroppedRepairs());
     if (store_->GetRecovery().HasUnidentifiedRanges()) tasks_.Spawn(IdentifyDamagedCopies());
     tasks_.Spawn(RunTombstoneExpiry());
   }
@@ -138,7 +139,7 @@ class ArchiveServer final : public Service {
     status.set_volume_count(summary.volume_count());
     status.set_pending_repairs(repairer_.GetPendingCount());
     status.set_lost_copies(repairer_.GetLostCount());
-    status.set_is_reconciling(!unreconciled_shards_.empty());
+    status.set_is_reconciling(!unreconciled_shards_.empty() || has_dropped_repairs_);
     status.set_quarantined_copies(quarantine_.GetItemCount());
     status.set_copies_repaired(repairer_.GetRepairedCount());
     status.set_bad_copies_found(store_->GetBadCopyCount());
@@ -233,6 +234,19 @@ class ArchiveServer final : public Service {
     }
   }
 
+  // The node counts as reconciling until it has queued them again.
+  Task<> FindDroppedRepairs() {
+    for (uint64_t dropped_count = 0;;) {
+      co_await repairer_.WaitForDroppedRepairs(dropped_count);
+      has_dropped_repairs_ = true;
+      co_await Sleep(kFirstReconciliationInterval);
+      dropped_count = repairer_.GetDroppedCount();
+      for (ShardId shard = kFirstShard; shard <= router_.GetMap().open_shard_count(); ++shard)
+        co_await FindMissingCopies(shard);
+      has_dropped_repairs_ = false;
+    }
+  }
+
   Task<> FindMissingCopies(ShardId shard) {
     return ScanObjects(router_, shard, [this](const pb::ListObjectsResponse& page) { return CheckObjects(page); });
   }
@@ -264,6 +278,7 @@ class ArchiveServer final : public Service {
   VolumeRepacker repacker_;
   VolumeScrubber scrubber_;
   std::set<ShardId> unreconciled_shards_;  // No comparison with their present history has been completed.
+  bool has_dropped_repairs_ = false;
   Evacuator evacuator_;
   MapFollower map_follower_;
   ScanPacer pacer_{kScannedRecordsPerSecond};

@@ -13,6 +13,7 @@ constexpr char kVolumePrefix = 'm';
 constexpr char kPositionPrefix = 'p';
 constexpr char kRepackPrefix = 'r';
 constexpr char kTombstonePrefix = 't';
+constexpr int kMaxUnidentifiedRangeCount = 1024;  // Of one volume. Further ones extend the last.
 
 std::string MakeObjectKey(char prefix, const ObjectId& id) {
   return MakeRecordKey(prefix, id.fid, id.action_id, id.attempt);
@@ -192,6 +193,10 @@ void Catalog::AddUnidentifiedRange(VolumeId volume, uint64_t begin, uint64_t end
   auto& ranges = *EditVolume(update, volume).mutable_unidentified_ranges();
   // A scan that a crash has interrupted finds the ranges after its last copy again.
   while (!ranges.empty() && ranges.rbegin()->begin() >= begin) ranges.RemoveLast();
+  if (ranges.size() >= kMaxUnidentifiedRangeCount) {
+    begin = ranges.rbegin()->begin();
+    ranges.RemoveLast();
+  }
   pb::VolumeRecord::Range& range = *ranges.Add();
   range.set_begin(begin);
   range.set_end(end);
@@ -242,7 +247,8 @@ void Catalog::SetScrubCursor(VolumeId volume) {
 void Catalog::CountVolume(VolumeId volume, const pb::VolumeRecord& record, int64_t sign) {
   // The other bytes of an imported volume are not Firn's to free.
   if (!IsImportedVolume(volume)) {
-    summary_.set_dead_bytes(summary_.dead_bytes() + sign * (record.size() - record.live_bytes()));
+    summary_.set_dead_bytes(summary_.dead_bytes() +
+                            sign * (record.size() - std::min(record.size(), record.live_bytes())));
   }
   if (record.repack_reason() == pb::REPACK_NONE) return;
   summary_.set_volumes_to_repack(summary_.volumes_to_repack() + sign);

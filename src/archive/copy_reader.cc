@@ -20,7 +20,8 @@ struct PlannedRange {
 
 void FillResponse(VolumeStore& store, const PlannedRange& range, Result<std::string> bytes) {
   if (!bytes.ok()) {
-    store.SetCopyStatus(range.copy, bytes.status());
+    // A drive's CORRUPTED means that the volume is absent or too short.
+    store.SetCopyStatus(range.copy, Status(bytes.code(), bytes.status().message(), kIncompleteCopy));
     range.response->set_code(bytes.code() == pb::CORRUPTED ? pb::CORRUPTED : pb::IO_ERROR);
     return;
   }

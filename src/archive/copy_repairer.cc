@@ -74,6 +74,17 @@ Task<> CopyRepairer::WaitForCapacity() {
   while (objects_.size() >= kMaxQueuedRepairs) co_await Sleep(kGatherDelay);
 }
 
+void CopyRepairer::DropRepair(const ObjectId& id) {
+  objects_.erase(id);
+  takeovers_.erase(id);
+  ++dropped_count_;
+  repair_dropped_.NotifyAll();
+}
+
+Task<> CopyRepairer::WaitForDroppedRepairs(uint64_t known_count) {
+  while (dropped_count_ == known_count) co_await repair_dropped_.Wait();
+}
+
 bool CopyRepairer::NeedsRebuild(const ObjectId& id) const {
   const std::optional<pb::CopyRecord> record = store_.GetCatalog().FindCopy(id);
   return record ? record->is_bad() : !store_.GetCatalog().IsPurged(id);
@@ -173,7 +184,12 @@ Task<> CopyRepairer::FinishRepairs(std::vector<ObjectId> ids) {
   std::vector<MovedCopy> moved_copies;
   for (const ObjectId& id : ids) {
     if (NeedsRebuild(id) && !IsTakenOverElsewhere(id)) {
-      queue_.Schedule(id, GetNow() + kRepairRetryDelay);
+      // Those whose source is down must leave capacity for the others.
+      if (queue_.GetSize() < kMaxQueuedRepairs / 2) {
+        queue_.Schedule(id, GetNow() + kRepairRetryDelay);
+      } else {
+        DropRepair(id);
+      }
       continue;
     }
     objects_.erase(id);

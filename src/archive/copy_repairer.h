@@ -29,6 +29,10 @@ class CopyRepairer {
   // Backpressure for callers that check many objects.
   Task<> WaitForCapacity();
 
+  // Failed repairs are retried only while they fill at most half of the queue. The others need another CheckObject.
+  uint64_t GetDroppedCount() const { return dropped_count_; }
+  Task<> WaitForDroppedRepairs(uint64_t known_count);
+
   bool IsPending(const ObjectId& id) const { return objects_.contains(id); }
   uint64_t GetPendingCount() const { return objects_.size(); }
   uint64_t GetRepairedCount() const { return repaired_count_; }
@@ -42,6 +46,7 @@ class CopyRepairer {
   };
 
   void Schedule(const ObjectId& id, uint64_t size, uint64_t checksum);
+  void DropRepair(const ObjectId& id);
   bool NeedsRebuild(const ObjectId& id) const;
   bool IsTakenOverElsewhere(const ObjectId& id) const;
   Task<> RunRepairs();
@@ -60,6 +65,8 @@ class CopyRepairer {
   DueQueue<ObjectId> queue_;
   LossTracker<ObjectId> losses_{router_, [this](const ObjectId& id) { return !NeedsRebuild(id); }};
   uint64_t repaired_count_ = 0;
+  uint64_t dropped_count_ = 0;
+  Notifier repair_dropped_;
   TaskScope tasks_;
 };
 

@@ -70,7 +70,7 @@ class VolumeDevice {
   // Starts to mount `volume`, which no other drive may hold. The drive must have no open handle.
   virtual std::unique_ptr<DriveHandle> OpenDrive(size_t drive_index, VolumeId volume, Use use) = 0;
 
-  // Sets the limits, the drives' statistics, and an entry with the volume and position of each drive.
+  // Sets the limits, the drives' statistics, is_stalled, and an entry with the volume and position of each drive.
   virtual void FillStatus(pb::ArchiveNodeStatus& status) const = 0;
 
   // The following need no drive.

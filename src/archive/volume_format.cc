@@ -12,6 +12,8 @@ namespace {
 constexpr std::string_view kMagic = "FCPY";
 constexpr uint64_t kScanBufferSize = 4 * kMiB;
 
+bool IsKnownVersion(uint32_t version) { return version == kVolumeFormatVersion || version == kSparseCopyFormatVersion; }
+
 }  // namespace
 
 std::string EncodeCopyHeader(const pb::CopyDescriptor& descriptor) {
@@ -39,7 +41,7 @@ Result<CopyHeader> DecodeCopyHeader(std::string_view bytes) {
   CopyHeader header{.size = static_cast<uint32_t>(kFixedHeaderSize + descriptor_size)};
   std::string_view checksum = input.substr(descriptor_size);
   if (ConsumeBigEndian<uint32_t>(checksum) != ComputeCrc32c(bytes.substr(0, header.size - 4))) return make_error();
-  if (version != kVolumeFormatVersion && version != kSparseCopyFormatVersion) {
+  if (!IsKnownVersion(version)) {
     return Status(pb::NOT_SUPPORTED,
                   fmt::format("archive copy has format version {}, but this build reads only {} and {}", version,
                               kVolumeFormatVersion, kSparseCopyFormatVersion));
@@ -73,9 +75,10 @@ Task<Result<VolumeScanner::ScannedCopy>> VolumeScanner::ScanCopy(uint64_t offset
 
 Task<Result<uint64_t>> VolumeScanner::FindHeader(uint64_t offset) {
   while (offset + kFixedHeaderSize <= end_offset_) {
-    const Result<std::string_view> bytes = co_await ReadBuffered(offset, kFixedHeaderSize + kMaxDescriptorSize);
+    const Result<std::string_view> bytes = co_await ReadBuffered(offset, kFixedHeaderSize);
     FIRN_CO_RETURN_IF_ERROR(bytes);
-    if (DecodeCopyHeader(*bytes).ok()) co_return offset;
+    std::string_view version = bytes->substr(kMagic.size());
+    if (bytes->starts_with(kMagic) && IsKnownVersion(ConsumeBigEndian<uint32_t>(version))) co_return offset;
     // The end of the buffer may hold a prefix of the magic.
     offset += std::min(bytes->find(kMagic, 1), bytes->size() - kMagic.size() + 1);
   }
@@ -88,7 +91,7 @@ Task<Result<uint64_t>> VolumeScanner::ComputeChecksum(const pb::CopyRecord& reco
   for (uint64_t position = GetContentOffset(record); position < content_end;) {
     const Result<std::string_view> bytes = co_await ReadBuffered(position, 1);
     FIRN_CO_RETURN_IF_ERROR(bytes);
-    if (bytes->empty()) co_return Status(pb::CORRUPTED, "the volume ends within the copy");
+    if (bytes->empty()) co_return Status(pb::CORRUPTED, "the volume ends within the copy", kIncompleteCopy);
     const std::string_view content = bytes->substr(0, content_end - position);
     checksum.Update(content);
     position += content.size();

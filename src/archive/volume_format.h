@@ -68,7 +68,7 @@ class VolumeScanner {
   // Fails with CORRUPTED if no complete record with an intact header starts at `offset`.
   Task<Result<ScannedCopy>> ScanCopy(uint64_t offset);
 
-  // The lowest offset from `offset` on that has an intact header, or the end offset.
+  // The lowest offset from `offset` on that has a header's magic and a known version, or the end offset.
   Task<Result<uint64_t>> FindHeader(uint64_t offset);
 
   // Fails with CORRUPTED unless the volume holds an intact copy of `id` as `record` describes it.

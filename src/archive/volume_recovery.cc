@@ -86,14 +86,15 @@ Status VolumeRecovery::GetScanError(VolumeId volume) const {
 bool VolumeRecovery::IdentifyCopy(pb::CopyRecord& record) const {
   if (!HasUnidentifiedRanges(record.volume())) return false;
   const pb::VolumeRecord volume = *catalog_.FindVolume(record.volume());
-  const auto range = std::ranges::find_if(volume.unidentified_ranges(), [&](const pb::VolumeRecord::Range& candidate) {
-    return candidate.begin() <= record.offset() && record.offset() < candidate.end();
-  });
+  const auto& ranges = volume.unidentified_ranges();
   record.set_header_size(kFixedHeaderSize);
-  if (range == volume.unidentified_ranges().end() || GetEndOffset(record) > range->end()) return false;
-  // Exact for the last copy of the range. After a wrong guess the content fails its checksum, and the record only keeps
-  // the volume.
-  if (const uint64_t descriptor_size = range->end() - GetEndOffset(record); descriptor_size <= kMaxDescriptorSize) {
+  const auto first = std::ranges::upper_bound(ranges, record.offset(), {}, &pb::VolumeRecord::Range::end);
+  // Content that looks like headers divides a copy into several ranges.
+  const auto last = std::ranges::lower_bound(ranges, GetEndOffset(record), {}, &pb::VolumeRecord::Range::end);
+  if (last == ranges.end() || first->begin() > record.offset()) return false;
+  // Exact unless the next copy has lost its magic too. After a wrong guess the content fails its checksum, and the
+  // record only keeps the volume.
+  if (const uint64_t descriptor_size = last->end() - GetEndOffset(record); descriptor_size <= kMaxDescriptorSize) {
     record.set_header_size(kFixedHeaderSize + descriptor_size);
     record.set_is_salvageable(true);
   }

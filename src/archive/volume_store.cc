@@ -112,7 +112,12 @@ void VolumeStore::SetCopyStatus(const CatalogEntry& copy, const Status& status) 
   const bool was_bad = record->is_bad();
   const bool is_salvageable =
       status.code() == pb::CORRUPTED && status.detail() == kInvalidHeader && (!was_bad || record->is_salvageable());
-  if (was_bad == !status.ok() && record->is_salvageable() == is_salvageable) return;
+  const bool is_volume_short = status.code() == pb::CORRUPTED && status.detail() == kIncompleteCopy &&
+                               IsImportedVolume(record->volume()) && (!was_bad || record->is_volume_short());
+  if (was_bad == !status.ok() && record->is_salvageable() == is_salvageable &&
+      record->is_volume_short() == is_volume_short)
+    return;
+  record->set_is_volume_short(is_volume_short);
   record->set_is_bad(!status.ok());
   record->set_is_salvageable(is_salvageable);
   catalog_->PutCopies({{copy.id, *record}});
@@ -131,7 +136,14 @@ Task<> VolumeStore::CheckVolumeSizes(std::vector<CatalogEntry>& copies) {
     if (IsSyntheticVolume(volume)) continue;
     if (!volume_sizes.contains(volume)) volume_sizes.emplace(volume, co_await device_->GetSize(volume));
     const Result<uint64_t>& size = volume_sizes.at(volume);
-    if (size.ok() && *size >= GetEndOffset(copy.record)) continue;
+    if (size.ok() && *size >= GetEndOffset(copy.record)) {
+      // The file system with the imported volumes may have been mounted late.
+      if (copy.record.is_volume_short() && catalog_->FindCopy(copy.id).value_or(pb::CopyRecord()).is_volume_short()) {
+        SetCopyStatus(copy, Status());
+        copy.record.set_is_bad(false);
+      }
+      continue;
+    }
     // A repack may have moved the copy and erased the volume during the waits above.
     if (const auto current = catalog_->FindCopy(copy.id); current && current->volume() != volume) {
       copy.record = *current;
@@ -139,8 +151,9 @@ Task<> VolumeStore::CheckVolumeSizes(std::vector<CatalogEntry>& copies) {
     }
     // Later copies must not go into a volume that has lost its earlier content.
     if (idle_volumes_.erase(volume) > 0) CloseVolume(volume);
-    SetCopyStatus(copy, size.ok() ? Status(pb::CORRUPTED, fmt::format("volume {:#x} is missing or truncated", volume))
-                                  : size.status());
+    const std::string problem =
+        size.ok() ? fmt::format("volume {:#x} is missing or truncated", volume) : size.status().ToString();
+    SetCopyStatus(copy, Status(pb::CORRUPTED, problem, kIncompleteCopy));
     copy.record.set_is_bad(true);
   }
 }

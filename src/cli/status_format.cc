@@ -95,6 +95,7 @@ Json FormatShard(const pb::StatusReport& report, const pb::ShardReport& shard) {
 // A very slow node may not answer the query. Its peers then give its last report.
 pb::Impairment FindImpairment(const pb::StatusReport& report, const pb::NodeReport& node) {
   if (node.has_meta()) return node.meta().health().impairment();
+  if (node.archive().is_stalled()) return pb::IMPAIRMENT_SLOW_DISK;
   for (const pb::NodeReport& peer : report.nodes()) {
     const auto& slow_peers = peer.meta().health().slow_peers();
     if (const auto entry = slow_peers.find(node.id()); entry != slow_peers.end()) return entry->second;

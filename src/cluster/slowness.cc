@@ -88,7 +88,10 @@ pb::Impairment FindSlowResource(const pb::NodeHealth& own, LoopDelays loop_delay
                kDiskMargin + kSlowFactor * loop_delays.maximum}}) {
     if (IsSlow(metric, own, peers)) return metric.impairment;
   }
-  return pb::IMPAIRMENT_NONE;
+  const auto reaches_more_archives = [&own](const Health* peer) {
+    return peer->impairment() == pb::IMPAIRMENT_NONE && peer->silent_archive_count() < own.silent_archive_count();
+  };
+  return std::ranges::any_of(peers, reaches_more_archives) ? pb::IMPAIRMENT_SLOW_NETWORK : pb::IMPAIRMENT_NONE;
 }
 
 void SlownessFilter::AddObservation(pb::Impairment observed, TimePoint now) {

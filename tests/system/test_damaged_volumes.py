@@ -1,13 +1,11 @@
 """A damaged header or trailer costs no content, and no other copy of its volume."""
 
-import errno
 from pathlib import Path
 
 import pytest
 
 from support.archive_nodes import add_archive_node, flip_bit, locate_copy, remove_catalog, run_node_command
 from support.disk_faults import find_stored_copies
-from support.errors import raises_errno
 from support.files import KIB, assert_same_bytes, make_content
 from support.waiting import call_within, wait_until
 
@@ -56,6 +54,7 @@ def test_scan_keeps_the_copies_around_damaged_headers_and_trailers(cluster, is_r
     paths, header_offsets, content_offsets = zip(*(locate_copy(node, data) for data in contents.values()), strict=True)
     (path,) = set(paths)
     flip_bit(path, header_offsets[0 if is_removed else 1] + DESCRIPTOR_OFFSET)
+    flip_bit(path, header_offsets[2] + DESCRIPTOR_OFFSET)
     flip_bit(path, header_offsets[3] + DESCRIPTOR_SIZE_OFFSET)
     flip_bit(path, content_offsets[5] + FILE_SIZE)
     flip_bit(path, header_offsets[7])
@@ -75,7 +74,7 @@ def test_content_that_contains_copies_does_not_displace_real_ones(cluster):
     node = cluster.start(node)
     # It ends with a header whose length reaches over the next real copy.
     prefix = make_content("prefix", KIB)
-    (container,) = archive_files(cluster, [prefix + volume_path.read_bytes()[: -FILE_SIZE // 2]], first_index=2)
+    contents |= archive_files(cluster, [prefix + volume_path.read_bytes()[: -FILE_SIZE // 2]], first_index=2)
     contents |= archive_files(cluster, [make_content(index, FILE_SIZE // 4) for index in range(3, 7)], first_index=3)
     cluster.kill(node)
     path, header_offset, _ = locate_copy(node, prefix)
@@ -83,8 +82,6 @@ def test_content_that_contains_copies_does_not_displace_real_ones(cluster):
     remove_catalog(node)
     restart_and_wait_for_reclamation(cluster, node)
     assert_contents(contents)
-    with raises_errno(errno.EIO):
-        container.read_bytes()
 
 
 @uses_one_node

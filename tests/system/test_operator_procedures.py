@@ -111,9 +111,6 @@ def test_shard_is_added_beside_dead_metadata_node(cluster):
     run_command(cluster, "backup", "create", cluster.scratch_directory / "backup")
 
 
-@expect_failure(
-    "imported files whose only copy is on a dead archive node stop the rebuild of all other copies", strict=False
-)
 def test_single_copy_imports_do_not_block_rebuild_of_dead_archive_node(cluster):
     # Each of the two remaining nodes gets more of them than its repair queue holds.
     import_count = 170_000
@@ -147,7 +144,6 @@ def test_holder_of_only_copy_is_not_safe_to_stop(cluster):
     assert start_call((cluster.mounts[0] / "file").read_bytes).result(15) == b"content"
 
 
-@expect_failure("an imported copy whose volume was absent for a moment stays bad until it is scrubbed", strict=False)
 def test_imported_copy_is_intact_after_its_volume_returns(cluster):
     rows = write_volumes(cluster, {"file": b"content"}, node_indexes=(0,))
     run_import(cluster, format_manifest(rows))
@@ -160,7 +156,6 @@ def test_imported_copy_is_intact_after_its_volume_returns(cluster):
     wait_until(lambda: cluster.run_firn("fsck", cluster.mounts[0], check=False).returncode == 0, "a clean fsck", 15)
 
 
-@expect_failure("a drained mover is still given work", strict=False)
 @pytest.mark.cluster_options(movers=2)
 def test_drained_mover_gets_no_work(cluster):
     run_command(cluster, "node", "drain", "mover-0", "--wait")

@@ -8,7 +8,9 @@ import threading
 import pytest
 
 from support.errors import get_errno
-from support.files import KIB, MIB, assert_same_bytes, create_directories, write_file
+from support.files import KIB, MIB, assert_same_bytes, create_directories, make_content, write_file
+from support.manifest import format_manifest, run_import, write_volumes
+from support.marks import requires_root
 from support.waiting import call_within, start_call, wait_until
 
 pytestmark = pytest.mark.cluster_options(shards=2, mounts=1, fast_tier_capacity="40MiB")
@@ -63,6 +65,22 @@ def test_small_restores_pass_one_whose_space_needs_a_down_archive_node(cluster):
     assert not reader.done()
     cluster.start(node)
     assert len(reader.result(60)) == 24 * MIB
+
+
+@requires_root
+@pytest.mark.cluster_options(restore_grace_time="1s")
+def test_restores_from_a_down_archive_node_keep_no_space_from_others(cluster):
+    mount = cluster.mounts[0]
+    contents = {f"imported{index}": make_content(index, 2 * MIB) for index in range(24)}
+    run_import(cluster, format_manifest(write_volumes(cluster, contents, (0,))))
+    cluster.create_released_file("file", 10 * MIB)
+    node = cluster.get_process("archive-0")
+    cluster.kill(node)
+    cluster.run_firn("hsm", "restore", *(mount / name for name in contents))
+    cluster.run_firn("hsm", "restore", "--wait", mount / "file", timeout=30)
+    cluster.start(node)
+    status = cluster.wait_until_idle()
+    assert (status["restores_completed"], status["restores_failed"]) == (len(contents) + 1, 0)
 
 
 @pytest.mark.cluster_options(restore_grace_time="1s")

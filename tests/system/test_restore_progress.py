@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from support.files import KIB, MIB, assert_same_bytes, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.partition import ISOLATED_GID, create_network_namespace, drop_packets, get_port, restart_isolatable
 from support.waiting import call_within, wait_until
 
@@ -16,7 +16,6 @@ pytestmark = pytest.mark.cluster_options(shards=1, mounts=1, archive_seek_time="
 FAILOVER_TIMEOUT = 30
 
 
-@expect_failure("a reader waits for another reader's whole file, although bulk restores hold the other drives")
 @pytest.mark.cluster_options(archive_drives=4, archive_volume_size="12MiB")
 def test_reader_preempts_a_bulk_restore_beside_a_long_read(cluster):
     mount = cluster.mounts[0]
@@ -37,7 +36,6 @@ def test_reader_preempts_a_bulk_restore_beside_a_long_read(cluster):
     assert_same_bytes(call_within(10, (mount / "small").read_bytes), content)
 
 
-@expect_failure("a reader waits until a bulk archive has filled the volumes that hold its file")
 @pytest.mark.cluster_options(archive_bandwidth="512KiB")
 def test_reader_preempts_an_archive_to_its_volume(cluster):
     mount = cluster.mounts[0]
@@ -62,7 +60,6 @@ def test_truncated_file_needs_only_its_current_size(cluster):
 
 
 @requires_root
-@expect_failure("no restore starts while the leader of shard 1 cannot reach the archive nodes")
 @pytest.mark.cluster_options(leader_balancing_delay="1s")
 def test_restore_while_the_scheduler_cannot_reach_the_archive(stopped_cluster):
     cluster = stopped_cluster
@@ -82,7 +79,6 @@ def test_restore_while_the_scheduler_cannot_reach_the_archive(stopped_cluster):
 
 
 @requires_root
-@expect_failure("a restore waits without limit for an archive node whose reads hang", strict=False)
 def test_restore_uses_the_other_copy_if_reads_hang(cluster):
     content = cluster.create_released_file("file", MIB)
     node = cluster.get_process("archive-0")

@@ -1,8 +1,11 @@
 #include "archive/simulated/simulated_library.h"
 
 #include <algorithm>
+#include <list>
 #include <map>
 #include <set>
+
+#include <absl/cleanup/cleanup.h>
 
 #include "archive/simulated/drive_timelines.h"
 #include "archive/simulated/volume_files.h"
@@ -11,11 +14,30 @@
 namespace firn {
 namespace {
 
+constexpr Duration kStallTimeout = 10s;
+
+// The disk operations of the drives that have not returned.
+class PendingOperations {
+ public:
+  template <typename T>
+  Task<T> Track(Task<T> operation) {
+    const auto entry = start_times_.insert(start_times_.end(), GetNow());
+    const absl::Cleanup remove_entry = [&] { start_times_.erase(entry); };
+    co_return co_await operation;
+  }
+
+  bool IsStalled() const { return !start_times_.empty() && GetNow() >= start_times_.front() + kStallTimeout; }
+
+ private:
+  std::list<TimePoint> start_times_;
+};
+
 // Each call schedules its work on the drive's timeline, does its disk I/O meanwhile, and returns at the scheduled time.
 class SimulatedDrive final : public DriveHandle {
  public:
-  SimulatedDrive(DriveTimelines& timelines, VolumeFiles& files, size_t index, VolumeDevice::Use use)
-      : timelines_(timelines), files_(files), index_(index), use_(use) {}
+  SimulatedDrive(DriveTimelines& timelines, VolumeFiles& files, PendingOperations& operations, size_t index,
+                 VolumeDevice::Use use)
+      : timelines_(timelines), files_(files), operations_(operations), index_(index), use_(use) {}
 
   VolumeId GetVolume() const override { return volume_; }
 
@@ -33,8 +55,8 @@ class SimulatedDrive final : public DriveHandle {
     const bool is_scrubbing = use_ == VolumeDevice::Use::kScrubbing;
     // A scrubber that loses its drive during the mount then costs no disk read.
     if (is_scrubbing) FIRN_CO_RETURN_IF_ERROR(co_await WaitUntil(completion_time));
-    std::vector<Result<std::string>> results =
-        co_await files_.ReadRanges(volume_, ranges, is_scrubbing ? ReadSource::kMedium : ReadSource::kCache);
+    std::vector<Result<std::string>> results = co_await operations_.Track(
+        files_.ReadRanges(volume_, ranges, is_scrubbing ? ReadSource::kMedium : ReadSource::kCache));
     FIRN_CO_RETURN_IF_ERROR(co_await WaitUntil(completion_time));
     co_return results;
   }
@@ -50,14 +72,15 @@ class SimulatedDrive final : public DriveHandle {
       end = std::max(end, block.offset + block.bytes.size());
     }
     const TimePoint completion_time = timelines_.GetCompletionTime(index_);
-    for (Block& block : blocks) FIRN_CO_RETURN_IF_ERROR(co_await files_.WriteBlock(std::move(block), use_));
+    for (Block& block : blocks)
+      FIRN_CO_RETURN_IF_ERROR(co_await operations_.Track(files_.WriteBlock(std::move(block), use_)));
     co_return co_await WaitUntil(completion_time);
   }
 
   Task<Status> Sync(VolumeId volume, uint64_t durable_size) override {
     FIRN_CO_RETURN_IF_ERROR(CheckOpen());
     ScheduleReadBack();
-    co_return co_await files_.Sync(volume, durable_size);
+    co_return co_await operations_.Track(files_.Sync(volume, durable_size));
   }
 
   Task<Status> WaitUntilIdle() override { return WaitUntil(timelines_.GetCompletionTime(index_)); }
@@ -92,6 +115,7 @@ class SimulatedDrive final : public DriveHandle {
 
   DriveTimelines& timelines_;
   VolumeFiles& files_;
+  PendingOperations& operations_;
   const size_t index_;
   const VolumeDevice::Use use_;
   VolumeId volume_ = 0;
@@ -110,12 +134,15 @@ class SimulatedLibrary final : public VolumeDevice {
   VolumeId GetMountedVolume(size_t drive_index) const override { return timelines_.GetVolume(drive_index); }
 
   std::unique_ptr<DriveHandle> OpenDrive(size_t drive_index, VolumeId volume, Use use) override {
-    auto drive = std::make_unique<SimulatedDrive>(timelines_, files_, drive_index, use);
+    auto drive = std::make_unique<SimulatedDrive>(timelines_, files_, operations_, drive_index, use);
     drive->Mount(volume);
     return drive;
   }
 
-  void FillStatus(pb::ArchiveNodeStatus& status) const override { timelines_.FillStatus(status); }
+  void FillStatus(pb::ArchiveNodeStatus& status) const override {
+    timelines_.FillStatus(status);
+    status.set_is_stalled(operations_.IsStalled());
+  }
 
   Task<Result<std::vector<VolumeId>>> ListVolumes() override { return files_.List(1); }
   Task<Result<uint64_t>> GetSize(VolumeId volume) override { return files_.GetSize(volume); }
@@ -124,7 +151,7 @@ class SimulatedLibrary final : public VolumeDevice {
   Task<Status> Recover(VolumeId volume) override { return files_.Recover(volume); }
 
   Task<Result<std::string>> ReadBack(VolumeId volume, uint64_t offset, uint64_t length) override {
-    return files_.Read(volume, offset, length, ReadSource::kMedium);
+    return operations_.Track(files_.Read(volume, offset, length, ReadSource::kMedium));
   }
 
   Task<Status> Truncate(VolumeId volume, uint64_t size) override { return files_.Truncate(volume, size); }
@@ -139,6 +166,7 @@ class SimulatedLibrary final : public VolumeDevice {
  private:
   DriveTimelines timelines_;
   VolumeFiles files_;
+  PendingOperations operations_;
 };
 
 }  // namespace

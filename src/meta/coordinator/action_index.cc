@@ -192,6 +192,27 @@ void ActionIndex::ListRestores(const pb::Demand& demand, size_t max_count,
   }
 }
 
+void ActionIndex::SuspendRestore(Fid fid) {
+  Entry& entry = entries_.at(fid);
+  if (entry.state != State::kQueued) return;
+  Detach(fid, entry);
+  admitted_bytes_ -= entry.required_space;
+  pending_file_bytes_ -= entry.size;
+  entry.is_admitted = false;
+  entry.state = State::kSuspended;
+  suspended_fids_.insert(fid);
+}
+
+size_t ActionIndex::ResumeRestores(TimePoint now, size_t max_count) {
+  size_t count = 0;
+  for (; count < max_count && !suspended_fids_.empty(); ++count) {
+    const Fid fid = *suspended_fids_.begin();
+    Detach(fid, entries_.at(fid));
+    AddToBacklog(fid, entries_.at(fid), now);
+  }
+  return count;
+}
+
 void ActionIndex::ListOversizedRestores(uint64_t max_size, size_t max_count,
                                         google::protobuf::RepeatedPtrField<pb::ActionReference>& restores) const {
   for (const auto& [priority, action_id, fid] : backlog_) {
@@ -303,6 +324,7 @@ void ActionIndex::StartTimer(Fid fid, Entry& entry, State state, TimePoint deadl
 void ActionIndex::Detach(Fid fid, Entry& entry) {
   const State state = std::exchange(entry.state, State::kTaken);
   if (state == State::kDelayed || state == State::kRunning) timers_.erase({entry.deadline, fid});
+  if (state == State::kSuspended) suspended_fids_.erase(fid);
   if (state == State::kWaitingForSpace) {
     backlog_.erase({entry.priority, entry.action_id, fid});
     backlog_by_size_.erase({entry.priority, entry.required_space, fid});

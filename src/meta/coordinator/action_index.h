@@ -72,11 +72,16 @@ class ActionIndex {
   void ListRestores(const pb::Demand& demand, size_t max_count,
                     google::protobuf::RepeatedPtrField<pb::ActionReference>& restores) const;
 
+  // Takes a queued restore out of the queues and ends its admission, until the next Update of its file.
+  void SuspendRestore(Fid fid);
+  // Moves up to `max_count` suspended restores to the backlog, and returns their number.
+  size_t ResumeRestores(TimePoint now, size_t max_count);
+
   // The file with the earliest request among those with, or those without, a blocked reader.
   std::optional<Fid> FindOldestAction(bool has_blocked_reader) const;
 
  private:
-  enum class State : uint8_t { kWaitingForSpace, kQueued, kDelayed, kTaken, kRunning };
+  enum class State : uint8_t { kWaitingForSpace, kSuspended, kQueued, kDelayed, kTaken, kRunning };
   enum class Priority : uint8_t { kBlockedReader, kRestore, kArchive };
 
   struct Location {
@@ -143,6 +148,7 @@ class ActionIndex {
 
   absl::btree_set<std::tuple<Priority, uint64_t /*action id*/, Fid>> backlog_;
   absl::btree_set<std::tuple<Priority, uint64_t /*required space*/, Fid>> backlog_by_size_;
+  absl::btree_set<Fid> suspended_fids_;
   uint64_t reader_backlog_bytes_ = 0;
   uint64_t bulk_backlog_bytes_ = 0;
   uint64_t restore_allowance_ = std::numeric_limits<uint64_t>::max();

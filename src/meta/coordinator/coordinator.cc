@@ -7,6 +7,7 @@
 #include "meta/coordinator/file_status.h"
 #include "meta/coordinator/object_service.h"
 #include "meta/coordinator/purger.h"
+#include "meta/coordinator/restore_suspender.h"
 #include "meta/coordinator/scheduler_service.h"
 #include "meta/coordinator/space_allocator.h"
 
@@ -46,6 +47,7 @@ class ShardCoordinator final : public Coordinator {
   size_t AdmitRestores(size_t max_count, pb::Overtaking overtaking) override {
     return claims_.AdmitRestores(max_count, overtaking);
   }
+  Task<> UpdateSuspendedRestores(bool is_space_short) override { return suspender_.RunRound(is_space_short); }
   const std::set<NodeId>& GetSilentArchiveNodes() const override { return objects_.GetSilentNodes(); }
 
   auto Handle(NodeId, pb::GetHsmStatusRequest& request) { return GetHsmStatus(context_, claims_.index(), request); }
@@ -97,6 +99,7 @@ class ShardCoordinator final : public Coordinator {
   std::unique_ptr<ArchiveClient> archive_;
   ClaimService claims_;
   ObjectService objects_;
+  RestoreSuspender suspender_{claims_.index(), objects_};
   Purger purger_;
   std::optional<SchedulerService> scheduler_;
 };

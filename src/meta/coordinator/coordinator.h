@@ -29,7 +29,9 @@ class Coordinator {
   // For the tiering policy. AdmitRestores is that of the index, and also tells the scheduler.
   virtual ActionIndex& GetActionIndex() = 0;
   virtual size_t AdmitRestores(size_t max_count, pb::Overtaking overtaking) = 0;
-  // The archive nodes that have not answered since a confirmation failed.
+  // See RestoreSuspender::RunRound.
+  virtual Task<> UpdateSuspendedRestores(bool is_space_short) = 0;
+  // See ObjectService::GetSilentNodes.
   virtual const std::set<NodeId>& GetSilentArchiveNodes() const = 0;
 };
 

@@ -17,6 +17,7 @@ constexpr Duration kMinPolicyTime = 500ms;
 constexpr int kRestoreStarvationFactor = 4;
 constexpr int kArchiveStarvationFactor = 12;
 constexpr int kProtectionFactor = 3;
+constexpr int kDrainTimeFactor = 2;
 // An assignment for blocked readers may cost its own mount and a later one for the work that it has preempted. Counting
 // it toward the readers' share for that long, plus a seek, bounds the drive time that is lost to them.
 constexpr int kReaderShareFactor = 2;
@@ -93,6 +94,7 @@ NodeId DriveScheduler::ChooseMover(const pb::Assignment& assignment) const {
         std::ranges::count_if(assignment.nodes(), [&](NodeId node) { return routes_.IsSlow({mover, node}); });
   }
   for (const auto& [id, other] : assignments_) ++costs[other.mover].second;
+  for (const NodeId mover : inactive_movers_) costs.erase(mover);
   return std::ranges::min_element(costs, {}, [](const auto& item) { return item.second; })->first;
 }
 
@@ -121,11 +123,55 @@ void DriveScheduler::HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& 
 }
 
 void DriveScheduler::HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes) {
-  nodes_[node].is_reachable = is_reachable;
+  const bool was_reachable = std::exchange(nodes_[node].is_reachable, is_reachable);
   nodes_[node].mounted_volumes = std::move(mounted_volumes);
-  if (is_reachable) return;
+  if (!is_reachable) return AbortAssignments(node);
+  // This node may be able to do what had to be given to a stalled one.
+  for (const auto& [id, other] : nodes_) {
+    if (other.is_stalled && !was_reachable) AbortAssignments(id);
+  }
+}
+
+void DriveScheduler::HandleNodeActivity(NodeId node, const pb::ArchiveNodeStatus& status) {
+  Node& state = nodes_[node];
+  state.is_failing_writes = status.is_failing_writes();
+  if (!std::exchange(state.is_stalled, status.is_stalled()) && state.is_stalled) {
+    spdlog::warn("the disk of archive node {} does not answer", node);
+    AbortAssignments(node);
+  }
+  state.appended_volumes.clear();
+  for (const pb::DriveStatus& drive : status.drives()) {
+    if (drive.state() == pb::DriveStatus::APPENDING) state.appended_volumes[drive.volume()] = drive.holder();
+  }
+}
+
+void DriveScheduler::AbortAssignments(NodeId node) {
   for (auto& [id, assignment] : assignments_) {
     if (std::ranges::count(assignment.message.nodes(), node) > 0) assignment.message.set_state(pb::ASSIGNMENT_ABORTED);
+  }
+}
+
+// Those of inactive movers, and the archives that hold a volume which a restore waits for. A node tells only the mover
+// that holds a drive, so all its archives to that node give way.
+void DriveScheduler::DrainAssignments(TimePoint now) {
+  std::set<std::pair<NodeId /*mover*/, NodeId /*archive node*/>> blocking_routes;
+  for (const auto& [id, assignment] : assignments_) {
+    const pb::Assignment& message = assignment.message;
+    if (!message.has_restore_volume() || !nodes_.contains(message.nodes(0))) continue;
+    const std::map<uint64_t, NodeId>& holders = nodes_.at(message.nodes(0)).appended_volumes;
+    if (const auto holder = holders.find(message.restore_volume()); holder != holders.end()) {
+      blocking_routes.emplace(holder->second, message.nodes(0));
+    }
+  }
+  for (auto& [id, assignment] : assignments_) {
+    pb::Assignment& message = assignment.message;
+    const auto is_blocking = [&](NodeId node) { return blocking_routes.contains({assignment.mover, node}); };
+    const bool must_yield = GetRank(assignment, now) != Rank::kStarved && message.has_archive_shard() &&
+                            std::ranges::any_of(message.nodes(), is_blocking);
+    if (must_yield || inactive_movers_.contains(assignment.mover)) {
+      message.set_state(std::max(message.state(), pb::ASSIGNMENT_DRAINING));
+    }
+    if (message.state() != pb::ASSIGNMENT_RUNNING && !assignment.ending_time) assignment.ending_time = now;
   }
 }
 
@@ -133,11 +179,12 @@ void DriveScheduler::Schedule(TimePoint now, uint64_t& next_id) {
   DropSilentPeers(now);
   AbortArchivesToLeavingNodes();
   AbortAssignmentsOnSlowRoutes(now);
+  DrainAssignments(now);
   Usage usage = MeasureUsage(now);
   std::vector<Candidate> candidates = MergeDemands(now);
   MarkCriticalCandidates(candidates, usage);
   UpdateWaitingFlows(candidates, usage, now);
-  if (movers_.empty()) return;
+  if (std::ranges::all_of(movers_, [this](const auto& item) { return inactive_movers_.contains(item.first); })) return;
   // A mover ignores ids below its highest, which may be from a later term of another history of the metadata.
   for (const auto& [id, mover] : movers_) {
     if (mover.highest_assignment_id < next_id) continue;
@@ -216,14 +263,21 @@ DriveScheduler::Usage DriveScheduler::MeasureUsage(TimePoint now) const {
       Commit(assignment.message, +1, usage);
     } else {
       usage.ending_targets.insert(GetTarget(assignment.message));
+      // It has kept a claim that cannot be preempted, so work that waits for this drive needs another.
+      if (now > *assignment.ending_time + kDrainTimeFactor * (mount_latency_ + kMinPolicyTime)) {
+        for (NodeId node : assignment.message.nodes()) ++usage.committed_drives[node];
+      }
     }
     if (now < assignment.reader_share_end) usage.reader_uids.insert(assignment.message.uid());
     usage.has_protected_assignment |= GetRank(assignment, now) == Rank::kStarved;
   }
   for (const auto& [shard, report] : reports_) {
     for (const pb::Demand& demand : report.message.demands()) {
-      if (demand.has_blocked_reader()) continue;
       for (const pb::Volume& volume : demand.volumes()) {
+        if (demand.has_blocked_reader()) {
+          usage.reader_bytes[volume.id()] += demand.byte_count();
+          continue;
+        }
         uint64_t& size = usage.max_bulk_sizes[volume.id()];
         size = std::max(size, std::min(demand.max_action_size(), demand.byte_count()));
       }
@@ -355,7 +409,7 @@ std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& cand
     for (const auto& [id, node] : nodes_) {
       if (!node.takes_copies) continue;
       targets.push_back({id, node.domain, node.is_reachable, node.available_bytes, GetDriveCost(id, rank, usage, now),
-                         IsNodeSlow(id), node.is_failing_writes});
+                         IsNodeSlow(id), node.is_failing_writes || node.is_stalled});
     }
     for (NodeId node : ChooseCopyNodes(targets, candidate.max_action_size)) assignment.add_nodes(node);
     assignment.set_archive_shard(candidate.archive_shard);
@@ -451,6 +505,11 @@ void DriveScheduler::Start(pb::Assignment message, Rank rank, const Usage& usage
   assignment = {std::move(message), mover, std::max(rank, regular_rank)};
   const auto max_size = usage.max_bulk_sizes.find(assignment.message.restore_volume());
   assignment.preemption_time = now + (max_size == usage.max_bulk_sizes.end() ? 0s : GetTransferTime(max_size->second));
+  // A preemption would not end the restores of blocked readers.
+  if (const auto bytes = usage.reader_bytes.find(assignment.message.restore_volume());
+      bytes != usage.reader_bytes.end()) {
+    assignment.preemption_time = std::max(assignment.preemption_time, now + GetTransferTime(bytes->second));
+  }
   if (rank == Rank::kBlockedReader) {
     assignment.reader_share_end = now + kReaderShareFactor * (mount_latency_ + kMinPolicyTime) + full_seek_time_;
   }

@@ -8,6 +8,7 @@
 
 #include "cluster/config.h"
 #include "meta/coordinator/route_table.h"
+#include "proto/archive.pb.h"
 #include "proto/hsm.pb.h"
 
 namespace firn::meta::hsm {
@@ -32,7 +33,10 @@ class DriveScheduler {
   void HandlePoll(NodeId mover, const pb::PollAssignmentsRequest& request, TimePoint now);
   void HandleNodeStatus(NodeId node, bool is_reachable, std::set<uint64_t> mounted_volumes);
   void HandleNodeSpace(NodeId node, uint64_t available_bytes) { nodes_[node].available_bytes = available_bytes; }
-  void HandleWriteHealth(NodeId node, bool is_failing_writes) { nodes_[node].is_failing_writes = is_failing_writes; }
+  // Takes the state of the node's disk, and the volumes that are being appended to, from `status`.
+  void HandleNodeActivity(NodeId node, const pb::ArchiveNodeStatus& status);
+  // They get no work, and give up what they have.
+  void SetInactiveMovers(std::set<NodeId> movers) { inactive_movers_ = std::move(movers); }
 
   // Until `time`, bulk restores get no drive.
   void DeferBulkRestores(TimePoint time) { bulk_start_time_ = time; }
@@ -51,7 +55,9 @@ class DriveScheduler {
   // False if there is work and too few archive nodes answer for an archive.
   bool CanArchive() const;
   // For a mover or an archive node. It then gets only work that no other can do.
-  bool IsNodeSlow(NodeId node) const { return routes_.IsNodeSlow(node); }
+  bool IsNodeSlow(NodeId node) const {
+    return routes_.IsNodeSlow(node) || (nodes_.contains(node) && nodes_.at(node).is_stalled);
+  }
   size_t GetMoverCount() const { return movers_.size(); }
 
  private:
@@ -70,7 +76,8 @@ class DriveScheduler {
     // Its start plus the transfer time of its largest file, which a preemption may make it read again. The earliest
     // is preempted first.
     TimePoint preemption_time;
-    TimePoint reader_share_end;  // Until then it counts toward the readers' share of the drives.
+    TimePoint reader_share_end;            // Until then it counts toward the readers' share of the drives.
+    std::optional<TimePoint> ending_time;  // Since when it has not been running.
   };
   struct Report {
     pb::DemandReport message;
@@ -89,7 +96,9 @@ class DriveScheduler {
     bool is_failing_writes = false;
     std::string domain;
     uint64_t available_bytes = ~uint64_t{0};
+    bool is_stalled = false;
     std::set<uint64_t> mounted_volumes;
+    std::map<uint64_t /*volume*/, NodeId /*holder*/> appended_volumes;
   };
   // The demands of all shards for the same user, priority and volumes.
   struct Candidate {
@@ -105,11 +114,12 @@ class DriveScheduler {
   // The assignments, and the work that waits for a draining one, during one call of Schedule.
   struct Usage {
     std::map<NodeId, int> held_drives;       // By any assignment.
-    std::map<NodeId, int> committed_drives;  // By assignments that are not ending, and by waiting work.
+    std::map<NodeId, int> committed_drives;  // By assignments that are not about to end, and by waiting work.
     std::map<Target, int> target_drives;
     std::set<Target> ending_targets;
     std::map<Flow, int> flow_drives;
     std::map<uint64_t, uint64_t> max_bulk_sizes;  // For each volume with queued bulk restores, the largest of them.
+    std::map<uint64_t, uint64_t> reader_bytes;    // For each volume with queued restores for blocked readers.
     std::multiset<uint32_t> reader_uids;          // One for each drive of the readers' share.
     bool has_protected_assignment = false;
   };
@@ -121,6 +131,8 @@ class DriveScheduler {
   static void Commit(const pb::Assignment& assignment, int delta, Usage& usage);
 
   void DropSilentPeers(TimePoint now);
+  void AbortAssignments(NodeId node);
+  void DrainAssignments(TimePoint now);
   void AbortArchivesToLeavingNodes();
   void AbortAssignmentsOnSlowRoutes(TimePoint now);
   NodeId ChooseMover(const pb::Assignment& assignment) const;
@@ -151,6 +163,7 @@ class DriveScheduler {
   std::map<NodeId, Node> nodes_;
   std::map<ShardId, Report> reports_;
   std::map<NodeId, Mover> movers_;
+  std::set<NodeId> inactive_movers_;
   RouteTable routes_;
   std::map<uint64_t, Assignment> assignments_;
   std::map<Flow, TimePoint> waiting_flows_;  // Since when each has had queued work and no drive.

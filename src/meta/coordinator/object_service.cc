@@ -79,16 +79,28 @@ Task<CopyResults> ObjectService::QueryNode(NodeId node, std::vector<pb::ArchiveO
   };
   if (silent_nodes_.contains(node) && std::ranges::none_of(objects, names_node)) co_return pb::UNAVAILABLE;
   CopyResults results = co_await archive_.ConfirmCopies(node, std::move(objects), kConfirmTimeout);
-  if (!results.ok() && silent_nodes_.insert(node).second) probes_.Spawn(ProbeSilentNode(node));
+  if (!results.ok()) {
+    silent_nodes_.insert(node);
+    StartProbe(node);
+  }
   co_return results;
 }
 
-Task<> ObjectService::ProbeSilentNode(NodeId node) {
-  do {
+void ObjectService::StartProbe(NodeId node) {
+  if (probed_nodes_.insert(node).second) probes_.Spawn(ProbeNode(node));
+}
+
+// Ends when `node` answers or is removed.
+Task<> ObjectService::ProbeNode(NodeId node) {
+  while (true) {
     co_await Sleep(kProbeInterval);
-  } while (Contains(GetArchiveSources(context_.GetRouter().GetMap()), node) &&
-           !(co_await archive_.ConfirmCopies(node, {}, kConfirmTimeout)).ok());
+    const pb::MapNode* entry = FindNode(context_.GetRouter().GetMap(), node);
+    if (entry == nullptr || entry->state() == pb::NODE_REMOVED) break;
+    if ((co_await archive_.ConfirmCopies(node, {}, kConfirmTimeout)).ok()) break;
+    silent_nodes_.insert(node);
+  }
   silent_nodes_.erase(node);
+  probed_nodes_.erase(node);
 }
 
 Task<Result<pb::ListObjectsResponse>> ObjectService::ListObjects(const pb::ListObjectsRequest& request) {

@@ -18,8 +18,10 @@ class ObjectService {
   // A resident file that has no copy left stops being archived, so that it can be archived again.
   Task<std::vector<pb::ReleaseCheck>> ConfirmCopies(std::vector<Fid> fids, size_t required_copy_count);
 
-  // The nodes that have not answered since a confirmation failed.
+  // The nodes that have not answered since a confirmation or a probe failed.
   const std::set<NodeId>& GetSilentNodes() const { return silent_nodes_; }
+  // Finds out in the background whether `node` is silent, at a bounded rate.
+  void StartProbe(NodeId node);
 
   Task<Result<pb::ListObjectsResponse>> ListObjects(const pb::ListObjectsRequest& request);
   Task<Result<pb::CheckObjectsResponse>> CheckObjects(const pb::CheckObjectsRequest& request);
@@ -28,12 +30,13 @@ class ObjectService {
 
  private:
   Task<Result<std::vector<pb::CopyResult>>> QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects);
-  Task<> ProbeSilentNode(NodeId node);
+  Task<> ProbeNode(NodeId node);
   pb::Verdict GetVerdict(const pb::ObjectId& object) const;
 
   LeaderContext& context_;
   ArchiveClient& archive_;
   std::set<NodeId> silent_nodes_;
+  std::set<NodeId> probed_nodes_;
   TaskScope probes_;
 };
 

@@ -38,13 +38,16 @@ Task<> SchedulerService::FollowMap() {
   std::set<NodeId> monitored_nodes;
   while (true) {
     const SharedMap map = maps_.GetSharedMap();
+    std::set<NodeId> inactive_movers;
     for (const pb::MapNode& node : map->nodes()) {
+      if (node.role() == kMoverRole && node.state() != pb::NODE_ACTIVE) inactive_movers.insert(node.id());
       if (node.role() != kArchiveRole) continue;
       const uint32_t drive_count = node.state() == pb::NODE_REMOVED ? 0 : GetDriveCount(config_, node.id());
       scheduler_.SetNode(node.id(), static_cast<int>(drive_count), Contains(map->archive_nodes(), node.id()),
                          node.domain());
       if (monitored_nodes.insert(node.id()).second) tasks_.Spawn(MonitorNode(node.id()));
     }
+    scheduler_.SetInactiveMovers(std::move(inactive_movers));
     RequestScheduling();
     co_await maps_.WaitForNewerMap(map->version());
   }
@@ -79,7 +82,7 @@ void SchedulerService::ReportMovers(pb::ShardStatus& status) const {
     const auto poll = poll_times_.find(mover);
     if (GetNow() - (poll == poll_times_.end() ? start_time_ : poll->second) > kClaimTimeout) {
       status.add_silent_movers(mover);
-    } else {
+    } else if (FindNode(maps_.GetMap(), mover)->state() == pb::NODE_ACTIVE) {
       status.set_active_movers(status.active_movers() + 1);
     }
   }
@@ -119,7 +122,7 @@ Task<> SchedulerService::MonitorNode(NodeId node) {
       for (const pb::DriveStatus& drive : status->drives()) mounted_volumes.insert(drive.volume());
       // A node that has just started may not have measured its disk yet.
       if (status->total_bytes() != 0) scheduler_.HandleNodeSpace(node, status->available_bytes());
-      scheduler_.HandleWriteHealth(node, status->is_failing_writes());
+      scheduler_.HandleNodeActivity(node, *status);
     }
     scheduler_.HandleNodeStatus(node, status.ok(), std::move(mounted_volumes));
     RequestScheduling();

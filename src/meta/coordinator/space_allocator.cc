@@ -13,6 +13,8 @@ constexpr double kUnlimitedWriteRate = 16 * kGiB;
 constexpr double kFeedbackSeconds = 0.5;
 // From a close to the release of that file, apart from the mounts and the transfer.
 constexpr Duration kReleaseLatency = 2s;
+// A shard knows no bound while it releases a batch of small files that have just been archived.
+constexpr Duration kReleaseBurstDuration = 1s;
 // For the restores that have overtaken to end, and for their release.
 constexpr Duration kOvertakingMargin = 15s;
 
@@ -76,7 +78,9 @@ Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, 
 
   directive.set_capacity(capacity);
   directive.set_used_bytes_limit(shard.used_bytes_limit);
-  directive.set_max_restore_size(SubtractOrZero(capacity, is_exhausted ? used_bytes : GetUnreleasableBytes()));
+  const bool has_waited = std::chrono::milliseconds(shard.report.backlog().next_wait_ms()) >= kExhaustionDelay;
+  const uint64_t unreleasable_bytes = has_waited ? GetUnreleasableBytes() : 0;
+  directive.set_max_restore_size(SubtractOrZero(capacity, is_exhausted ? used_bytes : unreleasable_bytes));
   directive.set_is_above_high_watermark(demand_bytes > GetWatermark(config_.high_watermark_percent));
   directive.set_is_reclaiming(is_reclaiming_);
   directive.set_is_exhausted(is_exhausted);
@@ -134,9 +138,15 @@ void SpaceAllocator::UpdateReclaiming(uint64_t demand_bytes, TimePoint now) {
 
 void SpaceAllocator::UpdateUnreleasableBytes(TimePoint now) {
   uint64_t byte_count = 0;
-  for (const auto& [id, shard] : shards_) {
+  for (auto& [id, shard] : shards_) {
     const pb::SpaceReport& report = shard.report;
-    if (report.has_max_freeable_bytes()) byte_count += SubtractOrZero(report.used_bytes(), report.max_freeable_bytes());
+    if (report.has_max_freeable_bytes()) {
+      shard.unreleasable_bytes = SubtractOrZero(report.used_bytes(), report.max_freeable_bytes());
+      shard.unreleasable_time = shard.report_time;
+    } else if (!report.has_more_candidates() || now >= shard.unreleasable_time + kReleaseBurstDuration) {
+      shard.unreleasable_bytes = 0;
+    }
+    byte_count += std::min(shard.unreleasable_bytes, report.used_bytes());
   }
   unreleasable_bytes_ = std::min(unreleasable_bytes_, byte_count);
   if (now < period_start_ + kExhaustionDelay) return;

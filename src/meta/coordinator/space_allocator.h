@@ -35,6 +35,8 @@ class SpaceAllocator {
     pb::SpaceReport report;
     TimePoint report_time;
     uint64_t used_bytes_limit = 0;
+    uint64_t unreleasable_bytes = 0;  // From the last report that had max_freeable_bytes.
+    TimePoint unreleasable_time;
   };
 
   uint64_t GetCapacity() const {

@@ -75,9 +75,8 @@ std::optional<RestoredRange> BuildExtents(const ShardState& state, const pb::Res
 
 // An upper bound of the bytes that are only in the archive. It is not 0, because that stands for no waiting restore.
 uint64_t GetMaxReleasedBytes(const pb::Inode& inode) {
-  // At least this much of the released range lies below extents.
-  const uint64_t covered_bytes = std::max<int64_t>(0, -inode.attributes().hole_bytes());
-  return std::max<uint64_t>(1, inode.released_length() - std::min(inode.released_length(), covered_bytes));
+  const uint64_t size = inode.attributes().size();
+  return std::max<uint64_t>(1, std::min(inode.released_length(), size - std::min(size, inode.resident_bytes())));
 }
 
 void IncrementLayoutGeneration(pb::Inode& inode) {
@@ -103,13 +102,18 @@ uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
     action_.set_restore_uid(uid);
     action_.set_request_time_ms(ToEpochMilliseconds(state_.entry_time()));
     action_.set_size(inode_.hsm().object().size());
-    if (state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) {
-      action_.set_unneeded_size(action_.size() - std::min(action_.size(), GetMaxReleasedBytes(inode_)));
-    }
+    UpdateReservation();
     *action_.mutable_locations() = inode_.hsm().object().locations();
   }
   if (has_blocked_reader) action_.set_has_blocked_reader(true);
   return action_.restore_id();
+}
+
+bool FileActions::UpdateReservation() {
+  const uint64_t unneeded_size = action_.size() - std::min(action_.size(), GetMaxReleasedBytes(inode_));
+  if (state_.entry_version() < pb::COMMAND_VERSION_FORMAT_3 || unneeded_size == action_.unneeded_size()) return false;
+  action_.set_unneeded_size(unneeded_size);
+  return true;
 }
 
 uint64_t FileActions::QueueArchive(uint32_t uid, const pb::HsmFile& file) {

@@ -20,6 +20,9 @@ class FileActions {
   uint64_t QueueRestore(uint32_t uid, bool has_blocked_reader);
   uint64_t QueueArchive(uint32_t uid, const pb::HsmFile& file);
 
+  // Makes the restore reserve only the bytes that are still released. Returns whether that is a change.
+  bool UpdateReservation();
+
   // On behalf of the owner, under the inode's name hint.
   void QueuePolicyArchive();
 

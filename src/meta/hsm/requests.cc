@@ -157,8 +157,11 @@ void HandleContentChange(ShardState& state, pb::Inode& inode) {
   if (inode.attributes().action() == pb::ACTION_NONE) return;
   FileActions actions(state, inode);
   if (inode.attributes().action() == pb::ACTION_RESTORE) {
-    if (inode.attributes().is_released()) return;
-    actions.EndUnneededRestore();
+    if (!inode.attributes().is_released()) {
+      actions.EndUnneededRestore();
+    } else if (!actions.UpdateReservation()) {
+      return;
+    }
   } else {
     if (!actions.IsRunning()) return;
     actions.FailAttempt(pb::BUSY);

@@ -163,6 +163,7 @@ LoopDelays HealthMonitor::UpdateDelays() {
     if (const std::optional<Duration> mean = window.GetMean()) reactor_delays.push_back(*mean);
   }
   health_ = load_;
+  health_.set_silent_archive_count(archive_probe_.GetSilentCount());
   if (!round_trips.empty()) health_.set_network_delay_us(GetLowerMedian(round_trips) / 1us);
   if (!loss_delays.empty()) health_.set_loss_delay_us(GetLowerMedian(loss_delays) / 1us);
   if (const std::optional<Duration> median = write_delays_.GetMedian()) health_.set_disk_delay_us(*median / 1us);

@@ -7,6 +7,7 @@
 #include "cluster/cluster_map.h"
 #include "cluster/reactor_runner.h"
 #include "cluster/slowness.h"
+#include "meta/membership/archive_probe.h"
 #include "meta/membership/health_view.h"
 #include "raft/replica.h"
 #include "rpc/server.h"
@@ -61,6 +62,7 @@ class HealthMonitor {
   DelayWindow write_delays_;
   TimePoint last_write_time_;
   bool is_disk_nearly_full_ = false;
+  ArchiveProbe archive_probe_{network_};
   SlownessFilter filter_;
   pb::NodeHealth load_;  // Only the fields that SetLoad sets.
   pb::NodeHealth health_;

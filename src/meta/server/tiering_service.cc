@@ -131,6 +131,7 @@ Task<> TieringService::Run() {
     co_await StoreUseTimes();
     co_await QueueArchives();
     co_await RemoveExpiredPins();
+    co_await coordinator_.UpdateSuspendedRestores(directive_.is_above_high_watermark());
     pb::SpaceReport report = BuildReport();
     std::vector<PolicyKey> candidates = directive_.is_reclaiming() ? AddCandidates(report) : std::vector<PolicyKey>();
     Result<pb::SpaceDirective> directive =
