@@ -20,6 +20,7 @@ constexpr Duration kBlockedFileDelay = 1min;  // Meanwhile its copy may have mov
 constexpr Duration kPinReportTimeout = 300ms;
 constexpr Duration kRefusalLifetime = 500ms;  // Exceeds the interval at which a client repeats a commit.
 constexpr Duration kChunkRemovalTime = 10s;
+constexpr Duration kUsageSettlingTime = 2s;
 constexpr Duration kWriterWindow = 3s;
 constexpr Duration kPageInterval = 100us;
 
@@ -122,7 +123,9 @@ void TieringService::ReportStatus(pb::ShardStatus& status) const {
   // Chunks that are not committed yet can fill the disks before the usage has reached the high watermark.
   const bool is_nearly_full =
       directive_.other_used_bytes() + GetUsedBytes() > GetCapacity() / 100 * config_.low_watermark_percent;
-  status.set_is_freeing_space(GetCapacity() != 0 && CanFreeSpace() && (is_nearly_full || GetNow() < reclamation_end_));
+  // While the usage rises, more of them may be about to be committed and reported.
+  const bool may_reclaim = is_nearly_full || GetNow() < std::max(reclamation_end_, growth_end_);
+  status.set_is_freeing_space(GetCapacity() != 0 && CanFreeSpace() && may_reclaim);
 }
 
 Task<> TieringService::Run() {
@@ -140,6 +143,9 @@ Task<> TieringService::Run() {
       directive_ = *std::move(directive);
       if (directive_.capacity() != 0) answered_report_ = report_count_;
       if (directive_.is_reclaiming()) reclamation_end_ = GetNow() + kChunkRemovalTime;
+      const uint64_t total_used_bytes = directive_.other_used_bytes() + report.used_bytes();
+      if (std::exchange(total_used_bytes_, total_used_bytes) < total_used_bytes)
+        growth_end_ = GetNow() + kUsageSettlingTime;
       directive_received_.NotifyAll();
       if (release_task_.GetTaskCount() == 0) {
         release_task_.Spawn(ReleaseFiles(std::move(candidates), directive_.release_cutoff_ms()));

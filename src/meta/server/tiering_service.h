@@ -83,7 +83,9 @@ class TieringService {
   uint64_t awaited_report_ = 0;
   TimePoint awaited_report_deadline_;
   Notifier directive_received_;
-  TimePoint reclamation_end_;  // Of the last reclamation, including the time that the data nodes take.
+  TimePoint reclamation_end_;      // Of the last reclamation, including the time that the data nodes take.
+  uint64_t total_used_bytes_ = 0;  // Of all shards, at the last directive.
+  TimePoint growth_end_;           // Shortly after that has last risen.
   uint64_t refused_write_bytes_ = 0;
   TimePoint refusal_expiry_;  // Until then, refused_write_bytes_ is reported.
   // No key of the queue has a lower time, except those of blocked files. Scans start here, and so do not pass the same
