@@ -10,7 +10,8 @@
 that is still filling the disk does not get it all. The test of a restart then found a crash: RocksDB's own log file fails an
 assertion after a failed write. Its warnings now go to the process's log.
 
-**Cost.** 8 MiB on each data and archive node. A restart on a full disk still waits for space if the index's recovery needs
+**Cost.** 512 KiB for each shard's store, which needs space to open.
+8 MiB on each data and archive node. A restart on a full disk still waits for space if the index's recovery needs
 more than that.
 
 **Tests.** `test_full_disks.py::test_deletion_frees_completely_full_storage_disks`.

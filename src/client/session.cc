@@ -44,14 +44,14 @@ Session::Session(SessionContext& context, ShardId shard)
 Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uint64_t kernel_call_id,
                                                  TimePoint deadline) {
   const uint64_t request_id = ++context_.last_request_id;
-  live_request_ids_.insert(request_id);
+  live_requests_[request_id] = request.mutation().create().handle_sequence();
   context_.kernel_call_ids[request_id] = kernel_call_id;
   const absl::Cleanup end_request = [&] {
-    live_request_ids_.erase(request_id);
+    live_requests_.erase(request_id);
     context_.kernel_call_ids.erase(request_id);
   };
   request.set_request_id(request_id);
-  request.set_lowest_live_request_id(*live_request_ids_.begin());
+  request.set_lowest_live_request_id(live_requests_.begin()->first);
 
   SendTimes send_times;
   Result<pb::MutateResponse> response = co_await Call(methods::kMutate, request, deadline, send_times);
@@ -255,6 +255,12 @@ Task<> Session::Attach() {
   pb::PollRequest request = MakePollRequest();
   request.set_is_attach(true);
   handles_.ListOpenHandles(request);
+  for (const auto& [request_id, handle_sequence] : live_requests_) {
+    if (handle_sequence == 0) continue;
+    pb::PollRequest::PendingCreate& create = *request.add_pending_creates();
+    create.set_request_id(request_id);
+    create.set_handle_sequence(handle_sequence);
+  }
   co_await Poll(std::move(request));
 }
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -147,7 +148,7 @@ class Session {
   uint64_t write_epoch_ = 0;
   uint64_t max_inline_file_size_ = 0;
   std::vector<uint64_t> acknowledged_sequences_;
-  absl::btree_set<uint64_t> live_request_ids_;
+  absl::btree_map<uint64_t, uint64_t> live_requests_;  // By request id: the handle sequence of a create, or 0.
   absl::btree_multiset<Fid> pending_unlocks_;
   bool have_pending_unlocks_changed_ = false;  // Since the last poll.
 

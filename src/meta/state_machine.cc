@@ -42,7 +42,6 @@ void ShardStateMachine::Reload() {
 
 ShardStateMachine::Outcome ShardStateMachine::Apply(uint64_t index, pb::Command& command, WriteBatch& batch) {
   state_.BeginEntry(GetIndexOffset(state_) + index, command.time(), command.version());
-  state_.set_is_disk_nearly_full(command.is_disk_nearly_full());
   Outcome outcome;
   if (command.has_recovery()) {
     outcome.is_reloaded = ApplyRecoveryCommand(state_, intents_, command.recovery(), batch, outcome.result);
@@ -78,6 +77,9 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
     case pb::Command::kCloseSession:
       sessions_.Close(command.close_session());
       locks_.RemoveSession(command.close_session());
+      break;
+    case pb::Command::kUpdateSessions:
+      sessions_.Update(command.update_sessions());
       break;
     case pb::Command::kCollectOrphans:
       CollectOrphans(state_, command.collect_orphans());

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/limits.h"
 #include "runtime/local_file.h"
@@ -14,21 +15,21 @@ namespace firn {
 namespace {
 
 constexpr const char* kFileName = "ballast";
-constexpr off_t kFullSize = 8 * kMiB;
+constexpr uint64_t kMinFreeBytes = 4 * kMiB;
 // Small, because the program that has filled the disk may take what the store does not use at once.
 constexpr off_t kShrinkSize = 64 * kKiB;
 
 }  // namespace
 
-void GrowBallastFile(const std::filesystem::path& directory) {
+void GrowBallastFile(const std::filesystem::path& directory, uint64_t size) {
   const std::filesystem::path path = directory / kFileName;
   struct stat attributes{};
-  if (stat(path.c_str(), &attributes) == 0 && attributes.st_blocks * S_BLKSIZE >= kFullSize) return;
+  if (stat(path.c_str(), &attributes) == 0 && std::cmp_greater_equal(attributes.st_blocks * S_BLKSIZE, size)) return;
   struct statvfs space{};
-  if (statvfs(directory.c_str(), &space) != 0 || space.f_bavail * space.f_frsize < uint64_t{kFullSize} * 3 / 2) return;
+  if (statvfs(directory.c_str(), &space) != 0 || space.f_bavail * space.f_frsize < size + kMinFreeBytes) return;
   // After a failure the next call tries again.
   const Result<UniqueDescriptor> descriptor = OpenLocalFile(path, O_WRONLY | O_CREAT);
-  if (descriptor.ok()) posix_fallocate(descriptor->Get(), 0, kFullSize);
+  if (descriptor.ok()) posix_fallocate(descriptor->Get(), 0, static_cast<off_t>(size));
 }
 
 bool ShrinkBallastFile(const std::filesystem::path& directory) {

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -40,6 +41,8 @@ def wait_until_leading(cluster, node):
 @pytest.fixture
 def paths(cluster):
     """The files of a shard whose leader, meta-0, has a flipped bit in the first block of a table file."""
+    if "librocksdb" in subprocess.check_output(["ldd", cluster.binary_directory / "firn"], text=True):
+        pytest.skip("a scan of the shared RocksDB can miss a read error")
     paths = create_tree(cluster.mounts, "tree", FILE_COUNT, FILE_SIZE)
     node = cluster.get_process("meta-0")
     wait_until(lambda: find_extent_table(node), "a compaction")

@@ -11,7 +11,7 @@ import pytest
 from support.errors import get_errno
 from support.files import KIB, MIB, assert_tree_content, create_tree, write_file
 from support.manifest import format_manifest, run_import
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.small_disks import fill_disk, free_disk, get_available_bytes, move_to_small_disks
 from support.waiting import wait_until
 
@@ -53,29 +53,55 @@ def test_leader_refuses_creates_before_it_fills_its_followers(cluster):
     followers = cluster.list_processes("meta")[1:]
     move_to_small_disks(cluster, followers, 128 * MIB)
     (cluster.mounts[0] / "file").touch()
-    for node in followers:
-        fill_disk(node, 12 * MIB)
-    wait_until(lambda: get_errno(os.mknod, cluster.mounts[0] / str(time.time())) == errno.ENOSPC, "ENOSPC", 10)
+    fill_metadata_disks(cluster, followers, 12 * MIB)
     (cluster.mounts[0] / "file").unlink()
+
+
+def import_stubs(cluster, directory_name, file_count):
+    row = [100, 0, 0, 644, 1, 1, "-", "archive-0", "synthetic-1", 0]
+    paths = (f"/{directory_name}/{random.randbytes(120).hex()}" for _ in range(file_count))
+    run_import(cluster, format_manifest([path, *row] for path in paths))
+
+
+def fill_metadata_disks(cluster, nodes, available_bytes):
+    for node in nodes:
+        fill_disk(node, available_bytes)
+    wait_until(lambda: get_errno(os.mknod, cluster.mounts[0] / str(time.time())) == errno.ENOSPC, "ENOSPC", 10)
 
 
 @pytest.mark.cluster_options(shards=1, purge_delay="1h")
 def test_renames_and_removals_do_not_fill_nearly_full_metadata_disks(cluster):
     nodes = cluster.list_processes("meta")
-    move_to_small_disks(cluster, nodes, 384 * MIB)
-    directories = [cluster.mounts[0] / name for name in ("first", "second")]
-    directories[0].mkdir()
-    os.setxattr(directories[0], "user.large", random.randbytes(60_000))
-    row = [100, 0, 0, 644, 1, 1, "-", "archive-0", "synthetic-1", 0]
-    run_import(cluster, format_manifest([f"/tree/{random.randbytes(120).hex()}", *row] for _ in range(20_000)))
-    for node in nodes:
-        fill_disk(node, 47 * MIB)
-    wait_until(lambda: get_errno(os.mknod, cluster.mounts[0] / str(time.time())) == errno.ENOSPC, "ENOSPC", 10)
-
-    for index in range(2000):
-        directories[index % 2].rename(directories[1 - index % 2])
+    move_to_small_disks(cluster, nodes, 512 * MIB)
+    import_stubs(cluster, "tree", 10_000)
+    fill_metadata_disks(cluster, nodes, 62 * MIB)
+    assert get_errno(os.rename, cluster.mounts[0] / "tree", cluster.mounts[0] / "renamed") == errno.ENOSPC
     cluster.run_firn("rm", "-r", cluster.mounts[0] / "tree")
     assert min(map(get_available_bytes, nodes)) > 0
+
+
+@expect_failure("once undelete records have used up the reserve of the metadata disks, unlink fails with EAGAIN")
+@pytest.mark.cluster_options(shards=1, meta_nodes=1, purge_delay="1h")
+def test_unlink_works_after_undelete_records_have_used_up_the_reserve(cluster):
+    nodes = cluster.list_processes("meta")
+    move_to_small_disks(cluster, nodes, 512 * MIB)
+    import_stubs(cluster, "tree", 10_000)
+    import_stubs(cluster, "last", 1)
+    cluster.run_firn("rm", "-r", cluster.mounts[0] / "tree")
+    fill_metadata_disks(cluster, nodes, 2 * MIB)
+    time.sleep(1)  # The leader measures its disk for this limit apart from that on creates.
+    next((cluster.mounts[0] / "last").iterdir()).unlink()
+
+
+@pytest.mark.cluster_options(shards=1, meta_nodes=1)
+def test_metadata_node_starts_and_deletes_on_a_completely_full_disk(cluster):
+    move_to_small_disks(cluster, cluster.list_processes("meta"), 128 * MIB)
+    (cluster.mounts[0] / "file").touch()
+    (node,) = cluster.list_processes("meta")
+    cluster.kill(node)
+    fill_disk(node)
+    cluster.start(node, timeout=30)
+    (cluster.mounts[0] / "file").unlink()
 
 
 @pytest.mark.parametrize("is_restarted", [False, True], ids=["running", "restarted"])

@@ -73,7 +73,6 @@ def test_unlock_of_a_mapped_file_does_not_wait_for_other_files(cluster, other_si
     assert finished
 
 
-@expect_failure("cached reads and fsync succeed after the lock is lost", strict=False)
 def test_cached_read_fails_after_the_lock_is_lost(cluster):
     first_path, second_path = (mount / "file" for mount in cluster.mounts)
     first_path.write_bytes(b"old data")

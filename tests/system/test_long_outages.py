@@ -9,7 +9,7 @@ import time
 import pytest
 
 from support.files import KIB, assert_same_bytes, make_content, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.partition import create_network_namespace, cut_off, restart_isolatable
 from support.waiting import start_call, wait_until
 
@@ -37,7 +37,6 @@ def test_lock_survives_a_cold_start_with_late_storage_nodes(cluster):
             fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-@expect_failure("each change of leader restarts the timeout of a dead mount's locks")
 def test_lock_of_a_dead_mount_ends_despite_failovers(cluster):
     holder_path, other_path = (mount / "lock" for mount in cluster.mounts)
     holder_path.touch()

@@ -60,9 +60,6 @@ def count_own_copies(cluster, node_name):
     return sum(volume["copies"] for volume in volumes if volume["node"] == node_name and volume["state"] != "imported")
 
 
-@expect_failure(
-    "a rolling restart that lowers session_lease_duration lets a paused mount show a removed name", strict=False
-)
 @pytest.mark.cluster_options(mounts=2, lease_duration="20s", session_lease_duration="20s", leader_balancing_delay="0s")
 def test_lowered_session_lease_duration_leaves_no_stale_name(cluster):
     writer_path, reader_path = (mount / "file" for mount in cluster.mounts)

@@ -8,7 +8,6 @@ import pytest
 
 from support.errors import get_errno
 from support.files import create_directories
-from support.marks import expect_failure
 from support.waiting import start_call
 
 # The rename reaches the logs before its deadline of 10 s, and their syncs end after it.
@@ -16,7 +15,6 @@ PAUSE_DURATION = 7
 SYNC_DURATION_MS = 4000
 
 
-@expect_failure("a rename across shards is applied after ETIMEDOUT and a stat that showed it unapplied", strict=False)
 @pytest.mark.cluster_options(shards=3, meta_nodes=3)
 def test_check_after_timeout_is_final_for_a_rename_across_shards(cluster, disk_faults):
     # The highest shard coordinates, so the target's shard only takes an intent.

@@ -77,7 +77,6 @@ def test_outdated_file_needs_quota_for_its_archived_size(shared_cluster, directo
     assert (result.returncode, os.listdir(directory)) == ((0, ["run"]) if archived_size == KIB else (1, []))
 
 
-@expect_failure("a deletion on a nearly full metadata disk leaves no record for undelete", strict=False)
 @pytest.mark.parametrize("removed", ["file", "directory"])
 @pytest.mark.cluster_options(shards=1, meta_nodes=1, purge_delay="1h")
 def test_archived_file_returns_after_a_shortage_of_metadata_space(cluster, removed):

@@ -109,12 +109,10 @@ Task<> LeaderCore::WaitForRevocations(pb::Lease lease) {
 Task<Result<LeaderCore::Applied>> LeaderCore::Propose(pb::Command& command, TimePoint deadline) {
   for (bool has_waited = false;; has_waited = true) {
     if (!command.has_history() && !command.has_recovery()) FIRN_CO_RETURN_IF_ERROR(CheckHistory());
-    const TimePoint caller_deadline =
-        command.has_deadline_ns() ? TimePoint(Duration(command.deadline_ns())) : kNoDeadline;
+    const TimePoint caller_deadline = GetCallerDeadline(command);
     if (GetNow() >= caller_deadline) co_return Status(pb::UNAVAILABLE, "the request's deadline has passed");
     command.set_time(GetWallTime());
     command.set_version(pb::CommandVersion_MAX);
-    command.set_is_disk_nearly_full(IsShortOfSpace());
     const Result<uint64_t> index = resources_.replica.Propose(command.SerializeAsString());
     if (!index.ok()) co_return index.status();
     Proposal& proposal = proposals_[*index];
@@ -213,6 +211,7 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
       sessions_.AddSession(session->first, session->second.record);
   }
   if (command.has_prepare()) intent_added_.NotifyAll();
+  if (command.has_update_sessions()) sessions_.ApplyUpdates(command.update_sessions());
   if (command.has_close_session()) sessions_.RemoveSession(command.close_session());
   if (command.has_finish_intent()) intent_ends_.erase(command.finish_intent().index());
 
@@ -227,6 +226,7 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
 }
 
 Task<> LeaderCore::ExpireSessions() {
+  TaskScope update;
   for (TimePoint now = GetNow();;) {
     co_await Sleep(SessionTable::kExpiryInterval);
     const TimePoint previous_time = std::exchange(now, GetNow());
@@ -236,7 +236,15 @@ Task<> LeaderCore::ExpireSessions() {
       sessions_.DiscountOutage(previous_time, now);
     }
     for (const uint64_t session_id : sessions_.Expire(now)) tasks_.Spawn(CloseSession(session_id));
+    if (update.GetTaskCount() == 0) update.Spawn(UpdateSessions(sessions_.ListUpdates(now)));
   }
+}
+
+Task<> LeaderCore::UpdateSessions(pb::SessionUpdates updates) {
+  if (updates.updates().empty()) co_return;
+  pb::Command command;
+  *command.mutable_update_sessions() = std::move(updates);
+  std::ignore = co_await Execute(std::move(command));  // After a failure they are listed again.
 }
 
 Task<> LeaderCore::CloseSession(uint64_t session_id) {

@@ -14,6 +14,10 @@
 
 namespace firn::meta {
 
+inline TimePoint GetCallerDeadline(const pb::Command& command) {
+  return command.has_deadline_ns() ? TimePoint(Duration(command.deadline_ns())) : kNoDeadline;
+}
+
 // What a shard provides to its leader for one term.
 struct ShardResources {
   const Environment& environment;
@@ -99,6 +103,7 @@ class LeaderCore final : public LeaderContext {
   Task<> LogGracePeriod();
   void QueuePushes(const pb::Command& command, std::span<const pb::Lease> changed);
   Task<> ExpireSessions();
+  Task<> UpdateSessions(pb::SessionUpdates updates);
   Task<> CloseSession(uint64_t session_id);
 
   const ShardResources resources_;

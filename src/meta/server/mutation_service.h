@@ -33,6 +33,7 @@ class MutationService {
   Task<Result<LeaderCore::Applied>> RunOneAttemptAtATime(pb::Command& command,
                                                          Task<Result<LeaderCore::Applied>> attempt);
 
+  bool MustRemovalsWait() const;
   Task<> WatchDiskSpace();
 
   LeaderCore& core_;
@@ -42,6 +43,7 @@ class MutationService {
   ImportGuard imports_{core_.GetRouter().GetMapClient()};
   std::map<RequestKey, Notifier> running_attempts_;
   bool is_disk_accepting_inline_data_ = false;
+  bool is_reserve_used_up_ = false;
   TaskScope tasks_;
 };
 

@@ -76,7 +76,8 @@ Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command,
     co_return false;
   }
   // The read lease shows that no later leader has yet asked the other shards, and found an intent missing.
-  if (has_passed && (co_await core_.ConfirmLeadership()).ok()) {
+  // A vote after the caller's deadline may be from a shard that has since shown the caller the old state.
+  if (has_passed && GetNow() < GetCallerDeadline(command) && (co_await core_.ConfirmLeadership()).ok()) {
     tasks_.Spawn(FinishParallelCommit(own_vote->intent().index(), std::move(decision), /*commit=*/true));
     co_return true;
   }

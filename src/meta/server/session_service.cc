@@ -8,6 +8,7 @@ Task<Result<pb::OpenSessionResponse>> SessionService::Open(const CallContext& /*
                                                            const pb::OpenSessionRequest& request) {
   pb::Command command;
   *command.mutable_open_session() = request;
+  command.mutable_open_session()->set_session_lease_ms(ToMilliseconds(core_.GetSessions().GetSessionLeaseDuration()));
   const Result<LeaderCore::Applied> applied = co_await core_.Propose(command, kNoDeadline);
   if (!applied.ok()) co_return applied.status();
   pb::OpenSessionResponse response;
@@ -28,9 +29,17 @@ Task<Result<pb::Empty>> SessionService::Close(const CallContext& /*context*/, co
   co_return pb::Empty();
 }
 
-Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& /*context*/, const pb::PollRequest& request) {
+Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& /*context*/, pb::PollRequest& request) {
   // A deposed leader must not call a newer session expired, or make its client attach to an older term.
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  for (const pb::PollRequest::PendingCreate& create : request.pending_creates()) {
+    const auto result =
+        core_.GetStoredSessions().FindEarlierResult(request.session().session_id(), create.request_id());
+    if (!result || !result->mutate().has_attributes()) continue;
+    pb::Handle& handle = *request.add_open_handles();
+    handle.set_fid(result->mutate().attributes().fid());
+    handle.set_sequence(create.handle_sequence());
+  }
   Result<pb::PollResponse> response = co_await core_.GetSessions().Poll(request);
   // A subscriber's poll ends at the next announcement anyway, so pushes need no message of their own.
   if (response.ok() && !response->revocations().empty()) reads_.PushEntries(request.session().session_id(), *response);

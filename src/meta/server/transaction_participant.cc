@@ -8,6 +8,7 @@ namespace {
 // An intent that something waits for is resolved in each round, and any other less often.
 constexpr Duration kResolveInterval = 50ms;
 constexpr uint64_t kRoundsPerFullResolve = 4;
+constexpr Duration kOneRoundPrepareTimeout = 2s;
 
 }  // namespace
 
@@ -33,6 +34,10 @@ Task<Result<pb::PrepareResponse>> TransactionParticipant::Prepare(const CallCont
   core_.RevokeEarly(request.steps(), {.origin = request.origin()});
   pb::Command command;
   *command.mutable_prepare() = std::move(request);
+  // A later leader of the coordinator commits a one-round transaction if it finds this intent, whenever it was applied.
+  // With a deadline, reads wait for an entry that is slow to commit.
+  if (command.prepare().no_wait())
+    command.set_deadline_ns((GetNow() + kOneRoundPrepareTimeout).time_since_epoch().count());
   if (MoveLockQueue::IsMoveLock(command.prepare())) co_return co_await move_lock_queue_.Acquire(command);
   co_return co_await PrepareIntent(core_, command);
 }

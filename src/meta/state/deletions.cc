@@ -107,7 +107,6 @@ void StampRemoval(const ShardState& state, pb::Step::ChangeLinks& step) {
 
 std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step, pb::Inode& inode) {
   if (step.old_name().empty() || state.entry_version() < pb::COMMAND_VERSION_DELETION_RECORDS) return {};
-  if (state.is_disk_nearly_full()) return {};  // The record would take more space than the removal frees.
   const pb::Attributes& attributes = inode.attributes();
   if (attributes.link_count() != 0 && !S_ISDIR(attributes.mode())) inode.set_has_deleted_links(true);
 

@@ -40,10 +40,20 @@ void SessionStore::Open(const pb::OpenSessionRequest& request) {
   record.set_client_id(request.client_id());
   record.set_client_name(request.client_name());
   record.set_client_scope(request.client_scope());
+  if (request.session_lease_ms() != 0) record.mutable_times()->set_session_lease_ms(request.session_lease_ms());
   record.set_open_request_id(request.request_id());
   const uint64_t session_id = MakeSessionId(state_, state_.entry_index());
   state_.Put(MakeKey(Table::kSession, session_id), record.SerializeAsString());
   AddRecord(session_id, std::move(record));
+}
+
+void SessionStore::Update(const pb::SessionUpdates& updates) {
+  for (const pb::SessionUpdates::Update& update : updates.updates()) {
+    const auto session = sessions_.find(update.session_id());
+    if (session == sessions_.end()) continue;
+    *session->second.record.mutable_times() = update.times();
+    state_.Put(MakeKey(Table::kSession, update.session_id()), session->second.record.SerializeAsString());
+  }
 }
 
 void SessionStore::Close(uint64_t session_id) {

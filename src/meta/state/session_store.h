@@ -26,6 +26,7 @@ class SessionStore {
   void Open(const pb::OpenSessionRequest& request);
   // Returns the id of the session that `request` has opened, or 0.
   uint64_t FindOpenedSession(const pb::OpenSessionRequest& request) const;
+  void Update(const pb::SessionUpdates& updates);
   void Close(uint64_t session_id);
 
   // The order of iteration differs between processes.

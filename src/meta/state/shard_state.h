@@ -59,8 +59,6 @@ class ShardState {
   uint64_t entry_index() const { return entry_index_; }
   WallTime entry_time() const { return entry_time_; }
   pb::CommandVersion entry_version() const { return entry_version_; }
-  bool is_disk_nearly_full() const { return is_disk_nearly_full_; }
-  void set_is_disk_nearly_full(bool is_nearly_full) { is_disk_nearly_full_ = is_nearly_full; }
 
   const pb::ShardHeader& header() const { return header_; }
   // Counts the entry as a change of the history, which storage nodes insist on once they have seen it.
@@ -134,7 +132,6 @@ class ShardState {
   uint64_t entry_index_ = 0;
   WallTime entry_time_ = 0;
   pb::CommandVersion entry_version_ = pb::COMMAND_VERSION_INITIAL;
-  bool is_disk_nearly_full_ = false;
   int extent_budget_ = 0;
   bool is_header_changed_ = false;
   bool is_history_changed_ = false;

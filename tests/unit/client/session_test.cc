@@ -182,6 +182,38 @@ TEST_F(SessionTest, MutationWhoseResponseIsLostIsAppliedOnce) {
   filter_ = nullptr;
 }
 
+Task<> CreateAndStoreResult(Client& client, std::string name, std::optional<Result<OpenedFile>>& result) {
+  const Caller caller;
+  result = co_await client.CreateFile(caller, kRootFid, name, 0644);
+}
+
+TEST_F(SessionTest, FileStaysOpenIfItIsUnlinkedBeforeItsCreateIsReplayed) {
+  CreateFile(first_, "earlier");
+  filter_ = [this](const sim::Message& message) {
+    pb::ForwardRequest forwarded;
+    const bool is_forwarded =
+        message.method == methods::kForward.id && forwarded.ParseFromString(std::string(message.request_payload));
+    return &message.source != first_.process ||
+           (is_forwarded ? forwarded.method() : message.method) != methods::kMutate.id;
+  };
+  auto drop_repeats = std::exchange(filter_, [](const sim::Message& message) {
+    return message.method != methods::kMutate.id || message.response_status == nullptr;
+  });
+  std::optional<Result<OpenedFile>> file;
+  first_.process->Spawn(CreateAndStoreResult(*first_.client, "file", file));
+  world_.RunFor(200ms);
+  filter_ = std::move(drop_repeats);
+  GetLeader(kFirstShard).Crash();
+  EXPECT_OK(Run(second_, second_->Unlink(root_, kRootFid, "file")));
+  world_.RunFor(3s);
+  filter_ = nullptr;
+  world_.RunFor(5s);
+
+  ASSERT_TRUE(file && file->ok());
+  EXPECT_OK(Run(first_, first_->Write((*file)->handle, 0, "content")));
+  EXPECT_OK(Run(first_, first_->Close((*file)->handle)));
+}
+
 TEST_F(SessionTest, ExpiredSessionIsReopenedWithItsHandles) {
   const Fid fid = CreateFile(first_, "file", "content");
   const FileHandle handle = Open(first_, fid);
