@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from support.archive_nodes import add_archive_node, flip_bit, locate_copy, remove_catalog, run_node_command
-from support.disk_faults import find_stored_copies
+from support.archive_nodes import add_archive_node, locate_copy, remove_catalog, run_node_command
+from support.disk_faults import find_stored_copies, flip_bit
 from support.files import KIB, assert_same_bytes, make_content
 from support.waiting import call_within, wait_until
 
@@ -36,6 +36,11 @@ def restart_and_wait_for_reclamation(cluster, node):
     content = cluster.create_released_file("temporary", FILE_SIZE)
     (cluster.mounts[0] / "temporary").unlink()
     wait_until(lambda: not find_stored_copies(node, content), "the erasure of a volume", 60, 0.5)
+
+
+def damage_header(node, content):
+    path, header_offset, _ = locate_copy(node, content)
+    flip_bit(path, header_offset + DESCRIPTOR_OFFSET)
 
 
 def assert_contents(contents):
@@ -77,8 +82,7 @@ def test_content_that_contains_copies_does_not_displace_real_ones(cluster):
     contents |= archive_files(cluster, [prefix + volume_path.read_bytes()[: -FILE_SIZE // 2]], first_index=2)
     contents |= archive_files(cluster, [make_content(index, FILE_SIZE // 4) for index in range(3, 7)], first_index=3)
     cluster.kill(node)
-    path, header_offset, _ = locate_copy(node, prefix)
-    flip_bit(path, header_offset + DESCRIPTOR_OFFSET)
+    damage_header(node, prefix)
     remove_catalog(node)
     restart_and_wait_for_reclamation(cluster, node)
     assert_contents(contents)
@@ -105,8 +109,7 @@ def test_volume_that_cannot_be_scanned_is_kept_for_the_next_start(cluster):
 
 def test_rebuilt_copy_gets_the_intact_header(cluster):
     ((path, content),) = archive_files(cluster, make_contents(1)).items()
-    volume_path, header_offset, _ = locate_copy(cluster.get_process("archive-0"), content)
-    flip_bit(volume_path, header_offset + DESCRIPTOR_OFFSET)
+    damage_header(cluster.get_process("archive-0"), content)
     add_archive_node(cluster)
     run_node_command(cluster, "drain", "archive-1", "--wait")
     volume_path, header_offset, content_offset = locate_copy(cluster.get_process("archive-2"), content)
@@ -117,8 +120,7 @@ def test_copy_with_a_damaged_header_is_the_last_source_of_a_rebuild(cluster):
     contents = archive_files(cluster, make_contents(1))
     node, wiped_node = cluster.list_processes("archive")
     cluster.kill(node, wiped_node)
-    volume_path, header_offset, _ = locate_copy(node, make_content(0, FILE_SIZE))
-    flip_bit(volume_path, header_offset + DESCRIPTOR_OFFSET)
+    damage_header(node, make_content(0, FILE_SIZE))
     remove_catalog(node)
     cluster.wipe(wiped_node)
     cluster.start_all()

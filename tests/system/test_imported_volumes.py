@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from support.archive_nodes import add_archive_node, remove_catalog, run_node_command
-from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
+from support.files import KIB, assert_same_bytes, make_content, write_file
 from support.manifest import format_manifest, get_volume_path, run_import, write_volumes
 from support.marks import requires_root
 from support.waiting import call_within, wait_until
@@ -54,16 +54,17 @@ def test_reused_volume_number_reads_the_new_volume(cluster):
     assert_contents(cluster, contents)
 
 
-@pytest.mark.cluster_options(archive_bandwidth="2MiB")
 def test_retire_waits_for_the_copies_after_the_loss_of_the_catalog(cluster):
-    contents = {f"file{index}": make_content(index, 2 * MIB) for index in range(3)}
+    mount = cluster.mounts[0]
+    contents = {f"file{index}": make_content(index, FILE_SIZE) for index in range(3)}
     rows = write_volumes(cluster, contents, (0,))
     run_import(cluster, format_manifest(rows))
-    command = ["volume", "retire", "--wait", cluster.mounts[0], find_imported_volume(cluster)]
-    retirement = cluster.spawn(cluster.binary_directory / "firn", *command)
-    wait_until(lambda: cluster.get_status()["archive"]["volumes_to_repack"] == 1, "the queued retirement")
+    volume_id = find_imported_volume(cluster)
+    node, other_node = cluster.list_processes("archive")
+    cluster.kill(other_node)  # No copy moves until it is back.
+    retirement = cluster.spawn(cluster.binary_directory / "firn", "volume", "retire", "--wait", mount, volume_id)
+    wait_until(lambda: "retiring" in cluster.run_firn("volume", "list", mount, check=False).stdout, "the request", 60)
 
-    node = cluster.get_process("archive-0")
     cluster.kill(node)
     remove_catalog(node)
     # Without the shards, the node cannot learn of the volume's copies.
@@ -71,6 +72,7 @@ def test_retire_waits_for_the_copies_after_the_loss_of_the_catalog(cluster):
         cluster.start(node)
         with pytest.raises(subprocess.TimeoutExpired):
             retirement.wait(4)
+    cluster.start(other_node)
     assert retirement.wait(90) == 0
     get_volume_path(cluster, 0, rows[0][VOLUME]).unlink()
     assert_contents(cluster, contents)

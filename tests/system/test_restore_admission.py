@@ -48,7 +48,8 @@ def test_restore_that_cannot_fit_beside_pinned_data_fails_while_files_are_writte
     write_file(cluster.mounts[0] / "pinned", 18 * MIB)
     cluster.run_firn("hsm", "restore", "--pin", "1d", cluster.mounts[0] / "pinned")
     slow_writer()
-    reader = cluster.start_blocked_reader(large_path)
+    reader = start_call(large_path.read_bytes)
+    wait_until(lambda: reader.done() or cluster.get_state(large_path)["action"] == "restore", "the large restore")
     for path in small_paths:
         assert len(call_within(30, path.read_bytes)) == 256 * KIB
     assert get_errno(reader.result, 30) == errno.ENOSPC

@@ -25,14 +25,6 @@ def locate_copy(node, content):
     return path, path.read_bytes().rindex(b"FCPY", 0, offset), offset
 
 
-def flip_bit(path, offset):
-    with path.open("r+b") as file:
-        file.seek(offset)
-        value = file.read(1)[0]
-        file.seek(offset)
-        file.write(bytes([value ^ 1]))
-
-
 def move_to_tmpfs(cluster, name, size):
     """Restarts a node on a file system of `size` bytes, which the cluster's teardown unmounts."""
     node = cluster.get_process(name)

@@ -46,11 +46,16 @@ def find_stored_copies(process, content):
     return copies
 
 
+def flip_bit(path, offset):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        value = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([value ^ 1]))
+
+
 def corrupt_stored_copies(process, content):
     copies = find_stored_copies(process, content)
     assert copies, f"{process.name} does not store the content"
-    middle = len(content) // 2
     for path, offset in copies:
-        with path.open("r+b") as file:
-            file.seek(offset + middle)
-            file.write(bytes([content[middle] ^ 1]))
+        flip_bit(path, offset + len(content) // 2)
