@@ -35,10 +35,14 @@ address = libc.mmap(None, ctypes.c_size_t(size), protection, mmap.MAP_SHARED, de
 ctypes.memset(address, ord("A"), size)
 if change == "touch":
     os.utime(other_path)
+if change == "msync":
+    libc.msync(ctypes.c_void_p(address), ctypes.c_size_t(mmap.PAGESIZE), 4)  # MS_SYNC
 print("dirty", flush=True)
 if call == "sleep":
     signal.pause()
 try:
+    if call == "open":
+        os.open(path, os.O_RDONLY)
     print(os.pread(descriptor, 4, 0) == b"AAAA" if call == "read" else os.stat(path).st_size == size, flush=True)
 except OSError as error:
     print(error, flush=True)
@@ -79,6 +83,11 @@ def test_read_succeeds_beside_dirty_pages(cluster):
 @pytest.mark.parametrize("change", ["lock", "touch"])
 def test_stat_is_bounded_beside_dirty_pages(cluster, change):
     assert_call_succeeds(cluster, change, "stat")
+
+
+@expect_failure("an open after a commit waits for one commit per dirty page", strict=False)
+def test_open_is_bounded_beside_dirty_pages(cluster):
+    assert_call_succeeds(cluster, "msync", "open")
 
 
 @expect_failure("a mount that is killed while it drops dirty pages never exits, and its callers hang", strict=False)

@@ -1,6 +1,7 @@
 """Reads and writes of a file that has other users, beside truncating opens, partitions and outages."""
 
 import errno
+import mmap
 import os
 import subprocess
 import sys
@@ -88,3 +89,16 @@ def test_read_waits_out_an_outage_of_12_seconds(cluster):
             result = start_call(file.read, 100)
             time.sleep(10.5)
         assert result.result(timeout=30) == content[:100]
+
+
+@requires_root
+@expect_failure("a hidden caller's append of whole requests returns before other mounts see it", strict=False)
+def test_large_append_of_a_hidden_caller_precedes_a_later_one(stopped_cluster):
+    stopped_cluster.isolates_mounts = True
+    stopped_cluster.start_all()
+    paths = [mount / "log" for mount in stopped_cluster.mounts]
+    with open_unbuffered(paths[0], "ab") as first, open_unbuffered(paths[1], "ab") as second:
+        with mmap.mmap(-1, MIB) as aligned_buffer:
+            first.write(aligned_buffer)
+        second.write(b"B")
+    assert paths[1].read_bytes().index(b"B") == MIB
