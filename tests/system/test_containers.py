@@ -8,13 +8,11 @@ import pytest
 
 from support.errors import get_errno
 from support.evaluator import MOUNT_NAMESPACE_LAUNCHER, start_evaluator
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import requires_root, requires_visible_callers
 from support.users import OTHER_USER
 from support.waiting import wait_until
 
 pytestmark = [requires_root, requires_visible_callers, pytest.mark.xdist_group("containers")]
-
-MOVED_ANCESTOR = expect_failure("another mount's rename takes a working directory out of its container", strict=False)
 
 
 @contextlib.contextmanager
@@ -48,7 +46,6 @@ def move_job(request, directories, job):
     return move_directory
 
 
-@MOVED_ANCESTOR
 def test_bind_mount_survives_a_move_on_another_mount(job, move_job, tmp_path):
     with start_container("/", f"mount --bind {job} {tmp_path}") as evaluate_expression:
         evaluate_expression(f"os.chdir('{tmp_path}/work')")
@@ -57,7 +54,6 @@ def test_bind_mount_survives_a_move_on_another_mount(job, move_job, tmp_path):
         assert evaluate_expression("os.path.exists('../input')") == "True"
 
 
-@MOVED_ANCESTOR
 def test_dot_dot_stays_in_a_chroot_after_a_move_on_another_mount(job, move_job):
     with start_container(job / "work") as evaluate_expression:
         evaluate_expression("os.chroot('..')")
@@ -66,7 +62,6 @@ def test_dot_dot_stays_in_a_chroot_after_a_move_on_another_mount(job, move_job):
         assert evaluate_expression("sorted(os.listdir('../..'))") == str(["input", "scratch", "work"])
 
 
-@MOVED_ANCESTOR
 def test_inner_mount_survives_a_move_on_another_mount(job, move_job):
     commands = ("mount -t tmpfs -o size=1m tmpfs ../scratch", "touch ../scratch/restart")
     with start_container(job / "work", *commands) as evaluate_expression:
@@ -74,7 +69,6 @@ def test_inner_mount_survives_a_move_on_another_mount(job, move_job):
         assert evaluate_expression("os.listdir('../scratch')") == str(["restart"])
 
 
-@expect_failure("a denied removal detaches the mount on its name")
 @pytest.mark.parametrize("call", ["unlink", "rename"])
 def test_denied_removal_keeps_the_mounts_on_its_name(job, call):
     os.link(job / "input", job / "link")

@@ -15,7 +15,6 @@ from support.waiting import map_in_parallel
 RACE_DURATION = 4
 
 pytestmark = requires_root
-STALE_TRUNCATION = expect_failure("a truncation by the new name misses open descriptors", strict=False)
 
 
 @pytest.fixture
@@ -25,14 +24,7 @@ def isolated_mounts(stopped_cluster):
     return stopped_cluster.mounts
 
 
-@pytest.mark.parametrize(
-    "move",
-    [
-        "local_rename",
-        pytest.param("remote_rename", marks=STALE_TRUNCATION),
-        pytest.param("relink", marks=STALE_TRUNCATION),
-    ],
-)
+@pytest.mark.parametrize("move", ["local_rename", "remote_rename", "relink"])
 def test_truncation_by_a_new_name_reaches_an_open_descriptor(isolated_mounts, move):
     first_mount, second_mount = isolated_mounts
     (first_mount / "old").write_bytes(b"old data")

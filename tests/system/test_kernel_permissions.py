@@ -5,19 +5,20 @@ import errno
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.users import OTHER_USER, OWNER
 
 pytestmark = [requires_root, pytest.mark.xdist_group("kernel_permissions")]
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 IN_ALL_EVENTS = 0xFFF
-UNCHECKED = expect_failure("the kernel checks no permission")
+ACL_NAME = "system.posix_acl_access"
 
 
 def reopen_for_reading(path):
@@ -37,7 +38,6 @@ def open_program_memory(path):
         Path(f"/proc/{process.pid}/mem").open("rb").close()
 
 
-@UNCHECKED
 def test_write_only_fifo_cannot_be_reopened_for_reading(directory):
     os.mkfifo(directory / "fifo")
     (directory / "fifo").chmod(0o622)
@@ -45,7 +45,6 @@ def test_write_only_fifo_cannot_be_reopened_for_reading(directory):
         assert OTHER_USER.call(get_errno, reopen_for_reading, directory / "fifo") == errno.EACCES
 
 
-@UNCHECKED
 @pytest.mark.skipif(Path("/proc/sys/fs/protected_hardlinks").read_text() != "1\n", reason="needs protected_hardlinks")
 def test_private_file_of_another_user_cannot_be_linked(directory):
     (directory / "secret").touch(0o600)
@@ -53,20 +52,28 @@ def test_private_file_of_another_user_cannot_be_linked(directory):
     assert OWNER.call(get_errno, os.link, directory / "secret", directory / "link") == errno.EPERM
 
 
-@UNCHECKED
 def test_private_directory_cannot_be_watched(directory):
     (directory / "private").mkdir(0o700)
     assert OTHER_USER.call(get_errno, watch_directory, directory / "private") == errno.EACCES
 
 
-@UNCHECKED
 def test_execute_only_program_cannot_be_read_from_memory(directory):
     shutil.copy(shutil.which("cat"), directory / "cat")
     (directory / "cat").chmod(0o711)
     assert OTHER_USER.call(get_errno, open_program_memory, directory / "cat") == errno.EACCES
 
 
-@UNCHECKED
 def test_dot_dot_needs_search_permission(directory):
     (directory / "private").mkdir(0o700)
     assert OTHER_USER.call(get_errno, os.stat, directory / "private/..") == errno.EACCES
+
+
+def test_descriptor_shows_the_acl_of_another_mount_after_its_lease_has_ended(stopped_cluster):
+    stopped_cluster.start_all(lease_duration="1s")
+    first, second = (mount / "file" for mount in stopped_cluster.mounts)
+    with first.open("w") as file:
+        for _ in range(2):
+            assert get_errno(os.getxattr, file.fileno(), ACL_NAME) == errno.ENODATA
+        time.sleep(1.5)
+        subprocess.run(["setfacl", "-m", f"u:{OWNER.uid}:r", second], check=True)
+        assert os.getxattr(file.fileno(), ACL_NAME) == os.getxattr(second, ACL_NAME)

@@ -13,7 +13,6 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.evaluator import start_evaluator
-from support.marks import expect_failure
 from support.waiting import wait_until
 
 
@@ -195,12 +194,14 @@ def test_entry_with_the_name_of_a_former_ancestor_can_be_renamed(directories, ta
     assert (first / "inner" / target).is_dir()
 
 
-@expect_failure("`..` is the former parent right after another mount's move", strict=False)
-@pytest.mark.parametrize(("working_directory", "path"), [("job", "../result"), ("job/run", "../../result")])
+@pytest.mark.parametrize(
+    ("working_directory", "path"), [("job", "../result"), ("job/run", "../../result"), ("job", "parent/result")]
+)
 def test_removal_through_dot_dot_follows_a_move_at_once(directories, working_directory, path):
     for index in range(5):
         first, second = (directory / str(index) for directory in directories[:2])
         (first / "old/job/run").mkdir(parents=True)
+        (first / "old/job/parent").symlink_to("..")
         (first / "new").mkdir()
         for parent in ("old", "new"):
             (first / parent / "result").touch()

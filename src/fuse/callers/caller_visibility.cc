@@ -14,9 +14,7 @@ namespace firn {
 namespace {
 
 constexpr ino_t kInitialPidNamespaceInode = 0xEFFFFFFC;  // The kernel's PROC_PID_INIT_INO.
-constexpr std::string_view kEffects =
-    "get no access that depends on supplementary groups, and can look up another user's FIFO or socket only with read "
-    "and write permission";
+constexpr std::string_view kEffects = "get no access that depends on supplementary groups";
 
 // NSpid has one id for each namespace from that of /proc down to that of this process.
 bool HasOwnProcFileSystem() {
@@ -49,8 +47,8 @@ bool CheckCallerVisibility() {
   }
   if (!CanReadSystemCalls()) {
     spdlog::warn(
-        "the mount may not read /proc/PID/syscall of every caller; such callers can look up another user's FIFO or "
-        "socket only with read and write permission; grant CAP_SYS_PTRACE");
+        "the mount may not read /proc/PID/syscall of every caller, so it cannot tell which call such a caller makes; "
+        "grant CAP_SYS_PTRACE");
   }
   return true;
 }

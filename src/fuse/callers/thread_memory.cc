@@ -3,9 +3,20 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
+#include <fstream>
+
+#include <fmt/core.h>
 
 namespace firn {
+
+std::string ReadPath(pid_t thread, uintptr_t address) {
+  std::ifstream memory(fmt::format("/proc/{}/mem", thread));
+  std::array<char, PATH_MAX> path = {};
+  memory.seekg(static_cast<std::streamoff>(address)).get(path.data(), path.size(), '\0');
+  return path.data();
+}
 
 ThreadBuffer::ThreadBuffer(pid_t thread, uintptr_t address, uint64_t count, bool is_vector)
     : thread_(thread),

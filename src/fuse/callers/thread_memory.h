@@ -4,13 +4,18 @@
 
 #include <bit>
 #include <cstdint>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
 
+#include "common/time.h"
+
 // Reads of a caller's memory. They wait for the lock of its address space, which a page fault on this mount may hold,
 // so they must run on a worker.
 namespace firn {
+
+inline constexpr Duration kMemoryReadTimeout = 1s;
 
 // Empty unless all `count` elements are readable.
 template <typename T>
@@ -21,6 +26,9 @@ std::vector<T> ReadArray(pid_t thread, uintptr_t address, size_t count) {
   if (std::cmp_not_equal(process_vm_readv(thread, &local, 1, &remote, 1, 0), local.iov_len)) return {};
   return elements;
 }
+
+// The string at `address`, up to PATH_MAX bytes. Empty if it is unreadable.
+std::string ReadPath(pid_t thread, uintptr_t address);
 
 // The buffer of a read or write.
 class ThreadBuffer {

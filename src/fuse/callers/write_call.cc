@@ -9,8 +9,6 @@
 namespace firn {
 namespace {
 
-constexpr Duration kMemoryReadTimeout = 1s;
-
 // More than a thread uses in the kernel between two requests of one call, and the rounding of that time.
 constexpr uint64_t kMinUserTickCount = 5;
 

@@ -12,14 +12,19 @@ namespace firn {
 // Serves file locks, extended attributes and holes. The parameters are those of fuse_lowlevel_ops.
 class PosixHandlers {
  public:
-  PosixHandlers(Client& client, KernelCache& kernel_cache, PageCache& page_cache, MappedPageWriter& mapped_pages)
-      : client_(client), kernel_cache_(kernel_cache), page_cache_(page_cache), mapped_pages_(mapped_pages) {}
+  PosixHandlers(Client& client, const NodeTable& nodes, KernelCache& kernel_cache, PageCache& page_cache,
+                MappedPageWriter& mapped_pages)
+      : client_(client),
+        nodes_(nodes),
+        kernel_cache_(kernel_cache),
+        page_cache_(page_cache),
+        mapped_pages_(mapped_pages) {}
 
   Task<> TestLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock);
   Task<> SetLock(fuse_req_t handle, Fid fid, FileHandle file, pb::FileLock lock, bool should_wait);
 
   // A `max_size` of 0 asks for the size of the reply.
-  Task<> GetXattr(fuse_req_t handle, Fid fid, std::string name, size_t max_size);
+  Task<> GetXattr(fuse_req_t handle, Node node, std::string name, size_t max_size);
   Task<> ListXattrs(fuse_req_t handle, Fid fid, size_t max_size);
   // Removes the attribute if `value` is unset.
   Task<> SetXattr(fuse_req_t handle, Fid fid, std::string name, std::optional<std::string> value, int flags);
@@ -32,6 +37,7 @@ class PosixHandlers {
                                       LockCanceller& canceller);
 
   Client& client_;
+  const NodeTable& nodes_;
   KernelCache& kernel_cache_;
   PageCache& page_cache_;
   MappedPageWriter& mapped_pages_;

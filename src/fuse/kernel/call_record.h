@@ -99,8 +99,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   bool may_hold_exclusive_lock = false;
   // The thread has sent an unlink, rmdir or rename, which costs a retry if the kernel has cached the name.
   bool has_removed_name = false;
-  // DirectoryFollower has failed the last open or chdir with ESTALE.
-  bool is_redirected = false;
+  // Until then, the thread may be retrying an open or chdir that DirectoryFollower has failed with ESTALE.
+  TimePoint redirection_end;
   // The last request was a lookup of this name, and has failed with ESTALE.
   std::optional<EntryKey> stale_lookup;
 

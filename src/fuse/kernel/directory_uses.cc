@@ -55,6 +55,20 @@ Task<> DirectoryUses::RefreshWorkingDirectories(const std::filesystem::path& mou
     }
   }
   absl::erase_if(uses_, [](const auto& entry) { return entry.second.HasEnded(); });
+  confirmed_nodes_.clear();
+  for (const auto& [node, use] : uses_) {
+    if (use.open_count == 0 && !directories.contains(node)) continue;
+    const EntryKey* location = nodes_.FindLocation(node);
+    if (directories.contains(node)) confirmed_nodes_.insert(node);
+    while (location != nullptr && confirmed_nodes_.insert(location->first).second) {
+      location = nodes_.FindLocation(location->first);
+    }
+  }
+}
+
+bool DirectoryUses::IsConfirmed(Node node) const {
+  const auto use = uses_.find(node);
+  return confirmed_nodes_.contains(node) || (use != uses_.end() && use->second.open_count > 0);
 }
 
 bool DirectoryUses::IsUnhashed(Node node) const {
@@ -70,7 +84,9 @@ std::vector<Node> DirectoryUses::ListNodes() const {
 }
 
 Task<> DirectoryUses::WaitForUse() {
-  if (uses_.empty()) co_await use_added_.Wait();
+  if (!uses_.empty()) co_return;
+  confirmed_nodes_.clear();
+  co_await use_added_.Wait();
 }
 
 }  // namespace firn

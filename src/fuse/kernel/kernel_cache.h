@@ -7,6 +7,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "client/client.h"
 #include "client/expiring_map.h"
@@ -69,6 +70,12 @@ class KernelCache final : public CacheObserver {
   // The name of a file gets a brief timeout if `is_listed`, and otherwise none, unless `cache_file_names` is set.
   double GrantEntry(const CallRecord& call, const EntryKey& key, const InodeInfo& inode, bool is_listed);
 
+  // Precedes a reply with an ACL or its absence. The kernel keeps that without a timeout, until an invalidation.
+  void GrantAcl(Node node, TimePoint lease_expiry);
+
+  // Ends the caching of the names that lead to the directory `fid`.
+  Task<> InvalidateNamesOf(Fid fid);
+
   // Whether the kernel may use the dentry without a lookup.
   bool IsCached(const EntryKey& key) const;
 
@@ -124,12 +131,14 @@ class KernelCache final : public CacheObserver {
 
   Task<> InvalidateAttributes(Fid fid, bool includes_ended_grant = false);
   Task<> InvalidateEntry(EntryKey key);
+  Task<> InvalidateAclAt(Node node, TimePoint time);
 
   KernelNotifier& notifier_;
   const NodeTable& nodes_;
   const bool cache_file_names_;
   absl::flat_hash_map<Fid, Grant> attributes_;
   absl::btree_map<EntryKey, Entry> entries_;
+  absl::flat_hash_set<Node> nodes_with_acl_;
   absl::btree_multiset<EntryKey> suspended_names_;  // By FID, as for FindEntries.
   absl::btree_multiset<Fid> changed_permissions_;
   ExpiringMap<Fid, TimePoint> contention_ends_{kMaxContendedDirectoryCount, kContentionDuration};

@@ -2,11 +2,10 @@
 
 #include <fcntl.h>
 
-#include <fstream>
-
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include "fuse/callers/thread_memory.h"
 #include "fuse/callers/thread_status.h"
 #include "fuse/kernel/working_directories.h"
 #include "runtime/worker_pool.h"
@@ -14,13 +13,9 @@
 namespace firn {
 namespace {
 
-constexpr Duration kMemoryReadTimeout = 1s;
-
 // Appends the other components of the path to `traversed_names`.
 RenamedName ReadName(pid_t thread, PathArgument argument, std::vector<std::string>& traversed_names) {
-  std::ifstream memory(fmt::format("/proc/{}/mem", thread));
-  std::string path;
-  std::getline(memory.seekg(static_cast<std::streamoff>(argument.address)), path, '\0');
+  const std::string path = ReadPath(thread, argument.address);
   const std::vector<std::string> components =
       absl::StrSplit(path, '/', [](auto name) { return !name.empty() && name != "."; });
   if (components.empty()) return {};

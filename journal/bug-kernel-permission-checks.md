@@ -1,0 +1,34 @@
+# The kernel checked no permission
+
+**Found by** a model's independent tests of access control, and by earlier audits.
+
+**How it showed.** A user read a write-only FIFO through `/proc/self/fd`, linked root's file of mode 0600, watched a directory of mode 0700
+with inotify, read an execute-only program from its memory, and passed through `private/..`. A denied `rm` or `mv` detached a
+container's mount on that name, because the retry got its placeholder before anything had checked the caller.
+
+**Cause.** The mount had no `default_permissions`, and these calls send no request that a server could refuse.
+
+**Fix.** `default_permissions` with `FUSE_POSIX_ACL`. The option alone is wrong in these ways:
+
+| Fault | Repair |
+| --- | --- |
+| The kernel discards a `GETATTR` reply that overlaps a write: 55 stale denials and 44 stale grants in 300 `chmod` calls | `PermissionRefresher` |
+| `chmod` compares the cached owner of a cached directory | Its dentry ends with its permission lease |
+| The kernel keeps an ACL, or its absence, without a timeout, also for `fgetxattr` | `KernelCache::GrantAcl` |
+| A permission check waited for a directory's times, and so for a paused mount that delays any change in it | The mount first reads only the permissions. If that brings no lease on the rest, the caller's kernel stack tells a check from a `stat`. The system call cannot, since `stat` walks a path too |
+| The check of an `open` read the size, so the shard refused a paused writer's buffer that it could otherwise have ordered | The same; the kernel is made to discard that reply |
+| A check under an inode's lock escaped `LockQueueMonitor`, and `setxattr` took over 30 s | It is counted |
+| `access` sends no request, so root squash had no effect on it | Such a mount grants no timeout for restricted attributes, and inspects root's calls |
+| A removed directory has no ACL to read | It counts as absent |
+
+**Failed attempt.** A full read, with an early reply after 20 ms, still delayed a create: the shard orders later changes behind a delayed read.
+
+**Still open.** After another mount's `chown`, `fchmod`, `fchown` and `futimens` by the new owner fail with `EPERM` until a call refreshes the
+inode. The kernel compares its cached owner and sends nothing. A fix needs a lease on each open inode and a revocation that carries
+the owner, and would still miss `O_PATH`. A wrong grant and a wrongly removed file seemed worse than this denial.
+
+**Cost.** In the prototype, at a load average of 60 to 150, `stat` by an absolute path fell from 21,600 to 11,500 calls a second, and creates in a
+directory that seven other mounts traverse from 570 to 260, because a traversal now takes a lease on the times. Creates, renames and unlinks of
+one mount stayed within the noise. The final version and root squash were not measured.
+
+**Tests.** `test_kernel_permissions.py`, `test_permissions.py`, `test_containers.py`, `test_xattrs.py` and `test_slow_clients.py`.

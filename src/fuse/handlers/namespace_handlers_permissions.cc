@@ -1,0 +1,88 @@
+// The part of NamespaceHandlers that serves the GETATTR requests with which the kernel checks permissions.
+#include <sys/stat.h>
+
+#include "common/permissions.h"
+#include "fuse/callers/permission_check.h"
+#include "fuse/handlers/namespace_handlers.h"
+
+namespace firn {
+namespace {
+
+// The kernel lets uid 0 pass, and sends no further request for access(2) and chdir(2).
+bool IsDeniedAfterSquash(const Caller& caller, const PermissionCheck& check, const pb::Attributes& attributes) {
+  std::optional<uint32_t> access_bits = check.call.IsDirectoryChange() ? kExecuteAccess : check.call.FindAccessBits();
+  if (check.use == AttributeUse::kPathWalk) access_bits = kExecuteAccess;
+  if (access_bits && check.use == AttributeUse::kUnknown && S_ISDIR(attributes.mode())) *access_bits &= kExecuteAccess;
+  return access_bits && !caller.HasAccess(attributes, *access_bits);
+}
+
+}  // namespace
+
+// A read of a directory's times waits for pending changes of its names, and one of a file's size recalls another
+// mount's write buffer. The shard leases neither in these cases, and only then is the caller worth inspecting.
+Task<Result<InodeInfo>> NamespaceHandlers::ReadAttributesOrReply(Request& request, Node node) {
+  const Fid fid = nodes_.GetFid(node);
+  if (request.GetThread() != 0 && !client_.HasLeasedAttributes(fid)) {
+    const TimePoint deadline = GetNow() + request.GetCaller().timeout;
+    Result<pb::Attributes> permissions = co_await client_.FetchPermissions(request.GetCaller(), fid);
+    FIRN_CO_RETURN_IF_ERROR(permissions);
+    InodeInfo inode{.attributes = std::move(*permissions)};
+    if (!client_.HasLeasedAttributes(fid) && (co_await ReadPermissionCheck(request.GetThread())).IsCheck()) {
+      if (S_ISDIR(inode.attributes.mode()) && HasLeasedLocation(node)) co_return inode;
+      const bool is_file = S_ISREG(inode.attributes.mode()) && node == fid;
+      if (is_file &&
+          (co_await HandlePermissionCheck(request, node, inode) || replier_.ConfirmPermissions(request, inode))) {
+        co_return inode;
+      }
+    }
+    request.SetDeadline(deadline);
+  }
+  co_return co_await client_.GetAttributes(request.GetCaller(), fid);
+}
+
+bool NamespaceHandlers::HasLeasedLocation(Node node) const {
+  const EntryKey* location = nodes_.FindLocation(node);
+  if (location == nullptr || !nodes_.IsKnown(location->first)) return node == kRootFid;
+  return client_.GetNameExpiry(nodes_.GetFid(location->first), location->second, nodes_.GetFid(node)) > GetNow();
+}
+
+Task<bool> NamespaceHandlers::HandlePermissionCheck(Request& request, Node node, InodeInfo& inode) {
+  if (replier_.IsOwnThread(request)) co_return false;
+  const pid_t thread = request.GetThread();
+  const Fid parent = inode.attributes.parent();
+  const bool is_directory = S_ISDIR(inode.attributes.mode());
+  const bool is_contested = is_directory && follower_.HasOtherUsedNode(node);
+  const bool has_moved = is_directory && follower_.HasOutdatedParent(node, parent);
+  const bool may_deny_root = request.IsSquashed() && IsRestrictedAfterSquash(inode.attributes);
+  PermissionCheck check;
+  if (is_contested || may_deny_root || has_moved) {
+    inode.attributes_expiry = {};
+    check = co_await ReadPermissionCheck(thread);
+  }
+  if (may_deny_root && IsDeniedAfterSquash(request.GetCaller(), check, inode.attributes)) {
+    request.Reply(pb::ACCESS_DENIED);
+    co_return true;
+  }
+  if (!is_directory) co_return false;
+
+  // The next component of the path may be `..`. The move needs kernel locks, which any other check may be holding.
+  const bool may_be_walk =
+      check.use == AttributeUse::kUnknown &&
+      (!check.call.LocksParent() || (has_moved && co_await HasDotDotComponent(thread, check.call)));
+  if (has_moved && (check.use == AttributeUse::kPathWalk || may_be_walk)) {
+    const bool has_followed = co_await follower_.UpdateParent(node);
+    if (!has_followed && follower_.HasOutdatedParent(node, parent) && co_await HasDotDotComponent(thread, check.call)) {
+      request.ReplyErrno(ESTALE);
+      co_return true;
+    }
+  }
+  // The kernel does not retry fchdir, and a call that changes a directory may need its one retry.
+  if (is_contested && check.call.EntersPath() && !check.call.LocksParent() &&
+      co_await follower_.RedirectToUsedNode(request, node)) {
+    co_return true;
+  }
+  if (!is_contested || check.call.IsDirectoryChange()) follower_.RecordSearchAccess(thread, node);
+  co_return false;
+}
+
+}  // namespace firn
