@@ -14,6 +14,9 @@ each target, as paths in the file system, so that it works in a bind mount too. 
 `rm` and resolved into that mount by the others. Those below a target go to the walk, which skips and names them. `rm` also
 keeps the mount points of other mounts of the same file system, because the kernel would refuse to remove them.
 
+A second test found that the first version also skipped a bind mount of a path onto itself, which containers use for read-only
+input, so that `hsm restore` no longer restored it. Such a mount shows the same files, and now stops only what it would refuse.
+
 **Options not taken.** Sending the FIDs of the mount points needs a `stat` of each one's directory, which the caller may not be
 able to reach; relative paths need nothing but `/proc`. Following a nested Firn mount would contradict the manual.
 

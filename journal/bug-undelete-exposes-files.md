@@ -14,6 +14,8 @@ present path with the one of the old path, before and after the creation, since 
 `CheckCreation` checks write permission along the missing directories, and has the file's shard check the quotas for them and
 the file together.
 
+The first version charged an outdated file its size at the deletion instead of the archived one; the listing now has both.
+
 **Options not taken.** Removing the directories after a refusal leaves a newer generation that hides the wanted one, and the
 caller may not be allowed to remove them. One transaction for a whole path would span up to all shards.
 

@@ -52,14 +52,22 @@ std::optional<std::filesystem::path> FindNamespacePath(uint64_t mount_id, const 
   return result;
 }
 
-std::vector<std::filesystem::path> ListCoveredPaths(uint64_t mount_id, bool includes_other_mounts) {
+std::vector<std::filesystem::path> ListCoveredPaths(uint64_t mount_id, PathUse use) {
   const MountTable& table = GetMountTable();
+  const dev_t device = table.at(mount_id).device;
   std::vector<std::filesystem::path> paths;
   for (const auto& [id, mount] : table) {
     const auto parent = table.find(mount.parent_id);
-    if (parent == table.end() || parent->first == id || parent->second.device != table.at(mount_id).device) continue;
-    if (parent->first != mount_id && !includes_other_mounts) continue;
-    if (auto path = parent->second.ToFileSystemPath(mount.mount_point)) paths.push_back(*std::move(path));
+    if (parent == table.end() || parent->first == id || parent->second.device != device) continue;
+    if (parent->first != mount_id && use != PathUse::kRemoval) continue;
+    std::optional<std::filesystem::path> path = parent->second.ToFileSystemPath(mount.mount_point);
+    if (!path) continue;
+    const bool shows_same_files = mount.device == device && mount.root == *path;
+    if (shows_same_files && (use == PathUse::kReading || (use == PathUse::kChange && !mount.is_read_only))) {
+      std::ranges::move(ListCoveredPaths(id, use), std::back_inserter(paths));
+    } else {
+      paths.push_back(*std::move(path));
+    }
   }
   return paths;
 }

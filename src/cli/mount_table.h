@@ -24,8 +24,11 @@ bool ResolvesToMount(const std::filesystem::path& path, uint64_t mount_id);
 // mount if possible. Unset if each mount of the file system excludes `path`, or has another mount on top of it.
 std::optional<std::filesystem::path> FindNamespacePath(uint64_t mount_id, const std::string& path);
 
-// The paths, in the file system of the mount `mount_id`, on which that mount has other mounts. The kernel also refuses
-// to remove the mount points on other mounts of the file system, which `includes_other_mounts` adds.
-std::vector<std::filesystem::path> ListCoveredPaths(uint64_t mount_id, bool includes_other_mounts);
+enum class PathUse : uint8_t { kReading, kChange, kRemoval };
+
+// The paths, in the file system of the mount `mount_id`, that other mounts keep from `use` through that one. A bind
+// mount of a path onto itself hides nothing. The kernel removes no mount point, whichever mount of the file system has
+// it.
+std::vector<std::filesystem::path> ListCoveredPaths(uint64_t mount_id, PathUse use);
 
 }  // namespace firn

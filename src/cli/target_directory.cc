@@ -45,15 +45,17 @@ Result<MountDirectory> OpenHighestDirectory(const std::string& path, std::string
   }
 }
 
-bool IsChange(const pb::FileJobOptions& job) {
-  return job.has_remove() || (job.has_undelete() && !job.undelete().is_listing()) ||
-         (job.has_hsm() && job.hsm() != pb::HSM_RESTORE && job.hsm() != pb::HSM_UNPIN);
+PathUse GetPathUse(const pb::FileJobOptions& job) {
+  if (job.has_remove()) return PathUse::kRemoval;
+  const bool is_change = (job.has_undelete() && !job.undelete().is_listing()) ||
+                         (job.has_hsm() && job.hsm() != pb::HSM_RESTORE && job.hsm() != pb::HSM_UNPIN);
+  return is_change ? PathUse::kChange : PathUse::kReading;
 }
 
 // The mount's process walks the file system itself, so it would reach the files that other mounts hide from the caller.
-Status FindMountPoints(TargetDirectory& directory, bool is_removal) {
+Status FindMountPoints(TargetDirectory& directory, PathUse use) {
   const uint64_t mount_id = directory.opened.mount_id;
-  const std::vector<std::filesystem::path> covered_paths = ListCoveredPaths(mount_id, is_removal);
+  const std::vector<std::filesystem::path> covered_paths = ListCoveredPaths(mount_id, use);
   if (covered_paths.empty()) return {};
   const Result<std::filesystem::path> namespace_path = directory.opened.ReadPath();
   FIRN_RETURN_IF_ERROR(namespace_path);
@@ -62,7 +64,7 @@ Status FindMountPoints(TargetDirectory& directory, bool is_removal) {
   std::filesystem::path path = *opened;
   if (!directory.subdirectory.empty()) {
     path /= directory.subdirectory;
-    for (const std::filesystem::path& covered : ListCoveredPaths(mount_id, /*includes_other_mounts=*/false)) {
+    for (const std::filesystem::path& covered : ListCoveredPaths(mount_id, std::min(use, PathUse::kChange))) {
       // The path leads onto a mount of which the caller can open no directory.
       if (RemovePathPrefix(path, covered) && !RemovePathPrefix(*opened, covered)) return pb::ACCESS_DENIED;
     }
@@ -90,8 +92,8 @@ Result<TargetDirectory> OpenTargetDirectory(const std::string& path, const pb::F
       (job.has_undelete() ? OpenHighestDirectory : OpenDirectoryOrAncestor)(path, subdirectory);
   FIRN_RETURN_IF_ERROR(opened);
   TargetDirectory directory{.opened = *std::move(opened), .subdirectory = std::move(subdirectory)};
-  FIRN_RETURN_IF_ERROR(FindMountPoints(directory, job.has_remove()));
-  directory.is_refused_as_read_only = directory.opened.is_read_only && IsChange(job);
+  FIRN_RETURN_IF_ERROR(FindMountPoints(directory, GetPathUse(job)));
+  directory.is_refused_as_read_only = directory.opened.is_read_only && GetPathUse(job) != PathUse::kReading;
   return directory;
 }
 

@@ -38,11 +38,14 @@ PastDirectory MakePastDirectory(const DeletedEntry& entry) {
           .deletion_time = entry.name.time(),
           .min_entry_count = entry.name.min_entry_count(),
           .move_time = is_moved ? std::min(move_time, entry.name.time()) : move_time,
-          .removal_start_time = entry.directory->removal_start_time};
+          .removal_start_time = entry.directory->removal_start_time,
+          .ancestors_sharing_time = entry.directory->GetSharingTime()};
 }
 
 PastDirectory MakePastDirectory(SharedPastDirectory parent, const std::string& name, pb::Attributes permissions) {
-  PastDirectory directory{.permissions = std::move(permissions), .move_time = parent->move_time};
+  PastDirectory directory{.permissions = std::move(permissions),
+                          .move_time = parent->move_time,
+                          .ancestors_sharing_time = parent->GetSharingTime()};
   directory.parent = std::move(parent);
   directory.id.set_name(name);
   directory.id.set_fid(directory.GetFid());
@@ -80,6 +83,8 @@ Task<Result<std::vector<std::vector<DeletedEntry>>>> DeletedEntryReader::ReadNex
                   (S_ISDIR(name.attributes().mode()) && IsOwned(name.attributes())));
         });
         if (directory == directories_.end()) continue;
+        // Sharing a directory does not share what was deleted from it before.
+        if (name.time() < (*directory)->GetSharingTime() && !IsOwned(name.attributes())) continue;
         Result<bool> is_visible = true;
         if (name.kind() == pb::DELETION_MOVE) is_visible = co_await MayFollowMove(name.attributes());
         FIRN_CO_RETURN_IF_ERROR(is_visible);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -14,6 +15,9 @@ namespace firn {
 // of a path are those of all such directories.
 struct PastDirectory {
   Fid GetFid() const { return permissions.fid(); }
+  WallTime GetSharingTime() const { return std::max(permissions.sharing_time(), ancestors_sharing_time); }
+  // Whether it has this path only in the past, and has been elsewhere since.
+  bool HasMoved() const { return !is_deleted && move_time != std::numeric_limits<WallTime>::max(); }
 
   std::shared_ptr<const PastDirectory> parent;
   pb::Attributes permissions;
@@ -26,6 +30,7 @@ struct PastDirectory {
   WallTime move_time = std::numeric_limits<WallTime>::max();
   // When the removal of its tree began. Unset above the root of that tree.
   std::optional<WallTime> removal_start_time;
+  WallTime ancestors_sharing_time = 0;  // The latest pb::Attributes.sharing_time above it.
 };
 using SharedPastDirectory = std::shared_ptr<const PastDirectory>;
 

@@ -120,7 +120,7 @@ Task<Result<UndeleteWalk::Child>> UndeleteWalk::LookUpChild(const UndeleteDestin
   Child child;
   for (const SharedPastDirectory& source : directory.sources) {
     if (source->is_deleted) continue;
-    Result<InodeInfo> inode = co_await context_.client.LookupForTraversal(context_.caller, source->GetFid(), name);
+    Result<InodeInfo> inode = co_await context_.client.Lookup(context_.caller, source->GetFid(), name);
     if (HasVanished(inode.code())) continue;
     FIRN_CO_RETURN_IF_ERROR(inode);
     const bool is_current = source->GetFid() == directory.fid;
@@ -128,6 +128,10 @@ Task<Result<UndeleteWalk::Child>> UndeleteWalk::LookUpChild(const UndeleteDestin
       child.is_other_file |= is_current;
       continue;
     }
+    // An error would name what may have been created after the move, where the caller cannot look.
+    if (source->HasMoved() && !is_current &&
+        !context_.caller.HasAccess(inode->attributes, kReadAccess | kExecuteAccess))
+      continue;
     if (is_current) {
       child.fid = inode->attributes.fid();
       child.permissions = inode->attributes;

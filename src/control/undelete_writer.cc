@@ -39,7 +39,12 @@ Task<Status> UndeleteWriter::PrepareDirectory(UndeleteDestination& destination, 
 Task<Status> UndeleteWriter::CheckCreation(const UndeleteDestination& destination, const PastDirectory& source,
                                            const DeletedEntry* file) {
   std::vector<const pb::Attributes*> new_inodes;
-  if (file != nullptr && file->name.content() != pb::CONTENT_LINKED) new_inodes.push_back(&file->name.attributes());
+  pb::Attributes new_file;
+  if (file != nullptr && file->name.content() != pb::CONTENT_LINKED) {
+    new_file = file->name.attributes();
+    new_file.set_size(file->name.recovered_size());
+    new_inodes.push_back(&new_file);
+  }
   bool gets_entry = file != nullptr || source.min_entry_count != 0;
   const UndeleteDestination* directory = &destination;
   for (const PastDirectory* past = &source; directory->fid == 0; past = past->parent.get()) {

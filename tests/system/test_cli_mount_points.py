@@ -79,9 +79,12 @@ def test_walks_skip_the_files_that_a_mount_hides(shared_cluster, directory, run_
     for kind in ("read_only", "tmpfs"):
         mounts = [get_cover(kind, directory / "hidden")]
         result = run_with_mounts(mounts, "hsm", "state", "-r", "--json", directory)
-        assert [json.loads(line)["path"] for line in result.stdout.splitlines()] == [f"{directory}/visible"]
-        assert "hidden: Skipped" in result.stderr
-        assert run_with_mounts(mounts, "hsm", "release", "-r", directory).returncode == 0
+        names = ["visible"] if kind == "tmpfs" else ["hidden/data", "visible"]
+        assert sorted(json.loads(line)["path"] for line in result.stdout.splitlines()) == [
+            f"{directory}/{name}" for name in names
+        ]
+        result = run_with_mounts(mounts, "hsm", "release", "-r", directory)
+        assert (result.returncode, "hidden: Skipped" in result.stderr) == (0, True)
         assert run_with_mounts(mounts, "hsm", "release", "-r", directory / "hidden").returncode == 1
     assert not shared_cluster.get_state(directory / "hidden/data")["released"]
     result = run_with_mounts([get_cover("read_only", directory / "hidden")], "hsm", "state", "-r", directory / "hidden")

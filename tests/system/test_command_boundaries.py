@@ -5,13 +5,12 @@ import os
 
 from support.errors import get_errno
 from support.files import KIB, MIB, create_directories, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import wait_until
 
 pytestmark = requires_root
 
 
-@expect_failure("hsm commands refuse a file that is bind-mounted onto itself", strict=False)
 def test_restore_accepts_a_file_with_a_read_only_bind_mount(shared_cluster, directory):
     path = directory / "input"
     write_file(path, KIB)
@@ -21,7 +20,6 @@ def test_restore_accepts_a_file_with_a_read_only_bind_mount(shared_cluster, dire
     assert not shared_cluster.get_state(path)["released"]
 
 
-@expect_failure("renaming a file's name outside of its project lifts the project's limit briefly", strict=False)
 def test_rename_of_an_outside_link_does_not_lift_the_project_limit(shared_cluster, directory):
     project, outside = create_directories(directory, 2)
     set_quota = ("quota", "set", "--project", project, "--bytes", "1MiB", directory)

@@ -10,7 +10,7 @@ import pytest
 from conftest import manage_cluster
 from support.errors import get_errno
 from support.files import KIB, MIB, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.small_disks import fill_disk, free_disk, move_to_small_disks
 from support.users import GROUP_MEMBER, OTHER_USER, OWNER, User
 from support.waiting import wait_until
@@ -39,7 +39,6 @@ def create_archived_file(cluster, path, size, owner=OWNER):
     cluster.run_firn("hsm", "archive", "--wait", path)
 
 
-@expect_failure("a file that was deleted from a private directory is exposed once that is shared", strict=False)
 @pytest.mark.parametrize("change", ["rename", "chmod"])
 def test_sharing_a_directory_exposes_no_file_deleted_before(shared_cluster, run_firn_as, directory, change):
     home = create_directory(directory / "home", 0o700)
@@ -56,7 +55,6 @@ def test_sharing_a_directory_exposes_no_file_deleted_before(shared_cluster, run_
     assert GROUP_MEMBER.call(get_errno, (work / "secret").read_bytes) != 0
 
 
-@expect_failure("the owner of a directory that was moved out of reach sees later names in it", strict=False)
 def test_owner_of_an_unreachable_directory_learns_no_later_names(shared_cluster, run_firn_as, directory):
     vault = create_directory(directory / "vault", 0o700, OTHER_USER)
     moved = create_directory(directory / "work", 0o755).rename(vault / "work")
@@ -65,7 +63,6 @@ def test_owner_of_an_unreachable_directory_learns_no_later_names(shared_cluster,
     assert "secret" not in result.stdout + result.stderr
 
 
-@expect_failure("--outdated checks the quota with the size at the deletion, not the archived one", strict=False)
 @pytest.mark.parametrize(("uid", "archived_size", "last_size"), [(62011, KIB, MIB), (62012, MIB, KIB)])
 def test_outdated_file_needs_quota_for_its_archived_size(shared_cluster, directory, uid, archived_size, last_size):
     path = create_directory(directory / "run", 0o755, User(uid, uid)) / "file"

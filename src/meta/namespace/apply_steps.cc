@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <algorithm>
+
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/steps.h"
@@ -23,12 +25,18 @@ pb::Inode GetCheckedInode(const ShardState& state, Fid fid) {
 
 int CountDirectory(const pb::DirectoryEntry& entry) { return entry.type() == S_IFDIR ? 1 : 0; }
 
-void TouchDirectory(ShardState& state, Fid fid, EntryChange change, int subdirectory_delta) {
+// The time of the check, unless the inode has changed since: then its times must still move on, and not back.
+WallTime GetChangeTime(const ShardState& state, const pb::Step& step, const pb::Attributes& inode) {
+  if (!step.has_check_time()) return state.entry_time();
+  return std::max(step.check_time(), std::min(inode.ctime() + 1, state.entry_time()));
+}
+
+void TouchDirectory(ShardState& state, const pb::Step& step, Fid fid, EntryChange change, int subdirectory_delta) {
   pb::Inode inode = GetCheckedInode(state, fid);
   pb::Attributes& attributes = *inode.mutable_attributes();
   RecordEntryChange(state, change, inode);
-  if (change != EntryChange::kRecovery) attributes.set_mtime(state.entry_time());
-  attributes.set_ctime(state.entry_time());
+  attributes.set_ctime(GetChangeTime(state, step, attributes));
+  if (change != EntryChange::kRecovery) attributes.set_mtime(attributes.ctime());
   attributes.set_link_count(attributes.link_count() + subdirectory_delta);
   state.PutInode(inode);
 }
@@ -42,18 +50,21 @@ void CountInodes(ShardState& state, uint32_t mode, int delta) {
   }
 }
 
-void RemoveEntry(ShardState& state, const pb::Step::RemoveEntry& step) {
+void RemoveEntry(ShardState& state, const pb::Step& change) {
+  const pb::Step::RemoveEntry& step = change.remove_entry();
   if (step.is_check_only()) return;
   state.DeleteEntry(step.parent(), step.entry().name());
-  TouchDirectory(state, step.parent(), step.is_deletion() ? EntryChange::kDeletion : EntryChange::kRenameFrom,
+  TouchDirectory(state, change, step.parent(), step.is_deletion() ? EntryChange::kDeletion : EntryChange::kRenameFrom,
                  -CountDirectory(step.entry()));
 }
 
-void AddEntry(ShardState& state, const pb::Step::AddEntry& step, Fid created_fid) {
+void AddEntry(ShardState& state, const pb::Step& change, Fid created_fid) {
+  const pb::Step::AddEntry& step = change.add_entry();
   pb::DirectoryEntry entry = step.entry();
   if (entry.fid() == 0) entry.set_fid(created_fid);
   state.PutEntry(step.parent(), entry);
-  TouchDirectory(state, step.parent(), step.keeps_parent_mtime() ? EntryChange::kRecovery : EntryChange::kAddition,
+  TouchDirectory(state, change, step.parent(),
+                 step.keeps_parent_mtime() ? EntryChange::kRecovery : EntryChange::kAddition,
                  CountDirectory(entry) - CountDirectory(step.replaced()));
 }
 
@@ -101,7 +112,8 @@ void UpdateNameHint(const pb::Step::ChangeLinks& change, const Steps& steps, pb:
   }
 }
 
-void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step, const Steps& steps) {
+void ChangeLinks(ShardState& state, const pb::Step& change, const Steps& steps) {
+  const pb::Step::ChangeLinks& step = change.change_links();
   pb::Inode inode = GetCheckedInode(state, step.fid());
   if (inode.has_tiering() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
     UpdateOtherNameHints(step, *inode.mutable_tiering());
@@ -109,11 +121,15 @@ void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step, const Ste
   pb::Attributes& attributes = *inode.mutable_attributes();
   const bool is_removed_directory = step.delta() < 0 && S_ISDIR(attributes.mode());
   attributes.set_link_count(is_removed_directory ? 0 : attributes.link_count() + step.delta());
-  attributes.set_ctime(state.entry_time());
+  attributes.set_ctime(GetChangeTime(state, change, attributes));
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
   UpdateParents(step, inode);
-  std::string deletion_key = RecordDeletion(state, step, inode);
-  if (step.has_new_project() && !IsProjectDirectory(attributes)) ChangeProject(state, inode, step.new_project());
+  std::string deletion_key = RecordDeletion(state, change, inode);
+  if (step.new_parent() != 0) attributes.set_sharing_time(change.check_time());
+  // The review decides for a file with names in several projects.
+  const bool keeps_project =
+      IsProjectDirectory(attributes) || (inode.may_span_projects() && attributes.link_count() > 1);
+  if (step.has_new_project() && !keeps_project) ChangeProject(state, inode, step.new_project());
   if (attributes.link_count() != 0) {
     QueueProjectReview(state, inode);
     state.PutInode(inode);
@@ -132,10 +148,10 @@ void ChangeLinks(ShardState& state, const pb::Step::ChangeLinks& step, const Ste
 
 void ApplySteps(ShardState& state, const Steps& steps, const pb::CheckResults& check_results) {
   for (const pb::Step& step : steps) {
-    if (step.has_remove_entry()) RemoveEntry(state, step.remove_entry());
-    if (step.has_add_entry()) AddEntry(state, step.add_entry(), check_results.created_fid());
+    if (step.has_remove_entry()) RemoveEntry(state, step);
+    if (step.has_add_entry()) AddEntry(state, step, check_results.created_fid());
     if (step.has_create_inode()) CreateInode(state, step.create_inode());
-    if (step.has_change_links()) ChangeLinks(state, step.change_links(), steps);
+    if (step.has_change_links()) ChangeLinks(state, step, steps);
   }
 }
 

@@ -5,13 +5,20 @@
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/steps.h"
-#include "meta/state/deletions.h"
+#include "meta/state/history.h"
 
 namespace firn::meta {
 namespace {
 
 bool IsSameInode(const pb::DirectoryEntry& first, const pb::DirectoryEntry& second) {
   return first.fid() == second.fid() && first.type() == second.type();
+}
+
+// The commit of an intent can follow the reply, and so the caller's next call. The entry that checks a step cannot.
+void StampStep(const ShardState& state, pb::Step& step) {
+  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+  step.set_check_time(state.entry_time());
+  step.set_check_sequence(GetUniqueEntryIndex(state));
 }
 
 class StepChecker {
@@ -114,7 +121,9 @@ class StepChecker {
 
   // `removed_fid` is the inode that loses its name in `parent`, or 0.
   void CheckWriteAccess(const pb::Attributes& parent, Fid removed_fid) {
-    if (!HasAccess(caller_, parent, kWriteAccess)) {
+    // With an ACL, one group must grant both.
+    const uint32_t search_bit = state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 ? kExecuteAccess : 0;
+    if (!HasAccess(caller_, parent, kWriteAccess | search_bit)) {
       RecordError(check_results_, pb::ACCESS_DENIED, ErrorPrecedence::kWriteAccess);
     } else if (removed_fid != 0 && (parent.mode() & S_ISVTX) != 0 && !IsOwnerOrSuperuser(caller_, parent)) {
       check_results_.add_sticky_fids(removed_fid);
@@ -150,10 +159,8 @@ void CheckSteps(ShardState& state, const pb::Credentials& caller, Steps& steps, 
   for (pb::Step& step : steps) {
     if (step.has_remove_entry()) checker.CheckRemoveEntry(step.remove_entry());
     if (step.has_add_entry()) checker.CheckAddEntry(step.add_entry());
-    if (step.has_change_links()) {
-      checker.CheckChangeLinks(step.change_links());
-      StampRemoval(state, *step.mutable_change_links());
-    }
+    if (step.has_change_links()) checker.CheckChangeLinks(step.change_links());
+    StampStep(state, step);
     if (step.has_create_inode()) creation = step.mutable_create_inode();
   }
   if (creation != nullptr)

@@ -6,6 +6,7 @@
 #include "common/limits.h"
 #include "common/permissions.h"
 #include "meta/namespace/inode_operations.h"
+#include "meta/state/deletions.h"
 #include "meta/state/layout.h"
 
 namespace firn::meta {
@@ -19,7 +20,7 @@ ErrorCode CheckTruncate(const pb::Credentials& caller, const pb::SetAttributes& 
   return request.size() > kMaxFileSize ? pb::FILE_TOO_LARGE : pb::OK;
 }
 
-ErrorCode CheckOwnership(const pb::Credentials& caller, const pb::SetAttributes& request,
+ErrorCode CheckOwnership(const ShardState& state, const pb::Credentials& caller, const pb::SetAttributes& request,
                          const pb::Attributes& attributes) {
   if (IsSuperuser(caller)) return pb::OK;
   if (request.has_uid() && request.uid() != attributes.uid()) return pb::NOT_PERMITTED;
@@ -30,6 +31,11 @@ ErrorCode CheckOwnership(const pb::Credentials& caller, const pb::SetAttributes&
 
   const bool can_write = request.is_open_for_writing() || HasAccess(caller, attributes, kWriteAccess);
   if (request.has_uid() || request.has_gid() || request.has_atime() || request.has_mtime()) return pb::NOT_PERMITTED;
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) {
+    if (request.has_mode() && (request.is_never_implicit() || !S_ISREG(attributes.mode()))) return pb::NOT_PERMITTED;
+    const bool is_truncation = request.has_size() || request.is_open_for_writing();
+    if (!is_truncation && request.set_atime_to_now() != request.set_mtime_to_now()) return pb::NOT_PERMITTED;
+  }
   if (request.has_mode()) {
     // Before a write, the kernel removes the privilege bits with the writer's credentials.
     // Its FUSE module keeps any setgid bit that does not apply to execution.
@@ -77,10 +83,12 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
                         pb::Inode& inode, bool has_other_writer) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   if (const ErrorCode error = CheckTruncate(caller, request, attributes); error != pb::OK) return error;
-  if (const ErrorCode error = CheckOwnership(caller, request, attributes); error != pb::OK) return error;
+  if (const ErrorCode error = CheckOwnership(state, caller, request, attributes); error != pb::OK) return error;
   if (const ErrorCode error = CheckQuotas(state, caller, request, inode); error != pb::OK) return error;
 
+  const pb::Attributes previous = attributes;
   SetOwnerAndMode(state, caller, request, attributes);
+  RecordPermissionChange(state, previous, attributes);
   if (request.has_size() && (request.size() != attributes.size() || has_other_writer)) {
     Truncate(state, caller, request.size(), inode);
   } else if (request.has_size()) {

@@ -6,6 +6,7 @@
 #include "common/permissions.h"
 #include "common/xattrs.h"
 #include "meta/namespace/inode_operations.h"
+#include "meta/state/deletions.h"
 #include "meta/state/xattr_records.h"
 
 namespace firn::meta {
@@ -86,9 +87,12 @@ ErrorCode ChangeXattr(ShardState& state, const pb::Credentials& caller, const pb
 }  // namespace
 
 ErrorCode SetXattr(ShardState& state, const pb::Credentials& caller, const pb::SetXattr& request, pb::Inode& inode) {
+  const pb::Attributes previous = inode.attributes();
   const ErrorCode error = ChangeXattr(state, caller, request, *inode.mutable_attributes());
-  if (error == pb::OK) inode.mutable_attributes()->set_ctime(state.entry_time());
-  return error;
+  if (error != pb::OK) return error;
+  RecordPermissionChange(state, previous, *inode.mutable_attributes());
+  inode.mutable_attributes()->set_ctime(state.entry_time());
+  return pb::OK;
 }
 
 }  // namespace firn::meta

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "cluster/cluster_map.h"
+#include "common/sparse_map.h"
 #include "meta/batch_size.h"
 #include "meta/coordinator/execute.h"
 #include "meta/hsm/detached_objects.h"
@@ -76,11 +77,13 @@ class PageBuilder {
     if (record.is_recovered()) name.set_successor(record.successor());
     std::optional<DeletedFile> file = FindDeletedFile(state_, std::string(key), std::move(record));
     if (!file) return;
+    name.set_recovered_size(file->record.inode().attributes().size());
     if (file->NeedsObject() && name.successor() == 0) {
       // A restore of a backup drops the objects that no archive node has.
       std::optional<pb::ArchiveObject> object =
           hsm::FindDeletedObject(state_, hsm::GetObject(file->record.inode()).id());
       if (!object) return;
+      name.set_recovered_size(GetFileSize(*object));
       if (GetEntryGeneration(name.id().sequence()) < state_.header().history().position().generation()) {
         unverified_objects_.emplace(response_.names_size(), *std::move(object));
       }

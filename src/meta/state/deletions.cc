@@ -99,20 +99,15 @@ pb::DeletionId DecodeDeletionKey(std::string_view key) {
   return id;
 }
 
-void StampRemoval(const ShardState& state, pb::Step::ChangeLinks& step) {
-  if (step.old_name().empty() || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
-  step.set_removal_time(state.entry_time());
-  step.set_removal_sequence(GetUniqueEntryIndex(state));
-}
-
-std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step, pb::Inode& inode) {
+std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode& inode) {
+  const pb::Step::ChangeLinks& step = change.change_links();
   if (step.old_name().empty() || state.entry_version() < pb::COMMAND_VERSION_DELETION_RECORDS) return {};
   const pb::Attributes& attributes = inode.attributes();
   if (attributes.link_count() != 0 && !S_ISDIR(attributes.mode())) inode.set_has_deleted_links(true);
 
   pb::DeletionRecord record;
   if (attributes.xattr_version() != 0) *record.mutable_xattrs() = ReadXattrs(state, attributes);
-  record.set_time(step.removal_sequence() != 0 ? step.removal_time() : state.entry_time());
+  record.set_time(change.has_check_time() ? change.check_time() : state.entry_time());
   record.set_purge_clock_ns(state.header().purge_clock_ns());
   record.set_kind(GetKind(step));
   // The record borrows the inode, because every unlink would otherwise allocate a copy.
@@ -120,7 +115,7 @@ std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step,
   std::string value = record.SerializeAsString();
   record.unsafe_arena_release_inode();
 
-  const uint64_t sequence = step.removal_sequence() != 0 ? step.removal_sequence() : GetUniqueEntryIndex(state);
+  const uint64_t sequence = change.has_check_time() ? change.check_sequence() : GetUniqueEntryIndex(state);
   std::string key = MakeDeletionKey(step.removed_parent(), step.old_name(), sequence);
   const DeletionQueue queue = ChooseQueue(inode, state.entry_time());
   PutExpiringRecord(state, queue, key, std::move(value));
@@ -138,6 +133,16 @@ void RecordEntryChange(const ShardState& state, EntryChange change, pb::Inode& d
   if (!directory.has_mtime_before_removals()) directory.set_mtime_before_removals(mtime);
   if (mtime < state.entry_time() - kMaxDeletionPause.count()) directory.clear_deletion_count();
   if (change == EntryChange::kDeletion) directory.set_deletion_count(directory.deletion_count() + 1);
+}
+
+void RecordPermissionChange(const ShardState& state, const pb::Attributes& previous, pb::Attributes& inode) {
+  if (!S_ISDIR(inode.mode()) || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+  constexpr uint32_t kSharedBits = S_IRGRP | S_IXGRP | S_IROTH | S_IXOTH;
+  if ((previous.mode() & kSharedBits) == kSharedBits && previous.access_acl().empty()) return;
+  if ((inode.mode() & ~previous.mode() & kSharedBits) != 0 || inode.uid() != previous.uid() ||
+      inode.gid() != previous.gid() || inode.access_acl() != previous.access_acl()) {
+    inode.set_sharing_time(state.entry_time());
+  }
 }
 
 void RecordOrphanChange(ShardState& state, const pb::Inode& orphan) {

@@ -24,18 +24,17 @@ std::string MakeKeyAfterDeletions(Fid parent, std::string_view name);
 // The result has no FID.
 pb::DeletionId DecodeDeletionKey(std::string_view key);
 
-// Orders the record of `step` by the entry that checks it. The commit of an intent can follow the reply, and so the
-// next removal of the same name.
-void StampRemoval(const ShardState& state, pb::Step::ChangeLinks& step);
-
-// Records that `inode`, whose link count is already updated, has lost the name of `step`. Returns the record's key, or
-// an empty string if the step leaves none. The caller stores the inode.
-std::string RecordDeletion(ShardState& state, const pb::Step::ChangeLinks& step, pb::Inode& inode);
+// Records that `inode`, whose link count is already updated, has lost the name of `change`. Returns the record's key,
+// or an empty string if the step leaves none. The caller stores the inode.
+std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode& inode);
 
 enum class EntryChange : uint8_t { kDeletion, kRenameFrom, kAddition, kRecovery };
 
 // Notes in `directory` what its undelete needs to know about `change`. Precedes the update of its mtime.
 void RecordEntryChange(const ShardState& state, EntryChange change, pb::Inode& directory);
+
+// Sets Attributes.sharing_time if `inode` is a directory that may admit users whom it did not with `previous`.
+void RecordPermissionChange(const ShardState& state, const pb::Attributes& previous, pb::Attributes& inode);
 
 // The content of the unlinked file `orphan` has changed. The write may have been buffered since before the unlink.
 void RecordOrphanChange(ShardState& state, const pb::Inode& orphan);

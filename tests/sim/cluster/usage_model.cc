@@ -101,7 +101,7 @@ std::string UsageModel::DescribeWrongProject(ShardId shard) const {
         GetMirror(shard).FindInode(meta::GetKeyInteger(key, 0)).value_or(pb::Inode()).attributes().project();
     const pb::Attributes attributes = GetMirror(GetShard(fid)).FindInode(fid).value_or(pb::Inode()).attributes();
     const Fid project = attributes.project();
-    const bool has_other_names = !S_ISDIR(attributes.mode()) && attributes.link_count() > 1;
+    const bool has_other_names = S_ISREG(attributes.mode()) && attributes.link_count() > 1;
     if (project == expected || project == fid || (has_other_names && project != 0)) return;
     problem = fmt::format("inode {} is in project {}, and its directory in {}", FormatFid(fid), FormatFid(project),
                           FormatFid(expected));

@@ -1,0 +1,44 @@
+"""Calls that the kernel answers, wholly or in part, without telling the mount enough."""
+
+import errno
+import fcntl
+import os
+
+import pytest
+
+from support.errors import get_errno
+from support.files import append_bytes
+from support.marks import expect_failure, requires_root
+from support.users import GROUP_MEMBER, OWNER
+
+
+@expect_failure("a lock on a directory excludes only processes on the same mount")
+def test_lock_on_a_directory_excludes_another_mount(directories):
+    holder, contender = (os.open(directory, os.O_RDONLY) for directory in directories)
+    try:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        assert get_errno(fcntl.flock, contender, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
+    finally:
+        os.close(holder)
+        os.close(contender)
+
+
+@expect_failure("sendfile through an open descriptor ends at an outdated size", strict=False)
+def test_sendfile_sees_the_file_grow(directories, tmp_path):
+    first_path, second_path = (directory / "file" for directory in directories)
+    first_path.write_bytes(b"first")
+    with first_path.open("rb", buffering=0) as source, (tmp_path / "copy").open("wb") as target:
+        append_bytes(second_path, b"second")
+        assert os.sendfile(target.fileno(), source.fileno(), 0, 100) == len(b"firstsecond")
+
+
+@requires_root
+@expect_failure("a caller outside the mount's PID namespace is denied what its supplementary groups grant")
+@pytest.mark.cluster_options(mounts=1)
+def test_supplementary_groups_count_for_a_hidden_caller(stopped_cluster):
+    stopped_cluster.isolates_mounts = True
+    stopped_cluster.start_all()
+    path = stopped_cluster.mounts[0] / "file"
+    path.touch(0o640)
+    os.chown(path, OWNER.uid, OWNER.gid)
+    assert GROUP_MEMBER.call(get_errno, path.read_bytes) == 0
