@@ -12,6 +12,7 @@
 #include "cluster/placement.h"
 #include "common/checksum.h"
 #include "common/coding.h"
+#include "data/data_methods.h"
 #include "meta/state/deletions.h"
 #include "meta/state/inode_encoding.h"
 #include "meta/txn/methods.h"
@@ -100,6 +101,7 @@ void Monitor::ObserveRequest(const Message& message) {
   if (source == kMoverRole && target == kMetaRole && message.method / 100 != methods::kComplete.id / 100) {
     ReportViolation("a mover called method {}, which is not the coordinator's", message.method);
   }
+  if (accepts_history_ && message.method == methods::kFindChunks.id) return;
   if (target == kMoverRole || (source == kMetaRole && target == kDataRole)) {
     ReportViolation("{} waits for {}, which has a lower rank", message.source.GetName(), message.target.GetName());
   }
