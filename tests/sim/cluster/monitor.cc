@@ -245,6 +245,11 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
   }
   const Fid count_cursor = mirror.GetHeader().usage().count_cursor();
   mirror.Apply(batch);
+  if (mirror.FollowGeneration()) {
+    mirror.ScanTable(meta::Table::kInode, [&](std::string_view key, std::string_view /*value*/) {
+      attributes_.AddVersion(mirror.FindInode(meta::GetKeyInteger(key, 0))->attributes(), nullptr);
+    });
+  }
   if (!earlier_inodes.empty() || count_cursor != UINT64_MAX) usage_.CheckUsage(shard);
   for (const auto& [fid, earlier_inode] : earlier_inodes) {
     const std::optional<pb::Inode> inode = mirror.FindInode(fid);

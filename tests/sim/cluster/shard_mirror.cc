@@ -46,6 +46,12 @@ void ShardMirror::Apply(const WriteBatch& batch) {
   store_.MarkSynced(store_.GetBatchCount());
 }
 
+bool ShardMirror::FollowGeneration() {
+  if (GetHeader().recovery().generation() == state_.header().recovery().generation()) return false;
+  state_.Reload();
+  return true;
+}
+
 pb::ShardHeader ShardMirror::GetHeader() const {
   return ParseStored<pb::ShardHeader>(store_.Get(meta::MakeKey(meta::Table::kHeader)).value_or(""));
 }

@@ -18,6 +18,8 @@ class ShardMirror {
   // True if `batch` is the first application of a log entry. The caller then passes it to Apply.
   bool CheckBatch(const WriteBatch& batch);
   void Apply(const WriteBatch& batch);
+  // Returns true if the last batch has begun a generation, which raises the versions of all inodes.
+  bool FollowGeneration();
 
   std::optional<pb::Inode> FindInode(Fid fid) const { return state_.GetInode(fid); }
   bool HasSession(uint64_t session_id) const {
