@@ -17,6 +17,7 @@ constexpr size_t kVolumesPerPage = 1024;
 constexpr Duration kPagePause = 10ms;
 constexpr Duration kRequestLifetime = 1min;  // After its last poll.
 constexpr Duration kFailureRetryDelay = 10min;
+constexpr Duration kFullNodeRepackDelay = 5s;
 // An attempt that finds a bad copy marks it, and the next one reads from another node.
 constexpr int kMaxCorruptionCount = 5;
 
@@ -136,12 +137,21 @@ Task<> VolumeRepacker::VisitSparseVolumes(uint32_t max_live_percent, Function<vo
   }
 }
 
+// A full node fails archives, so it does not wait for the whole repack_delay.
+Task<> VolumeRepacker::WaitForNextSelection() {
+  for (const TimePoint deadline = GetNow() + config_.repack_delay; GetNow() < deadline;) {
+    co_await SleepUntil(std::min(deadline, GetNow() + kFullNodeRepackDelay));
+    const Result<DiskSpace> space = co_await store_.GetDevice().GetSpace();
+    if (space.ok() && space->available_bytes < space->total_bytes / 100) break;
+  }
+}
+
 // A volume is queued when two passes find the same live bytes, because a large deletion may still empty it.
 Task<> VolumeRepacker::RunBackgroundSelection() {
   std::map<VolumeId, uint64_t /*live_bytes*/> candidates;
   std::optional<uint64_t> previous_dead_bytes;
   while (true) {
-    co_await Sleep(config_.repack_delay);
+    co_await WaitForNextSelection();
     const uint64_t dead_bytes = catalog_.GetSummary().dead_bytes();
     if (std::exchange(previous_dead_bytes, dead_bytes) == dead_bytes && candidates.empty()) continue;
     const std::map<VolumeId, uint64_t> previous_candidates = std::exchange(candidates, {});

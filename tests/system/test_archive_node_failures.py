@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -11,7 +12,7 @@ from support.archive_nodes import move_to_tmpfs
 from support.files import KIB, MIB, assert_same_bytes, create_tree, make_content, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import requires_root
-from support.waiting import call_within
+from support.waiting import call_within, wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=2, mounts=1)]
 
@@ -47,6 +48,18 @@ def test_file_that_does_not_fit_fails_no_other_archive(cluster):
     assert cluster.run_firn("hsm", "archive", "-r", "--wait", mount, check=False).returncode == 1
     assert all(state["archived"] for state in cluster.list_states(*small_paths))
     assert cluster.get_state(mount / "z-large")["last_error"] == os.strerror(errno.ENOSPC)
+
+
+@pytest.mark.cluster_options(repack_delay="1h")
+def test_deletion_frees_the_space_of_a_full_node_without_the_repack_delay(cluster):
+    mount = cluster.mounts[0]
+    directory = Path(move_to_tmpfs(cluster, "archive-0", 32 * MIB).data_dir)
+    content = cluster.create_released_file("kept", KIB)
+    cluster.create_released_file("deleted", 8 * MIB)
+    (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - 4 * MIB))  # Up to the reserve.
+    (mount / "deleted").unlink()
+    wait_until(lambda: shutil.disk_usage(directory).free > 10 * MIB, "the repack", 60, 0.5)
+    assert_same_bytes((mount / "kept").read_bytes(), content)
 
 
 @pytest.mark.cluster_options(archive_nodes=3, archive_drives=6)
