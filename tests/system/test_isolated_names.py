@@ -43,7 +43,6 @@ def test_truncation_by_a_new_name_reaches_an_open_descriptor(isolated_mounts, mo
     assert (content, (second_mount / "new").read_bytes()) == (b"", b"new")
 
 
-@expect_failure("a rename to the same name gets ESTALE after another mount's rename", strict=False)
 def test_moved_file_can_be_renamed_to_its_own_name(isolated_mounts):
     first_mount, second_mount = isolated_mounts
     (first_mount / "old").touch()

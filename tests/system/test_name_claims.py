@@ -10,7 +10,7 @@ import time
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure, requires_visible_callers
+from support.marks import requires_visible_callers
 from support.rename import rename_noreplace
 from support.waiting import map_in_parallel, start_call
 
@@ -32,7 +32,6 @@ def caching_mount(cluster):
     assert process.wait(timeout=30) == 0
 
 
-@expect_failure("both renames succeed if the loser's kernel has cached the source", strict=False)
 @pytest.mark.parametrize("rename", [os.rename, rename_noreplace], ids=["replace", "noreplace"])
 def test_one_of_two_equal_renames_of_a_cached_name_succeeds(cluster, caching_mount, rename):
     """The pause only delays the lookup of the target."""
@@ -50,7 +49,6 @@ def test_one_of_two_equal_renames_of_a_cached_name_succeeds(cluster, caching_mou
         assert sorted(claim.result(30) for claim in claims) == [0, errno.ENOENT]
 
 
-@expect_failure("the loser for a directory gets ESTALE or EEXIST", strict=False)
 def test_loser_of_a_race_for_a_directory_gets_enoent(directories):
     barrier = threading.Barrier(2)
 

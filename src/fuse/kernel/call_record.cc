@@ -29,6 +29,8 @@ bool CallRecord::HasLookedUpAllNames(const Change& change) const {
 void CallRecord::BeginRetry(Change change) {
   ClearLookups();
   if (by_name_) {
+    // Without a placeholder, the kernel finds one inode under both names and needs no request.
+    if (change.source == change.removed) return;
     by_name_->retried_lookup_counts.Update(change.removed) = 0;
   } else {
     retried_change_ = std::move(change);

@@ -76,6 +76,10 @@ class KernelCache final : public CacheObserver {
   // Ends the caching of the names that lead to the directory `fid`.
   Task<> InvalidateNamesOf(Fid fid);
 
+  // The last name under which the kernel could cache `fid`, if a running call can have used it. Valid until the next
+  // grant.
+  const EntryKey* FindGrantedName(Fid fid) { return granted_names_.Find(fid); }
+
   // Whether the kernel may use the dentry without a lookup.
   bool IsCached(const EntryKey& key) const;
 
@@ -88,6 +92,8 @@ class KernelCache final : public CacheObserver {
  private:
   static constexpr Duration kContentionDuration = 10s;
   static constexpr size_t kMaxContendedDirectoryCount = 4096;
+  static constexpr Duration kMaxCallDuration = 30s;
+  static constexpr size_t kMaxGrantedNameCount = 16384;
 
   struct Grant {
     TimePoint reply_time;
@@ -142,6 +148,7 @@ class KernelCache final : public CacheObserver {
   absl::btree_multiset<EntryKey> suspended_names_;  // By FID, as for FindEntries.
   absl::btree_multiset<Fid> changed_permissions_;
   ExpiringMap<Fid, TimePoint> contention_ends_{kMaxContendedDirectoryCount, kContentionDuration};
+  ExpiringMap<Fid, EntryKey> granted_names_{kMaxGrantedNameCount, kMaxCallDuration};
   std::list<NameObserver::Callback> name_callbacks_;
   TimePoint next_sweep_time_;
   std::optional<TimePoint> first_unchecked_time_;  // Replies with earlier grants are known to have been written.

@@ -26,7 +26,8 @@ bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::At
            (is_removed_name || RecordInvisibleLookup(key, *attributes));
   }
   if (call.stale_lookup || loops_.NeedsCheck(key)) return true;
-  return attributes != nullptr && (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()));
+  return attributes != nullptr && (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()) ||
+                                   FindLostCachedName(call, key, attributes->fid()));
 }
 
 Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes) {
@@ -38,6 +39,7 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   if (attributes == nullptr) co_return Reply::kResult;
 
   const Fid fid = attributes->fid();
+  co_await RecordCachedSource(call, key, fid);
   const bool is_removed_name = call.IsRetryOfRemoval(key);
   const bool has_lost_source = MayHaveLostSource(call, key, fid);
   const SystemCall system_call =
@@ -65,6 +67,22 @@ bool LookupGuard::MayHaveLostSource(const CallRecord& call, const EntryKey& key,
   return is_relevant && !IsCurrentName(previous.key, previous.fid);
 }
 
+std::optional<EntryKey> LookupGuard::FindLostCachedName(CallRecord& call, const EntryKey& key, Fid fid) {
+  const EntryKey* name = kernel_cache_.FindGrantedName(fid);
+  if (name == nullptr || *name == key || call.GetLookupBefore(key).key == *name) return std::nullopt;
+  // A retry uses no cached dentry.
+  const bool is_retry = call.IsRetryOfRemoval(key) && call.HasLookups();
+  return is_retry || IsCurrentName(*name, fid) ? std::nullopt : std::optional(*name);
+}
+
+Task<> LookupGuard::RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid) {
+  std::optional<EntryKey> source = FindLostCachedName(call, key, fid);
+  if (!source) co_return;
+  const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
+  if (!names || !names->source.MayBe(*source) || !names->target.MayBe(key)) co_return;
+  call.RecordLookup({.key = std::move(*source), .fid = fid});
+}
+
 bool LookupGuard::IsCurrentName(const EntryKey& key, Fid fid) {
   return nodes_.IsKnown(key.first) && client_.FindLeasedName(nodes_.GetFid(key.first), key.second) == fid;
 }
@@ -87,9 +105,10 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& c
   const EntryKey source = call.GetLookupBefore(key).key;
   if (!names || !names->source.MayBe(source) || !names->target.MayBe(key)) co_return Reply::kResult;
   // With equal names, this can be the source's lookup after one of an earlier call. A retry starts without those. An
-  // absent directory would also lose the mounts below it.
+  // absent directory would also lose the mounts below it, if the kernel has a dentry for it.
   const bool is_target = !names->source.MayBe(key) || call.IsRetryOfRemoval(key);
-  if (is_target && !is_directory && !names->is_target_name_traversed) co_return Reply::kAbsent;
+  const bool may_have_mounts = is_directory && !nodes_.FindNodes(key).empty();
+  if (is_target && !may_have_mounts && !names->is_target_name_traversed) co_return Reply::kAbsent;
   call.BeginRetry({.removed = key, .source = source});
   call.stale_lookup = key;
   co_return Reply::kStale;

@@ -21,7 +21,7 @@ class LookupGuard {
   enum class Reply { kResult, kPlaceholder, kAbsent, kStale };
 
   LookupGuard(Client& client, const NodeTable& nodes, KernelCache& kernel_cache)
-      : client_(client), nodes_(nodes), loops_(client, nodes, kernel_cache) {}
+      : client_(client), nodes_(nodes), kernel_cache_(kernel_cache), loops_(client, nodes, kernel_cache) {}
 
   // Follows each lookup of `key`. `attributes` is null if the name is absent. True only in a retry or after another
   // call has changed a name, and when the leases above `key` need a renewal.
@@ -44,15 +44,20 @@ class LookupGuard {
 
   // Whether the thread's previous lookup can be that of a rename's source, and that name has changed since.
   bool MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid);
-  // The same for an invisible caller. Each true result counts as a placeholder.
+  // Another name of `fid` that has changed since the kernel cached it. A rename can have taken it without a lookup.
+  std::optional<EntryKey> FindLostCachedName(CallRecord& call, const EntryKey& key, Fid fid);
+  // Records that name as the thread's previous lookup, if the thread is renaming it to `key`.
+  Task<> RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid);
+  // As MayHaveLostSource, for an invisible caller. Each true result counts as a placeholder.
   bool RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes);
   bool IsCurrentName(const EntryKey& key, Fid fid);
   // For a RENAME_NOREPLACE that may have lost its source. kResult if `key` is not its target.
-  static Task<Reply> ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, bool is_directory);
+  Task<Reply> ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, bool is_directory);
   Task<bool> NeedsDirectoryPlaceholder(CallRecord& call, const EntryKey& key, Fid fid, RenameLoopGuard::Action action);
 
   Client& client_;
   const NodeTable& nodes_;
+  KernelCache& kernel_cache_;
   RenameLoopGuard loops_;
   ExpiringMap<Fid, LastName> invisible_lookups_{kMaxFileCount, kMaxCallDuration};
   ExpiringMap<EntryKey, EntryKey> invisible_renames_{kMaxFileCount, kMaxCallDuration};  // Targets by source.
