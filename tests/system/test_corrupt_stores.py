@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from support.disk_faults import flip_bit
 from support.files import KIB, MIB, assert_tree_content, create_tree
 from support.waiting import wait_until
 
@@ -24,14 +25,6 @@ def find_extent_table(node):
         pairs = itertools.pairwise(sorted(Path(node.data_dir).glob("shard-1/*.sst")))
         return next((second for first, second in pairs if first.stat().st_size > FULL_TABLE_FILE_SIZE), None)
     return None
-
-
-def flip_bit(path, offset):
-    with path.open("r+b") as file:
-        file.seek(offset)
-        value = file.read(1)[0]
-        file.seek(offset)
-        file.write(bytes([value ^ 1]))
 
 
 def wait_until_leading(cluster, node):

@@ -47,12 +47,17 @@ def test_locks_end_at_close_during_a_failover(cluster):
     def hand_over_file(index):
         time.sleep(index / 10)
         os.close(holders[index])
+        failover.result(30)  # The other mount now knows the new leader, while an unlock may be with the paused one.
         with (cluster.mounts[1] / str(index)).open("rb") as contender:
             return try_flock(contender)
 
-    holders = [os.open(cluster.mounts[0] / str(index), os.O_CREAT | os.O_RDONLY) for index in range(10)]
+    for index in range(10):
+        os.mknod(cluster.mounts[0] / str(index))
+    holders = [os.open(cluster.mounts[0] / str(index), os.O_RDONLY) for index in range(10)]
     assert all(map(try_flock, holders))
+    (cluster.mounts[1] / "before").mkdir()
     with cluster.pause(get_leader(cluster)):
+        failover = start_call(os.mkdir, cluster.mounts[1] / "during")
         assert map_in_parallel(hand_over_file, range(10)) == [True] * 10
 
 
