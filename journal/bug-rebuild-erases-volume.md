@@ -11,8 +11,8 @@ stopped the node's start.
 
 **Fix:** `VolumeRecovery` searches for the next header, and records the bytes between as an unidentified range, which keeps
 the volume. The shards know the offset, size and checksum of a copy in such a range, and its header's size follows from the
-range's end. So it is catalogued as bad, and its content stays readable. A volume that cannot be read stays open until a start has
-scanned it.
+range's end. So it is catalogued as bad, and its content stays readable. A volume that cannot be read stays open until a scan succeeds.
+The first version repeated that scan only at the next start, and simulator seed 1596 then never finished a repack.
 
 **Rejected and left:** After a damaged header, the search also finds copies that are only the content of the damaged one, for
 example an archived volume file. Their lengths are not trusted unless their trailer matches, and they yield to a later copy with

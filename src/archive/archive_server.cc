@@ -13,6 +13,7 @@
 #include "archive/volume_scrubber.h"
 #include "cluster/map_follower.h"
 #include "cluster/placement.h"
+#include "common/retry_delays.h"
 #include "storage/quarantine.h"
 #include "storage/scan_pacer.h"
 #include "storage/shard_calls.h"
@@ -65,7 +66,7 @@ class ArchiveServer final : public Service {
     tasks_.Spawn(FollowMap());
     tasks_.Spawn(MeasureSpace());
     tasks_.Spawn(FindDroppedRepairs());
-    if (store_->GetRecovery().HasUnidentifiedRanges()) tasks_.Spawn(IdentifyDamagedCopies());
+    tasks_.Spawn(FinishRecovery());
     tasks_.Spawn(RunTombstoneExpiry());
   }
 
@@ -159,9 +160,17 @@ class ArchiveServer final : public Service {
     }
   }
 
-  Task<> IdentifyDamagedCopies() {
-    co_await ScanAllObjects(router_, [this](const pb::ArchiveObject& object) { store_->AdoptCopy(object); });
-    co_await store_->ReleaseUnidentifiedRanges();
+  // One step at a time, so that no range appears during the listing that ends with its release.
+  Task<> FinishRecovery() {
+    while (true) {
+      if (store_->GetRecovery().HasUnidentifiedRanges()) {
+        co_await ScanAllObjects(router_, [this](const pb::ArchiveObject& object) { store_->AdoptCopy(object); });
+        co_await store_->ReleaseUnidentifiedRanges();
+      }
+      if (!store_->GetRecovery().HasScanErrors()) co_return;
+      co_await Sleep(kRepairRetryDelay);
+      co_await store_->RepeatFailedScans();
+    }
   }
 
   Task<> FollowMap() {

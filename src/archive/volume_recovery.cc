@@ -18,7 +18,7 @@ Task<Status> VolumeRecovery::ScanVolumes() {
     Status status = co_await ScanVolume(volume);
     if (status.code() == pb::NOT_SUPPORTED) co_return status;
     if (status.ok()) continue;
-    spdlog::error("cannot scan volume {:#x}, which is kept for the next start: {}", volume, status.ToString());
+    spdlog::error("cannot scan volume {:#x}, which is kept for another attempt: {}", volume, status.ToString());
     scan_errors_[volume] = std::move(status);
   }
   doubtful_ids_.clear();
@@ -32,6 +32,17 @@ Task<Status> VolumeRecovery::ScanVolumes() {
     cursor = page.back().id;
   }
   co_return co_await catalog_.Sync();
+}
+
+Task<> VolumeRecovery::RepeatFailedScans() {
+  for (const auto& [volume, error] : std::map(scan_errors_)) {
+    if (!(co_await ScanVolume(volume)).ok()) continue;
+    spdlog::info("volume {:#x} has been scanned", volume);
+    scan_errors_.erase(volume);
+    catalog_.SetVolumeOpen(volume, false);
+    if (!catalog_.FindVolume(volume)->unidentified_ranges().empty()) damaged_volumes_.insert(volume);
+  }
+  doubtful_ids_.clear();
 }
 
 // Catalogues the intact copies that follow the known ones. Those that nothing names are quarantined later. Any of the

@@ -17,8 +17,11 @@ class VolumeRecovery {
   // For the start of the node. Reads only the tails of the volumes that were open, and volumes that the catalog lacks.
   Task<Status> ScanVolumes();
 
-  // An error if `volume` could not be read. It then stays open, so that it is kept and the next start scans it again.
+  // An error if `volume` could not be read. It then stays open, so that it is kept until a scan succeeds.
   Status GetScanError(VolumeId volume) const;
+  bool HasScanErrors() const { return !scan_errors_.empty(); }
+  // May find further unidentified ranges.
+  Task<> RepeatFailedScans();
 
   bool HasUnidentifiedRanges() const { return !damaged_volumes_.empty(); }
   bool HasUnidentifiedRanges(VolumeId volume) const { return damaged_volumes_.contains(volume); }

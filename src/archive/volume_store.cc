@@ -101,6 +101,11 @@ void VolumeStore::AdoptCopy(const pb::ArchiveObject& object) {
   if (is_imported || recovery_.IdentifyCopy(record)) catalog_->PutCopies({{id, std::move(record)}});
 }
 
+Task<> VolumeStore::RepeatFailedScans() {
+  co_await recovery_.RepeatFailedScans();
+  ScheduleReclamation();
+}
+
 Task<> VolumeStore::ReleaseUnidentifiedRanges() {
   co_await recovery_.ReleaseUnidentifiedRanges();
   ScheduleReclamation();

@@ -52,6 +52,7 @@ class VolumeStore {
   void AdoptCopy(const pb::ArchiveObject& object);
   // Call it once AdoptCopy has seen every object of every shard.
   Task<> ReleaseUnidentifiedRanges();
+  Task<> RepeatFailedScans();
 
   // `handler` is called when a copy is first found to be bad.
   void SetBadCopyHandler(Function<void(const CatalogEntry&)> handler) { bad_copy_handler_ = std::move(handler); }

@@ -88,8 +88,8 @@ def test_content_that_contains_copies_does_not_displace_real_ones(cluster):
     assert_contents(contents)
 
 
-@uses_one_node
-def test_volume_that_cannot_be_scanned_is_kept_for_the_next_start(cluster):
+@pytest.mark.cluster_options(archive_nodes=1, archive_drives=2)
+def test_volume_that_cannot_be_scanned_is_kept_until_it_can(cluster):
     node = cluster.get_process("archive-0")
     contents = archive_files(cluster, make_contents(2))
     cluster.kill(node)
@@ -101,9 +101,8 @@ def test_volume_that_cannot_be_scanned_is_kept_for_the_next_start(cluster):
     result = cluster.run_firn("volume", "retire", "--wait", cluster.mounts[0], int(path.name, 16), check=False)
     assert (result.returncode, "could not scan" in result.stderr) == (1, True)
 
-    cluster.kill(cluster.get_process(node.name))
     hidden_path.rename(path)
-    cluster.start(node)
+    wait_until(lambda: not path.exists(), "the scan and the retirement", 60, 0.5)
     assert_contents(contents)
 
 
