@@ -4,10 +4,10 @@
 
 **How it showed.** A read of 32 bytes from a released file of 10 returned 32, the content three times over. The offset was explicit.
 
-**Cause.** io_uring requests the rest after a short count, and on a direct-I/O handle the kernel has not advanced the offset. A write
-whose later request failed was continued at its start in the same way.
+**Cause.** io_uring requests the rest after a short count, and on a direct-I/O handle the kernel has not advanced the offset.
+Short writes were guarded too at first, by analogy. Their test passed without that: the kernel does not continue them.
 
-**Fix.** `RetryGuard` remembers each short transfer of io_uring, and fails the request that repeats it. The call then returns its
+**Fix.** `RetryGuard` remembers each short read of io_uring, and fails the request that repeats it. The call then returns its
 earlier count. If the call had several requests, its offset comes from the submission queue.
 
 The guard of the file position also refused valid calls. It now admits those with an explicit offset. A `write` after an io_uring

@@ -42,9 +42,10 @@ Task<Result<ChunkId>> ChunkUploader::Upload(Fid fid, std::shared_ptr<const std::
   };
   co_await window_.WaitUntilStart(ticket);
   const TimePoint start_time = GetNow();
+  const uint64_t window_size = window_.GetSize();
   const ChunkId id{.fid = fid, .epoch = sessions_.GetSession(fid).GetWriteEpoch(), .nonce = GetRandom()};
   const Status status = co_await chunks_.WriteSharedChunk(id, data, start_time + kRequestTimeout);
-  window_.RecordUpload(data->size(), GetNow() - start_time);
+  window_.RecordUpload(data->size(), GetNow() - start_time, window_size);
   FIRN_CO_RETURN_IF_ERROR(status);
   progress_time_ = GetNow();
   co_return id;

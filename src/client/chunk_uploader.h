@@ -29,6 +29,8 @@ class ChunkUploader {
 
   // The time of the latest upload that has succeeded or has ended a pause.
   TimePoint GetProgressTime() const { return progress_time_; }
+  bool IsMakingProgress() const { return GetNow() < progress_time_ + kRequestTimeout; }
+  bool IsUploading(Fid fid) const { return uploading_files_.contains(fid); }
   // For a write that must not fail: waits while the backlog is full and uploads succeed, for up to kRequestTimeout.
   Task<> WaitForBacklog();
   bool IsBacklogFull() const { return window_.IsBacklogFull(); }

@@ -5,6 +5,11 @@
 #include "client/open_files.h"
 
 namespace firn {
+namespace {
+
+constexpr Duration kMaxCloseDuration = 3 * kFileIoTimeout;
+
+}  // namespace
 
 Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset, std::string_view data,
                               WriteOptions options) {
@@ -30,7 +35,7 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
       };
       const TimePoint deadline = start_time + kRequestTimeout;
       if (checks_quota) FIRN_CO_RETURN_IF_ERROR(co_await CheckAppendQuota(*state.file, length, deadline));
-      FIRN_CO_RETURN_IF_ERROR(co_await writer.WaitForBufferSpace(options, deadline));
+      FIRN_CO_RETURN_IF_ERROR(co_await WaitForBufferSpace(writer, options, start_time));
     }
   } else if (options.remaining_length > 0 && context_.uploader.IsBacklogFull()) {
     data = copy = data;
@@ -76,12 +81,26 @@ bool OpenFiles::HasBufferSpace(FileHandle handle) { return handles_.at(handle)->
 
 Task<Status> OpenFiles::WaitForBufferSpace(FileHandle handle) {
   const std::shared_ptr<File> file = handles_.at(handle)->file;
-  co_return co_await file->writer.WaitForBufferSpace({}, GetNow() + kRequestTimeout);
+  co_return co_await WaitForBufferSpace(file->writer, {}, GetNow());
+}
+
+// Slow uploads are no outage, but the caller holds the inode's lock.
+Task<Status> OpenFiles::WaitForBufferSpace(FileWriter& writer, WriteOptions options, TimePoint start_time) {
+  const Status status = co_await writer.WaitForBufferSpace(options, start_time + kRequestTimeout);
+  if (status.ok() || !context_.uploader.IsBacklogFull() || !context_.uploader.IsMakingProgress()) co_return status;
+  co_return co_await writer.WaitForBufferSpace(options, start_time + kFileIoTimeout);
 }
 
 Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode) {
   FileWriter& writer = handle.file->writer;
-  FIRN_CO_RETURN_IF_ERROR(co_await writer.Flush(GetNow() + kFileIoTimeout));
+  const TimePoint start_time = GetNow();
+  Status status = co_await writer.Flush(start_time + kFileIoTimeout);
+  // Unlike fsync(2), a close holds no kernel lock, so it can wait for slow uploads.
+  while (!status.ok() && mode == FlushMode::kClose && GetNow() < start_time + kMaxCloseDuration &&
+         context_.uploader.IsUploading(handle.file->fid) && context_.uploader.IsMakingProgress()) {
+    status = co_await writer.Flush(GetNow() + kRequestTimeout);
+  }
+  FIRN_CO_RETURN_IF_ERROR(status);
   Status error = mode == FlushMode::kSync
                      ? writer.GetWriteErrorSince(handle.reported_error_count)
                      : writer.GetErrorSince(std::max(handle.reported_error_count, handle.open_error_count));
@@ -107,11 +126,10 @@ Task<Status> OpenFiles::FlushWritebacks(FileHandle handle, uint64_t error_count)
 
 Task<Status> OpenFiles::CommitFile(std::shared_ptr<File> file) {
   FileWriter& writer = file->writer;
-  const uint64_t error_count = writer.GetErrorCount();
   Status status = co_await writer.FlushReturnedWrites(GetNow() + kFileIoTimeout);
   while (!status.ok() && GetNow() < context_.uploader.GetProgressTime() + kFileIoTimeout)
     status = co_await writer.FlushReturnedWrites(context_.uploader.GetProgressTime() + kFileIoTimeout);
-  if (status.ok()) status = writer.GetErrorSince(error_count);
+  if (status.ok()) status = writer.GetErrorSince(file->reported_error_count);
   if (!status.ok()) spdlog::error("buffered writes to FID {:#x} are lost: {}", file->fid, status.ToString());
   co_return status;
 }

@@ -14,7 +14,10 @@ class UploadWindow {
   // Returns a ticket for WaitUntilStart. Remove must follow.
   uint64_t Add(uint64_t byte_count) {
     // The link may have changed during a pause.
-    if (budget_.GetUsedBytes() == 0 && GetNow() > last_end_time_ + kTargetLatency) budget_.SetLimit(kInitialSize);
+    if (budget_.GetUsedBytes() == 0 && GetNow() > last_end_time_ + kMinTargetLatency) {
+      budget_.SetLimit(kInitialSize);
+      base_latency_ = kMaxTargetLatency;
+    }
     return budget_.Charge(byte_count);
   }
   Task<bool> WaitUntilStart(uint64_t ticket) { return budget_.WaitForCapacity(ticket, kNoDeadline); }
@@ -23,13 +26,21 @@ class UploadWindow {
     budget_.Release(byte_count);
   }
 
-  // Precedes Remove.
-  void RecordUpload(uint64_t byte_count, Duration duration) {
-    const uint64_t size = budget_.GetLimit();
-    if (duration > kTargetLatency) {
+  uint64_t GetSize() const { return budget_.GetLimit(); }
+
+  // Precedes Remove. `start_size` is what GetSize returned at the start of the upload.
+  void RecordUpload(uint64_t byte_count, Duration duration, uint64_t start_size) {
+    const uint64_t size = GetSize();
+    // A latency that a smaller window would not lower, as that of slow disks, is no congestion.
+    base_latency_ = start_size == kMaxChunkSize ? duration : std::min(base_latency_, duration);
+    const Duration target = std::clamp(base_latency_ * 3 / 2, kMinTargetLatency, kMaxTargetLatency);
+    // If the link is the limit, the latency is proportional to the size.
+    const double target_size =
+        static_cast<double>(start_size) * (target / std::chrono::duration<double>(duration + 1ms));
+    if (target_size < static_cast<double>(size)) {
       budget_.SetLimit(size - std::min(byte_count, size - kMaxChunkSize));
     } else if (2 * budget_.GetUsedBytes() >= size) {
-      budget_.SetLimit(std::min(size + byte_count, kMaxSize));
+      budget_.SetLimit(std::min({size + 2 * byte_count, static_cast<uint64_t>(target_size), kMaxSize}));
     }
   }
 
@@ -39,10 +50,12 @@ class UploadWindow {
  private:
   static constexpr uint64_t kInitialSize = 2 * kMaxChunkSize;
   static constexpr uint64_t kMaxSize = 32 * kMaxChunkSize;
-  static constexpr uint64_t kMaxBacklogWindows = 4;
-  static constexpr Duration kTargetLatency = 1500ms;
+  static constexpr uint64_t kMaxBacklogWindows = 3;
+  static constexpr Duration kMinTargetLatency = 2s;
+  static constexpr Duration kMaxTargetLatency = 5s;  // Below the timeout of a request with a full chunk.
 
   ByteBudget budget_{kInitialSize};
+  Duration base_latency_ = kMaxTargetLatency;
   TimePoint last_end_time_;
 };
 

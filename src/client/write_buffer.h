@@ -13,31 +13,16 @@ class WriteBuffer {
  public:
   explicit WriteBuffer(uint64_t limit) : limit_(limit) {}
 
-  void Charge(ShardId shard, uint64_t byte_count) {
-    byte_count_ += byte_count;
-    shard_byte_counts_[shard] += byte_count;
-  }
-  void Release(ShardId shard, uint64_t byte_count) {
-    byte_count_ -= byte_count;
-    shard_byte_counts_[shard] -= byte_count;
-    released_.NotifyAll();
-  }
+  void Charge(ShardId shard, uint64_t byte_count) { used_.Add(shard, byte_count); }
+  void Release(ShardId shard, uint64_t byte_count) { Subtract(used_, shard, byte_count); }
 
   // A large append is held whole until its commit. It reserves its length beside the limit, so it blocks no other
   // write.
   bool CanReserve(ShardId shard, uint64_t byte_count) const {
-    const auto count = shard_reserved_counts_.find(shard);
-    return reserved_count_ + byte_count <= 3 * limit_ || count == shard_reserved_counts_.end() || count->second == 0;
+    return reserved_.total + byte_count <= 3 * limit_ || reserved_.GetCount(shard) == 0;
   }
-  void Reserve(ShardId shard, uint64_t byte_count) {
-    reserved_count_ += byte_count;
-    shard_reserved_counts_[shard] += byte_count;
-  }
-  void EndReservation(ShardId shard, uint64_t byte_count) {
-    reserved_count_ -= byte_count;
-    shard_reserved_counts_[shard] -= byte_count;
-    released_.NotifyAll();
-  }
+  void Reserve(ShardId shard, uint64_t byte_count) { reserved_.Add(shard, byte_count); }
+  void EndReservation(ShardId shard, uint64_t byte_count) { Subtract(reserved_, shard, byte_count); }
 
   uint64_t GetLimit() const { return limit_; }
 
@@ -48,21 +33,35 @@ class WriteBuffer {
 
   // Each shard may use 1/16 of the limit in any case, because a shard that is down never releases its bytes.
   bool HasSpace(ShardId shard, uint64_t excess_bytes = 0) const {
-    const auto count = shard_byte_counts_.find(shard);
-    const bool is_full = byte_count_ >= limit_ + excess_bytes || (excess_bytes == 0 && is_upload_backlog_full_);
-    return !is_full || count == shard_byte_counts_.end() || count->second < limit_ / 16;
+    const bool is_full = used_.total >= limit_ + excess_bytes || (excess_bytes == 0 && is_upload_backlog_full_);
+    return !is_full || used_.GetCount(shard) < limit_ / 16;
   }
 
   // Waiters resume in the order of their arrival.
   Notifier::Awaiter WaitForRelease(TimePoint deadline) { return released_.Wait(deadline); }
 
  private:
+  struct ByteCounts {
+    uint64_t total = 0;
+    std::map<ShardId, uint64_t> by_shard;
+
+    uint64_t GetCount(ShardId shard) const { return by_shard.contains(shard) ? by_shard.at(shard) : 0; }
+    void Add(ShardId shard, uint64_t byte_count) {
+      total += byte_count;
+      by_shard[shard] += byte_count;
+    }
+  };
+
+  void Subtract(ByteCounts& counts, ShardId shard, uint64_t byte_count) {
+    counts.total -= byte_count;
+    counts.by_shard[shard] -= byte_count;
+    released_.NotifyAll();
+  }
+
   const uint64_t limit_;
-  uint64_t byte_count_ = 0;
+  ByteCounts used_;
+  ByteCounts reserved_;
   bool is_upload_backlog_full_ = false;
-  std::map<ShardId, uint64_t> shard_byte_counts_;
-  uint64_t reserved_count_ = 0;
-  std::map<ShardId, uint64_t> shard_reserved_counts_;
   Notifier released_;
 };
 

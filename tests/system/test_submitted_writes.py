@@ -89,12 +89,13 @@ def test_large_read_across_the_end_returns_each_byte_once(directory, size, lengt
 @requires_root
 def test_write_that_fails_partway_is_not_continued_at_its_start(shared_cluster, directory):
     path = directory / "file"
+    shared_cluster.run_firn("quota", "set", "--project", directory, "--bytes", 2560 * KIB, directory)
     path.write_bytes(b"head")
     shared_cluster.archive_and_release(path)
-    shared_cluster.run_firn("quota", "set", "--project", directory, "--bytes", 2560 * KIB, directory)
     content = make_content("write", 3 * MIB)
     with IoUring() as ring, path.open("r+b", buffering=0) as file:
         byte_count = ring.write(file.fileno(), content, 0)
+    assert 0 < byte_count < len(content)
     assert_same_bytes(path.read_bytes(), content[:byte_count])
 
 

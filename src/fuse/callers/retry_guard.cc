@@ -18,7 +18,7 @@ constexpr Duration kSearchTimeout = 1s;
 std::optional<uint64_t> FindCallOffset(const RetryGuard::Transfer& transfer, Fid fid, uint64_t min_offset) {
   for (const Submission& entry : ReadSubmissions(transfer.thread, {.number = SYS_io_uring_enter}, fid)) {
     const uint64_t offset = entry.offset == Submission::kFilePosition ? min_offset : entry.offset;
-    if (entry.is_write != transfer.is_write || offset < min_offset || offset >= transfer.offset) continue;
+    if (entry.is_write || offset < min_offset || offset >= transfer.offset) continue;
     const uint64_t length = ThreadBuffer(transfer.thread, entry.address, entry.count, entry.is_vector).GetLength();
     if (offset + length >= transfer.offset + transfer.length) return offset;
   }
@@ -29,8 +29,8 @@ std::optional<uint64_t> FindCallOffset(const RetryGuard::Transfer& transfer, Fid
 
 bool RetryGuard::TakeRetry(const Transfer& transfer) {
   const auto retry = std::ranges::find_if(expected_retries_, [&](const Retry& expected) {
-    return expected.offset == transfer.offset && expected.is_write == transfer.is_write &&
-           expected.min_length <= transfer.length && transfer.length <= expected.max_length;
+    return expected.offset == transfer.offset && expected.min_length <= transfer.length &&
+           transfer.length <= expected.max_length;
   });
   if (retry == expected_retries_.end()) return false;
   expected_retries_.erase(retry);
@@ -52,8 +52,7 @@ Task<> RetryGuard::RecordResult(Transfer transfer, uint64_t byte_count) {
   const uint64_t rest = transfer.length - byte_count;
   Retry retry = {.offset = transfer.offset,
                  .min_length = std::min(rest, min_full_length_),
-                 .max_length = transfer.length < min_full_length_ ? rest : UINT64_MAX,
-                 .is_write = transfer.is_write};
+                 .max_length = transfer.length < min_full_length_ ? rest : UINT64_MAX};
   if (begin < transfer.offset) {
     const auto find_offset = [transfer, fid = fid_, begin] { return FindCallOffset(transfer, fid, begin); };
     const auto offset = (co_await RunBlockingUntil(GetNow() + kSearchTimeout, find_offset)).value_or(std::nullopt);

@@ -10,7 +10,7 @@
 
 namespace firn {
 
-// After a short read or write, io_uring requests the rest. On a direct-I/O handle it does so at the offset of the
+// After a short read, io_uring requests the rest. On a direct-I/O handle it does so at the offset of the
 // start, for the reason that FilePositionGuard gives. If that request fails, the call returns its earlier count.
 class RetryGuard {
  public:
@@ -18,7 +18,6 @@ class RetryGuard {
     pid_t thread = 0;
     uint64_t offset = 0;
     uint64_t length = 0;
-    bool is_write = false;
   };
 
   // `min_full_length` is that of the shortest request after which the same call may continue.
@@ -39,7 +38,6 @@ class RetryGuard {
     uint64_t offset = 0;
     uint64_t min_length = 0;  // Of its first request.
     uint64_t max_length = 0;
-    bool is_write = false;
   };
   static constexpr size_t kMaxRecordCount = 1024;
 
