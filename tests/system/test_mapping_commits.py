@@ -52,3 +52,18 @@ def test_page_of_a_paused_mount_does_not_undo_a_write(cluster):
             os.fsync(other)
         get_errno(mapping.flush)
     assert paths[1].read_bytes()[4:] == b"BBBB"
+
+
+@expect_failure("after another mount's write, a read beside many dirty pages gives ETIMEDOUT", strict=False)
+def test_read_succeeds_beside_dirty_pages_and_another_writer(directories):
+    paths = [directory / "file" for directory in directories]
+    size = 4096 * mmap.PAGESIZE
+    paths[1].write_bytes(bytes(size + 1))
+    with (
+        paths[1].open("r+b", buffering=0) as other,
+        paths[0].open("r+b") as file,
+        mmap.mmap(file.fileno(), size) as mapping,
+    ):
+        mapping[:] = b"A" * size
+        os.pwrite(other.fileno(), b"x", size)
+        assert os.pread(file.fileno(), 4, 0) == b"AAAA"
