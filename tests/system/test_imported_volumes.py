@@ -9,7 +9,7 @@ import pytest
 from support.archive_nodes import add_archive_node, remove_catalog, run_node_command
 from support.files import KIB, assert_same_bytes, make_content, write_file
 from support.manifest import format_manifest, get_volume_path, run_import, write_volumes
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.waiting import call_within, wait_until
 
 FILE_SIZE = 100 * KIB
@@ -102,6 +102,14 @@ def test_running_import_stops_at_a_node_that_has_been_drained(cluster):
     _, errors = importer.communicate(format_manifest([row]), timeout=60)
     assert (importer.returncode, "archive-0 takes no copies" in errors) == (1, True)
     assert not (mount / "late").exists()
+
+
+@expect_failure("the drain of a dead archive node with a file's only copy neither ends nor reports that")
+def test_drain_of_a_dead_node_with_an_only_copy_fails(cluster):
+    run_import(cluster, format_manifest(write_volumes(cluster, {"file": b"content"}, (0,))))
+    add_archive_node(cluster)
+    cluster.kill(cluster.get_process("archive-0"))
+    assert run_node_command(cluster, "drain", "archive-0", "--wait", check=False, timeout=20).returncode == 1
 
 
 def test_volume_that_cannot_be_opened_blocks_no_other_release(cluster):
