@@ -27,6 +27,9 @@ container's mount on that name, because the retry got its placeholder before any
 inode. The kernel compares its cached owner and sends nothing. A fix needs a lease on each open inode and a revocation that carries
 the owner, and would still miss `O_PATH`. A wrong grant and a wrongly removed file seemed worse than this denial.
 
+For callers that the mount cannot see, two things became worse: `access` and `chdir` ignore root squash, and a path through a directory waits while
+a paused mount delays any change in it. Both have expected failures in `test_isolated_names.py`. A mount that does not run as root is untested.
+
 **Cost.** In the prototype, at a load average of 60 to 150, `stat` by an absolute path fell from 21,600 to 11,500 calls a second, and creates in a
 directory that seven other mounts traverse from 570 to 260, because a traversal now takes a lease on the times. Creates, renames and unlinks of
 one mount stayed within the noise. The final version and root squash were not measured.

@@ -8,8 +8,10 @@ import time
 
 import pytest
 
+import test_slow_clients as slow_clients
 from support.errors import get_errno
 from support.marks import expect_failure, requires_root
+from support.users import OWNER
 from support.waiting import map_in_parallel
 
 RACE_DURATION = 4
@@ -73,3 +75,21 @@ def test_concurrent_calls_on_hard_links_give_only_local_errors(isolated_mounts):
         return counts
 
     assert not sum(map_in_parallel(count_errors, range(6)), collections.Counter())
+
+
+@expect_failure("access by a hidden root ignores root squash")
+@pytest.mark.cluster_options(root_squash=True)
+def test_access_follows_root_squash(isolated_mounts):
+    OWNER.call(os.mknod, isolated_mounts[0] / "secret", 0o600)
+    assert not os.access(isolated_mounts[0] / "secret", os.R_OK)
+
+
+@expect_failure("a hidden caller's path waits for any change in a directory that a paused mount delays", strict=False)
+@pytest.mark.cluster_options(
+    lease_duration=f"{slow_clients.LEASE_SECONDS}s",
+    session_lease_duration=f"{slow_clients.SESSION_LEASE_SECONDS}s",
+    mounts=3,
+)
+@pytest.mark.usefixtures("isolated_mounts")
+def test_paused_mount_delays_only_calls_on_its_name(stopped_cluster):
+    slow_clients.test_paused_mount_delays_only_calls_on_its_name_and_only_for_its_session_lease(stopped_cluster)

@@ -22,6 +22,8 @@ TESTS_BY_EFFECT = {
         "*::test_holes_are_punched_in_released_file?parts]",
     ],
     "any signal interrupts a waiting read": ["test_blocked_reads.py::*handled_signal*"],
+    "access and chdir ignore root squash": ["*::test_root_squash"],
+    "a path waits for a change that a paused mount delays": ["*::test_paused_mount_delays_only_calls_on_its_name*"],
     "F_GETLK reports no pid": ["*::test_waiter_can_be_interrupted_and_gets_lock_of_killed_holder?same_mount-fcntl]"],
     "an open directory does not follow a move": ["test_moved_directories.py::*"],
     "a call that races a change on another mount fails instead of being repeated": [
