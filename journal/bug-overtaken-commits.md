@@ -18,6 +18,10 @@ of a local disk, and otherwise refuses the commit:
 
 A truncation to the current size now counts as a change if there is another writer. A writer that still answers gets 5 s instead of 2.
 
+The first version refused a mount's own writes beside its `open(O_TRUNC)`, as an independent test found in 128 of 202 tries: the kernel holds no lock
+there, so their version preceded the truncation's. Such a write is now committed before its reply, and names no version. Another test showed that such
+a synchronous commit could land after its write had timed out, over later data. It now carries the write's deadline.
+
 | Option | Outcome |
 | --- | --- |
 | Refuse after any change | Not built. A rank with a slow commit would lose its block because another has written its own |

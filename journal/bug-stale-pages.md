@@ -15,7 +15,18 @@ descriptors that were open before the sharing began, which direct I/O could not.
 mount makes it discard those replies. After a cached `RWF_APPEND`, the size is raised only under the inode's lock. A lock's attributes reach the write
 buffer, and lower the kernel's size.
 
+A mapping and `sendfile` use pages without any request. So the shard remembers which handles have read the layout, and sends them one revocation at
+the next change, whether or not they have a lease. The mount drops the pages before it acknowledges, unless a page fill is running, which may be
+waiting for that change.
+
+An independent test then found three faults of this fix. A read failed after 10 s of an outage instead of 20 s, because its `GETATTR` had the timeout of
+calls on names. A mount's own truncation counted as a remote change. And every invalidation wrote dirty pages one commit at a time, so that `stat` beside a
+mapping of 24 MiB took 44 s. Those pages now share a commit unless another mount writes the file, and the kernel gets no new mtime while it may have any.
+
+**Still open.** During a local truncation the kernel gives `stat` its cached size, which can be from before another mount's truncation. Holding the
+reply until the local `SETATTR` had been answered was tried, and the test still failed: the kernel's state begins before that request and ends after its reply.
+
 **Cost.** In the prototype, cached reads of 4 KiB fell from 603,000 to 25,700 a second in a file that their mount has written and still has open for
 writing, because each sends a `GETATTR`. Other cached reads did not change beyond the noise. A cached read now waits for a shard that is out of reach.
 
-**Tests.** `test_shared_files.py`.
+**Tests.** `test_shared_files.py` and `test_mapping_conflicts.py`.

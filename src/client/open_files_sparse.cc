@@ -49,6 +49,7 @@ Task<Status> OpenFiles::Allocate(FileHandle handle, pb::Allocate request) {
   auto response = co_await context_.sessions.Mutate(Caller((*state)->GetWriter()), std::move(mutation), deadline);
   FIRN_CO_RETURN_IF_ERROR(response);
   context_.compactor.ObserveChange(response->attributes(), (*state)->GetWriter());
+  file.writer.RecordOwnChange(*response);
   file.writer.ApplyUncommittedWrites(*response->mutable_attributes());
   co_return Status();
 }

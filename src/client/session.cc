@@ -317,6 +317,8 @@ Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay
   const uint64_t term = term_;
   cache_.Revoke(revocation);
   if (CacheObserver* observer = context_.options.observer; observer != nullptr && !IsProbeOrAnnouncement(revocation)) {
+    if ((revocation.lease().bits() & pb::LEASE_LAYOUT) != 0 && revocation.own_request_id() == 0)
+      co_await observer->InvalidateContent(revocation.lease().fid());
     const auto call = context_.kernel_call_ids.find(revocation.own_request_id());
     co_await observer->InvalidateLease(std::move(*revocation.mutable_lease()),
                                        call == context_.kernel_call_ids.end() ? 0 : call->second);

@@ -24,6 +24,8 @@ class CacheObserver {
   // `kernel_call_id` is that of the Caller whose running call caused the revocation, or 0.
   virtual Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) = 0;
   virtual Task<> InvalidateShard(ShardId shard) = 0;
+  // Another client may have changed the content of `fid`.
+  virtual Task<> InvalidateContent(Fid /*fid*/) { co_return; }
 };
 
 struct ClientOptions {

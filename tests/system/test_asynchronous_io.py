@@ -112,9 +112,7 @@ def test_closed_record_of_another_mount_can_be_overwritten(directories, offset):
     "is_isolated",
     [
         pytest.param(False, id="visible"),
-        pytest.param(
-            True, id="isolated", marks=expect_failure("ftruncate after a failed write gets EIO", strict=False)
-        ),
+        pytest.param(True, id="isolated"),
     ],
 )
 def test_file_can_be_truncated_after_a_failed_write(stopped_cluster, is_isolated):
@@ -139,7 +137,7 @@ def test_file_can_be_truncated_after_a_failed_write(stopped_cluster, is_isolated
     "is_isolated",
     [
         pytest.param(False, id="visible"),
-        pytest.param(True, id="isolated", marks=expect_failure("a signal fails a read of resident data", strict=False)),
+        pytest.param(True, id="isolated"),
     ],
 )
 def test_signal_does_not_interrupt_a_read_of_resident_data(stopped_cluster, is_isolated):

@@ -74,18 +74,15 @@ def assert_call_succeeds(cluster, change, call):
         assert call_within(10, process.stdout.readline) == "True\n"
 
 
-@expect_failure("a read of a truncated file with many dirty pages gives ETIMEDOUT", strict=False)
 def test_read_succeeds_beside_dirty_pages(cluster):
     assert_call_succeeds(cluster, "truncate", "read")
 
 
-@expect_failure("a stat that shows a new mtime waits for one commit per dirty page", strict=False)
 @pytest.mark.parametrize("change", ["lock", "touch"])
 def test_stat_is_bounded_beside_dirty_pages(cluster, change):
     assert_call_succeeds(cluster, change, "stat")
 
 
-@expect_failure("an open after a commit waits for one commit per dirty page", strict=False)
 def test_open_is_bounded_beside_dirty_pages(cluster):
     assert_call_succeeds(cluster, "msync", "open")
 

@@ -27,7 +27,6 @@ def map_file(file):
 
 
 @pytest.mark.skipif(KERNEL_VERSION < (6, 16), reason="munmap does not wait for the writeback")
-@expect_failure("a store that an invalidation has written is committed after munmap, over later data", strict=False)
 def test_unmapped_store_does_not_replace_a_later_write(directories):
     paths = [directory / "file" for directory in directories]
     paths[0].write_bytes(b"." * SIZE)

@@ -76,7 +76,7 @@ def fill_tier(cluster):
     "lock_kind",
     [
         "range",
-        pytest.param("narrowed", marks=expect_failure("a mapping undoes a write beside a narrowed lock", strict=False)),
+        "narrowed",
     ],
 )
 def test_mapping_keeps_the_bytes_that_its_mount_has_unlocked(directories, lock_kind):
@@ -90,7 +90,7 @@ def test_mapping_keeps_the_bytes_that_its_mount_has_unlocked(directories, lock_k
 
 @pytest.mark.parametrize(
     "lock_mode",
-    ["r+b", pytest.param("ab", marks=expect_failure("a page from before the lock undoes a write", strict=False))],
+    ["r+b", "ab"],
 )
 def test_page_cached_before_the_lock_keeps_both_updates(directories, lock_mode):
     first_path, second_path = create_shared_file(directories, b"0" * 16)
@@ -107,7 +107,7 @@ def test_page_cached_before_the_lock_keeps_both_updates(directories, lock_mode):
     ("has_lock", "calls_fsync"),
     [
         pytest.param(False, True, id="unlocked"),
-        pytest.param(True, True, id="locked", marks=expect_failure("a repeated store is never written", strict=False)),
+        pytest.param(True, True, id="locked"),
         pytest.param(False, False, id="without_fsync"),
     ],
 )
@@ -135,7 +135,6 @@ def test_store_can_be_repeated_after_a_failed_msync(cluster, has_lock, calls_fsy
 
 
 @SMALL_TIER
-@expect_failure("a new open reads the bytes of a failed writeback", strict=False)
 def test_new_open_does_not_read_a_failed_writeback(cluster):
     first_path, second_path = create_shared_file(cluster.mounts, b"0" * MIB)
     with second_path.open("rb") as second_file:  # Keeps the file resident.
@@ -173,9 +172,7 @@ def test_sigterm_commits_changes(cluster, method):
     assert second_path.read_bytes() == b"data"
 
 
-@pytest.mark.parametrize(
-    "method", ["write", pytest.param("mapping", marks=expect_failure("tar --sparse omits dirty pages", strict=False))]
-)
+@pytest.mark.parametrize("method", ["write", "mapping"])
 def test_sparse_tar_archive_has_uncommitted_changes(shared_cluster, directory, method):
     path = directory / "file"
     with path.open("wb") as file:
@@ -194,7 +191,7 @@ def test_sparse_tar_archive_has_uncommitted_changes(shared_cluster, directory, m
     "offset",
     [
         pytest.param(mmap.PAGESIZE + 8, id="next_page"),
-        pytest.param(8, id="same_page", marks=expect_failure("a writeback undoes a punched hole", strict=False)),
+        pytest.param(8, id="same_page"),
     ],
 )
 def test_punched_hole_survives_the_writeback_of_other_bytes(shared_cluster, directories, offset):

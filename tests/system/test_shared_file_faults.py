@@ -39,7 +39,6 @@ def cut_off_connections(cluster, process):
 
 
 @requires_root
-@expect_failure("a timed-out write to a shared file replaces later fsynced data", strict=False)
 def test_timed_out_write_does_not_replace_later_data(stopped_cluster):
     cluster = stopped_cluster
     partition.create_network_namespace(cluster)
@@ -61,7 +60,6 @@ def test_timed_out_write_does_not_replace_later_data(stopped_cluster):
     assert paths[1].read_bytes() == b"BBBB"
 
 
-@expect_failure("an open with O_TRUNC makes the same mount discard another descriptor's writes", strict=False)
 def test_truncating_open_does_not_fail_a_writer(directory):
     path = directory / "log"
 
@@ -80,7 +78,6 @@ def test_truncating_open_does_not_fail_a_writer(directory):
             truncations.result(timeout=60)
 
 
-@expect_failure("a read gives ETIMEDOUT after 10 s of an outage instead of 20 s", strict=False)
 def test_read_waits_out_an_outage_of_12_seconds(cluster):
     content = write_file(cluster.mounts[1] / "file", MIB)
     with open_unbuffered(cluster.mounts[0] / "file", "rb") as file:

@@ -32,7 +32,8 @@ Task<bool> FaultSuspender::StopThread(pid_t thread, std::optional<FileHandle> fi
   const SystemCall call = co_await ReadSystemCallOnWorker(thread);
   if (!(allows_faults && call.number == SystemCall::kNone) && !IsRestartable(call)) co_return false;
   const Future<bool> is_interrupted;
-  if (traced_threads_.insert(thread).second) {
+  if (!tracers_.contains(thread)) {
+    tracers_[thread] = std::make_shared<WorkerPool>("firn-tracer", 1);
     tasks_.Spawn(TraceThread(thread, file, call, is_interrupted));
   } else {
     tasks_.Spawn(ConfirmTracing(thread, is_interrupted));
@@ -42,20 +43,22 @@ Task<bool> FaultSuspender::StopThread(pid_t thread, std::optional<FileHandle> fi
 
 Task<> FaultSuspender::TraceThread(pid_t thread, std::optional<FileHandle> file, SystemCall call,
                                    Future<bool> is_interrupted) {
-  const bool is_attached = co_await tracer_.Run([thread] { return InterruptThread(thread); });
+  const std::shared_ptr<WorkerPool> tracer = tracers_.at(thread);
+  const bool is_attached = co_await tracer->Run([thread] { return InterruptThread(thread); });
   is_interrupted.Set(is_attached);
   const std::optional<intptr_t> signal_number = is_attached ? co_await HoldThread(thread, file, call) : std::nullopt;
-  traced_threads_.erase(thread);
+  tracers_.erase(thread);
   if (!signal_number) co_return;
   const auto detach = [=] { return ptrace(PTRACE_DETACH, thread, nullptr, *signal_number) == 0; };
   // A thread that is being killed cannot be detached.
-  while (!co_await tracer_.Run(detach) && !PollThread(thread)) co_await Sleep(kStatePollInterval);
+  while (!co_await tracer->Run(detach) && !PollThread(thread)) co_await Sleep(kStatePollInterval);
 }
 
 // One fault or call reads a page up to three times before the thread stops.
 Task<> FaultSuspender::ConfirmTracing(pid_t thread, Future<bool> is_interrupted) {
+  const std::shared_ptr<WorkerPool> tracer = tracers_.at(thread);
   is_interrupted.Set(
-      co_await tracer_.Run([thread] { return ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr) == 0; }));
+      co_await tracer->Run([thread] { return ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr) == 0; }));
 }
 
 Status FaultSuspender::GetRestoreError(pid_t thread, FileHandle file) {
@@ -67,6 +70,7 @@ Status FaultSuspender::GetRestoreError(pid_t thread, FileHandle file) {
 // detaches it.
 Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, std::optional<FileHandle> file,
                                                          SystemCall call) {
+  const std::shared_ptr<WorkerPool> tracer = tracers_.at(thread);
   std::optional<int> status;
   while (!(status = PollThread(thread))) co_await Sleep(kStatePollInterval);
   if (!WIFSTOPPED(*status)) co_return std::nullopt;
@@ -76,7 +80,7 @@ Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, std::opti
   TaskScope restore;
   const bool is_in_call = call.number != SystemCall::kNone;
   // A call that has transferred some bytes returns their count, and the next one waits.
-  const bool has_failed = is_in_call && co_await tracer_.Run([=] { return HasFailedInPageFill(thread, call); });
+  const bool has_failed = is_in_call && co_await tracer->Run([=] { return HasFailedInPageFill(thread, call); });
   if (file && intercepted_signal == 0 && (has_failed || !is_in_call)) {
     restore.Spawn(WaitUntilResident(thread, *file, finished));
   }
@@ -88,7 +92,7 @@ Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, std::opti
     // As for a waiting read(2), only a request to terminate interrupts the call.
     const bool is_terminated = file && (intercepted_signal == SIGINT || intercepted_signal == SIGTERM ||
                                         co_await RunBlocking([thread] { return HasTerminationSignal(thread); }));
-    co_await tracer_.Run([=] { return is_terminated ? SetCallError(thread, EINTR) : RestartCall(thread, call); });
+    co_await tracer->Run([=] { return is_terminated ? SetCallError(thread, EINTR) : RestartCall(thread, call); });
   }
   co_return intercepted_signal;
 }

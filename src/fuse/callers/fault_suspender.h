@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "client/client.h"
 #include "client/expiring_map.h"
@@ -45,10 +45,9 @@ class FaultSuspender {
   Task<> WaitUntilResident(pid_t thread, FileHandle file, Notifier& finished);
 
   Client& client_;
-  absl::flat_hash_set<pid_t> traced_threads_;
+  // By traced thread. PTRACE_SEIZE waits for an execve in the same process, which may be waiting for a restore.
+  absl::flat_hash_map<pid_t, std::shared_ptr<WorkerPool>> tracers_;
   ExpiringMap<std::pair<pid_t, FileHandle>, std::pair<TimePoint, Status>> failures_{kMaxFailureCount, kFailureLifetime};
-  // Not the event loop: PTRACE_SEIZE waits for an execve in the same process, which may be waiting for this mount.
-  WorkerPool tracer_{"firn-tracer", 1};
   TaskScope tasks_;
 };
 

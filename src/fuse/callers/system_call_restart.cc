@@ -59,13 +59,25 @@ bool IsRead(const SystemCall& call) {
   return std::ranges::find(kNumbers, call.number) != kNumbers.end();
 }
 
+// An overlay copies a lower file up within these.
+bool MayCopyUp(const SystemCall& call) {
+#ifdef SYS_open
+  constexpr std::array kOldNumbers = {SYS_open, SYS_chmod, SYS_chown, SYS_lchown, SYS_link};
+  if (std::ranges::find(kOldNumbers, call.number) != kOldNumbers.end()) return true;
+#endif
+  constexpr std::array kNumbers = {SYS_openat,    SYS_openat2,  SYS_truncate,  SYS_fchmod,
+                                   SYS_fchmodat,  SYS_fchown,   SYS_fchownat,  SYS_linkat,
+                                   SYS_utimensat, SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr};
+  return call.IsRename() || std::ranges::find(kNumbers, call.number) != kNumbers.end();
+}
+
 }  // namespace
 
 bool IsRestartable(const SystemCall& call) {
   constexpr std::array kNumbers = {SYS_sendfile, SYS_splice,   SYS_copy_file_range, SYS_vmsplice,
                                    SYS_write,    SYS_pwrite64, SYS_writev,          SYS_pwritev,
                                    SYS_pwritev2, SYS_sendto,   SYS_sendmsg,         SYS_lseek};
-  return kCanRestart && (IsRead(call) || std::ranges::find(kNumbers, call.number) != kNumbers.end());
+  return kCanRestart && (IsRead(call) || MayCopyUp(call) || std::ranges::find(kNumbers, call.number) != kNumbers.end());
 }
 
 // A read that fails with EFAULT may have consumed a datagram.

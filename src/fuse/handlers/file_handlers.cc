@@ -40,7 +40,10 @@ Task<Result<OpenedFile>> FileHandlers::OpenExisting(const Caller& caller, Fid fi
   change.set_size(0);
   change.set_set_mtime_to_now(true);
   change.set_is_open_for_writing(true);
-  Result<pb::Attributes> attributes = co_await client_.SetAttributes(caller, std::move(change));
+  truncated_fids_.insert(fid);
+  Result<pb::Attributes> attributes =
+      co_await mapped_pages_.RunTruncation(fid, client_.SetAttributes(caller, std::move(change)));
+  truncated_fids_.erase(truncated_fids_.find(fid));
   if (attributes.ok()) co_return OpenedFile{file->handle, std::move(*attributes)};
   std::ignore = co_await client_.Close(file->handle);
   co_return attributes.status();
@@ -71,8 +74,12 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
   const PageCache::Handle cache = {.open_version = file.attributes.data_version(),
                                    .is_direct = is_appending || (was_released && access_mode != O_WRONLY),
                                    .is_readable = access_mode != O_WRONLY,
-                                   .is_writable = access_mode != O_RDONLY};
-  files_[file.handle] = {.fid = file.attributes.fid(), .cache = cache, .was_released = was_released};
+                                   .is_writable = access_mode != O_RDONLY,
+                                   .has_direct_flag = (info.flags & O_DIRECT) != 0};
+  files_[file.handle] = {.fid = file.attributes.fid(),
+                         .cache = cache,
+                         .was_released = was_released,
+                         .is_executed = (info.flags & kExecuteFlag) != 0};
   if (cache.is_direct)
     files_[file.handle].retry_guard = std::make_shared<RetryGuard>(file.attributes.fid(), GetMinFullRequestSize());
   const Result<bool> keeps_pages = co_await page_cache_.PrepareOpen(file.attributes, cache, kind, request.GetThread());
@@ -82,7 +89,8 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
   }
   info.fh = file.handle;
   info.direct_io = cache.is_direct;
-  info.keep_cache = *keeps_pages;
+  const bool lacks_snapshots = access_mode == O_RDWR && mapped_pages_.RecordOpen(file.attributes.fid());
+  info.keep_cache = *keeps_pages && !lacks_snapshots;
   co_return Status();
 }
 
@@ -145,9 +153,7 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
   const bool is_read_ahead = fill.IsReadAhead();
   const Status restore_error = faults_.GetRestoreError(thread, file);
   if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
-  const PageCache::Handle cache = files_.at(file).cache;
-  page_cache_.BeginFill(fid, cache, fill);
-  if (cache.is_direct && cache.is_writable) client_.RecordMapping(file);
+  page_cache_.BeginFill(fid, files_.at(file).cache, fill);
 
   std::optional<TimePoint> wait_start_time;
   bool may_restart = config_.restore_on_fault;
@@ -184,8 +190,20 @@ Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
   const std::shared_ptr<RetryGuard> retry_guard = files_.at(file).retry_guard;
   const RetryGuard::Transfer transfer = {.thread = request.GetThread(), .offset = offset, .length = length};
   if (retry_guard && retry_guard->TakeRetry(transfer)) co_return request.ReplyErrno(EINVAL);
-  auto data =
-      co_await request.RunInterruptibly(client_.Read(file, offset, length, RestoreMode::kSkip), kTerminationSignal);
+  // The page faults of execve(2) cannot wait.
+  if (files_.at(file).is_executed) {
+    const auto restored = co_await request.RunInterruptibly(client_.WaitUntilResident(file), kTerminationSignal);
+    if (!restored) co_return;
+    if (!restored->ok()) co_return request.ReplyToDataRequest(*restored);
+  }
+  // For a caller that the mount cannot see, any signal would count as a termination.
+  Task<Result<std::string>> read = client_.Read(file, offset, length, RestoreMode::kSkip);
+  std::optional<Result<std::string>> data;
+  if (request.GetThread() == 0) {
+    data = co_await read;
+  } else {
+    data = co_await request.RunInterruptibly(std::move(read), kTerminationSignal);
+  }
   if (data && data->code() == pb::NOT_RESIDENT) {
     // Some kernels serve these calls by a direct read, during which they keep the caller's pipe locked.
     const pid_t thread = request.GetThread();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/btree_set.h>
 
 #include "fuse/callers/fault_suspender.h"
 #include "fuse/callers/file_position_guard.h"
@@ -69,6 +69,7 @@ class FileHandlers {
     Fid fid = 0;
     PageCache::Handle cache;
     bool was_released = false;
+    bool is_executed = false;
     bool has_written = false;
     bool has_unsynced_write = false;  // Without O_DSYNC, since the last fsync.
     std::optional<IncompleteAppend> append;
@@ -95,7 +96,6 @@ class FileHandlers {
   // The same for a caller that the mount cannot inspect.
   Status CheckInvisiblePosition(FileHandle file, uint64_t offset, size_t length);
   Task<Status> WriteData(const Request& request, const fuse_file_info& info, uint64_t offset, std::string_view data);
-  Task<Status> WriteDirtyPages(FileHandle file, uint64_t offset, std::string_view data);
   void ScheduleAppendCheck(FileHandle file, bool has_failed);
   // The shard's attributes, if they show that the file does not end at `kernel_size`. Sets append_check_time.
   Task<Result<std::optional<pb::Attributes>>> FindOtherSize(FileHandle file, uint64_t kernel_size);
@@ -126,8 +126,8 @@ class FileHandlers {
   InodeReplier& replier_;
   FaultSuspender& faults_;
   absl::flat_hash_map<FileHandle, OpenFile> files_;
-  absl::flat_hash_set<Fid> committing_fids_;  // For which WriteDirtyPages is waiting for a commit.
-  Notifier pages_committed_;
+  // The running truncations of opens, during which the kernel lets writes run. No data version is known for those.
+  absl::btree_multiset<Fid> truncated_fids_;
   uint64_t last_append_id_ = 0;
   TaskScope append_watchers_;
   WorkerPool reply_threads_{"firn-reply", 8};

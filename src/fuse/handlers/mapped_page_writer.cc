@@ -10,9 +10,23 @@ constexpr uint64_t kMaxGenerationSize = 16 * kMiB;
 // Each range becomes an extent, so a writeback with more is merged with the file's content if possible.
 constexpr size_t kMaxSeparateRangeCount = 64;
 
+constexpr Duration kWriteBackTimeout = kRequestTimeout / 2;
+// A failed write keeps its last page locked until the reply, unless that page is valid.
+constexpr Duration kLockedPageTimeout = 100ms;
+
 uint64_t GetPageOffset(uint64_t offset) { return offset - offset % GetPageSize(); }
 
 }  // namespace
+
+MappedPageWriter::MappedPageWriter(Client& client, PageCache& page_cache) : client_(client), page_cache_(page_cache) {
+  client.SetRecallCallback([this](Fid fid) { return PrepareRecall(fid); });
+}
+
+std::shared_ptr<MappedPageWriter::File> MappedPageWriter::GetOrCreateFile(Fid fid) {
+  std::shared_ptr<File>& state = files_[fid];
+  if (!state) state = std::make_shared<File>();
+  return state;
+}
 
 std::shared_ptr<MappedPageWriter::File> MappedPageWriter::FindFile(Fid fid) const {
   const auto position = files_.find(fid);
@@ -24,43 +38,113 @@ void MappedPageWriter::EraseLockedRanges(File& file, const pb::FileLock& lock) {
   while (range != file.locked_ranges.end() && range->second < lock.end()) range = file.locked_ranges.erase(range);
 }
 
+Task<Status> MappedPageWriter::StartSnapshots(Fid fid, TimePoint deadline) {
+  const std::shared_ptr<File> state = GetOrCreateFile(fid);
+  state->takes_snapshots = true;
+  if (state->has_all_snapshots) co_return Status();
+  FIRN_CO_RETURN_IF_ERROR(co_await page_cache_.DropPages(fid, deadline));
+  state->has_all_snapshots = state->takes_snapshots;
+  co_return Status();
+}
+
+Task<> MappedPageWriter::PrepareRecall(Fid fid) {
+  if (!page_cache_.MayBeMappedForWriting(fid)) co_return;
+  const std::shared_ptr<File> state = GetOrCreateFile(fid);
+  state->is_preparing_recall = true;
+  std::ignore = co_await StartSnapshots(fid, GetNow() + kWriteBackTimeout);
+  state->is_preparing_recall = false;
+}
+
+bool MappedPageWriter::RecordOpen(Fid fid) {
+  if (!client_.MayHaveOtherWriter(fid)) return false;
+  File& state = *GetOrCreateFile(fid);
+  state.takes_snapshots = true;
+  return !state.has_all_snapshots;
+}
+
+// Before Linux 6.6 a direct write leaves dirty pages in place.
+Task<Status> MappedPageWriter::PrepareUncachedChange(Fid fid, uint64_t offset, uint64_t length) {
+  if (!MayUndoChange(fid)) co_return Status();
+  const TimePoint deadline = GetNow() + kWriteBackTimeout;
+  GetOrCreateFile(fid)->has_uncached_change = true;
+  FIRN_CO_RETURN_IF_ERROR(co_await StartSnapshots(fid, deadline));
+  co_return co_await page_cache_.WriteBack(fid, deadline, offset, length);
+}
+
+Task<> MappedPageWriter::DiscardRange(Fid fid, std::shared_ptr<File> state, Range range, TimePoint deadline,
+                                      Future<bool> is_done) {
+  const auto position = state->invalid_ranges.insert(state->invalid_ranges.end(), range);
+  std::ignore = co_await page_cache_.DropPages(fid, deadline, range.begin, range.end - range.begin);
+  state->invalid_ranges.erase(position);
+  is_done.Set(true);
+}
+
+Task<> MappedPageWriter::UndoCachedWrite(Fid fid, uint64_t offset, uint64_t length) {
+  if (!page_cache_.HasPages(fid)) co_return;
+  page_cache_.MarkPagesStale(fid);
+  const Future<bool> is_done;
+  invalidations_.Spawn(DiscardRange(fid, GetOrCreateFile(fid), {offset, offset + length}, kNoDeadline, is_done));
+  co_await is_done.TakeUntil(GetNow() + kLockedPageTimeout);
+}
+
+// No page can become dirty again before the reply, because a fill beyond the new size waits for the inode's lock.
+Task<Result<pb::Attributes>> MappedPageWriter::RunTruncation(Fid fid, Task<Result<pb::Attributes>> truncation) {
+  if (!page_cache_.MayBeMappedForWriting(fid)) co_return co_await truncation;
+  const std::shared_ptr<File> state = GetOrCreateFile(fid);
+  ++state->truncation_count;
+  const TimePoint deadline = GetNow() + kWriteBackTimeout;
+  while (state->running_write_count > 0 && co_await state->write_finished.Wait(deadline)) {
+  }
+  Result<pb::Attributes> attributes = Status(pb::UNAVAILABLE, "a writeback of the file is not committed yet");
+  if (state->running_write_count == 0) attributes = co_await truncation;
+  const Future<bool> is_done;
+  if (attributes.ok())
+    invalidations_.Spawn(DiscardRange(fid, state, {0, kMaxFileSize}, GetNow() + kWriteBackTimeout, is_done));
+  --state->truncation_count;
+  state->truncated.NotifyAll();
+  if (attributes.ok()) co_await is_done.Take();
+  co_return attributes;
+}
+
 Task<> MappedPageWriter::PrepareUnlock(Fid fid, pb::FileLock lock) {
   const std::shared_ptr<File> state = FindFile(fid);
   if (state && !lock.is_flock()) EraseLockedRanges(*state, lock);
-  std::ignore = co_await page_cache_.WriteBack(fid);
+  std::ignore = co_await (state ? page_cache_.DropPages(fid) : page_cache_.WriteBack(fid));
   // Before Linux 6.16, that does not wait for a writeback that munmap has started.
   while (state && state->running_write_count > 0) co_await state->write_finished.Wait();
 }
 
 Task<> MappedPageWriter::RecordLock(Fid fid, FileHandle file, pb::FileLock lock, bool is_mapped) {
   if (!client_.MayHoldLocks(file)) {
-    files_.erase(fid);
+    if (const std::shared_ptr<File> state = FindFile(fid)) state->lock_handles.clear();
     co_return;
   }
   const bool is_partial = lock.begin() != 0 || lock.end() != kLockEndOfFile;
   if (is_mapped || !is_partial || lock.type() != pb::LOCK_EXCLUSIVE) co_return;
-  std::shared_ptr<File>& state = files_[fid];
-  if (!state) state = std::make_shared<File>();
+  const std::shared_ptr<File> state = GetOrCreateFile(fid);
   state->lock_handles.insert(file);
   EraseLockedRanges(*state, lock);
   state->locked_ranges[lock.end()] = lock.begin();
-  std::ignore = co_await page_cache_.WriteBack(fid);  // Drops the pages that have no snapshot.
+  std::ignore = co_await StartSnapshots(fid, kNoDeadline);
 }
 
+// The pages inside the locked ranges have no snapshot.
 void MappedPageWriter::RecordFlush(Fid fid) {
-  if (const std::shared_ptr<File> state = FindFile(fid)) state->locked_ranges.clear();
+  const std::shared_ptr<File> state = FindFile(fid);
+  if (!state || state->locked_ranges.empty()) return;
+  state->locked_ranges.clear();
+  invalidations_.Spawn(EvictSnapshots(fid, state));
 }
 
 void MappedPageWriter::RecordClose(Fid fid, FileHandle file) {
   const std::shared_ptr<File> state = FindFile(fid);
-  if (!state || state->lock_handles.erase(file) == 0) return;
-  state->locked_ranges.clear();
-  if (state->lock_handles.empty()) files_.erase(fid);
+  if (state && state->lock_handles.erase(file) != 0) RecordFlush(fid);
+  if (!page_cache_.IsOpen(fid)) files_.erase(fid);
 }
 
 void MappedPageWriter::RecordFill(Fid fid, uint64_t offset, std::string_view data, uint64_t length) {
   const std::shared_ptr<File> state = FindFile(fid);
-  if (!state) return;
+  if (!state || !state->takes_snapshots) return;
   const uint64_t page_size = GetPageSize();
   for (uint64_t begin = 0; begin < length; begin += page_size) {
     const auto range = state->locked_ranges.lower_bound(offset + begin + page_size);
@@ -74,7 +158,14 @@ void MappedPageWriter::RecordFill(Fid fid, uint64_t offset, std::string_view dat
     snapshot.generation = state->generation;
     state->generation_size += page_size;
   }
-  if (state->generation_size > kMaxGenerationSize && !state->is_evicting) evictions_.Spawn(EvictSnapshots(fid, state));
+  if (state->generation_size <= kMaxGenerationSize || state->is_evicting) return;
+  if (state->has_uncached_change || !state->lock_handles.empty() || client_.MayHaveOtherWriter(fid)) {
+    invalidations_.Spawn(EvictSnapshots(fid, state));
+  } else {
+    state->takes_snapshots = state->has_all_snapshots = false;
+    state->snapshots.clear();
+    state->generation_size = 0;
+  }
 }
 
 // A snapshot must outlive its page. Before Linux 6.16 a writeback can arrive after its page has been dropped, so the
@@ -83,49 +174,52 @@ Task<> MappedPageWriter::EvictSnapshots(Fid fid, std::shared_ptr<File> state) {
   const uint64_t generation = state->generation++;
   state->generation_size = 0;
   state->is_evicting = true;
-  std::ignore = co_await page_cache_.WriteBack(fid);
+  std::ignore = co_await page_cache_.DropPages(fid);
   absl::erase_if(state->snapshots, [&](const auto& entry) { return entry.second.generation < generation; });
   state->is_evicting = false;
+}
+
+void MappedPageWriter::UpdateSnapshots(File& file, uint64_t offset, std::string_view data) {
+  for (auto entry = file.snapshots.lower_bound(GetPageOffset(offset));
+       entry != file.snapshots.end() && entry->first < offset + data.size(); ++entry) {
+    const uint64_t begin = std::max(offset, entry->first);
+    const std::string_view part = data.substr(begin - offset, entry->first + GetPageSize() - begin);
+    entry->second.content.replace(begin - entry->first, part.size(), part);
+  }
 }
 
 void MappedPageWriter::RecordCachedWrite(Fid fid, uint64_t offset, std::string_view data) {
   const std::shared_ptr<File> state = FindFile(fid);
   if (!state) return;
-  for (auto entry = state->snapshots.lower_bound(GetPageOffset(offset));
-       entry != state->snapshots.end() && entry->first < offset + data.size(); ++entry) {
-    const uint64_t begin = std::max(offset, entry->first);
-    const std::string_view part = data.substr(begin - offset, entry->first + GetPageSize() - begin);
-    entry->second.content.replace(begin - entry->first, part.size(), part);
-  }
+  UpdateSnapshots(*state, offset, data);
   // The kernel caches a page that a write covers without a fill.
   const uint64_t begin = GetPageOffset(offset + GetPageSize() - 1);
   const uint64_t end = GetPageOffset(offset + data.size());
   if (begin < end) RecordFill(fid, begin, data.substr(begin - offset), end - begin);
 }
 
-// The kernel drops the pages inside a hole, and zeroes the hole's part of the first and the last one.
-void MappedPageWriter::RecordHole(Fid fid, uint64_t offset, uint64_t length) {
-  const std::string zeros(std::min<uint64_t>(length, GetPageSize()), '\0');
-  RecordCachedWrite(fid, offset, zeros);
-  RecordCachedWrite(fid, offset + length - zeros.size(), zeros);
-}
-
-std::vector<MappedPageWriter::Range> MappedPageWriter::TakeChanges(File& file, uint64_t offset, std::string_view data) {
+std::vector<MappedPageWriter::Range> MappedPageWriter::FindChanges(const File& file, uint64_t offset,
+                                                                   std::string_view data) {
   std::vector<Range> changes;
   const auto add_change = [&](uint64_t begin, uint64_t end) {
     if (changes.empty() || changes.back().end != begin) changes.push_back({.begin = begin});
     changes.back().end = end;
   };
+  const auto is_invalid = [&](uint64_t position) {
+    return std::ranges::any_of(file.invalid_ranges,
+                               [&](const Range& range) { return range.begin <= position && position < range.end; });
+  };
   for (uint64_t begin = 0; begin < data.size(); begin += GetPageSize()) {
     const std::string_view page = data.substr(begin, GetPageSize());
     const auto snapshot = file.snapshots.find(offset + begin);
-    if (snapshot == file.snapshots.end()) {
+    const bool has_snapshot = snapshot != file.snapshots.end();
+    if (!has_snapshot && file.invalid_ranges.empty()) {
       add_change(begin, begin + page.size());
       continue;
     }
-    std::string& content = snapshot->second.content;
     for (size_t index = 0; index < page.size(); ++index) {
-      if (std::exchange(content[index], page[index]) != page[index]) add_change(begin + index, begin + index + 1);
+      if ((!has_snapshot || snapshot->second.content[index] != page[index]) && !is_invalid(offset + begin + index))
+        add_change(begin + index, begin + index + 1);
     }
   }
   return changes;
@@ -133,13 +227,43 @@ std::vector<MappedPageWriter::Range> MappedPageWriter::TakeChanges(File& file, u
 
 Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t offset, std::string_view data) {
   client_.RecordMapping(file);
-  const std::shared_ptr<File> state = FindFile(fid);
-  if (!state) co_return co_await client_.Write(file, offset, data, {.is_writeback = true});
+  page_cache_.RecordWriteBack(fid);
+  const std::shared_ptr<File> state = GetOrCreateFile(fid);
+  std::string copy(data);
+  while (state->truncation_count > 0) co_await state->truncated.Wait();
   ++state->running_write_count;
-  const Status status = co_await WriteChanges(file, offset, std::string(data), TakeChanges(*state, offset, data));
+  const Status status = co_await CommitPages(fid, *state, file, offset, std::move(copy));
   --state->running_write_count;
   state->write_finished.NotifyAll();
+  if (!status.ok()) page_cache_.RecordFailedWriteBack(fid, offset, data.size());
   co_return status;
+}
+
+// A mapping outlives its descriptor, so no FLUSH need follow. Writebacks that arrive during a commit share the next.
+Task<Status> MappedPageWriter::CommitPages(Fid fid, File& state, FileHandle file, uint64_t offset, std::string data) {
+  std::vector<Range> changes = FindChanges(state, offset, data);
+  if (client_.MayHaveOtherWriter(fid)) {
+    // Another mount's truncation has removed the pages beyond the size.
+    const Result<InodeInfo> inode = co_await client_.GetAttributes(Caller(), fid);
+    if (inode.ok()) data.resize(std::clamp(inode->attributes.size(), offset, offset + data.size()) - offset);
+    std::erase_if(changes, [&](const Range& range) { return range.begin >= data.size(); });
+    if (!changes.empty()) changes.back().end = std::min<uint64_t>(changes.back().end, data.size());
+  }
+  const uint64_t error_count = client_.GetErrorCount(file);
+  FIRN_CO_RETURN_IF_ERROR(co_await WriteChanges(file, offset, data, changes));
+  // An invalidation waits for each page's reply before it sends the next. Those pages share a later commit, if that
+  // precedes the next write of another mount.
+  const bool has_other_writer = client_.MayHaveOtherWriter(fid) && !state.is_preparing_recall;
+  if (data.size() > GetPageSize() || !page_cache_.IsDroppingPages(fid) || has_other_writer) {
+    if (state.is_committing) co_await state.committed.Wait();
+    state.is_committing = true;
+    const Status status = co_await client_.FlushWritebacks(file, error_count);
+    if (std::exchange(state.is_committing, false)) state.committed.NotifyAll();
+    FIRN_CO_RETURN_IF_ERROR(status);
+  }
+  for (const auto [begin, end] : changes)
+    UpdateSnapshots(state, offset + begin, std::string_view(data).substr(begin, end - begin));
+  co_return Status();
 }
 
 Task<Status> MappedPageWriter::WriteChanges(FileHandle file, uint64_t offset, std::string data,

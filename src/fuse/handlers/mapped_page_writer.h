@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -16,12 +17,25 @@ namespace firn {
 
 // Writes the dirty pages of shared mappings.
 //
-// The kernel sends whole pages and does not report mmap, so a mapping made after a byte-range lock could overwrite what
-// another mount writes under its own lock. While this mount holds such a lock, it keeps a snapshot of each page that it
-// gives the kernel, and writes only the bytes that differ from it. See journal/file-locks.md.
+// The kernel sends whole pages and does not report mmap, so a writeback could undo any change that has bypassed its
+// page: that of another mount, a direct write or a hole. Before such a change can happen, this class starts to keep a
+// snapshot of each page that the kernel gets, and then writes only the bytes that differ from it. See
+// journal/file-locks.md.
 class MappedPageWriter {
  public:
-  MappedPageWriter(Client& client, PageCache& page_cache) : client_(client), page_cache_(page_cache) {}
+  MappedPageWriter(Client& client, PageCache& page_cache);
+  ~MappedPageWriter() { client_.SetRecallCallback(nullptr); }
+
+  // Precedes the reply to an open that allows a writable mapping. Returns true if the kernel must drop its pages.
+  bool RecordOpen(Fid fid);
+  // Whether PrepareUncachedChange would wait.
+  bool MayUndoChange(Fid fid) const { return page_cache_.MayBeMappedForWriting(fid); }
+  // Precedes a direct write or a hole. The caller drops the range's pages again afterwards.
+  Task<Status> PrepareUncachedChange(Fid fid, uint64_t offset, uint64_t length);
+  // Precedes the reply to a failed cached write, whose bytes the kernel has copied into its pages.
+  Task<> UndoCachedWrite(Fid fid, uint64_t offset, uint64_t length);
+  // Runs the truncation of an open, during which the kernel does not hold back writebacks.
+  Task<Result<pb::Attributes>> RunTruncation(Fid fid, Task<Result<pb::Attributes>> truncation);
 
   // Precedes an unlock or a downgrade: commits the dirty pages.
   Task<> PrepareUnlock(Fid fid, pb::FileLock lock);
@@ -34,9 +48,8 @@ class MappedPageWriter {
   // These follow the content of the kernel's pages. `offset` of a fill is the start of a page.
   void RecordFill(Fid fid, uint64_t offset, std::string_view data, uint64_t length);
   void RecordCachedWrite(Fid fid, uint64_t offset, std::string_view data);
-  void RecordHole(Fid fid, uint64_t offset, uint64_t length);
 
-  // As Client::Write, for a writeback.
+  // Serves a writeback, and commits it. `data` is not used after the task's first suspension.
   Task<Status> WritePages(Fid fid, FileHandle file, uint64_t offset, std::string_view data);
 
  private:
@@ -49,6 +62,10 @@ class MappedPageWriter {
     uint64_t generation = 0;
   };
   struct File {
+    bool takes_snapshots = false;
+    bool has_all_snapshots = false;  // The pages from before takes_snapshots are gone.
+    bool has_uncached_change = false;
+    bool is_preparing_recall = false;
     absl::flat_hash_set<FileHandle> lock_handles;
     // Disjoint ranges under exclusive locks, from end to begin. A page inside one needs no snapshot.
     absl::btree_map<uint64_t, uint64_t> locked_ranges;
@@ -56,22 +73,35 @@ class MappedPageWriter {
     uint64_t generation = 0;
     uint64_t generation_size = 0;  // The bytes of the snapshots taken in this generation.
     bool is_evicting = false;
+    std::list<Range> invalid_ranges;  // Of pages that are being dropped: the file must not get these bytes.
+    int truncation_count = 0;
+    Notifier truncated;
     int running_write_count = 0;
     Notifier write_finished;
+    bool is_committing = false;
+    Notifier committed;
   };
 
   std::shared_ptr<File> FindFile(Fid fid) const;
+  std::shared_ptr<File> GetOrCreateFile(Fid fid);
   static void EraseLockedRanges(File& file, const pb::FileLock& lock);
-  // Returns the ranges of `data` that differ from the snapshots, and updates those.
-  static std::vector<Range> TakeChanges(File& file, uint64_t offset, std::string_view data);
+  Task<Status> StartSnapshots(Fid fid, TimePoint deadline);
+  Task<> PrepareRecall(Fid fid);
   Task<> EvictSnapshots(Fid fid, std::shared_ptr<File> state);
+  static void UpdateSnapshots(File& file, uint64_t offset, std::string_view data);
+  // Drops the pages of `range`, and keeps its bytes out of writebacks until that has ended or `deadline` has passed.
+  Task<> DiscardRange(Fid fid, std::shared_ptr<File> state, Range range, TimePoint deadline, Future<bool> is_done);
+
+  // Returns the ranges of `data` that differ from the snapshots and are not invalid.
+  static std::vector<Range> FindChanges(const File& file, uint64_t offset, std::string_view data);
+  Task<Status> CommitPages(Fid fid, File& state, FileHandle file, uint64_t offset, std::string data);
   Task<Status> WriteChanges(FileHandle file, uint64_t offset, std::string data, std::vector<Range> changes);
 
   Client& client_;
   PageCache& page_cache_;
   absl::flat_hash_map<Fid, std::shared_ptr<File>> files_;
   uint64_t last_guard_owner_ = 0;
-  TaskScope evictions_;
+  TaskScope invalidations_;
 };
 
 }  // namespace firn

@@ -3,6 +3,8 @@
 #include <optional>
 #include <string>
 
+#include <absl/container/btree_set.h>
+
 #include "fuse/kernel/fuse_api.h"
 #include "runtime/worker_pool.h"
 
@@ -24,6 +26,7 @@ class KernelNotifier {
   // A `length` of 0 means up to the end.
   Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length = 0);
   Future<int> StartPageInvalidation(Fid fid, uint64_t offset, uint64_t length);
+  bool IsInvalidatingPages(Fid fid) const { return invalidated_fids_.contains(fid); }
 
   // Raises the kernel's size to at least `min_size`, which is not 0.
   Task<int> RaiseSizeOfOpenFile(Fid fid, uint64_t min_size, TimePoint deadline);
@@ -41,7 +44,10 @@ class KernelNotifier {
   Task<int> RunOnWorker(Function<int()> notify, TimePoint deadline);
   Task<> RunJob(Function<int()> notify, Future<int> result);
 
+  Task<> FollowPageInvalidation(Fid fid, Future<int> job, Future<int> result);
+
   fuse_session* session_;
+  absl::btree_multiset<Fid> invalidated_fids_;
   WorkerPool workers_{"firn-notify", kMaxThreadCount};
   TaskScope jobs_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 
@@ -31,6 +32,9 @@ class RevocationQueue {
 
   // Returns how long after `now` the client may use its leases, or 0 if the session lease is not renewed.
   Duration RenewSessionLease(TimePoint now);
+
+  // Makes changes wait for this session until at least `time`, also without a session lease.
+  void ExtendWait(TimePoint time) { session_lease_end_ = std::max(session_lease_end_, time); }
 
   // Assigns the next sequence, and returns it.
   uint64_t Add(Revocation revocation, TimePoint now);

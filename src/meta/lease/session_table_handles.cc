@@ -3,6 +3,7 @@
 
 #include "common/lease_terms.h"
 #include "meta/lease/session_table.h"
+#include "meta/state/lease_keys.h"
 
 namespace firn::meta {
 namespace {
@@ -41,6 +42,23 @@ void SessionTable::ReassertHandle(uint64_t session_id, const pb::Handle& handle)
   handles_.Open(session_id, fid, handle.sequence(),
                 is_replaced ? std::min(handle.write_mode(), pb::WRITE_SHARED) : handle.write_mode());
   handles_.RecordStaleReader(session_id, fid);
+  handles_.RecordPageHolder(session_id, fid);
+}
+
+void SessionTable::RevokePages(Fid fid, const Requester& requester, const std::shared_ptr<PendingChange>& change) {
+  const TimePoint now = GetNow();
+  for (const uint64_t session_id : handles_.TakePageHolders(requester.session_id, fid)) {
+    Session* session = FindSession(session_id);
+    if (session == nullptr || session->record.client_id() == requester.origin.client_id()) continue;
+    RevocationQueue::Revocation revocation{.lease_expiry = now + lease_duration_};
+    *revocation.message.mutable_lease() = MakeInodeLease(fid, pb::LEASE_LAYOUT);
+    if (!session->probes.IsSlow() && !session->IsPollLate(now)) {
+      revocation.changes = {change};
+      session->revocations.ExtendWait(now + session_lease_duration_ / 2);
+    }
+    session->revocations.Add(std::move(revocation), now);
+    session->NotifyPendingEvents();
+  }
 }
 
 pb::WriteMode SessionTable::GetMaxWriteMode(uint64_t session_id, Fid fid) const {
