@@ -99,3 +99,39 @@ def test_large_append_of_a_hidden_caller_precedes_a_later_one(stopped_cluster):
             first.write(aligned_buffer)
         second.write(b"B")
     assert paths[1].read_bytes().index(b"B") == MIB
+
+
+MAPPING_PROGRAM = """
+import mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+mapping[:] = b"AAAA"
+print("dirty", flush=True)
+sys.stdin.readline()
+try:
+    mapping.flush()
+    print("flushed", flush=True)
+except OSError:
+    print("failed", flush=True)
+sys.stdin.read()
+"""
+
+
+@requires_root
+@expect_failure("a store whose msync has failed in a partition replaces later fsynced data", strict=False)
+def test_failed_msync_does_not_replace_later_data(stopped_cluster):
+    cluster = stopped_cluster
+    partition.create_network_namespace(cluster)
+    cluster.start_all()
+    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[0].write_bytes(b"....")
+    command = [sys.executable, "-c", MAPPING_PROGRAM, paths[0]]
+    writer = cluster.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    assert writer.stdout.readline() == "dirty\n"
+    with cut_off_connections(cluster, cluster.get_process("mount-0")):
+        print(file=writer.stdin, flush=True)
+        assert writer.stdout.readline() == "failed\n"
+        with paths[1].open("r+b") as file:
+            file.write(b"BBBB")
+    writer.communicate(timeout=40)
+    assert paths[1].read_bytes() == b"BBBB"
