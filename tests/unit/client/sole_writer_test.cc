@@ -14,6 +14,7 @@ TEST_F(SoleWriterTest, SecondWriterFindsTheBufferCommitted) {
   const Fid fid = CreateFile(first_, "file");
   const FileHandle handle = Open(first_, fid);
   Open(second_, fid, kReadAccess);
+  world_.RunFor(10ms);  // The shard answers the reader and the recalled writer at the same time.
   EXPECT_TRUE(IsSoleWriterAtEnd(first_, handle, 0));
   EXPECT_OK(Run(first_, first_->Write(handle, 0, "aa", {.must_not_replace = true})));
 
