@@ -23,6 +23,12 @@ An independent test then found three faults of this fix. A read failed after 10 
 calls on names. A mount's own truncation counted as a remote change. And every invalidation wrote dirty pages one commit at a time, so that `stat` beside a
 mapping of 24 MiB took 44 s. Those pages now share a commit unless another mount writes the file, and the kernel gets no new mtime while it may have any.
 
+**One stall.** The prototype once failed a call with `ETIMEDOUT` after 5 s, at a load average of about 200, and 22 minutes of stress did not repeat it. The
+likely cause, from reading, is a cycle. `lseek` holds the inode's lock while its `GETATTR` waits 5 s for an update of the pages. The update waits until the thread of an
+earlier reply has moved on, and that thread looks busy because its next call waits for the same lock. The mount broke the cycle only if it could read the
+system call of the `lseek` thread within 1 s, which fails if that thread gets no CPU. Now a thread whose `wchan` shows a wait for such a lock counts as having moved on.
+No test shows this, because the stall was not reproduced.
+
 **Still open.** During a local truncation the kernel gives `stat` its cached size, which can be from before another mount's truncation. Holding the
 reply until the local `SETATTR` had been answered was tried, and the test still failed: the kernel's state begins before that request and ends after its reply.
 
