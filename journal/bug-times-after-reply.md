@@ -10,6 +10,10 @@ afterwards, in 161 to 196 of 200 tries.
 **Fix.** A step carries the time of the entry that checks it. If the inode has changed between the two entries, its new time is 1 ns
 after its ctime instead, so that it neither stays nor goes back.
 
+The same overtaking made `test_tree_comes_back_with_all_metadata` fail once at a load average of 240: a rename out of a directory
+committed after a later link into it, so the undelete restored the link's mtime, 0.5 ms before the one that `stat` had shown.
+An overtaken removal no longer begins a run of removals.
+
 **Cost.** About 20 bytes in each step of a stored intent.
 
 **Test.** `test_change_across_shards_is_timed_before_it_returns` in `test_attribute_changes.py`.

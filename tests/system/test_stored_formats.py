@@ -71,7 +71,7 @@ def release_tree(cluster, directory):
     wait_until(try_release, "the release", timeout=2 * SESSION_TIMEOUT, interval=1)
 
 
-@pytest.mark.parametrize("name", ["version-1", "version-1-inline", "version-2"])
+@pytest.mark.parametrize("name", ["version-1", "version-1-inline", "version-2", "version-3"])
 def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     cluster = stopped_cluster
     expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / f"{name}.tar.xz")
@@ -122,9 +122,10 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
 
 
 @pytest.mark.parametrize("uses_backup", [False, True], ids=["data_directories", "backup"])
-def test_stored_accounts_and_deleted_files_are_intact(stopped_cluster, uses_backup):
+@pytest.mark.parametrize("name", ["version-2", "version-3"])
+def test_stored_accounts_and_deleted_files_are_intact(stopped_cluster, name, uses_backup):
     cluster = stopped_cluster
-    expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / "version-2.tar.xz")
+    expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / f"{name}.tar.xz")
     # The mount latency keeps the stored restore from changing the resident bytes.
     start_on_new_ports(cluster, mounts=1, archive_mount_latency="1h", purge_delay="36500d")
     mount = cluster.mounts[0]

@@ -34,7 +34,11 @@ WallTime GetChangeTime(const ShardState& state, const pb::Step& step, const pb::
 void TouchDirectory(ShardState& state, const pb::Step& step, Fid fid, EntryChange change, int subdirectory_delta) {
   pb::Inode inode = GetCheckedInode(state, fid);
   pb::Attributes& attributes = *inode.mutable_attributes();
+  // An addition that has overtaken a removal's commit is still the last change.
+  const bool is_overtaken =
+      step.has_check_time() && step.check_time() < attributes.ctime() && !inode.has_mtime_before_removals();
   RecordEntryChange(state, change, inode);
+  if (is_overtaken) inode.clear_mtime_before_removals();
   attributes.set_ctime(GetChangeTime(state, step, attributes));
   if (change != EntryChange::kRecovery) attributes.set_mtime(attributes.ctime());
   attributes.set_link_count(attributes.link_count() + subdirectory_delta);
