@@ -1,41 +1,43 @@
 # Where the system stands
 
-2027-01-08. The figures are in `docs/performance.md` and `docs/scale.md`, which mark every missed target. `audit.md` has every audit run.
+2027-01-08. The README's known issues list each open fault that has a test. Each `bug-*.md` here has one fix. The figures in
+`docs/performance.md` and `docs/scale.md` are from 0.2.0, and `audit.md` has every audit run.
 
-## Open faults
+## Faults without a test
 
-| | Where |
+All are from reading, unless the row says otherwise.
+
+| Effect | Where |
 | --- | --- |
-| After a pause of its mount for 35 s, the `close` of a plain write gave `ESTALE` and discarded the buffered write | `audit.md`, W |
-| A write and its close took 35.5 s on a mount that was cut off | `audit.md`, X |
-| A listing took 3.0 s instead of 2, because a node resigned for a slow disk after that fault had ended | `audit.md`, V |
-| The memory of a mount and of an archive node rose in every quarter of two one-hour runs. That may be a leak | `audit.md` |
-| An `RWF_APPEND` write by io_uring, AIO or a hidden caller replaces no data, but stays at the kernel's size if another mount has left a hole there or shortened the file. No error says so | `append-flag.md` |
-| A linked `O_DIRECT` append that io_uring issues within the same thread's plain write to that file counts as plain. From reading | `assumptions-third-review.md` |
-| A reader that gets no CPU between taking a page and reading the size can copy padding, and a thread that stalls after its reply can keep a stale name for 1 s. Neither has been observed, and the kernel sends no request | `page-cache.md`, `kernel-caching.md` |
-| A storage node that is paused from its last poll until empty metadata nodes run can fail to halt them. It quarantines its items. From reading | `assumptions-third-review.md` |
-| `accept-history` fails on disks from before the removal of two voters of a group | `assumptions-third-review.md` |
-| A backup restore deletes again what was undeleted after the backup. It can only count the candidates and warn | `recovery-acceptance.md` |
-| A client machine with half of the bandwidth that it needs has failed calls | `docs/scale.md` |
-
-## Four departures from the design
-
-- A writer that shares a file with another mount's writer reads `/proc` for each write at the end. A sole writer does not.
-- An open for writing waits up to 2 s for another mount's commit. Only that timer excludes a cycle.
-- For a caller that the mount cannot see, opening a released file waits for the restore.
-- A write to a full fast tier holds its inode's lock for up to 8 s while the policy frees space. Only a timer bounds that wait.
+| A change across shards can be applied after `ETIMEDOUT` and a check, if its coordinator fails before it logs the abort and a prepare arrives late | `bug-*` on timed-out calls |
+| When a recall times out, the other mount's `stat` and reads miss the buffer without an error (observed). The timer fences the commit, but not the answer | `docs/mount.md`, Shared files |
+| Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
+| `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `docs/storage.md` |
+| A restore without a backup gives a file of the root directory that 0.1.0 archived with an ACL the mask as its group bits | `docs/backup.md` |
+| An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed the file before its first commit | `recovery-acceptance.md` |
+| The policy does not count what a recovery retains, so a nearly full tier can give `ENOSPC` until `purge_delay` has passed | `docs/history.md` |
+| Replicas of a shard are never compared, and its store has no scrubber. Three replicas that all lack records give no checkpoint and no backup, and no command repairs them | `key_value_store.md` |
+| Postponed compactions can reach RocksDB's write stop in a long shortage of space | |
+| A restore reserves only the released bytes but writes the whole range, so really full data disks can refuse it. A reader can wait two claim timeouts too long behind a bulk sweep | `hsm-scheduling.md` |
+| After another mount has renamed a mount point's ancestor, the inner mount can be detached, or stay at the old name and protect nothing (observed) | `directory-nodes.md` |
+| `RENAME_NOREPLACE` of a cached name can give `EEXIST` if another mount unlinks the source and creates the target | `directory-nodes.md` |
+| The move of a tree of hard links out of a project lifts its limit until the review has run. A file with names in two projects gives `EXDEV` for a link in one of them (observed). fsck does not compare projects | `bug-hard-links-project-usage.md` |
+| Generations of a deleted name on different shards are ordered by wall clocks | `undelete.md` |
+| A killed sole writer delays each open for writing by 2 s. A directory move whose new ancestor is on a dead shard holds the move lock for 5 s in each attempt | |
+| A listing took 3.0 s instead of 2 in the simulator, because a node resigned for a slow disk after that fault had ended | `audit.md`, V |
+| A client machine with half of the bandwidth that it needs had failed calls (observed on 0.2.0) | `docs/scale.md` |
+| `test_reply_of_a_stalled_mount_does_not_outlive_a_later_change` failed twice at load averages above 150: a mount that stalls beyond its lease leaves a name until it has invalidated it | `kernel-caching.md` |
 
 ## The three weakest points
 
-1. **The main job has no margin.** A mutation holds the kernel's locks for 1.7 ms, so the busiest directory and the rename lock are over half
-   occupied at 26,000/s, and any pause becomes a queue of 0.2 to 1.4 s. Steal time causes most pauses, but not all, and the rest are not
-   traced (`request-path-variants.md`). The last measurement with a restore never met a quiet host, so it does not exclude a regression. Repeat it first,
-   also without the short time slice of polling threads. One later run of 40 s at 14,700/s, without a restore and with 2% of steal time, had p99s of
-   5.5 to 18.8 ms in steps of 5 s, no call over 0.2 s and no transfer of a leadership.
-2. **The page cache is right only by a model of the kernel's size and pages.** It no longer depends on delays for its answers, but it now needs
-   system calls of the mount on itself, and its waits end in errors. The simulator cannot reach it, and every new way of running the tests has
-   found something there, most recently SIGBUS for hidden callers.
-3. **Wrong metadata disks together with moved replicas.** The simulator and a second reader found three ways in which that deleted or stranded
-   the right replicas, all in the last hours. They are fixed, but the rules are spread over the planner, the replica host and two commands.
+1. **The page cache is right only by a model of the kernel's size and pages.** Coherence across mounts added recalls, snapshots of mapped
+   pages and an attribute check before reads. An independent test found 14 faults there in half an hour, half of them new. The simulator
+   cannot reach this code, and it and the audit still accept what close-to-open consistency allows.
+2. **The kernel now decides from its cached owner and mode.** `default_permissions` closed the holes, but `chmod` and its relatives compare
+   the owner without a request, so another mount's `chown` can give a stale denial. It has not run on Linux 6.1.
+3. **The 30 s bound is for one request, while the kernel holds its locks for a whole system call.** Nothing of that is fixed yet; see
+   `test_kernel_lock_queues.py`.
 
-The simulator runs no backup, and the archive has still never met real tape.
+The main job had no margin in 0.2.0 (`request-path-variants.md`), and the permission checks add requests to it. The simulator runs no
+backup, fills no quota or disk under its clients, and its files are too small for the background cleanup of layouts. The archive has never
+met real tape.
