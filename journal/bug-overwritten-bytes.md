@@ -22,5 +22,10 @@ and the shard replaces only the bytes that still have that source. Truncations a
 mount that exits within a second or so leaves the space until the file's next change or release. Bytes that an earlier version has
 overwritten are found only by such a pass, and only those before a chunk's last used byte. Speed was not measured.
 
+**A new fault.** An independent test found that a backup which is taken between the write and the copy names chunks that are then deleted,
+so its restore removes an unchanged, unarchived file. A compaction has always done the same. The fix stays, because the old fault fills
+the tier in plain use, while this one needs the loss of all metadata. Both need the shard to keep the chunks that its newest backup names
+when only a copy has replaced them; that is not built.
+
 **Tests.** `test_fragmented_files.py`: `test_overwritten_state_is_freed_while_the_writer_continues` and
 `test_removed_part_of_a_chunk_is_freed`. `FragmentedLayoutTest.RelocationKeepsLaterChanges`.

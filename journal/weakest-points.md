@@ -9,7 +9,7 @@ All are from reading, unless the row says otherwise.
 
 | Effect | Where |
 | --- | --- |
-| A change across shards can be applied after `ETIMEDOUT` and a check, if its coordinator fails before it logs the abort and a prepare arrives late | `bug-*` on timed-out calls |
+| A change across shards can be applied after `ETIMEDOUT` and a check, if its coordinator fails before it logs the abort and a prepare arrives late | `bug-call-applied-after-timeout.md` |
 | When a recall times out, the other mount's `stat` and reads miss the buffer without an error (observed). The timer fences the commit, but not the answer | `docs/mount.md`, Shared files |
 | Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
 | `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `docs/storage.md` |

@@ -83,6 +83,7 @@ def test_walks_skip_the_files_that_a_mount_hides(shared_cluster, directory, run_
         assert sorted(json.loads(line)["path"] for line in result.stdout.splitlines()) == [
             f"{directory}/{name}" for name in names
         ]
+        assert ("hidden: Skipped" in result.stderr) == (kind == "tmpfs")
         result = run_with_mounts(mounts, "hsm", "release", "-r", directory)
         assert (result.returncode, "hidden: Skipped" in result.stderr) == (0, True)
         assert run_with_mounts(mounts, "hsm", "release", "-r", directory / "hidden").returncode == 1

@@ -216,7 +216,7 @@ def test_undeleted_file_survives_accepted_rollback(cluster):
 
 
 def test_restore_that_is_killed_after_its_report_can_be_repeated(cluster):
-    cluster.create_released_file("file", FILE_SIZE)
+    content = cluster.create_released_file("file", FILE_SIZE)
     create_backup(cluster)
     destroy_metadata(cluster)
     arguments = format_backup_command(cluster, "restore")
@@ -226,6 +226,8 @@ def test_restore_that_is_killed_after_its_report_can_be_repeated(cluster):
     restore.wait()
     rerun = cluster.run_firn(*arguments, check=False)
     assert rerun.returncode == 0 or "an earlier restore of this backup is complete" in rerun.stderr
+    cluster.start_all()
+    assert (cluster.mounts[0] / "file").read_bytes() == content
 
 
 def test_backup_with_other_shard_count_is_refused_or_complete(cluster):

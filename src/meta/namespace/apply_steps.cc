@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <algorithm>
-
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/transitions.h"
 #include "meta/namespace/steps.h"

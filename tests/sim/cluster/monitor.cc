@@ -101,7 +101,8 @@ void Monitor::ObserveRequest(const Message& message) {
   if (source == kMoverRole && target == kMetaRole && message.method / 100 != methods::kComplete.id / 100) {
     ReportViolation("a mover called method {}, which is not the coordinator's", message.method);
   }
-  if (accepts_history_ && message.method == methods::kFindChunks.id) return;
+  if (accepts_history_ && source == kMetaRole && target == kDataRole && message.method == methods::kFindChunks.id)
+    return;
   if (target == kMoverRole || (source == kMetaRole && target == kDataRole)) {
     ReportViolation("{} waits for {}, which has a lower rank", message.source.GetName(), message.target.GetName());
   }
