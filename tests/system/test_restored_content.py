@@ -9,8 +9,8 @@ from support.archive_nodes import add_archive_node, run_node_command
 from support.files import KIB, MIB, assert_same_bytes, list_regular_files, make_content, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import expect_failure, requires_root
-from support.recovery import POSITION_DELAY, swap_metadata_disks, wait_for_chunk_bytes
-from support.waiting import call_within
+from support.recovery import POSITION_DELAY, read_cluster_status, swap_metadata_disks, wait_for_chunk_bytes
+from support.waiting import call_within, wait_until
 from test_backup import create_backup, restore_backup
 
 SIZE = 200 * KIB
@@ -106,3 +106,28 @@ def test_file_that_was_overwritten_just_before_the_backup_is_as_in_the_backup(cl
     restore_on_empty_disks(cluster)
 
     assert_same_bytes(path.read_bytes(), content, path.name)
+
+
+@expect_failure("after a restore, a copy that the lost history had purged on one node is never rebuilt", strict=False)
+@pytest.mark.cluster_options(purge_delay="1s")
+def test_copy_that_only_one_node_had_purged_is_rebuilt(cluster):
+    path = cluster.mounts[0] / "file"
+    content = cluster.create_released_file(path.name, SIZE)
+    create_backup(cluster)
+    late_node = cluster.get_process("archive-1")
+    cluster.kill(late_node)
+    path.unlink()
+
+    def count_copies(node_name):
+        status = read_cluster_status(cluster)
+        return next(node for node in status["nodes"] if node["name"] == node_name)["copy_count"]
+
+    wait_until(lambda: count_copies("archive-0") == 0, "the purge", 60)
+    cluster.kill(*cluster.list_processes("mount"))
+    swap_metadata_disks(cluster)
+    cluster.start(late_node)
+    restore_backup(cluster)
+
+    assert_same_bytes(call_within(60, path.read_bytes), content, path.name)
+    cluster.run_firn("hsm", "archive", "--wait", path)
+    wait_until(lambda: count_copies("archive-0") > 0, "the second copy", 20)
