@@ -7,6 +7,8 @@ import threading
 import time
 from pathlib import Path
 
+THREAD_COUNT_INDEX = 17  # Among the fields of `stat` that follow the command name.
+
 
 def get_thread_states(pid):
     """Returns the scheduler state letter of each thread of `pid`; empty if the process does not exist."""
@@ -19,7 +21,11 @@ def get_thread_states(pid):
 
 
 def has_exited(pid):
-    return set(get_thread_states(pid)) <= {"Z", "X"}
+    """Also checks the thread count, because a listing of the threads can end early while they exit."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+        return fields[0] in ("Z", "X") and int(fields[THREAD_COUNT_INDEX]) <= 1
+    return True
 
 
 def is_stopped(pid):
