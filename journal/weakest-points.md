@@ -26,7 +26,7 @@ All are from reading, unless the row says otherwise.
 | A killed sole writer delays each open for writing by 2 s. A directory move whose new ancestor is on a dead shard holds the move lock for 5 s in each attempt | |
 | A listing took 3.0 s instead of 2 in the simulator, because a node resigned for a slow disk after that fault had ended | `audit.md`, V |
 | A client machine with half of the bandwidth that it needs had failed calls (observed on 0.2.0) | `docs/scale.md` |
-| `test_volumes_alone_give_back_bytes_owners_and_names_twice` failed once under load: half a second after a restore with one archive node wiped and no catalogs, the movers could not read one adopted copy, and the read gave `EIO`. No node logged damage. About 260 repetitions passed, and the cause is unknown | |
+| `test_volumes_alone_give_back_bytes_owners_and_names_twice` has failed in two of four full runs, and is marked as expected to fail: half a second after a restore with one archive node wiped and no catalogs, the movers could not read one adopted copy, and the read gave `EIO`. No node logged damage. About 260 repetitions by itself passed, and the cause is unknown | |
 | `test_reply_of_a_stalled_mount_does_not_outlive_a_later_change` failed twice at load averages above 150: a mount that stalls beyond its lease leaves a name until it has invalidated it | `kernel-caching.md` |
 
 ## The three weakest points

@@ -14,9 +14,9 @@ requires_visible_callers = pytest.mark.skipif("config.getoption('isolate_mounts'
 requires_shared_mappings = pytest.mark.shared_mappings
 
 
-def expect_failure(bug, *, strict=True):
+def expect_failure(bug, *, strict=True, raises=None):
     """Marks a test that shows an open bug. `bug` names its trigger and effect; `strict` says that it always shows."""
-    return pytest.mark.xfail(reason=bug, strict=strict)
+    return pytest.mark.xfail(reason=bug, strict=strict, raises=raises)
 
 
 def parametrize_handler_threads(test):
