@@ -25,6 +25,8 @@ inline constexpr Method<pb::MutateRequest, pb::MutateResponse> kMutate{206, "Mut
 inline constexpr Method<pb::WaitActionsRequest, pb::WaitActionsResponse> kWaitActions{207, "WaitActions", kClientRole,
                                                                                       MethodKind::kQueueable};
 inline constexpr Method<pb::TestLockRequest, pb::TestLockResponse> kTestLock{215, "TestLock", kClientRole};
+inline constexpr Method<pb::WaitForTruncationRequest, pb::Empty> kWaitForTruncation{
+    217, "WaitForTruncation", kClientRole, MethodKind::kQueueable};
 inline constexpr Method<pb::ListDeletedRequest, pb::ListDeletedResponse> kListDeleted{212, "ListDeleted", kClientRole,
                                                                                       MethodKind::kQueueable};
 
