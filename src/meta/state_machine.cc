@@ -90,6 +90,11 @@ pb::CommandResult ShardStateMachine::ApplyCommand(pb::Command& command) {
     case pb::Command::kCleanLayouts:
       for (const Fid fid : command.clean_layouts().fids()) CleanLayout(state_, fid);
       break;
+    case pb::Command::kRelocateExtents: {
+      const pb::CommitWrite& request = command.relocate_extents();
+      ChangeInode(request.fid(), [&](pb::Inode& inode) { return CommitWrite(state_, {}, request, inode); }, result);
+      break;
+    }
     case pb::Command::kFenceChunks:
       FenceChunks(state_, command.fence_chunks());
       break;
