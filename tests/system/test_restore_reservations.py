@@ -1,0 +1,29 @@
+"""The space that an admitted restore has reserved is not given to writers."""
+
+import contextlib
+import os
+
+import pytest
+
+from support.files import MIB, make_content
+from support.marks import expect_failure
+
+CAPACITY = 20 * MIB
+RESTORED_SIZE = 16 * MIB
+
+
+@expect_failure("a writer takes the space of an admitted restore, so the tier exceeds its capacity", strict=False)
+@pytest.mark.cluster_options(fast_tier_capacity="20MiB")
+def test_writer_and_restore_stay_within_the_capacity(cluster):
+    restored, written = cluster.mounts[0] / "restored", cluster.mounts[0] / "written"
+    cluster.create_released_file(restored.name, RESTORED_SIZE)
+    cluster.restart_all(archive_mount_latency="15s")
+    cluster.run_firn("hsm", "restore", restored)
+    with written.open("wb", buffering=0) as file:
+        with contextlib.suppress(OSError):
+            for index in range(14):
+                file.write(make_content(index, MIB))
+                os.fsync(file.fileno())
+        cluster.wait_until_idle()
+        resident_bytes = written.stat().st_size + (0 if cluster.get_state(restored)["released"] else RESTORED_SIZE)
+    assert resident_bytes <= 1.2 * CAPACITY
