@@ -32,7 +32,8 @@ struct Counters {
 };
 
 std::string FormatUsage(const Usage& usage) {
-  return fmt::format("{} files, {} bytes and {} resident bytes", usage.files, usage.bytes, usage.resident_bytes);
+  return fmt::format("{} files, {} bytes and {} resident bytes", usage.files, static_cast<__int128>(usage.bytes),
+                     usage.resident_bytes);
 }
 
 // What a scan of one shard has counted.

@@ -104,27 +104,29 @@ std::string GetAccountName(const pb::QuotaEvent& event) {
 Json FormatAsJson(const pb::QuotaEvent& event) {
   const pb::AccountUsage& item = event.account();
   const auto format_limit = [](uint64_t limit) { return limit == 0 ? Json() : Json(limit); };
+  const absl::int128 byte_count = Usage::FromProto(item.usage()).bytes;
   return {{"kind", GetKindName(item.account().kind())},
           {"id", item.account().id()},
           {"name", GetAccountName(event)},
           {"files", item.usage().files()},
-          {"bytes", static_cast<uint64_t>(item.usage().bytes())},
+          {"bytes",
+           byte_count <= UINT64_MAX ? Json(static_cast<uint64_t>(byte_count)) : Json(static_cast<double>(byte_count))},
           {"resident_bytes", item.usage().resident_bytes()},
           {"files_limit", format_limit(item.limits().files())},
           {"bytes_limit", format_limit(item.limits().bytes())}};
 }
 
 std::vector<std::string> FormatAsRow(const pb::QuotaEvent& event) {
-  const pb::Usage& usage = event.account().usage();
+  const Usage usage = Usage::FromProto(event.account().usage());
   const pb::QuotaLimits& limits = event.account().limits();
-  const auto mark_if_full = [](uint64_t used, uint64_t limit) { return limit != 0 && used >= limit ? "*" : ""; };
+  const auto mark_if_full = [](absl::int128 used, uint64_t limit) { return limit != 0 && used >= limit ? "*" : ""; };
   return {std::string(GetKindName(event.account().account().kind())),
           GetAccountName(event),
-          std::to_string(usage.files()) + mark_if_full(usage.files(), limits.files()),
+          std::to_string(usage.files) + mark_if_full(usage.files, limits.files()),
           limits.files() == 0 ? "-" : std::to_string(limits.files()),
-          FormatApproximateSize(usage.bytes()) + mark_if_full(usage.bytes(), limits.bytes()),
+          FormatApproximateSize(usage.bytes) + mark_if_full(usage.bytes, limits.bytes()),
           limits.bytes() == 0 ? "-" : FormatApproximateSize(limits.bytes()),
-          FormatApproximateSize(usage.resident_bytes())};
+          FormatApproximateSize(usage.resident_bytes)};
 }
 
 ExitStatus RunReport(const QuotaArguments& arguments) {
@@ -138,7 +140,7 @@ ExitStatus RunReport(const QuotaArguments& arguments) {
   }
   std::ranges::sort(*events, {}, [](const pb::QuotaEvent& event) {
     const pb::AccountUsage& item = event.account();
-    return std::tuple(item.account().kind(), ~static_cast<uint64_t>(item.usage().bytes()), item.account().id());
+    return std::tuple(item.account().kind(), -Usage::FromProto(item.usage()).bytes, item.account().id());
   });
   std::vector<std::vector<std::string>> rows = {{"KIND", "NAME", "FILES", "LIMIT", "BYTES", "LIMIT", "RESIDENT"}};
   std::ranges::transform(*events, std::back_inserter(rows), FormatAsRow);

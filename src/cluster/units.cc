@@ -94,8 +94,8 @@ std::string FormatDuration(Duration duration) {
 
 std::string FormatSize(uint64_t byte_count) { return byte_count == 0 ? "0B" : FormatQuantity(byte_count, kSizeUnits); }
 
-std::string FormatApproximateSize(uint64_t byte_count) {
-  if (byte_count < kKiB) return fmt::format("{} B", byte_count);
+std::string FormatApproximateSize(absl::int128 byte_count) {
+  if (byte_count < kKiB) return fmt::format("{} B", static_cast<int64_t>(byte_count));
   const auto unit =
       std::find_if(kSizeUnits.rbegin(), kSizeUnits.rend(), [&](const Unit& u) { return byte_count >= u.multiplier; });
   return fmt::format("{:.1f} {}", static_cast<double>(byte_count) / static_cast<double>(unit->multiplier),

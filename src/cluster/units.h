@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include <absl/numeric/int128.h>
+
 #include "common/result.h"
 #include "common/time.h"
 
@@ -21,6 +23,6 @@ std::string FormatDuration(Duration duration);
 std::string FormatSize(uint64_t byte_count);
 
 // Rounded for display, such as "1.5 GiB".
-std::string FormatApproximateSize(uint64_t byte_count);
+std::string FormatApproximateSize(absl::int128 byte_count);
 
 }  // namespace firn

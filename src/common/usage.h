@@ -5,6 +5,8 @@
 #include <compare>
 #include <string_view>
 
+#include <absl/numeric/int128.h>
+
 #include "common/ids.h"
 #include "proto/common.pb.h"
 #include "proto/quota.pb.h"
@@ -26,30 +28,29 @@ std::string_view GetKindName(pb::AccountKind kind);
 
 struct Usage {
   int64_t files = 0;
-  int64_t bytes = 0;
+  absl::int128 bytes = 0;  // 2^13 sparse files of kMaxFileSize exceed an int64_t.
   int64_t resident_bytes = 0;
 
   // `message` is a pb::Usage or a pb::OwnerUsage.
-  static Usage FromProto(const auto& message) { return {message.files(), message.bytes(), message.resident_bytes()}; }
+  static Usage FromProto(const auto& message) {
+    return {message.files(), absl::MakeInt128(message.bytes_high(), static_cast<uint64_t>(message.bytes())),
+            message.resident_bytes()};
+  }
   void CopyTo(auto& message) const {
     message.set_files(files);
-    message.set_bytes(bytes);
+    message.set_bytes(static_cast<int64_t>(absl::Int128Low64(bytes)));
+    message.set_bytes_high(absl::Int128High64(bytes));
     message.set_resident_bytes(resident_bytes);
   }
 
-  // Sums wrap around: 2^13 sparse files of kMaxFileSize exceed the range, and their removal must restore the total.
-  friend Usage operator+(const Usage& left, const Usage& right) { return Combine(left, right, 1); }
-  friend Usage operator-(const Usage& left, const Usage& right) { return Combine(left, right, ~uint64_t{0}); }
+  friend Usage operator+(const Usage& left, const Usage& right) {
+    return {left.files + right.files, left.bytes + right.bytes, left.resident_bytes + right.resident_bytes};
+  }
+  friend Usage operator-(const Usage& left, const Usage& right) {
+    return {left.files - right.files, left.bytes - right.bytes, left.resident_bytes - right.resident_bytes};
+  }
   Usage& operator+=(const Usage& other) { return *this = *this + other; }
   bool operator==(const Usage&) const = default;
-
- private:
-  static Usage Combine(const Usage& left, const Usage& right, uint64_t factor) {
-    const auto combine = [&](int64_t Usage::* field) {
-      return static_cast<int64_t>(static_cast<uint64_t>(left.*field) + factor * static_cast<uint64_t>(right.*field));
-    };
-    return {combine(&Usage::files), combine(&Usage::bytes), combine(&Usage::resident_bytes)};
-  }
 };
 
 // The accounts of an inode.
@@ -80,7 +81,7 @@ inline Charge GetCharge(const pb::Attributes& attributes, uint64_t resident_byte
   if (attributes.link_count() == 0 && !is_charged_orphan) return {};
   Charge charge{{attributes.uid(), attributes.gid(), attributes.project()}, {.files = 1}};
   if (!S_ISREG(attributes.mode())) return charge;
-  charge.usage.bytes = static_cast<int64_t>(attributes.size());
+  charge.usage.bytes = attributes.size();
   charge.usage.resident_bytes = static_cast<int64_t>(resident_bytes);
   return charge;
 }

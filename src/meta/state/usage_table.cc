@@ -21,8 +21,8 @@ Usage AddToTotal(absl::btree_map<Key, Usage>& totals, const Key& key, const Usag
   return total;
 }
 
-uint64_t SubtractFromLimit(uint64_t limit, int64_t used) {
-  return limit == 0 ? UINT64_MAX : limit - std::min(limit, static_cast<uint64_t>(used));
+uint64_t SubtractFromLimit(uint64_t limit, absl::int128 used) {
+  return limit == 0 ? UINT64_MAX : limit - static_cast<uint64_t>(std::clamp<absl::int128>(used, 0, limit));
 }
 
 }  // namespace
@@ -81,7 +81,10 @@ void UsageTable::AddUsage(const Owner& owner, const Usage& delta) {
   record->set_uid(owner.uid);
   record->set_gid(owner.gid);
   record->set_project(owner.project);
-  AddToMirror(owner, delta).CopyTo(*record);
+  Usage total = AddToMirror(owner, delta);
+  // Version 0.2.0 has stored only the low 64 bits of a total.
+  if (total.bytes < 0) total = AddToMirror(owner, {.bytes = absl::MakeInt128(1, 0)});
+  total.CopyTo(*record);
 }
 
 bool UsageTable::IsCounted(Fid fid) const { return fid < state_.header().usage().count_cursor(); }
@@ -132,7 +135,7 @@ UsageTable::Headroom UsageTable::GetHeadroom(const Account& account) const {
 
 bool UsageTable::HasRoom(const Account& account, const Usage& growth) const {
   const Headroom headroom = GetHeadroom(account);
-  return std::cmp_less_equal(growth.files, headroom.files) && std::cmp_less_equal(growth.bytes, headroom.bytes);
+  return std::cmp_less_equal(growth.files, headroom.files) && growth.bytes <= headroom.bytes;
 }
 
 ErrorCode UsageTable::CheckChange(const Charge& before, const Charge& after) const {
@@ -151,7 +154,7 @@ ErrorCode UsageTable::CheckChange(const pb::Inode& inode, uint64_t size, std::op
   // An orphan that grows is charged from then on. It has counted as a file before, so that alone is never refused.
   Charge before = firn::GetCharge(attributes, 0, /*is_charged_orphan=*/true);
   Charge after{owner.value_or(before.owner), before.usage};
-  if (S_ISREG(attributes.mode())) after.usage.bytes = static_cast<int64_t>(size);
+  if (S_ISREG(attributes.mode())) after.usage.bytes = size;
   if (size > attributes.size()) before.usage.bytes = GetCharge(inode).usage.bytes;
   return CheckChange(before, after);
 }
