@@ -21,6 +21,7 @@ constexpr Duration kCpuMargin = 10ms;
 // Longer than the samples of one stall stay in a DelayWindow.
 constexpr Duration kRequiredEvidence = 4s;
 constexpr Duration kMaxEvidencePerObservation = 250ms;
+constexpr Duration kMaxSampleAge = 1s;
 constexpr Duration kMinHoldDuration = 10s;
 constexpr Duration kMaxHoldDuration = 10min;
 
@@ -94,7 +95,7 @@ pb::Impairment FindSlowResource(const pb::NodeHealth& own, LoopDelays loop_delay
   return std::ranges::any_of(peers, reaches_more_archives) ? pb::IMPAIRMENT_SLOW_NETWORK : pb::IMPAIRMENT_NONE;
 }
 
-void SlownessFilter::AddObservation(pb::Impairment observed, TimePoint now) {
+void SlownessFilter::AddObservation(pb::Impairment observed, TimePoint now, TimePoint sample_time) {
   const Duration interval = std::min(now - std::exchange(observation_time_, now), kMaxEvidencePerObservation);
   const bool is_slow = observed != pb::IMPAIRMENT_NONE;
   evidence_ = std::clamp<Duration>(evidence_ + (is_slow ? interval : -interval / 2), 0s, kRequiredEvidence);
@@ -103,7 +104,7 @@ void SlownessFilter::AddObservation(pb::Impairment observed, TimePoint now) {
     return;
   }
   if (verdict_ == pb::IMPAIRMENT_NONE) {
-    if (evidence_ < kRequiredEvidence) return;
+    if (evidence_ < kRequiredEvidence || sample_time < now - kMaxSampleAge) return;
     const bool is_relapse = now - slow_time_ < hold_duration_ + kMaxHoldDuration;
     hold_duration_ = is_relapse ? std::clamp(2 * hold_duration_, kMinHoldDuration, kMaxHoldDuration) : kMinHoldDuration;
   }

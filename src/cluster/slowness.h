@@ -53,7 +53,9 @@ pb::Impairment FindSlowResource(const pb::NodeHealth& own, LoopDelays loop_delay
 // the verdict outlasts it by a time that doubles with each relapse.
 class SlownessFilter {
  public:
-  void AddObservation(pb::Impairment observed, TimePoint now);
+  // `sample_time` is that of the last slow sample behind `observed`. A resource that is measured only while it is used
+  // keeps its statistics when idle, and those alone begin no verdict.
+  void AddObservation(pb::Impairment observed, TimePoint now, TimePoint sample_time = kNoDeadline);
   pb::Impairment GetVerdict() const { return verdict_; }
 
  private:

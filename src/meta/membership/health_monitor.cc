@@ -142,6 +142,7 @@ void HealthMonitor::SampleDiskDelay() {
   if (const std::optional<Duration> delay = host_.TakeWriteDelay()) {
     write_delays_.AddSample(*delay);
     last_write_time_ = GetNow();
+    if (*delay >= write_delays_.GetMedian()) last_slow_write_time_ = GetNow();
   } else if (GetNow() - last_write_time_ > kWriteSampleLifetime) {
     write_delays_.Clear();
   }
@@ -181,7 +182,8 @@ void HealthMonitor::UpdateImpairment(LoopDelays loop_delays) {
     if (peer.health.impairment() != pb::IMPAIRMENT_NONE)
       (*health_.mutable_slow_peers())[node] = peer.health.impairment();
   }
-  filter_.AddObservation(FindSlowResource(health_, loop_delays, reports), GetNow());
+  const pb::Impairment observed = FindSlowResource(health_, loop_delays, reports);
+  filter_.AddObservation(observed, GetNow(), observed == pb::IMPAIRMENT_SLOW_DISK ? last_slow_write_time_ : GetNow());
   health_.set_impairment(network_.CanAcceptClients() ? filter_.GetVerdict() : pb::IMPAIRMENT_REFUSES_CLIENTS);
   health_.set_is_disk_nearly_full(is_disk_nearly_full_);
   if (is_disk_nearly_full_) health_.set_impairment(pb::IMPAIRMENT_FULL_DISK);

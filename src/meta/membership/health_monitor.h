@@ -60,6 +60,7 @@ class HealthMonitor {
   std::map<NodeId, Peer> peers_;
   std::vector<DelayWindow> loop_delays_;  // By reactor.
   DelayWindow write_delays_;
+  TimePoint last_slow_write_time_;  // Of the last write that took at least the median.
   TimePoint last_write_time_;
   bool is_disk_nearly_full_ = false;
   ArchiveProbe archive_probe_{network_};

@@ -58,5 +58,21 @@ TEST(SlownessTest, NodeThatIsSlowOnlyWhileItLeadsRelapsesEverMoreRarely) {
   EXPECT_LE(relapse_count, 12);
 }
 
+// The median of an idle log's write delays keeps the samples of a short stall.
+TEST(SlownessTest, OldSamplesBeginNoVerdict) {
+  SlownessFilter filter;
+  const TimePoint stall_end{1h};
+  TimePoint now = stall_end;
+  for (; now < stall_end + 1min; now += 100ms) {
+    filter.AddObservation(pb::IMPAIRMENT_SLOW_DISK, now, stall_end);
+    ASSERT_EQ(filter.GetVerdict(), pb::IMPAIRMENT_NONE);
+  }
+  const TimePoint write_time = now;
+  for (; now < write_time + 1min; now += 100ms) {
+    filter.AddObservation(pb::IMPAIRMENT_SLOW_DISK, now, write_time);
+    ASSERT_EQ(filter.GetVerdict(), pb::IMPAIRMENT_SLOW_DISK);
+  }
+}
+
 }  // namespace
 }  // namespace firn
