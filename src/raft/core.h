@@ -72,6 +72,7 @@ class Core {
   Result<uint64_t> ChangeMembership(NodeId node, MemberRole role);
   void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer, TimePoint now);
   void SetElectionFloor(LogPosition position) { election_floor_ = position; }
+  void SetAbsentVoter(NodeId node) { absent_voter_ = node; }
   Status TransferLeadership(NodeId target, TimePoint now);
   Status Resign(NodeId target, TimePoint now);
   void SetImpaired(bool is_impaired) { is_impaired_ = is_impaired; }
@@ -290,6 +291,7 @@ class Core {
   Ballots pre_votes_;
   Ballots votes_;
   LogPosition election_floor_;
+  NodeId absent_voter_ = 0;
   std::vector<NodeId> lost_voters_;
   TimePoint lost_voters_expiry_ = TimePoint::min();
 

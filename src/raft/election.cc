@@ -197,8 +197,9 @@ bool Core::HasElectionQuorum(const Ballots& ballots, FunctionRef<bool(const Ball
     if (ballot.is_granted && is_counted(ballot)) {
       ++granted_count;
       current_count += ballot.is_current ? 1 : 0;
-    } else if (now >= lost_voters_expiry_ || std::ranges::count(lost_voters_, voter) == 0) {
-      has_all_voters = false;
+    } else {
+      const bool is_lost = now < lost_voters_expiry_ && std::ranges::count(lost_voters_, voter) != 0;
+      has_all_voters &= is_lost || (voter == absent_voter_ && log_.GetLast().index == 0);
     }
   }
   return current_count >= GetMajority() || (has_all_voters && granted_count >= GetMajority());

@@ -92,6 +92,10 @@ class Replica {
   // vote. Otherwise an empty replica could help former members to elect a leader under their old membership.
   virtual void SetElectionFloor(LogPosition position) = 0;
 
+  // While this replica's log is empty, its election does not wait for `node`. All replicas must get the same node, and
+  // the group must store nothing that matters until each of its other voters has been current.
+  virtual void SetAbsentVoter(NodeId node) = 0;
+
   // True on a leader whose voters all answer and have caught up.
   virtual bool AreAllVotersCurrent() = 0;
 

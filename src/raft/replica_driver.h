@@ -29,6 +29,7 @@ class ReplicaDriver final : public Replica, private WriteAheadLog::Listener {
   pb::Membership GetMembership() const override { return core_->GetMembership(); }
   void StepTowardMembership(const std::vector<NodeId>& voters, uint64_t epoch, bool may_transfer) override;
   void SetElectionFloor(LogPosition position) override { core_->SetElectionFloor(position); }
+  void SetAbsentVoter(NodeId node) override { core_->SetAbsentVoter(node); }
   bool AreAllVotersCurrent() override { return IsLeading() && core_->AreAllVotersCurrent(GetNow()); }
   uint64_t GetPredecessorTerm() const override { return core_->GetPredecessorTerm(); }
   uint64_t GetAppliedIndex() const override { return applied_index_; }

@@ -84,7 +84,7 @@ Status SetNodeState(const pb::ChangeClusterRequest::StateChange& request, pb::Cl
   return {};
 }
 
-// A new group needs all its voters for its first election, so only live nodes are chosen.
+// A new group's first election can do without only one of its voters, so only live nodes are chosen.
 Status AddShards(uint32_t shard_count, const ClusterHealth& health, pb::ClusterMap& map) {
   if (shard_count <= GetShardCount(map)) return {};
   if (shard_count > kMaxAddedShardId) return MakeError("shard count {} exceeds {}", shard_count, kMaxAddedShardId);

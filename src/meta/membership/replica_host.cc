@@ -129,6 +129,7 @@ Task<Status> ReplicaHost::StartAssignedReplicas(const pb::ClusterMap& map) {
       replicas_[group].replica = std::move(*replica);
     }
     Find(group)->GetReplica().SetElectionFloor({placement.committed_term(), placement.committed_index()});
+    Find(group)->GetReplica().SetAbsentVoter(placement.absent_voter());
   }
   co_return Status();
 }

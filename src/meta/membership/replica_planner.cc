@@ -38,9 +38,7 @@ class ReplicaPlanner {
   }
 
   void Run() {
-    while (map_.open_shard_count() < GetShardCount(map_) && leaders_[map_.open_shard_count() + 1] != nullptr) {
-      map_.set_open_shard_count(map_.open_shard_count() + 1);
-    }
+    for (ShardId id = map_.open_shard_count() + 1; id < leaders_.size(); ++id) AdvanceAddedShard(id);
     // The nodes may be on the wrong disks. After a move, its source would delete the replica on its right disk too.
     if (std::ranges::any_of(leaders_, [](const auto* leader) { return leader && leader->is_halted(); })) return;
     for (ShardId id = 0; id < leaders_.size(); ++id) AdvanceMove(id);
@@ -62,6 +60,24 @@ class ReplicaPlanner {
   };
 
   pb::GroupPlacement& GetGroup(ShardId id) { return *map_.mutable_groups(static_cast<int>(id)); }
+
+  // With an absent voter, the others can win an election with an empty log and without that node. So the shard opens
+  // only once none of them has an empty log.
+  void AdvanceAddedShard(ShardId id) {
+    pb::GroupPlacement& group = GetGroup(id);
+    if (leaders_[id] != nullptr) {
+      const bool may_open = group.absent_voter() == 0 || AreVotersCurrent(id, group.absent_voter());
+      if (!may_open || id != map_.open_shard_count() + 1) return;
+      map_.set_open_shard_count(id);
+      group.clear_absent_voter();
+      return;
+    }
+    std::vector<NodeId> silent_voters(group.voters().begin(), group.voters().end());
+    std::erase_if(silent_voters, [this](NodeId node) { return health_.IsLive(node); });
+    if (group.absent_voter() != 0 || silent_voters.size() != 1 || group.voters_size() < 3) return;
+    spdlog::info("shard {}: the first election does not wait for node {}", id, silent_voters.front());
+    group.set_absent_voter(silent_voters.front());
+  }
 
   void AdvanceMove(ShardId id) {
     pb::GroupPlacement& group = GetGroup(id);
@@ -99,10 +115,10 @@ class ReplicaPlanner {
            std::ranges::is_permutation(leader->membership().voters(), GetGroup(id).voters());
   }
 
-  bool AreVotersCurrent(ShardId id) {
+  bool AreVotersCurrent(ShardId id, NodeId ignored_node = 0) {
     return std::ranges::all_of(GetGroup(id).voters(), [&](NodeId node) {
       const auto replica = replicas_.find({id, node});
-      return replica != replicas_.end() && replica->second->is_current();
+      return node == ignored_node || (replica != replicas_.end() && replica->second->is_current());
     });
   }
 

@@ -91,5 +91,25 @@ TEST(ReconfigurationTest, EmptyReplicasDoNotElectAFormerMember) {
   EXPECT_FALSE(cluster.RunUntil([&] { return cluster.GetCore(3).IsLeader(); }));
 }
 
+void RestartWithAbsentVoter(CoreCluster& cluster, bool has_empty_disks) {
+  cluster.Stop(3);
+  for (NodeId node : {1, 2}) {
+    if (has_empty_disks) cluster.GetDisk(node).clear();
+    cluster.Start(node);
+    cluster.GetCore(node).SetAbsentVoter(3);
+  }
+}
+
+TEST(ReconfigurationTest, OnlyTheFirstElectionDoesWithoutAnAbsentVoter) {
+  CoreCluster cluster(3);
+  const auto has_leader = [&] { return cluster.GetCore(1).IsLeader() || cluster.GetCore(2).IsLeader(); };
+  RestartWithAbsentVoter(cluster, /*has_empty_disks=*/true);
+  EXPECT_TRUE(cluster.RunUntil(has_leader));
+  cluster.RunFor(kQuorumTimeout);
+
+  RestartWithAbsentVoter(cluster, /*has_empty_disks=*/false);
+  EXPECT_FALSE(cluster.RunUntil(has_leader));
+}
+
 }  // namespace
 }  // namespace firn::raft
