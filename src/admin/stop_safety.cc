@@ -17,6 +17,7 @@ class StopCheck {
       : map_(map), stopping_nodes_(nodes) {
     for (const pb::NodeReport& report : reports) {
       if (!Contains(nodes, report.id()) && !report.has_error()) remaining_nodes_[report.id()] = &report;
+      if (Contains(nodes, report.id()) && report.has_archive()) stopping_archives_[report.id()] = &report.archive();
       if (report.meta().health().is_disk_nearly_full()) full_nodes_.insert(report.id());
       for (const pb::ReplicaStatus& replica : report.meta().replicas())
         replicas_[replica.shard()][report.id()] = &replica;
@@ -28,9 +29,10 @@ class StopCheck {
     for (const pb::NodeSet& placement : map_.chunk_placements()) FIRN_RETURN_IF_ERROR(CheckDataNodes(placement));
     const std::vector<NodeId> archive_nodes = GetArchiveSources(map_);
     const std::vector<NodeId> lacking_nodes = ListLackingNodes(archive_nodes, &pb::NodeReport::archive);
-    if (lacking_nodes.size() < std::min(kArchiveCopyCount, archive_nodes.size()) || !IsAffected(archive_nodes))
-      return {};
-    return MakeRefusal("an archived file may have no readable copy", lacking_nodes);
+    if (lacking_nodes.size() >= std::min(kArchiveCopyCount, archive_nodes.size()) && IsAffected(archive_nodes))
+      return MakeRefusal("an archived file may have no readable copy", lacking_nodes);
+    for (const NodeId node : archive_nodes) FIRN_RETURN_IF_ERROR(CheckSoleCopies(node));
+    return {};
   }
 
  private:
@@ -48,6 +50,20 @@ class StopCheck {
                                     Contains(stopping_nodes_, node) ? "would be stopped" : reason));
     }
     return {pb::UNAVAILABLE, fmt::format("{}: {}", consequence, fmt::join(reasons, ", "))};
+  }
+
+  // A node that does not answer is not made worse by a stop.
+  Status CheckSoleCopies(NodeId node) const {
+    const auto archive = stopping_archives_.find(node);
+    if (archive == stopping_archives_.end()) return {};
+    const std::string& name = FindNode(map_, node)->name();
+    if (const Fid fid = archive->second->sole_copy_fid(); fid != 0) {
+      return {pb::UNAVAILABLE, fmt::format("{} has the only copy of imported files, such as FID {}; their reads would "
+                                           "wait until it returns",
+                                           name, fid)};
+    }
+    if (!archive->second->is_reconciling()) return {};
+    return {pb::UNAVAILABLE, fmt::format("{} is catching up, and may have the only copy of an imported file", name)};
   }
 
   // During a move, the voters in the group's log differ from those in the map.
@@ -101,8 +117,9 @@ class StopCheck {
 
   const pb::ClusterMap& map_;
   const std::vector<NodeId>& stopping_nodes_;
-  std::map<NodeId, const pb::NodeReport*> remaining_nodes_;  // Those that answer and would keep running.
-  std::set<NodeId> full_nodes_;                              // The metadata nodes whose disks are nearly full.
+  std::map<NodeId, const pb::NodeReport*> remaining_nodes_;           // Those that answer and would keep running.
+  std::set<NodeId> full_nodes_;                                       // The metadata nodes whose disks are nearly full.
+  std::map<NodeId, const pb::ArchiveNodeStatus*> stopping_archives_;  // Those that answer.
   std::map<ShardId, std::map<NodeId, const pb::ReplicaStatus*>> replicas_;
 };
 

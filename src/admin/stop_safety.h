@@ -10,7 +10,7 @@ namespace firn {
 // Whether `nodes` may all be stopped now, judged by `reports` of all servers:
 //   - each Raft group keeps a majority of current voters;
 //   - each chunk keeps two replicas, on data nodes that have nothing to repair;
-//   - each archived file keeps a copy, on archive nodes that have nothing to repair.
+//   - each archived file keeps a copy, on archive nodes that have nothing to repair, even if it was imported with one.
 // Otherwise fails with UNAVAILABLE and the first reason.
 Status CheckSafeToStop(const pb::ClusterMap& map, const std::vector<pb::NodeReport>& reports,
                        const std::vector<NodeId>& nodes);

@@ -8,6 +8,7 @@
 #include "archive/evacuation.h"
 #include "archive/object_scan.h"
 #include "archive/simulated/simulated_library.h"
+#include "archive/sole_copy_tracker.h"
 #include "archive/undelete_marks.h"
 #include "archive/volume_repacker.h"
 #include "archive/volume_scrubber.h"
@@ -26,6 +27,8 @@ namespace {
 constexpr Duration kSpaceMeasurementInterval = 10s;
 constexpr Duration kFirstReconciliationInterval = 10s;
 constexpr Duration kMaxReconciliationInterval = 6h;
+// While a shard has a sole copy here, which keeps `safe-to-stop` from accepting this node.
+constexpr Duration kSoleCopyInterval = 1min;
 // The pause is also at least this multiple of a comparison's duration, which grows with the namespace.
 constexpr int kReconciliationPauseFactor = 10;
 // A copy from a mover that is later still is quarantined by an inventory comparison.
@@ -47,7 +50,7 @@ class ArchiveServer final : public Service {
         repairer_(*store_, router_, transfer_),
         repacker_(network, environment.config, *store_, router_, transfer_, repairer_),
         scrubber_(environment.node, *store_, drive_service_.GetDrives()),
-        evacuator_(router_, repairer_),
+        evacuator_(router_, transfer_, repairer_),
         map_follower_(environment, 0, {[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); }}),
         server_(network) {
     store_->SetBadCopyHandler([this](const CatalogEntry& copy) { repairer_.RepairBadCopy(copy); });
@@ -96,6 +99,7 @@ class ArchiveServer final : public Service {
     Result<pb::CopyResults> response = co_await store_->ConfirmCopies(request);
     FIRN_CO_RETURN_IF_ERROR(response);
     for (int index = 0; index < request.objects_size(); ++index) {
+      sole_copies_.CheckObject(request.objects(index));
       if (response->results(index).code() != pb::OK) repairer_.CheckObject(request.objects(index));
     }
     co_return response;
@@ -134,6 +138,8 @@ class ArchiveServer final : public Service {
     pb::ArchiveNodeStatus status;
     drive_service_.FillStatus(status);
     repacker_.FillStatus(status);
+    evacuator_.FillStatus(status);
+    status.set_sole_copy_fid(sole_copies_.GetAnyFid());
     const pb::CatalogRecord& summary = store_->GetCatalog().GetSummary();
     status.set_copy_count(summary.copy_count());
     status.set_bytes_stored(summary.bytes_stored());
@@ -191,6 +197,8 @@ class ArchiveServer final : public Service {
       if (!status.ok()) spdlog::error("cannot check the stored copies of shard {}: {}", shard, status.ToString());
       co_await FindMissingCopies(shard);
       const Duration busy_time = GetNow() - start;
+      sole_copies_.FinishScan(shard, start);
+      if (sole_copies_.HasAny(shard)) interval = std::min(interval, kSoleCopyInterval);
       if (status.ok()) unreconciled_shards_.erase(shard);
       // Metadata that was replaced may name other copies.
       co_await history_.WaitForRestart(shard, restart_count,
@@ -261,7 +269,10 @@ class ArchiveServer final : public Service {
   }
 
   Task<> CheckObjects(const pb::ListObjectsResponse& page) {
-    for (const pb::ArchiveObject& object : page.objects()) repairer_.CheckObject(object);
+    for (const pb::ArchiveObject& object : page.objects()) {
+      sole_copies_.CheckObject(object);
+      repairer_.CheckObject(object);
+    }
     co_await pacer_.ThrottleScan(page.scanned_count());
     co_await repairer_.WaitForCapacity();
   }
@@ -288,6 +299,7 @@ class ArchiveServer final : public Service {
   VolumeScrubber scrubber_;
   std::set<ShardId> unreconciled_shards_;  // No comparison with their present history has been completed.
   bool has_dropped_repairs_ = false;
+  SoleCopyTracker sole_copies_{store_->GetNode()};
   Evacuator evacuator_;
   MapFollower map_follower_;
   ScanPacer pacer_{kScannedRecordsPerSecond};

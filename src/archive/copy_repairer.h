@@ -34,6 +34,7 @@ class CopyRepairer {
   Task<> WaitForDroppedRepairs(uint64_t known_count);
 
   bool IsPending(const ObjectId& id) const { return objects_.contains(id); }
+  bool IsLost(const ObjectId& id) const { return losses_.Contains(id); }
   uint64_t GetPendingCount() const { return objects_.size(); }
   uint64_t GetRepairedCount() const { return repaired_count_; }
   uint64_t GetLostCount() const { return losses_.GetCount(); }

@@ -11,6 +11,7 @@ namespace {
 // periodic inventory comparison, and its file is not released without two copies on other nodes.
 constexpr Duration kCompletionDelay = 3s;
 constexpr Duration kMinPassPause = 1s;  // The pause is also at least as long as the last pass.
+constexpr int kMaxSampleSize = 10;
 
 }  // namespace
 
@@ -44,7 +45,8 @@ std::optional<NodeId> FindReplacedNode(const pb::ClusterMap& map, const pb::Arch
   return std::nullopt;
 }
 
-Evacuator::Evacuator(ShardRouter& router, CopyRepairer& repairer) : router_(router), repairer_(repairer) {
+Evacuator::Evacuator(ShardRouter& router, CopyTransfer& transfer, CopyRepairer& repairer)
+    : router_(router), transfer_(transfer), repairer_(repairer) {
   tasks_.Spawn(RunPasses());
 }
 
@@ -53,33 +55,62 @@ Task<> Evacuator::FillHeartbeat(pb::Heartbeat& heartbeat) {
   co_return;
 }
 
+void Evacuator::FillStatus(pb::ArchiveNodeStatus& status) const {
+  status.mutable_stranded_objects()->insert(stranded_objects_.begin(), stranded_objects_.end());
+}
+
+Task<std::set<NodeId>> Evacuator::FindSilentNodes(SharedMap map) {
+  std::set<NodeId> nodes;
+  for (const NodeId node : map->leaving_archive_nodes()) {
+    if (!(co_await transfer_.GetNodeStatus(node)).ok()) nodes.insert(node);
+  }
+  co_return nodes;
+}
+
+void Evacuator::RecordIfStranded(const pb::ArchiveObject& object, Pass& pass) const {
+  const auto is_silent = [&pass](NodeId node) { return pass.silent_nodes.contains(node); };
+  if (!std::ranges::all_of(object.locations(), is_silent, &pb::ArchiveLocation::node) &&
+      !repairer_.IsLost(ObjectId::FromProto(object.id()))) {
+    return;
+  }
+  for (const pb::ArchiveLocation& location : object.locations()) {
+    pb::ObjectSample& sample = pass.stranded_objects[location.node()];
+    sample.set_count(sample.count() + 1);
+    if (sample.fids_size() < kMaxSampleSize) sample.add_fids(object.id().fid());
+  }
+}
+
 Task<> Evacuator::RunPasses() {
   for (uint64_t awaited_version = 0;;) {
     const SharedMap map = router_.GetMapClient().GetSharedMap();
     const uint64_t version = map->archive_placement_version();
     if (map->leaving_archive_nodes().empty() || settled_version_ == version) {
+      stranded_objects_.clear();
       co_await router_.GetMapClient().WaitForNewerMap(map->version());
       continue;
     }
     if (std::exchange(awaited_version, version) != version) co_await Sleep(kCompletionDelay);
     const TimePoint start = GetNow();
     co_await repairer_.RefreshFullNodes();
+    Pass pass{.silent_nodes = co_await FindSilentNodes(map)};
     bool is_complete = true;
     for (ShardId shard = kFirstShard; shard <= router_.GetMap().open_shard_count(); ++shard) {
-      if (!co_await EvacuateShard(shard)) is_complete = false;
+      if (!co_await EvacuateShard(shard, pass)) is_complete = false;
     }
+    stranded_objects_ = std::move(pass.stranded_objects);
     if (is_complete) settled_version_ = version;
     co_await Sleep(std::max(kMinPassPause, GetNow() - start));
   }
 }
 
-Task<bool> Evacuator::EvacuateShard(ShardId shard) {
+Task<bool> Evacuator::EvacuateShard(ShardId shard, Pass& pass) {
   const auto is_in_use = [this](NodeId node) { return Contains(router_.GetMap().archive_nodes(), node); };
   bool is_complete = true;
   co_await ScanObjects(router_, shard, [&](const pb::ListObjectsResponse& page) {
     for (const pb::ArchiveObject& object : page.objects()) {
       if (std::ranges::all_of(object.locations(), is_in_use, &pb::ArchiveLocation::node)) continue;
       is_complete = false;
+      RecordIfStranded(object, pass);
       repairer_.CheckObject(object);
     }
     return repairer_.WaitForCapacity();

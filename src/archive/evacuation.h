@@ -18,17 +18,27 @@ std::optional<NodeId> FindReplacedNode(const pb::ClusterMap& map, const pb::Arch
 // share, until no inode names a copy on a node that is not in use.
 class Evacuator {
  public:
-  Evacuator(ShardRouter& router, CopyRepairer& repairer);
+  Evacuator(ShardRouter& router, CopyTransfer& transfer, CopyRepairer& repairer);
 
   Task<> FillHeartbeat(pb::Heartbeat& heartbeat);
+  void FillStatus(pb::ArchiveNodeStatus& status) const;
 
  private:
+  struct Pass {
+    std::set<NodeId> silent_nodes;
+    std::map<NodeId, pb::ObjectSample> stranded_objects;
+  };
+
+  Task<std::set<NodeId>> FindSilentNodes(SharedMap map);
+  void RecordIfStranded(const pb::ArchiveObject& object, Pass& pass) const;
   Task<> RunPasses();
   // Returns true if no object of `shard` has a copy to move.
-  Task<bool> EvacuateShard(ShardId shard);
+  Task<bool> EvacuateShard(ShardId shard, Pass& pass);
 
   ShardRouter& router_;
+  CopyTransfer& transfer_;
   CopyRepairer& repairer_;
+  std::map<NodeId, pb::ObjectSample> stranded_objects_;  // Of the last pass.
   uint64_t settled_version_ = 0;
   TaskScope tasks_;
 };

@@ -16,16 +16,15 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 
-Task<bool> FetchFromLeader(MapClient& maps) {
-  const TimePoint deadline = GetNow() + kRequestTimeout;
-  while (!co_await maps.FetchLatestMap()) {
+Task<bool> PollMap(MapClient& maps, FunctionRef<bool(const pb::ClusterMap&)> condition,
+                   std::optional<Duration> timeout) {
+  const TimePoint deadline = timeout ? GetNow() + *timeout : kNoDeadline;
+  while (!co_await maps.FetchLatestMap() || !condition(maps.GetMap())) {
     if (GetNow() >= deadline) co_return false;
     co_await Sleep(kPollInterval);
   }
   co_return true;
 }
-
-Task<bool> WaitForNextPoll() { co_return co_await Sleep(kPollInterval); }
 
 Status RequireAccess(const std::filesystem::path& path, int mode) {
   return access(path.c_str(), mode) == 0 ? Status() : MakeErrnoStatus(errno, path.native());
@@ -48,7 +47,7 @@ ClusterOperator::ClusterOperator(ClusterFiles files, ClusterConfig config, std::
     : files_(std::move(files)), config_(std::move(config)), certificate_name_(std::move(certificate_name)) {}
 
 Status ClusterOperator::FetchLatestMap() {
-  if (Run(FetchFromLeader(*maps_))) return {};
+  if (WaitForMap([](const pb::ClusterMap&) { return true; }, kRequestTimeout)) return {};
   return {pb::UNAVAILABLE, "the cluster map has no leader that answers; start the metadata nodes that are down"};
 }
 
@@ -149,8 +148,8 @@ Status ClusterOperator::EditConfigFile(FunctionRef<Result<std::string>(std::stri
   return ReplaceLocalFile(files_.config_path, *new_text);
 }
 
-void ClusterOperator::WaitForMap(FunctionRef<bool(const pb::ClusterMap&)> condition) {
-  while (!Run(maps_->FetchLatestMap()) || !condition(*GetMap())) Run(WaitForNextPoll());
+bool ClusterOperator::WaitForMap(FunctionRef<bool(const pb::ClusterMap&)> condition, std::optional<Duration> timeout) {
+  return Run(PollMap(*maps_, condition, timeout));
 }
 
 ExitStatus ReportOperatorError(const Status& status) {

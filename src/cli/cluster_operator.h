@@ -44,8 +44,8 @@ class ClusterOperator {
   Status RemoveNode(NodeId node);
   Status SetNodeState(NodeId node, pb::NodeState state);
 
-  // Waits without limit until the latest map satisfies `condition`.
-  void WaitForMap(FunctionRef<bool(const pb::ClusterMap&)> condition);
+  // Waits until the latest map satisfies `condition`, and returns false if `timeout` passes first.
+  bool WaitForMap(FunctionRef<bool(const pb::ClusterMap&)> condition, std::optional<Duration> timeout = std::nullopt);
 
   template <typename T>
   T Run(Task<T> task) {

@@ -13,6 +13,10 @@
 namespace firn {
 namespace {
 
+constexpr Duration kDrainCheckInterval = 2s;
+// Consecutive ones, so that a restart of the draining node does not end the wait.
+constexpr int kMaxDrainCheckFailureCount = 3;
+
 struct NodeArguments {
   ClusterFiles files;
   NodeConfig node;
@@ -37,15 +41,39 @@ Status AddNode(ClusterOperator& cluster, const NodeArguments& arguments) {
   return {};
 }
 
+// Fails if archive node `node` has objects that no other node can take over.
+Status CheckStrandedObjects(ClusterOperator& cluster, NodeId node) {
+  for (const pb::NodeReport& report : cluster.CollectReports()) {
+    const auto sample = report.archive().stranded_objects().find(node);
+    if (sample == report.archive().stranded_objects().end()) continue;
+    return {pb::IO_ERROR,
+            fmt::format("{} files have no intact copy on a node that answers, among them FIDs {}; see `firn path`. The "
+                        "drain ends once {} is started with its volumes, or those files are deleted and purged",
+                        sample->second.count(), fmt::join(sample->second.fids(), " "),
+                        FindNode(*cluster.GetMap(), node)->name())};
+  }
+  return {};
+}
+
+Status WaitForDrain(ClusterOperator& cluster, NodeId node) {
+  const auto has_ended = [node](const pb::ClusterMap& map) {
+    return !HoldsData(map, node) || FindNode(map, node)->state() == pb::NODE_ACTIVE;
+  };
+  for (int failure_count = 0; !cluster.WaitForMap(has_ended, kDrainCheckInterval);) {
+    if (FindNode(*cluster.GetMap(), node)->role() != kArchiveRole) continue;
+    Status status = CheckStrandedObjects(cluster, node);
+    failure_count = status.ok() ? 0 : failure_count + 1;
+    if (failure_count == kMaxDrainCheckFailureCount) return status;
+  }
+  return {};
+}
+
 Status DrainNode(ClusterOperator& cluster, const NodeArguments& arguments) {
   const Result<NodeId> found = cluster.FindNodeId(arguments.node.name);
   FIRN_RETURN_IF_ERROR(found);
   const NodeId node = *found;
   FIRN_RETURN_IF_ERROR(cluster.SetNodeState(node, pb::NODE_DRAINING));
-  const auto has_ended = [node](const pb::ClusterMap& map) {
-    return !HoldsData(map, node) || FindNode(map, node)->state() == pb::NODE_ACTIVE;
-  };
-  if (arguments.waits) cluster.WaitForMap(has_ended);
+  if (arguments.waits) FIRN_RETURN_IF_ERROR(WaitForDrain(cluster, node));
   const SharedMap map = cluster.GetMap();
   if (FindNode(*map, node)->state() == pb::NODE_ACTIVE) return {pb::CANCELED, "the drain was undone"};
   std::cout << fmt::format("{} is {}.\n", arguments.node.name, DescribeNodeState(*map, *FindNode(*map, node)));

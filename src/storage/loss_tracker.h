@@ -24,6 +24,7 @@ class LossTracker {
     if (checks_.GetTaskCount() == 0) checks_.Spawn(RunChecks());
   }
 
+  bool Contains(const Id& id) const { return ids_.contains(id); }
   // Stops growing at kMaxCount.
   uint64_t GetCount() const { return ids_.size(); }
 

@@ -9,7 +9,7 @@ import pytest
 from support.archive_nodes import add_archive_node, remove_catalog, run_node_command
 from support.files import KIB, assert_same_bytes, make_content, write_file
 from support.manifest import format_manifest, get_volume_path, run_import, write_volumes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import call_within, wait_until
 
 FILE_SIZE = 100 * KIB
@@ -104,7 +104,6 @@ def test_running_import_stops_at_a_node_that_has_been_drained(cluster):
     assert not (mount / "late").exists()
 
 
-@expect_failure("the drain of a dead archive node with a file's only copy neither ends nor reports that")
 def test_drain_of_a_dead_node_with_an_only_copy_fails(cluster):
     run_import(cluster, format_manifest(write_volumes(cluster, {"file": b"content"}, (0,))))
     add_archive_node(cluster)

@@ -12,7 +12,7 @@ import pytest
 
 from support.files import KIB, create_directories, write_file
 from support.manifest import format_manifest, get_volume_path, run_import, write_volumes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.usage import read_usage
 from support.waiting import map_in_parallel, start_call, wait_until
 from test_backup import create_backup, destroy_metadata, format_backup_command, restore_backup
@@ -88,9 +88,6 @@ def test_lowered_session_lease_duration_leaves_no_stale_name(cluster):
     assert not any(lookups.result(30))
 
 
-@expect_failure(
-    "a shard that is added within 5 s of a metadata node's death never serves, and that node never drains", strict=False
-)
 @pytest.mark.cluster_options(meta_nodes=4, shards=3)
 def test_shard_is_added_beside_dead_metadata_node(cluster):
     victim = "meta-3"
@@ -131,7 +128,6 @@ def test_single_copy_imports_do_not_block_rebuild_of_dead_archive_node(cluster):
     wait_until(lambda: count_own_copies(cluster, "archive-2") == 1, "a second copy of the file", 40, interval=1)
 
 
-@expect_failure("safe-to-stop accepts the archive node that has the only copy of a released file", strict=False)
 def test_holder_of_only_copy_is_not_safe_to_stop(cluster):
     run_import(cluster, format_manifest(write_volumes(cluster, {"file": b"content"}, node_indexes=(0,))))
     wait_until(lambda: is_safe_to_stop(cluster, "archive-1"), "the first inventory comparison of archive-0")
@@ -173,7 +169,6 @@ def test_node_add_keeps_map_and_configuration_consistent(cluster, name):
     assert is_in_map == (f'"{address}"' in (cluster.directory / "firn.toml").read_text())
 
 
-@expect_failure("the usage of 16,384 sparse files of 1 PiB wraps around to 0 bytes", strict=False)
 def test_usage_does_not_wrap_around(cluster):
     file_count = 1 << 14
 

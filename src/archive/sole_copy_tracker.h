@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "common/ids.h"
+#include "io/task_scope.h"
+#include "proto/common.pb.h"
+
+namespace firn {
+
+// Tells whether an imported object has its only copy on this node. Any other object with one copy is a pending repair
+// of another node.
+class SoleCopyTracker {
+ public:
+  explicit SoleCopyTracker(NodeId node) : node_(node) {}
+
+  void CheckObject(const pb::ArchiveObject& object) {
+    if (object.id().action_id() == 0 && object.locations_size() == 1 && object.locations(0).node() == node_)
+      last_copies_[GetShard(object.id().fid())] = {object.id().fid(), GetNow()};
+  }
+
+  // CheckObject has been given every object of `shard` since `start_time`.
+  void FinishScan(ShardId shard, TimePoint start_time) {
+    if (HasAny(shard) && last_copies_.at(shard).check_time < start_time) last_copies_.erase(shard);
+  }
+
+  bool HasAny(ShardId shard) const { return last_copies_.contains(shard); }
+  Fid GetAnyFid() const { return last_copies_.empty() ? 0 : last_copies_.begin()->second.fid; }
+
+ private:
+  struct Copy {
+    Fid fid;
+    TimePoint check_time;
+  };
+
+  const NodeId node_;
+  std::map<ShardId, Copy> last_copies_;
+};
+
+}  // namespace firn
