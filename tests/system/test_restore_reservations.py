@@ -7,6 +7,7 @@ import pytest
 
 from support.files import MIB, make_content
 from support.marks import expect_failure
+from support.waiting import wait_until
 
 CAPACITY = 20 * MIB
 RESTORED_SIZE = 16 * MIB
@@ -19,6 +20,10 @@ def test_writer_and_restore_stay_within_the_capacity(cluster):
     cluster.create_released_file(restored.name, RESTORED_SIZE)
     cluster.restart_all(archive_mount_latency="15s")
     cluster.run_firn("hsm", "restore", restored)
+    wait_until(
+        lambda: "waiting_for_space" not in cluster.run_firn("hsm", "queue", "--json", cluster.mounts[0]).stdout,
+        "admission of the restore",
+    )
     with written.open("wb", buffering=0) as file:
         with contextlib.suppress(OSError):
             for index in range(14):
