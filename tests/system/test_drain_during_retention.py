@@ -1,0 +1,50 @@
+"""The drain of a node that keeps the copies of a history which an operator has given up."""
+
+import time
+
+import pytest
+
+from support.archive_nodes import add_archive_node, run_node_command
+from support.files import KIB, assert_same_bytes, write_file
+from support.marks import expect_failure, requires_root
+from support.recovery import accept_metadata_disks, save_metadata_disks
+from support.waiting import wait_until
+
+# A drain with nothing to move takes 4 s.
+DRAIN_DURATION = 8
+# With the election, this stays below the 5 s after which a silent node counts as dead.
+HEARTBEAT_DELAY = 3
+
+pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1, mounts=1, purge_delay="1h")]
+
+
+@expect_failure(
+    "a new leader of the map ends a drain before the archive node has reported its quarantine", strict=False
+)
+def test_drain_waits_for_the_quarantine_across_a_change_of_the_map_leader(cluster):
+    write_file(cluster.mounts[0] / "earlier", KIB)
+    snapshot = save_metadata_disks(cluster, "old")
+    content = cluster.create_released_file("later", 100 * KIB)
+    right_disks = save_metadata_disks(cluster, "right")
+    accept_metadata_disks(cluster, snapshot)
+    nodes = cluster.list_processes("archive")
+    wait_until(lambda: cluster.get_status()["archive"]["quarantined_copies"] == len(nodes), "the quarantine")
+    for _ in nodes:
+        add_archive_node(cluster)
+    for node in nodes:
+        run_node_command(cluster, "drain", node.name)
+    time.sleep(DRAIN_DURATION)
+    servers = cluster.list_processes("meta")
+
+    cluster.kill(*servers)
+    with cluster.pause(*nodes):
+        for server in servers:
+            cluster.start(server)
+        time.sleep(HEARTBEAT_DELAY)
+    time.sleep(HEARTBEAT_DELAY)
+
+    for node in nodes:
+        if run_node_command(cluster, "remove", node.name, check=False).returncode == 0:
+            cluster.kill(node)
+    accept_metadata_disks(cluster, right_disks)
+    assert_same_bytes((cluster.mounts[0] / "later").read_bytes(), content)
