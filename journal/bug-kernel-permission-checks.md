@@ -23,9 +23,7 @@ container's mount on that name, because the retry got its placeholder before any
 
 **Failed attempt.** A full read, with an early reply after 20 ms, still delayed a create: the shard orders later changes behind a delayed read.
 
-**Still open.** After another mount's `chown`, `fchmod`, `fchown` and `futimens` by the new owner fail with `EPERM` until a call refreshes the
-inode. The kernel compares its cached owner and sends nothing. A fix needs a lease on each open inode and a revocation that carries
-the owner, and would still miss `O_PATH`. A wrong grant and a wrongly removed file seemed worse than this denial.
+The kernel's cached owner then gave wrong denials; see `bug-cached-owner.md`.
 
 For callers that the mount cannot see, two things became worse: `access` and `chdir` ignore root squash, and a path through a directory waits while
 a paused mount delays any change in it. Both have expected failures in `test_isolated_names.py`. A mount that does not run as root is untested.
@@ -35,3 +33,15 @@ directory that seven other mounts traverse from 570 to 260, because a traversal 
 one mount stayed within the noise. The final version and root squash were not measured.
 
 **Tests.** `test_kernel_permissions.py`, `test_permissions.py`, `test_containers.py`, `test_xattrs.py` and `test_slow_clients.py`.
+
+## Root squash for a hidden caller
+
+No fix was found for `access` and `chdir`. `fuse_permission` sends `FUSE_ACCESS` only without `default_permissions`, which `FUSE_POSIX_ACL` also
+implies. With it, `fuse_perm_getattr` and `fuse_getattr` send the same `GETATTR`, with no mask, and `generic_permission` lets uid 0 pass.
+
+| Option | Why not |
+| --- | --- |
+| Fail that `GETATTR` | `stat` would fail too, and `W_OK` on a readable file would stay wrong |
+| Fail the read of the ACL, which only a permission check makes | It has no mask either, and is skipped without group bits |
+| Give the kernel's inode an unmapped owner, which disables root's override | All users share that inode |
+| Omit `default_permissions` under root squash | Brings back the wrong grants above, for every user |

@@ -13,6 +13,16 @@ Caller::Caller(uint32_t uid, uint32_t gid, GroupLoader load_groups) {
 void Caller::LoadGroups() const {
   if (!load_groups_) return;
   for (const uint32_t group : std::exchange(load_groups_, {})()) credentials_.add_groups(group);
+  UpdateKernelCheck();
+}
+
+void Caller::SetCheckedByKernel(bool is_checked) {
+  is_checked_by_kernel_ = is_checked;
+  UpdateKernelCheck();
+}
+
+void Caller::UpdateKernelCheck() const {
+  credentials_.set_is_checked_by_kernel(is_checked_by_kernel_ && IsGroupMember(credentials_, kUnknownGroups));
 }
 
 const pb::Credentials& Caller::GetCredentials() const {

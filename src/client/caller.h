@@ -34,6 +34,9 @@ class Caller {
   // The POSIX permission check. Loads the groups only if they decide it.
   bool HasAccess(const pb::Attributes& attributes, uint32_t access_bits) const;
 
+  // The kernel has checked the call against the caller's groups. This decides if `load_groups` cannot tell them.
+  void SetCheckedByKernel(bool is_checked);
+
   // Applies to new inodes, unless their directory has a default ACL.
   uint32_t umask = 0;
 
@@ -55,8 +58,11 @@ class Caller {
   bool expects_last_link = false;
 
  private:
+  void UpdateKernelCheck() const;
+
   mutable pb::Credentials credentials_;
   mutable GroupLoader load_groups_;
+  bool is_checked_by_kernel_ = false;
 };
 
 }  // namespace firn

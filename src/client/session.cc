@@ -316,7 +316,10 @@ Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay
   const uint64_t session_id = id_;
   const uint64_t term = term_;
   cache_.Revoke(revocation);
-  if (CacheObserver* observer = context_.options.observer; observer != nullptr && !IsProbeOrAnnouncement(revocation)) {
+  CacheObserver* observer = context_.options.observer;
+  if (observer != nullptr && revocation.lease().bits() == pb::LEASE_OWNER) {
+    co_await observer->RefreshOwner(revocation.lease().fid());
+  } else if (observer != nullptr && !IsProbeOrAnnouncement(revocation)) {
     if ((revocation.lease().bits() & pb::LEASE_LAYOUT) != 0 && revocation.own_request_id() == 0)
       co_await observer->InvalidateContent(revocation.lease().fid());
     const auto call = context_.kernel_call_ids.find(revocation.own_request_id());

@@ -26,6 +26,8 @@ class CacheObserver {
   virtual Task<> InvalidateShard(ShardId shard) = 0;
   // Another client may have changed the content of `fid`.
   virtual Task<> InvalidateContent(Fid /*fid*/) { co_return; }
+  // Another client has changed the owner or the group of `fid`. Unlike the others, this task may read the inode.
+  virtual Task<> RefreshOwner(Fid /*fid*/) { co_return; }
 };
 
 struct ClientOptions {

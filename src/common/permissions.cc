@@ -9,8 +9,8 @@
 namespace firn {
 namespace {
 
-bool HasUnknownGroups(const pb::Credentials& caller) {
-  return caller.groups_size() == 1 && caller.groups(0) == kUnknownGroups;
+bool HasUncheckedGroups(const pb::Credentials& caller) {
+  return caller.groups_size() == 1 && caller.groups(0) == kUnknownGroups && !caller.is_checked_by_kernel();
 }
 
 // For a caller who is not the owner. The group bits of the mode are the ACL's mask.
@@ -23,8 +23,9 @@ bool HasAclAccess(const pb::Credentials& caller, const pb::Attributes& attribute
     if (entry.tag == kUser && entry.id == caller.uid()) return is_granted(entry.access_bits & mask);
     if (entry.tag != kOwningGroup && entry.tag != kGroup) continue;
     const bool is_member = IsGroupMember(caller, entry.tag == kGroup ? entry.id : attributes.gid());
-    if (is_member && is_granted(entry.access_bits & mask)) return true;
-    may_have_denying_group |= is_member || (HasUnknownGroups(caller) && !is_granted(entry.access_bits & mask));
+    const bool is_group_granted = is_granted(entry.access_bits & mask);
+    if (is_group_granted && (is_member || caller.is_checked_by_kernel())) return true;
+    may_have_denying_group |= is_member || (HasUncheckedGroups(caller) && !is_group_granted);
   }
   return !may_have_denying_group && is_granted(attributes.mode());
 }
@@ -33,6 +34,10 @@ bool HasAclAccess(const pb::Credentials& caller, const pb::Attributes& attribute
 
 bool IsGroupMember(const pb::Credentials& caller, uint32_t gid) {
   return caller.gid() == gid || std::ranges::find(caller.groups(), gid) != caller.groups().end();
+}
+
+bool IsGroupMemberOrChecked(const pb::Credentials& caller, uint32_t gid) {
+  return caller.is_checked_by_kernel() || IsGroupMember(caller, gid);
 }
 
 bool IsOwnerOrSuperuser(const pb::Credentials& caller, const pb::Attributes& attributes) {
@@ -51,7 +56,9 @@ bool HasAccess(const pb::Credentials& caller, const pb::Attributes& attributes, 
     return HasAclAccess(caller, attributes, access_bits);
   } else if (IsGroupMember(caller, attributes.gid())) {
     shift = 3;
-  } else if (HasUnknownGroups(caller) && ((mode >> 3) & access_bits) != access_bits) {
+  } else if (((mode >> 3) & access_bits) == access_bits) {
+    if (caller.is_checked_by_kernel()) return true;
+  } else if (HasUncheckedGroups(caller)) {
     return false;
   }
   return ((mode >> shift) & access_bits) == access_bits;

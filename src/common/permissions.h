@@ -11,12 +11,14 @@ inline constexpr uint32_t kReadAccess = 4;
 inline constexpr uint32_t kWriteAccess = 2;
 inline constexpr uint32_t kExecuteAccess = 1;
 
-// As the only supplementary group: the groups are unknown, so HasAccess grants only what it would for any. No gid has
-// this value.
+// As the only supplementary group: the groups are unknown, so HasAccess grants only what it would for any, or with
+// Credentials.is_checked_by_kernel what it would for some. No gid has this value.
 inline constexpr uint32_t kUnknownGroups = ~uint32_t{0};
 
 inline bool IsSuperuser(const pb::Credentials& caller) { return caller.uid() == 0; }
 bool IsGroupMember(const pb::Credentials& caller, uint32_t gid);
+// For a change that the kernel refuses, or makes without the setgid bit, unless the caller is a member.
+bool IsGroupMemberOrChecked(const pb::Credentials& caller, uint32_t gid);
 bool IsOwnerOrSuperuser(const pb::Credentials& caller, const pb::Attributes& attributes);
 
 // The POSIX permission check, with the ACL. Servers enforce it, and clients repeat it for answers from their caches.

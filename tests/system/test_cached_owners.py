@@ -5,18 +5,21 @@ import os
 import stat
 import subprocess
 import threading
+import time
 
 import pytest
 
 from support.errors import get_errno
 from support.evaluator import MOUNT_NAMESPACE_LAUNCHER, start_evaluator
-from support.marks import expect_failure, requires_root
-from support.users import OTHER_USER, OWNER
-from support.waiting import start_call
+from support.marks import requires_root
+from support.users import OTHER_USER, OWNER, ROOT
+from support.waiting import start_call, wait_until
 
 pytestmark = [requires_root, pytest.mark.xdist_group("cached_owners")]
 
 LAUNCHER_WITHOUT_READ_SEARCH = ("setpriv", "--bounding-set=-dac_read_search")
+SHORT_LEASES = pytest.mark.cluster_options(lease_duration="250ms")
+LONGEST_LEASE = 1
 
 
 @contextlib.contextmanager
@@ -36,7 +39,6 @@ def mount_directory(cluster, directory, *options, launcher=()):
         mount.wait(timeout=30)
 
 
-@expect_failure("with --cache-file-names, chmod by path gives the new owner EPERM after a remote chown", strict=False)
 def test_new_owner_changes_mode_of_cached_file_name(shared_cluster, directory):
     with mount_directory(shared_cluster, directory, "--cache-file-names") as local_directory:
         for name in "abcde":
@@ -46,7 +48,6 @@ def test_new_owner_changes_mode_of_cached_file_name(shared_cluster, directory):
             assert OWNER.call(get_errno, os.chmod, local_directory / name, 0o600) == 0
 
 
-@expect_failure("chmod of a bind mount's root gives the new owner EPERM after a remote chown", strict=False)
 def test_new_owner_changes_mode_of_bind_mount_root(directories, tmp_path):
     with start_evaluator(tmp_path, MOUNT_NAMESPACE_LAUNCHER) as evaluate_expression:
         (tmp_path / "volume").mkdir()
@@ -56,7 +57,6 @@ def test_new_owner_changes_mode_of_bind_mount_root(directories, tmp_path):
         assert evaluate_expression(f"os.setuid({OWNER.uid}) or os.chmod('volume', 0o700)") == "None"
 
 
-@expect_failure("after a remote change of the group, fchmod succeeds and drops the setgid bit", strict=False)
 def test_setgid_bit_is_set_through_earlier_descriptor(directories):
     local_path, remote_path = (directory / "file" for directory in directories[:2])
     remote_path.touch()
@@ -67,7 +67,6 @@ def test_setgid_bit_is_set_through_earlier_descriptor(directories):
     assert stat.S_IMODE(remote_path.stat().st_mode) == 0o2755
 
 
-@expect_failure("without CAP_DAC_READ_SEARCH, access uses the previous mode of a file that is written", strict=False)
 def test_mode_change_applies_while_a_mount_without_read_search_writes(shared_cluster, directory):
     is_done = threading.Event()
 
@@ -87,3 +86,46 @@ def test_mode_change_applies_while_a_mount_without_read_search_writes(shared_clu
             is_done.set()
             for writer in writers:
                 writer.result()
+
+
+def chmod_descriptor(descriptor, mode):
+    """Unlike fchmod, this accepts O_PATH. The path ends at the inode without a lookup."""
+    return get_errno(os.chmod, f"/proc/self/fd/{descriptor}", mode)
+
+
+def change_mode_as_owner(descriptor):
+    os.seteuid(OWNER.uid)
+    return chmod_descriptor(descriptor, 0o700)
+
+
+@SHORT_LEASES
+@pytest.mark.parametrize("launcher", [(), LAUNCHER_WITHOUT_READ_SEARCH], ids=["root", "without_read_search"])
+def test_new_owner_changes_mode_of_any_inode_after_its_leases_have_ended(cluster, launcher):
+    directory = cluster.mounts[0] / "inodes"
+    directory.mkdir()
+    (directory / "file").touch()
+    (directory / "directory").mkdir()
+    os.mkfifo(directory / "fifo")
+    with mount_directory(cluster, directory, launcher=launcher) as local_directory, contextlib.ExitStack() as stack:
+        descriptors = {name: os.open(local_directory / name, os.O_PATH) for name in ("file", "directory", "fifo", "..")}
+        for descriptor in descriptors.values():
+            stack.callback(os.close, descriptor)
+        time.sleep(LONGEST_LEASE + 0.2)
+        for name, descriptor in descriptors.items():
+            os.chown(directory / name, OWNER.uid, OWNER.gid)
+            assert ROOT.call(change_mode_as_owner, descriptor) == 0, name
+
+
+def test_new_owner_changes_mode_after_a_failover_during_a_pause(cluster):
+    """The leader that has the report for the paused mount fails."""
+    remote_path, local_path = (mount / "file" for mount in cluster.mounts)
+    remote_path.touch()
+    with start_evaluator("/") as evaluate_expression:
+        descriptor = evaluate_expression(f"os.open('{local_path}', os.O_RDONLY)")
+        with cluster.pause(cluster.get_process("mount-1")):
+            os.chown(remote_path, OWNER.uid, OWNER.gid)
+            cluster.kill(*(servers := cluster.list_processes("meta")))
+            for server in servers:
+                cluster.start(server)
+        expression = f"os.setuid({OWNER.uid}) or os.fchmod({descriptor}, 0o600)"
+        wait_until(lambda: evaluate_expression(expression) == "None", "the new owner's fchmod")

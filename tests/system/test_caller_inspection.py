@@ -115,7 +115,7 @@ def open_fifo(path):
     os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
 
 
-def test_invisible_caller_is_denied_what_depends_on_its_groups(isolated_mount, directory):
+def test_invisible_caller_gets_what_its_groups_grant(isolated_mount, directory):
     assert "supplementary groups" in isolated_mount.read_text()
     for mode in (0o604, 0o640, 0o644):
         (directory / f"{mode:o}").touch()
@@ -127,8 +127,10 @@ def test_invisible_caller_is_denied_what_depends_on_its_groups(isolated_mount, d
     (directory / "acl").touch()
     subprocess.run(["setfacl", "--set", f"u::rw,g::r,g:{OWNER.gid}:-,o::r", directory / "acl"], check=True)
 
-    for name, expected in (("604", errno.EACCES), ("640", errno.EACCES), ("acl", errno.EACCES), ("644", 0)):
+    for name, expected in (("604", errno.EACCES), ("640", 0), ("acl", errno.EACCES), ("644", 0)):
         assert GROUP_MEMBER.call(get_errno, Path(name).read_bytes) == expected, name
+    for name, expected in (("604", 0), ("640", errno.EACCES), ("acl", 0)):
+        assert OTHER_USER.call(get_errno, Path(name).read_bytes) == expected, name
     assert GROUP_MEMBER.call(get_errno, os.mkdir, "707/new") == errno.EACCES
     assert OWNER.call(get_errno, Path("640").read_bytes) == 0
     assert OTHER_USER.call(get_errno, open_fifo, "fifo640") == errno.EACCES

@@ -33,7 +33,6 @@ def test_sendfile_sees_the_file_grow(directories, tmp_path):
 
 
 @requires_root
-@expect_failure("a caller outside the mount's PID namespace is denied what its supplementary groups grant")
 @pytest.mark.cluster_options(mounts=1)
 def test_supplementary_groups_count_for_a_hidden_caller(stopped_cluster):
     stopped_cluster.isolates_mounts = True

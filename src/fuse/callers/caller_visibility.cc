@@ -14,7 +14,7 @@ namespace firn {
 namespace {
 
 constexpr ino_t kInitialPidNamespaceInode = 0xEFFFFFFC;  // The kernel's PROC_PID_INIT_INO.
-constexpr std::string_view kEffects = "get no access that depends on supplementary groups";
+constexpr std::string_view kEffects = "get no access from firn commands that depends on supplementary groups";
 
 // NSpid has one id for each namespace from that of /proc down to that of this process.
 bool HasOwnProcFileSystem() {

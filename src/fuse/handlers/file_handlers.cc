@@ -60,7 +60,10 @@ Task<Result<OpenedFile>> FileHandlers::CreateOrOpen(const Caller& caller, Fid pa
     if (existing.code() == pb::NOT_FOUND) continue;
     FIRN_CO_RETURN_IF_ERROR(existing);
     if (!S_ISREG(existing->attributes.mode())) break;
-    Result<OpenedFile> opened = co_await OpenExisting(caller, existing->attributes.fid(), flags);
+    Caller unchecked = caller;  // The kernel has checked only the directory.
+    unchecked.SetCheckedByKernel(false);
+    Result<OpenedFile> opened = co_await OpenExisting(unchecked, existing->attributes.fid(), flags);
+    if (opened.code() == pb::ACCESS_DENIED && caller.GetCredentials().is_checked_by_kernel()) break;
     if (opened.code() != pb::STALE) co_return opened;
   }
   co_return pb::STALE;  // Makes the kernel repeat its lookup.

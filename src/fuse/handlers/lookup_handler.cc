@@ -10,9 +10,12 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   const Fid parent = nodes_.GetFid(key.first);
   Request request(handle, "lookup", parent);
   if (replier_.IsResize(request)) co_return replier_.ReplyToResizeLookup(request);
+  if (const std::optional<Node> node = refresher_.FindRefreshedNode(request.GetRawThread())) {
+    co_return co_await LookupForRefresher(request, std::move(key), *node);
+  }
   CallRecord& call = request.GetCall();
   co_await request.HoldLookupLocks(parent);
-  if (follower_.IsOwnThread(request)) co_return co_await LookupForDentryMover(request, std::move(key));
+  if (follower_.IsOwnThread(request)) co_return co_await LookupOwnDirectory(request, std::move(key));
 
   // The retry of a removal ends the kernel's caching of its names; see RemovalHandlers.
   const bool is_retried_name = call.FindRetry(key.second) != nullptr;
@@ -41,13 +44,20 @@ Task<> LookupHandler::RefuseOpen(fuse_req_t handle, Fid fid) {
 }
 
 // Needs no permission, follows no symbolic link, and lets the kernel cache nothing.
-Task<> LookupHandler::LookupForDentryMover(Request& request, EntryKey key) {
+Task<> LookupHandler::LookupOwnDirectory(Request& request, EntryKey key) {
   Caller superuser;
   superuser.timeout = request.GetCaller().timeout;
   Result<InodeInfo> inode = co_await client_.LookupForTraversal(superuser, nodes_.GetFid(key.first), key.second);
   if (!inode.ok() && inode.code() != pb::NOT_FOUND) co_return co_await ReplyError(request, key, inode.status());
   if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};
   if (inode.ok() && !S_ISDIR(inode->attributes.mode())) co_return request.ReplyErrno(ENOTDIR);
+  co_await replier_.ReplyEntry(request, std::move(key), std::move(inode), ReplyKind::kLookup);
+}
+
+Task<> LookupHandler::LookupForRefresher(Request& request, EntryKey key, Node node) {
+  if (key.second.size() <= kMaxNameLength) co_return co_await LookupOwnDirectory(request, std::move(key));
+  Result<InodeInfo> inode = co_await client_.GetAttributes(Caller(), node);
+  if (inode.ok()) inode->attributes_expiry = {};
   co_await replier_.ReplyEntry(request, std::move(key), std::move(inode), ReplyKind::kLookup);
 }
 

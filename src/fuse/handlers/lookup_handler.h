@@ -10,11 +10,12 @@ namespace firn {
 class LookupHandler {
  public:
   LookupHandler(Client& client, const NodeTable& nodes, KernelCache& kernel_cache, DirectoryFollower& follower,
-                LookupGuard& guard, InodeReplier& replier)
+                const PermissionRefresher& refresher, LookupGuard& guard, InodeReplier& replier)
       : client_(client),
         nodes_(nodes),
         kernel_cache_(kernel_cache),
         follower_(follower),
+        refresher_(refresher),
         guard_(guard),
         replier_(replier) {}
 
@@ -24,7 +25,8 @@ class LookupHandler {
   Task<> RefuseOpen(fuse_req_t handle, Fid fid);
 
  private:
-  Task<> LookupForDentryMover(Request& request, EntryKey key);
+  Task<> LookupOwnDirectory(Request& request, EntryKey key);
+  Task<> LookupForRefresher(Request& request, EntryKey key, Node node);
   // Another mount can replace a file between the lookup and the next request of one call, and the kernel retries only
   // once. So the lookups of that retry hold the file open for a moment, which keeps its inode alive.
   Task<Result<InodeInfo>> LookupAndPin(const Caller& caller, Fid parent, std::string_view name);
@@ -35,6 +37,7 @@ class LookupHandler {
   const NodeTable& nodes_;
   KernelCache& kernel_cache_;
   DirectoryFollower& follower_;
+  const PermissionRefresher& refresher_;
   LookupGuard& guard_;
   InodeReplier& replier_;
   Submounts submounts_;

@@ -5,6 +5,10 @@
 #include <array>
 #include <cstring>
 
+#include <fmt/format.h>
+
+#include "common/limits.h"
+
 namespace firn {
 
 UniqueDescriptor OpenNode(fuse_ino_t node_id) {
@@ -16,5 +20,7 @@ UniqueDescriptor OpenNode(fuse_ino_t node_id) {
   std::memcpy(handle->f_handle, fields.data(), sizeof fields);
   return UniqueDescriptor(open_by_handle_at(AT_FDCWD, handle, O_PATH));
 }
+
+std::string MakeReservedName(Fid fid) { return fmt::format("{:0{}x}", fid, kMaxNameLength + 1); }
 
 }  // namespace firn

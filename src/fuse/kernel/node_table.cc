@@ -15,6 +15,19 @@ const EntryKey* NodeTable::FindLocation(Node node) const {
   return position != nodes_.end() && position->second.location.first != 0 ? &position->second.location : nullptr;
 }
 
+std::optional<std::filesystem::path> NodeTable::FindPath(Node node) const {
+  std::vector<const std::string*> names;
+  while (node != kRootFid) {
+    const EntryKey* location = FindLocation(node);
+    if (location == nullptr || names.size() >= kMaxDepth) return std::nullopt;
+    names.push_back(&location->second);
+    node = location->first;
+  }
+  std::filesystem::path path = ".";
+  for (auto name = names.rbegin(); name != names.rend(); ++name) path /= **name;
+  return path;
+}
+
 absl::InlinedVector<Node, 1> NodeTable::FindNodes(const EntryKey& key) const {
   absl::InlinedVector<Node, 1> nodes;
   for (auto entry = nodes_by_key_.lower_bound({key, 0}); entry != nodes_by_key_.end() && entry->first.first == key;

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <utility>
@@ -49,6 +50,8 @@ class NodeTable {
 
   // The last known name of the dentry of `node`, or null. Valid until the next change. These can form a loop.
   const EntryKey* FindLocation(Node node) const;
+  // These names from the root down to the directory `node`. Unset if one is unknown.
+  std::optional<std::filesystem::path> FindPath(Node node) const;
   // The nodes that a lookup of `key` can return.
   absl::InlinedVector<Node, 1> FindNodes(const EntryKey& key) const;
   // The same under all nodes of the directory whose FID is in `name`.

@@ -47,7 +47,7 @@ void SetOwner(const pb::Credentials& caller, const pb::Attributes& parent, pb::A
   attributes.set_gid(inherits_group ? parent.gid() : caller.gid());
   if (S_ISDIR(attributes.mode())) {
     if (inherits_group) attributes.set_mode(attributes.mode() | S_ISGID);
-  } else if (!IsSuperuser(caller) && !IsGroupMember(caller, attributes.gid())) {
+  } else if (!IsSuperuser(caller) && !IsGroupMemberOrChecked(caller, attributes.gid())) {
     attributes.set_mode(attributes.mode() & ~S_ISGID);
   }
 }

@@ -24,7 +24,7 @@ ErrorCode CheckOwnership(const ShardState& state, const pb::Credentials& caller,
                          const pb::Attributes& attributes) {
   if (IsSuperuser(caller)) return pb::OK;
   if (request.has_uid() && request.uid() != attributes.uid()) return pb::NOT_PERMITTED;
-  if (request.has_gid() && request.gid() != attributes.gid() && !IsGroupMember(caller, request.gid())) {
+  if (request.has_gid() && request.gid() != attributes.gid() && !IsGroupMemberOrChecked(caller, request.gid())) {
     return pb::NOT_PERMITTED;
   }
   if (caller.uid() == attributes.uid()) return pb::OK;
@@ -63,7 +63,7 @@ void SetOwnerAndMode(const ShardState& state, const pb::Credentials& caller, con
   if (request.has_gid()) attributes.set_gid(request.gid());
   if (request.has_mode()) {
     uint32_t permissions = request.mode() & ALLPERMS;
-    if (!IsSuperuser(caller) && !IsGroupMember(caller, attributes.gid())) permissions &= ~S_ISGID;
+    if (!IsSuperuser(caller) && !IsGroupMemberOrChecked(caller, attributes.gid())) permissions &= ~S_ISGID;
     attributes.set_mode((attributes.mode() & S_IFMT) | permissions);
   } else if ((request.has_uid() || request.has_gid()) && !S_ISDIR(attributes.mode())) {
     attributes.set_mode(unprivileged_mode);

@@ -42,12 +42,23 @@ std::vector<pb::Lease> ListAddedNames(const pb::Command& command) {
   return names;
 }
 
+// The inode whose owner or group `command` may have changed, or 0. The repeat of a request changes nothing, but the
+// leader that applied it may have failed before its reports.
+Fid FindChangedOwner(const pb::Command& command, const ShardStateMachine::Outcome& outcome) {
+  const pb::SetAttributes& change = command.mutate().mutation().set_attributes();
+  if ((!change.has_uid() && !change.has_gid()) || outcome.result.error() != pb::OK) return 0;
+  const std::vector<pb::Lease>& changed = outcome.effects.changed_leases;
+  const auto has_permissions = [](const pb::Lease& lease) { return (lease.bits() & pb::LEASE_PERM) != 0; };
+  return changed.empty() || std::ranges::any_of(changed, has_permissions) ? change.fid() : 0;
+}
+
 }  // namespace
 
 LeaderCore::LeaderCore(const ShardResources& resources, uint64_t term)
     : resources_(resources),
       term_(GetTermOffset(GetState()) + term),
-      sessions_(term_, GetConfig().lease_duration, GetConfig().session_lease_duration, GetStoredSessions()) {
+      sessions_(term_, GetConfig().lease_duration, GetConfig().session_lease_duration, GetStoredSessions()),
+      readers_(MakeFid(GetShardId(), GetState().header().last_fid_sequence())) {
   sessions_.SetBacklogCallback([this](TimePoint arrival_time) { GetNetwork().YieldToBacklog(arrival_time); });
   if (!sessions_.IsGracePeriodOver()) tasks_.Spawn(LogGracePeriod());
   tasks_.Spawn(ExpireSessions());
@@ -217,11 +228,20 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
 
   const std::vector<pb::Lease> read =
       sessions_.GetBarrier().IsEmpty() ? std::vector<pb::Lease>() : GetReadLeases(command);
-  std::shared_ptr<PendingChange> change = sessions_.Revoke(outcome.effects.changed_leases, read, GetRequester(command));
+  const SessionTable::Requester requester = GetRequester(command);
+  std::shared_ptr<PendingChange> change = sessions_.Revoke(outcome.effects.changed_leases, read, requester);
+  if (const Fid fid = outcome.result.mutate().attributes().fid(); GetShard(fid) == GetShardId()) {
+    readers_.RecordReader(fid, requester.session_id);
+  }
+  std::shared_ptr<PendingChange> owner_reports;
+  if (const Fid fid = FindChangedOwner(command, outcome);
+      fid != 0 && readers_.MayHaveOtherReader(fid, requester.session_id)) {
+    owner_reports = sessions_.ReportOwnerChange(fid, requester);
+  }
   QueuePushes(command, outcome.effects.changed_leases);
   late_proposals_.Remove(index);
   if (auto proposal = proposals_.extract(index)) {
-    proposal.mapped().applied.Set({index, std::move(outcome.result), std::move(change)});
+    proposal.mapped().applied.Set({index, std::move(outcome.result), std::move(change), std::move(owner_reports)});
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "io/task_scope.h"
 #include "meta/leader_context.h"
+#include "meta/lease/reader_table.h"
 #include "meta/lease/session_table.h"
 #include "meta/recovery/snapshot_table.h"
 #include "meta/server/late_proposals.h"
@@ -35,7 +36,8 @@ class LeaderCore final : public LeaderContext {
   struct Applied {
     uint64_t index = 0;
     pb::CommandResult result;
-    std::shared_ptr<PendingChange> change;  // Null if no cache contradicts the result.
+    std::shared_ptr<PendingChange> change;         // Null if no cache contradicts the result.
+    std::shared_ptr<PendingChange> owner_reports;  // See SessionTable::ReportOwnerChange. Can be null.
   };
 
   LeaderCore(const ShardResources& resources, uint64_t term);
@@ -57,6 +59,7 @@ class LeaderCore final : public LeaderContext {
   const LockStore& GetLocks() const { return resources_.state_machine.GetLocks(); }
   const SessionStore& GetStoredSessions() const { return resources_.state_machine.GetSessions(); }
   SessionTable& GetSessions() { return sessions_; }
+  ReaderTable& GetReaders() { return readers_; }
   SnapshotTable& GetSnapshots() { return snapshots_; }
   LateProposals& GetLateProposals() { return late_proposals_; }
   // Comparable with ShardState::entry_index.
@@ -110,6 +113,7 @@ class LeaderCore final : public LeaderContext {
   const uint64_t term_;
   bool has_branch_ = false;
   SessionTable sessions_;
+  ReaderTable readers_;
   SnapshotTable snapshots_{GetState()};
   LateProposals late_proposals_;
   std::map<uint64_t, Proposal> proposals_;    // By log index.

@@ -3,14 +3,8 @@
 import fnmatch
 
 TESTS_BY_EFFECT = {
-    "access that depends on supplementary groups is denied": [
-        "test_caller_inspection.py::*group*",
-        "*::test_file_mode_applies_to_owner_group_and_others",
-        "*::test_inaccessible_fifo_can_be_renamed_and_removed_but_gives_no_path_descriptor",
-        "*::test_change_removes_privilege_bits?group_member*",
-        "*::test_xattr_permissions",
-        "*::test_random_acls_give_same_access_as_local_disk",
-    ],
+    "the mount reads no groups": ["*::test_ordinary_calls_of_a_group_member_read_only_the_groups"],
+    "a change other than chmod removes the setgid bit": ["*::test_change_removes_privilege_bits?group_member*"],
     "open waits for a restore": [
         "test_page_faults.py::*",
         "test_zero_copy.py::*",
