@@ -23,7 +23,7 @@ Task<Result<std::optional<uint64_t>>> OpenFiles::FindRange(FileHandle handle, ui
   FIRN_CO_RETURN_IF_ERROR(state);
   const Fid fid = (*state)->file->fid;
   const TimePoint deadline = GetNow() + kRequestTimeout;  // The kernel holds the inode's lock.
-  FIRN_CO_RETURN_IF_ERROR(co_await FlushFile(fid, deadline));
+  FIRN_CO_RETURN_IF_ERROR(co_await FlushFile(fid, deadline, /*holds_lock=*/true));
   if (offset >= kMaxFileSize) co_return std::optional<uint64_t>();
   for (uint64_t position = offset;;) {
     const auto window = co_await context_.reader.GetLayout(fid, position, deadline);
@@ -42,7 +42,7 @@ Task<Status> OpenFiles::Allocate(FileHandle handle, pb::Allocate request) {
     co_return Status(pb::ACCESS_DENIED, fmt::format("handle {} is not open for writing", handle));
   File& file = *(*state)->file;
   const TimePoint deadline = GetNow() + kRequestTimeout;
-  FIRN_CO_RETURN_IF_ERROR(co_await FlushFile(file.fid, deadline));
+  FIRN_CO_RETURN_IF_ERROR(co_await FlushFile(file.fid, deadline, /*holds_lock=*/true));
   request.set_fid(file.fid);
   pb::Mutation mutation;
   *mutation.mutable_allocate() = std::move(request);

@@ -37,7 +37,8 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
       if (checks_quota) FIRN_CO_RETURN_IF_ERROR(co_await CheckAppendQuota(*state.file, length, deadline));
       FIRN_CO_RETURN_IF_ERROR(co_await WaitForBufferSpace(writer, options, start_time));
     }
-  } else if (options.remaining_length > 0 && context_.uploader.IsBacklogFull()) {
+  } else if (options.remaining_length > 0 && context_.uploader.IsBacklogFull() &&
+             writer.GetLockContention() < LockContention::kUrgent) {
     data = copy = data;
     co_await context_.uploader.WaitForBacklog();
   }
@@ -55,16 +56,21 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
     options.is_synchronous = true;
     commit_deadline = start_time + kRequestTimeout;
   }
+  const bool is_first_part = offset || !writer.HasIncompleteAppend(state.errors);
+  if (commit_deadline && is_first_part && writer.GetLockContention() == LockContention::kOverdue)
+    co_return Status(pb::TIMED_OUT, "another call has waited too long for the file's lock");
   const TimePoint resume_time = context_.pacer.ScheduleWrite(size);
   FIRN_CO_RETURN_IF_ERROR(
       co_await writer.Write(state.GetWriter(), state.errors, offset, data, options, commit_deadline));
   // A pause inside an append could let its first parts commit alone.
-  if (!options.is_incomplete && resume_time > GetNow()) co_await SleepUntil(resume_time);
+  const bool may_be_delayed =
+      options.may_be_delayed && !options.is_incomplete && writer.GetLockContention() == LockContention::kNone;
+  if (may_be_delayed && resume_time > GetNow()) co_await SleepUntil(resume_time);
   co_return Status();
 }
 
 Task<Status> OpenFiles::CheckAppendQuota(File& file, uint64_t length, TimePoint deadline) {
-  FIRN_CO_RETURN_IF_ERROR(co_await file.writer.Flush(deadline));
+  FIRN_CO_RETURN_IF_ERROR(co_await file.writer.Flush(deadline, /*holds_lock=*/true));
   Result<pb::Attributes> attributes =
       co_await RegisterHandle(Caller(), file, /*access_bits=*/0, pb::WRITE_NONE, deadline);
   if (!attributes.ok()) co_return Status();  // The commit decides.
@@ -91,12 +97,12 @@ Task<Status> OpenFiles::WaitForBufferSpace(FileWriter& writer, WriteOptions opti
   co_return co_await writer.WaitForBufferSpace(options, start_time + kFileIoTimeout);
 }
 
-Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode) {
+Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode, std::optional<Duration> lock_timeout) {
   FileWriter& writer = handle.file->writer;
   const TimePoint start_time = GetNow();
-  Status status = co_await writer.Flush(start_time + kFileIoTimeout);
+  Status status = co_await writer.Flush(start_time + lock_timeout.value_or(kFileIoTimeout), lock_timeout.has_value());
   // Unlike fsync(2), a close holds no kernel lock, so it can wait for slow uploads.
-  while (!status.ok() && mode == FlushMode::kClose && GetNow() < start_time + kMaxCloseDuration &&
+  while (!status.ok() && mode == FlushMode::kClose && !lock_timeout && GetNow() < start_time + kMaxCloseDuration &&
          context_.uploader.IsUploading(handle.file->fid) && context_.uploader.IsMakingProgress()) {
     status = co_await writer.Flush(GetNow() + kRequestTimeout);
   }
@@ -112,15 +118,19 @@ Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode) {
   co_return error;
 }
 
-Task<Status> OpenFiles::Flush(FileHandle handle, FlushMode mode) {
+Task<Status> OpenFiles::Flush(FileHandle handle, FlushMode mode, std::optional<Duration> lock_timeout) {
   const auto state = FindHandle(handle);
   FIRN_CO_RETURN_IF_ERROR(state);
-  co_return co_await FlushHandle(**state, mode);
+  co_return co_await FlushHandle(**state, mode, lock_timeout);
+}
+
+void OpenFiles::SetLockContention(Fid fid, LockContention contention) {
+  if (const std::shared_ptr<File> file = FindFile(fid)) file->writer.SetLockContention(contention);
 }
 
 Task<Status> OpenFiles::FlushWritebacks(FileHandle handle, uint64_t error_count) {
   const std::shared_ptr<File> file = handles_.at(handle)->file;
-  FIRN_CO_RETURN_IF_ERROR(co_await file->writer.FlushReturnedWrites(GetNow() + kFileIoTimeout));
+  FIRN_CO_RETURN_IF_ERROR(co_await file->writer.FlushReturnedWrites(GetNow() + kFileIoTimeout, /*holds_lock=*/true));
   co_return file->writer.GetErrorSince(error_count);
 }
 

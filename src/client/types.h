@@ -104,6 +104,16 @@ struct WriteOptions {
   bool is_writeback = false;
   // The write may be an append at an outdated size. Its commit fails with STALE instead of replacing any data.
   bool must_not_replace = false;
+  // Whether the throttle of a nearly full tier may delay it.
+  bool may_be_delayed = true;
+};
+
+// How long another call has waited for a kernel lock that the writes and flushes of a file hold.
+enum class LockContention {
+  kNone,
+  kWaiting,  // The throttle delays no write.
+  kUrgent,   // A write may exceed the buffer's limit, and does not wait for space in the fast tier.
+  kOverdue,  // Their waits time out at once.
 };
 
 // What a flush does with the failure of earlier writes that it returns.

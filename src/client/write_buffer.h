@@ -39,6 +39,7 @@ class WriteBuffer {
 
   // Waiters resume in the order of their arrival.
   Notifier::Awaiter WaitForRelease(TimePoint deadline) { return released_.Wait(deadline); }
+  void WakeWaiters() { released_.NotifyAll(); }
 
  private:
   struct ByteCounts {

@@ -16,6 +16,7 @@ class WritePacer {
   // `rate` is in bytes per second; 0 is no limit.
   void SetRateLimit(uint64_t rate) { rate_ = rate; }
 
+  bool IsLimited() const { return rate_ != 0; }
   // True if the tier is so nearly full that the next commit may be refused.
   bool IsAtMinimumRate() const { return rate_ == kMinWriteRate; }
 

@@ -1,11 +1,7 @@
 """The 30 s bound of a system call includes its wait for the kernel's locks on inodes and pages."""
 
-import concurrent.futures
-import contextlib
-import ctypes
 import errno
 import os
-import signal
 import time
 
 import pytest
@@ -14,65 +10,13 @@ from support.errors import get_errno
 from support.files import KIB, MIB, write_file
 from support.marks import expect_failure, requires_root
 from support.partition import create_network_namespace, get_port, slow_down_packets
-from support.processes import send_signal, throttle_process
+from support.processes import throttle_process
+from support.timed_calls import START_INTERVAL, time_calls
 from support.waiting import start_call
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, mounts=1, movers=1)]
 
-CALL_TIMEOUT = 30
-# Lets a call reach the kernel's lock before the next one starts.
-START_INTERVAL = 0.2
-MNT_FORCE = 1
 SLOW_ARCHIVE = {"archive_bandwidth": "256KiB", "data_nodes": 1}
-
-
-class TimedCalls:
-    """System calls that run in parallel, each with its own deadline."""
-
-    def __init__(self):
-        self._calls = []
-        self.descriptors = []
-
-    def open_file(self, path, flags):
-        self.descriptors.append(os.open(path, flags))
-        return self.descriptors[-1]
-
-    def start_call(self, function, *arguments, interval=START_INTERVAL):
-        def run_call():
-            return get_errno(function, *arguments), time.monotonic()
-
-        self._calls.append((function.__name__, time.monotonic() + CALL_TIMEOUT, start_call(run_call)))
-        time.sleep(interval)
-
-    def start_calls_on_other_names(self, directory):
-        self.start_call(os.stat, directory / "absent")
-        self.start_call(os.mknod, directory / "new")
-
-    def wait_for_errnos(self):
-        """Fails the test as soon as a call has exceeded its deadline."""
-        for name, deadline, future in self._calls:
-            concurrent.futures.wait([future], max(0, deadline - time.monotonic()))
-            assert future.done(), f"{name} did not return within {CALL_TIMEOUT} s"
-            assert future.result()[1] <= deadline, f"{name} took over {CALL_TIMEOUT} s"
-        return [future.result()[0] for _, _, future in self._calls]
-
-
-@contextlib.contextmanager
-def time_calls(cluster):
-    """Yields TimedCalls. Afterwards kills the mounts, which ends the calls that are still blocked."""
-    mounts = cluster.list_processes("mount")
-    calls = TimedCalls()
-    try:
-        yield calls
-    finally:
-        for mount in mounts:
-            cluster.expected_down.add(mount.name)
-            send_signal(mount.pid, signal.SIGKILL)
-        # A mount cannot exit while one of its threads waits for a page. A child process would block in its own close.
-        for mount_point in cluster.mounts:
-            ctypes.CDLL(None).umount2(bytes(mount_point), MNT_FORCE)
-        for descriptor in calls.descriptors:
-            get_errno(os.close, descriptor)
 
 
 def create_directory(mount):
@@ -86,7 +30,6 @@ def fill_tier(mount, mebibyte_count):
             file.write(b"x" * MIB)
 
 
-@expect_failure("an unlink behind large writes to one file blocks its directory for over 30 s", strict=False)
 def test_unlink_during_large_writes(stopped_cluster):
     cluster = stopped_cluster
     create_network_namespace(cluster)
@@ -104,7 +47,6 @@ def test_unlink_during_large_writes(stopped_cluster):
         assert calls.wait_for_errnos() == [0, errno.ENOENT, 0]
 
 
-@expect_failure("a rename behind one large throttled write blocks its directory for over 30 s", strict=False)
 @pytest.mark.cluster_options(fast_tier_capacity="640MiB", **SLOW_ARCHIVE)
 def test_rename_during_throttled_write(cluster):
     directory = create_directory(cluster.mounts[0])
@@ -118,7 +60,6 @@ def test_rename_during_throttled_write(cluster):
         assert calls.wait_for_errnos() == [0, errno.ENOENT, 0]
 
 
-@expect_failure("in an outage each queued fsync adds 20 s to the calls in its file's directory", strict=False)
 def test_unlink_behind_fsync_queue(cluster):
     directory = create_directory(cluster.mounts[0])
     write_file(directory / "job.log", 100 * KIB)
@@ -135,7 +76,6 @@ def test_unlink_behind_fsync_queue(cluster):
         assert calls.wait_for_errnos() == [0, errno.ENOENT, 0]
 
 
-@expect_failure("on a mount that reaches no server each queued fsync of a file waits 20 s more", strict=False)
 def test_fsync_queue_without_servers(cluster):
     path = cluster.mounts[0] / "file"
     write_file(path, 100 * KIB)
@@ -151,7 +91,6 @@ def test_fsync_queue_without_servers(cluster):
             assert len(calls.wait_for_errnos()) == 4
 
 
-@expect_failure("on a full tier the unlinks in one directory add up their files' waits of 8 s", strict=False)
 @pytest.mark.cluster_options(fast_tier_capacity="32MiB", archive_mount_latency="5m")
 def test_unlinks_behind_writers_on_full_tier(cluster):
     directory = create_directory(cluster.mounts[0])
@@ -174,7 +113,6 @@ def test_unlinks_behind_writers_on_full_tier(cluster):
         assert calls.wait_for_errnos()[: len(paths)] == [0] * len(paths)
 
 
-@expect_failure("calls on names wait behind the failing page fills of a file that was shortened", strict=False)
 @pytest.mark.cluster_options(mounts=2)
 def test_unlink_behind_page_fills(cluster):
     remote_path = create_directory(cluster.mounts[1]) / "input"
@@ -192,7 +130,6 @@ def test_unlink_behind_page_fills(cluster):
         assert calls.wait_for_errnos() == [0, 0, errno.ENOENT, 0]
 
 
-@expect_failure("each reader of an unreachable page waits its own 20 s, one after another", strict=False)
 @pytest.mark.cluster_options(mounts=2)
 def test_readers_of_unreachable_page(cluster):
     write_file(cluster.mounts[1] / "input", MIB)
@@ -214,7 +151,6 @@ def test_hidden_caller_opens_released_file(stopped_cluster):
         assert calls.wait_for_errnos() == [0]
 
 
-@expect_failure("without CAP_DAC_READ_SEARCH, hidden callers queue in one directory for over 30 s", strict=False)
 @pytest.mark.cluster_options(meta_nodes=1)
 def test_hidden_callers_queue_without_capability(stopped_cluster):
     cluster = stopped_cluster
@@ -227,7 +163,6 @@ def test_hidden_callers_queue_without_capability(stopped_cluster):
         assert 0 in calls.wait_for_errnos()
 
 
-@expect_failure("throttled writers of one file get ETIMEDOUT although their data fits", strict=False)
 @pytest.mark.cluster_options(fast_tier_capacity="200MiB", **SLOW_ARCHIVE)
 def test_throttled_writers_of_one_file(cluster):
     fill_tier(cluster.mounts[0], 172)

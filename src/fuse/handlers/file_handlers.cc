@@ -119,7 +119,8 @@ Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
 
 Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   Request request(handle, "open", fid);
-  if ((info.flags & O_TRUNC) != 0) request.HoldLocks({fid}, LockMode::kExclusive);
+  if ((info.flags & O_TRUNC) != 0) request.HoldInodeLock();
+  request.EndInodeWait(fid, WaitEnd::kOpen);
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
   if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());
 
@@ -156,13 +157,14 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
   const bool is_read_ahead = fill.IsReadAhead();
   const Status restore_error = faults_.GetRestoreError(thread, file);
   if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
+  request.HoldPageLocks();
   page_cache_.BeginFill(fid, files_.at(file).cache, fill);
 
   std::optional<TimePoint> wait_start_time;
   bool may_restart = config_.restore_on_fault;
   while (true) {
     const uint64_t size_bound = page_cache_.GetSizeBound(fid);
-    Result<std::string> data = co_await client_.Read(file, offset, length, RestoreMode::kFail);
+    Result<std::string> data = co_await ReadPages(request, file, offset, length);
     if (data.code() == pb::NOT_RESIDENT) {
       if (!is_read_ahead && !(config_.restore_on_fault && co_await faults_.Suspend(thread, file))) {
         spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", fid);

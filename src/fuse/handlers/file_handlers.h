@@ -9,6 +9,7 @@
 #include "fuse/callers/write_call.h"
 #include "fuse/handlers/inode_replier.h"
 #include "fuse/handlers/mapped_page_writer.h"
+#include "fuse/kernel/failed_fills.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
@@ -65,6 +66,12 @@ class FileHandlers {
     std::optional<WriteCall> call;  // Unset if it is unknown.
     uint64_t remaining_length = 0;  // Of `call`.
   };
+  // A write(2) that the throttle has delayed, and of which further requests follow.
+  struct ThrottledCall {
+    pid_t thread = 0;
+    uint64_t next_offset = 0;
+    uint64_t end_offset = 0;
+  };
   struct OpenFile {
     Fid fid = 0;
     PageCache::Handle cache;
@@ -73,6 +80,7 @@ class FileHandlers {
     bool has_written = false;
     bool has_unsynced_write = false;  // Without O_DSYNC, since the last fsync.
     std::optional<IncompleteAppend> append;
+    ThrottledCall throttled_call;
     FilePositionGuard position_guard;         // Only for direct I/O.
     std::shared_ptr<RetryGuard> retry_guard;  // Null unless the handle has direct I/O.
     // From this time on, a write that cannot be inspected checks whether another mount has extended the file.
@@ -90,12 +98,20 @@ class FileHandlers {
   // `kind` is that of PageCache::PrepareOpen. Closes `file` if it fails.
   Task<Status> AddFile(const Request& request, OpenedFile& file, fuse_file_info& info, ReplyKind kind);
   Task<> FillPages(Request& request, FileHandle file, uint64_t offset, size_t length);
+  // As Client::Read, but it also times out for the sake of the calls that wait for the pages.
+  Task<Result<std::string>> ReadPages(const Request& request, FileHandle file, uint64_t offset, size_t length);
   Task<> ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length);
   // Fails with INVALID_ARGUMENT if the kernel has not advanced the position; see FilePositionGuard.
   Task<Status> CheckFilePosition(const Request& request, FileHandle file, uint64_t offset);
   // The same for a caller that the mount cannot inspect.
   Status CheckInvisiblePosition(FileHandle file, uint64_t offset, size_t length);
-  Task<Status> WriteData(const Request& request, const fuse_file_info& info, uint64_t offset, std::string_view data);
+  // The kernel holds the inode's lock for all requests of a write(2). These limit what the whole call may take.
+  // Whether the throttle may delay this request.
+  Task<bool> MayDelayWrite(const Request& request, fuse_file_info info, uint64_t offset, size_t length);
+  // Whether a short count is to end the system call, for another call that waits for the lock.
+  Task<bool> ShouldEndWriteCall(const Request& request, fuse_file_info info, size_t length);
+  Task<Status> WriteData(const Request& request, const fuse_file_info& info, uint64_t offset, std::string_view data,
+                         bool may_be_delayed);
   void ScheduleAppendCheck(FileHandle file, bool has_failed);
   // The shard's attributes, if they show that the file does not end at `kernel_size`. Sets append_check_time.
   Task<Result<std::optional<pb::Attributes>>> FindOtherSize(FileHandle file, uint64_t kernel_size);
@@ -128,6 +144,7 @@ class FileHandlers {
   absl::flat_hash_map<FileHandle, OpenFile> files_;
   // The running truncations of opens, during which the kernel lets writes run. No data version is known for those.
   absl::btree_multiset<Fid> truncated_fids_;
+  FailedFills failed_fills_;
   uint64_t last_append_id_ = 0;
   TaskScope append_watchers_;
   WorkerPool reply_threads_{"firn-reply", 8};

@@ -35,7 +35,26 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
     if (reply == LookupGuard::Reply::kAbsent) inode = pb::NOT_FOUND;
     if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
   }
+  if (inode.ok() && S_ISREG(inode->attributes.mode())) {
+    const Fid fid = inode->attributes.fid();
+    InodeLockMonitor& inode_locks = request.GetInodeLocks();
+    if (inode_locks.MayBeLocked(fid, call.GetThread())) {
+      // The call would be rejected only after its wait for the file's lock.
+      if (request.IsRejected()) co_return co_await ReplyError(request, key, pb::UNAVAILABLE);
+      if (call.IsVisible() && co_await ShouldBypassInodeLock(request, key, fid))
+        co_return replier_.ReplyPlaceholder(request, key, inode->attributes);
+      inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
+    }
+    inode_locks.RecordLookup(fid, key, call, request.GetRawThread());
+  }
   co_await replier_.ReplyEntry(request, std::move(key), std::move(inode), ReplyKind::kLookup);
+}
+
+// A placeholder replaces the file's dentry, which would detach a mount on it.
+Task<bool> LookupHandler::ShouldBypassInodeLock(Request& request, const EntryKey& key, Fid fid) {
+  co_return (co_await ReadSystemCall(request.GetThread())).IsRemoval() &&
+      co_await request.GetInodeLocks().HasLongQueue(fid, key, request.GetThread()) &&
+      !co_await submounts_.MayBeAtOrBelow(key.second);
 }
 
 Task<> LookupHandler::RefuseOpen(fuse_req_t handle, Fid fid) {

@@ -30,6 +30,9 @@ class LookupHandler {
   // Another mount can replace a file between the lookup and the next request of one call, and the kernel retries only
   // once. So the lookups of that retry hold the file open for a moment, which keeps its inode alive.
   Task<Result<InodeInfo>> LookupAndPin(const Caller& caller, Fid parent, std::string_view name);
+  // An unlink or a rename would wait for the lock of the file `fid` with its directory locked. A placeholder has a lock
+  // of its own, so the file's writers go on undisturbed.
+  Task<bool> ShouldBypassInodeLock(Request& request, const EntryKey& key, Fid fid);
   Task<> CloseLater(FileHandle handle);
   Task<> ReplyError(Request& request, EntryKey key, Status status);
 

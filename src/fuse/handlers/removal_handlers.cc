@@ -29,8 +29,12 @@ Task<> RemovalHandlers::Rename(fuse_req_t handle, EntryKey source, EntryKey targ
 }
 
 Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> mutation) {
-  if (request.IsRejected()) co_return request.Reply(pb::UNAVAILABLE);
   CallRecord& call = request.GetCall();
+  for (const std::optional<EntryKey>& key : {std::optional(change.removed), change.source}) {
+    if (const CallRecord::LookupResult* lookup = key ? call.FindLookup(*key) : nullptr)
+      request.EndInodeWait(lookup->fid, WaitEnd::kNameChange);
+  }
+  if (request.IsRejected()) co_return request.Reply(pb::UNAVAILABLE);
   call.has_removed_name = true;
   const CallRecord::Attempt attempt = call.EndRetry(change);
   if (!attempt.may_be_last && NeedsNewLookups(call, change)) co_return RequestRetry(request, std::move(change));

@@ -95,6 +95,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   }
 
   GroupCache::ThreadEntry groups;
+  int running_request_count = 0;
   // The last inspected lookup held an exclusive kernel lock, and no mutation has been admitted since.
   bool may_hold_exclusive_lock = false;
   // The thread has sent an unlink, rmdir or rename, which costs a retry if the kernel has cached the name.

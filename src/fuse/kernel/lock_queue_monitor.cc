@@ -31,7 +31,7 @@ constexpr Duration kSweepInterval = 10s;
 }  // namespace
 
 bool LockQueueMonitor::Queue::IsDrained(TimePoint time) const {
-  return running_count == 0 && time - std::max(last_end, last_shared_end) > kDrainedAfter;
+  return running_count == 0 && time - std::max({last_end, last_shared_end, hold_end}) > kDrainedAfter;
 }
 
 void LockQueueMonitor::Queue::RecordStart(TimePoint acquisition_time) {
@@ -96,7 +96,7 @@ void LockQueueMonitor::RecordWaiter(const Call& call, Fid lock, Queue& queue) {
   if (may_be_long && !queue.call_ends.contains(call.thread)) {
     queue.call_ends[call.thread] = queue.slow_time - std::min(queue.slow_time, get_thread_age_(call.thread));
   }
-  if (call.mode == LockMode::kExclusive) queue.RecordAcquisition(call.thread);
+  if (call.mode != LockMode::kExclusiveLookup) queue.RecordAcquisition(call.thread);
 }
 
 void LockQueueMonitor::RecordProbeEnd(Fid lock) {
@@ -130,8 +130,31 @@ bool LockQueueMonitor::Admit(const Call& call) {
   return false;
 }
 
+Duration LockQueueMonitor::RecordWaitingHolder(Fid lock, TimePoint start_time, TimePoint now) {
+  Queue& queue = queues_[lock];
+  if (queue.IsDrained(start_time)) queue.baseline = queue.slow_time;
+  queue.RecordSlowRequest(start_time, now);
+  queue.hold_end =
+      std::max(queue.hold_end, now + kDrainedAfter);  // The next report, or the holder's request, follows by then.
+  queue.recovery_end = now + kMaxWait;
+  all_locks_.RecordSlowRequest(start_time, now);
+  return queue.slow_time - queue.baseline;
+}
+
+void LockQueueMonitor::ExpectWaitingHolder(Fid lock, TimePoint now, Duration timeout) {
+  Queue* queue = FindQueue(lock);
+  if (queue != nullptr && !queue->IsDrained(now))
+    queue->hold_end = std::min(now + timeout, queue->last_slow_end + kLongWait);
+}
+
+Duration LockQueueMonitor::GetMaxWait(Fid lock, pid_t thread) const {
+  const auto queue = queues_.find(lock);
+  return queue == queues_.end() ? Duration::zero() : queue->second.GetMaxWait(thread);
+}
+
 void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_failed) {
-  const bool is_slow = end_time - call.start_time >= kSlowRequestDuration;
+  const bool is_slow =
+      end_time - call.start_time >= kSlowRequestDuration && (call.mode != LockMode::kTransfer || has_failed);
   if (end_time - call.start_time >= kMinBacklogAge) {
     all_locks_.RecordSlowRequest(call.start_time, end_time);
     RecordBacklog(end_time - call.start_time, end_time);
@@ -155,7 +178,7 @@ void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_
       RecordBacklog(queue->slow_time - queue->baseline, end_time);
     }
     if (end_time - acquisition_time >= kLongWait) queue->recovery_end = has_failed ? TimePoint() : end_time + kMaxWait;
-    const bool has_call_ended = call.mode == LockMode::kExclusive || has_failed;
+    const bool has_call_ended = call.mode != LockMode::kExclusiveLookup || has_failed;
     if (has_call_ended && call.thread != 0) queue->call_ends[call.thread] = queue->slow_time;
   }
 

@@ -18,6 +18,7 @@ enum class LockMode {
   kShared,           // Or not at all. The kernel admits all shared waiters at once, so they form no queue.
   kExclusiveLookup,  // A lookup for a call that changes the directory. More requests may follow under the same lock.
   kExclusive,        // The last request under the lock.
+  kTransfer,         // A write or an fsync. It takes as long as its data needs, so its time counts only if it fails.
 };
 
 // Bounds how long a system call can queue on a kernel lock, where the mount cannot see it. For each lock, it adds up
@@ -57,6 +58,13 @@ class LockQueueMonitor {
   bool Admit(const Call& call);
   void RecordEnd(const Call& call, TimePoint end_time, bool has_failed);
 
+  // A call has held `lock` from `start_time` until `now` without a request, because it waits for another lock. Returns
+  // how long any call may have waited for `lock`.
+  Duration RecordWaitingHolder(Fid lock, TimePoint start_time, TimePoint now);
+  // For `timeout`, the lack of requests does not show that the queue of `lock` has drained.
+  void ExpectWaitingHolder(Fid lock, TimePoint now, Duration timeout);
+  Duration GetMaxWait(Fid lock, pid_t thread) const;
+
   // How long calls may have queued behind recent slow requests. The mount's requests carry this age, so that a queue
   // on a kernel lock waits for a shard's backlog once, and not once for each call. All requests do, because the
   // lookups of a rename hold the rename lock but look like any others.
@@ -70,6 +78,7 @@ class LockQueueMonitor {
     TimePoint last_slow_end;
     TimePoint last_end;  // Of an exclusive request.
     TimePoint last_shared_end;
+    TimePoint hold_end;  // See ExpectWaitingHolder.
     int running_count = 0;
     TimePoint rejection_end;
     TimePoint recovery_end;                          // Until then, kMaxWaitAfterRecovery applies.

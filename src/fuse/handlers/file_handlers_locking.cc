@@ -1,0 +1,73 @@
+// The part of FileHandlers that limits how long reads and writes hold the kernel's locks; see InodeLockMonitor.
+#include <fcntl.h>
+
+#include "common/transient_errors.h"
+#include "fuse/handlers/file_handlers.h"
+
+namespace firn {
+namespace {
+
+// A healthy cluster serves a fill in this time, whatever the other holders of the file's locks have taken.
+constexpr Duration kMinFillTimeout = 1s;
+// The delays of the writers that queue for one file add up.
+constexpr Duration kMaxThrottledQueueWait = 5s;
+
+Task<> StoreData(Task<Result<std::string>> read, Future<Result<std::string>> result) { result.Set(co_await read); }
+
+Task<> TimeOutWhenOverdue(InodeLockMonitor& inode_locks, Fid fid, Future<Result<std::string>> result) {
+  co_await Sleep(kMinFillTimeout);
+  co_await inode_locks.WaitUntilOverdue(fid);
+  result.Set(Status(pb::TIMED_OUT, "another call has waited too long for the file's pages"));
+}
+
+}  // namespace
+
+Task<Result<std::string>> FileHandlers::ReadPages(const Request& request, FileHandle file, uint64_t offset,
+                                                  size_t length) {
+  const Fid fid = files_.at(file).fid;
+  const TimePoint deadline = failed_fills_.BeginFill(fid, offset, length);
+  const Future<Result<std::string>> result;
+  TaskScope scope;
+  scope.Spawn(StoreData(client_.Read(file, offset, length, RestoreMode::kFail), result));
+  if (!result.IsReady()) scope.Spawn(TimeOutWhenOverdue(request.GetInodeLocks(), fid, result));
+  std::optional<Result<std::string>> data = co_await result.TakeUntil(deadline);
+  if (!data) data.emplace(Status(pb::TIMED_OUT, "the previous read of these pages has just timed out"));
+  if (data->ok()) failed_fills_.RecordSuccess(fid, offset, length);
+  if (IsTransient(data->code())) failed_fills_.RecordTimeout(fid, offset, length);
+  co_return std::move(*data);
+}
+
+Task<bool> FileHandlers::MayDelayWrite(const Request& request, fuse_file_info info, uint64_t offset, size_t length) {
+  const pid_t thread = request.GetThread();
+  ThrottledCall& previous = files_.at(info.fh).throttled_call;
+  if (previous.thread == thread && previous.next_offset == offset && offset < previous.end_offset) {
+    previous.next_offset += length;
+    co_return false;
+  }
+  // Client::Append delays only the last part.
+  if (length >= GetMinFullRequestSize() && (info.flags & O_APPEND) == 0) {
+    const std::optional<WriteCall> call = co_await ReadWriteCall(thread, (info.flags & O_DIRECT) != 0);
+    files_.at(info.fh).throttled_call = {thread, offset + length, offset + (call ? call->length : 0)};
+  }
+  const Duration busy_duration = request.GetInodeLocks().GetBusyDuration(files_.at(info.fh).fid);
+  co_return std::min(busy_duration, request.GetIdleTime()) < kMaxThrottledQueueWait;
+}
+
+// On a direct-I/O handle, io_uring would repeat the rest of a short write at the offset of its start; see RetryGuard.
+Task<bool> FileHandlers::ShouldEndWriteCall(const Request& request, fuse_file_info info, size_t length) {
+  const OpenFile& state = files_.at(info.fh);
+  if (request.GetInodeLocks().GetContention(state.fid) < LockContention::kUrgent || length < GetMinFullRequestSize() ||
+      (info.flags & O_APPEND) != 0 || state.append) {
+    co_return false;
+  }
+  const bool is_direct = state.cache.is_direct;
+  const pid_t thread = request.GetThread();
+  if (thread == 0) co_return !is_direct;
+  const bool has_direct_flag = (info.flags & O_DIRECT) != 0;
+  const std::optional<uint64_t> flags = co_await GetWriteFlags(thread, has_direct_flag);
+  if (!flags || IsAppend(*flags, /*has_append_mode=*/false)) co_return false;
+  const std::optional<WriteCall> call = co_await ReadWriteCall(thread, has_direct_flag);
+  co_return call && call->length > length;
+}
+
+}  // namespace firn

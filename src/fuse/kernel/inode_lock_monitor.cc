@@ -1,0 +1,251 @@
+#include "fuse/kernel/inode_lock_monitor.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "fuse/callers/thread_status.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kCheckInterval = 50ms;
+// A lock without a request for this long has no queue, and a call that is blocked for less is no waiter.
+constexpr Duration kMinWait = 200ms;
+constexpr Duration kMaxDetectionTime = 2 * (kMinWait + kCheckInterval);
+// A thread may get no CPU between its lookup and its wait for the lock.
+constexpr Duration kLookupRetention = 1s;
+
+// Until then the holders are not disturbed, except that the throttle does not delay them.
+constexpr Duration kUrgentWait = 4s;
+// Covers a failover, and ends before the calls that queue on the directory's lock are rejected.
+constexpr Duration kMaxWaitWithDirectory = kRequestTimeout;
+static_assert(kMaxWaitWithDirectory < LockQueueMonitor::kMaxWaitAfterRecovery);
+constexpr Duration kMaxWait = 16s;
+// A hidden lookup may be that of a stat, so only a long queue makes writes short.
+constexpr Duration kUnconfirmedUrgentWait = 12s;
+// Beyond this wait in its directory's queue, a removal does not measure its file's.
+constexpr Duration kMaxWaitBeforeProbe = 1s;
+
+}  // namespace
+
+InodeLockMonitor::File& InodeLockMonitor::GetOrCreateFile(Fid fid) {
+  File& file = files_[fid];
+  if (checker_.GetTaskCount() == 0) checker_.Spawn(CheckFiles());
+  return file;
+}
+
+void InodeLockMonitor::BeginRequest(Fid fid) {
+  File& file = GetOrCreateFile(fid);
+  if (file.IsIdle(kMinWait)) file.busy_start_time = GetNow();
+  ++file.request_count;
+}
+
+void InodeLockMonitor::EndRequest(Fid fid, pid_t thread) {
+  File& file = files_.at(fid);
+  --file.request_count;
+  file.last_end_time = GetNow();
+  file.last_thread = thread;
+}
+
+LockContention InodeLockMonitor::GetContention(Fid fid) const {
+  const auto file = files_.find(fid);
+  return file == files_.end() ? LockContention::kNone : file->second.contention;
+}
+
+Task<> InodeLockMonitor::WaitUntilOverdue(Fid fid) {
+  File& file = files_.at(fid);
+  while (file.contention != LockContention::kOverdue) co_await file.contention_changed.Wait();
+}
+
+Duration InodeLockMonitor::GetBusyDuration(Fid fid) const {
+  const auto file = files_.find(fid);
+  return file == files_.end() || file->second.IsIdle(kMinWait) ? 0s : GetNow() - file->second.busy_start_time;
+}
+
+bool InodeLockMonitor::MayBeLocked(Fid fid, pid_t thread) const {
+  const auto position = files_.find(fid);
+  if (position == files_.end()) return false;
+  const File& file = position->second;
+  return file.request_count > 0 ||
+         ((thread == 0 || file.last_thread != thread) && !file.IsIdle(kMinWait) && page_cache_.IsOpen(fid));
+}
+
+Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, EntryKey key, pid_t thread) {
+  if (queues_.GetMaxWait(nodes_.GetFid(key.first), thread) > kMaxWaitBeforeProbe) co_return true;
+  prober_.RecordName(fid, key);
+  co_return !(co_await prober_.StartProbe(fid).TakeUntil(GetNow() + kMinWait)).value_or(false);
+}
+
+void InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread) {
+  if (!call.IsVisible()) prober_.RecordName(fid, key);
+  if ((!page_cache_.IsOpen(fid) && !files_.contains(fid)) || prober_.IsProbe(raw_thread)) return;
+  if (MayBeLocked(fid, call.GetThread())) {
+    for (const Fid lock : {nodes_.GetFid(key.first), LockQueueMonitor::kRenameLock})
+      queues_.ExpectWaitingHolder(lock, GetNow(), kMaxDetectionTime);
+  }
+  std::list<Waiter>& waiters = GetOrCreateFile(fid).waiters;
+  if (call.IsVisible()) {
+    std::erase_if(waiters, [&](const Waiter& waiter) { return waiter.call.get() == &call; });
+  } else if (!waiters.empty() && waiters.back().IsHidden() && !waiters.back().is_watched && waiters.back().key == key) {
+    ++waiters.back().lookup_count;
+    return;
+  }
+  Waiter& waiter = waiters.emplace_back();
+  waiter.call = call.shared_from_this();
+  waiter.key = key;
+  waiter.parent = nodes_.GetFid(key.first);
+}
+
+// Among hidden callers it takes the latest, because the call of an earlier one may still wait.
+std::optional<TimePoint> InodeLockMonitor::EndWait(Fid fid, const CallRecord& call, WaitEnd end) {
+  const auto file = files_.find(fid);
+  if (file == files_.end()) return std::nullopt;
+  std::list<Waiter>& waiters = file->second.waiters;
+  const auto waiter = std::find_if(waiters.rbegin(), waiters.rend(),
+                                   [&](const Waiter& candidate) { return candidate.call.get() == &call; });
+  if (waiter == waiters.rend()) return std::nullopt;
+  const std::optional<TimePoint> start_time =
+      waiter->urgent_time != kNoDeadline ? std::optional(waiter->start_time) : std::nullopt;
+  if (call.IsVisible() && end != WaitEnd::kNameChange) {
+    // After the reply, a truncation waits for the file's pages.
+    waiter->urgent_time = waiter->overdue_time = kNoDeadline;
+  } else if (end == WaitEnd::kNameChange || (end == WaitEnd::kOpen && !waiter->is_watched)) {
+    if (--waiter->lookup_count == 0) waiters.erase(std::next(waiter).base());
+  } else {
+    return std::nullopt;
+  }
+  UpdateContention(fid, file->second);
+  return start_time;
+}
+
+void InodeLockMonitor::RecordDirectoryLock(Fid directory) {
+  const auto position = probed_directories_.find(directory);
+  if (position != probed_directories_.end()) position->second.lock_time = GetNow();
+}
+
+Task<> InodeLockMonitor::CheckFiles() {
+  while (!files_.empty()) {
+    co_await Sleep(kCheckInterval);
+    for (auto file = files_.begin(); file != files_.end();) {
+      if (CheckFile(file->first, file->second)) {
+        ++file;
+      } else {
+        files_.erase(file++);
+      }
+    }
+  }
+}
+
+bool InodeLockMonitor::CheckFile(Fid fid, File& file) {
+  const bool is_idle = file.IsIdle(kLookupRetention);
+  std::erase_if(file.waiters, [&](const Waiter& waiter) {
+    return waiter.has_ended || (is_idle && GetNow() - waiter.start_time >= kLookupRetention);
+  });
+  const bool is_busy = GetBusyDuration(fid) >= kMinWait;
+  if (is_busy && GetNow() - std::max(file.name_check_time, file.busy_start_time) >= kLookupRetention) {
+    file.name_check_time = GetNow();
+    const EntryKey* key = kernel_cache_.FindGrantedName(fid);
+    const auto uses_cached_name = [](const Waiter& waiter) { return !waiter.call; };
+    if (key != nullptr && nodes_.IsKnown(key->first) && std::ranges::none_of(file.waiters, uses_cached_name)) {
+      file.waiters.emplace_back().parent = nodes_.GetFid(key->first);
+    }
+  }
+  for (Waiter& waiter : file.waiters) {
+    if (is_busy && GetNow() - waiter.start_time >= kMinWait && !std::exchange(waiter.is_watched, true))
+      waiter.watcher.Spawn(WatchWaiter(fid, waiter));
+  }
+  UpdateContention(fid, file);
+  return !file.waiters.empty() || !file.IsIdle(kMinWait);
+}
+
+void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
+  using enum LockContention;
+  LockContention contention = kNone;
+  for (const Waiter& waiter : file.waiters) {
+    if (waiter.has_ended || waiter.urgent_time == kNoDeadline) continue;
+    const TimePoint now = GetNow();
+    contention = std::max(contention, now >= waiter.overdue_time  ? kOverdue
+                                      : now >= waiter.urgent_time ? kUrgent
+                                                                  : kWaiting);
+  }
+  // The client forgets the contention of a file that is closed.
+  if (contention != kNone || file.contention != kNone) client_.SetLockContention(fid, contention);
+  if (std::exchange(file.contention, contention) != contention) file.contention_changed.NotifyAll();
+}
+
+Task<> InodeLockMonitor::WatchWaiter(Fid fid, Waiter& waiter) {
+  if (waiter.call && waiter.call->IsVisible()) {
+    co_await InspectThread(fid, waiter);
+  } else {
+    co_await ProbeDirectory(waiter);
+    if (waiter.call) co_await ProbeFile(fid, waiter);
+  }
+  waiter.has_ended = true;
+}
+
+Task<> InodeLockMonitor::InspectThread(Fid fid, Waiter& waiter) {
+  const CallRecord& call = *waiter.call;
+  for (;; co_await Sleep(kCheckInterval)) {
+    const CallRecord::LookupResult* lookup = call.FindLookup(waiter.key);
+    if (lookup == nullptr || lookup->fid != fid) co_return;
+    // A permission check, or the lookup of a second name, can precede the wait.
+    if (call.running_request_count > 0 || GetNow() - call.GetRequestTime() < kMinWait) {
+      waiter.urgent_time = waiter.overdue_time = kNoDeadline;
+      waiter.charged_time = GetNow();
+      continue;
+    }
+    const SystemCall system_call = co_await ReadSystemCallOnWorker(call.GetThread());
+    if (system_call.IsUnknown()) {
+      if (system_call.number == SystemCall::kRunning) co_return;
+      co_await ProbeDirectory(waiter);
+      co_return;
+    }
+    const EntryKey last_key = call.GetLookupBefore({}).key;
+    const bool has_two_names = system_call.IsRename() || system_call.IsLink();
+    if (!system_call.MayWaitForInode() || (last_key != waiter.key && !has_two_names)) co_return;
+    if (!system_call.IsRemoval() && !system_call.IsLink()) {
+      waiter.urgent_time = waiter.start_time + kUrgentWait;
+      waiter.overdue_time = waiter.start_time + kMaxWait;
+      continue;
+    }
+    absl::InlinedVector<Fid, 3> locks = {nodes_.IsKnown(last_key.first) ? nodes_.GetFid(last_key.first) : kRootFid};
+    const Node other_parent = call.GetLookupBefore(last_key).key.first;
+    if (system_call.IsRename() && other_parent != last_key.first && nodes_.IsKnown(other_parent))
+      locks.insert(locks.end(), {nodes_.GetFid(other_parent), LockQueueMonitor::kRenameLock});
+    ChargeDirectory(waiter, locks);
+  }
+}
+
+// The directory's lock stays taken, and no request on that directory explains it.
+Task<> InodeLockMonitor::ProbeDirectory(Waiter& waiter) {
+  ++probed_directories_[waiter.parent].waiter_count;
+  const absl::Cleanup end_probe = [&] {
+    if (--probed_directories_.at(waiter.parent).waiter_count == 0) probed_directories_.erase(waiter.parent);
+    waiter.urgent_time = waiter.overdue_time = kNoDeadline;
+  };
+  const Future<bool> result = prober_.StartProbe(waiter.parent);
+  const std::array<Fid, 2> locks = {waiter.parent, LockQueueMonitor::kRenameLock};
+  for (Duration interval = kMinWait; !co_await result.TakeUntil(GetNow() + interval); interval = kCheckInterval) {
+    if (probed_directories_.at(waiter.parent).lock_time > waiter.start_time) break;
+    ChargeDirectory(waiter, locks);
+  }
+}
+
+// For a hidden call that needs only the file's lock. If it waits, then in front of the probe.
+Task<> InodeLockMonitor::ProbeFile(Fid fid, Waiter& waiter) {
+  co_await SleepUntil(waiter.start_time + kUrgentWait);
+  const Future<bool> result = prober_.StartProbe(fid);
+  if (co_await result.TakeUntil(waiter.start_time + kUnconfirmedUrgentWait)) co_return;
+  waiter.urgent_time = GetNow();
+  co_await result.Take();
+}
+
+void InodeLockMonitor::ChargeDirectory(Waiter& waiter, std::span<const Fid> locks) {
+  const TimePoint now = GetNow();
+  Duration wait = now - waiter.start_time;
+  for (const Fid lock : locks) wait = std::max(wait, queues_.RecordWaitingHolder(lock, waiter.charged_time, now));
+  waiter.charged_time = now;
+  waiter.urgent_time = now - wait + kUrgentWait;
+  waiter.overdue_time = now - wait + kMaxWaitWithDirectory;
+}
+
+}  // namespace firn

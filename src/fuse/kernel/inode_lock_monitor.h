@@ -1,0 +1,120 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include <absl/container/node_hash_map.h>
+
+#include "client/client.h"
+#include "fuse/kernel/call_record.h"
+#include "fuse/kernel/kernel_cache.h"
+#include "fuse/kernel/lock_prober.h"
+#include "fuse/kernel/page_cache.h"
+
+namespace firn {
+
+// The request with which a call goes on after its wait for a file's lock.
+enum class WaitEnd {
+  kNameChange,  // An unlink, a rename or a link.
+  kOpen,
+  kOther,  // Its call may be one on a descriptor, without a lookup.
+};
+
+// Bounds how long a call on a name waits in the kernel for the lock of a file's inode, or of one of its pages. The
+// holders are writes, fsync, page fills and writebacks, which may take any time while no such call waits.
+//
+// A call that has looked up the file and has then sent no request is a waiter. From its lookup on, all requests on the
+// file share one budget, and their LockContention rises as it runs out. The waiters that hold one directory's lock
+// share it too. See journal/bug-calls-behind-file-locks.md.
+class InodeLockMonitor {
+ public:
+  InodeLockMonitor(Client& client, const NodeTable& nodes, KernelCache& kernel_cache, const PageCache& page_cache,
+                   LockQueueMonitor& queues, LockProber& prober)
+      : client_(client),
+        nodes_(nodes),
+        kernel_cache_(kernel_cache),
+        page_cache_(page_cache),
+        queues_(queues),
+        prober_(prober) {}
+
+  // These enclose a request during which the kernel holds the lock of `fid` or of its pages.
+  void BeginRequest(Fid fid);
+  void EndRequest(Fid fid, pid_t thread);
+
+  LockContention GetContention(Fid fid) const;
+  // Returns once the contention of `fid` is kOverdue. A request on it must be running.
+  Task<> WaitUntilOverdue(Fid fid);
+  // For how long requests have held the locks of `fid` without a pause.
+  Duration GetBusyDuration(Fid fid) const;
+
+  // Whether a call of `thread` might have to wait for the lock of `fid`.
+  bool MayBeLocked(Fid fid, pid_t thread) const;
+  // Measures whether that wait is long, during a lookup of `key` that holds the directory's lock.
+  Task<bool> HasLongQueue(Fid fid, EntryKey key, pid_t thread);
+
+  // Precedes the reply to a lookup of `key` that has found the regular file `fid`.
+  void RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread);
+  // A request of `call` has the lock of `fid`, or needs none. Returns when its wait began, if it was a waiter.
+  std::optional<TimePoint> EndWait(Fid fid, const CallRecord& call, WaitEnd end);
+  // A request has the exclusive lock of `directory`, so no waiter has.
+  void RecordDirectoryLock(Fid directory);
+
+ private:
+  struct Waiter {
+    std::shared_ptr<CallRecord> call;  // Null for any call that has used a cached name.
+    EntryKey key;
+    Fid parent = 0;
+    TimePoint start_time = GetNow();
+    int lookup_count = 1;  // Hidden callers share a waiter.
+    bool is_watched = false;
+    bool has_ended = false;
+    TimePoint charged_time = start_time;  // Up to which its wait counts for the directory.
+    TimePoint urgent_time = kNoDeadline;
+    TimePoint overdue_time = kNoDeadline;
+    TaskScope watcher;
+
+    bool IsHidden() const { return call && !call->IsVisible(); }
+  };
+  struct File {
+    int request_count = 0;
+    TimePoint busy_start_time;
+    TimePoint last_end_time;
+    pid_t last_thread = 0;
+    TimePoint name_check_time;  // When a cached name last counted as a waiter.
+    LockContention contention = LockContention::kNone;
+    Notifier contention_changed;
+    std::list<Waiter> waiters;
+
+    bool IsIdle(Duration duration) const { return request_count == 0 && GetNow() - last_end_time >= duration; }
+  };
+
+  struct ProbedDirectory {
+    int waiter_count = 0;
+    TimePoint lock_time;  // Of the latest request that had its exclusive lock.
+  };
+
+  File& GetOrCreateFile(Fid fid);
+  Task<> CheckFiles();
+  // Returns false if `file` is no longer needed.
+  bool CheckFile(Fid fid, File& file);
+  void UpdateContention(Fid fid, File& file);
+  Task<> WatchWaiter(Fid fid, Waiter& waiter);
+  // These return when the waiter is known not to wait.
+  Task<> InspectThread(Fid fid, Waiter& waiter);
+  Task<> ProbeDirectory(Waiter& waiter);
+  Task<> ProbeFile(Fid fid, Waiter& waiter);
+  // For a waiter that holds `locks`: those of directories, and perhaps the rename lock.
+  void ChargeDirectory(Waiter& waiter, std::span<const Fid> locks);
+
+  Client& client_;
+  const NodeTable& nodes_;
+  KernelCache& kernel_cache_;
+  const PageCache& page_cache_;
+  LockQueueMonitor& queues_;
+  LockProber& prober_;
+  absl::flat_hash_map<Fid, ProbedDirectory> probed_directories_;
+  absl::node_hash_map<Fid, File> files_;
+  TaskScope checker_;
+};
+
+}  // namespace firn

@@ -1,0 +1,177 @@
+"""Each kind of holder of a file's kernel locks against each call on names, all at once in directories of their own."""
+
+import contextlib
+import ctypes
+import errno
+import itertools
+import mmap
+import os
+import subprocess
+import time
+
+import pytest
+
+from support.errors import get_errno
+from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
+from support.marks import requires_root
+from support.partition import create_network_namespace, get_port, slow_down_packets
+from support.timed_calls import CALL_TIMEOUT, MNT_FORCE, time_calls
+from support.waiting import call_within, start_call
+
+pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)]
+
+FILE_SIZE = 256 * KIB
+THREAD_COUNT = 3
+BLOCK = b"y" * (3 * MIB)
+
+
+def repeat_call(function, *arguments):
+    """Until the mount is killed."""
+    while get_errno(function, *arguments) in (0, errno.ETIMEDOUT, errno.EAGAIN):
+        time.sleep(0.01)
+
+
+def write_and_call(function):
+    def run_calls(descriptor, *arguments):
+        os.pwrite(descriptor, b"x", 0)
+        function(descriptor, *arguments)
+
+    return run_calls
+
+
+def read_and_truncate(descriptor, index):
+    """The truncation waits for the pages with the inode locked."""
+    os.pread(descriptor, 100, 0) if index > 0 else os.ftruncate(descriptor, 100)
+
+
+# The flags of the descriptors, and the call that each thread repeats with its descriptor and its index.
+HOLDERS = {
+    "synchronous_write": (os.O_SYNC, lambda descriptor, _: os.pwrite(descriptor, BLOCK, 0)),
+    "synchronous_append": (os.O_SYNC | os.O_APPEND, lambda descriptor, _: os.write(descriptor, BLOCK)),
+    "fsync": (0, write_and_call(lambda descriptor, _: os.fsync(descriptor))),
+    "fchmod": (0, write_and_call(lambda descriptor, _: os.fchmod(descriptor, 0o600))),
+    "lseek": (0, write_and_call(lambda descriptor, _: os.lseek(descriptor, 0, os.SEEK_HOLE))),
+    "page_fill": (0, read_and_truncate),
+    "writeback": (0, lambda descriptor, _: os.fsync(descriptor)),
+}
+REMOVALS = {
+    "unlink": os.unlink,
+    "rename": lambda path: os.rename(path, path.with_name("renamed")),
+    "replace": lambda path: os.rename(path.with_name("other"), path),
+    "move": lambda path: os.rename(path, path.parent.with_suffix(".moved")),
+}
+WAITERS = REMOVALS | {
+    "create": lambda path: os.open(path, os.O_CREAT | os.O_TRUNC | os.O_WRONLY),
+    "link": lambda path: os.link(path, path.with_name("link")),
+    "chmod": lambda path: os.chmod(path, 0o640),
+    "stat": os.stat,
+}
+
+
+@contextlib.contextmanager
+def mount_with_cached_names(cluster):
+    mount_point = cluster.scratch_directory / "mount"
+    mount_point.mkdir()
+    options = ["--config", cluster.directory / "firn.toml", "--cache-file-names", "--ready-fd", 1]
+    process = cluster.spawn(cluster.binary_directory / "firn", "mount", mount_point, *options, stdout=subprocess.PIPE)
+    assert process.stdout.readline() == b"\n"
+    try:
+        yield mount_point
+    finally:
+        process.kill()
+        ctypes.CDLL(None).umount2(bytes(mount_point), MNT_FORCE)
+        subprocess.run(["umount", "--lazy", "--no-canonicalize", mount_point], check=False, capture_output=True)
+
+
+@pytest.mark.parametrize("callers", ["visible", "cached_names", "hidden", "hidden_without_capability"])
+def test_calls_on_names_end_behind_each_holder_in_an_outage(stopped_cluster, callers):
+    cluster = stopped_cluster
+    cluster.isolates_mounts = callers.startswith("hidden")
+    if callers == "hidden_without_capability":
+        cluster.launcher = ["setpriv", "--bounding-set", "-dac_read_search"]
+    cluster.start_all()
+    cases = {f"{holder}-{waiter}": (holder, waiter) for holder, waiter in itertools.product(HOLDERS, WAITERS)}
+    for name in cases:
+        (cluster.mounts[1] / name).mkdir()
+        (cluster.mounts[1] / name / "other").touch()
+        write_file(cluster.mounts[1] / name / "file", FILE_SIZE)
+
+    with contextlib.ExitStack() as stack:
+        data_nodes = cluster.list_processes("data")
+        calls = stack.enter_context(time_calls(cluster))
+        mount = (
+            stack.enter_context(mount_with_cached_names(cluster)) if callers == "cached_names" else cluster.mounts[0]
+        )
+        holders, mappings = [], []
+        for name, (holder, _) in cases.items():
+            flags, function = HOLDERS[holder]
+            for index in reversed(range(THREAD_COUNT)):
+                holders.append((function, calls.open_file(mount / name / "file", os.O_RDWR | flags), index))
+            if holder == "writeback":
+                mappings.append(mmap.mmap(calls.descriptors[-1], FILE_SIZE))
+                mappings[-1][:] = b"m" * FILE_SIZE
+        with cluster.pause(*data_nodes):
+            if callers == "cached_names":
+                for name in cases:
+                    (mount / name / "file").stat()
+            for holder in holders:
+                start_call(repeat_call, *holder)
+            time.sleep(0.3)
+            for name, (_, waiter) in cases.items():
+                calls.start_call(WAITERS[waiter], mount / name / "file", interval=0, description=name)
+            time.sleep(0.5)
+            for name in cases:
+                calls.start_call(os.stat, mount / name / "absent", interval=0, description=f"stat beside {name}")
+                calls.start_call(os.mknod, mount / name / "new", interval=0, description=f"create beside {name}")
+            error_numbers = calls.wait_for_errnos()
+    assert set(error_numbers) <= {0, errno.ENOENT, errno.EAGAIN, errno.ETIMEDOUT}
+    if callers == "visible":
+        outcomes = zip(cases.items(), error_numbers, strict=False)
+        assert [name for (name, (_, waiter)), error_number in outcomes if waiter in REMOVALS and error_number] == []
+
+
+@contextlib.contextmanager
+def start_with_slow_uploads(cluster):
+    create_network_namespace(cluster)
+    cluster.start_all()
+    with slow_down_packets(cluster, f"tcp dport {get_port(cluster.get_process('data-0'))}", bits_per_second=80e6):
+        yield
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["write", "append"])
+def test_rename_leaves_large_writes_whole(stopped_cluster, flags):
+    blocks = [bytes([rank]) * (24 * MIB) for rank in range(1, 6)]
+    with start_with_slow_uploads(stopped_cluster):
+        path, new_path = (stopped_cluster.mounts[0] / name for name in ("output.tmp", "output"))
+        descriptors = [os.open(path, os.O_CREAT | os.O_WRONLY | flags) for _ in blocks]
+        writes = [
+            start_call(os.pwrite, descriptor, block, rank * len(block))
+            for rank, (descriptor, block) in enumerate(zip(descriptors, blocks, strict=True))
+        ]
+        time.sleep(1)
+        call_within(CALL_TIMEOUT, os.rename, path, new_path)
+        assert not all(write.done() for write in writes), "the rename has waited for the writers"
+        assert [write.result() for write in writes] == [len(block) for block in blocks]
+        assert os.fstat(descriptors[0]).st_ino == new_path.stat().st_ino
+        for descriptor in descriptors:
+            os.close(descriptor)
+    with (stopped_cluster.mounts[1] / "output").open("rb") as file:
+        stored = sorted(file.read(len(block)) for block in blocks)
+    assert [block == expected for block, expected in zip(stored, blocks, strict=True)] == [True] * len(blocks)
+
+
+@pytest.mark.parametrize("callers", ["visible", "hidden"])
+def test_write_that_yields_the_lock_stores_exactly_its_count(stopped_cluster, callers):
+    """The write alone would take 40 s. The first mount reads its own page cache."""
+    stopped_cluster.isolates_mounts = callers == "hidden"
+    content = make_content(0, MIB) * 400
+    with start_with_slow_uploads(stopped_cluster):
+        path = stopped_cluster.mounts[0] / "file"
+        with path.open("w+b", buffering=0) as file:
+            write = start_call(file.write, content)
+            time.sleep(1)
+            call_within(CALL_TIMEOUT, os.link, path, path.with_name("link"))
+            count = write.result()
+    assert 0 < count < len(content)
+    for mount in stopped_cluster.mounts:
+        assert_same_bytes((mount / "file").read_bytes(), content[:count])
