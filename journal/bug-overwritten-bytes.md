@@ -18,14 +18,15 @@ number of extents.
 plus 64 KiB, `ChunkReclaimer` copies what is left of each chunk that is at most half used. Its commit names the source of each copy,
 and the shard replaces only the bytes that still have that source. Truncations and punched holes start it too.
 
-**Cost.** One pass over the layout for each half of the file that is overwritten, and at most one byte copied for each that is freed. A
-mount that exits within a second or so leaves the space until the file's next change or release. Bytes that an earlier version has
+**Cost.** One pass over the layout for each half of the file that is overwritten, and at most one byte copied for each that is freed. Bytes that an earlier version has
 overwritten are found only by such a pass, and only those before a chunk's last used byte. Speed was not measured.
 
 **A new fault.** An independent test found that a backup which is taken between the write and the copy names chunks that are then deleted,
-so its restore removes an unchanged, unarchived file. A compaction has always done the same. The fix stays, because the old fault fills
-the tier in plain use, while this one needs the loss of all metadata. Both need the shard to keep the chunks that its newest backup names
-when only a copy has replaced them; that is not built.
+so its restore removes an unchanged, unarchived file. A compaction has always done the same. `bug-restore-loses-compacted-file.md` has the fix.
+
+**Without the mount.** A mount that exited within a second left the space until the file's next change. The shard now keeps an index of the
+files that need a pass, and offers one to a mover once its layout has not changed for 4 s. The mover runs the same `ChunkReclaimer`. Each mover
+asks each shard every 2 s. Another mount cannot do it, because there may be none, and a shard must not wait for data nodes.
 
 **Tests.** `test_fragmented_files.py`: `test_overwritten_state_is_freed_while_the_writer_continues` and
-`test_removed_part_of_a_chunk_is_freed`. `FragmentedLayoutTest.RelocationKeepsLaterChanges`.
+`test_removed_part_of_a_chunk_is_freed`, also `..._without_its_mount`. `FragmentedLayoutTest.RelocationKeepsLaterChanges`.

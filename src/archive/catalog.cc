@@ -140,6 +140,13 @@ bool Catalog::IsPurged(const ObjectId& id) const {
   return store_->Get(MakeObjectKey(kTombstonePrefix, id)).has_value();
 }
 
+void Catalog::RemoveTombstone(const ObjectId& id) {
+  if (!IsPurged(id)) return;
+  Update update;
+  update.batch.Delete(MakeObjectKey(kTombstonePrefix, id));
+  Commit(std::move(update));
+}
+
 pb::ListCopiesResponse Catalog::ListTombstones(const ObjectId& after) const {
   pb::ListCopiesResponse page;
   ScanAfter(*store_, MakeObjectKey(kTombstonePrefix, after), kMaxBatchSize,

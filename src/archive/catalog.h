@@ -51,6 +51,7 @@ class Catalog {
   // Removes the copies that exist, and leaves a tombstone for each of `ids`.
   void PurgeCopies(const std::set<ObjectId>& ids, WallTime now);
   bool IsPurged(const ObjectId& id) const;
+  void RemoveTombstone(const ObjectId& id);
   // A page of the ids above `after` that have a tombstone.
   pb::ListCopiesResponse ListTombstones(const ObjectId& after) const;
   // Examines the next `limit` tombstones after `cursor`, and drops those from before `cutoff`. Returns the next

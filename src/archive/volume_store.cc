@@ -166,8 +166,9 @@ Task<> VolumeStore::CheckVolumeSizes(std::vector<CatalogEntry>& copies) {
 Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopiesRequest& request) {
   std::vector<CatalogEntry> copies;
   for (const pb::ArchiveObject& object : request.objects()) {
-    AdoptCopy(object);
     const ObjectId id = ObjectId::FromProto(object.id());
+    if (request.removes_tombstones()) catalog_->RemoveTombstone(id);
+    AdoptCopy(object);
     if (std::optional<pb::CopyRecord> record = catalog_->FindCopy(id)) copies.push_back({id, *std::move(record)});
   }
   co_await CheckVolumeSizes(copies);

@@ -5,6 +5,7 @@
 
 #include "cluster/shard_router.h"
 #include "common/limits.h"
+#include "common/retry_delays.h"
 #include "io/task_scope.h"
 
 namespace firn::backup {
@@ -38,6 +39,17 @@ class Context {
   Task<Result<Response>> CallShard(ShardId shard, Method<Request, Response> method,
                                    const std::type_identity_t<Request>& request) {
     return router_.Call(shard, method, request, GetNow() + kCallTimeout, kRequestTimeout);
+  }
+
+  template <typename Request, typename Response>
+  Task<Result<Response>> CallStorageNode(NodeId node, Method<Request, Response> method, const Request& request) {
+    for (const TimePoint deadline = GetNow() + kRequestTimeout;; co_await Sleep(kForegroundRetryDelay)) {
+      Result<Response> response = co_await CallNode(network_, {node}, method, request, kRequestTimeout);
+      if (response.ok()) co_return response;
+      if (GetNow() < deadline) continue;
+      co_return Status(pb::UNAVAILABLE, fmt::format("{} does not answer: {}", FindNode(*GetMap(), node)->name(),
+                                                    response.status().ToString()));
+    }
   }
 
   // Both run `step` for the shards at once. The first error cancels the others.

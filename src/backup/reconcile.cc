@@ -2,25 +2,12 @@
 
 #include "archive/archive_methods.h"
 #include "archive/undelete_marks.h"
-#include "common/retry_delays.h"
 #include "meta/recovery/methods.h"
 
 namespace firn::backup {
 namespace {
 
 constexpr int kPurgedFidsPerRequest = 1024;
-
-template <typename Request, typename Response>
-Task<Result<Response>> CallArchiveNode(Context& context, NodeId node, Method<Request, Response> method,
-                                       const Request& request) {
-  for (const TimePoint deadline = GetNow() + kRequestTimeout;; co_await Sleep(kForegroundRetryDelay)) {
-    Result<Response> response = co_await CallNode(context.GetNetwork(), {node}, method, request, kRequestTimeout);
-    if (response.ok()) co_return response;
-    if (GetNow() < deadline) continue;
-    co_return Status(pb::UNAVAILABLE, fmt::format("{} does not answer: {}", FindNode(*context.GetMap(), node)->name(),
-                                                  response.status().ToString()));
-  }
-}
 
 // Returns the number of deleted files that it has found to have a copy.
 Task<Result<uint64_t>> VerifyRange(RecoveryRun& run, ShardId shard, pb::VerifyFilesRequest request) {
@@ -33,9 +20,7 @@ Task<Result<uint64_t>> VerifyRange(RecoveryRun& run, ShardId shard, pb::VerifyFi
     context.AddProgress(response->scanned_count());
     deleted_file_count += response->deleted_file_count();
     if (!response->has_cursor()) co_return deleted_file_count;
-    if (request.has_chunks_after()) {
-      *request.mutable_chunks_after() = response->cursor();
-    } else if (request.has_deleted_objects_after_fid()) {
+    if (request.has_deleted_objects_after_fid()) {
       request.set_deleted_objects_after_fid(response->cursor().fid());
     } else {
       request.set_objects_after_fid(response->cursor().fid());
@@ -52,7 +37,7 @@ Task<Result<bool>> RepeatUndeletes(RecoveryRun& run, ShardId shard) {
     pb::ListUndeleteMarksRequest request;
     for (request.set_after_fid(MakeFid(shard, state.backup_fid_sequence()));; has_marks = true) {
       Result<pb::UndeleteMarks> page =
-          co_await CallArchiveNode(run.GetContext(), node, methods::kListUndeleteMarks, request);
+          co_await run.GetContext().CallStorageNode(node, methods::kListUndeleteMarks, request);
       FIRN_CO_RETURN_IF_ERROR(page);
       if (page->marks().empty()) break;
       request.set_after_fid(page->marks().rbegin()->fid());
@@ -98,8 +83,7 @@ Task<Status> VerifyShard(RecoveryRun& run, ShardId shard) {
   request.set_objects_after_fid(0);
   FIRN_CO_RETURN_IF_ERROR(co_await VerifyRange(run, shard, request));
   FIRN_CO_RETURN_IF_ERROR(co_await VerifyDeletedFiles(run, shard));
-  request.mutable_chunks_after();
-  co_return (co_await VerifyRange(run, shard, request)).status();
+  co_return co_await VerifyChunks(run, shard);
 }
 
 }  // namespace
@@ -117,7 +101,7 @@ CatalogCursor::CatalogCursor(Context& context, NodeId node, ShardId shard, bool 
 
 Task<Result<const pb::ListCopiesResponse::Copy*>> CatalogCursor::Peek() {
   while (index_ == page_.copies_size() && !page_.is_last_page()) {
-    Result<pb::ListCopiesResponse> page = co_await CallArchiveNode(context_, node_, methods::kListCopies, request_);
+    Result<pb::ListCopiesResponse> page = co_await context_.CallStorageNode(node_, methods::kListCopies, request_);
     FIRN_CO_RETURN_IF_ERROR(page);
     page_ = *std::move(page);
     index_ = 0;

@@ -12,6 +12,9 @@ Task<Status> AdoptCopies(RecoveryRun& run);
 // restore also repeats the undeletes that are newer than the backup.
 Task<Status> VerifyFiles(RecoveryRun& run, uint64_t inode_count);
 
+// The part of VerifyFiles that concerns the data nodes.
+Task<Status> VerifyChunks(RecoveryRun& run, ShardId shard);
+
 // Stores the paths of all findings. A restore also removes the names of the files whose content is gone, and names the
 // adopted ones.
 Task<Status> ResolveFindings(RecoveryRun& run);

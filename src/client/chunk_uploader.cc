@@ -15,7 +15,8 @@ constexpr Duration kPostponementInterval = kFenceDelay / 5;
 
 }  // namespace
 
-Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::string> data) {
+Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::string> data,
+                                           std::optional<uint64_t> nonce) {
   const TimePoint space_deadline = GetNow() + kSpaceTimeout;
   if (uploading_files_.empty()) progress_time_ = GetNow();
   ++uploading_files_[fid].chunk_count;
@@ -25,7 +26,7 @@ Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::s
   if (postponement_.GetTaskCount() == 0) postponement_.Spawn(PostponeFences());
   if (sessions_.GetSession(fid).GetWriteEpoch() == 0) FIRN_CO_RETURN_IF_ERROR(co_await RefreshEpoch(fid));
   while (true) {
-    Result<ChunkId> id = co_await Upload(fid, data);
+    Result<ChunkId> id = co_await Upload(fid, data, nonce ? *nonce : GetRandom());
     has_failed_for_space_ = id.code() == pb::NO_SPACE;
     if (has_failed_for_space_ && co_await WaitForDiskSpace(fid, data->size(), space_deadline)) continue;
     if (id.ok() || !IsTransient(id.code())) co_return id;
@@ -33,7 +34,7 @@ Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::s
   }
 }
 
-Task<Result<ChunkId>> ChunkUploader::Upload(Fid fid, std::shared_ptr<const std::string> data) {
+Task<Result<ChunkId>> ChunkUploader::Upload(Fid fid, std::shared_ptr<const std::string> data, uint64_t nonce) {
   const uint64_t ticket = window_.Add(data->size());
   write_buffer_.SetUploadBacklogFull(window_.IsBacklogFull());
   const absl::Cleanup remove = [this, size = data->size()] {
@@ -43,7 +44,7 @@ Task<Result<ChunkId>> ChunkUploader::Upload(Fid fid, std::shared_ptr<const std::
   co_await window_.WaitUntilStart(ticket);
   const TimePoint start_time = GetNow();
   const uint64_t window_size = window_.GetSize();
-  const ChunkId id{.fid = fid, .epoch = sessions_.GetSession(fid).GetWriteEpoch(), .nonce = GetRandom()};
+  const ChunkId id{.fid = fid, .epoch = sessions_.GetSession(fid).GetWriteEpoch(), .nonce = nonce};
   const Status status = co_await chunks_.WriteSharedChunk(id, data, start_time + kRequestTimeout);
   window_.RecordUpload(data->size(), GetNow() - start_time, window_size);
   FIRN_CO_RETURN_IF_ERROR(status);

@@ -24,8 +24,8 @@ class ChunkUploader {
       : chunks_(chunks), sessions_(sessions), reader_(reader), write_buffer_(write_buffer) {}
 
   // Retries until the chunk is durable or has failed permanently. Fails with NO_SPACE if the disks are full and
-  // the tiering policy does not free enough of them within kSpaceTimeout.
-  Task<Result<ChunkId>> Store(Fid fid, std::shared_ptr<const std::string> data);
+  // the tiering policy does not free enough of them within kSpaceTimeout. The default nonce is random.
+  Task<Result<ChunkId>> Store(Fid fid, std::shared_ptr<const std::string> data, std::optional<uint64_t> nonce = {});
 
   // The time of the latest upload that has succeeded or has ended a pause.
   TimePoint GetProgressTime() const { return progress_time_; }
@@ -42,7 +42,7 @@ class ChunkUploader {
   bool RecordWrite(uint64_t byte_count);
 
  private:
-  Task<Result<ChunkId>> Upload(Fid fid, std::shared_ptr<const std::string> data);
+  Task<Result<ChunkId>> Upload(Fid fid, std::shared_ptr<const std::string> data, uint64_t nonce);
   Task<> PostponeFences();
   Task<> CheckCapacity();
   Task<bool> WaitForDiskSpace(Fid fid, uint64_t byte_count, TimePoint deadline);

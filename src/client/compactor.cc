@@ -2,8 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/chunk_reclaimer.h"
 #include "common/extents.h"
+#include "common/reclamation.h"
+#include "data/chunk_reclaimer.h"
 
 namespace firn {
 namespace {
@@ -15,7 +16,7 @@ constexpr int kMaxFailureCount = 30;
 // The longest prefix of `extents` that spans at most one chunk's size, and at least one extent.
 std::span<const pb::Extent> GetGroup(std::span<const pb::Extent> extents) {
   size_t count = 1;
-  while (count < extents.size() && GetEnd(extents[count]) - extents.front().offset() <= kMaxChunkSize) ++count;
+  while (count < extents.size() && GetEnd(extents[count]) - extents.front().offset() <= kMaxCopySize) ++count;
   return extents.first(count);
 }
 
@@ -29,13 +30,43 @@ bool IsWorthRewriting(std::span<const pb::Extent> group) {
 
 }  // namespace
 
+class Compactor::FileAccess final : public LayoutAccess {
+ public:
+  FileAccess(Compactor& compactor, Fid fid, const pb::Credentials& writer)
+      : compactor_(compactor), fid_(fid), caller_(writer) {}
+
+  Task<Result<pb::GetInodeResponse>> FetchPage(uint64_t offset) override {
+    return compactor_.reader_.FetchInode(fid_, pb::LEASE_NONE, offset, GetNow() + kRequestTimeout);
+  }
+
+  Task<Result<ChunkId>> StoreChunk(CopyChunk chunk) override {
+    return compactor_.uploader_.Store(fid_, std::make_shared<std::string>(std::move(chunk.bytes)), chunk.nonce);
+  }
+
+  Task<Status> Commit(pb::CommitWrite commit) override {
+    const bool is_reclamation = commit.has_relocation();
+    commit.set_fid(fid_);
+    pb::Mutation mutation;
+    *mutation.mutable_commit_write() = std::move(commit);
+    const auto response =
+        co_await compactor_.sessions_.Mutate(caller_, std::move(mutation), GetNow() + kRequestTimeout);
+    if (response.ok() && !is_reclamation) compactor_.ObserveChange(response->attributes(), caller_.GetCredentials());
+    co_return response.status();
+  }
+
+ private:
+  Compactor& compactor_;
+  const Fid fid_;
+  const Caller caller_;
+};
+
 void Compactor::Schedule(Fid fid, const pb::Credentials& writer) {
   if (queue_.size() < kMaxQueueLength) QueueJob(fid, writer).is_fragmented = true;
 }
 
 // The queue has no limit for these, since nothing else would free the space.
 void Compactor::ObserveChange(const pb::Attributes& attributes, const pb::Credentials& writer) {
-  if (ChunkReclaimer::IsNeeded(attributes)) QueueJob(attributes.fid(), writer).has_replaced_bytes = true;
+  if (NeedsReclamation(attributes)) QueueJob(attributes.fid(), writer).has_replaced_bytes = true;
 }
 
 Compactor::Job& Compactor::QueueJob(Fid fid, const pb::Credentials& writer) {
@@ -54,17 +85,17 @@ Task<> Compactor::Run() {
 }
 
 Task<> Compactor::RunJob(Fid fid, Job job) {
-  const Caller caller(job.writer);
+  FileAccess file(*this, fid, job.writer);
   if (job.is_fragmented) {
-    const Status status = co_await CompactFile(fid, caller);
+    const Status status = co_await CompactFile(file);
     if (!status.ok()) spdlog::debug("compaction of FID {:#x} stopped: {}", fid, status.ToString());
   }
   if (!job.has_replaced_bytes) co_return;
-  ChunkReclaimer reclaimer(chunks_, uploader_, sessions_, reader_, fid, caller);
+  ChunkReclaimer reclaimer(chunks_, file);
   const Status status = co_await reclaimer.ReclaimChunks();
   if (status.ok() || status.code() == pb::STALE) co_return;
   if (++job.failure_count == kMaxFailureCount) {
-    spdlog::warn("overwritten chunks of FID {:#x} stay until its next change: {}", fid, status.ToString());
+    spdlog::warn("overwritten chunks of FID {:#x} are left to a mover: {}", fid, status.ToString());
     co_return;
   }
   Job& retry = QueueJob(fid, job.writer);
@@ -72,9 +103,9 @@ Task<> Compactor::RunJob(Fid fid, Job job) {
   retry.failure_count = job.failure_count;
 }
 
-Task<Status> Compactor::CompactFile(Fid fid, const Caller& caller) {
+Task<Status> Compactor::CompactFile(FileAccess& file) {
   for (uint64_t offset = 0; offset < kMaxFileSize;) {
-    const auto inode = co_await reader_.FetchInode(fid, pb::LEASE_NONE, offset, GetNow() + kRequestTimeout);
+    const auto inode = co_await file.FetchPage(offset);
     FIRN_CO_RETURN_IF_ERROR(inode);
     if (inode->attributes().action() != pb::ACTION_NONE || inode->attributes().link_count() == 0) break;
     std::vector extents(inode->layout().extents().begin(), inode->layout().extents().end());
@@ -83,40 +114,36 @@ Task<Status> Compactor::CompactFile(Fid fid, const Caller& caller) {
     // A hole in released data stays as it is, like a gap.
     std::erase_if(extents, IsHoleExtent);
 
-    pb::Mutation mutation;
-    pb::CommitWrite& commit = *mutation.mutable_commit_write();
-    commit.set_fid(fid);
+    pb::CommitWrite commit;
     commit.set_compacted_layout_generation(inode->attributes().layout_generation());
     for (std::span remaining(extents); !remaining.empty();) {
       const std::span<const pb::Extent> group = GetGroup(remaining);
-      if (IsWorthRewriting(group)) FIRN_CO_RETURN_IF_ERROR(co_await Rewrite(group, commit));
+      if (IsWorthRewriting(group)) FIRN_CO_RETURN_IF_ERROR(co_await Rewrite(file, inode->attributes(), group, commit));
       remaining = remaining.subspan(group.size());
     }
-    if (commit.extents().empty()) continue;
-    const auto response = co_await sessions_.Mutate(caller, std::move(mutation), GetNow() + kRequestTimeout);
-    FIRN_CO_RETURN_IF_ERROR(response);
-    ObserveChange(response->attributes(), caller.GetCredentials());
+    if (!commit.extents().empty()) FIRN_CO_RETURN_IF_ERROR(co_await file.Commit(std::move(commit)));
   }
   co_return Status();
 }
 
-Task<Status> Compactor::Rewrite(std::span<const pb::Extent> extents, pb::CommitWrite& commit) {
+Task<Status> Compactor::Rewrite(FileAccess& file, const pb::Attributes& attributes, std::span<const pb::Extent> extents,
+                                pb::CommitWrite& commit) {
   const uint64_t start = extents.front().offset();
   const Result<std::string> range = co_await chunks_.ReadExtents(
       {extents.begin(), extents.end()}, start, GetEnd(extents.back()) - start, GetNow() + kRequestTimeout);
   FIRN_CO_RETURN_IF_ERROR(range);
 
-  std::string data;
+  CopyChunkBuilder builder;
   std::vector<pb::Extent> merged;
   for (const pb::Extent& extent : extents) {
     if (merged.empty() || GetEnd(merged.back()) != extent.offset()) {
       merged.emplace_back().set_offset(extent.offset());
-      merged.back().set_chunk_offset(data.size());
+      merged.back().set_chunk_offset(builder.GetSize());
     }
     merged.back().set_length(merged.back().length() + extent.length());
-    data.append(*range, extent.offset() - start, extent.length());
+    builder.AddRange(extent.offset(), std::string_view(*range).substr(extent.offset() - start, extent.length()));
   }
-  const Result<ChunkId> chunk = co_await uploader_.Store(commit.fid(), std::make_shared<std::string>(std::move(data)));
+  const Result<ChunkId> chunk = co_await file.StoreChunk(builder.TakeChunk(attributes));
   FIRN_CO_RETURN_IF_ERROR(chunk);
   for (pb::Extent& extent : merged) {
     *extent.mutable_chunk() = chunk->ToProto();

@@ -34,12 +34,15 @@ class Compactor {
     int failure_count = 0;
   };
 
+  class FileAccess;
+
   Job& QueueJob(Fid fid, const pb::Credentials& writer);
   Task<> Run();
   Task<> RunJob(Fid fid, Job job);
-  Task<Status> CompactFile(Fid fid, const Caller& caller);
+  Task<Status> CompactFile(FileAccess& file);
   // Copies the data of `extents` into one chunk, and adds the extents that replace them to `commit`.
-  Task<Status> Rewrite(std::span<const pb::Extent> extents, pb::CommitWrite& commit);
+  Task<Status> Rewrite(FileAccess& file, const pb::Attributes& attributes, std::span<const pb::Extent> extents,
+                       pb::CommitWrite& commit);
 
   ChunkClient& chunks_;
   ChunkUploader& uploader_;

@@ -39,6 +39,9 @@ class ChunkStore {
   // A page with `verify_content` ends early after some MiB.
   Task<Result<pb::ListStoredChunksResponse>> List(ChunkId after, size_t limit, bool verify_content);
 
+  // The same chunks, unchecked.
+  std::vector<SegmentEntry> ListRecords(ChunkId after, size_t limit) const { return index_->ListChunks(after, limit); }
+
   KeyValueStore& GetIndexStore() { return index_->GetStore(); }
 
   ChunkId GetScrubCursor() const { return ChunkId::FromProto(index_->GetSummary().scrub_cursor()); }

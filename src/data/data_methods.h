@@ -22,5 +22,7 @@ inline constexpr Method<pb::ListStoredChunksRequest, pb::ListStoredChunksRespons
     403, "ListStoredChunks", kClientRole};
 inline constexpr Method<pb::FindChunksRequest, pb::FindChunksResponse> kFindChunks{404, "FindChunks",
                                                                                    kDataRole | kMetaRole};
+inline constexpr Method<pb::ListCopyChunksRequest, pb::ListCopyChunksResponse> kListCopyChunks{410, "ListCopyChunks",
+                                                                                               kMetaRole};
 
 }  // namespace firn::methods

@@ -10,6 +10,7 @@
 #include "cluster/map_follower.h"
 #include "cluster/reactor_runner.h"
 #include "data/chunk_migrator.h"
+#include "data/copy_chunk.h"
 #include "data/data_methods.h"
 #include "data/shard_follower.h"
 #include "rpc/server.h"
@@ -57,6 +58,8 @@ class DataServer final : public Service {
     server_.Register(methods::kGetDataNodeStatus, [this](const CallContext&, auto&) { return GetNodeStatus(); });
     server_.Register(methods::kListStoredChunks,
                      [this](const CallContext&, auto& request) { return ListChunks(request); });
+    server_.Register(methods::kListCopyChunks,
+                     [this](const CallContext&, auto& request) { return ListCopyChunks(*store_, request); });
     tasks_.Spawn(RunScrubber());
   }
 

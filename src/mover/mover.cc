@@ -9,6 +9,7 @@
 #include "common/retry_delays.h"
 #include "mover/job.h"
 #include "mover/link_monitor.h"
+#include "mover/reclamation_job.h"
 
 namespace firn::mover {
 namespace {
@@ -33,6 +34,7 @@ class Mover final : public Service {
     poll_request_.set_incarnation(GetRandom());
     tasks_.Spawn(RunPolls());
     tasks_.Spawn(ReportCapacity(network, router_, config_));
+    tasks_.Spawn(RunReclamations(router_, *chunks_));
   }
 
  private:

@@ -18,7 +18,7 @@ from support.campaign import Campaign
 from support.errors import get_errno
 from support.files import KIB, MIB, append_bytes, assert_tree_content, create_tree, list_regular_files, write_file
 from support.manifest import format_manifest, run_import, write_volumes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import open_full_pipe, pause_running_archive
 from support.usage import read_usage, walk_usage
 from support.users import OTHER_USER, OWNER
@@ -229,7 +229,6 @@ def test_older_version_and_name_conflicts_go_to_a_lost_and_found_that_only_the_o
     cluster.assert_fsck_passes()
 
 
-@expect_failure("just after a restore without catalogs, an adopted file can give EIO", strict=False, raises=OSError)
 @pytest.mark.timeout(180)
 def test_volumes_alone_give_back_bytes_owners_and_names_twice(cluster):
     mount = cluster.mounts[0]

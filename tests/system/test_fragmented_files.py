@@ -10,7 +10,7 @@ import pytest
 
 from support.cluster import COLLECTION_TIMEOUT
 from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.partition import create_network_namespace, get_port, slow_down_packets
 from support.waiting import start_call, wait_until
 
@@ -166,7 +166,6 @@ def test_removed_part_of_a_chunk_is_freed(cluster, operation):
     assert_same_bytes(other_path.read_bytes(), content)
 
 
-@expect_failure("the unused part of a chunk stays if the mount exits right after the truncation", strict=False)
 def test_removed_part_of_a_chunk_is_freed_without_its_mount(cluster):
     path = cluster.mounts[1] / "file"
     write_file(path, 4 * MIB)

@@ -8,7 +8,7 @@ import pytest
 from support.archive_nodes import add_archive_node, run_node_command
 from support.files import KIB, MIB, assert_same_bytes, list_regular_files, make_content, write_file
 from support.manifest import format_manifest, run_import, write_volumes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import POSITION_DELAY, read_cluster_status, swap_metadata_disks, wait_for_chunk_bytes
 from support.waiting import call_within, wait_until
 from test_backup import create_backup, restore_backup
@@ -38,7 +38,6 @@ def append_records(path, record_count):
             os.fsync(file.fileno())
 
 
-@expect_failure("an imported file that is read between two restores reverts to its imported content", strict=False)
 def test_read_after_the_restore_of_the_wrong_backup_does_not_revert_an_imported_file(cluster):
     path = cluster.mounts[0] / "file"
     run_import(cluster, format_manifest(write_volumes(cluster, {path.name: b"imported"}, node_indexes=(0,))))
@@ -56,7 +55,6 @@ def test_read_after_the_restore_of_the_wrong_backup_does_not_revert_an_imported_
     assert_same_bytes(path.read_bytes(), content, path.name)
 
 
-@expect_failure("a restore removes a file that was only appended to after the backup", strict=False)
 def test_file_that_was_only_appended_to_is_as_in_the_backup(cluster):
     path = cluster.mounts[0] / "log"
     append_records(path, 20)
@@ -70,7 +68,6 @@ def test_file_that_was_only_appended_to_is_as_in_the_backup(cluster):
     assert_same_bytes(path.read_bytes(), content, path.name)
 
 
-@expect_failure("after a restore, an undeleted file whose archive nodes were replaced gives EIO at first", strict=False)
 def test_undeleted_file_is_readable_after_the_replacement_of_its_archive_nodes(cluster):
     path = cluster.mounts[0] / "file"
     content = cluster.create_released_file(path.name, SIZE)
@@ -91,7 +88,6 @@ def test_undeleted_file_is_readable_after_the_replacement_of_its_archive_nodes(c
     assert_same_bytes(call_within(60, path.read_bytes), content, path.name)
 
 
-@expect_failure("a restore removes an unchanged file whose chunks were reclaimed after the backup", strict=False)
 def test_file_that_was_overwritten_just_before_the_backup_is_as_in_the_backup(cluster):
     path = cluster.mounts[0] / "file"
     write_file(path, 32 * MIB)
@@ -108,7 +104,6 @@ def test_file_that_was_overwritten_just_before_the_backup_is_as_in_the_backup(cl
     assert_same_bytes(path.read_bytes(), content, path.name)
 
 
-@expect_failure("after a restore, a copy that the lost history had purged on one node is never rebuilt", strict=False)
 @pytest.mark.cluster_options(purge_delay="1s")
 def test_copy_that_only_one_node_had_purged_is_rebuilt(cluster):
     path = cluster.mounts[0] / "file"

@@ -104,6 +104,13 @@ uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
     action_.set_size(inode_.hsm().object().size());
     UpdateReservation();
     *action_.mutable_locations() = inode_.hsm().object().locations();
+    // Until its node has rebuilt it, the missing copy of an adopted object has the other's volume. Claims and
+    // rejections name only the volume, and would mistake one for the other.
+    auto& locations = *action_.mutable_locations();
+    if (state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 && locations.size() > 1 &&
+        locations[0].volume() == locations[1].volume()) {
+      locations.RemoveLast();
+    }
   }
   if (has_blocked_reader) action_.set_has_blocked_reader(true);
   return action_.restore_id();
@@ -335,6 +342,7 @@ void ReleaseContent(ShardState& state, pb::Inode& inode) {
   IncrementLayoutGeneration(inode);
   inode.set_released_length(inode.attributes().size());
   inode.mutable_attributes()->set_is_released(true);
+  inode.mutable_attributes()->clear_append_count();
   // Otherwise a repeated commit could reference a chunk whose removal this entry announces.
   inode.set_min_write_epoch(std::max(inode.min_write_epoch(), state.entry_index()));
 }

@@ -21,9 +21,10 @@ ErrorCode Allocate(ShardState& state, const pb::Credentials& caller, const pb::A
   if (const ErrorCode error = state.usage().CheckChange(inode, does_grow ? end : attributes.size()); error != pb::OK)
     return error;
   if (request.punch_hole()) PunchHole(state, inode, request.offset(), end);
+  const bool is_append = !request.punch_hole() && attributes.size() != 0;
   if (does_grow) attributes.set_size(end);
   if (request.punch_hole() || does_grow) {
-    RecordContentChange(state, caller, inode);
+    RecordContentChange(state, caller, inode, is_append);
   } else if (!is_initial_version) {
     RecordModification(state, caller, attributes);
   }

@@ -62,10 +62,15 @@ void RecordModification(const ShardState& state, const pb::Credentials& caller, 
   if (!IsSuperuser(caller)) attributes.set_mode(GetUnprivilegedMode(state, caller, attributes));
 }
 
-void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode,
+void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode, bool is_append,
                          std::optional<WallTime> write_time) {
   pb::Attributes& attributes = *inode.mutable_attributes();
-  attributes.set_data_version(GetNextDataVersion(state.header(), attributes));
+  const uint64_t data_version = GetNextDataVersion(state.header(), attributes);
+  // The versions that a new generation skips belong to other histories.
+  const bool is_counted = is_append && data_version == attributes.data_version() + 1 &&
+                          state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3;
+  attributes.set_append_count(is_counted ? attributes.append_count() + 1 : 0);
+  attributes.set_data_version(data_version);
   RecordModification(state, caller, attributes, write_time);
   ShortenReleasedRange(state, inode);
   hsm::HandleContentChange(state, inode);
@@ -102,15 +107,18 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
     const pb::CommitWrite::Relocation& relocation = request.relocation();
     attributes.set_replaced_bytes(attributes.replaced_bytes() -
                                   std::min(attributes.replaced_bytes(), relocation.examined_bytes()));
-    RelocateExtents(state, inode, {relocation.sources().begin(), relocation.sources().end()}, std::move(extents));
+    SetChunkLengths(state, extents);
+    RelocateExtents(state, inode, {relocation.sources().begin(), relocation.sources().end()}, extents);
     return pb::OK;
   }
   for (pb::Extent& extent : extents) extent.set_offset(base_offset + extent.offset());
+  const auto is_after_end = [&](const pb::Extent& extent) { return extent.offset() >= attributes.size(); };
+  const bool is_append = attributes.size() != 0 && std::ranges::all_of(extents, is_after_end);
   OverwriteRanges(state, inode, std::move(extents));
   attributes.set_size(new_size);
   if (!inode.tiering().has_name_hint()) SetNameHint(inode, request.name_hint().parent(), request.name_hint().name());
   if (is_compaction || request.extents().empty()) return pb::OK;
-  RecordContentChange(state, caller, inode,
+  RecordContentChange(state, caller, inode, is_append,
                       request.has_write_time() ? std::optional(request.write_time()) : std::nullopt);
   return pb::OK;
 }

@@ -73,8 +73,9 @@ void SetOwnerAndMode(const ShardState& state, const pb::Credentials& caller, con
 void Truncate(ShardState& state, const pb::Credentials& caller, uint64_t size, pb::Inode& inode) {
   RemoveExtentsFrom(state, inode, size);
   inode.set_released_length(std::min(inode.released_length(), size));
+  const bool is_append = inode.attributes().size() != 0 && size >= inode.attributes().size();
   inode.mutable_attributes()->set_size(size);
-  RecordContentChange(state, caller, inode);
+  RecordContentChange(state, caller, inode, is_append);
 }
 
 }  // namespace

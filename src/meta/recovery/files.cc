@@ -3,11 +3,13 @@
 
 #include "common/checksum.h"
 #include "common/sparse_map.h"
+#include "meta/hsm/detached_objects.h"
 #include "meta/hsm/file_actions.h"
 #include "meta/namespace/undelete.h"
 #include "meta/recovery/recovery.h"
 #include "meta/state/archive_state.h"
 #include "meta/state/history.h"
+#include "meta/state/layout.h"
 #include "meta/state/versions.h"
 
 namespace firn::meta {
@@ -178,21 +180,21 @@ void UpdateKnownFile(ShardState& state, pb::Inode& inode, const pb::RecoveryComm
   state.PutInode(inode);
 }
 
-// Keeps the location on each node that lacks its copy, so that the node rebuilds it.
-void UpdateLocations(ShardState& state, pb::Inode& inode, const pb::RecoveryCommand::ObjectCheck& check) {
+// Passes each of the `found` locations to `relocate`, with the node whose location in `object` it replaces, or 0. Keeps
+// the location on each other node that lacks its copy, so that the node rebuilds it.
+void UpdateLocations(const pb::ArchiveObject& object,
+                     const google::protobuf::RepeatedPtrField<pb::ArchiveLocation>& found,
+                     FunctionRef<void(const pb::ArchiveLocation&, NodeId)> relocate) {
   std::vector<NodeId> stale_nodes;
-  for (const pb::ArchiveLocation& location : inode.hsm().object().locations()) {
-    if (std::ranges::count(check.locations(), location.node(), &pb::ArchiveLocation::node) == 0)
+  for (const pb::ArchiveLocation& location : object.locations()) {
+    if (std::ranges::count(found, location.node(), &pb::ArchiveLocation::node) == 0)
       stale_nodes.push_back(location.node());
   }
-  hsm::FileActions actions(state, inode);
-  for (const pb::ArchiveLocation& location : check.locations()) {
-    const bool is_named =
-        std::ranges::count(inode.hsm().object().locations(), location.node(), &pb::ArchiveLocation::node) != 0;
-    if (is_named) {
-      actions.RelocateCopy(location, 0);
+  for (const pb::ArchiveLocation& location : found) {
+    if (std::ranges::count(object.locations(), location.node(), &pb::ArchiveLocation::node) != 0) {
+      relocate(location, 0);
     } else if (!stale_nodes.empty()) {
-      actions.RelocateCopy(location, stale_nodes.back());
+      relocate(location, stale_nodes.back());
       stale_nodes.pop_back();
     }
   }
@@ -233,10 +235,19 @@ void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck&
   } else if (check.error() != pb::OK) {
     RecordFinding(state, *inode, Finding::DAMAGED);
   } else if (inode->hsm().has_object()) {
-    UpdateLocations(state, *inode, check);
+    hsm::FileActions actions(state, *inode);
+    UpdateLocations(inode->hsm().object(), check.locations(),
+                    std::bind_front(&hsm::FileActions::RelocateCopy, &actions));
   }
   QueueActions(state, *inode, action);
   state.PutInode(*inode);
+}
+
+void RelocateDeletedObject(ShardState& state, const pb::ArchiveObject& moved) {
+  hsm::ChangeDeletedObject(state, moved.id(), [&](pb::ArchiveObject& object) {
+    UpdateLocations(object, moved.locations(),
+                    std::bind_front(hsm::ReplaceLocation, std::ref(*object.mutable_locations())));
+  });
 }
 
 void RepeatUndelete(ShardState& state, const pb::UndeleteMark& mark) {
@@ -262,11 +273,40 @@ void HandleLostChunks(ShardState& state, Fid fid) {
   if (IsArchivedAndClean(*inode)) {
     hsm::ReleaseContent(state, *inode);
   } else if (inode->hsm().has_object() && !IsRollback(state)) {
-    ReplaceContent(state, *inode, GetNextDataVersion(state.header(), inode->attributes()));
+    // With a new version, a further copy of this content would pass for the newest in a later restore.
+    const bool keeps_version = state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3;
+    ReplaceContent(
+        state, *inode,
+        keeps_version ? inode->hsm().archived_data_version() : GetNextDataVersion(state.header(), inode->attributes()));
     RecordFinding(state, *inode, Finding::OLDER_VERSION);
   } else {
     RecordFinding(state, *inode, Finding::LOST);
   }
+  state.PutInode(*inode);
+}
+
+void HandleLostChunks(ShardState& state, const google::protobuf::RepeatedPtrField<pb::ChunkId>& chunks) {
+  std::map<Fid, std::set<ChunkId>> file_chunks;
+  for (const pb::ChunkId& id : chunks) {
+    const ChunkId chunk = ChunkId::FromProto(id);
+    if (state.Get(MakeKey(Table::kChunk, chunk))) file_chunks[chunk.fid].insert(chunk);
+  }
+  for (const auto& [fid, lost_chunks] : file_chunks) {
+    if (UsesAnyChunk(state, fid, lost_chunks)) HandleLostChunks(state, fid);
+  }
+}
+
+void ApplyExtentRelocation(ShardState& state, const pb::RecoveryCommand::ExtentRelocation& relocation) {
+  std::optional<pb::Inode> inode = state.GetInode(relocation.fid());
+  if (!inode) return;
+  RelocateExtents(state, *inode, {relocation.sources().begin(), relocation.sources().end()},
+                  {relocation.copies().begin(), relocation.copies().end()});
+  // The rest of each chunk may be unused.
+  std::map<ChunkId, uint64_t> unused_bytes;
+  for (const pb::Extent& copy : relocation.copies())
+    unused_bytes.try_emplace(ChunkId::FromProto(copy.chunk()), copy.chunk_length()).first->second -= copy.length();
+  pb::Attributes& attributes = *inode->mutable_attributes();
+  for (const auto& [chunk, count] : unused_bytes) attributes.set_replaced_bytes(attributes.replaced_bytes() + count);
   state.PutInode(*inode);
 }
 

@@ -100,8 +100,11 @@ void Reconcile(ShardState& state, const pb::RecoveryCommand::Reconcile& command,
   for (const auto& adoption : command.adoptions()) AdoptObject(state, adoption);
   for (const auto& check : command.object_checks()) ApplyObjectCheck(state, check);
   for (const auto& object : command.purged_objects()) hsm::RemovePurgeRecord(state, object);
+  for (const auto& object : command.moved_objects()) RelocateDeletedObject(state, object);
   for (const auto& mark : command.undeletes()) RepeatUndelete(state, mark);
   for (const Fid fid : command.fids_with_lost_chunks()) HandleLostChunks(state, fid);
+  for (const auto& relocation : command.relocations()) ApplyExtentRelocation(state, relocation);
+  HandleLostChunks(state, command.lost_chunks());
   for (const auto& name : command.recorded_names()) RecordFindingName(state, name);
   for (const auto& name : command.removed_names()) RemoveName(state, name);
   for (const Fid fid : command.unlinked_fids()) HandleRemovedNames(state, fid);

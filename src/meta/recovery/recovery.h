@@ -25,7 +25,11 @@ void AdoptObject(ShardState& state, const pb::RecoveryCommand::Adoption& adoptio
 void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck& check);
 // Does nothing unless the file is deleted in the backup, and still has its archive object.
 void RepeatUndelete(ShardState& state, const pb::UndeleteMark& mark);
+void RelocateDeletedObject(ShardState& state, const pb::ArchiveObject& moved);
+void ApplyExtentRelocation(ShardState& state, const pb::RecoveryCommand::ExtentRelocation& relocation);
 void HandleLostChunks(ShardState& state, Fid fid);
+// Does the same for each file that still needs one of `chunks`.
+void HandleLostChunks(ShardState& state, const google::protobuf::RepeatedPtrField<pb::ChunkId>& chunks);
 void PutFinding(ShardState& state, const pb::RecoveryFinding& finding);
 void RecordFindingName(ShardState& state, const pb::RecoveryName& name);
 void HandleRemovedNames(ShardState& state, Fid fid);

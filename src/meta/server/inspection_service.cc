@@ -4,6 +4,7 @@
 #include "meta/hsm/transitions.h"
 #include "meta/state/extent_store.h"
 #include "meta/state/inode_encoding.h"
+#include "meta/state/layout.h"
 #include "meta/state/parents.h"
 
 namespace firn::meta {
@@ -115,6 +116,20 @@ Task<Result<pb::ScanShardResponse>> InspectionService::ScanShard(const CallConte
     return true;
   });
   if (response.cursor().empty()) response.set_leaked_temporary_files(hsm::CountLeakedTemporaryFiles(state));
+  co_return response;
+}
+
+Task<Result<pb::GetInodeResponse>> InspectionService::GetLayout(const CallContext& /*context*/,
+                                                                const pb::GetLayoutRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  const std::optional<pb::Inode> inode = core_.GetState().GetInode(request.fid());
+  if (!inode) co_return pb::STALE;
+  Result<pb::Layout> layout = ReadLayout(core_.GetState(), *inode, request.offset(), kMaxBatchSize);
+  FIRN_CO_RETURN_IF_ERROR(layout);
+  pb::GetInodeResponse response;
+  *response.mutable_attributes() = inode->attributes();
+  *response.mutable_layout() = *std::move(layout);
+  response.set_write_epoch(core_.GetAppliedIndex());
   co_return response;
 }
 

@@ -5,7 +5,7 @@
 
 namespace firn::meta {
 
-// Serves `firn status` and `firn fsck`.
+// Serves `firn status` and `firn fsck`, and the readers of layouts that have no session.
 class InspectionService {
  public:
   InspectionService(LeaderCore& core, hsm::Coordinator& coordinator, const TieringService& tiering)
@@ -13,6 +13,7 @@ class InspectionService {
 
   Task<Result<pb::ShardStatus>> GetShardStatus(const CallContext& context, const pb::Empty& request);
   Task<Result<pb::ScanShardResponse>> ScanShard(const CallContext& context, const pb::ScanShardRequest& request);
+  Task<Result<pb::GetInodeResponse>> GetLayout(const CallContext& context, const pb::GetLayoutRequest& request);
 
  private:
   LeaderCore& core_;

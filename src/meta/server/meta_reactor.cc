@@ -3,6 +3,7 @@
 #include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
 #include "cluster/quota_methods.h"
+#include "cluster/reclamation_methods.h"
 #include "meta/membership/map_group.h"
 #include "meta/recovery/methods.h"
 #include "meta/txn/methods.h"
@@ -114,6 +115,10 @@ void MetaReactor::RegisterMethods() {
   chunks.Register(methods::kReadChunkEvents, &ChunkService::ReadEvents);
   chunks.Register(methods::kCheckChunks, &ChunkService::CheckChunks);
 
+  auto reclamations = MakeDispatcher<ReclamationService>(&Leader::reclamations);
+  reclamations.Register(methods::kClaimReclamations, &ReclamationService::ClaimFiles);
+  reclamations.Register(methods::kRelocateExtents, &ReclamationService::RelocateExtents);
+
   MakeDispatcher<HistoryService>(&Leader::history).Register(methods::kFollowHistory, &HistoryService::Follow);
 
   auto backups = MakeDispatcher<BackupService>(&Leader::backups);
@@ -133,6 +138,7 @@ void MetaReactor::RegisterMethods() {
   auto inspection = MakeDispatcher<InspectionService>(&Leader::inspection);
   inspection.Register(methods::kGetShardStatus, &InspectionService::GetShardStatus);
   inspection.Register(methods::kScanShard, &InspectionService::ScanShard);
+  inspection.Register(methods::kGetLayout, &InspectionService::GetLayout);
 
   auto usage = MakeDispatcher<quota::UsageService>(&Leader::usage);
   usage.Register(methods::kListUsage, &quota::UsageService::ListUsage);

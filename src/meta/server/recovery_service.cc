@@ -4,13 +4,12 @@
 
 #include <algorithm>
 
+#include "archive/archive_methods.h"
 #include "archive/imported_volume.h"
-#include "data/data_methods.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
 #include "meta/recovery/recovery.h"
 #include "meta/state/inode_encoding.h"
-#include "meta/state/layout.h"
 #include "proto/undelete.pb.h"
 
 namespace firn::meta {
@@ -26,10 +25,12 @@ bool IsSynthetic(const pb::ArchiveObject& object) {
   return std::ranges::any_of(object.locations(), IsSyntheticVolume, &pb::ArchiveLocation::volume);
 }
 
-bool NamesLocation(const pb::Inode& inode, const pb::ArchiveLocation& location) {
-  return std::ranges::any_of(inode.hsm().object().locations(), [&](const pb::ArchiveLocation& named) {
-    return named.node() == location.node() && named.volume() == location.volume() &&
-           named.offset() == location.offset();
+bool HasMoved(const pb::ArchiveObject& object, const pb::RecoveryCommand::ObjectCheck& check) {
+  return std::ranges::any_of(check.locations(), [&](const pb::ArchiveLocation& location) {
+    return std::ranges::none_of(object.locations(), [&](const pb::ArchiveLocation& named) {
+      return named.node() == location.node() && named.volume() == location.volume() &&
+             named.offset() == location.offset();
+    });
   });
 }
 
@@ -98,7 +99,7 @@ Task<Result<pb::VerifyFilesResponse>> RecoveryService::VerifyFiles(const CallCon
   command.set_run_id(request.run_id());
   Reconcile& reconcile = *command.mutable_reconcile();
   if (request.has_chunks_after()) {
-    FIRN_CO_RETURN_IF_ERROR(co_await VerifyChunks(ChunkId::FromProto(request.chunks_after()), response, reconcile));
+    ListChunks(ChunkId::FromProto(request.chunks_after()), response);
   } else if (request.has_deleted_objects_after_fid()) {
     FIRN_CO_RETURN_IF_ERROR(co_await VerifyDeletedObjects(request.deleted_objects_after_fid(), response, reconcile));
   } else {
@@ -155,6 +156,19 @@ Task<Result<std::vector<pb::RecoveryCommand::ObjectCheck>>> RecoveryService::Con
     }
     if (checks[index].locations().empty()) checks[index].set_error(error);
   }
+  // The lost history may have purged an object on only some of its nodes.
+  for (size_t node_index = 0; node_index < nodes.size(); ++node_index) {
+    pb::ConfirmCopiesRequest request;
+    request.set_removes_tombstones(true);
+    for (size_t index = 0; index < objects.size(); ++index) {
+      if (checks[index].error() == pb::OK && responses[node_index]->at(index).code() == pb::NOT_FOUND)
+        *request.add_objects() = objects[index];
+    }
+    if (request.objects().empty()) continue;
+    const Result<pb::CopyResults> response = co_await CallNode(core_.GetNetwork(), {nodes[node_index]},
+                                                               methods::kConfirmCopies, request, kStorageNodeTimeout);
+    if (!response.ok()) co_return DescribeSilence(*map, nodes[node_index], response.status());
+  }
   co_return checks;
 }
 
@@ -177,6 +191,10 @@ Task<Status> RecoveryService::VerifyDeletedObjects(Fid after_fid, pb::VerifyFile
     } else if (hsm::FindDeletedObject(core_.GetState(), objects[index].id())) {
       response.set_deleted_file_count(response.deleted_file_count() + 1);
     }
+    if (!HasMoved(objects[index], (*checks)[index])) continue;
+    pb::ArchiveObject& moved = *command.add_moved_objects();
+    *moved.mutable_id() = objects[index].id();
+    *moved.mutable_locations() = (*checks)[index].locations();
   }
   co_return Status();
 }
@@ -192,45 +210,21 @@ Task<Status> RecoveryService::VerifyObjects(std::vector<pb::Inode> inodes, Recon
     pb::RecoveryCommand::ObjectCheck check =
         inode.hsm().has_object() ? *next_check++ : pb::RecoveryCommand::ObjectCheck();
     check.set_fid(inode.attributes().fid());
-    const bool has_moved = !std::ranges::all_of(check.locations(), std::bind_front(NamesLocation, std::cref(inode)));
-    if (check.error() != pb::OK || has_moved || inode.attributes().action() != pb::ACTION_NONE)
+    if (check.error() != pb::OK || HasMoved(inode.hsm().object(), check) ||
+        inode.attributes().action() != pb::ACTION_NONE)
       *command.add_object_checks() = std::move(check);
   }
   co_return Status();
 }
 
-Task<Status> RecoveryService::VerifyChunks(ChunkId after, pb::VerifyFilesResponse& response, Reconcile& command) {
-  const SharedMap map = core_.GetRouter().GetMapClient().GetSharedMap();
-  pb::FindChunksRequest request;
-  request.set_placement_version(map->chunk_placement_version());
+void RecoveryService::ListChunks(ChunkId after, pb::VerifyFilesResponse& response) {
   core_.GetState().Scan(MakeKey(Table::kChunk, after, uint8_t{0}), GetPrefixEnd(MakeKey(Table::kChunk)),
                         [&](std::string_view key, std::string_view /*value*/) {
-                          *request.add_ids() =
+                          *response.add_chunks() =
                               ChunkId{GetKeyInteger(key, 0), GetKeyInteger(key, 1), GetKeyInteger(key, 2)}.ToProto();
-                          return std::cmp_less(request.ids_size(), kFilesPerEntry);
+                          return std::cmp_less(response.chunks_size(), kFilesPerEntry);
                         });
-  if (request.ids().empty()) co_return Status();
-  *response.mutable_cursor() = *request.ids().rbegin();
-
-  std::vector<NodeId> nodes = GetNodesWithRole(*map, kDataRole);
-  std::erase_if(nodes, [&](NodeId node) { return !HoldsData(*map, node); });
-  std::vector<Task<Result<pb::FindChunksResponse>>> calls;
-  calls.reserve(nodes.size());
-  for (const NodeId node : nodes)
-    calls.push_back(CallNode(core_.GetNetwork(), {node}, methods::kFindChunks, request, kStorageNodeTimeout));
-  const std::vector<Result<pb::FindChunksResponse>> responses = co_await WhenAll(std::move(calls));
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (!responses[index].ok()) co_return DescribeSilence(*map, nodes[index], responses[index].status());
-  }
-  std::map<Fid, std::set<ChunkId>> lost_chunks;
-  for (int index = 0; index < request.ids_size(); ++index) {
-    if (std::ranges::any_of(responses, [index](const auto& found) { return found->is_intact(index); })) continue;
-    lost_chunks[request.ids(index).fid()].insert(ChunkId::FromProto(request.ids(index)));
-  }
-  for (const auto& [fid, chunks] : lost_chunks) {
-    if (UsesAnyChunk(core_.GetState(), fid, chunks)) command.add_fids_with_lost_chunks(fid);
-  }
-  co_return Status();
+  if (!response.chunks().empty()) *response.mutable_cursor() = *response.chunks().rbegin();
 }
 
 Task<Result<pb::ListFindingsResponse>> RecoveryService::ListFindings(const CallContext& /*context*/,

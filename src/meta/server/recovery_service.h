@@ -31,7 +31,7 @@ class RecoveryService {
   Task<Result<std::vector<pb::RecoveryCommand::ObjectCheck>>> ConfirmObjects(std::vector<pb::ArchiveObject> objects);
   Task<Status> VerifyDeletedObjects(Fid after_fid, pb::VerifyFilesResponse& response, Reconcile& command);
   Task<Status> VerifyObjects(std::vector<pb::Inode> inodes, Reconcile& command);
-  Task<Status> VerifyChunks(ChunkId after, pb::VerifyFilesResponse& response, Reconcile& command);
+  void ListChunks(ChunkId after, pb::VerifyFilesResponse& response);
 
   LeaderCore& core_;
   const HistoryService& history_;

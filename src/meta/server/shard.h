@@ -19,6 +19,7 @@
 #include "meta/server/policy_time_corrector.h"
 #include "meta/server/project_propagator.h"
 #include "meta/server/read_service.h"
+#include "meta/server/reclamation_service.h"
 #include "meta/server/recovery_service.h"
 #include "meta/server/session_service.h"
 #include "meta/server/transaction_participant.h"
@@ -48,6 +49,7 @@ struct Leader {
   DeletionService deletions{core};
   UndeleteMarker undelete_marker{core};
   ChunkService chunks{core};
+  ReclamationService reclamations{core};
   quota::UsageService usage{core};
   quota::UsageAggregator usage_aggregator{core};
   ProjectPropagator projects{core};

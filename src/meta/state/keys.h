@@ -28,6 +28,7 @@ enum class Table : char {
   kLock = 'K',        // fid, session id, owner, is_flock -> LockRecord
 
   kLayoutCleanup = 'w',  // fid -> empty, or the Inode of a collected orphan whose extents are still stored
+  kReclamation = 'v',    // fid -> empty, while NeedsReclamation holds
 
   kUsage = 'g',        // uid, gid, project -> OwnerUsage
   kQuota = 'q',        // account kind, id -> Quota

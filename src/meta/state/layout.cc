@@ -133,19 +133,6 @@ void RemoveRanges(ShardState& state, pb::Inode& inode, const std::vector<FileRan
   AddReplacedBytes(state, inode, replaced_bytes);
 }
 
-// `extents` include all that was written to their chunks.
-void SetChunkLengths(const ShardState& state, std::vector<pb::Extent>& extents) {
-  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
-  std::map<ChunkId, uint64_t> lengths;
-  for (const pb::Extent& extent : extents) {
-    uint64_t& length = lengths[ChunkId::FromProto(extent.chunk())];
-    length = std::max(length, extent.chunk_offset() + extent.length());
-  }
-  for (pb::Extent& extent : extents) {
-    extent.set_chunk_length(extent.has_chunk() ? lengths[ChunkId::FromProto(extent.chunk())] : 0);
-  }
-}
-
 // The parts of `extents` that no later one overwrites.
 std::vector<pb::Extent> RemoveOverwrittenParts(const std::vector<pb::Extent>& extents) {
   std::vector<pb::Extent> parts;
@@ -241,6 +228,18 @@ bool UsesAnyChunk(const ShardState& state, Fid fid, const std::set<ChunkId>& chu
   return is_used;
 }
 
+void SetChunkLengths(const ShardState& state, std::vector<pb::Extent>& extents) {
+  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+  std::map<ChunkId, uint64_t> lengths;
+  for (const pb::Extent& extent : extents) {
+    uint64_t& length = lengths[ChunkId::FromProto(extent.chunk())];
+    length = std::max(length, extent.chunk_offset() + extent.length());
+  }
+  for (pb::Extent& extent : extents) {
+    extent.set_chunk_length(extent.has_chunk() ? lengths[ChunkId::FromProto(extent.chunk())] : 0);
+  }
+}
+
 void OverwriteRanges(ShardState& state, pb::Inode& inode, std::vector<pb::Extent> extents) {
   SetChunkLengths(state, extents);
   const std::vector<pb::Extent> parts = RemoveOverwrittenParts(extents);
@@ -250,8 +249,7 @@ void OverwriteRanges(ShardState& state, pb::Inode& inode, std::vector<pb::Extent
 }
 
 void RelocateExtents(ShardState& state, pb::Inode& inode, const std::vector<pb::Extent>& sources,
-                     std::vector<pb::Extent> copies) {
-  SetChunkLengths(state, copies);
+                     const std::vector<pb::Extent>& copies) {
   std::vector<pb::Extent> parts;
   for (const pb::Extent& extent : FindExtents(state, inode, GetRanges(sources), sources.size() + kExtentBudget)) {
     auto source = std::ranges::upper_bound(sources, extent.offset(), {}, GetEnd);

@@ -25,13 +25,16 @@ bool HasData(const ShardState& state, const pb::Inode& inode, std::vector<FileRa
 // too, so this may read the whole layout.
 bool UsesAnyChunk(const ShardState& state, Fid fid, const std::set<ChunkId>& chunks);
 
+// Sets chunk_length in `extents`, which include all that was written to their chunks.
+void SetChunkLengths(const ShardState& state, std::vector<pb::Extent>& extents);
+
 // Puts `extents`, which include all that was written to their chunks, on top of the layout and of each other. Does not
 // change the size.
 void OverwriteRanges(ShardState& state, pb::Inode& inode, std::vector<pb::Extent> extents);
 
 // Overwrites the bytes that the layout still maps as the sorted, disjoint `sources` do with the same bytes of `copies`.
 void RelocateExtents(ShardState& state, pb::Inode& inode, const std::vector<pb::Extent>& sources,
-                     std::vector<pb::Extent> copies);
+                     const std::vector<pb::Extent>& copies);
 
 // The number of extents that one step of FillReleasedRange may add in this entry.
 size_t GetFillLimit(const ShardState& state);

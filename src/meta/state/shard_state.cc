@@ -4,6 +4,7 @@
 
 #include <tuple>
 
+#include "common/reclamation.h"
 #include "meta/state/inode_encoding.h"
 #include "meta/state/lease_keys.h"
 #include "meta/state/policy_index.h"
@@ -31,6 +32,12 @@ void SetUnstoredAttributes(const pb::ShardHeader& header, Fid fid, pb::Inode& in
 bool IsVisibleRecord(std::string_view key) {
   const auto table = static_cast<Table>(key.front());
   return table == Table::kInode || table == Table::kEntry || table == Table::kXattrs || table == Table::kQuota;
+}
+
+void UpdateReclamationIndex(ShardState& state, const pb::Attributes& previous, bool needs_reclamation) {
+  if (NeedsReclamation(previous) == needs_reclamation) return;
+  std::string key = MakeKey(Table::kReclamation, previous.fid());
+  needs_reclamation ? state.Put(std::move(key), "") : state.Delete(std::move(key));
 }
 
 uint32_t GetChangedBits(const pb::Inode& before, const pb::Inode& after) {
@@ -174,6 +181,7 @@ void ShardState::PutInode(pb::Inode& inode) {
   usage_.RecordChange(fid, previous ? GetCharge(*previous) : Charge(), GetCharge(inode));
   if (previous) {
     UpdatePolicyIndex(*this, *previous, inode);
+    UpdateReclamationIndex(*this, previous->attributes(), NeedsReclamation(attributes));
     const uint32_t bits = GetChangedBits(*previous, inode);
     if (bits != 0) effects_.changed_leases.push_back(MakeInodeLease(fid, bits));
   }
@@ -192,7 +200,10 @@ void ShardState::PutEncodedInode(Fid fid, std::string bytes) {
 }
 
 void ShardState::DeleteInode(Fid fid) {
-  if (const auto previous = GetSharedInode(fid)) usage_.RecordChange(fid, GetCharge(*previous), {});
+  if (const auto previous = GetSharedInode(fid)) {
+    usage_.RecordChange(fid, GetCharge(*previous), {});
+    UpdateReclamationIndex(*this, previous->attributes(), false);
+  }
   Delete(MakeKey(Table::kInode, fid));
   effects_.changed_leases.push_back(MakeInodeLease(fid, kAllInodeBits));
 }

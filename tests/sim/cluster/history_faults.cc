@@ -75,11 +75,9 @@ void HistoryFaults::RunOnWrongMetadata() {
   world_.RunFor(10s);
   // A shard whose old disks lacked nothing has served, and may have finished a purge that its right disks now lack.
   backup::Report report;
-  context_.monitor.SetAcceptsHistory(true);
   const Result<std::vector<ShardId>> halted_shards = world_.Run(
       operator_,
       backup::AcceptHistory(operator_.GetNetwork(), context_.scenario.config, /*allows_empty_shards=*/true, report));
-  context_.monitor.SetAcceptsHistory(false);
   if (!halted_shards.ok()) ReportViolation("on the right disks: {}", halted_shards.status().ToString());
   for (const ShardId shard : *halted_shards) {
     if (is_empty || !serving_shards.contains(shard)) ReportViolation("shard {} is halted on the right disks", shard);

@@ -101,9 +101,9 @@ void Monitor::ObserveRequest(const Message& message) {
   if (source == kMoverRole && target == kMetaRole && message.method / 100 != methods::kComplete.id / 100) {
     ReportViolation("a mover called method {}, which is not the coordinator's", message.method);
   }
-  if (accepts_history_ && source == kMetaRole && target == kDataRole && message.method == methods::kFindChunks.id)
-    return;
-  if (target == kMoverRole || (source == kMetaRole && target == kDataRole)) {
+  // An operator's command has rank 1, although it uses the certificate of a metadata node.
+  const bool is_from_shard = source == kMetaRole && message.source.GetNodeId() != 0;
+  if (target == kMoverRole || (is_from_shard && target == kDataRole)) {
     ReportViolation("{} waits for {}, which has a lower rank", message.source.GetName(), message.target.GetName());
   }
   if (const auto* request = MatchRequest(message, methods::kMutate)) ObserveMutation(message, *request);

@@ -35,8 +35,6 @@ class Monitor {
 
   // While the metadata nodes run on disks that will be discarded.
   void SetIgnoresStores(bool ignores_stores) { ignores_stores_ = ignores_stores; }
-  // Meanwhile a halted shard, for which no call waits, may ask the data nodes for its chunks.
-  void SetAcceptsHistory(bool accepts_history) { accepts_history_ = accepts_history; }
   // The shards that have meanwhile requested the purge of an outdated copy that the right disks still name.
   const std::set<ShardId>& GetPurgingShardsOnWrongDisks() const { return purging_shards_on_wrong_disks_; }
 
@@ -110,7 +108,6 @@ class Monitor {
   std::map<ObjectId, ShardId> superseded_objects_;
   std::set<ShardId> purging_shards_on_wrong_disks_;
   bool ignores_stores_ = false;
-  bool accepts_history_ = false;
 };
 
 }  // namespace firn::sim

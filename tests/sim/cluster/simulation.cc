@@ -260,7 +260,7 @@ class Simulation {
         [this] {
           return DescribeRecords({kInode, kEntry, kExtent, kChunk, kOrphan, kIntent, kDecision, kAction, kTemporaryFile,
                                   kPurge, kPurgeByObject, kLock, kPolicy, kDeletion, kDeletionQueue, kLastLink,
-                                  kDetachedObject, kLayoutCleanup});
+                                  kDetachedObject, kLayoutCleanup, kReclamation});
         },
         kBackgroundWorkTimeout);
     WaitUntil([this] { return DescribeLeftovers(); }, kBackgroundWorkTimeout);

@@ -1,26 +1,18 @@
-#include "client/chunk_reclaimer.h"
+#include "data/chunk_reclaimer.h"
 
 #include <algorithm>
 
+#include "common/reclamation.h"
+
 namespace firn {
-namespace {
-
-constexpr uint64_t kMinReplacedBytes = 64 * kKiB;
-
-}  // namespace
-
-bool ChunkReclaimer::IsNeeded(const pb::Attributes& attributes) {
-  const uint64_t data_bytes = attributes.size() - std::max<int64_t>(attributes.hole_bytes(), 0);
-  return attributes.replaced_bytes() > kMinReplacedBytes + data_bytes / 2;
-}
 
 Task<Status> ChunkReclaimer::ReclaimChunks() {
   uint64_t replaced_bytes = 0;
   for (uint64_t offset = 0; offset < kMaxFileSize;) {
-    const auto inode = co_await FetchPage(offset);
+    const auto inode = co_await file_.FetchPage(offset);
     FIRN_CO_RETURN_IF_ERROR(inode);
     if (offset == 0) {
-      if (!IsNeeded(inode->attributes())) co_return Status();
+      if (!NeedsReclamation(inode->attributes())) co_return Status();
       replaced_bytes = inode->attributes().replaced_bytes();
     }
     CountUsage(inode->layout());
@@ -28,16 +20,13 @@ Task<Status> ChunkReclaimer::ReclaimChunks() {
   }
   std::erase_if(usage_, [](const auto& chunk) { return 2 * chunk.second.used_bytes > chunk.second.length; });
   for (uint64_t offset = 0; offset < kMaxFileSize && !usage_.empty();) {
-    const auto inode = co_await FetchPage(offset);
+    const auto inode = co_await file_.FetchPage(offset);
     FIRN_CO_RETURN_IF_ERROR(inode);
+    attributes_ = inode->attributes();
     FIRN_CO_RETURN_IF_ERROR(co_await RelocatePage(inode->layout()));
     offset = inode->layout().end();
   }
   co_return co_await CommitCopies(replaced_bytes);
-}
-
-Task<Result<pb::GetInodeResponse>> ChunkReclaimer::FetchPage(uint64_t offset) {
-  return reader_.FetchInode(fid_, pb::LEASE_NONE, offset, GetNow() + kRequestTimeout);
 }
 
 void ChunkReclaimer::CountUsage(const pb::Layout& layout) {
@@ -67,24 +56,21 @@ Task<Status> ChunkReclaimer::CopySources(const std::vector<pb::Extent>& sources)
   // The chunk has been freed meanwhile, or is lost. Neither must keep the others from being freed.
   if (data.code() == pb::NOT_FOUND || data.code() == pb::CORRUPTED) co_return Status();
   FIRN_CO_RETURN_IF_ERROR(data);
-  if (data_.size() + length > kMaxChunkSize) FIRN_CO_RETURN_IF_ERROR(co_await CommitCopies());
+  if (builder_.GetSize() + length > kMaxCopySize) FIRN_CO_RETURN_IF_ERROR(co_await CommitCopies());
   for (size_t index = 0; index < sources.size(); ++index) {
-    copies_.push_back({sources[index], data_.size() + packed[index].offset()});
+    const std::string_view bytes = std::string_view(*data).substr(packed[index].offset(), packed[index].length());
+    copies_.push_back({sources[index], builder_.AddRange(sources[index].offset(), bytes)});
   }
-  data_ += *data;
   co_return Status();
 }
 
 Task<Status> ChunkReclaimer::CommitCopies(uint64_t examined_bytes) {
   if (copies_.empty() && examined_bytes == 0) co_return Status();
-  pb::Mutation mutation;
-  pb::CommitWrite& commit = *mutation.mutable_commit_write();
-  commit.set_fid(fid_);
+  pb::CommitWrite commit;
   commit.set_compacted_layout_generation(0);
   commit.mutable_relocation()->set_examined_bytes(examined_bytes);
   if (!copies_.empty()) {
-    const Result<ChunkId> chunk =
-        co_await uploader_.Store(fid_, std::make_shared<std::string>(std::exchange(data_, {})));
+    const Result<ChunkId> chunk = co_await file_.StoreChunk(builder_.TakeChunk(attributes_));
     FIRN_CO_RETURN_IF_ERROR(chunk);
     std::ranges::sort(copies_, {}, [](const Copy& copy) { return copy.source.offset(); });
     for (const Copy& copy : std::exchange(copies_, {})) {
@@ -94,7 +80,7 @@ Task<Status> ChunkReclaimer::CommitCopies(uint64_t examined_bytes) {
       extent.set_chunk_offset(copy.chunk_offset);
     }
   }
-  co_return (co_await sessions_.Mutate(caller_, std::move(mutation), GetNow() + kRequestTimeout)).status();
+  co_return co_await file_.Commit(std::move(commit));
 }
 
 }  // namespace firn
