@@ -35,8 +35,18 @@ def starve_process(pid):
 
 @requires_root
 @requires_visible_callers
-@expect_failure("a caller that processes its reply late starts the timeout of a removed name", strict=False)
 def test_starved_caller_leaves_no_stale_name(cluster):
+    rename_beside_starved_caller(cluster, delay=0.02)
+
+
+@requires_root
+@requires_visible_callers
+@pytest.mark.cluster_options(lease_duration="500ms")
+def test_caller_that_is_starved_beyond_the_lease_leaves_no_stale_name(cluster):
+    rename_beside_starved_caller(cluster, delay=0.8)
+
+
+def rename_beside_starved_caller(cluster, delay):
     """The pause makes the caller sleep in its lookup before it loses its priority."""
     mount = cluster.get_process("mount-1")
     for index in range(3):
@@ -51,7 +61,7 @@ def test_starved_caller_leaves_no_stale_name(cluster):
                 lookup = start_call(evaluate_expression, "os.stat('old')")
                 with starve_process(pid):
                     os.kill(mount.pid, signal.SIGCONT)
-                    time.sleep(0.02)
+                    time.sleep(delay)
                     os.rename(first / "old", first / "new")
             lookup.result(30)
             assert not (second / "old").exists()

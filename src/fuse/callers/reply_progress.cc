@@ -1,5 +1,7 @@
 #include "fuse/callers/reply_progress.h"
 
+#include <unistd.h>
+
 #include "io/notifier.h"
 #include "runtime/output_thread.h"
 #include "runtime/proc_files.h"
@@ -10,6 +12,7 @@ namespace {
 
 constexpr Duration kHiddenThreadDelay = 100ms;
 constexpr Duration kPollInterval = 500us;
+constexpr Duration kMaxPollInterval = 8ms;
 // One tick can be the rounding of a few microseconds.
 constexpr uint64_t kMinCpuTicks = 2;
 
@@ -26,7 +29,34 @@ std::optional<uint64_t> ReadTicksOfBusyThread(pid_t thread) {
   return stat ? std::optional(1 + stat->user_ticks + stat->system_ticks) : std::nullopt;
 }
 
+// As ReadTicksOfBusyThread, but a thread that was preempted outside FUSE is not busy. The stack is empty while the
+// thread has a CPU or after its exit, so each such sample counts as a tick.
+std::optional<uint64_t> ReadTicksInsideFuse(pid_t thread, uint64_t previous_ticks) {
+  static const bool can_read_stacks = !ReadProcFile(gettid(), "stack").empty();
+  if (!can_read_stacks) return ReadTicksOfBusyThread(thread);
+  const std::string stack = ReadProcFile(thread, "stack");
+  if (stack.empty()) return previous_ticks + 1;
+  return stack.find("fuse_") != std::string::npos ? std::optional(previous_ticks) : std::nullopt;
+}
+
 }  // namespace
+
+Task<> WaitUntilEntryIsProcessed(pid_t thread, Function<bool()> has_next_request) {
+  OutputThread::Drain();
+  uint64_t first_ticks = 0;
+  uint64_t ticks = 0;
+  for (Duration interval = kPollInterval; true; interval = std::min(2 * interval, kMaxPollInterval)) {
+    // The read waits for an execve, which may be waiting for this mount.
+    const auto read = GetSharedWorkerPool().Start([thread, ticks] { return ReadTicksInsideFuse(thread, ticks); });
+    while (!read.IsReady() && !has_next_request()) co_await read.TakeUntil(GetNow() + kMaxPollInterval);
+    const std::optional<uint64_t> sample = read.IsReady() ? co_await read.Take() : std::nullopt;
+    if (!sample || (first_ticks != 0 && *sample >= first_ticks + kMinCpuTicks)) break;
+    ticks = *sample;
+    if (first_ticks == 0) first_ticks = ticks;
+    co_await Sleep(interval);
+    if (has_next_request()) break;
+  }
+}
 
 Task<> WaitUntilReplyIsProcessed(pid_t thread, TimePoint send_time, TimePoint deadline) {
   OutputThread::Drain();  // Until its reply is written, the thread sleeps too.

@@ -14,6 +14,7 @@
 #include "fuse/kernel/call_record.h"
 #include "fuse/kernel/kernel_notifier.h"
 #include "fuse/kernel/node_table.h"
+#include "fuse/kernel/submounts.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -65,6 +66,12 @@ class KernelCache final : public CacheObserver {
   KernelCache(KernelNotifier& notifier, const NodeTable& nodes, bool cache_file_names)
       : notifier_(notifier), nodes_(nodes), cache_file_names_(cache_file_names) {}
 
+  // `checker` renews the leases on a name, and returns false if it no longer has `fid`.
+  using NameChecker = Function<Task<bool>(Fid parent, std::string name, Fid fid)>;
+  void SetNameChecker(NameChecker checker) { name_checker_ = std::move(checker); }
+  // Ends all tasks, which may be using that checker.
+  void CancelTasks() { tasks_.CancelAll(); }
+
   // Each returns the timeout in seconds for a reply, which must be sent without suspending.
   double GrantAttributes(const InodeInfo& inode);
   // The name of a file gets a brief timeout if `is_listed`, and otherwise none, unless `cache_file_names` is set.
@@ -90,6 +97,7 @@ class KernelCache final : public CacheObserver {
   Task<> InvalidateShard(ShardId shard) override;
 
  private:
+  static constexpr Duration kMaxKernelTimeout = 1s;
   static constexpr Duration kContentionDuration = 10s;
   static constexpr size_t kMaxContendedDirectoryCount = 4096;
   static constexpr Duration kMaxCallDuration = 30s;
@@ -104,17 +112,30 @@ class KernelCache final : public CacheObserver {
     TimePoint GetSettleTime() const { return reply_time + kLeaseMargin; }
     TimePoint GetEndTime() const { return expiry + kLeaseMargin; }
   };
-  struct Entry : Grant {
-    pid_t ending_thread = 0;    // The dentry is invalid once this thread has made its next request.
-    TimePoint next_grant_time;  // Set by PrepareToEndGrant.
-    // The request that got the last grant. Its thread processes the reply before it makes another one.
+  // A reply that grants names.
+  struct Reply {
+    struct Name {
+      EntryKey key;
+      Fid fid = 0;
+      Duration timeout;
+    };
+
     std::shared_ptr<const CallRecord> call;
     uint64_t request_count = 0;
-    TimePoint earlier_settle_time;  // Of the replies before the last.
+    TimePoint time;
+    std::vector<Name> names;
+    Future<bool> is_awaited;
+    Future<bool> is_processed;
 
-    TimePoint GetConfirmedSettleTime() const {
-      return call && call->GetRequestCount() == request_count ? GetSettleTime() : earlier_settle_time;
-    }
+    // A thread processes a reply before it makes another request.
+    bool HasNextRequest() const { return call->GetRequestCount() != request_count; }
+  };
+  struct Entry : Grant {
+    pid_t ending_thread = 0;                      // The dentry is invalid once this thread has made its next request.
+    TimePoint next_grant_time;                    // Set by PrepareToEndGrant.
+    std::vector<std::shared_ptr<Reply>> replies;  // That the kernel may not have processed.
+
+    bool HasEnded(TimePoint now) const { return replies.empty() && GetEndTime() <= now; }
   };
 
   double ExtendGrant(Grant& grant, TimePoint lease_expiry);
@@ -122,8 +143,14 @@ class KernelCache final : public CacheObserver {
   // end of that grant, and invalidates it if it would outlast its lease.
   void PostponeLateGrants();
   Task<> CheckRepliesLater();
-  // Returns once the kernel has processed the replies that have granted `entry`.
-  static Task<> WaitUntilSettled(Entry entry);
+  // The reply to the running request of `call`.
+  std::shared_ptr<Reply> GetReply(const CallRecord& call);
+  // Invalidates the names of `reply` if its thread has started their timeouts late.
+  Task<> FollowReply(std::shared_ptr<Reply> reply);
+  // Keeps the names leased, so that their changes wait for this mount, and invalidates those that have changed.
+  Task<> CheckNames(const Reply& reply);
+  // Returns whether the kernel has processed the replies that have granted `entry`.
+  static Task<bool> WaitForReplies(Entry entry, TimePoint deadline);
   void RemoveEndedGrants();
   // A change waits until the dentry's timeout if its invalidation blocks, and these waits add up in the queue for the
   // directory's lock. So after one of them, no dentry in or below `directory` is cached while its names keep changing.
@@ -137,6 +164,8 @@ class KernelCache final : public CacheObserver {
 
   Task<> InvalidateAttributes(Fid fid, bool includes_ended_grant = false);
   Task<> InvalidateEntry(EntryKey key);
+  // For a dentry whose timeout a thread without CPU has yet to start. Returns whether the kernel can no longer find it.
+  Task<bool> UnhashEntry(EntryKey key, Entry entry);
   Task<> InvalidateAclAt(Node node, TimePoint time);
 
   KernelNotifier& notifier_;
@@ -150,6 +179,9 @@ class KernelCache final : public CacheObserver {
   ExpiringMap<Fid, TimePoint> contention_ends_{kMaxContendedDirectoryCount, kContentionDuration};
   ExpiringMap<Fid, EntryKey> granted_names_{kMaxGrantedNameCount, kMaxCallDuration};
   std::list<NameObserver::Callback> name_callbacks_;
+  NameChecker name_checker_;
+  std::weak_ptr<Reply> last_reply_;
+  Submounts submounts_;
   TimePoint next_sweep_time_;
   std::optional<TimePoint> first_unchecked_time_;  // Replies with earlier grants are known to have been written.
   TaskScope tasks_;

@@ -42,6 +42,14 @@ Task<int> KernelNotifier::ExpireEntry([[maybe_unused]] Fid parent, [[maybe_unuse
 #endif
 }
 
+Task<int> KernelNotifier::UnhashEntry(Fid parent, std::string name, TimePoint deadline) {
+  return RunOnWorker(
+      [session = session_, parent, name = std::move(name)] {
+        return fuse_lowlevel_notify_inval_entry(session, ToNodeId(parent), name.c_str(), name.size());
+      },
+      deadline);
+}
+
 Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length) {
   co_return (co_await StartPageInvalidation(fid, offset, length).TakeUntil(deadline)).value_or(ETIMEDOUT);
 }

@@ -20,8 +20,9 @@ class KernelNotifier {
   int InvalidateAttributes(Fid fid);
 
   // Ends the dentry's validity. A reply that the kernel has not processed yet undoes it. ENOSYS before Linux 6.2.
-  // The older notification is not used: it unhashes the dentry, which detaches all mounts below it.
   Task<int> ExpireEntry(Fid parent, std::string name, TimePoint deadline);
+  // No reply undoes this. But it detaches all mounts below the dentry, and getcwd fails there until the next lookup.
+  Task<int> UnhashEntry(Fid parent, std::string name, TimePoint deadline);
 
   // A `length` of 0 means up to the end.
   Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length = 0);

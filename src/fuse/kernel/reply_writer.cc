@@ -7,6 +7,7 @@
 #include <span>
 
 #include "common/check.h"
+#include "fuse/kernel/reply_timeouts.h"
 #include "runtime/output_thread.h"
 
 namespace firn {
@@ -18,16 +19,23 @@ ssize_t WriteMessage(int descriptor, iovec* parts, int part_count, void* /*user_
   const auto& header = *static_cast<const fuse_out_header*>(parts->iov_base);
   OutputThread* output = OutputThread::GetCurrent();
   const bool is_notification = header.unique == 0;
+  const std::optional<TimedReply::Description> timed =
+      !is_notification && header.len > sizeof header ? TimedReply::GetCurrent() : std::nullopt;
   if (output == nullptr || is_notification || header.len > kMaxOffloadedSize || !output->ShouldOffload()) {
     OutputThread::Drain();
-    return writev(descriptor, parts, part_count);
+    const auto write_parts = [&] { return writev(descriptor, parts, part_count); };
+    if (!timed) return write_parts();
+    return WriteTimedReply(*timed, {static_cast<char*>(parts[1].iov_base), parts[1].iov_len}, write_parts);
   }
   std::string message;
   message.reserve(header.len);
   for (const iovec& part : std::span(parts, part_count))
     message.append(static_cast<const char*>(part.iov_base), part.iov_len);
-  output->Submit(
-      [descriptor, message = std::move(message)] { std::ignore = write(descriptor, message.data(), message.size()); });
+  output->Submit([descriptor, timed, message = std::move(message)]() mutable {
+    const auto write_message = [&] { return write(descriptor, message.data(), message.size()); };
+    std::ignore =
+        timed ? WriteTimedReply(*timed, std::span(message).subspan(sizeof header), write_message) : write_message();
+  });
   return header.len;
 }
 

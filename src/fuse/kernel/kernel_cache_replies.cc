@@ -1,0 +1,71 @@
+// The part of KernelCache that follows the replies with names until their threads have processed them. The kernel
+// starts a dentry's timeout on that thread, and so undoes an earlier ExpireEntry.
+#include "fuse/callers/reply_progress.h"
+#include "fuse/kernel/kernel_cache.h"
+
+namespace firn {
+namespace {
+
+// Most threads send their next request within this time, which spares the read of /proc.
+constexpr Duration kFirstCheckDelay = kLeaseMargin / 2;
+// Less than kLeaseMargin, so that the session lease is renewed before it ends.
+constexpr Duration kNameCheckInterval = kLeaseMargin / 2;
+
+}  // namespace
+
+std::shared_ptr<KernelCache::Reply> KernelCache::GetReply(const CallRecord& call) {
+  std::shared_ptr<Reply> reply = last_reply_.lock();
+  if (reply && reply->call.get() == &call && reply->request_count == call.GetRequestCount()) return reply;
+  last_reply_ = reply = std::make_shared<Reply>(call.shared_from_this(), call.GetRequestCount(), GetNow());
+  tasks_.Spawn(FollowReply(reply));
+  return reply;
+}
+
+Task<> KernelCache::FollowReply(std::shared_ptr<Reply> reply) {
+  co_await reply->is_awaited.TakeUntil(reply->time + kFirstCheckDelay);
+  if (!reply->HasNextRequest()) {
+    TaskScope name_checker;
+    name_checker.Spawn(CheckNames(*reply));
+    co_await WaitUntilEntryIsProcessed(reply->call->GetThread(), [&reply] { return reply->HasNextRequest(); });
+  }
+  const bool is_late = GetNow() > reply->time + kLeaseMargin;
+  for (const Reply::Name& name : reply->names) {
+    const auto position = is_late ? entries_.try_emplace(name.key).first : entries_.find(name.key);
+    if (position == entries_.end()) continue;
+    Entry& entry = position->second;
+    std::erase(entry.replies, reply);
+    if (!is_late) continue;
+    entry.reply_time = GetNow();
+    entry.expiry = std::max(entry.expiry, entry.reply_time + name.timeout);
+    tasks_.Spawn(InvalidateEntry(name.key));
+    notifier_.InvalidateAttributes(name.fid);
+  }
+  reply->is_processed.Set(true);
+}
+
+Task<> KernelCache::CheckNames(const Reply& reply) {
+  co_await Sleep(kLeaseMargin);
+  for (std::vector<Reply::Name> names = reply.names; name_checker_ && !names.empty();) {
+    std::vector<Reply::Name> current_names;
+    for (Reply::Name& name : names) {
+      if (!nodes_.IsKnown(name.key.first)) continue;
+      if (co_await name_checker_(nodes_.GetFid(name.key.first), name.key.second, name.fid)) {
+        current_names.push_back(std::move(name));
+      } else {
+        tasks_.Spawn(InvalidateEntry(std::move(name.key)));
+      }
+    }
+    names = std::move(current_names);
+    co_await Sleep(kNameCheckInterval);
+  }
+}
+
+Task<bool> KernelCache::WaitForReplies(Entry entry, TimePoint deadline) {
+  for (const std::shared_ptr<Reply>& reply : entry.replies) reply->is_awaited.Set(true);
+  for (const std::shared_ptr<Reply>& reply : entry.replies) {
+    if (!reply->HasNextRequest() && !co_await reply->is_processed.TakeUntil(deadline)) co_return false;
+  }
+  co_return true;
+}
+
+}  // namespace firn
