@@ -1,0 +1,36 @@
+"""The kernel's size after an open with O_TRUNC has overlapped a write on the same mount."""
+
+import os
+import random
+import time
+
+import pytest
+
+from support.marks import expect_failure
+from support.waiting import start_call
+
+RECORD_OFFSET = 5000
+RECORD = b"record"
+STALE_SIZE = expect_failure("after O_TRUNC beside a write, read and SEEK_END use too small a size", strict=False)
+
+
+@pytest.mark.parametrize("truncation", ["ftruncate", pytest.param("open", marks=STALE_SIZE)])
+def test_size_is_current_after_a_truncation_beside_a_write(directory, truncation):
+    path = directory / "file"
+    path.touch()
+    with path.open("r+b", buffering=0) as file:
+
+        def write_record():
+            time.sleep(random.uniform(0, 0.003))
+            os.pwrite(file.fileno(), RECORD, RECORD_OFFSET)
+
+        for _ in range(300):
+            writer = start_call(write_record)
+            with path.open("wb" if truncation == "open" else "r+b", buffering=0) as rewritten_file:
+                if truncation == "ftruncate":
+                    rewritten_file.truncate(0)
+                rewritten_file.write(b"header")
+            writer.result()
+            end_offset = file.seek(0, os.SEEK_END)
+            read_length = len(os.pread(file.fileno(), 2 * RECORD_OFFSET, 0))
+            assert end_offset == read_length == os.fstat(file.fileno()).st_size
