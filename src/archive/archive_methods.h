@@ -17,10 +17,13 @@ inline constexpr uint32_t kCatalogRoles = kClientRole | kDriveRoles;
 
 inline constexpr Method<pb::AcquireDriveRequest, pb::AcquireDriveResponse> kAcquireDrive{500, "AcquireDrive",
                                                                                          kDriveRoles};
-inline constexpr Method<pb::DriveLeaseRequest, pb::Empty> kRenewDrive{501, "RenewDrive", kDriveRoles};
+inline constexpr Method<pb::DriveLeaseRequest, pb::Empty> kRenewDrive{501, "RenewDrive", kDriveRoles,
+                                                                      MethodKind::kTransfer};
 inline constexpr Method<pb::DriveLeaseRequest, pb::Empty> kReleaseDrive{502, "ReleaseDrive", kDriveRoles};  // One-way.
-inline constexpr Method<pb::ReadCopiesRequest, pb::ReadCopiesResponse> kReadCopies{503, "ReadCopies", kDriveRoles};
-inline constexpr Method<pb::AppendCopiesRequest, pb::Empty> kAppendCopies{504, "AppendCopies", kMoverRole};
+inline constexpr Method<pb::ReadCopiesRequest, pb::ReadCopiesResponse> kReadCopies{503, "ReadCopies", kDriveRoles,
+                                                                                   MethodKind::kTransfer};
+inline constexpr Method<pb::AppendCopiesRequest, pb::Empty> kAppendCopies{504, "AppendCopies", kMoverRole,
+                                                                          MethodKind::kTransfer};
 inline constexpr Method<pb::FlushCopiesRequest, pb::CopyResults> kFlushCopies{505, "FlushCopies", kMoverRole};
 // One-way. These copies failed their checksums. The node rebuilds them.
 inline constexpr Method<pb::ObjectIds, pb::Empty> kReportBadCopies{506, "ReportBadCopies", kDriveRoles};

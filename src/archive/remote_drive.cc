@@ -6,7 +6,6 @@ namespace firn {
 namespace {
 
 constexpr Duration kRenewalInterval = kDriveLeaseDuration / 8;
-constexpr Duration kRenewalTimeout = kDriveLeaseDuration / 4;
 constexpr uint64_t kMaxBatchBytes = 2 * kMiB;
 constexpr uint64_t kBatchesPerSecond = 20;
 
@@ -63,18 +62,23 @@ Duration RemoteDrive::GetTransferTimeout() const {
          std::chrono::seconds(2 * bytes_in_flight_ / config_.archive_bandwidth);
 }
 
+// On a narrow link a response waits behind the copies, and the next renewal must not wait for it.
 Task<> RemoteDrive::RenewLease() {
-  pb::DriveLeaseRequest request;
-  request.set_lease(lease_);
   while (failure_.ok()) {
     co_await Sleep(kRenewalInterval);
-    const Result<pb::Empty> response =
-        co_await CallNode(network_, {node_}, methods::kRenewDrive, request, kRenewalTimeout);
-    if (response.ok()) {
-      last_contact_ = GetNow();
-    } else if (response.code() != pb::TIMED_OUT || GetNow() - last_contact_ > kDriveLeaseDuration) {
-      Fail(Status(response.code(), fmt::format("lost the drive on node {}: {}", node_, response.status().message())));
-    }
+    tasks_.Spawn(SendRenewal());
+  }
+}
+
+Task<> RemoteDrive::SendRenewal() {
+  pb::DriveLeaseRequest request;
+  request.set_lease(lease_);
+  const Result<pb::Empty> response =
+      co_await CallNode(network_, {node_}, methods::kRenewDrive, request, kDriveLeaseDuration, kMaxTransferDuration);
+  if (response.ok()) {
+    last_contact_ = GetNow();
+  } else if (response.code() != pb::TIMED_OUT || GetNow() - last_contact_ >= kDriveLeaseDuration) {
+    Fail(Status(response.code(), fmt::format("lost the drive on node {}: {}", node_, response.status().message())));
   }
 }
 

@@ -35,7 +35,7 @@ class RemoteDrive {
     while (failure_.ok()) {
       const Duration timeout =
           timeout_factor * (method.id == methods::kFlushCopies.id ? kControlTimeout : GetTransferTimeout());
-      Result<Response> response = co_await CallNode(network_, {node_}, method, request, timeout);
+      Result<Response> response = co_await CallNode(network_, {node_}, method, request, timeout, kMaxTransferDuration);
       if (response.ok()) {
         last_contact_ = GetNow();
         co_return response;
@@ -71,6 +71,7 @@ class RemoteDrive {
 
   Duration GetTransferTimeout() const;
   Task<> RenewLease();
+  Task<> SendRenewal();
 
   Network& network_;
   const ClusterConfig& config_;

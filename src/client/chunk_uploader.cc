@@ -12,6 +12,10 @@ namespace {
 
 constexpr Duration kCapacityCheckInterval = 2s;
 constexpr Duration kPostponementInterval = kFenceDelay / 5;
+// An upload that outlasts its deadline by the margin is making progress. That shows before a write's timeout.
+constexpr Duration kUploadTimeout = 8s;
+constexpr Duration kDeadlineMargin = 1s;
+static_assert(kUploadTimeout + kDeadlineMargin < kRequestTimeout);
 
 }  // namespace
 
@@ -45,17 +49,24 @@ Task<Result<ChunkId>> ChunkUploader::Upload(Fid fid, std::shared_ptr<const std::
   const TimePoint start_time = GetNow();
   const uint64_t window_size = window_.GetSize();
   const ChunkId id{.fid = fid, .epoch = sessions_.GetSession(fid).GetWriteEpoch(), .nonce = nonce};
-  const Status status = co_await chunks_.WriteSharedChunk(id, data, start_time + kRequestTimeout);
+  const auto deadline = deadlines_.insert(start_time + kUploadTimeout);
+  const absl::Cleanup remove_deadline = [this, deadline] { deadlines_.erase(deadline); };
+  const Status status = co_await chunks_.WriteSharedChunk(id, data, *deadline);
   window_.RecordUpload(data->size(), GetNow() - start_time, window_size);
   FIRN_CO_RETURN_IF_ERROR(status);
   progress_time_ = GetNow();
   co_return id;
 }
 
+TimePoint ChunkUploader::GetProgressTime() const {
+  const bool has_slow_upload = !deadlines_.empty() && GetNow() > *deadlines_.begin() + kDeadlineMargin;
+  return has_slow_upload ? GetNow() : progress_time_;
+}
+
 Task<> ChunkUploader::WaitForBacklog() {
   const TimePoint deadline = GetNow() + kRequestTimeout;
   while (IsBacklogFull()) {
-    const TimePoint wake_time = std::min(deadline, progress_time_ + kRequestTimeout);
+    const TimePoint wake_time = std::min(deadline, GetProgressTime() + kRequestTimeout);
     if (GetNow() >= wake_time) break;
     co_await write_buffer_.WaitForRelease(wake_time);
   }
@@ -68,7 +79,7 @@ Task<> ChunkUploader::PostponeFences() {
     std::map<ShardId, pb::CheckChunksRequest> requests;
     for (const auto& [fid, file] : uploading_files_) {
       // Uploads that keep failing leave garbage, which must not pile up.
-      if (GetNow() >= file.start_time + kPostponementInterval && GetNow() < progress_time_ + kFenceDelay)
+      if (GetNow() >= file.start_time + kPostponementInterval && GetNow() < GetProgressTime() + kFenceDelay)
         requests[GetShard(fid)].add_uploading_fids(fid);
     }
     std::vector<Task<Result<pb::CheckChunksResponse>>> calls;

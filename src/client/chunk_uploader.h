@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "client/namespace_reader.h"
@@ -27,9 +28,9 @@ class ChunkUploader {
   // the tiering policy does not free enough of them within kSpaceTimeout. The default nonce is random.
   Task<Result<ChunkId>> Store(Fid fid, std::shared_ptr<const std::string> data, std::optional<uint64_t> nonce = {});
 
-  // The time of the latest upload that has succeeded or has ended a pause.
-  TimePoint GetProgressTime() const { return progress_time_; }
-  bool IsMakingProgress() const { return GetNow() < progress_time_ + kRequestTimeout; }
+  // The latest time at which an upload has succeeded, has ended a pause, or was known to be on its way.
+  TimePoint GetProgressTime() const;
+  bool IsMakingProgress() const { return GetNow() < GetProgressTime() + kRequestTimeout; }
   bool IsUploading(Fid fid) const { return uploading_files_.contains(fid); }
   // For a write that must not fail: waits while the backlog is full and uploads succeed, for up to kRequestTimeout.
   Task<> WaitForBacklog();
@@ -58,6 +59,7 @@ class ChunkUploader {
   };
   std::map<Fid, UploadingFile> uploading_files_;
   TimePoint progress_time_;
+  std::multiset<TimePoint> deadlines_;  // Of the running uploads.
   uint64_t written_total_ = 0;
   uint64_t safe_total_ = UINT64_MAX;  // Up to this written_total_, the last check found enough space.
   bool has_failed_for_space_ = false;

@@ -36,10 +36,10 @@ std::pair<uint64_t, size_t> GetMergedRead(std::span<const pb::Extent> extents) {
 
 class ReplicatedChunkClient final : public ChunkClient {
  public:
-  ReplicatedChunkClient(Network& network, const ClusterConfig& config, uint32_t reactor_key)
+  ReplicatedChunkClient(Network& network, const ClusterConfig& config, uint32_t reactor_key, Duration max_read_overtime)
       : network_(network),
         maps_(network, config),
-        reader_(network, suspects_, reactor_key),
+        reader_(network, suspects_, reactor_key, max_read_overtime),
         writer_(network, suspects_, reactor_key) {}
 
   Task<Status> WriteChunk(ChunkId id, std::string data, TimePoint deadline) override {
@@ -151,8 +151,9 @@ class ReplicatedChunkClient final : public ChunkClient {
 
 }  // namespace
 
-std::unique_ptr<ChunkClient> ChunkClient::Create(Network& network, const ClusterConfig& config, uint32_t reactor_key) {
-  return std::make_unique<ReplicatedChunkClient>(network, config, reactor_key);
+std::unique_ptr<ChunkClient> ChunkClient::Create(Network& network, const ClusterConfig& config, uint32_t reactor_key,
+                                                 Duration max_read_overtime) {
+  return std::make_unique<ReplicatedChunkClient>(network, config, reactor_key, max_read_overtime);
 }
 
 }  // namespace firn

@@ -13,13 +13,15 @@ namespace firn {
 // Reads and writes chunks on the data nodes. Clients and movers use it.
 class ChunkClient {
  public:
-  // For `reactor_key`, see Destination.
-  static std::unique_ptr<ChunkClient> Create(Network& network, const ClusterConfig& config, uint32_t reactor_key = 0);
+  // For `reactor_key`, see Destination. A read that makes progress may outlast its deadline by `max_read_overtime`.
+  static std::unique_ptr<ChunkClient> Create(Network& network, const ClusterConfig& config, uint32_t reactor_key = 0,
+                                             Duration max_read_overtime = 0s);
 
   virtual ~ChunkClient() = default;
 
   // Stores `data` (1 to kMaxChunkSize bytes) durably on all replicas, or on a majority of them if one is down or
-  // slow. Retries until `deadline`. Fails with NO_SPACE, UNAVAILABLE or TIMED_OUT.
+  // slow. Retries until `deadline`, and after that waits only for requests that make progress. Fails with NO_SPACE,
+  // UNAVAILABLE or TIMED_OUT.
   virtual Task<Status> WriteChunk(ChunkId id, std::string data, TimePoint deadline) = 0;
 
   // As WriteChunk, for a caller that keeps `data`. An implementation with threads makes its copy on one of them.

@@ -67,7 +67,8 @@ Task<bool> ChunkMigrator::DropCopiedChunks(const std::vector<ChunkId>& ids) {
   std::set<ChunkId> copied_ids(ids.begin(), ids.end());
   for (auto& [node, request] : requests) {
     request.set_placement_version(version);
-    const auto response = co_await CallNode(network_, {node}, methods::kFindChunks, request, kFindTimeout);
+    const auto response =
+        co_await CallNode(network_, {node}, methods::kFindChunks, request, kFindTimeout, kMaxTransferDuration);
     for (int index = 0; index < request.ids_size(); ++index) {
       const bool is_intact = response.ok() && index < response->is_intact_size() && response->is_intact(index);
       if (!is_intact) copied_ids.erase(ChunkId::FromProto(request.ids(index)));

@@ -18,7 +18,11 @@ constexpr Duration kCapacityPollInterval = 100ms;
 
 ChunkRepairer::ChunkRepairer(Network& network, NodeId node, ChunkStore& store, ShardRouter& router,
                              StoreFunction store_chunks)
-    : node_(node), store_(store), router_(router), store_chunks_(std::move(store_chunks)), reader_(network, suspects_) {
+    : node_(node),
+      store_(store),
+      router_(router),
+      store_chunks_(std::move(store_chunks)),
+      reader_(network, suspects_, /*reactor_key=*/0, kMaxTransferDuration) {
   tasks_.Spawn(RunRepairs());
   tasks_.Spawn(RunLossReports());
 }

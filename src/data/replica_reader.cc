@@ -6,6 +6,7 @@
 
 #include "cluster/placement.h"
 #include "io/task_scope.h"
+#include "rpc/progress_report.h"
 
 namespace firn {
 namespace {
@@ -60,7 +61,7 @@ Task<Result<std::string>> ReplicaReader::Read(ChunkId id, std::vector<NodeId> re
   request.set_placement_version(GetPlacementVersion(network_));
   for (Duration timeout = kFirstAttemptTimeout;; timeout = std::min(2 * timeout, kMaxAttemptTimeout)) {
     std::ranges::partition(replicas, [this](NodeId node) { return !suspects_.Contains(node); });
-    Result<std::string> data = co_await RunRound(request, replicas, std::min(timeout, deadline - GetNow()));
+    Result<std::string> data = co_await RunRound(request, replicas, timeout, deadline);
     if (data.code() != pb::UNAVAILABLE || GetNow() + kRetryDelay >= deadline) co_return data;
     co_await Sleep(kRetryDelay);
     if (GetPlacementVersion(network_) != request.placement_version()) co_return pb::STALE;
@@ -68,31 +69,36 @@ Task<Result<std::string>> ReplicaReader::Read(ChunkId id, std::vector<NodeId> re
 }
 
 Task<Result<std::string>> ReplicaReader::RunRound(const pb::ReadChunkRequest& request,
-                                                  const std::vector<NodeId>& replicas, Duration timeout) {
+                                                  const std::vector<NodeId>& replicas, Duration timeout,
+                                                  TimePoint deadline) {
   Round round{.replicas = replicas, .errors = std::vector<std::optional<Status>>(replicas.size())};
   TaskScope scope;
-  const TimePoint deadline = GetNow() + timeout;
-  for (size_t index = 0; index < replicas.size() && !round.data && GetNow() < deadline; ++index) {
-    scope.Spawn(AskReplica(round, index, request, deadline - GetNow()));
+  const TimePoint round_deadline = std::min(deadline, GetNow() + timeout);
+  size_t asked_count = 0;
+  while (asked_count < replicas.size() && !round.data && GetNow() < deadline) {
+    const size_t index = asked_count++;
+    const Duration remaining = std::min(deadline - GetNow(), std::max(round_deadline - GetNow(), timeout / 2));
+    scope.Spawn(AskReplica(round, index, request, remaining, AddTimeout(deadline, max_overtime_)));
     const TimePoint hedge_time = GetNow() + GetHedgeDelay(request.length());
     while (!round.data && !round.errors[index] && GetNow() < hedge_time) co_await round.answered.Wait(hedge_time);
     if (!round.data && !round.errors[index]) suspects_.Add(replicas[index]);
   }
-  while (!round.data && round.CountErrors() < replicas.size() && GetNow() < deadline) {
+  while (!round.data && round.CountErrors() < asked_count) {
     const TimePoint limit = round.IsAbsentFromMajority() || round.CountAnswers(pb::STALE) > 0
                                 ? std::min(deadline, GetNow() + kMinorityTimeout)
-                                : deadline;
+                                : kNoDeadline;
     if (!co_await round.answered.Wait(limit)) break;
   }
   if (round.data) co_return std::move(*round.data);
   co_return round.GetError();
 }
 
-Task<> ReplicaReader::AskReplica(Round& round, size_t index, const pb::ReadChunkRequest& request, Duration timeout) {
+Task<> ReplicaReader::AskReplica(Round& round, size_t index, const pb::ReadChunkRequest& request, Duration timeout,
+                                 TimePoint deadline) {
   const NodeId node = round.replicas[index];
   const TimePoint start = GetNow();
   Result<pb::ReadChunkResponse> response =
-      co_await CallNode(network_, {node, reactor_key_}, methods::kReadChunk, request, timeout);
+      co_await CallNode(network_, {node, reactor_key_}, methods::kReadChunk, request, timeout, deadline - start);
   if (response.ok()) {
     RecordLatency(node, GetNow() - start, response->data().size());
     round.data = std::move(*response->mutable_data());
@@ -112,10 +118,11 @@ void ReplicaReader::RecordLatency(NodeId node, Duration latency, uint64_t length
   if (late_answers_.RecordAnswer(node, latency, expected_latency)) suspects_.Add(node);
 }
 
-// Follows the observed latency, so that an overloaded cluster does not get every read three times.
+// Follows the observed latency, so that an overloaded cluster or a narrow link does not get every read three times.
 Duration ReplicaReader::GetHedgeDelay(uint64_t length) const {
   const Duration transfer_time = kHedgeDelayPerByte * static_cast<int64_t>(length);
-  return std::clamp(4 * average_latency_ + transfer_time, kMinHedgeDelay, kMaxHedgeDelay);
+  return std::clamp(4 * average_latency_ + transfer_time, kMinHedgeDelay,
+                    std::max(kMaxHedgeDelay, 2 * average_latency_));
 }
 
 }  // namespace firn

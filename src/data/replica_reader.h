@@ -56,8 +56,9 @@ inline constexpr uint64_t kAllReplicasAnswered = 1;
 // Reads a chunk from whichever replica delivers it, and asks the next one when a replica is slower than usual.
 class ReplicaReader {
  public:
-  ReplicaReader(Network& network, SuspectList& suspects, uint32_t reactor_key = 0)
-      : network_(network), suspects_(suspects), reactor_key_(reactor_key) {}
+  // A request that makes progress may outlast the deadline of its read by `max_overtime`.
+  ReplicaReader(Network& network, SuspectList& suspects, uint32_t reactor_key, Duration max_overtime)
+      : network_(network), suspects_(suspects), reactor_key_(reactor_key), max_overtime_(max_overtime) {}
 
   // Errors are those of ChunkClient::ReadChunk. A `length` of 0 reads to the end of the chunk. Fails with
   // STALE if a newer placement than that of `replicas` exists, and they do not deliver the chunk.
@@ -68,14 +69,16 @@ class ReplicaReader {
   struct Round;
 
   Task<Result<std::string>> RunRound(const pb::ReadChunkRequest& request, const std::vector<NodeId>& replicas,
-                                     Duration timeout);
-  Task<> AskReplica(Round& round, size_t index, const pb::ReadChunkRequest& request, Duration timeout);
+                                     Duration timeout, TimePoint deadline);
+  Task<> AskReplica(Round& round, size_t index, const pb::ReadChunkRequest& request, Duration timeout,
+                    TimePoint deadline);
   void RecordLatency(NodeId node, Duration latency, uint64_t length);
   Duration GetHedgeDelay(uint64_t length) const;
 
   Network& network_;
   SuspectList& suspects_;
   const uint32_t reactor_key_;
+  const Duration max_overtime_;
   Duration average_latency_ = 0s;
   NodeId last_node_ = 0;
   Duration last_latency_ = 0s;

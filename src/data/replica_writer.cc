@@ -16,7 +16,7 @@ constexpr uint64_t kMaxRequestBytes = 1 * kMiB;  // A larger chunk travels alone
 constexpr uint64_t kMaxBacklogBytes = 32 * kMiB;
 constexpr uint64_t kOverheadPerChunk = 512;
 constexpr Duration kFirstAttemptTimeout = 3s;
-// A repeat of a request that is still being sent would only queue behind it.
+// For the disk. The timeout starts when the request has been sent.
 constexpr Duration kTimeoutPerMebibyte = 1s;
 constexpr int kMaxTimeoutDoublings = 2;
 constexpr Duration kMinStragglerDelay = 50ms;
@@ -84,7 +84,11 @@ Task<Status> ReplicaWriter::WaitForMajority(const std::shared_ptr<PendingWrite>&
         write->request.chunks(0).placement_version() != GetPlacementVersion(network_)) {
       co_return write->MakeError(pb::STALE);
     }
-    if (GetNow() >= deadline) co_return write->MakeError(pb::UNAVAILABLE);
+    if (GetNow() >= deadline) {
+      if (!IsMakingProgress(*write)) co_return write->MakeError(pb::UNAVAILABLE);
+      co_await write->changed.Wait(GetNow() + kForegroundRetryDelay);
+      continue;
+    }
 
     TimePoint wake_time = deadline;
     for (size_t index = 0; index < write->replicas.size(); ++index) {
@@ -112,6 +116,15 @@ Task<> ReplicaWriter::WaitForRemainingReplicas(PendingWrite& write, TimePoint st
     }
     if (late_answers_.RecordAnswer(replica.node, GetNow() - start_time, majority_latency)) suspects_.Add(replica.node);
   }
+}
+
+bool ReplicaWriter::IsMakingProgress(const PendingWrite& write) const {
+  using State = PendingWrite::State;
+  const size_t count = std::ranges::count_if(write.replicas, [this](const PendingWrite::Replica& replica) {
+    return replica.state == State::kStored ||
+           (replica.state == State::kQueued && replica.error.ok() && channels_.at(replica.node).timeout_count == 0);
+  });
+  return count > write.replicas.size() / 2;
 }
 
 bool ReplicaWriter::IsSuspect(NodeId node) const {
@@ -167,7 +180,7 @@ Task<> ReplicaWriter::SendBatch(NodeId node, Channel& channel) {
                            kTimeoutPerMebibyte * (size / kMiB);
   const pb::WriteChunksRequest& request = batch.size() > 1 ? merged : batch.front().write->request;
   const Result<pb::Empty> result =
-      co_await CallNode(network_, {node, reactor_key_}, methods::kWriteChunks, request, timeout);
+      co_await CallNode(network_, {node, reactor_key_}, methods::kWriteChunks, request, timeout, kMaxTransferDuration);
 
   channel.sent_bytes -= size;
   --channel.request_count;

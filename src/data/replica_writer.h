@@ -44,6 +44,8 @@ class ReplicaWriter {
 
   Task<Status> WaitForMajority(const std::shared_ptr<PendingWrite>& write, TimePoint deadline);
   Task<> WaitForRemainingReplicas(PendingWrite& write, TimePoint start_time, TimePoint deadline);
+  // Whether a majority has the chunk, or has it queued on a channel whose latest request has not timed out.
+  bool IsMakingProgress(const PendingWrite& write) const;
   bool IsSuspect(NodeId node) const;
   void Enqueue(NodeId node, Delivery delivery);
   Task<> RunChannel(NodeId node, Channel& channel);

@@ -27,7 +27,7 @@ class Mover final : public Service {
         router_(network, config_),
         map_follower_(environment, 0, {}),
         archive_(ArchiveClient::Create(network, config_)),
-        chunks_(ChunkClient::Create(network, config_)),
+        chunks_(ChunkClient::Create(network, config_, /*reactor_key=*/0, kMaxTransferDuration)),
         claims_(router_),
         temporary_files_(*chunks_),
         links_(network, router_.GetMapClient()) {

@@ -13,6 +13,7 @@ namespace firn::raft {
 namespace {
 
 constexpr Duration kPageTimeout = 1s;
+constexpr Duration kMaxPageDuration = 30s;  // Other traffic on the connection also counts as progress.
 constexpr Duration kPageRetryInterval = 20ms;
 
 using SharedPage = std::shared_ptr<pb::CheckpointPage>;
@@ -35,7 +36,7 @@ Task<> ReadPage(const KeyValueReader& snapshot, std::string begin, uint64_t page
 Task<bool> DeliverPage(Network& network, Destination destination, const Core& core, const pb::CheckpointPage& page) {
   while (core.IsCheckpointActive(destination.node, page.header(), GetNow())) {
     const Result<pb::CheckpointPageResponse> response =
-        co_await CallNode(network, destination, methods::kInstallCheckpointPage, page, kPageTimeout);
+        co_await CallNode(network, destination, methods::kInstallCheckpointPage, page, kPageTimeout, kMaxPageDuration);
     if (response.ok() && response->is_finished()) break;
     if (response.ok() && !page.pairs().empty()) co_return true;
     co_await Sleep(kPageRetryInterval);

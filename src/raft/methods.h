@@ -10,7 +10,7 @@ inline constexpr Method<pb::RaftMessageBatch, pb::Empty> kDeliverRaftMessages{10
 
 // For the methods below, the reactor key is the group.
 inline constexpr Method<pb::CheckpointPage, pb::CheckpointPageResponse> kInstallCheckpointPage{
-    101, "InstallCheckpointPage", kMetaRole};
+    101, "InstallCheckpointPage", kMetaRole, MethodKind::kTransfer};
 
 // For one minute, lets the callee win an election that needs all voters without `lost_voters`. Changes that only
 // those voters stored are lost. Does nothing if the callee has a leader. Fails with INVALID_ARGUMENT unless the

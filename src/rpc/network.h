@@ -47,12 +47,16 @@ enum class MethodKind : uint8_t {
   kImmediate,  // Starts when it arrives, so other requests may depend on it.
   kQueueable,  // A busy metadata server queues it if a client sent it, and reports progress until it has answered.
   kLongPoll,   // Starts when it arrives. The destination's silence is no sign of a failure until the timeout.
+  kTransfer,   // Starts when it arrives. Its timeout counts from the last time that its connection has carried data.
 };
+
+// A max_timeout for MethodKind::kTransfer. It ends a request that hangs while others keep its connection busy.
+inline constexpr Duration kMaxTransferDuration = std::chrono::minutes(10);
 
 struct CallOptions {
   Duration timeout{0};
-  // If above `timeout`, the network may wait up to this long while the destination reports that it has the request.
-  // A repeat would then only add to its load.
+  // If above `timeout`, the network may wait up to this long while the destination reports that it has the request,
+  // or a transfer makes progress. A repeat would then only add to its load.
   Duration max_timeout{0};
   MethodKind kind = MethodKind::kImmediate;
   Duration age{0};  // Set by the network; see Network::SetAgeSource.

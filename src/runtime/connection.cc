@@ -24,6 +24,13 @@ constexpr Duration kMaxAcceptorSilence = 500ms;
 // No bytes are accepted from a peer whose certificate was last checked longer ago than this.
 constexpr Duration kPeerCheckInterval = 1s;
 
+tcp_info ReadTcpInfo(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 void Connection::Attach(Owner& owner) {
@@ -76,10 +83,13 @@ size_t Connection::GetUnreadSize() const {
 }
 
 SegmentCounts Connection::GetSegmentCounts() const {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(stream_.GetDescriptor(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = ReadTcpInfo(stream_.GetDescriptor());
   return {info.tcpi_data_segs_out, info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups)};
+}
+
+uint64_t Connection::GetDeliveredSize() const {
+  const tcp_info info = ReadTcpInfo(stream_.GetDescriptor());
+  return info.tcpi_bytes_acked + info.tcpi_bytes_received;
 }
 
 void Connection::HandleEvent() {

@@ -53,6 +53,8 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
   uint64_t GetReceivedSize() const { return received_size_ + GetUnreadSize(); }
   size_t GetUnreadSize() const;
   SegmentCounts GetSegmentCounts() const;
+  // The bytes that TCP has delivered in both directions. It makes a system call.
+  uint64_t GetDeliveredSize() const;
   Result<Identity> GetPeerIdentity() const { return ReadIdentity(stream_.GetPeerCertificate()); }
 
  private:

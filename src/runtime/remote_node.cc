@@ -9,6 +9,10 @@ namespace {
 constexpr size_t kMaxQueuedRequestSize = 256 * kMiB;
 constexpr size_t kMaxQueuedOneWaySize = 64 * kMiB;
 
+// A transfer makes progress if its connection carries more than keepalives and probes in each interval.
+constexpr Duration kProgressCheckInterval = 500ms;
+constexpr uint64_t kMinProgressSize = 4 * kKiB;
+
 }  // namespace
 
 RemoteNode::RemoteNode(const NetworkContext& context, NodeId node)
@@ -25,9 +29,12 @@ void RemoteNode::Call(MethodId method, uint32_t reactor_key, const google::proto
                       CallOptions options, Network::ResponseCallback callback) {
   const uint64_t call_id = next_call_id_++;
   const TimePoint now = loop_.GetNow();
-  calls_[call_id] = {std::move(callback),
-                     loop_.StartTimer(AddTimeout(now, options.timeout), [this, call_id] { ExpireCall(call_id); }),
-                     AddTimeout(now, options.max_timeout), reactor_key, options.kind == MethodKind::kLongPoll};
+  const bool is_transfer = options.kind == MethodKind::kTransfer;
+  const Duration delay = is_transfer ? std::min(options.timeout, kProgressCheckInterval) : options.timeout;
+  PendingCall& call = calls_[call_id] = {
+      std::move(callback), loop_.StartTimer(AddTimeout(now, delay), [this, call_id] { ExpireCall(call_id); }),
+      AddTimeout(now, options.max_timeout), reactor_key, options.kind == MethodKind::kLongPoll};
+  if (is_transfer) call.transfer = {.timeout = options.timeout, .deadline = AddTimeout(now, options.timeout)};
   const Status status =
       Submit(MakeRequestHeader(method, reactor_key, call_id, options), request, kMaxQueuedRequestSize);
   if (!status.ok()) FailCall(call_id, status.code(), status.message());
@@ -84,6 +91,7 @@ void RemoteNode::RecordTransmission(const FrameHeader& header, Channel& channel)
   if (header.kind == FrameKind::kRequest) {
     PendingCall& call = calls_.at(header.call_id);
     call.channel = &channel;
+    if (call.transfer) call.transfer->delivered_size = channel.GetEstablishedConnection()->GetDeliveredSize();
     if (call.is_long_poll) return;
   }
   channel.ExpectResponse();
@@ -114,18 +122,29 @@ bool RemoteNode::IsAbandoned(const WaitingFrame& frame) const {
   return frame.header.kind == FrameKind::kRequest && !calls_.contains(frame.header.call_id);
 }
 
+TimePoint RemoteNode::CheckProgress(PendingCall& call) {
+  TransferProgress& progress = *call.transfer;
+  const TimePoint now = loop_.GetNow();
+  if (const Connection* connection = call.channel != nullptr ? call.channel->GetEstablishedConnection() : nullptr) {
+    const uint64_t size = connection->GetDeliveredSize();
+    if (size >= std::exchange(progress.delivered_size, size) + kMinProgressSize)
+      progress.deadline = AddTimeout(now, progress.timeout);
+  }
+  return std::min(progress.deadline, now + kProgressCheckInterval);
+}
+
 void RemoteNode::ExpireCall(uint64_t call_id) {
   PendingCall& call = calls_.at(call_id);
   const bool may_be_sent = call.channel != nullptr;
-  if (may_be_sent) {
-    const TimePoint deadline =
-        std::min(call.latest_deadline, call.channel->GetExtendedDeadline(call.reactor_key, call_id));
-    if (deadline > loop_.GetNow()) {
-      call.timer = loop_.StartTimer(deadline, [this, call_id] { ExpireCall(call_id); });
-      return;
-    }
-    if (call.is_long_poll) call.channel->ExpectResponse();
+  TimePoint deadline = call.transfer ? CheckProgress(call) : TimePoint();
+  if (may_be_sent && deadline <= loop_.GetNow())
+    deadline = call.channel->GetExtendedDeadline(call.reactor_key, call_id);
+  deadline = std::min(deadline, call.latest_deadline);
+  if (deadline > loop_.GetNow()) {
+    call.timer = loop_.StartTimer(deadline, [this, call_id] { ExpireCall(call_id); });
+    return;
   }
+  if (may_be_sent && call.is_long_poll) call.channel->ExpectResponse();
   CompleteCall(call_id, may_be_sent
                             ? Status(pb::TIMED_OUT, DescribeNode(context_, node_) + ": no response in time")
                             : Status(pb::UNREACHABLE, DescribeNode(context_, node_) + ": not connected in time"));

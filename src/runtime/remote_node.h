@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,11 @@ class RemoteNode final : private Channel::Owner {
   SegmentCounts GetSegmentCounts(uint32_t reactor_key);
 
  private:
+  struct TransferProgress {
+    Duration timeout;
+    TimePoint deadline;
+    uint64_t delivered_size = 0;  // Of the connection, at the latest check.
+  };
   struct PendingCall {
     Network::ResponseCallback callback;
     EventLoop::TimerId timer = 0;
@@ -30,6 +36,7 @@ class RemoteNode final : private Channel::Owner {
     uint32_t reactor_key = 0;
     bool is_long_poll = false;
     Channel* channel = nullptr;  // Null unless the request may have been sent.
+    std::optional<TransferProgress> transfer;
   };
   // A request or one-way message whose channel is not established yet.
   struct WaitingFrame {
@@ -43,6 +50,8 @@ class RemoteNode final : private Channel::Owner {
   void RecordTransmission(const FrameHeader& header, Channel& channel);
   void DispatchWaitingFrames();
   bool IsAbandoned(const WaitingFrame& frame) const;
+  // Returns the time of the next check, which is not after now if the timeout has passed.
+  TimePoint CheckProgress(PendingCall& call);
   void ExpireCall(uint64_t call_id);
   void FailCall(uint64_t call_id, ErrorCode code, std::string_view reason);
   void FailSentCalls(const Channel& channel, std::string_view reason);

@@ -3,7 +3,7 @@
 import pytest
 
 from support.files import MIB, assert_same_bytes, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.partition import create_network_namespace, get_port, slow_down_packets
 from support.waiting import wait_until
 
@@ -30,7 +30,6 @@ def wait_until_request_ends(cluster, path):
     wait_until(lambda: cluster.get_state(path)["action"] == "none", "the request's end", TRANSFER_TIMEOUT, interval=1)
 
 
-@expect_failure("a data node behind a narrow link repeats its fetches without storing a chunk", strict=False)
 def test_wiped_data_node_is_repaired(cluster):
     file_size = 96 * MIB
     write_file(cluster.mounts[0] / "file", file_size)
@@ -47,7 +46,6 @@ def test_wiped_data_node_is_repaired(cluster):
         wait_until(has_all_replicas, "the repair", TRANSFER_TIMEOUT, interval=1)
 
 
-@expect_failure("a mover behind a narrow link restarts the restore of a large file without end", strict=False)
 def test_restore_ends(cluster):
     path = cluster.mounts[0] / "file"
     content = cluster.create_released_file(path.name, 128 * MIB)
@@ -58,7 +56,6 @@ def test_restore_ends(cluster):
     assert_same_bytes(path.read_bytes(), content)
 
 
-@expect_failure("a mover behind a narrow link restarts the archive of a large file without end", strict=False)
 def test_archive_ends(cluster):
     path = cluster.mounts[0] / "file"
     write_file(path, 96 * MIB)

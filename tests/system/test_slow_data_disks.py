@@ -2,11 +2,9 @@
 
 from support.errors import get_errno
 from support.files import MIB, write_file
-from support.marks import expect_failure
 from support.waiting import map_in_parallel
 
 
-@expect_failure("the upload window grows slowly on slow disks, so a parallel writer may time out", strict=False)
 def test_parallel_writers_succeed_with_slow_syncs(cluster, disk_faults):
     paths = [cluster.mounts[0] / f"file{index}" for index in range(24)]
     with disk_faults.inject("slow_sync", 1600, *cluster.list_processes("data")):
