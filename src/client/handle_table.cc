@@ -48,6 +48,13 @@ void HandleTable::Adopt(Fid fid, uint64_t sequence) {
   handle.first_sequence = std::min(handle.first_sequence, sequence);
 }
 
+void HandleTable::EndReservation(Fid fid, uint64_t reservation) {
+  const auto handle = handles_.find(fid);
+  if (handle != handles_.end() && handle->second.reservation <= reservation) handle->second.reservation = 0;
+  ended_reservations_[fid] = reservation;
+  has_urgent_close_ = true;
+}
+
 void HandleTable::Query(Fid fid) {
   Handle& handle = handles_[fid];
   handle.is_queried = true;
@@ -72,6 +79,11 @@ void HandleTable::Query(Fid fid) {
 bool HandleTable::HasUrgentCloses() const { return has_urgent_close_ || closed_fids_.size() >= kCloseBatchSize; }
 
 void HandleTable::MoveClosesTo(pb::PollRequest& request) {
+  for (const auto& [fid, reservation] : std::exchange(ended_reservations_, {})) {
+    pb::Handle& ended = *request.add_ended_reservations();
+    ended.set_fid(fid);
+    ended.set_reservation(reservation);
+  }
   for (; !earlier_closes_.empty() && request.closed_handles_size() < kMaxBatchSize; earlier_closes_.pop_back()) {
     *request.add_closed_handles() = earlier_closes_.back();
   }
@@ -95,6 +107,7 @@ void HandleTable::ListOpenHandles(pb::PollRequest& request) {
       open.set_fid(fid);
       open.set_sequence(handle.sequence);
       open.set_write_mode(handle.write_mode);
+      open.set_reservation(handle.reservation);
     }
   }
 }

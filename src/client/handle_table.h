@@ -41,6 +41,11 @@ class HandleTable {
   void Adopt(Fid fid, uint64_t sequence);
   void EndCreate(uint64_t sequence) { create_sequences_.erase(sequence); }
 
+  // See CommitWrite.reservation. An attach reasserts a confirmed one, and the next poll reports an ended one.
+  uint64_t CreateReservation() { return ++last_sequence_; }
+  void ConfirmReservation(Fid fid, uint64_t reservation) { handles_.at(fid).reservation = reservation; }
+  void EndReservation(Fid fid, uint64_t reservation);
+
   // The shard waits for the close of `fid`.
   void Query(Fid fid);
 
@@ -55,6 +60,7 @@ class HandleTable {
     uint64_t first_sequence = UINT64_MAX;  // The lowest of its registrations.
     uint64_t closed_sequence = 0;          // The shard has been told to drop earlier registrations up to this one.
     uint64_t quota_size_limit = UINT64_MAX;
+    uint64_t reservation = 0;
     uint32_t reference_count = 0;
     pb::WriteMode write_mode = pb::WRITE_NONE;
     TimePoint write_mode_expiry;
@@ -65,6 +71,7 @@ class HandleTable {
   absl::btree_map<Fid, Handle> handles_;
   std::vector<pb::Handle> earlier_closes_;  // Of registrations that precede those of an open handle.
   absl::btree_set<Fid> closed_fids_;        // Handles without a reference.
+  absl::btree_map<Fid, uint64_t> ended_reservations_;
   absl::btree_set<uint64_t> create_sequences_;
   uint64_t last_sequence_ = 1;
   bool has_urgent_close_ = false;

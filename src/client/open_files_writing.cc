@@ -62,9 +62,9 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   const TimePoint resume_time = context_.pacer.ScheduleWrite(size);
   FIRN_CO_RETURN_IF_ERROR(
       co_await writer.Write(state.GetWriter(), state.errors, offset, data, options, commit_deadline));
-  // A pause inside an append could let its first parts commit alone.
+  // A pause inside an append would hold its buffer for longer.
   const bool may_be_delayed =
-      options.may_be_delayed && !options.is_incomplete && writer.GetLockContention() == LockContention::kNone;
+      options.may_be_delayed && options.remaining_length == 0 && writer.GetLockContention() == LockContention::kNone;
   if (may_be_delayed && resume_time > GetNow()) co_await SleepUntil(resume_time);
   co_return Status();
 }
@@ -81,6 +81,10 @@ Task<Status> OpenFiles::CheckAppendQuota(File& file, uint64_t length, TimePoint 
 void OpenFiles::EndAppend(FileHandle handle) {
   const Handle& state = *handles_.at(handle);
   state.file->writer.EndAppend(state.errors);
+}
+
+void OpenFiles::EndAppends(Fid fid) {
+  if (const std::shared_ptr<File> file = FindFile(fid)) file->writer.EndAppends();
 }
 
 bool OpenFiles::HasBufferSpace(FileHandle handle) { return handles_.at(handle)->file->writer.HasBufferSpace({}); }

@@ -130,6 +130,7 @@ bool Session::HasLostLocks(Fid fid) const {
 void Session::FillHeader(pb::SessionHeader& header) {
   header.set_session_id(id_);
   header.set_term(term_);
+  header.set_has_hidden_writers(static_cast<bool>(context_.report_truncation));
   header.mutable_acknowledged_sequences()->Assign(acknowledged_sequences_.begin(), acknowledged_sequences_.end());
   acknowledged_sequences_.clear();
 }
@@ -151,6 +152,11 @@ void Session::MarkExpired(uint64_t session_id) {
 void Session::ReleaseHandle(Fid fid) {
   handles_.Release(fid);
   if (handles_.HasUrgentCloses()) state_changed_.NotifyAll();
+}
+
+void Session::EndReservation(Fid fid, uint64_t reservation) {
+  handles_.EndReservation(fid, reservation);
+  state_changed_.NotifyAll();
 }
 
 Task<> Session::ReportPendingUnlock(Fid fid) {
@@ -305,6 +311,9 @@ Task<> Session::Poll(pb::PollRequest request) {
       for (const Fid fid : response->queried_handles()) {
         handles_.Query(fid);
         if (context_.report_query) context_.report_query(fid);
+      }
+      for (const Fid fid : response->truncated_files()) {
+        if (context_.report_truncation) context_.report_truncation(fid);
       }
       if (response->revocations().empty()) cache_.EvictExpired();
       break;

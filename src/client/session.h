@@ -40,8 +40,9 @@ struct SessionContext {
   absl::flat_hash_map<uint64_t, uint64_t> kernel_call_ids;  // By the request id of each running mutation.
   absl::flat_hash_map<Fid, uint64_t> lock_session_ids;      // By locked file: the session that took its locks.
   FailFastWindow fail_fast_window;
-  Notifier session_demanded;         // A request has had to open its session.
-  Function<void(Fid)> report_query;  // Called for each handle that a shard queries.
+  Notifier session_demanded;              // A request has had to open its session.
+  Function<void(Fid)> report_query;       // Called for each handle that a shard queries.
+  Function<void(Fid)> report_truncation;  // For PollResponse.truncated_files.
 };
 
 // The client's session with one shard: its long poll, leases, handles and request ids. It is opened on first use,
@@ -71,6 +72,7 @@ class Session {
   }
 
   void ReleaseHandle(Fid fid);
+  void EndReservation(Fid fid, uint64_t reservation);
 
   // Lists `fid` in PollRequest.pending_unlocks until the task is cancelled.
   Task<> ReportPendingUnlock(Fid fid);

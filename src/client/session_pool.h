@@ -42,6 +42,8 @@ class SessionPool {
   Task<> WaitForDemand() { co_await context_.session_demanded.Wait(); }
   // `callback` gets each file whose handle a shard queries.
   void SetQueryCallback(Function<void(Fid)> callback) { context_.report_query = std::move(callback); }
+  // See Client::SetTruncationCallback.
+  void SetTruncationCallback(Function<void(Fid)> callback) { context_.report_truncation = std::move(callback); }
   void StartSessions();
   Task<> CloseSessions();
 

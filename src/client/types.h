@@ -92,10 +92,10 @@ struct OpenedFile {
 };
 
 struct WriteOptions {
-  // See Client::Append.
+  // See Client::Append. A synchronous write at an offset keeps other clients from changing its bytes in the same way.
   bool is_incomplete = false;
   uint64_t remaining_length = 0;  // Of an incomplete append after this part; 0 if it is unknown.
-  // The write succeeds only once it is committed. Ignored with `is_incomplete`.
+  // The write succeeds only once it is committed. Ignored with a `remaining_length`.
   bool is_synchronous = false;
   // Other clients see the write once it has returned, and it replaces none of their later ones. So it is synchronous
   // unless this client has pb::WRITE_EXCLUSIVE.
@@ -104,6 +104,8 @@ struct WriteOptions {
   bool is_writeback = false;
   // The write may be an append at an outdated size. Its commit fails with STALE instead of replacing any data.
   bool must_not_replace = false;
+  // The same, and the file must reach its offset. Only checked for a write that waits for its commit.
+  bool must_not_leave_gap = false;
   // Whether the throttle of a nearly full tier may delay it.
   bool may_be_delayed = true;
 };

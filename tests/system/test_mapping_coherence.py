@@ -150,7 +150,7 @@ def test_mapping_follows_a_write_during_an_expired_session(cluster):
         assert mapping[:1] == b"1"
 
 
-@parametrize_trigger("appends", "a paused mount's buffered append lands in the file that another mount has rewritten")
+@pytest.mark.parametrize("appends", [False, True])
 def test_buffered_write_does_not_survive_a_later_truncation(cluster, appends):
     path, other_path = (mount / "file" for mount in cluster.mounts)
     mount = cluster.list_processes("mount")[0]

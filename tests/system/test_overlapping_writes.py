@@ -3,14 +3,12 @@
 import os
 import threading
 
-from support.marks import expect_failure
 from support.waiting import map_in_parallel
 
 RECORD_OFFSET = 3000
 RECORD_SIZE = 3000
 
 
-@expect_failure("a write that crosses a page boundary of a shared file is committed in two parts", strict=False)
 def test_concurrent_writes_of_one_record_leave_one_of_them(directories):
     paths = [directory / "records" for directory in directories[:2]]
     paths[0].write_bytes(bytes(4 * RECORD_SIZE))

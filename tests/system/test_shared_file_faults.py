@@ -89,7 +89,6 @@ def test_read_waits_out_an_outage_of_12_seconds(cluster):
 
 
 @requires_root
-@expect_failure("a hidden caller's append of whole requests returns before other mounts see it", strict=False)
 def test_large_append_of_a_hidden_caller_precedes_a_later_one(stopped_cluster):
     stopped_cluster.isolates_mounts = True
     stopped_cluster.start_all()

@@ -37,7 +37,6 @@ def test_append_follows_a_truncation_by_another_mount(directories, write, length
 
 
 @requires_root
-@expect_failure("an RWF_APPEND write of a hidden caller is stored beyond a truncated end", strict=False)
 def test_append_of_a_hidden_caller_follows_a_truncation_by_another_mount(stopped_cluster):
     stopped_cluster.isolates_mounts = True
     stopped_cluster.start_all()

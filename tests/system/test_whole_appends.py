@@ -12,7 +12,7 @@ import time
 import pytest
 
 from support.files import MIB
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import requires_root, requires_visible_callers
 from support.waiting import call_within, start_call, wait_until
 
 pytestmark = requires_visible_callers
@@ -108,7 +108,6 @@ def test_append_of_more_than_the_write_buffer_is_not_split(directories):
 
 
 @requires_root
-@expect_failure("an O_SYNC append of a hidden caller is split", strict=False)
 def test_synchronous_append_of_a_hidden_caller_is_not_split(stopped_cluster):
     stopped_cluster.isolates_mounts = True
     stopped_cluster.start_all()

@@ -3,22 +3,9 @@
 #include <sys/syscall.h>
 
 #include "fuse/callers/thread_memory.h"
-#include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
-namespace {
-
-// More than a thread uses in the kernel between two requests of one call, and the rounding of that time.
-constexpr uint64_t kMinUserTickCount = 5;
-
-Task<uint64_t> ReadUserTickCount(pid_t thread) {
-  const auto read_stat = [thread] { return ReadProcFile(thread, "stat"); };
-  const std::optional<TaskStat> stat = ParseTaskStat(co_await RunBlocking(read_stat));
-  co_return stat ? stat->user_ticks : 0;
-}
-
-}  // namespace
 
 Task<std::optional<WriteCall>> ReadWriteCall(pid_t thread, bool has_direct_flag) {
   const SystemCall call = co_await ReadSystemCall(thread);
@@ -36,14 +23,6 @@ Task<std::optional<WriteCall>> ReadWriteCall(pid_t thread, bool has_direct_flag)
   }
   if (length == 0) co_return std::nullopt;
   co_return WriteCall{.call = call, .length = length, .is_vector = is_vector};
-}
-
-// A runnable thread shows no system call.
-Task<bool> HasLeftSystemCall(pid_t thread, SystemCall call) {
-  const uint64_t start_tick_count = co_await ReadUserTickCount(thread);
-  const SystemCall current = co_await ReadSystemCallOnWorker(thread);
-  if (current.number != SystemCall::kRunning) co_return current != call;
-  co_return co_await ReadUserTickCount(thread) >= start_tick_count + kMinUserTickCount;
 }
 
 }  // namespace firn

@@ -16,7 +16,4 @@ struct WriteCall {
 // the descriptor has O_DIRECT.
 Task<std::optional<WriteCall>> ReadWriteCall(pid_t thread, bool has_direct_flag);
 
-// Whether `thread`, which need not be waiting for a reply, has returned from `call`. False while it gets no CPU.
-Task<bool> HasLeftSystemCall(pid_t thread, SystemCall call);
-
 }  // namespace firn

@@ -109,6 +109,7 @@ Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
   const Fid parent = nodes_.GetFid(key.first);
   Request request(handle, "create", parent);
   request.HoldLocks({parent}, LockMode::kExclusive);
+  RecordOpener(request, info.flags);
   Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, key.second, mode, info.flags);
   if (!file.ok()) co_return request.Reply(file.status());
   const Status status = co_await AddFile(request, *file, info, ReplyKind::kCreate);
@@ -121,6 +122,7 @@ Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   Request request(handle, "open", fid);
   if ((info.flags & O_TRUNC) != 0) request.HoldInodeLock();
   request.EndInodeWait(fid, WaitEnd::kOpen);
+  RecordOpener(request, info.flags);
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
   if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());
 

@@ -30,7 +30,10 @@ class FileHandlers {
         page_cache_(page_cache),
         mapped_pages_(mapped_pages),
         replier_(replier),
-        faults_(faults) {}
+        faults_(faults) {
+    replier.SetLockCallback([this](Fid fid, bool is_probe) { return HandleInodeLock(fid, is_probe); });
+  }
+  ~FileHandlers() { client_.SetTruncationCallback(nullptr); }
 
   Task<> Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info);
   Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
@@ -58,9 +61,10 @@ class FileHandlers {
     kContinuation,  // It has RWF_APPEND, and may be the rest of a system call that began as kUninspected.
   };
 
-  // A write(2) with O_APPEND of which further requests may follow.
+  // An append, or a write(2) to a file with other writers, of which further requests may follow.
   struct IncompleteAppend {
-    uint64_t id = 0;  // Of its latest request.
+    TimePoint request_time;  // Of its latest request.
+    bool is_append = false;
     pid_t thread = 0;
     uint64_t next_offset = 0;
     std::optional<WriteCall> call;  // Unset if it is unknown.
@@ -120,16 +124,24 @@ class FileHandlers {
   // Unset if the caller has to be inspected.
   std::optional<WriteKind> ClassifyWrite(FileHandle file, const PageCache::Write& write);
   Task<WriteKind> InspectWrite(FileHandle file, PageCache::Write write, std::string_view data);
-  // Whether `write` may be the next request of the incomplete append.
+  // Whether `write` may be the next request of the incomplete call, or of one that is an append.
+  bool ContinuesCall(FileHandle file, const PageCache::Write& write) const;
   bool ContinuesAppend(FileHandle file, const PageCache::Write& write) const;
   // Fails an unidentified write with STALE if another mount has committed data there, and raises the kernel's size.
   Task<Status> CheckUnidentifiedWrite(FileHandle file, uint64_t offset, size_t length);
+  Task<Status> WriteAtOffset(FileHandle file, uint64_t offset, std::string_view data, WriteOptions options);
   // Whether another request of the same write(2) may follow, unless its buffer is a vector or is being paged in.
   static bool MayBeSplit(bool is_direct, uint64_t offset, size_t length);
-  Task<Status> Append(FileHandle file, PageCache::Write write, std::string_view data, WriteOptions options);
+  Task<Status> WriteCallPart(FileHandle file, PageCache::Write write, std::string_view data, WriteOptions options);
   Task<std::optional<WriteCall>> FindAppendingCall(FileHandle file, PageCache::Write write, std::string_view data);
-  Task<> EndAppendAfterCall(FileHandle file, IncompleteAppend append);
+  // Ends each incomplete append to `fid` when its call has returned.
+  Task<> WatchAppends(Fid fid);
   void EndAppend(FileHandle file);
+  Task<> HandleInodeLock(Fid fid, bool is_probe);
+  // Precedes an open.
+  void RecordOpener(const Request& request, int flags);
+  // Keeps the inode locked during another mount's truncation, and then sets the kernel's size.
+  Task<> FollowTruncation(Fid fid);
   void SendReadReply(fuse_req_t handle, std::string data);
   Task<Status> CommitWrites(const Request& request, FileHandle file, FlushMode mode);
   Task<> CloseFile(FileHandle file);
@@ -145,8 +157,11 @@ class FileHandlers {
   // The running truncations of opens, during which the kernel lets writes run. No data version is known for those.
   absl::btree_multiset<Fid> truncated_fids_;
   FailedFills failed_fills_;
-  uint64_t last_append_id_ = 0;
-  TaskScope append_watchers_;
+  // For each running WatchAppends: the handle that has made the latest append.
+  absl::flat_hash_map<Fid, FileHandle> appending_files_;
+  // For each running FollowTruncation: whether its ResizeCall has yet to get the lock.
+  absl::flat_hash_map<Fid, bool> followed_truncations_;
+  TaskScope tasks_;
   WorkerPool reply_threads_{"firn-reply", 8};
 };
 

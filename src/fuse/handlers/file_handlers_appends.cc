@@ -1,10 +1,15 @@
-// The part of FileHandlers that joins the requests of one appending system call.
+// The part of FileHandlers that joins the requests of one writing system call, and keeps the kernel's size valid for
+// an append that it cannot identify.
+#include <fcntl.h>
+
 #include "fuse/handlers/file_handlers.h"
 
 namespace firn {
 namespace {
 
+// Between the probes for the end of a call. If the length is unknown, reads and flushes wait for that probe.
 constexpr Duration kCallCheckInterval = 50ms;
+constexpr Duration kUnknownCallCheckInterval = 5ms;
 
 // Each segment of a writev(2) takes at least one of the pages of a direct request. A cached one ends at any byte at
 // which the buffer is not in memory.
@@ -20,15 +25,19 @@ bool FileHandlers::MayBeSplit(bool is_direct, uint64_t offset, size_t length) {
   return length >= GetMinFullRequestSize() || (!is_direct && length > 0 && (offset + length) % GetPageSize() == 0);
 }
 
-bool FileHandlers::ContinuesAppend(FileHandle file, const PageCache::Write& write) const {
+bool FileHandlers::ContinuesCall(FileHandle file, const PageCache::Write& write) const {
   const std::optional<IncompleteAppend>& append = files_.at(file).append;
   return append && append->thread == write.thread && append->next_offset == write.offset;
+}
+
+bool FileHandlers::ContinuesAppend(FileHandle file, const PageCache::Write& write) const {
+  return ContinuesCall(file, write) && files_.at(file).append->is_append;
 }
 
 Task<std::optional<WriteCall>> FileHandlers::FindAppendingCall(FileHandle file, PageCache::Write write,
                                                                std::string_view data) {
   std::optional<WriteCall> call = co_await ReadWriteCall(write.thread, write.has_direct_flag);
-  if (call || !MayBeSplit(write.is_direct, write.offset, data.size())) co_return call;
+  if (call || !write.is_append || !MayBeSplit(write.is_direct, write.offset, data.size())) co_return call;
   const std::optional<SubmittedWrite> submission = co_await FindSubmittedWrite({.thread = write.thread,
                                                                                 .fid = files_.at(file).fid,
                                                                                 .offset = write.offset,
@@ -39,9 +48,9 @@ Task<std::optional<WriteCall>> FileHandlers::FindAppendingCall(FileHandle file, 
   co_return call;
 }
 
-Task<Status> FileHandlers::Append(FileHandle file, PageCache::Write write, std::string_view data,
-                                  WriteOptions options) {
-  bool is_continuation = ContinuesAppend(file, write);
+Task<Status> FileHandlers::WriteCallPart(FileHandle file, PageCache::Write write, std::string_view data,
+                                         WriteOptions options) {
+  bool is_continuation = ContinuesCall(file, write) && files_.at(file).append->is_append == write.is_append;
   const std::optional<IncompleteAppend> previous = std::exchange(files_.at(file).append, std::nullopt);
   const bool may_be_split = MayBeSplit(write.is_direct, write.offset, data.size());
   const bool may_be_split_early = MayBeSplitEarly(write.is_direct, data.size());
@@ -58,6 +67,8 @@ Task<Status> FileHandlers::Append(FileHandle file, PageCache::Write write, std::
   } else if (!is_continuation && (may_be_split || may_be_split_early)) {
     data = copy = data;
     call = co_await FindAppendingCall(file, write, data);
+  } else if (is_continuation && !previous->call) {
+    data = copy = data;
   }
   // Without the length of the call, that of its rest stays unknown.
   if (is_continuation) call = previous->call;
@@ -70,40 +81,81 @@ Task<Status> FileHandlers::Append(FileHandle file, PageCache::Write write, std::
       options.remaining_length = length - data.size();
     options.is_incomplete = options.remaining_length > 0;
   } else {
-    options.is_incomplete = may_be_split && !options.is_synchronous;
+    options.is_incomplete = may_be_split || (may_be_split_early && write.is_append);
   }
-  FIRN_CO_RETURN_IF_ERROR(co_await client_.Append(file, data, options));
-  if (!options.is_incomplete) co_return Status();
-  files_.at(file).append = {.id = ++last_append_id_,
+  const Fid fid = files_.at(file).fid;
+  const uint64_t remaining_length = options.remaining_length;
+  if (!write.is_append) options.remaining_length = 0;
+  Status status = co_await (write.is_append ? client_.Append(file, data, options)
+                                            : WriteAtOffset(file, write.offset, data, options));
+  // Another mount's change has followed the previous request. If this one is of the same call, that is now short.
+  if (status.code() == pb::STALE && write.is_append && is_continuation && !call &&
+      co_await page_cache_.IsNewWriteCall(fid, write.offset)) {
+    client_.EndAppend(file);
+    status = co_await client_.Append(file, data, options);
+  }
+  if (!status.ok() || !options.is_incomplete) co_return status;
+  files_.at(file).append = {.request_time = GetNow(),
+                            .is_append = write.is_append,
                             .thread = write.thread,
                             .next_offset = write.offset + data.size(),
                             .call = call,
-                            .remaining_length = options.remaining_length};
-  if (call) append_watchers_.Spawn(EndAppendAfterCall(file, *files_.at(file).append));
+                            .remaining_length = remaining_length};
+  if (appending_files_.insert_or_assign(fid, file).second) tasks_.Spawn(WatchAppends(fid));
   co_return Status();
 }
 
-// A call can end before its length, with EFAULT, at RLIMIT_FSIZE or by a signal that kills. No request shows that.
-Task<> FileHandlers::EndAppendAfterCall(FileHandle file, IncompleteAppend append) {
-  const auto is_latest_request = [&] {
-    const auto state = files_.find(file);
-    return state != files_.end() && state->second.append && state->second.append->id == append.id;
+// No request is marked as the last. A call can also end before its length: with EFAULT, at RLIMIT_FSIZE or by a signal.
+Task<> FileHandlers::WatchAppends(Fid fid) {
+  const auto find_append = [&]() -> const IncompleteAppend* {
+    const auto state = files_.find(appending_files_.at(fid));
+    return state != files_.end() && state->second.append ? &*state->second.append : nullptr;
   };
-  // The worker of a submission shows no call, so a timeout has to do.
-  const std::optional<SystemCall> call = append.call->call;
-  const TimePoint deadline = GetNow() + kRequestTimeout;
-  bool has_ended = false;
-  while (!has_ended) {
+  while (const IncompleteAppend* append = find_append()) {
+    if (!append->call) {
+      // Other mounts wait for a reservation.
+      if (!client_.MayHaveOtherWriter(fid)) co_await Sleep(kUnknownCallCheckInterval);
+    } else if (GetNow() < append->request_time + kCallCheckInterval) {
+      co_await Sleep(kCallCheckInterval);
+      continue;
+    }
+    if (co_await page_cache_.GetProbes().AcquireLock(fid)) continue;
+    // The mount point is covered, so a timeout has to do.
     co_await Sleep(kCallCheckInterval);
-    if (!is_latest_request()) co_return;
-    has_ended = call ? co_await HasLeftSystemCall(append.thread, *call) : GetNow() >= deadline;
+    append = find_append();
+    if (append != nullptr && GetNow() >= append->request_time + (append->call ? kRequestTimeout : kCallCheckInterval))
+      EndAppend(appending_files_.at(fid));
   }
-  if (is_latest_request()) EndAppend(file);
+  appending_files_.erase(fid);
 }
 
 void FileHandlers::EndAppend(FileHandle file) {
   files_.at(file).append.reset();
   client_.EndAppend(file);
+}
+
+Task<> FileHandlers::HandleInodeLock(Fid fid, bool is_probe) {
+  const auto appending = appending_files_.find(fid);
+  if (appending != appending_files_.end() && files_.contains(appending->second)) EndAppend(appending->second);
+  const auto truncation = followed_truncations_.find(fid);
+  if (!is_probe && truncation != followed_truncations_.end() && std::exchange(truncation->second, false))
+    co_await client_.WaitForTruncation(fid);
+}
+
+void FileHandlers::RecordOpener(const Request& request, int flags) {
+  if (request.GetThread() != 0 || (flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0) return;
+  client_.SetTruncationCallback([this](Fid fid) {
+    if (followed_truncations_.insert_or_assign(fid, true).second) tasks_.Spawn(FollowTruncation(fid));
+  });
+}
+
+// A call that is already running may be past the lock.
+Task<> FileHandlers::FollowTruncation(Fid fid) {
+  while (followed_truncations_.at(fid)) {
+    if (page_cache_.IsOpen(fid) && co_await page_cache_.StartResize(fid).Take() == 0) continue;
+    if (std::exchange(followed_truncations_.at(fid), false)) co_await client_.WaitForTruncation(fid);
+  }
+  followed_truncations_.erase(fid);
 }
 
 }  // namespace firn

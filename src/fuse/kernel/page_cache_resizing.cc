@@ -32,7 +32,14 @@ std::optional<Fid> PageCache::FindResizedFile(pid_t raw_thread) const {
   for (const auto& [fid, resize] : resizes_) {
     if (resize.call->IsCaller(raw_thread)) return fid;
   }
-  return std::nullopt;
+  return probes_.FindFile(raw_thread);
+}
+
+// The kernel raises its size at the end of the call, unless an update does so earlier.
+Task<bool> PageCache::IsNewWriteCall(Fid fid, uint64_t offset) {
+  if (co_await probes_.SampleSize(fid) != offset) co_return false;
+  const File& file = open_files_.at(fid);
+  co_return std::max(file.min_size, file.update_size) < offset;
 }
 
 bool PageCache::IsSafeFill(const File& file, const Fill& fill, uint64_t end) {

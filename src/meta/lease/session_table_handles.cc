@@ -1,4 +1,4 @@
-// The part of SessionTable that queries handles, and grants and recalls their write modes.
+// The part of SessionTable that queries handles, grants and recalls their write modes, and orders their writers.
 #include <algorithm>
 
 #include "common/lease_terms.h"
@@ -41,6 +41,7 @@ void SessionTable::ReassertHandle(uint64_t session_id, const pb::Handle& handle)
   const bool is_replaced = handles_.FindOtherWriter(session_id, fid, pb::WRITE_SOLE) != 0;
   handles_.Open(session_id, fid, handle.sequence(),
                 is_replaced ? std::min(handle.write_mode(), pb::WRITE_SHARED) : handle.write_mode());
+  handles_.ExtendWrite(session_id, fid, {.number = handle.reservation()});
   handles_.RecordStaleReader(session_id, fid);
   handles_.RecordPageHolder(session_id, fid);
 }
@@ -96,7 +97,7 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
   }
   HandleTable::Recall& recall = QueryWriter(writer_id, fid, mode);
   // A query ends the writer's poll.
-  if (writer->is_probably_dead || std::max(writer->poll_end_time, writer->last_contact) <= now - silence_timeout) {
+  if (writer->IsSilentSince(now - silence_timeout)) {
     recall.start_time = now;
   } else {
     recall.has_timed_out |= now >= recall.start_time + kRecallTimeout;
@@ -104,6 +105,70 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
   }
   if (is_read || writer->is_probably_dead) handles_.RecordStaleReader(writer_id, fid);
   return std::nullopt;
+}
+
+// The next part of a write waits only for a write that is ahead of it, so no cycle forms.
+std::optional<TimePoint> SessionTable::CheckReservations(uint64_t session_id, Fid fid,
+                                                         const HandleTable::WriteReservation& change,
+                                                         TimePoint start_time) {
+  const HandleTable::WriteReservation own = handles_.GetWriteReservation(session_id, fid);
+  if (own.number != 0 && (own.number != change.number || own.end == UINT64_MAX)) return std::nullopt;
+  const TimePoint now = GetNow();
+  for (const uint64_t holder_id : handles_.GetHolders(fid)) {
+    const HandleTable::WriteReservation held = handles_.GetWriteReservation(holder_id, fid);
+    if (held.number == 0 || holder_id == session_id || held.end <= change.begin || change.end <= held.begin) continue;
+    const Session* holder = FindSession(holder_id);
+    if (holder != nullptr && now < start_time + kRecallTimeout && !holder->IsSilentSince(now - kWriteModeDuration))
+      return now + kQueryInterval;
+    handles_.EndWrite(holder_id, fid, held.number);
+  }
+  return std::nullopt;
+}
+
+// The mount of a requester sets its kernel's size by the reply.
+std::optional<TimePoint> SessionTable::LockHiddenWriters(Fid fid, TimePoint start_time) {
+  const TimePoint now = GetNow();
+  if (now >= start_time + kRecallTimeout) return std::nullopt;
+  Truncations& truncations = truncations_.at(fid);
+  std::optional<TimePoint> retry_time;
+  for (const uint64_t writer_id : handles_.GetHolders(fid)) {
+    Session* writer = FindSession(writer_id);
+    if (writer == nullptr || !writer->has_hidden_writers || handles_.GetWriteMode(writer_id, fid) == pb::WRITE_NONE ||
+        truncations.requesters.contains(writer_id) || truncations.locked_writers.contains(writer_id) ||
+        writer->IsSilentSince(now - kWriteModeDuration)) {
+      continue;
+    }
+    TimePoint& query_time = truncations.next_query_times[writer_id];
+    if (now >= query_time) {
+      query_time = now + kQueryInterval;
+      writer->truncated_files.insert(fid);
+      writer->NotifyPendingEvents();
+    }
+    retry_time = query_time;
+  }
+  return retry_time;
+}
+
+void SessionTable::BeginTruncation(uint64_t session_id, Fid fid) { truncations_[fid].requesters.insert(session_id); }
+
+void SessionTable::EndTruncation(uint64_t session_id, Fid fid) {
+  auto& requesters = truncations_.at(fid).requesters;
+  requesters.erase(requesters.find(session_id));
+  if (!requesters.empty()) return;
+  if (!truncations_.extract(fid).mapped().locked_writers.empty()) handles_.GetChangeNotifier().NotifyAll();
+}
+
+Task<> SessionTable::WaitForTruncation(uint64_t session_id, Fid fid) {
+  const TimePoint deadline = GetNow() + kRecallTimeout;
+  while (truncations_.contains(fid)) {
+    auto& locked_writers = truncations_.at(fid).locked_writers;
+    if (GetNow() >= deadline) {
+      locked_writers.erase(session_id);
+      break;
+    }
+    if (locked_writers.insert(session_id).second) handles_.GetChangeNotifier().NotifyAll();
+    co_await handles_.GetChangeNotifier().Wait(deadline);
+  }
 }
 
 }  // namespace firn::meta

@@ -76,7 +76,10 @@ bool RemoveOvertakenBytes(pb::MutateCommand& command, uint64_t client_id, const 
       return std::max(extent.offset(), change.begin()) < std::min(extent.offset() + extent.length(), change.end());
     };
     if (change.client_id() == client_id || change.data_version() <= base_version) continue;
-    if (std::ranges::none_of(commit.extents(), is_overtaken)) continue;
+    // Only a truncation reaches an append, and only one to size 0 is known to have removed all of it.
+    if (commit.is_append() ? change.end() < kMaxFileSize : std::ranges::none_of(commit.extents(), is_overtaken))
+      continue;
+    if (commit.is_append() && change.begin() > 0) return false;
     if (!is_ordered || !change.has_exact_since_version() || change.exact_since_version() < base_version) return false;
     commit.clear_unwritten_ranges();  // The file did end there.
     for (const pb::Extent& extent : std::exchange(*commit.mutable_extents(), {})) {

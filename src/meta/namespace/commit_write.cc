@@ -86,6 +86,8 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
   } else if (is_compaction && request.compacted_layout_generation() != attributes.layout_generation()) {
     return pb::LAYOUT_CHANGED;
   }
+  if (attributes.size() < request.min_size() || (request.has_max_size() && attributes.size() > request.max_size()))
+    return pb::STALE;
   std::vector<FileRange> unwritten_ranges;
   for (const pb::ByteRange& range : request.unwritten_ranges()) {
     if (range.offset() > kMaxFileSize || range.length() > kMaxFileSize) return pb::INVALID_ARGUMENT;

@@ -91,6 +91,7 @@ void MetaReactor::RegisterMethods() {
   sessions.Register(methods::kOpenSession, &SessionService::Open);
   sessions.Register(methods::kCloseSession, &SessionService::Close);
   sessions.Register(methods::kPoll, &SessionService::Poll);
+  sessions.Register(methods::kWaitForTruncation, &SessionService::WaitForTruncation);
 
   auto reads = MakeDispatcher<ReadService>(&Leader::reads);
   reads.Register(methods::kLookup, &ReadService::Lookup);

@@ -47,4 +47,10 @@ Task<Result<pb::PollResponse>> SessionService::Poll(const CallContext& /*context
   co_return response;
 }
 
+Task<Result<pb::Empty>> SessionService::WaitForTruncation(const CallContext& /*context*/,
+                                                          const pb::WaitForTruncationRequest& request) {
+  co_await core_.GetSessions().WaitForTruncation(request.session_id(), request.fid());
+  co_return pb::Empty();
+}
+
 }  // namespace firn::meta

@@ -12,6 +12,7 @@ class SessionService {
   Task<Result<pb::OpenSessionResponse>> Open(const CallContext& context, const pb::OpenSessionRequest& request);
   Task<Result<pb::Empty>> Close(const CallContext& context, const pb::CloseSessionRequest& request);
   Task<Result<pb::PollResponse>> Poll(const CallContext& context, pb::PollRequest& request);
+  Task<Result<pb::Empty>> WaitForTruncation(const CallContext& context, const pb::WaitForTruncationRequest& request);
 
  private:
   LeaderCore& core_;

@@ -29,7 +29,19 @@ def has_exited(pid):
 
 
 def is_stopped(pid):
-    return set(get_thread_states(pid)) == {"T"}
+    """A mount's thread that waits for an inode's lock or for the mount itself stops only when that call returns."""
+    states = get_thread_states(pid)
+    return "T" in states and len(states) - states.count("T") <= count_threads_in_own_calls(pid)
+
+
+def count_threads_in_own_calls(pid):
+    count = 0
+    for thread in Path(f"/proc/{pid}/task").glob("*"):
+        # Such a thread has closed its copies of the descriptors.
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            is_sleeping = (thread / "stat").read_text().rpartition(") ")[2][0] in "SD"
+            count += is_sleeping and len(list((thread / "fd").iterdir())) <= 1
+    return count
 
 
 def send_signal(pid, signal_number):

@@ -1,0 +1,79 @@
+#include "unit/client/client_fixture.h"
+
+namespace firn {
+namespace {
+
+constexpr WriteOptions kLastPart = {.is_coherent = true};
+constexpr WriteOptions kPart = {.is_incomplete = true, .is_coherent = true};
+
+// Both clients have the file open, so each part of a call is committed before the next.
+class SplitWriteTest : public ClientTest {
+ protected:
+  void SetUp() override {
+    ClientTest::SetUp();
+    fid_ = CreateFile(first_, "file");
+    first_handle_ = Open(first_, fid_);
+    second_handle_ = Open(second_, fid_);
+    world_.RunFor(100ms);
+  }
+
+  Fid fid_ = 0;
+  FileHandle first_handle_ = 0;
+  FileHandle second_handle_ = 0;
+};
+
+TEST_F(SplitWriteTest, OtherAppendWaitsForTheLastPart) {
+  EXPECT_OK(Run(first_, first_->Append(first_handle_, "a", kPart)));
+  const auto other = world_.Start(*second_.process, second_->Append(second_handle_, "b", kLastPart));
+  world_.RunFor(3s);
+  EXPECT_EQ(ReadFile(first_, fid_), "a");
+  EXPECT_OK(Run(first_, first_->Append(first_handle_, "a", kLastPart)));
+  world_.RunFor(100ms);
+  EXPECT_OK(other->value());
+  EXPECT_EQ(ReadFile(second_, fid_), "aab");
+}
+
+TEST_F(SplitWriteTest, ReservationSurvivesAFailover) {
+  EXPECT_OK(Run(first_, first_->Append(first_handle_, "a", kPart)));
+  GetLeader(GetShard(fid_)).Pause();
+  const auto other = world_.Start(*second_.process, second_->Append(second_handle_, "b", kLastPart));
+  world_.RunFor(4s);
+  EXPECT_OK(Run(first_, first_->Append(first_handle_, "a", kPart)));
+  first_.process->Invoke([&] { first_->EndAppend(first_handle_); });
+  world_.RunFor(500ms);
+  EXPECT_OK(other->value());
+  EXPECT_EQ(ReadFile(second_, fid_), "aab");
+}
+
+TEST_F(SplitWriteTest, PartAfterTheTimeoutOfTheReservationIsRefused) {
+  EXPECT_OK(Run(first_, first_->Append(first_handle_, "a", kPart)));
+  EXPECT_OK(Run(second_, second_->Append(second_handle_, "b", kLastPart)));
+  EXPECT_EQ(Run(first_, first_->Append(first_handle_, "a", kLastPart)).code(), pb::STALE);
+  EXPECT_OK(Run(first_, first_->Append(first_handle_, "c", kLastPart)));
+  EXPECT_OK(Run(first_, first_->Close(first_handle_)));
+  EXPECT_EQ(ReadFile(second_, fid_), "abc");
+}
+
+TEST_F(SplitWriteTest, OnlyAnOverlappingWriteWaitsForTheLastPart) {
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 0, "aa", kPart)));
+  const TimePoint start_time = world_.GetNow();
+  EXPECT_OK(Run(second_, second_->Write(second_handle_, 4, "c", kLastPart)));
+  EXPECT_LT(world_.GetNow() - start_time, 1s);
+  const auto other = world_.Start(*second_.process, second_->Write(second_handle_, 1, "bb", kLastPart));
+  world_.RunFor(1s);
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 2, "aa", kLastPart)));
+  world_.RunFor(100ms);
+  EXPECT_OK(other->value());
+  EXPECT_EQ(ReadFile(second_, fid_), "abbac");
+}
+
+TEST_F(SplitWriteTest, WriteThatMayBeAnAppendLeavesNoGap) {
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 0, "aa", kLastPart)));
+  EXPECT_OK(Truncate(second_, fid_, 1));
+  const WriteOptions options = {.is_coherent = true, .must_not_leave_gap = true};
+  EXPECT_EQ(Run(first_, first_->Write(first_handle_, 2, "b", options)).code(), pb::STALE);
+  EXPECT_EQ(ReadFile(second_, fid_), "a");
+}
+
+}  // namespace
+}  // namespace firn
