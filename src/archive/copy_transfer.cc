@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/copy_descriptor.h"
 #include "common/checksum.h"
 #include "storage/shard_calls.h"
 
@@ -16,8 +17,28 @@ constexpr Duration kIdleDriveTimeout = 10s;
 constexpr uint64_t kMaxBatchBytes = 256 * kMiB;
 constexpr uint64_t kMaxBatchSeconds = 4;
 
+using Descriptors = std::map<ObjectId, pb::CopyDescriptor>;
+
+// Once an imported volume is retired, a restore of the metadata has only the new copies' headers.
+Task<Result<Descriptors>> DescribeImports(ShardRouter& router, std::span<const CopyToRead> copies) {
+  std::map<ShardId, pb::DescribeObjectsRequest> requests;
+  for (const CopyToRead& copy : copies) {
+    if (copy.id.action_id == 0) *requests[GetShard(copy.id.fid)].add_objects() = copy.id.ToProto();
+  }
+  Descriptors descriptors;
+  for (const auto& [shard, request] : requests) {
+    const auto response =
+        co_await router.Call(shard, methods::kDescribeObjects, request, GetNow() + kRequestTimeout, kPeerTimeout);
+    if (!response.ok()) co_return Status(pb::UNAVAILABLE, response.status().ToString());
+    for (const pb::CopyDescriptor& descriptor : response->descriptors())
+      descriptors[ObjectId::FromProto(descriptor.id())] = descriptor;
+  }
+  co_return descriptors;
+}
+
+// `imports` replace the descriptors of their sources.
 Task<Status> PipeCopies(std::unique_ptr<VolumeReader> reader, AppendSession& session,
-                        std::span<const CopyToRead> copies, bool requires_descriptor) {
+                        std::span<const CopyToRead> copies, const Descriptors& imports, bool requires_descriptor) {
   reader->Enqueue({copies.begin(), copies.end()});
   std::optional<pb::CopyDescriptor> descriptor;
   for (size_t read_count = 0; reader;) {
@@ -29,7 +50,7 @@ Task<Status> PipeCopies(std::unique_ptr<VolumeReader> reader, AppendSession& ses
       if (piece.is_last) ++read_count;
       if (!piece.status.ok()) continue;  // The copy stays incomplete, so the flush rejects it.
       if (piece.offset == 0) {
-        descriptor = std::move(piece.descriptor);
+        descriptor = imports.contains(copy.id) ? imports.at(copy.id) : std::move(piece.descriptor);
         if (!descriptor && !requires_descriptor) descriptor.emplace();
       }
       if (!descriptor) continue;
@@ -142,6 +163,8 @@ Task<Status> CopyTransfer::AcquireWriter(std::optional<LocalDriveLease>& lease, 
 // ids keeps two nodes that read from each other out of a cycle. Within one node, the second wait has a timeout.
 Task<Result<TransferResult>> CopyTransfer::TransferBatch(NodeId source, VolumeId volume,
                                                          std::span<const CopyToRead> copies, TransferOptions options) {
+  const Result<Descriptors> imports = co_await DescribeImports(router_, copies);
+  FIRN_CO_RETURN_IF_ERROR(imports);
   std::optional<LocalDriveLease> lease;
   if (node_ <= source) FIRN_CO_RETURN_IF_ERROR(co_await AcquireWriter(lease, options));
   Result<std::unique_ptr<VolumeReader>> reader =
@@ -153,7 +176,7 @@ Task<Result<TransferResult>> CopyTransfer::TransferBatch(NodeId source, VolumeId
 
   AppendSession session(store_, lease->Get(), config_.archive_volume_size);
   const bool requires_descriptor = options.requires_descriptor && !IsImportedVolume(volume);
-  FIRN_CO_RETURN_IF_ERROR(co_await PipeCopies(*std::move(reader), session, copies, requires_descriptor));
+  FIRN_CO_RETURN_IF_ERROR(co_await PipeCopies(*std::move(reader), session, copies, *imports, requires_descriptor));
   const Result<pb::CopyResults> results = co_await session.Flush();
   FIRN_CO_RETURN_IF_ERROR(results);
   TransferResult transfer{.append_offset = session.GetAppendOffset()};

@@ -1,10 +1,14 @@
 // Finds the archive copies that are newer than the backup in the catalogs, and reads their headers from the volumes.
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <span>
 
+#include "archive/imported_volume.h"
 #include "archive/remote_drive.h"
 #include "backup/reconcile.h"
 #include "cluster/placement.h"
+#include "common/checksum.h"
 #include "common/generation.h"
 #include "meta/recovery/methods.h"
 #include "meta/state/versions.h"
@@ -38,9 +42,11 @@ class Adopter {
       // The objects of one file stay together, so that its newest content can be chosen.
       if (objects.size() >= kItemsPerRequest && objects.back().id().fid() != object->id().fid())
         FIRN_CO_RETURN_IF_ERROR(co_await SelectCandidates(shard, std::exchange(objects, {})));
-      if (object->id().action_id() != 0) {
+      const bool is_new_file = object->id().fid() > last_backup_fid;
+      // Only a copy on one of Firn's own volumes has a header, and the imported volume may be gone then.
+      if (object->id().action_id() != 0 || (is_new_file && !IsImportedVolume(object->locations(0).volume()))) {
         objects.push_back(*std::move(object));
-      } else if (object->id().fid() > std::max(last_backup_fid, last_imported_fid)) {
+      } else if (is_new_file && object->id().fid() != last_imported_fid) {
         last_imported_fid = object->id().fid();
         run_.GetTotals().set_imported_file_count(run_.GetTotals().imported_file_count() + 1);
       }
@@ -55,6 +61,12 @@ class Adopter {
       const Result<bool> refreshed = co_await RefreshLocations();
       FIRN_CO_RETURN_IF_ERROR(refreshed);
       has_moved = *refreshed;
+    }
+    for (Adoption& candidate : candidates_) {
+      // Version 0.2.0 gave the copies of imports empty headers. An import is never sparse, so its content is usable.
+      if (candidate.has_copy_descriptor() || candidate.object().id().action_id() != 0) continue;
+      *candidate.mutable_copy_descriptor()->mutable_id() = candidate.object().id();
+      candidate.mutable_copy_descriptor()->set_mode(S_IFREG | S_IRUSR);
     }
     std::map<ShardId, std::vector<pb::RecoveryCommand::Reconcile>> commands;
     for (auto begin = candidates_.begin(); begin != candidates_.end();) {
@@ -105,7 +117,8 @@ class Adopter {
     co_return Status();
   }
 
-  // The object with the lowest id in any of the catalogs, with its intact copies first. It has no id at the end.
+  // The object with the lowest id in any of the catalogs, with its own and intact copies first. It has no id at the
+  // end.
   static Task<Result<pb::ArchiveObject>> MergeNextObject(std::vector<CatalogCursor>& cursors) {
     std::vector<std::pair<const pb::ListCopiesResponse::Copy*, CatalogCursor*>> heads;
     for (CatalogCursor& cursor : cursors) {
@@ -114,7 +127,9 @@ class Adopter {
       if (*copy != nullptr) heads.emplace_back(*copy, &cursor);
     }
     std::ranges::sort(heads, {}, [](const auto& head) {
-      return std::tuple(ObjectId::FromProto(head.first->id()), head.first->is_bad(), head.first->location().node());
+      const pb::ArchiveLocation& location = head.first->location();
+      return std::tuple(ObjectId::FromProto(head.first->id()), IsImportedVolume(location.volume()),
+                        head.first->is_bad(), location.node());
     });
     pb::ArchiveObject object;
     for (const auto& [copy, cursor] : heads) {
@@ -124,6 +139,7 @@ class Adopter {
         object.set_checksum(copy->checksum());
       }
       if (ObjectId::FromProto(copy->id()) != ObjectId::FromProto(object.id())) break;
+      if (copy->checksum() == kUnknownChecksum) object.set_is_checksum_computed(true);
       if (std::cmp_less(object.locations_size(), kArchiveCopyCount)) *object.add_locations() = copy->location();
       cursor->Advance();
     }
@@ -166,7 +182,7 @@ class Adopter {
     for (Adoption& candidate : candidates_) {
       if (candidate.has_copy_descriptor() || location_index >= candidate.object().locations_size()) continue;
       const pb::ArchiveLocation& location = candidate.object().locations(location_index);
-      volumes[location.node()][location.volume()].push_back(&candidate);
+      if (!IsImportedVolume(location.volume())) volumes[location.node()][location.volume()].push_back(&candidate);
     }
     std::vector<Task<Status>> drives;
     for (auto& [node, node_volumes] : volumes) {

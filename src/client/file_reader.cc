@@ -36,9 +36,9 @@ Task<Result<uint64_t>> RestoreRequester::SendRequest(const pb::HsmFile& file, co
 Task<Status> RestoreRequester::Restore(const pb::HsmFile& file, const pb::Credentials& reader, TimePoint deadline) {
   while (GetNow() < deadline) {
     const Result<uint64_t> action_id = co_await SendRequest(file, reader, deadline);
-    if (action_id.ok())
-      co_return *action_id == 0 ? Status() : co_await context_.actions.Wait(file.fid(), *action_id, deadline);
-    if (!IsTransient(action_id.code())) co_return action_id.status();
+    Status outcome = action_id.status();
+    if (action_id.ok() && *action_id != 0) outcome = co_await context_.actions.Wait(file.fid(), *action_id, deadline);
+    if (!IsTransient(outcome.code())) co_return outcome;
     co_await Sleep(kForegroundRetryDelay);
   }
   co_return pb::TIMED_OUT;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "common/checksum.h"
+#include "archive/copy_descriptor.h"
 
 namespace firn::mover {
 namespace {
@@ -28,17 +28,11 @@ Task<Result<std::shared_ptr<ClaimedFile>>> ClaimedFile::Open(JobContext context,
 ClaimedFile::ClaimedFile(JobContext context, std::shared_ptr<ActiveClaim> claim)
     : context_(context), claim_(std::move(claim)) {
   const pb::Claim::Archive& archive = claim_->message().archive();
+  descriptor_ = DescribeAttributes(archive.attributes());
   *descriptor_.mutable_id() = claim_->message().attempt();
   descriptor_.set_size(archive.attributes().size());
   descriptor_.set_parent(archive.parent());
   descriptor_.set_name(archive.name());
-  descriptor_.set_uid(archive.attributes().uid());
-  descriptor_.set_gid(archive.attributes().gid());
-  descriptor_.set_mode(archive.attributes().mode());
-  descriptor_.set_has_access_acl(!archive.attributes().access_acl().empty());
-  descriptor_.set_access_acl_hash(ComputeHash(archive.attributes().access_acl()));
-  descriptor_.set_mtime(archive.attributes().mtime());
-  descriptor_.set_data_version(archive.attributes().data_version());
 }
 
 // A compaction keeps the content, so bytes that were in a hole at any time of the attempt are zeros.

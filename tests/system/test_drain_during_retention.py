@@ -6,7 +6,7 @@ import pytest
 
 from support.archive_nodes import add_archive_node, run_node_command
 from support.files import KIB, assert_same_bytes, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import accept_metadata_disks, save_metadata_disks
 from support.waiting import wait_until
 
@@ -18,9 +18,6 @@ HEARTBEAT_DELAY = 3
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1, mounts=1, purge_delay="1h")]
 
 
-@expect_failure(
-    "a new leader of the map ends a drain before the archive node has reported its quarantine", strict=False
-)
 def test_drain_waits_for_the_quarantine_across_a_change_of_the_map_leader(cluster):
     write_file(cluster.mounts[0] / "earlier", KIB)
     snapshot = save_metadata_disks(cluster, "old")

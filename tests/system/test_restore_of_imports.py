@@ -4,7 +4,7 @@ import pytest
 
 from support.files import KIB, assert_same_bytes, list_regular_files, make_content
 from support.manifest import format_manifest, get_volume_path, run_import, write_volumes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from test_backup import create_backup, destroy_metadata, restore_backup
 
 VOLUME_COLUMN = 9
@@ -12,7 +12,6 @@ VOLUME_COLUMN = 9
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1, mounts=1, purge_delay="1h")]
 
 
-@expect_failure("a file that was imported after the backup is lost by a restore if its volumes have been retired")
 def test_file_of_a_retired_imported_volume_survives_a_restore(cluster):
     mount = cluster.mounts[0]
     content = make_content("imported", 50 * KIB)

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from support.files import KIB, list_regular_files, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import swap_metadata_disks
 from support.waiting import wait_until
 from test_backup import create_backup, destroy_metadata, format_backup_command, restore_backup
@@ -24,7 +24,6 @@ def wait_until_archived(cluster, path):
     wait_until(lambda: is_archived(cluster, path), f"the policy's archive of {path}", 60)
 
 
-@expect_failure("`hsm archive --wait` exits with 0 when a restore of the metadata drops its request")
 def test_archive_command_does_not_succeed_for_a_request_that_a_restore_drops(cluster):
     path = cluster.mounts[0] / "file"
     write_file(path, FILE_SIZE)
@@ -41,7 +40,6 @@ def test_archive_command_does_not_succeed_for_a_request_that_a_restore_drops(clu
     assert command.wait(60) != 0 or is_archived(cluster, path)
 
 
-@expect_failure("a copy that the policy makes after a truncation has no name, so a restore adopts it under its FID")
 @pytest.mark.cluster_options(archive_quiet_time="1s")
 def test_file_that_is_truncated_after_its_archive_is_adopted_under_its_name(cluster):
     path = cluster.mounts[0] / "file"
@@ -57,7 +55,6 @@ def test_file_that_is_truncated_after_its_archive_is_adopted_under_its_name(clus
     assert list_regular_files(cluster.mounts[0]) == [path]
 
 
-@expect_failure("an open, archived file is moved on another mount and written; a restore adopts it under its old name")
 @pytest.mark.cluster_options(archive_quiet_time="1s", mounts=2)
 def test_open_file_that_another_mount_has_moved_is_adopted_under_its_new_name(cluster):
     writer_mount, other_mount = cluster.mounts

@@ -5,6 +5,7 @@
 #include "cluster/placement.h"
 #include "meta/coordinator/claim_service.h"
 #include "meta/coordinator/file_status.h"
+#include "meta/coordinator/object_descriptions.h"
 #include "meta/coordinator/object_service.h"
 #include "meta/coordinator/purger.h"
 #include "meta/coordinator/restore_suspender.h"
@@ -60,6 +61,7 @@ class ShardCoordinator final : public Coordinator {
   auto Handle(NodeId, pb::ListObjectsRequest& request) { return objects_.ListObjects(request); }
   auto Handle(NodeId, pb::CheckObjectsRequest& request) { return objects_.CheckObjects(request); }
   auto Handle(NodeId node, pb::RelocateObjectsRequest& request) { return objects_.RelocateObjects(node, request); }
+  auto Handle(NodeId, pb::DescribeObjectsRequest& request) { return DescribeObjects(context_, request); }
   auto Handle(NodeId, pb::ReportLostChunksRequest& request) { return objects_.ReportLostChunks(request); }
 
   Task<Result<pb::PollAssignmentsResponse>> Handle(NodeId mover, pb::PollAssignmentsRequest& request) {
@@ -118,7 +120,7 @@ void RegisterMethods(LeaderDispatcher<Coordinator>& dispatcher) {
   register_methods(methods::kClaimRestores, methods::kClaimArchives, methods::kRenew, methods::kComplete,
                    methods::kGetClaimedLayout, methods::kPollAssignments, methods::kReportDemand, methods::kWaitActions,
                    methods::kListObjects, methods::kCheckObjects, methods::kRelocateObjects, methods::kReportLostChunks,
-                   methods::kReportSpace, methods::kReportCapacity, methods::kGetHsmStatus);
+                   methods::kReportSpace, methods::kReportCapacity, methods::kGetHsmStatus, methods::kDescribeObjects);
 }
 
 }  // namespace firn::meta::hsm

@@ -1,6 +1,7 @@
 #include "meta/hsm/records.h"
 
 #include "common/checksum.h"
+#include "common/generation.h"
 #include "meta/hsm/detached_objects.h"
 
 namespace firn::meta::hsm {
@@ -60,12 +61,15 @@ bool IsAttemptRunning(const ShardState& state, const pb::ObjectId& attempt) {
 
 std::optional<ErrorCode> GetOutcome(const ShardState& state, const pb::ActionReference& action) {
   const std::optional<pb::Inode> inode = state.GetInode(action.fid());
-  if (!inode) return pb::STALE;
   const bool is_restore = IsRestoreId(action.action_id());
-  if (inode->attributes().action() != pb::ACTION_NONE) {
+  if (inode && inode->attributes().action() != pb::ACTION_NONE) {
     const pb::Action current = GetAction(state, action.fid()).value_or(pb::Action());
     if (action.action_id() == (is_restore ? current.restore_id() : current.archive_id())) return std::nullopt;
   }
+  // A restore of the metadata, or a rollback, has dropped the action or given it a new id.
+  if (GetEntryGeneration(action.action_id() / 2) < state.header().history().position().generation())
+    return is_restore && inode && !inode->attributes().is_released() ? pb::OK : pb::UNAVAILABLE;
+  if (!inode) return pb::STALE;
   const pb::ActionFailure& failure = is_restore ? inode->hsm().restore_failure() : inode->hsm().archive_failure();
   return failure.action_id() >= action.action_id() ? failure.error() : pb::OK;
 }

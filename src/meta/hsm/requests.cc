@@ -33,7 +33,7 @@ ErrorCode CheckRequest(const pb::MutateCommand& command, const pb::Inode& inode)
 uint64_t RequestArchive(ShardState& state, pb::Inode& inode, uint32_t uid, const pb::HsmFile& file) {
   if (IsArchivedAndClean(inode) && !NeedsOwnCopies(inode)) return 0;
   FileActions actions(state, inode);
-  SetNameHint(inode, file.parent(), file.name());
+  OfferNameHint(state, inode, file);
   const uint64_t action_id = actions.QueueArchive(uid, file);
   actions.Store();
   state.PutInode(inode);
@@ -71,7 +71,7 @@ uint64_t RequestRestore(ShardState& state, pb::Inode& inode, uint32_t uid, const
     return 0;
   }
   FileActions actions(state, inode);
-  SetNameHint(inode, file.parent(), file.name());
+  OfferNameHint(state, inode, file);
   const uint64_t action_id = actions.QueueRestore(uid, has_blocked_reader);
   actions.Store();
   state.PutInode(inode);

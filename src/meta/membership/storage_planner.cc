@@ -34,7 +34,8 @@ bool HaveSettled(const ClusterHealth& health, const auto& nodes, uint64_t placem
 bool RetainsItems(const ClusterHealth& health, const auto& former_nodes, const std::vector<NodeId>& nodes) {
   return std::ranges::any_of(former_nodes, [&](NodeId node) {
     const pb::Heartbeat* heartbeat = health.FindHeartbeat(node);
-    return !Contains(nodes, node) && heartbeat != nullptr && heartbeat->retains_items();
+    if (Contains(nodes, node) || health.dead_nodes.contains(node)) return false;
+    return heartbeat == nullptr || heartbeat->retains_items();  // It may have yet to report to this leader.
   });
 }
 

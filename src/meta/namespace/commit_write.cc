@@ -118,7 +118,7 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
   const bool is_append = attributes.size() != 0 && std::ranges::all_of(extents, is_after_end);
   OverwriteRanges(state, inode, std::move(extents));
   attributes.set_size(new_size);
-  if (!inode.tiering().has_name_hint()) SetNameHint(inode, request.name_hint().parent(), request.name_hint().name());
+  if (!inode.tiering().has_name_hint()) OfferNameHint(state, inode, request.name_hint());
   if (is_compaction || request.extents().empty()) return pb::OK;
   RecordContentChange(state, caller, inode, is_append,
                       request.has_write_time() ? std::optional(request.write_time()) : std::nullopt);

@@ -49,7 +49,8 @@ void UpdateTieringState(const ShardState& state, const pb::Inode& previous, pb::
   }
   if (IsArchivedAndClean(inode) && !has_action && !needs_archive) {
     tiering.clear_change_time_ms();
-    tiering.clear_name_hint();
+    // The next change may bring no name, or an outdated one.
+    if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) tiering.clear_name_hint();
   }
 }
 
@@ -109,6 +110,18 @@ void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name) {
   pb::HsmFile& hint = *inode.mutable_tiering()->mutable_name_hint();
   hint.set_parent(parent);
   hint.set_name(std::string(name.substr(0, kMaxNameLength)));
+}
+
+void OfferNameHint(const ShardState& state, pb::Inode& inode, const pb::HsmFile& file) {
+  const auto& parents = inode.parents();
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 && file.parent() != 0) {
+    const bool is_current = GetShard(file.parent()) == state.shard()
+                                ? state.GetEntry(file.parent(), file.name()).value_or(pb::DirectoryEntry()).fid() ==
+                                      inode.attributes().fid()
+                                : parents.empty() || std::ranges::count(parents, file.parent()) != 0;
+    if (!is_current) return;
+  }
+  SetNameHint(inode, file.parent(), file.name());
 }
 
 }  // namespace firn::meta

@@ -43,6 +43,8 @@ void ExtendGraceTime(const ShardState& state, pb::Inode& inode, uint64_t duratio
 
 // Records a name of `inode`, for as long as it has an action or unarchived data. Ignores a `parent` of 0.
 void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name);
+// The same for a name from a client, which is ignored if the shard can tell that the file has lost it since.
+void OfferNameHint(const ShardState& state, pb::Inode& inode, const pb::HsmFile& file);
 
 // The wall time of the last write, restore or recorded open, which a release keeps. 0 if none is recorded.
 uint64_t GetLastUseSeconds(const pb::Inode& inode);

@@ -7,6 +7,7 @@
 
 #include "archive/archive_client.h"
 #include "archive/archive_server.h"
+#include "archive/copy_descriptor.h"
 #include "cluster/meta_methods.h"
 #include "common/checksum.h"
 #include "rpc/server.h"
@@ -22,6 +23,7 @@ class FakeObjectShard {
     server_.Register(methods::kListObjects, [this](const CallContext&, auto& request) { return List(request); });
     server_.Register(methods::kCheckObjects, [this](const CallContext&, auto& request) { return Check(request); });
     server_.Register(methods::kRelocateObjects, [this](const CallContext&, auto& request) { return Move(request); });
+    server_.Register(methods::kDescribeObjects, [](const CallContext&, auto&) { return Describe(); });
   }
 
   std::map<Fid, pb::ArchiveObject> objects;
@@ -46,6 +48,8 @@ class FakeObjectShard {
     }
     co_return response;
   }
+
+  static Task<Result<pb::DescribeObjectsResponse>> Describe() { co_return pb::DescribeObjectsResponse(); }
 
   Task<Result<pb::Empty>> Move(const pb::RelocateObjectsRequest& request) {
     for (const auto& relocation : request.relocations()) {

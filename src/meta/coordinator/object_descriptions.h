@@ -1,0 +1,11 @@
+#pragma once
+
+#include "archive/copy_descriptor.h"
+#include "meta/leader_context.h"
+
+namespace firn::meta::hsm {
+
+Task<Result<pb::DescribeObjectsResponse>> DescribeObjects(LeaderContext& context,
+                                                          const pb::DescribeObjectsRequest& request);
+
+}  // namespace firn::meta::hsm
