@@ -11,6 +11,9 @@ removed, and the right disks then gave `EIO`.
 So its drain does not end, its removal is refused, and a second recovery still asks it. Holding a drain for any quarantine
 was rejected, because each power cut leaves chunks there.
 
+A model's later test ended such a drain by a change of the map's leader, which took an archive node without a heartbeat for one without
+items. It now waits until the node has reported or counts as dead (`test_drain_during_retention.py`).
+
 **Cost.** Such a drain takes until `purge_delay` has passed, unless the operator stops the node.
 
 **Test.** `test_rollback_reconciliation.py::test_drained_node_is_not_removed_while_it_has_the_data_of_the_lost_history`

@@ -6,8 +6,9 @@
 
 **Cause.** Only entries that changed the header counted as changes of the history.
 
-**Fix.** Each entry that writes an inode, a name, extended attributes or a quota counts. Changes that no storage node has
-seen yet, those of about the last second, still go unnoticed: closing that needs a storage node in the path of every reply.
+**Fix.** Each entry that writes an inode, a name, extended attributes or a quota counts.
+
+`bug-unwitnessed-changes.md` covers the changes that no storage node had seen yet.
 
 **Cost.** Such entries also write the header. Not measured.
 

@@ -36,9 +36,13 @@ Task<Result<uint64_t>> RestoreRequester::SendRequest(const pb::HsmFile& file, co
 Task<Status> RestoreRequester::Restore(const pb::HsmFile& file, const pb::Credentials& reader, TimePoint deadline) {
   while (GetNow() < deadline) {
     const Result<uint64_t> action_id = co_await SendRequest(file, reader, deadline);
-    Status outcome = action_id.status();
-    if (action_id.ok() && *action_id != 0) outcome = co_await context_.actions.Wait(file.fid(), *action_id, deadline);
-    if (!IsTransient(outcome.code())) co_return outcome;
+    if (action_id.ok()) {
+      const Status outcome =
+          *action_id == 0 ? Status() : co_await context_.actions.Wait(file.fid(), *action_id, deadline);
+      if (outcome.code() != pb::UNAVAILABLE) co_return outcome;  // Otherwise the shard has lost the request.
+    } else if (!IsTransient(action_id.code())) {
+      co_return action_id.status();
+    }
     co_await Sleep(kForegroundRetryDelay);
   }
   co_return pb::TIMED_OUT;

@@ -57,6 +57,7 @@ Task<Result<pb::MutateResponse>> Session::Mutate(pb::MutateRequest& request, uin
   Result<pb::MutateResponse> response = co_await Call(methods::kMutate, request, deadline, send_times);
   if (!response.ok()) co_return response;
   write_epoch_ = std::max(write_epoch_, response->write_epoch());
+  positions_.AddPosition(response->position());
   max_inline_file_size_ = response->max_inline_file_size();
   RenewSessionLease(request.session().session_id(), response->term(), send_times.latest,
                     response->session_duration_ms());

@@ -10,6 +10,7 @@
 #include "client/handle_table.h"
 #include "client/leader_clock.h"
 #include "client/lease_cache.h"
+#include "client/position_reporter.h"
 #include "client/types.h"
 #include "cluster/meta_methods.h"
 #include "cluster/shard_router.h"
@@ -143,6 +144,7 @@ class Session {
   LeaseCache cache_;
   HandleTable handles_;
   LeaderClock leader_clock_;
+  PositionReporter positions_{context_.router, shard_};
 
   uint64_t id_ = 0;              // 0 while there is no session.
   uint64_t term_ = 0;            // The term of the cached leases; 0 while they are being dropped.

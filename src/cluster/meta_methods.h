@@ -47,6 +47,8 @@ inline constexpr Method<pb::RelocateObjectsRequest, pb::Empty> kRelocateObjects{
 inline constexpr Method<pb::ReportLostChunksRequest, pb::Empty> kReportLostChunks{228, "ReportLostChunks", kDataRole};
 inline constexpr Method<pb::HistoryClaim, pb::FollowHistoryResponse> kFollowHistory{235, "FollowHistory",
                                                                                     kDataRole | kArchiveRole};
+inline constexpr Method<pb::HistoryPosition, pb::ReportPositionResponse> kReportPosition{
+    236, "ReportPosition", kClientRole, MethodKind::kLongPoll};
 
 // Any metadata node answers this, on reactor key 0, whether or not it leads a shard.
 inline constexpr Method<pb::Empty, pb::MetaNodeStatus> kGetMetaNodeStatus{240, "GetMetaNodeStatus",

@@ -27,15 +27,21 @@ void ScanItems(const KeyValueReader& store, char prefix, ShardId shard, uint64_t
              });
 }
 
-// Determines one bit with each seek, because the store cannot scan backward.
-uint64_t FindHighestFidSequence(const KeyValueReader& store, char prefix, ShardId shard) {
-  uint64_t sequence = 0;
-  for (int bit = kFidSequenceBits - 1; bit >= 0; --bit) {
-    const uint64_t candidate = sequence | (uint64_t{1} << bit);
-    ScanItems(store, prefix, shard, candidate, [&](uint64_t /*number*/) {
-      sequence = candidate;
+// At least `sequence`. A search with growing and then shrinking steps, because the store cannot scan backward.
+uint64_t FindHighestFidSequence(const KeyValueReader& store, char prefix, ShardId shard, uint64_t sequence) {
+  const auto has_item_from = [&](uint64_t first) {
+    bool has_item = false;
+    if (first >> kFidSequenceBits != 0) return false;
+    ScanItems(store, prefix, shard, first, [&](uint64_t /*number*/) {
+      has_item = true;
       return false;
     });
+    return has_item;
+  };
+  uint64_t step = 1;
+  for (; has_item_from(sequence + step); step *= 2) sequence += step;
+  while ((step /= 2) != 0) {
+    if (has_item_from(sequence + step)) sequence += step;
   }
   return sequence;
 }
@@ -92,9 +98,9 @@ Task<> HistoryTracker::WaitForRestart(ShardId shard, uint64_t known_count, TimeP
   while (state.restart_count == known_count && GetNow() < deadline) co_await state.branch_changed.Wait(deadline);
 }
 
-pb::HistoryClaim HistoryTracker::MakeClaim(ShardId shard) {
+pb::HistoryClaim HistoryTracker::MakeClaim(ShardId shard, uint64_t min_fid_sequence) {
   pb::HistoryClaim claim;
-  const uint64_t sequence = FindHighestFidSequence(store_, item_key_format_.prefix, shard);
+  const uint64_t sequence = FindHighestFidSequence(store_, item_key_format_.prefix, shard, min_fid_sequence);
   claim.set_highest_fid_sequence(sequence);
   if (GetRecord(shard).position().change_count() > 0) return claim;
   size_t item_count = 0;
@@ -112,12 +118,8 @@ Task<> HistoryTracker::FollowShard(ShardId shard) {
   bool is_serving = false;
   // Any attempt can reach a shard that has restarted. While it serves, one seek tells whether the claim has changed.
   const auto update_claim = [&] {
-    bool has_new_fid = false;
-    ScanItems(store_, item_key_format_.prefix, shard, claim.highest_fid_sequence() + 1, [&](uint64_t /*number*/) {
-      has_new_fid = true;
-      return false;
-    });
-    if (!std::exchange(is_serving, false) || has_new_fid) claim = MakeClaim(shard);
+    claim = MakeClaim(shard, std::exchange(is_serving, false) ? claim.highest_fid_sequence() : 0);
+    claim.set_synced_change_count(state.synced_change_count);
     if (state.record.has_position()) *claim.mutable_position() = state.record.position();
   };
   for (std::string logged_conflict;;) {
@@ -140,6 +142,7 @@ Task<> HistoryTracker::FollowShard(ShardId shard) {
     // The shard has judged the claim, and not what Confirm has added since.
     if (state.record.position().change_count() != claim.position().change_count()) continue;
     const bool has_restarted = !response->is_continuous() || position.cold_branch() != claim.position().cold_branch();
+    if (!response->is_continuous()) state.synced_change_count = 0;
     UpdateRecord(shard, [&](pb::HistoryRecord& record) {
       if (!response->is_continuous()) record.Clear();
       *record.mutable_position() = position;
@@ -152,7 +155,18 @@ Task<> HistoryTracker::FollowShard(ShardId shard) {
 Task<> HistoryTracker::RunSyncs() {
   while (true) {
     co_await Sleep(kSyncInterval);
-    if (std::exchange(needs_sync_, false) && !(co_await store_.Sync()).ok()) needs_sync_ = true;
+    // A restart count tells whether a change count still belongs to the record's history after the sync.
+    std::map<ShardId, std::pair<uint64_t, uint64_t>> counts;
+    for (const auto& [shard, state] : shards_)
+      counts[shard] = {state.restart_count, state.record.position().change_count()};
+    if (std::exchange(needs_sync_, false) && !(co_await store_.Sync()).ok()) {
+      needs_sync_ = true;
+      continue;
+    }
+    for (const auto& [shard, count] : counts) {
+      if (ShardState& state = shards_.at(shard); state.restart_count == count.first)
+        state.synced_change_count = count.second;
+    }
   }
 }
 

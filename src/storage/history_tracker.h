@@ -45,10 +45,11 @@ class HistoryTracker {
     pb::HistoryRecord record;
     Notifier branch_changed;
     uint64_t restart_count = 0;
+    uint64_t synced_change_count = 0;  // Of the history that `record` continues.
   };
 
   ShardState& GetState(ShardId shard);
-  pb::HistoryClaim MakeClaim(ShardId shard);
+  pb::HistoryClaim MakeClaim(ShardId shard, uint64_t min_fid_sequence);
   void AdvancePosition(ShardId shard, const pb::HistoryPosition& position);
   Task<> FollowShard(ShardId shard);
   Task<> RunSyncs();
@@ -59,7 +60,7 @@ class HistoryTracker {
   ShardRouter
       router_;  // Its own, because the calls that an unverified shard refuses would steer it away from the leader.
   std::map<ShardId, ShardState> shards_;
-  bool needs_sync_ = false;
+  bool needs_sync_ = true;  // An earlier process may have left records unsynced.
   TaskScope tasks_;
 };
 

@@ -9,7 +9,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB, make_content, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import (
     POSITION_DELAY,
     accept_metadata_disks,
@@ -193,7 +193,6 @@ def test_disks_from_before_the_replacement_of_metadata_nodes_can_be_accepted(clu
     cluster.assert_fsck_passes()
 
 
-@expect_failure("all metadata nodes start on old disks that lack only a change that no storage node has seen")
 def test_disks_that_lack_only_a_change_that_no_storage_node_has_seen_halt_the_shard(cluster):
     path = cluster.mounts[0] / "file"
     write_file(path, KIB)

@@ -12,6 +12,8 @@ namespace {
 
 // How long a cold start waits for the other storage nodes once one has reported. A later report still halts the shard.
 constexpr Duration kReportTimeout = 2s;
+// A client that has a position to report finds a new leader within this time.
+constexpr Duration kClientReportTimeout = 1s;
 
 }  // namespace
 
@@ -30,10 +32,12 @@ Task<Status> HistoryService::Execute(pb::HistoryCommand history_command) {
   *command.mutable_history() = std::move(history_command);
   FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));
   history_changed_.NotifyAll();
+  core_.GetWitness().EndPolls();
   co_return Status();
 }
 
 Task<> HistoryService::RunStart(bool is_cold) {
+  const bool had_branch = GetHistory().branch_term() != 0;
   pb::HistoryCommand command;
   command.mutable_begin_branch()->set_branch(branch_);
   command.mutable_begin_branch()->set_term(core_.GetTerm());
@@ -48,7 +52,9 @@ Task<> HistoryService::RunStart(bool is_cold) {
   core_.SetHasBranch(true);
   if (!GetHistory().conflicts().empty()) spdlog::error("{}", core_.CheckHistory().message());
   if (!GetHistory().is_unverified()) co_return;
+  const TimePoint start_time = GetNow();
   co_await WaitForReports();
+  if (had_branch) co_await SleepUntil(start_time + kClientReportTimeout);
   command.set_finish_verification(true);
   while (!(co_await Execute(command)).ok()) co_await Sleep(kLeaderRetryDelay);
 }
@@ -101,8 +107,12 @@ Task<Result<pb::FollowHistoryResponse>> HistoryService::Follow(const CallContext
   FIRN_CO_RETURN_IF_ERROR(co_await WaitForBranch());
   FIRN_CO_RETURN_IF_ERROR(co_await RecordClaim(context.node, claim));
   if (reported_nodes_.insert(context.node).second) node_reported_.NotifyAll();
-  if (claim.position().branch() == branch_ || !core_.CheckHistory().ok()) {
-    co_await history_changed_.Wait(GetNow() + kLongPollDuration);
+  if (ContainsPosition(core_.GetState(), claim.position())) core_.GetWitness().RecordClaim(context.node, claim);
+  const TimePoint deadline = GetNow() + kLongPollDuration;
+  if (!core_.CheckHistory().ok()) {
+    co_await history_changed_.Wait(deadline);
+  } else if (claim.position().branch() == branch_) {
+    co_await core_.GetWitness().HoldPoll(context.node, deadline);
   }
   pb::FollowHistoryResponse response;
   if (const Status status = core_.CheckHistory(); status.ok()) {
@@ -111,6 +121,27 @@ Task<Result<pb::FollowHistoryResponse>> HistoryService::Follow(const CallContext
   } else if (!GetHistory().conflicts().empty()) {
     response.set_conflict(status.message());
   }
+  co_return response;
+}
+
+Task<Result<pb::ReportPositionResponse>> HistoryService::ReportPosition(const CallContext& /*context*/,
+                                                                        const pb::HistoryPosition& position) {
+  FIRN_CO_RETURN_IF_ERROR(co_await WaitForBranch());
+  pb::HistoryClaim claim;
+  *claim.mutable_position() = position;
+  // One conflict stands for all clients, and none takes it back.
+  if (IsConflicting(core_.GetState(), core_.GetAppliedIndex(), claim) &&
+      std::ranges::count(GetHistory().conflicts(), NodeId{0}, &pb::HistoryConflict::node) == 0) {
+    FIRN_CO_RETURN_IF_ERROR(co_await RecordClaim(0, claim));
+  }
+  const auto is_settled = [&] {
+    return position.generation() < GetHistory().position().generation() ||
+           (ContainsPosition(core_.GetState(), position) &&
+            position.change_count() <= core_.GetWitness().GetSyncedCount());
+  };
+  if (!is_settled()) co_await Sleep(kLongPollDuration);
+  pb::ReportPositionResponse response;
+  response.set_is_settled(is_settled());
   co_return response;
 }
 

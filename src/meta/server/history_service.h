@@ -6,14 +6,17 @@
 
 namespace firn::meta {
 
-// Begins the term's branch of the history, and halts the shard while a storage node has seen changes that it lacks.
-// After a cold start the shard serves only once the storage nodes have reported. See docs/history.md.
+// Begins the term's branch of the history, and halts the shard while a storage node or a client has seen changes that
+// it lacks. After a cold start the shard serves only once the storage nodes have reported. See docs/history.md.
 class HistoryService {
  public:
   // `predecessor_term` is that of raft::Replica::GetPredecessorTerm.
   HistoryService(LeaderCore& core, uint64_t predecessor_term);
 
   Task<Result<pb::FollowHistoryResponse>> Follow(const CallContext& context, const pb::HistoryClaim& claim);
+  // A long poll, unless the position is settled.
+  Task<Result<pb::ReportPositionResponse>> ReportPosition(const CallContext& context,
+                                                          const pb::HistoryPosition& position);
   // A node of GetStorageNodes whose claim this leader has not judged, or 0.
   NodeId FindUnreportedNode() const;
 

@@ -9,6 +9,7 @@
 #include "meta/lease/session_table.h"
 #include "meta/recovery/snapshot_table.h"
 #include "meta/server/late_proposals.h"
+#include "meta/server/storage_witness.h"
 #include "meta/state/history.h"
 #include "meta/state_machine.h"
 #include "raft/replica.h"
@@ -61,6 +62,7 @@ class LeaderCore final : public LeaderContext {
   SessionTable& GetSessions() { return sessions_; }
   ReaderTable& GetReaders() { return readers_; }
   SnapshotTable& GetSnapshots() { return snapshots_; }
+  StorageWitness& GetWitness() { return witness_; }
   LateProposals& GetLateProposals() { return late_proposals_; }
   // Comparable with ShardState::entry_index.
   uint64_t GetAppliedIndex() const { return GetIndexOffset(GetState()) + resources_.replica.GetAppliedIndex(); }
@@ -115,6 +117,7 @@ class LeaderCore final : public LeaderContext {
   SessionTable sessions_;
   ReaderTable readers_;
   SnapshotTable snapshots_{GetState()};
+  StorageWitness witness_{GetState()};
   LateProposals late_proposals_;
   std::map<uint64_t, Proposal> proposals_;    // By log index.
   std::map<uint64_t, Notifier> intent_ends_;  // By intent.

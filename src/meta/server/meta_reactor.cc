@@ -120,7 +120,9 @@ void MetaReactor::RegisterMethods() {
   reclamations.Register(methods::kClaimReclamations, &ReclamationService::ClaimFiles);
   reclamations.Register(methods::kRelocateExtents, &ReclamationService::RelocateExtents);
 
-  MakeDispatcher<HistoryService>(&Leader::history).Register(methods::kFollowHistory, &HistoryService::Follow);
+  auto history = MakeDispatcher<HistoryService>(&Leader::history);
+  history.Register(methods::kFollowHistory, &HistoryService::Follow);
+  history.Register(methods::kReportPosition, &HistoryService::ReportPosition);
 
   auto backups = MakeDispatcher<BackupService>(&Leader::backups);
   backups.Register(methods::kPrepareSnapshot, &BackupService::PrepareSnapshot);

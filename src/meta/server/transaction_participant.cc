@@ -39,7 +39,11 @@ Task<Result<pb::PrepareResponse>> TransactionParticipant::Prepare(const CallCont
   if (command.prepare().no_wait())
     command.set_deadline_ns((GetNow() + kOneRoundPrepareTimeout).time_since_epoch().count());
   if (MoveLockQueue::IsMoveLock(command.prepare())) co_return co_await move_lock_queue_.Acquire(command);
-  co_return co_await PrepareIntent(core_, command);
+  Result<pb::PrepareResponse> response = co_await PrepareIntent(core_, command);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  // The client's reply may precede this shard's commit.
+  co_await core_.GetWitness().WaitForWitness();
+  co_return response;
 }
 
 Task<Result<pb::PrepareResponse>> TransactionParticipant::FindIntent(const CallContext& /*context*/,

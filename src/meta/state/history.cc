@@ -132,7 +132,8 @@ std::string DescribeHalt(const ShardState& state, const pb::ClusterMap& map) {
   std::vector<std::string> names;
   for (const pb::HistoryConflict& conflict : state.header().history().conflicts()) {
     const pb::MapNode* node = FindNode(map, conflict.node());
-    names.push_back(node != nullptr ? node->name() : fmt::format("node {}", conflict.node()));
+    const std::string unknown_name = conflict.node() == 0 ? "a mount" : fmt::format("node {}", conflict.node());
+    names.push_back(node != nullptr ? node->name() : unknown_name);
   }
   std::ranges::sort(names);
   return fmt::format(

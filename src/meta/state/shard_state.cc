@@ -31,7 +31,8 @@ void SetUnstoredAttributes(const pb::ShardHeader& header, Fid fid, pb::Inode& in
 // Whether the loss of a change to this record would be visible to a user.
 bool IsVisibleRecord(std::string_view key) {
   const auto table = static_cast<Table>(key.front());
-  return table == Table::kInode || table == Table::kEntry || table == Table::kXattrs || table == Table::kQuota;
+  return table == Table::kInode || table == Table::kEntry || table == Table::kXattrs || table == Table::kQuota ||
+         table == Table::kIntent;
 }
 
 void UpdateReclamationIndex(ShardState& state, const pb::Attributes& previous, bool needs_reclamation) {

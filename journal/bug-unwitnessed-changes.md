@@ -1,0 +1,29 @@
+# Old disks that lacked only unwitnessed changes served without them
+
+**Found by** a model's review of the project's assumptions; a later model's test reproduced it.
+
+**How it showed.** All metadata nodes started on snapshots that lacked a rename of the last second, or one made while all storage nodes were
+down. The shard served the old name.
+
+**Cause.** Only the storage nodes knew a shard's position, from a poll of 1 s.
+
+| Option | Outcome |
+| --- | --- |
+| Each reply waits until a storage node has synced the position | Not built. A second sync in each call, and the loss of the storage nodes stops calls on names |
+| Send the position to a storage node while the entry replicates | Wrong: the entry may never commit, and the shard would halt for it |
+| Only the mount is a witness | Misses a mount that exits or dies with the metadata nodes |
+| Only a storage node, without a sync and with a timeout | Misses their outage, and a power cut of the servers |
+| The last two together (chosen) | |
+
+**Fix.** `StorageWitness` ends one node's poll at each change, and delays the reply until that node's next poll carries the position. An intent
+counts as a change, since a reply can precede its commit. `PositionReporter` holds a long poll with the mount's last position until a node has
+synced it. A cold start gives mounts 1 s, and a later report still halts the shard.
+
+**What remains.** If no storage node has the position and the mount has exited, no surviving process has seen the change, and the cluster is in
+the same state as if it had never been made. Only refusing changes without a storage node would close that.
+
+**Cost.** One round trip to a storage node in each change, shared by concurrent ones, and two in a change across shards. 1 s at a cold start. One
+call takes 0.2 s longer when the last storage node stops answering. Speed was not measured on an idle machine.
+
+**Tests.** `test_rollback_reconciliation.py::test_disks_that_lack_only_a_change_that_no_storage_node_has_seen_halt_the_shard`, and
+`test_rollback_witnesses.py`, which has the remainder as an expected failure.

@@ -1,0 +1,77 @@
+"""Who notices that all metadata disks lack the last acknowledged change (docs/history.md)."""
+
+import pytest
+
+from support.files import KIB, write_file
+from support.marks import expect_failure, requires_root
+from support.recovery import read_cluster_status, run_operator_command, save_metadata_disks, swap_metadata_disks
+from support.waiting import wait_until
+
+pytestmark = [requires_root, pytest.mark.cluster_options(mounts=1, shards=1, movers=1, purge_delay="1h")]
+
+
+def list_storage_nodes(cluster):
+    return cluster.list_processes("data") + cluster.list_processes("archive")
+
+
+def start_on_disks(cluster, servers, source):
+    for server in servers:
+        cluster.roll_back(server, source / server.name)
+        cluster.start(server)
+
+
+def wait_for_first_shard(cluster):
+    def get_first_shard():
+        shard = read_cluster_status(cluster)["shards"][0]
+        return shard if shard["halted"] or shard["leader"] else None
+
+    return wait_until(get_first_shard, "the reports of the storage nodes")
+
+
+@pytest.mark.parametrize(
+    "has_storage_nodes",
+    [
+        True,
+        pytest.param(False, marks=expect_failure("no storage node has seen the change, and its mount is gone")),
+    ],
+    ids=["storage_nodes_up", "storage_nodes_down"],
+)
+def test_change_whose_mount_dies_with_the_metadata_nodes_halts_the_shard(cluster, has_storage_nodes):
+    path = cluster.mounts[0] / "file"
+    write_file(path, KIB)
+    snapshot = save_metadata_disks(cluster, "old")
+    servers, mounts = cluster.list_processes("meta"), cluster.list_processes("mount")
+    stopped_nodes = [] if has_storage_nodes else list_storage_nodes(cluster)
+    cluster.kill(*stopped_nodes)
+    path.rename(path.with_name("renamed"))
+    cluster.kill(*servers, *mounts)
+
+    start_on_disks(cluster, servers, snapshot)
+    for node in stopped_nodes:
+        cluster.start(node)
+
+    assert wait_for_first_shard(cluster)["halted"]
+
+
+@pytest.mark.parametrize("remedy", ["right_disks", "accept_history"])
+def test_shard_that_a_mount_has_halted_serves_again(cluster, remedy):
+    path = cluster.mounts[0] / "file"
+    content = write_file(path, KIB)
+    snapshot = save_metadata_disks(cluster, "old")
+    storage_nodes = list_storage_nodes(cluster)
+    cluster.kill(*storage_nodes)
+    new_path = path.rename(path.with_name("renamed"))
+    right_disks = save_metadata_disks(cluster, "right")
+    swap_metadata_disks(cluster, snapshot)
+    for node in storage_nodes:
+        cluster.start(node)
+    wait_until(lambda: "a mount" in run_operator_command(cluster, "status", check=False).stdout, "the halt")
+
+    if remedy == "right_disks":
+        swap_metadata_disks(cluster, right_disks)
+    else:
+        run_operator_command(cluster, "accept-history")
+
+    assert not wait_for_first_shard(cluster)["halted"]
+    assert (new_path if remedy == "right_disks" else path).read_bytes() == content
+    write_file(path.with_name("later"), KIB)
