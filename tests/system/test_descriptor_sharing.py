@@ -9,7 +9,7 @@ import time
 import pytest
 
 from support.files import MIB
-from support.marks import expect_failure, requires_visible_callers
+from support.marks import requires_visible_callers
 from support.waiting import start_call
 
 APPEND_DURATION = 5
@@ -48,9 +48,7 @@ def test_crash_of_the_mount_leaves_whole_appends(cluster):
 
 
 @requires_visible_callers
-@pytest.mark.parametrize(
-    "sharing", ["private", pytest.param("shared", marks=expect_failure("a write waits for a restore", strict=False))]
-)
+@pytest.mark.parametrize("sharing", ["private", "shared"])
 def test_write_does_not_wait_behind_a_blocked_read(cluster, sharing):
     cluster.create_released_file("file", MIB)
     first_path, second_path = (mount / "file" for mount in cluster.mounts)

@@ -74,14 +74,17 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
   const bool was_released = file.attributes.is_released();
   // An append lands at an offset that the kernel does not know.
   const bool is_appending = access_mode != O_RDONLY && (info.flags & O_APPEND) != 0;
+  const bool reads_released_data = was_released && access_mode != O_WRONLY;
+  const bool may_wait_before_read = reads_released_data && !is_appending && request.GetThread() == 0;
   const PageCache::Handle cache = {.open_version = file.attributes.data_version(),
-                                   .is_direct = is_appending || (was_released && access_mode != O_WRONLY),
+                                   .is_direct = is_appending || (reads_released_data && !may_wait_before_read),
                                    .is_readable = access_mode != O_WRONLY,
                                    .is_writable = access_mode != O_RDONLY,
                                    .has_direct_flag = (info.flags & O_DIRECT) != 0};
   files_[file.handle] = {.fid = file.attributes.fid(),
                          .cache = cache,
                          .was_released = was_released,
+                         .may_wait_before_read = may_wait_before_read,
                          .is_executed = (info.flags & kExecuteFlag) != 0};
   if (cache.is_direct)
     files_[file.handle].retry_guard = std::make_shared<RetryGuard>(file.attributes.fid(), GetMinFullRequestSize());
@@ -90,6 +93,7 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
     co_await CloseFile(file.handle);
     co_return keeps_pages.status();
   }
+  if (may_wait_before_read) page_cache_.DiscardSizes(file.attributes.fid());
   info.fh = file.handle;
   info.direct_io = cache.is_direct;
   const bool lacks_snapshots = access_mode == O_RDWR && mapped_pages_.RecordOpen(file.attributes.fid());
@@ -128,14 +132,12 @@ Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
 
   const bool restores_on_open = config_.restore_on_open || request.GetThread() == 0;
   if (restores_on_open && file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY) {
-    const std::optional<Status> restored = co_await request.RunInterruptibly(client_.WaitUntilResident(file->handle),
-                                                                             Request::Interruption::kTerminationSignal);
+    const std::optional<Status> restored = co_await WaitAtOpen(request, *file);
     if (!restored || !restored->ok()) {
       std::ignore = co_await client_.Close(file->handle);
       if (restored) request.ReplyToDataRequest(*restored);
       co_return;
     }
-    file->attributes.set_is_released(false);
   }
   const ReplyKind kind = (info.flags & O_TRUNC) != 0 ? ReplyKind::kTruncate : ReplyKind::kLookup;
   const Status status = co_await AddFile(request, *file, info, kind);
@@ -212,10 +214,12 @@ Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
     data = co_await request.RunInterruptibly(std::move(read), kTerminationSignal);
   }
   if (data && data->code() == pb::NOT_RESIDENT) {
-    // Some kernels serve these calls by a direct read, during which they keep the caller's pipe locked.
+    // Some kernels serve splice and sendfile by a direct read, during which they keep the caller's pipe locked. A write
+    // through the same descriptor needs the lock of its position.
     const pid_t thread = request.GetThread();
-    const int call_number = config_.restore_on_fault ? (co_await ReadSystemCall(thread)).number : SystemCall::kNone;
-    if (call_number == SYS_splice || call_number == SYS_sendfile) {
+    const SystemCall call = config_.restore_on_fault ? co_await ReadSystemCall(thread) : SystemCall();
+    if (call.number == SYS_splice || call.number == SYS_sendfile ||
+        (files_.at(file).cache.is_writable && HoldsFilePosition(thread, call, offset))) {
       const Status restore_error = faults_.GetRestoreError(thread, file);
       if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
       if (co_await faults_.Suspend(thread, file)) co_return request.ReplyErrno(FaultSuspender::kErrorNumber);

@@ -18,8 +18,8 @@ namespace firn {
 //
 // A file that is released when it is opened for reading gets a direct-I/O handle, whose reads hold no kernel lock and
 // so may wait for a restore. A read of released data into the page cache starts the restore and fails at once, and
-// FaultSuspender turns that failure into a wait. Both rely on inspecting the caller, so for a caller outside the
-// mount's PID namespace the open waits instead.
+// FaultSuspender turns that failure into a wait. Both rely on inspecting the caller. So a caller outside the mount's
+// PID namespace gets a cached handle, and its read waits in the GETATTR that precedes the page fill.
 class FileHandlers {
  public:
   FileHandlers(const ClusterConfig& config, Client& client, const NodeTable& nodes, PageCache& page_cache,
@@ -38,6 +38,8 @@ class FileHandlers {
   Task<> Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info);
   Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
   Task<> Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length);
+  // Precedes a GETATTR with `file`. Returns false if it has answered that request.
+  Task<bool> WaitBeforeCachedRead(fuse_req_t handle, FileHandle file);
   // `data` is valid until the task first suspends.
   Task<> Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data);
   // Serves close(2), which also ends the fcntl locks of `lock_owner`.
@@ -80,6 +82,7 @@ class FileHandlers {
     Fid fid = 0;
     PageCache::Handle cache;
     bool was_released = false;
+    bool may_wait_before_read = false;  // See WaitBeforeCachedRead.
     bool is_executed = false;
     bool has_written = false;
     bool has_unsynced_write = false;  // Without O_DSYNC, since the last fsync.
@@ -101,6 +104,8 @@ class FileHandlers {
                                         int flags);
   // `kind` is that of PageCache::PrepareOpen. Closes `file` if it fails.
   Task<Status> AddFile(const Request& request, OpenedFile& file, fuse_file_info& info, ReplyKind kind);
+  // Fails only if the restore does. Returns nothing if it has answered `request`.
+  Task<std::optional<Status>> WaitAtOpen(Request& request, OpenedFile& file);
   Task<> FillPages(Request& request, FileHandle file, uint64_t offset, size_t length);
   // As Client::Read, but it also times out for the sake of the calls that wait for the pages.
   Task<Result<std::string>> ReadPages(const Request& request, FileHandle file, uint64_t offset, size_t length);

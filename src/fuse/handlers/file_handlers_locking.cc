@@ -12,7 +12,21 @@ constexpr Duration kMinFillTimeout = 1s;
 // The delays of the writers that queue for one file add up.
 constexpr Duration kMaxThrottledQueueWait = 5s;
 
-Task<> StoreData(Task<Result<std::string>> read, Future<Result<std::string>> result) { result.Set(co_await read); }
+// The page faults of a hidden caller cannot wait, so its open gives a short restore the time to end.
+constexpr Duration kHiddenOpenTimeout = 5s;
+constexpr Duration kReadProbeTimeout = 2s;
+
+template <typename T>
+Task<> StoreResult(Task<T> task, Future<T> result) {
+  result.Set(co_await task);
+}
+
+Task<std::optional<Status>> RunUntil(Task<Status> task, TimePoint deadline) {
+  const Future<Status> result;
+  TaskScope scope;
+  scope.Spawn(StoreResult(std::move(task), result));
+  co_return co_await result.TakeUntil(deadline);
+}
 
 Task<> TimeOutWhenOverdue(InodeLockMonitor& inode_locks, Fid fid, Future<Result<std::string>> result) {
   co_await Sleep(kMinFillTimeout);
@@ -28,13 +42,43 @@ Task<Result<std::string>> FileHandlers::ReadPages(const Request& request, FileHa
   const TimePoint deadline = failed_fills_.BeginFill(fid, offset, length);
   const Future<Result<std::string>> result;
   TaskScope scope;
-  scope.Spawn(StoreData(client_.Read(file, offset, length, RestoreMode::kFail), result));
+  scope.Spawn(StoreResult(client_.Read(file, offset, length, RestoreMode::kFail), result));
   if (!result.IsReady()) scope.Spawn(TimeOutWhenOverdue(request.GetInodeLocks(), fid, result));
   std::optional<Result<std::string>> data = co_await result.TakeUntil(deadline);
   if (!data) data.emplace(Status(pb::TIMED_OUT, "the previous read of these pages has just timed out"));
   if (data->ok()) failed_fills_.RecordSuccess(fid, offset, length);
   if (IsTransient(data->code())) failed_fills_.RecordTimeout(fid, offset, length);
   co_return std::move(*data);
+}
+
+Task<std::optional<Status>> FileHandlers::WaitAtOpen(Request& request, OpenedFile& file) {
+  const TimePoint deadline = config_.restore_on_open ? kNoDeadline : GetNow() + kHiddenOpenTimeout;
+  const auto outcome = co_await request.RunInterruptibly(RunUntil(client_.WaitUntilResident(file.handle), deadline),
+                                                         Request::Interruption::kTerminationSignal);
+  if (!outcome) co_return std::nullopt;
+  if (*outcome) file.attributes.set_is_released(false);
+  co_return outcome->value_or(Status());
+}
+
+// The kernel has no valid attributes of an open released file; see InodeReplier::GrantAttributes. lseek(2) sends the
+// same request as a read, but with the inode locked, so it must not wait.
+Task<bool> FileHandlers::WaitBeforeCachedRead(fuse_req_t handle, FileHandle file) {
+  const auto state = files_.find(file);
+  if (state == files_.end() || !state->second.may_wait_before_read) co_return true;
+  const Fid fid = state->second.fid;
+  Request request(handle, "read", fid);
+  const Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), fid);
+  if (inode.ok() && !inode->attributes.is_released()) {
+    files_.at(file).may_wait_before_read = false;
+  } else if (inode.ok() && co_await request.GetInodeLocks().IsUnlockedWithin(fid, kReadProbeTimeout)) {
+    const std::optional<Status> restored =
+        co_await request.RunInterruptibly(client_.WaitUntilResident(file), Request::Interruption::kTerminationSignal);
+    if (restored && !restored->ok()) request.ReplyToDataRequest(*restored);
+    if (request.IsAnswered()) co_return false;
+    fuse_req_interrupt_func(handle, nullptr, nullptr);  // The handle outlives this Request.
+  }
+  request.TakeHandle();
+  co_return true;
 }
 
 Task<bool> FileHandlers::MayDelayWrite(const Request& request, fuse_file_info info, uint64_t offset, size_t length) {

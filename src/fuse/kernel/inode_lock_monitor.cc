@@ -69,10 +69,14 @@ bool InodeLockMonitor::MayBeLocked(Fid fid, pid_t thread) const {
          ((thread == 0 || file.last_thread != thread) && !file.IsIdle(kMinWait) && page_cache_.IsOpen(fid));
 }
 
+Task<bool> InodeLockMonitor::IsUnlockedWithin(Fid fid, Duration timeout) {
+  co_return (co_await prober_.StartProbe(fid).TakeUntil(GetNow() + timeout)).value_or(false);
+}
+
 Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, EntryKey key, pid_t thread) {
   if (queues_.GetMaxWait(nodes_.GetFid(key.first), thread) > kMaxWaitBeforeProbe) co_return true;
   prober_.RecordName(fid, key);
-  co_return !(co_await prober_.StartProbe(fid).TakeUntil(GetNow() + kMinWait)).value_or(false);
+  co_return !co_await IsUnlockedWithin(fid, kMinWait);
 }
 
 void InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread) {

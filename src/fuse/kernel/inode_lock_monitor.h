@@ -49,7 +49,9 @@ class InodeLockMonitor {
 
   // Whether a call of `thread` might have to wait for the lock of `fid`.
   bool MayBeLocked(Fid fid, pid_t thread) const;
-  // Measures whether that wait is long, during a lookup of `key` that holds the directory's lock.
+  // Whether the lock of `fid` is known to have served its present holder and waiters within `timeout`.
+  Task<bool> IsUnlockedWithin(Fid fid, Duration timeout);
+  // Measures whether the wait for it is long, during a lookup of `key` that holds the directory's lock.
   Task<bool> HasLongQueue(Fid fid, EntryKey key, pid_t thread);
 
   // Precedes the reply to a lookup of `key` that has found the regular file `fid`.

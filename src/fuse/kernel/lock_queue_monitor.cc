@@ -88,21 +88,24 @@ bool LockQueueMonitor::MayHaveQueued(Duration idle_time, TimePoint now) const {
 
 void LockQueueMonitor::RecordWaiter(const Call& call, Fid lock, Queue& queue) {
   const bool may_be_long = queue.GetMaxWait(call.thread) > kLongWait;
-  if (call.thread == 0) {
-    if (may_be_long && !queue.probe_start && start_probe_ && start_probe_(lock)) queue.probe_start = queue.slow_time;
-    return;
-  }
   // A series of short-lived processes looks like a queue, but none has waited longer than it has existed.
-  if (may_be_long && !queue.call_ends.contains(call.thread)) {
+  if (call.thread != 0 && may_be_long && !queue.call_ends.contains(call.thread)) {
     queue.call_ends[call.thread] = queue.slow_time - std::min(queue.slow_time, get_thread_age_(call.thread));
   }
-  if (call.mode != LockMode::kExclusiveLookup) queue.RecordAcquisition(call.thread);
+  // So does a series of threads that have been idle.
+  if (queue.GetMaxWait(call.thread) > (call.thread == 0 ? kLongWait : kMinInspectedWait) && !queue.probe_start &&
+      start_probe_) {
+    queue.probe_start = queue.slow_time;
+    start_probe_(lock);
+  }
+  if (call.thread != 0 && call.mode != LockMode::kExclusiveLookup) queue.RecordAcquisition(call.thread);
 }
 
-void LockQueueMonitor::RecordProbeEnd(Fid lock) {
+void LockQueueMonitor::RecordProbeEnd(Fid lock, bool has_passed) {
   Queue* queue = FindQueue(lock);
   if (queue == nullptr) return;
-  queue->baseline = std::max(queue->baseline, std::exchange(queue->probe_start, {}).value_or(Duration::zero()));
+  const std::optional<Duration> probe_start = std::exchange(queue->probe_start, {});
+  if (has_passed && probe_start) queue->baseline = std::max(queue->baseline, *probe_start);
 }
 
 bool LockQueueMonitor::Admit(const Call& call) {

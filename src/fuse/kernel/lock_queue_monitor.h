@@ -45,10 +45,10 @@ class LockQueueMonitor {
   explicit LockQueueMonitor(Function<Duration(pid_t thread)> get_thread_age)
       : get_thread_age_(std::move(get_thread_age)) {}
 
-  // Callers with thread 0 look alike, so only a probe can tell a queue of them from a series of calls. `start_probe`
-  // returns whether it has begun to wait for `lock`. RecordProbeEnd follows once the earlier waiters have been served.
-  void SetProbeStarter(Function<bool(Fid lock)> start_probe) { start_probe_ = std::move(start_probe); }
-  void RecordProbeEnd(Fid lock);
+  // Callers with thread 0 look alike, so only a probe can tell a queue of them from a series of calls. After
+  // `start_probe`, RecordProbeEnd follows once the earlier waiters for `lock` have been served.
+  void SetProbeStarter(Function<void(Fid lock)> start_probe) { start_probe_ = std::move(start_probe); }
+  void RecordProbeEnd(Fid lock, bool has_passed);
 
   // Whether a thread that has made no request for `idle_time` can have spent a long time in a queue. A lookup does not
   // show its locks, and only then are they worth finding out.
@@ -102,7 +102,7 @@ class LockQueueMonitor {
   void RecordBacklog(Duration age, TimePoint now);
 
   Function<Duration(pid_t thread)> get_thread_age_;
-  Function<bool(Fid lock)> start_probe_;
+  Function<void(Fid lock)> start_probe_;
   absl::flat_hash_map<Fid, Queue> queues_;  // Only locks that a slow request held recently.
   Queue all_locks_;                         // Counts every slow request, shared or not.
   TimePoint next_sweep_time_;
