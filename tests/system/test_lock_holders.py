@@ -160,8 +160,8 @@ def test_rename_leaves_large_writes_whole(stopped_cluster, flags):
     assert [block == expected for block, expected in zip(stored, blocks, strict=True)] == [True] * len(blocks)
 
 
-@pytest.mark.parametrize("callers", ["visible", "hidden"])
-def test_write_that_yields_the_lock_stores_exactly_its_count(stopped_cluster, callers):
+@pytest.mark.parametrize(("callers", "waiter"), [("visible", "link"), ("visible", "futimens"), ("hidden", "link")])
+def test_write_that_yields_the_lock_stores_exactly_its_count(stopped_cluster, callers, waiter):
     """The write alone would take 40 s. The first mount reads its own page cache."""
     stopped_cluster.isolates_mounts = callers == "hidden"
     content = make_content(0, MIB) * 400
@@ -170,7 +170,8 @@ def test_write_that_yields_the_lock_stores_exactly_its_count(stopped_cluster, ca
         with path.open("w+b", buffering=0) as file:
             write = start_call(file.write, content)
             time.sleep(1)
-            call_within(CALL_TIMEOUT, os.link, path, path.with_name("link"))
+            arguments = (WAITERS["link"], path) if waiter == "link" else (os.utime, file.fileno())
+            assert call_within(CALL_TIMEOUT, get_errno, *arguments) == 0
             count = write.result()
     assert 0 < count < len(content)
     for mount in stopped_cluster.mounts:

@@ -16,6 +16,7 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   CallRecord& call = request.GetCall();
   co_await request.HoldLookupLocks(parent);
   if (follower_.IsOwnThread(request)) co_return co_await LookupOwnDirectory(request, std::move(key));
+  co_await request.ContinuePathWalk(key.second);
 
   // The retry of a removal ends the kernel's caching of its names; see RemovalHandlers.
   const bool is_retried_name = call.FindRetry(key.second) != nullptr;
@@ -35,6 +36,7 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
     if (reply == LookupGuard::Reply::kAbsent) inode = pb::NOT_FOUND;
     if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
   }
+  if (inode.ok() && S_ISDIR(inode->attributes.mode())) request.RecordWalkedDirectory(inode->attributes.fid());
   if (inode.ok() && S_ISREG(inode->attributes.mode())) {
     const Fid fid = inode->attributes.fid();
     InodeLockMonitor& inode_locks = request.GetInodeLocks();

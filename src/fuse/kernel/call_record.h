@@ -7,6 +7,7 @@
 
 #include "client/expiring_map.h"
 #include "fuse/callers/group_cache.h"
+#include "fuse/callers/path_walk_timer.h"
 #include "fuse/kernel/node_table.h"
 
 namespace firn {
@@ -96,6 +97,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
 
   GroupCache::ThreadEntry groups;
   int running_request_count = 0;
+  PathWalkTimer path_walk;
   // The last inspected lookup held an exclusive kernel lock, and no mutation has been admitted since.
   bool may_hold_exclusive_lock = false;
   // The thread has sent an unlink, rmdir or rename, which costs a retry if the kernel has cached the name.

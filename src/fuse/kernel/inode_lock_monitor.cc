@@ -22,6 +22,7 @@ static_assert(kMaxWaitWithDirectory < LockQueueMonitor::kMaxWaitAfterRecovery);
 constexpr Duration kMaxWait = 16s;
 // A hidden lookup may be that of a stat, so only a long queue makes writes short.
 constexpr Duration kUnconfirmedUrgentWait = 12s;
+constexpr Duration kSearchInterval = 3s;
 // Beyond this wait in its directory's queue, a removal does not measure its file's.
 constexpr Duration kMaxWaitBeforeProbe = 1s;
 
@@ -153,6 +154,10 @@ bool InodeLockMonitor::CheckFile(Fid fid, File& file) {
       file.waiters.emplace_back().parent = nodes_.GetFid(key->first);
     }
   }
+  if (GetBusyDuration(fid) >= kSearchInterval && GetNow() >= next_search_time_ && calls_ != nullptr &&
+      search_.GetTaskCount() == 0) {
+    search_.Spawn(SearchForWaiters());
+  }
   for (Waiter& waiter : file.waiters) {
     if (is_busy && GetNow() - waiter.start_time >= kMinWait && !std::exchange(waiter.is_watched, true))
       waiter.watcher.Spawn(WatchWaiter(fid, waiter));
@@ -176,8 +181,37 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
   if (std::exchange(file.contention, contention) != contention) file.contention_changed.NotifyAll();
 }
 
+Task<> InodeLockMonitor::SearchForWaiters() {
+  next_search_time_ = GetNow() + kSearchInterval;
+  for (const BlockedCall& blocked : co_await ListBlockedCalls(mount_point_)) {
+    for (auto& [fid, file] : files_) {
+      const EntryKey* key = kernel_cache_.FindGrantedName(fid);
+      // ProbeDirectory finds a removal.
+      if (fid != blocked.fid && (key == nullptr || key->second != blocked.name || blocked.call.IsRemoval())) continue;
+      const std::shared_ptr<CallRecord> call = calls_->GetRecord(blocked.thread);
+      if (std::ranges::find(file.waiters, call, &Waiter::call) != file.waiters.end()) continue;
+      Waiter& waiter = file.waiters.emplace_back();
+      waiter.call = call;
+      waiter.system_call = blocked.call;
+      waiter.start_time -= kSearchInterval / 2;
+    }
+  }
+}
+
+Task<> InodeLockMonitor::InspectFoundThread(Waiter& waiter) {
+  const CallRecord& call = *waiter.call;
+  while (co_await ReadSystemCallOnWorker(call.GetThread()) == waiter.system_call && call.running_request_count == 0 &&
+         call.GetRequestTime() < waiter.start_time + kSearchInterval / 2) {
+    waiter.urgent_time = waiter.start_time + kUrgentWait;
+    waiter.overdue_time = waiter.start_time + kMaxWait;
+    co_await Sleep(kCheckInterval);
+  }
+}
+
 Task<> InodeLockMonitor::WatchWaiter(Fid fid, Waiter& waiter) {
-  if (waiter.call && waiter.call->IsVisible()) {
+  if (waiter.system_call) {
+    co_await InspectFoundThread(waiter);
+  } else if (waiter.call && waiter.call->IsVisible()) {
     co_await InspectThread(fid, waiter);
   } else {
     co_await ProbeDirectory(waiter);

@@ -6,6 +6,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "client/client.h"
+#include "fuse/callers/blocked_calls.h"
 #include "fuse/kernel/call_record.h"
 #include "fuse/kernel/kernel_cache.h"
 #include "fuse/kernel/lock_prober.h"
@@ -23,19 +24,22 @@ enum class WaitEnd {
 // Bounds how long a call on a name waits in the kernel for the lock of a file's inode, or of one of its pages. The
 // holders are writes, fsync, page fills and writebacks, which may take any time while no such call waits.
 //
-// A call that has looked up the file and has then sent no request is a waiter. From its lookup on, all requests on the
+// A call that has looked up the file and has then sent no request is a waiter. From then on, all requests on the
 // file share one budget, and their LockContention rises as it runs out. The waiters that hold one directory's lock
 // share it too. See journal/bug-calls-behind-file-locks.md.
 class InodeLockMonitor {
  public:
+  // `calls` is null if /proc does not show the callers.
   InodeLockMonitor(Client& client, const NodeTable& nodes, KernelCache& kernel_cache, const PageCache& page_cache,
-                   LockQueueMonitor& queues, LockProber& prober)
+                   LockQueueMonitor& queues, LockProber& prober, CallTable* calls, std::filesystem::path mount_point)
       : client_(client),
         nodes_(nodes),
         kernel_cache_(kernel_cache),
         page_cache_(page_cache),
         queues_(queues),
-        prober_(prober) {}
+        prober_(prober),
+        calls_(calls),
+        mount_point_(std::move(mount_point)) {}
 
   // These enclose a request during which the kernel holds the lock of `fid` or of its pages.
   void BeginRequest(Fid fid);
@@ -63,7 +67,8 @@ class InodeLockMonitor {
 
  private:
   struct Waiter {
-    std::shared_ptr<CallRecord> call;  // Null for any call that has used a cached name.
+    std::shared_ptr<CallRecord> call;       // Null for any call that has used a cached name.
+    std::optional<SystemCall> system_call;  // Of one that has sent no lookup.
     EntryKey key;
     Fid parent = 0;
     TimePoint start_time = GetNow();
@@ -100,9 +105,12 @@ class InodeLockMonitor {
   // Returns false if `file` is no longer needed.
   bool CheckFile(Fid fid, File& file);
   void UpdateContention(Fid fid, File& file);
+  // For the calls on descriptors and cached names, which no lookup announces.
+  Task<> SearchForWaiters();
   Task<> WatchWaiter(Fid fid, Waiter& waiter);
   // These return when the waiter is known not to wait.
   Task<> InspectThread(Fid fid, Waiter& waiter);
+  static Task<> InspectFoundThread(Waiter& waiter);
   Task<> ProbeDirectory(Waiter& waiter);
   Task<> ProbeFile(Fid fid, Waiter& waiter);
   // For a waiter that holds `locks`: those of directories, and perhaps the rename lock.
@@ -114,8 +122,12 @@ class InodeLockMonitor {
   const PageCache& page_cache_;
   LockQueueMonitor& queues_;
   LockProber& prober_;
+  CallTable* const calls_;
+  const std::filesystem::path mount_point_;
+  TimePoint next_search_time_;
   absl::flat_hash_map<Fid, ProbedDirectory> probed_directories_;
   absl::node_hash_map<Fid, File> files_;
+  TaskScope search_;
   TaskScope checker_;
 };
 

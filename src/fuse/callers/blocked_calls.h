@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "fuse/callers/thread_status.h"
+
+namespace firn {
+
+// A thread that sleeps uninterruptibly in a call on the attributes of a file. A wait for a kernel lock looks like that.
+struct BlockedCall {
+  pid_t thread = 0;
+  SystemCall call;
+  Fid fid = 0;       // For a call on a descriptor of this mount.
+  std::string name;  // Otherwise, the last component of its path.
+};
+
+// Reads the state of each thread in /proc.
+Task<std::vector<BlockedCall>> ListBlockedCalls(std::filesystem::path mount_point);
+
+}  // namespace firn
