@@ -6,14 +6,11 @@ import time
 import pytest
 
 from support.files import MIB
-from support.marks import expect_failure
 from support.partition import create_network_namespace, get_port, slow_down_packets
 from support.waiting import start_call
 
-SHORT_COUNT = expect_failure("a chmod that has waited 4 s cuts a large write to a shared file short", strict=False)
 
-
-@pytest.mark.parametrize("changes_mode", [False, pytest.param(True, marks=SHORT_COUNT)])
+@pytest.mark.parametrize("changes_mode", [False, True])
 def test_large_write_is_complete_on_a_healthy_cluster(stopped_cluster, changes_mode):
     cluster = stopped_cluster
     create_network_namespace(cluster)

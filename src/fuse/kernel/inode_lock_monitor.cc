@@ -14,14 +14,12 @@ constexpr Duration kMaxDetectionTime = 2 * (kMinWait + kCheckInterval);
 // A thread may get no CPU between its lookup and its wait for the lock.
 constexpr Duration kLookupRetention = 1s;
 
-// Until then the holders are not disturbed, except that the throttle does not delay them.
-constexpr Duration kUrgentWait = 4s;
-// Covers a failover, and ends before the calls that queue on the directory's lock are rejected.
-constexpr Duration kMaxWaitWithDirectory = kRequestTimeout;
-static_assert(kMaxWaitWithDirectory < LockQueueMonitor::kMaxWaitAfterRecovery);
+// Not all programs repeat a short write, so the holders are disturbed as late as the waiter's own request allows.
+constexpr Duration kUrgentWait = 13s;
 constexpr Duration kMaxWait = 16s;
-// A hidden lookup may be that of a stat, so only a long queue makes writes short.
-constexpr Duration kUnconfirmedUrgentWait = 12s;
+static_assert(kMaxWait < LockQueueMonitor::kMaxWaitBehindFile);
+// A hidden lookup may be that of a stat, so it makes writes short only if the queue outlasts a probe.
+constexpr Duration kProbeDelay = 3s;
 constexpr Duration kSearchInterval = 3s;
 // Beyond this wait in its directory's queue, a removal does not measure its file's.
 constexpr Duration kMaxWaitBeforeProbe = 1s;
@@ -193,7 +191,7 @@ Task<> InodeLockMonitor::SearchForWaiters() {
       Waiter& waiter = file.waiters.emplace_back();
       waiter.call = call;
       waiter.system_call = blocked.call;
-      waiter.start_time -= kSearchInterval / 2;
+      waiter.start_time -= kSearchInterval;
     }
   }
 }
@@ -201,7 +199,7 @@ Task<> InodeLockMonitor::SearchForWaiters() {
 Task<> InodeLockMonitor::InspectFoundThread(Waiter& waiter) {
   const CallRecord& call = *waiter.call;
   while (co_await ReadSystemCallOnWorker(call.GetThread()) == waiter.system_call && call.running_request_count == 0 &&
-         call.GetRequestTime() < waiter.start_time + kSearchInterval / 2) {
+         call.GetRequestTime() < waiter.start_time + kSearchInterval) {
     waiter.urgent_time = waiter.start_time + kUrgentWait;
     waiter.overdue_time = waiter.start_time + kMaxWait;
     co_await Sleep(kCheckInterval);
@@ -270,9 +268,9 @@ Task<> InodeLockMonitor::ProbeDirectory(Waiter& waiter) {
 
 // For a hidden call that needs only the file's lock. If it waits, then in front of the probe.
 Task<> InodeLockMonitor::ProbeFile(Fid fid, Waiter& waiter) {
-  co_await SleepUntil(waiter.start_time + kUrgentWait);
+  co_await SleepUntil(waiter.start_time + kProbeDelay);
   const Future<bool> result = prober_.StartProbe(fid);
-  if (co_await result.TakeUntil(waiter.start_time + kUnconfirmedUrgentWait)) co_return;
+  if (co_await result.TakeUntil(waiter.start_time + kMaxWait)) co_return;
   waiter.urgent_time = GetNow();
   co_await result.Take();
 }
@@ -283,7 +281,7 @@ void InodeLockMonitor::ChargeDirectory(Waiter& waiter, std::span<const Fid> lock
   for (const Fid lock : locks) wait = std::max(wait, queues_.RecordWaitingHolder(lock, waiter.charged_time, now));
   waiter.charged_time = now;
   waiter.urgent_time = now - wait + kUrgentWait;
-  waiter.overdue_time = now - wait + kMaxWaitWithDirectory;
+  waiter.overdue_time = now - wait + kMaxWait;
 }
 
 }  // namespace firn

@@ -125,7 +125,9 @@ bool LockQueueMonitor::Admit(const Call& call) {
     if (call.thread != 0 && call.mode == LockMode::kExclusiveLookup && call.idle_time < kMaxWait) continue;
     RecordWaiter(call, lock, *queue);
     const bool is_recovering = call.start_time < queue->recovery_end;
-    is_overdue |= queue->GetMaxWait(call.thread) >= (is_recovering ? kMaxWaitAfterRecovery : kMaxWait);
+    const Duration max_wait = is_recovering ? kMaxWaitAfterRecovery : kMaxWait;
+    is_overdue |=
+        queue->GetMaxWait(call.thread) >= (call.start_time < queue->file_wait_end ? kMaxWaitBehindFile : max_wait);
   }
   if (!is_overdue) return !is_rejecting;
   all_locks_.rejection_end = call.start_time + kRejectionDuration;
@@ -139,7 +141,7 @@ Duration LockQueueMonitor::RecordWaitingHolder(Fid lock, TimePoint start_time, T
   queue.RecordSlowRequest(start_time, now);
   queue.hold_end =
       std::max(queue.hold_end, now + kDrainedAfter);  // The next report, or the holder's request, follows by then.
-  queue.recovery_end = now + kMaxWait;
+  queue.file_wait_end = now + kMaxWaitBehindFile - kMaxWait;
   all_locks_.RecordSlowRequest(start_time, now);
   return queue.slow_time - queue.baseline;
 }
@@ -180,6 +182,7 @@ void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_
     if (end_time - call.start_time >= kMinBacklogAge) {
       RecordBacklog(queue->slow_time - queue->baseline, end_time);
     }
+    if (has_failed && is_slow) queue->file_wait_end = {};
     if (end_time - acquisition_time >= kLongWait) queue->recovery_end = has_failed ? TimePoint() : end_time + kMaxWait;
     const bool has_call_ended = call.mode != LockMode::kExclusiveLookup || has_failed;
     if (has_call_ended && call.thread != 0) queue->call_ends[call.thread] = queue->slow_time;

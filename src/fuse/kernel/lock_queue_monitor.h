@@ -33,6 +33,8 @@ class LockQueueMonitor {
   // Applies instead if a long request has just succeeded, as at the end of an outage. The next ones are then likely to
   // be fast, and to drain the queue without a rejection.
   static constexpr Duration kMaxWaitAfterRecovery = 11s;
+  // Applies if a holder has just waited for a file's lock, which InodeLockMonitor ends before this.
+  static constexpr Duration kMaxWaitBehindFile = 18s;
 
   struct Call {
     std::span<const Fid> locks;  // kRenameLock is last.
@@ -78,7 +80,8 @@ class LockQueueMonitor {
     TimePoint last_slow_end;
     TimePoint last_end;  // Of an exclusive request.
     TimePoint last_shared_end;
-    TimePoint hold_end;  // See ExpectWaitingHolder.
+    TimePoint file_wait_end;  // Until then, kMaxWaitBehindFile applies.
+    TimePoint hold_end;       // See ExpectWaitingHolder.
     int running_count = 0;
     TimePoint rejection_end;
     TimePoint recovery_end;                          // Until then, kMaxWaitAfterRecovery applies.
