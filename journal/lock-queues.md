@@ -32,8 +32,8 @@ call exceeds 21 s. Up to 6 threads at 500 ms are never rejected, however long th
 After an outage, the queue used to be rejected just when the shard answered again. The limit is therefore 11 s if the last
 request of 1 s or more has succeeded. The model's bound of 21 s still holds.
 
-A thread that has been idle for long and arrives during 9 s of unbroken slow requests by others can still be rejected
-without having waited, until one of them has gone through the queue twice. The error is `EAGAIN`, so it is definite.
+A thread that has been idle for long and arrives during 9 s of unbroken slow requests by others was rejected
+without having waited, until one of them had gone through the queue twice; see the last section.
 
 ## Lookups do not show their locks
 
@@ -77,3 +77,12 @@ Visible callers start no probe, which keeps its stall of the lookups away from t
 
 `test_slow_shards.py` now runs every case with hidden callers too. The probe could replace the whole estimate, with its reads of `/proc`,
 at the price of that capability and of errors after 5 s. That was not tried.
+
+## Probes for all callers, and without a capability
+
+2027-01-08. A model's review of the recorded limits listed two faults, and both reproduced. Idle threads that each made one slow call, one after another, got
+`EAGAIN` after 9 s. And without `CAP_DAC_READ_SEARCH`, 400 hidden callers queued for 40 s, because a failed probe counted as one that had passed.
+
+Visible callers now start a probe too, once their estimate exceeds 3 s. A probe that may not open a handle walks the path that the node table knows, and checks with `fstatfs`
+that it has reached the right node. One that fails corrects nothing. The tests are `test_series_of_idle_threads_is_not_taken_for_a_queue` and
+`test_hidden_callers_queue_without_capability`.

@@ -134,13 +134,13 @@ def test_calls_on_names_end_behind_each_holder_in_an_outage(stopped_cluster, cal
 def start_with_slow_uploads(cluster):
     create_network_namespace(cluster)
     cluster.start_all()
-    with slow_down_packets(cluster, f"tcp dport {get_port(cluster.get_process('data-0'))}", bits_per_second=80e6):
+    with slow_down_packets(cluster, f"tcp dport {get_port(cluster.get_process('data-0'))}", bits_per_second=40e6):
         yield
 
 
 @pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["write", "append"])
 def test_rename_leaves_large_writes_whole(stopped_cluster, flags):
-    blocks = [bytes([rank]) * (24 * MIB) for rank in range(1, 6)]
+    blocks = [bytes([rank]) * (16 * MIB) for rank in range(1, 5)]
     with start_with_slow_uploads(stopped_cluster):
         path, new_path = (stopped_cluster.mounts[0] / name for name in ("output.tmp", "output"))
         descriptors = [os.open(path, os.O_CREAT | os.O_WRONLY | flags) for _ in blocks]
@@ -162,9 +162,9 @@ def test_rename_leaves_large_writes_whole(stopped_cluster, flags):
 
 @pytest.mark.parametrize(("callers", "waiter"), [("visible", "link"), ("visible", "futimens"), ("hidden", "link")])
 def test_write_that_yields_the_lock_stores_exactly_its_count(stopped_cluster, callers, waiter):
-    """The write alone would take 40 s. The first mount reads its own page cache."""
+    """The write alone would take over 35 s. The first mount reads its own page cache."""
     stopped_cluster.isolates_mounts = callers == "hidden"
-    content = make_content(0, MIB) * 400
+    content = make_content(0, MIB) * 200
     with start_with_slow_uploads(stopped_cluster):
         path = stopped_cluster.mounts[0] / "file"
         with path.open("w+b", buffering=0) as file:

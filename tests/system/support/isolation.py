@@ -5,7 +5,7 @@ import fnmatch
 TESTS_BY_EFFECT = {
     "the mount reads no groups": ["*::test_ordinary_calls_of_a_group_member_read_only_the_groups"],
     "a change other than chmod removes the setgid bit": ["*::test_change_removes_privilege_bits?group_member*"],
-    "open waits for a restore": [
+    "open starts a restore, and a page fault cannot wait for it": [
         "test_page_faults.py::*",
         "test_zero_copy.py::*",
         *(f"*::test_call_does_not_wait_for_restore?{name}-*" for name in ("open", "rename_over_released", "unlink")),
