@@ -25,7 +25,9 @@ RECOVERY_TIME = 5
 SESSION_TIMEOUT = 30
 NAMESPACE_CALLS = CHANGES | MODE_CALLS | XATTR_CALLS | {"lookup", "open", "open_permanent", "chdir", "stat", "readdir"}
 DATA_CHANGES = frozenset({"fill", "write", "truncate", "append"})
-CHECKED_CALLS = NAMESPACE_CALLS | DATA_CHANGES | READS | {"firn", "increment", "getcwd", "read_tree"}
+CHECKED_CALLS = (
+    NAMESPACE_CALLS | DATA_CHANGES | READS | {"firn", "increment", "getcwd", "read_tree", "read_size", "fill_quota"}
+)
 DEAD_MOUNT_ERRORS = frozenset({"ENOTCONN", "ECONNABORTED", NO_RETURN})
 # What another process's request or write can cause.
 RACE_MESSAGES = {
@@ -44,11 +46,14 @@ class CallChecker:
         end = call.start if call.end == math.inf else call.end
         return [f for f in self.faults if f.start - self.clock_error < end and call.start < f.end + RECOVERY_TIME]
 
+    def is_in_outage(self, call: Call) -> bool:
+        return any(is_outage_for(call, fault) for fault in self.list_faults(call))
+
     def check_call(self, call: Call, calls_of_group: list[Call]) -> Iterator[Violation]:
         faults = self.list_faults(call) if call.end < math.inf else [f for f in self.faults if is_within_limit(call, f)]
-        own_faults = [fault for fault in faults if f"{call.host}:{call.mount}" in fault.arguments.get("mounts", ())]
+        own_faults = [fault for fault in faults if is_own_fault(call, fault)]
         own_kinds = {fault.arguments["kind"] for fault in own_faults}
-        is_outage = bool(own_faults) or any(fault.arguments["scope"] == "outage" for fault in faults)
+        is_outage = any(is_outage_for(call, fault) for fault in faults)
         is_mount_dead = bool(own_kinds & {"kill", "kill_all", "power_loss"})
 
         if call.end < math.inf:
@@ -89,6 +94,14 @@ class CallChecker:
         return False
 
 
+def is_own_fault(call: Call, fault: Call) -> bool:
+    return f"{call.host}:{call.mount}" in fault.arguments.get("mounts", ())
+
+
+def is_outage_for(call: Call, fault: Call) -> bool:
+    return is_own_fault(call, fault) or fault.arguments["scope"] == "outage"
+
+
 def list_fault_events(events: list[Call]) -> list[Call]:
     """Gives each fault the argument `repair_end` if a `recovery` event follows it."""
     faults: list[Call] = []
@@ -119,7 +132,7 @@ def is_within_limit(call: Call, fault: Call) -> bool:
 def get_time_limit(call: Call, is_outage: bool) -> float:
     if call.operation == "increment":
         return math.inf  # A wait for a file lock has no limit. One that never ends fails its process.
-    if call.operation in NAMESPACE_CALLS:
+    if call.operation in NAMESPACE_CALLS or call.operation == "read_size":
         return CALL_TIME_LIMIT if is_outage else SINGLE_FAULT_TIME_LIMIT
     return CALL_TIME_LIMIT if call.operation in DATA_CHANGES else RESTORE_TIME_LIMIT
 

@@ -1,13 +1,14 @@
-"""Every byte that a read returns, under close-to-open consistency.
+"""Every byte that a read returns, and every size.
 
-A change takes effect between its start and the return of its fsync or close. A read may return it unless another change
-to the same bytes lies entirely between it and the reader's open. A failed change may take effect at any later time.
+A change takes effect between its start and the return of its `write`; if its mount is faulty or cannot commit, by the
+return of its fsync or close. A read may return it unless another change to the same bytes lies entirely between it and
+the read. A failed change may take effect at any later time.
 """
 
 import dataclasses
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from audit import content
 from audit.history import Call, Violation, is_before
@@ -64,6 +65,11 @@ class FileChecker:
                 return
         yield from self.check_cell_count(read, changes, len(cells))
 
+    def check_size_read(self, read: Call) -> Iterator[str]:
+        if read.result % content.CELL_SIZE:
+            yield "the file ends inside a cell"
+        yield from self.check_cell_count(read, [CREATION, *self.changes], read.result // content.CELL_SIZE)
+
     def check_cell_count(self, read: Call, changes: list[Call], cell_count: int) -> Iterator[str]:
         truncations = [change for change in changes if change.operation == "truncate"]
         resizing = [c for c in changes if c.operation == "truncate" or c.arguments["end"] > cell_count]
@@ -97,6 +103,13 @@ class FileChecker:
                 latest_start = append
 
 
+READ_CHECKS = {
+    "read_whole": FileChecker.check_whole_read,
+    "read_cells": FileChecker.check_cell_read,
+    "read_size": FileChecker.check_size_read,
+}
+
+
 def covers_cell(change: Call, index: int) -> bool:
     if change.operation == "truncate":
         return bool(change.arguments["end"] <= index)
@@ -112,14 +125,15 @@ def check_common_order(reads: list[Call]) -> Iterator[Violation]:
             yield Violation("D2", f"the order of records differs between {read} and {longest}")
 
 
-def check_content(calls: list[Call], clock_error: float) -> Iterator[Violation]:
+def check_content(calls: list[Call], clock_error: float, is_in_outage: Callable[[Call], bool]) -> Iterator[Violation]:
     changes: dict[int, list[Call]] = defaultdict(list)
     reads: dict[int, list[Call]] = defaultdict(list)
     for call in calls:
         if call.operation in ("fill", "write", "truncate", "append"):
-            changes[call.arguments["inode"]].append(call)
-        elif call.operation in READS and not call.error:
-            reads[call.arguments["inode"]].append(dataclasses.replace(call, start=call.arguments["open_time"]))
+            end = call.result if call.result and not is_in_outage(call) else call.end
+            changes[call.arguments["inode"]].append(dataclasses.replace(call, end=end))
+        elif (call.operation in READS or call.operation == "read_size") and not call.error:
+            reads[call.arguments["inode"]].append(call)
         elif call.operation == "stat" and not call.error and not call.result[1]:
             reads[call.result[0]].append(call)
 
@@ -131,8 +145,9 @@ def check_content(calls: list[Call], clock_error: float) -> Iterator[Violation]:
             elif read.operation == "stat":
                 yield from check_stat_size(checker, read)
             else:
-                check = checker.check_whole_read if read.operation == "read_whole" else checker.check_cell_read
-                yield from (Violation("D1", f"{problem}: {read}") for problem in check(read))
+                yield from (
+                    Violation("D1", f"{problem}: {read}") for problem in READ_CHECKS[read.operation](checker, read)
+                )
         if record_reads := [read for read in file_reads if read.operation == "read_records"]:
             yield from check_common_order(record_reads)
 

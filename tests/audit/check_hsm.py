@@ -79,6 +79,12 @@ def check_removals(calls: list[Call]) -> Iterator[Violation]:
                 yield Violation("N2", f"{group} was removed at {removal_times.pop(group)}, and is listed by {call}")
 
 
+def check_reissued_inodes(calls: list[Call]) -> Iterator[Violation]:
+    inodes = Counter(inode for call in calls if call.operation == "new_inodes" for inode in call.arguments["inodes"])
+    if reissued := [inode for inode, count in inodes.items() if count > 1]:
+        yield Violation("H8", f"two restores of one backup have both issued the inode numbers {reissued}")
+
+
 def check_completeness(calls: list[Call]) -> Iterator[Violation]:
     """Fails if the history lacks a part, so that a run that checked nothing does not pass."""
     counts = Counter(call.operation for call in calls if not call.error)

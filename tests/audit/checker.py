@@ -10,8 +10,15 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from audit import administration, check_hsm, locks
-from audit.check_calls import CHECKED_CALLS, RESTORE_TIME_LIMIT, check_calls, get_release_refusal_end, list_fault_events
+from audit import administration, check_hsm, locks, quota_limits
+from audit.check_calls import (
+    CHECKED_CALLS,
+    RESTORE_TIME_LIMIT,
+    CallChecker,
+    check_calls,
+    get_release_refusal_end,
+    list_fault_events,
+)
 from audit.check_content import check_content
 from audit.check_names import check_names
 from audit.check_resources import check_resources, summarize_resources
@@ -45,7 +52,7 @@ class Report:
 def check_group(group: str, calls: list[Call], faults: list[Call], clock_error: float) -> list[Violation]:
     violations = [
         *check_calls(calls, faults, clock_error),
-        *check_content(calls, clock_error),
+        *check_content(calls, clock_error, CallChecker(faults, clock_error).is_in_outage),
         *check_hsm.check_states(calls),
         *check_hsm.check_stale_reads(calls, clock_error),
         *locks.check_increments(calls, clock_error),
@@ -56,6 +63,8 @@ def check_group(group: str, calls: list[Call], faults: list[Call], clock_error: 
         calls = [call for call in calls if call.operation != "readdir"]
     if group.startswith(administration.UNDELETE_PREFIX):
         violations += administration.check_undelete_batch(calls)
+    if group.startswith(quota_limits.GROUP_PREFIX):
+        violations += quota_limits.check_filled_quota(calls)
     removal_start = next((call.start for call in calls if check_hsm.is_group_removal(call)), math.inf)
     return violations + check_names([call for call in calls if call.start < removal_start], clock_error)
 
@@ -97,6 +106,7 @@ def check_history(directories: list[Path], clock_error: float = 0, is_partial: b
     events.sort(key=lambda call: call.start)
     report.violations += [*check_hsm.check_counters(events), *check_hsm.check_removals(events)]
     report.violations += [*check_resources(events), *check_hsm.check_reports(events)]
+    report.violations += check_hsm.check_reissued_inodes(events)
     if not is_partial:
         report.violations += check_hsm.check_completeness(events)
     return report

@@ -9,7 +9,7 @@ import os
 import stat
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -235,6 +235,10 @@ class Client:
 
         self.record_call("stat", call_stat, parent=parent.inode, name=name)
 
+    def stat_size(self, parent: Handle, name: str) -> None:
+        file = self.look_up(parent, name)
+        self.record_call("read_size", lambda: os.fstat(file.descriptor).st_size, inode=file.inode)
+
     def change_mode(self, directory: Handle, mode: int) -> None:
         path = f"/proc/self/fd/{directory.descriptor}"
         self.record_call("chmod", lambda: os.chmod(path, mode), inode=directory.inode, mode=mode)
@@ -281,13 +285,16 @@ class Client:
     def write_and_commit(self, operation: str, file: Handle, data: bytes, use_fsync: bool, **arguments: Any) -> None:
         """Writes at the file position. The call ends with fsync, or else with close.
 
-        With the argument `sets_times`, it sets the times before that, as tar does.
+        With the argument `sets_times`, it sets the times before that, as tar does, and with `commit_delay` it waits
+        for that many seconds. The result is the time at which the last `write` returned.
         """
 
-        def call_write() -> None:
+        def call_write() -> float:
             written_size = os.write(file.descriptor, data)
             while written_size < len(data):
                 written_size += os.write(file.descriptor, data[written_size:])
+            write_end = time.time()
+            time.sleep(arguments.get("commit_delay", 0))
             if arguments.get("sets_times"):
                 os.utime(file.descriptor, (1, 1))
             if use_fsync:
@@ -295,18 +302,24 @@ class Client:
             else:
                 self._descriptors.remove(file.descriptor)
                 os.close(file.descriptor)
+            return write_end
 
         self.record_call(operation, call_write, inode=file.inode, **arguments)
 
-    def read_file(self, operation: str, parent: Handle, name: str, decode: Callable[[bytes], Any]) -> None:
-        """Close-to-open consistency dates a read from its open, whose time is the argument `open_time`."""
+    def read_file(
+        self, operation: str, parent: Handle, name: str, decode: Callable[[bytes], Any], pauses: Sequence[float] = ()
+    ) -> None:
+        """Reads the whole file, and again through the same descriptor after each of `pauses`, which are in seconds."""
         open_time = time.time()
         file = self.open_file(parent, name)
 
         def call_read() -> Any:
             return decode(b"".join(iter(lambda: os.read(file.descriptor, 1 << 20), b"")))
 
-        self.record_call(operation, call_read, inode=file.inode, open_time=open_time)
+        for pause in (0, *pauses):
+            time.sleep(pause)
+            os.lseek(file.descriptor, 0, os.SEEK_SET)
+            self.record_call(operation, call_read, inode=file.inode, open_time=open_time)
         self._descriptors.remove(file.descriptor)
         os.close(file.descriptor)
 

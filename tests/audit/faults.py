@@ -14,6 +14,7 @@ from typing import Any
 
 from audit.history import HistoryWriter
 from support.cluster import Cluster, Process
+from support.disk_faults import DiskFaults, flip_bit
 from support.partition import ISOLATED_GID, create_network_namespace, slow_down_link
 from support.processes import has_exited, send_signal, throttle_process
 from support.waiting import wait_until
@@ -23,12 +24,13 @@ FAULTS = (
     *((kind, role) for kind in SERVER_KINDS for role in ("meta", "data", "archive")),
     *((kind, role) for kind in ("kill", "pause", "cut_off") for role in ("mover", "mount")),
     *((kind, role) for kind in ("slow_link", "slow_cpu") for role in ("meta", "data", "archive", "mount")),
+    *((kind, role) for kind in ("full_disk", "corrupt") for role in ("meta", "data")),
     ("cut_clients", "meta"),
     ("wipe", "mover"),
     ("kill_all", "all"),
     ("pause_majority", "meta"),
 )
-RESTARTING_KINDS = ("kill", "kill_all", "wipe", "roll_back")
+RESTARTING_KINDS = ("kill", "kill_all", "wipe", "roll_back", "corrupt")
 # Below an election timeout, above it, above a lease, and above a claim.
 DURATIONS = (0.3, 1.5, 4, 8)
 # Longer than a session lasts in silence.
@@ -42,13 +44,17 @@ RECOVERY_TIMEOUT = 60
 class FaultInjector:
     """Runs each process of `cluster` under its own group id, by which the packet filter recognizes its sockets."""
 
-    def __init__(self, cluster: Cluster, history_directory: Path, seed: int) -> None:
+    def __init__(self, cluster: Cluster, history_directory: Path, seed: int, kinds: set[str]) -> None:
         self._cluster = cluster
         self._writer = HistoryWriter(history_directory, "faults")
         self._generator = random.Random(seed)
         self._snapshots: dict[str, Path] = {}
         self._long_lived_names: set[str] = set()
         create_network_namespace(cluster)
+        if "full_disk" in kinds:
+            namespace_launcher = cluster.launcher
+            self._disk_faults = DiskFaults(cluster)
+            cluster.launcher = [*namespace_launcher, *cluster.launcher]
         cluster.start_all()
         processes = cluster.list_processes()
         self._group_ids = {process.name: ISOLATED_GID + index for index, process in enumerate(processes)}
@@ -134,6 +140,9 @@ class FaultInjector:
         elif kind == "slow_cpu":
             with throttle_process(targets[0].pid, stop_seconds=0.18, run_seconds=0.02):
                 yield
+        elif kind == "full_disk":
+            with self._disk_faults.inject("available", 0, *targets):
+                yield
         elif kind.startswith("cut"):
             self._run_nft(f"table inet audit {{ chain output {{ {self._make_filter(kind, targets[0])}; }}; }}")
             yield
@@ -147,10 +156,18 @@ class FaultInjector:
             wait_until(lambda: all(has_exited(process.pid) for process in servers), "exit of the killed servers")
             if kind == "wipe":
                 self._cluster.wipe(targets[0])
+            elif kind == "corrupt":
+                self._corrupt_table(targets[0])
             elif kind == "roll_back":
                 self._cluster.roll_back(targets[0], self._snapshots.pop(targets[0].name))
             yield
             self._start_processes(targets)
+
+    def _corrupt_table(self, process: Process) -> None:
+        """Flips one bit in a table of one of the node's stores, if it has written any."""
+        if tables := sorted(path for path in Path(process.data_dir).rglob("*.sst") if path.stat().st_size):
+            table = self._generator.choice(tables)
+            flip_bit(table, self._generator.randrange(table.stat().st_size))
 
     def _make_filter(self, kind: str, target: Process) -> str:
         """With cut_incoming, the target can still call others. With cut_link, only one caller cannot reach it.

@@ -11,6 +11,7 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from audit import recorder
+from audit.client import ROOT_NAME
 from audit.faults import FaultInjector
 from audit.history import HistoryWriter
 from support.cluster import Cluster, Process
@@ -30,6 +31,8 @@ MIN_PERIOD_DURATION = 900
 SAMPLE_INTERVAL = 5
 # One open segment or volume.
 MAX_EMPTY_MIB = 20
+RESTORE_COUNT = 2
+NEW_DIRECTORY_COUNT = 16
 
 
 def measure_disk_use(path: Path) -> int:
@@ -105,6 +108,16 @@ def run_monitor(record: Callable[[Cluster, Path, Event], None], cluster: Cluster
         HistoryWriter(directory, "crash").write_event("crash", time.time(), reason=f"{record.__name__} failed")
 
 
+def record_new_inodes(target: recorder.Target) -> None:
+    """Creates directories, which are spread over the shards."""
+    start = time.time()
+    directories = [target.mounts[0] / ROOT_NAME / f"new-{index}" for index in range(NEW_DIRECTORY_COUNT)]
+    for directory in directories:
+        directory.mkdir()
+    inodes = [directory.stat().st_ino for directory in directories]
+    HistoryWriter(target.history_directory, "inodes").write_event("new_inodes", start, inodes=inodes)
+
+
 def record_disaster_recovery(cluster: Cluster, target: recorder.Target) -> None:
     """Replaces the metadata by the last backup, which was taken under faults and names data that is gone by now."""
     servers = cluster.list_processes("meta")
@@ -115,6 +128,7 @@ def record_disaster_recovery(cluster: Cluster, target: recorder.Target) -> None:
     record_backup_command(cluster, HistoryWriter(target.history_directory, "backups"), "restore")
     cluster.start_all()
     recorder.poll_command(target, "final_fsck", "fsck", lambda _: True)
+    record_new_inodes(target)
     recorder.record_removal(target, "restored_empty_status")
 
 
@@ -140,7 +154,7 @@ def record_local_run(
 ) -> None:
     """Starts `cluster`, and runs each profile in `durations` for that many seconds."""
     cluster.options["purge_delay"] = f"{round(purge_delay * 1000)}ms"
-    injector = FaultInjector(cluster, history_directory, seed)
+    injector = FaultInjector(cluster, history_directory, seed, {kind for kind, _ in faults})
     target = recorder.Target(cluster.mounts, cluster.binary_directory / "firn", history_directory, purge_delay)
     with run_monitor(record_samples, cluster, history_directory):
         for profile, duration in durations.items():
@@ -156,4 +170,5 @@ def record_local_run(
                 injector.run_faults(faults, deadline - time.monotonic(), max_fault_duration)
         recorder.record_final_state(target)
     record_unreclaimed_space(cluster, history_directory)
-    record_disaster_recovery(cluster, target)
+    for _ in range(RESTORE_COUNT):
+        record_disaster_recovery(cluster, target)

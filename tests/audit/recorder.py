@@ -13,7 +13,7 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 from typing import Any
 
-from audit import administration, locks, main_job, scans, workloads
+from audit import administration, locks, main_job, quota_limits, scans, workloads
 from audit.client import ROOT_NAME, Client
 from audit.history import HistoryWriter
 
@@ -123,7 +123,7 @@ def scan_groups(target: Target, mount: Path, groups: list[str]) -> None:
             elif group == locks.GROUP:
                 for name in locks.LOCK_FUNCTIONS:
                     locks.increment_counter(client, name)
-            elif group.startswith(administration.UNDELETE_PREFIX):
+            elif group.startswith((administration.UNDELETE_PREFIX, quota_limits.GROUP_PREFIX)):
                 with client.enter_group(group) as root:
                     administration.read_tree(client, root, group)
             else:

@@ -10,9 +10,9 @@ import functools
 import os
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
-from audit import administration, content, locks, main_job
+from audit import administration, content, locks, main_job, quota_limits
 from audit.batches import INLINE_FILE_SIZE, create_immutable_file, run_restore_batch
 from audit.client import Client, Handle
 
@@ -27,6 +27,7 @@ MAX_CELL_COUNT = 160
 # Files with this prefix keep crossing INLINE_FILE_SIZE.
 SMALL_PREFIX = "small-"
 SMALL_CELL_COUNT = INLINE_FILE_SIZE // content.CELL_SIZE + 5
+MAX_OPEN_PAUSE = 0.2
 
 
 def get_epoch() -> int:
@@ -47,11 +48,11 @@ def choose_file_name(generator: random.Random) -> str:
     return generator.choices(FILE_NAMES, FILE_WEIGHTS)[0]
 
 
-def read_mutable_file(client: Client, parent: Handle, name: str) -> None:
+def read_mutable_file(client: Client, parent: Handle, name: str, pauses: Sequence[float] = ()) -> None:
     if name.startswith("log"):
-        client.read_file("read_records", parent, name, content.decode_records)
+        client.read_file("read_records", parent, name, content.decode_records, pauses)
     else:
-        client.read_file("read_cells", parent, name, content.decode_cells)
+        client.read_file("read_cells", parent, name, content.decode_cells, pauses)
 
 
 def race_on_names(client: Client, generator: random.Random) -> None:
@@ -193,7 +194,7 @@ def race_on_permissions(client: Client, generator: random.Random) -> None:
         run_random_step(generator, steps)
 
 
-def race_on_content(client: Client, generator: random.Random, prefix: str = "") -> None:
+def race_on_content(client: Client, generator: random.Random, prefix: str = "", commit_delay: float = 0) -> None:
     max_cell_count = SMALL_CELL_COUNT if prefix == SMALL_PREFIX else MAX_CELL_COUNT
     group = get_group("data")
     with client.enter_group(group) as root:
@@ -209,7 +210,7 @@ def race_on_content(client: Client, generator: random.Random, prefix: str = "") 
             file = client.open_or_create_file(top, name, os.O_WRONLY)
             os.lseek(file.descriptor, first * content.CELL_SIZE, os.SEEK_SET)
             arguments = {"write_id": write_id, "first": first, "end": end, "sets_times": generator.random() < 0.2}
-            client.write_and_commit("write", file, data, use_fsync, **arguments)
+            client.write_and_commit("write", file, data, use_fsync, commit_delay=commit_delay, **arguments)
 
         def truncate_cells() -> None:
             file = client.open_or_create_file(top, name, os.O_WRONLY)
@@ -219,7 +220,7 @@ def race_on_content(client: Client, generator: random.Random, prefix: str = "") 
 
         def append_record() -> None:
             file = client.open_or_create_file(top, f"log-{name}", os.O_WRONLY | os.O_APPEND)
-            client.write_and_commit("append", file, record, use_fsync, write_id=write_id)
+            client.write_and_commit("append", file, record, use_fsync, write_id=write_id, commit_delay=commit_delay)
 
         def replace_log() -> None:
             """The first record of the new log is stored inline, and the appended ones are not."""
@@ -236,11 +237,27 @@ def race_on_small_files(client: Client, generator: random.Random) -> None:
     race_on_content(client, generator, SMALL_PREFIX)
 
 
-def read_raced_content(client: Client, generator: random.Random) -> None:
+def race_with_delayed_commits(client: Client, generator: random.Random) -> None:
+    """Other mounts must see these writes before they are committed, and must not be overwritten by the commit."""
+    race_on_content(client, generator, generator.choice(("", SMALL_PREFIX)), generator.uniform(0, MAX_OPEN_PAUSE))
+
+
+def read_through_open_descriptor(client: Client, generator: random.Random) -> None:
+    read_raced_content(client, generator, [generator.uniform(0, MAX_OPEN_PAUSE) for _ in range(2)])
+
+
+def stat_raced_content(client: Client, generator: random.Random) -> None:
+    group = get_group("data")
+    with client.enter_group(group) as root:
+        name = generator.choice(("", SMALL_PREFIX)) + choose_file_name(generator)
+        client.stat_size(client.look_up(root, group), name)
+
+
+def read_raced_content(client: Client, generator: random.Random, pauses: Sequence[float] = ()) -> None:
     group = get_group("data", generator.choices((0, -1), (9, 1))[0])
     with client.enter_group(group) as root:
         name = generator.choice(("", "log-")) + generator.choice(("", SMALL_PREFIX)) + choose_file_name(generator)
-        read_mutable_file(client, client.look_up(root, group), name)
+        read_mutable_file(client, client.look_up(root, group), name, pauses)
 
 
 def race_with_hsm_commands(client: Client, generator: random.Random) -> None:
@@ -273,11 +290,15 @@ PROFILES: dict[str, tuple[Workload, ...]] = {
         Workload(race_on_content, 2, 0.06),
         Workload(race_on_small_files, 1, 0.04),
         Workload(read_raced_content, 2, 0.03),
+        Workload(race_with_delayed_commits, 1, 0.1),
+        Workload(read_through_open_descriptor, 1, 0.1),
+        Workload(stat_raced_content, 1, 0.1),
         Workload(race_with_hsm_commands, 1, 0.2),
         Workload(locks.race_on_locks, 2, 0.1),
         Workload(main_job.run_job_batch, 4, 0.01),
         Workload(main_job.run_bulk_restore, 1, 0.5),
         Workload(administration.run_undelete_batch, 1, 0.1),
+        Workload(quota_limits.fill_quota, 1, 0.5),
         Workload(administration.move_volumes, 1, 2),
     ),
     # The restore counters can be predicted only while nothing else runs.

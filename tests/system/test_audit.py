@@ -7,10 +7,11 @@ import pytest
 from audit import content, local_run
 from audit.administration import check_undelete_batch
 from audit.check_calls import check_calls, list_fault_events
-from audit.check_hsm import check_completeness, check_counters, check_removals, check_reports
+from audit.check_hsm import check_completeness, check_counters, check_reissued_inodes, check_removals, check_reports
 from audit.check_resources import GROWTH_LIMITS, check_resources
 from audit.checker import check_group, check_history, summarize_report
 from audit.history import Call, HistoryWriter
+from audit.quota_limits import check_filled_quota
 from support.marks import requires_root
 
 ROOT = 1
@@ -76,6 +77,7 @@ VALID_CALLS = {
     "new_write": make_call("write", inode=11, write_id=2, first=2, end=6),
     "truncate": make_call("truncate", inode=11, end=5),
     "read_cells": make_call("read_cells", [[1, 2], [2, 3]], inode=11),
+    "read_size": make_call("read_size", 5 * content.CELL_SIZE, inode=11),
     "first_append": make_call("append", inode=12, write_id=3),
     "second_append": make_call("append", inode=12, write_id=4),
     "read_records": make_call("read_records", [3, 4], inode=12),
@@ -129,6 +131,7 @@ PLANTED_FAULTS = {
     "corrupt_cell": ("D1", "read_cells", {"result": [[1, 2], ["ab" * 512, 1], [2, 2]]}),
     "early_end": ("D1", "read_cells", {"result": [[1, 2], [2, 2]]}),
     "lost_truncate": ("D1", "read_cells", {"result": [[1, 2], [2, 3], [0, 1]]}),
+    "stale_cell_count": ("D1", "read_size", {"result": 6 * content.CELL_SIZE}),
     "lost_append": ("D2", "read_records", {"result": [4]}),
     "repeated_append": ("D2", "read_records", {"result": [3, 4, 4]}),
     "reordered_appends": ("D2", "read_records", {"result": [4, 3]}),
@@ -167,6 +170,29 @@ def test_checker_accepts_refused_release_only_until_dead_sessions_end(time, expe
     fault = Call("fault", 0, 1, {"kind": "kill_all", "target": "all", "scope": "outage", "mounts": ["host:/mnt"]})
     release = Call("firn", time, time, {"command": ["hsm", "release"]}, {"status": 75})
     assert [violation.promise for violation in check_calls([release], [fault], 0)] == expected
+
+
+@pytest.mark.parametrize(("faulty_mount", "expected"), [("writer", set()), ("other", {"D1"})])
+def test_checker_expects_uncommitted_write_unless_its_mount_is_faulty(faulty_mount, expected):
+    write = Call("write", 0, 5, {"inode": 10, "write_id": 1, "first": 0, "end": 1}, result=1, mount="writer")
+    read = Call("read_cells", 2, 3, {"inode": 10, "open_time": -1}, result=[], mount="reader")
+    fault = Call("fault", 0, 5, {"kind": "pause", "target": "mount", "scope": "mount", "mounts": [f":{faulty_mount}"]})
+    assert {violation.promise for violation in check_group("data", [write, read], [fault], 0)} == expected
+
+
+@pytest.mark.parametrize(
+    ("stored_size", "is_synced", "limit", "expected"),
+    [(10, True, 10, []), (4, False, 10, []), (4, True, 10, ["D1"]), (11, False, 20, ["D1"]), (10, True, 9, ["Q1"])],
+)
+def test_checker_judges_writes_at_a_quota(stored_size, is_synced, limit, expected):
+    fill = make_call("fill_quota", [{"inode": 10, "written_size": 10, "is_synced": is_synced}], limit=limit)
+    tree = make_call("read_tree", {"files": {"files/0": [10, *make_digest(10, stored_size)]}})
+    assert [violation.promise for violation in check_filled_quota([fill, tree])] == expected
+
+
+def test_checker_finds_inode_number_that_two_restores_issue():
+    calls = [make_call("new_inodes", inodes=inodes) for inodes in ([1, 2], [3, 4], [4, 5])]
+    assert [len(list(check_reissued_inodes(calls[:count]))) for count in (2, 3)] == [0, 1]
 
 
 def test_checker_finds_lost_request():
