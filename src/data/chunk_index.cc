@@ -1,5 +1,7 @@
 #include "data/chunk_index.h"
 
+#include <array>
+
 #include <absl/container/flat_hash_set.h>
 
 #include "storage/record_store.h"
@@ -7,11 +9,16 @@
 namespace firn {
 namespace {
 
-constexpr char kSparsePrefix = 'r';
 constexpr char kSegmentPrefix = 's';
 
 std::string MakeChunkKey(const ChunkId& id) {
   return MakeRecordKey(ChunkIndex::kChunkPrefix, id.fid, id.epoch, id.nonce);
+}
+
+constexpr std::array kSparsenesses = {ChunkIndex::Sparseness::kHalfDead, ChunkIndex::Sparseness::kEighthDead};
+
+std::string MakeSparseKey(ChunkIndex::Sparseness sparseness, SegmentId segment) {
+  return MakeRecordKey(static_cast<char>(sparseness), segment);
 }
 
 uint64_t GetStoredSize(const pb::ChunkRecord& record) { return GetChunkHeaderSize(record.length()) + record.length(); }
@@ -104,21 +111,25 @@ std::optional<pb::SegmentRecord> ChunkIndex::FindSegment(SegmentId segment) cons
 void ChunkIndex::RemoveSegment(SegmentId segment) {
   WriteBatch batch;
   batch.Delete(MakeRecordKey(kSegmentPrefix, segment));
-  batch.Delete(MakeRecordKey(kSparsePrefix, segment));
+  for (const Sparseness sparseness : kSparsenesses) batch.Delete(MakeSparseKey(sparseness, segment));
   store_->Write(batch);
 }
 
-std::vector<SegmentId> ChunkIndex::ListSparseSegments(SegmentId after, size_t limit) const {
+bool ChunkIndex::IsSparse(const pb::SegmentRecord& record, Sparseness sparseness) {
+  return record.live_bytes() * 8 <= record.size() * (sparseness == Sparseness::kHalfDead ? 4 : 7);
+}
+
+std::vector<SegmentId> ChunkIndex::ListSparseSegments(Sparseness sparseness, SegmentId after, size_t limit) const {
   std::vector<SegmentId> segments;
-  ScanAfter(*store_, MakeRecordKey(kSparsePrefix, after), limit, [&segments](std::string_view key, std::string_view) {
+  ScanAfter(*store_, MakeSparseKey(sparseness, after), limit, [&segments](std::string_view key, std::string_view) {
     segments.push_back(ConsumeBigEndian<uint64_t>(key));
   });
   return segments;
 }
 
-void ChunkIndex::PostponeSegment(SegmentId segment) {
+void ChunkIndex::PostponeSegment(SegmentId segment, Sparseness sparseness) {
   WriteBatch batch;
-  batch.Delete(MakeRecordKey(kSparsePrefix, segment));
+  batch.Delete(MakeSparseKey(sparseness, segment));
   store_->Write(batch);
 }
 
@@ -142,7 +153,9 @@ bool ChunkIndex::RemoveChunk(Update& update, const ChunkId& id) {
 void ChunkIndex::Commit(Update update) {
   for (const auto& [segment, record] : update.segments) {
     update.batch.Put(MakeRecordKey(kSegmentPrefix, segment), record.SerializeAsString());
-    if (record.live_bytes() * 2 <= record.size()) update.batch.Put(MakeRecordKey(kSparsePrefix, segment), {});
+    for (const Sparseness sparseness : kSparsenesses) {
+      if (IsSparse(record, sparseness)) update.batch.Put(MakeSparseKey(sparseness, segment), {});
+    }
   }
   summary_.mutable_open_segments()->Assign(open_segments_.begin(), open_segments_.end());
   update.batch.Put(std::string(kSummaryKey), summary_.SerializeAsString());

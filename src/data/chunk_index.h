@@ -45,10 +45,13 @@ class ChunkIndex {
   // Forgets a segment whose file is durably gone.
   void RemoveSegment(SegmentId segment);
 
-  // Segments above `after` of which at most half is live.
-  std::vector<SegmentId> ListSparseSegments(SegmentId after, size_t limit) const;
+  // The key prefixes of two lists of segments.
+  enum class Sparseness : char { kHalfDead = 'r', kEighthDead = 'p' };
+  static bool IsSparse(const pb::SegmentRecord& record, Sparseness sparseness);
+  // Such segments above `after`.
+  std::vector<SegmentId> ListSparseSegments(Sparseness sparseness, SegmentId after, size_t limit) const;
   // Omits `segment` from that list until it loses another chunk.
-  void PostponeSegment(SegmentId segment);
+  void PostponeSegment(SegmentId segment, Sparseness sparseness);
 
  private:
   // The changes of one atomic write.

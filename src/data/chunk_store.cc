@@ -10,6 +10,8 @@ namespace {
 
 // Removals come in bursts, and a segment that empties within this delay needs no compaction.
 constexpr Duration kMaintenanceDelay = 2s;
+// Below this fraction of the disk, dead bytes must not take the space that the tiering policy counts as free.
+constexpr uint64_t kShortageDivisor = 6;
 constexpr size_t kReclaimBatchSize = 256;
 // A pass paces its removals for at most this long, and only while the disk has more space than writers can fill
 // meanwhile.
@@ -196,12 +198,25 @@ void ChunkStore::ScheduleMaintenance() {
   maintenance_scheduled_.NotifyAll();
 }
 
+bool ChunkStore::HasEighthDeadSegment() const {
+  return !index_->ListSparseSegments(Sparseness::kEighthDead, 0, 1).empty();
+}
+
 Task<> ChunkStore::RunMaintenance() {
   while (true) {
-    while (!needs_maintenance_) co_await maintenance_scheduled_.Wait();
-    co_await Sleep(kMaintenanceDelay);
-    needs_maintenance_ = false;
-    if (const Status status = co_await ReclaimSegments(); !status.ok()) {
+    while (!needs_maintenance_ && !HasEighthDeadSegment()) co_await maintenance_scheduled_.Wait();
+    if (!needs_maintenance_) co_await maintenance_scheduled_.Wait(GetNow() + kMaintenanceDelay);
+    Status status;
+    if (needs_maintenance_) {
+      co_await Sleep(kMaintenanceDelay);
+      needs_maintenance_ = false;
+      status = co_await ReclaimSegments(Sparseness::kHalfDead);
+    }
+    const Result<DiskSpace> space = co_await space_guard_.GetUsableSpace();
+    if (space.ok() && space->available_bytes < space->total_bytes / kShortageDivisor && HasEighthDeadSegment() &&
+        status.ok())
+      status = co_await ReclaimSegments(Sparseness::kEighthDead);
+    if (!status.ok()) {
       spdlog::error("cannot reclaim segments: {}", status.ToString());
       needs_maintenance_ = true;
     }
@@ -210,21 +225,21 @@ Task<> ChunkStore::RunMaintenance() {
 
 // Removes the empty segments and compacts the sparse ones. Every pass syncs the index,
 // which also bounds the replay after a power loss.
-Task<Status> ChunkStore::ReclaimSegments() {
+Task<Status> ChunkStore::ReclaimSegments(Sparseness sparseness) {
   const Result<DiskSpace> space = co_await space_guard_.GetUsableSpace();
   const bool is_paced = space.ok() && space->available_bytes >= kMinSpaceForPacing;
   const TimePoint pacing_deadline = is_paced ? GetNow() + kMaxPacingDuration : TimePoint();
   Status compaction_status;
   SegmentId cursor = 0;
   do {
-    const std::vector<SegmentId> candidates = index_->ListSparseSegments(cursor, kReclaimBatchSize);
+    const std::vector<SegmentId> candidates = index_->ListSparseSegments(sparseness, cursor, kReclaimBatchSize);
     cursor = candidates.size() < kReclaimBatchSize ? 0 : candidates.back();
     std::vector<SegmentId> empty_segments;
     std::vector<SegmentId> sparse_segments;
     for (SegmentId segment : candidates) {
       const pb::SegmentRecord record = *index_->FindSegment(segment);
-      if (record.live_bytes() * 2 > record.size()) {
-        index_->PostponeSegment(segment);
+      if (!ChunkIndex::IsSparse(record, sparseness)) {
+        index_->PostponeSegment(segment, sparseness);
       } else if (writer_.TrySeal(segment)) {
         (record.live_bytes() == 0 ? empty_segments : sparse_segments).push_back(segment);
       }
@@ -245,7 +260,7 @@ Task<Status> ChunkStore::RemoveSegments(std::vector<SegmentId> segments, TimePoi
   co_return Status();
 }
 
-// May use the disk's reserve, since it frees at least twice what it writes before it returns.
+// May use the disk's reserve, since it frees more than it writes before it returns.
 Task<Status> ChunkStore::CompactSegment(SegmentId segment) {
   std::string bytes;
   const Result<std::vector<SegmentEntry>> entries = co_await ReadSegment(segment, 0, bytes);
@@ -264,7 +279,8 @@ Task<Status> ChunkStore::CompactSegment(SegmentId segment) {
   needs_maintenance_ = true;  // Chunks that were removed meanwhile may have left the new segment sparse.
   if (index_->FindSegment(segment)->live_bytes() == 0) co_return co_await RemoveSegments({segment});
   // What is left is bad or follows a bad header. It stays until repair or removal empties the segment.
-  index_->PostponeSegment(segment);
+  for (const Sparseness sparseness : {Sparseness::kHalfDead, Sparseness::kEighthDead})
+    index_->PostponeSegment(segment, sparseness);
   co_return Status();
 }
 

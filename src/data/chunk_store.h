@@ -62,7 +62,9 @@ class ChunkStore {
 
   void ScheduleMaintenance();
   Task<> RunMaintenance();
-  Task<Status> ReclaimSegments();
+  using Sparseness = ChunkIndex::Sparseness;
+  bool HasEighthDeadSegment() const;
+  Task<Status> ReclaimSegments(Sparseness sparseness);
   Task<Status> RemoveSegments(std::vector<SegmentId> segments, TimePoint pacing_deadline = {});
   Task<Status> CompactSegment(SegmentId segment);
 

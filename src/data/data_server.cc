@@ -187,6 +187,7 @@ class DataServer final : public Service {
     status->set_lost_chunks(repairer_.GetLostCount());
     status->set_chunks_repaired(repairer_.GetRepairedCount());
     status->set_quarantined_chunks(quarantine_.GetItemCount());
+    status->set_is_retaining(quarantine_.IsRetaining());
     status->set_bytes_scrubbed(scrubbed_bytes_);
     for (const ShardFollower& follower : followers_) {
       status->set_unconfirmed_chunks(status->unconfirmed_chunks() + follower.GetUnconfirmedCount());

@@ -13,36 +13,48 @@ namespace firn::mover {
 namespace {
 
 constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kShortInterval = 1s;
 constexpr Duration kCallTimeout = 2s;
 
-// Placement spreads chunks evenly, so the smallest disk fills first. Returns 0 if no node answers.
-Task<uint64_t> MeasureCapacity(Network& network, std::vector<NodeId> nodes) {
+// Placement spreads chunks evenly, so the smallest disk fills first. The capacity is 0 if no node answers.
+Task<pb::CapacityReport> MeasureCapacity(Network& network, std::vector<NodeId> nodes) {
   const pb::Empty request;
   std::vector<Task<Result<pb::DataNodeStatus>>> calls;
   calls.reserve(nodes.size());
   for (NodeId node : nodes)
     calls.push_back(CallNode(network, {node}, methods::kGetDataNodeStatus, request, kCallTimeout));
   uint64_t smallest_size = 0;
+  uint64_t stored_bytes = 0;
+  uint64_t answer_count = 0;
+  bool is_retaining = false;
   for (const Result<pb::DataNodeStatus>& status : co_await WhenAll(std::move(calls))) {
     if (!status.ok() || status->total_bytes() == 0) continue;
     if (smallest_size == 0 || status->total_bytes() < smallest_size) smallest_size = status->total_bytes();
+    stored_bytes += status->bytes_used();
+    ++answer_count;
+    is_retaining |= status->is_retaining();
   }
-  const uint64_t usable_size = smallest_size - ComputeDiskReserve(smallest_size);
-  co_return usable_size* std::max(nodes.size(), kReplicaCount) / kReplicaCount;
+  const auto scale_to_tier = [&nodes](uint64_t node_bytes) {
+    return node_bytes * std::max(nodes.size(), kReplicaCount) / kReplicaCount;
+  };
+  pb::CapacityReport report;
+  report.set_capacity(scale_to_tier(smallest_size - ComputeDiskReserve(smallest_size)));
+  if (answer_count > 0 && !is_retaining) report.set_stored_bytes(scale_to_tier(stored_bytes / answer_count));
+  co_return report;
 }
 
 }  // namespace
 
-Task<> ReportCapacity(Network& network, ShardRouter& router, const ClusterConfig& config) {
-  while (config.fast_tier_capacity == 0) {
-    pb::CapacityReport report;
-    report.set_capacity(co_await MeasureCapacity(network, GetNodesWithRole(router.GetMap(), kDataRole)));
+Task<> ReportCapacity(Network& network, ShardRouter& router) {
+  while (true) {
+    const pb::CapacityReport report = co_await MeasureCapacity(network, GetNodesWithRole(router.GetMap(), kDataRole));
     bool is_delivered = false;
     if (report.capacity() != 0) {
       is_delivered =
           (co_await router.Call(kSchedulerShard, methods::kReportCapacity, report, GetNow() + kCallTimeout)).ok();
     }
-    co_await Sleep(is_delivered ? kCapacityReportInterval : kRetryInterval);
+    const bool may_fill_soon = report.stored_bytes() > report.capacity() / 4;
+    co_await Sleep(!is_delivered ? kRetryInterval : may_fill_soon ? kShortInterval : kCapacityReportInterval);
   }
 }
 

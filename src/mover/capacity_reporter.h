@@ -6,8 +6,8 @@ namespace firn::mover {
 
 inline constexpr Duration kCapacityReportInterval = 5s;
 
-// Tells the first shard the size of the data nodes' disks, until it is cancelled. Movers do this because a metadata
-// server never calls a data node. Returns at once if the configuration gives the capacity.
-Task<> ReportCapacity(Network& network, ShardRouter& router, const ClusterConfig& config);
+// Tells the first shard the size and the use of the data nodes' disks, until it is cancelled. Movers do this because a
+// metadata server never calls a data node.
+Task<> ReportCapacity(Network& network, ShardRouter& router);
 
 }  // namespace firn::mover

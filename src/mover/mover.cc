@@ -33,7 +33,7 @@ class Mover final : public Service {
         links_(network, router_.GetMapClient()) {
     poll_request_.set_incarnation(GetRandom());
     tasks_.Spawn(RunPolls());
-    tasks_.Spawn(ReportCapacity(network, router_, config_));
+    tasks_.Spawn(ReportCapacity(network, router_));
     tasks_.Spawn(RunReclamations(router_, *chunks_));
   }
 

@@ -6,14 +6,12 @@ import os
 import pytest
 
 from support.files import MIB, make_content
-from support.marks import expect_failure
 from support.waiting import wait_until
 
 CAPACITY = 20 * MIB
 RESTORED_SIZE = 16 * MIB
 
 
-@expect_failure("a writer takes the space of an admitted restore, so the tier exceeds its capacity", strict=False)
 @pytest.mark.cluster_options(fast_tier_capacity="20MiB")
 def test_writer_and_restore_stay_within_the_capacity(cluster):
     restored, written = cluster.mounts[0] / "restored", cluster.mounts[0] / "written"

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from support.files import MIB, assert_same_bytes, make_content, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.small_disks import get_available_bytes, move_to_small_disks
 from support.waiting import wait_until
 
@@ -26,7 +26,6 @@ def get_chunk_bytes(cluster):
     return cluster.get_status()["data"]["bytes_used"] // 3
 
 
-@expect_failure("overwritten bytes fill the data disks below the high watermark, so nothing is released")
 @pytest.mark.cluster_options(archive_quiet_time="1s", archive_seek_time="50ms")
 def test_policy_frees_disks_that_overwritten_bytes_have_filled(small_cluster):
     for index in range(CAPACITY // (4 * MIB)):
@@ -37,9 +36,6 @@ def test_policy_frees_disks_that_overwritten_bytes_have_filled(small_cluster):
         small_cluster.run_firn("hsm", "archive", "--wait", path)
 
 
-@expect_failure(
-    "the chunks of a dead mover's attempt fill the disks, so the restore fails", strict=False, raises=OSError
-)
 @pytest.mark.cluster_options(archive_bandwidth="40MiB", archive_seek_time="50ms")
 def test_restore_of_a_large_file_survives_its_mover(small_cluster):
     mount = small_cluster.mounts[0]
@@ -58,9 +54,6 @@ def test_restore_of_a_large_file_survives_its_mover(small_cluster):
     assert_same_bytes(reader.result(timeout=80), content)
 
 
-@expect_failure(
-    "a restore starts before the data nodes have freed the released files, and fails", strict=False, raises=OSError
-)
 def test_reader_waits_until_released_files_are_freed(small_cluster):
     mount = small_cluster.mounts[0]
     content = small_cluster.create_released_file("file", 64 * MIB)

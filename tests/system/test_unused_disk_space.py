@@ -6,7 +6,7 @@ import pytest
 
 from support.cluster import COLLECTION_TIMEOUT
 from support.files import KIB, MIB, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.small_disks import move_to_small_disks
 from support.waiting import wait_until
 
@@ -14,7 +14,6 @@ CHUNK_SIZE = 4 * MIB
 
 
 @requires_root
-@expect_failure("deleted small files fill the data disks below the high watermark", strict=False, raises=OSError)
 @pytest.mark.cluster_options(archive_quiet_time="1s", archive_seek_time="50ms")
 def test_policy_frees_disks_that_deleted_small_files_have_filled(cluster):
     move_to_small_disks(cluster, cluster.list_processes("data"), 128 * MIB)
@@ -25,7 +24,6 @@ def test_policy_frees_disks_that_deleted_small_files_have_filled(cluster):
             path.unlink()
 
 
-@expect_failure("the restore of a punched file stores whole chunks, which nothing reclaims", strict=False)
 def test_restore_of_a_punched_file_keeps_only_its_data(cluster):
     path = cluster.mounts[0] / "file"
     cluster.create_released_file(path.name, 8 * CHUNK_SIZE)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/hsm_methods.h"
+#include "data/data_methods.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -11,8 +12,11 @@ constexpr Duration kRetryDelayStep = 250ms;
 constexpr uint32_t kMaxRetryDelaySteps = 8;
 // A node whose disk fails for some seconds should not use up the attempts of an archive.
 constexpr Duration kIoErrorDelay = 1s;
+// Until then the chunks of this and of earlier attempts may take the space that the restore was admitted for.
+constexpr Duration kFullDiskDelay = kFenceDelay + 3s;
 
 Duration GetRetryDelay(const pb::Action& action) {
+  if (action.last_error() == pb::NO_SPACE && GetCurrentKind(action) == pb::ACTION_RESTORE) return kFullDiskDelay;
   if (action.last_error() == pb::IO_ERROR)
     return kIoErrorDelay * (1 << std::min(action.failure_count(), kMaxRetryDelaySteps));
   return kRetryDelayStep * std::min(action.attempt(), kMaxRetryDelaySteps);

@@ -86,7 +86,7 @@ class ShardCoordinator final : public Coordinator {
 
   Task<Result<pb::Empty>> Handle(NodeId, pb::CapacityReport& request) {
     FIRN_CO_RETURN_IF_ERROR(CheckScheduler());
-    space_.SetMeasuredCapacity(request.capacity());
+    space_.HandleCapacityReport(request, GetNow());
     co_return pb::Empty();
   }
 

@@ -17,6 +17,7 @@ constexpr Duration kReleaseLatency = 2s;
 constexpr Duration kReleaseBurstDuration = 1s;
 // For the restores that have overtaken to end, and for their release.
 constexpr Duration kOvertakingMargin = 15s;
+constexpr Duration kCapacityReportLifetime = 15s;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -44,6 +45,15 @@ uint64_t GetWriteRateLimit(const ClusterConfig& config, uint64_t capacity, uint6
   return rate >= kUnlimitedWriteRate ? 0 : std::max(static_cast<uint64_t>(rate), kMinWriteRate);
 }
 
+void SpaceAllocator::HandleCapacityReport(const pb::CapacityReport& report, TimePoint now) {
+  measured_capacity_ = report.capacity();
+  if (measured_capacity_ == 0 || shards_.size() < shard_count_ || now < start_time_ + kReportTimeout) return;
+  const double scale = std::min(1.0, static_cast<double>(GetCapacity()) / static_cast<double>(measured_capacity_));
+  uncounted_bytes_ = SubtractOrZero(static_cast<uint64_t>(scale * static_cast<double>(report.stored_bytes())),
+                                    std::max(peak_used_bytes_, previous_peak_used_bytes_));
+  uncounted_expiry_ = now + kCapacityReportLifetime;
+}
+
 Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, uint32_t shard_count, TimePoint now) {
   shard_count_ = shard_count;
   Shard& shard = shards_[report.shard()];
@@ -67,9 +77,13 @@ Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, 
     AddPinnedBytes(other.report.pinned(), shard.report, *directive.mutable_other_pinned());
   }
   const uint64_t used_bytes = directive.other_used_bytes() + shard.report.used_bytes();
+  peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes);
+  // They start releases and slow down writers. They refuse no restore, because many are garbage that is about to go.
+  if (now >= uncounted_expiry_) uncounted_bytes_ = 0;
+  directive.set_other_used_bytes(directive.other_used_bytes() + uncounted_bytes_);
   const Shard* first_waiter = FindFirstWaiter();
-  const uint64_t demand_bytes =
-      used_bytes + refused_write_bytes + (first_waiter != nullptr ? first_waiter->report.backlog().next_size() : 0);
+  const uint64_t demand_bytes = used_bytes + uncounted_bytes_ + refused_write_bytes +
+                                (first_waiter != nullptr ? first_waiter->report.backlog().next_size() : 0);
   UpdateReclaiming(demand_bytes, now);
   const bool is_exhausted = exhaustion_time_ && now >= *exhaustion_time_ + kExhaustionDelay;
   UpdateUnreleasableBytes(now);
@@ -138,8 +152,10 @@ void SpaceAllocator::UpdateReclaiming(uint64_t demand_bytes, TimePoint now) {
 
 void SpaceAllocator::UpdateUnreleasableBytes(TimePoint now) {
   uint64_t byte_count = 0;
+  uint64_t used_bytes = 0;
   for (auto& [id, shard] : shards_) {
     const pb::SpaceReport& report = shard.report;
+    used_bytes += report.used_bytes();
     if (report.has_max_freeable_bytes()) {
       shard.unreleasable_bytes = SubtractOrZero(report.used_bytes(), report.max_freeable_bytes());
       shard.unreleasable_time = shard.report_time;
@@ -151,6 +167,7 @@ void SpaceAllocator::UpdateUnreleasableBytes(TimePoint now) {
   unreleasable_bytes_ = std::min(unreleasable_bytes_, byte_count);
   if (now < period_start_ + kExhaustionDelay) return;
   previous_unreleasable_bytes_ = std::exchange(unreleasable_bytes_, byte_count);
+  previous_peak_used_bytes_ = std::exchange(peak_used_bytes_, used_bytes);
   period_start_ = now;
 }
 

@@ -24,7 +24,7 @@ class SpaceAllocator {
 
   SpaceAllocator(const ClusterConfig& config, TimePoint now) : config_(config), start_time_(now) {}
 
-  void SetMeasuredCapacity(uint64_t capacity) { measured_capacity_ = capacity; }
+  void HandleCapacityReport(const pb::CapacityReport& report, TimePoint now);
   void SetArchiveStalled(bool is_stalled) { is_archive_stalled_ = is_stalled; }
 
   // Fails with UNAVAILABLE while the first reports of other shards are due.
@@ -58,6 +58,9 @@ class SpaceAllocator {
   const ClusterConfig& config_;
   const TimePoint start_time_;
   uint64_t measured_capacity_ = 0;
+  // What the disks hold beyond the usage, such as overwritten parts of chunks, scaled to a lower configured capacity.
+  uint64_t uncounted_bytes_ = 0;
+  TimePoint uncounted_expiry_;
   uint32_t shard_count_ = 1;
   std::map<ShardId, Shard> shards_;
   bool is_reclaiming_ = false;
@@ -66,6 +69,9 @@ class SpaceAllocator {
   // The minima of the period that began at period_start_, and of the one before.
   uint64_t unreleasable_bytes_ = 0;
   uint64_t previous_unreleasable_bytes_ = 0;
+  // The maxima of the same periods. The data nodes may still hold the chunks of files that have just been removed.
+  uint64_t peak_used_bytes_ = 0;
+  uint64_t previous_peak_used_bytes_ = 0;
   TimePoint period_start_;
 };
 

@@ -76,7 +76,7 @@ ErrorCode TieringService::AdmitWrite(uint64_t session_id, const pb::CommitWrite&
   for (const pb::Extent& extent : commit.extents()) byte_count += extent.length();
   // Without a configured capacity, the data nodes refuse the chunks that do not fit.
   const uint64_t capacity = config_.fast_tier_capacity;
-  if (capacity == 0 || directive_.other_resident_bytes() + GetResidentBytes() + byte_count <= capacity) return pb::OK;
+  if (capacity == 0 || directive_.other_used_bytes() + GetUsedBytes() + byte_count <= capacity) return pb::OK;
   if (byte_count > capacity) return pb::NO_SPACE;
   refused_write_bytes_ = std::max(refused_write_bytes_, byte_count);
   refusal_expiry_ = GetNow() + kRefusalLifetime;
