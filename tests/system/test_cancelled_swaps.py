@@ -5,13 +5,10 @@ import time
 
 import pytest
 
-from support.marks import expect_failure
-
 EXTENT_COUNT = 30_000
 STRIDE = 300
 
 
-@expect_failure("a file whose swap was cancelled keeps its restored part, and cannot be released", strict=False)
 @pytest.mark.cluster_options(archive_seek_time="50ms")
 def test_release_frees_the_part_that_a_cancelled_restore_has_swapped(cluster):
     path = cluster.mounts[0] / "sparse"

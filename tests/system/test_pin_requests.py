@@ -3,12 +3,10 @@
 import pytest
 
 from support.files import MIB, write_file
-from support.marks import expect_failure
 
 pytestmark = pytest.mark.cluster_options(fast_tier_capacity="100MiB")
 
 
-@expect_failure("the pin of an empty file is not stored")
 def test_pin_of_an_empty_file_covers_its_later_content(cluster):
     path = cluster.mounts[0] / "file"
     write_file(path, 0)
@@ -17,7 +15,6 @@ def test_pin_of_an_empty_file_covers_its_later_content(cluster):
     assert cluster.get_status()["fast_tier"]["pinned_bytes"] == MIB
 
 
-@expect_failure("a release during a restore succeeds and keeps the pins")
 def test_release_during_a_restore_ends_the_pins(cluster):
     path = cluster.mounts[0] / "file"
     cluster.create_released_file(path.name, MIB)

@@ -259,6 +259,11 @@ void FileActions::EndAll(ErrorCode error) {
     hsm.mutable_restore_failure()->set_error(error);
     counters.set_restores_cancelled(counters.restores_cancelled() + cancelled_count);
     counters.set_restores_failed(counters.restores_failed() + 1 - cancelled_count);
+    // Nothing else would release the steps of an unfinished swap. After IO_ERROR they may be all that is left.
+    const bool is_partly_swapped = IsArchivedAndClean(inode_) && inode_.released_length() < inode_.attributes().size();
+    if (is_partly_swapped && error != pb::IO_ERROR && error != pb::STALE &&
+        state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+      ReleaseContent(state_, inode_);
   }
   if (action_.archive_id() != 0) {
     hsm.mutable_archive_failure()->set_action_id(action_.archive_id());
