@@ -7,6 +7,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 
 #include "common/escape.h"
 
@@ -43,6 +44,12 @@ void ParseArguments(CLI::App& app, std::span<char*> arguments) {
   }
   std::ranges::reverse(marked_arguments);  // The order that this overload of parse expects.
   app.parse(marked_arguments);
+}
+
+std::string RemoveLeadingZeros(std::string text) {
+  text = std::string(absl::StripPrefix(absl::StripLeadingAsciiWhitespace(text), "+"));
+  while (text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1])) text.erase(0, 1);
+  return text;
 }
 
 Result<Fid> ParseFid(const std::string& text) {

@@ -4,6 +4,7 @@
 
 #include "backup/create.h"
 #include "backup/restore.h"
+#include "cli/arguments.h"
 #include "cli/cluster_operator.h"
 #include "cli/commands.h"
 #include "cli/config_options.h"
@@ -216,6 +217,7 @@ Example:
       ->type_name("SIZE")
       ->capture_default_str();
   create.add_option("--keep", options->kept_count, "Backups to keep in DIRECTORY")
+      ->transform(RemoveLeadingZeros)
       ->type_name("COUNT")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
@@ -227,7 +229,9 @@ Example:
 
   CLI::App& restore =
       AddSubcommand(group, "restore", "Rebuild lost metadata from a backup and the archive's volumes", *options);
-  restore.add_option("--number", options->number, "The backup to load, instead of the latest")->type_name("N");
+  restore.add_option("--number", options->number, "The backup to load, instead of the latest")
+      ->transform(RemoveLeadingZeros)
+      ->type_name("N");
   restore.footer(
       R"(All nodes must be running, the metadata nodes on empty data directories. With an empty DIRECTORY, the files
 come from the volumes alone. The report on standard output lists each file that differs from the backup. If the command

@@ -111,6 +111,7 @@ Status ClusterOperator::AddNode(const NodeConfig& node) {
     return {pb::INVALID_ARGUMENT, fmt::format("{} has the address {} in {}; to move the node, edit that first",
                                               node.name, listed->address, files_.config_path)};
   }
+  if (listed == config_.nodes.end()) FIRN_RETURN_IF_ERROR(CheckNodeTables());
   pb::ChangeClusterRequest request;
   *request.mutable_add_node() = ToMapNode(node);
   FIRN_RETURN_IF_ERROR(ChangeCluster(request));
@@ -123,6 +124,7 @@ Status ClusterOperator::AddNode(const NodeConfig& node) {
 
 Status ClusterOperator::RemoveNode(NodeId node) {
   FIRN_RETURN_IF_ERROR(RequireAccess(files_.config_path, W_OK));
+  FIRN_RETURN_IF_ERROR(CheckNodeTables());
   FIRN_RETURN_IF_ERROR(SetNodeState(node, pb::NODE_REMOVED));
   return EditConfigFile([node](std::string text) { return MarkNodeRemoved(std::move(text), node); });
 }
@@ -132,6 +134,12 @@ Status ClusterOperator::SetNodeState(NodeId node, pb::NodeState state) {
   request.mutable_set_node_state()->set_node(node);
   request.mutable_set_node_state()->set_state(state);
   return ChangeCluster(request);
+}
+
+Status ClusterOperator::CheckNodeTables() const {
+  const Result<std::string> text = ReadLocalFile(files_.config_path);
+  FIRN_RETURN_IF_ERROR(text);
+  return CheckNodeTablesAreEditable(*text, files_.config_path);
 }
 
 // The file is edited as text, which keeps the operator's comments.
@@ -145,7 +153,7 @@ Status ClusterOperator::EditConfigFile(FunctionRef<Result<std::string>(std::stri
   const Result<std::string> new_text = edit(*text);
   FIRN_RETURN_IF_ERROR(new_text);
   FIRN_RETURN_IF_ERROR(ParseConfig(*new_text, files_.config_path));
-  return ReplaceLocalFile(files_.config_path, *new_text);
+  return RewriteLocalFile(files_.config_path, *new_text);
 }
 
 bool ClusterOperator::WaitForMap(FunctionRef<bool(const pb::ClusterMap&)> condition, std::optional<Duration> timeout) {

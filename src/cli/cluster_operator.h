@@ -53,6 +53,7 @@ class ClusterOperator {
   }
 
  private:
+  Status CheckNodeTables() const;
   Status EditConfigFile(FunctionRef<Result<std::string>(std::string)> edit) const;
 
   SystemLoop loop_;

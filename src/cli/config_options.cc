@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cli/arguments.h"
 #include "cluster/config_file.h"
 
 namespace firn {
@@ -29,6 +30,7 @@ void AddNodeOptions(CLI::App& command, const std::string& role_option, std::stri
 
 void AddReadyOption(CLI::App& command, int& descriptor) {
   command.add_option("--ready-fd", descriptor, "Write a newline to this descriptor once the process serves requests")
+      ->transform(RemoveLeadingZeros)
       ->type_name("FD");
 }
 

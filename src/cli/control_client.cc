@@ -10,21 +10,16 @@
 #include "cli/mount_table.h"
 #include "cli/output.h"
 #include "control/framing.h"
+#include "runtime/proc_files.h"
 
 namespace firn {
 namespace {
 
 Status MakeForeignDirectoryError() { return {pb::NOT_SUPPORTED, "Not inside a Firn mount"}; }
 
-Status MakeSystemError(int error_number) {
-  if (error_number == ENOTCONN || error_number == ECONNABORTED) {
-    return {pb::UNAVAILABLE, "The process of the mount has ended; start it again"};
-  }
-  return {MakeErrnoStatus(error_number, "").code(), std::generic_category().message(error_number)};
-}
-
 Result<pb::ControlResponse> CallMount(int descriptor, pb::ControlRequest request) {
   request.set_version(kControlVersion);
+  if (request.has_start()) request.set_lacks_capabilities(LacksFileCapabilities(gettid()));
   std::string buffer;
   AppendFrame(buffer, request);
   if (buffer.size() > kControlBufferSize) return MakeSystemError(ENAMETOOLONG);
@@ -49,6 +44,13 @@ Result<pb::JobEvent> WaitForReport(const std::string& path, const pb::JobOptions
 }
 
 }  // namespace
+
+Status MakeSystemError(int error_number) {
+  if (error_number == ENOTCONN || error_number == ECONNABORTED) {
+    return {pb::UNAVAILABLE, "The process of the mount has ended; start it again"};
+  }
+  return {MakeErrnoStatus(error_number, "").code(), std::generic_category().message(error_number)};
+}
 
 Result<std::filesystem::path> MountDirectory::ReadPath() const {
   std::error_code error;

@@ -12,6 +12,9 @@
 
 namespace firn {
 
+// For the errno of a call on a mount.
+Status MakeSystemError(int error_number);
+
 // An open directory of a FUSE mount.
 struct MountDirectory {
   // In the command's mount namespace.

@@ -126,7 +126,7 @@ void FileCommand::QueueResolvedPath(size_t index, const Status& error_if_repeate
   std::error_code error;
   std::filesystem::path canonical = std::filesystem::canonical(paths_[index], error);
   if (!error && std::filesystem::is_directory(canonical, error)) canonical /= ".";
-  if (error) return ReportFailure(paths_[index], Status(pb::NOT_FOUND, error.message()));
+  if (error) return ReportFailure(paths_[index], MakeSystemError(error.value()));
   if (follows_symlinks_ && !symlink_targets_.insert(canonical).second) return;
   QueuePath(index, canonical);
 }

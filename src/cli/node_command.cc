@@ -4,11 +4,13 @@
 #include <fmt/format.h>
 
 #include "admin/stop_safety.h"
+#include "cli/arguments.h"
 #include "cli/cluster_operator.h"
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/node_list.h"
 #include "cluster/config_file.h"
+#include "cluster/repair_count.h"
 
 namespace firn {
 namespace {
@@ -55,13 +57,28 @@ Status CheckStrandedObjects(ClusterOperator& cluster, NodeId node) {
   return {};
 }
 
+// Fails if chunks are lost, and no other chunk is still being copied.
+Status CheckLostChunks(ClusterOperator& cluster) {
+  uint64_t lost_count = 0;
+  for (const pb::NodeReport& report : cluster.CollectReports()) {
+    if (CountRepairs(report.data()) != 0) return {};
+    lost_count = std::max(lost_count, report.data().lost_chunks());
+  }
+  if (lost_count == 0) return {};
+  return {pb::IO_ERROR,
+          fmt::format("at least {} chunks have no intact replica; `firn fsck` names their files. The drain "
+                      "ends once those are deleted or overwritten",
+                      lost_count)};
+}
+
 Status WaitForDrain(ClusterOperator& cluster, NodeId node) {
   const auto has_ended = [node](const pb::ClusterMap& map) {
     return !HoldsData(map, node) || FindNode(map, node)->state() == pb::NODE_ACTIVE;
   };
   for (int failure_count = 0; !cluster.WaitForMap(has_ended, kDrainCheckInterval);) {
-    if (FindNode(*cluster.GetMap(), node)->role() != kArchiveRole) continue;
-    Status status = CheckStrandedObjects(cluster, node);
+    const uint32_t role = FindNode(*cluster.GetMap(), node)->role();
+    if (role != kArchiveRole && role != kDataRole) continue;
+    Status status = role == kDataRole ? CheckLostChunks(cluster) : CheckStrandedObjects(cluster, node);
     failure_count = status.ok() ? 0 : failure_count + 1;
     if (failure_count == kMaxDrainCheckFailureCount) return status;
   }
@@ -175,7 +192,10 @@ void AddShardCommand(CLI::App& app, ExitStatus& exit_status) {
   auto arguments = std::make_shared<NodeArguments>();
   CLI::App& shard = *app.add_subcommand("shard", "Add metadata shards to a running cluster");
   CLI::App& add = AddCommand(shard, "add", "Add shards, and return once they serve", AddShards, arguments, exit_status);
-  add.add_option("COUNT", arguments->shard_count, "How many to add")->check(CLI::Range(1, 4096))->required();
+  add.add_option("COUNT", arguments->shard_count, "How many to add")
+      ->transform(RemoveLeadingZeros)
+      ->check(CLI::Range(1, 4096))
+      ->required();
   add.footer(
       R"(Only new directories go to the new shards, and a shard cannot be removed. Needs the key of a metadata node.
 

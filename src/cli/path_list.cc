@@ -36,7 +36,11 @@ Status ReadPathList(std::istream& input, const PathArguments& arguments, std::ve
   const std::string source = "--files-from " + EscapeName(arguments.list_path);
   size_t number = 1;
   for (std::string path; std::getline(input, path, arguments.is_nul_separated ? '\0' : '\n'); ++number) {
+    const std::string literal_path = path;
     const char* problem = arguments.is_nul_separated ? nullptr : NormalizeLine(path);
+    if (problem == nullptr && path != literal_path && PathExists(literal_path))
+      problem =
+          "a file's name includes this line's carriage return, byte-order mark or spaces; use -0 for literal paths";
     if (problem == kNulProblem)
       problem = "a NUL byte; save it as UTF-8, or use -0 if it is a NUL-separated list of paths";
     if (problem == nullptr && !arguments.is_nul_separated) problem = FindTableSyntax(path);

@@ -33,7 +33,7 @@ Result<MountDirectory> OpenHighestDirectory(const std::string& path, std::string
   std::error_code error;
   std::filesystem::path canonical = std::filesystem::absolute(path, error);
   if (!error) canonical = std::filesystem::weakly_canonical(canonical, error);
-  if (error) return Status(error == std::errc::permission_denied ? pb::ACCESS_DENIED : pb::NOT_FOUND, error.message());
+  if (error) return MakeSystemError(error.value());
   Result<MountDirectory> directory = pb::NOT_FOUND;
   for (std::filesystem::path ancestor = canonical;; ancestor = ancestor.parent_path()) {
     Result<MountDirectory> opened = OpenMountDirectory(ancestor);

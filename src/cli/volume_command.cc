@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "archive/imported_volume.h"
+#include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/control_client.h"
 #include "cli/progress_bar.h"
@@ -111,6 +112,7 @@ Example:
       [arguments](pb::VolumeJobOptions& options) { options.set_max_live_percent(arguments->max_live_percent); });
   repack
       .add_option("--live-percent", arguments->max_live_percent, "Select volumes with at most this share of live bytes")
+      ->transform(RemoveLeadingZeros)
       ->check(CLI::Range(1, 100))
       ->capture_default_str();
   repack.add_flag("--wait", arguments->wait, "Return once the volumes have been erased");
@@ -124,6 +126,7 @@ Example:
       add_command("retire", "Move all copies off a bad volume, and erase it",
                   [arguments](pb::VolumeJobOptions& options) { options.set_retired_volume(arguments->volume); });
   retire.add_option("VOLUME", arguments->volume, "An id from `firn volume list`")
+      ->transform(RemoveLeadingZeros)
       ->required()
       ->check(CLI::Range(uint64_t{1}, 2 * kImportedVolumeFlag - 1));
   retire.add_flag("--wait", arguments->wait, "Return once the volume has been erased");

@@ -318,6 +318,18 @@ std::string FormatNodeTable(const NodeConfig& node) {
   return text;
 }
 
+Status CheckNodeTablesAreEditable(std::string_view text, std::string_view source_name) {
+  FIRN_RETURN_IF_ERROR(ParseConfig(text, source_name));
+  const toml::table table = toml::parse(text);
+  for (const toml::node& entry : *table[kNodesKey].as_array()) {
+    const toml::table& node = *entry.as_table();
+    if (!node.is_inline() && node["is_removed"] != false) continue;
+    return MakeError(fmt::format("{}: line {}: this command edits only [[{}]] tables without `is_removed = false`",
+                                 source_name, node.source().begin.line, kNodesKey));
+  }
+  return {};
+}
+
 Result<std::string> MarkNodeRemoved(std::string text, NodeId id) {
   FIRN_RETURN_IF_ERROR(ParseConfig(text, "the configuration"));
   const toml::table table = toml::parse(text);

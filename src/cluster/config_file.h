@@ -20,6 +20,8 @@ std::string FormatConfig(const ClusterConfig& config);
 std::string FormatNodeTable(const NodeConfig& node);
 // The configuration `text` with is_removed set for the node `id`, if it is listed. Keeps comments and formatting.
 Result<std::string> MarkNodeRemoved(std::string text, NodeId id);
+// Fails unless MarkNodeRemoved, and appending the result of FormatNodeTable, leave `text` valid.
+Status CheckNodeTablesAreEditable(std::string_view text, std::string_view source_name);
 
 Status ValidateConfig(const ClusterConfig& config);
 Status ValidateNode(const NodeConfig& node);

@@ -15,7 +15,7 @@ inline constexpr uint32_t kExecuteAccess = 1;
 // Credentials.is_checked_by_kernel what it would for some. No gid has this value.
 inline constexpr uint32_t kUnknownGroups = ~uint32_t{0};
 
-inline bool IsSuperuser(const pb::Credentials& caller) { return caller.uid() == 0; }
+inline bool IsSuperuser(const pb::Credentials& caller) { return caller.uid() == 0 && !caller.lacks_capabilities(); }
 bool IsGroupMember(const pb::Credentials& caller, uint32_t gid);
 // For a change that the kernel refuses, or makes without the setgid bit, unless the caller is a member.
 bool IsGroupMemberOrChecked(const pb::Credentials& caller, uint32_t gid);

@@ -83,8 +83,16 @@ Task<Result<UndeleteWalk::SharedDestination>> UndeleteWalk::ResolveDirectory(Fid
                                                                              std::vector<std::string> names) {
   Result<InodeInfo> inode = co_await context_.client.GetAttributes(context_.caller, start);
   FIRN_CO_RETURN_IF_ERROR(inode);
-  SharedDestination directory = MakeDestination(
-      nullptr, {.sources = {{.permissions = inode->attributes}}, .fid = start, .permissions = inode->attributes});
+  // `start` can be any directory, such as the root of a bind mount.
+  PastDirectory source{.permissions = inode->attributes};
+  for (pb::Attributes ancestor = inode->attributes; ancestor.fid() != kRootFid;) {
+    Result<InodeInfo> parent = co_await context_.client.GetAttributes(context_.caller, ancestor.parent());
+    FIRN_CO_RETURN_IF_ERROR(parent);
+    ancestor = std::move(parent->attributes);
+    source.ancestors_sharing_time = std::max(source.ancestors_sharing_time, ancestor.sharing_time());
+  }
+  SharedDestination directory =
+      MakeDestination(nullptr, {.sources = {std::move(source)}, .fid = start, .permissions = inode->attributes});
   for (const std::string& name : names) {
     FIRN_CO_RETURN_IF_ERROR(ValidateName(name));
     Result<Child> child = co_await LookUpChild(*directory, name);

@@ -70,6 +70,18 @@ Status ReplaceLocalFile(const std::filesystem::path& path, std::string_view cont
   return SyncLocalDirectory(GetParent(path));
 }
 
+Status RewriteLocalFile(const std::filesystem::path& path, std::string_view content) {
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::canonical(path, error);
+  if (error) return MakeErrnoStatus(error.value(), "cannot resolve " + path.native());
+  struct stat attributes = {};
+  if (stat(target.c_str(), &attributes) != 0) return MakeErrnoStatus(errno, "cannot stat " + target.native());
+  FIRN_RETURN_IF_ERROR(ReplaceLocalFile(target, content, attributes.st_mode & ALLPERMS));
+  if (chown(target.c_str(), geteuid() == 0 ? attributes.st_uid : geteuid(), attributes.st_gid) == 0 || errno == EPERM)
+    return {};
+  return MakeErrnoStatus(errno, "cannot set the owner of " + target.native());
+}
+
 Status SyncLocalDirectory(const std::filesystem::path& path) {
   const Result<UniqueDescriptor> directory = OpenLocalFile(path, O_RDONLY | O_DIRECTORY);
   FIRN_RETURN_IF_ERROR(directory);

@@ -17,6 +17,9 @@ Result<std::string> ReadLocalFile(const std::filesystem::path& path);
 
 // Replaces `path` atomically and durably. Until it is complete, only its owner can read it.
 Status ReplaceLocalFile(const std::filesystem::path& path, std::string_view content, mode_t mode = 0644);
+// The same for an existing file, or the target of a symbolic link. It keeps its mode, and its owner if the caller may
+// set that.
+Status RewriteLocalFile(const std::filesystem::path& path, std::string_view content);
 
 // Creates `path` and its missing parents durably.
 Status CreateLocalDirectory(const std::filesystem::path& path);

@@ -1,5 +1,8 @@
 #include "runtime/proc_files.h"
 
+#include <linux/capability.h>
+#include <unistd.h>
+
 #include <charconv>
 #include <fstream>
 #include <vector>
@@ -47,6 +50,13 @@ std::optional<uint64_t> ParseStatusMask(std::string_view status, std::string_vie
   uint64_t mask = 0;
   std::from_chars(status.data() + position + label.size(), status.data() + status.size(), mask, 16);
   return mask;
+}
+
+bool LacksFileCapabilities(pid_t thread) {
+  constexpr uint64_t kRequiredMask = CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_FOWNER);
+  const std::optional<uint64_t> mask = ParseStatusMask(ReadProcFile(thread, "status"), "CapEff");
+  return mask && ((*mask & kRequiredMask) != kRequiredMask ||
+                  ReadProcFile(thread, "uid_map") != ReadProcFile(gettid(), "uid_map"));
 }
 
 }  // namespace firn

@@ -8,7 +8,7 @@ import pytest
 from support.archive_nodes import run_node_command
 from support.disk_faults import find_stored_copies
 from support.files import KIB, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.users import OTHER_USER, OWNER
 from support.waiting import map_in_parallel, wait_until
 
@@ -20,8 +20,6 @@ DRAIN_TIMEOUT = 20
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1, mounts=1, purge_delay="1h")]
 
 
-# Not strict: the shared cluster's purge_delay of 1 s can end before the undelete.
-@expect_failure("in a bind mount, undelete ignores that a directory above it was private at the deletion", strict=False)
 def test_undelete_in_a_bind_mount_exposes_no_private_file(shared_cluster, directory, run_firn_as):
     home = directory / "home"
     project = home / "project"
@@ -45,7 +43,6 @@ def test_undelete_in_a_bind_mount_exposes_no_private_file(shared_cluster, direct
     assert os.listdir(project) == []
 
 
-@expect_failure("in an outage, `undelete` and `hsm` on the root of a mount exit with 1 instead of 75")
 def test_commands_that_resolve_their_paths_exit_with_75_in_an_outage(cluster):
     directory = cluster.mounts[0] / "directory"
     directory.mkdir()
@@ -58,7 +55,6 @@ def test_commands_that_resolve_their_paths_exit_with_75_in_an_outage(cluster):
     assert statuses == [RETRY_STATUS, RETRY_STATUS]
 
 
-@expect_failure("the drain of a data node with a chunk that has no intact replica neither ends nor names the file")
 def test_drain_of_a_data_node_with_a_lost_chunk_returns(cluster):
     content = write_file(cluster.mounts[0] / "file", FILE_SIZE)
     for node in cluster.list_processes("data"):

@@ -7,7 +7,7 @@ import tomllib
 import pytest
 
 from support.manifest import format_manifest, run_import, write_volumes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import run_operator_command
 from test_backup import create_backup, destroy_metadata, restore_backup
 
@@ -36,7 +36,6 @@ def assert_config_lists_nodes_of_map(cluster, config_path):
     assert {node["name"] for node in configured_nodes} == {node["name"] for node in listing["nodes"]}
 
 
-@expect_failure("`backup restore --number 000010`, as in the manifest's name, is read as octal and loads backup 8")
 def test_backup_number_with_leading_zeros_is_decimal(cluster):
     for number in range(1, 11):
         (cluster.mounts[0] / "number").write_text(str(number))
@@ -49,7 +48,6 @@ def test_backup_number_with_leading_zeros_is_decimal(cluster):
     assert (cluster.mounts[0] / "number").read_text() == "10"
 
 
-@expect_failure("with the nodes as inline tables, `node add` changes the map, and then exits with 2 without the file")
 def test_node_add_keeps_inline_node_tables_consistent_with_the_map(cluster):
     config_path = cluster.directory / "inline.toml"
     config_path.write_text(format_inline_nodes((cluster.directory / "firn.toml").read_text()))
@@ -59,7 +57,6 @@ def test_node_add_keeps_inline_node_tables_consistent_with_the_map(cluster):
     assert_config_lists_nodes_of_map(cluster, config_path)
 
 
-@expect_failure("`node add` replaces a symbolic link to the configuration, whose target does not get the node")
 def test_node_add_edits_the_target_of_a_symbolic_link(cluster):
     config_path = shutil.copy(cluster.directory / "firn.toml", cluster.directory / "target.toml")
     link = cluster.directory / "link.toml"
@@ -70,7 +67,6 @@ def test_node_add_edits_the_target_of_a_symbolic_link(cluster):
     assert_config_lists_nodes_of_map(cluster, config_path)
 
 
-@expect_failure("a piped line with a missing volume keeps the earlier lines of its batch from being imported")
 def test_piped_lines_before_a_missing_volume_are_imported(cluster):
     rows = write_volumes(cluster, {f"file{index}": b"content" for index in range(5)})
     rows[-1][VOLUME_COLUMN] += 1

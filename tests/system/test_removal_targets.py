@@ -5,14 +5,13 @@ import subprocess
 
 import pytest
 
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.users import OWNER
 
 WITHOUT_CAPABILITIES = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
 
 
 @requires_root
-@expect_failure("`firn rm` as uid 0 without capabilities removes another user's private tree")
 def test_root_without_capabilities_cannot_remove_a_private_file(shared_cluster, directory):
     private_directory = directory / "private"
     private_directory.mkdir(mode=0o700)
@@ -29,7 +28,6 @@ def test_root_without_capabilities_cannot_remove_a_private_file(shared_cluster, 
     assert path.exists()
 
 
-@expect_failure("a listed name that ends with a carriage return makes `firn rm` remove the file without it")
 def test_listed_name_with_a_carriage_return_does_not_remove_its_sibling(shared_cluster, directory):
     sibling = directory / "result.nc"
     sibling.write_text("content")

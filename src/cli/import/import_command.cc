@@ -3,6 +3,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/config_options.h"
 #include "cli/import/importer.h"
@@ -103,8 +104,10 @@ void AddImportCommand(CLI::App& app, ExitStatus& exit_status) {
   command.add_option("MANIFEST", arguments->manifest_path, "A file, or - for standard input")->required();
   AddConfigOptions(command, arguments->files)->required();
   command.add_flag("--check", arguments->is_check_only, "Only check the manifest");
-  command.add_option("--skip-lines", arguments->skipped_line_count, "Ignore this many lines at the start");
+  command.add_option("--skip-lines", arguments->skipped_line_count, "Ignore this many lines at the start")
+      ->transform(RemoveLeadingZeros);
   command.add_option("--jobs", arguments->job_count, "Batches of files in flight")
+      ->transform(RemoveLeadingZeros)
       ->check(CLI::Range(1, 1024))
       ->capture_default_str();
   command.add_flag("--json", arguments->is_json, "Print the summary as one JSON object");

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "archive/imported_volume.h"
 #include "cli/output.h"
@@ -75,9 +76,10 @@ Task<Status> Importer::ReadManifest(ManifestReader& reader, bool should_import) 
     reads.Spawn(ReadAhead(reader, next_batches));
     for (ManifestBatch& batch : *batches) {
       co_await jobs.WaitUntilAtMost(job_count_ - 1);
-      status = co_await CheckVolumes(reader, batch);
-      if (!status.ok() || !failure_.ok()) break;
-      if (should_import) jobs.Spawn(RunBatch(reader, std::move(batch)));
+      status = co_await KeepValidLines(reader, batch);
+      if (!failure_.ok()) break;
+      if (should_import && (status.ok() || !batch.line_numbers.empty())) jobs.Spawn(RunBatch(reader, std::move(batch)));
+      if (!status.ok()) break;
     }
     batches = co_await next_batches.Take();
     if (status.ok()) status = batches.status();
@@ -86,42 +88,50 @@ Task<Status> Importer::ReadManifest(ManifestReader& reader, bool should_import) 
   co_return failure_.ok() ? status : failure_;
 }
 
-Status Importer::CheckNodes(const ManifestReader& reader, const ManifestBatch& batch) const {
-  for (int index = 0; index < batch.request.files_size(); ++index) {
-    for (const pb::ArchiveLocation& location : batch.request.files(index).locations()) {
-      if (Contains(maps_.GetMap().archive_nodes(), location.node())) continue;
-      return reader.MakeLineError(pb::INVALID_ARGUMENT, batch.line_numbers[index],
-                                  fmt::format("node {} takes no copies: it is drained, removed or not yet in use",
-                                              FindNode(config_, location.node())->name));
+Task<Status> Importer::CheckCopies(const ManifestReader& reader, const pb::Import::File& file, uint64_t line_number) {
+  for (const pb::ArchiveLocation& location : file.locations()) {
+    const std::string& node_name = FindNode(config_, location.node())->name;
+    if (!Contains(maps_.GetMap().archive_nodes(), location.node())) {
+      co_return reader.MakeLineError(
+          pb::INVALID_ARGUMENT, line_number,
+          fmt::format("node {} takes no copies: it is drained, removed or not yet in use", node_name));
     }
+    if (!IsStoredCopy(location)) continue;
+    const auto make_error = [&](ErrorCode code, std::string_view problem) {
+      return reader.MakeLineError(
+          code, line_number,
+          fmt::format("volume imported/{} on {}: {}", GetVolumeNumber(location.volume()), node_name, problem));
+    };
+    if (!volume_sizes_.contains(location.volume())) {
+      const Result<uint64_t> size =
+          co_await archive_->GetVolumeSize(location.node(), location.volume(), kRequestTimeout);
+      if (!size.ok()) co_return make_error(size.code(), DescribeError(size.status()));
+      volume_sizes_[location.volume()] = *size;
+    }
+    const uint64_t volume_size = volume_sizes_[location.volume()];
+    if (location.offset() + file.size() <= volume_size) continue;
+    co_return make_error(pb::INVALID_ARGUMENT, volume_size == 0
+                                                   ? "the file is missing or empty"
+                                                   : fmt::format("it has {} bytes, but the copy ends at offset {}",
+                                                                 volume_size, location.offset() + file.size()));
   }
-  return {};
+  co_return Status();
 }
 
-Task<Status> Importer::CheckVolumes(const ManifestReader& reader, const ManifestBatch& batch) {
-  FIRN_CO_RETURN_IF_ERROR(CheckNodes(reader, batch));
-  for (int index = 0; index < batch.request.files_size(); ++index) {
-    const pb::Import::File& file = batch.request.files(index);
-    for (const pb::ArchiveLocation& location : file.locations()) {
-      if (!IsStoredCopy(location)) continue;
-      const auto make_error = [&](ErrorCode code, std::string_view problem) {
-        return reader.MakeLineError(code, batch.line_numbers[index],
-                                    fmt::format("volume imported/{} on {}: {}", GetVolumeNumber(location.volume()),
-                                                FindNode(config_, location.node())->name, problem));
-      };
-      if (!volume_sizes_.contains(location.volume())) {
-        const Result<uint64_t> size =
-            co_await archive_->GetVolumeSize(location.node(), location.volume(), kRequestTimeout);
-        if (!size.ok()) co_return make_error(size.code(), DescribeError(size.status()));
-        volume_sizes_[location.volume()] = *size;
-      }
-      const uint64_t volume_size = volume_sizes_[location.volume()];
-      if (location.offset() + file.size() <= volume_size) continue;
-      co_return make_error(pb::INVALID_ARGUMENT, volume_size == 0
-                                                     ? "the file is missing or empty"
-                                                     : fmt::format("it has {} bytes, but the copy ends at offset {}",
-                                                                   volume_size, location.offset() + file.size()));
+// Returns the error of the first line that has one, and removes the files from that line on.
+Task<Status> Importer::KeepValidLines(const ManifestReader& reader, ManifestBatch& batch) {
+  std::vector<int> indexes(batch.line_numbers.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::sort(indexes, {}, [&batch](int index) { return batch.line_numbers[index]; });
+  for (const int failed_index : indexes) {
+    const uint64_t line_number = batch.line_numbers[failed_index];
+    const Status status = co_await CheckCopies(reader, batch.request.files(failed_index), line_number);
+    if (status.ok()) continue;
+    for (int index = batch.request.files_size() - 1; index >= 0; --index) {
+      if (batch.line_numbers[index] >= line_number) batch.request.mutable_files()->DeleteSubrange(index, 1);
     }
+    std::erase_if(batch.line_numbers, [line_number](uint64_t other) { return other >= line_number; });
+    co_return status;
   }
   co_return Status();
 }
@@ -134,7 +144,8 @@ Task<> Importer::RunBatch(const ManifestReader& reader, ManifestBatch batch) {
   if (status.code() == pb::INVALID_ARGUMENT) {
     // A shard also refuses a node whose drain has begun since the check.
     co_await maps_.FetchLatestMap();
-    if (failure_.ok()) failure_ = CheckNodes(reader, batch);
+    const Status line_status = co_await KeepValidLines(reader, batch);
+    if (failure_.ok()) failure_ = line_status;
   }
   if (status.ok()) {
     unfinished_lines_.erase(batch.first_line_number);

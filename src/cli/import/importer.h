@@ -42,8 +42,8 @@ class Importer {
   };
 
   Task<Status> ReadManifest(ManifestReader& reader, bool should_import);
-  Status CheckNodes(const ManifestReader& reader, const ManifestBatch& batch) const;
-  Task<Status> CheckVolumes(const ManifestReader& reader, const ManifestBatch& batch);
+  Task<Status> CheckCopies(const ManifestReader& reader, const pb::Import::File& file, uint64_t line_number);
+  Task<Status> KeepValidLines(const ManifestReader& reader, ManifestBatch& batch);
   Task<> RunBatch(const ManifestReader& reader, ManifestBatch batch);
   Task<Status> ImportBatch(const ManifestReader& reader, ManifestBatch& batch);
   void ReportConflict(const ManifestReader& reader, uint64_t line_number, std::string_view problem);

@@ -3,6 +3,7 @@
 #include <array>
 #include <thread>
 
+#include "cli/arguments.h"
 #include "cluster/config_file.h"
 #include "cluster/placement.h"
 #include "cluster/units.h"
@@ -80,16 +81,19 @@ void UpOptions::AddCount(CLI::App& command, const std::string& name, uint32_t Cl
   };
   const uint32_t default_count = ClusterConfig().*field;
   command.add_option_function<uint32_t>(name, store, description)
+      ->transform(RemoveLeadingZeros)
       ->check(MakeRangeValidator(std::min(default_count, 1U), kMaxCount))
       ->default_str(std::to_string(default_count));
 }
 
 void UpOptions::AddTo(CLI::App& command) {
   command.add_option("--mounts", mount_count_, "Mounts, at DIR/mnt/0 and following")
+      ->transform(RemoveLeadingZeros)
       ->check(MakeRangeValidator(0, kMaxProcessCount))
       ->default_str(std::to_string(kDefaultMountCount));
   for (const NodeCountOption& option : kNodeCountOptions) {
     command.add_option(option.name, node_counts_[option.role], option.description)
+        ->transform(RemoveLeadingZeros)
         ->check(MakeRangeValidator(option.min_count, kMaxProcessCount))
         ->default_str(std::to_string(option.default_count));
   }

@@ -9,6 +9,7 @@
 #include "control/cluster_job.h"
 #include "control/file_job.h"
 #include "control/framing.h"
+#include "runtime/proc_files.h"
 
 namespace firn {
 namespace {
@@ -54,7 +55,7 @@ class ControlHandler : public IoctlHandler {
 
  private:
   // Takes effect only after its last suspension, so an interrupted ioctl can be repeated.
-  Task<Result<pb::ControlResponse>> HandleRequest(const IoctlRequest& ioctl) {
+  Task<Result<pb::ControlResponse>> HandleRequest(IoctlRequest& ioctl) {
     pb::ControlRequest request;
     std::string_view input = ioctl.input;
     if (!ConsumeFrame(input, request)) co_return Status(pb::INVALID_ARGUMENT, "malformed control request");
@@ -62,7 +63,13 @@ class ControlHandler : public IoctlHandler {
       co_return Status(pb::NOT_SUPPORTED, fmt::format("the command uses control protocol version {}, and the mount {}",
                                                       request.version(), kControlVersion));
     }
-    if (request.has_start()) co_return StartJob(ioctl, request.start());
+    if (request.has_start()) {
+      // The kernel checks the capabilities for system calls, but a job's changes do not pass through it.
+      if (IsSuperuser(ioctl.caller) &&
+          (request.lacks_capabilities() || LacksFileCapabilities(static_cast<pid_t>(ioctl.thread_id))))
+        ioctl.caller.set_lacks_capabilities(true);
+      co_return StartJob(ioctl, request.start());
+    }
 
     const auto found = jobs_.find(request.job_id());
     if (found == jobs_.end() || found->second->uid != ioctl.caller.uid()) {
@@ -92,7 +99,7 @@ class ControlHandler : public IoctlHandler {
 
   Result<pb::ControlResponse> StartJob(const IoctlRequest& ioctl, const pb::JobOptions& options) {
     // The user who runs the mount holds the client certificate anyway.
-    const bool is_privileged = IsSuperuser(ioctl.caller) || ioctl.caller.uid() == geteuid();
+    const bool is_privileged = ioctl.caller.uid() == 0 ? IsSuperuser(ioctl.caller) : ioctl.caller.uid() == geteuid();
     if (options.has_fsck() && !is_privileged) {
       return Status(pb::NOT_PERMITTED, "fsck reads the whole namespace, so only root may run it");
     }

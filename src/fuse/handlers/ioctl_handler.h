@@ -11,6 +11,7 @@ namespace firn {
 
 struct IoctlRequest {
   pb::Credentials caller;  // With the supplementary groups.
+  uint32_t thread_id = 0;  // 0 if it is unknown.
   Fid fid = 0;             // The directory on which the ioctl was called.
   uint64_t handle = 0;     // Identifies the open directory. Never reused.
   uint32_t command = 0;
