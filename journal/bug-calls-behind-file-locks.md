@@ -23,11 +23,12 @@ sleeps as a fault.
 
 - Writes yielded after 4 s, to keep calls under 10 s. A model's test of the fix showed that programs which do not repeat a short write then lose
   data on a healthy cluster, where waiting would have been within the bound. They now yield after 13 s.
+- A rename took its placeholder after 0.2 s, like an unlink. The same test found that the file's descriptors then show as deleted, so it now waits 6 s.
 - The first request of any hidden caller on the file ended the wait. That was often a holder's `fchmod`.
 - Between a hidden rename's lookup and the probe that confirms its wait, the rename lock looked drained. Seven renames then each got a new budget.
 - An `fsync` that waits for writebacks sends no request, so a `chmod` behind it took 20 s and then its own 10 s. A failed writeback now counts for the file's queue.
 
-**Cost.** A rename of a busy file looks to its users like another mount's. The throttle delays a large `write` once, so such writers fill the tier sooner. While a file
+**Cost.** A rename of a file that is busy for over 6 s looks to its users like another mount's. The throttle delays a large `write` once, so such writers fill the tier sooner. While a file
 is busy for over 3 s, a worker reads the state of each thread every 3 s. Speed was not measured.
 
 **Still open.** A hidden `chmod`, `link` or truncation looks like a `stat`, so its holders yield but never fail; a queue of appends or small synchronous

@@ -4,12 +4,10 @@ import os
 import time
 
 from support.files import MIB
-from support.marks import expect_failure
 from support.partition import create_network_namespace, get_port, slow_down_packets
 from support.waiting import start_call
 
 
-@expect_failure("a file that is renamed during a slow write shows as deleted in /proc/PID/fd", strict=False)
 def test_descriptor_follows_a_rename_during_a_write(stopped_cluster):
     cluster = stopped_cluster
     create_network_namespace(cluster)

@@ -140,7 +140,7 @@ def start_with_slow_uploads(cluster):
 
 @pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["write", "append"])
 def test_rename_leaves_large_writes_whole(stopped_cluster, flags):
-    blocks = [bytes([rank]) * (16 * MIB) for rank in range(1, 5)]
+    blocks = [bytes([rank]) * (16 * MIB) for rank in range(1, 7)]
     with start_with_slow_uploads(stopped_cluster):
         path, new_path = (stopped_cluster.mounts[0] / name for name in ("output.tmp", "output"))
         descriptors = [os.open(path, os.O_CREAT | os.O_WRONLY | flags) for _ in blocks]

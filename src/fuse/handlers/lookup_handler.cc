@@ -54,8 +54,9 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
 
 // A placeholder replaces the file's dentry, which would detach a mount on it.
 Task<bool> LookupHandler::ShouldBypassInodeLock(Request& request, const EntryKey& key, Fid fid) {
-  co_return (co_await ReadSystemCall(request.GetThread())).IsRemoval() &&
-      co_await request.GetInodeLocks().HasLongQueue(fid, key, request.GetThread()) &&
+  const SystemCall call = co_await ReadSystemCall(request.GetThread());
+  co_return call.IsRemoval() &&
+      co_await request.GetInodeLocks().HasLongQueue(fid, key, request.GetThread(), call.IsRename()) &&
       !co_await submounts_.MayBeAtOrBelow(key.second);
 }
 

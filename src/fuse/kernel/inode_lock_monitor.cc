@@ -21,6 +21,8 @@ static_assert(kMaxWait < LockQueueMonitor::kMaxWaitBehindFile);
 // A hidden lookup may be that of a stat, so it makes writes short only if the queue outlasts a probe.
 constexpr Duration kProbeDelay = 3s;
 constexpr Duration kSearchInterval = 3s;
+// The descriptors of a file that is renamed through a placeholder keep its old name.
+constexpr Duration kMaxRenameWait = 6s;
 // Beyond this wait in its directory's queue, a removal does not measure its file's.
 constexpr Duration kMaxWaitBeforeProbe = 1s;
 
@@ -72,10 +74,18 @@ Task<bool> InodeLockMonitor::IsUnlockedWithin(Fid fid, Duration timeout) {
   co_return (co_await prober_.StartProbe(fid).TakeUntil(GetNow() + timeout)).value_or(false);
 }
 
-Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, EntryKey key, pid_t thread) {
-  if (queues_.GetMaxWait(nodes_.GetFid(key.first), thread) > kMaxWaitBeforeProbe) co_return true;
+Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, EntryKey key, pid_t thread, bool is_rename) {
+  absl::InlinedVector<Fid, 2> locks = {nodes_.GetFid(key.first)};
+  if (is_rename) locks.push_back(LockQueueMonitor::kRenameLock);
+  const TimePoint start_time = GetNow();
+  const auto has_queue = [&](Fid lock) { return queues_.GetMaxWait(lock, thread, start_time) > kMaxWaitBeforeProbe; };
+  if (std::ranges::any_of(locks, has_queue)) co_return true;
   prober_.RecordName(fid, key);
-  co_return !co_await IsUnlockedWithin(fid, kMinWait);
+  const bool is_unlocked = co_await IsUnlockedWithin(fid, is_rename ? kMaxRenameWait : kMinWait);
+  if (GetNow() - start_time >= kCheckInterval) {
+    for (const Fid lock : locks) queues_.RecordWaitingHolder(lock, start_time, GetNow());
+  }
+  co_return !is_unlocked;
 }
 
 void InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread) {

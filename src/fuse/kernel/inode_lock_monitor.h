@@ -56,7 +56,7 @@ class InodeLockMonitor {
   // Whether the lock of `fid` is known to have served its present holder and waiters within `timeout`.
   Task<bool> IsUnlockedWithin(Fid fid, Duration timeout);
   // Measures whether the wait for it is long, during a lookup of `key` that holds the directory's lock.
-  Task<bool> HasLongQueue(Fid fid, EntryKey key, pid_t thread);
+  Task<bool> HasLongQueue(Fid fid, EntryKey key, pid_t thread, bool is_rename);
 
   // Precedes the reply to a lookup of `key` that has found the regular file `fid`.
   void RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread);

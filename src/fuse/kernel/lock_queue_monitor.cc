@@ -152,9 +152,9 @@ void LockQueueMonitor::ExpectWaitingHolder(Fid lock, TimePoint now, Duration tim
     queue->hold_end = std::min(now + timeout, queue->last_slow_end + kLongWait);
 }
 
-Duration LockQueueMonitor::GetMaxWait(Fid lock, pid_t thread) const {
+Duration LockQueueMonitor::GetMaxWait(Fid lock, pid_t thread, TimePoint now) const {
   const auto queue = queues_.find(lock);
-  return queue == queues_.end() ? Duration::zero() : queue->second.GetMaxWait(thread);
+  return queue == queues_.end() || queue->second.IsDrained(now) ? Duration::zero() : queue->second.GetMaxWait(thread);
 }
 
 void LockQueueMonitor::RecordEnd(const Call& call, TimePoint end_time, bool has_failed) {

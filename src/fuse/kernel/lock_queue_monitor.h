@@ -65,7 +65,7 @@ class LockQueueMonitor {
   Duration RecordWaitingHolder(Fid lock, TimePoint start_time, TimePoint now);
   // For `timeout`, the lack of requests does not show that the queue of `lock` has drained.
   void ExpectWaitingHolder(Fid lock, TimePoint now, Duration timeout);
-  Duration GetMaxWait(Fid lock, pid_t thread) const;
+  Duration GetMaxWait(Fid lock, pid_t thread, TimePoint now) const;
 
   // How long calls may have queued behind recent slow requests. The mount's requests carry this age, so that a queue
   // on a kernel lock waits for a shard's backlog once, and not once for each call. All requests do, because the
