@@ -29,24 +29,53 @@ bool HasSameBytes(const ChunkId& chunk, const pb::CopyChunkTrailer& trailer, con
   return version <= copied_version && copied_version - version <= trailer.append_count();
 }
 
-// Adds the parts of the chunk's ranges that `copies` lack.
-void AddCopies(const ChunkId& chunk, const pb::CopyChunkTrailer& trailer, Copies& copies) {
-  pb::Extent extent;
-  *extent.mutable_chunk() = chunk.ToProto();
-  for (const auto& range : trailer.ranges()) extent.set_chunk_length(extent.chunk_length() + range.length());
-  for (const auto& range : trailer.ranges()) {
-    extent.set_chunk_offset(extent.chunk_offset() + extent.length());
-    extent.set_offset(range.offset());
-    extent.set_length(range.length());
-    for (uint64_t begin = extent.offset(); begin < GetEnd(extent);) {
-      const auto next = copies.upper_bound(begin);
-      const bool is_last = next == copies.end();
-      pb::Extent part = extent;
-      if (ClipExtent(part, begin, is_last ? kMaxFileSize : next->second.offset())) copies.emplace(GetEnd(part), part);
-      begin = is_last ? kMaxFileSize : next->first;
-    }
+// Adds the parts of `extent` that `copies` lack.
+void AddCopy(const pb::Extent& extent, Copies& copies) {
+  for (uint64_t begin = extent.offset(); begin < GetEnd(extent);) {
+    const auto next = copies.upper_bound(begin);
+    const bool is_last = next == copies.end();
+    pb::Extent part = extent;
+    if (ClipExtent(part, begin, is_last ? kMaxFileSize : next->second.offset())) copies.emplace(GetEnd(part), part);
+    begin = is_last ? kMaxFileSize : next->first;
   }
 }
+
+// Where the copy chunks of one file have the bytes of its extents.
+class CopyIndex {
+ public:
+  // Without `has_same_bytes`, only the ranges that have a source are of use.
+  void AddChunk(const ChunkId& chunk, const pb::CopyChunkTrailer& trailer, bool has_same_bytes) {
+    pb::Extent extent;
+    *extent.mutable_chunk() = chunk.ToProto();
+    for (const auto& range : trailer.ranges()) extent.set_chunk_length(extent.chunk_length() + range.length());
+    for (Copies* source_copies = nullptr; const auto& range : trailer.ranges()) {
+      extent.set_chunk_offset(extent.chunk_offset() + extent.length());
+      extent.set_offset(range.offset());
+      extent.set_length(range.length());
+      if (range.has_source()) source_copies = &copies_by_source_[ChunkId::FromProto(range.source())];
+      if (source_copies != nullptr) AddCopy(extent, *source_copies);
+      if (has_same_bytes) AddCopy(extent, copies_of_version_);
+    }
+  }
+
+  // A chunk has only one byte for an offset of its file, so a copy from the chunk of `extent` is right in any version.
+  Copies FindCopies(const pb::Extent& extent) {
+    Copies found;
+    for (const Copies* copies : {&copies_by_source_[ChunkId::FromProto(extent.chunk())], &copies_of_version_}) {
+      for (auto copy = copies->upper_bound(extent.offset());
+           copy != copies->end() && copy->second.offset() < GetEnd(extent); ++copy) {
+        pb::Extent part = copy->second;
+        ClipExtent(part, extent.offset(), GetEnd(extent));
+        AddCopy(part, found);
+      }
+    }
+    return found;
+  }
+
+ private:
+  Copies copies_of_version_;
+  std::map<ChunkId, Copies> copies_by_source_;
+};
 
 class ChunkVerifier {
  public:
@@ -114,7 +143,7 @@ class ChunkVerifier {
 
   Task<Status> RelocateLostExtents(Fid fid, const CopyChunks& chunks) {
     const uint32_t backup_generation = run_.GetStates().at(shard_).backup_generation();
-    Copies copies;
+    CopyIndex copies;
     pb::GetLayoutRequest request;
     request.set_fid(fid);
     while (request.offset() < kMaxFileSize) {
@@ -122,10 +151,8 @@ class ChunkVerifier {
       if (page.code() == pb::STALE) break;  // The extents of a deleted file were being cleaned up.
       FIRN_CO_RETURN_IF_ERROR(page);
       if (request.offset() == 0) {
-        for (const auto& [id, trailer] : chunks) {
-          if (HasSameBytes(id, trailer, page->attributes(), backup_generation)) AddCopies(id, trailer, copies);
-        }
-        if (copies.empty()) break;
+        for (const auto& [id, trailer] : chunks)
+          copies.AddChunk(id, trailer, HasSameBytes(id, trailer, page->attributes(), backup_generation));
       }
       FIRN_CO_RETURN_IF_ERROR(co_await RelocatePage(fid, page->layout(), copies));
       request.set_offset(page->layout().end());
@@ -133,7 +160,7 @@ class ChunkVerifier {
     co_return Status();
   }
 
-  Task<Status> RelocatePage(Fid fid, const pb::Layout& layout, const Copies& copies) {
+  Task<Status> RelocatePage(Fid fid, const pb::Layout& layout, CopyIndex& copies) {
     std::set<ChunkId> lost_chunks;
     for (const pb::Extent& extent : layout.extents()) {
       if (extent.has_chunk()) lost_chunks.insert(ChunkId::FromProto(extent.chunk()));
@@ -143,10 +170,9 @@ class ChunkVerifier {
     relocation.set_fid(fid);
     for (const pb::Extent& extent : layout.extents()) {
       if (!lost_chunks.contains(ChunkId::FromProto(extent.chunk()))) continue;
-      for (auto copy = copies.upper_bound(extent.offset());
-           copy != copies.end() && copy->second.offset() < GetEnd(extent); ++copy) {
-        ClipExtent(*relocation.add_sources() = extent, copy->second.offset(), copy->first);
-        ClipExtent(*relocation.add_copies() = copy->second, extent.offset(), GetEnd(extent));
+      for (const auto& [end, copy] : copies.FindCopies(extent)) {
+        ClipExtent(*relocation.add_sources() = extent, copy.offset(), end);
+        *relocation.add_copies() = copy;
         if (relocation.copies_size() == kMaxBatchSize) FIRN_CO_RETURN_IF_ERROR(co_await SendRelocation(relocation));
       }
     }

@@ -57,6 +57,7 @@ Task<Status> ChunkReclaimer::CopySources(const std::vector<pb::Extent>& sources)
   if (data.code() == pb::NOT_FOUND || data.code() == pb::CORRUPTED) co_return Status();
   FIRN_CO_RETURN_IF_ERROR(data);
   if (builder_.GetSize() + length > kMaxCopySize) FIRN_CO_RETURN_IF_ERROR(co_await CommitCopies());
+  builder_.BeginSource(sources.front().chunk());
   for (size_t index = 0; index < sources.size(); ++index) {
     const std::string_view bytes = std::string_view(*data).substr(packed[index].offset(), packed[index].length());
     copies_.push_back({sources[index], builder_.AddRange(sources[index].offset(), bytes)});

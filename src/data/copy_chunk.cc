@@ -38,9 +38,10 @@ Task<Result<pb::CopyChunkTrailer>> ReadTrailer(ChunkStore& store, ChunkId id, ui
 
 uint64_t CopyChunkBuilder::AddRange(uint64_t file_offset, std::string_view bytes) {
   auto& ranges = *trailer_.mutable_ranges();
-  if (ranges.empty() || ranges.rbegin()->offset() + ranges.rbegin()->length() != file_offset) {
+  if (ranges.empty() || next_source_ || ranges.rbegin()->offset() + ranges.rbegin()->length() != file_offset) {
     ranges.Add()->set_offset(file_offset);
   }
+  if (const auto source = std::exchange(next_source_, {})) *ranges.rbegin()->mutable_source() = *source;
   ranges.rbegin()->set_length(ranges.rbegin()->length() + bytes.size());
   data_ += bytes;
   return data_.size() - bytes.size();

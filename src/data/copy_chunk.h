@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "common/ids.h"
@@ -13,7 +14,7 @@
 namespace firn {
 
 // Leaves space for a trailer with kMaxBatchSize ranges.
-inline constexpr uint64_t kMaxCopySize = kMaxChunkSize - uint64_t{17} * kMaxBatchSize;
+inline constexpr uint64_t kMaxCopySize = kMaxChunkSize - uint64_t{48} * kMaxBatchSize;
 
 struct CopyChunk {
   uint64_t nonce = 0;
@@ -27,12 +28,16 @@ class CopyChunkBuilder {
   // Adds the file's `bytes` from `file_offset`. Returns their offset in the chunk.
   uint64_t AddRange(uint64_t file_offset, std::string_view bytes);
 
+  // The ranges that follow come from `source`. Each range of a chunk has a source, or none has.
+  void BeginSource(const pb::ChunkId& source) { next_source_ = source; }
+
   // `attributes` were read together with the extents that the ranges came from. Leaves the builder empty.
   CopyChunk TakeChunk(const pb::Attributes& attributes);
 
  private:
   std::string data_;
   pb::CopyChunkTrailer trailer_;
+  std::optional<pb::ChunkId> next_source_;
 };
 
 // Omits the chunks whose trailers `store` cannot read.

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from support.files import KIB, MIB, assert_same_bytes, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import wait_until
 from test_backup import create_backup, destroy_metadata, restore_backup
 
@@ -18,7 +18,6 @@ RECLAMATION_DELAY = 2
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1, mounts=1, purge_delay="1h")]
 
 
-@expect_failure("a file changes during its reclamation; the restore of a backup from then loses it", strict=False)
 def test_file_that_grew_during_its_reclamation_is_as_in_the_backup(cluster):
     path = cluster.mounts[0] / "file"
     content = write_file(path, FILE_SIZE)[:KEPT_SIZE] + bytes(KIB)

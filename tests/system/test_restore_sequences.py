@@ -48,7 +48,7 @@ def test_restore_waits_for_the_storage_nodes_that_know_added_nodes_and_shards(cl
     create_backup(cluster)
     run_operator_command(cluster, "shard", "add", 2)
     cluster.restart_all()
-    cluster.kill(*first_archive_nodes)
+    cluster.kill(*(cluster.get_process(node.name) for node in first_archive_nodes))
     paths = [directory / directory.name for directory in create_directories(cluster.mounts[0], 8)]
     contents = {path.name: write_file(path, SIZE) for path in paths}
     cluster.archive_and_release(*paths)

@@ -27,23 +27,31 @@ pytestmark = [
 ]
 
 
+def write_records(file, record_count, seed):
+    for index in range(record_count):
+        file.write(make_content(f"{seed} {index}", RECORD_SIZE))
+        os.fsync(file.fileno())
+
+
 def append_records(path, record_count, seed):
     with path.open("ab", buffering=0) as file:
-        for index in range(record_count):
-            file.write(make_content(f"{seed} {index}", RECORD_SIZE))
-            os.fsync(file.fileno())
+        write_records(file, record_count, seed)
     return path.read_bytes()
 
 
-def append_until_compacted(cluster, path, seed):
-    """Returns the content once the data nodes have deleted the chunks of the file's earlier bytes."""
-    content = append_records(path, COMPACTED_RECORD_COUNT, seed)
+def wait_for_compaction(cluster):
+    """Returns once the data nodes have deleted the earlier chunks of the only file."""
 
     def is_compacted():
         nodes = [node for node in read_cluster_status(cluster)["nodes"] if node["role"] == "data"]
         return all(node["chunk_count"] == 1 for node in nodes)
 
     wait_until(is_compacted, "the compaction", 60)
+
+
+def append_until_compacted(cluster, path, seed):
+    content = append_records(path, COMPACTED_RECORD_COUNT, seed)
+    wait_for_compaction(cluster)
     return content
 
 
@@ -74,6 +82,22 @@ def test_accepted_rollback_keeps_a_file_that_was_only_appended_to(cluster):
 
     assert_same_bytes(path.read_bytes(), content, path.name)
     cluster.assert_fsck_passes()
+
+
+def test_file_whose_hole_was_filled_is_as_in_the_backup(cluster):
+    path = cluster.mounts[0] / "preallocated"
+    start = append_records(path, 20, "start")
+    os.truncate(path, len(start) + COMPACTED_RECORD_COUNT * RECORD_SIZE)
+    content = path.read_bytes()
+    create_backup(cluster)
+    with path.open("r+b", buffering=0) as file:
+        file.seek(len(start))
+        write_records(file, COMPACTED_RECORD_COUNT, "later")
+    wait_for_compaction(cluster)
+
+    restore_on_empty_disks(cluster)
+
+    assert_same_bytes(path.read_bytes(), content, path.name)
 
 
 @pytest.mark.parametrize("change", ["overwrite", "truncate"])

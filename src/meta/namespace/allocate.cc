@@ -23,6 +23,9 @@ ErrorCode Allocate(ShardState& state, const pb::Credentials& caller, const pb::A
   if (request.punch_hole()) PunchHole(state, inode, request.offset(), end);
   const bool is_append = !request.punch_hole() && attributes.size() != 0;
   if (does_grow) attributes.set_size(end);
+  // A compaction must commit at the data_version that its copy chunks state.
+  if (does_grow && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+    attributes.set_layout_generation(attributes.layout_generation() + 1);
   if (request.punch_hole() || does_grow) {
     RecordContentChange(state, caller, inode, is_append);
   } else if (!is_initial_version) {

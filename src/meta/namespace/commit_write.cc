@@ -114,9 +114,7 @@ ErrorCode CommitWrite(ShardState& state, const pb::Credentials& caller, const pb
     return pb::OK;
   }
   for (pb::Extent& extent : extents) extent.set_offset(base_offset + extent.offset());
-  const auto is_after_end = [&](const pb::Extent& extent) { return extent.offset() >= attributes.size(); };
-  const bool is_append = attributes.size() != 0 && std::ranges::all_of(extents, is_after_end);
-  OverwriteRanges(state, inode, std::move(extents));
+  const bool is_append = !OverwriteRanges(state, inode, std::move(extents)) && attributes.size() != 0;
   attributes.set_size(new_size);
   if (!inode.tiering().has_name_hint()) OfferNameHint(state, inode, request.name_hint());
   if (is_compaction || request.extents().empty()) return pb::OK;

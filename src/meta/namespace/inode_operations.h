@@ -26,7 +26,7 @@ void RecordModification(const ShardState& state, const pb::Credentials& caller, 
                         std::optional<WallTime> write_time = std::nullopt);
 
 // The same with a new data_version and HSM state, for a call that has changed the content. `is_append` tells that the
-// file was not empty, and that all its earlier bytes are unchanged.
+// file was not empty, and that all its earlier data is unchanged.
 void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode, bool is_append = false,
                          std::optional<WallTime> write_time = std::nullopt);
 

@@ -103,7 +103,8 @@ void AddReplacedBytes(const ShardState& state, pb::Inode& inode, uint64_t byte_c
 }
 
 // `ranges` are sorted and disjoint. All reads precede the first write, whose deletion marker they would step over.
-void RemoveRanges(ShardState& state, pb::Inode& inode, const std::vector<FileRange>& ranges) {
+// Returns whether the ranges had an extent.
+bool RemoveRanges(ShardState& state, pb::Inode& inode, const std::vector<FileRange>& ranges) {
   std::vector<pb::Extent> extents;
   std::vector<FileRange> discarded_ranges;
   const FileRange* counted_range = nullptr;
@@ -131,6 +132,7 @@ void RemoveRanges(ShardState& state, pb::Inode& inode, const std::vector<FileRan
   }
   if (!discarded_ranges.empty()) RecountResidentBytes(state, inode);
   AddReplacedBytes(state, inode, replaced_bytes);
+  return !extents.empty();
 }
 
 // The parts of `extents` that no later one overwrites.
@@ -161,10 +163,11 @@ uint64_t SumChunkBytes(const std::vector<pb::Extent>& extents) {
   return byte_count;
 }
 
-// `extents` are disjoint.
-void ReplaceRanges(ShardState& state, pb::Inode& inode, const std::vector<pb::Extent>& extents) {
-  RemoveRanges(state, inode, GetRanges(extents));
+// `extents` are disjoint. Returns whether they have replaced another.
+bool ReplaceRanges(ShardState& state, pb::Inode& inode, const std::vector<pb::Extent>& extents) {
+  const bool has_replaced = RemoveRanges(state, inode, GetRanges(extents));
   for (const pb::Extent& extent : extents) InsertPart(state, inode, extent, 0, kMaxOffset);
+  return has_replaced;
 }
 
 // Whether both map any offset of the file to the same byte of one chunk.
@@ -240,12 +243,14 @@ void SetChunkLengths(const ShardState& state, std::vector<pb::Extent>& extents) 
   }
 }
 
-void OverwriteRanges(ShardState& state, pb::Inode& inode, std::vector<pb::Extent> extents) {
+bool OverwriteRanges(ShardState& state, pb::Inode& inode, std::vector<pb::Extent> extents) {
   SetChunkLengths(state, extents);
   const std::vector<pb::Extent> parts = RemoveOverwrittenParts(extents);
-  ReplaceRanges(state, inode, parts);
+  const bool has_replaced = ReplaceRanges(state, inode, parts);
   AddReplacedBytes(state, inode, SumChunkBytes(extents) - SumChunkBytes(parts));
   IncreaseGeneration(inode, extents.size());
+  const auto is_released = [&](const pb::Extent& part) { return part.offset() < inode.released_length(); };
+  return has_replaced || std::ranges::any_of(parts, is_released);
 }
 
 void RelocateExtents(ShardState& state, pb::Inode& inode, const std::vector<pb::Extent>& sources,

@@ -29,8 +29,8 @@ bool UsesAnyChunk(const ShardState& state, Fid fid, const std::set<ChunkId>& chu
 void SetChunkLengths(const ShardState& state, std::vector<pb::Extent>& extents);
 
 // Puts `extents`, which include all that was written to their chunks, on top of the layout and of each other. Does not
-// change the size.
-void OverwriteRanges(ShardState& state, pb::Inode& inode, std::vector<pb::Extent> extents);
+// change the size. Returns whether they have replaced resident or released data.
+bool OverwriteRanges(ShardState& state, pb::Inode& inode, std::vector<pb::Extent> extents);
 
 // Overwrites the bytes that the layout still maps as the sorted, disjoint `sources` do with the same bytes of `copies`.
 void RelocateExtents(ShardState& state, pb::Inode& inode, const std::vector<pb::Extent>& sources,
