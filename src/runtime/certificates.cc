@@ -220,6 +220,13 @@ Status RemoveOldAuthorities(const std::filesystem::path& directory, const std::v
   const CredentialPaths paths = GetCredentialPaths(directory, kAuthorityName);
   Result<KeyAndCertificate> current = LoadKeyAndCertificate(paths);
   FIRN_RETURN_IF_ERROR(current);
+  const Result<CertificateList> trusted = LoadPem<X509>(paths.certificate, PEM_read_bio_X509);
+  FIRN_RETURN_IF_ERROR(trusted);
+  if (trusted->size() == 1) {
+    return {pb::INVALID_ARGUMENT, fmt::format("{} has no old authority, so no key was revoked; a rotation begins with "
+                                              "`firn certificates --add-authority`",
+                                              paths.certificate.native())};
+  }
   CertificateList authorities;
   authorities.push_back(std::move(current->certificate));
   for (const std::string& name : holder_names) {

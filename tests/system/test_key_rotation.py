@@ -89,3 +89,10 @@ def test_refused_connections_are_logged_to_standard_error(cluster):
     for arguments in (("node", "list"), ("backup", "create", cluster.scratch_directory / "backup")):
         lines = cluster.run_firn(*arguments, *config, "--json", check=False).stdout.splitlines()
         assert [json.loads(line) for line in lines]
+
+
+def test_rotation_without_a_new_authority_fails(cluster):
+    command = ("certificates", "--config", cluster.directory / "firn.toml")
+    cluster.run_firn(*command, "--renew")
+    result = cluster.run_firn(*command, "--remove-old-authorities", check=False)
+    assert (result.returncode, "no key was revoked" in result.stderr) == (1, True)
