@@ -26,12 +26,14 @@ sleeps as a fault.
 - A rename took its placeholder after 0.2 s, like an unlink. The same test found that the file's descriptors then show as deleted, so it now waits 6 s.
 - The first request of any hidden caller on the file ended the wait. That was often a holder's `fchmod`.
 - Between a hidden rename's lookup and the probe that confirms its wait, the rename lock looked drained. Seven renames then each got a new budget.
+- A `write` from a mapping of an unreachable file holds its lock without a request. A slow fill now counts for the file that its thread writes.
+- An `open` with `O_TRUNC` takes the file's lock only after its request, which therefore does not end its wait.
 - An `fsync` that waits for writebacks sends no request, so a `chmod` behind it took 20 s and then its own 10 s. A failed writeback now counts for the file's queue.
 
 **Cost.** A rename of a file that is busy for over 6 s looks to its users like another mount's. The throttle delays a large `write` once, so such writers fill the tier sooner. While a file
 is busy for over 3 s, a worker reads the state of each thread every 3 s. Speed was not measured.
 
-**Still open.** A hidden `chmod`, `link` or truncation looks like a `stat`, so its holders yield but never fail; a queue of appends or small synchronous
-writes that keep succeeding can delay it beyond 30 s. The mount does not notice a hidden call on a descriptor.
+**Still open.** A hidden call on a descriptor, such as `futimens`, sends no lookup, so it waits for as long as the writes before it succeed. A hidden `chmod`,
+`link` or truncation looks like a `stat`, so a hidden `stat` also makes the holders yield if their queue is over 10 s long.
 
 **Test.** `test_kernel_lock_queues.py`, `test_lock_holders.py`, `test_short_writes.py`. In the outage of `test_lock_holders.py`, the slowest of 168 calls took 19 to 25 s.

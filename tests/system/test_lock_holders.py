@@ -13,8 +13,9 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.partition import create_network_namespace, get_port, slow_down_packets
+from support.processes import throttle_process
 from support.timed_calls import CALL_TIMEOUT, MNT_FORCE, time_calls
 from support.waiting import call_within, start_call
 
@@ -22,6 +23,7 @@ pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1,
 
 FILE_SIZE = 256 * KIB
 THREAD_COUNT = 3
+HIDDEN_DESCRIPTOR_CALL = expect_failure("a hidden call on a descriptor waits for a whole write", strict=False)
 BLOCK = b"y" * (3 * MIB)
 
 
@@ -130,6 +132,52 @@ def test_calls_on_names_end_behind_each_holder_in_an_outage(stopped_cluster, cal
         assert [name for (name, (_, waiter)), error_number in outcomes if waiter in REMOVALS and error_number] == []
 
 
+def test_creates_end_behind_page_fills_of_touched_files(cluster):
+    """After a change of the mtime, the kernel drops the file's pages, for which it needs their locks."""
+    names = [f"file-{index}" for index in range(6)]
+    for name in names:
+        write_file(cluster.mounts[1] / name, FILE_SIZE)
+    with cluster.pause(*cluster.list_processes("data")), time_calls(cluster) as calls:
+        for name in names:
+            start_call(repeat_call, os.pread, calls.open_file(cluster.mounts[0] / name, os.O_RDONLY), 100, 0)
+            time.sleep(0.5)
+        for name in names:
+            os.utime(cluster.mounts[1] / name, (1, 1))
+        for name in names:
+            calls.start_call(calls.open_file, cluster.mounts[0] / name, os.O_CREAT | os.O_WRONLY)
+        calls.start_calls_on_other_names(cluster.mounts[0])
+        assert calls.wait_for_errnos() == [0] * len(names) + [errno.ENOENT, 0]
+
+
+def test_unlink_does_not_wait_for_writes_from_an_unreachable_mapping(cluster):
+    """Each write has the file locked while its buffer is read, so the mount sees no request on that file."""
+    write_file(cluster.mounts[1] / "input", 16 * MIB)
+    path = cluster.mounts[0] / "output"
+    with cluster.pause(*cluster.list_processes("data")), time_calls(cluster) as calls:
+        source = memoryview(mmap.mmap(calls.open_file(path.with_name("input"), os.O_RDONLY), 0, prot=mmap.PROT_READ))
+        for offset in range(0, len(source), 4 * MIB):
+            start_call(os.write, calls.open_file(path, os.O_CREAT | os.O_WRONLY), source[offset : offset + 100])
+        time.sleep(0.5)
+        calls.start_call(os.unlink, path)
+        calls.start_calls_on_other_names(path.parent)
+        assert calls.wait_for_errnos() == [0, errno.ENOENT, 0]
+
+
+def test_hidden_create_ends_behind_synchronous_writes_that_succeed(stopped_cluster):
+    cluster = stopped_cluster
+    cluster.isolates_mounts = True
+    cluster.start_all()
+    path = cluster.mounts[0] / "file"
+    with time_calls(cluster) as calls:
+        descriptors = [calls.open_file(path, os.O_CREAT | os.O_WRONLY | os.O_SYNC) for _ in range(150)]
+        with throttle_process(cluster.get_process("meta-0").pid, 0.4, 0.002):
+            for descriptor in descriptors:
+                start_call(repeat_call, os.pwrite, descriptor, b"x", 0)
+            time.sleep(1)
+            calls.start_call(WAITERS["create"], path)
+            assert calls.wait_for_errnos()[0] in (0, errno.EAGAIN)
+
+
 @contextlib.contextmanager
 def start_with_slow_uploads(cluster):
     create_network_namespace(cluster)
@@ -160,7 +208,15 @@ def test_rename_leaves_large_writes_whole(stopped_cluster, flags):
     assert [block == expected for block, expected in zip(stored, blocks, strict=True)] == [True] * len(blocks)
 
 
-@pytest.mark.parametrize(("callers", "waiter"), [("visible", "link"), ("visible", "futimens"), ("hidden", "link")])
+@pytest.mark.parametrize(
+    ("callers", "waiter"),
+    [
+        ("visible", "link"),
+        ("visible", "futimens"),
+        ("hidden", "link"),
+        pytest.param("hidden", "futimens", marks=HIDDEN_DESCRIPTOR_CALL),
+    ],
+)
 def test_write_that_yields_the_lock_stores_exactly_its_count(stopped_cluster, callers, waiter):
     """The write alone would take over 35 s. The first mount reads its own page cache."""
     stopped_cluster.isolates_mounts = callers == "hidden"

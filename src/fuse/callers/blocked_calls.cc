@@ -30,6 +30,12 @@ struct statx ReadCachedStatus(const std::filesystem::path& path) {
   return status;
 }
 
+// The file of the descriptor in the first argument, or 0 if that is not on `mount`.
+Fid FindFileOfCall(pid_t thread, const SystemCall& call, const struct statx& mount) {
+  const struct statx file = ReadCachedStatus(fmt::format("/proc/{}/fd/{}", thread, call.arguments[0]));
+  return file.stx_dev_major == mount.stx_dev_major && file.stx_dev_minor == mount.stx_dev_minor ? file.stx_ino : 0;
+}
+
 bool IsDescriptorCall(const SystemCall& call) {
   constexpr std::array kNumbers = {SYS_fstat,     SYS_fchmod,       SYS_fchown, SYS_ftruncate,
                                    SYS_fsetxattr, SYS_fremovexattr, SYS_lseek,  SYS_fallocate};
@@ -47,12 +53,20 @@ std::optional<BlockedCall> ReadBlockedCall(pid_t thread, const struct statx& mou
     if (path.empty()) path = ReadPath(thread, call.arguments[1]);
     if (!path.empty()) return BlockedCall{thread, call, 0, std::filesystem::path(path).filename()};
   }
-  const struct statx file = ReadCachedStatus(fmt::format("/proc/{}/fd/{}", thread, call.arguments[0]));
-  if (file.stx_dev_major != mount.stx_dev_major || file.stx_dev_minor != mount.stx_dev_minor) return std::nullopt;
-  return BlockedCall{thread, call, file.stx_ino};
+  const Fid fid = FindFileOfCall(thread, call, mount);
+  return fid == 0 ? std::nullopt : std::optional(BlockedCall{thread, call, fid});
 }
 
 }  // namespace
+
+Task<Fid> FindWrittenFile(pid_t thread, std::filesystem::path mount_point) {
+  return RunBlocking([thread, mount_point = std::move(mount_point)] {
+    constexpr std::array kNumbers = {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2};
+    const SystemCall call = ParseSystemCall(ReadProcFile(thread, "syscall"));
+    const bool is_write = std::ranges::find(kNumbers, call.number) != kNumbers.end();
+    return is_write ? FindFileOfCall(thread, call, ReadCachedStatus(mount_point)) : 0;
+  });
+}
 
 Task<std::vector<BlockedCall>> ListBlockedCalls(std::filesystem::path mount_point) {
   return RunBlocking([mount_point = std::move(mount_point)] {

@@ -16,6 +16,9 @@ struct BlockedCall {
   std::string name;  // Otherwise, the last component of its path.
 };
 
+// The file of this mount to which `thread` is writing, or 0.
+Task<Fid> FindWrittenFile(pid_t thread, std::filesystem::path mount_point);
+
 // Reads the state of each thread in /proc.
 Task<std::vector<BlockedCall>> ListBlockedCalls(std::filesystem::path mount_point);
 

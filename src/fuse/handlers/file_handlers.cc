@@ -142,6 +142,7 @@ Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   const ReplyKind kind = (info.flags & O_TRUNC) != 0 ? ReplyKind::kTruncate : ReplyKind::kLookup;
   const Status status = co_await AddFile(request, *file, info, kind);
   if (!status.ok()) co_return request.Reply(status);
+  if ((info.flags & O_TRUNC) != 0) request.GetInodeLocks().RecordTruncatingOpen(fid, request.GetCall());
   if (fuse_reply_open(request.TakeHandle(), &info) != 0) co_await CloseFile(file->handle);
 }
 

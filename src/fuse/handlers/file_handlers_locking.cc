@@ -9,6 +9,8 @@ namespace {
 
 // A healthy cluster serves a fill in this time, whatever the other holders of the file's locks have taken.
 constexpr Duration kMinFillTimeout = 1s;
+// The caller of a faster fill is not inspected.
+constexpr Duration kInspectionDelay = 100ms;
 // The delays of the writers that queue for one file add up.
 constexpr Duration kMaxThrottledQueueWait = 5s;
 
@@ -28,9 +30,9 @@ Task<std::optional<Status>> RunUntil(Task<Status> task, TimePoint deadline) {
   co_return co_await result.TakeUntil(deadline);
 }
 
-Task<> TimeOutWhenOverdue(InodeLockMonitor& inode_locks, Fid fid, Future<Result<std::string>> result) {
-  co_await Sleep(kMinFillTimeout);
-  co_await inode_locks.WaitUntilOverdue(fid);
+Task<> TimeOutAfter(Duration delay, Task<> wait, Future<Result<std::string>> result) {
+  co_await Sleep(delay);
+  co_await wait;
   result.Set(Status(pb::TIMED_OUT, "another call has waited too long for the file's pages"));
 }
 
@@ -43,7 +45,11 @@ Task<Result<std::string>> FileHandlers::ReadPages(const Request& request, FileHa
   const Future<Result<std::string>> result;
   TaskScope scope;
   scope.Spawn(StoreResult(client_.Read(file, offset, length, RestoreMode::kFail), result));
-  if (!result.IsReady()) scope.Spawn(TimeOutWhenOverdue(request.GetInodeLocks(), fid, result));
+  if (!result.IsReady()) {
+    scope.Spawn(TimeOutAfter(kMinFillTimeout, request.GetInodeLocks().WaitUntilOverdue(fid), result));
+    scope.Spawn(
+        TimeOutAfter(kInspectionDelay, request.GetInodeLocks().WaitUntilWriterIsOverdue(request.GetThread()), result));
+  }
   std::optional<Result<std::string>> data = co_await result.TakeUntil(deadline);
   if (!data) data.emplace(Status(pb::TIMED_OUT, "the previous read of these pages has just timed out"));
   if (data->ok()) failed_fills_.RecordSuccess(fid, offset, length);

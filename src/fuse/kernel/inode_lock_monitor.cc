@@ -18,7 +18,7 @@ constexpr Duration kLookupRetention = 1s;
 constexpr Duration kUrgentWait = 13s;
 constexpr Duration kMaxWait = 16s;
 static_assert(kMaxWait < LockQueueMonitor::kMaxWaitBehindFile);
-// A hidden lookup may be that of a stat, so it makes writes short only if the queue outlasts a probe.
+// A hidden lookup may be that of a stat, so it disturbs the holders only if the queue outlasts a probe.
 constexpr Duration kProbeDelay = 3s;
 constexpr Duration kSearchInterval = 3s;
 // The descriptors of a file that is renamed through a placeholder keep its old name.
@@ -55,6 +55,14 @@ LockContention InodeLockMonitor::GetContention(Fid fid) const {
 Task<> InodeLockMonitor::WaitUntilOverdue(Fid fid) {
   File& file = files_.at(fid);
   while (file.contention != LockContention::kOverdue) co_await file.contention_changed.Wait();
+}
+
+Task<> InodeLockMonitor::WaitUntilWriterIsOverdue(pid_t thread) {
+  const Fid fid = thread == 0 ? 0 : co_await FindWrittenFile(thread, mount_point_);
+  if (fid == 0) co_await SleepUntil(kNoDeadline);
+  BeginRequest(fid);
+  const absl::Cleanup end_request = [&] { EndRequest(fid, thread); };
+  co_await WaitUntilOverdue(fid);
 }
 
 Duration InodeLockMonitor::GetBusyDuration(Fid fid) const {
@@ -106,6 +114,11 @@ void InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& ca
   waiter.call = call.shared_from_this();
   waiter.key = key;
   waiter.parent = nodes_.GetFid(key.first);
+}
+
+// A visible caller is still a waiter from its lookup.
+void InodeLockMonitor::RecordTruncatingOpen(Fid fid, CallRecord& call) {
+  if (!call.IsVisible() && files_.contains(fid)) files_.at(fid).waiters.emplace_back().call = call.shared_from_this();
 }
 
 // Among hidden callers it takes the latest, because the call of an earlier one may still wait.
@@ -222,7 +235,7 @@ Task<> InodeLockMonitor::WatchWaiter(Fid fid, Waiter& waiter) {
   } else if (waiter.call && waiter.call->IsVisible()) {
     co_await InspectThread(fid, waiter);
   } else {
-    co_await ProbeDirectory(waiter);
+    if (waiter.parent != 0) co_await ProbeDirectory(waiter);
     if (waiter.call) co_await ProbeFile(fid, waiter);
   }
   waiter.has_ended = true;
@@ -280,8 +293,9 @@ Task<> InodeLockMonitor::ProbeDirectory(Waiter& waiter) {
 Task<> InodeLockMonitor::ProbeFile(Fid fid, Waiter& waiter) {
   co_await SleepUntil(waiter.start_time + kProbeDelay);
   const Future<bool> result = prober_.StartProbe(fid);
-  if (co_await result.TakeUntil(waiter.start_time + kMaxWait)) co_return;
+  if (co_await result.TakeUntil(waiter.start_time + kUrgentWait)) co_return;
   waiter.urgent_time = GetNow();
+  waiter.overdue_time = waiter.start_time + kMaxWait;
   co_await result.Take();
 }
 

@@ -48,6 +48,9 @@ class InodeLockMonitor {
   LockContention GetContention(Fid fid) const;
   // Returns once the contention of `fid` is kOverdue. A request on it must be running.
   Task<> WaitUntilOverdue(Fid fid);
+  // For a page fill of `thread`. If that is reading the buffer of a write, the fill holds the written file's lock too.
+  // Returns only once that file's contention is kOverdue.
+  Task<> WaitUntilWriterIsOverdue(pid_t thread);
   // For how long requests have held the locks of `fid` without a pause.
   Duration GetBusyDuration(Fid fid) const;
 
@@ -60,6 +63,8 @@ class InodeLockMonitor {
 
   // Precedes the reply to a lookup of `key` that has found the regular file `fid`.
   void RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread);
+  // Precedes the reply to an open with O_TRUNC, after which the kernel takes the file's lock.
+  void RecordTruncatingOpen(Fid fid, CallRecord& call);
   // A request of `call` has the lock of `fid`, or needs none. Returns when its wait began, if it was a waiter.
   std::optional<TimePoint> EndWait(Fid fid, const CallRecord& call, WaitEnd end);
   // A request has the exclusive lock of `directory`, so no waiter has.
@@ -70,7 +75,7 @@ class InodeLockMonitor {
     std::shared_ptr<CallRecord> call;       // Null for any call that has used a cached name.
     std::optional<SystemCall> system_call;  // Of one that has sent no lookup.
     EntryKey key;
-    Fid parent = 0;
+    Fid parent = 0;  // 0 if the call holds no directory's lock.
     TimePoint start_time = GetNow();
     int lookup_count = 1;  // Hidden callers share a waiter.
     bool is_watched = false;
