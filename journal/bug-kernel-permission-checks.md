@@ -34,6 +34,12 @@ one mount stayed within the noise. The final version and root squash were not me
 
 **Tests.** `test_kernel_permissions.py`, `test_permissions.py`, `test_containers.py`, `test_xattrs.py` and `test_slow_clients.py`.
 
+## Hidden callers queued behind moves
+
+A permission check of a moved directory waited up to 1 s for its dentry to follow. A hidden caller may hold the lock that the move needs, so with 64 threads
+that rename directories these waits added up to `EAGAIN`, in 5 of 5 runs. After one such timeout, hidden callers now wait 20 ms until there has been
+none for 10 s. In that time their `..` can be outdated, as it was after 1 s. The test is `test_calls_do_not_queue_behind_moves_of_dentries`.
+
 ## Root squash for a hidden caller
 
 No fix was found for `access` and `chdir`. `fuse_permission` sends `FUSE_ACCESS` only without `default_permissions`, which `FUSE_POSIX_ACL` also

@@ -3,14 +3,18 @@
 import contextlib
 import errno
 import os
+import time
 
 import pytest
 
 from support.errors import get_errno
 from support.evaluator import MOUNT_NAMESPACE_LAUNCHER, start_evaluator
-from support.marks import requires_root, requires_visible_callers
+from support.marks import expect_failure, requires_root, requires_visible_callers
 from support.users import OTHER_USER
-from support.waiting import wait_until
+from support.waiting import start_call, wait_until
+
+# For this long the mount takes a traversed directory for a possible working directory.
+MAX_TRAVERSAL_USE = 4
 
 pytestmark = [requires_root, requires_visible_callers, pytest.mark.xdist_group("containers")]
 
@@ -77,3 +81,27 @@ def test_denied_removal_keeps_the_mounts_on_its_name(job, call):
     with start_container(job, *commands) as evaluate_expression:
         assert OTHER_USER.call(get_errno, *arguments) == errno.EACCES
         assert evaluate_expression(f"open('/proc/self/mountinfo').read().count(' {job}/')") == "2"
+
+
+def test_inner_mount_follows_a_move_while_nothing_below_is_in_use(directories, job):
+    with start_container("/", f"mount -t tmpfs -o size=1m tmpfs {job}/scratch") as evaluate_expression:
+        time.sleep(MAX_TRAVERSAL_USE)
+        os.rename(directories[0] / "old", directories[0] / "new")
+        expression = f"' {directories[1]}/new/job/scratch ' in open('/proc/self/mountinfo').read()"
+        wait_until(lambda: evaluate_expression(expression) == "True", "the mount's new path", timeout=10)
+        assert evaluate_expression(f"os.path.ismount('{directories[1]}/new/job/scratch')") == "True"
+
+
+@expect_failure("a lookup of the old path right after another mount's rename detaches the mounts below", strict=False)
+def test_inner_mount_survives_a_lookup_of_its_old_path(cluster):
+    first, second = cluster.mounts
+    (first / "old/job/scratch").mkdir(parents=True)
+    job = second / "old/job"
+    with start_container("/", f"mount -t tmpfs -o size=1m tmpfs {job}/scratch") as evaluate_expression:
+        with cluster.pause(cluster.get_process("mount-1")):
+            os.rename(first / "old", first / "new")
+            lookup = start_call(job.exists)
+            time.sleep(0.1)
+        assert not lookup.result(30)
+        expression = f"os.path.ismount('{second}/new/job/scratch')"
+        wait_until(lambda: evaluate_expression(expression) == "True", "the mount at its new path", timeout=3)

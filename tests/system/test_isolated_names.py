@@ -8,6 +8,8 @@ import time
 
 import pytest
 
+import test_moved_directories as moved_directories
+import test_rename_races as races
 import test_slow_clients as slow_clients
 from support.errors import get_errno
 from support.marks import expect_failure, requires_root
@@ -54,7 +56,6 @@ def test_moved_file_can_be_renamed_to_its_own_name(isolated_mounts):
     assert os.listdir(first_mount) == ["new"]
 
 
-@expect_failure("concurrent calls on hard links get ESTALE", strict=False)
 def test_concurrent_calls_on_hard_links_give_only_local_errors(isolated_mounts):
     paths = [isolated_mounts[0] / name for name in "abc"]
     calls = {
@@ -93,3 +94,27 @@ def test_access_follows_root_squash(isolated_mounts):
 @pytest.mark.usefixtures("isolated_mounts")
 def test_paused_mount_delays_only_calls_on_its_name(stopped_cluster):
     slow_clients.test_paused_mount_delays_only_calls_on_its_name_and_only_for_its_session_lease(stopped_cluster)
+
+
+def test_slow_mount_opens_a_file_that_keeps_being_replaced(stopped_cluster):
+    stopped_cluster.isolates_mounts = True
+    slow_clients.test_slow_mount_opens_a_file_that_keeps_being_replaced(stopped_cluster)
+
+
+def test_calls_do_not_queue_behind_moves_of_dentries(isolated_mounts):
+    races.test_calls_do_not_queue_behind_the_timeouts_of_cached_directories(isolated_mounts)
+
+
+@expect_failure("a hidden caller's rename beside a moved directory gets the kernel's ENOTEMPTY or EINVAL", strict=False)
+def test_former_ancestor_can_be_renamed_to_its_own_name(isolated_mounts):
+    moved_directories.test_former_ancestor_can_be_renamed_to_its_own_name(isolated_mounts)
+
+
+@expect_failure("hidden callers do not exclude each other by a lock on a directory that was just moved", strict=False)
+def test_locks_on_several_moved_directories_exclude(isolated_mounts):
+    moved_directories.test_one_thread_locks_several_moved_directories_in_a_row(isolated_mounts)
+
+
+@expect_failure("a hidden caller's rename gives ESTALE while another mount moves its target", strict=False)
+def test_rename_over_a_directory_that_keeps_moving(isolated_mounts):
+    races.test_rename_over_a_non_empty_directory_that_keeps_moving(isolated_mounts)

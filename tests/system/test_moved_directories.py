@@ -13,6 +13,7 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.evaluator import start_evaluator
+from support.marks import expect_failure
 from support.waiting import wait_until
 
 
@@ -209,3 +210,22 @@ def test_removal_through_dot_dot_follows_a_move_at_once(directories, working_dir
             os.rename(first / "old/job", first / "new/job")
             os.unlink(path)
         assert (os.listdir(first / "old"), os.listdir(first / "new")) == (["result"], ["job"])
+
+
+def test_one_thread_locks_several_moved_directories_in_a_row(directories):
+    """The mount has the kernel repeat each open, and must not take the next open for that repeat."""
+    for index in range(4):
+        (directories[0] / str(index)).mkdir()
+        subdirectories = [directory / str(index) for directory in directories]
+        test_lock_on_a_directory_still_excludes_after_a_move_on_another_mount(subdirectories)
+
+
+@expect_failure("the move of a former ancestor gives EINVAL if its path has the target's name", strict=False)
+def test_former_ancestor_can_be_moved_to_a_name_on_its_own_path(directories):
+    first, second = directories[:2]
+    (first / "top/outer/inner/child").mkdir(parents=True)
+    with open_directory(second / "top/outer/inner/child", os.O_PATH) as child:
+        time.sleep(4)  # Until then the mount follows a traversed directory.
+        os.rename(first / "top/outer/inner", first / "inner")
+        os.rename(second / "top/outer", "top", dst_dir_fd=child)
+    assert (first / "inner/child/top").is_dir()

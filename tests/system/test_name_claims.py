@@ -10,7 +10,7 @@ import time
 import pytest
 
 from support.errors import get_errno
-from support.marks import requires_visible_callers
+from support.marks import expect_failure, requires_visible_callers
 from support.rename import rename_noreplace
 from support.waiting import map_in_parallel, start_call
 
@@ -65,3 +65,21 @@ def test_loser_of_a_race_for_a_directory_gets_enoent(directories):
         for name in ("claimed", "job"):
             (paths[0] / name).mkdir(parents=True)
         assert sorted(map_in_parallel(claim_job, paths)) == [0, errno.ENOENT]
+
+
+@expect_failure("RENAME_NOREPLACE of a cached name gives EEXIST for a target that outlived its source", strict=False)
+def test_noreplace_of_a_cached_name_reports_its_removal(cluster, caching_mount):
+    """The source and the target never exist at the same time."""
+    slow_mount, mount_point = caching_mount
+    for index in range(2):
+        first, second = cluster.mounts[0] / str(index), mount_point / str(index)
+        first.mkdir()
+        (first / "job").touch()
+        time.sleep(1.1)  # A directory that has just changed gets no lease.
+        (second / "job").stat()
+        with cluster.pause(slow_mount):
+            claim = start_call(get_errno, rename_noreplace, second / "job", second / "claimed")
+            time.sleep(0.02)
+            (first / "job").unlink()
+            (first / "claimed").touch()
+        assert claim.result(30) == errno.ENOENT

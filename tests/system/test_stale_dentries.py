@@ -1,6 +1,7 @@
 """Dentries whose names another mount has removed."""
 
 import contextlib
+import ctypes
 import os
 import signal
 import subprocess
@@ -9,20 +10,23 @@ import time
 import pytest
 
 from support.evaluator import start_evaluator
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import KERNEL_VERSION, requires_root, requires_visible_callers
 from support.metrics import find_free_address, scrape_metrics
 from support.waiting import map_in_parallel, start_call, wait_until
 
+LIBC = ctypes.CDLL(None)
+AT_FDCWD = -100
 KERNEL_TIMEOUT = 1
 BUSY_PROCESS_COUNT = 10
 DIRECTORY_COUNT = 1500
 MAX_BYTES_PER_DIRECTORY = 400
+SWEPT_INODE_COUNT = 4200
 
 
 @contextlib.contextmanager
 def starve_process(pid):
     core = max(os.sched_getaffinity(0))
-    command = ["taskset", "-c", str(core), "timeout", "10", "sh", "-c", "while :; do :; done"]
+    command = ["taskset", "-c", str(core), "timeout", "15", "sh", "-c", "while :; do :; done"]
     with contextlib.ExitStack() as stack:
         stack.callback(os.sched_setscheduler, pid, os.SCHED_OTHER, os.sched_param(0))
         for _ in range(BUSY_PROCESS_COUNT):
@@ -68,7 +72,6 @@ def rename_beside_starved_caller(cluster, delay):
 
 
 @pytest.mark.timeout(180)
-@expect_failure("a mount keeps each directory that another mount has removed", strict=False)
 def test_mount_forgets_directories_that_another_mount_has_removed(cluster):
     mount, address = cluster.get_process("mount-1"), find_free_address()
     cluster.kill(mount)
@@ -87,3 +90,63 @@ def test_mount_forgets_directories_that_another_mount_has_removed(cluster):
     limit = get_heap_size() + DIRECTORY_COUNT * MAX_BYTES_PER_DIRECTORY
     map_in_parallel(cycle_directory, range(DIRECTORY_COUNT, 2 * DIRECTORY_COUNT), 16)
     wait_until(lambda: get_heap_size() < limit, f"a heap below {limit} bytes", timeout=10)
+
+
+def get_file_handle(path):
+    handle = ctypes.create_string_buffer((128).to_bytes(4, "little"), 136)
+    assert LIBC.name_to_handle_at(AT_FDCWD, bytes(path), handle, ctypes.byref(ctypes.c_int()), 0) == 0
+    return handle
+
+
+def is_in_kernel(mount_descriptor, handle):
+    """The mount does not export its inodes, so a handle opens only one that the kernel has."""
+    descriptor = LIBC.open_by_handle_at(mount_descriptor, handle, os.O_PATH)
+    return descriptor >= 0 and os.close(descriptor) is None
+
+
+@requires_root
+@pytest.mark.skipif(KERNEL_VERSION < (6, 18), reason="needs FUSE_NOTIFY_PRUNE")
+@pytest.mark.cluster_options(lease_duration="250ms")
+def test_mount_forgets_inodes_that_were_removed_after_their_leases(cluster):
+    first, second = cluster.mounts
+    (first / "directory").mkdir()
+    for name in ("unread", "read", "kept"):
+        (first / name).write_bytes(b"data")
+    for name in ("read", "kept"):
+        (second / name).read_bytes()
+    handles = {name: get_file_handle(second / name) for name in ("directory", "unread", "read", "kept")}
+    time.sleep(KERNEL_TIMEOUT + 0.2)
+    (first / "directory").rmdir()
+    for name in ("unread", "read"):
+        (first / name).unlink()
+
+    def create_file(index):
+        (second / str(index % 16)).mkdir(exist_ok=True)
+        os.mknod(second / str(index % 16) / str(index))
+
+    map_in_parallel(create_file, range(SWEPT_INODE_COUNT), 16)
+    root = os.open(second, os.O_RDONLY)
+    try:
+        wait_until(lambda: [name for name in handles if is_in_kernel(root, handles[name])] == ["kept"], "the sweep")
+    finally:
+        os.close(root)
+
+
+@requires_root
+@requires_visible_callers
+def test_working_directory_follows_a_move_after_a_starved_chdir(cluster):
+    first, second = cluster.mounts
+    (first / "old").mkdir()
+    mount = cluster.get_process("mount-1")
+    with start_evaluator("/") as evaluate_expression:
+        pid = int(evaluate_expression("os.getpid()"))
+        descriptor = evaluate_expression(f"os.open('{second}/old', os.O_PATH)")
+        time.sleep(KERNEL_TIMEOUT + 0.2)
+        with cluster.pause(mount):
+            change = start_call(evaluate_expression, f"os.fchdir({descriptor})")
+            with starve_process(pid):
+                os.kill(mount.pid, signal.SIGCONT)
+                time.sleep(4)
+        assert change.result(30) == "None"
+        os.rename(first / "old", first / "new")
+        wait_until(lambda: evaluate_expression("os.getcwd()") == str(second / "new"), "the new path", timeout=10)

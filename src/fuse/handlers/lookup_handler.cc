@@ -13,7 +13,14 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   if (const std::optional<Node> node = refresher_.FindRefreshedNode(request.GetRawThread())) {
     co_return co_await LookupForRefresher(request, std::move(key), *node);
   }
+  if (collector_.IsOwnThread(request.GetRawThread())) {
+    const std::optional<int> error_number = collector_.FindLookupError(key);
+    if (!error_number) co_return co_await LookupOwnDirectory(request, std::move(key));
+    if (*error_number == ENOENT) nodes_.RecordEntry(key, 0);
+    co_return request.ReplyErrno(*error_number);
+  }
   CallRecord& call = request.GetCall();
+  const TimePoint start_time = call.GetRequestTime();
   co_await request.HoldLookupLocks(parent);
   if (follower_.IsOwnThread(request)) co_return co_await LookupOwnDirectory(request, std::move(key));
   co_await request.ContinuePathWalk(key.second);
@@ -23,13 +30,13 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   if (is_retried_name) co_await kernel_cache_.PrepareToEndGrant(key, call.GetThread());
 
   Result<InodeInfo> inode = MapRemovedParent(
-      co_await (call.MayBeInInodeRetry() ? LookupAndPin(request.GetCaller(), parent, key.second)
-                                         : client_.LookupForTraversal(request.GetCaller(), parent, key.second)));
+      co_await (call.MayBeInInodeRetry(key) ? LookupAndPin(request.GetCaller(), parent, key.second)
+                                            : client_.LookupForTraversal(request.GetCaller(), parent, key.second)));
   if (!inode.ok() && inode.code() != pb::NOT_FOUND) co_return co_await ReplyError(request, key, inode.status());
   if (inode.ok() && is_retried_name) inode->name_expiry = {};
 
   const pb::Attributes* attributes = inode.ok() ? &inode->attributes : nullptr;
-  if (guard_.NeedsCheck(call, key, attributes)) {
+  if (guard_.NeedsCheck(call, key, attributes, start_time)) {
     const LookupGuard::Reply reply = co_await guard_.ChooseReply(call, key, attributes);
     if (reply == LookupGuard::Reply::kStale) co_return request.ReplyErrno(ESTALE);
     if (reply == LookupGuard::Reply::kPlaceholder) co_return replier_.ReplyPlaceholder(request, key, *attributes);
@@ -60,6 +67,15 @@ Task<bool> LookupHandler::ShouldBypassInodeLock(Request& request, const EntryKey
       !co_await submounts_.MayBeAtOrBelow(key.second);
 }
 
+Task<> LookupHandler::ReadSymlink(fuse_req_t handle, Fid fid) {
+  Request request(handle, "readlink", fid);
+  const std::string* kept_target = symlink_targets_.Find(fid);
+  Result<std::string> target = kept_target != nullptr ? *kept_target : std::string();
+  if (kept_target == nullptr) target = co_await client_.ReadSymlink(request.GetCaller(), fid);
+  if (!target.ok()) co_return request.ReplyToInodeRequest(target.status());
+  fuse_reply_readlink(request.TakeHandle(), target->c_str());
+}
+
 Task<> LookupHandler::RefuseOpen(fuse_req_t handle, Fid fid) {
   Request(handle, "open", fid).ReplyToInodeRequest(pb::STALE);
   co_return;
@@ -87,6 +103,13 @@ Task<Result<InodeInfo>> LookupHandler::LookupAndPin(const Caller& caller, Fid pa
   const TimePoint deadline = GetNow() + caller.timeout;
   do {
     Result<InodeInfo> inode = co_await client_.LookupForTraversal(caller, parent, name);
+    if (inode.ok() && S_ISLNK(inode->attributes.mode())) {
+      Result<std::string> target = co_await client_.ReadSymlink(caller, inode->attributes.fid());
+      if (target.code() == pb::STALE) continue;
+      FIRN_CO_RETURN_IF_ERROR(target);
+      symlink_targets_.Update(inode->attributes.fid()) = std::move(*target);
+      co_return InodeInfo{.attributes = std::move(inode->attributes)};
+    }
     if (!inode.ok() || !S_ISREG(inode->attributes.mode())) co_return inode;
     const Result<OpenedFile> pin = co_await client_.Open(caller, inode->attributes.fid(), /*access_bits=*/0);
     if (pin.code() == pb::STALE) continue;

@@ -70,7 +70,7 @@ Task<bool> NamespaceHandlers::HandlePermissionCheck(Request& request, Node node,
       check.use == AttributeUse::kUnknown &&
       (!check.call.LocksParent() || (has_moved && co_await HasDotDotComponent(thread, check.call)));
   if (has_moved && (check.use == AttributeUse::kPathWalk || may_be_walk)) {
-    const bool has_followed = co_await follower_.UpdateParent(node);
+    const bool has_followed = co_await follower_.UpdateParent(node, /*may_hold_lock=*/check.call.IsUnknown());
     if (!has_followed && follower_.HasOutdatedParent(node, parent) && co_await HasDotDotComponent(thread, check.call)) {
       request.ReplyErrno(ESTALE);
       co_return true;

@@ -35,8 +35,8 @@ void OwnerTracker::StartShardRefresh(ShardId shard) {
 
 Task<> OwnerTracker::RefreshUsedNodes(ShardId shard) {
   co_await Sleep(kShardRefreshDelay);
-  for (const Node node : refresher_.ListNodes(shard)) {
-    if (!nodes_.IsKnown(node) || (node != kRootFid && !is_in_use_(node))) continue;
+  for (const Node node : refresher_.ListNodes()) {
+    if (GetShard(node) != shard || !nodes_.IsKnown(node) || (node != kRootFid && !is_in_use_(node))) continue;
     co_await RefreshNodes(nodes_.GetFid(node), /*current_node=*/0, {});
   }
 }

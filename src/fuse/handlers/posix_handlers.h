@@ -25,7 +25,7 @@ class PosixHandlers {
 
   // A `max_size` of 0 asks for the size of the reply.
   Task<> GetXattr(fuse_req_t handle, Node node, std::string name, size_t max_size);
-  Task<> ListXattrs(fuse_req_t handle, Fid fid, size_t max_size);
+  Task<> ListXattrs(fuse_req_t handle, Node node, size_t max_size);
   // Removes the attribute if `value` is unset.
   Task<> SetXattr(fuse_req_t handle, Fid fid, std::string name, std::optional<std::string> value, int flags);
 

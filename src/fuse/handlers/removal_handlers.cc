@@ -49,7 +49,9 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   const bool keeps_target = change.source && nodes_.IsSameName(*change.source, change.removed);
   if (keeps_target && removed.fid != 0) co_return RequestRetry(request, std::move(change));
   request.SetExpectedInode(removed.fid);
-  if (attempt.may_be_first && removed.file_link_count > 1) co_return RequestRetry(request, std::move(change));
+  const bool needs_placeholder =
+      removed.file_link_count > 1 && (call.IsVisible() || refresher_.GetMinLinkCount(removed.fid) <= 1);
+  if (attempt.may_be_first && needs_placeholder) co_return RequestRetry(request, std::move(change));
   if (attempt.may_be_first && removed.file_link_count == 1) request.ExpectLastLink();
 
   KernelCache::Suspension suspension(kernel_cache_, call);
@@ -57,7 +59,10 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   if (change.source) suspension.AddName(*change.source);
   if (suspension.HasCachedEntries()) co_await suspension.InvalidateEntries();
 
+  refresher_.RecordLinkRemoval(removed.fid);
+  guard_.BeginChange(call, change, removed);
   const Status status = co_await mutation;
+  guard_.EndChange(call, change, removed);
   if (status.code() == pb::ENTRY_CHANGED) {
     // The kernel will not repeat the call again, which then takes effect at the time of its lookups.
     if (removed.fid != 0 && removed.fid == attempt.non_empty_target) co_return request.ReplyErrno(ENOTEMPTY);
@@ -65,7 +70,7 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   }
   if (status.ok() && change.source) nodes_.RecordRename(moved_node, *change.source, change.removed);
   if (status.ok() && !change.source) nodes_.RecordRemoval(change.removed);
-  if (status.ok()) guard_.RecordChange(call, change);
+  if (status.ok()) call.ClearLookups();
   request.Reply(MapRemovedParent(status));
 }
 

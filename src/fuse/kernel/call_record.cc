@@ -9,6 +9,7 @@ Duration CallRecord::RecordRequest(TimePoint now) {
 
 void CallRecord::RecordLookup(LookupResult lookup) {
   if (by_name_) {
+    if (lookup.fid != 0) by_name_->last_names.Update(lookup.fid) = lookup.key;
     by_name_->lookups.Update(lookup.key) = lookup;
     return;
   }
@@ -61,6 +62,20 @@ CallRecord::Attempt CallRecord::EndRetry(const Change& change) {
   if (retry != nullptr && change.source) attempt.non_empty_target = retry->non_empty_target;
   retried_change_.reset();
   return attempt;
+}
+
+void CallRecord::BeginInodeRetry(Fid fid) {
+  inode_retry_end_ = GetNow() + kInodeRetryDuration;
+  if (const EntryKey* key = by_name_ ? by_name_->last_names.Find(fid) : nullptr) by_name_->inode_retries.Update(*key);
+}
+
+bool CallRecord::MayBeInInodeRetry(const EntryKey& key) const {
+  return MayBeInInodeRetry() || (by_name_ && by_name_->inode_retries.Find(key) != nullptr);
+}
+
+bool CallRecord::MayBeInInodeRetry(Fid fid) const {
+  const EntryKey* key = by_name_ ? by_name_->last_names.Find(fid) : nullptr;
+  return key != nullptr ? MayBeInInodeRetry(*key) : MayBeInInodeRetry();
 }
 
 }  // namespace firn

@@ -6,8 +6,10 @@
 #include <optional>
 
 #include "client/expiring_map.h"
+#include "common/limits.h"
 #include "fuse/callers/group_cache.h"
 #include "fuse/callers/path_walk_timer.h"
+#include "fuse/callers/thread_status.h"
 #include "fuse/kernel/node_table.h"
 
 namespace firn {
@@ -85,9 +87,14 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
 
   // ---- The retry of a call whose inode another mount has removed after the lookup.
 
-  void BeginInodeRetry() { inode_retry_end_ = GetNow() + kInodeRetryDuration; }
-  void EndInodeRetry() { inode_retry_end_ = {}; }
+  void BeginInodeRetry(Fid fid);
+  void EndInodeRetry() {
+    if (IsVisible()) inode_retry_end_ = {};
+  }
   bool MayBeInInodeRetry() const { return request_time_ < inode_retry_end_; }
+  // For an invisible caller these last longer, but only for the name that led to the removed inode.
+  bool MayBeInInodeRetry(const EntryKey& key) const;
+  bool MayBeInInodeRetry(Fid fid) const;
   // For the end of a request that arrived at `start_time`. The time that a retry waits for the mount does not count,
   // because on a slow link one lookup outlasts kInodeRetryDuration.
   void ExtendInodeRetry(TimePoint start_time) {
@@ -102,8 +109,12 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   bool may_hold_exclusive_lock = false;
   // The thread has sent an unlink, rmdir or rename, which costs a retry if the kernel has cached the name.
   bool has_removed_name = false;
-  // Until then, the thread may be retrying an open or chdir that DirectoryFollower has failed with ESTALE.
-  TimePoint redirection_end;
+  // An open or chdir that DirectoryFollower has failed with ESTALE, and until when the thread may be retrying it.
+  struct Redirection {
+    SystemCall call;
+    TimePoint end_time;
+  };
+  std::optional<Redirection> redirection;
   // The last request was a lookup of this name, and has failed with ESTALE.
   std::optional<EntryKey> stale_lookup;
 
@@ -114,6 +125,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
 
     ExpiringMap<EntryKey, LookupResult> lookups{kMaxNameCount, kRetention};
     ExpiringMap<EntryKey, int> retried_lookup_counts{kMaxNameCount, kRetention};  // By removed name.
+    ExpiringMap<Fid, EntryKey> last_names{kMaxNameCount, kRetention};
+    ExpiringMap<EntryKey, bool> inode_retries{kMaxNameCount, kRequestTimeout};
   };
 
   const pid_t thread_;

@@ -22,6 +22,7 @@ void DirectoryUses::RecordSearchAccess(pid_t thread, Node node) {
   Use& use = AddUse(node);
   if (!use.working_directory) use.working_directory = {.thread = thread};
   use.last_entry_time = GetNow();
+  use.last_thread = thread;
 }
 
 DirectoryUses::Use& DirectoryUses::AddUse(Node node) {
@@ -37,9 +38,43 @@ Node DirectoryUses::FindOtherUsedNode(Node node) const {
   return 0;
 }
 
+Task<> DirectoryUses::RefreshMounts() {
+  const std::shared_ptr<const MountPaths> paths = co_await submounts_.ListPaths();
+  if (!paths) co_return;
+  const TimePoint now = GetNow();
+  for (const std::filesystem::path& path : *paths) {
+    if (const std::optional<Node> parent = nodes_.FindDirectory(path.parent_path()); parent && *parent != kRootFid) {
+      (uses_.contains(*parent) ? uses_.at(*parent) : AddUse(*parent)).last_mount_time = now;
+    }
+  }
+  // After a move the paths are outdated for a moment.
+  for (auto& [node, use] : uses_) use.has_mount = now < use.last_mount_time + 2 * kMaxEntryDelay;
+}
+
+Task<> DirectoryUses::ExtendSlowEntries() {
+  const TimePoint now = GetNow();
+  const auto is_ending = [now](const Use& use) {
+    return use.working_directory && use.last_thread != 0 && use.last_entry_time + kMaxEntryDelay < now;
+  };
+  absl::flat_hash_set<pid_t> threads;
+  for (const auto& [node, use] : uses_) {
+    if (is_ending(use)) threads.insert(use.last_thread);
+  }
+  if (!threads.empty()) threads = co_await FindThreadsInChdir(std::move(threads));
+  for (auto& [node, use] : uses_) {
+    if (!is_ending(use)) continue;
+    if (threads.contains(use.last_thread)) {
+      use.last_entry_time = GetNow();
+    } else {
+      use.last_thread = 0;
+    }
+  }
+}
+
 Task<> DirectoryUses::RefreshWorkingDirectories(const std::filesystem::path& mount_point) {
   has_new_use_ = false;
   const TimePoint start_time = GetNow();
+  co_await ExtendSlowEntries();
   WorkingDirectories candidates;
   for (auto& [node, use] : uses_) {
     use.has_invisible_thread &= nodes_.Contains(node);
@@ -57,9 +92,10 @@ Task<> DirectoryUses::RefreshWorkingDirectories(const std::filesystem::path& mou
   absl::erase_if(uses_, [](const auto& entry) { return entry.second.HasEnded(); });
   confirmed_nodes_.clear();
   for (const auto& [node, use] : uses_) {
-    if (use.open_count == 0 && !directories.contains(node)) continue;
+    const bool is_confirmed = use.has_mount || directories.contains(node);
+    if (use.open_count == 0 && !is_confirmed) continue;
     const EntryKey* location = nodes_.FindLocation(node);
-    if (directories.contains(node)) confirmed_nodes_.insert(node);
+    if (is_confirmed) confirmed_nodes_.insert(node);
     while (location != nullptr && confirmed_nodes_.insert(location->first).second) {
       location = nodes_.FindLocation(location->first);
     }

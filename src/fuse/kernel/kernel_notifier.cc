@@ -23,6 +23,16 @@ int RaiseSize(fuse_session* session, Fid fid, uint64_t min_size) {
   return syscall(SYS_writev, fuse_session_fd(session), parts.data(), parts.size()) >= 0 || errno == EFAULT ? 0 : -errno;
 }
 
+// libfuse has no function for FUSE_NOTIFY_PRUNE. Returns 0 or a negative errno.
+int SendPrune(fuse_session* session, std::vector<Fid>& nodes) {
+  constexpr int kPruneCode = 9;
+  std::array<uint32_t, 4> body = {static_cast<uint32_t>(nodes.size())};
+  const size_t list_size = nodes.size() * sizeof(Fid);
+  fuse_out_header header = {.len = static_cast<uint32_t>(sizeof header + sizeof body + list_size), .error = kPruneCode};
+  const std::array<iovec, 3> parts = {{{&header, sizeof header}, {&body, sizeof body}, {nodes.data(), list_size}}};
+  return writev(fuse_session_fd(session), parts.data(), parts.size()) >= 0 ? 0 : -errno;
+}
+
 }  // namespace
 
 int KernelNotifier::InvalidateAttributes(Fid fid) {
@@ -48,6 +58,11 @@ Task<int> KernelNotifier::UnhashEntry(Fid parent, std::string name, TimePoint de
         return fuse_lowlevel_notify_inval_entry(session, ToNodeId(parent), name.c_str(), name.size());
       },
       deadline);
+}
+
+Task<int> KernelNotifier::PruneInodes(std::vector<Fid> nodes) {
+  return RunOnWorker([session = session_, nodes = std::move(nodes)]() mutable { return SendPrune(session, nodes); },
+                     kNoDeadline);
 }
 
 Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length) {

@@ -24,6 +24,9 @@ class KernelNotifier {
   // No reply undoes this. But it detaches all mounts below the dentry, and getcwd fails there until the next lookup.
   Task<int> UnhashEntry(Fid parent, std::string name, TimePoint deadline);
 
+  // Has the kernel forget those of `nodes` that nothing uses. EINVAL before Linux 6.18.
+  Task<int> PruneInodes(std::vector<Fid> nodes);
+
   // A `length` of 0 means up to the end.
   Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length = 0);
   Future<int> StartPageInvalidation(Fid fid, uint64_t offset, uint64_t length);

@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kEmptinessCheckTimeout = 1s;
 
+// From the reply to a removal until its thread has lowered the link count.
+constexpr Duration kMaxLinkCountDelay = 2s;
+
 // Between the two lookups of a rename. A longer gap makes a difference only between two errors: ENOENT and EEXIST.
 constexpr Duration kMaxLookupGap = 10ms;
 
@@ -19,11 +22,12 @@ bool CanRefuseOpen(const pb::Attributes& attributes) {
 
 }  // namespace
 
-bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes) {
+bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes,
+                             TimePoint start_time) {
   if (!call.IsVisible()) {
     const bool is_removed_name = call.CountRetriedLookup(key);
     return attributes != nullptr && CanRefuseOpen(*attributes) &&
-           (is_removed_name || RecordInvisibleLookup(key, *attributes));
+           (is_removed_name || RecordInvisibleLookup(key, *attributes, start_time));
   }
   if (call.stale_lookup || loops_.NeedsCheck(key)) return true;
   return attributes != nullptr && (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()) ||
@@ -56,9 +60,23 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   co_return needs_placeholder ? Reply::kPlaceholder : Reply::kResult;
 }
 
-void LookupGuard::RecordChange(CallRecord& call, const CallRecord::Change& change) {
-  call.ClearLookups();
-  if (!call.IsVisible() && change.source) invisible_renames_.Update(*change.source) = change.removed;
+void LookupGuard::BeginChange(const CallRecord& call, const CallRecord::Change& change,
+                              const CallRecord::LookupResult& removed) {
+  if (call.IsVisible()) return;
+  RecordInvisibleChange(change, kNoDeadline);
+  if (removed.file_link_count > 1) kernel_cache_.ExpectLinkRemoval(removed.fid, kMaxCallDuration);
+}
+
+void LookupGuard::EndChange(const CallRecord& call, const CallRecord::Change& change,
+                            const CallRecord::LookupResult& removed) {
+  if (call.IsVisible()) return;
+  RecordInvisibleChange(change, GetNow());
+  if (removed.file_link_count > 1) kernel_cache_.ExpectLinkRemoval(removed.fid, kMaxLinkCountDelay);
+}
+
+void LookupGuard::RecordInvisibleChange(const CallRecord::Change& change, TimePoint end_time) {
+  invisible_change_ends_.Update(change.removed) = end_time;
+  if (change.source) invisible_change_ends_.Update(*change.source) = end_time;
 }
 
 bool LookupGuard::MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid) {
@@ -88,14 +106,15 @@ bool LookupGuard::IsCurrentName(const EntryKey& key, Fid fid) {
 }
 
 // A rename holds the lock of the target's parent, so only a revalidation by another thread can precede its lookups.
-bool LookupGuard::RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes) {
+// It also holds that of the source's parent, so this mount changes no source that a rename has looked up.
+bool LookupGuard::RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes, TimePoint start_time) {
   LastName& last = invisible_lookups_.Update(attributes.fid());
-  invisible_renames_.Erase(key);
-  const EntryKey* own_target = invisible_renames_.Find(last.key);
-  const bool is_expected = last.key.first == 0 || last.key == key || (own_target != nullptr && *own_target == key);
+  const TimePoint* own_change_end = invisible_change_ends_.Find(last.key);
+  const bool is_expected =
+      last.key.first == 0 || last.key == key || (own_change_end != nullptr && *own_change_end >= last.start_time);
   const bool has_moved = !is_expected && !IsCurrentName(last.key, attributes.fid());
   if (has_moved && last.placeholder_count++ < CallRecord::kMaxLookupsOfOneName) return true;
-  last = {.key = key};
+  last = {.key = key, .start_time = last.key == key ? std::max(last.start_time, start_time) : start_time};
   return false;
 }
 

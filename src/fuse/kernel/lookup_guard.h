@@ -14,7 +14,9 @@ namespace firn {
 //    count of the file, wherever that is now. So the change must remove exactly that inode, or fail with ESTALE, after
 //    which the kernel retries the call once. The name then gets a placeholder, so that any inode may be removed.
 //  - The kernel's link count may already include the removal, or lack another mount's link, and at 0 it refuses to link
-//    the file. So the removal of any link but the last also goes through a placeholder.
+//    the file. So the removal of any link but the last also goes through a placeholder. The retry of an
+//    invisible caller cannot be told from other calls, so it does without one if the kernel's count is above 1; see
+//    KernelCache::ExpectLinkRemoval.
 // See journal/audit.md.
 class LookupGuard {
  public:
@@ -25,12 +27,14 @@ class LookupGuard {
 
   // Follows each lookup of `key`. `attributes` is null if the name is absent. True only in a retry or after another
   // call has changed a name, and when the leases above `key` need a renewal.
-  bool NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes);
+  bool NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes, TimePoint start_time);
   // Can inspect the caller. Never kPlaceholder for an absent name.
   Task<Reply> ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes);
 
-  // For a change that `call` has applied, so that its effects are not taken for another mount's.
-  void RecordChange(CallRecord& call, const CallRecord::Change& change);
+  // These enclose a change by `call`, so that its effects are not taken for another mount's. `removed` is its lookup of
+  // the removed name.
+  void BeginChange(const CallRecord& call, const CallRecord::Change& change, const CallRecord::LookupResult& removed);
+  void EndChange(const CallRecord& call, const CallRecord::Change& change, const CallRecord::LookupResult& removed);
 
  private:
   static constexpr Duration kMaxCallDuration = 30s;
@@ -39,6 +43,7 @@ class LookupGuard {
   // Replaces CallRecord::GetLookupBefore for the callers that /proc does not show.
   struct LastName {
     EntryKey key;
+    TimePoint start_time;       // Of the lookup.
     int placeholder_count = 0;  // Since the file has moved away from `key`.
   };
 
@@ -49,7 +54,8 @@ class LookupGuard {
   // Records that name as the thread's previous lookup, if the thread is renaming it to `key`.
   Task<> RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid);
   // As MayHaveLostSource, for an invisible caller. Each true result counts as a placeholder.
-  bool RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes);
+  bool RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes, TimePoint start_time);
+  void RecordInvisibleChange(const CallRecord::Change& change, TimePoint end_time);
   bool IsCurrentName(const EntryKey& key, Fid fid);
   // For a RENAME_NOREPLACE that may have lost its source. kResult if `key` is not its target.
   Task<Reply> ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, bool is_directory);
@@ -60,7 +66,7 @@ class LookupGuard {
   KernelCache& kernel_cache_;
   RenameLoopGuard loops_;
   ExpiringMap<Fid, LastName> invisible_lookups_{kMaxFileCount, kMaxCallDuration};
-  ExpiringMap<EntryKey, EntryKey> invisible_renames_{kMaxFileCount, kMaxCallDuration};  // Targets by source.
+  ExpiringMap<EntryKey, TimePoint> invisible_change_ends_{kMaxFileCount, kMaxCallDuration};
 };
 
 }  // namespace firn

@@ -21,6 +21,14 @@ UniqueDescriptor OpenNode(fuse_ino_t node_id) {
   return UniqueDescriptor(open_by_handle_at(AT_FDCWD, handle, O_PATH));
 }
 
+UniqueDescriptor OpenNodeOrPath(fuse_ino_t node_id, const std::filesystem::path& path) {
+  UniqueDescriptor by_handle = OpenNode(node_id);
+  if (by_handle.Get() >= 0 || errno != EPERM) return by_handle;
+  UniqueDescriptor by_path(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  errno = EPERM;
+  return by_path;
+}
+
 std::string MakeReservedName(Fid fid) { return fmt::format("{:0{}x}", fid, kMaxNameLength + 1); }
 
 }  // namespace firn

@@ -28,6 +28,17 @@ std::optional<std::filesystem::path> NodeTable::FindPath(Node node) const {
   return path;
 }
 
+std::optional<Node> NodeTable::FindDirectory(const std::filesystem::path& path) const {
+  Node node = kRootFid;
+  for (const std::filesystem::path& name : path) {
+    const absl::InlinedVector<Node, 1> children = FindNodes({node, name});
+    const auto* child = std::ranges::find_if(children, [this](Node each) { return IsHashed(each); });
+    if (child == children.end()) return std::nullopt;
+    node = *child;
+  }
+  return node;
+}
+
 absl::InlinedVector<Node, 1> NodeTable::FindNodes(const EntryKey& key) const {
   absl::InlinedVector<Node, 1> nodes;
   for (auto entry = nodes_by_key_.lower_bound({key, 0}); entry != nodes_by_key_.end() && entry->first.first == key;
@@ -43,6 +54,10 @@ absl::InlinedVector<Node, 1> NodeTable::FindNodesByFid(const EntryKey& name) con
     for (const Node node : FindNodes({parent, name.second})) nodes.push_back(node);
   }
   return nodes;
+}
+
+void NodeTable::RecordEntry(const EntryKey& key, Node node) {
+  for (const Node other : FindNodes(key)) nodes_.at(other).is_hashed = other == node;
 }
 
 Node NodeTable::AddAlias(Fid fid) {
@@ -70,16 +85,17 @@ Node NodeTable::AddPlaceholder(Fid fid) {
   return node;
 }
 
-void NodeTable::RecordStatus(Node node, const struct stat& status) {
+void NodeTable::RecordStatus(Node node, const LastStatus& status) {
   if (const auto file = special_files_.find(node); file != special_files_.end()) file->second.status = status;
-  if (!S_ISDIR(status.st_mode)) return;
+  if (!S_ISDIR(status.status.st_mode)) return;
   if (const auto position = nodes_.find(node); position != nodes_.end()) position->second.status = status;
 }
 
-const struct stat* NodeTable::FindStatus(Node node) const {
+const NodeTable::LastStatus* NodeTable::FindStatus(Node node) const {
   if (const auto file = special_files_.find(node); file != special_files_.end()) return &file->second.status;
   const auto position = nodes_.find(node);
-  return position != nodes_.end() && S_ISDIR(position->second.status.st_mode) ? &position->second.status : nullptr;
+  return position != nodes_.end() && S_ISDIR(position->second.status.status.st_mode) ? &position->second.status
+                                                                                     : nullptr;
 }
 
 void NodeTable::Forget(Node node, uint64_t lookup_count) {
@@ -126,6 +142,7 @@ void NodeTable::EndMove(Node node, const EntryKey& key) {
   ClearKey(record);
   if (const Node replaced = std::exchange(nodes_by_key_[{key, record.fid}], node)) nodes_.at(replaced).key.reset();
   record.key = record.location = key;
+  RecordEntry(key, node);
 }
 
 void NodeTable::ClearKey(Record& record) {

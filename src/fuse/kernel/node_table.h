@@ -48,10 +48,17 @@ class NodeTable {
   // The name under which lookups return `node`.
   std::optional<EntryKey> FindKey(Node node) const { return Contains(node) ? nodes_.at(node).key : std::nullopt; }
 
+  // Whether the kernel's dentry under that name is still that of `node`.
+  bool IsHashed(Node node) const { return Contains(node) && nodes_.at(node).key && nodes_.at(node).is_hashed; }
+  // For a reply that gives `key` the inode `node`, or none if that is 0.
+  void RecordEntry(const EntryKey& key, Node node);
+
   // The last known name of the dentry of `node`, or null. Valid until the next change. These can form a loop.
   const EntryKey* FindLocation(Node node) const;
   // These names from the root down to the directory `node`. Unset if one is unknown.
   std::optional<std::filesystem::path> FindPath(Node node) const;
+  // The reverse, through hashed dentries.
+  std::optional<Node> FindDirectory(const std::filesystem::path& path) const;
   // The nodes that a lookup of `key` can return.
   absl::InlinedVector<Node, 1> FindNodes(const EntryKey& key) const;
   // The same under all nodes of the directory whose FID is in `name`.
@@ -70,13 +77,17 @@ class NodeTable {
   // A node that no other lookup returns, so that what the kernel concludes about it has no effect.
   Node AddPlaceholder(Fid fid);
 
-  // For a FIFO, a socket or a device.
+  // For a symbolic link, a FIFO, a socket or a device.
   void AddSpecialFile(Fid fid) { ++special_files_[fid].lookup_count; }
 
   // The last attributes that the kernel has got for `node`, if that is a directory or a special file. The shards remove
   // those with their last name, even if they are open.
-  void RecordStatus(Node node, const struct stat& status);
-  const struct stat* FindStatus(Node node) const;
+  struct LastStatus {
+    struct stat status = {};
+    bool has_xattrs = false;
+  };
+  void RecordStatus(Node node, const LastStatus& status);
+  const LastStatus* FindStatus(Node node) const;
 
   void Forget(Node node, uint64_t lookup_count);
 
@@ -100,12 +111,13 @@ class NodeTable {
     uint64_t lookup_count = 0;
     std::optional<EntryKey> key;  // Unset if no lookup may return the node again.
     EntryKey location;            // The last value of `key`.
-    struct stat status = {};
+    bool is_hashed = true;
+    LastStatus status;
   };
 
   struct SpecialFile {
     uint64_t lookup_count = 0;
-    struct stat status = {};
+    LastStatus status;
   };
 
   Node AddAlias(Fid fid);

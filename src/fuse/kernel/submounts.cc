@@ -1,7 +1,9 @@
 #include "fuse/kernel/submounts.h"
 
-#include <filesystem>
+#include <algorithm>
 #include <fstream>
+
+#include <absl/container/flat_hash_set.h>
 
 #include "runtime/kernel_version.h"
 #include "runtime/mount_info.h"
@@ -13,8 +15,8 @@ namespace {
 constexpr Duration kScanLifetime = 1s;
 constexpr Duration kScanTimeout = 1s;
 
-absl::flat_hash_set<std::string> ScanMountNamespaces() {
-  absl::flat_hash_set<std::string> names;
+MountPaths ScanMountNamespaces() {
+  MountPaths paths;
   absl::flat_hash_set<std::string> namespaces;
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc", error); entry != end(entry); entry.increment(error)) {
@@ -22,9 +24,9 @@ absl::flat_hash_set<std::string> ScanMountNamespaces() {
     const std::string mount_namespace = read_symlink(entry->path() / "ns/mnt", link_error);
     if (link_error || !namespaces.insert(mount_namespace).second) continue;
     std::ifstream mountinfo(entry->path() / "mountinfo");
-    names.merge(ListNamesAboveMounts(mountinfo));
+    paths.merge(ListPathsOfMounts(mountinfo));
   }
-  return names;
+  return paths;
 }
 
 }  // namespace
@@ -35,29 +37,37 @@ bool KeepsDentryAfterError() {
   return keeps_dentry;
 }
 
-absl::flat_hash_set<std::string> ListNamesAboveMounts(std::istream& mountinfo) {
+MountPaths ListPathsOfMounts(std::istream& mountinfo) {
   const MountTable table = ParseMountInfo(mountinfo);
-  absl::flat_hash_set<std::string> names;
+  MountPaths paths;
   for (const auto& [id, mount] : table) {
     const auto parent = table.find(mount.parent_id);
     if (parent == table.end() || !parent->second.IsFirn()) continue;
     const std::optional<std::filesystem::path> path = parent->second.ToFileSystemPath(mount.mount_point);
-    for (const std::filesystem::path& name : path.value_or(parent->second.root).relative_path()) names.insert(name);
+    paths.insert(path.value_or(parent->second.root).relative_path());
   }
-  return names;
+  return paths;
 }
 
-Task<bool> Submounts::MayBeAtOrBelow(std::string name) {
+Task<std::shared_ptr<const MountPaths>> Submounts::ListPaths() {
   if (GetNow() >= expiry_) {
     expiry_ = GetNow() + kScanLifetime;
-    names_ = std::make_shared<Names>();
-    is_scanned_ = GetSharedWorkerPool().Start([names = names_] {
-      *names = ScanMountNamespaces();
+    paths_ = std::make_shared<MountPaths>();
+    is_scanned_ = GetSharedWorkerPool().Start([paths = paths_] {
+      *paths = ScanMountNamespaces();
       return true;
     });
   }
-  const std::shared_ptr<const Names> names = names_;
-  co_return !co_await is_scanned_.TakeUntil(GetNow() + kScanTimeout) || names->contains(name);
+  const std::shared_ptr<const MountPaths> paths = paths_;
+  co_return co_await is_scanned_.TakeUntil(GetNow() + kScanTimeout) ? paths : nullptr;
+}
+
+Task<bool> Submounts::MayBeAtOrBelow(std::string name) {
+  const std::shared_ptr<const MountPaths> paths = co_await ListPaths();
+  const auto has_name = [&name](const std::filesystem::path& path) {
+    return std::find(path.begin(), path.end(), name) != path.end();
+  };
+  co_return !paths || std::ranges::any_of(*paths, has_name);
 }
 
 }  // namespace firn

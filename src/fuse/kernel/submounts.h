@@ -1,10 +1,10 @@
 #pragma once
 
+#include <filesystem>
 #include <istream>
 #include <memory>
+#include <set>
 #include <string>
-
-#include <absl/container/flat_hash_set.h>
 
 #include "common/time.h"
 #include "io/future.h"
@@ -16,19 +16,21 @@ namespace firn {
 // EINTR, which detaches the mounts at and below it in all mount namespaces. See journal/kernel-caching.md.
 bool KeepsDentryAfterError();
 
-// The names on the paths from the root of a Firn file system to the mounts on it, from the text of a mountinfo file.
-absl::flat_hash_set<std::string> ListNamesAboveMounts(std::istream& mountinfo);
+using MountPaths = std::set<std::filesystem::path>;
 
-// The mounts on top of Firn's, in all mount namespaces that /proc shows.
+// The paths from the root of a Firn file system to the mounts on it, from the text of a mountinfo file.
+MountPaths ListPathsOfMounts(std::istream& mountinfo);
+
+// The mounts on top of Firn's, in all mount namespaces that /proc shows. It reads /proc at most once a second.
 class Submounts {
  public:
-  // False only if no path to such a mount had the component `name` a moment ago. Reads /proc at most once a second.
+  // As of a moment ago. Null if they are unknown.
+  Task<std::shared_ptr<const MountPaths>> ListPaths();
+  // False only if none of these paths has the component `name`.
   Task<bool> MayBeAtOrBelow(std::string name);
 
  private:
-  using Names = absl::flat_hash_set<std::string>;
-
-  std::shared_ptr<Names> names_;  // A worker fills it, and then sets `is_scanned_`.
+  std::shared_ptr<MountPaths> paths_;  // A worker fills it, and then sets `is_scanned_`.
   Future<bool> is_scanned_;
   TimePoint expiry_;
 };

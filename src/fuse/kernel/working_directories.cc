@@ -10,6 +10,7 @@
 #include <fmt/core.h>
 
 #include "fuse/kernel/fuse_api.h"
+#include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
@@ -55,6 +56,16 @@ Task<WorkingDirectories> FindWorkingDirectories(std::filesystem::path mount_poin
   return RunBlocking([mount_point = std::move(mount_point), candidates = std::move(candidates)] {
     return ExamineProcesses(GetDevice(mount_point), candidates);
   });
+}
+
+// The read waits for an execve of its thread.
+Task<absl::flat_hash_set<pid_t>> FindThreadsInChdir(absl::flat_hash_set<pid_t> threads) {
+  auto filter_threads = [threads]() mutable {
+    absl::erase_if(threads,
+                   [](pid_t thread) { return ReadProcFile(thread, "stack").find("chdir") == std::string::npos; });
+    return threads;
+  };
+  co_return (co_await RunBlockingUntil(GetNow() + 100ms, std::move(filter_threads))).value_or(threads);
 }
 
 }  // namespace firn

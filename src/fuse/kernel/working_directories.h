@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "fuse/kernel/node_table.h"
 #include "io/task.h"
@@ -23,5 +24,8 @@ using WorkingDirectories = absl::flat_hash_map<Node, WorkingDirectory>;
 // Returns those of `candidates` in which any process works, as far as /proc shows. It examines all processes only if a
 // candidate's own thread has left it, and causes no request to the mount.
 Task<WorkingDirectories> FindWorkingDirectories(std::filesystem::path mount_point, WorkingDirectories candidates);
+
+// Those of `threads` whose kernel stack shows a chdir or an fchdir.
+Task<absl::flat_hash_set<pid_t>> FindThreadsInChdir(absl::flat_hash_set<pid_t> threads);
 
 }  // namespace firn

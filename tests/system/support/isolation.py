@@ -22,7 +22,6 @@ TESTS_BY_EFFECT = {
     "an open directory does not follow a move": ["test_moved_directories.py::*"],
     "a call that races a change on another mount fails instead of being repeated": [
         "test_rename_races.py::*escapes_a_rename_over_it*",
-        "*::test_calls_on_a_path_report_a_removed_inode_as_absent",
         "*::test_open_file_can_be_linked_after_a_link_on_another_mount_raced_with_its_removal*",
         "*::test_rename_noreplace_reports_no_target_that_appeared_after_the_source_had_gone*",
         "*::test_rename_over_a_non_empty_directory_that_keeps_moving",

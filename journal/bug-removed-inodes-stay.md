@@ -1,0 +1,23 @@
+# The mount kept what other mounts had removed
+
+**Found by** a model's independent test of long runs. The audits had seen the mount's memory rise without finding a cause.
+
+**How it showed.** The heap grew for each directory that the mount had looked up and another one had removed.
+
+**Cause.** An expired dentry stays until its next lookup or a shortage of memory, and the mount has records for each inode of the kernel.
+
+**Fix.** `InodeCollector` checks a directory after the revocation of its name, and every inode when their number has doubled. A thread of the mount looks up
+the name of a removed directory, and that revalidation fails without a request to a shard. Files go through `FUSE_NOTIFY_PRUNE`, and only those with cached pages
+are checked first.
+
+| Option | Why not |
+| --- | --- |
+| `inval_entry` | It can wait for the lock behind a `mkdir` of that name, and then unhashes the new directory |
+| `FUSE_NOTIFY_PRUNE` for directories | Fails while a dentry is below, even a negative one, and needs Linux 6.18 |
+| An ordinary lookup | Leaves a negative dentry and a hint, and counts toward a subscription |
+
+**Left.** Before Linux 6.18, removed files stay until the kernel needs the memory. Whether this was all of the audits' growth was not measured.
+
+**Cost.** About two background requests for each directory or read file that the kernel keeps. Not measured.
+
+**Tests.** `test_mount_forgets_directories_that_another_mount_has_removed`, `test_mount_forgets_inodes_that_were_removed_after_their_leases`.

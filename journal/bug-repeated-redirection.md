@@ -1,0 +1,12 @@
+# A second open of a moved directory got another inode
+
+**Found by** a model that repeated a test in one thread.
+
+**How it showed.** Two processes on one mount both held `flock` on a directory that another mount had moved.
+
+**Cause.** The open of the new path fails once with `ESTALE`, so that its repeat finds the inode in use. The thread's calls of the next 2 s all counted as that
+repeat, which must not fail again.
+
+**Fix.** The repeat ends with its `OPENDIR`, or when the thread is in another system call. No cost is known.
+
+**Test.** `test_one_thread_locks_several_moved_directories_in_a_row`.

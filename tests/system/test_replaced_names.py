@@ -1,0 +1,56 @@
+"""Calls on a path whose last name another mount keeps replacing."""
+
+import collections
+import errno
+import os
+import time
+
+import pytest
+
+from support.errors import get_errno
+from support.marks import requires_root
+from support.waiting import map_in_parallel, start_call
+
+RACE_DURATION = 2
+
+pytestmark = [requires_root, pytest.mark.xdist_group("replaced_names")]
+
+CREATORS = {
+    "file": os.mknod,
+    "symlink": lambda path: os.symlink(".", path),
+    "directory": os.mkdir,
+    "fifo": os.mkfifo,
+}
+CALLS = {
+    "stat": os.stat,
+    "lstat": os.lstat,
+    "open": lambda path: os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK)),
+    "listxattr": lambda path: os.listxattr(path, follow_symlinks=False),
+    "utime": lambda path: os.utime(path, follow_symlinks=False),
+    "chown": lambda path: os.lchown(path, 0, 0),
+}
+
+
+@pytest.mark.parametrize("kind", CREATORS)
+def test_calls_succeed_on_a_name_that_keeps_being_replaced(directories, kind):
+    remote_directory, local_directory = directories[:2]
+    CREATORS[kind](remote_directory / "name")
+    deadline = time.monotonic() + RACE_DURATION
+
+    def replace_inode(new_name):
+        while time.monotonic() < deadline:
+            CREATORS[kind](remote_directory / new_name)
+            os.rename(remote_directory / new_name, remote_directory / "name")
+
+    def count_errors(call_name):
+        counts = collections.Counter()
+        while time.monotonic() < deadline:
+            if error_number := get_errno(CALLS[call_name], local_directory / "name"):
+                counts[call_name, errno.errorcode[error_number]] += 1
+        return counts
+
+    replacers = [start_call(replace_inode, f"new{index}") for index in range(2)]
+    counts = sum(map_in_parallel(count_errors, CALLS), collections.Counter())
+    for replacer in replacers:
+        replacer.result()
+    assert not counts
