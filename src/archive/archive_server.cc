@@ -38,7 +38,8 @@ constexpr Duration kTombstonePagePause = 100ms;
 class ArchiveServer final : public Service {
  public:
   ArchiveServer(Environment& environment, Network& network, std::unique_ptr<VolumeStore> store)
-      : store_(std::move(store)),
+      : network_(network),
+        store_(std::move(store)),
         router_(network, environment.config),
         history_(store_->GetCatalog().GetStore(), {.prefix = Catalog::kCopyPrefix, .index_multiplier = 2}, network,
                  environment.config, [this] { quarantine_.StartRetention(); }),
@@ -50,7 +51,7 @@ class ArchiveServer final : public Service {
         repairer_(*store_, router_, transfer_),
         repacker_(network, environment.config, *store_, router_, transfer_, repairer_),
         scrubber_(environment.node, *store_, drive_service_.GetDrives()),
-        evacuator_(router_, transfer_, repairer_),
+        evacuator_(router_, transfer_, repairer_, [this](NodeId node) { return CopyMarks(node); }),
         map_follower_(environment, 0, {[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); }}),
         server_(network) {
     store_->SetBadCopyHandler([this](const CatalogEntry& copy) { repairer_.RepairBadCopy(copy); });
@@ -71,6 +72,7 @@ class ArchiveServer final : public Service {
     tasks_.Spawn(FindDroppedRepairs());
     tasks_.Spawn(FinishRecovery());
     tasks_.Spawn(RunTombstoneExpiry());
+    for (const NodeId node : transfer_.ListPeers()) tasks_.Spawn(RecoverMarks(node));
   }
 
  private:
@@ -277,6 +279,15 @@ class ArchiveServer final : public Service {
     co_await repairer_.WaitForCapacity();
   }
 
+  Task<Status> CopyMarks(NodeId source) {
+    return CopyUndeleteMarks(network_, source, GetShardCount(router_.GetMap()), store_->GetCatalog().GetStore());
+  }
+
+  // The catalog may be empty or old, and no volume has the undelete marks.
+  Task<> RecoverMarks(NodeId peer) {
+    while (Contains(transfer_.ListPeers(), peer) && !(co_await CopyMarks(peer)).ok()) co_await Sleep(kRepairRetryDelay);
+  }
+
   Task<> RunTombstoneExpiry() {
     while (true) {
       co_await Sleep(kMaxReconciliationInterval);
@@ -288,6 +299,7 @@ class ArchiveServer final : public Service {
     }
   }
 
+  Network& network_;
   std::unique_ptr<VolumeStore> store_;
   ShardRouter router_;
   HistoryTracker history_;

@@ -45,8 +45,8 @@ std::optional<NodeId> FindReplacedNode(const pb::ClusterMap& map, const pb::Arch
   return std::nullopt;
 }
 
-Evacuator::Evacuator(ShardRouter& router, CopyTransfer& transfer, CopyRepairer& repairer)
-    : router_(router), transfer_(transfer), repairer_(repairer) {
+Evacuator::Evacuator(ShardRouter& router, CopyTransfer& transfer, CopyRepairer& repairer, MarkCopier copy_marks)
+    : router_(router), transfer_(transfer), repairer_(repairer), copy_marks_(std::move(copy_marks)) {
   tasks_.Spawn(RunPasses());
 }
 
@@ -96,6 +96,9 @@ Task<> Evacuator::RunPasses() {
     bool is_complete = true;
     for (ShardId shard = kFirstShard; shard <= router_.GetMap().open_shard_count(); ++shard) {
       if (!co_await EvacuateShard(shard, pass)) is_complete = false;
+    }
+    for (const NodeId node : map->leaving_archive_nodes()) {
+      if (is_complete && !pass.silent_nodes.contains(node)) is_complete = (co_await copy_marks_(node)).ok();
     }
     stranded_objects_ = std::move(pass.stranded_objects);
     if (is_complete) settled_version_ = version;

@@ -18,7 +18,10 @@ std::optional<NodeId> FindReplacedNode(const pb::ClusterMap& map, const pb::Arch
 // share, until no inode names a copy on a node that is not in use.
 class Evacuator {
  public:
-  Evacuator(ShardRouter& router, CopyTransfer& transfer, CopyRepairer& repairer);
+  // Copies the undelete marks of another node to this one.
+  using MarkCopier = Function<Task<Status>(NodeId)>;
+
+  Evacuator(ShardRouter& router, CopyTransfer& transfer, CopyRepairer& repairer, MarkCopier copy_marks);
 
   Task<> FillHeartbeat(pb::Heartbeat& heartbeat);
   void FillStatus(pb::ArchiveNodeStatus& status) const;
@@ -38,6 +41,7 @@ class Evacuator {
   ShardRouter& router_;
   CopyTransfer& transfer_;
   CopyRepairer& repairer_;
+  MarkCopier copy_marks_;
   std::map<NodeId, pb::ObjectSample> stranded_objects_;  // Of the last pass.
   uint64_t settled_version_ = 0;
   TaskScope tasks_;

@@ -1,6 +1,5 @@
 #include "archive/undelete_marks.h"
 
-#include "common/ids.h"
 #include "storage/record_store.h"
 
 namespace firn {
@@ -8,6 +7,7 @@ namespace {
 
 constexpr char kMarkPrefix = 'U';
 constexpr size_t kMarksPerPage = 256;
+constexpr Duration kListTimeout = 5s;
 
 }  // namespace
 
@@ -29,6 +29,21 @@ Task<Result<pb::UndeleteMarks>> ListUndeleteMarks(const KeyValueStore& store,
               if (GetShard(mark.fid()) == GetShard(request.after_fid())) *page.add_marks() = std::move(mark);
             });
   co_return page;
+}
+
+Task<Status> CopyUndeleteMarks(Network& network, NodeId source, ShardId shard_count, KeyValueStore& store) {
+  for (ShardId shard = kFirstShard; shard <= shard_count; ++shard) {
+    pb::ListUndeleteMarksRequest request;
+    request.set_after_fid(MakeFid(shard, 0));
+    while (true) {
+      const auto page = co_await CallNode(network, {source}, methods::kListUndeleteMarks, request, kListTimeout);
+      FIRN_CO_RETURN_IF_ERROR(page);
+      if (page->marks().empty()) break;
+      FIRN_CO_RETURN_IF_ERROR(co_await StoreUndeleteMarks(store, *page));
+      request.set_after_fid(page->marks().rbegin()->fid());
+    }
+  }
+  co_return Status();
 }
 
 }  // namespace firn

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/ids.h"
 #include "io/key_value_store.h"
 #include "proto/recovery.pb.h"
 #include "rpc/method.h"
@@ -11,7 +12,7 @@ namespace methods {
 
 inline constexpr Method<pb::UndeleteMarks, pb::Empty> kStoreUndeleteMarks{560, "StoreUndeleteMarks", kMetaRole};
 inline constexpr Method<pb::ListUndeleteMarksRequest, pb::UndeleteMarks> kListUndeleteMarks{561, "ListUndeleteMarks",
-                                                                                            kMetaRole};
+                                                                                            kMetaRole | kArchiveRole};
 
 }  // namespace methods
 
@@ -19,5 +20,8 @@ inline constexpr Method<pb::ListUndeleteMarksRequest, pb::UndeleteMarks> kListUn
 Task<Result<pb::Empty>> StoreUndeleteMarks(KeyValueStore& store, const pb::UndeleteMarks& request);
 Task<Result<pb::UndeleteMarks>> ListUndeleteMarks(const KeyValueStore& store,
                                                   const pb::ListUndeleteMarksRequest& request);
+
+// Adds the marks that the archive node `source` has of the first `shard_count` shards to `store`.
+Task<Status> CopyUndeleteMarks(Network& network, NodeId source, ShardId shard_count, KeyValueStore& store);
 
 }  // namespace firn

@@ -84,7 +84,12 @@ bool LacksAcl(const ShardState& state, const pb::CopyDescriptor& descriptor, con
   const bool has_acl = !attributes.access_acl().empty();
   if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return descriptor.has_access_acl() && !has_acl;
   // A header of version 0.1.0 does not tell whether there was an ACL.
-  if (!descriptor.has_access_acl_hash()) return descriptor.has_access_acl() || has_acl;
+  if (!descriptor.has_access_acl_hash()) {
+    // Such a copy precedes all backups. Without one, only the files of the root stay outside the private lost+found.
+    const bool may_be_exposed =
+        state.header().recovery().backup_id() == 0 && !IsRollback(state) && descriptor.parent() == kRootFid;
+    return descriptor.has_access_acl() || has_acl || may_be_exposed;
+  }
   return descriptor.has_access_acl() && descriptor.access_acl_hash() != ComputeHash(attributes.access_acl());
 }
 
