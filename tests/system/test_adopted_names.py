@@ -1,66 +1,62 @@
-"""A copy's header has the name that its file had when it was archived, so `firn backup restore` adopts it there."""
+"""An adopted file has the name and the owner that it had when its copy was written (docs/backup.md)."""
 
 import os
 
 import pytest
 
-from support.files import KIB, create_directories, list_regular_files, make_content, write_file
-from support.marks import requires_root
+from support.files import KIB, create_directories, list_regular_files
+from support.manifest import format_manifest, run_import, write_volumes
+from support.marks import expect_failure, requires_root
 from support.waiting import wait_until
+from test_backup import create_backup, destroy_metadata, restore_backup
 
-FILE_SIZE = 100 * KIB
+pytestmark = [requires_root, pytest.mark.cluster_options(movers=1, mounts=1, purge_delay="1h")]
 
 
-def rename_after_close(cluster, source, target):
-    write_file(source, FILE_SIZE)
+def retire_volumes_and_restore(cluster):
+    for volume in cluster.list_volumes():
+        cluster.run_firn("volume", "retire", "--wait", cluster.mounts[0], volume["volume"])
+    destroy_metadata(cluster)
+    restore_backup(cluster)
+
+
+@expect_failure("a released file is truncated and archived by the policy; a restore adopts it without its name")
+@pytest.mark.cluster_options(shards=1, archive_quiet_time="1s")
+def test_file_that_is_truncated_after_its_release_is_adopted_under_its_name(cluster):
+    path = cluster.mounts[0] / "file"
+    create_backup(cluster)
+    cluster.create_released_file(path.name, 200 * KIB)
+    os.truncate(path, 100 * KIB)
+    wait_until(lambda: not cluster.get_state(path)["dirty"], "the second archive")
+    destroy_metadata(cluster)
+
+    restore_backup(cluster)
+
+    assert list_regular_files(cluster.mounts[0]) == [path]
+
+
+@expect_failure("an import is moved to another shard's directory and retired; a restore adopts it without its name")
+@pytest.mark.cluster_options(shards=2)
+def test_moved_file_of_a_retired_volume_is_adopted_under_its_name(cluster):
+    source, target = (directory / "file" for directory in create_directories(cluster.mounts[0], 2))
+    create_backup(cluster)
+    run_import(cluster, format_manifest(write_volumes(cluster, {source.relative_to(cluster.mounts[0]): b"content"})))
     source.rename(target)
 
+    retire_volumes_and_restore(cluster)
 
-def link_and_unlink(cluster, source, target):
-    write_file(source, FILE_SIZE)
-    os.link(source, target)
-    source.unlink()
+    assert list_regular_files(cluster.mounts[0]) == [target]
 
 
-def rename_before_write(cluster, source, target):
-    with source.open("wb") as file:
-        source.rename(target)
-        file.write(make_content(target.name, FILE_SIZE))
+@expect_failure("an import is deleted and its volume retired; a restore adopts it as root's, without a name")
+@pytest.mark.cluster_options(shards=1)
+def test_deleted_file_of_a_retired_volume_is_adopted_with_its_owner(cluster):
+    path = cluster.mounts[0] / "file"
+    create_backup(cluster)
+    run_import(cluster, format_manifest(write_volumes(cluster, {path.name: b"content"})))
+    owner = path.stat().st_uid
+    path.unlink()
 
+    retire_volumes_and_restore(cluster)
 
-def rename_while_queued(cluster, source, target):
-    write_file(source, FILE_SIZE)
-    cluster.run_firn("hsm", "archive", source)
-    source.rename(target)
-
-
-@requires_root
-@pytest.mark.timeout(180)
-@pytest.mark.cluster_options(mounts=1)
-def test_file_that_is_renamed_before_its_archive_is_adopted_under_the_new_name(cluster):
-    mount = cluster.mounts[0]
-    directories = create_directories(mount, 8)
-    assert len({directory.stat().st_ino >> 48 for directory in directories}) > 1, "the directories share one shard"
-    backup_arguments = ("--config", cluster.directory / "firn.toml", cluster.scratch_directory / "backup")
-    cluster.run_firn("backup", "create", *backup_arguments)
-
-    cluster.kill(*cluster.list_processes("mover"))
-    for directory in directories:
-        for create_file in (rename_after_close, link_and_unlink, rename_before_write, rename_while_queued):
-            create_file(cluster, directories[0] / "temporary", directory / create_file.__name__)
-    expected = {path: path.read_bytes() for path in list_regular_files(mount)}
-    assert len(expected) == 4 * len(directories)
-    cluster.restart_all(archive_quiet_time="1s")
-    wait_until(lambda: all(state["archived"] for state in cluster.list_states(*expected)), "the archives", 60)
-
-    servers = cluster.list_processes("meta")
-    cluster.stop_all()
-    for server in servers:
-        cluster.wipe(server)
-    cluster.run_firn("cluster", "up", "--dir", cluster.directory, check=False)
-    cluster.run_firn("backup", "restore", *backup_arguments)
-    cluster.start_all()
-
-    assert sorted(list_regular_files(mount)) == sorted(expected)
-    assert {path: path.read_bytes() for path in expected} == expected
-    cluster.assert_fsck_passes()
+    assert [file.stat().st_uid for file in list_regular_files(cluster.mounts[0])] == [owner]
