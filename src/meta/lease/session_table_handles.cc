@@ -11,7 +11,7 @@ namespace {
 // A query can be lost, or ignored at first.
 constexpr Duration kQueryInterval = 100ms;
 
-// For a writer that answers, but has not committed its buffer.
+// A change waits this long for a writer that answers, but has not committed its buffer. A read waits until it fails.
 constexpr Duration kRecallTimeout = kRequestTimeout / 2;
 
 }  // namespace
@@ -48,11 +48,17 @@ void SessionTable::ReassertHandle(uint64_t session_id, const pb::Handle& handle)
 
 void SessionTable::RevokePages(Fid fid, const Requester& requester, const std::shared_ptr<PendingChange>& change) {
   const TimePoint now = GetNow();
-  for (const uint64_t session_id : handles_.TakePageHolders(requester.session_id, fid)) {
+  const pb::Attributes* file = requester.attributes;
+  const auto size = file != nullptr && file->fid() == fid ? std::optional(file->size()) : std::nullopt;
+  for (const uint64_t session_id : handles_.TakePageHolders(requester.session_id, fid, size)) {
     Session* session = FindSession(session_id);
     if (session == nullptr || session->record.client_id() == requester.origin.client_id()) continue;
     RevocationQueue::Revocation revocation{.lease_expiry = now + lease_duration_};
     *revocation.message.mutable_lease() = MakeInodeLease(fid, pb::LEASE_LAYOUT);
+    if (size) {
+      revocation.message.set_file_size(*size);
+      revocation.message.set_data_version(file->data_version());
+    }
     if (!session->probes.IsSlow() && !session->IsPollLate(now)) {
       revocation.changes = {change};
       session->revocations.ExtendWait(now + session_lease_duration_ / 2);
@@ -68,6 +74,7 @@ pb::WriteMode SessionTable::GetMaxWriteMode(uint64_t session_id, Fid fid) const 
 }
 
 HandleTable::Recall& SessionTable::QueryWriter(uint64_t writer_id, Fid fid, pb::WriteMode mode) {
+  handles_.RecordPageHolder(writer_id, fid);  // Its writes have cached pages without a read of the layout.
   HandleTable::Recall& recall = handles_.StartRecall(writer_id, fid, mode);
   const TimePoint now = GetNow();
   if (now < recall.next_query_time) return recall;
@@ -92,7 +99,7 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
   Session* writer = FindSession(writer_id);
   if (writer == nullptr) {
     const bool may_be_detached = !AreHandlesKnown() && handles_.GetWriteMode(session_id, fid) < pb::WRITE_SOLE;
-    const TimePoint deadline = start_time_ + silence_timeout;
+    const TimePoint deadline = start_time_ + std::max(silence_timeout, kWriteModeDuration);
     return may_be_detached && now < deadline ? std::optional(deadline) : std::nullopt;
   }
   HandleTable::Recall& recall = QueryWriter(writer_id, fid, mode);
@@ -101,7 +108,7 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
     recall.start_time = now;
   } else {
     recall.has_timed_out |= now >= recall.start_time + kRecallTimeout;
-    if (!recall.has_timed_out) return recall.next_query_time;
+    if (is_read || !recall.has_timed_out) return recall.next_query_time;
   }
   if (is_read || writer->is_probably_dead) handles_.RecordStaleReader(writer_id, fid);
   return std::nullopt;
