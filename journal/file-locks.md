@@ -64,7 +64,7 @@ Three details came from following SQLite's steps. Two mounts can both take the l
 the file, so the first lock *after* a mapping decides, and the loser gets `ENOLCK`: it holds a lock, and waiting could
 deadlock. The last connection checkpoints at close without any lock on the index, so a refusal drops the mount's pages.
 And SQLite closes the index before the log, whose writes are still buffered under `synchronous=normal`, so the last
-unlock of a mapped file first commits all of the mount's writes.
+unlock of a mapped file first committed all of the mount's writes. [Recalls have replaced that](bug-lost-writeback-errors.md).
 
 ### A mapping made after the lock
 
@@ -85,7 +85,7 @@ changes a page without a fill: cached writes, holes and earlier writebacks. Othe
 Each differing run is an extent, and changing every eighth byte of 40 MiB would make 5 million. So a writeback with over
 64 runs takes a lock of its own, which excludes other mounts' writers as a mapping's does, merges the runs into the file's
 content and writes one range. That test takes 1.9 s, against 1.3 s with whole pages (one run each, on a loaded machine). If
-another mount holds an exclusive lock, the runs are written one by one.
+another mount holds an exclusive lock, the runs are written one by one. [A version check has replaced that lock](bug-late-writebacks.md).
 
 ## Bugs that tests found
 

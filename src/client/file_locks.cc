@@ -109,8 +109,6 @@ Task<> FileLocks::ReportLateUnlocks() {
 Task<Result<LockResult>> FileLocks::SendChange(const pb::FileLock& lock) {
   // A failure of these writes is reported by their handles.
   std::ignore = co_await writer_.Flush(kNoDeadline);
-  // The mapping may index other files, such as SQLite's write-ahead log, and the next holder may be on another mount.
-  if (is_mapped_ && IsFullUnlock(lock) && !lock.is_flock()) co_await flush_all_files_();
   pb::Mutation mutation;
   *mutation.mutable_set_lock()->mutable_lock() = lock;
   mutation.mutable_set_lock()->set_lock_session_id(session_id_);

@@ -27,8 +27,7 @@ class FileLocks {
     std::optional<LockRanges> previous;  // Set when it is sent: what the owner had on its range.
   };
 
-  FileLocks(FileContext& context, Fid fid, FileWriter& writer, std::function<Task<>()> flush_all_files)
-      : context_(context), fid_(fid), writer_(writer), flush_all_files_(std::move(flush_all_files)) {}
+  FileLocks(FileContext& context, Fid fid, FileWriter& writer) : context_(context), fid_(fid), writer_(writer) {}
 
   void RecordMapping() { is_mapped_ = true; }
 
@@ -78,7 +77,6 @@ class FileLocks {
   FileContext& context_;
   const Fid fid_;
   FileWriter& writer_;
-  const std::function<Task<>()> flush_all_files_;
   absl::btree_map<OwnerKey, Owner> owners_;
   Changes changes_;
   absl::btree_set<uint64_t> awaited_closes_;  // The numbers of the running calls of AwaitClose.

@@ -160,6 +160,15 @@ void Session::EndReservation(Fid fid, uint64_t reservation) {
   state_changed_.NotifyAll();
 }
 
+void Session::RecordBufferedWrite() {
+  short_polls_end_time_ = GetNow() + kMaxSessionPollDuration;
+  if (IsPollTooLong()) state_changed_.NotifyAll();
+}
+
+bool Session::IsPollTooLong() const {
+  return GetNow() < short_polls_end_time_ && poll_timeout_time_ > GetNow() + kPollAttemptTimeout;
+}
+
 Task<> Session::ReportPendingUnlock(Fid fid) {
   const auto schedule_poll = [this] {
     have_pending_unlocks_changed_ = true;
@@ -186,7 +195,7 @@ Task<> Session::Run() {
     } else {
       if (acknowledged_sequences_.empty()) next_poll_time_ = kNoDeadline;
       const bool can_poll = poll_count_ < kMaxOutstandingPolls;
-      const bool is_urgent = handles_.HasUrgentCloses() || have_pending_unlocks_changed_;
+      const bool is_urgent = handles_.HasUrgentCloses() || have_pending_unlocks_changed_ || IsPollTooLong();
       if (poll_count_ == 0 || (can_poll && (next_poll_time_ <= GetNow() || is_urgent))) {
         pb::PollRequest request = MakePollRequest();
         handles_.MoveClosesTo(request);
@@ -269,6 +278,7 @@ Task<> Session::Attach() {
     create.set_handle_sequence(handle_sequence);
   }
   co_await Poll(std::move(request));
+  if (context_.options.observer != nullptr) context_.options.observer->RecordAttach(shard_);
 }
 
 pb::PollRequest Session::MakePollRequest() {
@@ -287,8 +297,10 @@ Task<> Session::Poll(pb::PollRequest request) {
   };
   const auto is_current = [&] { return request.session().session_id() == id_ && term_ == announced_term_; };
   while (is_current()) {
-    request.set_wait_ms(ToMilliseconds(poll_duration_));
-    const Duration timeout = poll_duration_ + kPollMargin;
+    const Duration duration = GetNow() < short_polls_end_time_ ? kLongPollDuration : poll_duration_;
+    request.set_wait_ms(ToMilliseconds(duration));
+    const Duration timeout = duration + kPollMargin;
+    poll_timeout_time_ = GetNow() + timeout;
     const TimePoint deadline = GetNow() + timeout + kPollAttemptTimeout + context_.router.GetExtraTimeout();
     const TimePoint send_time = GetNow();
     auto response = co_await context_.router.Call(shard_, methods::kPoll, request, deadline, timeout);
@@ -331,7 +343,8 @@ Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay
     co_await observer->RefreshOwner(revocation.lease().fid());
   } else if (observer != nullptr && !IsProbeOrAnnouncement(revocation)) {
     if ((revocation.lease().bits() & pb::LEASE_LAYOUT) != 0 && revocation.own_request_id() == 0)
-      co_await observer->InvalidateContent(revocation.lease().fid());
+      co_await observer->InvalidateContent(revocation.lease().fid(),
+                                           {revocation.file_size(), revocation.data_version()});
     const auto call = context_.kernel_call_ids.find(revocation.own_request_id());
     co_await observer->InvalidateLease(std::move(*revocation.mutable_lease()),
                                        call == context_.kernel_call_ids.end() ? 0 : call->second);

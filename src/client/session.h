@@ -74,6 +74,8 @@ class Session {
 
   void ReleaseHandle(Fid fid);
   void EndReservation(Fid fid, uint64_t reservation);
+  // Keeps the polls short for some seconds. A new leader waits only briefly for the sessions that buffer writes.
+  void RecordBufferedWrite();
 
   // Lists `fid` in PollRequest.pending_unlocks until the task is cancelled.
   Task<> ReportPendingUnlock(Fid fid);
@@ -130,6 +132,7 @@ class Session {
 
   Task<> Run();
   bool IsIdle() const;
+  bool IsPollTooLong() const;
   Task<> Open();
   Task<> Close();
   Task<> Attach();
@@ -162,6 +165,8 @@ class Session {
   bool is_reachable_ = true;      // False from a failed poll until the next response.
   int poll_count_ = 0;
   Duration poll_duration_ = kLongPollDuration;
+  TimePoint short_polls_end_time_;
+  TimePoint poll_timeout_time_;  // Of the latest poll.
   int call_count_ = 0;
   TimePoint last_use_time_;
   TimePoint next_poll_time_ = kNoDeadline;  // When to poll although a poll is outstanding.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,11 @@ namespace firn {
 
 class ChunkClient;
 
+struct FileVersion {
+  uint64_t size = 0;
+  uint64_t data_version = 0;
+};
+
 // A cache above the client, such as the kernel's, that holds metadata under the client's leases. The client has
 // dropped its own copy when it calls a method, and acknowledges once the task has ended. The task must end in bounded
 // time without any request to a server.
@@ -24,8 +30,10 @@ class CacheObserver {
   // `kernel_call_id` is that of the Caller whose running call caused the revocation, or 0.
   virtual Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) = 0;
   virtual Task<> InvalidateShard(ShardId shard) = 0;
-  // Another client may have changed the content of `fid`.
-  virtual Task<> InvalidateContent(Fid /*fid*/) { co_return; }
+  // Another client may have changed the content of `fid`. `version` is set if the size is new to this reader.
+  virtual Task<> InvalidateContent(Fid /*fid*/, FileVersion /*version*/) { co_return; }
+  // The shard knows this client's handles again. It may not have reported earlier changes of their content.
+  virtual void RecordAttach(ShardId /*shard*/) {}
   // Another client has changed the owner or the group of `fid`. Unlike the others, this task may read the inode.
   virtual Task<> RefreshOwner(Fid /*fid*/) { co_return; }
 };
@@ -102,6 +110,11 @@ struct WriteOptions {
   bool is_coherent = false;
   // The dirty pages of a mapping. Nobody can repeat this write, so no earlier failure refuses it.
   bool is_writeback = false;
+  // The writeback also has bytes that the mapping has not changed. Its commit fails with STALE if another client has
+  // changed its range since Client::RecordCurrentPages.
+  bool has_unchanged_bytes = false;
+  // The same for bytes that were read from this version of the file.
+  std::optional<uint64_t> read_data_version;
   // The write may be an append at an outdated size. Its commit fails with STALE instead of replacing any data.
   bool must_not_replace = false;
   // The same, and the file must reach its offset. Only checked for a write that waits for its commit.

@@ -15,6 +15,8 @@ class WriteErrors {
   // A write has failed, but may still be committed. Its caller may have seen only a short count, so the next write
   // fails too.
   void RecordUnknownOutcome(const Status& error) { error_ = next_write_error_ = error; }
+  // Successful writes are stored, but another client's read has missed them.
+  void RecordLateCommit(const Status& error) { error_ = error; }
 
   // The error with which a write must fail.
   Status TakeWriteError() {

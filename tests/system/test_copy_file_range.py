@@ -5,13 +5,9 @@ import os
 import pytest
 
 from support.files import append_bytes
-from support.marks import expect_failure
 
 
-@pytest.mark.parametrize(
-    "method",
-    ["read", pytest.param("copy", marks=expect_failure("copy_file_range ends at an outdated size", strict=False))],
-)
+@pytest.mark.parametrize("method", ["read", "copy"])
 def test_open_descriptor_sees_the_file_grow(directories, method):
     first_path, second_path = (directory / "file" for directory in directories)
     first_path.touch()

@@ -99,7 +99,6 @@ def test_killed_mount_exits_beside_dirty_pages(cluster):
         wait_until(lambda: has_exited(mount.pid), "the exit of the mount", timeout=10)
 
 
-@expect_failure("SIGTERM commits only the dirty pages that take under 10 s, one commit for each", strict=False)
 def test_sigterm_commits_many_dirty_pages(cluster):
     mount = cluster.get_process("mount-0")
     with start_program(cluster, "none", "sleep"):

@@ -23,7 +23,6 @@ def test_lock_on_a_directory_excludes_another_mount(directories):
         os.close(contender)
 
 
-@expect_failure("sendfile through an open descriptor ends at an outdated size", strict=False)
 def test_sendfile_sees_the_file_grow(directories, tmp_path):
     first_path, second_path = (directory / "file" for directory in directories)
     first_path.write_bytes(b"first")

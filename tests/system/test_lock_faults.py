@@ -12,7 +12,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import call_within, start_call
 
 UNLOCK_TIMEOUT = 8
@@ -50,10 +50,7 @@ def test_lock_survives_a_short_pause_beside_a_mount_with_the_same_path(cluster):
     assert (contender.returncode, holder.returncode) == (3, 0)
 
 
-@pytest.mark.parametrize(
-    "other_size",
-    [0, pytest.param(100 * KIB, marks=expect_failure("an unlock waits for the writes to other files", strict=False))],
-)
+@pytest.mark.parametrize("other_size", [0, 100 * KIB])
 def test_unlock_of_a_mapped_file_does_not_wait_for_other_files(cluster, other_size):
     path = cluster.mounts[0] / "file"
     path.write_bytes(b"inline data")

@@ -11,7 +11,6 @@ import time
 import pytest
 
 from support.client_load import ClientLoad
-from support.marks import expect_failure
 from support.waiting import wait_until
 
 PAGE_SIZE = mmap.PAGESIZE
@@ -21,11 +20,6 @@ INVALIDATION_SECONDS = 1
 
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
-
-
-def parametrize_trigger(name, bug):
-    """Runs a test without its trigger, and with it as an expected failure."""
-    return pytest.mark.parametrize(name, [False, pytest.param(True, marks=expect_failure(bug, strict=False))])
 
 
 @contextlib.contextmanager
@@ -54,7 +48,7 @@ def write_and_sync(path, content, offset=0):
         os.fsync(descriptor)
 
 
-@parametrize_trigger("sets_mode", "after a write-only descriptor's write and fchmod, a mapping undoes a later write")
+@pytest.mark.parametrize("sets_mode", [False, True])
 def test_page_of_a_write_only_descriptor_does_not_undo_a_write(directories, sets_mode):
     path, other_path = (directory / "file" for directory in directories)
     with open(path, "wb", buffering=0) as creator:
@@ -69,7 +63,7 @@ def test_page_of_a_write_only_descriptor_does_not_undo_a_write(directories, sets
     assert other_path.read_bytes()[:3] == b"AB0"
 
 
-@parametrize_trigger("sets_mode", "after a write-only descriptor's write and fchmod, a new open reads replaced bytes")
+@pytest.mark.parametrize("sets_mode", [False, True])
 def test_new_open_does_not_read_the_page_of_a_write_only_descriptor(directories, sets_mode):
     path, other_path = (directory / "file" for directory in directories)
     with open(path, "wb", buffering=0) as creator:
@@ -81,7 +75,7 @@ def test_new_open_does_not_read_the_page_of_a_write_only_descriptor(directories,
             assert file.read(3) == b"new"
 
 
-@parametrize_trigger("writes_page", "a page that a write has cached is not invalidated, and a store into it is lost")
+@pytest.mark.parametrize("writes_page", [False, True])
 def test_mapping_of_a_written_page_follows_another_mount(directories, writes_page):
     path, other_path = (directory / "file" for directory in directories)
     path.write_bytes(b"0" * PAGE_SIZE)
@@ -98,7 +92,7 @@ def test_mapping_of_a_written_page_follows_another_mount(directories, writes_pag
     assert (mapped_byte, other_path.read_bytes()[:1]) == (b"B", b"A")
 
 
-@parametrize_trigger("calls_stat", "close commits no mapped page that was written back through another descriptor")
+@pytest.mark.parametrize("calls_stat", [False, True])
 def test_closed_store_survives_a_crash_beside_a_second_mapping(cluster, calls_stat):
     path, other_path = (mount / "file" for mount in cluster.mounts)
     mount = cluster.list_processes("mount")[0]
@@ -116,7 +110,7 @@ def test_closed_store_survives_a_crash_beside_a_second_mapping(cluster, calls_st
     assert other_path.read_bytes()[:1] == b"A"
 
 
-@parametrize_trigger("omits_stat", "a mapping gives SIGBUS for bytes that another mount has appended")
+@pytest.mark.parametrize("omits_stat", [False, True])
 def test_mapping_covers_bytes_that_another_mount_has_appended(directories, omits_stat):
     path, other_path = (directory / "file" for directory in directories)
     path.write_bytes(b"0" * PAGE_SIZE)
@@ -136,7 +130,6 @@ assert ctypes.string_at(address + mmap.PAGESIZE, 1) == b"1"
     subprocess.run([sys.executable, "-c", program], check=True)
 
 
-@expect_failure("after a pause of over 30 s, a mapping keeps the bytes that another mount has replaced", strict=False)
 def test_mapping_follows_a_write_during_an_expired_session(cluster):
     path, other_path = (mount / "file" for mount in cluster.mounts)
     other_path.write_bytes(b"0" * PAGE_SIZE)
@@ -161,7 +154,7 @@ def test_buffered_write_does_not_survive_a_later_truncation(cluster, appends):
     assert other_path.read_bytes() == b"new\n"
 
 
-@parametrize_trigger("has_many_ranges", "a writeback with over 64 changed ranges undoes another mount's other bytes")
+@pytest.mark.parametrize("has_many_ranges", [False, True])
 def test_scattered_stores_keep_the_bytes_of_another_mount(shared_cluster, directories, has_many_ranges):
     """Consecutive floating-point values differ in only some bytes, so each element is a changed range."""
     path, other_path = (directory / "file" for directory in directories)
@@ -187,7 +180,6 @@ for value in itertools.count(1):
 
 
 @pytest.mark.cluster_options(shards=1)
-@expect_failure("with many clients, stat misses a healthy mount's buffered write after a failover", strict=False)
 def test_buffered_write_is_visible_after_a_failover_with_many_clients(cluster):
     """The duration of a poll grows with the number of sessions, so the writer finds the new leader late."""
     load = ClientLoad(cluster, "churn", clients=1000, threads=1, readers=1, files_per_round=1, live_files=1)

@@ -8,7 +8,7 @@ import os
 import pytest
 
 from support.errors import get_errno
-from support.marks import KERNEL_VERSION, expect_failure
+from support.marks import KERNEL_VERSION
 
 SIZE = 2 * mmap.PAGESIZE
 
@@ -39,7 +39,6 @@ def test_unmapped_store_does_not_replace_a_later_write(directories):
     assert [path.read_bytes()[:4] for path in paths] == [b"BBBB"] * 2
 
 
-@expect_failure("a paused mount's dirty page undoes another mount's write to other bytes of it", strict=False)
 def test_page_of_a_paused_mount_does_not_undo_a_write(cluster):
     paths = [mount / "file" for mount in cluster.mounts]
     mount = cluster.get_process("mount-0")
@@ -53,7 +52,6 @@ def test_page_of_a_paused_mount_does_not_undo_a_write(cluster):
     assert paths[1].read_bytes()[4:] == b"BBBB"
 
 
-@expect_failure("after another mount's write, a read beside many dirty pages gives ETIMEDOUT", strict=False)
 def test_read_succeeds_beside_dirty_pages_and_another_writer(directories):
     paths = [directory / "file" for directory in directories]
     size = 4096 * mmap.PAGESIZE

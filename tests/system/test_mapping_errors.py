@@ -8,9 +8,6 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB
-from support.marks import expect_failure
-
-LOST_ERROR = expect_failure("msync and fsync succeed although a full tier has refused the stores", strict=False)
 
 
 def fill_tier(file):
@@ -21,9 +18,7 @@ def fill_tier(file):
 
 
 @pytest.mark.cluster_options(fast_tier_capacity="8MiB", max_inline_file_size="0B")
-@pytest.mark.parametrize(
-    "writeback_cause", ["msync", pytest.param("stat", marks=LOST_ERROR), pytest.param("unlock", marks=LOST_ERROR)]
-)
+@pytest.mark.parametrize("writeback_cause", ["msync", "stat", "unlock"])
 def test_refused_stores_are_reported(cluster, writeback_cause):
     path, other_path = (mount / "file" for mount in cluster.mounts)
     path.write_bytes(b"0" * MIB)

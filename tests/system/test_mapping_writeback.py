@@ -14,7 +14,6 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.files import KIB, MIB, assert_same_bytes
-from support.marks import expect_failure
 from support.processes import has_exited
 from support.waiting import wait_until
 
@@ -147,7 +146,6 @@ def test_new_open_does_not_read_a_failed_writeback(cluster):
 
 
 @SMALL_TIER
-@expect_failure("a close that reports a failed writeback keeps the fcntl locks", strict=False)
 def test_close_ends_locks_although_its_writeback_fails(cluster):
     first_path, second_path = create_shared_file(cluster.mounts, b"0" * MIB)
     with second_path.open("r+b") as second_file, first_path.open("r+b", buffering=0) as file, fill_tier(cluster):

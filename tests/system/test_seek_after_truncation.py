@@ -5,7 +5,6 @@ import random
 import threading
 import time
 
-from support.marks import expect_failure
 from support.waiting import map_in_parallel
 
 MAX_SIZE = 5000
@@ -13,7 +12,6 @@ ROUND_SECONDS = 0.02
 TEST_SECONDS = 15
 
 
-@expect_failure("after sendfile beside truncations, two seeks to the end deadlock until ETIMEDOUT", strict=False)
 def test_concurrent_seeks_succeed_after_sendfile_beside_truncations(directories):
     path, other_path = (directory / "file" for directory in directories)
     path.write_bytes(b"1" * MAX_SIZE)

@@ -9,7 +9,7 @@ import time
 
 from support import partition
 from support.files import MIB, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import start_call
 
 WRITER_PROGRAM = """
@@ -116,7 +116,6 @@ sys.stdin.read()
 
 
 @requires_root
-@expect_failure("a store whose msync has failed in a partition replaces later fsynced data", strict=False)
 def test_failed_msync_does_not_replace_later_data(stopped_cluster):
     cluster = stopped_cluster
     partition.create_network_namespace(cluster)

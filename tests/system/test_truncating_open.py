@@ -6,15 +6,13 @@ import time
 
 import pytest
 
-from support.marks import expect_failure
 from support.waiting import start_call
 
 RECORD_OFFSET = 5000
 RECORD = b"record"
-STALE_SIZE = expect_failure("after O_TRUNC beside a write, read and SEEK_END use too small a size", strict=False)
 
 
-@pytest.mark.parametrize("truncation", ["ftruncate", pytest.param("open", marks=STALE_SIZE)])
+@pytest.mark.parametrize("truncation", ["ftruncate", "open"])
 def test_size_is_current_after_a_truncation_beside_a_write(directory, truncation):
     path = directory / "file"
     path.touch()

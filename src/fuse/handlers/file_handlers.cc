@@ -85,7 +85,8 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
                          .cache = cache,
                          .was_released = was_released,
                          .may_wait_before_read = may_wait_before_read,
-                         .is_executed = (info.flags & kExecuteFlag) != 0};
+                         .is_executed = (info.flags & kExecuteFlag) != 0,
+                         .reported_error_number = writeback_errors_.GetNumberAtOpen(file.attributes.fid())};
   if (cache.is_direct)
     files_[file.handle].retry_guard = std::make_shared<RetryGuard>(file.attributes.fid(), GetMinFullRequestSize());
   const Result<bool> keeps_pages = co_await page_cache_.PrepareOpen(file.attributes, cache, kind, request.GetThread());
@@ -124,6 +125,12 @@ Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
 
 Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   Request request(handle, "open", fid);
+  if (page_cache_.IsWritebackCall(request.GetRawThread(), fid)) {
+    info.fh = WritebackCalls::kHandle;
+    info.keep_cache = info.noflush = 1;
+    fuse_reply_open(request.TakeHandle(), &info);
+    co_return;
+  }
   if ((info.flags & O_TRUNC) != 0) request.HoldInodeLock();
   request.EndInodeWait(fid, WaitEnd::kOpen);
   RecordOpener(request, info.flags);
@@ -292,7 +299,7 @@ Task<> FileHandlers::RefuseCopy(fuse_req_t handle, FileHandle source) {
 
 Task<> FileHandlers::Release(fuse_req_t handle, FileHandle file) {
   fuse_reply_err(handle, 0);
-  return CloseFile(file);
+  if (file != WritebackCalls::kHandle) co_await CloseFile(file);
 }
 
 }  // namespace firn

@@ -9,6 +9,7 @@
 #include "fuse/callers/write_call.h"
 #include "fuse/handlers/inode_replier.h"
 #include "fuse/handlers/mapped_page_writer.h"
+#include "fuse/handlers/writeback_errors.h"
 #include "fuse/kernel/failed_fills.h"
 #include "runtime/worker_pool.h"
 
@@ -84,6 +85,7 @@ class FileHandlers {
     bool was_released = false;
     bool may_wait_before_read = false;  // See WaitBeforeCachedRead.
     bool is_executed = false;
+    uint64_t reported_error_number = 0;  // See WritebackErrors.
     bool has_written = false;
     bool has_unsynced_write = false;  // Without O_DSYNC, since the last fsync.
     std::optional<IncompleteAppend> append;
@@ -159,6 +161,7 @@ class FileHandlers {
   InodeReplier& replier_;
   FaultSuspender& faults_;
   absl::flat_hash_map<FileHandle, OpenFile> files_;
+  WritebackErrors writeback_errors_;
   // The running truncations of opens, during which the kernel lets writes run. No data version is known for those.
   absl::btree_multiset<Fid> truncated_fids_;
   FailedFills failed_fills_;

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
+#include "common/transient_errors.h"
+
 namespace firn {
 namespace {
 
@@ -9,6 +13,7 @@ namespace {
 constexpr uint64_t kMaxGenerationSize = 16 * kMiB;
 // Each range becomes an extent, so a writeback with more is merged with the file's content if possible.
 constexpr size_t kMaxSeparateRangeCount = 64;
+constexpr int kMaxMergeAttemptCount = 4;
 
 constexpr Duration kWriteBackTimeout = kRequestTimeout / 2;
 // A failed write keeps its last page locked until the reply, unless that page is valid.
@@ -20,6 +25,12 @@ uint64_t GetPageOffset(uint64_t offset) { return offset - offset % GetPageSize()
 
 MappedPageWriter::MappedPageWriter(Client& client, PageCache& page_cache) : client_(client), page_cache_(page_cache) {
   client.SetRecallCallback([this](Fid fid) { return PrepareRecall(fid); });
+  client.SetDataChangeCallback([this](Fid fid) { HandleDataChange(fid); });
+}
+
+MappedPageWriter::~MappedPageWriter() {
+  client_.SetRecallCallback(nullptr);
+  client_.SetDataChangeCallback(nullptr);
 }
 
 std::shared_ptr<MappedPageWriter::File> MappedPageWriter::GetOrCreateFile(Fid fid) {
@@ -41,23 +52,36 @@ void MappedPageWriter::EraseLockedRanges(File& file, const pb::FileLock& lock) {
 Task<Status> MappedPageWriter::StartSnapshots(Fid fid, TimePoint deadline) {
   const std::shared_ptr<File> state = GetOrCreateFile(fid);
   state->takes_snapshots = true;
-  if (state->has_all_snapshots) co_return Status();
-  FIRN_CO_RETURN_IF_ERROR(co_await page_cache_.DropPages(fid, deadline));
-  state->has_all_snapshots = state->takes_snapshots;
-  co_return Status();
+  if (!state->has_all_snapshots) invalidations_.Spawn(DropPagesWithoutSnapshot(fid, state));
+  if (!state->is_starting_snapshots || co_await state->snapshots_started.Wait(deadline)) co_return Status();
+  co_return Status(pb::TIMED_OUT, "the kernel has not dropped the cached pages of the file");
+}
+
+Task<> MappedPageWriter::DropPagesWithoutSnapshot(Fid fid, std::shared_ptr<File> state) {
+  if (std::exchange(state->is_starting_snapshots, true)) co_return;
+  state->takes_snapshots = true;
+  std::ignore = co_await page_cache_.DropPages(fid);
+  state->has_all_snapshots = true;
+  state->is_starting_snapshots = false;
+  state->snapshots_started.NotifyAll();
 }
 
 Task<> MappedPageWriter::PrepareRecall(Fid fid) {
-  if (!page_cache_.MayBeMappedForWriting(fid)) co_return;
-  const std::shared_ptr<File> state = GetOrCreateFile(fid);
-  state->is_preparing_recall = true;
-  std::ignore = co_await StartSnapshots(fid, GetNow() + kWriteBackTimeout);
-  state->is_preparing_recall = false;
+  if (page_cache_.MayBeMappedForWriting(fid)) std::ignore = co_await StartSnapshots(fid, GetNow() + kWriteBackTimeout);
+}
+
+// After a session has expired, no recall precedes the change.
+void MappedPageWriter::HandleDataChange(Fid fid) {
+  page_cache_.MarkPagesStale(fid);
+  const std::shared_ptr<File> state = FindFile(fid);
+  if (state && state->has_writable_open && !state->has_all_snapshots)
+    invalidations_.Spawn(DropPagesWithoutSnapshot(fid, state));
 }
 
 bool MappedPageWriter::RecordOpen(Fid fid) {
-  if (!client_.MayHaveOtherWriter(fid)) return false;
   File& state = *GetOrCreateFile(fid);
+  if (!std::exchange(state.has_writable_open, true)) client_.RecordCurrentPages(fid);
+  if (!client_.MayHaveOtherWriter(fid)) return false;
   state.takes_snapshots = true;
   return !state.has_all_snapshots;
 }
@@ -87,21 +111,39 @@ Task<> MappedPageWriter::UndoCachedWrite(Fid fid, uint64_t offset, uint64_t leng
   co_await is_done.TakeUntil(GetNow() + kLockedPageTimeout);
 }
 
+Task<Status> MappedPageWriter::HoldWritebacks(File& file, TimePoint deadline) {
+  ++file.hold_count;
+  while (file.running_write_count > 0) {
+    if (!co_await file.write_finished.Wait(deadline))
+      co_return Status(pb::UNAVAILABLE, "a writeback of the file is not committed yet");
+  }
+  co_return Status();
+}
+
+void MappedPageWriter::ReleaseWritebacks(File& file) {
+  --file.hold_count;
+  file.hold_ended.NotifyAll();
+}
+
+Task<Status> MappedPageWriter::RunAllocation(Fid fid, Task<Status> allocation) {
+  if (!page_cache_.MayBeMappedForWriting(fid)) co_return co_await allocation;
+  const std::shared_ptr<File> state = GetOrCreateFile(fid);
+  Status status = co_await HoldWritebacks(*state, GetNow() + kRequestTimeout);
+  if (status.ok()) status = co_await allocation;
+  ReleaseWritebacks(*state);
+  co_return status;
+}
+
 // No page can become dirty again before the reply, because a fill beyond the new size waits for the inode's lock.
 Task<Result<pb::Attributes>> MappedPageWriter::RunTruncation(Fid fid, Task<Result<pb::Attributes>> truncation) {
   if (!page_cache_.MayBeMappedForWriting(fid)) co_return co_await truncation;
   const std::shared_ptr<File> state = GetOrCreateFile(fid);
-  ++state->truncation_count;
-  const TimePoint deadline = GetNow() + kWriteBackTimeout;
-  while (state->running_write_count > 0 && co_await state->write_finished.Wait(deadline)) {
-  }
-  Result<pb::Attributes> attributes = Status(pb::UNAVAILABLE, "a writeback of the file is not committed yet");
-  if (state->running_write_count == 0) attributes = co_await truncation;
+  const Status status = co_await HoldWritebacks(*state, GetNow() + kWriteBackTimeout);
+  Result<pb::Attributes> attributes = status.ok() ? co_await truncation : Result<pb::Attributes>(status);
   const Future<bool> is_done;
   if (attributes.ok())
     invalidations_.Spawn(DiscardRange(fid, state, {0, kMaxFileSize}, GetNow() + kWriteBackTimeout, is_done));
-  --state->truncation_count;
-  state->truncated.NotifyAll();
+  ReleaseWritebacks(*state);
   if (attributes.ok()) co_await is_done.Take();
   co_return attributes;
 }
@@ -109,7 +151,7 @@ Task<Result<pb::Attributes>> MappedPageWriter::RunTruncation(Fid fid, Task<Resul
 Task<> MappedPageWriter::PrepareUnlock(Fid fid, pb::FileLock lock) {
   const std::shared_ptr<File> state = FindFile(fid);
   if (state && !lock.is_flock()) EraseLockedRanges(*state, lock);
-  std::ignore = co_await (state ? page_cache_.DropPages(fid) : page_cache_.WriteBack(fid));
+  std::ignore = co_await (state && state->takes_snapshots ? page_cache_.DropPages(fid) : page_cache_.WriteBack(fid));
   // Before Linux 6.16, that does not wait for a writeback that munmap has started.
   while (state && state->running_write_count > 0) co_await state->write_finished.Wait();
 }
@@ -159,12 +201,14 @@ void MappedPageWriter::RecordFill(Fid fid, uint64_t offset, std::string_view dat
     state->generation_size += page_size;
   }
   if (state->generation_size <= kMaxGenerationSize || state->is_evicting) return;
-  if (state->has_uncached_change || !state->lock_handles.empty() || client_.MayHaveOtherWriter(fid)) {
+  if (state->has_uncached_change || !state->lock_handles.empty() || client_.MayHaveOtherWriter(fid) ||
+      page_cache_.IsDroppingPages(fid)) {
     invalidations_.Spawn(EvictSnapshots(fid, state));
   } else {
     state->takes_snapshots = state->has_all_snapshots = false;
     state->snapshots.clear();
     state->generation_size = 0;
+    client_.RecordCurrentPages(fid);
   }
 }
 
@@ -227,21 +271,37 @@ std::vector<MappedPageWriter::Range> MappedPageWriter::FindChanges(const File& f
 
 Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t offset, std::string_view data) {
   client_.RecordMapping(file);
-  page_cache_.RecordWriteBack(fid);
   const std::shared_ptr<File> state = GetOrCreateFile(fid);
+  page_cache_.RecordWriteBack(fid, offset, data.size(), /*is_alone=*/state->running_write_count == 0);
   std::string copy(data);
-  while (state->truncation_count > 0) co_await state->truncated.Wait();
+  while (state->hold_count > 0) co_await state->hold_ended.Wait();
   ++state->running_write_count;
   const Status status = co_await CommitPages(fid, *state, file, offset, std::move(copy));
   --state->running_write_count;
   state->write_finished.NotifyAll();
-  if (!status.ok()) page_cache_.RecordFailedWriteBack(fid, offset, data.size());
+  if (status.ok()) {
+    page_cache_.RecordCommittedWriteBack(fid);
+  } else {
+    spdlog::warn("the writeback of {} bytes at offset {} of FID {:#x} failed: {}", data.size(), offset, fid,
+                 status.ToString());
+    page_cache_.RecordFailedWriteBack(fid, offset, data.size());
+  }
   co_return status;
+}
+
+// With has_all_snapshots, only the pages under an exclusive lock lack one.
+bool MappedPageWriter::LacksSnapshot(const File& file, uint64_t offset, uint64_t length) {
+  if (file.has_all_snapshots) return false;
+  for (uint64_t begin = 0; begin < length; begin += GetPageSize()) {
+    if (!file.snapshots.contains(offset + begin)) return true;
+  }
+  return false;
 }
 
 // A mapping outlives its descriptor, so no FLUSH need follow. Writebacks that arrive during a commit share the next.
 Task<Status> MappedPageWriter::CommitPages(Fid fid, File& state, FileHandle file, uint64_t offset, std::string data) {
   std::vector<Range> changes = FindChanges(state, offset, data);
+  const WriteOptions options = {.is_writeback = true, .has_unchanged_bytes = LacksSnapshot(state, offset, data.size())};
   if (client_.MayHaveOtherWriter(fid)) {
     // Another mount's truncation has removed the pages beyond the size.
     const Result<InodeInfo> inode = co_await client_.GetAttributes(Caller(), fid);
@@ -250,52 +310,52 @@ Task<Status> MappedPageWriter::CommitPages(Fid fid, File& state, FileHandle file
     if (!changes.empty()) changes.back().end = std::min<uint64_t>(changes.back().end, data.size());
   }
   const uint64_t error_count = client_.GetErrorCount(file);
-  FIRN_CO_RETURN_IF_ERROR(co_await WriteChanges(file, offset, data, changes));
-  // An invalidation waits for each page's reply before it sends the next. Those pages share a later commit, if that
-  // precedes the next write of another mount.
-  const bool has_other_writer = client_.MayHaveOtherWriter(fid) && !state.is_preparing_recall;
-  if (data.size() > GetPageSize() || !page_cache_.IsDroppingPages(fid) || has_other_writer) {
-    if (state.is_committing) co_await state.committed.Wait();
-    state.is_committing = true;
-    const Status status = co_await client_.FlushWritebacks(file, error_count);
-    if (std::exchange(state.is_committing, false)) state.committed.NotifyAll();
-    FIRN_CO_RETURN_IF_ERROR(status);
-  }
+  FIRN_CO_RETURN_IF_ERROR(co_await WriteChanges(fid, state, file, offset, data, changes, options));
+  if (state.is_committing) co_await state.committed.Wait();
+  state.is_committing = true;
+  const Status status = co_await client_.FlushWritebacks(file, error_count);
+  if (std::exchange(state.is_committing, false)) state.committed.NotifyAll();
+  FIRN_CO_RETURN_IF_ERROR(status);
   for (const auto [begin, end] : changes)
     UpdateSnapshots(state, offset + begin, std::string_view(data).substr(begin, end - begin));
   co_return Status();
 }
 
-Task<Status> MappedPageWriter::WriteChanges(FileHandle file, uint64_t offset, std::string data,
-                                            std::vector<Range> changes) {
-  // Like any byte-range lock on a mapped file, this one excludes other mounts' writers. No program can lock its range.
-  pb::FileLock guard;
-  guard.set_owner(++last_guard_owner_);
-  guard.set_type(pb::LOCK_SHARED);
-  guard.set_begin(kLockEndOfFile);
-  guard.set_end(kLockEndOfFile + 1);
-  bool has_guard = false;
-  if (changes.size() > kMaxSeparateRangeCount) {
-    const Result<LockResult> result = co_await client_.SetLock(file, guard, /*will_wait=*/true);
-    has_guard = result.ok() && result->is_granted;
-  }
-  if (has_guard) {
-    Result<std::string> content = co_await client_.Read(file, offset, data.size(), RestoreMode::kSkip);
-    if (content.ok() && content->size() == data.size()) {
-      for (const auto [begin, end] : changes) content->replace(begin, end - begin, data, begin, end - begin);
-      data = std::move(*content);
-      changes = {{0, data.size()}};
+Task<Status> MappedPageWriter::WriteChanges(Fid fid, File& state, FileHandle file, uint64_t offset,
+                                            std::string_view data, std::span<const Range> changes,
+                                            WriteOptions options) {
+  if (changes.size() > kMaxSeparateRangeCount && !options.has_unchanged_bytes) {
+    // Concurrent merges would invalidate each other's version.
+    for (const TimePoint deadline = GetNow() + kFileIoTimeout; state.is_merging;) {
+      if (!co_await state.merged.Wait(deadline))
+        co_return Status(pb::TIMED_OUT, "earlier writebacks are not committed");
     }
+    state.is_merging = true;
+    Status status = pb::STALE;
+    for (int attempt = 0; attempt < kMaxMergeAttemptCount && status.code() == pb::STALE; ++attempt)
+      status = co_await MergeChanges(fid, file, offset, data, changes);
+    state.is_merging = false;
+    state.merged.NotifyAll();
+    if (status.code() != pb::STALE) co_return status;
   }
-  Status status;
-  for (const auto [begin, end] : changes) {
-    status = co_await client_.Write(file, offset + begin, std::string_view(data).substr(begin, end - begin),
-                                    {.is_writeback = true});
-    if (!status.ok()) break;
-  }
-  guard.set_type(pb::LOCK_NONE);
-  if (has_guard) std::ignore = co_await client_.SetLock(file, guard);
-  co_return status;
+  for (const auto [begin, end] : changes)
+    FIRN_CO_RETURN_IF_ERROR(co_await client_.Write(file, offset + begin, data.substr(begin, end - begin), options));
+  co_return Status();
+}
+
+Task<Status> MappedPageWriter::MergeChanges(Fid fid, FileHandle file, uint64_t offset, std::string_view data,
+                                            std::span<const Range> changes) {
+  const uint64_t first = changes.front().begin;
+  const uint64_t length = changes.back().end - first;
+  const Result<InodeInfo> inode = co_await client_.GetAttributes(Caller(), fid);
+  if (!inode.ok()) co_return pb::TIMED_OUT;
+  Result<std::string> content = co_await client_.Read(file, offset + first, length, RestoreMode::kSkip);
+  if (IsTransient(content.code())) co_return content.status();
+  if (!content.ok() || content->size() != length) co_return pb::STALE;
+  for (const auto [begin, end] : changes) content->replace(begin - first, end - begin, data, begin, end - begin);
+  co_return co_await client_.Write(
+      file, offset + first, *content,
+      {.is_synchronous = true, .is_writeback = true, .read_data_version = inode->attributes.data_version()});
 }
 
 }  // namespace firn

@@ -2,6 +2,7 @@
 
 #include <list>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -20,11 +21,12 @@ namespace firn {
 // The kernel sends whole pages and does not report mmap, so a writeback could undo any change that has bypassed its
 // page: that of another mount, a direct write or a hole. Before such a change can happen, this class starts to keep a
 // snapshot of each page that the kernel gets, and then writes only the bytes that differ from it. See
-// journal/file-locks.md.
+// journal/file-locks.md. If such a change has come first, because this mount was paused or cut off, the shard refuses a
+// page without a snapshot that overlaps it.
 class MappedPageWriter {
  public:
   MappedPageWriter(Client& client, PageCache& page_cache);
-  ~MappedPageWriter() { client_.SetRecallCallback(nullptr); }
+  ~MappedPageWriter();
 
   // Precedes the reply to an open that allows a writable mapping. Returns true if the kernel must drop its pages.
   bool RecordOpen(Fid fid);
@@ -36,6 +38,8 @@ class MappedPageWriter {
   Task<> UndoCachedWrite(Fid fid, uint64_t offset, uint64_t length);
   // Runs the truncation of an open, during which the kernel does not hold back writebacks.
   Task<Result<pb::Attributes>> RunTruncation(Fid fid, Task<Result<pb::Attributes>> truncation);
+  // Runs a fallocate, during which the kernel does not hold them back either. They would name an outdated version.
+  Task<Status> RunAllocation(Fid fid, Task<Status> allocation);
 
   // Precedes an unlock or a downgrade: commits the dirty pages.
   Task<> PrepareUnlock(Fid fid, pb::FileLock lock);
@@ -64,8 +68,10 @@ class MappedPageWriter {
   struct File {
     bool takes_snapshots = false;
     bool has_all_snapshots = false;  // The pages from before takes_snapshots are gone.
+    bool is_starting_snapshots = false;
+    Notifier snapshots_started;
     bool has_uncached_change = false;
-    bool is_preparing_recall = false;
+    bool has_writable_open = false;
     absl::flat_hash_set<FileHandle> lock_handles;
     // Disjoint ranges under exclusive locks, from end to begin. A page inside one needs no snapshot.
     absl::btree_map<uint64_t, uint64_t> locked_ranges;
@@ -74,10 +80,12 @@ class MappedPageWriter {
     uint64_t generation_size = 0;  // The bytes of the snapshots taken in this generation.
     bool is_evicting = false;
     std::list<Range> invalid_ranges;  // Of pages that are being dropped: the file must not get these bytes.
-    int truncation_count = 0;
-    Notifier truncated;
+    int hold_count = 0;               // Writebacks wait while this is not 0.
+    Notifier hold_ended;
     int running_write_count = 0;
     Notifier write_finished;
+    bool is_merging = false;
+    Notifier merged;
     bool is_committing = false;
     Notifier committed;
   };
@@ -85,8 +93,14 @@ class MappedPageWriter {
   std::shared_ptr<File> FindFile(Fid fid) const;
   std::shared_ptr<File> GetOrCreateFile(Fid fid);
   static void EraseLockedRanges(File& file, const pb::FileLock& lock);
+  // Returns once all pages have snapshots. After `deadline` it goes on in the background.
   Task<Status> StartSnapshots(Fid fid, TimePoint deadline);
+  Task<> DropPagesWithoutSnapshot(Fid fid, std::shared_ptr<File> state);
   Task<> PrepareRecall(Fid fid);
+  void HandleDataChange(Fid fid);
+  // Waits for the running writebacks. ReleaseWritebacks must follow, also after a failure.
+  static Task<Status> HoldWritebacks(File& file, TimePoint deadline);
+  static void ReleaseWritebacks(File& file);
   Task<> EvictSnapshots(Fid fid, std::shared_ptr<File> state);
   static void UpdateSnapshots(File& file, uint64_t offset, std::string_view data);
   // Drops the pages of `range`, and keeps its bytes out of writebacks until that has ended or `deadline` has passed.
@@ -94,13 +108,18 @@ class MappedPageWriter {
 
   // Returns the ranges of `data` that differ from the snapshots and are not invalid.
   static std::vector<Range> FindChanges(const File& file, uint64_t offset, std::string_view data);
+  static bool LacksSnapshot(const File& file, uint64_t offset, uint64_t length);
   Task<Status> CommitPages(Fid fid, File& state, FileHandle file, uint64_t offset, std::string data);
-  Task<Status> WriteChanges(FileHandle file, uint64_t offset, std::string data, std::vector<Range> changes);
+  Task<Status> WriteChanges(Fid fid, File& state, FileHandle file, uint64_t offset, std::string_view data,
+                            std::span<const Range> changes, WriteOptions options);
+  // Commits `changes` as one range, with the file's bytes between them. Fails with STALE if those cannot be read, or
+  // may have changed since the read.
+  Task<Status> MergeChanges(Fid fid, FileHandle file, uint64_t offset, std::string_view data,
+                            std::span<const Range> changes);
 
   Client& client_;
   PageCache& page_cache_;
   absl::flat_hash_map<Fid, std::shared_ptr<File>> files_;
-  uint64_t last_guard_owner_ = 0;
   TaskScope invalidations_;
 };
 

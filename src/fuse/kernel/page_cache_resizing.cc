@@ -25,10 +25,14 @@ void PageCache::Forget(Fid fid, uint64_t lookup_count) {
   const auto inode = kernel_inodes_.find(fid);
   if (inode == kernel_inodes_.end()) return;
   inode->second.lookup_count -= std::min(lookup_count, inode->second.lookup_count);
-  if (inode->second.lookup_count == 0) kernel_inodes_.erase(inode);
+  if (inode->second.lookup_count > 0) return;
+  kernel_inodes_.erase(inode);
+  // The kernel has dropped the pages.
+  if (const File* file = closed_files_.Find(fid); file != nullptr && !file->is_updating) closed_files_.Erase(fid);
 }
 
 std::optional<Fid> PageCache::FindResizedFile(pid_t raw_thread) const {
+  if (const std::optional<Fid> fid = writeback_calls_.FindFile(raw_thread)) return fid;
   for (const auto& [fid, resize] : resizes_) {
     if (resize.call->IsCaller(raw_thread)) return fid;
   }

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/ids.h"
+#include "fuse/kernel/own_call.h"
+#include "io/task_scope.h"
+
+namespace firn {
+
+// System calls of the mount that make the kernel send a file's dirty pages in large, concurrent requests. An
+// invalidation sends one page at a time, and waits for each reply.
+//
+// A call reaches the inode as a ResizeCall does. If it fails, the invalidation only takes longer.
+class WritebackCalls {
+ public:
+  // The reply to the open of a call. No FileHandle has this value.
+  static constexpr uint64_t kHandle = 0;
+
+  explicit WritebackCalls(std::filesystem::path mount_point) : mount_point_(std::move(mount_point)) {}
+
+  // Starts the writeback of the pages in a window that begins at `offset`, unless a call for `fid` is running.
+  void StartWriteback(Fid fid, uint64_t offset);
+  // The file of the call that runs on `raw_thread`.
+  std::optional<Fid> FindFile(pid_t raw_thread) const;
+
+ private:
+  Task<> RunCall(Fid fid, uint64_t offset);
+
+  const std::filesystem::path mount_point_;
+  absl::flat_hash_map<Fid, OwnCall> calls_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn
