@@ -11,6 +11,8 @@ write. The mount recognized a thread that waits for an inode's lock by the name 
 **Fix.** The shard sends each new size to the sessions that have the file open for reading, and their mounts raise the kernel's size before they acknowledge.
 The kernel's size counts as unknown until a truncating `open` has ended, and is then raised again. The callers' names count in `wchan` too.
 
+The first version also waited while a write kept the last page locked. Two mounts that wrote 2,000 interleaved records then took 57 s instead of 6.
+
 **Cost.** Each change of a file's size waits for the other mounts that have it open for reading: a round trip, and at most 50 ms for a mount that answers.
 The speed was not measured.
 

@@ -29,8 +29,9 @@ Task<> PageCache::InvalidateContent(Fid fid, FileVersion version) {
         .Spawn(FollowVersion(fid, version, /*drops_stale_pages=*/false));
   }
   const TimePoint deadline = GetNow() + kContentInvalidationTimeout;
-  while ((!drop.IsReady() || raise.GetTaskCount() > 0) && IsOpen(fid) && open_files_.at(fid).running_fills.empty() &&
-         GetNow() < deadline) {
+  while (IsOpen(fid) && open_files_.at(fid).running_fills.empty() && GetNow() < deadline) {
+    // Two mounts that write to the last page would wait for each other at every write.
+    if (drop.IsReady() && (raise.GetTaskCount() == 0 || open_files_.at(fid).has_partial_write)) break;
     co_await Sleep(ResizeCall::kPollInterval);
   }
   if (raise.GetTaskCount() > 0) updates_.Spawn(FollowVersion(fid, version, /*drops_stale_pages=*/false));
