@@ -54,6 +54,7 @@ class LeaseCache {
   const Name* FindHint(Fid parent, std::string_view name);
   void StoreHint(Fid parent, const pb::DirectoryEntry& entry);
   void EraseName(Fid parent, std::string_view name);
+  void EraseInode(Fid fid) { inodes_.Erase(fid); }
   void EraseLayout(Fid fid) { layouts_.Erase(fid); }
 
   // Whether another client has lately changed a name of `directory` that this one had cached.

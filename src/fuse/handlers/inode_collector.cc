@@ -94,7 +94,9 @@ Task<> InodeCollector::DropRemovedDirectories(std::vector<Node> directories) {
       directories.pop_back();
       if (!nodes_.IsHashed(node) || !co_await IsRemoved(node)) continue;
       const std::optional<EntryKey> key = nodes_.FindKey(node);
-      if (!key || !nodes_.IsHashed(node)) continue;
+      if (!key || !nodes_.IsHashed(node) || !nodes_.IsKnown(key->first)) continue;
+      client_.EvictRemovedEntry(nodes_.GetFid(key->first), key->second, nodes_.GetFid(node));
+      kernel_cache_.EraseGrantedName(nodes_.GetFid(node));
       dropped_names_[*key] = node;
       names.push_back({*key, nodes_.FindPath(key->first).value_or("")});
     }

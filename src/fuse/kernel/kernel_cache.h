@@ -97,6 +97,7 @@ class KernelCache final : public CacheObserver {
   // The last name under which the kernel could cache `fid`, if a running call can have used it. Valid until the next
   // grant.
   const EntryKey* FindGrantedName(Fid fid) { return granted_names_.Find(fid); }
+  void EraseGrantedName(Fid fid) { granted_names_.Erase(fid); }
 
   // Whether the kernel may use the dentry without a lookup.
   bool IsCached(const EntryKey& key) const;
