@@ -18,6 +18,8 @@ the reports for a new inode that no other client has seen. Without the capabilit
 | Report to the holders of handles and leases | Misses `O_PATH`, FIFOs and bind mounts, of which the mount hears nothing |
 | Send the owner in the ordinary revocation | The kernel takes it only with a size and times, which the mount cannot read before its acknowledgement |
 
+The first version dropped a refresh while 64 were running, which a model's independent test showed with 300 parallel `chown` calls. They now queue.
+
 **Left.** Nobody waits for a mount that is slow or silent. If its report is lost with a leader or a session, it updates only its root, open files and
 directories in use. Without the capability, a removal in the root directory can wait 1 s after another mount's `chmod` of that file.
 

@@ -21,6 +21,9 @@ then raced the next lookup with its invalidation.
 | Only delay the acknowledgement | The shard stops waiting after 1 s, and the caller then races the invalidation |
 | Read the clock before the write | The stall can follow that check |
 
+**A regression.** The first version took any FUSE function on the stack for an unprocessed reply, and unhashed at any revocation. A model's independent test
+broke `getcwd` with a `chmod`, beside a thread that waited in another FUSE mount. Now only a changed name is unhashed, and a sleeping request does not count.
+
 **Left.** A dentry with a mount below it is never unhashed. Replies with only attributes are not followed, because that would read `/proc` after most `stat` calls.
 
 **Cost.** One read of `/proc` for a thread that is silent after a cached name, and up to 20 signals a second. Not measured.

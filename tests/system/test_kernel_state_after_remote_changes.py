@@ -13,7 +13,7 @@ import pytest
 
 from support.errors import get_errno
 from support.evaluator import start_evaluator
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import requires_root, requires_visible_callers
 from support.users import OWNER
 from support.waiting import start_call, wait_until
 
@@ -51,7 +51,6 @@ def block_after_lookup(path, lock_path):
 
 
 @requires_visible_callers
-@expect_failure("a remote chmod makes getcwd fail while a caller waits in another FUSE mount", strict=False)
 def test_chmod_beside_a_blocked_caller_keeps_the_working_directory(directories):
     remote_path, local_path = (directory / "work" for directory in directories[:2])
     remote_path.mkdir()
@@ -64,7 +63,6 @@ def count_denied_mode_changes(descriptors):
     return sum(get_errno(os.fchmod, descriptor, 0o600) != 0 for descriptor in descriptors)
 
 
-@expect_failure("after over 64 parallel chowns, another mount's kernel keeps the former owners", strict=False)
 def test_new_owner_changes_modes_after_parallel_chowns(directories):
     barrier = threading.Barrier(PARALLEL_CHOWN_COUNT)
 
@@ -92,7 +90,6 @@ def create_and_remove_private_files(path):
         os.unlink(path)
 
 
-@expect_failure("O_CREAT as uid 0 without capabilities opens another mount's new private file", strict=False)
 def test_root_without_capabilities_cannot_open_a_private_file_during_its_creation(directories):
     directories[0].chmod(0o777)
     command = [*WITHOUT_CAPABILITIES, sys.executable, "-Ic", OPEN_UNTIL_STOPPED]

@@ -56,14 +56,21 @@ std::optional<uint64_t> ReadTicksOfBusyThread(pid_t thread) {
   return stat ? std::optional(1 + stat->user_ticks + stat->system_ticks) : std::nullopt;
 }
 
-// As ReadTicksOfBusyThread, but a thread that was preempted outside FUSE is not busy. The stack is empty while the
-// thread has a CPU or after its exit, so each such sample counts as a tick.
+// As ReadTicksOfBusyThread, but a thread that was preempted outside a lookup or a listing is not busy. The stack is
+// empty while the thread has a CPU or after its exit, so each such sample counts as a tick.
 std::optional<uint64_t> ReadTicksInsideFuse(pid_t thread, uint64_t previous_ticks) {
   static const bool can_read_stacks = !ReadProcFile(gettid(), "stack").empty();
   if (!can_read_stacks) return ReadTicksOfBusyThread(thread);
   const std::string stack = ReadProcFile(thread, "stack");
   if (stack.empty()) return previous_ticks + 1;
-  return stack.find("fuse_") != std::string::npos ? std::optional(previous_ticks) : std::nullopt;
+  const auto has_function = [&stack](std::string_view name) { return stack.find(name) != std::string::npos; };
+  if (!has_function("fuse_dentry_revalidate") && !has_function("fuse_lookup") && !has_function("fuse_readdir")) {
+    return std::nullopt;
+  }
+  // The reply has woken the thread, so one that sleeps waits for a later request, perhaps to another file system.
+  const std::optional<TaskStat> stat = ParseTaskStat(ReadProcFile(thread, "stat"));
+  const bool is_busy = stat && (stat->state == 'R' || !has_function("request_wait_answer"));
+  return is_busy ? std::optional(previous_ticks) : std::nullopt;
 }
 
 }  // namespace

@@ -30,6 +30,14 @@ uint32_t GetAccessBits(int flags) {
          (access_mode != O_RDONLY || (flags & O_TRUNC) != 0 ? kWriteAccess : 0);
 }
 
+// Only the kernel knows whether uid 0 has its capabilities.
+bool MayNeedCapability(const Caller& caller, const pb::Attributes& attributes, uint32_t access_bits) {
+  if (!IsSuperuser(caller.GetLoadedCredentials())) return false;
+  const uint32_t mode = attributes.mode();
+  const uint32_t bits_of_others = attributes.access_acl().empty() ? (mode >> 3) & mode : 0;
+  return ((attributes.uid() == 0 ? mode >> 6 : bits_of_others) & access_bits) != access_bits;
+}
+
 }  // namespace
 
 Task<Result<OpenedFile>> FileHandlers::OpenExisting(const Caller& caller, Fid fid, int flags) {
@@ -60,6 +68,7 @@ Task<Result<OpenedFile>> FileHandlers::CreateOrOpen(const Caller& caller, Fid pa
     if (existing.code() == pb::NOT_FOUND) continue;
     FIRN_CO_RETURN_IF_ERROR(existing);
     if (!S_ISREG(existing->attributes.mode())) break;
+    if (MayNeedCapability(caller, existing->attributes, GetAccessBits(flags))) break;
     Caller unchecked = caller;  // The kernel has checked only the directory.
     unchecked.SetCheckedByKernel(false);
     Result<OpenedFile> opened = co_await OpenExisting(unchecked, existing->attributes.fid(), flags);

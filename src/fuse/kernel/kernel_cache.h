@@ -175,7 +175,8 @@ class KernelCache final : public CacheObserver {
   std::vector<EntryKey> FindEntries(Fid directory, std::string_view name) const;
 
   Task<> InvalidateAttributes(Fid fid, bool includes_ended_grant = false);
-  Task<> InvalidateEntry(EntryKey key);
+  // Only a dentry whose name has changed is ever unhashed.
+  Task<> InvalidateEntry(EntryKey key, bool has_name_changed = false);
   // For a dentry whose timeout a thread without CPU has yet to start. Returns whether the kernel can no longer find it.
   Task<bool> UnhashEntry(EntryKey key, Entry entry);
   Task<> InvalidateAclAt(Node node, TimePoint time);

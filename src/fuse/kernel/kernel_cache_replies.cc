@@ -52,7 +52,7 @@ Task<> KernelCache::CheckNames(const Reply& reply) {
       if (co_await name_checker_(nodes_.GetFid(name.key.first), name.key.second, name.fid)) {
         current_names.push_back(std::move(name));
       } else {
-        tasks_.Spawn(InvalidateEntry(std::move(name.key)));
+        tasks_.Spawn(InvalidateEntry(std::move(name.key), /*has_name_changed=*/true));
       }
     }
     names = std::move(current_names);
