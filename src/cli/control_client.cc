@@ -10,7 +10,6 @@
 #include "cli/mount_table.h"
 #include "cli/output.h"
 #include "control/framing.h"
-#include "runtime/proc_files.h"
 
 namespace firn {
 namespace {
@@ -19,7 +18,6 @@ Status MakeForeignDirectoryError() { return {pb::NOT_SUPPORTED, "Not inside a Fi
 
 Result<pb::ControlResponse> CallMount(int descriptor, pb::ControlRequest request) {
   request.set_version(kControlVersion);
-  if (request.has_start()) request.set_lacks_capabilities(LacksFileCapabilities(gettid()));
   std::string buffer;
   AppendFrame(buffer, request);
   if (buffer.size() > kControlBufferSize) return MakeSystemError(ENAMETOOLONG);
@@ -32,6 +30,12 @@ Result<pb::ControlResponse> CallMount(int descriptor, pb::ControlRequest request
   if (!ConsumeFrame(frame, response)) return MakeForeignDirectoryError();
   if (response.error() != pb::OK) return Status(response.error(), response.error_message());
   return response;
+}
+
+// See pb::ControlResponse. Succeeds if the kernel has decided, in either way.
+Status OpenCapabilityProbe(int directory, const std::string& name) {
+  const UniqueDescriptor probe(openat(directory, name.c_str(), O_RDONLY | O_NOATIME | O_CLOEXEC));
+  return probe.IsOpen() || errno == EACCES || errno == EPERM || errno == ESTALE ? Status() : MakeSystemError(errno);
 }
 
 Result<pb::JobEvent> WaitForReport(const std::string& path, const pb::JobOptions& options) {
@@ -78,7 +82,11 @@ Result<MountDirectory> OpenMountDirectory(const std::string& path) {
 Result<ControlJob> ControlJob::Start(const MountDirectory& directory, const pb::JobOptions& options) {
   pb::ControlRequest request;
   *request.mutable_start() = options;
-  const Result<pb::ControlResponse> response = CallMount(directory.descriptor.Get(), std::move(request));
+  Result<pb::ControlResponse> response = CallMount(directory.descriptor.Get(), request);
+  if (response.ok() && !response->probe_name().empty()) {
+    FIRN_RETURN_IF_ERROR(OpenCapabilityProbe(directory.descriptor.Get(), response->probe_name()));
+    response = CallMount(directory.descriptor.Get(), std::move(request));
+  }
   FIRN_RETURN_IF_ERROR(response);
   ControlJob job;
   job.id_ = response->job_id();

@@ -52,11 +52,11 @@ std::optional<uint64_t> ParseStatusMask(std::string_view status, std::string_vie
   return mask;
 }
 
-bool LacksFileCapabilities(pid_t thread) {
+bool HasFileCapabilities(pid_t thread) {
   constexpr uint64_t kRequiredMask = CAP_TO_MASK(CAP_DAC_OVERRIDE) | CAP_TO_MASK(CAP_FOWNER);
   const std::optional<uint64_t> mask = ParseStatusMask(ReadProcFile(thread, "status"), "CapEff");
-  return mask && ((*mask & kRequiredMask) != kRequiredMask ||
-                  ReadProcFile(thread, "uid_map") != ReadProcFile(gettid(), "uid_map"));
+  return mask && (*mask & kRequiredMask) == kRequiredMask &&
+         ReadProcFile(thread, "uid_map") == ReadProcFile(gettid(), "uid_map");
 }
 
 }  // namespace firn

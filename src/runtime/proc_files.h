@@ -26,9 +26,9 @@ std::optional<TaskStat> ParseTaskStat(std::string_view text);
 // The bit set `field`, such as SigPnd or CapPrm, from the text of `status`. Unset if it is absent.
 std::optional<uint64_t> ParseStatusMask(std::string_view status, std::string_view field);
 
-// Whether the thread cannot override permissions and ownership in this process's user namespace. False if that is
+// Whether the thread can override permissions and ownership in this process's user namespace. False if that is
 // unknown.
-bool LacksFileCapabilities(pid_t thread);
+bool HasFileCapabilities(pid_t thread);
 
 constexpr uint64_t ToSignalBit(int signal_number) { return uint64_t{1} << (signal_number - 1); }
 

@@ -29,13 +29,11 @@ def assert_removal_matches_rm(cluster, mode, launcher):
     assert (directory / "firn").exists() == (directory / "rm").exists()
 
 
-@expect_failure("`firn rm` ignores the supplementary groups of uid 0 without capabilities")
 @pytest.mark.parametrize("mode", [0o757, 0o775], ids=["denied", "granted"])
 def test_groups_count_for_root_without_capabilities(cluster, mode):
     assert_removal_matches_rm(cluster, mode, [*WITHOUT_CAPABILITIES, f"--groups={OWNER.gid}"])
 
 
-@expect_failure("`firn rm` takes a hidden uid 0 in a user or PID namespace of its own for the superuser", strict=False)
 @pytest.mark.parametrize(
     "launcher",
     [["unshare", "--map-root-user"], ["unshare", "--pid", "--fork", *WITHOUT_CAPABILITIES]],
@@ -45,6 +43,14 @@ def test_hidden_unprivileged_root_cannot_remove_a_file_of_another_user(stopped_c
     stopped_cluster.isolates_mounts = True
     stopped_cluster.start_all()
     assert_removal_matches_rm(stopped_cluster, 0o755, launcher)
+
+
+def test_hidden_root_with_file_capabilities_removes_a_file_of_another_user(stopped_cluster):
+    stopped_cluster.isolates_mounts = True
+    stopped_cluster.start_all()
+    launcher = ["setpriv", "--bounding-set=-all,+dac_override,+fowner", "--inh-caps=-all"]
+    assert_removal_matches_rm(stopped_cluster, 0o755, launcher)
+    assert not os.listdir(stopped_cluster.mounts[0] / "directory")
 
 
 @expect_failure("with a bind-mounted configuration file, `node add` changes the map and then fails with EBUSY")

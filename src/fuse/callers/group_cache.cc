@@ -25,6 +25,10 @@ std::vector<uint32_t> ParseNumbers(const std::string& status, const std::string&
 
 }  // namespace
 
+std::vector<uint32_t> ParseGroups(const std::string& status) {
+  return status.empty() ? std::vector{kUnknownGroups} : ParseNumbers(status, "Groups");
+}
+
 const std::vector<uint32_t>& GroupCache::GetGroups(pid_t thread, uid_t uid, gid_t gid, ThreadEntry& entry) {
   const TimePoint now = GetNow();
   if (entry.identity == std::pair(uid, gid)) {
@@ -35,7 +39,7 @@ const std::vector<uint32_t>& GroupCache::GetGroups(pid_t thread, uid_t uid, gid_
   }
   const std::string status = ReadProcFile(thread, "status");
   const std::vector<uint32_t> process = ParseNumbers(status, "Tgid");
-  entry = {{uid, gid}, process.empty() ? std::vector{kUnknownGroups} : ParseNumbers(status, "Groups"), now + kLifetime};
+  entry = {{uid, gid}, ParseGroups(status), now + kLifetime};
   // Without this capability a thread changes its groups only through execve, which ends the other threads.
   const uint64_t capabilities = ParseStatusMask(status, "CapPrm").value_or(~uint64_t{0});
   if (process.empty()) return entry.groups;

@@ -2,12 +2,16 @@
 
 #include <sys/types.h>
 
+#include <string>
 #include <tuple>
 #include <vector>
 
 #include "client/expiring_map.h"
 
 namespace firn {
+
+// The supplementary groups in the text of /proc/PID/status, or kUnknownGroups if `status` is empty.
+std::vector<uint32_t> ParseGroups(const std::string& status);
 
 // The supplementary groups of callers, which a FUSE request does not carry. A result is at most 1 s old. /proc is read
 // once for each thread, and then once a second for each process; for a thread that can call setgroups, each time. See

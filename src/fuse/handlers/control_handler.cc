@@ -9,7 +9,6 @@
 #include "control/cluster_job.h"
 #include "control/file_job.h"
 #include "control/framing.h"
-#include "runtime/proc_files.h"
 
 namespace firn {
 namespace {
@@ -63,13 +62,12 @@ class ControlHandler : public IoctlHandler {
       co_return Status(pb::NOT_SUPPORTED, fmt::format("the command uses control protocol version {}, and the mount {}",
                                                       request.version(), kControlVersion));
     }
-    if (request.has_start()) {
-      // The kernel checks the capabilities for system calls, but a job's changes do not pass through it.
-      if (IsSuperuser(ioctl.caller) &&
-          (request.lacks_capabilities() || LacksFileCapabilities(static_cast<pid_t>(ioctl.thread_id))))
-        ioctl.caller.set_lacks_capabilities(true);
-      co_return StartJob(ioctl, request.start());
+    if (request.has_start() && !ioctl.probe_name.empty()) {
+      pb::ControlResponse response;
+      response.set_probe_name(ioctl.probe_name);
+      co_return response;
     }
+    if (request.has_start()) co_return StartJob(ioctl, request.start());
 
     const auto found = jobs_.find(request.job_id());
     if (found == jobs_.end() || found->second->uid != ioctl.caller.uid()) {

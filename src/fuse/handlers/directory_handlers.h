@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/handlers/capability_probes.h"
 #include "fuse/handlers/directory_follower.h"
 #include "fuse/handlers/directory_stream.h"
 #include "fuse/handlers/inode_replier.h"
@@ -18,9 +19,14 @@ class DirectoryHandlers {
   };
 
   // `ioctl_handler` may be null.
-  DirectoryHandlers(Client& client, const NodeTable& nodes, DirectoryFollower& follower, InodeReplier& replier,
+  DirectoryHandlers(Client& client, NodeTable& nodes, DirectoryFollower& follower, InodeReplier& replier,
                     IoctlHandler* ioctl_handler)
-      : client_(client), nodes_(nodes), follower_(follower), replier_(replier), ioctl_handler_(ioctl_handler) {}
+      : client_(client),
+        nodes_(nodes),
+        follower_(follower),
+        replier_(replier),
+        ioctl_handler_(ioctl_handler),
+        capability_probes_(nodes) {}
 
   Task<> Open(fuse_req_t handle, Node node, fuse_file_info info);
   Task<> Read(fuse_req_t handle, Node node, uint64_t directory, uint64_t offset, size_t max_size, ReadMode mode);
@@ -28,7 +34,10 @@ class DirectoryHandlers {
   // `ioctl` lacks only its caller.
   Task<> ServeIoctl(fuse_req_t handle, IoctlRequest ioctl, bool is_directory);
 
+  CapabilityProbes& GetCapabilityProbes() { return capability_probes_; }
+
  private:
+  void IdentifyCaller(const Request& request, IoctlRequest& ioctl);
   // For READDIRPLUS. Returns the entry's size, which exceeds that of `buffer` if it does not fit.
   size_t AddPlusEntry(Request& request, Node parent, const DirectoryPage::Entry& entry, uint64_t next_offset,
                       std::span<char> buffer, bool include_attributes);
@@ -38,6 +47,7 @@ class DirectoryHandlers {
   DirectoryFollower& follower_;
   InodeReplier& replier_;
   IoctlHandler* ioctl_handler_;
+  CapabilityProbes capability_probes_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> streams_;
   uint64_t last_handle_ = 0;
 };
