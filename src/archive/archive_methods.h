@@ -5,7 +5,7 @@
 
 namespace firn {
 
-// A drive lease lapses this long after its holder's last request.
+// A drive lease lapses this long after its holder's last request, or the last bytes of one.
 inline constexpr Duration kDriveLeaseDuration = 3s;
 
 // Methods of an archive node, on reactor key 0. Call them through an ArchiveClient.

@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <tuple>
 
+#include "archive/archive_methods.h"
+
 namespace firn {
 namespace {
 
+constexpr Duration kMaxRenewalDelay = 2min;  // Ends a lease whose release was dropped.
 constexpr Duration kExpiryCheckInterval = 100ms;
 
 // A mount cannot be interrupted, so a repack must not start one in the pause between two jobs of a bulk restore. It
@@ -29,8 +32,10 @@ VolumeDevice::Use GetUse(const DriveLease& lease) {
 
 }  // namespace
 
-DrivePool::DrivePool(VolumeStore& store, Duration mount_latency, Function<void(uint64_t)> end_handler)
-    : store_(store),
+DrivePool::DrivePool(const Network& network, VolumeStore& store, Duration mount_latency,
+                     Function<void(uint64_t)> end_handler)
+    : network_(network),
+      store_(store),
       device_(store.GetDevice()),
       repacking_idle_time_(kRepackingIdleFactor * mount_latency + kMinRepackingIdleTime),
       end_handler_(std::move(end_handler)),
@@ -139,13 +144,21 @@ Status DrivePool::CheckLease(const DriveLease& lease) {
   return {pb::SESSION_EXPIRED, fmt::format("drive lease {:#x} has ended", lease.id)};
 }
 
+// On a narrow link the renewals wait behind the holder's copies.
+bool DrivePool::HasExpired(const DriveLease& lease) const {
+  const TimePoint now = GetNow();
+  if (now < lease.expiry) return false;
+  const TimePoint receive_time = network_.GetBulkReceiveTime(lease.holder, lease.expiry - kDriveLeaseDuration);
+  return now >= std::min(receive_time + kDriveLeaseDuration, lease.expiry + kMaxRenewalDelay);
+}
+
 Task<> DrivePool::ExpireLeases() {
   while (true) {
     while (leases_.empty()) co_await lease_added_.Wait();
     co_await Sleep(kExpiryCheckInterval);
     std::vector<std::shared_ptr<DriveLease>> expired_leases;
     for (const auto& [id, lease] : leases_) {
-      if (lease->expiry <= GetNow()) expired_leases.push_back(lease);
+      if (HasExpired(*lease)) expired_leases.push_back(lease);
     }
     for (const std::shared_ptr<DriveLease>& lease : expired_leases) EndLease(*lease);
     // A writer that has moved on to a new volume has freed the previous one, and drives become idle.

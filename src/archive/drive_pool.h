@@ -8,6 +8,7 @@
 
 #include "archive/volume_store.h"
 #include "io/task_scope.h"
+#include "rpc/network.h"
 
 namespace firn {
 
@@ -31,7 +32,7 @@ struct DriveLease {
 class DrivePool {
  public:
   // `end_handler` is called with the id of each lease that ends, before its drive is assigned again.
-  DrivePool(VolumeStore& store, Duration mount_latency, Function<void(uint64_t)> end_handler);
+  DrivePool(const Network& network, VolumeStore& store, Duration mount_latency, Function<void(uint64_t)> end_handler);
 
   // Queues `request`, and grants it at once if it can. A BACKGROUND or REPACKING lease is ended when more urgent
   // work needs its drive.
@@ -56,6 +57,7 @@ class DrivePool {
     bool is_mounted_for_scrubbing = false;
   };
 
+  bool HasExpired(const DriveLease& lease) const;
   void GrantWaitingLeases();
   bool TryGrant(const std::shared_ptr<DriveLease>& lease);
   VolumeId GetVolume(const Drive& drive) const { return device_.GetMountedVolume(&drive - drives_.data()); }
@@ -66,6 +68,7 @@ class DrivePool {
   void EndLease(DriveLease& lease);
   Task<> ExpireLeases();
 
+  const Network& network_;
   VolumeStore& store_;
   VolumeDevice& device_;
   const Duration repacking_idle_time_;

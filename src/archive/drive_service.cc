@@ -20,7 +20,7 @@ pb::DriveStatus::State GetPurpose(const pb::AcquireDriveRequest& request) {
 DriveService::DriveService(Network& network, VolumeStore& store, const ClusterConfig& config)
     : store_(store),
       volume_size_(config.archive_volume_size),
-      drives_(store, config.archive_mount_latency, [this](uint64_t lease) { writers_.erase(lease); }),
+      drives_(network, store, config.archive_mount_latency, [this](uint64_t lease) { writers_.erase(lease); }),
       server_(network) {
   server_.Register(methods::kAcquireDrive,
                    [this](const CallContext& context, auto& request) { return AcquireDrive(context, request); });

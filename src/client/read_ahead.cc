@@ -64,7 +64,7 @@ Task<Result<std::string>> ReadAhead::Read(const LayoutWindow& window, uint64_t o
   const bool is_contiguous = offset == next_offset_;
   TrackAccess(window.data_version, offset, end);
   if (run_read_count_ >= (is_contiguous ? 2 : kMinNearReadCount)) Prefetch(window, offset, end);
-  if (std::optional<std::string> data = co_await CopyFromSegments(offset, end)) co_return std::move(*data);
+  if (std::optional<std::string> data = co_await CopyFromSegments(offset, end, deadline)) co_return std::move(*data);
   co_return co_await ReadExtents(context_, SelectExtents(window.layout, offset, end), offset, end - offset, deadline);
 }
 
@@ -101,11 +101,11 @@ void ReadAhead::Prefetch(const LayoutWindow& window, uint64_t offset, uint64_t e
 
 Task<> ReadAhead::FetchSegment(FileContext& context, Segment& segment, std::vector<pb::Extent> extents) {
   segment.data = co_await ReadExtents(context, std::move(extents), segment.offset, segment.end - segment.offset,
-                                      GetNow() + kRequestTimeout);
+                                      GetNow() + kFileIoTimeout);
   segment.fetched.NotifyAll();
 }
 
-Task<std::optional<std::string>> ReadAhead::CopyFromSegments(uint64_t offset, uint64_t end) {
+Task<std::optional<std::string>> ReadAhead::CopyFromSegments(uint64_t offset, uint64_t end, TimePoint deadline) {
   if (segments_.empty() || offset < segments_.front()->offset || end > segments_.back()->end) co_return std::nullopt;
   // A concurrent read may drop the segments while this one waits.
   std::vector<std::shared_ptr<Segment>> sources;
@@ -115,7 +115,7 @@ Task<std::optional<std::string>> ReadAhead::CopyFromSegments(uint64_t offset, ui
   std::string data;
   data.reserve(end - offset);
   for (const auto& segment : sources) {
-    if (!segment->data) co_await segment->fetched.Wait();
+    if (!segment->data && !co_await segment->fetched.Wait(deadline)) co_return std::nullopt;
     if (!segment->data->ok()) {
       segments_.clear();
       co_return std::nullopt;

@@ -40,8 +40,8 @@ class ReadAhead {
   void TrackAccess(uint64_t data_version, uint64_t offset, uint64_t end);
   void Prefetch(const LayoutWindow& window, uint64_t offset, uint64_t end);
   static Task<> FetchSegment(FileContext& context, Segment& segment, std::vector<pb::Extent> extents);
-  // Returns nothing if the segments do not cover the range or could not be fetched.
-  Task<std::optional<std::string>> CopyFromSegments(uint64_t offset, uint64_t end);
+  // Returns nothing if the segments do not cover the range or were not fetched by `deadline`.
+  Task<std::optional<std::string>> CopyFromSegments(uint64_t offset, uint64_t end, TimePoint deadline);
 
   FileContext& context_;
   Segments segments_;  // Contiguous.

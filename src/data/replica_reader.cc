@@ -121,8 +121,10 @@ void ReplicaReader::RecordLatency(NodeId node, Duration latency, uint64_t length
 // Follows the observed latency, so that an overloaded cluster or a narrow link does not get every read three times.
 Duration ReplicaReader::GetHedgeDelay(uint64_t length) const {
   const Duration transfer_time = kHedgeDelayPerByte * static_cast<int64_t>(length);
-  return std::clamp(4 * average_latency_ + transfer_time, kMinHedgeDelay,
-                    std::max(kMaxHedgeDelay, 2 * average_latency_));
+  // The latest answer was the fastest of its replicas.
+  const Duration slow_latency = std::max(average_latency_, last_latency_);
+  if (2 * slow_latency > kMaxHedgeDelay) return 2 * slow_latency;
+  return std::clamp(4 * average_latency_ + transfer_time, kMinHedgeDelay, kMaxHedgeDelay);
 }
 
 }  // namespace firn

@@ -76,6 +76,8 @@ class FrameDecoder {
   // payload above kMaxMessageSize. After an error the decoder is unusable.
   Status Decode(std::string_view bytes, Visitor visitor);
 
+  size_t GetPartialSize() const { return partial_frame_.size(); }
+
  private:
   std::string partial_frame_;
 };

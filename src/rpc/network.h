@@ -120,6 +120,10 @@ class Network {
   // makes a few system calls, so call it periodically and not for each request.
   virtual bool CanAcceptClients() const { return true; }
 
+  // When bytes of a large request from the server `node` last arrived, on a connection that was open at `since`. Later
+  // requests of that node wait behind it.
+  virtual TimePoint GetBulkReceiveTime(NodeId /*node*/, TimePoint /*since*/) const { return {}; }
+
   // For a server's connection to `destination`; zero without one. It makes a system call.
   virtual SegmentCounts GetSegmentCounts(Destination /*destination*/) { return {}; }
 

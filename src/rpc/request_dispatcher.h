@@ -19,6 +19,15 @@ class RequestDispatcher {
   void SetHandler(MethodId method, Network::RequestHandler handler);
   void YieldToBacklog(TimePoint arrival_time);
 
+  // See Network::GetBulkReceiveTime.
+  void RecordBulkReceive(NodeId node, TimePoint connection_time) {
+    bulk_receives_[node] = {connection_time, loop_.GetNow()};
+  }
+  TimePoint GetBulkReceiveTime(NodeId node, TimePoint since) const {
+    const auto entry = bulk_receives_.find(node);
+    return entry != bulk_receives_.end() && entry->second.connection_time <= since ? entry->second.time : TimePoint();
+  }
+
   AdmissionQueue& GetAdmissionQueue() { return admission_queue_; }
 
   // Bypasses admission.
@@ -27,10 +36,16 @@ class RequestDispatcher {
  private:
   friend class InboundFlow;
 
+  struct BulkReceive {
+    TimePoint connection_time;
+    TimePoint time;
+  };
+
   EventLoop& loop_;
   // Shared, because a handler may unregister itself.
   absl::flat_hash_map<MethodId, std::shared_ptr<Network::RequestHandler>> handlers_;
   AdmissionQueue admission_queue_;
+  absl::flat_hash_map<NodeId, BulkReceive> bulk_receives_;
 };
 
 // The requests of one connection to one reactor. It limits and admits them, and reports progress from the reactor's

@@ -136,6 +136,7 @@ Status Connection::Receive() {
   });
   FIRN_RETURN_IF_ERROR(size);
   received_size_ += *size;
+  if (owner_ != nullptr && *size > 0 && decoder_.GetPartialSize() >= kMinBufferSize) owner_->HandleBulkReceive();
   if (side_ == TlsStream::Side::kAcceptor && owner_ != nullptr && queue_.empty() && stream_.IsHandshakeDone()) {
     const TimePoint now = GetNow();
     if (now >= keepalive_time_) QueueFrame({.kind = FrameKind::kKeepalive});

@@ -21,6 +21,8 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
     // An error closes the connection.
     virtual Status HandleFrame(const FrameHeader& header, std::string_view payload) = 0;
     virtual void HandleKeepalive() {}
+    // Further bytes of a large frame have arrived.
+    virtual void HandleBulkReceive() {}
     // The connection is already detached.
     virtual void HandleClose(const Status& reason) = 0;
 

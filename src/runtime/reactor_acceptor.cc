@@ -35,6 +35,8 @@ class ReactorAcceptor::DirectFlow final : public InboundFlow, private Connection
     return {};
   }
 
+  void HandleBulkReceive() override { acceptor_.dispatcher_.RecordBulkReceive(GetCaller().node, start_time_); }
+
   void HandleClose(const Status& reason) override {
     LogInboundClose(GetCaller(), reason);
     if (GetCaller().role == kClientRole) --acceptor_.direct_client_count_;
@@ -51,6 +53,7 @@ class ReactorAcceptor::DirectFlow final : public InboundFlow, private Connection
 
   ReactorAcceptor& acceptor_;
   const std::shared_ptr<Connection> connection_;
+  const TimePoint start_time_ = GetNow();
 };
 
 class ReactorAcceptor::SharedFlow final : public InboundFlow, private FrameSink {

@@ -23,6 +23,9 @@ class TcpNetwork final : public Network {
   void SetHandler(MethodId method, RequestHandler handler) override;
   void YieldToBacklog(TimePoint arrival_time) override;
   bool CanAcceptClients() const override;
+  TimePoint GetBulkReceiveTime(NodeId node, TimePoint since) const override {
+    return dispatcher_.GetBulkReceiveTime(node, since);
+  }
   SegmentCounts GetSegmentCounts(Destination destination) override {
     return GetRemoteNode(destination.node).GetSegmentCounts(destination.reactor_key);
   }

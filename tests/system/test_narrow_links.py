@@ -1,11 +1,13 @@
 """Repairs, restores and archives of large chunks over a link with little bandwidth."""
 
+import os
+
 import pytest
 
 from support.files import MIB, assert_same_bytes, write_file
 from support.marks import requires_root
 from support.partition import create_network_namespace, get_port, slow_down_packets
-from support.waiting import wait_until
+from support.waiting import call_within, wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=2, mounts=1, movers=1)]
 
@@ -63,3 +65,38 @@ def test_archive_ends(cluster):
         cluster.run_firn("hsm", "archive", path)
         wait_until_request_ends(cluster, path)
     assert cluster.get_state(path)["archived"]
+
+
+def test_archive_ends_behind_a_narrow_link_to_the_archive_nodes(cluster):
+    """Each piece takes longer than the lease of its drive."""
+    path = cluster.mounts[0] / "file"
+    write_file(path, 12 * MIB)
+    with limit_bandwidth(cluster, "dport", cluster.list_processes("archive"), 12e6):
+        cluster.run_firn("hsm", "archive", path)
+        wait_until_request_ends(cluster, path)
+    assert cluster.get_state(path)["archived"]
+
+
+def test_restore_ends_behind_a_narrow_link_from_the_archive_nodes(cluster):
+    path = cluster.mounts[0] / "file"
+    content = cluster.create_released_file(path.name, 12 * MIB)
+    with limit_bandwidth(cluster, "sport", cluster.list_processes("archive"), 6e6):
+        cluster.run_firn("hsm", "restore", path)
+        wait_until_request_ends(cluster, path)
+    assert not cluster.get_state(path)["released"]
+    assert_same_bytes(path.read_bytes(), content)
+
+
+def test_chunk_that_takes_longer_than_a_request_is_stored(cluster):
+    path = cluster.mounts[0] / "file"
+    with limit_bandwidth(cluster, "dport", cluster.list_processes("data"), 5e6):
+        content = write_file(path, 4 * MIB)
+    assert_same_bytes(path.read_bytes(), content)
+
+
+def test_large_file_is_read(cluster):
+    path = cluster.mounts[0] / "file"
+    content = write_file(path, 32 * MIB)
+    with path.open("rb") as file, limit_bandwidth(cluster, "sport", cluster.list_processes("data"), 25e6):
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        assert_same_bytes(call_within(TRANSFER_TIMEOUT, file.read), content)
