@@ -14,7 +14,7 @@ import pytest
 from support.errors import raises_errno
 from support.files import MIB, append_bytes, write_file
 from support.io_uring import IoUring
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import requires_root, requires_visible_callers
 from support.waiting import call_within, start_call, wait_until
 
 CALL_TIMEOUT = 30
@@ -149,7 +149,6 @@ def test_signal_does_not_interrupt_a_read_of_resident_data(stopped_cluster, is_i
 
 
 @requires_visible_callers
-@expect_failure("io_uring gets EINVAL for a file that was released during a pause of its mount", strict=False)
 def test_read_waits_for_a_file_released_during_a_pause(cluster):
     first_path, second_path = (mount / "file" for mount in cluster.mounts)
     content = write_file(second_path, MIB)

@@ -93,7 +93,7 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
   files_[file.handle] = {.fid = file.attributes.fid(),
                          .cache = cache,
                          .was_released = was_released,
-                         .may_wait_before_read = may_wait_before_read,
+                         .resident_time = was_released ? std::nullopt : std::optional(GetNow()),
                          .is_executed = (info.flags & kExecuteFlag) != 0,
                          .reported_error_number = writeback_errors_.GetNumberAtOpen(file.attributes.fid())};
   if (cache.is_direct)

@@ -83,7 +83,8 @@ class FileHandlers {
     Fid fid = 0;
     PageCache::Handle cache;
     bool was_released = false;
-    bool may_wait_before_read = false;  // See WaitBeforeCachedRead.
+    // When the file was last seen resident, or unset; see WaitBeforeCachedRead.
+    std::optional<TimePoint> resident_time;
     bool is_executed = false;
     uint64_t reported_error_number = 0;  // See WritebackErrors.
     bool has_written = false;

@@ -16,6 +16,8 @@ constexpr Duration kMaxThrottledQueueWait = 5s;
 
 // The page faults of a hidden caller cannot wait, so its open gives a short restore the time to end.
 constexpr Duration kHiddenOpenTimeout = 5s;
+constexpr Duration kResidencyCheckInterval = 20s;  // Below the timeout of a session.
+constexpr Duration kResidencyCheckTimeout = 2s;    // It adds to a read's wait in an outage.
 constexpr Duration kReadProbeTimeout = 2s;
 
 template <typename T>
@@ -67,15 +69,21 @@ Task<std::optional<Status>> FileHandlers::WaitAtOpen(Request& request, OpenedFil
 }
 
 // The kernel has no valid attributes of an open released file; see InodeReplier::GrantAttributes. lseek(2) sends the
-// same request as a read, but with the inode locked, so it must not wait.
+// same request as a read, but with the inode locked, so it must not wait. An open file that was resident can be
+// released only after the mount's session has expired.
 Task<bool> FileHandlers::WaitBeforeCachedRead(fuse_req_t handle, FileHandle file) {
   const auto state = files_.find(file);
-  if (state == files_.end() || !state->second.may_wait_before_read) co_return true;
+  if (state == files_.end() || state->second.cache.is_direct || !state->second.cache.is_readable) co_return true;
+  const std::optional<TimePoint> resident_time = state->second.resident_time;
+  if (resident_time && GetNow() < *resident_time + kResidencyCheckInterval) co_return true;
   const Fid fid = state->second.fid;
   Request request(handle, "read", fid);
-  const Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), fid);
+  Caller caller = request.GetCaller();
+  if (resident_time) caller.timeout = kResidencyCheckTimeout;
+  const TimePoint check_time = GetNow();
+  const Result<InodeInfo> inode = co_await client_.GetAttributes(caller, fid);
   if (inode.ok() && !inode->attributes.is_released()) {
-    files_.at(file).may_wait_before_read = false;
+    files_.at(file).resident_time = check_time;
   } else if (inode.ok() && co_await request.GetInodeLocks().IsUnlockedWithin(fid, kReadProbeTimeout)) {
     const std::optional<Status> restored =
         co_await request.RunInterruptibly(client_.WaitUntilResident(file), Request::Interruption::kTerminationSignal);
