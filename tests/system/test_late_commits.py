@@ -9,7 +9,6 @@ import pytest
 from support.marks import expect_failure
 
 SESSION_EXPIRY_SECONDS = 34
-UNDONE_TRUNCATION = expect_failure("after a pause of over 30 s, a buffer undoes a truncation to 0", strict=False)
 UNDONE_MTIME = expect_failure("a paused mount's buffer replaces an mtime that was set later", strict=False)
 
 
@@ -28,7 +27,7 @@ def buffer_write(cluster, pauses_mount=True):
             file.close()
 
 
-@pytest.mark.parametrize("pause_seconds", [0, pytest.param(SESSION_EXPIRY_SECONDS, marks=UNDONE_TRUNCATION)])
+@pytest.mark.parametrize("pause_seconds", [0, SESSION_EXPIRY_SECONDS])
 def test_late_commit_does_not_undo_a_truncation_of_an_empty_file(cluster, pause_seconds):
     with buffer_write(cluster) as path:
         time.sleep(pause_seconds)

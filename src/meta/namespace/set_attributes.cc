@@ -90,7 +90,12 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
   const pb::Attributes previous = attributes;
   SetOwnerAndMode(state, caller, request, attributes);
   RecordPermissionChange(state, previous, attributes);
-  if (request.has_size() && (request.size() != attributes.size() || has_other_writer)) {
+  // A client whose session has ended may still buffer writes, and only a new version supersedes them. That version
+  // would cost an archived file its copy.
+  const bool may_supersede_writes =
+      has_other_writer || (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 &&
+                           (!attributes.is_archived() || attributes.is_dirty() || attributes.size() == 0));
+  if (request.has_size() && (request.size() != attributes.size() || may_supersede_writes)) {
     Truncate(state, caller, request.size(), inode);
   } else if (request.has_size()) {
     RecordModification(state, caller, attributes);
