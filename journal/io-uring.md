@@ -22,3 +22,14 @@ With the cause of the zeros removed (`page-cache.md`), resident files have cache
 advances. That also ended a silent loss in the guard: a `pread` of bytes just written used up the check of that second, and
 the writes after it overwrote each other. The guard remains for direct handles, which readers of released files need. There
 it now checks every repeated write, and limits only the checks of reads to one a second.
+
+## A write after a seek back
+
+After an io_uring write at offset -1, `lseek(0)` and `write` give `EINVAL`. No fix was found, for these reasons from the kernel's source:
+
+- `fuse_direct_write_iter` passes an asynchronous request to `fuse_direct_IO`, which advances only a copy of the position. No reply changes that.
+- `lseek` with `SEEK_SET` sends no request, and here it changes the position from 0 to 0. So the request and all that `/proc` shows are
+  those of a program without the `lseek`, whose write would silently replace its first one.
+- The mount could move the position through `pidfd_getfd`, but io_uring stores the old one when the request completes, after the reply.
+
+The error stays, because the other answer would be a guess. A call with an explicit offset is admitted.
