@@ -22,18 +22,19 @@ sleeps as a fault.
 **Failed attempts.**
 
 - Writes yielded after 4 s, to keep calls under 10 s. A model's test of the fix showed that programs which do not repeat a short write then lose
-  data on a healthy cluster, where waiting would have been within the bound. They now yield after 13 s.
+  data on a healthy cluster, where waiting would have been within the bound. They now yield after 17 s, and fail after 24 s, unless their requests stall.
 - A rename took its placeholder after 0.2 s, like an unlink. The same test found that the file's descriptors then show as deleted, so it now waits 6 s.
 - The first request of any hidden caller on the file ended the wait. That was often a holder's `fchmod`.
 - Between a hidden rename's lookup and the probe that confirms its wait, the rename lock looked drained. Seven renames then each got a new budget.
 - A `write` from a mapping of an unreachable file holds its lock without a request. A slow fill now counts for the file that its thread writes.
 - An `open` with `O_TRUNC` takes the file's lock only after its request, which therefore does not end its wait.
+- Each hidden lookup counted as a waiter, so `ls -l` made a long write short. One that a `GETATTR` follows now counts only if its directory stays locked.
 - An `fsync` that waits for writebacks sends no request, so a `chmod` behind it took 20 s and then its own 10 s. A failed writeback now counts for the file's queue.
 
 **Cost.** A rename of a file that is busy for over 6 s looks to its users like another mount's. The throttle delays a large `write` once, so such writers fill the tier sooner. While a file
 is busy for over 3 s, a worker reads the state of each thread every 3 s. Speed was not measured.
 
-**Still open.** A hidden call on a descriptor, such as `futimens`, sends no lookup, so it waits for as long as the writes before it succeed. A hidden `chmod`,
-`link` or truncation looks like a `stat`, so a hidden `stat` also makes the holders yield if their queue is over 10 s long.
+**Still open.** A hidden call on a descriptor sends no lookup, and a hidden `truncate` sends the requests of a `stat`. They wait for as long as the writes before them
+succeed. A hidden `open` with `O_PATH` looks like a `chmod`, and so makes the holders yield. A queue of over 24 s can be ended only by failing its synchronous writes.
 
-**Test.** `test_kernel_lock_queues.py`, `test_lock_holders.py`, `test_short_writes.py`. In the outage of `test_lock_holders.py`, the slowest of 168 calls took 19 to 25 s.
+**Test.** `test_kernel_lock_queues.py`, `test_lock_holders.py`, `test_short_writes.py`.

@@ -8,6 +8,9 @@
 polls one path shows the same samples, but repeats its requests. For hidden callers, a request in a directory continues the walk that has just reached it.
 `lseek` is inspected like the permission checks under a lock.
 
+**Failed attempt.** The pauses between requests counted too. A model's test of the fix got `EAGAIN` from the fourth `stat` of one path at intervals of 9 s. A pause
+now counts only as far as the directory's lock has had a queue.
+
 **Cost.** A path that needs over 25 s gives `EAGAIN` each time. A hidden walk starts a new budget at a symbolic link, at `..` and at a second path.
 
-**Test.** `test_slow_path_walks.py`. Paths of 700 components ended after 25 to 26 s, and 400 seeks after 12.6 s.
+**Test.** `test_slow_path_walks.py`.

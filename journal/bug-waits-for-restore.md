@@ -17,7 +17,7 @@ A `read` on a writable descriptor fails and is restarted after the restore, as `
 | Let the page fill wait | Not built. A truncation would wait for the restore with the inode locked |
 | `FOPEN_STREAM`, which has no position lock | Not built. It also forbids `lseek` and `pread` |
 
-**Cost.** If the restore takes over 5 s, a hidden caller's page fault gives SIGBUS, unless `restore_on_open` is set, and its `lseek` to the end takes 2 s.
+**Cost.** If the restore takes over 5 s, a hidden caller's page fault gives SIGBUS and its `sendfile` `EINVAL`, unless `restore_on_open` is set, and its `lseek` to the end takes 2 s.
 Without `ptrace`, the `write` still waits.
 
 **Test.** `test_kernel_lock_queues.py::test_hidden_caller_opens_released_file` and `test_hidden_caller_reads_released_file_after_long_restore`;

@@ -7,7 +7,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.partition import create_network_namespace, get_port, slow_down_packets
 from support.waiting import start_call
 
@@ -25,7 +25,6 @@ def start_with_slow_link(cluster):
     return slow_down_packets(cluster, match, bits_per_second=BITS_PER_SECOND)
 
 
-@expect_failure("a hidden caller's stat cuts a write of over 16 s short", strict=False)
 def test_stat_of_a_hidden_caller_leaves_a_large_write_complete(stopped_cluster):
     stopped_cluster.isolates_mounts = True
     with start_with_slow_link(stopped_cluster):
@@ -37,7 +36,6 @@ def test_stat_of_a_hidden_caller_leaves_a_large_write_complete(stopped_cluster):
             assert write.result() == BYTE_COUNT
 
 
-@expect_failure("queued writes give ETIMEDOUT on a healthy cluster once a chmod has waited 16 s", strict=False)
 def test_queued_writes_succeed_beside_a_chmod(stopped_cluster):
     block = b"y" * (512 * KIB)
     with start_with_slow_link(stopped_cluster):

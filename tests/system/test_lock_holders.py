@@ -11,6 +11,7 @@ import time
 
 import pytest
 
+from support.caching_mount import start_caching_mount
 from support.errors import get_errno
 from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
 from support.marks import expect_failure, requires_root
@@ -72,11 +73,7 @@ WAITERS = REMOVALS | {
 
 @contextlib.contextmanager
 def mount_with_cached_names(cluster):
-    mount_point = cluster.scratch_directory / "mount"
-    mount_point.mkdir()
-    options = ["--config", cluster.directory / "firn.toml", "--cache-file-names", "--ready-fd", 1]
-    process = cluster.spawn(cluster.binary_directory / "firn", "mount", mount_point, *options, stdout=subprocess.PIPE)
-    assert process.stdout.readline() == b"\n"
+    process, mount_point = start_caching_mount(cluster)
     try:
         yield mount_point
     finally:

@@ -3,12 +3,12 @@
 import errno
 import os
 import random
-import subprocess
 import threading
 import time
 
 import pytest
 
+from support.caching_mount import start_caching_mount
 from support.errors import get_errno
 from support.marks import expect_failure, requires_visible_callers
 from support.rename import rename_noreplace
@@ -22,11 +22,7 @@ RACE_DURATION = 8
 @pytest.fixture
 def caching_mount(cluster):
     """The process and the mount point of a mount with --cache-file-names."""
-    mount_point = cluster.scratch_directory / "mount"
-    mount_point.mkdir()
-    options = ["--config", cluster.directory / "firn.toml", "--cache-file-names", "--ready-fd", 1]
-    process = cluster.spawn(cluster.binary_directory / "firn", "mount", mount_point, *options, stdout=subprocess.PIPE)
-    assert process.stdout.readline() == b"\n"
+    process, mount_point = start_caching_mount(cluster)
     yield process, mount_point
     process.terminate()
     assert process.wait(timeout=30) == 0

@@ -7,14 +7,12 @@ import time
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure
 from support.waiting import map_in_parallel
 
 POLL_INTERVALS = [8.7, 9, 9.5]
 POLL_COUNT = 4
 
 
-@expect_failure("the fourth stat of a thread that polls one path every 9 s gives EAGAIN", strict=False)
 @pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=1, movers=1)
 def test_polling_for_a_file_succeeds(cluster):
     def poll_file(interval):

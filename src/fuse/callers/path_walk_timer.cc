@@ -44,7 +44,7 @@ void PathWalkTimer::Reset() {
   request_counts_ = {};
 }
 
-Task<> PathWalkTimer::TakeSample(pid_t thread, Duration idle_time) {
+Task<> PathWalkTimer::TakeSample(pid_t thread, Duration age) {
   auto sample = co_await ReadCallAndPaths(thread);
   if (sample && sample == sample_) {
     is_confirmed_ = true;
@@ -53,8 +53,7 @@ Task<> PathWalkTimer::TakeSample(pid_t thread, Duration idle_time) {
   }
   Reset();
   sample_ = std::move(sample);
-  // The previous request may have been the call's first.
-  start_time_ = GetNow() - (idle_time <= kRequestTimeout ? idle_time : 0s);
+  start_time_ = GetNow() - age;
 }
 
 void PathWalkTimer::RecordRequest(Fid fid, std::string_view name) {

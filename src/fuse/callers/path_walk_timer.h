@@ -14,9 +14,11 @@ namespace firn {
 // shows the same, but also repeats its requests.
 class PathWalkTimer {
  public:
-  // Precedes RecordRequest if it is due. `idle_time` is the time since the thread's previous request arrived.
+  // For time that the thread has spent neither in a request nor in a known queue. It may have slept between two calls.
+  void ExcludeDuration(Duration duration) { start_time_ += duration; }
+  // Precedes RecordRequest if it is due. The call may have been running for `age`.
   bool IsSampleDue() const;
-  Task<> TakeSample(pid_t thread, Duration idle_time);
+  Task<> TakeSample(pid_t thread, Duration age);
   // For a lookup of `name` in `fid`, or without a name for a GETATTR of `fid`.
   void RecordRequest(Fid fid, std::string_view name);
   void Reset();

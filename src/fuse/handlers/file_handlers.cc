@@ -141,7 +141,6 @@ Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
     co_return;
   }
   if ((info.flags & O_TRUNC) != 0) request.HoldInodeLock();
-  request.EndInodeWait(fid, WaitEnd::kOpen);
   RecordOpener(request, info.flags);
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
   if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());

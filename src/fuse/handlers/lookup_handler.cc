@@ -54,7 +54,9 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
         co_return replier_.ReplyPlaceholder(request, key, inode->attributes);
       inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
     }
-    inode_locks.RecordLookup(fid, key, call, request.GetRawThread());
+    // A hidden stat must show itself by a GETATTR.
+    if (inode_locks.RecordLookup(fid, key, call, request.GetRawThread()) && !call.IsVisible())
+      inode->attributes_expiry = {};
   }
   co_await replier_.ReplyEntry(request, std::move(key), std::move(inode), ReplyKind::kLookup);
 }

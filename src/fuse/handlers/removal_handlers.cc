@@ -32,7 +32,7 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
   CallRecord& call = request.GetCall();
   for (const std::optional<EntryKey>& key : {std::optional(change.removed), change.source}) {
     if (const CallRecord::LookupResult* lookup = key ? call.FindLookup(*key) : nullptr)
-      request.EndInodeWait(lookup->fid, WaitEnd::kNameChange);
+      request.EndInodeWait(lookup->fid, /*changes_name=*/true);
   }
   if (request.IsRejected()) co_return request.Reply(pb::UNAVAILABLE);
   call.has_removed_name = true;

@@ -104,6 +104,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
 
   GroupCache::ThreadEntry groups;
   int running_request_count = 0;
+  TimePoint reply_time;  // Of the latest reply.
   PathWalkTimer path_walk;
   // The last inspected lookup held an exclusive kernel lock, and no mutation has been admitted since.
   bool may_hold_exclusive_lock = false;

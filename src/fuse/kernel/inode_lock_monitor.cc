@@ -1,5 +1,7 @@
 #include "fuse/kernel/inode_lock_monitor.h"
 
+#include <ranges>
+
 #include <absl/cleanup/cleanup.h>
 
 #include "fuse/callers/thread_status.h"
@@ -17,7 +19,11 @@ constexpr Duration kLookupRetention = 1s;
 // Not all programs repeat a short write, so the holders are disturbed as late as the waiter's own request allows.
 constexpr Duration kUrgentWait = 13s;
 constexpr Duration kMaxWait = 16s;
-static_assert(kMaxWait < LockQueueMonitor::kMaxWaitBehindFile);
+// While the holders' requests succeed, the waiter's own is likely to be fast.
+constexpr Duration kMaxProgressInterval = 3s;
+constexpr Duration kUrgentWaitExtension = 4s;
+constexpr Duration kMaxWaitExtension = 8s;
+static_assert(kMaxWait + kMaxWaitExtension < LockQueueMonitor::kMaxWaitBehindFile);
 // A hidden lookup may be that of a stat, so it disturbs the holders only if the queue outlasts a probe.
 constexpr Duration kProbeDelay = 3s;
 constexpr Duration kSearchInterval = 3s;
@@ -96,9 +102,9 @@ Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, EntryKey key, pid_t thread, b
   co_return !is_unlocked;
 }
 
-void InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread) {
+bool InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread) {
   if (!call.IsVisible()) prober_.RecordName(fid, key);
-  if ((!page_cache_.IsOpen(fid) && !files_.contains(fid)) || prober_.IsProbe(raw_thread)) return;
+  if ((!page_cache_.IsOpen(fid) && !files_.contains(fid)) || prober_.IsProbe(raw_thread)) return false;
   if (MayBeLocked(fid, call.GetThread())) {
     for (const Fid lock : {nodes_.GetFid(key.first), LockQueueMonitor::kRenameLock})
       queues_.ExpectWaitingHolder(lock, GetNow(), kMaxDetectionTime);
@@ -108,12 +114,13 @@ void InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& ca
     std::erase_if(waiters, [&](const Waiter& waiter) { return waiter.call.get() == &call; });
   } else if (!waiters.empty() && waiters.back().IsHidden() && !waiters.back().is_watched && waiters.back().key == key) {
     ++waiters.back().lookup_count;
-    return;
+    return true;
   }
   Waiter& waiter = waiters.emplace_back();
   waiter.call = call.shared_from_this();
   waiter.key = key;
   waiter.parent = nodes_.GetFid(key.first);
+  return true;
 }
 
 // A visible caller is still a waiter from its lookup.
@@ -122,7 +129,7 @@ void InodeLockMonitor::RecordTruncatingOpen(Fid fid, CallRecord& call) {
 }
 
 // Among hidden callers it takes the latest, because the call of an earlier one may still wait.
-std::optional<TimePoint> InodeLockMonitor::EndWait(Fid fid, const CallRecord& call, WaitEnd end) {
+std::optional<TimePoint> InodeLockMonitor::EndWait(Fid fid, const CallRecord& call, bool changes_name) {
   const auto file = files_.find(fid);
   if (file == files_.end()) return std::nullopt;
   std::list<Waiter>& waiters = file->second.waiters;
@@ -131,16 +138,27 @@ std::optional<TimePoint> InodeLockMonitor::EndWait(Fid fid, const CallRecord& ca
   if (waiter == waiters.rend()) return std::nullopt;
   const std::optional<TimePoint> start_time =
       waiter->urgent_time != kNoDeadline ? std::optional(waiter->start_time) : std::nullopt;
-  if (call.IsVisible() && end != WaitEnd::kNameChange) {
+  if (changes_name) {
+    if (--waiter->lookup_count == 0) waiters.erase(std::next(waiter).base());
+  } else if (call.IsVisible()) {
     // After the reply, a truncation waits for the file's pages.
     waiter->urgent_time = waiter->overdue_time = kNoDeadline;
-  } else if (end == WaitEnd::kNameChange || (end == WaitEnd::kOpen && !waiter->is_watched)) {
-    if (--waiter->lookup_count == 0) waiters.erase(std::next(waiter).base());
   } else {
     return std::nullopt;
   }
   UpdateContention(fid, file->second);
   return start_time;
+}
+
+void InodeLockMonitor::RecordHiddenRead(Fid fid) {
+  const auto file = files_.find(fid);
+  if (file == files_.end()) return;
+  for (Waiter& waiter : file->second.waiters | std::views::reverse) {
+    if (GetNow() - waiter.start_time >= kLookupRetention) break;
+    if (!waiter.IsHidden() || waiter.parent == 0 || waiter.read_count >= waiter.lookup_count) continue;
+    ++waiter.read_count;
+    break;
+  }
 }
 
 void InodeLockMonitor::RecordDirectoryLock(Fid directory) {
@@ -193,9 +211,11 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
   for (const Waiter& waiter : file.waiters) {
     if (waiter.has_ended || waiter.urgent_time == kNoDeadline) continue;
     const TimePoint now = GetNow();
-    contention = std::max(contention, now >= waiter.overdue_time  ? kOverdue
-                                      : now >= waiter.urgent_time ? kUrgent
-                                                                  : kWaiting);
+    const bool is_progressing = now - file.progress_time < kMaxProgressInterval;
+    contention = std::max(contention, kWaiting);
+    if (now >= waiter.urgent_time + (is_progressing ? kUrgentWaitExtension : 0s))
+      contention = std::max(contention, kUrgent);
+    if (now >= waiter.overdue_time + (is_progressing ? kMaxWaitExtension : 0s)) contention = kOverdue;
   }
   // The client forgets the contention of a file that is closed.
   if (contention != kNone || file.contention != kNone) client_.SetLockContention(fid, contention);
@@ -276,6 +296,12 @@ Task<> InodeLockMonitor::InspectThread(Fid fid, Waiter& waiter) {
 
 // The directory's lock stays taken, and no request on that directory explains it.
 Task<> InodeLockMonitor::ProbeDirectory(Waiter& waiter) {
+  // Another hidden caller's fstat can have been taken for this one's read, but a lock has only one holder.
+  const auto directory = probed_directories_.find(waiter.parent);
+  if (waiter.read_count >= waiter.lookup_count && directory != probed_directories_.end() &&
+      directory->second.hold_time > std::max(directory->second.lock_time, waiter.start_time)) {
+    co_return;
+  }
   ++probed_directories_[waiter.parent].waiter_count;
   const absl::Cleanup end_probe = [&] {
     if (--probed_directories_.at(waiter.parent).waiter_count == 0) probed_directories_.erase(waiter.parent);
@@ -285,6 +311,7 @@ Task<> InodeLockMonitor::ProbeDirectory(Waiter& waiter) {
   const std::array<Fid, 2> locks = {waiter.parent, LockQueueMonitor::kRenameLock};
   for (Duration interval = kMinWait; !co_await result.TakeUntil(GetNow() + interval); interval = kCheckInterval) {
     if (probed_directories_.at(waiter.parent).lock_time > waiter.start_time) break;
+    probed_directories_.at(waiter.parent).hold_time = GetNow();
     ChargeDirectory(waiter, locks);
   }
 }
@@ -292,6 +319,7 @@ Task<> InodeLockMonitor::ProbeDirectory(Waiter& waiter) {
 // For a hidden call that needs only the file's lock. If it waits, then in front of the probe.
 Task<> InodeLockMonitor::ProbeFile(Fid fid, Waiter& waiter) {
   co_await SleepUntil(waiter.start_time + kProbeDelay);
+  if (waiter.read_count >= waiter.lookup_count) co_return;
   const Future<bool> result = prober_.StartProbe(fid);
   if (co_await result.TakeUntil(waiter.start_time + kUrgentWait)) co_return;
   waiter.urgent_time = GetNow();

@@ -14,13 +14,6 @@
 
 namespace firn {
 
-// The request with which a call goes on after its wait for a file's lock.
-enum class WaitEnd {
-  kNameChange,  // An unlink, a rename or a link.
-  kOpen,
-  kOther,  // Its call may be one on a descriptor, without a lookup.
-};
-
 // Bounds how long a call on a name waits in the kernel for the lock of a file's inode, or of one of its pages. The
 // holders are writes, fsync, page fills and writebacks, which may take any time while no such call waits.
 //
@@ -44,6 +37,8 @@ class InodeLockMonitor {
   // These enclose a request during which the kernel holds the lock of `fid` or of its pages.
   void BeginRequest(Fid fid);
   void EndRequest(Fid fid, pid_t thread);
+  // Such a request has waited for the cluster, and has succeeded.
+  void RecordProgress(Fid fid) { files_.at(fid).progress_time = GetNow(); }
 
   LockContention GetContention(Fid fid) const;
   // Returns once the contention of `fid` is kOverdue. A request on it must be running.
@@ -61,12 +56,16 @@ class InodeLockMonitor {
   // Measures whether the wait for it is long, during a lookup of `key` that holds the directory's lock.
   Task<bool> HasLongQueue(Fid fid, EntryKey key, pid_t thread, bool is_rename);
 
-  // Precedes the reply to a lookup of `key` that has found the regular file `fid`.
-  void RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread);
+  // Precedes the reply to a lookup of `key` that has found the regular file `fid`. Returns whether it may be a
+  // waiter's.
+  bool RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread);
   // Precedes the reply to an open with O_TRUNC, after which the kernel takes the file's lock.
   void RecordTruncatingOpen(Fid fid, CallRecord& call);
-  // A request of `call` has the lock of `fid`, or needs none. Returns when its wait began, if it was a waiter.
-  std::optional<TimePoint> EndWait(Fid fid, const CallRecord& call, WaitEnd end);
+  // A request of `call` has the lock of `fid`. Returns when its wait began, if it was a waiter. Without `changes_name`,
+  // the call may be one on a descriptor.
+  std::optional<TimePoint> EndWait(Fid fid, const CallRecord& call, bool changes_name);
+  // A hidden caller reads attributes of `fid`, which explains one lookup.
+  void RecordHiddenRead(Fid fid);
   // A request has the exclusive lock of `directory`, so no waiter has.
   void RecordDirectoryLock(Fid directory);
 
@@ -77,7 +76,9 @@ class InodeLockMonitor {
     EntryKey key;
     Fid parent = 0;  // 0 if the call holds no directory's lock.
     TimePoint start_time = GetNow();
-    int lookup_count = 1;  // Hidden callers share a waiter.
+    // Hidden callers share a waiter.
+    int lookup_count = 1;
+    int read_count = 0;
     bool is_watched = false;
     bool has_ended = false;
     TimePoint charged_time = start_time;  // Up to which its wait counts for the directory.
@@ -91,6 +92,7 @@ class InodeLockMonitor {
     int request_count = 0;
     TimePoint busy_start_time;
     TimePoint last_end_time;
+    TimePoint progress_time;
     pid_t last_thread = 0;
     TimePoint name_check_time;  // When a cached name last counted as a waiter.
     LockContention contention = LockContention::kNone;
@@ -103,6 +105,7 @@ class InodeLockMonitor {
   struct ProbedDirectory {
     int waiter_count = 0;
     TimePoint lock_time;  // Of the latest request that had its exclusive lock.
+    TimePoint hold_time;  // When a waiter was last taken for its holder.
   };
 
   File& GetOrCreateFile(Fid fid);

@@ -141,7 +141,7 @@ Duration LockQueueMonitor::RecordWaitingHolder(Fid lock, TimePoint start_time, T
   queue.RecordSlowRequest(start_time, now);
   queue.hold_end =
       std::max(queue.hold_end, now + kDrainedAfter);  // The next report, or the holder's request, follows by then.
-  queue.file_wait_end = now + kMaxWaitBehindFile - kMaxWait;
+  queue.file_wait_end = now + kMaxWait;
   all_locks_.RecordSlowRequest(start_time, now);
   return queue.slow_time - queue.baseline;
 }

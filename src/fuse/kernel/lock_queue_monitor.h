@@ -34,7 +34,7 @@ class LockQueueMonitor {
   // be fast, and to drain the queue without a rejection.
   static constexpr Duration kMaxWaitAfterRecovery = 11s;
   // Applies if a holder has just waited for a file's lock, which InodeLockMonitor ends before this.
-  static constexpr Duration kMaxWaitBehindFile = 18s;
+  static constexpr Duration kMaxWaitBehindFile = 25s;
 
   struct Call {
     std::span<const Fid> locks;  // kRenameLock is last.

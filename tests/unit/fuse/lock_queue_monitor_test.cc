@@ -95,6 +95,26 @@ TEST_F(LockQueueMonitorTest, DrainedQueueAdmitsAgain) {
   EXPECT_EQ(admitted_count_, 19);
 }
 
+TEST_F(LockQueueMonitorTest, OnlyFailedTransfersCountAsSlow) {
+  const auto run_transfer = [&](bool has_failed) {
+    const LockQueueMonitor::Call call{locks_, ++last_thread_, LockMode::kTransfer, now_};
+    const bool is_admitted = monitor_.Admit(call);
+    monitor_.RecordEnd(call, now_ += 20s, has_failed);
+    return is_admitted;
+  };
+  for (int index = 0; index < 10; ++index) EXPECT_TRUE(run_transfer(/*has_failed=*/false));
+  EXPECT_TRUE(run_transfer(/*has_failed=*/true));
+  EXPECT_FALSE(run_transfer(/*has_failed=*/true));
+}
+
+TEST_F(LockQueueMonitorTest, HoldersThatWaitForFilesShareOneLimit) {
+  EXPECT_EQ(monitor_.RecordWaitingHolder(kRootFid, now_ - 8s, now_), 8s);
+  now_ += 8s;
+  EXPECT_EQ(monitor_.RecordWaitingHolder(kRootFid, now_ - 8s, now_), 16s);
+  RunThreads(200, 1, 500ms, false);
+  EXPECT_EQ(admitted_count_, 18);
+}
+
 TEST_F(LockQueueMonitorTest, SharedLookupsFormNoQueue) {
   for (int index = 0; index < 1000; ++index) {
     const LockQueueMonitor::Call call{locks_, ++last_thread_, LockMode::kShared, now_};
