@@ -22,7 +22,11 @@ sleeps as a fault.
 **Failed attempts.**
 
 - Writes yielded after 4 s, to keep calls under 10 s. A model's test of the fix showed that programs which do not repeat a short write then lose
-  data on a healthy cluster, where waiting would have been within the bound. They now yield after 17 s, and fail after 24 s, unless their requests stall.
+  data on a healthy cluster, where waiting would have been within the bound. They now yield after 15 s. After 17 s, `futimens` had too little time to commit their buffers.
+- Queued writes failed once a `chmod` had waited for 16 s, and then for 24 s. On a slow link, 16 of 38 healthy writes got `ETIMEDOUT`. Writes that make
+  progress now fail only for an `open`, or for a waiter that blocks its directory.
+- Any blocking call after a lookup counted as a wait. A model's test showed that `cat >>log <fifo` then failed the log's other writers. A thread that sleeps
+  interruptibly, or that a probe passes, is now no waiter.
 - A rename took its placeholder after 0.2 s, like an unlink. The same test found that the file's descriptors then show as deleted, so it now waits 6 s.
 - The first request of any hidden caller on the file ended the wait. That was often a holder's `fchmod`.
 - Between a hidden rename's lookup and the probe that confirms its wait, the rename lock looked drained. Seven renames then each got a new budget.
@@ -35,6 +39,7 @@ sleeps as a fault.
 is busy for over 3 s, a worker reads the state of each thread every 3 s. Speed was not measured.
 
 **Still open.** A hidden call on a descriptor sends no lookup, and a hidden `truncate` sends the requests of a `stat`. They wait for as long as the writes before them
-succeed. A hidden `open` with `O_PATH` looks like a `chmod`, and so makes the holders yield. A queue of over 24 s can be ended only by failing its synchronous writes.
+succeed. A hidden `open` with `O_PATH` looks like a `chmod`, and so makes the holders yield. The kernel's lock is first-in first-out, so a queue of
+synchronous writes can be shortened only by failing them. A change of attributes therefore waits for all of them, even beyond 30 s.
 
-**Test.** `test_kernel_lock_queues.py`, `test_lock_holders.py`, `test_short_writes.py`.
+**Test.** `test_kernel_lock_queues.py`, `test_lock_holders.py`, `test_short_writes.py`, `test_busy_file_writers.py`, `test_unrelated_waits.py`.

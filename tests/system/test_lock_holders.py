@@ -160,10 +160,7 @@ def test_unlink_does_not_wait_for_writes_from_an_unreachable_mapping(cluster):
         assert calls.wait_for_errnos() == [0, errno.ENOENT, 0]
 
 
-def test_hidden_create_ends_behind_synchronous_writes_that_succeed(stopped_cluster):
-    cluster = stopped_cluster
-    cluster.isolates_mounts = True
-    cluster.start_all()
+def get_errno_behind_synchronous_writes(cluster, waiter):
     path = cluster.mounts[0] / "file"
     with time_calls(cluster) as calls:
         descriptors = [calls.open_file(path, os.O_CREAT | os.O_WRONLY | os.O_SYNC) for _ in range(150)]
@@ -171,8 +168,19 @@ def test_hidden_create_ends_behind_synchronous_writes_that_succeed(stopped_clust
             for descriptor in descriptors:
                 start_call(repeat_call, os.pwrite, descriptor, b"x", 0)
             time.sleep(1)
-            calls.start_call(WAITERS["create"], path)
-            assert calls.wait_for_errnos()[0] in (0, errno.EAGAIN)
+            calls.start_call(WAITERS[waiter], path)
+            return calls.wait_for_errnos()[0]
+
+
+def test_hidden_create_ends_behind_synchronous_writes_that_succeed(stopped_cluster):
+    stopped_cluster.isolates_mounts = True
+    stopped_cluster.start_all()
+    assert get_errno_behind_synchronous_writes(stopped_cluster, "create") in (0, errno.EAGAIN)
+
+
+@expect_failure("chmod waits for all queued synchronous writes of its file that succeed", strict=False)
+def test_chmod_ends_behind_synchronous_writes_that_succeed(cluster):
+    assert get_errno_behind_synchronous_writes(cluster, "chmod") in (0, errno.EAGAIN)
 
 
 @contextlib.contextmanager

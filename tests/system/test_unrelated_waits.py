@@ -6,13 +6,11 @@ import time
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure
 
 # Exceeds the time for which a call may wait for a file's lock.
 LOGGING_DURATION = 18
 
 
-@expect_failure("a process that opens a log and then waits for a FIFO makes the log's writes fail", strict=False)
 @pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=1, movers=1)
 def test_log_is_writable_while_another_opener_waits_for_a_fifo(cluster):
     log_path, fifo_path = cluster.mounts[0] / "job.log", cluster.scratch_directory / "fifo"

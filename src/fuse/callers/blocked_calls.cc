@@ -59,6 +59,16 @@ std::optional<BlockedCall> ReadBlockedCall(pid_t thread, const struct statx& mou
 
 }  // namespace
 
+Task<WaitKind> ReadWaitKind(pid_t thread) {
+  return RunBlocking([thread] {
+    const std::optional<TaskStat> stat = ParseTaskStat(ReadProcFile(thread, "stat"));
+    if (stat && stat->state != 'D' && stat->state != 'R') return WaitKind::kInterruptible;
+    const std::string function = ReadProcFile(thread, "wchan");
+    const bool is_page_wait = function.find("folio") != std::string::npos || function.find("page") != std::string::npos;
+    return is_page_wait ? WaitKind::kPage : WaitKind::kUnknown;
+  });
+}
+
 Task<Fid> FindWrittenFile(pid_t thread, std::filesystem::path mount_point) {
   return RunBlocking([thread, mount_point = std::move(mount_point)] {
     constexpr std::array kNumbers = {SYS_write, SYS_pwrite64, SYS_writev, SYS_pwritev, SYS_pwritev2};

@@ -16,6 +16,13 @@ struct BlockedCall {
   std::string name;  // Otherwise, the last component of its path.
 };
 
+enum class WaitKind {
+  kInterruptible,  // As for a FIFO. No wait for a kernel lock is.
+  kPage,
+  kUnknown,
+};
+Task<WaitKind> ReadWaitKind(pid_t thread);
+
 // The file of this mount to which `thread` is writing, or 0.
 Task<Fid> FindWrittenFile(pid_t thread, std::filesystem::path mount_point);
 

@@ -19,9 +19,9 @@ constexpr Duration kLookupRetention = 1s;
 // Not all programs repeat a short write, so the holders are disturbed as late as the waiter's own request allows.
 constexpr Duration kUrgentWait = 13s;
 constexpr Duration kMaxWait = 16s;
-// While the holders' requests succeed, the waiter's own is likely to be fast.
+// These apply while the holders' requests succeed. After a short write, the waiter may have to commit its buffers.
 constexpr Duration kMaxProgressInterval = 3s;
-constexpr Duration kUrgentWaitExtension = 4s;
+constexpr Duration kUrgentWaitExtension = 2s;
 constexpr Duration kMaxWaitExtension = 8s;
 static_assert(kMaxWait + kMaxWaitExtension < LockQueueMonitor::kMaxWaitBehindFile);
 // A hidden lookup may be that of a stat, so it disturbs the holders only if the queue outlasts a probe.
@@ -125,7 +125,10 @@ bool InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& ca
 
 // A visible caller is still a waiter from its lookup.
 void InodeLockMonitor::RecordTruncatingOpen(Fid fid, CallRecord& call) {
-  if (!call.IsVisible() && files_.contains(fid)) files_.at(fid).waiters.emplace_back().call = call.shared_from_this();
+  if (call.IsVisible() || !files_.contains(fid)) return;
+  Waiter& waiter = files_.at(fid).waiters.emplace_back();
+  waiter.call = call.shared_from_this();
+  waiter.has_priority = true;
 }
 
 // Among hidden callers it takes the latest, because the call of an earlier one may still wait.
@@ -215,6 +218,7 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
     contention = std::max(contention, kWaiting);
     if (now >= waiter.urgent_time + (is_progressing ? kUrgentWaitExtension : 0s))
       contention = std::max(contention, kUrgent);
+    if (!waiter.has_priority && now - file.progress_time < kRequestTimeout) continue;
     if (now >= waiter.overdue_time + (is_progressing ? kMaxWaitExtension : 0s)) contention = kOverdue;
   }
   // The client forgets the contention of a file that is closed.
@@ -234,15 +238,38 @@ Task<> InodeLockMonitor::SearchForWaiters() {
       Waiter& waiter = file.waiters.emplace_back();
       waiter.call = call;
       waiter.system_call = blocked.call;
+      waiter.has_priority = blocked.call.IsOpen();
       waiter.start_time -= kSearchInterval;
     }
   }
 }
 
-Task<> InodeLockMonitor::InspectFoundThread(Waiter& waiter) {
+// A probe cannot pass a thread that holds the file's lock or has queued for it.
+Task<bool> InodeLockMonitor::MayWaitForFile(Fid fid, Waiter& waiter) {
+  const TimePoint request_time = waiter.call->GetRequestTime();
+  const WaitKind kind = co_await ReadWaitKind(waiter.call->GetThread());
+  if (kind == WaitKind::kPage) co_return true;
+  if (kind == WaitKind::kUnknown) {
+    if (!waiter.probe && GetNow() >= waiter.start_time + kProbeDelay) {
+      if (waiter.parent != 0) prober_.RecordName(fid, waiter.key);
+      waiter.probe = prober_.StartProbe(fid);
+    }
+    if (!waiter.probe || !waiter.probe->IsReady() || !co_await waiter.probe->Take()) co_return true;
+  }
+  waiter.probe.reset();
+  // The thread may just have got the lock, and its request needs the start of the wait.
+  co_await Sleep(kCheckInterval);
+  if (waiter.call->GetRequestTime() == request_time) {
+    waiter.start_time = waiter.charged_time = GetNow();
+    waiter.urgent_time = waiter.overdue_time = kNoDeadline;
+  }
+  co_return false;
+}
+
+Task<> InodeLockMonitor::InspectFoundThread(Fid fid, Waiter& waiter) {
   const CallRecord& call = *waiter.call;
   while (co_await ReadSystemCallOnWorker(call.GetThread()) == waiter.system_call && call.running_request_count == 0 &&
-         call.GetRequestTime() < waiter.start_time + kSearchInterval) {
+         call.GetRequestTime() < waiter.start_time + kSearchInterval && co_await MayWaitForFile(fid, waiter)) {
     waiter.urgent_time = waiter.start_time + kUrgentWait;
     waiter.overdue_time = waiter.start_time + kMaxWait;
     co_await Sleep(kCheckInterval);
@@ -251,7 +278,7 @@ Task<> InodeLockMonitor::InspectFoundThread(Waiter& waiter) {
 
 Task<> InodeLockMonitor::WatchWaiter(Fid fid, Waiter& waiter) {
   if (waiter.system_call) {
-    co_await InspectFoundThread(waiter);
+    co_await InspectFoundThread(fid, waiter);
   } else if (waiter.call && waiter.call->IsVisible()) {
     co_await InspectThread(fid, waiter);
   } else {
@@ -270,6 +297,7 @@ Task<> InodeLockMonitor::InspectThread(Fid fid, Waiter& waiter) {
     if (call.running_request_count > 0 || GetNow() - call.GetRequestTime() < kMinWait) {
       waiter.urgent_time = waiter.overdue_time = kNoDeadline;
       waiter.charged_time = GetNow();
+      waiter.probe.reset();
       continue;
     }
     const SystemCall system_call = co_await ReadSystemCallOnWorker(call.GetThread());
@@ -281,7 +309,9 @@ Task<> InodeLockMonitor::InspectThread(Fid fid, Waiter& waiter) {
     const EntryKey last_key = call.GetLookupBefore({}).key;
     const bool has_two_names = system_call.IsRename() || system_call.IsLink();
     if (!system_call.MayWaitForInode() || (last_key != waiter.key && !has_two_names)) co_return;
+    if (!co_await MayWaitForFile(fid, waiter)) continue;
     if (!system_call.IsRemoval() && !system_call.IsLink()) {
+      waiter.has_priority = system_call.IsOpen();
       waiter.urgent_time = waiter.start_time + kUrgentWait;
       waiter.overdue_time = waiter.start_time + kMaxWait;
       continue;
@@ -332,6 +362,7 @@ void InodeLockMonitor::ChargeDirectory(Waiter& waiter, std::span<const Fid> lock
   Duration wait = now - waiter.start_time;
   for (const Fid lock : locks) wait = std::max(wait, queues_.RecordWaitingHolder(lock, waiter.charged_time, now));
   waiter.charged_time = now;
+  waiter.has_priority = true;
   waiter.urgent_time = now - wait + kUrgentWait;
   waiter.overdue_time = now - wait + kMaxWait;
 }

@@ -79,11 +79,14 @@ class InodeLockMonitor {
     // Hidden callers share a waiter.
     int lookup_count = 1;
     int read_count = 0;
+    // It is an open, or blocks a directory. For any other waiter, no request fails while the holders make progress.
+    bool has_priority = false;
     bool is_watched = false;
     bool has_ended = false;
     TimePoint charged_time = start_time;  // Up to which its wait counts for the directory.
     TimePoint urgent_time = kNoDeadline;
     TimePoint overdue_time = kNoDeadline;
+    std::optional<Future<bool>> probe;  // See MayWaitForFile.
     TaskScope watcher;
 
     bool IsHidden() const { return call && !call->IsVisible(); }
@@ -118,9 +121,12 @@ class InodeLockMonitor {
   Task<> WatchWaiter(Fid fid, Waiter& waiter);
   // These return when the waiter is known not to wait.
   Task<> InspectThread(Fid fid, Waiter& waiter);
-  static Task<> InspectFoundThread(Waiter& waiter);
+  Task<> InspectFoundThread(Fid fid, Waiter& waiter);
   Task<> ProbeDirectory(Waiter& waiter);
   Task<> ProbeFile(Fid fid, Waiter& waiter);
+  // Returns false, and restarts the wait of `waiter`, if its thread is known to be blocked by something other than
+  // `fid`.
+  Task<bool> MayWaitForFile(Fid fid, Waiter& waiter);
   // For a waiter that holds `locks`: those of directories, and perhaps the rename lock.
   void ChargeDirectory(Waiter& waiter, std::span<const Fid> locks);
 
