@@ -17,8 +17,17 @@ A `read` on a writable descriptor fails and is restarted after the restore, as `
 | Let the page fill wait | Not built. A truncation would wait for the restore with the inode locked |
 | `FOPEN_STREAM`, which has no position lock | Not built. It also forbids `lseek` and `pread` |
 
-**Cost.** If the restore takes over 5 s, a hidden caller's page fault gives SIGBUS and its `sendfile` `EINVAL`, unless `restore_on_open` is set, and its `lseek` to the end takes 2 s.
+**Failed attempts,** found by a model's test of the fix.
+
+- A hidden page fill gave `EINVAL`, which broke `sendfile`, and a `read` whose probe was blocked by another caller's `lseek`. It now gives `EINTR` after 10 ms, which
+  most programs repeat, and the restore's error if that fails.
+- Each queued `lseek` waited 2 s for its own probe, so a rename behind 24 of them took over 30 s. Those in front of one probe now share 6 s.
+
+**Still open.** A program that does not repeat its call after `EINTR` fails, as does a page fault. `read` and `lseek` send the same request, so of two
+concurrent ones the mount cannot tell which holds the lock.
+
+**Cost.** If the restore takes over 5 s, a hidden caller's page fault gives SIGBUS, unless `restore_on_open` is set, and its `lseek` to the end takes 2 s.
 Without `ptrace`, the `write` still waits.
 
 **Test.** `test_kernel_lock_queues.py::test_hidden_caller_opens_released_file` and `test_hidden_caller_reads_released_file_after_long_restore`;
-`test_descriptor_sharing.py::test_write_does_not_wait_behind_a_blocked_read`.
+`test_hidden_copies.py`; `test_hidden_seeks.py`; `test_descriptor_sharing.py::test_write_does_not_wait_behind_a_blocked_read`.

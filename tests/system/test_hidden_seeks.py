@@ -7,7 +7,7 @@ import time
 import pytest
 
 from support.files import KIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.timed_calls import CALL_TIMEOUT
 from support.waiting import start_call
 
@@ -29,7 +29,6 @@ def seek_and_read(path):
         return os.pread(file.fileno(), file.seek(0, os.SEEK_END), 0)
 
 
-@expect_failure("a hidden read of a released file gives EINVAL while others seek to its end", strict=False)
 def test_reads_wait_for_the_restore_beside_seeks(cluster):
     content = cluster.create_released_file("file", 32 * KIB)
     with cluster.pause(*cluster.list_processes("mover")):
@@ -39,7 +38,6 @@ def test_reads_wait_for_the_restore_beside_seeks(cluster):
     assert all(read.result() == content for read in reads)
 
 
-@expect_failure("hidden seeks on a released file add up their waits of 2 s, and block its directory", strict=False)
 def test_rename_does_not_wait_for_the_restore_behind_seeks(cluster):
     cluster.create_released_file("file", 32 * KIB)
     path = cluster.mounts[0] / "file"

@@ -186,6 +186,7 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
     const uint64_t size_bound = page_cache_.GetSizeBound(fid);
     Result<std::string> data = co_await ReadPages(request, file, offset, length);
     if (data.code() == pb::NOT_RESIDENT) {
+      if (!is_read_ahead && thread == 0) co_return co_await InterruptHiddenFill(request, file);
       if (!is_read_ahead && !(config_.restore_on_fault && co_await faults_.Suspend(thread, file))) {
         spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", fid);
       }

@@ -91,8 +91,9 @@ class FileHandlers {
     bool has_unsynced_write = false;  // Without O_DSYNC, since the last fsync.
     std::optional<IncompleteAppend> append;
     ThrottledCall throttled_call;
-    FilePositionGuard position_guard;         // Only for direct I/O.
-    std::shared_ptr<RetryGuard> retry_guard;  // Null unless the handle has direct I/O.
+    std::shared_ptr<TaskScope> restore_watcher;  // See InterruptHiddenFill.
+    FilePositionGuard position_guard;            // Only for direct I/O.
+    std::shared_ptr<RetryGuard> retry_guard;     // Null unless the handle has direct I/O.
     // From this time on, a write that cannot be inspected checks whether another mount has extended the file.
     TimePoint append_check_time;
     bool uses_append_flag = false;
@@ -110,6 +111,8 @@ class FileHandlers {
   // Fails only if the restore does. Returns nothing if it has answered `request`.
   Task<std::optional<Status>> WaitAtOpen(Request& request, OpenedFile& file);
   Task<> FillPages(Request& request, FileHandle file, uint64_t offset, size_t length);
+  // For released data. A hidden caller cannot be stopped and restarted, so it gets EINTR and repeats its call itself.
+  Task<> InterruptHiddenFill(Request& request, FileHandle file);
   // As Client::Read, but it also times out for the sake of the calls that wait for the pages.
   Task<Result<std::string>> ReadPages(const Request& request, FileHandle file, uint64_t offset, size_t length);
   Task<> ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length);

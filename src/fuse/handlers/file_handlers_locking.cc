@@ -1,6 +1,8 @@
 // The part of FileHandlers that limits how long reads and writes hold the kernel's locks; see InodeLockMonitor.
 #include <fcntl.h>
 
+#include <spdlog/spdlog.h>
+
 #include "common/transient_errors.h"
 #include "fuse/handlers/file_handlers.h"
 
@@ -18,7 +20,8 @@ constexpr Duration kMaxThrottledQueueWait = 5s;
 constexpr Duration kHiddenOpenTimeout = 5s;
 constexpr Duration kResidencyCheckInterval = 20s;  // Below the timeout of a session.
 constexpr Duration kResidencyCheckTimeout = 2s;    // It adds to a read's wait in an outage.
-constexpr Duration kReadProbeTimeout = 2s;
+// Limits the rate of a hidden caller's repeats. A page stays locked meanwhile.
+constexpr Duration kHiddenFillDelay = 10ms;
 
 template <typename T>
 Task<> StoreResult(Task<T> task, Future<T> result) {
@@ -68,6 +71,18 @@ Task<std::optional<Status>> FileHandlers::WaitAtOpen(Request& request, OpenedFil
   co_return outcome->value_or(Status());
 }
 
+Task<> FileHandlers::InterruptHiddenFill(Request& request, FileHandle file) {
+  std::shared_ptr<TaskScope>& watcher = files_.at(file).restore_watcher;
+  if (!watcher) {
+    spdlog::warn("FID {:#x} is released, and a hidden caller's read into the page cache gets EINTR until its restore",
+                 files_.at(file).fid);
+    watcher = std::make_shared<TaskScope>();
+  }
+  if (watcher->GetTaskCount() == 0) watcher->Spawn(faults_.WatchRestore(/*thread=*/0, file));
+  co_await Sleep(kHiddenFillDelay);
+  request.ReplyErrno(EINTR);
+}
+
 // The kernel has no valid attributes of an open released file; see InodeReplier::GrantAttributes. lseek(2) sends the
 // same request as a read, but with the inode locked, so it must not wait. An open file that was resident can be
 // released only after the mount's session has expired.
@@ -84,7 +99,7 @@ Task<bool> FileHandlers::WaitBeforeCachedRead(fuse_req_t handle, FileHandle file
   const Result<InodeInfo> inode = co_await client_.GetAttributes(caller, fid);
   if (inode.ok() && !inode->attributes.is_released()) {
     files_.at(file).resident_time = check_time;
-  } else if (inode.ok() && co_await request.GetInodeLocks().IsUnlockedWithin(fid, kReadProbeTimeout)) {
+  } else if (inode.ok() && co_await request.GetInodeLocks().IsUnlockedDuringRequest(fid)) {
     const std::optional<Status> restored =
         co_await request.RunInterruptibly(client_.WaitUntilResident(file), Request::Interruption::kTerminationSignal);
     if (restored && !restored->ok()) request.ReplyToDataRequest(*restored);

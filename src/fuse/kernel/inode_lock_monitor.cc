@@ -31,6 +31,8 @@ constexpr Duration kSearchInterval = 3s;
 constexpr Duration kMaxRenameWait = 6s;
 // Beyond this wait in its directory's queue, a removal does not measure its file's.
 constexpr Duration kMaxWaitBeforeProbe = 1s;
+constexpr Duration kSharedProbeTimeout = 6s;
+constexpr Duration kMinProbeTimeout = 10ms;
 
 }  // namespace
 
@@ -86,6 +88,16 @@ bool InodeLockMonitor::MayBeLocked(Fid fid, pid_t thread) const {
 
 Task<bool> InodeLockMonitor::IsUnlockedWithin(Fid fid, Duration timeout) {
   co_return (co_await prober_.StartProbe(fid).TakeUntil(GetNow() + timeout)).value_or(false);
+}
+
+Task<bool> InodeLockMonitor::IsUnlockedDuringRequest(Fid fid) {
+  const Future<bool> result = prober_.StartProbe(fid);
+  const TimePoint start_time = GetNow();
+  // Each holder in front of one probe gets a part of what its predecessors have left.
+  while (!co_await result.TakeUntil(GetNow() + kMinProbeTimeout)) {
+    if (GetNow() - start_time >= (kSharedProbeTimeout - prober_.GetProbeAge(fid)) / 2) co_return false;
+  }
+  co_return co_await result.Take();
 }
 
 Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, EntryKey key, pid_t thread, bool is_rename) {

@@ -51,8 +51,9 @@ class InodeLockMonitor {
 
   // Whether a call of `thread` might have to wait for the lock of `fid`.
   bool MayBeLocked(Fid fid, pid_t thread) const;
-  // Whether the lock of `fid` is known to have served its present holder and waiters within `timeout`.
-  Task<bool> IsUnlockedWithin(Fid fid, Duration timeout);
+  // Returns true only if the caller of the running request does not hold the lock of `fid`. The requests of a queue of
+  // holders share a few seconds.
+  Task<bool> IsUnlockedDuringRequest(Fid fid);
   // Measures whether the wait for it is long, during a lookup of `key` that holds the directory's lock.
   Task<bool> HasLongQueue(Fid fid, EntryKey key, pid_t thread, bool is_rename);
 
@@ -112,6 +113,8 @@ class InodeLockMonitor {
   };
 
   File& GetOrCreateFile(Fid fid);
+  // Whether the lock of `fid` is known to have served its present holder and waiters within `timeout`.
+  Task<bool> IsUnlockedWithin(Fid fid, Duration timeout);
   Task<> CheckFiles();
   // Returns false if `file` is no longer needed.
   bool CheckFile(Fid fid, File& file);
