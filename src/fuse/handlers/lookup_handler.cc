@@ -71,6 +71,7 @@ Task<bool> LookupHandler::ShouldBypassInodeLock(Request& request, const EntryKey
 
 Task<> LookupHandler::ReadSymlink(fuse_req_t handle, Fid fid) {
   Request request(handle, "readlink", fid);
+  request.KeepPathWalk();
   const std::string* kept_target = symlink_targets_.Find(fid);
   Result<std::string> target = kept_target != nullptr ? *kept_target : std::string();
   if (kept_target == nullptr) target = co_await client_.ReadSymlink(request.GetCaller(), fid);
