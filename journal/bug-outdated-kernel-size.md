@@ -9,7 +9,7 @@
 write. The mount recognized a thread that waits for an inode's lock by the name `rwsem_down_write` in `wchan`, but some kernels name the caller there.
 
 **Fix.** The shard sends each new size to the sessions that have the file open for reading, and their mounts raise the kernel's size before they acknowledge.
-The kernel's size counts as unknown until a truncating `open` has ended, and is then raised again. The callers' names count in `wchan` too.
+The kernel's size counts as unknown until a truncating `open` has ended, and is then raised again. Only [a wait for a page](bug-update-waits-for-later-call.md) counts as part of a reply.
 
 The first version also waited while a write kept the last page locked. Two mounts that wrote 2,000 interleaved records then took 57 s instead of 6.
 

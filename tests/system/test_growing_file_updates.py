@@ -8,7 +8,6 @@ import time
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure
 from support.waiting import map_in_parallel
 
 pytestmark = pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)
@@ -42,7 +41,6 @@ def count_errors(worker_calls):
     return collections.Counter(errors)
 
 
-@expect_failure("beside hard links to a growing file, its reads and opens give ETIMEDOUT", strict=False)
 def test_growing_file_is_readable_beside_links(cluster):
     path = cluster.mounts[0] / "log"
     path.touch()
@@ -54,7 +52,6 @@ def test_growing_file_is_readable_beside_links(cluster):
     assert not count_errors(worker_calls)
 
 
-@expect_failure("beside O_TRUNC and writes at the end on two mounts, reads and opens give ETIMEDOUT", strict=False)
 def test_growing_file_is_readable_beside_truncating_opens(cluster):
     paths = [mount / "file" for mount in cluster.mounts]
     paths[0].touch()

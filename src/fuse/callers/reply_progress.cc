@@ -18,38 +18,21 @@ constexpr Duration kMaxPollInterval = 8ms;
 // One tick can be the rounding of a few microseconds.
 constexpr uint64_t kMinCpuTicks = 2;
 
-// Depending on the kernel's build, `wchan` names the function of the lock or its caller.
-bool IsWaitingForInodeLock(pid_t thread) {
-  static constexpr auto kFunctions = {"rwsem_down_write",
-                                      "fuse_file_llseek",
-                                      "fuse_file_write_iter",
-                                      "fuse_cache_write_iter",
-                                      "fuse_direct_write_iter",
-                                      "fuse_dio_lock",
-                                      "fuse_fsync",
-                                      "fuse_file_fallocate",
-                                      "__fuse_copy_file_range",
-                                      "fuse_copy_file_range",
-                                      "do_truncate",
-                                      "chmod_common",
-                                      "chown_common",
-                                      "vfs_utimes",
-                                      "vfs_setxattr",
-                                      "vfs_removexattr",
-                                      "vfs_link",
-                                      "vfs_unlink",
-                                      "vfs_rename",
-                                      "lock_two_nondirectories"};
+// Depending on the kernel's build, `wchan` names the function that waits or its caller. It is 0 for a thread that has
+// just been woken, or that the mount may not trace.
+bool MayBeWaitingForPage(pid_t thread) {
+  static constexpr auto kNameParts = {"folio", "page", "mapping", "io_schedule"};
   const std::string function = ReadProcFile(thread, "wchan");
-  return std::ranges::any_of(kFunctions, [&](const char* prefix) { return function.starts_with(prefix); });
+  return function.starts_with('0') ||
+         std::ranges::any_of(kNameParts, [&](const char* part) { return function.find(part) != std::string::npos; });
 }
 
 // Unset if the thread has exited or is neither running nor waiting for a page. `stat` would wait for an execve.
 std::optional<uint64_t> ReadTicksOfBusyThread(pid_t thread) {
   const std::string status = ReadProcFile(thread, "status");
   if (status.find("\nState:\tD") != std::string::npos) {
-    // The kernel takes no such lock to process a reply. Its holder may be the caller that waits for this thread.
-    return IsWaitingForInodeLock(thread) ? std::nullopt : std::optional<uint64_t>(0);
+    // Any other wait belongs to a later call, and may be for a lock whose holder waits for this thread.
+    return MayBeWaitingForPage(thread) ? std::optional<uint64_t>(0) : std::nullopt;
   }
   if (status.find("\nState:\tR") == std::string::npos) return std::nullopt;
   const std::optional<TaskStat> stat = ParseTaskStat(ReadProcFile(thread, "stat"));
