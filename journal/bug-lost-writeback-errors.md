@@ -11,8 +11,8 @@ lost its error. Beside another writer it did commit each. A kernel that knows of
 that ends the locks.
 
 **Fix.** Each writeback is committed before its reply. At an invalidation's first page, a thread of the mount calls `sync_file_range` on the next 32 MiB, which
-makes the kernel send large, concurrent requests. The kernel is told of no failure: `WritebackErrors` keeps it, and returns it from `fsync` and `close` by the
-kernel's rules. SIGTERM waits for as long as writebacks are being committed. The unlock no longer commits other files, which it did for SQLite's log: the next
+makes the kernel send large, concurrent requests. The kernel is told of no failure: `WritebackErrors` keeps it, and each `close` returns it until an `fsync` of
+that descriptor has. In the first version a subprocess's implicit close consumed it. SIGTERM waits for as long as writebacks are being committed. The unlock no longer commits other files, which it did for SQLite's log: the next
 mount's open of that log recalls its buffer.
 
 **Cost.** `sync_file_range` and `syncfs` do not report a failed writeback, because they send no request. The mount remembers the failures of up to 262,144 files.

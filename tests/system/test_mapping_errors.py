@@ -1,8 +1,10 @@
 """The errors of writebacks that the mount itself has started."""
 
+import errno
 import fcntl
 import mmap
 import os
+import subprocess
 
 import pytest
 
@@ -33,3 +35,15 @@ def test_refused_stores_are_reported(cluster, writeback_cause):
         errors += [get_errno(mapping.flush), get_errno(os.fsync, file.fileno())]
         errors += [get_errno(mapping.close), get_errno(file.close)]
     assert any(errors) or other_path.read_bytes().count(b"0") == 0
+
+
+@pytest.mark.cluster_options(fast_tier_capacity="8MiB", max_inline_file_size="0B")
+def test_subprocess_does_not_consume_the_error_of_a_writeback(cluster):
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(b"0" * MIB)
+    with path.open("r+b", buffering=0) as file, (cluster.mounts[1] / "filler").open("wb", buffering=0) as filler:
+        fill_tier(filler)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"1" * MIB
+            subprocess.run(["true"], check=True)
+        assert get_errno(file.close) == errno.ENOSPC

@@ -95,7 +95,7 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
                          .was_released = was_released,
                          .resident_time = was_released ? std::nullopt : std::optional(GetNow()),
                          .is_executed = (info.flags & kExecuteFlag) != 0,
-                         .reported_error_number = writeback_errors_.GetNumberAtOpen(file.attributes.fid())};
+                         .writeback_errors = writeback_errors_.OpenDescriptor(file.attributes.fid())};
   if (cache.is_direct)
     files_[file.handle].retry_guard = std::make_shared<RetryGuard>(file.attributes.fid(), GetMinFullRequestSize());
   const Result<bool> keeps_pages = co_await page_cache_.PrepareOpen(file.attributes, cache, kind, request.GetThread());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "client/expiring_map.h"
@@ -8,28 +9,35 @@
 
 namespace firn {
 
-// The failures of writebacks, reported as the kernel would report them. The kernel must not learn of one: its next
+// The failures of writebacks, for fsync(2), msync(2) and close(2). The kernel must not learn of one: its next
 // close(2) would send no FLUSH, which is the request that ends the process's locks.
 class WritebackErrors {
  public:
+  // The numbers of the latest failures before its open and before its last fsync.
+  struct Descriptor {
+    uint64_t open_number = 0;
+    uint64_t synced_number = 0;
+  };
+
   void RecordError(Fid fid, const Status& error) { files_.Update(fid) = {.error = error, .number = ++error_count_}; }
 
-  // The initial `reported_number` of a new descriptor. It gets an earlier failure unless an fsync has returned that.
-  uint64_t GetNumberAtOpen(Fid fid) {
+  // The fsync of a new descriptor gets an earlier failure unless another has returned that.
+  Descriptor OpenDescriptor(Fid fid) {
     const File* file = files_.Find(fid);
-    return file != nullptr && !file->is_synced ? 0 : error_count_;
+    return {.open_number = error_count_, .synced_number = file != nullptr && !file->is_synced ? 0 : error_count_};
   }
   // The fsync of each descriptor returns a failure once.
-  Status TakeSyncError(Fid fid, uint64_t& reported_number) {
+  Status TakeSyncError(Fid fid, Descriptor& descriptor) {
     File* file = files_.Find(fid);
-    if (file == nullptr || std::exchange(reported_number, error_count_) >= file->number) return {};
-    file->is_synced = file->is_reported = true;
+    if (file == nullptr || std::exchange(descriptor.synced_number, error_count_) >= file->number) return {};
+    file->is_synced = true;
     return file->error;
   }
-  // A close returns a failure that no call has returned.
-  Status TakeCloseError(Fid fid) {
-    File* file = files_.Find(fid);
-    return file == nullptr || std::exchange(file->is_reported, true) ? Status() : file->error;
+  // A close consumes no failure, because the kernel drops the result of an implicit one.
+  Status GetCloseError(Fid fid, const Descriptor& descriptor) {
+    const File* file = files_.Find(fid);
+    const bool is_new = file != nullptr && file->number > std::max(descriptor.open_number, descriptor.synced_number);
+    return is_new ? file->error : Status();
   }
 
  private:
@@ -37,7 +45,6 @@ class WritebackErrors {
     Status error;
     uint64_t number = 0;
     bool is_synced = false;
-    bool is_reported = false;
   };
 
   static constexpr size_t kMaxFileCount = size_t{1} << 18;
