@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 
+#include "fuse/callers/io_uring_probe.h"
 #include "fuse/callers/submissions.h"
 #include "runtime/kernel_version.h"
 #include "runtime/proc_files.h"
@@ -63,7 +64,8 @@ Task<bool> HasStuckFilePosition(pid_t thread, Fid fid, uint64_t offset) {
   if (HasExplicitOffset(co_await ReadSystemCall(thread), offset)) co_return false;
   const bool is_asynchronous = co_await IsInAsynchronousIo(thread);
   const auto search = [=] { return SearchSubmissionQueues(thread, fid, offset, is_asynchronous); };
-  co_return (co_await RunBlockingUntil(GetNow() + kCheckTimeout, search)).value_or(false);
+  if (!(co_await RunBlockingUntil(GetNow() + kCheckTimeout, search)).value_or(false)) co_return false;
+  co_return co_await RunBlocking([] { return GetIoUringDefects().keeps_file_position; });
 }
 
 }  // namespace firn

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "fuse/callers/file_position_guard.h"
+#include "fuse/callers/io_uring_probe.h"
 #include "fuse/callers/submissions.h"
 #include "fuse/callers/thread_memory.h"
 #include "runtime/worker_pool.h"
@@ -49,6 +50,7 @@ Task<> RetryGuard::RecordResult(Transfer transfer, uint64_t byte_count) {
     co_return;
   }
   if (begin == end || (co_await ReadSystemCall(transfer.thread)).number != SYS_io_uring_enter) co_return;
+  if (!(co_await RunBlocking([] { return GetIoUringDefects(); })).repeats_read_offset) co_return;
   const uint64_t rest = transfer.length - byte_count;
   Retry retry = {.offset = transfer.offset,
                  .min_length = std::min(rest, min_full_length_),
