@@ -105,7 +105,7 @@ Status ClusterOperator::AddNode(const NodeConfig& node) {
   FIRN_RETURN_IF_ERROR(CheckNameIsNotReserved(node));
   // What could fail later is checked first, so that a failure changes nothing.
   FIRN_RETURN_IF_ERROR(RequireAccess(files_.GetCredentials(kAuthorityName).private_key, R_OK));
-  FIRN_RETURN_IF_ERROR(RequireAccess(files_.config_path, W_OK));
+  FIRN_RETURN_IF_ERROR(ResolveRewritableFile(files_.config_path));
   const auto listed = std::ranges::find(config_.nodes, node.name, &NodeConfig::name);
   if (listed != config_.nodes.end() && !listed->is_removed && listed->address != node.address) {
     return {pb::INVALID_ARGUMENT, fmt::format("{} has the address {} in {}; to move the node, edit that first",
@@ -123,7 +123,7 @@ Status ClusterOperator::AddNode(const NodeConfig& node) {
 }
 
 Status ClusterOperator::RemoveNode(NodeId node) {
-  FIRN_RETURN_IF_ERROR(RequireAccess(files_.config_path, W_OK));
+  FIRN_RETURN_IF_ERROR(ResolveRewritableFile(files_.config_path));
   FIRN_RETURN_IF_ERROR(CheckNodeTables());
   FIRN_RETURN_IF_ERROR(SetNodeState(node, pb::NODE_REMOVED));
   return EditConfigFile([node](std::string text) { return MarkNodeRemoved(std::move(text), node); });

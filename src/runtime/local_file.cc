@@ -1,7 +1,9 @@
 #include "runtime/local_file.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
@@ -15,13 +17,34 @@ std::filesystem::path GetParent(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
 }
 
-Status WriteAndRename(int descriptor, const std::string& temporary_path, const std::filesystem::path& path,
-                      std::string_view content, mode_t mode) {
-  FIRN_RETURN_IF_ERROR(WriteFully(descriptor, 0, content, path.native()));
-  if (fchmod(descriptor, mode) != 0 || fsync(descriptor) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return MakeErrnoStatus(errno, "cannot write " + path.native());
-  }
-  return {};
+// `set_permissions` gets the new file's descriptor, and returns false with `errno` set if it fails.
+template <typename PermissionSetter>
+Status ReplaceFile(const std::filesystem::path& path, std::string_view content, PermissionSetter set_permissions) {
+  std::string temporary_path = path.native() + ".XXXXXX";
+  const UniqueDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file.IsOpen()) return MakeErrnoStatus(errno, "cannot create " + path.native());
+  Status status = WriteFully(file.Get(), 0, content, path.native());
+  if (status.ok() &&
+      (!set_permissions(file.Get()) || fsync(file.Get()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0))
+    status = MakeErrnoStatus(errno, "cannot write " + path.native());
+  if (status.ok()) return SyncLocalDirectory(GetParent(path));
+  unlink(temporary_path.c_str());
+  return status;
+}
+
+bool CopyPermissions(const std::filesystem::path& source, int descriptor) {
+  constexpr const char* kAclName = "system.posix_acl_access";
+  struct stat attributes = {};
+  if (stat(source.c_str(), &attributes) != 0) return false;
+  if (fchown(descriptor, geteuid() == 0 ? attributes.st_uid : geteuid(), attributes.st_gid) != 0 && errno != EPERM)
+    return false;
+  std::string acl(XATTR_SIZE_MAX, 0);
+  const ssize_t acl_size = getxattr(source.c_str(), kAclName, acl.data(), acl.size());
+  // The new file may have inherited an ACL from its directory.
+  const int result =
+      acl_size < 0 ? fremovexattr(descriptor, kAclName) : fsetxattr(descriptor, kAclName, acl.data(), acl_size, 0);
+  return (result == 0 || errno == ENODATA || errno == ENOTSUP) &&
+         fchmod(descriptor, attributes.st_mode & ALLPERMS) == 0;
 }
 
 }  // namespace
@@ -60,26 +83,27 @@ Result<std::string> ReadLocalFile(const std::filesystem::path& path) {
 }
 
 Status ReplaceLocalFile(const std::filesystem::path& path, std::string_view content, mode_t mode) {
-  std::string temporary_path = path.native() + ".XXXXXX";
-  const UniqueDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file.IsOpen()) return MakeErrnoStatus(errno, "cannot create " + path.native());
-  if (Status status = WriteAndRename(file.Get(), temporary_path, path, content, mode); !status.ok()) {
-    unlink(temporary_path.c_str());
-    return status;
+  return ReplaceFile(path, content, [mode](int descriptor) { return fchmod(descriptor, mode) == 0; });
+}
+
+Result<std::filesystem::path> ResolveRewritableFile(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::path target = std::filesystem::canonical(path, error);
+  if (error) return MakeErrnoStatus(error.value(), "cannot resolve " + path.native());
+  struct statx attributes = {};
+  if (access(target.c_str(), W_OK) != 0 || access(GetParent(target).c_str(), W_OK) != 0 ||
+      statx(AT_FDCWD, target.c_str(), 0, 0, &attributes) != 0) {
+    return MakeErrnoStatus(errno, "cannot replace " + target.native());
   }
-  return SyncLocalDirectory(GetParent(path));
+  if ((attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0)
+    return MakeErrnoStatus(EBUSY, "cannot replace the mount point " + target.native());
+  return target;
 }
 
 Status RewriteLocalFile(const std::filesystem::path& path, std::string_view content) {
-  std::error_code error;
-  const std::filesystem::path target = std::filesystem::canonical(path, error);
-  if (error) return MakeErrnoStatus(error.value(), "cannot resolve " + path.native());
-  struct stat attributes = {};
-  if (stat(target.c_str(), &attributes) != 0) return MakeErrnoStatus(errno, "cannot stat " + target.native());
-  FIRN_RETURN_IF_ERROR(ReplaceLocalFile(target, content, attributes.st_mode & ALLPERMS));
-  if (chown(target.c_str(), geteuid() == 0 ? attributes.st_uid : geteuid(), attributes.st_gid) == 0 || errno == EPERM)
-    return {};
-  return MakeErrnoStatus(errno, "cannot set the owner of " + target.native());
+  const Result<std::filesystem::path> target = ResolveRewritableFile(path);
+  FIRN_RETURN_IF_ERROR(target);
+  return ReplaceFile(*target, content, [&target](int descriptor) { return CopyPermissions(*target, descriptor); });
 }
 
 Status SyncLocalDirectory(const std::filesystem::path& path) {

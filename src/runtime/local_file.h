@@ -17,9 +17,11 @@ Result<std::string> ReadLocalFile(const std::filesystem::path& path);
 
 // Replaces `path` atomically and durably. Until it is complete, only its owner can read it.
 Status ReplaceLocalFile(const std::filesystem::path& path, std::string_view content, mode_t mode = 0644);
-// The same for an existing file, or the target of a symbolic link. It keeps its mode, and its owner if the caller may
-// set that.
+// The same for an existing file, or the target of a symbolic link. It keeps its mode and ACL, and its owner if the
+// caller may set that.
 Status RewriteLocalFile(const std::filesystem::path& path, std::string_view content);
+// Returns the file that RewriteLocalFile would replace, or why it cannot.
+Result<std::filesystem::path> ResolveRewritableFile(const std::filesystem::path& path);
 
 // Creates `path` and its missing parents durably.
 Status CreateLocalDirectory(const std::filesystem::path& path);

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.users import OWNER
 from test_operator_inputs import add_mover, assert_config_lists_nodes_of_map
 from test_removal_targets import WITHOUT_CAPABILITIES
@@ -53,7 +53,6 @@ def test_hidden_root_with_file_capabilities_removes_a_file_of_another_user(stopp
     assert not os.listdir(stopped_cluster.mounts[0] / "directory")
 
 
-@expect_failure("with a bind-mounted configuration file, `node add` changes the map and then fails with EBUSY")
 def test_node_add_keeps_a_bind_mounted_file_consistent_with_the_map(cluster):
     config_path = shutil.copy(cluster.directory / "firn.toml", cluster.directory / "bound.toml")
     launcher = ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" "$0" && exec "$@"', config_path]
@@ -64,7 +63,6 @@ def test_node_add_keeps_a_bind_mounted_file_consistent_with_the_map(cluster):
     assert_config_lists_nodes_of_map(cluster, config_path)
 
 
-@expect_failure("`node add` drops the configuration's ACL, and grants its mask to the owning group", strict=False)
 def test_node_add_keeps_the_acl_of_the_configuration(cluster):
     config_path = shutil.copy(cluster.directory / "firn.toml", cluster.directory / "acl.toml")
     if subprocess.run(["setfacl", "--modify", f"user:{OWNER.uid}:rw", config_path]).returncode != 0:
