@@ -1,3 +1,6 @@
+#include <list>
+
+#include "sim/runtime/slow_process.h"
 #include "unit/client/client_fixture.h"
 
 namespace firn {
@@ -49,6 +52,27 @@ TEST_F(CoherentWriteTest, ChangeAfterAFailoverFollowsTheBuffer) {
   EXPECT_OK(Truncate(second_, fid_, 4));
   EXPECT_EQ(HealAndClose(), pb::OK);
   EXPECT_EQ(ReadFile(second_, fid_), "..aa");
+}
+
+Task<> EmptyFile(Client& client, Fid fid) {
+  pb::SetAttributes change;
+  change.set_fid(fid);
+  change.set_size(0);
+  EXPECT_OK(co_await client.SetAttributes(Caller(), change));
+}
+
+TEST_F(CoherentWriteTest, NothingIsBufferedWhileAnotherClientsChangeIsInTheLog) {
+  EXPECT_EQ(ReadFile(second_, fid_), "........");  // Opening its session would wait for the log.
+  std::list<sim::SlowProcess> slow_nodes;
+  for (const NodeId node : {1, 2, 3})
+    slow_nodes.emplace_back(world_, world_.GetNode(node), sim::Slowness{.sync_latency = 100ms});
+  EXPECT_OK(Run(first_, first_->Close(handle_)));
+  first_.process->Spawn(EmptyFile(*first_.client, fid_));
+  world_.RunFor(1ms);
+  const FileHandle other = Open(second_, fid_, kWriteAccess);
+  EXPECT_OK(Run(second_, second_->Append(other, "a", {.is_coherent = true})));
+  EXPECT_OK(Run(second_, second_->Close(other)));
+  EXPECT_EQ(ReadFile(first_, fid_), "a");
 }
 
 TEST_F(CoherentWriteTest, LateCommitOmitsTheBytesOfLaterChanges) {
