@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "client/deleted_name_reader.h"
+#include "common/lease_terms.h"
 #include "common/permissions.h"
 #include "sim/cluster/violation.h"
 
@@ -21,6 +22,14 @@ Status CheckCreatedFid(Fid fid, const Operation& operation) {
 
 Status CheckCreation(const Result<pb::Attributes>& created, const Operation& operation) {
   return created.ok() ? CheckCreatedFid(created->fid(), operation) : created.status();
+}
+
+// True if another client's change may have stopped waiting for the commit of `write`.
+bool WasOvertaken(const Operation& write, const History& history) {
+  return std::ranges::any_of(history, [&write](const Operation& other) {
+    return IsContentChange(other.kind) && other.fid == write.fid && other.client != write.client &&
+           other.applied_at > write.start + kWriteModeDuration / 2;
+  });
 }
 
 ClientOptions MakeClientOptions(const Scenario& scenario, const Process& process, KernelCache& kernel_cache) {
@@ -185,7 +194,7 @@ Task<Status> Application::ReadInode(const Caller& caller, Operation& operation) 
   co_return Status();
 }
 
-// A lookup for a path walk, and then a request for a directory's attributes.
+// A lookup for a path walk, and then a request for the attributes of a directory, or of a file without a lease.
 Task<Result<InodeInfo>> Application::LookUpAsKernel(const Caller& caller, const Operation& operation) {
   Result<InodeInfo> inode = co_await client_.LookupForTraversal(caller, operation.parent, operation.name);
   FIRN_CO_RETURN_IF_ERROR(inode);
@@ -193,7 +202,7 @@ Task<Result<InodeInfo>> Application::LookUpAsKernel(const Caller& caller, const 
     kernel_cache_.AddInode(*inode);
     kernel_cache_.AddName(operation.parent, operation.name, *inode);
   }
-  if (!S_ISDIR(inode->attributes.mode())) co_return inode;
+  if (!S_ISDIR(inode->attributes.mode()) && GetNow() < inode->attributes_expiry) co_return inode;
   co_return co_await client_.GetAttributes(caller, inode->attributes.fid());
 }
 
@@ -228,7 +237,9 @@ Task<Status> Application::AccessContent(const Caller& caller, Operation& operati
   if (!is_read && transferred.ok() && context_.world.GetRandom().Draw(0.2))
     co_await SetModificationTime(caller, operation);
   const Status closed = co_await client_.Close(file->handle);
-  co_return transferred.ok() ? closed : transferred;
+  const Status status = transferred.ok() ? closed : transferred;
+  operation.is_error_explained = !is_read && status.code() == pb::STALE && WasOvertaken(operation, context_.history);
+  co_return status;
 }
 
 // As tar does before it closes a file. The monitor attributes the commit to `operation`, and the time to no call.
@@ -244,10 +255,21 @@ Task<> Application::SetModificationTime(const Caller& caller, Operation& operati
   operation.EndCall(context_.world.GetNow());
 }
 
+// Most writes are coherent, as the mount's are.
+Task<Status> Application::WriteData(FileHandle handle, Operation& operation) {
+  const WriteOptions options = {.is_coherent = context_.world.GetRandom().Draw(0.8)};
+  if (options.is_coherent) co_await client_.WaitForWriteMode(handle);
+  const Status status = co_await (operation.kind == OperationKind::kWrite
+                                      ? client_.Write(handle, operation.offset, operation.data, options)
+                                      : client_.Append(handle, operation.data, options));
+  const FaultProfile profile = context_.scenario.fault_profile;
+  operation.is_visible_before_close = profile == FaultProfile::kNone || profile == FaultProfile::kFrozenArchive;
+  if (status.ok() && options.is_coherent) operation.written_at = context_.world.GetNow();
+  co_return status;
+}
+
 Task<Status> Application::TransferData(FileHandle handle, Operation& operation) {
-  if (operation.kind == OperationKind::kWrite)
-    co_return co_await client_.Write(handle, operation.offset, operation.data);
-  if (operation.kind == OperationKind::kAppend) co_return co_await client_.Append(handle, operation.data);
+  if (operation.kind != OperationKind::kRead) co_return co_await WriteData(handle, operation);
   if (context_.world.GetRandom().Draw(context_.scenario.cancellation_probability)) {
     co_await RunBriefly(ReadAndDiscard(handle, operation));
   }

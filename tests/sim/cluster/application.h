@@ -46,6 +46,7 @@ class Application {
   Task<Status> Unlink(const Caller& caller, Operation& operation);
   Task<Status> AccessContent(const Caller& caller, Operation& operation);
   Task<> SetModificationTime(const Caller& caller, Operation& operation);
+  Task<Status> WriteData(FileHandle handle, Operation& operation);
   Task<Status> TransferData(FileHandle handle, Operation& operation);
   Task<> ReadAndDiscard(FileHandle handle, const Operation& operation);
   Task<Status> RequestHsm(const Caller& caller, Operation& operation);

@@ -15,7 +15,17 @@ std::string ApplyChange(std::string content, const Operation& change) {
   return content.replace(offset, change.data.size(), change.data);
 }
 
-// Close-to-open consistency lets a read that overlaps a change mix the versions, so each byte is checked by itself.
+bool ChangesByte(const Operation& change, uint64_t old_size, uint64_t offset) {
+  const uint64_t begin = change.kind == OperationKind::kAppend ? old_size : change.offset;
+  return offset >= begin && (change.kind == OperationKind::kTruncate || offset < begin + change.data.size());
+}
+
+// True if `call` must see `write`, even though another client may still buffer that.
+bool FollowsForeignWrite(const Operation& call, const Operation& write) {
+  return write.is_visible_before_close && write.client != call.client && write.written_at < call.start;
+}
+
+// A read that overlaps a change may mix the versions, so each byte is checked by itself.
 void CheckRead(const Operation& read, const std::vector<std::string>& candidates) {
   const auto get_range = [&read](std::string_view content) {
     return content.substr(std::min(read.offset, content.size()), read.limit);
@@ -46,23 +56,52 @@ void ContentModel::AddFile(const Operation& creation, std::string content) {
   versions_[creation.fid].push_back({&creation, *creation.applied_at, std::move(content)});
 }
 
+// A buffered write precedes the changes that were applied between its return and its commit, and must keep their bytes.
 void ContentModel::Apply(const Operation& change) {
-  std::string content = ApplyChange(GetLatest(change.fid), change);
+  std::vector<bool> is_replaced(change.data.size());
+  uint64_t size = 0;
+  for (const Version& version : versions_[change.fid]) {
+    const uint64_t old_size = std::exchange(size, version.content.size());
+    const Operation& other = *version.change;
+    if (other.client == change.client || version.applied_at <= change.written_at) continue;
+    if (FollowsForeignWrite(other, change))
+      ReportViolation("applied after the later change #{}: {}", other.id, change.ToString());
+    for (size_t index = 0; index < is_replaced.size(); ++index) {
+      if (change.kind == OperationKind::kAppend ? other.kind == OperationKind::kTruncate && other.offset == 0
+                                                : ChangesByte(other, old_size, change.offset + index))
+        is_replaced[index] = true;
+    }
+  }
+  std::string content = GetLatest(change.fid);
+  if (std::ranges::count(is_replaced, true) == 0) {
+    content = ApplyChange(std::move(content), change);
+  } else {
+    for (size_t index = 0; index < is_replaced.size(); ++index) {
+      if (is_replaced[index]) continue;
+      content.resize(std::max(content.size(), change.offset + index + 1));
+      content[change.offset + index] = change.data[index];
+    }
+  }
   versions_[change.fid].push_back({&change, *change.applied_at, std::move(content)});
 }
 
 const std::string& ContentModel::GetLatest(Fid fid) const {
   static const std::string empty_content;
   const auto versions = versions_.find(fid);
-  return versions == versions_.end() ? empty_content : versions->second.back().content;
+  return versions == versions_.end() || versions->second.empty() ? empty_content : versions->second.back().content;
 }
 
-std::vector<std::string> ContentModel::GetVersionsDuring(Fid fid, TimePoint start, TimePoint end) const {
+std::vector<std::string> ContentModel::GetVersionsDuring(const Operation& reader, TimePoint start) const {
   std::vector<std::string> contents;
-  if (const auto versions = versions_.find(fid); versions != versions_.end()) {
+  if (const auto versions = versions_.find(reader.fid); versions != versions_.end()) {
     for (size_t index = versions->second.size(); index > 0; --index) {
       const Version& version = versions->second[index - 1];
-      if (version.applied_at <= end) contents.push_back(version.content);
+      if (version.applied_at <= reader.end) contents.push_back(version.content);
+      if (start == reader.start && FollowsForeignWrite(reader, *version.change)) {
+        if (contents.empty())
+          ReportViolation("missed the buffered write #{}: {}", version.change->id, reader.ToString());
+        return contents;
+      }
       if (version.change->GetVisibleTime(version.applied_at, lease_duration_) < start) return contents;
     }
   }
@@ -73,9 +112,9 @@ std::vector<std::string> ContentModel::GetVersionsDuring(Fid fid, TimePoint star
 // Attributes also show the client's own uncommitted writes, on top of any version since their open or the start of
 // `reader`. A read commits them first, so it returns only committed versions.
 std::vector<std::string> ContentModel::GetCandidates(const Operation& reader, const History& history) const {
-  std::vector<std::string> candidates = GetVersionsDuring(reader.fid, reader.start, reader.end);
+  std::vector<std::string> candidates = GetVersionsDuring(reader, reader.start);
   for (const Operation* write : FindOwnUncommittedWrites(reader, history)) {
-    for (std::string& base : GetVersionsDuring(reader.fid, std::min(write->start, reader.start), reader.end)) {
+    for (std::string& base : GetVersionsDuring(reader, std::min(write->start, reader.start))) {
       candidates.push_back(ApplyChange(std::move(base), *write));
     }
   }
@@ -86,7 +125,7 @@ void ContentModel::CheckHistory(const History& history) const {
   for (const Operation& operation : history) {
     if (operation.code != pb::OK) continue;
     if (operation.kind == OperationKind::kRead) {
-      CheckRead(operation, GetVersionsDuring(operation.fid, operation.start, operation.end));
+      CheckRead(operation, GetVersionsDuring(operation, operation.start));
     }
     if (operation.attributes && S_ISREG(operation.attributes->mode())) {
       const auto candidates = GetCandidates(operation, history);

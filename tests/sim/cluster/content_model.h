@@ -29,7 +29,7 @@ class ContentModel {
     std::string content;
   };
 
-  std::vector<std::string> GetVersionsDuring(Fid fid, TimePoint start, TimePoint end) const;
+  std::vector<std::string> GetVersionsDuring(const Operation& reader, TimePoint start) const;
   std::vector<std::string> GetCandidates(const Operation& reader, const History& history) const;
 
   Duration lease_duration_;

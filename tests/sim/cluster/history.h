@@ -78,6 +78,9 @@ struct Operation {
   bool was_client_faulty = false;        // Paused or cut off.
   bool was_client_reconnecting = false;  // Also set if it was faulty.
 
+  // When a coherent write itself returned, before the close.
+  TimePoint written_at = kNoDeadline;
+  bool is_visible_before_close = false;  // No fault can hide the client's buffer.
   // When a shard applied the change. It is known even if no answer arrives.
   std::optional<TimePoint> applied_at;
 
