@@ -38,7 +38,7 @@ void CountCopy(pb::VolumeRecord& volume, const pb::CopyRecord& copy, int64_t sig
 }  // namespace
 
 Task<Result<std::unique_ptr<Catalog>>> Catalog::Open(Disk& disk) {
-  Result<std::unique_ptr<KeyValueStore>> store = co_await disk.OpenStore("catalog", {});
+  Result<std::unique_ptr<KeyValueStore>> store = co_await disk.OpenStore("catalog", {.is_rebuildable = true});
   FIRN_CO_RETURN_IF_ERROR(store);
   Result<pb::CatalogRecord> summary = LoadSummary<pb::CatalogRecord>(**store, kVolumeFormatVersion, "catalog");
   FIRN_CO_RETURN_IF_ERROR(summary);

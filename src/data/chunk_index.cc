@@ -26,7 +26,7 @@ uint64_t GetStoredSize(const pb::ChunkRecord& record) { return GetChunkHeaderSiz
 }  // namespace
 
 Task<Result<std::unique_ptr<ChunkIndex>>> ChunkIndex::Open(Disk& disk) {
-  Result<std::unique_ptr<KeyValueStore>> store = co_await disk.OpenStore("index", {});
+  Result<std::unique_ptr<KeyValueStore>> store = co_await disk.OpenStore("index", {.is_rebuildable = true});
   FIRN_CO_RETURN_IF_ERROR(store);
   Result<pb::ChunkStoreRecord> summary = LoadSummary<pb::ChunkStoreRecord>(**store, kChunkFormatVersion, "index");
   FIRN_CO_RETURN_IF_ERROR(summary);

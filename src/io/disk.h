@@ -41,6 +41,8 @@ struct DiskSpace {
 struct StoreOptions {
   // With its own log, Sync is one fdatasync. Without, Sync flushes the memory table: for data that another log covers.
   bool has_own_log = true;
+  // The owner can rebuild the content, so a store that is known to be corrupt opens as an empty one.
+  bool is_rebuildable = false;
 };
 
 // A process's data directory. Paths are relative to it, and "." is the directory itself. A created, renamed or

@@ -113,6 +113,7 @@ struct ReplicaOptions {
   std::vector<NodeId> initial_voters;  // The first one is preferred at the first election.
   KeyValueStore* store = nullptr;      // Opened without its own log. Outlives the replica.
   StateMachine* state_machine = nullptr;
+  bool is_redundant = false;  // The group has this replica and others, from which it can catch up.
 };
 
 // A process's write-ahead log and Raft endpoints, shared by its replicas. Outlives them.

@@ -1,22 +1,28 @@
 #include "runtime/rocksdb_scan_guard.h"
 
+#include <utility>
+
 #include <rocksdb/io_status.h>
 
 #include "common/check.h"
+#include "runtime/corrupt_store.h"
 
 namespace firn {
 namespace {
 
-thread_local int guard_count = 0;  // Above 1 if a visitor starts another scan.
+thread_local const std::string* scanned_store_path = nullptr;
 
 void AbortIfScanFailed(const rocksdb::Status& status) {
-  if (!status.ok() && guard_count > 0) AbortProcess("a store scan cannot read a table file: " + status.ToString());
+  if (status.ok() || scanned_store_path == nullptr) return;
+  if (status.IsCorruption()) MarkStoreCorrupt(*scanned_store_path);
+  AbortProcess("a store scan cannot read a table file: " + status.ToString());
 }
 
 }  // namespace
 
-RocksDbScanGuard::RocksDbScanGuard() { ++guard_count; }
-RocksDbScanGuard::~RocksDbScanGuard() { --guard_count; }
+RocksDbScanGuard::RocksDbScanGuard(const std::string& store_path)
+    : outer_store_path_(std::exchange(scanned_store_path, &store_path)) {}
+RocksDbScanGuard::~RocksDbScanGuard() { scanned_store_path = outer_store_path_; }
 
 // No public interface of RocksDB 7.8 reports a checksum mismatch, so the linker's --wrap option redirects the calls of
 // two internal functions; see cmake/dependencies.cmake. The link fails if either symbol is missing from the library.

@@ -54,6 +54,13 @@ def test_backup_from_corrupt_leader_is_complete(cluster, paths):
     assert "checksum mismatch" in cluster.read_logs()["meta-0"]
     assert_tree_content(cluster.mounts[1], paths[::20], FILE_SIZE)
 
+    # The next start replaces the store.
+    node = wait_until(lambda: (process := cluster.get_process("meta-0")).pid is None and process, "exit of meta-0")
+    cluster.start(node)
+    wait_until_leading(cluster, node)
+    assert "shard-1 is corrupt, and is rebuilt" in cluster.read_logs()["meta-0"]
+    assert_tree_content(cluster.mounts[1], paths[1::20], FILE_SIZE)
+
 
 def test_corrupt_leader_sends_no_checkpoint(cluster, paths):
     follower = cluster.get_process("meta-2")

@@ -12,8 +12,8 @@ constexpr const char* kMapKey = "M";
 
 Task<Result<std::unique_ptr<HostedReplica>>> MapGroup::Start(const Environment& environment, raft::Host& host,
                                                              raft::ReplicaOptions options) {
-  Result<std::unique_ptr<KeyValueStore>> store =
-      co_await environment.disk->OpenStore(GetStorePath(kMapGroup), {.has_own_log = false});
+  Result<std::unique_ptr<KeyValueStore>> store = co_await environment.disk->OpenStore(
+      GetStorePath(kMapGroup), {.has_own_log = false, .is_rebuildable = options.is_redundant});
   FIRN_CO_RETURN_IF_ERROR(store);
   auto group = std::make_unique<MapGroup>(environment, std::move(*store));
   options.store = group->store_.get();

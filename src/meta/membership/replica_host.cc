@@ -93,7 +93,11 @@ std::vector<ShardId> ReplicaHost::ListGroups(const pb::ClusterMap& map, bool is_
 Task<Result<std::unique_ptr<HostedReplica>>> ReplicaHost::StartReplica(const pb::ClusterMap& map, ShardId group) {
   absent_groups_.erase(group);
   const auto& voters = map.groups(static_cast<int>(group)).initial_voters();
-  return start_replica_({.group = group, .initial_voters = {voters.begin(), voters.end()}});
+  const auto hosts = GetGroupHosts(map, group);
+  return start_replica_(
+      {.group = group,
+       .initial_voters = {voters.begin(), voters.end()},
+       .is_redundant = map.groups(static_cast<int>(group)).voters_size() > 1 && Contains(hosts, environment_.node)});
 }
 
 // A crash in between leaves a replica that looks like one on an old disk, and that its group no longer counts.

@@ -27,8 +27,8 @@ Task<Result<std::unique_ptr<HostedReplica>>> Shard::Start(const Environment& env
                                                           ShardRouter& router, raft::Host& host,
                                                           raft::ReplicaOptions options) {
   const ShardId id = options.group;
-  Result<std::unique_ptr<KeyValueStore>> store =
-      co_await environment.disk->OpenStore(GetStorePath(id), {.has_own_log = false});
+  Result<std::unique_ptr<KeyValueStore>> store = co_await environment.disk->OpenStore(
+      GetStorePath(id), {.has_own_log = false, .is_rebuildable = options.is_redundant});
   FIRN_CO_RETURN_IF_ERROR(store);
   auto shard = std::make_unique<Shard>(environment, network, router, id, std::move(*store));
   FIRN_CO_RETURN_IF_ERROR(shard->CheckFormatVersion());
