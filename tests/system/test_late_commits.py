@@ -6,10 +6,7 @@ import time
 
 import pytest
 
-from support.marks import expect_failure
-
 SESSION_EXPIRY_SECONDS = 34
-UNDONE_MTIME = expect_failure("a paused mount's buffer replaces an mtime that was set later", strict=False)
 
 
 @contextlib.contextmanager
@@ -35,8 +32,15 @@ def test_late_commit_does_not_undo_a_truncation_of_an_empty_file(cluster, pause_
     assert path.read_bytes() == b""
 
 
-@pytest.mark.parametrize("pauses_mount", [False, pytest.param(True, marks=UNDONE_MTIME)])
+@pytest.mark.parametrize("pauses_mount", [False, True])
 def test_late_commit_keeps_a_later_mtime(cluster, pauses_mount):
     with buffer_write(cluster, pauses_mount) as path:
         os.utime(path, (5, 5))
     assert path.stat().st_mtime == 5
+
+
+def test_late_commit_sets_the_mtime_after_a_later_chmod(cluster):
+    with buffer_write(cluster) as path:
+        path.chmod(0o600)
+        committed_mtime = path.stat().st_mtime_ns
+    assert path.stat().st_mtime_ns > committed_mtime
