@@ -1,5 +1,6 @@
 """A server whose store has a corrupt table file regains its redundancy without an operator."""
 
+import time
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,7 @@ def kill_with_table_file(cluster, node):
 
     def restart_and_list_tables():
         cluster.start(node)
+        time.sleep(2)
         cluster.kill(cluster.get_process(node.name))
         return list(Path(node.data_dir).glob("index/*.sst" if node.role == "data" else "catalog/*.sst"))
 
