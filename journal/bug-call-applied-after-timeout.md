@@ -22,11 +22,15 @@ old state: `LateProposals` makes those reads wait. And an overloaded shard could
 router now repeats a mutation whose outcome is open.
 
 A second independent test found that a one-round commit across shards could still end late, because only the coordinator's intent had
-the deadline. The coordinator now aborts if the votes come after it, and a participant's slow intent makes reads wait. One case
-remains, from reading: the coordinator fails before it has logged that abort, and a prepare is also delivered after the caller's check.
+the deadline. The coordinator now aborts if the votes come after it, and a participant's slow intent makes reads wait.
+
+If the coordinator failed before it had logged that abort, its successor still committed on a prepare that had arrived after the caller's
+check. So a prepare now carries the deadline on the participant's clock, for which the coordinator keeps a `LeaderClock` too. That costs
+one more round trip after a change of either leader, or after about 50 s without a one-round commit between the two.
 
 **Cost.** A mutation that meets a new leader before the session's poll does takes one more round trip. One attempt can be logged during
 85% of the time that is left. Reads of what a stuck entry changes fail after 10 s instead of returning the old state. Speed was not measured.
 
 **Tests.** `test_session_fencing.py`: `test_truncation_is_not_applied_after_its_timeout` and
-`test_check_after_timeout_is_final_while_entry_is_uncommitted`; `test_timed_out_transactions.py`.
+`test_check_after_timeout_is_final_while_entry_is_uncommitted`; `test_timed_out_transactions.py`;
+`OneRoundCommitTest.LatePrepareDoesNotCommitARenameThatACheckHasShownUnapplied`.

@@ -20,3 +20,13 @@ a record is no larger than what it replaces. Only the leader's disk is measured 
 
 **Tests.** `test_full_disks.py`, and
 `test_undelete_boundaries.py::test_archived_file_returns_after_a_shortage_of_metadata_space`.
+
+## A second look at the limit on removals
+
+All on paper; none was built.
+
+| Option | Outcome |
+| --- | --- |
+| Expire the oldest records early | Ends the undelete of archived files before `purge_delay`, just when a large mistaken removal has filled the disks. An error loses nothing |
+| Let removals go on to 0 bytes | The state before the fix: nothing can be logged, not even expiry |
+| Set aside a record's space at each create | Would work, if the space is allocated, because another program can fill the disk. A record holds the inode and the name twice, so a disk would hold far fewer files |

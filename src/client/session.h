@@ -8,10 +8,10 @@
 
 #include "client/caller.h"
 #include "client/handle_table.h"
-#include "client/leader_clock.h"
 #include "client/lease_cache.h"
 #include "client/position_reporter.h"
 #include "client/types.h"
+#include "cluster/leader_clock.h"
 #include "cluster/meta_methods.h"
 #include "cluster/shard_router.h"
 #include "io/task_scope.h"

@@ -58,9 +58,9 @@ Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command,
   staging.set_lowest_live_request_id(mutate.lowest_live_request_id());
 
   std::vector<Task<Result<pb::PrepareResponse>>> requests;
-  for (const auto& [shard, prepare] : prepares) {
+  for (auto& [shard, prepare] : prepares) {
     staging.add_shards(shard);
-    requests.push_back(core_.GetRouter().Call(shard, methods::kPrepare, prepare, deadline));
+    requests.push_back(RequestVote(shard, std::move(prepare), GetCallerDeadline(command), deadline));
   }
   requests.push_back(PrepareIntent(core_, own_prepare));
   std::vector<Result<pb::PrepareResponse>> votes = co_await WhenAll(std::move(requests));
@@ -83,6 +83,20 @@ Task<bool> TransactionCoordinator::TryParallelCommit(const pb::Command& command,
   }
   co_await FinishParallelCommit(own_vote->intent().index(), std::move(decision), /*commit=*/false);
   co_return false;
+}
+
+Task<Result<pb::PrepareResponse>> TransactionCoordinator::RequestVote(ShardId shard, pb::PrepareRequest prepare,
+                                                                      TimePoint caller_deadline, TimePoint deadline) {
+  LeaderClock& clock = participant_clocks_[shard];
+  // The first rejection may be for an old sample of the clock.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    if (caller_deadline != kNoDeadline) *prepare.mutable_deadline() = clock.ConvertTime(caller_deadline);
+    Result<pb::PrepareResponse> vote = co_await core_.GetRouter().Call(shard, methods::kPrepare, prepare, deadline);
+    FIRN_CO_RETURN_IF_ERROR(vote);
+    clock.AddSample(vote->leader_time());
+    if (!vote->is_deadline_rejected()) co_return vote;
+  }
+  co_return Status(pb::UNAVAILABLE, "the request's deadline has passed");
 }
 
 // Until the staged intent has ended, a later leader may commit it. So the other intents must stay, and the client must

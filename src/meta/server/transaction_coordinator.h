@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "cluster/leader_clock.h"
 #include "meta/server/transaction_participant.h"
 
 namespace firn::meta {
@@ -55,6 +57,9 @@ class TransactionCoordinator {
 
   // Returns true if the change is committed, and false if this attempt has had no effect and will have none.
   Task<bool> TryParallelCommit(const pb::Command& command, TimePoint deadline);
+  // `shard` takes no intent after `caller_deadline`, when it may have shown the caller the old state.
+  Task<Result<pb::PrepareResponse>> RequestVote(ShardId shard, pb::PrepareRequest prepare, TimePoint caller_deadline,
+                                                TimePoint deadline);
   Task<> FinishParallelCommit(uint64_t staged_index, pb::Decision decision, bool commit);
   Task<> RecoverStagedIntent(uint64_t index, pb::PrepareRequest staged);
 
@@ -79,6 +84,7 @@ class TransactionCoordinator {
   Task<> ForgetDecisions();
 
   LeaderCore& core_;
+  std::map<ShardId, LeaderClock> participant_clocks_;
   uint64_t last_sequence_ = 0;
   std::set<uint64_t> undecided_sequences_;
   pb::TransactionList finished_transactions_;

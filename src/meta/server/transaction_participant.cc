@@ -1,5 +1,7 @@
 #include "meta/server/transaction_participant.h"
 
+#include <algorithm>
+
 #include "meta/txn/methods.h"
 
 namespace firn::meta {
@@ -31,18 +33,29 @@ TransactionParticipant::TransactionParticipant(LeaderCore& core) : core_(core), 
 
 Task<Result<pb::PrepareResponse>> TransactionParticipant::Prepare(const CallContext& /*context*/,
                                                                   pb::PrepareRequest& request) {
+  if (request.has_deadline() && core_.HasPassed(request.deadline())) {
+    pb::PrepareResponse rejection;
+    rejection.set_is_deadline_rejected(true);
+    *rejection.mutable_leader_time() = core_.GetLeaderTime();
+    co_return rejection;
+  }
+  const int64_t caller_deadline_ns = request.has_deadline() ? request.deadline().time_ns() : INT64_MAX;
+  request.clear_deadline();
   core_.RevokeEarly(request.steps(), {.origin = request.origin()});
   pb::Command command;
   *command.mutable_prepare() = std::move(request);
   // A later leader of the coordinator commits a one-round transaction if it finds this intent, whenever it was applied.
   // With a deadline, reads wait for an entry that is slow to commit.
-  if (command.prepare().no_wait())
-    command.set_deadline_ns((GetNow() + kOneRoundPrepareTimeout).time_since_epoch().count());
+  if (command.prepare().no_wait()) {
+    command.set_deadline_ns(
+        std::min(caller_deadline_ns, (GetNow() + kOneRoundPrepareTimeout).time_since_epoch().count()));
+  }
   if (MoveLockQueue::IsMoveLock(command.prepare())) co_return co_await move_lock_queue_.Acquire(command);
   Result<pb::PrepareResponse> response = co_await PrepareIntent(core_, command);
   FIRN_CO_RETURN_IF_ERROR(response);
   // The client's reply may precede this shard's commit.
   co_await core_.GetWitness().WaitForWitness();
+  *response->mutable_leader_time() = core_.GetLeaderTime();
   co_return response;
 }
 

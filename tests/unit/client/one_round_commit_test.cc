@@ -22,6 +22,7 @@ class OneRoundCommitTest : public ClientTest {
     world_.RunFor(1s);
     filter_ = [this](const sim::Message& message) {
       if (drops_prepares && message.method == methods::kPrepare.id) return false;
+      if (message.method == methods::kFindIntent.id) return false;
       if (!HasDecision(message)) return true;
       coordinator = &message.source;
       return false;
@@ -87,6 +88,31 @@ TEST_F(OneRoundCommitTest, StagedRenameWithoutTheOtherIntentIsAborted) {
   const auto result = world_.Start(*first_.process, Rename());
   CrashCoordinatorAndClient();
   EXPECT_FALSE(result->has_value());
+  EXPECT_EQ(FindFile(source_directory), file);
+  EXPECT_EQ(FindFile(target_directory), 0);
+}
+
+TEST_F(OneRoundCommitTest, LatePrepareDoesNotCommitARenameThatACheckHasShownUnapplied) {
+  static constexpr Duration kPrepareDelay = 15s;
+  // After this rename, the coordinator knows the participant's clock.
+  auto drop_decisions = std::exchange(filter_, nullptr);
+  CreateFile(first_, "0", {}, source_directory);
+  EXPECT_OK(Run(first_, RenameNumberedFiles(1)));
+  world_.RunFor(1s);
+  filter_ = std::move(drop_decisions);
+  world_.GetFabric().SetDelayFunction([](const sim::Message& message) {
+    return message.method == methods::kPrepare.id ? kPrepareDelay : Duration::zero();
+  });
+  const TimePoint start_time = GetNow();
+  const auto result = world_.Start(*first_.process, Rename());
+  CrashCoordinatorAndClient();
+  filter_ = [](const sim::Message& message) { return message.method != methods::kFindIntent.id; };
+  world_.RunFor(start_time + kRequestTimeout + 1s - GetNow());
+  ASSERT_EQ(FindFile(source_directory), file);
+
+  world_.RunFor(kPrepareDelay);
+  filter_ = nullptr;
+  world_.RunFor(kRequestTimeout);
   EXPECT_EQ(FindFile(source_directory), file);
   EXPECT_EQ(FindFile(target_directory), 0);
 }
