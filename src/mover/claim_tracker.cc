@@ -101,10 +101,15 @@ Task<> ClaimTracker::RenewClaims(ShardId shard) {
       *requests.back().add_attempts() = attempt.ToProto();
     }
     for (const pb::AttemptList& request : requests) {
-      const Result<pb::AttemptList> ended =
+      const Result<pb::AttemptList> response =
           co_await router_.Call(shard, methods::kRenew, request, GetNow() + kClaimTimeout);
-      if (!ended.ok()) break;
-      for (const pb::ObjectId& attempt : ended->attempts()) {
+      if (!response.ok()) break;
+      for (const pb::ObjectId& attempt : response->attempts_with_blocked_reader()) {
+        const auto entry = state.attempts.find(ObjectId::FromProto(attempt));
+        if (entry != state.attempts.end() && entry->second != nullptr)
+          entry->second->message_.mutable_restore()->set_has_blocked_reader(true);
+      }
+      for (const pb::ObjectId& attempt : response->attempts()) {
         const auto entry = state.attempts.extract(ObjectId::FromProto(attempt));
         if (entry && entry.mapped() != nullptr) entry.mapped()->has_ended_ = true;
       }

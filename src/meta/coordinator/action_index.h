@@ -33,6 +33,8 @@ class ActionIndex {
 
   // Restarts the timer of `attempt`. Returns false if it is not running.
   bool Renew(const pb::ObjectId& attempt, TimePoint now);
+  // `fid` must have an action.
+  bool HasBlockedReader(Fid fid) const { return entries_.at(fid).priority == Priority::kBlockedReader; }
 
   // Queues the actions whose retry delay has passed, and returns up to `max_count` attempts whose claim has expired.
   // An attempt that stays running is returned again later.

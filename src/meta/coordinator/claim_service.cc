@@ -69,12 +69,15 @@ Task<Result<pb::AttemptList>> ClaimService::Renew(const pb::AttemptList& request
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("attempts", request.attempts_size()));
   FIRN_CO_RETURN_IF_ERROR(co_await context_.ConfirmLeadership());
   const TimePoint now = GetNow();
-  pb::AttemptList ended;
+  pb::AttemptList response;
   for (const pb::ObjectId& attempt : request.attempts()) {
-    // The index may still be loading.
-    if (!index_.Renew(attempt, now) && !IsAttemptRunning(context_.GetState(), attempt)) *ended.add_attempts() = attempt;
+    if (index_.Renew(attempt, now)) {
+      if (index_.HasBlockedReader(attempt.fid())) *response.add_attempts_with_blocked_reader() = attempt;
+    } else if (!IsAttemptRunning(context_.GetState(), attempt)) {  // The index may still be loading.
+      *response.add_attempts() = attempt;
+    }
   }
-  co_return ended;
+  co_return response;
 }
 
 Task<Result<pb::Empty>> ClaimService::Complete(pb::CompletionList request) {

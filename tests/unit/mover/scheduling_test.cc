@@ -70,6 +70,32 @@ TEST_F(SchedulingTest, BlockedReaderWaitsForOneVolumeChange) {
   EXPECT_EQ(SumCounter(&pb::ShardCounters::restores_completed), kFileCount);
 }
 
+TEST_F(HsmClusterTest, BulkRestoreThatAReaderHasJoinedIsNotPreempted) {
+  constexpr uint64_t kLargeFileSize = 8 * kMiB;
+  config.archive_drive_count = 2;
+  config.archive_bandwidth = 256 * kKiB;
+  config.archive_volume_size = 2 * kMiB;
+  StartCluster();
+  std::vector<Files> requests(3);
+  for (Files& files : requests) files = CreateReleasedFiles(1, kLargeFileSize);
+  UnloadDrives();
+  const Outcome first = StartRequest(pb::HSM_RESTORE, requests[0]);
+  const Outcome second = StartRequest(pb::HSM_RESTORE, requests[1]);
+  world.RunFor(15s);
+  const auto read_after = [this](Duration delay, Fid fid) -> Task<bool> {
+    co_await Sleep(delay);
+    co_return (co_await ReadFile(fid)).ok();
+  };
+  std::vector<Task<bool>> reads;
+  reads.push_back(read_after(0s, requests[0][0].fid()));
+  reads.push_back(read_after(0s, requests[1][0].fid()));
+  reads.push_back(read_after(3s, requests[2][0].fid()));
+  EXPECT_EQ(std::ranges::count(world.Run(WhenAll(std::move(reads))), true), 3);
+  EXPECT_EQ(WaitForOutcome(first), pb::OK);
+  EXPECT_EQ(WaitForOutcome(second), pb::OK);
+  EXPECT_EQ(SumArchiveStatistic(&pb::ArchiveNodeStatus::bytes_read), 3 * kLargeFileSize);
+}
+
 TEST_F(SchedulingTest, BlockedReaderPreemptsArchives) {
   const Files released_files = CreateReleasedFiles(1, kFileSize);
   UnloadDrives();
