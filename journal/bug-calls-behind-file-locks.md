@@ -22,7 +22,8 @@ sleeps as a fault.
 **Failed attempts.**
 
 - Writes yielded after 4 s, to keep calls under 10 s. A model's test of the fix showed that programs which do not repeat a short write then lose
-  data on a healthy cluster, where waiting would have been within the bound. They now yield after 15 s. After 17 s, `futimens` had too little time to commit their buffers.
+  data on a healthy cluster, where waiting would have been within the bound. They now yield after 13 s. After 17 s, `futimens` had too little time
+  to commit their buffers. Even its full 10 s were at times too few, so it gets 4 s more while uploads succeed.
 - Queued writes failed once a `chmod` had waited for 16 s, and then for 24 s. On a slow link, 16 of 38 healthy writes got `ETIMEDOUT`. Writes that make
   progress now fail only for an `open`, or for a waiter that blocks its directory.
 - Any blocking call after a lookup counted as a wait. A model's test showed that `cat >>log <fifo` then failed the log's other writers. A thread that sleeps

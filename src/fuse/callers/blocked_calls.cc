@@ -82,8 +82,10 @@ Task<std::vector<BlockedCall>> ListBlockedCalls(std::filesystem::path mount_poin
   return RunBlocking([mount_point = std::move(mount_point)] {
     const struct statx mount = ReadCachedStatus(mount_point);
     std::vector<BlockedCall> calls;
+    std::error_code error;
+    const std::string own_process = std::filesystem::read_symlink("/proc/self", error);
     for (const pid_t process : ListIds("/proc")) {
-      if (process == getpid()) continue;
+      if (std::to_string(process) == own_process) continue;
       for (const pid_t thread : ListIds(fmt::format("/proc/{}/task", process))) {
         if (std::optional<BlockedCall> call = ReadBlockedCall(thread, mount)) calls.push_back(std::move(*call));
       }

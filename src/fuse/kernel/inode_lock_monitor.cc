@@ -19,9 +19,8 @@ constexpr Duration kLookupRetention = 1s;
 // Not all programs repeat a short write, so the holders are disturbed as late as the waiter's own request allows.
 constexpr Duration kUrgentWait = 13s;
 constexpr Duration kMaxWait = 16s;
-// These apply while the holders' requests succeed. After a short write, the waiter may have to commit its buffers.
+// These apply while the holders' requests succeed.
 constexpr Duration kMaxProgressInterval = 3s;
-constexpr Duration kUrgentWaitExtension = 2s;
 constexpr Duration kMaxWaitExtension = 8s;
 static_assert(kMaxWait + kMaxWaitExtension < LockQueueMonitor::kMaxWaitBehindFile);
 // A hidden lookup may be that of a stat, so it disturbs the holders only if the queue outlasts a probe.
@@ -228,8 +227,7 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
     const TimePoint now = GetNow();
     const bool is_progressing = now - file.progress_time < kMaxProgressInterval;
     contention = std::max(contention, kWaiting);
-    if (now >= waiter.urgent_time + (is_progressing ? kUrgentWaitExtension : 0s))
-      contention = std::max(contention, kUrgent);
+    if (now >= waiter.urgent_time) contention = std::max(contention, kUrgent);
     if (!waiter.has_priority && now - file.progress_time < kRequestTimeout) continue;
     if (now >= waiter.overdue_time + (is_progressing ? kMaxWaitExtension : 0s)) contention = kOverdue;
   }
