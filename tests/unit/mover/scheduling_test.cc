@@ -82,14 +82,14 @@ TEST_F(HsmClusterTest, BulkRestoreThatAReaderHasJoinedIsNotPreempted) {
   const Outcome first = StartRequest(pb::HSM_RESTORE, requests[0]);
   const Outcome second = StartRequest(pb::HSM_RESTORE, requests[1]);
   world.RunFor(15s);
-  const auto read_after = [this](Duration delay, Fid fid) -> Task<bool> {
+  const auto read_after = [](Duration delay, Task<Result<std::string>> read) -> Task<bool> {
     co_await Sleep(delay);
-    co_return (co_await ReadFile(fid)).ok();
+    co_return (co_await read).ok();
   };
   std::vector<Task<bool>> reads;
-  reads.push_back(read_after(0s, requests[0][0].fid()));
-  reads.push_back(read_after(0s, requests[1][0].fid()));
-  reads.push_back(read_after(3s, requests[2][0].fid()));
+  reads.push_back(read_after(0s, ReadFile(requests[0][0].fid())));
+  reads.push_back(read_after(0s, ReadFile(requests[1][0].fid())));
+  reads.push_back(read_after(3s, ReadFile(requests[2][0].fid())));
   EXPECT_EQ(std::ranges::count(world.Run(WhenAll(std::move(reads))), true), 3);
   EXPECT_EQ(WaitForOutcome(first), pb::OK);
   EXPECT_EQ(WaitForOutcome(second), pb::OK);
