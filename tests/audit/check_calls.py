@@ -57,7 +57,8 @@ class CallChecker:
         is_mount_dead = bool(own_kinds & {"kill", "kill_all", "power_loss"})
 
         if call.end < math.inf:
-            paused_time = sum(fault.end - fault.start for fault in own_faults if fault.arguments["kind"] == "pause")
+            pauses = [fault for fault in own_faults if fault.arguments["kind"] == "pause"]
+            paused_time = sum(max(0, min(pause.end, call.end) - max(pause.start, call.start)) for pause in pauses)
             yield from check_duration(call, paused_time, is_outage)
         if call.error in DEAD_MOUNT_ERRORS:
             is_allowed = is_mount_dead
@@ -73,10 +74,18 @@ class CallChecker:
             yield Violation("A3", f"no fault or race allows the outcome of {call}")
 
     def may_lack_archive(self, call: Call) -> bool:
-        """A release and the commands for volumes need every archive node."""
+        """A release and the commands for volumes need every archive node, and a release needs the mounts too."""
         return not {"release", "volume"}.isdisjoint(call.arguments["command"]) and any(
             fault.start - self.clock_error < call.end and call.start < get_release_refusal_end(fault)
             for fault in self.faults
+            if fault.arguments["target"] not in ("meta", "data", "mover") or self.may_lack_handles(fault)
+        )
+
+    def may_lack_handles(self, fault: Call) -> bool:
+        """Returns whether a new leader may have to wait for a mount that was faulty around `fault`."""
+        return fault.arguments["target"] == "meta" and any(
+            other.arguments.get("mounts") and other.start < fault.end and fault.start < other.end + SESSION_TIMEOUT
+            for other in self.faults
         )
 
     def is_race_error(self, call: Call, calls_of_group: list[Call]) -> bool:

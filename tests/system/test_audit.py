@@ -165,6 +165,15 @@ def test_checker_accepts_refused_release_only_until_archive_is_rebuilt(target, t
     assert [violation.promise for violation in check_calls([release], list_fault_events(events), 0)] == expected
 
 
+@pytest.mark.parametrize(
+    ("target", "expected"), [("archive", []), ("mount", []), ("meta", ["A3"]), ("data", ["A3"]), ("mover", ["A3"])]
+)
+def test_checker_accepts_refused_release_only_without_an_archive_node_or_a_mount(target, expected):
+    fault = Call("fault", 0, 2, {"kind": "pause", "target": target, "scope": "server"})
+    release = Call("firn", 1, 1, {"command": ["hsm", "release"]}, {"status": 75})
+    assert [violation.promise for violation in check_calls([release], [fault], 0)] == expected
+
+
 @pytest.mark.parametrize(("time", "expected"), [(35, []), (37, ["A3"])])
 def test_checker_accepts_refused_release_only_until_dead_sessions_end(time, expected):
     fault = Call("fault", 0, 1, {"kind": "kill_all", "target": "all", "scope": "outage", "mounts": ["host:/mnt"]})

@@ -24,8 +24,9 @@ Status CheckCreation(const Result<pb::Attributes>& created, const Operation& ope
   return created.ok() ? CheckCreatedFid(created->fid(), operation) : created.status();
 }
 
-// True if another client's change may have stopped waiting for the commit of `write`.
+// True if `write` was buffered and discarded, and another client's change may have stopped waiting for its commit.
 bool WasOvertaken(const Operation& write, const History& history) {
+  if (write.written_at == kNoDeadline || write.applied_at) return false;
   return std::ranges::any_of(history, [&write](const Operation& other) {
     return IsContentChange(other.kind) && other.fid == write.fid && other.client != write.client &&
            other.applied_at > write.start + kWriteModeDuration / 2;
@@ -195,14 +196,19 @@ Task<Status> Application::ReadInode(const Caller& caller, Operation& operation) 
 }
 
 // A lookup for a path walk, and then a request for the attributes of a directory, or of a file without a lease.
-Task<Result<InodeInfo>> Application::LookUpAsKernel(const Caller& caller, const Operation& operation) {
+Task<Result<InodeInfo>> Application::LookUpAsKernel(const Caller& caller, Operation& operation) {
   Result<InodeInfo> inode = co_await client_.LookupForTraversal(caller, operation.parent, operation.name);
   FIRN_CO_RETURN_IF_ERROR(inode);
   if (context_.scenario.has_kernel_cache) {
     kernel_cache_.AddInode(*inode);
     kernel_cache_.AddName(operation.parent, operation.name, *inode);
   }
-  if (!S_ISDIR(inode->attributes.mode()) && GetNow() < inode->attributes_expiry) co_return inode;
+  if (!S_ISDIR(inode->attributes.mode())) {
+    if (GetNow() < inode->attributes_expiry) co_return inode;
+    // The kernel takes its size from the lookup too, so half of these replies are checked.
+    operation.may_miss_buffered_writes = operation.id % 2 == 0;
+    if (operation.may_miss_buffered_writes) co_return inode;
+  }
   co_return co_await client_.GetAttributes(caller, inode->attributes.fid());
 }
 

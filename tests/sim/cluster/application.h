@@ -40,7 +40,7 @@ class Application {
   Task<Status> Call(const Caller& caller, Operation& operation);
   Task<Status> CallNamespace(const Caller& caller, Operation& operation);
   Task<Status> ReadInode(const Caller& caller, Operation& operation);
-  Task<Result<InodeInfo>> LookUpAsKernel(const Caller& caller, const Operation& operation);
+  Task<Result<InodeInfo>> LookUpAsKernel(const Caller& caller, Operation& operation);
   Task<Status> CreateFile(const Caller& caller, Operation& operation);
   Task<Status> Undelete(const Caller& caller, Operation& operation);
   Task<Status> Unlink(const Caller& caller, Operation& operation);

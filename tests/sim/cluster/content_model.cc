@@ -22,7 +22,8 @@ bool ChangesByte(const Operation& change, uint64_t old_size, uint64_t offset) {
 
 // True if `call` must see `write`, even though another client may still buffer that.
 bool FollowsForeignWrite(const Operation& call, const Operation& write) {
-  return write.is_visible_before_close && write.client != call.client && write.written_at < call.start;
+  return write.is_visible_before_close && !call.may_miss_buffered_writes && write.client != call.client &&
+         write.written_at < call.start;
 }
 
 // A read that overlaps a change may mix the versions, so each byte is checked by itself.

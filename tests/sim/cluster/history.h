@@ -63,7 +63,7 @@ struct Operation {
   uint64_t read_size = 0;           // If nonzero, a read makes consecutive calls of this size.
   std::string data;                 // Written or read.
   pb::DeletionId deletion;          // What an undelete has chosen; unset if it found nothing.
-  bool is_error_explained = false;  // By UndeleteModel, so it says nothing about the namespace.
+  bool is_error_explained = false;  // By UndeleteModel or an overtaken write, so it says nothing about the namespace.
 
   uint32_t id = 0;  // Sent as the caller's gid, which links a request on the network to its operation.
   int client = 0;   // Changes when a client process restarts.
@@ -80,7 +80,8 @@ struct Operation {
 
   // When a coherent write itself returned, before the close.
   TimePoint written_at = kNoDeadline;
-  bool is_visible_before_close = false;  // No fault can hide the client's buffer.
+  bool is_visible_before_close = false;   // No fault can hide the client's buffer.
+  bool may_miss_buffered_writes = false;  // A lookup whose attributes have no lease.
   // When a shard applied the change. It is known even if no answer arrives.
   std::optional<TimePoint> applied_at;
 

@@ -77,7 +77,7 @@ void HistoryFaults::RunOnWrongMetadata() {
   backup::Report report;
   const Result<std::vector<ShardId>> halted_shards = world_.Run(
       operator_,
-      backup::AcceptHistory(operator_.GetNetwork(), context_.scenario.config, /*allows_empty_shards=*/true, report));
+      backup::AcceptHistory(operator_.GetNetwork(), context_.scenario.config, /*allows_empty_shards=*/false, report));
   if (!halted_shards.ok()) ReportViolation("on the right disks: {}", halted_shards.status().ToString());
   for (const ShardId shard : *halted_shards) {
     if (is_empty || !serving_shards.contains(shard)) ReportViolation("shard {} is halted on the right disks", shard);

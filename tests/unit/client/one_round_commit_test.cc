@@ -22,7 +22,7 @@ class OneRoundCommitTest : public ClientTest {
     world_.RunFor(1s);
     filter_ = [this](const sim::Message& message) {
       if (drops_prepares && message.method == methods::kPrepare.id) return false;
-      if (message.method == methods::kFindIntent.id) return false;
+      if (drops_intent_queries && message.method == methods::kFindIntent.id) return false;
       if (!HasDecision(message)) return true;
       coordinator = &message.source;
       return false;
@@ -73,6 +73,7 @@ class OneRoundCommitTest : public ClientTest {
   Fid target_directory = 0;
   Fid file = 0;
   bool drops_prepares = false;
+  bool drops_intent_queries = false;
   const sim::Process* coordinator = nullptr;
 };
 
@@ -94,6 +95,7 @@ TEST_F(OneRoundCommitTest, StagedRenameWithoutTheOtherIntentIsAborted) {
 
 TEST_F(OneRoundCommitTest, LatePrepareDoesNotCommitARenameThatACheckHasShownUnapplied) {
   static constexpr Duration kPrepareDelay = 15s;
+  drops_intent_queries = true;
   // After this rename, the coordinator knows the participant's clock.
   auto drop_decisions = std::exchange(filter_, nullptr);
   CreateFile(first_, "0", {}, source_directory);
