@@ -24,11 +24,16 @@ from support.waiting import map_in_parallel, wait_until
 pytestmark = [requires_root, pytest.mark.xdist_group("caller_inspection")]
 
 THREAD_COUNT = 30
+# The shortest delay after which the mount inspects a caller: that of a thread that may not have processed a reply.
+SLOW_TURN_SECONDS = 0.05
+# A mount that has answered revocations late gets no leases for 3.2 s, and a granted lease lasts 3 s.
+RECOVERY_SECONDS = 5
+GROUP_SHARING_SECONDS = 30
 
 
 @contextlib.contextmanager
 def trace_opens(pid, output_path):
-    command = ["strace", "--follow-forks", "--trace=openat", "--output", output_path, "--attach", str(pid)]
+    command = ["strace", "--follow-forks", "-ttt", "--trace=openat", "--output", output_path, "--attach", str(pid)]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
         try:
             assert "attached" in tracer.stderr.readline()
@@ -38,25 +43,36 @@ def trace_opens(pid, output_path):
             tracer.stderr.read()
 
 
-def make_ordinary_calls(directory):
-    """The threads take turns, and each makes calls during more than two lifetimes of its cached groups."""
+def make_ordinary_calls(directory, idle_seconds):
+    """The threads take turns, and each makes calls during more than two lifetimes of its cached groups. Returns the
+    start time and the end time of each turn that took over SLOW_TURN_SECONDS."""
     lock = threading.Lock()
+    turns = []
 
     def make_calls(name):
         created, renamed = directory / "left" / name, directory / "right" / name
         for _ in range(5):
             with lock:
+                start_time = time.time()
                 created.touch(exist_ok=False)
                 created.stat()
                 created.rename(renamed)
                 renamed.stat()
                 renamed.unlink()
-            time.sleep(0.6)
+                turns.append((start_time, time.time()))
+            time.sleep(idle_seconds)
 
     map_in_parallel(make_calls, map(str, range(THREAD_COUNT)), THREAD_COUNT)
+    return [(start_time, end_time) for start_time, end_time in turns if end_time - start_time > SLOW_TURN_SECONDS]
 
 
-def test_ordinary_calls_of_a_group_member_read_only_the_groups(shared_cluster, directory, tmp_path):
+def is_near_slow_turn(trace_line, slow_turns):
+    open_time = float(trace_line.split()[1])
+    return any(start_time <= open_time <= end_time + RECOVERY_SECONDS for start_time, end_time in slow_turns)
+
+
+@pytest.mark.parametrize("idle_seconds", [0.6, 1.5])
+def test_ordinary_calls_of_a_group_member_read_only_the_groups(shared_cluster, directory, tmp_path, idle_seconds):
     """The kernel caches no name in a directory of mode 0750, so each call looks up its whole path."""
     job = directory / "project/user/job"
     for path in (job.parent.parent, job.parent, job, job / "left", job / "right"):
@@ -65,13 +81,14 @@ def test_ordinary_calls_of_a_group_member_read_only_the_groups(shared_cluster, d
         path.chmod(0o770 if path.parent == job else 0o750)
     with trace_opens(shared_cluster.list_processes("mount")[0].pid, tmp_path / "trace"):
         start_time = time.monotonic()
-        GROUP_MEMBER.call(make_ordinary_calls, job)
+        slow_turns = GROUP_MEMBER.call(make_ordinary_calls, job, idle_seconds)
         duration = time.monotonic() - start_time
     opens = [line for line in (tmp_path / "trace").read_text().splitlines() if "/task/" in line]
     group_read_count = sum("/status" in line for line in opens)
-    assert THREAD_COUNT <= group_read_count <= THREAD_COUNT + duration + 1
-    # On a busy machine, a thread that was idle during slow requests is checked for a wait in a queue.
-    assert len(opens) - group_read_count <= THREAD_COUNT * (duration // 3), opens[:20]
+    assert THREAD_COUNT <= group_read_count <= THREAD_COUNT * (1 + duration // GROUP_SHARING_SECONDS) + duration + 1
+    # The bounds on a slow call, and the permission checks of a mount without leases, need the caller's system call.
+    inspections = [line for line in opens if "/status" not in line and not is_near_slow_turn(line, slow_turns)]
+    assert len(inspections) <= THREAD_COUNT, inspections[:20]
 
 
 def list_errors_around_loss_of_group(path):

@@ -15,7 +15,10 @@ namespace firn {
 class PathWalkTimer {
  public:
   // For time that the thread has spent neither in a request nor in a known queue. It may have slept between two calls.
-  void ExcludeDuration(Duration duration) { start_time_ += duration; }
+  void ExcludeDuration(Duration duration) {
+    start_time_ += duration;
+    sample_time_ += duration;
+  }
   // Precedes RecordRequest if it is due. The call may have been running for `age`.
   bool IsSampleDue() const;
   Task<> TakeSample(pid_t thread, Duration age);

@@ -27,9 +27,11 @@ Task<Result<InodeInfo>> NamespaceHandlers::ReadAttributesOrReply(Request& reques
     Result<pb::Attributes> permissions = co_await client_.FetchPermissions(request.GetCaller(), fid);
     FIRN_CO_RETURN_IF_ERROR(permissions);
     InodeInfo inode{.attributes = std::move(*permissions)};
-    if (!client_.HasLeasedAttributes(fid) && (co_await ReadPermissionCheck(request.GetThread())).IsCheck()) {
-      if (S_ISDIR(inode.attributes.mode()) && HasLeasedLocation(node)) co_return inode;
-      const bool is_file = S_ISREG(inode.attributes.mode()) && node == fid;
+    const bool is_leased_directory = S_ISDIR(inode.attributes.mode()) && HasLeasedLocation(node);
+    const bool is_file = S_ISREG(inode.attributes.mode()) && node == fid;
+    if ((is_leased_directory || is_file) && !client_.HasLeasedAttributes(fid) &&
+        (co_await ReadPermissionCheck(request.GetThread())).IsCheck()) {
+      if (is_leased_directory && HasLeasedLocation(node)) co_return inode;
       if (is_file &&
           (co_await HandlePermissionCheck(request, node, inode) || replier_.ConfirmPermissions(request, inode))) {
         co_return inode;
