@@ -1,0 +1,62 @@
+"""Another mount's stat must not make the close of a running writer fail."""
+
+import os
+import threading
+import time
+
+import pytest
+
+from support import partition
+from support.errors import get_errno
+from support.files import MIB
+from support.marks import expect_failure, requires_root
+from support.waiting import start_call, wait_until
+
+pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1)]
+
+
+@pytest.fixture
+def isolatable_cluster(stopped_cluster):
+    partition.create_network_namespace(stopped_cluster)
+    stopped_cluster.start_all()
+    partition.restart_isolatable(stopped_cluster, stopped_cluster.get_process("mount-0"))
+    return stopped_cluster
+
+
+def write_lines(path, stop):
+    """Returns the errno of the close."""
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+    while not stop.wait(0.05):
+        os.write(descriptor, b"line\n")
+    return get_errno(os.close, descriptor)
+
+
+@expect_failure("close gives ETIMEDOUT after a stat while the leader is cut off from the writer", strict=False)
+def test_close_succeeds_while_the_leader_is_reached_through_its_followers(isolatable_cluster):
+    cluster = isolatable_cluster
+    for round_index in range(3):
+        names = [f"file-{round_index}-{index}" for index in range(24)]
+        stop = threading.Event()
+        writers = [start_call(write_lines, cluster.mounts[0] / name, stop) for name in names]
+        time.sleep(2)
+        with partition.cut_off_from_group(cluster, cluster.find_leader()):
+            stats = []
+            for name in names:
+                stats.append(start_call(get_errno, os.stat, cluster.mounts[1] / name))
+                time.sleep(0.02)
+            time.sleep(2)
+        stop.set()
+        assert {call.result() for call in writers + stats} == {0}
+
+
+@expect_failure("close gives ETIMEDOUT after a stat while the writer's uploads fill its link", strict=False)
+def test_close_succeeds_on_a_saturated_link(isolatable_cluster):
+    cluster = isolatable_cluster
+    with partition.slow_down_link(cluster, cluster.get_process("mount-0"), bits_per_second=100e6):
+        for name in ("first", "second"):
+            writer = start_call((cluster.mounts[0] / name).write_bytes, bytes(64 * MIB))
+            wait_until(lambda name=name: name in os.listdir(cluster.mounts[1]), "the creation")
+            while not writer.done():
+                time.sleep(4)
+                get_errno(os.stat, cluster.mounts[1] / name)
+            writer.result()
