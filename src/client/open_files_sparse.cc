@@ -47,6 +47,7 @@ Task<Status> OpenFiles::Allocate(FileHandle handle, pb::Allocate request) {
   pb::Mutation mutation;
   *mutation.mutable_allocate() = std::move(request);
   auto response = co_await context_.sessions.Mutate(Caller((*state)->GetWriter()), std::move(mutation), deadline);
+  RecordFailedChange(file.fid, response.status());
   FIRN_CO_RETURN_IF_ERROR(response);
   context_.compactor.ObserveChange(response->attributes(), (*state)->GetWriter());
   file.writer.RecordOwnChange(*response);

@@ -60,8 +60,9 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   if (commit_deadline && is_first_part && writer.GetLockContention() == LockContention::kOverdue)
     co_return Status(pb::TIMED_OUT, "another call has waited too long for the file's lock");
   const TimePoint resume_time = context_.pacer.ScheduleWrite(size);
-  FIRN_CO_RETURN_IF_ERROR(
-      co_await writer.Write(state.GetWriter(), state.errors, offset, data, options, commit_deadline));
+  const Status status = co_await writer.Write(state.GetWriter(), state.errors, offset, data, options, commit_deadline);
+  RecordFailedChange(state.file->fid, status);
+  FIRN_CO_RETURN_IF_ERROR(status);
   // A pause inside an append would hold its buffer for longer.
   const bool may_be_delayed =
       options.may_be_delayed && options.remaining_length == 0 && writer.GetLockContention() == LockContention::kNone;

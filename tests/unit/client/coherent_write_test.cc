@@ -25,6 +25,10 @@ class CoherentWriteTest : public ClientTest {
     };
   }
 
+  void DropRepliesToWriter() {
+    filter_ = [this](const sim::Message& message) { return &message.target != first_.process; };
+  }
+
   ErrorCode HealAndClose() {
     filter_ = nullptr;
     return Run(first_, first_->Close(handle_)).code();
@@ -73,6 +77,48 @@ TEST_F(CoherentWriteTest, NothingIsBufferedWhileAnotherClientsChangeIsInTheLog) 
   EXPECT_OK(Run(second_, second_->Append(other, "a", {.is_coherent = true})));
   EXPECT_OK(Run(second_, second_->Close(other)));
   EXPECT_EQ(ReadFile(first_, fid_), "a");
+}
+
+TEST_F(CoherentWriteTest, WriteAfterATruncationWithALostReplyIsStored) {
+  DropRepliesToWriter();
+  ASSERT_EQ(Truncate(first_, fid_, 2).code(), pb::TIMED_OUT);
+  filter_ = nullptr;
+  world_.RunFor(1s);
+  EXPECT_OK(Write(first_, handle_, 0, "a"));
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  EXPECT_EQ(ReadFile(second_, fid_), "a.");
+}
+
+TEST_F(CoherentWriteTest, WriteAfterAnAllocationWithALostReplyIsStored) {
+  pb::Allocate allocation;
+  allocation.set_length(9);
+  DropRepliesToWriter();
+  ASSERT_EQ(Run(first_, first_->Allocate(handle_, allocation)).code(), pb::TIMED_OUT);
+  filter_ = nullptr;
+  world_.RunFor(1s);
+  EXPECT_OK(Write(first_, handle_, 8, "a"));
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  EXPECT_EQ(ReadFile(second_, fid_), "........a");
+}
+
+Task<bool> IsSoleWriterAtEnd(Client& client, FileHandle handle, uint64_t offset) {
+  co_return client.IsSoleWriterAtEnd(handle, offset);
+}
+
+TEST_F(CoherentWriteTest, WriteWithALostReplyLeavesTheEndOfTheFileUnknown) {
+  DropRepliesToWriter();
+  ASSERT_EQ(Run(first_, first_->Write(handle_, 8, "a", {.is_synchronous = true})).code(), pb::TIMED_OUT);
+  filter_ = nullptr;
+  EXPECT_FALSE(Run(first_, IsSoleWriterAtEnd(*first_.client, handle_, 8)));
+}
+
+TEST_F(CoherentWriteTest, WriteBehindAWritebackWithALostReplyIsStored) {
+  DropRepliesToWriter();
+  EXPECT_OK(Run(first_, first_->Write(handle_, 0, "a", {.is_writeback = true})));
+  EXPECT_OK(Write(first_, handle_, 1, "b"));
+  world_.RunFor(25s);  // Beyond the deadline of the writeback, but within the session timeout.
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  EXPECT_EQ(ReadFile(second_, fid_), "ab......");
 }
 
 TEST_F(CoherentWriteTest, LateCommitOmitsTheBytesOfLaterChanges) {
