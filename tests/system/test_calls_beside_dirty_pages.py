@@ -1,0 +1,66 @@
+"""Stores and calls on a file whose mapping has dirty pages."""
+
+import mmap
+import os
+import time
+
+import pytest
+
+from support.errors import get_errno
+from support.files import KIB, MIB
+from support.marks import expect_failure
+from support.waiting import call_within, start_call
+
+
+@pytest.mark.parametrize(
+    "dirty_size",
+    [
+        0,
+        pytest.param(4 * KIB, marks=expect_failure("a store to an outdated page is dropped", strict=False)),
+        pytest.param(4 * MIB, marks=expect_failure("a store to an outdated page is dropped", strict=False)),
+    ],
+)
+def test_store_replaces_an_earlier_write_of_another_mount(directories, dirty_size):
+    paths = [directory / "file" for directory in directories]
+    offset = dirty_size + 64 * KIB
+    paths[0].write_bytes(b"." * offset + b"1000")
+    with (
+        paths[1].open("r+b", buffering=0) as other_file,
+        paths[0].open("r+b", buffering=0) as file,
+        mmap.mmap(file.fileno(), 0) as mapping,
+    ):
+        for round_index in range(10):
+            mapping[offset:] = b"1000"
+            mapping.flush()
+            mapping[:dirty_size] = bytes([round_index]) * dirty_size
+            os.pwrite(other_file.fileno(), b"2999", offset)
+            mapping[offset:] = b"3000"
+            mapping.flush()
+            assert os.pread(other_file.fileno(), 4, offset) == b"3000"
+
+
+@expect_failure("a link waits for each dirty page with the directory locked")
+def test_link_does_not_block_its_directory_while_data_nodes_are_down(cluster):
+    path = cluster.mounts[0] / "file"
+    path.write_bytes(bytes(MIB))
+    data_nodes = cluster.list_processes("data")  # A subprocess's close would write back the dirty pages.
+    with path.open("r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as mapping:
+        assert mapping[:] == bytes(MIB)
+        file.write(b"header")
+        os.fsync(file.fileno())
+        for offset in range(0, MIB, 64 * KIB):
+            mapping[offset : offset + 16 * KIB] = b"a" * 16 * KIB
+        with cluster.pause(*data_nodes):
+            start_call(get_errno, os.link, path, path.with_name("link"))
+            time.sleep(3)
+            call_within(30, get_errno, os.stat, path.with_name("other"))
+
+
+@expect_failure("a truncation commits each dirty page separately", strict=False)
+def test_growing_a_file_with_many_dirty_pages_is_bounded(cluster):
+    size = 128 * MIB
+    with (cluster.mounts[0] / "file").open("w+b", buffering=0) as file:
+        file.truncate(size)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:] = b"a" * size
+            call_within(30, file.truncate, 2 * size)
