@@ -22,3 +22,13 @@ def test_release_during_a_restore_ends_the_pins(cluster):
         cluster.run_firn("hsm", "restore", "--pin", "1d", path)
         cluster.run_firn("hsm", "release", path)
     assert cluster.get_status()["fast_tier"]["pinned_bytes"] == 0
+
+
+def test_pin_counts_the_overwritten_bytes_of_a_released_file_once(cluster):
+    path = cluster.mounts[0] / "file"
+    cluster.create_released_file(path.name, 4 * MIB)
+    with cluster.pause_archive():
+        with path.open("r+b") as file:
+            file.write(b"x" * 3 * MIB)
+        cluster.run_firn("hsm", "restore", "--pin", "1d", path)
+        assert cluster.get_status()["fast_tier"]["pinned_bytes"] == 4 * MIB

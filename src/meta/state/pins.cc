@@ -25,11 +25,18 @@ void AddToUserTotal(ShardState& state, uint32_t uid, int64_t delta) {
   state.Put(std::move(key), std::move(value));
 }
 
-}  // namespace
-
-uint64_t GetPinnedSize(const pb::Inode& inode) {
+// Counts the extents that cover released data twice.
+uint64_t SumStoredBytes(const pb::Inode& inode) {
   return inode.resident_bytes() + std::min(inode.released_length(), inode.hsm().object().size());
 }
+
+uint64_t GetCountedSize(const pb::Inode& inode) {
+  return inode.tiering().caps_pinned_size() ? GetPinnedSize(inode) : SumStoredBytes(inode);
+}
+
+}  // namespace
+
+uint64_t GetPinnedSize(const pb::Inode& inode) { return std::min(SumStoredBytes(inode), inode.attributes().size()); }
 
 bool HasPin(const pb::Inode& inode, uint32_t uid) {
   return std::ranges::count(inode.tiering().pins(), uid, &pb::Pin::uid) > 0;
@@ -51,7 +58,7 @@ void UpdatePinTotals(ShardState& state, const pb::Inode& previous, const pb::Ino
   std::map<uint32_t, int64_t> deltas;
   for (const auto& [version, sign] : {std::pair(&previous, -1), std::pair(&inode, 1)}) {
     if (version->tiering().pins().empty()) continue;
-    const int64_t delta = sign * static_cast<int64_t>(GetPinnedSize(*version));
+    const int64_t delta = sign * static_cast<int64_t>(GetCountedSize(*version));
     state.mutable_counters().set_pinned_bytes(state.header().counters().pinned_bytes() + delta);
     for (const pb::Pin& pin : version->tiering().pins()) deltas[pin.uid()] += delta;
   }
@@ -73,7 +80,8 @@ pb::PinnedBytes ReadPinTotals(const ShardState& state) {
 
 bool AddPin(const ShardState& state, pb::Inode& inode, uint32_t uid, uint64_t duration_ms,
             const pb::PinLimits& limits) {
-  const uint64_t size = GetPinnedSize(inode);
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) inode.mutable_tiering()->set_caps_pinned_size(true);
+  const uint64_t size = GetCountedSize(inode);
   if (size == 0 && state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return true;
   const uint64_t end_ms = ToEpochMilliseconds(state.entry_time()) + duration_ms;
   auto& pins = *inode.mutable_tiering()->mutable_pins();

@@ -8,7 +8,7 @@
 // Users' pins. A pin counts toward the shard's totals until it is removed, which the leader proposes when it has ended.
 namespace firn::meta {
 
-// The space that `inode` takes on the fast tier once it is resident.
+// The space that `inode` takes on the fast tier once it is resident. An upper bound for a partly released sparse file.
 uint64_t GetPinnedSize(const pb::Inode& inode);
 
 bool HasPin(const pb::Inode& inode, uint32_t uid);
