@@ -13,7 +13,8 @@ its project if one of them has it, and otherwise takes another; no project comes
 that once had several names.
 
 At first each rename of a name outside the project took the file out until the review had run, which lifted the limit for that
-time. A rename now leaves the project of such a file to the review. The move of a whole directory still has that moment.
+time. A rename now leaves the project of such a file to the review.
+For the move of a whole directory see `bug-links-in-several-projects.md`.
 
 **Option not taken.** A review after every removal of a hard link needs no flag, but costs two log entries for each name of a
 `cp -al` tree, also in a cluster without projects.

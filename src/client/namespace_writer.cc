@@ -21,6 +21,13 @@ bool IsExpected(const Caller& caller, const pb::DirectoryEntry& removed_entry) {
   return caller.expected_inode == 0 || caller.expected_inode == removed_entry.fid();
 }
 
+// Only a request without a session gets the directories of a file.
+Task<Result<pb::GetInodeResponse>> FetchParents(ShardRouter& router, Fid fid, TimePoint deadline) {
+  pb::GetInodeRequest request;
+  request.set_fid(fid);
+  co_return co_await router.Call(GetShard(fid), methods::kGetInode, request, deadline);
+}
+
 }  // namespace
 
 Task<Result<pb::MutateResponse>> NamespaceWriter::Create(const Caller& caller, pb::Create create, TimePoint deadline) {
@@ -69,9 +76,30 @@ Task<Result<pb::Attributes>> NamespaceWriter::Link(const Caller& caller, Fid fid
   link.set_fid(fid);
   link.set_type(inode->attributes.mode() & S_IFMT);
   sessions_.PrepareCredentials(caller, parent, kModifyAccess);
-  Result<pb::MutateResponse> response = co_await sessions_.Mutate(caller, std::move(mutation), deadline);
+  Result<pb::MutateResponse> response = co_await sessions_.Mutate(caller, mutation, deadline);
+  while (response.code() == pb::CROSS_PROJECT) {
+    const Result<Fid> project = co_await FindCommonProject(fid, parent, deadline);
+    FIRN_CO_RETURN_IF_ERROR(project);
+    link.set_name_project(*project);
+    response = co_await sessions_.Mutate(caller, mutation, deadline);
+  }
   FIRN_CO_RETURN_IF_ERROR(response);
   co_return std::move(*response->mutable_attributes());
+}
+
+Task<Result<Fid>> NamespaceWriter::FindCommonProject(Fid fid, Fid parent, TimePoint deadline) {
+  const Result<pb::GetInodeResponse> file = co_await FetchParents(sessions_.GetRouter(), fid, deadline);
+  FIRN_CO_RETURN_IF_ERROR(file);
+  const Result<InodeInfo> target = co_await reader_.GetInode(parent, pb::LEASE_PERM, deadline);
+  FIRN_CO_RETURN_IF_ERROR(target);
+  const Fid project = target->attributes.project();
+  for (const Fid directory : file->parents()) {
+    if (directory == parent) co_return project;
+    const Result<InodeInfo> source = co_await reader_.GetInode(directory, pb::LEASE_PERM, deadline);
+    if (source.code() != pb::STALE) FIRN_CO_RETURN_IF_ERROR(source);
+    if (source.ok() && source->attributes.project() == project) co_return project;
+  }
+  co_return pb::CROSS_PROJECT;
 }
 
 bool NamespaceWriter::FillFromHint(Fid parent, pb::DirectoryEntry& entry) {

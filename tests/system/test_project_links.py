@@ -11,7 +11,7 @@ from support.errors import get_errno
 from support.files import KIB, create_directories, write_file
 from support.marks import requires_root
 from support.usage import read_usage
-from support.waiting import map_in_parallel, wait_until
+from support.waiting import map_in_parallel, start_call, wait_until
 
 FILE_COUNT = 16
 
@@ -83,3 +83,46 @@ def test_rename_in_a_tree_that_joins_a_full_project_succeeds(shared_cluster, dir
     map_in_parallel(create_file, names, thread_count=8)
     moved = tree.rename(project / "tree")
     assert {get_errno(os.rename, moved / name, moved / f"{name}-new") for name in names[:-100:-1]} == {0}
+
+
+def test_move_of_links_out_of_a_project_never_lifts_its_limit(shared_cluster, directory):
+    project, outside = create_directories(directory, 2)
+    file_count = 500
+    (project / "data").mkdir()
+    for index in range(file_count):
+        with (project / "data" / str(index)).open("wb") as file:
+            file.truncate(KIB)
+    subprocess.run(["cp", "-al", project / "data", project / "snapshot"], check=True)
+    (project / "data/extra").touch()
+    set_project(shared_cluster, project, "--bytes", f"{file_count}KiB")
+    wait_for_bytes(shared_cluster, {project: file_count * KIB})
+
+    (project / "snapshot").rename(outside / "snapshot")
+
+    propagation = start_call(set_project, shared_cluster, project)
+    while not propagation.done():
+        for name in ("extra", "99"):
+            assert get_errno(os.truncate, project / "data" / name, 10 * KIB) == errno.EDQUOT
+    propagation.result()
+
+
+def test_file_can_be_linked_in_each_project_that_has_a_name_of_it(shared_cluster, directory):
+    first, second, third, outside = create_directories(directory, 4)
+    for project in (first, second, third):
+        set_project(shared_cluster, project)
+    write_file(first / "file", KIB)
+    for target in (second, outside):
+        (first / "tree").mkdir()
+        os.link(first / "file", first / "tree/file")
+        (first / "tree").rename(target / "tree")
+    set_project(shared_cluster, first)
+
+    os.link(first / "file", first / "link")
+    for parent in (second, outside):
+        os.link(parent / "tree/file", parent / "link")
+    assert get_errno(os.link, first / "file", third / "link") == errno.EXDEV
+
+    shutil.rmtree(second / "tree")
+    for path in (second / "link", first / "file"):
+        path.unlink()
+    wait_for_bytes(shared_cluster, {first: KIB, second: 0})

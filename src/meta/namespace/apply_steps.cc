@@ -128,6 +128,7 @@ void ChangeLinks(ShardState& state, const pb::Step& change, const Steps& steps) 
   UpdateParents(step, inode);
   std::string deletion_key = RecordDeletion(state, change, inode);
   if (step.new_parent() != 0) attributes.set_sharing_time(change.check_time());
+  if (step.has_name_project()) inode.set_may_span_projects(true);
   // The review decides for a file with names in several projects.
   const bool keeps_project =
       IsProjectDirectory(attributes) || (inode.may_span_projects() && attributes.link_count() > 1);

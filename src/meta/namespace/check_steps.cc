@@ -93,6 +93,7 @@ class StepChecker {
   void CheckProject(const pb::Step::ChangeLinks& step, const pb::Inode& inode) {
     const pb::Attributes& attributes = inode.attributes();
     if (IsProjectDirectory(attributes)) return check_results_.set_is_project_directory(true);
+    if (step.has_name_project()) return check_results_.set_inode_project(step.name_project());
     check_results_.set_inode_project(step.has_new_project() ? step.new_project() : attributes.project());
     if (check_results_.inode_project() == attributes.project()) return;
     check_results_.set_moves_linked_file(!S_ISDIR(attributes.mode()) && attributes.link_count() > 1);

@@ -7,7 +7,8 @@ Result<Plan> PlanLink(const pb::Link& link) {
   Plan plan;
   pb::Step::AddEntry& addition = plan.AddEntry(link.parent(), link.name(), link.fid(), link.type());
   addition.set_is_exclusive(true);
-  plan.ChangeLinks(addition, 1);
+  pb::Step::ChangeLinks& change = plan.ChangeLinks(addition, 1);
+  if (link.has_name_project()) change.set_name_project(link.name_project());
   return plan;
 }
 

@@ -33,9 +33,10 @@ void ChargeOrphans(ShardState& state, const pb::QuotaCommand::Orphans& orphans) 
   }
 }
 
-// Returns the intent that prevents it, or 0.
+// Returns the intent that prevents it, or 0. With `is_reviewed`, the leader has read the other names of a file that
+// may span projects.
 uint64_t JoinProject(ShardState& state, const IntentTable& intents, Fid fid, Fid project,
-                     FunctionRef<bool(const pb::Attributes&)> condition) {
+                     FunctionRef<bool(const pb::Attributes&)> condition, bool is_reviewed) {
   std::optional<pb::Inode> inode = state.GetInode(fid);
   if (inode && (inode->attributes().project() == project || IsProjectDirectory(inode->attributes()))) {
     QueueProjectReview(state, *inode);  // A running one may have read the directory's earlier project.
@@ -43,7 +44,7 @@ uint64_t JoinProject(ShardState& state, const IntentTable& intents, Fid fid, Fid
   }
   if (const uint64_t intent = intents.FindOverlap(MakeInodeLease(fid, kAllInodeBits)); intent != 0) return intent;
   if (!inode || !condition(inode->attributes())) return 0;
-  ChangeProject(state, *inode, project);
+  if (is_reviewed || !DeferProjectExit(state, *inode, project)) ChangeProject(state, *inode, project);
   state.PutInode(*inode);
   return 0;
 }
@@ -64,7 +65,8 @@ uint64_t PropagateProject(ShardState& state, const IntentTable& intents, const p
   for (const pb::DirectoryEntry& entry : entries) {
     if (GetShard(entry.fid()) == state.shard()) {
       const Fid project = state.GetSharedInode(page.directory())->attributes().project();
-      intent = JoinProject(state, intents, entry.fid(), project, [](const pb::Attributes&) { return true; });
+      intent = JoinProject(
+          state, intents, entry.fid(), project, [](const pb::Attributes&) { return true; }, /*is_reviewed=*/false);
     }
     if (intent != 0) break;
     propagation->set_after_name(entry.name());
@@ -80,11 +82,12 @@ uint64_t PropagateProject(ShardState& state, const IntentTable& intents, const p
 }
 
 uint64_t InheritProject(ShardState& state, const IntentTable& intents, const pb::QuotaCommand::Inherit& request) {
-  return JoinProject(state, intents, request.fid(), request.project(), [&](const pb::Attributes& inode) {
+  const auto is_unchanged = [&](const pb::Attributes& inode) {
     const pb::QuotaCommand::Inherit current = MakeInheritCondition(inode);
     return current.ctime() == request.ctime() && current.parent() == request.parent() &&
            current.old_project() == request.old_project();
-  });
+  };
+  return JoinProject(state, intents, request.fid(), request.project(), is_unchanged, /*is_reviewed=*/true);
 }
 
 }  // namespace

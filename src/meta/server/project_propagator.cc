@@ -9,6 +9,7 @@
 #include "common/retry_delays.h"
 #include "meta/quota/commands.h"
 #include "meta/state/lease_keys.h"
+#include "meta/state/parents.h"
 
 namespace firn::meta {
 namespace {
@@ -135,8 +136,7 @@ Task<Result<Fid>> ProjectPropagator::ChooseProjectOfLinks(const pb::Inode& file)
     FIRN_CO_RETURN_IF_ERROR(project);
     projects.insert(*project);
   }
-  const bool knows_all_names = std::cmp_greater_equal(file.parents_size(), file.attributes().link_count());
-  if (projects.empty() || (current != 0 && (projects.contains(current) || !knows_all_names))) co_return current;
+  if (projects.empty() || (current != 0 && (projects.contains(current) || !HasAllParents(file)))) co_return current;
   co_return *projects.rbegin();
 }
 
@@ -154,7 +154,11 @@ Task<Result<Fid>> ProjectPropagator::FetchProject(const pb::InheritProjectReques
       co_await core_.GetRouter().Call(GetShard(lookup.parent()), methods::kLookup, lookup, GetNow() + kRequestTimeout);
   if (name.code() != pb::STALE) FIRN_CO_RETURN_IF_ERROR(name);
   // If the file has lost the name, its rename has put it into the right project.
-  co_return name.ok() && name->entry().fid() == inode.fid() ? name->parent_permissions().project() : inode.project();
+  if (!name.ok() || name->entry().fid() != inode.fid()) co_return inode.project();
+  const Fid project = name->parent_permissions().project();
+  if (project == 0 && source.may_span_projects() && HasAllParents(source))
+    co_return co_await ChooseProjectOfLinks(source);
+  co_return project;
 }
 
 }  // namespace firn::meta

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "meta/state/shard_state.h"
 
 // Inode.parents, from which a FID's paths are found. It holds one directory for each name, so that it changes only in
@@ -8,6 +10,10 @@
 namespace firn::meta {
 
 inline constexpr int kMaxParentCount = 32;
+
+inline bool HasAllParents(const pb::Inode& file) {
+  return std::cmp_greater_equal(file.parents_size(), file.attributes().link_count());
+}
 
 // Applies the change of names in `step` to `inode`, which already has its new link count.
 void UpdateParents(const pb::Step::ChangeLinks& step, pb::Inode& inode);

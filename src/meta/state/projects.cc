@@ -1,5 +1,7 @@
 #include "meta/state/projects.h"
 
+#include "meta/state/parents.h"
+
 namespace firn::meta {
 namespace {
 
@@ -14,9 +16,20 @@ void AddPropagation(ShardState& state, Fid fid, bool needs_parent_project) {
 
 }  // namespace
 
+bool DeferProjectExit(ShardState& state, pb::Inode& inode, Fid project) {
+  const pb::Attributes& attributes = inode.attributes();
+  const bool has_other_names = !S_ISDIR(attributes.mode()) && attributes.link_count() > 1;
+  if (project != 0 || !has_other_names || !HasAllParents(inode)) return false;
+  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return false;
+  inode.set_may_span_projects(true);
+  QueueProjectReview(state, inode);
+  return true;
+}
+
 void ChangeProject(ShardState& state, pb::Inode& inode, Fid project, bool needs_parent_project) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   if (attributes.project() == project) return;
+  if (!inode.may_span_projects() && DeferProjectExit(state, inode, project)) return;
   attributes.set_project(project);
   if (S_ISDIR(attributes.mode())) return AddPropagation(state, attributes.fid(), needs_parent_project);
   if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;

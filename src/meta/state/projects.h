@@ -12,6 +12,10 @@ namespace firn::meta {
 // The caller stores `inode`. No intent may overlap it, other than the one that is being committed.
 void ChangeProject(ShardState& state, pb::Inode& inode, Fid project, bool needs_parent_project = false);
 
+// For a name of `inode` that joins `project`. If that is 0 and the file has other names, it stays in its project until
+// a review has read theirs, and the result is true. The caller stores `inode`.
+bool DeferProjectExit(ShardState& state, pb::Inode& inode, Fid project);
+
 // For a file one of whose directories has changed its project, or whose names have changed.
 void QueueProjectReview(ShardState& state, const pb::Inode& file);
 
