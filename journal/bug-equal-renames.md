@@ -10,7 +10,10 @@ inode under both names and decided by itself. For a directory, the guard asked f
 **Fix.** The mount remembers the last cached name of each inode. If a lookup finds the inode under another name, and the caller is renaming the
 former one, that counts as its previous lookup. An existing target directory for which the kernel has no dentry is reported as absent, so the shards decide.
 
-**Limits.** `RENAME_NOREPLACE` of a cached name can still give `EEXIST` if another mount removes the source and creates a new target during the call.
+That missed a source that is removed while a new inode takes the target's name: `RENAME_NOREPLACE` gave `EEXIST`. So the mount also keeps the cached names
+that were revoked, and inspects the callers of lookups for 100 ms after such a revocation.
+
+**Limits.** If the source's lease expires while the mount is paused, no revocation comes, and that `EEXIST` remains.
 
 **Cost.** Up to 16,384 names in memory, and an inspection of the caller at a lookup of an inode that has moved in the last 30 s. Not measured.
 

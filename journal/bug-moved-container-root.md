@@ -14,9 +14,8 @@ moves a dentry between two nodes of one parent.
 The parent of a mount point counts as used too, which the mount finds in `mountinfo` once a second. Before, an idle inner mount stayed at the old
 name. So does a directory whose `chdir` has had no CPU for 2 s, by that thread's kernel stack; `getcwd` kept the old path for good.
 
-**Limits.** If two nodes of one ancestor are in use, `getcwd` below the older one keeps the old path. A lookup of the old name before the move
-still detaches the mounts inside it. Moving the dentry before that reply does not help: `lookup_fast` then calls `d_invalidate` on the moved
-dentry, and each error that keeps a dentry reaches the program instead of `ENOENT`.
+**Limits.** If two nodes of one ancestor are in use, `getcwd` below the older one keeps the old path.
+For a lookup of the old name before the move see `bug-lookup-detaches-mounts.md`.
 
 **Cost.** Not measured. One more walk for each moved ancestor.
 

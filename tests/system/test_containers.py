@@ -9,7 +9,7 @@ import pytest
 
 from support.errors import get_errno
 from support.evaluator import MOUNT_NAMESPACE_LAUNCHER, start_evaluator
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import requires_root, requires_visible_callers
 from support.users import OTHER_USER
 from support.waiting import start_call, wait_until
 
@@ -92,16 +92,16 @@ def test_inner_mount_follows_a_move_while_nothing_below_is_in_use(directories, j
         assert evaluate_expression(f"os.path.ismount('{directories[1]}/new/job/scratch')") == "True"
 
 
-@expect_failure("a lookup of the old path right after another mount's rename detaches the mounts below", strict=False)
-def test_inner_mount_survives_a_lookup_of_its_old_path(cluster):
+@pytest.mark.parametrize("holds_parent_lock", [False, True], ids=["stat", "rmdir"])
+def test_inner_mount_survives_a_lookup_of_its_old_path(cluster, holds_parent_lock):
     first, second = cluster.mounts
     (first / "old/job/scratch").mkdir(parents=True)
     job = second / "old/job"
     with start_container("/", f"mount -t tmpfs -o size=1m tmpfs {job}/scratch") as evaluate_expression:
         with cluster.pause(cluster.get_process("mount-1")):
             os.rename(first / "old", first / "new")
-            lookup = start_call(job.exists)
+            lookup = start_call(get_errno, *((os.rmdir, second / "old") if holds_parent_lock else (os.stat, job)))
             time.sleep(0.1)
-        assert not lookup.result(30)
+        assert lookup.result(30) == errno.ENOENT
         expression = f"os.path.ismount('{second}/new/job/scratch')"
         wait_until(lambda: evaluate_expression(expression) == "True", "the mount at its new path", timeout=3)

@@ -220,7 +220,6 @@ def test_one_thread_locks_several_moved_directories_in_a_row(directories):
         test_lock_on_a_directory_still_excludes_after_a_move_on_another_mount(subdirectories)
 
 
-@expect_failure("the move of a former ancestor gives EINVAL if its path has the target's name", strict=False)
 def test_former_ancestor_can_be_moved_to_a_name_on_its_own_path(directories):
     first, second = directories[:2]
     (first / "top/outer/inner/child").mkdir(parents=True)

@@ -10,7 +10,7 @@ import pytest
 
 from support.caching_mount import start_caching_mount
 from support.errors import get_errno
-from support.marks import expect_failure, requires_visible_callers
+from support.marks import requires_visible_callers
 from support.rename import rename_noreplace
 from support.waiting import map_in_parallel, start_call
 
@@ -63,7 +63,6 @@ def test_loser_of_a_race_for_a_directory_gets_enoent(directories):
         assert sorted(map_in_parallel(claim_job, paths)) == [0, errno.ENOENT]
 
 
-@expect_failure("RENAME_NOREPLACE of a cached name gives EEXIST for a target that outlived its source", strict=False)
 def test_noreplace_of_a_cached_name_reports_its_removal(cluster, caching_mount):
     """The source and the target never exist at the same time."""
     slow_mount, mount_point = caching_mount

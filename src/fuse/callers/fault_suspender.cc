@@ -31,10 +31,20 @@ std::optional<int> PollThread(pid_t thread) {
 Task<bool> FaultSuspender::StopThread(pid_t thread, std::optional<FileHandle> file, bool allows_faults) {
   const SystemCall call = co_await ReadSystemCallOnWorker(thread);
   if (!(allows_faults && call.number == SystemCall::kNone) && !IsRestartable(call)) co_return false;
+  co_return co_await StartTracing(thread, file, call, HasFailedInPageFill);
+}
+
+Task<bool> FaultSuspender::RestartPathWalk(pid_t thread) {
+  const SystemCall call = co_await ReadSystemCall(thread);
+  co_return IsRestartableAfterLookup(call) && co_await StartTracing(thread, std::nullopt, call, HasFailedInLookup);
+}
+
+Task<bool> FaultSuspender::StartTracing(pid_t thread, std::optional<FileHandle> file, SystemCall call,
+                                        FailureCheck check_failure) {
   const Future<bool> is_interrupted;
   if (!tracers_.contains(thread)) {
     tracers_[thread] = std::make_shared<WorkerPool>("firn-tracer", 1);
-    tasks_.Spawn(TraceThread(thread, file, call, is_interrupted));
+    tasks_.Spawn(TraceThread(thread, file, call, check_failure, is_interrupted));
   } else {
     tasks_.Spawn(ConfirmTracing(thread, is_interrupted));
   }
@@ -42,11 +52,12 @@ Task<bool> FaultSuspender::StopThread(pid_t thread, std::optional<FileHandle> fi
 }
 
 Task<> FaultSuspender::TraceThread(pid_t thread, std::optional<FileHandle> file, SystemCall call,
-                                   Future<bool> is_interrupted) {
+                                   FailureCheck check_failure, Future<bool> is_interrupted) {
   const std::shared_ptr<WorkerPool> tracer = tracers_.at(thread);
   const bool is_attached = co_await tracer->Run([thread] { return InterruptThread(thread); });
   is_interrupted.Set(is_attached);
-  const std::optional<intptr_t> signal_number = is_attached ? co_await HoldThread(thread, file, call) : std::nullopt;
+  const std::optional<intptr_t> signal_number =
+      is_attached ? co_await HoldThread(thread, file, call, check_failure) : std::nullopt;
   tracers_.erase(thread);
   if (!signal_number) co_return;
   const auto detach = [=] { return ptrace(PTRACE_DETACH, thread, nullptr, *signal_number) == 0; };
@@ -68,8 +79,8 @@ Status FaultSuspender::GetRestoreError(pid_t thread, FileHandle file) {
 
 // The thread runs again for any signal, and faults again afterwards if it survives. If the mount exits, the kernel
 // detaches it.
-Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, std::optional<FileHandle> file,
-                                                         SystemCall call) {
+Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, std::optional<FileHandle> file, SystemCall call,
+                                                         FailureCheck check_failure) {
   const std::shared_ptr<WorkerPool> tracer = tracers_.at(thread);
   std::optional<int> status;
   while (!(status = PollThread(thread))) co_await Sleep(kStatePollInterval);
@@ -80,7 +91,7 @@ Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, std::opti
   TaskScope restore;
   const bool is_in_call = call.number != SystemCall::kNone;
   // A call that has transferred some bytes returns their count, and the next one waits.
-  const bool has_failed = is_in_call && co_await tracer->Run([=] { return HasFailedInPageFill(thread, call); });
+  const bool has_failed = is_in_call && co_await tracer->Run([=] { return check_failure(thread, call); });
   if (file && intercepted_signal == 0 && (has_failed || !is_in_call)) {
     restore.Spawn(WaitUntilResident(thread, *file, finished));
   }

@@ -29,21 +29,29 @@ class FaultSuspender {
   // Returns false if it cannot. Unless `allows_faults`, the thread must be in a system call.
   Task<bool> Restart(pid_t thread, bool allows_faults) { return StopThread(thread, std::nullopt, allows_faults); }
 
+  // Call it before failing a lookup with ENOMEM, which keeps the dentry. As Restart otherwise.
+  Task<bool> RestartPathWalk(pid_t thread);
+
   // The error of the restore for which `thread` has just waited. Its repeated read must then fail.
   Status GetRestoreError(pid_t thread, FileHandle file);
   // Waits for the restore of `file`, and keeps its error for GetRestoreError.
   Task<> WatchRestore(pid_t thread, FileHandle file);
 
  private:
+  using FailureCheck = bool (*)(pid_t thread, const SystemCall& call);
+
   static constexpr size_t kMaxFailureCount = 65536;
   static constexpr Duration kFailureLifetime = 1s;
 
   // The thread waits until `file` is resident, if that is set.
   Task<bool> StopThread(pid_t thread, std::optional<FileHandle> file, bool allows_faults);
-  Task<> TraceThread(pid_t thread, std::optional<FileHandle> file, SystemCall call, Future<bool> is_interrupted);
+  Task<bool> StartTracing(pid_t thread, std::optional<FileHandle> file, SystemCall call, FailureCheck check_failure);
+  Task<> TraceThread(pid_t thread, std::optional<FileHandle> file, SystemCall call, FailureCheck check_failure,
+                     Future<bool> is_interrupted);
   Task<> ConfirmTracing(pid_t thread, Future<bool> is_interrupted);
   // Returns the signal to deliver at the detach, or 0. Unset if the thread has exited.
-  Task<std::optional<intptr_t>> HoldThread(pid_t thread, std::optional<FileHandle> file, SystemCall call);
+  Task<std::optional<intptr_t>> HoldThread(pid_t thread, std::optional<FileHandle> file, SystemCall call,
+                                           FailureCheck check_failure);
   Task<> WaitUntilResident(pid_t thread, FileHandle file, Notifier& finished);
 
   Client& client_;

@@ -54,6 +54,13 @@ bool WriteRegisters(pid_t thread, Registers registers) {
   return ptrace(PTRACE_SETREGSET, thread, NT_PRSTATUS, &buffer) == 0;
 }
 
+// Not positive unless `call` has just failed.
+int64_t ReadCallError(pid_t thread, const SystemCall& call) {
+  Registers registers = {};
+  if (!ReadRegisters(thread, registers) || !IsAfterCall(registers, call)) return 0;
+  return -static_cast<int64_t>(GetResult(registers));
+}
+
 bool IsRead(const SystemCall& call) {
   constexpr std::array kNumbers = {SYS_read, SYS_pread64, SYS_readv, SYS_preadv, SYS_preadv2};
   return std::ranges::find(kNumbers, call.number) != kNumbers.end();
@@ -82,11 +89,16 @@ bool IsRestartable(const SystemCall& call) {
 
 // A read that fails with EFAULT may have consumed a datagram.
 bool HasFailedInPageFill(pid_t thread, const SystemCall& call) {
-  Registers registers = {};
-  if (!ReadRegisters(thread, registers) || !IsAfterCall(registers, call)) return false;
-  const int64_t error_number = -static_cast<int64_t>(GetResult(registers));
+  const int64_t error_number = ReadCallError(thread, call);
   return error_number == EINVAL || error_number == ESTALE || (error_number == EFAULT && !IsRead(call));
 }
+
+bool IsRestartableAfterLookup(const SystemCall& call) {
+  constexpr std::array kExcludedNumbers = {SYS_execve, SYS_execveat, SYS_io_uring_enter};
+  return kCanRestart && call.number >= 0 && std::ranges::count(kExcludedNumbers, call.number) == 0;
+}
+
+bool HasFailedInLookup(pid_t thread, const SystemCall& call) { return ReadCallError(thread, call) == ENOMEM; }
 
 bool SetCallError(pid_t thread, int error_number) {
   Registers registers = {};

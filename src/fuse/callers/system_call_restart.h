@@ -13,6 +13,10 @@ bool IsRestartable(const SystemCall& call);
 // Whether `call` has returned the error that a failed page fill causes: EINVAL, ESTALE, or EFAULT for its source
 // buffer.
 bool HasFailedInPageFill(pid_t thread, const SystemCall& call);
+// Whether `call` has no effect if one of its lookups fails, and its thread can be traced meanwhile.
+bool IsRestartableAfterLookup(const SystemCall& call);
+// Whether `call` has returned ENOMEM.
+bool HasFailedInLookup(pid_t thread, const SystemCall& call);
 bool SetCallError(pid_t thread, int error_number);
 // The thread makes `call` again, after the handlers of any pending signals.
 bool RestartCall(pid_t thread, const SystemCall& call);

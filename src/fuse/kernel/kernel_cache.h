@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <string>
 #include <vector>
@@ -99,6 +100,14 @@ class KernelCache final : public CacheObserver {
   const EntryKey* FindGrantedName(Fid fid) { return granted_names_.Find(fid); }
   void EraseGrantedName(Fid fid) { granted_names_.Erase(fid); }
 
+  struct RevokedEntry {
+    EntryKey key;
+    Fid fid = 0;
+    TimePoint time;
+  };
+  // The cached names that other mounts may have changed lately, oldest first. Valid until the next revocation.
+  const std::deque<RevokedEntry>& GetRevokedEntries() const { return revoked_entries_; }
+
   // Whether the kernel may use the dentry without a lookup.
   bool IsCached(const EntryKey& key) const;
 
@@ -114,6 +123,7 @@ class KernelCache final : public CacheObserver {
   static constexpr size_t kMaxContendedDirectoryCount = 4096;
   static constexpr Duration kMaxCallDuration = 30s;
   static constexpr size_t kMaxGrantedNameCount = 16384;
+  static constexpr size_t kMaxRevokedEntryCount = 1024;
 
   struct Grant {
     TimePoint reply_time;
@@ -143,6 +153,7 @@ class KernelCache final : public CacheObserver {
     bool HasNextRequest() const { return call->GetRequestCount() != request_count; }
   };
   struct Entry : Grant {
+    Fid fid = 0;
     pid_t ending_thread = 0;                      // The dentry is invalid once this thread has made its next request.
     TimePoint next_grant_time;                    // Set by PrepareToEndGrant.
     std::vector<std::shared_ptr<Reply>> replies;  // That the kernel may not have processed.
@@ -164,6 +175,8 @@ class KernelCache final : public CacheObserver {
   // Returns whether the kernel has processed the replies that have granted `entry`.
   static Task<bool> WaitForReplies(Entry entry, TimePoint deadline);
   void RemoveEndedGrants();
+  void RecordRevokedName(Fid directory, const std::string& name);
+  void RecordRevokedEntry(const EntryKey& key);
   // A change waits until the dentry's timeout if its invalidation blocks, and these waits add up in the queue for the
   // directory's lock. So after one of them, no dentry in or below `directory` is cached while its names keep changing.
   void RecordContention(Fid directory, TimePoint end_time);
@@ -192,6 +205,7 @@ class KernelCache final : public CacheObserver {
   ExpiringMap<Fid, TimePoint> contention_ends_{kMaxContendedDirectoryCount, kContentionDuration};
   ExpiringMap<Fid, EntryKey> granted_names_{kMaxGrantedNameCount, kMaxCallDuration};
   ExpiringMap<Fid, TimePoint> link_removal_ends_{kMaxGrantedNameCount, kMaxCallDuration};
+  std::deque<RevokedEntry> revoked_entries_;
   std::list<NameObserver::Callback> name_callbacks_;
   NameChecker name_checker_;
   std::weak_ptr<Reply> last_reply_;

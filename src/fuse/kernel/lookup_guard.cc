@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <ranges>
+
 #include "fuse/callers/thread_status.h"
 
 namespace firn {
@@ -20,6 +22,11 @@ bool CanRefuseOpen(const pb::Attributes& attributes) {
   return S_ISREG(attributes.mode()) || S_ISLNK(attributes.mode());
 }
 
+// After a stall, the mount can get a revocation before it reads an older request.
+bool IsConcurrent(const KernelCache::RevokedEntry& entry, const CallRecord& call) {
+  return call.GetRequestTime() < entry.time + kLeaseMargin;
+}
+
 }  // namespace
 
 bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes,
@@ -31,7 +38,7 @@ bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::At
   }
   if (call.stale_lookup || loops_.NeedsCheck(key)) return true;
   return attributes != nullptr && (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()) ||
-                                   FindLostCachedName(call, key, attributes->fid()));
+                                   FindLostCachedName(call, key, attributes->fid()) || HasConcurrentRevocation(call));
 }
 
 Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes) {
@@ -93,12 +100,25 @@ std::optional<EntryKey> LookupGuard::FindLostCachedName(CallRecord& call, const 
   return is_retry || IsCurrentName(*name, fid) ? std::nullopt : std::optional(*name);
 }
 
+bool LookupGuard::HasConcurrentRevocation(const CallRecord& call) const {
+  const auto& entries = kernel_cache_.GetRevokedEntries();
+  return !entries.empty() && IsConcurrent(entries.back(), call);
+}
+
 Task<> LookupGuard::RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid) {
   std::optional<EntryKey> source = FindLostCachedName(call, key, fid);
-  if (!source) co_return;
+  const bool is_retry = call.IsRetryOfRemoval(key) && call.HasLookups();
+  if (!source && (is_retry || !HasConcurrentRevocation(call))) co_return;
   const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
-  if (!names || !names->source.MayBe(*source) || !names->target.MayBe(key)) co_return;
-  call.RecordLookup({.key = std::move(*source), .fid = fid});
+  if (!names || !names->target.MayBe(key)) co_return;
+  if (source && names->source.MayBe(*source)) co_return call.RecordLookup({.key = std::move(*source), .fid = fid});
+  for (const KernelCache::RevokedEntry& entry : std::views::reverse(kernel_cache_.GetRevokedEntries())) {
+    if (!IsConcurrent(entry, call)) break;
+    if (entry.key == key || !names->source.MayBe(entry.key) || IsCurrentName(entry.key, entry.fid)) continue;
+    const CallRecord::LookupResult& previous = call.GetLookupBefore(key);
+    if (names->source.MayBe(previous.key) && IsCurrentName(previous.key, previous.fid)) break;
+    co_return call.RecordLookup({.key = entry.key, .fid = entry.fid, .leased_time = call.GetRequestTime()});
+  }
 }
 
 bool LookupGuard::IsCurrentName(const EntryKey& key, Fid fid) {

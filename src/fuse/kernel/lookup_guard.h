@@ -51,7 +51,9 @@ class LookupGuard {
   bool MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid);
   // Another name of `fid` that has changed since the kernel cached it. A rename can have taken it without a lookup.
   std::optional<EntryKey> FindLostCachedName(CallRecord& call, const EntryKey& key, Fid fid);
-  // Records that name as the thread's previous lookup, if the thread is renaming it to `key`.
+  // Whether any cached name has been revoked since just before the thread's request arrived.
+  bool HasConcurrentRevocation(const CallRecord& call) const;
+  // Records either kind of name as the thread's previous lookup, if the thread is renaming it to `key`.
   Task<> RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid);
   // As MayHaveLostSource, for an invisible caller. Each true result counts as a placeholder.
   bool RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes, TimePoint start_time);

@@ -8,6 +8,7 @@
 #include "fuse/callers/thread_memory.h"
 #include "fuse/callers/thread_status.h"
 #include "fuse/kernel/working_directories.h"
+#include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
@@ -25,6 +26,12 @@ RenamedName ReadName(pid_t thread, PathArgument argument, std::vector<std::strin
   return {.parent = GetNodeOfPath(fmt::format("/proc/{}/{}", thread, link)), .name = components.back()};
 }
 
+// The kernel looks up the last components of a rename after both walks. The stack needs CAP_SYS_ADMIN.
+bool MayBeInPathWalk(pid_t thread) {
+  const std::string stack = ReadProcFile(thread, "stack");
+  return stack.find("fuse_") == std::string::npos || stack.find("link_path_walk") != std::string::npos;
+}
+
 }  // namespace
 
 // The read waits for the lock of the thread's address space, which a page fault on this mount may hold.
@@ -34,7 +41,8 @@ Task<std::optional<RenamedNames>> ReadRenamedNames(pid_t thread) {
   co_return co_await RunBlockingUntil(GetNow() + kMemoryReadTimeout, [thread, paths = *paths] {
     std::vector<std::string> traversed_names;
     RenamedNames names{ReadName(thread, paths.first, traversed_names), ReadName(thread, paths.second, traversed_names)};
-    names.is_target_name_traversed = std::ranges::count(traversed_names, names.target.name) > 0;
+    names.is_target_name_traversed =
+        std::ranges::count(traversed_names, names.target.name) > 0 && MayBeInPathWalk(thread);
     return names;
   });
 }

@@ -21,7 +21,7 @@ struct RenamedName {
 struct RenamedNames {
   RenamedName source;
   RenamedName target;
-  bool is_target_name_traversed = false;  // A directory on the way has that name too.
+  bool is_target_name_traversed = false;  // A directory on the way has that name too, and this may be its lookup.
 };
 
 // Unset unless `thread` is blocked in a rename system call, or if its paths are unknown after 1 s.
