@@ -257,7 +257,7 @@ void Monitor::ObserveBatch(ShardId shard, const WriteBatch& batch) {
     CheckInodeChange(fid, earlier_inode, inode);
     if (!inode) continue;
     attributes_.AddVersion(inode->attributes(), cause);
-    usage_.RecordProject(inode->attributes(), world_.GetNow());
+    usage_.RecordProject(*inode, world_.GetNow());
   }
 }
 

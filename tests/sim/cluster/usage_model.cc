@@ -1,5 +1,7 @@
 #include "sim/cluster/usage_model.h"
 
+#include <span>
+
 #include "sim/cluster/violation.h"
 
 namespace firn::sim {
@@ -57,7 +59,11 @@ void UsageModel::CheckEnforcement(ShardId shard, const Operation& call, ErrorCod
   }
 }
 
-void UsageModel::RecordProject(const pb::Attributes& attributes, TimePoint now) {
+void UsageModel::RecordProject(const pb::Inode& inode, TimePoint now) {
+  const pb::Attributes& attributes = inode.attributes();
+  std::multiset<Fid> parents(inode.parents().begin(), inode.parents().end());
+  auto& versions = parent_changes_[attributes.fid()];
+  if (versions.empty() || versions.back().second != parents) versions.emplace_back(now, std::move(parents));
   auto& changes = project_changes_[attributes.fid()];
   if (changes.empty() || changes.back().second != attributes.project()) changes.emplace_back(now, attributes.project());
 }
@@ -71,14 +77,35 @@ std::set<Fid> UsageModel::ListProjects(Fid fid, const Operation& call) const {
   return projects;
 }
 
+std::set<Fid> UsageModel::ListProjectsOfNames(const Operation& call) const {
+  const auto& versions = parent_changes_.at(call.fid);
+  // The link is at the latest the last change during the call that has added its directory.
+  size_t end_index = versions.size();
+  for (size_t index = 1; index < versions.size(); ++index) {
+    const auto& [time, parents] = versions[index];
+    const bool adds_parent = parents.count(call.parent) > versions[index - 1].second.count(call.parent);
+    if (time >= call.start && time <= call.end && adds_parent) end_index = index;
+  }
+  std::set<Fid> projects;
+  for (const auto& [time, parents] : std::span(versions).first(end_index)) {
+    if (time < call.start) projects.clear();
+    if (time > call.end) break;
+    for (const Fid parent : parents) {
+      if (project_changes_.contains(parent)) projects.merge(ListProjects(parent, call));
+    }
+  }
+  return projects;
+}
+
 // The two inodes may be on different shards, which read their projects at different instants.
 void UsageModel::CheckProjects(const Operation& call) const {
   const bool is_link = call.kind == OperationKind::kLink;
   if (call.code != pb::CROSS_PROJECT && (call.code != pb::OK || !is_link)) return;
-  const std::set<Fid> source = ListProjects(is_link ? call.fid : call.parent, call);
+  std::set<Fid> source = ListProjects(is_link ? call.fid : call.parent, call);
   const std::set<Fid> target = ListProjects(is_link ? call.parent : call.target_parent, call);
   if (call.code == pb::CROSS_PROJECT && source.size() == 1 && source == target)
     ReportViolation("refused within one project: {}", call.ToString());
+  if (call.code == pb::OK) source.merge(ListProjectsOfNames(call));
   if (call.code == pb::OK && std::ranges::find_first_of(source, target) == source.end())
     ReportViolation("linked across projects: {}", call.ToString());
 }

@@ -23,10 +23,11 @@ class UsageModel {
   // Before the entry that answers `call` with `error`: it is refused exactly if it would exceed a stored quota.
   void CheckEnforcement(ShardId shard, const Operation& call, ErrorCode error) const;
 
-  // An entry has stored an inode with `attributes` at `now`.
-  void RecordProject(const pb::Attributes& attributes, TimePoint now);
+  // An entry has stored `inode` at `now`.
+  void RecordProject(const pb::Inode& inode, TimePoint now);
 
-  // For an ended `call`: CROSS_PROJECT needs two different projects while it ran, and a successful link a common one.
+  // For an ended `call`: CROSS_PROJECT needs two different projects while it ran, and a successful link one that
+  // its target shares with the file or with a directory of the file.
   void CheckProjects(const Operation& call) const;
 
   // Empty once each inode is in the project of its directory, and each of the first `shard_count` shards has the first
@@ -47,12 +48,15 @@ class UsageModel {
   Totals GetTotals(ShardId shard, const Account& account) const;
   // The projects that the inode `fid` was in at any time from the start to the end of `call`.
   std::set<Fid> ListProjects(Fid fid, const Operation& call) const;
+  // The same for the directories that had a name of the linked file, other than the name that `call` has added.
+  std::set<Fid> ListProjectsOfNames(const Operation& call) const;
   std::string DescribeWrongProject(ShardId shard) const;
   std::string DescribeWrongQuota(ShardId shard, ShardId shard_count) const;
 
   const std::deque<ShardMirror>& mirrors_;
   std::map<ShardId, std::map<Owner, Totals>> totals_;
   std::map<Fid, std::vector<std::pair<TimePoint, Fid /*project*/>>> project_changes_;
+  std::map<Fid, std::vector<std::pair<TimePoint, std::multiset<Fid>>>> parent_changes_;
 };
 
 }  // namespace firn::sim
