@@ -13,7 +13,6 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.evaluator import start_evaluator
-from support.marks import expect_failure
 from support.waiting import wait_until
 
 
