@@ -105,6 +105,11 @@ def test_calls_do_not_queue_behind_moves_of_dentries(isolated_mounts):
     races.test_calls_do_not_queue_behind_the_timeouts_of_cached_directories(isolated_mounts)
 
 
+@expect_failure("a hidden caller's rename beside a moved directory gets the kernel's ENOTEMPTY or EINVAL", strict=False)
+def test_former_ancestor_can_be_renamed_to_its_own_name(isolated_mounts):
+    moved_directories.test_former_ancestor_can_be_renamed_to_its_own_name(isolated_mounts)
+
+
 @expect_failure("a hidden caller's rename beside a moved directory gets the kernel's EINVAL", strict=False)
 def test_former_ancestor_can_be_moved_below_a_descriptor(isolated_mounts):
     moved_directories.test_former_ancestor_can_be_moved_below_an_outdated_descriptor(isolated_mounts, 0, "target")
