@@ -4,12 +4,9 @@
 
 #include <algorithm>
 
-#include <fmt/core.h>
-
 #include "fuse/callers/io_uring_probe.h"
 #include "fuse/callers/submissions.h"
 #include "runtime/kernel_version.h"
-#include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
@@ -19,13 +16,12 @@ constexpr Duration kCheckInterval = 1s;
 constexpr Duration kCheckTimeout = 1s;
 
 bool SearchSubmissionQueues(pid_t thread, Fid fid, uint64_t offset, bool is_asynchronous) {
-  return std::ranges::any_of(
-      ReadSubmissions(thread, {.number = SYS_io_uring_enter}, fid), [&](const Submission& entry) {
-        if (entry.offset != Submission::kFilePosition) return false;
-        if (entry.descriptor == Submission::kRegisteredFile) return is_asynchronous;
-        const std::string status = ReadProcFile(thread, fmt::format("fdinfo/{}", entry.descriptor));
-        return status.starts_with(fmt::format("pos:\t{}\n", offset));
-      });
+  return std::ranges::any_of(ReadSubmissions(thread, {.number = SYS_io_uring_enter}, fid),
+                             [&](const Submission& entry) {
+                               if (entry.offset != Submission::kFilePosition) return false;
+                               if (entry.descriptor == Submission::kRegisteredFile) return is_asynchronous;
+                               return IsAtFilePosition(thread, entry, offset);
+                             });
 }
 
 bool HasExplicitOffset(const SystemCall& call, uint64_t offset) {

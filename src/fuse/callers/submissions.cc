@@ -93,6 +93,8 @@ std::optional<SubmittedWrite> MatchSubmissions(const WriteRequest& request, cons
       if (has_length && buffer.HasBytes(0, prefix)) append_lengths.insert(buffer.GetLength());
     } else if (write.offset == Submission::kFilePosition) {
       may_be_plain = true;
+      has_plain_match |= IsAtFilePosition(request.thread, write, request.offset) && buffer.HasBytes(0, prefix) &&
+                         (request.may_be_split ? buffer.GetLength() >= length : buffer.GetLength() == length);
     } else if (write.offset <= request.offset && request.offset + length <= write.offset + buffer.GetLength()) {
       may_be_plain = true;
       has_plain_match |= buffer.HasBytes(request.offset - write.offset, prefix);
@@ -104,6 +106,11 @@ std::optional<SubmittedWrite> MatchSubmissions(const WriteRequest& request, cons
 }
 
 }  // namespace
+
+bool IsAtFilePosition(pid_t thread, const Submission& submission, uint64_t offset) {
+  const std::string status = ReadProcFile(thread, fmt::format("fdinfo/{}", submission.descriptor));
+  return status.starts_with(fmt::format("pos:\t{}\n", offset));
+}
 
 std::vector<Submission> ReadSubmissions(pid_t thread, const SystemCall& call, Fid fid) {
   std::vector<Submission> submissions =

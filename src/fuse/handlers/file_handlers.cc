@@ -95,6 +95,7 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
                          .was_released = was_released,
                          .resident_time = was_released ? std::nullopt : std::optional(GetNow()),
                          .is_executed = (info.flags & kExecuteFlag) != 0,
+                         .has_truncate_flag = (info.flags & O_TRUNC) != 0,
                          .writeback_errors = writeback_errors_.OpenDescriptor(file.attributes.fid())};
   if (cache.is_direct)
     files_[file.handle].retry_guard = std::make_shared<RetryGuard>(file.attributes.fid(), GetMinFullRequestSize());

@@ -86,6 +86,7 @@ class FileHandlers {
     // When the file was last seen resident, or unset; see WaitBeforeCachedRead.
     std::optional<TimePoint> resident_time;
     bool is_executed = false;
+    bool has_truncate_flag = false;
     WritebackErrors::Descriptor writeback_errors;
     bool has_written = false;
     bool has_unsynced_write = false;  // Without O_DSYNC, since the last fsync.
