@@ -265,6 +265,7 @@ Task<> Application::SetModificationTime(const Caller& caller, Operation& operati
 Task<Status> Application::WriteData(FileHandle handle, Operation& operation) {
   const WriteOptions options = {.is_coherent = context_.world.GetRandom().Draw(0.8)};
   if (options.is_coherent) co_await client_.WaitForWriteMode(handle);
+  operation.write_start = context_.world.GetNow();
   const Status status = co_await (operation.kind == OperationKind::kWrite
                                       ? client_.Write(handle, operation.offset, operation.data, options)
                                       : client_.Append(handle, operation.data, options));

@@ -5,9 +5,18 @@
 #include "sim/cluster/violation.h"
 
 namespace firn::sim {
+namespace {
+
+// No program sees replaced_bytes, so a change of only that counter revokes no lease.
+std::string SerializeVisibleFields(pb::Attributes attributes) {
+  attributes.clear_replaced_bytes();
+  return attributes.SerializeAsString();
+}
+
+}  // namespace
 
 void AttributeModel::AddVersion(const pb::Attributes& attributes, const Operation* cause) {
-  versions_[attributes.fid()].push_back({attributes.SerializeAsString(), cause});
+  versions_[attributes.fid()].push_back({SerializeVisibleFields(attributes), cause});
 }
 
 void AttributeModel::CheckHistory(const History& history) const {
@@ -22,7 +31,7 @@ void AttributeModel::CheckHistory(const History& history) const {
   for (const Operation& call : history) {
     if (!call.attributes || !FindOwnUncommittedWrites(call, history).empty()) continue;
     const std::vector<Version>& versions = versions_.at(call.fid);
-    const std::string attributes = call.attributes->SerializeAsString();
+    const std::string attributes = SerializeVisibleFields(*call.attributes);
     size_t oldest_index = 0;
     for (const auto& [witness, index] : witnesses[call.fid]) {
       if (witness->end < call.start) oldest_index = std::max(oldest_index, index);

@@ -58,13 +58,16 @@ void ContentModel::AddFile(const Operation& creation, std::string content) {
 }
 
 // A buffered write precedes the changes that were applied between its return and its commit, and must keep their bytes.
+// A write that waits for its commit overlaps those changes, so either order is right, and its commit names one.
 void ContentModel::Apply(const Operation& change) {
+  const bool is_ordered_at_start = change.written_at == kNoDeadline && change.precedes_other_changes;
+  const TimePoint order_time = is_ordered_at_start ? change.write_start : change.written_at;
   std::vector<bool> is_replaced(change.data.size());
   uint64_t size = 0;
   for (const Version& version : versions_[change.fid]) {
     const uint64_t old_size = std::exchange(size, version.content.size());
     const Operation& other = *version.change;
-    if (other.client == change.client || version.applied_at <= change.written_at) continue;
+    if (other.client == change.client || version.applied_at <= order_time) continue;
     if (FollowsForeignWrite(other, change))
       ReportViolation("applied after the later change #{}: {}", other.id, change.ToString());
     for (size_t index = 0; index < is_replaced.size(); ++index) {

@@ -80,6 +80,8 @@ struct Operation {
 
   // When a coherent write itself returned, before the close.
   TimePoint written_at = kNoDeadline;
+  TimePoint write_start = kNoDeadline;
+  bool precedes_other_changes = false;    // As its commit says.
   bool is_visible_before_close = false;   // No fault can hide the client's buffer.
   bool may_miss_buffered_writes = false;  // A lookup whose attributes have no lease.
   // When a shard applied the change. It is known even if no answer arrives.

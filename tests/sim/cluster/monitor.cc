@@ -140,6 +140,7 @@ void Monitor::ObserveMutation(const Message& message, const pb::MutateRequest& r
       return;
     }
     id = writers_.at({&message.source, mutation.commit_write().fid()});
+    history_.at(id - 1).precedes_other_changes = mutation.commit_write().precedes_other_changes();
   }
   const RequestKey key(message.reactor_key, request.session().session_id(), request.request_id());
   operation_ids_.emplace(key, id);
