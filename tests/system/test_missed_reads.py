@@ -1,0 +1,51 @@
+"""A writer learns that another mount has read the file without its buffer, even if the shard has lost its handle."""
+
+import errno
+import os
+import time
+
+import pytest
+
+from support.errors import get_errno
+from support.marks import expect_failure
+from support.waiting import call_within
+
+SESSION_TIMEOUT = 30
+CONTENT = b"content"
+
+pytestmark = [pytest.mark.cluster_options(shards=1), pytest.mark.timeout(120)]
+is_unreported = expect_failure("a missed read is recorded only in the leader's memory, for a handle that it knows")
+
+
+@pytest.mark.parametrize(
+    "event",
+    [
+        "none",
+        pytest.param("failover_before_read", marks=is_unreported),
+        pytest.param("failover_after_read", marks=is_unreported),
+        pytest.param("session_expiry_before_read", marks=is_unreported),
+        pytest.param("session_expiry_after_read", marks=is_unreported),
+    ],
+)
+def test_paused_writer_learns_of_a_missed_read(cluster, event):
+    writer_path, reader_path = (mount / "file" for mount in cluster.mounts)
+    # A subprocess would flush the inherited descriptor, and wait for the paused mount.
+    mount, leader = cluster.get_process("mount-0"), cluster.find_leader()
+
+    def cause_event(moment):
+        if event == f"failover_{moment}_read":
+            cluster.kill(leader)
+            call_within(30, (cluster.mounts[1] / "other").mkdir)
+        elif event == f"session_expiry_{moment}_read":
+            time.sleep(SESSION_TIMEOUT + 5)
+
+    with writer_path.open("wb", buffering=0) as file:
+        file.write(CONTENT)
+        with cluster.pause(mount):
+            cause_event("before")
+            is_missed = call_within(20, reader_path.read_bytes) != CONTENT
+            cause_event("after")
+        error = get_errno(os.fsync, file.fileno())
+    if not is_missed:
+        pytest.skip("the buffer was committed before the pause")
+    assert error in (errno.ETIMEDOUT, errno.ESTALE)
