@@ -16,6 +16,7 @@ The first guess, a regression of the mount, was wrong: the guard had not changed
 Both guards ask it before they refuse a visible caller. So a `write` after a seek back works on such a kernel too.
 
 **Cost.** One such mount in each process that meets a suspect request. Without `CAP_SYS_ADMIN` the defects are assumed, and the false `EINVAL` stays.
+A failed probe was at first remembered for good, without a word; it is now logged and repeated, up to 16 times.
 No kernel with the defects was available, so the probe has given only the negative result.
 
-**Test.** The one above, in `test_submitted_writes.py`.
+**Test.** The one above and `test_rewrite_succeeds_after_a_failed_test_of_the_kernel`, in `test_submitted_writes.py`.

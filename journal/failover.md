@@ -265,3 +265,7 @@ puts 60 callers behind a link that carries 30 requests a second.
 half of what it sends, for 30 s. The link dropped about 15% of its packets, and TCP had 700 to 1,000 timeouts a second. The machine completed about half of its operations throughout, but 1,018 library calls and 57 on its mounts failed,
 and one took 25.7 s. The likely cause is single connections in TCP's exponential backoff, which no timeout of ours shortens. The other machines had no failure, and no call on their mounts took over 0.8 s.
 It is one run, without one of the old build. Not tried: limiting a client's requests in flight by its measured round trip.
+
+On one machine, 48 threads of one mount created, examined and removed files for 40 s while a packet filter dropped its traffic in both directions. No call
+failed at 15% or 30% of random loss (the slowest took 5.0 and 13.1 s), or behind a policer of 100 kB/s (4.3 s). A connection that is silent for 4 s is replaced, which
+ends its backoff. At 30 kB/s, 34 of 381 calls gave `EAGAIN`, within 20 s.

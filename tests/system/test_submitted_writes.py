@@ -2,6 +2,7 @@
 
 import errno
 import os
+import resource
 import threading
 import time
 
@@ -122,3 +123,25 @@ def test_bytes_of_a_request_at_the_file_position_can_be_rewritten(shared_cluster
         assert ring.write(file.fileno(), b"aaaa", FILE_POSITION) == 4
         rewrite(file)
     assert path.read_bytes() == b"bbbb...."
+
+
+@requires_root
+@requires_visible_callers
+@pytest.mark.cluster_options(mounts=1)
+def test_rewrite_succeeds_after_a_failed_test_of_the_kernel(cluster):
+    """The mount's first test of the kernel's io_uring gets no descriptor."""
+    path = cluster.mounts[0] / "file"
+    cluster.create_released_file(path.name, 8)
+    pid = cluster.get_process("mount-0").pid
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    with IoUring() as ring, path.open("r+b", buffering=0) as file:
+        assert ring.write(file.fileno(), b"aaaa", FILE_POSITION) == 4
+        if file.tell() == 0:
+            pytest.skip("this kernel does not advance the position")
+        descriptors = {int(name) for name in os.listdir(f"/proc/{pid}/fd")}
+        free_descriptors = sorted(set(range(len(descriptors) + 1)) - descriptors)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (free_descriptors[0] + 1, limits[1]))
+        get_errno(rewrite_after_seek, file)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+        rewrite_after_seek(file)
+    assert path.read_bytes()[:4] == b"bbbb"

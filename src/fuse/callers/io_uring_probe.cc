@@ -14,9 +14,12 @@
 #include <cstring>
 #include <filesystem>
 #include <future>
+#include <mutex>
+#include <optional>
 #include <thread>
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "runtime/local_file.h"
 
@@ -25,6 +28,7 @@ namespace {
 
 constexpr std::string_view kContent = "ab";
 constexpr time_t kIdleTimeoutSeconds = 10;
+constexpr int kMaxAttemptCount = 16;
 
 // The server's descriptors are in a table of its own. It uses raw system calls, so that sanitizers do not take them
 // for the process's descriptors with the same numbers.
@@ -122,7 +126,7 @@ void RunServer(std::promise<std::string> path) {
   ServeRequests(device);
 }
 
-IoUringDefects ProbeKernel() {
+std::optional<IoUringDefects> ProbeKernel() {
   std::promise<std::string> promise;
   std::future<std::string> path = promise.get_future();
   std::thread(RunServer, std::move(promise)).detach();
@@ -130,15 +134,26 @@ IoUringDefects ProbeKernel() {
   struct stat attributes{};
   std::string buffer(kContent.size(), '\0');
   if (fstat(file.Get(), &attributes) == 0) ReadWithIoUring(file.Get(), buffer);  // The kernel needs the size first.
-  if (buffer[0] != kContent[0]) return {};
-  return {.keeps_file_position = lseek(file.Get(), 0, SEEK_CUR) == 0, .repeats_read_offset = buffer[1] == kContent[0]};
+  if (buffer[0] != kContent[0]) return std::nullopt;
+  return IoUringDefects{.keeps_file_position = lseek(file.Get(), 0, SEEK_CUR) == 0,
+                        .repeats_read_offset = buffer[1] == kContent[0]};
 }
 
 }  // namespace
 
 IoUringDefects GetIoUringDefects() {
-  static const IoUringDefects defects = ProbeKernel();
-  return defects;
+  static std::mutex mutex;
+  static std::optional<IoUringDefects> defects;
+  static int attempt_count = 0;
+  const std::lock_guard lock(mutex);
+  // A lack of descriptors or memory can fail one attempt.
+  if (!defects && attempt_count < kMaxAttemptCount) {
+    defects = ProbeKernel();
+    if (++attempt_count == 1 && !defects)
+      spdlog::warn(
+          "cannot test the kernel's io_uring, so a write at the position of an io_uring request may give EINVAL");
+  }
+  return defects.value_or(IoUringDefects());
 }
 
 }  // namespace firn

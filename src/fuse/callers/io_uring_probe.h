@@ -8,8 +8,8 @@ struct IoUringDefects {
   bool repeats_read_offset = true;  // See RetryGuard.
 };
 
-// The first call blocks, while it reads the only file of a detached FUSE mount. Without CAP_SYS_ADMIN or io_uring, both
-// defects are assumed.
+// The first call blocks, while it reads the only file of a detached FUSE mount. If that fails, as without CAP_SYS_ADMIN
+// or io_uring, both defects are assumed, and the next few calls try again.
 IoUringDefects GetIoUringDefects();
 
 }  // namespace firn
