@@ -25,8 +25,8 @@ that it has read, which a growth by `fallocate` now raises too (`test_backup_dur
 The command now also asks the data nodes for the chunks, which the halted shard did before. So no shard waits for a data node, and the
 simulator's check of the ranks has no exemption for `accept-history` any more.
 
-**What remains.** Restore a backup, append, compact, wait for `purge_delay`, and restore a backup from before the first restore: the file is
-`lost`. So is a file that 0.2.0 has compacted since the backup.
+**What remains.** A file that 0.2.0 has compacted since the backup is `lost`. `bug-later-backup-loses-compacted-file.md` continues the count across
+generations.
 
 **Cost.** About 25 bytes in each copy chunk and at most 16 for each range, 30 for each source chunk, and 3 bytes or more in the inode of a resident file that was appended to.
 Speed was not measured.

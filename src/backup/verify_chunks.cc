@@ -26,7 +26,10 @@ bool HasSameBytes(const ChunkId& chunk, const pb::CopyChunkTrailer& trailer, con
   if (generation > backup_generation && GetEntryGeneration(trailer.data_version()) < generation) return false;
   const uint64_t copied_version = meta::GetStoredVersion(trailer.data_version());
   const uint64_t version = meta::GetStoredVersion(attributes.data_version());
-  return version <= copied_version && copied_version - version <= trailer.append_count();
+  if (version <= copied_version && copied_version - version <= trailer.append_count()) return true;
+  return std::ranges::any_of(trailer.earlier_append_ranges(), [version](const pb::VersionRange& range) {
+    return range.first() <= version && version <= range.last();
+  });
 }
 
 // Adds the parts of `extent` that `copies` lack.

@@ -50,6 +50,7 @@ uint64_t CopyChunkBuilder::AddRange(uint64_t file_offset, std::string_view bytes
 CopyChunk CopyChunkBuilder::TakeChunk(const pb::Attributes& attributes) {
   trailer_.set_data_version(attributes.data_version());
   trailer_.set_append_count(attributes.append_count());
+  *trailer_.mutable_earlier_append_ranges() = attributes.earlier_append_ranges();
   trailer_.set_salt(GetRandom());
   const std::string trailer = std::exchange(trailer_, {}).SerializeAsString();
   data_ += trailer;

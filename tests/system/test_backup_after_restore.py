@@ -3,7 +3,7 @@
 import pytest
 
 from support.files import assert_same_bytes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from test_backup import create_backup, destroy_metadata, restore_backup
 from test_restored_content import restore_on_empty_disks
 from test_restored_copies import append_records, append_until_compacted
@@ -11,7 +11,6 @@ from test_restored_copies import append_records, append_until_compacted
 pytestmark = [requires_root, pytest.mark.timeout(180), pytest.mark.cluster_options(shards=1, movers=1, mounts=1)]
 
 
-@expect_failure("a file older than the last restore is backed up, appended to and compacted; a restore loses it")
 def test_log_from_before_an_earlier_restore_is_as_in_the_later_backup(cluster):
     path = cluster.mounts[0] / "log"
     content = append_records(path, 20, "start")

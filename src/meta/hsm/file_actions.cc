@@ -348,6 +348,7 @@ void ReleaseContent(ShardState& state, pb::Inode& inode) {
   inode.set_released_length(inode.attributes().size());
   inode.mutable_attributes()->set_is_released(true);
   inode.mutable_attributes()->clear_append_count();
+  inode.mutable_attributes()->clear_earlier_append_ranges();
   // Otherwise a repeated commit could reference a chunk whose removal this entry announces.
   inode.set_min_write_epoch(std::max(inode.min_write_epoch(), state.entry_index()));
 }

@@ -71,12 +71,7 @@ void RecordModification(const ShardState& state, const pb::Credentials& caller, 
 void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode, bool is_append,
                          std::optional<WallTime> write_time) {
   pb::Attributes& attributes = *inode.mutable_attributes();
-  const uint64_t data_version = GetNextDataVersion(state.header(), attributes);
-  // The versions that a new generation skips belong to other histories.
-  const bool is_counted = is_append && data_version == attributes.data_version() + 1 &&
-                          state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3;
-  attributes.set_append_count(is_counted ? attributes.append_count() + 1 : 0);
-  attributes.set_data_version(data_version);
+  AdvanceDataVersion(state.header(), is_append && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3, attributes);
   RecordModification(state, caller, attributes, write_time);
   ShortenReleasedRange(state, inode);
   hsm::HandleContentChange(state, inode);

@@ -9,6 +9,7 @@ namespace {
 
 // A generation has 15 bits.
 constexpr int kChangeCountBits = kEntryIndexBits - 15;
+constexpr int kMaxAppendRangeCount = 16;
 
 uint32_t GetOffsetGeneration(const pb::ShardHeader& header, Fid fid) {
   const pb::RecoveryState& recovery = header.recovery();
@@ -37,6 +38,25 @@ uint64_t GetStoredVersion(uint64_t version) { return version & kEntryIndexMask; 
 uint64_t GetNextDataVersion(const pb::ShardHeader& header, const pb::Attributes& attributes) {
   const uint64_t generation = GetOffsetGeneration(header, attributes.fid());
   return std::max(attributes.data_version() + 1, (generation << kEntryIndexBits) + (generation << kChangeCountBits));
+}
+
+void AdvanceDataVersion(const pb::ShardHeader& header, bool is_append, pb::Attributes& attributes) {
+  const uint64_t next_version = GetNextDataVersion(header, attributes);
+  auto& ranges = *attributes.mutable_earlier_append_ranges();
+  if (!is_append) {
+    attributes.clear_append_count();
+    ranges.Clear();
+  } else if (next_version == attributes.data_version() + 1) {
+    attributes.set_append_count(attributes.append_count() + 1);
+  } else {
+    // The versions that a new generation skips belong to other histories.
+    if (ranges.size() == kMaxAppendRangeCount) ranges.erase(ranges.begin());
+    pb::VersionRange& range = *ranges.Add();
+    range.set_last(GetStoredVersion(attributes.data_version()));
+    range.set_first(range.last() - attributes.append_count());
+    attributes.clear_append_count();
+  }
+  attributes.set_data_version(next_version);
 }
 
 bool HasOrderedVersion(const pb::CopyDescriptor& descriptor) {

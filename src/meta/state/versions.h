@@ -18,6 +18,9 @@ uint64_t GetStoredVersion(uint64_t version);
 // The data_version of the next content of a loaded inode.
 uint64_t GetNextDataVersion(const pb::ShardHeader& header, const pb::Attributes& attributes);
 
+// Sets that version. With `is_append`, records that the new content has all data of the present one.
+void AdvanceDataVersion(const pb::ShardHeader& header, bool is_append, pb::Attributes& attributes);
+
 // Whether the stored form of the copy's data_version can be compared with those of earlier generations. Version 0.2.0
 // counted on from the version in the backup.
 bool HasOrderedVersion(const pb::CopyDescriptor& descriptor);
