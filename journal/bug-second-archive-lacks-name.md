@@ -8,8 +8,8 @@ had moved into a private directory while it was open came back under its old, pu
 **Cause.** The inode dropped its name hint once it was archived. A truncation brings no name, and a write brings the one that its mount knows.
 
 **Fix.** The hint stays while the file is resident, so renames keep it current. A stub has no space for it, so the shard also checks each name from a
-client: against the entry if the directory is on that shard, and otherwise against the inode's directories. A file without a name is adopted into
-`lost+found`, as after the truncation of a released file.
+client: against the entry if the directory is on that shard, and otherwise against the inode's directories. For a file without a name, see
+`bug-adopted-without-name.md`.
 
 **Cost.** The name and 14 bytes in the inode of each resident, archived file, and one read of an entry in a file's first commit.
 

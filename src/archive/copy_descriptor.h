@@ -26,5 +26,7 @@ namespace firn::methods {
 // Of a shard's leader.
 inline constexpr Method<pb::DescribeObjectsRequest, pb::DescribeObjectsResponse> kDescribeObjects{
     237, "DescribeObjects", kArchiveRole};
+inline constexpr Method<pb::SearchDirectoryRequest, pb::SearchDirectoryResponse> kSearchDirectory{
+    238, "SearchDirectory", kArchiveRole};
 
 }  // namespace firn::methods

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/copy_descriptor.h"
+#include "archive/name_search.h"
 #include "common/checksum.h"
 #include "storage/shard_calls.h"
 
@@ -30,8 +31,18 @@ Task<Result<Descriptors>> DescribeImports(ShardRouter& router, std::span<const C
     const auto response =
         co_await router.Call(shard, methods::kDescribeObjects, request, GetNow() + kRequestTimeout, kPeerTimeout);
     if (!response.ok()) co_return Status(pb::UNAVAILABLE, response.status().ToString());
-    for (const pb::CopyDescriptor& descriptor : response->descriptors())
+    NameSearch search;
+    for (int index = 0; index < response->owner_fids_size(); ++index) {
+      const pb::CopyDescriptor& descriptor = response->descriptors().at(index);
+      if (descriptor.name().empty()) search.AddFile(descriptor.parent(), response->owner_fids(index));
+    }
+    if (const Status status = co_await search.Run(router, kRequestTimeout); !status.ok())
+      co_return Status(pb::UNAVAILABLE, status.ToString());
+    for (int index = 0; index < response->owner_fids_size(); ++index) {
+      pb::CopyDescriptor descriptor = response->descriptors(index);
+      if (descriptor.name().empty()) descriptor.set_name(search.GetName(response->owner_fids(index)));
       descriptors[ObjectId::FromProto(descriptor.id())] = descriptor;
+    }
   }
   co_return descriptors;
 }

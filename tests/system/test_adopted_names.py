@@ -35,7 +35,6 @@ def test_file_that_is_truncated_after_its_release_is_adopted_under_its_name(clus
     assert list_regular_files(cluster.mounts[0]) == [path]
 
 
-@expect_failure("an import is moved to another shard's directory and retired; a restore adopts it without its name")
 @pytest.mark.cluster_options(shards=2)
 def test_moved_file_of_a_retired_volume_is_adopted_under_its_name(cluster):
     source, target = (directory / "file" for directory in create_directories(cluster.mounts[0], 2))
@@ -48,7 +47,6 @@ def test_moved_file_of_a_retired_volume_is_adopted_under_its_name(cluster):
     assert list_regular_files(cluster.mounts[0]) == [target]
 
 
-@expect_failure("an import is deleted and its volume retired; a restore adopts it as root's, without a name")
 @pytest.mark.cluster_options(shards=1)
 def test_deleted_file_of_a_retired_volume_is_adopted_with_its_owner(cluster):
     path = cluster.mounts[0] / "file"
@@ -59,4 +57,5 @@ def test_deleted_file_of_a_retired_volume_is_adopted_with_its_owner(cluster):
 
     retire_volumes_and_restore(cluster)
 
-    assert [file.stat().st_uid for file in list_regular_files(cluster.mounts[0])] == [owner]
+    assert list_regular_files(cluster.mounts[0]) == [path]
+    assert path.stat().st_uid == owner

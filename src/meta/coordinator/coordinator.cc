@@ -62,6 +62,7 @@ class ShardCoordinator final : public Coordinator {
   auto Handle(NodeId, pb::CheckObjectsRequest& request) { return objects_.CheckObjects(request); }
   auto Handle(NodeId node, pb::RelocateObjectsRequest& request) { return objects_.RelocateObjects(node, request); }
   auto Handle(NodeId, pb::DescribeObjectsRequest& request) { return DescribeObjects(context_, request); }
+  auto Handle(NodeId, pb::SearchDirectoryRequest& request) { return SearchDirectory(context_, request); }
   auto Handle(NodeId, pb::ReportLostChunksRequest& request) { return objects_.ReportLostChunks(request); }
 
   Task<Result<pb::PollAssignmentsResponse>> Handle(NodeId mover, pb::PollAssignmentsRequest& request) {
@@ -120,7 +121,8 @@ void RegisterMethods(LeaderDispatcher<Coordinator>& dispatcher) {
   register_methods(methods::kClaimRestores, methods::kClaimArchives, methods::kRenew, methods::kComplete,
                    methods::kGetClaimedLayout, methods::kPollAssignments, methods::kReportDemand, methods::kWaitActions,
                    methods::kListObjects, methods::kCheckObjects, methods::kRelocateObjects, methods::kReportLostChunks,
-                   methods::kReportSpace, methods::kReportCapacity, methods::kGetHsmStatus, methods::kDescribeObjects);
+                   methods::kReportSpace, methods::kReportCapacity, methods::kGetHsmStatus, methods::kDescribeObjects,
+                   methods::kSearchDirectory);
 }
 
 }  // namespace firn::meta::hsm

@@ -1,31 +1,26 @@
 #include "meta/coordinator/object_descriptions.h"
 
-#include <map>
+#include <algorithm>
 
 #include "meta/batch_size.h"
 #include "meta/hsm/detached_objects.h"
+#include "meta/state/deletions.h"
 
 namespace firn::meta::hsm {
 namespace {
 
-// An inode lists only its directories, so its name takes a scan. These limit the share of the leader's time.
+// These limit a search's share of the leader's time.
 constexpr int kEntriesPerPage = 2048;
 constexpr Duration kPagePause = 1ms;
-constexpr Duration kMaxScanDuration = 2s;
 
-using DescriptorsByFid = std::map<Fid, pb::CopyDescriptor*>;
-
-Task<> FindNames(const ShardState& state, Fid parent, DescriptorsByFid descriptors, TimePoint deadline) {
-  std::string cursor;
-  for (int count = kEntriesPerPage; count == kEntriesPerPage && !descriptors.empty() && GetNow() < deadline;) {
-    if (!cursor.empty()) co_await Sleep(kPagePause);
-    count = 0;
-    state.ScanEntries(parent, std::string(cursor), [&](pb::DirectoryEntry& entry) {
-      if (const auto found = descriptors.extract(entry.fid())) found.mapped()->set_name(entry.name());
-      cursor = entry.name();
-      return ++count < kEntriesPerPage && !descriptors.empty();
-    });
-  }
+void AddDescriptor(const pb::ObjectId& id, const pb::Inode& inode, Fid parent, const std::string& name,
+                   pb::DescribeObjectsResponse& response) {
+  pb::CopyDescriptor& descriptor = *response.add_descriptors() = DescribeAttributes(inode.attributes());
+  *descriptor.mutable_id() = id;
+  descriptor.set_data_version(inode.hsm().archived_data_version());
+  descriptor.set_parent(parent);
+  descriptor.set_name(name);
+  response.add_owner_fids(inode.attributes().fid());
 }
 
 }  // namespace
@@ -34,21 +29,32 @@ Task<Result<pb::DescribeObjectsResponse>> DescribeObjects(LeaderContext& context
                                                           const pb::DescribeObjectsRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("objects", request.objects_size()));
   FIRN_CO_RETURN_IF_ERROR(co_await context.ConfirmLeadership());
+  const ShardState& state = context.GetState();
   pb::DescribeObjectsResponse response;
-  std::map<Fid, DescriptorsByFid> directories;
   for (const pb::ObjectId& id : request.objects()) {
-    const std::optional<pb::Inode> inode = FindObjectOwner(context.GetState(), id);
-    if (!inode) continue;
-    pb::CopyDescriptor& descriptor = *response.add_descriptors() = DescribeAttributes(inode->attributes());
-    *descriptor.mutable_id() = id;
-    descriptor.set_data_version(inode->hsm().archived_data_version());
-    if (inode->parents().empty()) continue;
-    descriptor.set_parent(inode->parents(0));
-    directories[descriptor.parent()][inode->attributes().fid()] = &descriptor;
+    if (const std::optional<pb::Inode> inode = FindObjectOwner(state, id)) {
+      AddDescriptor(id, *inode, inode->parents().empty() ? 0 : inode->parents(0), {}, response);
+    } else if (const std::string key = GetDeletionKey(state, id); !key.empty()) {
+      const pb::DeletionId deletion = DecodeDeletionKey(key);
+      if (const auto record = state.GetRecord<pb::DeletionRecord>(key))
+        AddDescriptor(id, record->inode(), deletion.parent(), deletion.name(), response);
+    }
   }
-  const TimePoint deadline = GetNow() + kMaxScanDuration;
-  for (auto& [parent, descriptors] : directories)
-    co_await FindNames(context.GetState(), parent, std::move(descriptors), deadline);
+  co_return response;
+}
+
+Task<Result<pb::SearchDirectoryResponse>> SearchDirectory(LeaderContext& context,
+                                                          const pb::SearchDirectoryRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("fids", request.fids_size()));
+  if (!request.after_name().empty()) co_await Sleep(kPagePause);
+  FIRN_CO_RETURN_IF_ERROR(co_await context.ConfirmLeadership());
+  pb::SearchDirectoryResponse response;
+  int entry_count = 0;
+  context.GetState().ScanEntries(request.directory(), request.after_name(), [&](pb::DirectoryEntry& entry) {
+    if (++entry_count == kEntriesPerPage) response.set_last_name(entry.name());
+    if (std::ranges::binary_search(request.fids(), entry.fid())) *response.add_entries() = std::move(entry);
+    return entry_count < kEntriesPerPage;
+  });
   co_return response;
 }
 

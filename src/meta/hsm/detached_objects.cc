@@ -24,11 +24,17 @@ std::string MakeDetachedObjectKey(const pb::ObjectId& object) {
   return MakeKey(Table::kDetachedObject, object.fid(), object.action_id(), object.attempt());
 }
 
-void DetachObject(ShardState& state, const pb::Inode& inode) {
+void DetachObject(ShardState& state, const pb::Inode& inode, const std::string& deletion_key) {
   pb::DetachedObject record;
   *record.mutable_object() = GetObject(inode);
   record.set_purge_clock_ns(state.header().purge_clock_ns());
+  if (record.object().id().action_id() == 0 && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+    record.set_deletion_key(deletion_key);
   state.Put(MakeDetachedObjectKey(record.object().id()), record.SerializeAsString());
+}
+
+std::string GetDeletionKey(const ShardState& state, const pb::ObjectId& object) {
+  return GetDetachedObject(state, object).deletion_key();
 }
 
 std::optional<pb::ArchiveObject> FindDeletedObject(const ShardState& state, const pb::ObjectId& object) {

@@ -13,7 +13,11 @@ namespace firn::meta::hsm {
 std::string MakeDetachedObjectKey(const pb::ObjectId& object);
 
 // The file `inode` has lost its last name, and still names its object.
-void DetachObject(ShardState& state, const pb::Inode& inode);
+void DetachObject(ShardState& state, const pb::Inode& inode, const std::string& deletion_key);
+
+// The key of the deletion record of an imported object's file. Empty if there is none, or if 0.2.0 has deleted the
+// file.
+std::string GetDeletionKey(const ShardState& state, const pb::ObjectId& object);
 
 // The object with its current locations, if no file names it and it has not expired.
 std::optional<pb::ArchiveObject> FindDeletedObject(const ShardState& state, const pb::ObjectId& object);

@@ -80,7 +80,7 @@ void CreateInode(ShardState& state, const pb::Step::CreateInode& step) {
 // A regular file may be open somewhere, so it stays as an orphan until the leader collects it.
 void MakeOrphan(ShardState& state, pb::Inode& inode, std::string deletion_key) {
   const Fid fid = inode.attributes().fid();
-  if (!deletion_key.empty() && inode.hsm().has_object()) hsm::DetachObject(state, inode);
+  if (!deletion_key.empty() && inode.hsm().has_object()) hsm::DetachObject(state, inode, deletion_key);
   hsm::HandleLastUnlink(state, inode);
   state.PutInode(inode);
   state.Put(MakeKey(Table::kOrphan, fid), std::move(deletion_key));

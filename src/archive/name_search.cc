@@ -1,0 +1,41 @@
+#include "archive/name_search.h"
+
+#include "archive/copy_descriptor.h"
+
+namespace firn {
+
+void NameSearch::AddFile(Fid directory, Fid fid) {
+  if (directory != 0) fids_by_directory_[directory].insert(fid);
+}
+
+Task<Status> NameSearch::Run(ShardRouter& router, Duration call_timeout) {
+  std::map<ShardId, Status> failures;
+  for (const auto& [directory, fids] : fids_by_directory_) {
+    if (failures.contains(GetShard(directory))) continue;
+    Status status = co_await SearchDirectory(router, call_timeout, directory, fids);
+    if (!status.ok()) failures[GetShard(directory)] = std::move(status);
+  }
+  co_return failures.empty() ? Status() : failures.begin()->second;
+}
+
+std::string NameSearch::GetName(Fid fid) const { return names_.contains(fid) ? names_.at(fid) : std::string(); }
+
+Task<Status> NameSearch::SearchDirectory(ShardRouter& router, Duration call_timeout, Fid directory,
+                                         std::set<Fid> fids) {
+  pb::SearchDirectoryRequest request;
+  request.set_directory(directory);
+  do {
+    request.mutable_fids()->Assign(fids.begin(), fids.end());
+    const Result<pb::SearchDirectoryResponse> page =
+        co_await router.Call(GetShard(directory), methods::kSearchDirectory, request, GetNow() + call_timeout);
+    FIRN_CO_RETURN_IF_ERROR(page);
+    for (const pb::DirectoryEntry& entry : page->entries()) {
+      names_.try_emplace(entry.fid(), entry.name());
+      fids.erase(entry.fid());
+    }
+    request.set_after_name(page->last_name());
+  } while (!fids.empty() && !request.after_name().empty());
+  co_return Status();
+}
+
+}  // namespace firn
