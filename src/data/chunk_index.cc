@@ -151,7 +151,10 @@ bool ChunkIndex::RemoveChunk(Update& update, const ChunkId& id) {
 }
 
 void ChunkIndex::Commit(Update update) {
-  for (const auto& [segment, record] : update.segments) {
+  for (auto& [segment, record] : update.segments) {
+    const uint64_t residual_bytes = IsSparse(record, Sparseness::kEighthDead) ? 0 : record.size() - record.live_bytes();
+    summary_.set_residual_bytes(summary_.residual_bytes() - record.residual_bytes() + residual_bytes);
+    record.set_residual_bytes(residual_bytes);
     update.batch.Put(MakeRecordKey(kSegmentPrefix, segment), record.SerializeAsString());
     for (const Sparseness sparseness : kSparsenesses) {
       if (IsSparse(record, sparseness)) update.batch.Put(MakeSparseKey(sparseness, segment), {});

@@ -186,6 +186,7 @@ Task<Result<pb::DataNodeStatus>> ChunkStore::GetStatus() {
   pb::DataNodeStatus status;
   status.set_chunk_count(index_->GetSummary().chunk_count());
   status.set_bytes_used(index_->GetSummary().bytes_used());
+  status.set_residual_bytes(index_->GetSummary().residual_bytes());
   status.set_total_bytes(space->total_bytes);
   status.set_available_bytes(space->available_bytes);
   status.set_chunks_collected(removed_chunk_count_);

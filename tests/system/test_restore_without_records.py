@@ -85,3 +85,21 @@ def test_release_after_a_restore_makes_space_for_a_writer(cluster):
     content = write_file(cluster.mounts[0] / "later", 64 * MIB)
 
     assert_same_bytes((cluster.mounts[0] / "later").read_bytes(), content)
+
+
+@small_cluster
+@pytest.mark.cluster_options(movers=1, archive_quiet_time="1s", archive_seek_time="50ms")
+def test_policy_releases_later_files_while_the_disks_retain_earlier_ones(cluster):
+    mount = cluster.mounts[0]
+    move_to_small_disks(cluster, cluster.list_processes("data"), 128 * MIB)
+    write_file(mount / "kept", 16 * MIB)
+    write_file(mount / "deleted", 56 * MIB)
+    create_backup(cluster)
+    restore_on_empty_disks(cluster)
+    (mount / "deleted").unlink()
+
+    for index in range(24):
+        write_file(mount / f"later{index}", 2 * MIB)
+        cluster.run_firn("hsm", "archive", "--wait", mount / f"later{index}")
+
+    assert [cluster.get_state(mount / name)["released"] for name in ("kept", "later0")] == [False, True]

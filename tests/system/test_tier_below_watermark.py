@@ -3,7 +3,7 @@
 import pytest
 
 from support.files import KIB, MIB, make_content, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.small_disks import fill_disk, move_to_small_disks
 
 pytestmark = [
@@ -12,7 +12,6 @@ pytestmark = [
 ]
 
 
-@expect_failure("with a configured capacity, overwritten bytes fill shared disks", strict=False, raises=OSError)
 @pytest.mark.cluster_options(fast_tier_capacity="100MiB")
 def test_policy_frees_shared_disks_that_overwritten_bytes_have_filled(cluster):
     nodes = cluster.list_processes("data")
@@ -27,7 +26,6 @@ def test_policy_frees_shared_disks_that_overwritten_bytes_have_filled(cluster):
         cluster.run_firn("hsm", "archive", "--wait", path)
 
 
-@expect_failure("segments of which a tenth is deleted fill the disks", strict=False, raises=OSError)
 @pytest.mark.cluster_options(high_watermark=90)
 def test_policy_frees_disks_whose_segments_are_a_tenth_dead(cluster):
     move_to_small_disks(cluster, cluster.list_processes("data"), 128 * MIB)

@@ -48,7 +48,9 @@ uint64_t GetWriteRateLimit(const ClusterConfig& config, uint64_t capacity, uint6
 void SpaceAllocator::HandleCapacityReport(const pb::CapacityReport& report, TimePoint now) {
   measured_capacity_ = report.capacity();
   if (measured_capacity_ == 0 || shards_.size() < shard_count_ || now < start_time_ + kReportTimeout) return;
-  const double scale = std::min(1.0, static_cast<double>(GetCapacity()) / static_cast<double>(measured_capacity_));
+  const uint64_t usable_bytes = std::min(measured_capacity_, report.stored_bytes() + report.available_bytes());
+  const double scale = static_cast<double>(GetCapacity()) / static_cast<double>(std::max(GetCapacity(), usable_bytes));
+  is_retaining_ = report.is_retaining();
   uncounted_bytes_ = SubtractOrZero(static_cast<uint64_t>(scale * static_cast<double>(report.stored_bytes())),
                                     std::max(peak_used_bytes_, previous_peak_used_bytes_));
   uncounted_expiry_ = now + kCapacityReportLifetime;
@@ -97,6 +99,8 @@ Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, 
   directive.set_max_restore_size(SubtractOrZero(capacity, is_exhausted ? used_bytes : unreleasable_bytes));
   directive.set_is_above_high_watermark(demand_bytes > GetWatermark(config_.high_watermark_percent));
   directive.set_is_reclaiming(is_reclaiming_);
+  directive.set_skips_retained_files(is_retaining_ && uncounted_bytes_ > 0 &&
+                                     demand_bytes - uncounted_bytes_ <= GetWatermark(config_.high_watermark_percent));
   directive.set_is_exhausted(is_exhausted);
   if (is_reclaiming_) {
     directive.set_release_cutoff_ms(GetReleaseCutoff(demand_bytes - GetWatermark(config_.low_watermark_percent)));

@@ -61,6 +61,7 @@ class SpaceAllocator {
   // What the disks hold beyond the usage, such as overwritten parts of chunks, scaled to a lower configured capacity.
   uint64_t uncounted_bytes_ = 0;
   TimePoint uncounted_expiry_;
+  bool is_retaining_ = false;
   uint32_t shard_count_ = 1;
   std::map<ShardId, Shard> shards_;
   bool is_reclaiming_ = false;

@@ -4,8 +4,10 @@
 #include <bit>
 
 #include "cluster/hsm_methods.h"
+#include "common/generation.h"
 #include "meta/coordinator/execute.h"
 #include "meta/coordinator/space_allocator.h"
+#include "meta/state/layout.h"
 #include "meta/state/pins.h"
 
 namespace firn::meta {
@@ -209,7 +211,8 @@ std::vector<PolicyKey> TieringService::AddCandidates(pb::SpaceReport& report) {
   }
   report.set_is_reclaiming(true);
   report.set_has_blocked_candidates(skip_time_ || !refused_fids_.empty());
-  const bool may_free_more = report.has_blocked_candidates() || !core_.GetSessions().AreHandlesKnown();
+  const bool may_free_more =
+      report.has_blocked_candidates() || is_scan_incomplete_ || !core_.GetSessions().AreHandlesKnown();
   report.set_can_free_space(!keys.empty() || actions_.GetArchiveCount() > 0 || actions_.GetAdmittedBytes() > 0 ||
                             may_free_more);
   uint64_t freeable_bytes = actions_.GetPendingFileBytes();
@@ -230,6 +233,9 @@ std::vector<PolicyKey> TieringService::AddCandidates(pb::SpaceReport& report) {
 }
 
 void TieringService::RetryCandidates() {
+  is_scan_incomplete_ = false;
+  if (skips_retained_files_ && !directive_.skips_retained_files()) min_times_ms_.fill(0);
+  skips_retained_files_ = directive_.skips_retained_files();
   std::erase_if(refused_fids_, [](const auto& item) { return item.second <= GetNow(); });
   const std::set<NodeId>& silent_nodes = coordinator_.GetSilentArchiveNodes();
   const bool has_node_returned = !std::ranges::includes(silent_nodes, silent_nodes_);
@@ -247,6 +253,17 @@ bool TieringService::IsBlocked(const PolicyKey& key) const {
   });
 }
 
+bool TieringService::IsRetained(const PolicyKey& key) const {
+  if (!skips_retained_files_ || key.queue == kArchiveQueue || key.queue == kPinQueue) return false;
+  const ShardState& state = core_.GetState();
+  const std::optional<pb::Inode> inode = state.GetInode(key.fid);
+  if (!inode) return false;
+  // The middle of the file stands for most of it, also if it has been appended to.
+  const Result<pb::Layout> layout = ReadLayout(state, *inode, inode->attributes().size() / 2, 1);
+  return layout.ok() && !layout->extents().empty() &&
+         GetEntryGeneration(layout->extents(0).chunk().epoch()) < state.header().history().position().generation();
+}
+
 std::vector<PolicyKey> TieringService::ScanQueue(uint8_t queue, uint64_t end_ms, size_t max_count,
                                                  FunctionRef<bool(const PolicyKey&)> filter) {
   std::vector<PolicyKey> keys;
@@ -254,11 +271,18 @@ std::vector<PolicyKey> TieringService::ScanQueue(uint8_t queue, uint64_t end_ms,
   if (min_time_ms > end_ms) return keys;
   const PolicyKey begin{.queue = queue, .time_ms = std::exchange(min_time_ms, end_ms + 1)};
   size_t blocked_count = 0;
+  size_t retained_count = 0;
   core_.GetState().Scan(begin.Encode(), PolicyKey{.queue = queue, .time_ms = end_ms + 1}.Encode(),
                         [&](std::string_view encoded_key, std::string_view /*value*/) {
                           const PolicyKey key = PolicyKey::Decode(encoded_key);
                           // The next scan starts at a time, so this one must get past its first.
-                          const bool is_over = blocked_count >= kMaxBlockedFilesPerScan && key.time_ms > begin.time_ms;
+                          const bool is_over =
+                              blocked_count + retained_count >= kMaxBlockedFilesPerScan && key.time_ms > begin.time_ms;
+                          is_scan_incomplete_ |= is_over;
+                          if (!is_over && IsRetained(key)) {
+                            ++retained_count;
+                            return true;
+                          }
                           if (!is_over && IsBlocked(key)) {
                             ++blocked_count;
                             return true;

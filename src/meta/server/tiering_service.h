@@ -49,6 +49,8 @@ class TieringService {
   void RetryCandidates();
   // True if `key` is that of a file to release, and the file has a copy on one of silent_nodes_.
   bool IsBlocked(const PolicyKey& key) const;
+  // Whether the scans pass over the file because the data nodes would keep its chunks.
+  bool IsRetained(const PolicyKey& key) const;
   // Up to `max_count` keys of `queue` with times up to `end_ms` that `filter` accepts. Passes a bounded number of
   // blocked files, which later scans skip.
   std::vector<PolicyKey> ScanQueue(uint8_t queue, uint64_t end_ms, size_t max_count,
@@ -91,8 +93,10 @@ class TieringService {
   // No key of the queue has a lower time, except those of blocked files. Scans start here, and so do not pass the same
   // deleted keys again and again.
   std::array<uint64_t, kPolicyQueueCount> min_times_ms_{};
-  std::set<NodeId> silent_nodes_;                         // Archive nodes.
-  std::optional<TimePoint> skip_time_;                    // Since when min_times_ms_ skips blocked files.
+  bool skips_retained_files_ = false;
+  bool is_scan_incomplete_ = false;     // A scan of this round has stopped at its limit of skipped files.
+  std::set<NodeId> silent_nodes_;       // Archive nodes.
+  std::optional<TimePoint> skip_time_;  // Since when min_times_ms_ skips blocked files.
   std::map<Fid, TimePoint /*retry time*/> refused_fids_;  // Their release has failed with UNAVAILABLE.
   std::set<Fid> used_fids_;
   TimePoint next_use_flush_time_;
