@@ -14,6 +14,6 @@ was rejected, because each power cut leaves chunks there.
 A model's later test ended such a drain by a change of the map's leader, which took an archive node without a heartbeat for one without
 items. It now waits until the node has reported or counts as dead (`test_drain_during_retention.py`).
 
-**Cost.** Such a drain takes until `purge_delay` has passed, unless the operator stops the node.
+**Cost.** Such a drain takes until `purge_delay` has passed. See also `bug-silent-node-ends-drain.md`.
 
 **Test.** `test_rollback_reconciliation.py::test_drained_node_is_not_removed_while_it_has_the_data_of_the_lost_history`

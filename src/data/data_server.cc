@@ -101,9 +101,9 @@ class DataServer final : public Service {
   }
 
   Task<> FillHeartbeat(pb::Heartbeat& heartbeat) {
-    heartbeat.set_retains_items(quarantine_.IsRetaining() && quarantine_.GetItemCount() > 0);
-    if (migrator_.IsSettled(reconciled_placement_version_) && repairer_.GetPendingCount() == 0 &&
-        std::ranges::none_of(followers_, &ShardFollower::IsReconciling)) {
+    const bool is_reconciling = std::ranges::any_of(followers_, &ShardFollower::IsReconciling);
+    heartbeat.set_retains_items(quarantine_.IsRetaining() && (quarantine_.GetItemCount() > 0 || is_reconciling));
+    if (migrator_.IsSettled(reconciled_placement_version_) && repairer_.GetPendingCount() == 0 && !is_reconciling) {
       heartbeat.set_settled_placement_version(reconciled_placement_version_);
     }
     co_return;

@@ -14,6 +14,7 @@ from support.waiting import wait_until
 DRAIN_DURATION = 8
 # With the election, this stays below the 5 s after which a silent node counts as dead.
 HEARTBEAT_DELAY = 3
+LIVENESS_TIMEOUT = 5
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1, mounts=1, purge_delay="1h")]
 
@@ -45,3 +46,25 @@ def test_drain_waits_for_the_quarantine_across_a_change_of_the_map_leader(cluste
             cluster.kill(node)
     accept_metadata_disks(cluster, right_disks)
     assert_same_bytes((cluster.mounts[0] / "later").read_bytes(), content)
+
+
+@pytest.mark.parametrize(("role", "field"), [("data", "quarantined_chunks"), ("archive", "quarantined_copies")])
+def test_drain_waits_for_the_quarantine_of_a_node_that_falls_silent(cluster, role, field):
+    write_file(cluster.mounts[0] / "earlier", KIB)
+    snapshot = save_metadata_disks(cluster, "old")
+    write_file(cluster.mounts[0] / "later", 100 * KIB)
+    cluster.run_firn("hsm", "archive", "--wait", cluster.mounts[0] / "later")
+    accept_metadata_disks(cluster, snapshot)
+    nodes = cluster.list_processes(role)
+    wait_until(lambda: cluster.get_status()[role][field] >= len(nodes), "the quarantine")
+    cluster.run_firn("cluster", "add", "--dir", cluster.directory, role)
+    name = nodes[0].name
+    run_node_command(cluster, "drain", name)
+
+    cluster.kill(nodes[0])
+    time.sleep(LIVENESS_TIMEOUT + HEARTBEAT_DELAY)
+
+    assert "in quarantine" in run_node_command(cluster, "remove", name, check=False).stderr
+    run_node_command(cluster, "undrain", name)
+    run_node_command(cluster, "drain", name, "--wait")
+    run_node_command(cluster, "remove", name)

@@ -76,6 +76,11 @@ Status SetNodeState(const pb::ChangeClusterRequest::StateChange& request, pb::Cl
   if (!pb::NodeState_IsValid(request.state())) return MakeError("unknown state {}", static_cast<int>(request.state()));
   if (node->state() == request.state()) return {};
   if (node->state() == pb::NODE_REMOVED) return MakeError("{} was removed", node->name());
+  if (request.state() == pb::NODE_REMOVED && node->retains_items()) {
+    return {pb::BUSY, fmt::format("{} still holds data in quarantine, until purge_delay after the last restore or "
+                                  "rollback. If the node is gone for good, undrain it and drain it again",
+                                  node->name())};
+  }
   if (request.state() == pb::NODE_REMOVED && HoldsData(map, node->id())) {
     return {pb::BUSY, fmt::format("{} still holds data; drain it first, and wait for that to finish", node->name())};
   }

@@ -31,12 +31,25 @@ bool HaveSettled(const ClusterHealth& health, const auto& nodes, uint64_t placem
 }
 
 // No other node takes over an item that is in quarantine, so a node of `former_nodes` that retains some stays a source.
-bool RetainsItems(const ClusterHealth& health, const auto& former_nodes, const std::vector<NodeId>& nodes) {
+bool RetainsItems(const ClusterHealth& health, const pb::ClusterMap& map, const auto& former_nodes,
+                  const std::vector<NodeId>& nodes) {
   return std::ranges::any_of(former_nodes, [&](NodeId node) {
     const pb::Heartbeat* heartbeat = health.FindHeartbeat(node);
-    if (Contains(nodes, node) || health.dead_nodes.contains(node)) return false;
+    if (Contains(nodes, node)) return false;
+    if (health.dead_nodes.contains(node)) return FindNode(map, node)->retains_items();
     return heartbeat == nullptr || heartbeat->retains_items();  // It may have yet to report to this leader.
   });
+}
+
+// A draining node counts as dead after a few seconds, which a restart takes too. So the map remembers its last report.
+void RecordRetention(const ClusterHealth& health, pb::ClusterMap& map) {
+  for (pb::MapNode& node : *map.mutable_nodes()) {
+    if (node.state() != pb::NODE_DRAINING || !HoldsData(map, node.id())) {
+      node.clear_retains_items();
+    } else if (const pb::Heartbeat* heartbeat = health.FindHeartbeat(node.id())) {
+      node.set_retains_items(heartbeat->retains_items());
+    }
+  }
 }
 
 void PlanChunks(const ClusterHealth& health, pb::ClusterMap& map) {
@@ -50,7 +63,7 @@ void PlanChunks(const ClusterHealth& health, pb::ClusterMap& map) {
   } else if (std::ranges::none_of(nodes, [&](NodeId node) { return health.dead_nodes.contains(node); }) &&
              std::ranges::all_of(placements, [&](const pb::NodeSet& placement) {
                return HaveSettled(health, placement.nodes(), map.chunk_placement_version()) &&
-                      !RetainsItems(health, placement.nodes(), nodes);
+                      !RetainsItems(health, map, placement.nodes(), nodes);
              })) {
     placements.DeleteSubrange(0, placements.size() - 1);
   }
@@ -67,7 +80,7 @@ void PlanArchive(const ClusterHealth& health, pb::ClusterMap& map) {
     map.set_archive_placement_version(map.version());
   } else if (std::ranges::all_of(nodes, [&](NodeId node) { return health.IsLive(node); }) &&
              HaveSettled(health, nodes, map.archive_placement_version()) &&
-             !RetainsItems(health, map.leaving_archive_nodes(), nodes)) {
+             !RetainsItems(health, map, map.leaving_archive_nodes(), nodes)) {
     map.clear_leaving_archive_nodes();
   }
 }
@@ -75,6 +88,7 @@ void PlanArchive(const ClusterHealth& health, pb::ClusterMap& map) {
 }  // namespace
 
 void PlanStorage(const ClusterHealth& health, pb::ClusterMap& map) {
+  RecordRetention(health, map);
   PlanChunks(health, map);
   PlanArchive(health, map);
 }
