@@ -60,6 +60,8 @@ Task<Status> DeletedNameReader::RefillStream(Stream& stream) {
 
 bool IsOlder(const pb::DeletedName& first, const pb::DeletedName& second) {
   if (GetShard(first.id().fid()) == GetShard(second.id().fid())) return first.id().sequence() < second.id().sequence();
+  if (first.id().parent() == second.id().parent() && first.name_sequence() != 0 && second.name_sequence() != 0)
+    return first.name_sequence() < second.name_sequence();
   return first.time() < second.time();
 }
 

@@ -36,7 +36,7 @@ class DeletedNameReader {
   std::vector<Stream> streams_;
 };
 
-// One shard's log orders its own records. Between shards, only the wall times can.
+// One shard's log orders its own records, and those of each of its directories. For others, only the wall times can.
 bool IsOlder(const pb::DeletedName& first, const pb::DeletedName& second);
 
 }  // namespace firn

@@ -336,7 +336,8 @@ void ShardStateMachine::ApplyFinishIntent(const pb::FinishIntent& finish) {
     // The client has usually had its reply by now, and may have moved past this request.
     if (!sessions_.FindEarlierResult(request.session_id(), request.request_id())) sessions_.StoreResult(request, {});
   }
-  intents_.Finish(finish.index(), finish.commit());
+  intents_.Finish(finish.index(), finish.commit(),
+                  finish.has_decision() ? finish.decision() : finish.coordinator_decision());
 }
 
 std::vector<pb::Lease> GetReadLeases(const pb::Command& command) {

@@ -73,6 +73,7 @@ class PageBuilder {
     pb::DeletedName name;
     *name.mutable_id() = std::move(id);
     name.set_time(record.time());
+    name.set_name_sequence(record.name_sequence());
     name.set_kind(record.kind());
     if (record.is_recovered()) name.set_successor(record.successor());
     std::optional<DeletedFile> file = FindDeletedFile(state_, std::string(key), std::move(record));

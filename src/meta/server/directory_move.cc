@@ -77,7 +77,7 @@ Task<Status> TransactionCoordinator::AcquireMoveLock(Transaction& transaction, c
 
 void TransactionCoordinator::ReleaseMoveLock(Transaction& transaction, bool expects_retry) {
   if (!transaction.move_lock) return;
-  tasks_.Spawn(FinishIntent(*transaction.move_lock, /*commit=*/false, expects_retry));
+  tasks_.Spawn(FinishIntent(*transaction.move_lock, /*decision=*/nullptr, expects_retry));
   transaction.move_lock.reset();
 }
 

@@ -105,6 +105,7 @@ Task<> TransactionCoordinator::FinishParallelCommit(uint64_t staged_index, pb::D
   pb::Command command;
   command.mutable_finish_intent()->set_index(staged_index);
   command.mutable_finish_intent()->set_commit(commit);
+  decision.set_coordinator_index(staged_index);
   if (commit) *command.mutable_finish_intent()->mutable_decision() = decision;
   while (!(co_await core_.Propose(command, kNoDeadline)).ok()) co_await Sleep(kLeaderRetryDelay);
   if (commit) {

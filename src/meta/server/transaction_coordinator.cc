@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "meta/state/deletions.h"
 #include "meta/txn/methods.h"
 
 namespace firn::meta {
@@ -64,6 +65,8 @@ Task<Result<LeaderCore::Applied>> TransactionCoordinator::Run(pb::Command& comma
   Result<LeaderCore::Applied> applied = pb::UNAVAILABLE;
   if (prepared.ok()) {
     *mutate.mutable_check_results() = transaction.prepare.check_results();
+    transaction.decision.set_coordinator_index(core_.GetAppliedIndex() + 1);
+    for (pb::Step& step : *mutate.mutable_steps()) SetNameSequence(transaction.decision, step);
     *mutate.mutable_decision() = transaction.decision;
     applied = co_await core_.Propose(command, transaction.deadline);
   } else if (prepared.code() == pb::ENTRY_CHANGED) {
@@ -114,21 +117,23 @@ Task<> TransactionCoordinator::Commit(pb::Decision decision, std::shared_ptr<Pen
   co_await core_.GetSessions().WaitForGracePeriod();
   co_await PendingChange::WaitUntilVisible(std::move(change));
   TaskScope commits;
-  for (const pb::IntentId& intent : decision.intents()) commits.Spawn(FinishIntent(intent, true));
+  for (const pb::IntentId& intent : decision.intents()) commits.Spawn(FinishIntent(intent, &decision));
   co_await commits.WaitUntilAtMost(0);
   *finished_transactions_.add_transactions() = decision.transaction();
   transaction_finished_.NotifyAll();
 }
 
 void TransactionCoordinator::Abort(const pb::Decision& decision) {
-  for (const pb::IntentId& intent : decision.intents()) tasks_.Spawn(FinishIntent(intent, false));
+  for (const pb::IntentId& intent : decision.intents()) tasks_.Spawn(FinishIntent(intent, nullptr));
 }
 
 // A commit is repeated until it succeeds. An abort that gets lost is made up for when the participant calls Resolve.
-Task<> TransactionCoordinator::FinishIntent(pb::IntentId intent, bool commit, bool expects_retry) {
+Task<> TransactionCoordinator::FinishIntent(pb::IntentId intent, const pb::Decision* decision, bool expects_retry) {
+  const bool commit = decision != nullptr;
   pb::FinishIntent request;
   request.set_index(intent.index());
   request.set_commit(commit);
+  if (commit) *request.mutable_coordinator_decision() = *decision;
   request.set_expects_retry(expects_retry);
   core_.GetSnapshots().MarkMessage(request);
   while (true) {

@@ -80,7 +80,8 @@ class TransactionCoordinator {
   // half of the old state.
   Task<> Commit(pb::Decision decision, std::shared_ptr<PendingChange> change);
   void Abort(const pb::Decision& decision);
-  Task<> FinishIntent(pb::IntentId intent, bool commit, bool expects_retry = false);
+  // Aborts the intent if `decision` is null.
+  Task<> FinishIntent(pb::IntentId intent, const pb::Decision* decision, bool expects_retry = false);
   Task<> ForgetDecisions();
 
   LeaderCore& core_;

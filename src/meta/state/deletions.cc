@@ -105,7 +105,13 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
   const pb::Attributes& attributes = inode.attributes();
   if (attributes.link_count() != 0 && !S_ISDIR(attributes.mode())) inode.set_has_deleted_links(true);
 
+  const uint64_t sequence = change.has_check_time() ? change.check_sequence() : GetUniqueEntryIndex(state);
   pb::DeletionRecord record;
+  record.set_name_sequence(step.name_sequence());
+  // After a rollback that version 0.2.0 has accepted, the indexes of intents lack the generation.
+  if (change.has_check_time() && GetShard(step.removed_parent()) == state.shard())
+    record.set_name_sequence(
+        std::min(sequence, (state.entry_index() & ~kEntryIndexMask) | (sequence & kEntryIndexMask)));
   if (attributes.xattr_version() != 0) *record.mutable_xattrs() = ReadXattrs(state, attributes);
   record.set_time(change.has_check_time() ? change.check_time() : state.entry_time());
   record.set_purge_clock_ns(state.header().purge_clock_ns());
@@ -115,7 +121,6 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
   std::string value = record.SerializeAsString();
   record.unsafe_arena_release_inode();
 
-  const uint64_t sequence = change.has_check_time() ? change.check_sequence() : GetUniqueEntryIndex(state);
   std::string key = MakeDeletionKey(step.removed_parent(), step.old_name(), sequence);
   const DeletionQueue queue = ChooseQueue(inode, state.entry_time());
   PutExpiringRecord(state, queue, key, std::move(value));
@@ -123,6 +128,16 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
     PutExpiringRecord(state, queue, MakeKey(Table::kLastLink, attributes.fid()), key);
   }
   return key;
+}
+
+void SetNameSequence(const pb::Decision& decision, pb::Step& step) {
+  if (step.change_links().old_name().empty() || decision.coordinator_index() == 0) return;
+  const ShardId shard = GetShard(step.change_links().removed_parent());
+  uint64_t sequence = shard == decision.transaction().shard() ? decision.coordinator_index() : 0;
+  for (const pb::IntentId& intent : decision.intents()) {
+    if (intent.shard() == shard) sequence = std::max(sequence, intent.index());
+  }
+  step.mutable_change_links()->set_name_sequence(sequence);
 }
 
 void RecordEntryChange(const ShardState& state, EntryChange change, pb::Inode& directory) {

@@ -28,6 +28,9 @@ pb::DeletionId DecodeDeletionKey(std::string_view key);
 // or an empty string if the step leaves none. The caller stores the inode.
 std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode& inode);
 
+// For a `step` that removes a name: notes where the log of that name's shard has the transaction of `decision`.
+void SetNameSequence(const pb::Decision& decision, pb::Step& step);
+
 enum class EntryChange : uint8_t { kDeletion, kRenameFrom, kAddition, kRecovery };
 
 // Notes in `directory` what its undelete needs to know about `change`. Precedes the update of its mtime.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "meta/state/deletions.h"
 #include "meta/state/lease_keys.h"
 
 namespace firn::meta {
@@ -34,9 +35,10 @@ void IntentTable::Add(const pb::PrepareRequest& prepared) {
   for (const pb::Step& step : prepared.steps()) AppendChangedLeases(step, state_.effects().changed_leases);
 }
 
-void IntentTable::Finish(uint64_t index, bool commit) {
+void IntentTable::Finish(uint64_t index, bool commit, const pb::Decision& decision) {
   const auto intent = intents_.find(index);
   if (intent == intents_.end()) return;
+  for (pb::Step& step : *intent->second.mutable_steps()) SetNameSequence(decision, step);
   if (commit) ApplySteps(state_, intent->second.steps(), intent->second.check_results());
   for (const pb::Step& step : intent->second.steps()) {
     for (const HolderKey& key : GetHolderKeys(step)) {

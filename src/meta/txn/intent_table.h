@@ -26,7 +26,7 @@ class IntentTable {
   // Records `prepared`, whose check results are those after its checks, under the index of the entry.
   void Add(const pb::PrepareRequest& prepared);
   // Applies the intent's steps if `commit` is set, and removes it. Does nothing if it has already ended.
-  void Finish(uint64_t index, bool commit);
+  void Finish(uint64_t index, bool commit, const pb::Decision& decision = pb::Decision::default_instance());
 
   const std::map<uint64_t, pb::PrepareRequest>& GetIntents() const { return intents_; }
 

@@ -4,6 +4,7 @@
 #include "admin/fsck.h"
 #include "admin/status.h"
 #include "backup/accept_history.h"
+#include "client/deleted_name_reader.h"
 #include "cluster/map_methods.h"
 #include "cluster/meta_methods.h"
 #include "cluster/shard_router.h"
@@ -150,6 +151,30 @@ class HistoryTest : public HsmClusterTest {
   sim::Process& operator_process = world.AddProcess({.name = "operator", .role = kMetaRole});
   const std::vector<ShardId> all_shards = {1, 2, 3};
 };
+
+TEST_F(HistoryTest, GenerationsOfANameKeepTheirOrderWhileTheClocksGoBack) {
+  StartCluster();
+  for (const pb::HsmFile& neighbor : CreateFiles(kShardCount, kFileSize)) {
+    const Fid directory = neighbor.parent();
+    std::vector<Fid> expected_fids;
+    for (const pb::HsmFile& file : CreateFiles(size_t{2} * kShardCount, kFileSize)) {
+      ASSERT_TRUE(world.Run(client->Rename(caller, file.parent(), file.name(), directory, "name", {})).ok());
+      JumpWallClocks(meta_nodes, -1min);
+      expected_fids.push_back(file.fid());
+      if (expected_fids.size() % 2 == 1) continue;
+      ASSERT_TRUE(world.Run(client->Unlink(caller, directory, "name")).ok());
+      JumpWallClocks(meta_nodes, -1min);
+    }
+    ASSERT_NE(GetShard(expected_fids[0]), GetShard(expected_fids[1]));
+
+    DeletedNameReader reader(client->GetRouter(), {directory}, {});
+    DeletedNameReader::Generations names = world.Run(reader.ReadNext())->at(0);
+
+    ASSERT_EQ(names.size(), expected_fids.size());
+    std::ranges::sort(names, {}, [&](const auto& name) { return std::ranges::find(expected_fids, name.id().fid()); });
+    for (size_t index = 1; index < names.size(); ++index) EXPECT_TRUE(IsOlder(names[index - 1], names[index]));
+  }
+}
 
 TEST_F(HistoryTest, EmptyMetadataHaltsAndDeletesNothing) {
   StartCluster();
