@@ -12,7 +12,7 @@ restore repeats each marked undelete that is newer than the backup from the back
 keeps its ACL and extended attributes. Naming all deleted files in the report was rejected, because it tells nobody which
 ones matter.
 
-**Cost.** One more log entry for each batch of undeletes, and a small record on each archive node that is never removed. A node
+**Cost.** One more log entry for each batch of undeletes, and a small record on each archive node (see `bug-undelete-marks.md`). A node
 copies its peers' marks at its start and before their drains end, so they survive the replacement of one node after the other. They do not survive the
 loss of all catalogs at once; the warning in the report covers that case.
 

@@ -198,6 +198,7 @@ class ArchiveServer final : public Service {
       const Status status = co_await CheckStoredCopies(shard);
       if (!status.ok()) spdlog::error("cannot check the stored copies of shard {}: {}", shard, status.ToString());
       co_await FindMissingCopies(shard);
+      co_await ExpireMarks(shard);
       const Duration busy_time = GetNow() - start;
       sole_copies_.FinishScan(shard, start);
       if (sole_copies_.HasAny(shard)) interval = std::min(interval, kSoleCopyInterval);
@@ -286,6 +287,37 @@ class ArchiveServer final : public Service {
   // The catalog may be empty or old, and no volume has the undelete marks.
   Task<> RecoverMarks(NodeId peer) {
     while (Contains(transfer_.ListPeers(), peer) && !(co_await CopyMarks(peer)).ok()) co_await Sleep(kRepairRetryDelay);
+  }
+
+  // No restore can repeat an undelete whose object is purged. During a retention the shard may have the wrong history.
+  Task<> ExpireMarks(ShardId shard) {
+    KeyValueStore& store = store_->GetCatalog().GetStore();
+    pb::ListUndeleteMarksRequest listing;
+    listing.set_after_fid(MakeFid(shard, 0));
+    while (true) {
+      const Result<pb::UndeleteMarks> page = co_await ListUndeleteMarks(store, listing);
+      if (page->marks().empty()) co_return;
+      listing.set_after_fid(page->marks().rbegin()->fid());
+      pb::CheckObjectsRequest request;
+      std::vector<Fid> fids;
+      for (const pb::UndeleteMark& mark : page->marks()) {
+        if (!mark.has_object()) continue;
+        *request.add_objects() = mark.object();
+        fids.push_back(mark.fid());
+      }
+      const pb::CheckObjectsResponse response =
+          co_await CallUntilConfirmed(router_, history_, shard, methods::kCheckObjects, request);
+      if (quarantine_.IsRetaining()) co_return;
+      std::vector<Fid> expired_fids;
+      for (size_t index = 0; index < fids.size(); ++index) {
+        if (GetVerdict(response, index) == pb::VERDICT_GARBAGE) expired_fids.push_back(fids[index]);
+      }
+      if (!expired_fids.empty()) {
+        RemoveUndeleteMarks(store, expired_fids);
+        spdlog::info("removed {} undelete marks of shard {}, whose objects are purged", expired_fids.size(), shard);
+      }
+      co_await pacer_.ThrottleScan(page->marks_size());
+    }
   }
 
   Task<> RunTombstoneExpiry() {

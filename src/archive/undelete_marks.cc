@@ -31,6 +31,12 @@ Task<Result<pb::UndeleteMarks>> ListUndeleteMarks(const KeyValueStore& store,
   co_return page;
 }
 
+void RemoveUndeleteMarks(KeyValueStore& store, const std::vector<Fid>& fids) {
+  WriteBatch batch;
+  for (const Fid fid : fids) batch.Delete(MakeRecordKey(kMarkPrefix, fid));
+  store.Write(batch);
+}
+
 Task<Status> CopyUndeleteMarks(Network& network, NodeId source, ShardId shard_count, KeyValueStore& store) {
   for (ShardId shard = kFirstShard; shard <= shard_count; ++shard) {
     pb::ListUndeleteMarksRequest request;

@@ -21,6 +21,8 @@ Task<Result<pb::Empty>> StoreUndeleteMarks(KeyValueStore& store, const pb::Undel
 Task<Result<pb::UndeleteMarks>> ListUndeleteMarks(const KeyValueStore& store,
                                                   const pb::ListUndeleteMarksRequest& request);
 
+void RemoveUndeleteMarks(KeyValueStore& store, const std::vector<Fid>& fids);
+
 // Adds the marks that the archive node `source` has of the first `shard_count` shards to `store`.
 Task<Status> CopyUndeleteMarks(Network& network, NodeId source, ShardId shard_count, KeyValueStore& store);
 

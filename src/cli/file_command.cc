@@ -80,6 +80,7 @@ pb::JobProgress FileCommand::GetProgress() const {
     sum.set_done_count(sum.done_count() + job.GetProgress().done_count());
     sum.set_total_count(sum.total_count() + job.GetProgress().total_count());
     sum.set_cancelled_count(sum.cancelled_count() + job.GetProgress().cancelled_count());
+    sum.set_unrecorded_count(sum.unrecorded_count() + job.GetProgress().unrecorded_count());
     sum.set_omitted_count(sum.omitted_count() + job.GetProgress().omitted_count());
   }
   return sum;

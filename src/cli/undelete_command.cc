@@ -93,6 +93,12 @@ ExitStatus RunUndelete(const UndeleteArguments& arguments) {
                     "--max-pause includes them",
                     FormatDuration(*max_pause), omitted_count));
   }
+  if (const uint64_t unrecorded_count = command.GetProgress().unrecorded_count(); unrecorded_count != 0) {
+    PrintError(
+        fmt::format("files brought back, but not yet recorded by an archive node: {}; until one answers, the "
+                    "restore of an earlier backup would delete them again",
+                    unrecorded_count));
+  }
   if (!arguments.is_listing) command.PrintSummary("undeleted");
   return exit_status;
 }

@@ -27,6 +27,8 @@ inline constexpr Method<pb::WaitActionsRequest, pb::WaitActionsResponse> kWaitAc
 inline constexpr Method<pb::TestLockRequest, pb::TestLockResponse> kTestLock{215, "TestLock", kClientRole};
 inline constexpr Method<pb::WaitForTruncationRequest, pb::Empty> kWaitForTruncation{
     217, "WaitForTruncation", kClientRole, MethodKind::kQueueable};
+// Succeeds once an archive node has stored the marks of all earlier undeletes.
+inline constexpr Method<pb::Empty, pb::Empty> kFlushUndeleteMarks{239, "FlushUndeleteMarks", kClientRole};
 inline constexpr Method<pb::ListDeletedRequest, pb::ListDeletedResponse> kListDeleted{212, "ListDeleted", kClientRole,
                                                                                       MethodKind::kQueueable};
 

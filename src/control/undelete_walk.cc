@@ -77,6 +77,7 @@ Task<> UndeleteWalk::VisitTargets(Fid directory, pb::TargetBatch batch) {
   }
   if (!targets.empty()) co_await VisitTargetPage(*parent, std::move(targets));
   co_await pages.WaitUntilAtMost(0);
+  co_await writer_.FlushMarks();
 }
 
 Task<Result<UndeleteWalk::SharedDestination>> UndeleteWalk::ResolveDirectory(Fid start,
@@ -185,6 +186,7 @@ Task<std::optional<UndeleteWriter::File>> UndeleteWalk::VisitTarget(SharedDestin
   const TargetPath path{.target_index = target.index()};
   const bool is_listing = GetOptions().is_listing();
   const bool is_recursive = context_.options.is_recursive();
+  if (!is_listing && !target.must_be_directory() && co_await IsUndeleted(*directory, entries)) co_return std::nullopt;
   const DeletedEntry* newest = FindNewest(entries, [&](const DeletedEntry& entry) {
     return IsRecoverable(entry) && (entry.IsDirectory() || !target.must_be_directory());
   });
@@ -217,6 +219,14 @@ Task<std::optional<UndeleteWriter::File>> UndeleteWalk::VisitTarget(SharedDestin
   }
   if (!status.ok()) context_.output.AddError(path, status.code(), status.message());
   co_return std::nullopt;
+}
+
+Task<bool> UndeleteWalk::IsUndeleted(const UndeleteDestination& directory, const Entries& entries) {
+  const DeletedEntry* newest = FindNewest(entries, IsRemoval);
+  if (newest == nullptr || IsRecoverable(*newest) || directory.fid == 0) co_return false;
+  const Result<InodeInfo> inode =
+      co_await context_.client.LookupForTraversal(context_.caller, directory.fid, newest->name.id().name());
+  co_return inode.ok() && inode->attributes.fid() == newest->name.successor();
 }
 
 Task<> UndeleteWalk::VisitTree(SharedDestination parent, Child child, TargetPath path, int depth) {

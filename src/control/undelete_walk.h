@@ -41,6 +41,8 @@ class UndeleteWalk {
   // Returns the file to undelete, if the target is one.
   Task<std::optional<UndeleteWriter::File>> VisitTarget(SharedDestination directory, pb::TargetBatch::Target target,
                                                         Entries entries);
+  // Whether the newest of `entries` is a file that an earlier run has brought back, and that still has its name.
+  Task<bool> IsUndeleted(const UndeleteDestination& directory, const Entries& entries);
 
   Task<> VisitTree(SharedDestination parent, Child child, TargetPath path, int depth);
   Task<> VisitSubdirectory(SharedDestination parent, std::string name, std::vector<PastDirectory> deleted_sources,

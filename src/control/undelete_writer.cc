@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "cluster/meta_methods.h"
 #include "cluster/quota_methods.h"
 #include "common/permissions.h"
 #include "common/transient_errors.h"
@@ -129,6 +130,15 @@ Task<> UndeleteWriter::UndeleteFiles(UndeleteDestination& destination, std::vect
   }
 }
 
+Task<> UndeleteWriter::FlushMarks() {
+  for (const auto& [shard, file_count] : std::exchange(unflushed_counts_, {})) {
+    const Result<pb::Empty> response = co_await context_.client.GetRouter().Call(
+        shard, methods::kFlushUndeleteMarks, pb::Empty(), GetNow() + kRequestTimeout, kRequestTimeout);
+    pb::JobProgress& progress = context_.output.GetProgress();
+    if (!response.ok()) progress.set_unrecorded_count(progress.unrecorded_count() + file_count);
+  }
+}
+
 // The shard checks the same. This keeps a refused file from creating its directories, and explains the refusal.
 Status UndeleteWriter::CheckEntry(const DeletedEntry& entry) const {
   const pb::Attributes& attributes = entry.name.attributes();
@@ -184,6 +194,8 @@ void UndeleteWriter::ReportOutcome(const File& file, const Status& status) {
   }
   if (!status.ok()) return context_.output.AddError(file.path, status.code(), status.message());
   context_.output.AddDoneCount(1);
+  if (S_ISREG(file.entry.name.attributes().mode()) && file.entry.name.attributes().is_archived())
+    ++unflushed_counts_[GetShard(file.entry.name.id().fid())];
   if (file.entry.name.content() != pb::CONTENT_OUTDATED) return;
   pb::FileEvent event;
   *event.mutable_deleted() = file.entry.name;

@@ -31,6 +31,9 @@ class UndeleteWriter {
 
   Task<> UndeleteFiles(UndeleteDestination& destination, std::vector<File> files);
 
+  // Waits until an archive node has recorded the undeletes so far, and counts those for which that fails.
+  Task<> FlushMarks();
+
  private:
   Task<Status> CheckCreation(const UndeleteDestination& destination, const PastDirectory& source,
                              const DeletedEntry* file);
@@ -42,6 +45,7 @@ class UndeleteWriter {
   void ReportOutcome(const File& file, const Status& status);
 
   JobContext& context_;
+  std::map<ShardId, uint64_t> unflushed_counts_;
 };
 
 }  // namespace firn

@@ -22,6 +22,26 @@ pb::UndeleteMarks UndeleteMarker::ReadMarks(Fid after_fid) const {
   return marks;
 }
 
+Task<bool> UndeleteMarker::FlushMarks() {
+  const auto nodes = context_.GetRouter().GetMap().archive_nodes();
+  if (nodes.empty() || !context_.CheckHistory().ok()) co_return false;
+  Future<bool> outcome;
+  int remaining_count = nodes.size();
+  TaskScope flushes;
+  for (const NodeId node : nodes) flushes.Spawn(FlushMarksTo(node, remaining_count, outcome));
+  co_return co_await outcome.Take();
+}
+
+Task<> UndeleteMarker::FlushMarksTo(NodeId node, int& remaining_count, Future<bool> outcome) {
+  bool is_stored = true;
+  for (pb::UndeleteMarks marks = ReadMarks(0); is_stored && !marks.marks().empty();
+       marks = ReadMarks(marks.marks().rbegin()->fid())) {
+    is_stored =
+        (co_await CallNode(context_.GetNetwork(), {node}, methods::kStoreUndeleteMarks, marks, kStoreTimeout)).ok();
+  }
+  if (is_stored || --remaining_count == 0) outcome.Set(is_stored);
+}
+
 Task<> UndeleteMarker::Run() {
   while (true) {
     if (ReadMarks(0).marks().empty()) co_await mark_added_.Wait();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/future.h"
 #include "io/task_scope.h"
 #include "meta/leader_context.h"
 
@@ -14,7 +15,12 @@ class UndeleteMarker {
     if (effects.has_undelete_marks) mark_added_.NotifyAll();
   }
 
+  // Returns whether one archive node has stored all present marks.
+  Task<bool> FlushMarks();
+
  private:
+  // Sets `outcome` on success, or if it is the last of `remaining_count` to fail.
+  Task<> FlushMarksTo(NodeId node, int& remaining_count, Future<bool> outcome);
   pb::UndeleteMarks ReadMarks(Fid after_fid) const;
   Task<> Run();
   Task<Status> SendMarks(const pb::UndeleteMarks& marks);

@@ -107,15 +107,18 @@ class PageBuilder {
 
 }  // namespace
 
-DeletionService::DeletionService(LeaderCore& core)
-    : core_(core), archive_(ArchiveClient::Create(core.GetNetwork(), core.GetConfig())) {
+DeletionService::DeletionService(LeaderCore& core, UndeleteMarker& marker)
+    : core_(core), marker_(marker), archive_(ArchiveClient::Create(core.GetNetwork(), core.GetConfig())) {
   tasks_.Spawn(TrimQueues());
 }
 
 Task<Result<pb::ListDeletedResponse>> DeletionService::ListDeleted(const CallContext& /*context*/,
                                                                    const pb::ListDeletedRequest& request) {
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("names", request.names_size()));
-  FIRN_CO_RETURN_IF_ERROR(co_await WaitForEarlierRemovals(request.parent()));
+  const auto is_removal = [parent = request.parent()](const pb::Step& step) {
+    return step.change_links().removed_parent() == parent && !step.change_links().old_name().empty();
+  };
+  FIRN_CO_RETURN_IF_ERROR(co_await WaitForEarlierSteps(is_removal));
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
   DeletionPage page = PageBuilder(core_.GetState(), request).BuildPage();
   if (!page.unverified_objects.empty()) FIRN_CO_RETURN_IF_ERROR(co_await DropPurgedNames(page));
@@ -146,14 +149,21 @@ Task<Status> DeletionService::DropPurgedNames(DeletionPage& page) {
   co_return Status();
 }
 
-// A cross-shard removal is acknowledged before this shard commits its intent. This waits as any read of that name does.
-Task<Status> DeletionService::WaitForEarlierRemovals(Fid parent) {
-  const auto is_removal = [parent](const pb::Step& step) {
-    return step.change_links().removed_parent() == parent && !step.change_links().old_name().empty();
-  };
+Task<Result<pb::Empty>> DeletionService::FlushUndeleteMarks(const CallContext& /*context*/,
+                                                            const pb::Empty& /*request*/) {
+  const auto is_undelete = [](const pb::Step& step) { return step.create_inode().has_undelete_source(); };
+  FIRN_CO_RETURN_IF_ERROR(co_await WaitForEarlierSteps(is_undelete));
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  if (!co_await marker_.FlushMarks())
+    co_return Status(pb::NOT_ARCHIVED, "no archive node has stored the undelete marks");
+  co_return pb::Empty();
+}
+
+// A cross-shard change is acknowledged before this shard commits its intent. This waits as any read of it does.
+Task<Status> DeletionService::WaitForEarlierSteps(Function<bool(const pb::Step&)> is_awaited) {
   std::vector<uint64_t> indexes;
   for (const auto& [index, intent] : core_.GetIntents().GetIntents()) {
-    if (std::ranges::any_of(intent.steps(), is_removal)) indexes.push_back(index);
+    if (std::ranges::any_of(intent.steps(), std::ref(is_awaited))) indexes.push_back(index);
   }
   const TimePoint deadline = GetNow() + kRequestTimeout;
   for (const uint64_t index : indexes) {

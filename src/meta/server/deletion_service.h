@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "archive/archive_client.h"
+#include "meta/recovery/undelete_marker.h"
 #include "meta/server/leader_core.h"
 #include "proto/undelete.pb.h"
 
@@ -19,16 +20,18 @@ struct DeletionPage {
 // Lists a shard's deletion records, and removes those that have expired or exceed the limit of their queue.
 class DeletionService {
  public:
-  explicit DeletionService(LeaderCore& core);
+  DeletionService(LeaderCore& core, UndeleteMarker& marker);
 
   Task<Result<pb::ListDeletedResponse>> ListDeleted(const CallContext& context, const pb::ListDeletedRequest& request);
+  Task<Result<pb::Empty>> FlushUndeleteMarks(const CallContext& context, const pb::Empty& request);
 
  private:
-  Task<Status> WaitForEarlierRemovals(Fid parent);
+  Task<Status> WaitForEarlierSteps(Function<bool(const pb::Step&)> is_awaited);
   Task<Status> DropPurgedNames(DeletionPage& page);
   Task<> TrimQueues();
 
   LeaderCore& core_;
+  UndeleteMarker& marker_;
   std::unique_ptr<ArchiveClient> archive_;
   TaskScope tasks_;
 };

@@ -98,7 +98,10 @@ void MetaReactor::RegisterMethods() {
   reads.Register(methods::kGetInode, &ReadService::GetInode);
   reads.Register(methods::kReadDirectory, &ReadService::ReadDirectory);
 
-  MakeDispatcher<DeletionService>(&Leader::deletions).Register(methods::kListDeleted, &DeletionService::ListDeleted);
+  auto deletions = MakeDispatcher<DeletionService>(&Leader::deletions);
+  deletions.Register(methods::kListDeleted, &DeletionService::ListDeleted);
+  deletions.Register(methods::kFlushUndeleteMarks, &DeletionService::FlushUndeleteMarks);
+
   MakeDispatcher<LockService>(&Leader::locks).Register(methods::kTestLock, &LockService::Test);
   MakeDispatcher<MutationService>(&Leader::mutations).Register(methods::kMutate, &MutationService::Mutate);
   MakeDispatcher<TransactionCoordinator>(&Leader::transactions)

@@ -46,8 +46,8 @@ struct Leader {
   OrphanCollector orphans{core};
   LayoutCleaner layouts{core};
   ParentRecorder parents{core};
-  DeletionService deletions{core};
   UndeleteMarker undelete_marker{core};
+  DeletionService deletions{core, undelete_marker};
   ChunkService chunks{core};
   ReclamationService reclamations{core};
   quota::UsageService usage{core};
