@@ -51,8 +51,12 @@ void SpaceAllocator::HandleCapacityReport(const pb::CapacityReport& report, Time
   const uint64_t usable_bytes = std::min(measured_capacity_, report.stored_bytes() + report.available_bytes());
   const double scale = static_cast<double>(GetCapacity()) / static_cast<double>(std::max(GetCapacity(), usable_bytes));
   is_retaining_ = report.is_retaining();
-  uncounted_bytes_ = SubtractOrZero(static_cast<uint64_t>(scale * static_cast<double>(report.stored_bytes())),
-                                    std::max(peak_used_bytes_, previous_peak_used_bytes_));
+  uint64_t used_bytes = 0;
+  for (const auto& [id, shard] : shards_) used_bytes += shard.report.used_bytes();
+  // During a retention, the chunks of a file that has just been removed may stay.
+  if (!is_retaining_) used_bytes = std::max(peak_used_bytes_, previous_peak_used_bytes_);
+  uncounted_bytes_ =
+      SubtractOrZero(static_cast<uint64_t>(scale * static_cast<double>(report.stored_bytes())), used_bytes);
   uncounted_expiry_ = now + kCapacityReportLifetime;
 }
 
