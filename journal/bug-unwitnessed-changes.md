@@ -19,8 +19,13 @@ down. The shard served the old name.
 counts as a change, since a reply can precede its commit. `PositionReporter` holds a long poll with the mount's last position until a node has
 synced it. A cold start gives mounts 1 s, and a later report still halts the shard.
 
-**What remains.** If no storage node has the position and the mount has exited, no surviving process has seen the change, and the cluster is in
-the same state as if it had never been made. Only refusing changes without a storage node would close that.
+**What remains, and why no fix exists.** A change is unnoticed if no storage node has its position and its mount has exited. Compare two runs that both
+take snapshots of the metadata disks and stop all storage nodes. In the first a rename succeeds; then the mount and the metadata nodes die, and
+the latter start on the snapshots. In the second they die before the rename is sent, and start on the same snapshots. Every server starts with the same bytes in both runs, so it
+acts alike. The second run has lost nothing, and to the servers it is a power cut, after which the shard must serve without an operator (A4).
+So the first run can be excluded only by refusing the rename. That would break another promise, that calls succeed on the side of a partition
+that has the shard's majority, in every outage of the storage nodes and for the sake of three coincident faults. A file on the mount's host would
+not help while that mount stays down.
 
 **Cost.** One round trip to a storage node in each change, shared by concurrent ones, and two in a change across shards. 1 s at a cold start. One
 call takes 0.2 s longer when the last storage node stops answering. Speed was not measured on an idle machine.

@@ -4,7 +4,6 @@ import base64
 import contextlib
 import json
 import os
-import shutil
 import socket
 import tomllib
 
@@ -13,13 +12,13 @@ import pytest
 from support.files import KIB, write_file
 from support.marks import requires_root
 from support.stored_cluster import (
-    BACKUP_NAME,
     STORED_CLUSTER_DIRECTORY,
     compute_digest,
     describe_inodes,
     describe_states,
     list_accounts,
     load_cluster,
+    restore_stored_backup,
 )
 from support.usage import read_usage, walk_usage
 from support.waiting import wait_until
@@ -71,7 +70,7 @@ def release_tree(cluster, directory):
     wait_until(try_release, "the release", timeout=2 * SESSION_TIMEOUT, interval=1)
 
 
-@pytest.mark.parametrize("name", ["version-1", "version-1-inline", "version-2", "version-3"])
+@pytest.mark.parametrize("name", ["version-1", "version-1-inline", "version-2", "version-3", "version-3-restored"])
 def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     cluster = stopped_cluster
     expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / f"{name}.tar.xz")
@@ -122,7 +121,7 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
 
 
 @pytest.mark.parametrize("uses_backup", [False, True], ids=["data_directories", "backup"])
-@pytest.mark.parametrize("name", ["version-2", "version-3"])
+@pytest.mark.parametrize("name", ["version-2", "version-3", "version-3-restored"])
 def test_stored_accounts_and_deleted_files_are_intact(stopped_cluster, name, uses_backup):
     cluster = stopped_cluster
     expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / f"{name}.tar.xz")
@@ -132,15 +131,18 @@ def test_stored_accounts_and_deleted_files_are_intact(stopped_cluster, name, use
     assert list_accounts(cluster) == expected["accounts"]
     cluster.restart_all(archive_mount_latency="100ms")
     if uses_backup:
-        cluster.stop_all()
-        for directory in cluster.directory.glob("data/meta-*"):
-            shutil.rmtree(directory)
-        cluster.run_firn("cluster", "up", "--dir", cluster.directory, check=False)
-        cluster.run_firn(
-            "backup", "restore", "--config", cluster.directory / "firn.toml", cluster.directory / BACKUP_NAME
-        )
-        cluster.start_all()
+        restore_stored_backup(cluster)
     assert describe_inodes(mount) == expected["inodes"]
     cluster.run_firn("undelete", "-r", mount / "deleted")
     assert_digests(mount, expected["digests"] | expected["deleted_digests"])
     cluster.assert_fsck_passes()
+
+
+def test_stored_copy_chunk_replaces_the_chunks_of_a_backup_from_an_earlier_generation(stopped_cluster):
+    cluster = stopped_cluster
+    expected = load_cluster(cluster, STORED_CLUSTER_DIRECTORY / "version-3-restored.tar.xz")
+    start_on_new_ports(cluster, mounts=1, archive_mount_latency="100ms", purge_delay="36500d")
+
+    restore_stored_backup(cluster, "--number", 1)
+
+    assert_digests(cluster.mounts[0], expected["first_backup_digests"] | {"released": expected["digests"]["released"]})

@@ -33,14 +33,12 @@ def test_second_run_passes_over_the_files_of_the_first(cluster):
 def test_undelete_survives_the_loss_of_the_metadata_as_soon_as_it_returns(cluster):
     path, content = create_deleted_file(cluster, "file")
     create_backup(cluster)
-    servers = cluster.list_processes("meta")
     with cluster.pause_archive():
         undelete = start_call(lambda: cluster.run_firn("undelete", path))
         wait_until(path.exists, "the undelete")
         time.sleep(0.5)
         assert not undelete.done()
     undelete.result(30)
-    cluster.kill(*servers)
     destroy_metadata(cluster)
 
     restore_backup(cluster)

@@ -11,11 +11,12 @@ from support.cluster import COLLECTION_TIMEOUT, Cluster
 from support.files import KIB, MIB, make_content, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.stored_cluster import (
-    BACKUP_NAME,
     compute_digest,
     describe_inodes,
     describe_states,
     list_accounts,
+    restore_stored_backup,
+    run_backup_command,
     save_cluster,
 )
 from support.users import OWNER
@@ -24,6 +25,7 @@ from support.waiting import wait_until
 FILE_SIZE = 5 * KIB
 FID_SEQUENCE_BITS = 48
 CHECKSUM_COLUMN = 7
+COMPACTED_RECORD_COUNT = 64
 # No timer may expire between writing the cluster and a test that opens it years later.
 LONG_DELAY = "36500d"
 CLUSTER_OPTIONS = {
@@ -47,6 +49,32 @@ def create_cluster(cluster):
     shutil.rmtree(cluster.directory / "data")
     cluster.start_all()
     cluster.run_firn("shard", "add", "--config", config_path, 1)
+
+
+def append_records(path, record_count):
+    """Each record becomes a chunk."""
+    with path.open("ab", buffering=0) as file:
+        for _ in range(record_count):
+            file.write(make_content(file.tell(), 16) * (FILE_SIZE // 16))
+            os.fsync(file.fileno())
+    return path.read_bytes()
+
+
+def write_log_across_a_restore(cluster):
+    """Returns the log's content in backup 1, whose chunks only a copy chunk then replaces, and its final content."""
+    path = cluster.mounts[0] / "log"
+    earlier_content = append_records(path, 4)
+    run_backup_command(cluster, "create")
+    cluster.restart_all(purge_delay="1s")
+    restore_stored_backup(cluster)
+    content = append_records(path, COMPACTED_RECORD_COUNT)
+    wait_until(
+        lambda: all(node["chunk_count"] == 1 for node in cluster.get_status()["nodes"] if node["role"] == "data"),
+        "the compaction",
+        COLLECTION_TIMEOUT,
+    )
+    cluster.restart_all(purge_delay=LONG_DELAY)
+    return earlier_content, content
 
 
 def create_remote_directory(parent):
@@ -112,9 +140,10 @@ def write_inline_files(cluster):
 
 def import_files(cluster):
     contents = {name: make_content(name, FILE_SIZE) for name in ("imported", "imported_without_checksum")}
-    rows = write_volumes(cluster, contents)
+    rows = write_volumes(cluster, {"deleted_import": b"content"} | contents)
     rows[-1][CHECKSUM_COLUMN] = "-"
     run_import(cluster, format_manifest(rows))
+    (cluster.mounts[0] / "deleted_import").unlink()
     return contents
 
 
@@ -138,6 +167,16 @@ def delete_tree(cluster):
     digests = {name: compute_digest(cluster.create_released_file(name, FILE_SIZE)) for name in names}
     shutil.rmtree(mount / "deleted")
     return digests
+
+
+def write_changed_stubs(cluster):
+    """Returns the content of an undeleted and of a truncated stub."""
+    mount = cluster.mounts[0]
+    contents = {name: cluster.create_released_file(name, FILE_SIZE) for name in ("undeleted", "truncated")}
+    (mount / "undeleted").unlink()
+    cluster.run_firn("undelete", mount / "undeleted")
+    os.truncate(mount / "truncated", KIB)
+    return contents | {"truncated": contents["truncated"][:KIB]}
 
 
 def retire_volume(cluster):
@@ -186,8 +225,9 @@ def write_queued_files(cluster):
 def write_cluster(cluster, output_path):
     """The final crash leaves the latest changes only in the logs, so a start must recover them."""
     create_cluster(cluster)
+    earlier_log, log = write_log_across_a_restore(cluster)
     contents = write_settled_files(cluster) | write_inline_files(cluster) | import_files(cluster)
-    contents |= write_accounted_files(cluster)
+    contents |= write_accounted_files(cluster) | write_changed_stubs(cluster) | {"log": log}
     deleted_digests = delete_tree(cluster)
     retire_volume(cluster)
     flush_stores(cluster)
@@ -199,9 +239,10 @@ def write_cluster(cluster, output_path):
         "digests": {name: compute_digest(content) for name, content in contents.items()},
         "pending_purges": cluster.get_status()["hsm"]["pending_purges"],
         "deleted_digests": deleted_digests,
+        "first_backup_digests": {"log": compute_digest(earlier_log)},
         "accounts": list_accounts(cluster),
     }
-    cluster.run_firn("backup", "create", "--config", cluster.directory / "firn.toml", cluster.directory / BACKUP_NAME)
+    run_backup_command(cluster, "create")
     cluster.kill_all()
     save_cluster(cluster, description, output_path)
 

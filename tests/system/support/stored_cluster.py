@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import shutil
 import stat
 import tarfile
 from pathlib import Path
@@ -42,6 +43,20 @@ def describe_states(cluster, names):
 def list_accounts(cluster):
     lines = cluster.run_firn("quota", "report", "--json", cluster.mounts[0]).stdout.splitlines()
     return [{field: account[field] for field in ACCOUNT_FIELDS} for account in map(json.loads, lines)]
+
+
+def run_backup_command(cluster, verb, *options):
+    config_path = cluster.directory / "firn.toml"
+    cluster.run_firn("backup", verb, "--config", config_path, *options, cluster.directory / BACKUP_NAME)
+
+
+def restore_stored_backup(cluster, *options):
+    cluster.stop_all()
+    for directory in cluster.directory.glob("data/meta-*"):
+        shutil.rmtree(directory)
+    cluster.run_firn("cluster", "up", "--dir", cluster.directory, check=False)
+    run_backup_command(cluster, "restore", *options)
+    cluster.start_all()
 
 
 def save_cluster(cluster, description, output_path):
