@@ -384,7 +384,7 @@ bool DriveScheduler::IsReaderShareFull(const Usage& usage) const {
 DriveScheduler::Order DriveScheduler::GetOrder(const Candidate& candidate, Rank rank, const Usage& usage) const {
   // A user's bulk restores must not hold back the same user's readers.
   if (rank == Rank::kBlockedReader) {
-    return {rank, usage.reader_uids.count(candidate.demand->uid()), false, -candidate.age.count()};
+    return {rank, TimePoint(), usage.reader_uids.count(candidate.demand->uid()), false, -candidate.age.count()};
   }
   const bool is_mounted =
       std::ranges::any_of(candidate.demand->volumes(), [this](auto& volume) { return IsMounted(volume); });
@@ -397,7 +397,10 @@ DriveScheduler::Order DriveScheduler::GetOrder(const Candidate& candidate, Rank 
       candidate.demand->has_blocked_reader() && std::ranges::any_of(candidate.demand->volumes(), [&](auto& volume) {
         return usage.max_bulk_sizes.contains(volume.id());
       });
-  return {rank, GetCount(usage.flow_drives, GetFlow(candidate)), !serves_both && !candidate.is_critical, -urgency};
+  // Otherwise the users with the longest sweeps would pass the turn among themselves.
+  const TimePoint starvation_start = rank == Rank::kStarved ? waiting_flows_.at(GetFlow(candidate)) : TimePoint();
+  return {rank, starvation_start, GetCount(usage.flow_drives, GetFlow(candidate)),
+          !serves_both && !candidate.is_critical, -urgency};
 }
 
 std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& candidate, Rank rank, const Usage& usage,

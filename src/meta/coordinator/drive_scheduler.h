@@ -110,7 +110,8 @@ class DriveScheduler {
     bool is_critical = false;  // With one drive, it would end after all other bulk restores of its user.
   };
   // The lowest goes first.
-  using Order = std::tuple<Rank, int /*drives of the user*/, bool /*can wait*/, int64_t /*negated urgency*/>;
+  using Order = std::tuple<Rank, TimePoint /*start of the starvation*/, int /*drives of the user*/, bool /*can wait*/,
+                           int64_t /*negated urgency*/>;
   // The assignments, and the work that waits for a draining one, during one call of Schedule.
   struct Usage {
     std::map<NodeId, int> held_drives;       // By any assignment.
