@@ -38,7 +38,8 @@ constexpr Duration kTombstonePagePause = 100ms;
 class ArchiveServer final : public Service {
  public:
   ArchiveServer(Environment& environment, Network& network, std::unique_ptr<VolumeStore> store)
-      : network_(network),
+      : node_(environment.node),
+        network_(network),
         store_(std::move(store)),
         router_(network, environment.config),
         history_(store_->GetCatalog().GetStore(), {.prefix = Catalog::kCopyPrefix, .index_multiplier = 2}, network,
@@ -190,7 +191,17 @@ class ArchiveServer final : public Service {
     }
   }
 
+  // Only a node in use finds the second copies that it must add, so an earlier comparison would report no repairs.
+  Task<> WaitUntilPlaced() {
+    while (true) {
+      const pb::MapNode* node = FindNode(router_.GetMap(), node_);
+      if (node != nullptr && (node->state() != pb::NODE_ACTIVE || HoldsData(router_.GetMap(), node_))) co_return;
+      co_await router_.GetMapClient().WaitForNewerMap(router_.GetMap().version());
+    }
+  }
+
   Task<> RunReconciliation(ShardId shard) {
+    co_await WaitUntilPlaced();
     for (Duration interval = kFirstReconciliationInterval;;
          interval = std::min(2 * interval, kMaxReconciliationInterval)) {
       const TimePoint start = GetNow();
@@ -331,6 +342,7 @@ class ArchiveServer final : public Service {
     }
   }
 
+  const NodeId node_;
   Network& network_;
   std::unique_ptr<VolumeStore> store_;
   ShardRouter router_;
