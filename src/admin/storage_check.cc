@@ -102,6 +102,7 @@ class ShardComparison {
     StoredCursor cursor;
     const StorageItem* next_item = nullptr;
     bool has_failed = false;
+    bool is_gone = false;           // It has failed, and the cluster does not count on it.
     std::vector<Suspect> suspects;  // In id order.
   };
 
@@ -111,8 +112,13 @@ class ShardComparison {
   }
 
   void FailNode(NodeState& node, const Status& error) {
-    context_.AddError(
-        fmt::format("cannot scan {}: {}", context_.GetNodeName(node.id), pb::ErrorCode_Name(error.code())));
+    // A drained node may be stopped before its removal.
+    if (HoldsData(context_.GetMap(), node.id) || FindNode(context_.GetMap(), node.id)->state() == pb::NODE_ACTIVE) {
+      context_.AddError(
+          fmt::format("cannot scan {}: {}", context_.GetNodeName(node.id), pb::ErrorCode_Name(error.code())));
+    } else {
+      node.is_gone = true;
+    }
     node.has_failed = true;
     node.next_item = nullptr;
     node.suspects.clear();
@@ -120,7 +126,8 @@ class ShardComparison {
 
   Task<Status> MatchItem(const StorageItem& item) {
     for (NodeId node : item.nodes) {
-      if (std::ranges::count(nodes_, node, &NodeState::id) != 0) continue;
+      const auto state = std::ranges::find(nodes_, node, &NodeState::id);
+      if (state != nodes_.end() && !state->is_gone) continue;
       ++counts_.missing;
       context_.AddDetail(fmt::format("{} is on node {}, which does not exist", inventory_.FormatId(item.id), node),
                          std::get<0>(item.id));
