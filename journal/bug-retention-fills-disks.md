@@ -1,15 +1,14 @@
 # After a restore, retained chunks filled the data disks
 
-**Found by** a model's independent test of backups. Open.
+**Found by** a model's independent test of backups. Partly open.
 
 **Symptom.** For `purge_delay` after a restore, deleting or releasing an earlier file frees no disk space. The policy did not count those bytes, so
 writers got `ENOSPC` for the rest of that time, although releasing later files would have made space.
 
-**Attempt.** Retained chunks count toward the watermarks. Counting them alone would release every earlier file without freeing a byte, so the policy passes
+**Fix.** Retained chunks count toward the watermarks. Counting them alone would release every earlier file without freeing a byte, so the policy passes
 over files whose chunks precede the generation, unless the usage itself is above the high watermark.
 
-**What remains.** The test of that attempt still gets `ENOSPC`, and the cause is not established. The stored bytes reach the policy up to 5 s late, and
-not in a leader's first 3 s, so a fast writer may be refused before the shard knows of the shortage. In any case, later files share the space that was free at the restore, and a file that is larger than that fails.
+**What remains.** Later files share the space that was free at the restore, and a file that is larger than that fails.
 
 | Option | Why not |
 | --- | --- |
@@ -22,4 +21,4 @@ An operator who has checked the restore can end the retention early, with a lowe
 **Cost.** During the retention, a scan reads the layout of each candidate.
 
 **Tests.** `test_restore_without_records.py`: `test_policy_releases_later_files_while_the_disks_retain_earlier_ones`, and
-`test_release_after_a_restore_makes_space_for_a_writer`, both expected failures.
+`test_release_after_a_restore_makes_space_for_a_writer` as an expected failure.

@@ -31,6 +31,7 @@ Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::s
   if (sessions_.GetSession(fid).GetWriteEpoch() == 0) FIRN_CO_RETURN_IF_ERROR(co_await RefreshEpoch(fid));
   while (true) {
     Result<ChunkId> id = co_await Upload(fid, data, nonce ? *nonce : GetRandom());
+    if (!has_failed_for_space_) refusal_time_ = GetNow();
     has_failed_for_space_ = id.code() == pb::NO_SPACE;
     if (has_failed_for_space_ && co_await WaitForDiskSpace(fid, data->size(), space_deadline)) continue;
     if (id.ok() || !IsTransient(id.code())) co_return id;
@@ -94,8 +95,14 @@ Task<> ChunkUploader::PostponeFences() {
 // Polls the capacity, because a repeated write would send the data each time and leave it on any node that has space.
 Task<bool> ChunkUploader::WaitForDiskSpace(Fid fid, uint64_t byte_count, TimePoint deadline) {
   while (GetNow() < deadline) {
+    const TimePoint request_time = GetNow();
     const auto shard = co_await sessions_.GetRouter().Call(GetShard(fid), methods::kGetShardStatus, {}, deadline);
-    if (!shard.ok() || !shard->is_freeing_space()) break;
+    if (!shard.ok()) break;
+    // The policy learns of chunks that the usage does not count only from a measurement of the disks.
+    const bool may_be_outdated =
+        shard->has_disk_measurement_age_ms() && GetNow() < refusal_time_ + kSpaceTimeout &&
+        std::chrono::milliseconds(shard->disk_measurement_age_ms()) >= request_time - refusal_time_;
+    if (!shard->is_freeing_space() && !may_be_outdated) break;
     co_await Sleep(kSpaceRetryDelay);
     const auto capacity = co_await chunks_.GetCapacity(deadline);
     if (capacity.ok() && capacity->available_bytes >= byte_count) co_return true;

@@ -63,6 +63,7 @@ class ChunkUploader {
   uint64_t written_total_ = 0;
   uint64_t safe_total_ = UINT64_MAX;  // Up to this written_total_, the last check found enough space.
   bool has_failed_for_space_ = false;
+  TimePoint refusal_time_;  // Since when has_failed_for_space_ is set.
   TimePoint next_check_time_;
   TaskScope tasks_;
   TaskScope postponement_;

@@ -136,6 +136,21 @@ std::vector<NodeId> GetChunkSources(const pb::ClusterMap& map, const ChunkId& ch
   return sources;
 }
 
+std::map<NodeId, double> ComputeChunkShares(const pb::ClusterMap& map) {
+  const pb::NodeSet& placement = *map.chunk_placements().rbegin();
+  const std::vector<NodeId> nodes(placement.nodes().begin(), placement.nodes().end());
+  std::map<NodeId, double> shares;
+  if (std::ranges::all_of(nodes, [&](NodeId node) { return CountDomainConflicts(map, node, nodes) == 0; })) {
+    const auto node_count = static_cast<double>(std::max(nodes.size(), kReplicaCount));
+    for (const NodeId node : nodes) shares[node] = kReplicaCount / node_count;
+    return shares;
+  }
+  for (uint64_t group = 0; group < kPlacementGroupCount; ++group) {
+    for (const NodeId node : PlaceChunk(map, placement, {.nonce = group})) shares[node] += 1.0 / kPlacementGroupCount;
+  }
+  return shares;
+}
+
 std::vector<NodeId> GetArchiveSources(const pb::ClusterMap& map) {
   std::vector<NodeId> nodes(map.archive_nodes().begin(), map.archive_nodes().end());
   nodes.insert(nodes.end(), map.leaving_archive_nodes().begin(), map.leaving_archive_nodes().end());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -57,6 +58,9 @@ std::vector<NodeId> GetChunkReplicas(const pb::ClusterMap& map, const ChunkId& c
 
 // GetChunkReplicas, followed by the nodes that may still have `chunk` from an earlier placement.
 std::vector<NodeId> GetChunkSources(const pb::ClusterMap& map, const ChunkId& chunk);
+
+// For each data node of the newest placement, the fraction of all chunks that it has a replica of.
+std::map<NodeId, double> ComputeChunkShares(const pb::ClusterMap& map);
 
 // The archive nodes in use, and those whose copies are still being rebuilt.
 std::vector<NodeId> GetArchiveSources(const pb::ClusterMap& map);

@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "cluster/chunk_shares.h"
 #include "cluster/map_client.h"
 #include "cluster/placement.h"
 #include "common/extents.h"
@@ -101,20 +102,27 @@ class ReplicatedChunkClient final : public ChunkClient {
   }
 
   Task<Result<Capacity>> GetCapacity(TimePoint deadline) override {
-    const auto nodes = maps_.GetMap().chunk_placements().rbegin()->nodes();
+    const std::map<NodeId, double> shares = shares_.GetShares(maps_.GetMap());
     const pb::Empty request;
     std::vector<Task<Result<pb::DataNodeStatus>>> calls;
-    calls.reserve(nodes.size());
-    for (NodeId node : nodes) {
+    calls.reserve(shares.size());
+    for (const auto& [node, share] : shares) {
       calls.push_back(CallNode(network_, {node}, methods::kGetDataNodeStatus, request,
                                std::min(kStatusTimeout, deadline - GetNow())));
     }
     Capacity capacity;
-    for (const Result<pb::DataNodeStatus>& status : co_await WhenAll(std::move(calls))) {
+    std::vector<uint64_t> limits;  // For each node, the bytes of new chunks that fill it.
+    const std::vector<Result<pb::DataNodeStatus>> statuses = co_await WhenAll(std::move(calls));
+    for (auto next_status = statuses.begin(); const auto& [node, share] : shares) {
+      const Result<pb::DataNodeStatus>& status = *next_status++;
       if (!status.ok()) continue;
-      capacity.total_bytes += status->total_bytes() / std::min<size_t>(nodes.size(), kReplicaCount);
-      capacity.available_bytes += status->available_bytes() / std::min<size_t>(nodes.size(), kReplicaCount);
+      capacity.total_bytes += status->total_bytes() / std::min(shares.size(), kReplicaCount);
+      capacity.available_bytes += status->available_bytes() / std::min(shares.size(), kReplicaCount);
+      limits.push_back(static_cast<uint64_t>(static_cast<double>(status->available_bytes()) / share));
     }
+    // A chunk is refused once two of its replicas are.
+    std::ranges::sort(limits);
+    if (limits.size() > 1) capacity.available_bytes = std::min(capacity.available_bytes, limits[1]);
     if (capacity.total_bytes == 0) co_return Status(pb::UNAVAILABLE, "no data node answered");
     co_return capacity;
   }
@@ -144,6 +152,7 @@ class ReplicatedChunkClient final : public ChunkClient {
 
   Network& network_;
   MapClient maps_;
+  ChunkShareCache shares_;
   SuspectList suspects_;
   ReplicaReader reader_;
   ReplicaWriter writer_;

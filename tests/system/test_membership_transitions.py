@@ -3,7 +3,7 @@
 import pytest
 
 from support.files import KIB, MIB, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import run_operator_command
 from support.small_disks import move_to_small_disks
 from support.waiting import wait_until
@@ -19,14 +19,12 @@ def write_beyond_one_disk(cluster):
         cluster.run_firn("hsm", "archive", "--wait", path)
 
 
-@expect_failure("a drained data node counts for the capacity, so the disks fill up", strict=False, raises=OSError)
 @pytest.mark.cluster_options(data_nodes=4, archive_quiet_time="1s", archive_seek_time="50ms")
 def test_policy_frees_space_beside_a_drained_data_node(cluster):
     run_operator_command(cluster, "node", "drain", "data-3", "--wait")
     write_beyond_one_disk(cluster)
 
 
-@expect_failure("safe-to-stop accepts the first archive node before the second one has its copies", strict=False)
 @pytest.mark.cluster_options(archive_nodes=1)
 def test_first_archive_node_is_safe_to_stop_only_after_its_copies_are_duplicated(cluster):
     cluster.create_released_file("file", 100 * KIB)
@@ -41,7 +39,6 @@ def test_first_archive_node_is_safe_to_stop_only_after_its_copies_are_duplicated
     cluster.run_firn("hsm", "restore", "--wait", cluster.mounts[0] / "file", timeout=15)
 
 
-@expect_failure("the capacity ignores uneven failure domains, so the disks fill up", strict=False, raises=OSError)
 @pytest.mark.cluster_options(data_nodes=3, archive_quiet_time="1s", archive_seek_time="50ms")
 def test_policy_frees_space_with_uneven_failure_domains(cluster):
     initial_nodes = cluster.list_processes("data")
@@ -51,3 +48,15 @@ def test_policy_frees_space_with_uneven_failure_domains(cluster):
         run_operator_command(cluster, "node", "drain", node.name, "--wait")
         run_operator_command(cluster, "node", "remove", node.name)
     write_beyond_one_disk(cluster)
+
+
+@pytest.mark.parametrize("role", ["data", "archive"])
+@pytest.mark.cluster_options(data_nodes=4, archive_nodes=3)
+def test_fsck_passes_without_a_drained_node(cluster, role):
+    cluster.create_released_file("released", 100 * KIB)
+    write_file(cluster.mounts[0] / "resident", 100 * KIB)
+    run_operator_command(cluster, "node", "drain", f"{role}-0", "--wait")
+
+    cluster.kill(cluster.get_process(f"{role}-0"))
+
+    cluster.run_firn("fsck", cluster.mounts[0])

@@ -87,7 +87,6 @@ def test_release_after_a_restore_makes_space_for_a_writer(cluster):
     assert_same_bytes((cluster.mounts[0] / "later").read_bytes(), content)
 
 
-@expect_failure("after a restore, a fast writer fills the disks beside retained chunks", strict=False, raises=OSError)
 @small_cluster
 @pytest.mark.cluster_options(movers=1, archive_quiet_time="1s", archive_seek_time="50ms")
 def test_policy_releases_later_files_while_the_disks_retain_earlier_ones(cluster):

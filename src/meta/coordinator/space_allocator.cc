@@ -57,7 +57,7 @@ void SpaceAllocator::HandleCapacityReport(const pb::CapacityReport& report, Time
   if (!is_retaining_) used_bytes = std::max(peak_used_bytes_, previous_peak_used_bytes_);
   uncounted_bytes_ =
       SubtractOrZero(static_cast<uint64_t>(scale * static_cast<double>(report.stored_bytes())), used_bytes);
-  uncounted_expiry_ = now + kCapacityReportLifetime;
+  measurement_time_ = now - std::chrono::milliseconds(report.age_ms());
 }
 
 Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, uint32_t shard_count, TimePoint now) {
@@ -85,7 +85,8 @@ Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, 
   const uint64_t used_bytes = directive.other_used_bytes() + shard.report.used_bytes();
   peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes);
   // They start releases and slow down writers. They refuse no restore, because many are garbage that is about to go.
-  if (now >= uncounted_expiry_) uncounted_bytes_ = 0;
+  if (!measurement_time_ || now >= *measurement_time_ + kCapacityReportLifetime) uncounted_bytes_ = 0;
+  if (measurement_time_) directive.set_disk_measurement_age_ms(ToMilliseconds(now - *measurement_time_));
   directive.set_other_used_bytes(directive.other_used_bytes() + uncounted_bytes_);
   const Shard* first_waiter = FindFirstWaiter();
   const uint64_t demand_bytes = used_bytes + uncounted_bytes_ + refused_write_bytes +

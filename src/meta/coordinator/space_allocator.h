@@ -60,7 +60,7 @@ class SpaceAllocator {
   uint64_t measured_capacity_ = 0;
   // What the disks hold beyond the usage, such as overwritten parts of chunks, scaled to a lower configured capacity.
   uint64_t uncounted_bytes_ = 0;
-  TimePoint uncounted_expiry_;
+  std::optional<TimePoint> measurement_time_;
   bool is_retaining_ = false;
   uint32_t shard_count_ = 1;
   std::map<ShardId, Shard> shards_;

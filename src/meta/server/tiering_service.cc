@@ -128,6 +128,10 @@ void TieringService::ReportStatus(pb::ShardStatus& status) const {
   // While the usage rises, more of them may be about to be committed and reported.
   const bool may_reclaim = is_nearly_full || GetNow() < std::max(reclamation_end_, growth_end_);
   status.set_is_freeing_space(GetCapacity() != 0 && CanFreeSpace() && may_reclaim);
+  if (CanFreeSpace()) {
+    status.set_disk_measurement_age_ms(disk_measurement_time_ ? ToMilliseconds(GetNow() - *disk_measurement_time_)
+                                                              : UINT32_MAX);
+  }
 }
 
 Task<> TieringService::Run() {
@@ -139,11 +143,14 @@ Task<> TieringService::Run() {
     co_await coordinator_.UpdateSuspendedRestores(directive_.is_above_high_watermark());
     pb::SpaceReport report = BuildReport();
     std::vector<PolicyKey> candidates = directive_.is_reclaiming() ? AddCandidates(report) : std::vector<PolicyKey>();
+    const TimePoint report_time = GetNow();
     Result<pb::SpaceDirective> directive =
         co_await core_.GetRouter().Call(kSchedulerShard, methods::kReportSpace, report, GetNow() + kReportTimeout);
     if (directive.ok()) {
       directive_ = *std::move(directive);
       if (directive_.capacity() != 0) answered_report_ = report_count_;
+      if (directive_.has_disk_measurement_age_ms())
+        disk_measurement_time_ = report_time - std::chrono::milliseconds(directive_.disk_measurement_age_ms());
       if (directive_.is_reclaiming()) reclamation_end_ = GetNow() + kChunkRemovalTime;
       const uint64_t total_used_bytes = directive_.other_used_bytes() + report.used_bytes();
       if (std::exchange(total_used_bytes_, total_used_bytes) < total_used_bytes)

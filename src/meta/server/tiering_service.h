@@ -88,6 +88,7 @@ class TieringService {
   TimePoint reclamation_end_;      // Of the last reclamation, including the time that the data nodes take.
   uint64_t total_used_bytes_ = 0;  // Of all shards, at the last directive.
   TimePoint growth_end_;           // Shortly after that has last risen.
+  std::optional<TimePoint> disk_measurement_time_;
   uint64_t refused_write_bytes_ = 0;
   TimePoint refusal_expiry_;  // Until then, refused_write_bytes_ is reported.
   // No key of the queue has a lower time, except those of blocked files. Scans start here, and so do not pass the same
