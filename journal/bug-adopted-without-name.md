@@ -7,10 +7,10 @@ import that was moved to another shard's directory before its volume was retired
 
 **Cause.** A stub has no name. The search for one ran only for imports, only on the inode's shard, and only for existing files.
 
-**Fix.** The writer of a copy, a mover or an archive node, searches the file's directory on whichever shard has it (`NameSearch`). The search has no
-time limit any more. The record of a deleted import's object points to the deletion record, which has the name and the attributes.
+**Fix.** The file's directory is searched on whichever shard has it (`NameSearch`): by the coordinator when it grants an archive, or by the archive node that
+copies an import. The first attempt let the mover search, which the simulator refused as a call into the namespace. The record of a deleted import's object points to the deletion record, which has the name and the attributes.
 
 **Cost.** One scan of a directory for each batch with such a file. The repair or retirement of an imported copy also needs the shard of its
-directory. A mover waits 5 s for that shard, and then writes the copy without a name. An import that 0.2.0 has deleted still gets no header.
+directory. The coordinator searches for 2 s, and then the copy gets no name. An import that 0.2.0 has deleted still gets no header.
 
 **Test.** `test_adopted_names.py`

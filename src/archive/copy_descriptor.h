@@ -27,6 +27,6 @@ namespace firn::methods {
 inline constexpr Method<pb::DescribeObjectsRequest, pb::DescribeObjectsResponse> kDescribeObjects{
     237, "DescribeObjects", kArchiveRole};
 inline constexpr Method<pb::SearchDirectoryRequest, pb::SearchDirectoryResponse> kSearchDirectory{
-    238, "SearchDirectory", kArchiveRole};
+    238, "SearchDirectory", kArchiveRole | kMetaRole};
 
 }  // namespace firn::methods

@@ -36,7 +36,7 @@ Task<Result<Descriptors>> DescribeImports(ShardRouter& router, std::span<const C
       const pb::CopyDescriptor& descriptor = response->descriptors().at(index);
       if (descriptor.name().empty()) search.AddFile(descriptor.parent(), response->owner_fids(index));
     }
-    if (const Status status = co_await search.Run(router, kRequestTimeout); !status.ok())
+    if (const Status status = co_await search.Run(router, kNoDeadline); !status.ok())
       co_return Status(pb::UNAVAILABLE, status.ToString());
     for (int index = 0; index < response->owner_fids_size(); ++index) {
       pb::CopyDescriptor descriptor = response->descriptors(index);

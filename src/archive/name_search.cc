@@ -1,5 +1,7 @@
 #include "archive/name_search.h"
 
+#include <algorithm>
+
 #include "archive/copy_descriptor.h"
 
 namespace firn {
@@ -8,11 +10,11 @@ void NameSearch::AddFile(Fid directory, Fid fid) {
   if (directory != 0) fids_by_directory_[directory].insert(fid);
 }
 
-Task<Status> NameSearch::Run(ShardRouter& router, Duration call_timeout) {
+Task<Status> NameSearch::Run(ShardRouter& router, TimePoint deadline) {
   std::map<ShardId, Status> failures;
   for (const auto& [directory, fids] : fids_by_directory_) {
     if (failures.contains(GetShard(directory))) continue;
-    Status status = co_await SearchDirectory(router, call_timeout, directory, fids);
+    Status status = co_await SearchDirectory(router, deadline, directory, fids);
     if (!status.ok()) failures[GetShard(directory)] = std::move(status);
   }
   co_return failures.empty() ? Status() : failures.begin()->second;
@@ -20,14 +22,13 @@ Task<Status> NameSearch::Run(ShardRouter& router, Duration call_timeout) {
 
 std::string NameSearch::GetName(Fid fid) const { return names_.contains(fid) ? names_.at(fid) : std::string(); }
 
-Task<Status> NameSearch::SearchDirectory(ShardRouter& router, Duration call_timeout, Fid directory,
-                                         std::set<Fid> fids) {
+Task<Status> NameSearch::SearchDirectory(ShardRouter& router, TimePoint deadline, Fid directory, std::set<Fid> fids) {
   pb::SearchDirectoryRequest request;
   request.set_directory(directory);
   do {
     request.mutable_fids()->Assign(fids.begin(), fids.end());
-    const Result<pb::SearchDirectoryResponse> page =
-        co_await router.Call(GetShard(directory), methods::kSearchDirectory, request, GetNow() + call_timeout);
+    const Result<pb::SearchDirectoryResponse> page = co_await router.Call(
+        GetShard(directory), methods::kSearchDirectory, request, std::min(deadline, GetNow() + kRequestTimeout));
     FIRN_CO_RETURN_IF_ERROR(page);
     for (const pb::DirectoryEntry& entry : page->entries()) {
       names_.try_emplace(entry.fid(), entry.name());

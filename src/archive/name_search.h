@@ -14,14 +14,14 @@ class NameSearch {
   // Ignores a `directory` of 0.
   void AddFile(Fid directory, Fid fid);
 
-  // Fails if a shard does not answer within `call_timeout`, after it has searched on the others.
-  Task<Status> Run(ShardRouter& router, Duration call_timeout);
+  // Fails if a shard does not answer, after it has searched on the others, or at `deadline`.
+  Task<Status> Run(ShardRouter& router, TimePoint deadline);
 
   // Empty if it was not found.
   std::string GetName(Fid fid) const;
 
  private:
-  Task<Status> SearchDirectory(ShardRouter& router, Duration call_timeout, Fid directory, std::set<Fid> fids);
+  Task<Status> SearchDirectory(ShardRouter& router, TimePoint deadline, Fid directory, std::set<Fid> fids);
 
   std::map<Fid, std::set<Fid>> fids_by_directory_;
   std::map<Fid, std::string> names_;

@@ -6,6 +6,7 @@
 
 #include "backup/reconcile.h"
 #include "meta/recovery/methods.h"
+#include "meta/recovery/path_restrictions.h"
 
 namespace firn::backup {
 namespace {
@@ -80,16 +81,18 @@ class FindingResolver {
     request.set_includes_directories(!has_directories_);
     for (const auto& [fid, loses_names] : searched_files_) request.add_fids(fid);
     do {
-      const Result<pb::FindNamesResponse> page =
-          co_await context_.CallShard(shard, methods::kFindRecoveredNames, request);
+      Result<pb::FindNamesResponse> page = co_await context_.CallShard(shard, methods::kFindRecoveredNames, request);
       FIRN_CO_RETURN_IF_ERROR(page);
+      FIRN_CO_RETURN_IF_ERROR(co_await AddRestrictions(*page->mutable_file_names()));
       for (const pb::RecoveryName& name : page->directory_names())
         directories_[name.fid()] = {name.parent(), name.name()};
       std::map<ShardId, Reconcile> records;
       Reconcile removal;
       for (const pb::RecoveryName& name : page->file_names()) {
-        *records[GetShard(name.fid())].add_recorded_names() = name;
-        if (searched_files_.at(name.fid())) *removal.add_removed_names() = name;
+        pb::RecoveryName& recorded_name = *records[GetShard(name.fid())].add_recorded_names() = name;
+        if (!searched_files_.at(name.fid())) continue;
+        recorded_name.clear_path_restrictions();
+        *removal.add_removed_names() = recorded_name;
       }
       // A repeat of the restore could not report a name that is removed and not recorded.
       for (auto& [file_shard, record] : records)
@@ -128,6 +131,7 @@ class FindingResolver {
         }
       }
     }
+    FIRN_CO_RETURN_IF_ERROR(co_await AddRestrictions(*own.mutable_linked_names()));
     std::map<Fid, std::string> lost_found_paths;
     if (!lost_found.lost_found_names().empty()) {
       const Result<pb::RecoveryResult> result = co_await run_.Reconcile(kFirstShard, std::move(lost_found));
@@ -144,6 +148,22 @@ class FindingResolver {
     FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(shard, std::move(own)));
     context_.AddProgress(findings.size());
     co_return Status();
+  }
+
+  Task<Status> AddRestrictions(google::protobuf::RepeatedPtrField<pb::RecoveryName>& names) {
+    std::set<Fid> parents;
+    for (const pb::RecoveryName& name : names) parents.insert(name.parent());
+    meta::PathRestrictionReader paths(std::bind_front(&FindingResolver::DescribeDirectories, this));
+    FIRN_CO_RETURN_IF_ERROR(co_await paths.ReadPaths(std::move(parents)));
+    for (pb::RecoveryName& name : names)
+      *name.mutable_path_restrictions() = paths.FindRestrictions(name.parent()).value_or(pb::PathRestrictions());
+    co_return Status();
+  }
+
+  Task<Result<pb::DescribeDirectoriesResponse>> DescribeDirectories(ShardId shard,
+                                                                    pb::DescribeDirectoriesRequest request) {
+    request.set_is_for_recovery(true);
+    co_return co_await context_.CallShard(shard, methods::kDescribeDirectories, request);
   }
 
   std::string GetPath(const Finding& finding) const {

@@ -33,6 +33,7 @@ ClaimedFile::ClaimedFile(JobContext context, std::shared_ptr<ActiveClaim> claim)
   descriptor_.set_size(archive.attributes().size());
   descriptor_.set_parent(archive.parent());
   descriptor_.set_name(archive.name());
+  if (archive.has_path_restrictions()) *descriptor_.mutable_path_restrictions() = archive.path_restrictions();
 }
 
 // A compaction keeps the content, so bytes that were in a hole at any time of the attempt are zeros.

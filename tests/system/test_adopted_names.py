@@ -6,7 +6,7 @@ import pytest
 
 from support.files import KIB, create_directories, list_regular_files
 from support.manifest import format_manifest, run_import, write_volumes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import wait_until
 from test_backup import create_backup, destroy_metadata, restore_backup
 
@@ -20,7 +20,6 @@ def retire_volumes_and_restore(cluster):
     restore_backup(cluster)
 
 
-@expect_failure("a released file is truncated and archived by the policy; a restore adopts it without its name")
 @pytest.mark.cluster_options(shards=1, archive_quiet_time="1s")
 def test_file_that_is_truncated_after_its_release_is_adopted_under_its_name(cluster):
     path = cluster.mounts[0] / "file"
@@ -59,3 +58,18 @@ def test_deleted_file_of_a_retired_volume_is_adopted_with_its_owner(cluster):
 
     assert list_regular_files(cluster.mounts[0]) == [path]
     assert path.stat().st_uid == owner
+
+
+@pytest.mark.cluster_options(shards=1)
+def test_adopted_file_inherits_norelease_from_its_directory(cluster):
+    path = cluster.mounts[0] / "directory/file"
+    path.parent.mkdir()
+    cluster.run_firn("hsm", "set", "--norelease", path.parent)
+    create_backup(cluster)
+    path.write_bytes(bytes(100 * KIB))
+    cluster.run_firn("hsm", "archive", "--wait", path)
+    destroy_metadata(cluster)
+
+    restore_backup(cluster)
+
+    assert "norelease" in cluster.run_firn("hsm", "flags", path).stdout

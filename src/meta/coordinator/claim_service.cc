@@ -5,6 +5,7 @@
 #include "cluster/hsm_methods.h"
 #include "meta/batch_size.h"
 #include "meta/coordinator/execute.h"
+#include "meta/coordinator/object_descriptions.h"
 #include "meta/state/layout.h"
 
 namespace firn::meta::hsm {
@@ -18,6 +19,7 @@ constexpr Duration kMinReportInterval = 10ms;
 constexpr Duration kMaxReportInterval = 1s;
 constexpr Duration kTimerResolution = 100ms;
 constexpr Duration kMaxCompletionDuration = 1s;  // Below the timeout of a mover's call.
+constexpr Duration kMaxClaimDuration = 2s;       // The same.
 
 }  // namespace
 
@@ -50,10 +52,12 @@ Task<Result<pb::ClaimResponse>> ClaimService::ClaimRestores(NodeId mover, const 
 }
 
 Task<Result<pb::ClaimResponse>> ClaimService::ClaimArchives(NodeId mover, const pb::ClaimArchivesRequest& request) {
+  const TimePoint deadline = GetNow() + kMaxClaimDuration;
   pb::ClaimCommand claim;
   index_.TakeArchives(request, claim);
   Result<pb::ClaimResponse> response = co_await ExecuteClaim(mover, std::move(claim));
   FIRN_CO_RETURN_IF_ERROR(response);
+  co_await DescribeClaims(context_, *response, deadline);
   // If the content has changed since the entry, the attempt has ended and its completion will be ignored.
   for (pb::Claim& granted : *response->mutable_claims()) {
     const std::optional<pb::Inode> inode = context_.GetState().GetInode(granted.attempt().fid());

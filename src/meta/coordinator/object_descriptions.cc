@@ -2,8 +2,13 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
+#include "archive/name_search.h"
+#include "io/task_scope.h"
 #include "meta/batch_size.h"
 #include "meta/hsm/detached_objects.h"
+#include "meta/recovery/path_restrictions.h"
 #include "meta/state/deletions.h"
 
 namespace firn::meta::hsm {
@@ -12,6 +17,7 @@ namespace {
 // These limit a search's share of the leader's time.
 constexpr int kEntriesPerPage = 2048;
 constexpr Duration kPagePause = 1ms;
+constexpr Duration kPathTimeout = 3s;  // Below the timeout of an archive node's call.
 
 void AddDescriptor(const pb::ObjectId& id, const pb::Inode& inode, Fid parent, const std::string& name,
                    pb::DescribeObjectsResponse& response) {
@@ -40,7 +46,46 @@ Task<Result<pb::DescribeObjectsResponse>> DescribeObjects(LeaderContext& context
         AddDescriptor(id, record->inode(), deletion.parent(), deletion.name(), response);
     }
   }
+  std::set<Fid> parents;
+  for (const pb::CopyDescriptor& descriptor : response.descriptors()) parents.insert(descriptor.parent());
+  PathRestrictionReader paths(context.GetRouter(), GetNow() + kPathTimeout);
+  if (const Status status = co_await paths.ReadPaths(std::move(parents)); !status.ok())
+    co_return Status(pb::UNAVAILABLE, status.ToString());
+  for (pb::CopyDescriptor& descriptor : *response.mutable_descriptors()) {
+    if (const auto restrictions = paths.FindRestrictions(descriptor.parent()))
+      *descriptor.mutable_path_restrictions() = *restrictions;
+  }
   co_return response;
+}
+
+Task<> DescribeClaims(LeaderContext& context, pb::ClaimResponse& response, TimePoint deadline) {
+  NameSearch names;
+  std::set<Fid> parents;
+  for (pb::Claim& claim : *response.mutable_claims()) {
+    pb::Claim::Archive& archive = *claim.mutable_archive();
+    const std::shared_ptr<const pb::Inode> inode = context.GetState().GetSharedInode(claim.attempt().fid());
+    // The name may be missing, or be from a client and outdated. The list of a file with many links is incomplete.
+    if (inode && !inode->parents().empty() && std::ranges::count(inode->parents(), archive.parent()) == 0 &&
+        (archive.parent() == 0 || std::cmp_equal(inode->parents_size(), inode->attributes().link_count()))) {
+      archive.set_parent(inode->parents(0));
+      archive.clear_name();
+    }
+    parents.insert(archive.parent());
+    if (archive.name().empty()) names.AddFile(archive.parent(), claim.attempt().fid());
+  }
+  PathRestrictionReader paths(context.GetRouter(), deadline);
+  std::vector<Task<Status>> reads;
+  reads.push_back(paths.ReadPaths(std::move(parents)));
+  reads.push_back(names.Run(context.GetRouter(), deadline));
+  for (const Status& status : co_await WhenAll(std::move(reads))) {
+    if (!status.ok()) spdlog::warn("the headers of some copies lack a name or its restrictions: {}", status.ToString());
+  }
+  for (pb::Claim& claim : *response.mutable_claims()) {
+    pb::Claim::Archive& archive = *claim.mutable_archive();
+    if (archive.name().empty()) archive.set_name(names.GetName(claim.attempt().fid()));
+    if (const auto restrictions = paths.FindRestrictions(archive.parent()))
+      *archive.mutable_path_restrictions() = *restrictions;
+  }
 }
 
 Task<Result<pb::SearchDirectoryResponse>> SearchDirectory(LeaderContext& context,

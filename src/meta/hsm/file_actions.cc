@@ -155,7 +155,6 @@ pb::Claim FileActions::StartAttempt(NodeId mover) {
     const pb::HsmFile& hint = inode_.tiering().name_hint();
     archive.set_parent(hint.parent() != 0 ? hint.parent() : action_.parent());
     archive.set_name(hint.parent() != 0 ? hint.name() : action_.name());
-    if (archive.parent() == 0 && !inode_.parents().empty()) archive.set_parent(inode_.parents(0));
     return claim;
   }
 

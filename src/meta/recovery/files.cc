@@ -6,6 +6,7 @@
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/file_actions.h"
 #include "meta/namespace/undelete.h"
+#include "meta/recovery/path_restrictions.h"
 #include "meta/recovery/recovery.h"
 #include "meta/state/archive_state.h"
 #include "meta/state/history.h"
@@ -103,6 +104,29 @@ void SetDescribedAttributes(const ShardState& state, const pb::CopyDescriptor& d
   attributes.set_mtime(descriptor.mtime());
 }
 
+// For a file that has got the content of `descriptor`, and has a finding.
+void RequireRestrictions(ShardState& state, Fid fid, const pb::CopyDescriptor& descriptor) {
+  std::optional<Finding> finding = GetFinding(state, fid);
+  if (!finding || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+  *finding->mutable_required_restrictions() =
+      descriptor.has_path_restrictions() ? descriptor.path_restrictions() : MakeUnsatisfiableRestrictions();
+  PutFinding(state, *finding);
+}
+
+// Leaves access to the owner alone if `name` is open to users whom the file's directories had kept out.
+void EnforceRestrictions(ShardState& state, const pb::RecoveryName& name) {
+  const Finding finding = GetFinding(state, name.fid()).value_or(Finding());
+  if (!name.has_path_restrictions() ||
+      std::ranges::includes(name.path_restrictions().hashes(), finding.required_restrictions().hashes())) {
+    return;
+  }
+  std::optional<pb::Inode> inode = GetNamedFile(state, name.fid());
+  if (!inode) return;
+  inode->mutable_attributes()->clear_access_acl();
+  inode->mutable_attributes()->set_mode(inode->attributes().mode() & (S_IFMT | S_IRWXU));
+  state.PutInode(*inode);
+}
+
 void AttachObject(ShardState& state, pb::Inode& inode, const pb::RecoveryCommand::Adoption& adoption) {
   hsm::RetireObject(state, inode);
   hsm::RemovePurgeRecord(state, adoption.object().id());
@@ -140,6 +164,7 @@ void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& a
   state.PutInode(inode);
   state.mutable_counters().set_files(state.header().counters().files() + 1);
   RecordAdoption(state, inode, descriptor.parent(), descriptor.name());
+  RequireRestrictions(state, attributes.fid(), descriptor);
 }
 
 // Orders the content of the copy against that of the file.
@@ -178,6 +203,7 @@ void UpdateKnownFile(ShardState& state, pb::Inode& inode, const pb::RecoveryComm
         state, inode,
         std::max(GetStoredVersion(descriptor.data_version()), GetStoredVersion(inode.attributes().data_version()) + 1));
     RecordFinding(state, inode, Finding::UPDATED);
+    RequireRestrictions(state, inode.attributes().fid(), descriptor);
   } else if (inode.attributes().is_released() || IsRollback(state)) {
     hsm::ReleaseContent(state, inode);  // Its extents lay on top of the earlier object, or their chunks are gone.
   }
@@ -320,6 +346,7 @@ void PutFinding(ShardState& state, const Finding& finding) {
 }
 
 void RecordFindingName(ShardState& state, const pb::RecoveryName& name) {
+  EnforceRestrictions(state, name);
   std::optional<Finding> finding = GetFinding(state, name.fid());
   if (!finding || finding->parent() != 0) return;
   finding->set_parent(name.parent());
@@ -341,11 +368,15 @@ void HandleRemovedNames(ShardState& state, Fid fid) {
 }
 
 void HandleAddedName(ShardState& state, const pb::RecoveryName& name) {
+  EnforceRestrictions(state, name);
   std::optional<pb::Inode> inode = GetNamedFile(state, name.fid());
   if (!inode) return;
   inode->clear_parents();
   inode->add_parents(name.parent());
   inode->mutable_attributes()->set_project(name.project());
+  // A file from a header has no flags, unlike an undeleted one. Its copy shows that it did not have HSM_NO_ARCHIVE.
+  if (GetFinding(state, name.fid()).value_or(Finding()).has_required_restrictions())
+    inode->set_hsm_flags(inode->hsm_flags() | (name.hsm_flags() & pb::HSM_NO_RELEASE));
   state.PutInode(*inode);
 }
 

@@ -24,5 +24,8 @@ inline constexpr Method<pb::ListFindingsRequest, pb::ListFindingsResponse> kList
                                                                                          kMetaRole};
 inline constexpr Method<pb::FindNamesRequest, pb::FindNamesResponse> kFindRecoveredNames{269, "FindRecoveredNames",
                                                                                          kMetaRole};
+// The other shards call it too. It takes no lock, and waits for no intent or lease.
+inline constexpr Method<pb::DescribeDirectoriesRequest, pb::DescribeDirectoriesResponse> kDescribeDirectories{
+    259, "DescribeDirectories", kMetaRole};
 
 }  // namespace firn::methods

@@ -80,6 +80,7 @@ pb::RecoveryName AddName(ShardState& state, pb::RecoveryName name) {
   if (entry && entry->fid() != name.fid()) return {};
   if (!entry) AddEntry(state, name.parent(), name.name(), name.fid(), S_IFREG);
   name.set_project(parent->attributes().project());
+  name.set_hsm_flags(parent->hsm_flags());
   return name;
 }
 

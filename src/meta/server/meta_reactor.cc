@@ -140,6 +140,7 @@ void MetaReactor::RegisterMethods() {
   recovery.Register(methods::kVerifyFiles, &RecoveryService::VerifyFiles);
   recovery.Register(methods::kListFindings, &RecoveryService::ListFindings);
   recovery.Register(methods::kFindRecoveredNames, &RecoveryService::FindNames);
+  recovery.Register(methods::kDescribeDirectories, &RecoveryService::DescribeDirectories);
 
   auto inspection = MakeDispatcher<InspectionService>(&Leader::inspection);
   inspection.Register(methods::kGetShardStatus, &InspectionService::GetShardStatus);

@@ -6,8 +6,10 @@
 
 #include "archive/archive_methods.h"
 #include "archive/imported_volume.h"
+#include "meta/batch_size.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
+#include "meta/recovery/path_restrictions.h"
 #include "meta/recovery/recovery.h"
 #include "meta/state/inode_encoding.h"
 #include "proto/undelete.pb.h"
@@ -260,6 +262,36 @@ Task<Result<pb::FindNamesResponse>> RecoveryService::FindNames(const CallContext
     name.set_fid(entry.fid());
     return true;
   });
+  co_return response;
+}
+
+Task<Result<pb::DescribeDirectoriesResponse>> RecoveryService::DescribeDirectories(
+    const CallContext& /*context*/, const pb::DescribeDirectoriesRequest& request) {
+  FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("fids", request.fids_size()));
+  FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
+  if (!request.is_for_recovery()) FIRN_CO_RETURN_IF_ERROR(core_.CheckHistory());
+  // A move across shards is acknowledged before this shard commits its intent.
+  std::map<Fid, Fid> new_parents;
+  for (const auto& [index, intent] : core_.GetIntents().GetIntents()) {
+    for (const pb::Step& step : intent.steps()) {
+      if (step.change_links().new_parent() != 0)
+        new_parents[step.change_links().fid()] = step.change_links().new_parent();
+    }
+  }
+  pb::DescribeDirectoriesResponse response;
+  std::set<Fid> visited_fids;
+  for (Fid fid : request.fids()) {
+    while (GetShard(fid) == core_.GetShardId() && visited_fids.insert(fid).second) {
+      const std::shared_ptr<const pb::Inode> inode = core_.GetState().GetSharedInode(fid);
+      if (!inode || !S_ISDIR(inode->attributes().mode())) break;
+      auto& directory = *response.add_directories();
+      directory.set_fid(fid);
+      if (const auto hash = ComputeRestrictionHash(inode->attributes())) directory.set_restriction_hash(*hash);
+      if (fid == kRootFid) break;
+      if (new_parents.contains(fid)) directory.add_parents(new_parents.at(fid));
+      directory.add_parents(fid = inode->attributes().parent());
+    }
+  }
   co_return response;
 }
 

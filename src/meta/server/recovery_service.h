@@ -21,6 +21,8 @@ class RecoveryService {
   Task<Result<pb::ListFindingsResponse>> ListFindings(const CallContext& context,
                                                       const pb::ListFindingsRequest& request);
   Task<Result<pb::FindNamesResponse>> FindNames(const CallContext& context, const pb::FindNamesRequest& request);
+  Task<Result<pb::DescribeDirectoriesResponse>> DescribeDirectories(const CallContext& context,
+                                                                    const pb::DescribeDirectoriesRequest& request);
 
  private:
   using Reconcile = pb::RecoveryCommand::Reconcile;
