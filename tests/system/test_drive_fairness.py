@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from support.files import KIB, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import wait_until
 
 FIRST_UID = 60200
@@ -23,7 +23,6 @@ pytestmark = [
     pytest.mark.timeout(240),
     pytest.mark.cluster_options(archive_drives=2, archive_seek_time="10ms", archive_volume_size="30MiB", shards=1),
 ]
-starves = expect_failure("among starved users the longest sweep goes first, so a small request waits for all of them")
 
 
 def request_as(cluster, uid, *arguments):
@@ -53,7 +52,7 @@ def start_bulk_restores(cluster, user_count):
         request_as(cluster, FIRST_UID + user_index, "restore", "-r", mount / str(user_index))
 
 
-@pytest.mark.parametrize("user_count", [2, pytest.param(6, marks=starves)])
+@pytest.mark.parametrize("user_count", [2, 6])
 def test_small_requests_get_a_drive_beside_bulk_restores(cluster, user_count):
     start_bulk_restores(cluster, user_count)
     directory = cluster.mounts[0] / "late"
