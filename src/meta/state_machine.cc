@@ -230,7 +230,7 @@ void ShardStateMachine::ApplyCommitWrite(pb::MutateCommand& command, pb::Command
   const pb::Credentials& caller = command.caller();
   const pb::CommitWrite& request = command.mutation().commit_write();
   const auto commit = [&](pb::Inode& inode) {
-    if (!RemoveOvertakenBytes(command, sessions_.GetClientId(command.session_id()), inode)) return pb::STALE;
+    if (!RemoveOvertakenBytes(state_, command, sessions_.GetClientId(command.session_id()), inode)) return pb::STALE;
     const ErrorCode error = CommitWrite(state_, caller, request, inode);
     if (error != pb::OK || !request.has_set_times()) return error;
     // The data never waits for an intent. The client sends the times again by themselves.

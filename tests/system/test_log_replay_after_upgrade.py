@@ -5,7 +5,7 @@ Commit 1342da0 wrote both stored clusters, and stopped with `firn cluster down`.
 
 import pytest
 
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.stored_cluster import STORED_CLUSTER_DIRECTORY, load_cluster
 from test_stored_formats import assert_digests, start_on_new_ports
 
@@ -19,11 +19,9 @@ def assert_stored_files_are_intact(cluster, name):
     cluster.assert_fsck_passes()
 
 
-@expect_failure("the log has a truncation of an empty file and a write; after an upgrade the file is empty")
 def test_write_after_a_logged_truncation_of_an_empty_file_survives_an_upgrade(stopped_cluster):
     assert_stored_files_are_intact(stopped_cluster, "version-3-logged-truncation")
 
 
-@expect_failure("the log has a fallocate, small writes and their compaction; after an upgrade the shard is halted")
 def test_logged_compaction_of_a_preallocated_file_survives_an_upgrade(stopped_cluster):
     assert_stored_files_are_intact(stopped_cluster, "version-3-logged-compaction")

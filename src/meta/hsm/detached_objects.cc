@@ -28,7 +28,7 @@ void DetachObject(ShardState& state, const pb::Inode& inode, const std::string& 
   pb::DetachedObject record;
   *record.mutable_object() = GetObject(inode);
   record.set_purge_clock_ns(state.header().purge_clock_ns());
-  if (record.object().id().action_id() == 0 && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+  if (record.object().id().action_id() == 0 && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
     record.set_deletion_key(deletion_key);
   state.Put(MakeDetachedObjectKey(record.object().id()), record.SerializeAsString());
 }

@@ -107,7 +107,7 @@ uint64_t FileActions::QueueRestore(uint32_t uid, bool has_blocked_reader) {
     // Until its node has rebuilt it, the missing copy of an adopted object has the other's volume. Claims and
     // rejections name only the volume, and would mistake one for the other.
     auto& locations = *action_.mutable_locations();
-    if (state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 && locations.size() > 1 &&
+    if (state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED && locations.size() > 1 &&
         locations[0].volume() == locations[1].volume()) {
       locations.RemoveLast();
     }
@@ -262,7 +262,7 @@ void FileActions::EndAll(ErrorCode error) {
     // Nothing else would release the steps of an unfinished swap. After IO_ERROR they may be all that is left.
     const bool is_partly_swapped = IsArchivedAndClean(inode_) && inode_.released_length() < inode_.attributes().size();
     if (is_partly_swapped && error != pb::IO_ERROR && error != pb::STALE &&
-        state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+        state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
       ReleaseContent(state_, inode_);
   }
   if (action_.archive_id() != 0) {

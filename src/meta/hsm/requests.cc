@@ -82,7 +82,7 @@ ErrorCode RequestRelease(ShardState& state, pb::Inode& inode, const pb::MutateCo
   if (inode.attributes().is_released()) {
     if (!IsArchivedAndClean(inode)) return pb::NOT_ARCHIVED;
     // Pins outlast a restore that has failed or was cancelled.
-    if (inode.attributes().action() == pb::ACTION_NONE || state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+    if (inode.attributes().action() == pb::ACTION_NONE || state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
       RequestUnpin(state, inode, pb::Credentials());
     return pb::OK;
   }

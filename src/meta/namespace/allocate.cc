@@ -24,7 +24,7 @@ ErrorCode Allocate(ShardState& state, const pb::Credentials& caller, const pb::A
   const bool is_append = !request.punch_hole() && attributes.size() != 0;
   if (does_grow) attributes.set_size(end);
   // A compaction must commit at the data_version that its copy chunks state.
-  if (does_grow && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3)
+  if (does_grow && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
     attributes.set_layout_generation(attributes.layout_generation() + 1);
   if (request.punch_hole() || does_grow) {
     RecordContentChange(state, caller, inode, is_append);

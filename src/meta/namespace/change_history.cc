@@ -63,7 +63,8 @@ void AddPart(pb::Extent extent, uint64_t begin, uint64_t end, pb::CommitWrite& c
 
 }  // namespace
 
-bool RemoveOvertakenBytes(pb::MutateCommand& command, uint64_t client_id, const pb::Inode& inode) {
+bool RemoveOvertakenBytes(const ShardState& state, pb::MutateCommand& command, uint64_t client_id,
+                          const pb::Inode& inode) {
   pb::CommitWrite& commit = *command.mutable_mutation()->mutable_commit_write();
   const uint64_t base_version = commit.base_data_version();
   if (!commit.has_base_data_version() || base_version == inode.attributes().data_version()) return true;
@@ -71,15 +72,15 @@ bool RemoveOvertakenBytes(pb::MutateCommand& command, uint64_t client_id, const 
   if (!EndsAtVersion(history, inode.attributes().data_version()) || base_version < history.start_data_version())
     return false;
   const bool is_ordered = commit.precedes_other_changes() && command.has_no_stale_readers();
+  const bool is_append = commit.is_append() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED;
   for (const Change& change : history.changes()) {
     const auto is_overtaken = [&](const pb::Extent& extent) {
       return std::max(extent.offset(), change.begin()) < std::min(extent.offset() + extent.length(), change.end());
     };
     if (change.client_id() == client_id || change.data_version() <= base_version) continue;
     // Only a truncation reaches an append, and only one to size 0 is known to have removed all of it.
-    if (commit.is_append() ? change.end() < kMaxFileSize : std::ranges::none_of(commit.extents(), is_overtaken))
-      continue;
-    if (commit.is_append() && change.begin() > 0) return false;
+    if (is_append ? change.end() < kMaxFileSize : std::ranges::none_of(commit.extents(), is_overtaken)) continue;
+    if (is_append && change.begin() > 0) return false;
     if (!is_ordered || !change.has_exact_since_version() || change.exact_since_version() < base_version) return false;
     commit.clear_unwritten_ranges();  // The file did end there.
     for (const pb::Extent& extent : std::exchange(*commit.mutable_extents(), {})) {

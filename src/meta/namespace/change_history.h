@@ -1,13 +1,14 @@
 #pragma once
 
-#include "proto/meta_state.pb.h"
+#include "meta/state/shard_state.h"
 
 // Keeps a commit of buffered writes from replacing what another client has stored since; see pb::ChangeHistory.
 namespace firn::meta {
 
 // Precedes the commit in `command`. Removes from it the bytes that other clients than `client_id` have replaced since
 // its base_data_version. Returns false if they may have changed a range of it in a way that does not allow that.
-bool RemoveOvertakenBytes(pb::MutateCommand& command, uint64_t client_id, const pb::Inode& inode);
+bool RemoveOvertakenBytes(const ShardState& state, pb::MutateCommand& command, uint64_t client_id,
+                          const pb::Inode& inode);
 
 // Follows a successful commit, truncation or allocation of `inode`, which had `old_size` and `old_data_version`.
 void UpdateChangeHistory(const pb::MutateCommand& command, uint64_t client_id, uint64_t old_size,

@@ -71,7 +71,8 @@ void RecordModification(const ShardState& state, const pb::Credentials& caller, 
 void RecordContentChange(ShardState& state, const pb::Credentials& caller, pb::Inode& inode, bool is_append,
                          std::optional<WallTime> write_time) {
   pb::Attributes& attributes = *inode.mutable_attributes();
-  AdvanceDataVersion(state.header(), is_append && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3, attributes);
+  AdvanceDataVersion(state.header(), is_append && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED,
+                     attributes);
   RecordModification(state, caller, attributes, write_time);
   ShortenReleasedRange(state, inode);
   hsm::HandleContentChange(state, inode);

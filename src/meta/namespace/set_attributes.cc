@@ -93,7 +93,7 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
   // A client whose session has ended may still buffer writes, and only a new version supersedes them. That version
   // would cost an archived file its copy.
   const bool may_supersede_writes =
-      has_other_writer || (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 &&
+      has_other_writer || (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED &&
                            (!attributes.is_archived() || attributes.is_dirty() || attributes.size() == 0));
   if (request.has_size() && (request.size() != attributes.size() || may_supersede_writes)) {
     Truncate(state, caller, request.size(), inode);

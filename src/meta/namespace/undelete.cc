@@ -171,7 +171,8 @@ void ApplyUndelete(ShardState& state, const pb::Step::UndeleteSource& undelete, 
   if (inode.hsm().has_object() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) {
     pb::UndeleteMark mark;
     mark.set_fid(fid);
-    *mark.mutable_object() = inode.hsm().object().id();
+    if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
+      *mark.mutable_object() = inode.hsm().object().id();
     mark.set_request(undelete.request().SerializeAsString());
     state.Put(MakeKey(Table::kUndeleteMark, fid), mark.SerializeAsString());
     state.effects().has_undelete_marks = true;

@@ -87,8 +87,9 @@ bool LacksAcl(const ShardState& state, const pb::CopyDescriptor& descriptor, con
   // A header of version 0.1.0 does not tell whether there was an ACL.
   if (!descriptor.has_access_acl_hash()) {
     // Such a copy precedes all backups. Without one, only the files of the root stay outside the private lost+found.
-    const bool may_be_exposed =
-        state.header().recovery().backup_id() == 0 && !IsRollback(state) && descriptor.parent() == kRootFid;
+    const bool may_be_exposed = state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED &&
+                                state.header().recovery().backup_id() == 0 && !IsRollback(state) &&
+                                descriptor.parent() == kRootFid;
     return descriptor.has_access_acl() || has_acl || may_be_exposed;
   }
   return descriptor.has_access_acl() && descriptor.access_acl_hash() != ComputeHash(attributes.access_acl());
@@ -107,7 +108,7 @@ void SetDescribedAttributes(const ShardState& state, const pb::CopyDescriptor& d
 // For a file that has got the content of `descriptor`, and has a finding.
 void RequireRestrictions(ShardState& state, Fid fid, const pb::CopyDescriptor& descriptor) {
   std::optional<Finding> finding = GetFinding(state, fid);
-  if (!finding || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return;
+  if (!finding || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) return;
   *finding->mutable_required_restrictions() =
       descriptor.has_path_restrictions() ? descriptor.path_restrictions() : MakeUnsatisfiableRestrictions();
   PutFinding(state, *finding);
@@ -305,7 +306,7 @@ void HandleLostChunks(ShardState& state, Fid fid) {
     hsm::ReleaseContent(state, *inode);
   } else if (inode->hsm().has_object() && !IsRollback(state)) {
     // With a new version, a further copy of this content would pass for the newest in a later restore.
-    const bool keeps_version = state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3;
+    const bool keeps_version = state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED;
     ReplaceContent(
         state, *inode,
         keeps_version ? inode->hsm().archived_data_version() : GetNextDataVersion(state.header(), inode->attributes()));

@@ -112,6 +112,7 @@ std::string RecordDeletion(ShardState& state, const pb::Step& change, pb::Inode&
   if (change.has_check_time() && GetShard(step.removed_parent()) == state.shard())
     record.set_name_sequence(
         std::min(sequence, (state.entry_index() & ~kEntryIndexMask) | (sequence & kEntryIndexMask)));
+  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) record.clear_name_sequence();
   if (attributes.xattr_version() != 0) *record.mutable_xattrs() = ReadXattrs(state, attributes);
   record.set_time(change.has_check_time() ? change.check_time() : state.entry_time());
   record.set_purge_clock_ns(state.header().purge_clock_ns());

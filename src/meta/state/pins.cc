@@ -80,9 +80,10 @@ pb::PinnedBytes ReadPinTotals(const ShardState& state) {
 
 bool AddPin(const ShardState& state, pb::Inode& inode, uint32_t uid, uint64_t duration_ms,
             const pb::PinLimits& limits) {
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) inode.mutable_tiering()->set_caps_pinned_size(true);
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
+    inode.mutable_tiering()->set_caps_pinned_size(true);
   const uint64_t size = GetCountedSize(inode);
-  if (size == 0 && state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return true;
+  if (size == 0 && state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) return true;
   const uint64_t end_ms = ToEpochMilliseconds(state.entry_time()) + duration_ms;
   auto& pins = *inode.mutable_tiering()->mutable_pins();
   if (const auto pin = std::ranges::find(pins, uid, &pb::Pin::uid); pin != pins.end()) {

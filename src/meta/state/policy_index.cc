@@ -50,7 +50,7 @@ void UpdateTieringState(const ShardState& state, const pb::Inode& previous, pb::
   if (IsArchivedAndClean(inode) && !has_action && !needs_archive) {
     tiering.clear_change_time_ms();
     // The next change may bring no name, or an outdated one.
-    if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) tiering.clear_name_hint();
+    if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) tiering.clear_name_hint();
   }
 }
 
@@ -114,7 +114,7 @@ void SetNameHint(pb::Inode& inode, Fid parent, std::string_view name) {
 
 void OfferNameHint(const ShardState& state, pb::Inode& inode, const pb::HsmFile& file) {
   const auto& parents = inode.parents();
-  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3 && file.parent() != 0) {
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED && file.parent() != 0) {
     const bool is_current = GetShard(file.parent()) == state.shard()
                                 ? state.GetEntry(file.parent(), file.name()).value_or(pb::DirectoryEntry()).fid() ==
                                       inode.attributes().fid()

@@ -20,7 +20,7 @@ bool DeferProjectExit(ShardState& state, pb::Inode& inode, Fid project) {
   const pb::Attributes& attributes = inode.attributes();
   const bool has_other_names = !S_ISDIR(attributes.mode()) && attributes.link_count() > 1;
   if (project != 0 || !has_other_names || !HasAllParents(inode)) return false;
-  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return false;
+  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) return false;
   inode.set_may_span_projects(true);
   QueueProjectReview(state, inode);
   return true;

@@ -29,14 +29,15 @@ void SetUnstoredAttributes(const pb::ShardHeader& header, Fid fid, pb::Inode& in
 }
 
 // Whether the loss of a change to this record would be visible to a user.
-bool IsVisibleRecord(std::string_view key) {
+bool IsVisibleRecord(std::string_view key, pb::CommandVersion version) {
   const auto table = static_cast<Table>(key.front());
   return table == Table::kInode || table == Table::kEntry || table == Table::kXattrs || table == Table::kQuota ||
-         table == Table::kIntent;
+         (table == Table::kIntent && version >= pb::COMMAND_VERSION_FORMAT_3_REVISED);
 }
 
 void UpdateReclamationIndex(ShardState& state, const pb::Attributes& previous, bool needs_reclamation) {
-  if (NeedsReclamation(previous) == needs_reclamation) return;
+  if (NeedsReclamation(previous) == needs_reclamation || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED)
+    return;
   std::string key = MakeKey(Table::kReclamation, previous.fid());
   needs_reclamation ? state.Put(std::move(key), "") : state.Delete(std::move(key));
 }
@@ -139,7 +140,7 @@ void ShardState::Write(std::string key, std::optional<std::string> value) {
     const Fid fid = GetKeyInteger(key, 0);
     if (DecodedInode& slot = GetDecodedInodeSlot(fid); slot.fid == fid) slot = {};
   }
-  if (entry_version_ >= pb::COMMAND_VERSION_FORMAT_3 && IsVisibleRecord(key)) mutable_header();
+  if (entry_version_ >= pb::COMMAND_VERSION_FORMAT_3 && IsVisibleRecord(key, entry_version_)) mutable_header();
   writes_.insert_or_assign(std::move(key), std::move(value));
 }
 
