@@ -16,4 +16,4 @@ for 5 s after it, allows fewer of the others, and also runs with pauses of 1.5 s
 
 **Cost.** None.
 
-**Test.** `test_caller_inspection.py::test_ordinary_calls_of_a_group_member_read_only_the_groups`.
+**Test.** `test_caller_inspection.py::test_ordinary_calls_of_a_group_member_read_only_the_groups` and `path_walk_timer_test.cc`.

@@ -14,7 +14,7 @@ A `read` on a writable descriptor fails and is restarted after the restore, as `
 | Option | Outcome |
 | --- | --- |
 | A direct-I/O handle for the hidden caller | Not built. Its second read at one offset gives `EINVAL`, because it may be io_uring's with offset -1 |
-| Let the page fill wait | Not built. A truncation would wait for the restore with the inode locked |
+| Let the page fill wait | A truncation would wait for the restore with the inode locked. `bug-hidden-page-faults.md` adds it, with a check for such calls |
 | `FOPEN_STREAM`, which has no position lock | Not built. It also forbids `lseek` and `pread` |
 
 **Failed attempts,** found by a model's test of the fix.
@@ -23,10 +23,10 @@ A `read` on a writable descriptor fails and is restarted after the restore, as `
   most programs repeat, and the restore's error if that fails.
 - Each queued `lseek` waited 2 s for its own probe, so a rename behind 24 of them took over 30 s. Those in front of one probe now share 6 s.
 
-**Still open.** A program that does not repeat its call after `EINTR` fails, as does a page fault. `read` and `lseek` send the same request, so of two
+**Still open.** `read` and `lseek` send the same request, so of two
 concurrent ones the mount cannot tell which holds the lock.
 
-**Cost.** If the restore takes over 5 s, a hidden caller's page fault gives SIGBUS, unless `restore_on_open` is set, and its `lseek` to the end takes 2 s.
+**Cost.** If the restore takes over 5 s, a hidden caller's `lseek` to the end takes 2 s.
 Without `ptrace`, the `write` still waits.
 
 **Test.** `test_kernel_lock_queues.py::test_hidden_caller_opens_released_file` and `test_hidden_caller_reads_released_file_after_long_restore`;

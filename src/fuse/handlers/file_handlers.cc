@@ -89,7 +89,8 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
                                    .is_direct = is_appending || (reads_released_data && !may_wait_before_read),
                                    .is_readable = access_mode != O_WRONLY,
                                    .is_writable = access_mode != O_RDONLY,
-                                   .has_direct_flag = (info.flags & O_DIRECT) != 0};
+                                   .has_direct_flag = (info.flags & O_DIRECT) != 0,
+                                   .defers_fills = may_wait_before_read && config_.restore_on_fault};
   files_[file.handle] = {.fid = file.attributes.fid(),
                          .cache = cache,
                          .was_released = was_released,
@@ -109,6 +110,9 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
   info.direct_io = cache.is_direct;
   const bool lacks_snapshots = access_mode == O_RDWR && mapped_pages_.RecordOpen(file.attributes.fid());
   info.keep_cache = *keeps_pages && !lacks_snapshots;
+  if (!info.keep_cache && cache.defers_fills && kind == ReplyKind::kLookup)
+    info.keep_cache = co_await page_cache_.DropPagesBeforeOpen(file.attributes.fid(), cache.open_version);
+  if (!info.keep_cache || kind != ReplyKind::kLookup) page_cache_.RecordPageWaiter(file.attributes.fid());
   co_return Status();
 }
 
@@ -187,7 +191,10 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
     const uint64_t size_bound = page_cache_.GetSizeBound(fid);
     Result<std::string> data = co_await ReadPages(request, file, offset, length);
     if (data.code() == pb::NOT_RESIDENT) {
-      if (!is_read_ahead && thread == 0) co_return co_await InterruptHiddenFill(request, file);
+      if (!is_read_ahead && thread == 0) {
+        if (co_await DeferHiddenFill(request, file, fill)) continue;
+        co_return;
+      }
       if (!is_read_ahead && !(config_.restore_on_fault && co_await faults_.Suspend(thread, file))) {
         spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", fid);
       }
@@ -292,11 +299,11 @@ void FileHandlers::SendReadReply(fuse_req_t handle, std::string data) {
 }
 
 // After EOPNOTSUPP the kernel copies through the page cache; ENOSYS would turn this request off for all files. A
-// released source is refused before its first byte, because cp falls back to read(2) only then.
+// released source whose fills cannot wait is refused before its first byte, because cp falls back to read(2) only then.
 Task<> FileHandlers::RefuseCopy(fuse_req_t handle, FileHandle source) {
   const OpenFile& state = files_.at(source);
   Request request(handle, "copy_file_range", state.fid);
-  if (!state.was_released) co_return request.ReplyErrno(EOPNOTSUPP);
+  if (!state.was_released || state.cache.defers_fills) co_return request.ReplyErrno(EOPNOTSUPP);
   const Status restore_error = faults_.GetRestoreError(request.GetThread(), source);
   if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
   const Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), state.fid);

@@ -10,6 +10,7 @@
 #include "fuse/handlers/inode_replier.h"
 #include "fuse/handlers/mapped_page_writer.h"
 #include "fuse/handlers/writeback_errors.h"
+#include "fuse/kernel/deferred_fills.h"
 #include "fuse/kernel/failed_fills.h"
 #include "runtime/worker_pool.h"
 
@@ -20,7 +21,8 @@ namespace firn {
 // A file that is released when it is opened for reading gets a direct-I/O handle, whose reads hold no kernel lock and
 // so may wait for a restore. A read of released data into the page cache starts the restore and fails at once, and
 // FaultSuspender turns that failure into a wait. Both rely on inspecting the caller. So a caller outside the mount's
-// PID namespace gets a cached handle, and its read waits in the GETATTR that precedes the page fill.
+// PID namespace gets a cached handle, and its read waits in the GETATTR that precedes the page fill. Its other page
+// fills wait as DeferredFills allows.
 class FileHandlers {
  public:
   FileHandlers(const ClusterConfig& config, Client& client, const NodeTable& nodes, PageCache& page_cache,
@@ -92,9 +94,10 @@ class FileHandlers {
     bool has_unsynced_write = false;  // Without O_DSYNC, since the last fsync.
     std::optional<IncompleteAppend> append;
     ThrottledCall throttled_call;
-    std::shared_ptr<TaskScope> restore_watcher;  // See InterruptHiddenFill.
-    FilePositionGuard position_guard;            // Only for direct I/O.
-    std::shared_ptr<RetryGuard> retry_guard;     // Null unless the handle has direct I/O.
+    std::shared_ptr<TaskScope> restore_watcher;  // See DeferHiddenFill.
+    bool has_interrupted_fill = false;
+    FilePositionGuard position_guard;         // Only for direct I/O.
+    std::shared_ptr<RetryGuard> retry_guard;  // Null unless the handle has direct I/O.
     // From this time on, a write that cannot be inspected checks whether another mount has extended the file.
     TimePoint append_check_time;
     bool uses_append_flag = false;
@@ -112,8 +115,9 @@ class FileHandlers {
   // Fails only if the restore does. Returns nothing if it has answered `request`.
   Task<std::optional<Status>> WaitAtOpen(Request& request, OpenedFile& file);
   Task<> FillPages(Request& request, FileHandle file, uint64_t offset, size_t length);
-  // For released data. A hidden caller cannot be stopped and restarted, so it gets EINTR and repeats its call itself.
-  Task<> InterruptHiddenFill(Request& request, FileHandle file);
+  // For released data. A hidden caller cannot be stopped and restarted, so its fill waits for the restore. If that
+  // must end early, the caller gets EINTR and repeats its call itself. Returns false if it has answered `request`.
+  Task<bool> DeferHiddenFill(Request& request, FileHandle file, PageCache::Fill fill);
   // As Client::Read, but it also times out for the sake of the calls that wait for the pages.
   Task<Result<std::string>> ReadPages(const Request& request, FileHandle file, uint64_t offset, size_t length);
   Task<> ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length);
@@ -170,6 +174,7 @@ class FileHandlers {
   // The running truncations of opens, during which the kernel lets writes run. No data version is known for those.
   absl::btree_multiset<Fid> truncated_fids_;
   FailedFills failed_fills_;
+  DeferredFills deferred_fills_{page_cache_};
   // For each running WatchAppends: the handle that has made the latest append.
   absl::flat_hash_map<Fid, FileHandle> appending_files_;
   // For each running FollowTruncation: whether its ResizeCall has yet to get the lock.

@@ -16,7 +16,7 @@ constexpr Duration kInspectionDelay = 100ms;
 // The delays of the writers that queue for one file add up.
 constexpr Duration kMaxThrottledQueueWait = 5s;
 
-// The page faults of a hidden caller cannot wait, so its open gives a short restore the time to end.
+// The page faults of a hidden caller cannot always wait, so its open gives a short restore the time to end.
 constexpr Duration kHiddenOpenTimeout = 5s;
 constexpr Duration kResidencyCheckInterval = 20s;  // Below the timeout of a session.
 constexpr Duration kResidencyCheckTimeout = 2s;    // It adds to a read's wait in an outage.
@@ -71,16 +71,26 @@ Task<std::optional<Status>> FileHandlers::WaitAtOpen(Request& request, OpenedFil
   co_return outcome->value_or(Status());
 }
 
-Task<> FileHandlers::InterruptHiddenFill(Request& request, FileHandle file) {
-  std::shared_ptr<TaskScope>& watcher = files_.at(file).restore_watcher;
-  if (!watcher) {
-    spdlog::warn("FID {:#x} is released, and a hidden caller's read into the page cache gets EINTR until its restore",
-                 files_.at(file).fid);
-    watcher = std::make_shared<TaskScope>();
-  }
+Task<bool> FileHandlers::DeferHiddenFill(Request& request, FileHandle file, PageCache::Fill fill) {
+  const Fid fid = files_.at(file).fid;
+  if (!files_.at(file).restore_watcher) files_.at(file).restore_watcher = std::make_shared<TaskScope>();
+  const std::shared_ptr<TaskScope> watcher = files_.at(file).restore_watcher;
   if (watcher->GetTaskCount() == 0) watcher->Spawn(faults_.WatchRestore(/*thread=*/0, file));
-  co_await Sleep(kHiddenFillDelay);
-  request.ReplyErrno(EINTR);
+  const bool may_wait = files_.at(file).cache.defers_fills && deferred_fills_.MayDeferFill(fid);
+  if (!may_wait || watcher->GetTaskCount() == 0) co_await Sleep(kHiddenFillDelay);
+  if (!may_wait) {
+    if (!std::exchange(files_.at(file).has_interrupted_fill, true))
+      spdlog::warn("FID {:#x} is released, and a hidden caller's page fill gets EINTR because it cannot wait", fid);
+    request.ReplyErrno(EINTR);
+    co_return false;
+  }
+  if (!co_await request.RunInterruptibly(deferred_fills_.WaitForRestore(fid, fill, watcher, request.GetInodeLocks()),
+                                         Request::Interruption::kAnySignal)) {
+    co_return false;
+  }
+  const Status restore_error = faults_.GetRestoreError(/*thread=*/0, file);
+  if (!restore_error.ok()) request.ReplyToDataRequest(restore_error);
+  co_return restore_error.ok();
 }
 
 // The kernel has no valid attributes of an open released file; see InodeReplier::GrantAttributes. lseek(2) sends the

@@ -32,6 +32,8 @@ constexpr Duration kMaxRenameWait = 6s;
 constexpr Duration kMaxWaitBeforeProbe = 1s;
 constexpr Duration kSharedProbeTimeout = 6s;
 constexpr Duration kMinProbeTimeout = 10ms;
+// Longer than a hidden lseek(2) on a released file holds the lock.
+constexpr Duration kBlockedHolderTimeout = 3s;
 
 }  // namespace
 
@@ -41,17 +43,21 @@ InodeLockMonitor::File& InodeLockMonitor::GetOrCreateFile(Fid fid) {
   return file;
 }
 
-void InodeLockMonitor::BeginRequest(Fid fid) {
+void InodeLockMonitor::BeginRequest(Fid fid, bool holds_inode_lock) {
   File& file = GetOrCreateFile(fid);
   if (file.IsIdle(kMinWait)) file.busy_start_time = GetNow();
   ++file.request_count;
+  file.inode_request_count += holds_inode_lock ? 1 : 0;
 }
 
-void InodeLockMonitor::EndRequest(Fid fid, pid_t thread) {
+void InodeLockMonitor::EndRequest(Fid fid, pid_t thread, bool holds_inode_lock) {
   File& file = files_.at(fid);
   --file.request_count;
   file.last_end_time = GetNow();
   file.last_thread = thread;
+  if (!holds_inode_lock) return;
+  --file.inode_request_count;
+  file.inode_request_end_time = GetNow();
 }
 
 LockContention InodeLockMonitor::GetContention(Fid fid) const {
@@ -67,8 +73,8 @@ Task<> InodeLockMonitor::WaitUntilOverdue(Fid fid) {
 Task<> InodeLockMonitor::WaitUntilWriterIsOverdue(pid_t thread) {
   const Fid fid = thread == 0 ? 0 : co_await FindWrittenFile(thread, mount_point_);
   if (fid == 0) co_await SleepUntil(kNoDeadline);
-  BeginRequest(fid);
-  const absl::Cleanup end_request = [&] { EndRequest(fid, thread); };
+  BeginRequest(fid, /*holds_inode_lock=*/true);
+  const absl::Cleanup end_request = [&] { EndRequest(fid, thread, /*holds_inode_lock=*/true); };
   co_await WaitUntilOverdue(fid);
 }
 
@@ -97,6 +103,22 @@ Task<bool> InodeLockMonitor::IsUnlockedDuringRequest(Fid fid) {
     if (GetNow() - start_time >= (kSharedProbeTimeout - prober_.GetProbeAge(fid)) / 2) co_return false;
   }
   co_return co_await result.Take();
+}
+
+Task<bool> InodeLockMonitor::MayHaveBlockedHolder(Fid fid) {
+  const auto has_inode_request = [&] {
+    const auto file = files_.find(fid);
+    return file != files_.end() &&
+           (file->second.inode_request_count > 0 || GetNow() - file->second.inode_request_end_time < kMinWait);
+  };
+  if (has_inode_request()) co_return false;
+  const Future<bool> result = prober_.StartProbe(fid);
+  for (const TimePoint deadline = GetNow() + kBlockedHolderTimeout; GetNow() < deadline;) {
+    if (const std::optional<bool> has_passed = co_await result.TakeUntil(GetNow() + kCheckInterval))
+      co_return !*has_passed;
+    if (has_inode_request()) co_return false;
+  }
+  co_return true;
 }
 
 Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, EntryKey key, pid_t thread, bool is_rename) {

@@ -35,8 +35,8 @@ class InodeLockMonitor {
         mount_point_(std::move(mount_point)) {}
 
   // These enclose a request during which the kernel holds the lock of `fid` or of its pages.
-  void BeginRequest(Fid fid);
-  void EndRequest(Fid fid, pid_t thread);
+  void BeginRequest(Fid fid, bool holds_inode_lock);
+  void EndRequest(Fid fid, pid_t thread, bool holds_inode_lock);
   // Such a request has waited for the cluster, and has succeeded.
   void RecordProgress(Fid fid) { files_.at(fid).progress_time = GetNow(); }
 
@@ -54,6 +54,9 @@ class InodeLockMonitor {
   // Returns true only if the caller of the running request does not hold the lock of `fid`. The requests of a queue of
   // holders share a few seconds.
   Task<bool> IsUnlockedDuringRequest(Fid fid);
+  // Whether a call holds the lock of `fid` for seconds without a request, as one that waits for a page does. Also true
+  // if the lock cannot be probed.
+  Task<bool> MayHaveBlockedHolder(Fid fid);
   // Measures whether the wait for it is long, during a lookup of `key` that holds the directory's lock.
   Task<bool> HasLongQueue(Fid fid, EntryKey key, pid_t thread, bool is_rename);
 
@@ -94,6 +97,8 @@ class InodeLockMonitor {
   };
   struct File {
     int request_count = 0;
+    int inode_request_count = 0;  // Those that hold the inode's lock.
+    TimePoint inode_request_end_time;
     TimePoint busy_start_time;
     TimePoint last_end_time;
     TimePoint progress_time;
