@@ -1,0 +1,74 @@
+"""An SQLite database in WAL mode survives the death of the mount that uses it."""
+
+import subprocess
+import sys
+import time
+
+import pytest
+
+from support.marks import expect_failure
+
+DATABASE_COUNT = 24
+UPDATE_FOREVER = """
+import sqlite3, sys, time
+connection = sqlite3.connect(sys.argv[1], isolation_level=None)
+connection.executescript('''
+    create table progress(step); insert into progress values(0); create table results(value);
+    pragma journal_mode=wal; pragma synchronous=''' + sys.argv[2])
+while True:
+    connection.execute("update progress set step = step + 1")
+    print(flush=True)
+    time.sleep(0.02)
+"""
+INSERT_WHEN_UNLOCKED = """
+import sqlite3, sys
+while True:
+    connection = sqlite3.connect(sys.argv[1], isolation_level=None, timeout=60)
+    try:
+        connection.execute("insert into results values(1)")
+        break
+    except sqlite3.OperationalError as error:
+        if "lock" not in str(error):
+            raise
+    finally:
+        connection.close()
+"""
+CHECK_DATABASE = """
+import sqlite3, sys
+connection = sqlite3.connect(sys.argv[1])
+try:
+    for query in ("select count(*) from results", "select count(*) from progress", "pragma integrity_check"):
+        print(connection.execute(query).fetchone()[0], end=" ")
+except sqlite3.Error as error:
+    print(error)
+"""
+
+
+@pytest.mark.parametrize(
+    "synchronous",
+    ["full", pytest.param("normal", marks=expect_failure("the index names frames that the log lacks", strict=False))],
+)
+def test_waiting_connection_keeps_the_database_intact(cluster, synchronous):
+    """The waiting connection sees the dead mount's lock and then gets its own, so it trusts the mapped index."""
+    names = [f"database-{index}" for index in range(DATABASE_COUNT)]
+    mount = cluster.get_process("mount-0")
+    writers = [
+        cluster.spawn(
+            sys.executable, "-c", UPDATE_FOREVER, cluster.mounts[0] / name, synchronous, stdout=subprocess.PIPE
+        )
+        for name in names
+    ]
+    for writer in writers:
+        assert writer.stdout.read(10) == b"\n" * 10
+    cluster.kill(mount)
+    successors = []
+    for name in names:
+        successors.append(cluster.spawn(sys.executable, "-c", INSERT_WHEN_UNLOCKED, cluster.mounts[1] / name))
+        time.sleep(0.2)
+    exit_statuses = [successor.wait(timeout=90) for successor in successors]
+    results = [
+        subprocess.check_output([sys.executable, "-c", CHECK_DATABASE, cluster.mounts[1] / name], text=True)
+        for name in names
+    ]
+    assert results == ["1 1 ok "] * DATABASE_COUNT
+    assert exit_statuses == [0] * DATABASE_COUNT
