@@ -10,7 +10,6 @@ import time
 import pytest
 
 from support.files import MIB
-from support.marks import expect_failure
 from support.processes import has_exited
 from support.waiting import call_within, start_call, wait_until
 
@@ -87,7 +86,6 @@ def test_open_is_bounded_beside_dirty_pages(cluster):
     assert_call_succeeds(cluster, "msync", "open")
 
 
-@expect_failure("a mount that is killed while it drops dirty pages never exits, and its callers hang", strict=False)
 def test_killed_mount_exits_beside_dirty_pages(cluster):
     mount = cluster.get_process("mount-0")
     with start_program(cluster, "none", "sleep"):

@@ -1,0 +1,68 @@
+#include "fuse/kernel/abort_watchdog.h"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include <spdlog/spdlog.h>
+
+#include "common/result.h"
+#include "runtime/local_file.h"
+
+namespace firn {
+namespace {
+
+// Containers rarely have fusectl mounted. A detached mount of it is visible to no other process.
+Result<UniqueDescriptor> OpenAbortFile(const std::filesystem::path& mount_point) {
+  struct statx status = {};
+  if (statx(AT_FDCWD, mount_point.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return MakeErrnoStatus(errno, "statx");
+  const std::string name = fmt::format("{}/abort", status.stx_dev_minor);
+  const std::string path = "/sys/fs/fuse/connections/" + name;
+  if (const int file = open(path.c_str(), O_WRONLY | O_CLOEXEC); file >= 0) return UniqueDescriptor(file);
+  const Status error = MakeErrnoStatus(errno, path);
+  const UniqueDescriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
+  if (fsconfig(context.Get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) return error;
+  const UniqueDescriptor root(fsmount(context.Get(), FSMOUNT_CLOEXEC, 0));
+  if (const int file = openat(root.Get(), name.c_str(), O_WRONLY | O_CLOEXEC); file >= 0) return UniqueDescriptor(file);
+  return error;
+}
+
+// Follows a fork, so it makes only system calls.
+[[noreturn]] void RunWatchdog(pid_t parent, int abort_file) {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+  prctl(PR_SET_NAME, "fuse-watchdog");
+  prctl(PR_SET_PDEATHSIG, SIGUSR1);
+  if (dup2(abort_file, 0) != 0 || close_range(1, ~0U, 0) != 0 || chdir("/") != 0) _exit(EXIT_FAILURE);
+  // The parent's pid changes only when its last thread has exited, but the signal comes with the forking one's exit.
+  siginfo_t signal = {};
+  while (getppid() == parent && (sigwaitinfo(&signals, &signal) != SIGUSR1 || signal.si_pid != parent)) {
+  }
+  _exit(write(0, "1", 1) == 1 ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+}  // namespace
+
+AbortWatchdog::AbortWatchdog(const std::filesystem::path& mount_point) {
+  const Result<UniqueDescriptor> abort_file = OpenAbortFile(mount_point);
+  const pid_t parent = getpid();
+  if (abort_file.ok()) pid_ = fork();
+  if (pid_ == 0) RunWatchdog(parent, abort_file->Get());
+  if (pid_ > 0) return;
+  const Status error = abort_file.ok() ? MakeErrnoStatus(errno, "fork") : abort_file.status();
+  spdlog::warn("if this process is killed, calls may hang until the FUSE connection is aborted: {}", error.message());
+}
+
+AbortWatchdog::~AbortWatchdog() {
+  if (pid_ <= 0) return;
+  kill(pid_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+}
+
+}  // namespace firn

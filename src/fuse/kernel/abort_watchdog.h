@@ -1,0 +1,26 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+
+namespace firn {
+
+// A child process that aborts the FUSE connection of `mount_point` if the constructing thread dies.
+//
+// The kernel aborts a connection only at the last close of its device. A thread that sends an invalidation keeps the
+// device open, and waits uninterruptibly for a page or a lock whose holder waits for a reply. So without this, a killed
+// mount may never exit, and its callers hang.
+class AbortWatchdog {
+ public:
+  // Logs a warning if the process cannot be started.
+  explicit AbortWatchdog(const std::filesystem::path& mount_point);
+  AbortWatchdog(const AbortWatchdog&) = delete;
+  AbortWatchdog& operator=(const AbortWatchdog&) = delete;
+  ~AbortWatchdog();
+
+ private:
+  pid_t pid_ = -1;
+};
+
+}  // namespace firn
