@@ -29,9 +29,6 @@ earlier reply has moved on, and that thread looks busy because its next call wai
 system call of the `lseek` thread within 1 s, which fails if that thread gets no CPU. Now a thread whose `wchan` shows a wait for such a lock counts as having moved on.
 No test shows this, because the stall was not reproduced.
 
-**Still open.** During a local truncation the kernel gives `stat` its cached size, which can be from before another mount's truncation. Holding the
-reply until the local `SETATTR` had been answered was tried, and the test still failed: the kernel's state begins before that request and ends after its reply.
-
 **Cost.** In the prototype, cached reads of 4 KiB fell from 603,000 to 25,700 a second in a file that their mount has written and still has open for
 writing, because each sends a `GETATTR`. Other cached reads did not change beyond the noise. A cached read now waits for a shard that is out of reach.
 

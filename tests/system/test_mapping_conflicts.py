@@ -13,7 +13,7 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.files import KIB, MIB, assert_same_bytes
-from support.marks import expect_failure, requires_root, requires_shared_mappings, requires_visible_callers
+from support.marks import requires_root, requires_shared_mappings, requires_visible_callers
 from support.waiting import call_within, start_call, wait_until
 
 QUOTA_UID = 5001
@@ -164,7 +164,6 @@ def test_mapping_shows_the_write_of_another_mount(paths):
             assert mapping[0] == value
 
 
-@expect_failure("stat beside a local truncation returns an outdated size", strict=False)
 def test_stat_beside_a_truncation_is_not_outdated(shared_cluster, paths):
     paths[0].touch()
     script = "import itertools, os, sys\nfor size in itertools.count(10**12): os.truncate(sys.argv[1], size)"

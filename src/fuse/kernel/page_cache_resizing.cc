@@ -6,6 +6,10 @@
 namespace firn {
 namespace {
 
+// The thread of a truncation may process the reply, or begin another truncation, for this long after the reply.
+constexpr Duration kTruncationWindow = 1s;
+constexpr Duration kRunningTruncationTimeout = kRequestTimeout / 4;
+
 Task<> StoreResult(Task<int> task, Future<int> result) { result.Set(co_await task); }
 
 }  // namespace
@@ -130,6 +134,39 @@ Task<> PageCache::WaitForResize(Fid fid, uint64_t size, TimePoint deadline) {
   for (const File* file = FindFile(fid); file != nullptr && file->GetSizeBound() > size; file = FindFile(fid)) {
     if (result.IsReady() || !co_await updated_.Wait(deadline)) break;
   }
+}
+
+void PageCache::BeginTruncation(Fid fid, pid_t thread) {
+  Truncation& truncation = truncations_.Update(fid);
+  truncation.thread = thread;
+  truncation.end_time = kNoDeadline;
+}
+
+// The size of an open file is followed in any case, but a running truncation delays the ResizeCall that lowers it.
+bool PageCache::MayReplaceSize(const pb::Attributes& attributes, pid_t thread) {
+  const Truncation* truncation = truncations_.Find(attributes.fid());
+  if (truncation == nullptr || truncation->resized_version == attributes.data_version()) return false;
+  if (IsOpen(attributes.fid()))
+    return truncation->end_time == kNoDeadline && attributes.size() < GetSizeBound(attributes.fid());
+  return truncation->end_time > GetNow() - kTruncationWindow && (thread == 0 || thread != truncation->thread);
+}
+
+// Unless a truncation holds the inode's lock, the request may be the permission check of that lock's holder.
+Task<> PageCache::ResizeBesideTruncation(Fid fid, uint64_t data_version) {
+  const TimePoint start_time = GetNow();
+  // A call that is already running may have read an older size.
+  for (int call_count = resizes_.contains(fid) ? 2 : 1; call_count > 0; --call_count) {
+    const Future<int> result = StartResize(fid);
+    while (!result.IsReady()) {
+      const Truncation* truncation = truncations_.Find(fid);
+      if (truncation == nullptr) co_return;
+      const TimePoint deadline =
+          std::clamp(truncation->end_time, start_time, start_time + kRunningTruncationTimeout) + kOptionalResizeTimeout;
+      if (GetNow() >= deadline) co_return;
+      co_await updated_.Wait(std::min(deadline, GetNow() + kOptionalResizeTimeout));
+    }
+  }
+  if (Truncation* truncation = truncations_.Find(fid)) truncation->resized_version = data_version;
 }
 
 // A page that is being filled is not valid, so no reader has it, and IsSafeFill holds back its data.
