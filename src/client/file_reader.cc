@@ -112,7 +112,7 @@ Task<Status> FileReader::CommitWrites(Progress& progress) {
   FIRN_CO_RETURN_IF_ERROR(co_await writer_.FlushReturnedWrites(progress.io_deadline));
   // A refusal is for the writer's handle to report. The file is intact without those writes.
   const Status status = writer_.GetErrorSince(error_count);
-  co_return status.code() == pb::QUOTA_EXCEEDED ? Status() : status;
+  co_return status.code() == pb::QUOTA_EXCEEDED || status.code() == pb::STALE ? Status() : status;
 }
 
 Task<Status> FileReader::WaitUntilResident() {

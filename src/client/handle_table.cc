@@ -108,6 +108,7 @@ void HandleTable::ListOpenHandles(pb::PollRequest& request) {
       open.set_sequence(handle.sequence);
       open.set_write_mode(handle.write_mode);
       open.set_reservation(handle.reservation);
+      open.set_has_late_writes(handle.has_late_writes);
     }
   }
 }

@@ -32,6 +32,10 @@ class HandleTable {
   // Whether kWriteModeDuration may have passed since the grant.
   bool HasWriteModeExpired(Fid fid) const { return GetNow() >= handles_.at(fid).write_mode_expiry; }
 
+  // See pb::Handle.
+  bool HasLateWrites(Fid fid) const { return handles_.at(fid).has_late_writes; }
+  void SetHasLateWrites(Fid fid, bool has_late_writes) { handles_.at(fid).has_late_writes = has_late_writes; }
+
   // Kept for a reopen that needs no request; see FileWriter::MayExceedQuota. The handle of `fid` is acquired.
   uint64_t GetQuotaSizeLimit(Fid fid) const { return handles_.at(fid).quota_size_limit; }
   void SetQuotaSizeLimit(Fid fid, uint64_t size) { handles_.at(fid).quota_size_limit = size; }
@@ -66,6 +70,7 @@ class HandleTable {
     TimePoint write_mode_expiry;
     bool is_registered = false;
     bool is_queried = false;
+    bool has_late_writes = false;
   };
 
   absl::btree_map<Fid, Handle> handles_;

@@ -52,6 +52,27 @@ def test_page_of_a_paused_mount_does_not_undo_a_write(cluster):
     assert paths[1].read_bytes()[4:] == b"BBBB"
 
 
+@pytest.mark.parametrize("uses_mapping", [False, True])
+def test_pages_of_a_paused_mount_survive_scattered_writes_to_other_pages(cluster, uses_mapping):
+    paths = [mount / "file" for mount in cluster.mounts]
+    mount = cluster.get_process("mount-0")
+    offsets = range(0, 200 * mmap.PAGESIZE, mmap.PAGESIZE)
+    paths[0].write_bytes(bytes(offsets.stop))
+    with paths[0].open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        for offset in offsets[1::2]:
+            mapping[offset] = ord("A")
+        with cluster.pause(mount), paths[1].open("r+b", buffering=0) as other:
+            with mmap.mmap(other.fileno(), 0) as other_mapping:
+                for offset in offsets[::2]:
+                    if uses_mapping:
+                        other_mapping[offset] = ord("B")
+                    else:
+                        os.pwrite(other.fileno(), b"B", offset)
+            os.fsync(other)
+        mapping.flush()
+    assert paths[1].read_bytes()[:: mmap.PAGESIZE] == b"BA" * 100
+
+
 def test_read_succeeds_beside_dirty_pages_and_another_writer(directories):
     paths = [directory / "file" for directory in directories]
     size = 4096 * mmap.PAGESIZE

@@ -6,13 +6,12 @@ import os
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 
 BLOCK_SIZE = MIB
 
 
 @requires_root
-@expect_failure("another mount's writes to other pages discard the stores whose writeback takes over 5 s")
 def test_stores_survive_writes_to_other_pages(stopped_cluster):
     """Without a slow link, it takes about 50,000 dirty pages that are not adjacent."""
     cluster = stopped_cluster

@@ -24,7 +24,7 @@ uint64_t GetPageOffset(uint64_t offset) { return offset - offset % GetPageSize()
 }  // namespace
 
 MappedPageWriter::MappedPageWriter(Client& client, PageCache& page_cache) : client_(client), page_cache_(page_cache) {
-  client.SetRecallCallback([this](Fid fid) { return PrepareRecall(fid); });
+  client.SetRecallCallback([this](Fid fid, TimePoint deadline) { return PrepareRecall(fid, deadline); });
   client.SetDataChangeCallback([this](Fid fid) { HandleDataChange(fid); });
 }
 
@@ -66,8 +66,8 @@ Task<> MappedPageWriter::DropPagesWithoutSnapshot(Fid fid, std::shared_ptr<File>
   state->snapshots_started.NotifyAll();
 }
 
-Task<> MappedPageWriter::PrepareRecall(Fid fid) {
-  if (page_cache_.MayBeMappedForWriting(fid)) std::ignore = co_await StartSnapshots(fid, GetNow() + kWriteBackTimeout);
+Task<bool> MappedPageWriter::PrepareRecall(Fid fid, TimePoint deadline) {
+  co_return !page_cache_.MayBeMappedForWriting(fid) || (co_await StartSnapshots(fid, deadline)).ok();
 }
 
 // After a session has expired, no recall precedes the change.

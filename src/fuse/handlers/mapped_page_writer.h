@@ -96,7 +96,7 @@ class MappedPageWriter {
   // Returns once all pages have snapshots. After `deadline` it goes on in the background.
   Task<Status> StartSnapshots(Fid fid, TimePoint deadline);
   Task<> DropPagesWithoutSnapshot(Fid fid, std::shared_ptr<File> state);
-  Task<> PrepareRecall(Fid fid);
+  Task<bool> PrepareRecall(Fid fid, TimePoint deadline);
   void HandleDataChange(Fid fid);
   // Waits for the running writebacks. ReleaseWritebacks must follow, also after a failure.
   static Task<Status> HoldWritebacks(File& file, TimePoint deadline);

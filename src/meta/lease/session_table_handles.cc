@@ -11,8 +11,10 @@ namespace {
 // A query can be lost, or ignored at first.
 constexpr Duration kQueryInterval = 100ms;
 
-// A change waits this long for a writer that answers, but has not committed its buffer. A read waits until it fails.
+// A change waits this long for a writer that answers, but has not committed its buffer.
 constexpr Duration kRecallTimeout = kRequestTimeout / 2;
+// A read waits this long if the writer is slow. Otherwise the delay is the cluster's, and it waits until it fails.
+constexpr Duration kSlowWriterTimeout = kRequestTimeout * 4 / 5;
 
 }  // namespace
 
@@ -40,7 +42,8 @@ void SessionTable::ReassertHandle(uint64_t session_id, const pb::Handle& handle)
   if (handle.write_mode() > GetMaxWriteMode(session_id, fid)) FindSession(session_id)->QueryHandle(fid);
   const bool is_replaced = handles_.FindOtherWriter(session_id, fid, pb::WRITE_SOLE) != 0;
   handles_.Open(session_id, fid, handle.sequence(),
-                is_replaced ? std::min(handle.write_mode(), pb::WRITE_SHARED) : handle.write_mode());
+                is_replaced ? std::min(handle.write_mode(), pb::WRITE_SHARED) : handle.write_mode(),
+                handle.has_late_writes() || (is_replaced && handle.write_mode() >= pb::WRITE_SOLE));
   handles_.ExtendWrite(session_id, fid, {.number = handle.reservation()});
   handles_.RecordStaleReader(session_id, fid);
   handles_.RecordPageHolder(session_id, fid);
@@ -91,10 +94,10 @@ bool SessionTable::StartRecall(uint64_t session_id, Fid fid) {
   return GetNow() < QueryWriter(writer_id, fid, pb::WRITE_EXCLUSIVE).start_time + kQueryInterval;
 }
 
-std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid fid, pb::WriteMode mode) {
+std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid fid, pb::WriteMode mode, bool is_read) {
   const TimePoint now = GetNow();
-  const bool is_read = mode == pb::WRITE_EXCLUSIVE;
-  const Duration silence_timeout = is_read ? session_lease_duration_ : kWriteModeDuration;
+  const bool keeps_content = mode == pb::WRITE_EXCLUSIVE;
+  const Duration silence_timeout = keeps_content ? session_lease_duration_ : kWriteModeDuration;
   const uint64_t writer_id = handles_.FindOtherWriter(session_id, fid, mode);
   Session* writer = FindSession(writer_id);
   if (writer == nullptr) {
@@ -103,15 +106,27 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
     return may_be_detached && now < deadline ? std::optional(deadline) : std::nullopt;
   }
   HandleTable::Recall& recall = QueryWriter(writer_id, fid, mode);
-  // A query ends the writer's poll.
-  if (writer->IsSilentSince(now - silence_timeout)) {
-    recall.start_time = now;
-  } else {
+  // A query ends the writer's poll. Only a probe shows that its messages arrive, but late.
+  if (keeps_content && writer->probe_sequence == 0) writer->SendProbe();
+  if (writer->IsSilentSince(now - std::max(silence_timeout, kWriteModeDuration))) recall.start_time = now;
+  if (!writer->IsSilentSince(now - silence_timeout) && !(keeps_content && writer->IsProbeOverdue(silence_timeout))) {
     recall.has_timed_out |= now >= recall.start_time + kRecallTimeout;
-    if (is_read || !recall.has_timed_out) return recall.next_query_time;
+    recall.has_read_timed_out |= now >= recall.start_time + kSlowWriterTimeout && writer->probes.IsSlow();
+    if (!(is_read ? recall.has_read_timed_out : recall.has_timed_out)) return recall.next_query_time;
   }
-  if (is_read || writer->is_probably_dead) handles_.RecordStaleReader(writer_id, fid);
+  if (keeps_content || writer->is_probably_dead) handles_.RecordStaleReader(writer_id, fid);
   return std::nullopt;
+}
+
+std::optional<TimePoint> SessionTable::CheckLateWriters(uint64_t session_id, Fid fid) {
+  const TimePoint now = GetNow();
+  const std::vector<uint64_t> writers = handles_.GetLateWriters(fid);
+  if (std::ranges::count(writers, session_id) > 0) return std::nullopt;  // Two would wait for each other.
+  const auto is_answering = [&](uint64_t writer_id) {
+    const Session* writer = FindSession(writer_id);
+    return writer != nullptr && !writer->IsSilentSince(now - kWriteModeDuration);
+  };
+  return std::ranges::any_of(writers, is_answering) ? std::optional(now + kQueryInterval) : std::nullopt;
 }
 
 // The next part of a write waits only for a write that is ahead of it, so no cycle forms.

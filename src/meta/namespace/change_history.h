@@ -10,6 +10,9 @@ namespace firn::meta {
 bool RemoveOvertakenBytes(const ShardState& state, pb::MutateCommand& command, uint64_t client_id,
                           const pb::Inode& inode);
 
+// Whether the history of `inode` has room for each range of `commit` while a late commit is expected.
+bool CanRecordExactRanges(const pb::Inode& inode, const pb::CommitWrite& commit);
+
 // Follows a successful commit, truncation or allocation of `inode`, which had `old_size` and `old_data_version`.
 void UpdateChangeHistory(const pb::MutateCommand& command, uint64_t client_id, uint64_t old_size,
                          uint64_t old_data_version, pb::Inode& inode);

@@ -155,9 +155,59 @@ TEST_F(CoherentWriteTest, MergedChangesStillRefuseALateCommit) {
   EXPECT_OK(Write(first_, handle_, 0, "aaaa"));
   IsolateWriter();
   const FileHandle other = Open(second_, fid_, kWriteAccess);
-  for (uint64_t offset = 0; offset < 40; offset += 2) EXPECT_OK(Write(second_, other, offset, "b"));
+  for (uint64_t offset = 0; offset < 4200; offset += 2) EXPECT_OK(Run(second_, second_->Write(other, offset, "b")));
+  EXPECT_OK(Run(second_, second_->Close(other)));
   EXPECT_EQ(HealAndClose(), pb::STALE);
   EXPECT_EQ(ReadFile(second_, fid_).substr(0, 4), "b.b.");
+}
+
+TEST_F(CoherentWriteTest, LateCommitBetweenScatteredChangesSucceeds) {
+  EXPECT_OK(Write(first_, handle_, 1, "a"));
+  IsolateWriter();
+  const FileHandle other = Open(second_, fid_);
+  for (uint64_t index = 0; index < 200; ++index) EXPECT_OK(Write(second_, other, 2 * (index % 50), "b"));
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  EXPECT_EQ(ReadFile(second_, fid_).substr(0, 4), "bab.");
+}
+
+Task<bool> WaitForPages(const bool& are_written, TimePoint deadline) {
+  while (!are_written && GetNow() < deadline) co_await Sleep(100ms);
+  co_return are_written;
+}
+
+TEST_F(CoherentWriteTest, ChangesWaitForLateWritesOnceTheHistoryIsFull) {
+  bool are_written = false;
+  first_->SetRecallCallback([&](Fid, TimePoint deadline) { return WaitForPages(are_written, deadline); });
+  first_->RecordCurrentPages(fid_);
+  const FileHandle other = Open(second_, fid_);
+  for (uint64_t index = 0; index < 1024; ++index) EXPECT_OK(Write(second_, other, 2 * index, "b"));
+  EXPECT_EQ(Write(second_, other, 4000, "b").code(), pb::TIMED_OUT);
+  for (const uint64_t offset : {5, 1, 3}) {
+    EXPECT_OK(Run(first_, first_->Write(handle_, offset, "a", {.is_writeback = true, .has_unchanged_bytes = true})));
+    EXPECT_OK(Run(first_, first_->FlushWritebacks(handle_, /*error_count=*/0)));
+  }
+  are_written = true;
+  EXPECT_OK(Write(second_, Open(second_, fid_), 4000, "b"));
+  EXPECT_EQ(ReadFile(second_, fid_).substr(0, 6), "bababa");
+}
+
+Task<> ExpectContent(Client& client, FileHandle handle, std::string expected, bool& is_done) {
+  const Result<std::string> content = co_await client.Read(handle, 0, expected.size());
+  EXPECT_EQ(content.ok() ? *content : content.status().ToString(), expected);
+  is_done = true;
+}
+
+TEST_F(CoherentWriteTest, ReadSucceedsAfterARefusedCommit) {
+  const FileHandle reader = Open(first_, fid_, kReadAccess);
+  EXPECT_OK(Write(first_, handle_, 0, "aaaa"));
+  IsolateWriter();
+  EXPECT_EQ(ReadFile(second_, fid_), "........");
+  EXPECT_OK(Write(second_, Open(second_, fid_), 0, "b"));
+  bool is_done = false;
+  first_.process->Spawn(ExpectContent(*first_.client, reader, "b...", is_done));
+  EXPECT_EQ(HealAndClose(), pb::STALE);
+  world_.RunFor(1s);
+  EXPECT_TRUE(is_done);
 }
 
 TEST_F(CoherentWriteTest, LateCommitOfOtherRangesSucceeds) {
