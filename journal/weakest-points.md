@@ -10,11 +10,8 @@ All are from reading, unless the row says otherwise.
 | Effect | Where |
 | --- | --- |
 | Simulator seeds 106480 and 108095 (a read gives `ESTALE`) and 106763 (a wrong size) failed around ea7239d. Whether the model or the system is wrong is not known | |
-| `stat` waited 10.8 s for a writer whose messages were all 2 s late (observed in the simulator). `chmod` and `utimensat` wait as long as a read for a writer that cannot commit | `bug-reads-miss-buffer.md` |
-| A paused mount's dirty pages may fail with `ESTALE` after over 8 scattered writes to other pages | `bug-late-writebacks.md` |
-| After a one-way cut of 12 s, `close` gave `ESTALE` and dropped two buffered writes (observed once) | |
 | A mount that is pid 1 of a namespace accepts the host's `/proc` as its own | `caller_visibility.cc` |
-| A running restore's chunks are not repaired. An adopted file lacks its directory's `norelease`, and fsck fails for a drained, stopped data node (both observed once) | |
+| A running restore's chunks are not repaired. A stub's new copy gets no name if the search of its directory takes over 2 s | |
 | Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
 | `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `docs/storage.md` |
 | An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed the file before its first commit | `recovery-acceptance.md` |
@@ -22,7 +19,7 @@ All are from reading, unless the row says otherwise.
 | Postponed compactions can reach RocksDB's write stop in a long shortage of space | |
 | A restore reserves only the released bytes but writes the whole range, so really full data disks can refuse it. A reader can wait two claim timeouts too long behind a bulk sweep | `hsm-scheduling.md` |
 | The move of a tree of hard links out of a project lifts its limit until the review has run. A file with names in two projects gives `EXDEV` for a link in one of them (observed). fsck does not compare projects | `bug-hard-links-project-usage.md` |
-| Generations of a deleted name on different shards are ordered by wall clocks | `undelete.md` |
+| Generations of a deleted name in two directories that had one path are ordered by wall clocks | `undelete.md` |
 | A killed sole writer delays each open for writing by 2 s. A directory move whose new ancestor is on a dead shard holds the move lock for 5 s in each attempt | |
 | A client machine with half of the bandwidth that it needs had failed calls (observed on 0.2.0) | `docs/scale.md` |
 
