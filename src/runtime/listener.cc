@@ -4,13 +4,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "io/future.h"
 #include "runtime/socket.h"
 
 namespace firn {
 namespace {
 
-constexpr size_t kMaxHandshakeCount = 1024;
+constexpr Duration kMaxStallDuration = 2s;
 constexpr Duration kAcceptPause = 20ms;
 constexpr Duration kWarningInterval = 1s;
 
@@ -64,7 +63,9 @@ Listener::Listener(const NetworkContext& context, int socket, Consumer consumer)
       watch_(socket, [this] { AcceptConnection(); }) {}
 
 void Listener::AcceptConnection() {
-  if (tasks_.GetTaskCount() >= kMaxHandshakeCount) return tasks_.Spawn(PauseAccepting());
+  if (handshakes_.size() >= context_.max_handshake_count && !EvictStalledHandshake()) {
+    return tasks_.Spawn(PauseAccepting());
+  }
   UniqueDescriptor socket(accept4(socket_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   const int error_number = socket.IsOpen() ? (IsReservedDescriptor(socket.Get()) ? EMFILE : 0) : errno;
   if (error_number == 0) {
@@ -73,6 +74,14 @@ void Listener::AcceptConnection() {
     LogWarning(MakeErrnoStatus(error_number, "cannot accept a connection").message());
     tasks_.Spawn(PauseAccepting());
   }
+}
+
+// While handshakes complete, their slots become free, and the others may belong to a busy caller.
+bool Listener::EvictStalledHandshake() {
+  if (GetNow() < std::max(handshakes_.begin()->second.start_time, completion_time_) + kMaxStallDuration) return false;
+  const auto oldest = handshakes_.extract(handshakes_.begin());
+  oldest.mapped().caller.Set(Status(pb::TIMED_OUT, "it has stalled, and another connection needs its slot"));
+  return true;
 }
 
 Task<> Listener::PauseAccepting() {
@@ -87,9 +96,13 @@ Task<> Listener::Authenticate(UniqueDescriptor socket) {
   std::optional<Result<CallContext>> caller;
   {
     const Handshake handshake(context_, *connection);
+    const uint64_t handshake_id = ++last_handshake_id_;
+    handshakes_[handshake_id] = {GetNow(), handshake.GetCaller()};
     caller = co_await handshake.GetCaller().TakeUntil(GetNow() + context_.handshake_timeout);
+    handshakes_.erase(handshake_id);
   }
   if (caller && caller->ok()) {
+    completion_time_ = GetNow();
     co_await WaitUntilIdle();
     consumer_(std::move(connection), **caller);
   } else if (!caller || caller->code() != pb::IO_ERROR) {  // A peer that only disconnects is not reported.

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "io/future.h"
 #include "io/task_scope.h"
 #include "runtime/connection.h"
 #include "runtime/network_context.h"
@@ -17,7 +20,14 @@ class Listener {
   Listener(const NetworkContext& context, int socket, Consumer consumer);
 
  private:
+  struct RunningHandshake {
+    TimePoint start_time;
+    Future<Result<CallContext>> caller;
+  };
+
   void AcceptConnection();
+  // Ends the oldest handshake if it has stalled and none has completed lately. Returns whether it has freed a slot.
+  bool EvictStalledHandshake();
   Task<> PauseAccepting();
   Task<> Authenticate(UniqueDescriptor socket);
   void LogWarning(std::string_view message);
@@ -27,6 +37,9 @@ class Listener {
   Consumer consumer_;
   DescriptorWatch watch_;
   TimePoint next_warning_time_;
+  std::map<uint64_t, RunningHandshake> handshakes_;  // By id, so the oldest is first.
+  uint64_t last_handshake_id_ = 0;
+  TimePoint completion_time_;  // Of the last successful handshake.
   TaskScope tasks_;
 };
 

@@ -48,6 +48,7 @@ struct NetworkContext {
   uint64_t membership_hash = 0;
   // For the acceptor. It is long, because one caller may run thousands of handshakes on one thread.
   Duration handshake_timeout = 30s;
+  size_t max_handshake_count = 1024;  // For each listener.
   // A client closes a shared connection that it has not used for between one and two times this.
   Duration idle_connection_timeout = 60s;
   // A client gives up a direct connection that it has hardly used in an interval of this length.

@@ -131,6 +131,20 @@ TEST_F(HandshakeTest, ClosesAConnectionThatNeverStartsItsHandshake) {
   thread.RunFunction([&] { listener.reset(); });
 }
 
+TEST_F(HandshakeTest, GivesTheSlotOfAStalledHandshakeToANewConnection) {
+  const NetworkContext context{
+      .credentials = *CredentialStore::Open(cluster.Issue(client)), .handshake_timeout = 1h, .max_handshake_count = 2};
+  const UniqueDescriptor listening_socket = *Listen(cluster.config.nodes[1].address);
+  LoopThread thread;
+  auto listener =
+      thread.RunFunction([&] { return std::make_unique<Listener>(context, listening_socket.Get(), nullptr); });
+  const std::array sockets = {ConnectBlocking(1), ConnectBlocking(1), ConnectBlocking(1)};
+  char byte = 0;
+  EXPECT_EQ(recv(sockets[0].Get(), &byte, 1, 0), 0);
+  EXPECT_EQ(recv(sockets[1].Get(), &byte, 1, MSG_DONTWAIT), -1);
+  thread.RunFunction([&] { listener.reset(); });
+}
+
 TEST_F(HandshakeTest, CallerRefusesAnotherNodeAtTheAddress) {
   ClusterConfig config = cluster.config;
   std::swap(config.nodes[0].address, config.nodes[1].address);
