@@ -90,6 +90,7 @@ class StateOperation : public RegularFileOperation {
       pb::FileEvent event;
       *event.mutable_state() = std::move(file.entry.attributes);
       *event.mutable_hsm_status() = std::move(*response->mutable_files(index));
+      event.mutable_hsm_status()->clear_name_hint();  // It can be a link in a directory that the caller may not list.
       context.output.AddFileEvent(file.path, std::move(event));
       context.output.AddDoneCount(1);
     }
