@@ -12,10 +12,12 @@ replaced. Any caller got it from `chown`, `utimensat`, `lstat` and `listxattr` o
 | Hard links | The removal of one of several links always used that repeat, to get a placeholder. Hidden callers share one record, so other calls took the placeholder | They remove the real inode if the kernel's count is certainly above 1. Without that condition, a race with another mount's link gave `ENOENT`. Until 2 s after that, a reply has a count that is one too high, or the kernel is made to discard it, so the count cannot reach 0 |
 | The same | A lookup under a second name, after this mount's unlink of the first, looked like another mount's move | `LookupGuard` records the mount's own removals |
 | Slow link | The shared record forgot a repeat after 0.5 s | It keeps the name for 10 s |
-| Other types than files | The shards remove them with their last name, and no handle can keep them | The mount applies the change to the last attributes, as a local disk does to an unlinked inode. A repeat keeps a link's target |
+| Other types than files | The shards remove them with their last name, and no handle can keep them | The mount applies the change to the last attributes, as a local disk does to an unlinked inode. A repeat keeps a link's target, and its `setxattr` succeeds |
+| A hidden `rename` over a directory that keeps moving | Both attempts expected another directory | The repeat's lookup checks that the target has entries, as for other callers, so the call can end with `ENOTEMPTY` |
 
-**Left.** A change of an extended attribute of such an inode still gives `ESTALE`, and so does a read if the inode had any.
+**Left.** Such an inode still gives `ESTALE` for a change of its ACL, for `fsetxattr`, and for a call whose result depends on extended attributes that it had.
+A hidden `rename` gives it if an empty target is replaced during both attempts.
 
 **Cost.** The mount keeps the attributes of each symbolic link that the kernel has. Not measured.
 
-**Tests.** `test_replaced_names.py`, and two in `test_isolated_names.py`.
+**Tests.** `test_replaced_names.py`, and three in `test_isolated_names.py`.

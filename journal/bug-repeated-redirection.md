@@ -9,4 +9,7 @@ repeat, which must not fail again.
 
 **Fix.** The repeat ends with its `OPENDIR`, or when the thread is in another system call. No cost is known.
 
-**Test.** `test_one_thread_locks_several_moved_directories_in_a_row`.
+**Hidden callers** share one record, so any `ESTALE` of the last 2 s still counted as theirs. Their open of a directory that is open under its former
+name is now always redirected. The cost is `ESTALE` instead of a second inode if it moves again during the repeat.
+
+**Tests.** `test_one_thread_locks_several_moved_directories_in_a_row`, and `test_locks_on_several_moved_directories_exclude` for hidden callers.

@@ -115,11 +115,9 @@ def test_former_ancestor_can_be_moved_below_a_descriptor(isolated_mounts):
     moved_directories.test_former_ancestor_can_be_moved_below_an_outdated_descriptor(isolated_mounts, 0, "target")
 
 
-@expect_failure("hidden callers do not exclude each other by a lock on a directory that was just moved", strict=False)
 def test_locks_on_several_moved_directories_exclude(isolated_mounts):
     moved_directories.test_one_thread_locks_several_moved_directories_in_a_row(isolated_mounts)
 
 
-@expect_failure("a hidden caller's rename gives ESTALE while another mount moves its target", strict=False)
 def test_rename_over_a_directory_that_keeps_moving(isolated_mounts):
     races.test_rename_over_a_non_empty_directory_that_keeps_moving(isolated_mounts)

@@ -78,3 +78,27 @@ def test_noreplace_of_a_cached_name_reports_its_removal(cluster, caching_mount):
             (first / "job").unlink()
             (first / "claimed").touch()
         assert claim.result(30) == errno.ENOENT
+
+
+@pytest.mark.parametrize(
+    ("create_source", "remove_source", "create_target"),
+    [(os.mknod, os.unlink, os.mkdir), (os.mkdir, os.rmdir, os.mknod)],
+    ids=["file", "directory"],
+)
+def test_rename_ignores_the_type_of_a_target_that_outlived_its_source(
+    cluster, caching_mount, create_source, remove_source, create_target
+):
+    """The source and the target never exist at the same time, so neither EISDIR nor ENOTDIR is right."""
+    slow_mount, mount_point = caching_mount
+    first, second = cluster.mounts[0] / "jobs", mount_point / "jobs"
+    first.mkdir()
+    create_source(first / "job")
+    time.sleep(1.1)  # A directory that has just changed gets no lease.
+    for path in (second, second, mount_point, second / "job"):
+        path.stat()  # So that the lookup of the target is the first request.
+    with cluster.pause(slow_mount):
+        claim = start_call(get_errno, os.rename, second / "job", second / "claimed")
+        time.sleep(0.02)
+        remove_source(first / "job")
+        create_target(first / "claimed")
+    assert claim.result(30) == errno.ENOENT

@@ -26,6 +26,7 @@ CALLS = {
     "lstat": os.lstat,
     "open": lambda path: os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK)),
     "listxattr": lambda path: os.listxattr(path, follow_symlinks=False),
+    "setxattr": lambda path: os.setxattr(path, "trusted.name", b"value", follow_symlinks=False),
     "utime": lambda path: os.utime(path, follow_symlinks=False),
     "chown": lambda path: os.lchown(path, 0, 0),
 }
@@ -54,3 +55,15 @@ def test_calls_succeed_on_a_name_that_keeps_being_replaced(directories, kind):
     for replacer in replacers:
         replacer.result()
     assert not counts
+
+
+def test_retry_sets_an_extended_attribute_of_a_removed_directory(directories):
+    """The path below /proc leads to the same inode in the kernel's repeat of the call."""
+    (directories[0] / "name").mkdir()
+    descriptor = os.open(directories[0] / "name", os.O_PATH)
+    try:
+        (directories[1] / "name").rmdir()
+        assert get_errno(os.removexattr, f"/proc/self/fd/{descriptor}", "user.name") == errno.ENODATA
+        os.setxattr(f"/proc/self/fd/{descriptor}", "user.name", b"value")
+    finally:
+        os.close(descriptor)

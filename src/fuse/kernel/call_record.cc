@@ -32,15 +32,20 @@ void CallRecord::BeginRetry(Change change) {
   if (by_name_) {
     // Without a placeholder, the kernel finds one inode under both names and needs no request.
     if (change.source == change.removed) return;
-    by_name_->retried_lookup_counts.Update(change.removed) = 0;
+    by_name_->retries.Update(change.removed) = {};
   } else {
     retried_change_ = std::move(change);
   }
 }
 
 bool CallRecord::CountRetriedLookup(const EntryKey& key) {
-  int* count = by_name_->retried_lookup_counts.Find(key);
-  return count != nullptr && (*count)++ < kMaxLookupsOfOneName;
+  RetryByName* retry = by_name_->retries.Find(key);
+  return retry != nullptr && retry->lookup_count++ < kMaxLookupsOfOneName;
+}
+
+void CallRecord::RecordNonEmptyTarget(const EntryKey& key, Fid fid) {
+  if (RetryByName* retry = by_name_ ? by_name_->retries.Find(key) : nullptr) retry->non_empty_target = fid;
+  if (Change* retry = FindRetry(key.second)) retry->non_empty_target = fid;
 }
 
 CallRecord::Change* CallRecord::FindRetry(std::string_view name) {
@@ -52,9 +57,11 @@ CallRecord::Change* CallRecord::FindRetry(std::string_view name) {
 // A retry uses no cached dentry, so it has looked up all of its names.
 CallRecord::Attempt CallRecord::EndRetry(const Change& change) {
   if (by_name_) {
-    const bool is_retry = by_name_->retried_lookup_counts.Find(change.removed) != nullptr;
-    by_name_->retried_lookup_counts.Erase(change.removed);
-    return {.may_be_last = is_retry, .may_be_first = !is_retry};
+    const RetryByName* retry = by_name_->retries.Find(change.removed);
+    Attempt attempt{.may_be_last = retry != nullptr, .may_be_first = retry == nullptr};
+    if (retry != nullptr && change.source) attempt.non_empty_target = retry->non_empty_target;
+    by_name_->retries.Erase(change.removed);
+    return attempt;
   }
   const Change* retry = FindRetry(change.removed.second);
   Attempt attempt{.may_be_last = retry != nullptr && HasLookedUpAllNames(change)};

@@ -82,6 +82,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   bool IsRetryOfRemoval(const EntryKey& key) const { return retried_change_ && retried_change_->removed == key; }
   // For an invisible caller: whether this lookup of `key` is one of the first two since BeginRetry for its removal.
   bool CountRetriedLookup(const EntryKey& key);
+  // Sets Change::non_empty_target of the retry that has looked up `key`, if there is one.
+  void RecordNonEmptyTarget(const EntryKey& key, Fid fid);
   // For the request that makes `change`.
   Attempt EndRetry(const Change& change);
 
@@ -120,12 +122,17 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   std::optional<EntryKey> stale_lookup;
 
  private:
+  struct RetryByName {
+    int lookup_count = 0;
+    Fid non_empty_target = 0;  // See Change.
+  };
+
   struct TablesByName {
     static constexpr size_t kMaxNameCount = 16384;
     static constexpr Duration kRetention = 30s;
 
     ExpiringMap<EntryKey, LookupResult> lookups{kMaxNameCount, kRetention};
-    ExpiringMap<EntryKey, int> retried_lookup_counts{kMaxNameCount, kRetention};  // By removed name.
+    ExpiringMap<EntryKey, RetryByName> retries{kMaxNameCount, kRetention};  // By removed name.
     ExpiringMap<Fid, EntryKey> last_names{kMaxNameCount, kRetention};
     ExpiringMap<EntryKey, bool> inode_retries{kMaxNameCount, kRequestTimeout};
   };

@@ -102,10 +102,7 @@ Task<> DirectoryUses::RefreshWorkingDirectories(const std::filesystem::path& mou
   }
 }
 
-bool DirectoryUses::IsConfirmed(Node node) const {
-  const auto use = uses_.find(node);
-  return confirmed_nodes_.contains(node) || (use != uses_.end() && use->second.open_count > 0);
-}
+bool DirectoryUses::IsConfirmed(Node node) const { return confirmed_nodes_.contains(node) || IsOpen(node); }
 
 bool DirectoryUses::IsUnhashed(Node node) const {
   const auto use = uses_.find(node);

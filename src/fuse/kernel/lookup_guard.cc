@@ -33,6 +33,7 @@ bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::At
                              TimePoint start_time) {
   if (!call.IsVisible()) {
     const bool is_removed_name = call.CountRetriedLookup(key);
+    if (attributes != nullptr && S_ISDIR(attributes->mode())) return is_removed_name;
     return attributes != nullptr && CanRefuseOpen(*attributes) &&
            (is_removed_name || RecordInvisibleLookup(key, *attributes, start_time));
   }
@@ -42,7 +43,11 @@ bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::At
 }
 
 Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes) {
-  if (!call.IsVisible()) co_return Reply::kPlaceholder;
+  if (!call.IsVisible()) {
+    if (!S_ISDIR(attributes->mode())) co_return Reply::kPlaceholder;
+    co_await CheckTargetHasEntries(call, key, attributes->fid());
+    co_return Reply::kResult;
+  }
   // After ESTALE from a revalidation, the kernel looks up the name again instead of retrying the call.
   if (std::exchange(call.stale_lookup, {}) == key) co_return Reply::kStale;
   const RenameLoopGuard::Action action = co_await loops_.ChooseAction(call, key);
@@ -55,10 +60,13 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   const bool has_lost_source = MayHaveLostSource(call, key, fid);
   const SystemCall system_call =
       is_removed_name || has_lost_source ? co_await ReadSystemCall(call.GetThread()) : SystemCall();
-  if (has_lost_source && system_call.IsRenameNoReplace()) {
-    co_return co_await ChooseReplyForExistingTarget(call, key, S_ISDIR(attributes->mode()));
+  const bool is_directory = S_ISDIR(attributes->mode());
+  // In these cases the kernel would give EEXIST, EISDIR or ENOTDIR without a request.
+  if (has_lost_source && (system_call.IsRenameNoReplace() ||
+                          (system_call.IsRename() && IsDirectory(call.GetLookupBefore(key)) != is_directory))) {
+    co_return co_await ChooseReplyForExistingTarget(call, key, is_directory);
   }
-  if (S_ISDIR(attributes->mode())) {
+  if (is_directory) {
     co_return co_await NeedsDirectoryPlaceholder(call, key, fid, action) ? Reply::kPlaceholder : Reply::kResult;
   }
   if (!is_removed_name && !(has_lost_source && call.GetLookupBefore(key).fid == fid)) co_return Reply::kResult;
@@ -121,6 +129,11 @@ Task<> LookupGuard::RecordCachedSource(CallRecord& call, const EntryKey& key, Fi
   }
 }
 
+bool LookupGuard::IsDirectory(const CallRecord::LookupResult& lookup) const {
+  return std::ranges::any_of(nodes_.FindNodes(lookup.key),
+                             [&](Node node) { return nodes_.GetFid(node) == lookup.fid; });
+}
+
 bool LookupGuard::IsCurrentName(const EntryKey& key, Fid fid) {
   return nodes_.IsKnown(key.first) && client_.FindLeasedName(nodes_.GetFid(key.first), key.second) == fid;
 }
@@ -162,12 +175,16 @@ Task<bool> LookupGuard::NeedsDirectoryPlaceholder(CallRecord& call, const EntryK
   if (source && nodes_.IsSameName(*source, key)) co_return true;
 
   // getcwd does not work in a directory whose dentry a placeholder has replaced. So one that will stay gets none.
+  co_return !co_await CheckTargetHasEntries(call, key, fid);
+}
+
+Task<bool> LookupGuard::CheckTargetHasEntries(CallRecord& call, const EntryKey& key, Fid fid) {
   Caller superuser;
   superuser.timeout = kEmptinessCheckTimeout;
   const auto page = co_await client_.ReadDirectory(superuser, fid, "", Client::Listing::kNames, /*limit=*/1);
-  if (!page.ok() || page->entries.empty()) co_return true;
-  if (CallRecord::Change* retry = call.FindRetry(key.second)) retry->non_empty_target = fid;
-  co_return false;
+  if (!page.ok() || page->entries.empty()) co_return false;
+  call.RecordNonEmptyTarget(key, fid);
+  co_return true;
 }
 
 }  // namespace firn
