@@ -1,11 +1,13 @@
 """The outage of the root's shard does not fail reads of an open file on another shard."""
 
+import os
 import time
 
 import pytest
 
 from support.files import KIB, create_directories, write_file
-from support.marks import expect_failure
+from support.marks import requires_root
+from support.users import OWNER
 from support.waiting import call_within
 
 ROOT_SHARD = 1
@@ -14,11 +16,14 @@ NEW_SIZE = 10_000
 LEASE_TIMEOUT = 4
 
 pytestmark = [pytest.mark.cluster_options(meta_nodes=6), pytest.mark.timeout(120)]
-needs_root_shard = expect_failure("the mount lowers the kernel's size through a path, and gives EIO if that walk fails")
 
 
-@pytest.mark.parametrize("is_truncated", [False, pytest.param(True, marks=needs_root_shard)])
-def test_read_needs_only_the_shard_of_its_file(cluster, is_truncated):
+@pytest.mark.parametrize(
+    ("is_truncated", "root_owner"), [(False, None), (True, None), pytest.param(True, OWNER, marks=requires_root)]
+)
+def test_read_needs_only_the_shard_of_its_file(cluster, is_truncated, root_owner):
+    if root_owner:
+        os.chown(cluster.mounts[0], root_owner.uid, root_owner.gid)  # The kernel then reads the root's ACL too.
     voters = {
         shard["id"]: {replica["node"] for replica in shard["replicas"]} for shard in cluster.get_status()["shards"]
     }

@@ -208,6 +208,8 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
       mapped_pages_.RecordFill(fid, offset, *data, length);
       co_return SendReadReply(request.TakeHandle(), std::move(*data));
     }
+    if (action == PageCache::FillAction::kTimeOut)
+      co_return request.Reply(Status(pb::TIMED_OUT, "the kernel's size of the file could not be lowered"));
     if (action == PageCache::FillAction::kFail) co_return request.ReplyErrno(EIO);
     const Duration wait_time = GetNow() - *wait_start_time;
     if (wait_time >= kFillTimeout) break;

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kTruncationWindow = 1s;
 constexpr Duration kRunningTruncationTimeout = kRequestTimeout / 4;
 
+// For the result of a ResizeCall: the file's shard was out of reach.
+bool IsTransientError(int error_number) { return error_number == EAGAIN || error_number == ETIMEDOUT; }
+
 Task<> StoreResult(Task<int> task, Future<int> result) { result.Set(co_await task); }
 
 }  // namespace
@@ -70,7 +73,11 @@ Task<PageCache::FillAction> PageCache::PrepareFillReply(Fid fid, Fill fill, uint
   while (!result.IsReady() && co_await updated_.Wait(deadline)) {
     if (IsSafeFill(open_files_.at(fid), fill, end)) co_return FillAction::kReply;
   }
-  if (result.IsReady()) co_return co_await result.Take() == 0 ? FillAction::kReadAgain : FillAction::kFail;
+  if (result.IsReady()) {
+    const int error_number = co_await result.Take();
+    if (IsTransientError(error_number)) co_return FillAction::kTimeOut;
+    co_return error_number == 0 ? FillAction::kReadAgain : FillAction::kFail;
+  }
   // The file has changed again, and an update or the running call waits for this fill's pages.
   file = &open_files_.at(fid);
   const bool is_blocking = file->GetSizeBound() <= earlier_bound &&
@@ -103,7 +110,7 @@ Task<> PageCache::RunResize(Fid fid, std::shared_ptr<ResizeCall> call, Future<in
                                                                   fid, mount_point_.string()))
                            .message());
   }
-  if (File* file = FindFile(fid)) file->has_failed_resize = *error_number != 0;
+  if (File* file = FindFile(fid)) file->has_failed_resize = *error_number != 0 && !IsTransientError(*error_number);
   resizes_.erase(fid);
   result.Set(*error_number);
   updated_.NotifyAll();
