@@ -121,3 +121,15 @@ def test_locks_on_several_moved_directories_exclude(isolated_mounts):
 
 def test_rename_over_a_directory_that_keeps_moving(isolated_mounts):
     races.test_rename_over_a_non_empty_directory_that_keeps_moving(isolated_mounts)
+
+
+def test_dot_can_be_opened_while_the_directory_is_open_under_its_old_name(isolated_mounts):
+    """The kernel's repeat of this open reaches the same inode, as it does for a working directory."""
+    first, second = isolated_mounts
+    for index in range(4):
+        (first / f"old-{index}/entry").mkdir(parents=True)
+        with moved_directories.open_directory(second / f"old-{index}"):
+            os.rename(first / f"old-{index}", first / f"new-{index}")
+            with moved_directories.open_directory(second / f"new-{index}", os.O_PATH) as directory:
+                for _ in range(3):
+                    os.close(os.open(".", os.O_RDONLY, dir_fd=directory))
