@@ -40,7 +40,7 @@ sleeps as a fault.
 is busy for over 3 s, a worker reads the state of each thread every 3 s. Speed was not measured.
 
 **Still open.** A hidden call on a descriptor sends no lookup, and a hidden `truncate` sends the requests of a `stat`. They wait for as long as the writes before them
-succeed. A hidden `open` with `O_PATH` looks like a `chmod`, and so makes the holders yield. The kernel's lock is first-in first-out, so a queue of
-synchronous writes can be shortened only by failing them. A change of attributes therefore waits for all of them, even beyond 30 s.
+succeed. A hidden `open` with `O_PATH` looks like a `chmod`, and so makes the holders yield. For queues of synchronous writes, see
+`bug-waiters-behind-write-queues.md`.
 
 **Test.** `test_kernel_lock_queues.py`, `test_lock_holders.py`, `test_short_writes.py`, `test_busy_file_writers.py`, `test_unrelated_waits.py`.

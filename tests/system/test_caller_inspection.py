@@ -128,6 +128,11 @@ def isolated_mount(request, shared_cluster, directory, tmp_path):
         launcher.communicate(timeout=30)
 
 
+def test_mount_reports_a_foreign_proc(request, isolated_mount):
+    is_foreign = "foreign_proc" in request.node.name.partition("[")[2]
+    assert ("/proc does not belong to the mount's PID namespace" in isolated_mount.read_text()) == is_foreign
+
+
 def open_fifo(path):
     os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
 

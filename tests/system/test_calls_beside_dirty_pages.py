@@ -1,5 +1,6 @@
 """Stores and calls on a file whose mapping has dirty pages."""
 
+import errno
 import mmap
 import os
 import time
@@ -39,7 +40,6 @@ def test_store_replaces_an_earlier_write_of_another_mount(directories, dirty_siz
             assert os.pread(other_file.fileno(), 4, offset) == b"3000"
 
 
-@expect_failure("a link waits for each dirty page with the directory locked")
 def test_link_does_not_block_its_directory_while_data_nodes_are_down(cluster):
     path = cluster.mounts[0] / "file"
     path.write_bytes(bytes(MIB))
@@ -56,7 +56,6 @@ def test_link_does_not_block_its_directory_while_data_nodes_are_down(cluster):
             call_within(30, get_errno, os.stat, path.with_name("other"))
 
 
-@expect_failure("a truncation commits each dirty page separately", strict=False)
 def test_growing_a_file_with_many_dirty_pages_is_bounded(cluster):
     size = 128 * MIB
     with (cluster.mounts[0] / "file").open("w+b", buffering=0) as file:
@@ -64,3 +63,22 @@ def test_growing_a_file_with_many_dirty_pages_is_bounded(cluster):
         with mmap.mmap(file.fileno(), 0) as mapping:
             mapping[:] = b"a" * size
             call_within(30, file.truncate, 2 * size)
+
+
+def test_growing_a_file_with_scattered_dirty_pages_ends_while_data_nodes_are_down(cluster):
+    size = 512 * MIB
+    data_nodes = cluster.list_processes("data")
+    descriptor = os.open(cluster.mounts[0] / "file", os.O_CREAT | os.O_RDWR)
+    os.ftruncate(descriptor, size)
+    with mmap.mmap(descriptor, 0) as mapping:
+        for offset in range(0, size, 64 * MIB):
+            mapping[offset] = 1
+        with cluster.pause(*data_nodes):
+            call_within(30, os.ftruncate, descriptor, 2 * size)
+        time.sleep(3)
+        assert get_errno(mapping.flush) == errno.ETIMEDOUT
+        mapping[1] = 1
+        mapping.flush()
+    os.close(descriptor)
+    with (cluster.mounts[1] / "file").open("rb") as file:
+        assert {os.pread(file.fileno(), 1, offset) for offset in range(0, size, 64 * MIB)} == {b"\1"}

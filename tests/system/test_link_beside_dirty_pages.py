@@ -6,7 +6,6 @@ import sys
 import time
 
 from support.errors import get_errno
-from support.marks import expect_failure
 from support.waiting import call_within
 
 # The first flush changes the mtime, so the kernel drops all pages at the reply to the link.
@@ -25,7 +24,6 @@ mapping.flush()
 """
 
 
-@expect_failure("a link commits each dirty page separately, with its directory locked", strict=False)
 def test_link_does_not_block_its_directory(cluster):
     path = cluster.mounts[0] / "file"
     mount = cluster.get_process("mount-0")

@@ -7,7 +7,10 @@ import itertools
 import mmap
 import os
 import subprocess
+import sys
+import threading
 import time
+from subprocess import PIPE
 
 import pytest
 
@@ -25,6 +28,7 @@ pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1,
 FILE_SIZE = 256 * KIB
 THREAD_COUNT = 3
 HIDDEN_DESCRIPTOR_CALL = expect_failure("a hidden call on a descriptor waits for a whole write", strict=False)
+HIDDEN_WRITE_QUEUE = expect_failure("chmod waits for all queued synchronous writes of hidden callers", strict=False)
 BLOCK = b"y" * (3 * MIB)
 
 
@@ -178,9 +182,73 @@ def test_hidden_create_ends_behind_synchronous_writes_that_succeed(stopped_clust
     assert get_errno_behind_synchronous_writes(stopped_cluster, "create") in (0, errno.EAGAIN)
 
 
-@expect_failure("chmod waits for all queued synchronous writes of its file that succeed", strict=False)
-def test_chmod_ends_behind_synchronous_writes_that_succeed(cluster):
-    assert get_errno_behind_synchronous_writes(cluster, "chmod") in (0, errno.EAGAIN)
+@pytest.mark.parametrize("callers", ["visible", pytest.param("hidden", marks=HIDDEN_WRITE_QUEUE)])
+def test_chmod_ends_behind_synchronous_writes_that_succeed(stopped_cluster, callers):
+    stopped_cluster.isolates_mounts = callers == "hidden"
+    stopped_cluster.start_all()
+    assert get_errno_behind_synchronous_writes(stopped_cluster, "chmod") in (0, errno.EAGAIN)
+
+
+@pytest.mark.parametrize("record_size", [16, 5000], ids=["one_request", "split_at_pages"])
+@pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["write", "append"])
+def test_writes_that_let_a_waiter_pass_are_stored_once(stopped_cluster, flags, record_size):
+    stopped_cluster.isolates_mounts = False
+    stopped_cluster.start_all()
+    path = stopped_cluster.mounts[0] / "file"
+    is_done = threading.Event()
+
+    def write_records(index):
+        """Without O_APPEND, each thread has a region of its own."""
+        records = []
+        with os.fdopen(os.open(path, os.O_WRONLY | os.O_SYNC | flags), "wb", buffering=0) as file:
+            file.seek(index * MIB + 100)
+            barrier.wait()
+            while not is_done.wait(0.01):
+                records.append((b"%d-%d\n" % (index, len(records))).rjust(record_size))
+                assert file.write(records[-1]) == len(records[-1])
+        return records
+
+    barrier = threading.Barrier(151)
+    with path.open("wb") as file:
+        writers = [start_call(write_records, index) for index in range(150)]
+        barrier.wait()
+        with throttle_process(stopped_cluster.get_process("meta-0").pid, 0.4, 0.002):
+            time.sleep(1)
+            try:
+                assert call_within(CALL_TIMEOUT, get_errno, os.fchmod, file.fileno(), 0o600) in (0, errno.EAGAIN)
+            finally:
+                is_done.set()
+        expected = sorted(record for writer in writers for record in writer.result(timeout=60))
+    content = (stopped_cluster.mounts[1] / "file").read_bytes()
+    assert sorted(content.replace(b"\0", b"").splitlines(keepends=True)) == expected
+
+
+@pytest.mark.parametrize("callers", ["visible", "hidden"])
+def test_unlinks_end_behind_seeks_that_wait_for_another_mount(stopped_cluster, callers):
+    """lseek reads the size with the file locked, and the other mount cannot commit its buffered writes."""
+    cluster = stopped_cluster
+    cluster.isolates_mounts = callers == "hidden"
+    cluster.start_all()
+    names = [f"file-{index}" for index in range(6)]
+    data_nodes = cluster.list_processes("data")
+    with time_calls(cluster) as calls:
+        for name in names:
+            (cluster.mounts[1] / name).touch()
+        readers = [calls.open_file(cluster.mounts[0] / name, os.O_RDONLY) for name in names * THREAD_COUNT]
+        for descriptor in readers:
+            os.fstat(descriptor)
+        writers = [calls.open_file(cluster.mounts[1] / name, os.O_WRONLY) for name in names]
+        with cluster.pause(*data_nodes):
+            for descriptor in writers:
+                start_call(get_errno, os.write, descriptor, bytes(FILE_SIZE))
+            time.sleep(1)
+            for descriptor in readers:
+                start_call(repeat_call, os.lseek, descriptor, 0, os.SEEK_END)
+            time.sleep(1)
+            for name in names:
+                calls.start_call(os.unlink, cluster.mounts[0] / name)
+            calls.start_calls_on_other_names(cluster.mounts[0])
+            assert set(calls.wait_for_errnos()) <= {0, errno.ENOENT, errno.EAGAIN, errno.ETIMEDOUT}
 
 
 @contextlib.contextmanager
@@ -237,3 +305,21 @@ def test_write_that_yields_the_lock_stores_exactly_its_count(stopped_cluster, ca
     assert 0 < count < len(content)
     for mount in stopped_cluster.mounts:
         assert_same_bytes((mount / "file").read_bytes(), content[:count])
+
+
+def test_waiter_is_found_while_proc_blocks_for_another_process(stopped_cluster):
+    """Reads of /proc/PID/stat wait for an execve, which here closes a file of a paused mount."""
+    cluster = stopped_cluster
+    cluster.isolates_mounts = False
+    program = "import os, sys; os.open(sys.argv[1], os.O_CREAT); os.write(1, b'x'); input(); os.execlp('true', 'true')"
+    with start_with_slow_uploads(cluster):
+        process = cluster.spawn(sys.executable, "-c", program, cluster.mounts[1] / "other", stdin=PIPE, stdout=PIPE)
+        process.stdout.read(1)
+        with cluster.pause(cluster.get_process("mount-1")), (cluster.mounts[0] / "file").open("wb", 0) as file:
+            os.write(process.stdin.fileno(), b"\n")
+            with open(file.name, "rb", 0) as reader:
+                write = start_call(file.write, bytes(200 * MIB))
+                time.sleep(1)
+                assert call_within(CALL_TIMEOUT, reader.seek, 0, os.SEEK_END) > 0
+                write.result()
+        process.communicate(timeout=CALL_TIMEOUT)

@@ -4,6 +4,10 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <atomic>
+#include <mutex>
+#include <set>
+
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -13,6 +17,9 @@
 
 namespace firn {
 namespace {
+
+constexpr Duration kReadTimeout = 100ms;
+constexpr size_t kMaxWorkerCount = 32;
 
 std::vector<pid_t> ListIds(const std::filesystem::path& directory) {
   std::vector<pid_t> ids;
@@ -57,6 +64,34 @@ std::optional<BlockedCall> ReadBlockedCall(pid_t thread, const struct statx& mou
   return fid == 0 ? std::nullopt : std::optional(BlockedCall{thread, call, fid});
 }
 
+struct Search {
+  struct statx mount = {};
+  std::vector<pid_t> threads;
+  std::atomic<size_t> next_index = 0;
+  std::mutex mutex;
+  std::vector<BlockedCall> calls;
+};
+
+// The reads of a thread can block for any time, as during an execve that closes a file of an unresponsive file system.
+// Later searches skip that thread meanwhile. Returns false if a read of `thread` is already running.
+bool SetThreadInUse(pid_t thread, bool is_in_use) {
+  static auto& mutex = *new std::mutex;
+  static auto& threads = *new std::set<pid_t>;
+  const std::scoped_lock lock(mutex);
+  return is_in_use ? threads.insert(thread).second : threads.erase(thread) > 0;
+}
+
+bool ContinueSearch(Search& search) {
+  for (size_t index = search.next_index++; index < search.threads.size(); index = search.next_index++) {
+    if (!SetThreadInUse(search.threads[index], true)) continue;
+    std::optional<BlockedCall> call = ReadBlockedCall(search.threads[index], search.mount);
+    SetThreadInUse(search.threads[index], false);
+    const std::scoped_lock lock(search.mutex);
+    if (call) search.calls.push_back(std::move(*call));
+  }
+  return true;
+}
+
 }  // namespace
 
 Task<WaitKind> ReadWaitKind(pid_t thread) {
@@ -79,19 +114,29 @@ Task<Fid> FindWrittenFile(pid_t thread, std::filesystem::path mount_point) {
 }
 
 Task<std::vector<BlockedCall>> ListBlockedCalls(std::filesystem::path mount_point) {
-  return RunBlocking([mount_point = std::move(mount_point)] {
-    const struct statx mount = ReadCachedStatus(mount_point);
-    std::vector<BlockedCall> calls;
+  const auto search = std::make_shared<Search>();
+  co_await RunBlocking([search, mount_point = std::move(mount_point)] {
+    search->mount = ReadCachedStatus(mount_point);
     std::error_code error;
     const std::string own_process = std::filesystem::read_symlink("/proc/self", error);
     for (const pid_t process : ListIds("/proc")) {
       if (std::to_string(process) == own_process) continue;
-      for (const pid_t thread : ListIds(fmt::format("/proc/{}/task", process))) {
-        if (std::optional<BlockedCall> call = ReadBlockedCall(thread, mount)) calls.push_back(std::move(*call));
-      }
+      std::ranges::move(ListIds(fmt::format("/proc/{}/task", process)), std::back_inserter(search->threads));
     }
-    return calls;
+    return true;
   });
+  // Another worker takes over whenever the reads of one thread block.
+  std::vector<Future<bool>> workers;
+  for (size_t index = 0; index < search->threads.size(); index = search->next_index) {
+    workers.push_back(GetSharedWorkerPool().Start([search] { return ContinueSearch(*search); }));
+    while (!co_await workers.back().TakeUntil(GetNow() + kReadTimeout) && search->next_index != index)
+      index = search->next_index;
+    if (workers.size() == kMaxWorkerCount) break;
+  }
+  const TimePoint deadline = GetNow() + kReadTimeout;
+  for (const Future<bool>& worker : workers) co_await worker.TakeUntil(deadline);
+  const std::scoped_lock lock(search->mutex);
+  co_return search->calls;
 }
 
 }  // namespace firn

@@ -16,9 +16,12 @@ namespace {
 constexpr ino_t kInitialPidNamespaceInode = 0xEFFFFFFC;  // The kernel's PROC_PID_INIT_INO.
 constexpr std::string_view kEffects = "get no access from firn commands that depends on supplementary groups";
 
-// NSpid has one id for each namespace from that of /proc down to that of this process.
+// NSpid has one id for each namespace from that of /proc down to that of this process. In another
+// namespace's /proc, the result of getpid names some other process.
 bool HasOwnProcFileSystem() {
-  return absl::StrContains(ReadProcFile(getpid(), "status"), fmt::format("\nNSpid:\t{}\n", getpid()));
+  std::string status;
+  std::getline(std::ifstream("/proc/self/status"), status, '\0');
+  return absl::StrContains(status, fmt::format("\nNSpid:\t{}\n", getpid()));
 }
 
 bool IsInInitialPidNamespace() {

@@ -56,6 +56,9 @@ class FileHandlers {
 
  private:
   static constexpr Duration kAppendCheckInterval = 1s;
+  // A thread is restarted once in this time, so that a series of waiters cannot starve it.
+  static constexpr Duration kWriteRestartInterval = 3s;
+  static constexpr size_t kMaxRestartedThreadCount = 16384;
 
   enum class WriteKind {
     kPositioned,
@@ -130,6 +133,9 @@ class FileHandlers {
   Task<bool> MayDelayWrite(const Request& request, fuse_file_info info, uint64_t offset, size_t length);
   // Whether a short count is to end the system call, for another call that waits for the lock.
   Task<bool> ShouldEndWriteCall(const Request& request, fuse_file_info info, size_t length);
+  // Moves the system call to the end of the lock's queue, for another call that has waited too long in it. If it
+  // returns true, the request must fail with ESTALE. With `may_end_call`, the result may be a short count instead.
+  Task<bool> RestartWriteCall(const Request& request, fuse_file_info info, size_t length, bool may_end_call);
   Task<Status> WriteData(const Request& request, const fuse_file_info& info, uint64_t offset, std::string_view data,
                          bool may_be_delayed);
   void ScheduleAppendCheck(FileHandle file, bool has_failed);
@@ -173,6 +179,7 @@ class FileHandlers {
   WritebackErrors writeback_errors_;
   // The running truncations of opens, during which the kernel lets writes run. No data version is known for those.
   absl::btree_multiset<Fid> truncated_fids_;
+  ExpiringMap<pid_t, bool> restarted_writers_{kMaxRestartedThreadCount, kWriteRestartInterval};
   FailedFills failed_fills_;
   DeferredFills deferred_fills_{page_cache_};
   // For each running WatchAppends: the handle that has made the latest append.

@@ -136,6 +136,25 @@ Task<bool> FileHandlers::MayDelayWrite(const Request& request, fuse_file_info in
   co_return std::min(busy_duration, request.GetIdleTime()) < kMaxThrottledQueueWait;
 }
 
+// The lock is first-in first-out, and no write in its queue may fail for the waiter. The queued fsync calls then find
+// nothing to commit. After a failed O_DIRECT write the kernel would truncate the file.
+Task<bool> FileHandlers::RestartWriteCall(const Request& request, fuse_file_info info, size_t length,
+                                          bool may_end_call) {
+  const pid_t thread = request.GetThread();
+  const Fid fid = files_.at(info.fh).fid;
+  if (thread == 0 || !config_.restore_on_fault || request.IsRejected() || (info.flags & O_DIRECT) != 0 ||
+      request.GetInodeLocks().GetContention(fid) < LockContention::kUrgent ||
+      restarted_writers_.Find(thread) != nullptr) {
+    co_return false;
+  }
+  const std::optional<WriteCall> call = co_await ReadWriteCall(thread, /*has_direct_flag=*/false);
+  if (!call) co_return false;
+  const bool is_first_request = call->length == length || request.GetInodeLocks().IsNewHolder(fid, thread);
+  if (!is_first_request && !may_end_call) co_return false;
+  restarted_writers_.Update(thread);
+  co_return co_await faults_.Restart(thread, /*allows_faults=*/false);
+}
+
 // On a direct-I/O handle, io_uring would repeat the rest of a short write at the offset of its start; see RetryGuard.
 Task<bool> FileHandlers::ShouldEndWriteCall(const Request& request, fuse_file_info info, size_t length) {
   const OpenFile& state = files_.at(info.fh);

@@ -34,6 +34,8 @@ constexpr Duration kSharedProbeTimeout = 6s;
 constexpr Duration kMinProbeTimeout = 10ms;
 // Longer than a hidden lseek(2) on a released file holds the lock.
 constexpr Duration kBlockedHolderTimeout = 3s;
+// For the remaining writebacks of a truncation. No request shows the end of that call.
+constexpr Duration kOverdueHolderDuration = 2s;
 
 }  // namespace
 
@@ -58,6 +60,16 @@ void InodeLockMonitor::EndRequest(Fid fid, pid_t thread, bool holds_inode_lock) 
   if (!holds_inode_lock) return;
   --file.inode_request_count;
   file.inode_request_end_time = GetNow();
+  file.last_holder = thread;
+}
+
+void InodeLockMonitor::RecordOverdueHolder(Fid fid) {
+  files_.at(fid).overdue_holder_end = GetNow() + kOverdueHolderDuration;
+  UpdateContention(fid, files_.at(fid));
+}
+
+bool InodeLockMonitor::IsNewHolder(Fid fid, pid_t thread) const {
+  return files_.at(fid).last_holder.value_or(thread) != thread;
 }
 
 LockContention InodeLockMonitor::GetContention(Fid fid) const {
@@ -238,12 +250,12 @@ bool InodeLockMonitor::CheckFile(Fid fid, File& file) {
       waiter.watcher.Spawn(WatchWaiter(fid, waiter));
   }
   UpdateContention(fid, file);
-  return !file.waiters.empty() || !file.IsIdle(kMinWait);
+  return !file.waiters.empty() || !file.IsIdle(kMinWait) || file.contention != LockContention::kNone;
 }
 
 void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
   using enum LockContention;
-  LockContention contention = kNone;
+  LockContention contention = GetNow() < file.overdue_holder_end ? kOverdue : kNone;
   for (const Waiter& waiter : file.waiters) {
     if (waiter.has_ended || waiter.urgent_time == kNoDeadline) continue;
     const TimePoint now = GetNow();
@@ -259,7 +271,7 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
 }
 
 Task<> InodeLockMonitor::SearchForWaiters() {
-  next_search_time_ = GetNow() + kSearchInterval;
+  const TimePoint previous_search_time = std::exchange(next_search_time_, GetNow() + kSearchInterval) - kSearchInterval;
   for (const BlockedCall& blocked : co_await ListBlockedCalls(mount_point_)) {
     for (auto& [fid, file] : files_) {
       const EntryKey* key = kernel_cache_.FindGrantedName(fid);
@@ -271,7 +283,8 @@ Task<> InodeLockMonitor::SearchForWaiters() {
       waiter.call = call;
       waiter.system_call = blocked.call;
       waiter.has_priority = blocked.call.IsOpen();
-      waiter.start_time -= kSearchInterval;
+      // A search can take seconds on a busy machine.
+      waiter.start_time = std::min(GetNow() - kSearchInterval, std::max(previous_search_time, file.busy_start_time));
     }
   }
 }
@@ -301,7 +314,7 @@ Task<bool> InodeLockMonitor::MayWaitForFile(Fid fid, Waiter& waiter) {
 Task<> InodeLockMonitor::InspectFoundThread(Fid fid, Waiter& waiter) {
   const CallRecord& call = *waiter.call;
   while (co_await ReadSystemCallOnWorker(call.GetThread()) == waiter.system_call && call.running_request_count == 0 &&
-         call.GetRequestTime() < waiter.start_time + kSearchInterval && co_await MayWaitForFile(fid, waiter)) {
+         call.GetRequestTime() < waiter.creation_time && co_await MayWaitForFile(fid, waiter)) {
     waiter.urgent_time = waiter.start_time + kUrgentWait;
     waiter.overdue_time = waiter.start_time + kMaxWait;
     co_await Sleep(kCheckInterval);

@@ -39,6 +39,10 @@ class InodeLockMonitor {
   void EndRequest(Fid fid, pid_t thread, bool holds_inode_lock);
   // Such a request has waited for the cluster, and has succeeded.
   void RecordProgress(Fid fid) { files_.at(fid).progress_time = GetNow(); }
+  // Such a request has timed out, and its system call goes on with further ones. Those are not to wait again.
+  void RecordOverdueHolder(Fid fid);
+  // Whether the running request of `thread`, which holds the lock of `fid`, is known to be its first under that lock.
+  bool IsNewHolder(Fid fid, pid_t thread) const;
 
   LockContention GetContention(Fid fid) const;
   // Returns once the contention of `fid` is kOverdue. A request on it must be running.
@@ -79,7 +83,8 @@ class InodeLockMonitor {
     std::optional<SystemCall> system_call;  // Of one that has sent no lookup.
     EntryKey key;
     Fid parent = 0;  // 0 if the call holds no directory's lock.
-    TimePoint start_time = GetNow();
+    TimePoint creation_time = GetNow();
+    TimePoint start_time = creation_time;
     // Hidden callers share a waiter.
     int lookup_count = 1;
     int read_count = 0;
@@ -102,8 +107,10 @@ class InodeLockMonitor {
     TimePoint busy_start_time;
     TimePoint last_end_time;
     TimePoint progress_time;
+    TimePoint overdue_holder_end;  // See RecordOverdueHolder.
     pid_t last_thread = 0;
-    TimePoint name_check_time;  // When a cached name last counted as a waiter.
+    std::optional<pid_t> last_holder;  // The thread of the last finished request that held the inode's lock.
+    TimePoint name_check_time;         // When a cached name last counted as a waiter.
     LockContention contention = LockContention::kNone;
     Notifier contention_changed;
     std::list<Waiter> waiters;
