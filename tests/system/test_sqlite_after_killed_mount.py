@@ -6,8 +6,6 @@ import time
 
 import pytest
 
-from support.marks import expect_failure
-
 DATABASE_COUNT = 24
 UPDATE_FOREVER = """
 import sqlite3, sys, time
@@ -44,12 +42,9 @@ except sqlite3.Error as error:
 """
 
 
-@pytest.mark.parametrize(
-    "synchronous",
-    ["full", pytest.param("normal", marks=expect_failure("the index names frames that the log lacks", strict=False))],
-)
+@pytest.mark.parametrize("synchronous", ["full", "normal"])
 def test_waiting_connection_keeps_the_database_intact(cluster, synchronous):
-    """The waiting connection sees the dead mount's lock and then gets its own, so it trusts the mapped index."""
+    """A connection that saw the dead mount's lock as shared, and then got its own, would trust the mapped index."""
     names = [f"database-{index}" for index in range(DATABASE_COUNT)]
     mount = cluster.get_process("mount-0")
     writers = [

@@ -19,6 +19,8 @@ Task<Result<pb::TestLockResponse>> LockService::Test(const CallContext& /*contex
   if (request.wait_ms() != 0) response.set_has_timed_out(!co_await WaitForTurn(request, GetNow() + wait_duration));
   FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
   if (auto conflict = locks_.FindConflict(request.session_id(), request.lock())) {
+    // A shared lock would tell SQLite that it can join the holder, and trust the mapped file once that has died.
+    if (locks_.HasMappingConflict(request.session_id(), request.lock())) conflict->set_type(pb::LOCK_EXCLUSIVE);
     *response.mutable_conflict() = *conflict;
     const Fid fid = request.lock().fid();
     response.set_may_unlock_be_pending(std::ranges::any_of(locks_.ListSessions(fid), [&](uint64_t session_id) {

@@ -28,6 +28,11 @@ class LockStore {
   // (see pb::LockRecord), that can be a lock on another range, provided that the owner of `lock` holds none.
   std::optional<pb::FileLock> FindConflict(uint64_t session_id, const pb::FileLock& lock) const;
 
+  // Whether another session's locks exclude `lock` on any range, because of a mapping.
+  bool HasMappingConflict(uint64_t session_id, const pb::FileLock& lock) const {
+    return FindMappingConflict(session_id, lock).has_value();
+  }
+
   // Replaces the owner's locks on the range of `lock`, unless another owner's lock is in conflict. An owner that
   // holds a lock gets NO_LOCKS for a conflict of mappings: waiting could deadlock where a local disk would not.
   Result<pb::LockOutcome> Set(uint64_t session_id, const pb::FileLock& lock);
