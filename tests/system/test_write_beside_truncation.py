@@ -7,7 +7,6 @@ import time
 import pytest
 
 from support.files import KIB
-from support.marks import expect_failure
 from support.waiting import start_call
 
 # The kernel splits a cached write after its first partial page.
@@ -17,10 +16,7 @@ RECORD = b"x" * 3008
 TEST_DURATION = 10
 
 
-@pytest.mark.parametrize(
-    "has_descriptor",
-    [True, pytest.param(False, marks=expect_failure("a sole writer reserves nothing for a split write", strict=False))],
-)
+@pytest.mark.parametrize("has_descriptor", [True, False])
 def test_truncation_does_not_split_a_write(directories, has_descriptor):
     end_time = time.monotonic() + TEST_DURATION
     while (start_time := time.monotonic()) < end_time:

@@ -118,6 +118,8 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
 
 Task<> FileHandlers::CloseFile(FileHandle file) {
   const OpenFile state = files_.extract(file).mapped();
+  if (const auto call = unreserved_calls_.find(state.fid); call != unreserved_calls_.end() && call->second.file == file)
+    EndUnreservedCall(state.fid);
   page_cache_.RecordClose(state.fid, state.cache);
   mapped_pages_.RecordClose(state.fid, file);
   const Status status = co_await client_.Close(file);

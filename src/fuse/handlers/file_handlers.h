@@ -35,8 +35,12 @@ class FileHandlers {
         replier_(replier),
         faults_(faults) {
     replier.SetLockCallback([this](Fid fid, bool is_probe) { return HandleInodeLock(fid, is_probe); });
+    client.SetRecallCallback([this](Fid fid, TimePoint deadline) { return PrepareRecall(fid, deadline); });
   }
-  ~FileHandlers() { client_.SetTruncationCallback(nullptr); }
+  ~FileHandlers() {
+    client_.SetTruncationCallback(nullptr);
+    client_.SetRecallCallback(nullptr);
+  }
 
   Task<> Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info);
   Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
@@ -154,12 +158,16 @@ class FileHandlers {
   Task<Status> WriteAtOffset(FileHandle file, uint64_t offset, std::string_view data, WriteOptions options);
   // Whether another request of the same write(2) may follow, unless its buffer is a vector or is being paged in.
   static bool MayBeSplit(bool is_direct, uint64_t offset, size_t length);
+  static bool MayBeSplitEarly(bool is_direct, size_t length);
   Task<Status> WriteCallPart(FileHandle file, PageCache::Write write, std::string_view data, WriteOptions options);
   Task<std::optional<WriteCall>> FindAppendingCall(FileHandle file, PageCache::Write write, std::string_view data);
   // Ends each incomplete append to `fid` when its call has returned.
   Task<> WatchAppends(Fid fid);
   void EndAppend(FileHandle file);
   Task<> HandleInodeLock(Fid fid, bool is_probe);
+  Task<bool> PrepareRecall(Fid fid, TimePoint deadline);
+  Task<> ProbeUnreservedCall(Fid fid);
+  void EndUnreservedCall(Fid fid);
   // Precedes an open.
   void RecordOpener(const Request& request, int flags);
   // Keeps the inode locked during another mount's truncation, and then sets the kernel's size.
@@ -184,6 +192,13 @@ class FileHandlers {
   DeferredFills deferred_fills_{page_cache_};
   // For each running WatchAppends: the handle that has made the latest append.
   absl::flat_hash_map<Fid, FileHandle> appending_files_;
+  // A file's last write request, if it may have further parts and has no reservation because it was a sole writer's.
+  struct UnreservedCall {
+    FileHandle file = 0;
+    bool is_request_running = true;
+  };
+  absl::flat_hash_map<Fid, UnreservedCall> unreserved_calls_;
+  Notifier unreserved_call_ended_;
   // For each running FollowTruncation: whether its ResizeCall has yet to get the lock.
   absl::flat_hash_map<Fid, bool> followed_truncations_;
   TaskScope tasks_;

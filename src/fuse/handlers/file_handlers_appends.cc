@@ -10,14 +10,16 @@ namespace {
 // Between the probes for the end of a call. If the length is unknown, reads and flushes wait for that probe.
 constexpr Duration kCallCheckInterval = 50ms;
 constexpr Duration kUnknownCallCheckInterval = 5ms;
+// For the next request of a call. Another mount's stat waits meanwhile, and may hold a lock that the probe needs.
+constexpr Duration kUnreservedCallTimeout = 1s;
+
+}  // namespace
 
 // Each segment of a writev(2) takes at least one of the pages of a direct request. A cached one ends at any byte at
 // which the buffer is not in memory.
-bool MayBeSplitEarly(bool is_direct, size_t length) {
+bool FileHandlers::MayBeSplitEarly(bool is_direct, size_t length) {
   return !is_direct || length >= kMaxFuseWriteSize / GetPageSize();
 }
-
-}  // namespace
 
 // The kernel splits a larger write(2) into requests of the maximum number of pages, and marks none as the last. It can
 // split a cached one after any page.
@@ -134,7 +136,30 @@ void FileHandlers::EndAppend(FileHandle file) {
   client_.EndAppend(file);
 }
 
+// The other mount's change must not land inside a write. The next part of that, if any, takes a reservation.
+Task<bool> FileHandlers::PrepareRecall(Fid fid, TimePoint deadline) {
+  if (unreserved_calls_.contains(fid)) tasks_.Spawn(ProbeUnreservedCall(fid));
+  TimePoint request_time = GetNow();
+  while (unreserved_calls_.contains(fid) && GetNow() < std::min(deadline, request_time + kUnreservedCallTimeout)) {
+    if (unreserved_calls_.at(fid).is_request_running) request_time = GetNow();
+    co_await unreserved_call_ended_.Wait(GetNow() + kCallCheckInterval);
+  }
+  co_return co_await mapped_pages_.PrepareRecall(fid, deadline);
+}
+
+// If the probe gets the lock, HandleInodeLock ends the call.
+Task<> FileHandlers::ProbeUnreservedCall(Fid fid) {
+  if (co_await page_cache_.GetProbes().AcquireLock(fid)) co_return;
+  co_await Sleep(kCallCheckInterval);  // The mount point is covered, so a timeout has to do.
+  EndUnreservedCall(fid);
+}
+
+void FileHandlers::EndUnreservedCall(Fid fid) {
+  if (unreserved_calls_.erase(fid) > 0) unreserved_call_ended_.NotifyAll();
+}
+
 Task<> FileHandlers::HandleInodeLock(Fid fid, bool is_probe) {
+  EndUnreservedCall(fid);
   const auto appending = appending_files_.find(fid);
   if (appending != appending_files_.end() && files_.contains(appending->second)) EndAppend(appending->second);
   const auto truncation = followed_truncations_.find(fid);

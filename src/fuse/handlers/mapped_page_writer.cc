@@ -24,14 +24,10 @@ uint64_t GetPageOffset(uint64_t offset) { return offset - offset % GetPageSize()
 }  // namespace
 
 MappedPageWriter::MappedPageWriter(Client& client, PageCache& page_cache) : client_(client), page_cache_(page_cache) {
-  client.SetRecallCallback([this](Fid fid, TimePoint deadline) { return PrepareRecall(fid, deadline); });
   client.SetDataChangeCallback([this](Fid fid) { HandleDataChange(fid); });
 }
 
-MappedPageWriter::~MappedPageWriter() {
-  client_.SetRecallCallback(nullptr);
-  client_.SetDataChangeCallback(nullptr);
-}
+MappedPageWriter::~MappedPageWriter() { client_.SetDataChangeCallback(nullptr); }
 
 std::shared_ptr<MappedPageWriter::File> MappedPageWriter::GetOrCreateFile(Fid fid) {
   std::shared_ptr<File>& state = files_[fid];

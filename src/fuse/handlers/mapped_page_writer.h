@@ -30,6 +30,8 @@ class MappedPageWriter {
 
   // Precedes the reply to an open that allows a writable mapping. Returns true if the kernel must drop its pages.
   bool RecordOpen(Fid fid);
+  // See Client::SetRecallCallback.
+  Task<bool> PrepareRecall(Fid fid, TimePoint deadline);
   // Whether PrepareUncachedChange would wait.
   bool MayUndoChange(Fid fid) const { return page_cache_.MayBeMappedForWriting(fid); }
   // Precedes a direct write or a hole. The caller drops the range's pages again afterwards.
@@ -96,7 +98,6 @@ class MappedPageWriter {
   // Returns once all pages have snapshots. After `deadline` it goes on in the background.
   Task<Status> StartSnapshots(Fid fid, TimePoint deadline);
   Task<> DropPagesWithoutSnapshot(Fid fid, std::shared_ptr<File> state);
-  Task<bool> PrepareRecall(Fid fid, TimePoint deadline);
   void HandleDataChange(Fid fid);
   // Waits for the running writebacks. ReleaseWritebacks must follow, also after a failure.
   static Task<Status> HoldWritebacks(File& file, TimePoint deadline);
