@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from support.marks import expect_failure
 from support.waiting import start_call
 
 RECORD_OFFSET = 5000
@@ -32,3 +33,23 @@ def test_size_is_current_after_a_truncation_beside_a_write(directory, truncation
             end_offset = file.seek(0, os.SEEK_END)
             read_length = len(os.pread(file.fileno(), 2 * RECORD_OFFSET, 0))
             assert end_offset == read_length == os.fstat(file.fileno()).st_size
+
+
+@expect_failure("sendfile misses a write that has raced an open with O_TRUNC", strict=False)
+def test_sendfile_gets_a_write_that_raced_a_truncating_open(directories):
+    """sendfile uses the kernel's size without a request. A stat on its mount would refresh that."""
+    path, other_path = (directory / "file" for directory in directories)
+    with path.open("w+b", buffering=0) as file, open(os.devnull, "wb") as sink:
+
+        def count_sent_bytes():
+            return os.sendfile(sink.fileno(), file.fileno(), 0, len(RECORD))
+
+        for round_index in range(60):
+            opened = start_call(os.open, path, os.O_WRONLY | os.O_TRUNC)
+            time.sleep(round_index % 20 * 0.0003)
+            os.pwrite(file.fileno(), RECORD, 0)
+            descriptor = opened.result(30)
+            try:
+                assert count_sent_bytes() == other_path.stat().st_size
+            finally:
+                os.close(descriptor)
