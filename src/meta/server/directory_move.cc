@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cluster/meta_methods.h"
+#include "io/future.h"
 #include "meta/server/transaction_coordinator.h"
 #include "meta/txn/methods.h"
 
@@ -33,12 +34,35 @@ Task<Result<Fid>> FetchParent(ShardRouter& router, Fid fid, TimePoint deadline) 
 }
 
 // Adds `fid` and its ancestors below the root. Without the move lock they may be outdated, and even form a cycle.
-Task<> CollectAncestors(ShardRouter& router, Fid fid, TimePoint deadline, std::set<Fid>& ancestors) {
+Task<Status> CollectAncestors(ShardRouter& router, Fid fid, TimePoint deadline, std::set<Fid>& ancestors) {
   while (fid != kRootFid && ancestors.insert(fid).second) {
     const Result<Fid> parent = co_await FetchParent(router, fid, deadline);
-    if (!parent.ok()) break;
+    if (parent.code() == pb::STALE) break;
+    FIRN_CO_RETURN_IF_ERROR(parent);
     fid = *parent;
   }
+  co_return Status();
+}
+
+// Reads an inode that does not exist, so that no intent delays the answer.
+Task<Status> CheckShardServes(ShardRouter& router, ShardId shard, TimePoint deadline) {
+  const Result<Fid> parent = co_await FetchParent(router, MakeFid(shard, 0), deadline);
+  co_return parent.code() == pb::STALE ? Status() : parent.status();
+}
+
+// Sets `result` once each shard of `steps` and of the `ancestors` of `new_parent` has answered or failed.
+Task<> ReadNeededShards(LeaderCore& core, const Steps& steps, Fid new_parent, TimePoint deadline,
+                        std::set<Fid>& ancestors, Future<Status> result) {
+  std::vector<Task<Status>> reads;
+  reads.push_back(CollectAncestors(core.GetRouter(), new_parent, deadline, ancestors));
+  std::set<ShardId> checked_shards = {kFirstShard, core.GetShardId(), GetShard(new_parent)};
+  for (const pb::Step& step : steps) {
+    if (const ShardId shard = GetStepShard(step); checked_shards.insert(shard).second)
+      reads.push_back(CheckShardServes(core.GetRouter(), shard, deadline));
+  }
+  const std::vector<Status> statuses = co_await WhenAll(std::move(reads));
+  const auto failure = std::ranges::find_if_not(statuses, &Status::ok);
+  result.Set(failure == statuses.end() ? Status() : *failure);
 }
 
 }  // namespace
@@ -47,22 +71,27 @@ Task<Status> TransactionCoordinator::PrepareDirectoryMove(Transaction& transacti
                                                           const pb::MoveTicket& ticket) {
   const auto move = std::ranges::find_if(steps, IsDirectoryMove);
   if (move == steps.end()) co_return Status();
+  const TimePoint call_start_time = GetNow() - std::chrono::milliseconds(ticket.age_ms());
   // With the ancestors known in advance, the loop check holds the lock for one round of reads instead of one for each.
   std::set<Fid> probable_ancestors;
+  const Future<Status> prefetch_status;
   TaskScope prefetch;
-  prefetch.Spawn(
-      CollectAncestors(core_.GetRouter(), move->change_links().new_parent(), transaction.deadline, probable_ancestors));
-  FIRN_CO_RETURN_IF_ERROR(co_await AcquireMoveLock(transaction, ticket));
+  prefetch.Spawn(ReadNeededShards(core_, steps, move->change_links().new_parent(), transaction.deadline,
+                                  probable_ancestors, prefetch_status));
+  // All other moves would wait while this one holds the lock and waits for a shard that is out of reach. A call with a
+  // ticket has had the lock before, and must ask again within its reservation.
+  if (ticket.id() == 0) FIRN_CO_RETURN_IF_ERROR(co_await prefetch_status.Take());
+  FIRN_CO_RETURN_IF_ERROR(co_await AcquireMoveLock(transaction, ticket.id(), call_start_time));
   FIRN_CO_RETURN_IF_ERROR(co_await CheckMovedNames(transaction, steps));
   prefetch.CancelAll();
   co_return co_await CheckForLoop(transaction, move->change_links(), probable_ancestors);
 }
 
-Task<Status> TransactionCoordinator::AcquireMoveLock(Transaction& transaction, const pb::MoveTicket& ticket) {
-  const TimePoint call_start_time = GetNow() - std::chrono::milliseconds(ticket.age_ms());
+Task<Status> TransactionCoordinator::AcquireMoveLock(Transaction& transaction, uint64_t ticket_id,
+                                                     TimePoint call_start_time) {
   pb::PrepareRequest request = transaction.prepare;
   request.add_steps()->mutable_lock_directory_moves();
-  request.mutable_ticket()->set_id(ticket.id());
+  request.mutable_ticket()->set_id(ticket_id);
   const auto update_age = [&] { request.mutable_ticket()->set_age_ms(ToMilliseconds(GetNow() - call_start_time)); };
   while (true) {
     const Result<pb::PrepareResponse> response = co_await core_.GetRouter().Call(

@@ -70,7 +70,7 @@ class TransactionCoordinator {
   // In directory_move.cc. Does nothing unless `steps` move a directory. Fails with ENTRY_CHANGED, and releases the
   // lock, if a name is no longer what `steps` expect.
   Task<Status> PrepareDirectoryMove(Transaction& transaction, const Steps& steps, const pb::MoveTicket& ticket);
-  Task<Status> AcquireMoveLock(Transaction& transaction, const pb::MoveTicket& ticket);
+  Task<Status> AcquireMoveLock(Transaction& transaction, uint64_t ticket_id, TimePoint call_start_time);
   void ReleaseMoveLock(Transaction& transaction, bool expects_retry);
   Task<Status> CheckMovedNames(Transaction& transaction, const Steps& steps);
   Task<Status> CheckForLoop(Transaction& transaction, const pb::Step::ChangeLinks& move,

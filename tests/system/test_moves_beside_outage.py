@@ -1,0 +1,63 @@
+"""A directory move that needs a dead shard does not delay the moves on other shards."""
+
+import errno
+import itertools
+import os
+import time
+
+import pytest
+
+from support.errors import get_errno
+from support.waiting import start_call
+
+ROOT_SHARD = 1
+FAILING_MOVE_COUNT = 3
+# A transaction holds the directory-move lock for up to 5 s.
+MAX_MOVE_SECONDS = 4
+
+pytestmark = [pytest.mark.cluster_options(meta_nodes=6, mounts=FAILING_MOVE_COUNT + 1), pytest.mark.timeout(120)]
+
+
+def create_directory_on_shard(mount, path, shard):
+    for index in itertools.count():
+        candidate = mount / f"{path.name}-{index}"
+        candidate.mkdir()
+        if candidate.stat().st_ino >> 48 == shard:
+            return candidate.rename(path)
+
+
+@pytest.mark.parametrize("dead_directory", ["ancestor", "source"])
+def test_moves_succeed_beside_those_that_need_a_dead_shard(cluster, dead_directory):
+    mount, *other_mounts = cluster.mounts
+    voters = {
+        shard["id"]: {replica["node"] for replica in shard["replicas"]} for shard in cluster.get_status()["shards"]
+    }
+    dead_shard = min(voters, key=lambda shard: len(voters[shard] & voters[ROOT_SHARD]))
+    victims = [cluster.get_process(name) for name in sorted(voters[dead_shard] - voters[ROOT_SHARD])[:2]]
+    assert len(victims) == 2
+    sources = [f"source{index}" for index in range(FAILING_MOVE_COUNT)]
+    for name in ("ancestor", "ancestor/target", "left", "right", "left/moved", *sources):
+        create_directory_on_shard(mount, mount / name, dead_shard if name.rstrip("012") == dead_directory else 1)
+    targets = [os.open(other_mount / "ancestor/target", os.O_PATH) for other_mount in other_mounts]
+
+    def move_source(index):
+        time.sleep(index * 0.1)
+        return get_errno(lambda: os.rename(other_mounts[index] / sources[index], "moved", dst_dir_fd=targets[index]))
+
+    try:
+        time.sleep(1.1)
+        for other_mount, source in zip(other_mounts, sources, strict=True):
+            (other_mount / source).stat()
+        cluster.kill(*victims)
+        failing_moves = [start_call(move_source, index) for index in range(FAILING_MOVE_COUNT)]
+        paths = [mount / "left/moved", mount / "right/moved"]
+        while not all(move.done() for move in failing_moves):
+            start_time = time.monotonic()
+            os.rename(*paths)
+            assert time.monotonic() - start_time < MAX_MOVE_SECONDS
+            paths.reverse()
+            time.sleep(0.05)
+        assert {move.result() for move in failing_moves} <= {errno.EAGAIN, errno.ETIMEDOUT}
+    finally:
+        for target in targets:
+            os.close(target)
