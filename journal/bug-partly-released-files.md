@@ -11,8 +11,7 @@ above the high watermark.
 **Fix:** A restore reserves an upper bound of the released bytes. It is admitted above the high watermark if no release can make
 space below it.
 
-**Rejected and left:** The mover still writes the whole released range, and the chunks that no extent uses are collected. So the
-data nodes need that space for a short time.
+At first the mover still wrote the whole released range; see `bug-restore-writes-overwritten-bytes.md`.
 
 **Cost:** None measured.
 

@@ -29,7 +29,7 @@ class Mover final : public Service {
         archive_(ArchiveClient::Create(network, config_)),
         chunks_(ChunkClient::Create(network, config_, /*reactor_key=*/0, kMaxTransferDuration)),
         claims_(router_),
-        temporary_files_(*chunks_),
+        temporary_files_(*chunks_, router_),
         links_(network, router_.GetMapClient()) {
     poll_request_.set_incarnation(GetRandom());
     tasks_.Spawn(RunPolls());

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "cluster/hsm_methods.h"
 #include "common/checksum.h"
+#include "common/extents.h"
 #include "common/sparse_map.h"
 
 namespace firn::mover {
@@ -11,6 +13,7 @@ namespace {
 constexpr uint64_t kMaxBytesInFlight = 128 * kMiB;
 constexpr size_t kMaxWritesInFlight = 2048;
 constexpr Duration kWriteTimeout = 20s;
+constexpr Duration kLayoutTimeout = 3s;
 
 // Each sync of a data node delays the syncs of a log on the same disk. See journal/restore-writes.md.
 constexpr Duration kBatchInterval = 100ms;
@@ -71,7 +74,7 @@ void TemporaryFileWriter::AddPiece(const std::shared_ptr<TemporaryFile>& file, C
     const uint64_t index = piece.offset / kMaxChunkSize;
     const ChunkId id{claim.attempt().fid(), claim.restore().temporary_epoch(), file->content.first_nonce() + index};
     AddChunkIndex(file->content, index);
-    writes_.Spawn(WriteChunk(file, id, std::move(piece.data)));
+    writes_.Spawn(WriteChunk(file, id, piece.offset, std::move(piece.data)));
   }
   file->is_verified = piece.is_last;
   if (piece.is_last && file->claim->message().restore().object().checksum() == kUnknownChecksum) {
@@ -95,14 +98,37 @@ Task<> TemporaryFileWriter::WaitForBatch(uint64_t size) {
   batch_released_.NotifyAll();
 }
 
-Task<> TemporaryFileWriter::WriteChunk(std::shared_ptr<TemporaryFile> file, ChunkId id, std::string data) {
+Task<bool> TemporaryFileWriter::IsOverwritten(TemporaryFile& file, uint64_t begin, uint64_t end) {
+  const pb::Claim& claim = file.claim->message();
+  // An overwritten end would have lowered released_length. The offsets of a sparse object are known only at its end.
+  if (end == file.content.length() || claim.restore().object().has_sparse()) co_return false;
+  pb::GetClaimedLayoutRequest request;
+  *request.mutable_attempt() = claim.attempt();
+  while (begin < file.known_gap.begin || begin >= file.known_gap.end) {
+    request.set_offset(begin);
+    const Result<pb::Layout> layout = co_await router_.Call(GetShard(claim.attempt().fid()), methods::kGetClaimedLayout,
+                                                            request, GetNow() + kLayoutTimeout);
+    if (!layout.ok()) break;
+    auto extent = layout->extents().begin();
+    for (; extent != layout->extents().end() && extent->offset() <= begin; ++extent) begin = GetEnd(*extent);
+    if (begin >= end) co_return true;
+    file.known_gap = {begin, extent != layout->extents().end() ? extent->offset() : layout->end()};
+  }
+  co_return false;
+}
+
+Task<> TemporaryFileWriter::WriteChunk(std::shared_ptr<TemporaryFile> file, ChunkId id, uint64_t offset,
+                                       std::string data) {
   const uint64_t size = data.size();
   bytes_in_flight_ += size;
   ++file->pending_write_count;
   const auto entry = writing_files_.insert(writing_files_.end(), file.get());
   if (size < kMaxBatchedChunkSize && !file->claim->message().restore().has_blocked_reader())
     co_await WaitForBatch(size);
-  const Status status = co_await chunks_.WriteChunk(id, std::move(data), GetNow() + kWriteTimeout);
+  // The restore has reserved no space for overwritten bytes. Their chunk stays in the runs, where the swap ignores it.
+  Status status;
+  if (!co_await IsOverwritten(*file, offset, offset + size))
+    status = co_await chunks_.WriteChunk(id, std::move(data), GetNow() + kWriteTimeout);
   writing_files_.erase(entry);
   --file->pending_write_count;
   bytes_in_flight_ -= size;

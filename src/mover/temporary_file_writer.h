@@ -10,6 +10,12 @@
 
 namespace firn::mover {
 
+// A range in which a file had no extent.
+struct FileGap {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
 // A restore attempt's temporary file, as far as the mover has filled it.
 struct TemporaryFile {
   explicit TemporaryFile(std::unique_ptr<ActiveClaim> restore_claim);
@@ -18,6 +24,7 @@ struct TemporaryFile {
   pb::RestoredContent content;
   std::string encoded_lengths;  // The end of a sparse object.
   int pending_write_count = 0;
+  FileGap known_gap;
   bool is_verified = false;  // All pieces have been read, and they match the inode's checksum.
 };
 
@@ -25,7 +32,7 @@ struct TemporaryFile {
 // background, so a drive is free as soon as it has been read.
 class TemporaryFileWriter {
  public:
-  explicit TemporaryFileWriter(ChunkClient& chunks) : chunks_(chunks) {}
+  TemporaryFileWriter(ChunkClient& chunks, ShardRouter& router) : chunks_(chunks), router_(router) {}
 
   // Waits until the writes in flight leave capacity for more.
   Task<> WaitForCapacity();
@@ -40,9 +47,12 @@ class TemporaryFileWriter {
  private:
   // Waits until the small chunks of bulk restores are due, so that they share a request and a sync on each data node.
   Task<> WaitForBatch(uint64_t size);
-  Task<> WriteChunk(std::shared_ptr<TemporaryFile> file, ChunkId id, std::string data);
+  // Whether extents hide the archive copy in all of [begin, end). They then do so until the swap. False if unknown.
+  Task<bool> IsOverwritten(TemporaryFile& file, uint64_t begin, uint64_t end);
+  Task<> WriteChunk(std::shared_ptr<TemporaryFile> file, ChunkId id, uint64_t offset, std::string data);
 
   ChunkClient& chunks_;
+  ShardRouter& router_;
   uint64_t bytes_in_flight_ = 0;
   std::list<TemporaryFile*> writing_files_;  // One for each write, which keeps it alive.
   Notifier write_finished_;
