@@ -1,0 +1,26 @@
+"""A mapping under a byte-range lock, beside another mount that writes without a lock."""
+
+import fcntl
+import mmap
+import os
+
+import pytest
+
+from support.marks import expect_failure
+
+
+@pytest.mark.parametrize(
+    "is_locked", [False, pytest.param(True, marks=expect_failure("a locked page undoes another mount's write"))]
+)
+def test_writeback_keeps_the_bytes_of_another_mount(directories, is_locked):
+    paths = [directory / "file" for directory in directories]
+    paths[0].write_bytes(b"." * 2 * mmap.PAGESIZE)
+    with paths[0].open("r+b") as file, paths[1].open("r+b") as other_file:
+        if is_locked:
+            fcntl.lockf(file, fcntl.LOCK_EX, mmap.PAGESIZE)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:2] = b"AA"
+            os.pwrite(other_file.fileno(), b"BB", 4)
+            os.fsync(other_file)
+            mapping.flush()
+    assert paths[1].read_bytes()[:8] == b"AA..BB.."

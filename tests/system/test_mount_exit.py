@@ -1,0 +1,32 @@
+"""Effects of the signals that end a mount."""
+
+import subprocess
+
+import pytest
+
+from support.marks import expect_failure, requires_root
+from support.waiting import wait_until
+
+pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1)]
+
+
+def start_mount(cluster, mount_point):
+    executable = cluster.binary_directory / "firn"
+    process = cluster.spawn(executable, "mount", "--config", cluster.directory / "firn.toml", mount_point)
+    wait_until(mount_point.is_mount, f"a mount on {mount_point}")
+    return process
+
+
+@pytest.mark.parametrize(
+    "sends_signal", [False, pytest.param(True, marks=expect_failure("a detached mount unmounts its successor"))]
+)
+def test_exit_of_a_detached_mount_keeps_its_successor(cluster, sends_signal):
+    mount_point = cluster.scratch_directory / "mount"
+    mount_point.mkdir()
+    old_mount = start_mount(cluster, mount_point)
+    user = cluster.spawn("sleep", "infinity", cwd=mount_point)
+    subprocess.run(["umount", "--lazy", mount_point], check=True)
+    start_mount(cluster, mount_point)
+    (old_mount if sends_signal else user).terminate()
+    assert old_mount.wait(timeout=60) == 0
+    assert mount_point.is_mount()
