@@ -174,6 +174,21 @@ def test_page_fault_waits_beside_writes_of_another_mount(cluster):
     assert_reader_gets_content(reader, b"x" + content[1:])
 
 
+@pytest.mark.parametrize("size", [FILE_SIZE // 2, FILE_SIZE // 2 + 100, 2 * FILE_SIZE])
+def test_page_fault_waits_beside_a_truncation_by_another_mount(cluster, size):
+    content = cluster.create_released_file("file", FILE_SIZE)
+    path = cluster.mounts[0] / "file"
+    with cluster.pause(*cluster.list_processes("mover")):
+        reader = spawn_program(cluster, READ_MAPPING.replace("len(mapping)", "100"), os.O_RDONLY)
+        wait_for_faults(reader)
+        call_within(CALL_TIMEOUT, os.truncate, cluster.mounts[1] / "file", size)
+        assert call_within(CALL_TIMEOUT, path.stat).st_size == size
+        call_within(CALL_TIMEOUT, os.link, path, path.with_name("link"))
+        time.sleep(5)
+    assert_reader_gets_content(reader, content[:100])
+    assert_same_bytes(path.read_bytes(), content[:size].ljust(size, b"\0"))
+
+
 def test_unlink_does_not_wait_behind_a_write_from_a_mapping(cluster):
     """The write holds the lock of its own file during the page fault."""
     cluster.create_released_file("file", FILE_SIZE)
