@@ -165,7 +165,10 @@ std::vector<std::span<const CopyToRead>> CopyTransfer::SplitIntoBatches(std::spa
 
 Task<Status> CopyTransfer::AcquireWriter(std::optional<LocalDriveLease>& lease, const TransferOptions& options) {
   const auto purpose = options.is_preemptible ? pb::DriveStatus::REPACKING : pb::DriveStatus::APPENDING;
-  lease.emplace(drives_, DriveLease{.purpose = purpose, .append_offset = options.append_offset, .holder = node_});
+  lease.emplace(drives_, DriveLease{.purpose = purpose,
+                                    .append_offset = options.append_offset,
+                                    .holder = node_,
+                                    .may_use_reserve = options.may_use_reserve});
   co_await lease->WaitUntilGranted(options.is_preemptible ? GetNow() + kIdleDriveTimeout : kNoDeadline);
   co_return lease->IsWaiting() ? Status(pb::TIMED_OUT, "no drive is idle") : Status();
 }

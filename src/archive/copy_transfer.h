@@ -26,6 +26,7 @@ struct TransferOptions {
   bool is_preemptible = false;            // Uses REPACKING leases.
   bool requires_descriptor = true;        // Skips a source copy whose header is damaged.
   std::optional<uint64_t> append_offset;  // As in DriveLease.
+  bool may_use_reserve = false;           // As in DriveLease.
 };
 
 struct TransferResult {

@@ -27,6 +27,7 @@ Priority GetPriority(const DriveLease* lease) {
 
 VolumeDevice::Use GetUse(const DriveLease& lease) {
   if (lease.purpose == pb::DriveStatus::BACKGROUND) return VolumeDevice::Use::kScrubbing;
+  if (lease.may_use_reserve) return VolumeDevice::Use::kRepacking;
   return lease.purpose == pb::DriveStatus::REPACKING ? VolumeDevice::Use::kRepacking : VolumeDevice::Use::kRegular;
 }
 

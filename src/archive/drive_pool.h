@@ -20,6 +20,7 @@ struct DriveLease {
   std::optional<uint64_t> append_offset;  // The preferred size of the volume to append to.
   NodeId holder = 0;
   TimePoint expiry = kNoDeadline;
+  bool may_use_reserve = false;  // As a REPACKING lease may.
 
   enum class Phase { kWaiting, kGranted, kEnded };
   Phase phase = Phase::kWaiting;

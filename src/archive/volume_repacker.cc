@@ -137,12 +137,16 @@ Task<> VolumeRepacker::VisitSparseVolumes(uint32_t max_live_percent, Function<vo
   }
 }
 
+Task<bool> VolumeRepacker::IsNodeFull() {
+  const Result<DiskSpace> space = co_await store_.GetDevice().GetSpace();
+  co_return space.ok() && space->available_bytes < space->total_bytes / 100;
+}
+
 // A full node fails archives, so it does not wait for the whole repack_delay.
 Task<> VolumeRepacker::WaitForNextSelection() {
   for (const TimePoint deadline = GetNow() + config_.repack_delay; GetNow() < deadline;) {
     co_await SleepUntil(std::min(deadline, GetNow() + kFullNodeRepackDelay));
-    const Result<DiskSpace> space = co_await store_.GetDevice().GetSpace();
-    if (space.ok() && space->available_bytes < space->total_bytes / 100) break;
+    if (co_await IsNodeFull()) break;
   }
 }
 
@@ -287,10 +291,13 @@ Task<Status> VolumeRepacker::MoveCopies(VolumeId volume, std::vector<CatalogEntr
   for (auto& [source, source_copies] : sources.copies) {
     std::erase_if(source_copies, [&](const CopyToRead& copy) { return has_left(copy.id); });
     for (const std::span<const CopyToRead> batch : transfer_.SplitIntoBatches(source_copies)) {
-      // The copies of a retired volume are at risk, so they queue for drives like a repair.
+      // The copies of a retired volume are at risk, so they queue for drives like a repair. So does the repack of a
+      // full node, whose drives may never be idle.
+      const bool is_full = co_await IsNodeFull();
       const bool is_retired =
           catalog_.FindVolume(volume).value_or(pb::VolumeRecord()).repack_reason() == pb::REPACK_RETIRED;
-      const TransferOptions options{.is_preemptible = !is_retired, .append_offset = append_offset_};
+      const TransferOptions options{
+          .is_preemptible = !is_retired && !is_full, .append_offset = append_offset_, .may_use_reserve = is_full};
       const Result<TransferResult> result =
           co_await transfer_.TransferBatch(source.first, source.second, batch, options);
       FIRN_CO_RETURN_IF_ERROR(result);

@@ -39,6 +39,7 @@ class VolumeRepacker {
 
   // Calls `visitor` without suspending between the read of a record and its visit.
   Task<> VisitSparseVolumes(uint32_t max_live_percent, Function<void(const VolumeEntry&)> visitor);
+  Task<bool> IsNodeFull();
   Task<> WaitForNextSelection();
   Task<> RunBackgroundSelection();
   Task<> RunImportScans();

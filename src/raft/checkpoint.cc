@@ -1,5 +1,6 @@
 #include "raft/checkpoint.h"
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <utility>
@@ -15,12 +16,16 @@ namespace {
 constexpr Duration kPageTimeout = 1s;
 constexpr Duration kMaxPageDuration = 30s;  // Other traffic on the connection also counts as progress.
 constexpr Duration kPageRetryInterval = 20ms;
+// The follower's reactor serves nothing while it writes a page.
+constexpr uint64_t kMaxPageSize = kMiB;
+constexpr uint64_t kUrgentPageFactor = 16;
 
 using SharedPage = std::shared_ptr<pb::CheckpointPage>;
 
 // Fills `page` from the key `begin` on. The scan would otherwise hold up the reactor's requests for milliseconds.
 Task<> ReadPage(const KeyValueReader& snapshot, std::string begin, uint64_t page_size, SharedPage page,
                 std::shared_ptr<CheckpointVerifier> verifier) {
+  page_size = std::min(page_size, kMaxPageSize);
   return snapshot.ScanInBackground(std::move(begin), [page, verifier, page_size, byte_count = uint64_t{0}](
                                                          std::string_view key, std::string_view value) mutable {
     verifier->AddRecord(key, value);
@@ -57,15 +62,18 @@ Task<Status> SendCheckpoint(Network& network, Destination destination, const Cor
     *page->mutable_header() = header;
     page->set_page_number(page_number);
     auto next_page = std::make_shared<pb::CheckpointPage>();
+    const bool is_urgent = core.IsCheckpointUrgent(header);
     TaskScope read;
     if (page->pairs().empty()) {
       FIRN_CO_RETURN_IF_ERROR(verifier->Verify());
     } else {
-      read.Spawn(ReadPage(snapshot, page->pairs().rbegin()->key() + '\0', page_size, next_page, verifier));
+      read.Spawn(ReadPage(snapshot, page->pairs().rbegin()->key() + '\0',
+                          is_urgent ? kUrgentPageFactor * page_size : page_size, next_page, verifier));
     }
     const TimePoint send_time = GetNow();
     if (!co_await DeliverPage(network, destination, core, *page)) co_return Status();
-    if (const Duration pause = pacer.ComputePause(GetNow() - send_time); pause > 0s) co_await Sleep(pause);
+    const Duration pause = pacer.ComputePause(GetNow() - send_time);
+    if (pause > 0s && !is_urgent) co_await Sleep(pause);
     co_await read.WaitUntilAtMost(0);
     page = std::move(next_page);
   }

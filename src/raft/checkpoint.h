@@ -12,7 +12,7 @@ namespace firn::raft {
 
 // Sends `snapshot` to `destination`, one page of about `page_size` bytes at a time, until the follower has installed
 // it or `core` has abandoned the transfer. The reactor key is the group. If `verifier` fails, so does this, and the
-// follower does not get the last page.
+// follower does not get the last page. While Core::IsCheckpointUrgent, the pages are larger and have no pauses.
 Task<Status> SendCheckpoint(Network& network, Destination destination, const Core& core,
                             const pb::CheckpointHeader& header, const KeyValueReader& snapshot,
                             std::shared_ptr<CheckpointVerifier> verifier, uint64_t page_size);

@@ -124,9 +124,12 @@ void Core::DiscardEntries(uint64_t index, TimePoint now) {
   uint64_t first_needed = log_.FindSuffixStart(options_.retained_bytes);
   // A follower that is catching up gets more, or under load each checkpoint would be followed by another.
   uint64_t factor = 1;
-  for (const auto& [node, peer] : peers_) {
+  for (auto& [node, peer] : peers_) {
+    peer.is_catching_up = peer.durable_index < first_needed &&
+                          (peer.is_catching_up || !peer.is_current || peer.mode == Peer::Mode::kSendCheckpoint);
     if (peer.durable_index >= first_needed || peer.contact_time + kQuorumTimeout <= now) continue;
-    factor = std::max(factor, peer.is_current && IsVoter(node) ? kLaggingRetentionFactor : kJoiningRetentionFactor);
+    factor =
+        std::max(factor, peer.is_catching_up || !IsVoter(node) ? kJoiningRetentionFactor : kLaggingRetentionFactor);
   }
   if (factor > 1) first_needed = log_.FindSuffixStart(factor * options_.retained_bytes);
   log_.DiscardThrough(std::min({index, commit_index_, durable_index_, rewrite_index_.value_or(index),
@@ -134,6 +137,11 @@ void Core::DiscardEntries(uint64_t index, TimePoint now) {
   while (memberships_.size() > 1 && std::next(memberships_.begin())->first <= log_.GetBase().index) {
     memberships_.erase(memberships_.begin());
   }
+}
+
+bool Core::IsCheckpointUrgent(const pb::CheckpointHeader& header) const {
+  return header.last_index() < log_.GetLastIndex() &&
+         log_.GetBytesAfter(header.last_index()) > kLaggingRetentionFactor * options_.retained_bytes;
 }
 
 void Core::RewriteLog(uint64_t index) { rewrite_index_ = index; }

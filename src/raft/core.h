@@ -96,6 +96,8 @@ class Core {
   // The driver runs each while IsCheckpointActive, and then calls EndCheckpoint.
   std::map<NodeId, pb::CheckpointHeader> StartCheckpoints(uint64_t applied_index, TimePoint now);
   bool IsCheckpointActive(NodeId follower, const pb::CheckpointHeader& header, TimePoint now) const;
+  // Whether the entries after the checkpoint use so much of the retained log that the transfer may become useless.
+  bool IsCheckpointUrgent(const pb::CheckpointHeader& header) const;
   void EndCheckpoint(NodeId follower, const pb::CheckpointHeader& header);
 
   // Checkpoints, on the follower. After kBegin the store is invalid until CompleteInstallation.
@@ -150,6 +152,8 @@ class Core {
     bool is_current = false;
     bool is_confirmed = false;
     uint64_t catch_up_index = 0;
+    // From a restart or a checkpoint until it lacks less than CoreOptions::retained_bytes. It is current before that.
+    bool is_catching_up = false;
 
     Mode mode = Mode::kProbe;
     TimePoint mode_start_time = TimePoint::min();  // Answers to earlier requests do not change the mode.

@@ -18,9 +18,8 @@ constexpr int kMaxEntriesPerFlush = 512;
 constexpr Duration kApplyTimeSlice = 20ms;
 constexpr uint64_t kMaxDeferredEntries = 128;
 
-// As a fraction of ClusterConfig::raft_retained_bytes. The follower's reactor serves nothing while it writes a page.
+// As a fraction of ClusterConfig::raft_retained_bytes.
 constexpr uint64_t kPageDivisor = 256;
-constexpr uint64_t kMaxPageSize = kMiB;
 
 constexpr Duration kCorruptCheckpointDelay = 5s;
 
@@ -227,10 +226,9 @@ Task<> ReplicaDriver::RewriteLog() {
 Task<> ReplicaDriver::RunCheckpointTransfer(NodeId follower, pb::CheckpointHeader header) {
   spdlog::info("shard {}: sending a checkpoint at index {} to node {}", options_.group, header.last_index(), follower);
   const std::unique_ptr<KeyValueReader> snapshot = options_.store->CreateSnapshot();
-  const Status status =
-      co_await SendCheckpoint(reactor_.GetNetwork(), {follower, options_.group}, *core_, header, *snapshot,
-                              options_.state_machine->CreateVerifier(),
-                              std::min(environment_.config.raft_retained_bytes / kPageDivisor, kMaxPageSize));
+  const Status status = co_await SendCheckpoint(reactor_.GetNetwork(), {follower, options_.group}, *core_, header,
+                                                *snapshot, options_.state_machine->CreateVerifier(),
+                                                environment_.config.raft_retained_bytes / kPageDivisor);
   if (!status.ok()) {
     spdlog::error("this node's store is corrupt, so node {} gets no checkpoint from it: {}", follower,
                   status.message());
