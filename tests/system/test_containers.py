@@ -105,3 +105,18 @@ def test_inner_mount_survives_a_lookup_of_its_old_path(cluster, holds_parent_loc
         assert lookup.result(30) == errno.ENOENT
         expression = f"os.path.ismount('{second}/new/job/scratch')"
         wait_until(lambda: evaluate_expression(expression) == "True", "the mount at its new path", timeout=3)
+
+
+@pytest.mark.parametrize("mount_age", [0, 1.2], ids=["new_mount", "reused_name"])
+def test_inner_mounts_survive_the_moves_of_successive_directories(cluster, mount_age):
+    first, second = cluster.mounts
+    for index in range(4):
+        old_name, new_name = "job" if mount_age else f"job-{index}", f"done-{index}"
+        (second / old_name / "scratch").mkdir(parents=True)
+        with start_container("/", f"mount -t tmpfs -o size=1m tmpfs {second / old_name}/scratch") as evaluate:
+            time.sleep(mount_age)
+            os.rename(first / old_name, first / new_name)
+            assert not (second / old_name).exists()
+            expression = f"os.path.ismount('{second / new_name}/scratch')"
+            wait_until(lambda expression=expression: evaluate(expression) == "True", "the mount at its new path", 10)
+        time.sleep(0 if mount_age else 2.3)

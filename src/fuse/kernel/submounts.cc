@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kScanLifetime = 1s;
 constexpr Duration kScanTimeout = 1s;
+constexpr int kRefreshIntervalFactor = 10;
 
 MountPaths ScanMountNamespaces() {
   MountPaths paths;
@@ -60,6 +61,15 @@ Task<std::shared_ptr<const MountPaths>> Submounts::ListPaths() {
   }
   const std::shared_ptr<const MountPaths> paths = paths_;
   co_return co_await is_scanned_.TakeUntil(GetNow() + kScanTimeout) ? paths : nullptr;
+}
+
+Task<> Submounts::RefreshPaths() {
+  const TimePoint start_time = GetNow();
+  if (start_time < next_refresh_time_) co_return;
+  expiry_ = start_time;
+  next_refresh_time_ = start_time + kScanLifetime;
+  co_await ListPaths();
+  next_refresh_time_ = start_time + std::min(kScanLifetime, kRefreshIntervalFactor * (GetNow() - start_time));
 }
 
 Task<bool> Submounts::MayBeAtOrBelow(std::string name) {

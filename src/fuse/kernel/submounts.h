@@ -21,18 +21,21 @@ using MountPaths = std::set<std::filesystem::path>;
 // The paths from the root of a Firn file system to the mounts on it, from the text of a mountinfo file.
 MountPaths ListPathsOfMounts(std::istream& mountinfo);
 
-// The mounts on top of Firn's, in all mount namespaces that /proc shows. It reads /proc at most once a second.
+// The mounts on top of Firn's, in all mount namespaces that /proc shows. It keeps a scan for a second.
 class Submounts {
  public:
   // As of a moment ago. Null if they are unknown.
   Task<std::shared_ptr<const MountPaths>> ListPaths();
   // False only if none of these paths has the component `name`.
   Task<bool> MayBeAtOrBelow(std::string name);
+  // Scans again, unless such scans would take over a tenth of the time and the last was under a second ago.
+  Task<> RefreshPaths();
 
  private:
   std::shared_ptr<MountPaths> paths_;  // A worker fills it, and then sets `is_scanned_`.
   Future<bool> is_scanned_;
   TimePoint expiry_;
+  TimePoint next_refresh_time_;
 };
 
 }  // namespace firn
