@@ -58,12 +58,12 @@ class StopCheck {
     if (archive == stopping_archives_.end()) return {};
     const std::string& name = FindNode(map_, node)->name();
     if (const Fid fid = archive->second->sole_copy_fid(); fid != 0) {
-      return {pb::UNAVAILABLE, fmt::format("{} has the only copy of imported files, such as FID {}; their reads would "
+      return {pb::UNAVAILABLE, fmt::format("{} has the only copy of some files, such as FID {}; their reads would "
                                            "wait until it returns",
                                            name, fid)};
     }
     if (!archive->second->is_reconciling()) return {};
-    return {pb::UNAVAILABLE, fmt::format("{} is catching up, and may have the only copy of an imported file", name)};
+    return {pb::UNAVAILABLE, fmt::format("{} is catching up, and may have the only copy of a file", name)};
   }
 
   // During a move, the voters in the group's log differ from those in the map.

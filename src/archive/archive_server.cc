@@ -29,6 +29,9 @@ constexpr Duration kFirstReconciliationInterval = 10s;
 constexpr Duration kMaxReconciliationInterval = 6h;
 // While a shard has a sole copy here, which keeps `safe-to-stop` from accepting this node.
 constexpr Duration kSoleCopyInterval = 1min;
+constexpr Duration kSoleCopyPollInterval = 2s;
+// Until a shard has the map with a second archive node, it accepts archives with one copy.
+constexpr Duration kMapPropagationDelay = 2s;
 // The pause is also at least this multiple of a comparison's duration, which grows with the namespace.
 constexpr int kReconciliationPauseFactor = 10;
 // A copy from a mover that is later still is quarantined by an inventory comparison.
@@ -49,7 +52,7 @@ class ArchiveServer final : public Service {
             [this](ShardId shard, std::vector<ObjectId> ids) { return PurgeExpiredCopies(shard, std::move(ids)); }),
         drive_service_(network, *store_, environment.config),
         transfer_(network, environment.config, *store_, drive_service_.GetDrives(), router_),
-        repairer_(*store_, router_, transfer_),
+        repairer_(*store_, router_, transfer_, sole_copies_),
         repacker_(network, environment.config, *store_, router_, transfer_, repairer_),
         scrubber_(environment.node, *store_, drive_service_.GetDrives()),
         evacuator_(router_, transfer_, repairer_, [this](NodeId node) { return CopyMarks(node); }),
@@ -149,7 +152,8 @@ class ArchiveServer final : public Service {
     status.set_volume_count(summary.volume_count());
     status.set_pending_repairs(repairer_.GetPendingCount());
     status.set_lost_copies(repairer_.GetLostCount());
-    status.set_is_reconciling(!unreconciled_shards_.empty() || has_dropped_repairs_);
+    status.set_is_reconciling(!unreconciled_shards_.empty() || has_dropped_repairs_ ||
+                              (HasSeveralNodes() && !single_node_shards_.empty()));
     status.set_quarantined_copies(quarantine_.GetItemCount());
     status.set_copies_repaired(repairer_.GetRepairedCount());
     status.set_bad_copies_found(store_->GetBadCopyCount());
@@ -206,18 +210,39 @@ class ArchiveServer final : public Service {
          interval = std::min(2 * interval, kMaxReconciliationInterval)) {
       const TimePoint start = GetNow();
       const uint64_t restart_count = history_.GetRestartCount(shard);
+      const bool had_several_nodes = HasSeveralNodes();
       const Status status = co_await CheckStoredCopies(shard);
       if (!status.ok()) spdlog::error("cannot check the stored copies of shard {}: {}", shard, status.ToString());
       co_await FindMissingCopies(shard);
       co_await ExpireMarks(shard);
       const Duration busy_time = GetNow() - start;
       sole_copies_.FinishScan(shard, start);
-      if (sole_copies_.HasAny(shard)) interval = std::min(interval, kSoleCopyInterval);
+      if (had_several_nodes) {
+        single_node_shards_.erase(shard);
+      } else {
+        single_node_shards_.insert(shard);
+      }
       if (status.ok()) unreconciled_shards_.erase(shard);
-      // Metadata that was replaced may name other copies.
-      co_await history_.WaitForRestart(shard, restart_count,
-                                       GetNow() + std::max(interval, kReconciliationPauseFactor * busy_time));
+      co_await WaitForNextComparison(shard, restart_count, kReconciliationPauseFactor * busy_time, interval);
       if (history_.GetRestartCount(shard) != restart_count) unreconciled_shards_.insert(shard);
+    }
+  }
+
+  bool HasSeveralNodes() { return router_.GetMap().archive_nodes_size() > 1; }
+
+  // Lowers `interval` if this node has a sole copy. Ends early if the metadata is replaced, and so may name other
+  // copies, or if a second archive node is added.
+  Task<> WaitForNextComparison(ShardId shard, uint64_t restart_count, Duration min_pause, Duration& interval) {
+    const TimePoint start_time = GetNow();
+    while (history_.GetRestartCount(shard) == restart_count) {
+      if (HasSeveralNodes() && single_node_shards_.contains(shard)) {
+        interval = kMapPropagationDelay;
+        co_return co_await history_.WaitForRestart(shard, restart_count, GetNow() + kMapPropagationDelay);
+      }
+      if (HasSeveralNodes() && sole_copies_.HasAny(shard)) interval = std::min(interval, kSoleCopyInterval);
+      const TimePoint end_time = start_time + std::max(interval, min_pause);
+      if (GetNow() >= end_time) break;
+      co_await history_.WaitForRestart(shard, restart_count, std::min(end_time, GetNow() + kSoleCopyPollInterval));
     }
   }
 
@@ -283,10 +308,7 @@ class ArchiveServer final : public Service {
   }
 
   Task<> CheckObjects(const pb::ListObjectsResponse& page) {
-    for (const pb::ArchiveObject& object : page.objects()) {
-      sole_copies_.CheckObject(object);
-      repairer_.CheckObject(object);
-    }
+    for (const pb::ArchiveObject& object : page.objects()) repairer_.CheckObject(object);
     co_await pacer_.ThrottleScan(page.scanned_count());
     co_await repairer_.WaitForCapacity();
   }
@@ -350,12 +372,13 @@ class ArchiveServer final : public Service {
   Quarantine<ObjectId> quarantine_;
   DriveService drive_service_;
   CopyTransfer transfer_;
+  SoleCopyTracker sole_copies_{store_->GetNode()};
   CopyRepairer repairer_;
   VolumeRepacker repacker_;
   VolumeScrubber scrubber_;
   std::set<ShardId> unreconciled_shards_;  // No comparison with their present history has been completed.
+  std::set<ShardId> single_node_shards_;   // Their last comparison began while the cluster had one archive node.
   bool has_dropped_repairs_ = false;
-  SoleCopyTracker sole_copies_{store_->GetNode()};
   Evacuator evacuator_;
   MapFollower map_follower_;
   ScanPacer pacer_{kScannedRecordsPerSecond};

@@ -17,16 +17,19 @@ constexpr uint64_t kMinTakeoverSpace = 256 * kMiB;
 
 }  // namespace
 
-CopyRepairer::CopyRepairer(VolumeStore& store, ShardRouter& router, CopyTransfer& transfer)
-    : node_(store.GetNode()), store_(store), router_(router), transfer_(transfer) {
+CopyRepairer::CopyRepairer(VolumeStore& store, ShardRouter& router, CopyTransfer& transfer,
+                           SoleCopyTracker& sole_copies)
+    : node_(store.GetNode()), store_(store), router_(router), transfer_(transfer), sole_copies_(sole_copies) {
   tasks_.Spawn(RunRepairs());
 }
 
 void CopyRepairer::CheckObject(const pb::ArchiveObject& object) {
+  sole_copies_.CheckObject(object);
   const auto location = std::ranges::find(object.locations(), node_, &pb::ArchiveLocation::node);
   if (location == object.locations().end()) {
     if (const std::optional<NodeId> replaced_node = FindReplacedNode(router_.GetMap(), object, node_, full_nodes_)) {
       takeovers_[ObjectId::FromProto(object.id())] = {*replaced_node, object};
+      if (*replaced_node != 0 && object.locations_size() == 1) sole_copies_.AddCopy(object.id().fid());
       Schedule(ObjectId::FromProto(object.id()), object.size(), object.checksum());
     }
     return;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "archive/copy_transfer.h"
+#include "archive/sole_copy_tracker.h"
 #include "cluster/shard_router.h"
 #include "storage/due_queue.h"
 #include "storage/loss_tracker.h"
@@ -15,11 +16,11 @@ namespace firn {
 // shards their new locations.
 class CopyRepairer {
  public:
-  CopyRepairer(VolumeStore& store, ShardRouter& router, CopyTransfer& transfer);
+  CopyRepairer(VolumeStore& store, ShardRouter& router, CopyTransfer& transfer, SoleCopyTracker& sole_copies);
 
   // Makes sure that this node has an intact copy of `object`, at the location that `object` gives for this node.
   // Without such a location, does nothing unless this node must take over the copy of one that has left, or
-  // add the second one.
+  // add the second one. Tells `sole_copies` if this node has or will have the only copy.
   void CheckObject(const pb::ArchiveObject& object);
   void RepairBadCopy(const CatalogEntry& copy);
 
@@ -60,6 +61,7 @@ class CopyRepairer {
   VolumeStore& store_;
   ShardRouter& router_;
   CopyTransfer& transfer_;
+  SoleCopyTracker& sole_copies_;
   std::map<ObjectId, CopyToRead> objects_;  // Queued or in progress.
   std::map<ObjectId, Takeover> takeovers_;  // For some of objects_.
   std::set<NodeId> full_nodes_;

@@ -111,7 +111,11 @@ Task<bool> Evacuator::EvacuateShard(ShardId shard, Pass& pass) {
   bool is_complete = true;
   co_await ScanObjects(router_, shard, [&](const pb::ListObjectsResponse& page) {
     for (const pb::ArchiveObject& object : page.objects()) {
-      if (std::ranges::all_of(object.locations(), is_in_use, &pb::ArchiveLocation::node)) continue;
+      if (std::ranges::all_of(object.locations(), is_in_use, &pb::ArchiveLocation::node)) {
+        // Its only copy has just been moved, or the leaving node was to add the second.
+        if (object.locations_size() == 1) repairer_.CheckObject(object);
+        continue;
+      }
       is_complete = false;
       RecordIfStranded(object, pass);
       repairer_.CheckObject(object);

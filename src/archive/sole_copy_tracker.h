@@ -8,16 +8,15 @@
 
 namespace firn {
 
-// Tells whether an imported object has its only copy on this node. Any other object with one copy is a pending repair
-// of another node.
+// Tells whether an object has its only copy on this node.
 class SoleCopyTracker {
  public:
   explicit SoleCopyTracker(NodeId node) : node_(node) {}
 
   void CheckObject(const pb::ArchiveObject& object) {
-    if (object.id().action_id() == 0 && object.locations_size() == 1 && object.locations(0).node() == node_)
-      last_copies_[GetShard(object.id().fid())] = {object.id().fid(), GetNow()};
+    if (object.locations_size() == 1 && object.locations(0).node() == node_) AddCopy(object.id().fid());
   }
+  void AddCopy(Fid fid) { last_copies_[GetShard(fid)] = {fid, GetNow()}; }
 
   // CheckObject has been given every object of `shard` since `start_time`.
   void FinishScan(ShardId shard, TimePoint start_time) {

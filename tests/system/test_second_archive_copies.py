@@ -6,7 +6,8 @@ import pytest
 
 from support.archive_nodes import add_archive_node, run_node_command
 from support.files import KIB, MIB, assert_same_bytes, write_file
-from support.marks import expect_failure
+from support.manifest import format_manifest, run_import, write_volumes
+from support.marks import requires_root
 from support.waiting import wait_until
 from test_membership import CHANGE_TIMEOUT, is_safe_to_stop, retire_node
 
@@ -24,10 +25,7 @@ def list_copy_holders(cluster):
     return sorted({volume["node"] for volume in cluster.list_volumes() if volume["copies"]})
 
 
-ONE_TAKEOVER = expect_failure("the drain of the first archive node leaves one copy and no repair", strict=False)
-
-
-@pytest.mark.parametrize("waits_for_second_copy", [True, pytest.param(False, marks=ONE_TAKEOVER)])
+@pytest.mark.parametrize("waits_for_second_copy", [True, False])
 def test_disk_can_be_replaced_after_the_drain_of_the_first_archive_node(cluster, waits_for_second_copy):
     content = cluster.create_released_file("file", 100 * KIB)
     # The pause stands for the duration of a large transfer.
@@ -52,11 +50,8 @@ def test_disk_can_be_replaced_after_the_drain_of_the_first_archive_node(cluster,
     assert_same_bytes((cluster.mounts[0] / "file").read_bytes(), content)
 
 
-LATE_COMPLETION = expect_failure("an archive that runs while a node is added leaves no repair", strict=False)
-
-
 @pytest.mark.cluster_options(archive_bandwidth="1MiB")
-@pytest.mark.parametrize("is_running", [False, pytest.param(True, marks=LATE_COMPLETION)])
+@pytest.mark.parametrize("is_running", [False, True])
 def test_first_archive_node_is_not_safe_to_stop_with_the_only_copy_of_a_late_archive(cluster, is_running):
     path = cluster.mounts[0] / "file"
     write_file(path, 3 * MIB)
@@ -69,3 +64,16 @@ def test_first_archive_node_is_not_safe_to_stop_with_the_only_copy_of_a_late_arc
     wait_until_safe_to_stop(cluster, "archive-0")
 
     assert list_copy_holders(cluster) == ["archive-0", "archive-1"]
+
+
+@requires_root
+@pytest.mark.cluster_options(archive_nodes=3)
+def test_node_that_took_over_an_only_copy_is_not_safe_to_stop(cluster):
+    run_import(cluster, format_manifest(write_volumes(cluster, {"file": b"content"}, node_indexes=(0,))))
+    retire_node(cluster, "archive-0")
+    (holder,) = list_copy_holders(cluster)
+    (other,) = {"archive-1", "archive-2"} - {holder}
+
+    wait_until_safe_to_stop(cluster, other)
+
+    assert not is_safe_to_stop(cluster, holder)

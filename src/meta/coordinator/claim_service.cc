@@ -86,6 +86,11 @@ Task<Result<pb::AttemptList>> ClaimService::Renew(const pb::AttemptList& request
 
 Task<Result<pb::Empty>> ClaimService::Complete(pb::CompletionList request) {
   FIRN_CO_RETURN_IF_ERROR(CheckBatchSize("completions", request.completions_size(), kMaxCompletionsPerEntry));
+  // An archive that began before the second archive node was added is repeated. Nothing else would add its second copy.
+  for (pb::Completion& completion : *request.mutable_completions()) {
+    if (completion.archived().locations_size() == 1 && context_.GetRouter().GetMap().archive_nodes_size() > 1)
+      completion.set_error(pb::CANCELED);
+  }
   const TimePoint deadline = GetNow() + kMaxCompletionDuration;
   while (true) {
     pb::HsmCommand command;

@@ -67,9 +67,13 @@ bool DriveScheduler::CanArchive() const {
 
 void DriveScheduler::AbortArchivesToLeavingNodes() {
   const auto is_leaving = [this](NodeId node) { return nodes_.contains(node) && !nodes_.at(node).takes_copies; };
+  // An assignment from before the second node was added would go on writing single copies.
+  const size_t copy_count = std::min<size_t>(
+      kArchiveCopyCount, std::ranges::count_if(nodes_, [](const auto& entry) { return entry.second.takes_copies; }));
   for (auto& [id, assignment] : assignments_) {
     pb::Assignment& message = assignment.message;
-    if (message.has_archive_shard() && std::ranges::any_of(message.nodes(), is_leaving)) {
+    if (message.has_archive_shard() &&
+        (std::ranges::any_of(message.nodes(), is_leaving) || std::cmp_less(message.nodes_size(), copy_count))) {
       message.set_state(pb::ASSIGNMENT_ABORTED);
     }
   }
