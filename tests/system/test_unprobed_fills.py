@@ -27,7 +27,7 @@ NO_PROBE = expect_failure("a lock that cannot be probed ends a waiting page faul
         "none",
         pytest.param("read_only_mount", marks=NO_PROBE),
         pytest.param("rename_without_capability", marks=NO_PROBE),
-        pytest.param("truncation", marks=expect_failure("a truncation beyond the page gives SIGBUS", strict=False)),
+        "truncation",
     ],
 )
 def test_hidden_page_fault_waits_for_the_restore(stopped_cluster, trigger):
