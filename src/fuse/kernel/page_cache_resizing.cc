@@ -9,6 +9,8 @@ namespace {
 // The thread of a truncation may process the reply, or begin another truncation, for this long after the reply.
 constexpr Duration kTruncationWindow = 1s;
 constexpr Duration kRunningTruncationTimeout = kRequestTimeout / 4;
+// Until a thread without CPU time has processed its reply.
+constexpr Duration kMaxReplyDelay = 10min;
 
 // For the result of a ResizeCall: the file's shard was out of reach.
 bool IsTransientError(int error_number) { return error_number == EAGAIN || error_number == ETIMEDOUT; }
@@ -26,6 +28,13 @@ void PageCache::RecordLookup(Fid fid, uint64_t size) {
 void PageCache::RecordAttributes(Fid fid, uint64_t size) {
   const auto inode = kernel_inodes_.find(fid);
   if (inode != kernel_inodes_.end()) inode->second.max_size = std::max(inode->second.max_size, size);
+}
+
+void PageCache::RecordAppliedSize(Fid fid, uint64_t size) {
+  const auto inode = kernel_inodes_.find(fid);
+  if (inode == kernel_inodes_.end()) return;
+  inode->second.reply_size = size;
+  inode->second.reply_expiry = GetNow() + kMaxReplyDelay;
 }
 
 void PageCache::Forget(Fid fid, uint64_t lookup_count) {
