@@ -15,7 +15,7 @@ from support.users import GROUP_MEMBER
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)]
 
-STALE_GROUP = expect_failure("the kernel checks permissions against the former group", strict=False)
+HIDDEN_ACCESS = expect_failure("a hidden caller's access(2) uses the former group during a long write", strict=False)
 
 
 def create_group_file(cluster):
@@ -26,7 +26,7 @@ def create_group_file(cluster):
     return paths
 
 
-@pytest.mark.parametrize("access_mode", ["rw", pytest.param("ro", marks=STALE_GROUP)])
+@pytest.mark.parametrize("access_mode", ["rw", "ro"])
 def test_hidden_former_group_member_cannot_open_a_released_file(stopped_cluster, access_mode):
     cluster = stopped_cluster
     cluster.isolates_mounts = True
@@ -39,9 +39,17 @@ def test_hidden_former_group_member_cannot_open_a_released_file(stopped_cluster,
         assert GROUP_MEMBER.call(get_errno, os.open, paths[0], os.O_RDONLY) == errno.EACCES
 
 
-@pytest.mark.parametrize("is_hidden", [False, True])
-@pytest.mark.parametrize("write_size", [1, pytest.param(12 * MIB, marks=STALE_GROUP)])
-def test_former_group_member_has_no_access_during_a_long_write(stopped_cluster, write_size, is_hidden):
+@pytest.mark.parametrize(
+    ("write_size", "is_hidden", "calls_access"),
+    [
+        (1, False, True),
+        (1, True, True),
+        (12 * MIB, False, True),
+        (12 * MIB, True, False),
+        pytest.param(12 * MIB, True, True, marks=HIDDEN_ACCESS),
+    ],
+)
+def test_former_group_member_has_no_access_during_a_long_write(stopped_cluster, write_size, is_hidden, calls_access):
     cluster = stopped_cluster
     cluster.isolates_mounts = is_hidden
     partition.create_network_namespace(cluster)
@@ -54,7 +62,7 @@ def test_former_group_member_has_no_access_during_a_long_write(stopped_cluster, 
         writer.stdout.readline()
         time.sleep(0.5)
         os.chown(paths[1], 0, 0)
-        has_access = GROUP_MEMBER.call(os.access, paths[0], os.R_OK)
+        has_access = calls_access and GROUP_MEMBER.call(os.access, paths[0], os.R_OK)
         error = GROUP_MEMBER.call(get_errno, os.open, paths[0], os.O_RDONLY)
         assert writer.wait(timeout=60) == 0
     assert (has_access, error) == (False, errno.EACCES)

@@ -1,0 +1,17 @@
+# A hidden former member of a file's group could open it
+
+**Found by** a model's independent test of the mount.
+
+**Symptom.** After another mount's `chgrp`, the open succeeded during a long write, and on a read-only mount for as long as the released file was open. Any caller's `access` gave the old answer.
+
+**Cause.** In both cases the kernel discards each `GETATTR` reply, and the refresher's `SETATTR` waits for the inode's lock or gives `EROFS`. The reply went out
+after 1 s, the kernel tested the former group, and the second check trusted it for a caller whose groups are unknown.
+
+**Fix.** While the kernel may have an outdated owner, group, ACL or mode for others, and for 1 s after such a reply, the second check does not rely on the kernel's.
+The mount decides a visible caller's `access` itself.
+
+**Left.** A hidden caller's `access` still gives the old answer: its `GETATTR` looks like that of `stat`. Failing the read of the ACL would need the requested bits, which it lacks.
+
+**Cost.** During that time a hidden caller is denied what depends on a supplementary group, even as a member of the new one.
+
+**Test.** `test_stale_permissions.py`.
