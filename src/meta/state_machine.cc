@@ -8,6 +8,7 @@
 #include "meta/namespace/import.h"
 #include "meta/namespace/inode_operations.h"
 #include "meta/namespace/plan.h"
+#include "meta/namespace/project_moves.h"
 #include "meta/namespace/undelete.h"
 #include "meta/quota/commands.h"
 #include "meta/recovery/recovery.h"
@@ -219,6 +220,7 @@ void ShardStateMachine::ApplyLocalSteps(const pb::Credentials& caller, Steps& st
   if (result.blocking_intent() != 0) return;
   CheckUndelete(state_, intents_.GetIntents(), caller, steps, check_results);
   CheckSteps(state_, caller, steps, check_results);
+  CheckPreparedProjectMoves(state_, intents_.GetIntents(), steps, check_results);
   result.set_error(GetFinalError(check_results));
   if (result.error() != pb::OK) return;
   ApplySteps(state_, steps, check_results);
@@ -315,6 +317,7 @@ pb::CommandResult ShardStateMachine::ApplyPrepare(pb::PrepareRequest& prepare) {
     CheckUndelete(state_, intents_.GetIntents(), prepare.caller(), *prepare.mutable_steps(),
                   *prepare.mutable_check_results());
     CheckSteps(state_, prepare.caller(), *prepare.mutable_steps(), *prepare.mutable_check_results());
+    CheckPreparedProjectMoves(state_, intents_.GetIntents(), prepare.steps(), *prepare.mutable_check_results());
     intents_.Add(prepare);
     index = state_.entry_index();
   }

@@ -8,11 +8,10 @@ import pytest
 
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import map_in_parallel
 
 MOUNT_COUNT = 4
-BUG = "the quota check of a rename across shards ignores the other renames that are prepared"
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=2, mounts=MOUNT_COUNT)]
 
@@ -40,11 +39,7 @@ def move_files_into_project(cluster, source_name, project_name):
     return errors.count(0)
 
 
-@pytest.mark.parametrize(
-    "spans_shards",
-    [False, pytest.param(True, marks=expect_failure(BUG, strict=False))],
-    ids=["one_shard", "two_shards"],
-)
+@pytest.mark.parametrize("spans_shards", [False, True], ids=["one_shard", "two_shards"])
 def test_renames_from_one_shard_exceed_a_limit_by_at_most_the_free_space(cluster, spans_shards):
     source, *directories = [cluster.mounts[0] / str(index) for index in range(40)]
     for directory in (source, *directories):

@@ -1,0 +1,37 @@
+#include "meta/namespace/project_moves.h"
+
+#include <algorithm>
+
+namespace firn::meta {
+namespace {
+
+bool SetsProject(const pb::Step& step) { return step.change_links().has_new_project(); }
+
+// What `steps` add to `project`.
+Usage GetMovedUsage(const ShardState& state, const Steps& steps, Fid project) {
+  const auto step = std::ranges::find_if(steps, SetsProject);
+  if (step == steps.end() || step->change_links().new_project() != project) return {};
+  const std::shared_ptr<const pb::Inode> inode = state.GetSharedInode(step->change_links().fid());
+  const bool is_moved = inode && inode->attributes().project() != project && !IsProjectDirectory(inode->attributes());
+  return is_moved ? GetCharge(*inode).usage : Usage();
+}
+
+}  // namespace
+
+void CheckPreparedProjectMoves(const ShardState& state, const std::map<uint64_t, pb::PrepareRequest>& intents,
+                               const Steps& steps, pb::CheckResults& check_results) {
+  const auto step = std::ranges::find_if(steps, SetsProject);
+  if (step == steps.end() || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) return;
+  const Fid project = step->change_links().new_project();
+  Charge before{.usage = GetMovedUsage(state, steps, project)};
+  if (before.usage.files == 0) return;
+  for (const auto& [index, intent] : intents) {
+    if (intent.check_results().error() == pb::OK && !intent.check_results().exceeds_target_project())
+      before.usage += GetMovedUsage(state, intent.steps(), project);
+  }
+  Charge after = before;
+  after.owner.project = project;
+  if (state.usage().CheckChange(before, after) != pb::OK) check_results.set_exceeds_target_project(true);
+}
+
+}  // namespace firn::meta
