@@ -60,7 +60,17 @@ Task<Status> OpenFiles::Write(FileHandle handle, std::optional<uint64_t> offset,
   if (commit_deadline && is_first_part && writer.GetLockContention() == LockContention::kOverdue)
     co_return Status(pb::TIMED_OUT, "another call has waited too long for the file's lock");
   const TimePoint resume_time = context_.pacer.ScheduleWrite(size);
-  const Status status = co_await writer.Write(state.GetWriter(), state.errors, offset, data, options, commit_deadline);
+  // A write that may not fit is committed like a buffered one, which another client's change can overtake. But it has
+  // not returned yet, so it can follow that change.
+  const bool can_repeat = commit_deadline && options.is_coherent && !options.is_synchronous && is_first_part &&
+                          !options.is_incomplete && options.remaining_length == 0;
+  if (can_repeat && copy.empty()) data = copy = data;
+  Status status = co_await writer.Write(state.GetWriter(), state.errors, offset, data, options, commit_deadline);
+  if (can_repeat && status.code() == pb::STALE && state.errors->GetFlushError().ok() &&
+      state.file->locks.CheckLocksAreHeld().ok()) {
+    options.is_synchronous = true;
+    status = co_await writer.Write(state.GetWriter(), state.errors, offset, data, options, commit_deadline);
+  }
   RecordFailedChange(state.file->fid, status);
   FIRN_CO_RETURN_IF_ERROR(status);
   // A pause inside an append would hold its buffer for longer.

@@ -151,6 +151,30 @@ TEST_F(CoherentWriteTest, WriteAfterTheModeHasExpiredIsNotTakenForAnEarlierOne) 
   EXPECT_EQ(ReadFile(second_, fid_), "b.......");
 }
 
+Task<> StoreStatus(Task<Status> task, std::optional<Status>& status) { status = co_await task; }
+
+TEST_F(CoherentWriteTest, WriteThatWaitsForItsCommitFollowsAnOvertakingChange) {
+  // After NO_SPACE, each write of the client waits for its commit.
+  for (sim::Process* node : data_nodes_) node->GetDisk().GetConditions().capacity_bytes = 64 * kMiB;
+  world_.RunFor(3s);
+  const FileHandle filler = Open(first_, CreateFile(first_, "filler"));
+  const std::string block = MakeContent(kMiB);
+  while (Run(first_, first_->Append(filler, block)).ok()) world_.RunFor(10ms);
+  Run(first_, first_->WaitForWriteMode(handle_));
+  for (sim::Process* node : data_nodes_) node->GetDisk().GetConditions().capacity_bytes = kGiB;
+
+  IsolateWriter();
+  std::optional<Status> status;
+  first_.process->Spawn(StoreStatus(first_->Append(handle_, "a", {.is_coherent = true}), status));
+  EXPECT_OK(Truncate(second_, fid_, 4));
+  ASSERT_FALSE(status.has_value());
+  filter_ = nullptr;
+  world_.RunFor(5s);
+  EXPECT_OK(status.value_or(Status(pb::TIMED_OUT)));
+  EXPECT_EQ(HealAndClose(), pb::OK);
+  EXPECT_EQ(ReadFile(second_, fid_), "....a");
+}
+
 TEST_F(CoherentWriteTest, MergedChangesStillRefuseALateCommit) {
   EXPECT_OK(Write(first_, handle_, 0, "aaaa"));
   IsolateWriter();
