@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1)]
@@ -17,9 +17,7 @@ def start_mount(cluster, mount_point):
     return process
 
 
-@pytest.mark.parametrize(
-    "sends_signal", [False, pytest.param(True, marks=expect_failure("a detached mount unmounts its successor"))]
-)
+@pytest.mark.parametrize("sends_signal", [False, True])
 def test_exit_of_a_detached_mount_keeps_its_successor(cluster, sends_signal):
     mount_point = cluster.scratch_directory / "mount"
     mount_point.mkdir()
@@ -30,3 +28,28 @@ def test_exit_of_a_detached_mount_keeps_its_successor(cluster, sends_signal):
     (old_mount if sends_signal else user).terminate()
     assert old_mount.wait(timeout=60) == 0
     assert mount_point.is_mount()
+
+
+def test_exit_of_a_covered_mount_keeps_the_covering_mount(cluster):
+    mount_point = cluster.scratch_directory / "mount"
+    mount_point.mkdir()
+    mount = start_mount(cluster, mount_point)
+    subprocess.run(["mount", "--types", "tmpfs", "tmpfs", mount_point], check=True)
+    try:
+        (mount_point / "file").touch()
+        mount.terminate()
+        assert mount.wait(timeout=60) == 0
+        assert (mount_point / "file").exists()
+    finally:
+        for _ in range(2):
+            subprocess.run(["umount", "--lazy", mount_point], check=False)
+
+
+def test_exit_unmounts_the_own_mount(cluster):
+    mount_point = cluster.scratch_directory / "mount"
+    mount_point.mkdir()
+    device = mount_point.stat().st_dev
+    mount = start_mount(cluster, mount_point)
+    mount.terminate()
+    assert mount.wait(timeout=60) == 0
+    assert mount_point.stat().st_dev == device
