@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -91,7 +92,8 @@ class VolumeDevice {
 
   // Both succeed for an absent volume. Only Remove is durable.
   virtual Task<Status> Truncate(VolumeId volume, uint64_t size) = 0;
-  virtual Task<Status> Remove(std::vector<VolumeId> volumes) = 0;
+  // Tries all of `volumes`, and returns the errors of those that may remain.
+  virtual Task<std::map<VolumeId, Status>> Remove(std::vector<VolumeId> volumes) = 0;
   // No further block will be written to `volume`.
   virtual void Seal(VolumeId volume) = 0;
 };

@@ -223,7 +223,7 @@ std::vector<VolumeId> VolumeRepacker::PlanRound() {
     if (failure != failures_.end() && GetNow() < failure->second.retry_time) continue;
     const pb::VolumeRecord record = *catalog_.FindVolume(volume);
     if (record.copy_count() == 0 && scanned_imports_.erase(volume) > 0) catalog_.RemoveVolume(volume);
-    if (const Status error = store_.GetRecovery().GetScanError(volume); !error.ok()) {
+    if (const Status error = store_.GetReclamationError(volume); !error.ok()) {
       failures_[volume] = {error, GetNow() + kRepairRetryDelay};
     }
     if (record.is_open() || record.copy_count() == 0) continue;

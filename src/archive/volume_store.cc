@@ -11,6 +11,7 @@ namespace firn {
 namespace {
 
 constexpr Duration kReclamationDelay = 1s;
+constexpr Duration kRemovalRetryDelay = 20s;
 
 // Volume ids come in runs that start at a random multiple of kVolumeRunLength. A stored counter would repeat ids
 // after a wipe or a rollback of the disk.
@@ -79,6 +80,11 @@ void VolumeStore::QueueRepack(VolumeId volume, pb::RepackReason reason) {
 bool VolumeStore::IsQueuedForRepack(VolumeId volume) const {
   const std::optional<pb::VolumeRecord> record = catalog_->FindVolume(volume);
   return record && record->repack_reason() != pb::REPACK_NONE;
+}
+
+Status VolumeStore::GetReclamationError(VolumeId volume) const {
+  const auto error = removal_errors_.find(volume);
+  return error == removal_errors_.end() ? recovery_.GetScanError(volume) : error->second;
 }
 
 void VolumeStore::AdoptCopy(const pb::ArchiveObject& object) {
@@ -226,7 +232,8 @@ void VolumeStore::ScheduleReclamation() {
 
 Task<> VolumeStore::RunReclamation() {
   while (true) {
-    while (!needs_reclamation_) co_await reclamation_scheduled_.Wait();
+    if (!needs_reclamation_)
+      co_await reclamation_scheduled_.Wait(removal_errors_.empty() ? kNoDeadline : GetNow() + kRemovalRetryDelay);
     co_await Sleep(kReclamationDelay);
     needs_reclamation_ = false;
     if (const Status status = co_await ReclaimVolumes(); !status.ok()) {
@@ -269,8 +276,15 @@ Task<Status> VolumeStore::ReclaimVolumes() {
   }
   // The catalog must not name a removed volume after a crash.
   FIRN_CO_RETURN_IF_ERROR(co_await catalog_->Sync());
-  FIRN_CO_RETURN_IF_ERROR(co_await device_->Remove(volumes));
-  for (VolumeId volume : volumes) catalog_->RemoveVolume(volume);
+  std::map<VolumeId, Status> errors = co_await device_->Remove(volumes);
+  for (VolumeId volume : volumes) {
+    if (!errors.contains(volume)) {
+      catalog_->RemoveVolume(volume);
+    } else if (!removal_errors_.contains(volume)) {
+      spdlog::error("cannot remove volume {:#x}: {}", volume, errors.at(volume).ToString());
+    }
+  }
+  removal_errors_ = std::move(errors);
   // Otherwise a restart would list the erased volumes again.
   co_return co_await catalog_->Sync();
 }

@@ -46,6 +46,8 @@ class VolumeStore {
   // Catalog::Sync.
   void QueueRepack(VolumeId volume, pb::RepackReason reason);
   bool IsQueuedForRepack(VolumeId volume) const;
+  // The failed scan or removal that keeps `volume` on the device even without copies, if any.
+  Status GetReclamationError(VolumeId volume) const;
 
   // Catalogues this node's copy of `object` if it is on an imported volume or in an unidentified range, and is neither
   // known nor purged.
@@ -85,6 +87,7 @@ class VolumeStore {
   WriteHealth write_health_;
   Function<void(const CatalogEntry&)> bad_copy_handler_;
   uint64_t bad_copy_count_ = 0;
+  std::map<VolumeId, Status> removal_errors_;  // Of the latest reclamation.
   bool needs_reclamation_ = true;
   Notifier reclamation_scheduled_;
   TaskScope tasks_;

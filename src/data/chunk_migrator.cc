@@ -45,16 +45,15 @@ Task<> ChunkMigrator::RunPasses() {
 Task<bool> ChunkMigrator::RunPass() {
   bool is_complete = true;
   for (ChunkId cursor;;) {
-    const Result<pb::ListStoredChunksResponse> page = co_await store_.List(cursor, kPageSize, /*verify_content=*/false);
-    if (!page.ok()) co_return false;
+    const pb::ListStoredChunksResponse page = co_await store_.List(cursor, kPageSize, /*verify_content=*/false);
     std::vector<ChunkId> misplaced_ids;
-    for (const pb::ListStoredChunksResponse::Chunk& chunk : page->chunks()) {
+    for (const pb::ListStoredChunksResponse::Chunk& chunk : page.chunks()) {
       cursor = ChunkId::FromProto(chunk.id());
       // No other node fetches a chunk that the shard does not name.
       if (IsMisplaced(cursor) && !quarantine_.Contains(cursor)) misplaced_ids.push_back(cursor);
     }
     if (!co_await DropCopiedChunks(misplaced_ids)) is_complete = false;
-    if (page->is_last_page()) co_return is_complete;
+    if (page.is_last_page()) co_return is_complete;
   }
 }
 

@@ -18,6 +18,11 @@ constexpr size_t kReclaimBatchSize = 256;
 constexpr Duration kMaxPacingDuration = 25s;
 constexpr uint64_t kMinSpaceForPacing = 32 * kGiB;
 constexpr uint64_t kMaxVerifiedPageBytes = 16 * kMiB;
+constexpr Duration kSegmentRetryDelay = 10s;
+
+bool HaveSameLocation(const pb::ChunkRecord& left, const pb::ChunkRecord& right) {
+  return left.segment() == right.segment() && left.offset() == right.offset();
+}
 
 std::string FormatChunkId(const ChunkId& id) { return fmt::format("{:x}:{}:{:x}", id.fid, id.epoch, id.nonce); }
 
@@ -29,6 +34,7 @@ Task<Result<std::unique_ptr<ChunkStore>>> ChunkStore::Open(Disk& disk) {
   auto store = std::make_unique<ChunkStore>(disk, *std::move(index));
   FIRN_CO_RETURN_IF_ERROR(co_await store->Recover());
   store->tasks_.Spawn(store->RunMaintenance());
+  store->tasks_.Spawn(store->RetryDeferredSegments());
   co_return store;
 }
 
@@ -43,8 +49,10 @@ Task<Status> ChunkStore::Recover() {
   segments.insert(segments.end(), unknown_segments->begin(), unknown_segments->end());
   for (SegmentId segment : segments) {
     index_->ReopenSegment(segment);
-    FIRN_CO_RETURN_IF_ERROR(co_await ReplaySegment(segment));
-    index_->SealSegment(segment);
+    const Status status = co_await ReplaySegment(segment);
+    if (status.code() == pb::NOT_SUPPORTED) co_return status;
+    // After an error it stays open, and so is not reclaimed: it may have acknowledged chunks that the index lacks.
+    status.ok() ? index_->SealSegment(segment) : DeferSegment(segment, "replay", status);
   }
   co_return Status();
 }
@@ -63,6 +71,9 @@ Task<Status> ChunkStore::ReplaySegment(SegmentId segment) {
   FIRN_CO_RETURN_IF_ERROR(co_await (*file)->Sync());
   FIRN_CO_RETURN_IF_ERROR(co_await files_.SyncName(segment));
   index_->PutChunks(*entries);
+  if (replayed_chunk_handler_) {
+    for (const SegmentEntry& entry : *entries) replayed_chunk_handler_(entry.id);
+  }
   co_return Status();
 }
 
@@ -129,8 +140,7 @@ Task<Result<std::string>> ChunkStore::ReadRecord(const pb::ChunkRecord& record, 
 bool ChunkStore::MarkBad(const ChunkId& id, const pb::ChunkRecord& failed_record, const Status& cause) {
   std::optional<pb::ChunkRecord> record = index_->FindChunk(id);
   // A repair may have appended a new copy to the same segment meanwhile.
-  if (!record || record->segment() != failed_record.segment() || record->offset() != failed_record.offset())
-    return false;
+  if (!record || !HaveSameLocation(*record, failed_record)) return false;
   if (!record->is_bad()) {
     spdlog::warn("the copy of chunk {} is bad: {}", FormatChunkId(id), cause.ToString());
     ++bad_chunk_count_;
@@ -139,6 +149,33 @@ bool ChunkStore::MarkBad(const ChunkId& id, const pb::ChunkRecord& failed_record
   }
   if (bad_chunk_handler_) bad_chunk_handler_(id);
   return true;
+}
+
+void ChunkStore::ClearBadMark(const ChunkId& id, const pb::ChunkRecord& verified_record) {
+  std::optional<pb::ChunkRecord> record = index_->FindChunk(id);
+  if (!record || !HaveSameLocation(*record, verified_record)) return;
+  record->set_is_bad(false);
+  index_->PutChunks({{id, *record}});
+  ScheduleMaintenance();  // The bad chunk may have postponed the compaction of its segment.
+}
+
+void ChunkStore::DeferSegment(SegmentId segment, std::string_view operation, const Status& cause) {
+  spdlog::error("cannot {} segment {:#x}, which is kept for another attempt: {}", operation, segment, cause.ToString());
+  deferred_segments_.insert(segment);
+  segment_deferred_.NotifyAll();
+}
+
+Task<> ChunkStore::RetryDeferredSegments() {
+  while (true) {
+    while (deferred_segments_.empty()) co_await segment_deferred_.Wait();
+    co_await Sleep(kSegmentRetryDelay);
+    for (SegmentId segment : std::exchange(deferred_segments_, {})) {
+      if (!index_->IsSegmentOpen(segment)) continue;
+      const Status status = co_await ReplaySegment(segment);
+      status.ok() ? index_->SealSegment(segment) : DeferSegment(segment, "replay", status);
+    }
+    ScheduleMaintenance();
+  }
 }
 
 void ChunkStore::Remove(const std::vector<ChunkId>& ids) {
@@ -152,29 +189,31 @@ bool ChunkStore::HasIntactChunk(const ChunkId& id) const {
   return record && !record->is_bad();
 }
 
-Task<Result<pb::ListStoredChunksResponse>> ChunkStore::List(ChunkId after, size_t limit, bool verify_content) {
+Task<pb::ListStoredChunksResponse> ChunkStore::List(ChunkId after, size_t limit, bool verify_content) {
   pb::ListStoredChunksResponse page;
-  std::map<SegmentId, uint64_t> file_sizes;
+  std::map<SegmentId, Result<uint64_t>> file_sizes;
   uint64_t verified_bytes = 0;
   const std::vector<SegmentEntry> entries = index_->ListChunks(after, limit);
   for (const auto& [id, record] : entries) {
     if (verified_bytes >= kMaxVerifiedPageBytes) break;
     if (!file_sizes.contains(record.segment())) {
-      const Result<uint64_t> size = co_await files_.GetSize(record.segment());
-      FIRN_CO_RETURN_IF_ERROR(size);
-      file_sizes[record.segment()] = *size;
+      file_sizes.emplace(record.segment(), co_await files_.GetSize(record.segment()));
     }
+    const Result<uint64_t>& size = file_sizes.at(record.segment());
     Status status;
-    if (file_sizes[record.segment()] < record.offset() + record.length()) {
+    if (!size.ok()) {
+      status = size.status();
+    } else if (*size < record.offset() + record.length()) {
       status = Status(pb::CORRUPTED, fmt::format("{} is missing or truncated", files_.GetPath(record.segment())));
     } else if (verify_content) {
       status = (co_await ReadRecord(record, 0, record.length(), ReadSource::kMedium)).status();
       verified_bytes += record.length();
+      if (status.ok() && record.is_bad()) ClearBadMark(id, record);
     }
     pb::ListStoredChunksResponse::Chunk& chunk = *page.add_chunks();
     *chunk.mutable_id() = id.ToProto();
     chunk.set_length(record.length());
-    chunk.set_is_bad(status.ok() ? record.is_bad() : MarkBad(id, record, status));
+    chunk.set_is_bad(status.ok() ? record.is_bad() && !verify_content : MarkBad(id, record, status));
   }
   page.set_is_last_page(entries.size() < limit && std::cmp_equal(page.chunks_size(), entries.size()));
   co_return page;
@@ -238,6 +277,7 @@ Task<Status> ChunkStore::ReclaimSegments(Sparseness sparseness) {
     std::vector<SegmentId> empty_segments;
     std::vector<SegmentId> sparse_segments;
     for (SegmentId segment : candidates) {
+      if (deferred_segments_.contains(segment)) continue;
       const pb::SegmentRecord record = *index_->FindSegment(segment);
       if (!ChunkIndex::IsSparse(record, sparseness)) {
         index_->PostponeSegment(segment, sparseness);
@@ -256,8 +296,10 @@ Task<Status> ChunkStore::ReclaimSegments(Sparseness sparseness) {
 Task<Status> ChunkStore::RemoveSegments(std::vector<SegmentId> segments, TimePoint pacing_deadline) {
   // The index must not name a removed file after a crash.
   FIRN_CO_RETURN_IF_ERROR(co_await index_->Sync());
-  FIRN_CO_RETURN_IF_ERROR(co_await files_.Remove(segments, pacing_deadline));
-  for (SegmentId segment : segments) index_->RemoveSegment(segment);
+  const std::map<SegmentId, Status> errors = co_await files_.Remove(segments, pacing_deadline);
+  for (SegmentId segment : segments) {
+    errors.contains(segment) ? DeferSegment(segment, "remove", errors.at(segment)) : index_->RemoveSegment(segment);
+  }
   co_return Status();
 }
 
@@ -265,7 +307,10 @@ Task<Status> ChunkStore::RemoveSegments(std::vector<SegmentId> segments, TimePoi
 Task<Status> ChunkStore::CompactSegment(SegmentId segment) {
   std::string bytes;
   const Result<std::vector<SegmentEntry>> entries = co_await ReadSegment(segment, 0, bytes);
-  FIRN_CO_RETURN_IF_ERROR(entries);
+  if (!entries.ok()) {
+    DeferSegment(segment, "compact", entries.status());
+    co_return Status();
+  }
   std::vector<ChunkWrite> writes;
   for (const auto& [id, record] : *entries) {
     const std::optional<pb::ChunkRecord> current = index_->FindChunk(id);

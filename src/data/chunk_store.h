@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,12 +14,15 @@ namespace firn {
 // One data node's chunks on its disk.
 class ChunkStore {
  public:
-  // Replays the segments that the index may not cover; with no index, all of them.
+  // Replays the segments that the index may not cover; with no index, all of them. A segment that cannot be read is
+  // kept, and replayed once it can.
   static Task<Result<std::unique_ptr<ChunkStore>>> Open(Disk& disk);
   ChunkStore(Disk& disk, std::unique_ptr<ChunkIndex> index);
 
   // `handler` is called whenever a read or a check finds a bad copy.
   void SetBadChunkHandler(Function<void(const ChunkId&)> handler) { bad_chunk_handler_ = std::move(handler); }
+  // `handler` is called for each chunk that a replay finds after Open has returned.
+  void SetReplayedChunkHandler(Function<void(const ChunkId&)> handler) { replayed_chunk_handler_ = std::move(handler); }
 
   // Succeeds once all of `writes` are durable. Fails with NO_SPACE if they would use the disk's reserve.
   Task<Status> Write(std::vector<ChunkWrite> writes);
@@ -35,9 +39,9 @@ class ChunkStore {
   bool HasIntactChunk(const ChunkId& id) const;
 
   // Up to `limit` chunks above `after`, each checked against the size of its file or, with `verify_content`, read
-  // from the medium.
+  // from the medium. Any error marks the chunk as bad, and a successful read from the medium clears that mark.
   // A page with `verify_content` ends early after some MiB.
-  Task<Result<pb::ListStoredChunksResponse>> List(ChunkId after, size_t limit, bool verify_content);
+  Task<pb::ListStoredChunksResponse> List(ChunkId after, size_t limit, bool verify_content);
 
   // The same chunks, unchecked.
   std::vector<SegmentEntry> ListRecords(ChunkId after, size_t limit) const { return index_->ListChunks(after, limit); }
@@ -59,6 +63,11 @@ class ChunkStore {
                                        ReadSource source);
   // Does nothing and returns false if the chunk is no longer at `failed_record`.
   bool MarkBad(const ChunkId& id, const pb::ChunkRecord& failed_record, const Status& cause);
+  void ClearBadMark(const ChunkId& id, const pb::ChunkRecord& verified_record);
+
+  // The failure of one segment's replay, compaction or removal delays only that segment.
+  void DeferSegment(SegmentId segment, std::string_view operation, const Status& cause);
+  Task<> RetryDeferredSegments();
 
   void ScheduleMaintenance();
   Task<> RunMaintenance();
@@ -73,6 +82,9 @@ class ChunkStore {
   SpaceGuard space_guard_;
   SegmentWriter writer_;
   Function<void(const ChunkId&)> bad_chunk_handler_;
+  Function<void(const ChunkId&)> replayed_chunk_handler_;
+  std::set<SegmentId> deferred_segments_;
+  Notifier segment_deferred_;
   uint64_t bad_chunk_count_ = 0;
   uint64_t removed_chunk_count_ = 0;
   bool needs_maintenance_ = true;

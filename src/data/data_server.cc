@@ -5,7 +5,6 @@
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
-#include <spdlog/spdlog.h>
 
 #include "cluster/map_follower.h"
 #include "cluster/reactor_runner.h"
@@ -50,6 +49,7 @@ class DataServer final : public Service {
         transfer_servers_(environment.reactors.size()),
         runner_(environment) {
     store_->SetBadChunkHandler([this](const ChunkId& id) { repairer_.Schedule(id, 0s); });
+    store_->SetReplayedChunkHandler([this](const ChunkId& id) { TrackChunk(id); });
     tasks_.Spawn(FollowMap());
     server_.Register(methods::kFindChunks,
                      [this](const CallContext&, auto& request) { return migrator_.FindChunks(request); });
@@ -149,11 +149,15 @@ class DataServer final : public Service {
     std::vector<ChunkId> ids(writes.size());
     std::ranges::transform(writes, ids.begin(), &ChunkWrite::id);
     const Status status = co_await store_->Write(std::move(writes));
-    for (const ChunkId& id : ids) {
-      followers_[GetShard(id.fid) - kFirstShard].TrackChunk(id);
-      migrator_.TrackChunk(id);
-    }
+    for (const ChunkId& id : ids) TrackChunk(id);
     co_return status;
+  }
+
+  void TrackChunk(const ChunkId& id) {
+    // A follower that is added later finds the chunk in its inventory.
+    if (const size_t index = GetShard(id.fid) - kFirstShard; index < followers_.size())
+      followers_[index].TrackChunk(id);
+    migrator_.TrackChunk(id);
   }
 
   Task<Result<pb::ReadChunkResponse>> ReadChunk(const pb::ReadChunkRequest& request) {
@@ -167,10 +171,9 @@ class DataServer final : public Service {
   }
 
   Task<Result<pb::ListStoredChunksResponse>> ListChunks(const pb::ListStoredChunksRequest& request) {
-    Result<pb::ListStoredChunksResponse> page =
+    pb::ListStoredChunksResponse page =
         co_await store_->List(ChunkId::FromProto(request.after()), kListPageSize, request.verify_content());
-    FIRN_CO_RETURN_IF_ERROR(page);
-    for (auto& chunk : *page->mutable_chunks())
+    for (auto& chunk : *page.mutable_chunks())
       chunk.set_is_quarantined(quarantine_.Contains(ChunkId::FromProto(chunk.id())));
     co_return page;
   }
@@ -201,27 +204,24 @@ class DataServer final : public Service {
     while (true) {
       co_await Sleep(std::max(kMinScrubPause, kScrubPauseFactor * pass_duration));
       const TimePoint start = GetNow();
-      if (const Status status = co_await ScrubChunks(); !status.ok()) {
-        spdlog::error("cannot scrub chunks: {}", status.ToString());
-      }
+      co_await ScrubChunks();
       pass_duration = GetNow() - start;
     }
   }
 
   // Continues from the stored cursor, so that frequent restarts do not keep the last chunks from being read.
-  Task<Status> ScrubChunks() {
+  Task<> ScrubChunks() {
     while (true) {
-      const Result<pb::ListStoredChunksResponse> page =
+      const pb::ListStoredChunksResponse page =
           co_await store_->List(store_->GetScrubCursor(), kScrubPageSize, /*verify_content=*/true);
-      FIRN_CO_RETURN_IF_ERROR(page);
       uint64_t cost = 0;
-      for (const pb::ListStoredChunksResponse::Chunk& chunk : page->chunks()) {
+      for (const pb::ListStoredChunksResponse::Chunk& chunk : page.chunks()) {
         scrubbed_bytes_ += chunk.length();
         cost += std::max(chunk.length(), kMinScrubCost);
       }
-      store_->SetScrubCursor(page->is_last_page() ? ChunkId{} : ChunkId::FromProto(page->chunks().rbegin()->id()));
+      store_->SetScrubCursor(page.is_last_page() ? ChunkId{} : ChunkId::FromProto(page.chunks().rbegin()->id()));
       co_await Sleep(Duration(1s) * cost / kScrubBandwidth);
-      if (page->is_last_page()) co_return Status();
+      if (page.is_last_page()) co_return;
     }
   }
 

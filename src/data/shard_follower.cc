@@ -184,20 +184,15 @@ Task<> ShardFollower::FindMissingChunks() {
 Task<> ShardFollower::CheckStoredChunks() {
   ChunkId cursor{.fid = MakeFid(shard_, 0)};
   while (true) {
-    const Result<pb::ListStoredChunksResponse> page = co_await store_.List(cursor, kInventoryPageSize, false);
-    if (!page.ok()) {
-      spdlog::error("cannot list the stored chunks of shard {}: {}", shard_, page.status().ToString());
-      co_await Sleep(kBackgroundRetryDelay);
-      continue;
-    }
+    const pb::ListStoredChunksResponse page = co_await store_.List(cursor, kInventoryPageSize, false);
     std::vector<ChunkId> ids;
-    for (const pb::ListStoredChunksResponse::Chunk& chunk : page->chunks()) {
+    for (const pb::ListStoredChunksResponse::Chunk& chunk : page.chunks()) {
       if (GetShard(chunk.id().fid()) == shard_) ids.push_back(ChunkId::FromProto(chunk.id()));
     }
     if (ids.empty()) co_return;
     co_await CheckChunks(ids, CheckKind::kInventory);
     co_await pacer_.ThrottleScan(std::ssize(ids));
-    if (page->is_last_page() || std::cmp_less(ids.size(), page->chunks_size())) co_return;
+    if (page.is_last_page() || std::cmp_less(ids.size(), page.chunks_size())) co_return;
     cursor = ids.back();
   }
 }

@@ -101,22 +101,24 @@ Task<Status> NumberedFiles::RemoveName(uint64_t number) {
   co_return status;
 }
 
-Task<Status> NumberedFiles::Remove(std::vector<uint64_t> numbers, TimePoint pacing_deadline) {
-  std::set<std::string> directories;
+Task<std::map<uint64_t, Status>> NumberedFiles::Remove(std::vector<uint64_t> numbers, TimePoint pacing_deadline) {
+  std::map<uint64_t, Status> errors;
+  std::map<std::string, std::vector<uint64_t>> numbers_by_directory;
   for (uint64_t number : numbers) {
     const TimePoint start = GetNow();
     const Status status = co_await RemoveName(number);
-    if (!status.ok() && status.code() != pb::NOT_FOUND) co_return status;
-    directories.insert(GetDirectory(number));
+    if (!status.ok() && status.code() != pb::NOT_FOUND) errors.emplace(number, status);
+    numbers_by_directory[GetDirectory(number)].push_back(number);
     if (const TimePoint now = GetNow(); now < pacing_deadline) {
       co_await SleepUntil(std::min(now + kRemovalPauseFactor * (now - start), pacing_deadline));
     }
   }
-  for (const std::string& directory : directories) {
+  for (const auto& [directory, directory_numbers] : numbers_by_directory) {
     const Status status = co_await disk_.SyncDirectory(directory);
-    if (!status.ok() && status.code() != pb::NOT_FOUND) co_return status;
+    if (status.ok() || status.code() == pb::NOT_FOUND) continue;
+    for (uint64_t number : directory_numbers) errors.emplace(number, status);
   }
-  co_return Status();
+  co_return errors;
 }
 
 Task<Status> TruncateOnError(Status status, File& file, uint64_t durable_size) {

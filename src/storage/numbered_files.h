@@ -39,9 +39,10 @@ class NumberedFiles {
   // The size of what the name refers to now, bypassing the open files; 0 if it is absent.
   Task<Result<uint64_t>> GetSize(uint64_t number);
 
-  // Durable. Succeeds for absent files. Until `pacing_deadline` it pauses after each file, because freeing blocks can
-  // occupy the device and delay the syncs of a log. See journal/restore-interference.md.
-  Task<Status> Remove(std::vector<uint64_t> numbers, TimePoint pacing_deadline = {});
+  // Tries every file, and returns the errors of those that are not durably absent afterwards. Until `pacing_deadline`
+  // it pauses after each file, because freeing blocks can occupy the device and delay the syncs of a log. See
+  // journal/restore-interference.md.
+  Task<std::map<uint64_t, Status>> Remove(std::vector<uint64_t> numbers, TimePoint pacing_deadline = {});
 
  private:
   // A read-only file is not kept open, because its owner may remove or replace it at any time.

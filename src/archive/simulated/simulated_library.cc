@@ -156,7 +156,7 @@ class SimulatedLibrary final : public VolumeDevice {
 
   Task<Status> Truncate(VolumeId volume, uint64_t size) override { return files_.Truncate(volume, size); }
 
-  Task<Status> Remove(std::vector<VolumeId> volumes) override {
+  Task<std::map<VolumeId, Status>> Remove(std::vector<VolumeId> volumes) override {
     for (const VolumeId volume : volumes) files_.Seal(volume);
     return files_.Remove(std::move(volumes));
   }
