@@ -57,13 +57,19 @@ Task<> RestorePrefetcher::Prefetch(pb::HsmFile file, std::string previous_name, 
   const Result<DirectoryPage> page = co_await context_.reader.ReadDirectory(
       caller, file.parent(), previous_name, Client::Listing::kAttributes, limit, deadline);
   if (!page.ok()) co_return;
-  pb::Mutation mutation;
-  *mutation.mutable_hsm() = SelectFiles(context_.config, file, page->entries);
-  // A file that was moved here from another shard cannot be in the same mutation.
-  auto& files = *mutation.mutable_hsm()->mutable_files();
-  const auto is_remote = [&file](const pb::HsmFile& next) { return GetShard(next.fid()) != GetShard(file.fid()); };
-  files.erase(std::remove_if(files.begin(), files.end(), is_remote), files.end());
-  if (!files.empty()) std::ignore = co_await context_.sessions.Mutate(caller, std::move(mutation), deadline);
+  const pb::Hsm request = SelectFiles(context_.config, file, page->entries);
+  // A file that was moved here may be on another shard.
+  std::map<ShardId, pb::Mutation> mutations;
+  for (const pb::HsmFile& next : request.files()) {
+    pb::Hsm& shard_request = *mutations[GetShard(next.fid())].mutable_hsm();
+    shard_request.set_verb(request.verb());
+    *shard_request.add_files() = next;
+  }
+  std::vector<Task<Result<pb::MutateResponse>>> calls;
+  calls.reserve(mutations.size());
+  for (auto& [shard, mutation] : mutations)
+    calls.push_back(context_.sessions.Mutate(caller, std::move(mutation), deadline));
+  co_await WhenAll(std::move(calls));
 }
 
 }  // namespace firn

@@ -3,7 +3,6 @@
 import pytest
 
 from support.files import MIB, create_directories, write_file
-from support.marks import expect_failure
 from support.waiting import map_in_parallel
 
 ROUND_COUNT = 10
@@ -11,10 +10,7 @@ ROUND_COUNT = 10
 pytestmark = pytest.mark.cluster_options(fast_tier_capacity="50MiB")
 
 
-@pytest.mark.parametrize(
-    "command_count",
-    [1, pytest.param(2, marks=expect_failure("each request in flight counts its files again", strict=False))],
-)
+@pytest.mark.parametrize("command_count", [1, 2])
 def test_commands_that_pin_the_same_files_count_them_once(cluster, command_count):
     """The files take 24 MiB, and the limit is 25 MiB."""
     (cluster.mounts[0] / "input").mkdir()
@@ -30,7 +26,6 @@ def test_commands_that_pin_the_same_files_count_them_once(cluster, command_count
         cluster.run_firn("hsm", "unpin", "-r", cluster.mounts[0] / "input")
 
 
-@expect_failure("the overwritten bytes of a released file count twice toward the limit")
 def test_partly_released_file_counts_with_its_size(cluster):
     path = cluster.mounts[0] / "file"
     cluster.create_released_file(path.name, 20 * MIB)

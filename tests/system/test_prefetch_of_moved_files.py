@@ -3,15 +3,12 @@
 import pytest
 
 from support.files import KIB, create_directories, write_file
-from support.marks import expect_failure
 from support.waiting import wait_until
 
 FILE_COUNT = 16
 
 
-@pytest.mark.parametrize(
-    "source_count", [1, pytest.param(8, marks=expect_failure("files on another shard than the one read are left out"))]
-)
+@pytest.mark.parametrize("source_count", [1, 8])
 def test_files_from_several_directories_are_prefetched(cluster, source_count):
     sources = create_directories(cluster.mounts[0], source_count)
     directory = cluster.mounts[0] / "results"

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "cluster/config.h"
 #include "meta/state/shard_state.h"
@@ -28,7 +29,7 @@ class PinReservations {
     PinReservations& owner_;
     const uint32_t uid_;
     const bool is_superuser_;
-    uint64_t byte_count_ = 0;
+    std::set<Fid> fids_;
   };
 
   PinReservations(const ClusterConfig& config, const ShardState& state) : config_(config), state_(state) {}
