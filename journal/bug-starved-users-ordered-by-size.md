@@ -8,6 +8,9 @@
 
 **Fix.** Among starved users, the one that has been without a drive for longest goes first.
 
+A second test found the same for blocked readers: users without a drive of the share tied, and the oldest request won, so one reader waited for all
+earlier ones of all users. The tie now goes to the user who has waited longest since the last turn.
+
 **Cost.** None.
 
-**Test.** `test_drive_fairness.py`
+**Tests.** `test_drive_fairness.py`, `test_reader_fairness.py`

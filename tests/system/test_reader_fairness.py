@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from support.files import MIB, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 
 FIRST_UID = 60200
 LATE_UID = 60199
@@ -18,14 +18,13 @@ pytestmark = [
     pytest.mark.timeout(200),
     pytest.mark.cluster_options(archive_drives=2, archive_seek_time="10ms", archive_volume_size="1MiB"),
 ]
-is_served_last = expect_failure("among users without a drive the oldest reader is next, whoever was served last")
 
 
 def start_reader(cluster, uid, path):
     return cluster.spawn("cat", path, stdout=subprocess.DEVNULL, cwd="/", user=uid, group=uid, extra_groups=[])
 
 
-@pytest.mark.parametrize("user_count", [1, pytest.param(3, marks=is_served_last)])
+@pytest.mark.parametrize("user_count", [1, 3])
 def test_single_reader_gets_a_turn(cluster, user_count):
     directory = cluster.mounts[0] / "files"
     directory.mkdir()

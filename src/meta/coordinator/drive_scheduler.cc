@@ -341,6 +341,14 @@ void DriveScheduler::UpdateWaitingFlows(const std::vector<Candidate>& candidates
     if (CountDrives(candidate, usage) > 0) waiting_flows[GetFlow(candidate)] = now;
   }
   waiting_flows_ = std::move(waiting_flows);
+
+  std::map<uint32_t, TimePoint> waiting_readers;
+  for (const Candidate& candidate : candidates) {
+    if (!candidate.demand->has_blocked_reader()) continue;
+    const auto previous = waiting_readers_.find(candidate.demand->uid());
+    waiting_readers.emplace(candidate.demand->uid(), previous == waiting_readers_.end() ? now : previous->second);
+  }
+  waiting_readers_ = std::move(waiting_readers);
 }
 
 // No value if `candidate` needs no further drive.
@@ -388,7 +396,8 @@ bool DriveScheduler::IsReaderShareFull(const Usage& usage) const {
 DriveScheduler::Order DriveScheduler::GetOrder(const Candidate& candidate, Rank rank, const Usage& usage) const {
   // A user's bulk restores must not hold back the same user's readers.
   if (rank == Rank::kBlockedReader) {
-    return {rank, TimePoint(), usage.reader_uids.count(candidate.demand->uid()), false, -candidate.age.count()};
+    const uint32_t uid = candidate.demand->uid();
+    return {rank, usage.reader_uids.count(uid), waiting_readers_.at(uid), false, -candidate.age.count()};
   }
   const bool is_mounted =
       std::ranges::any_of(candidate.demand->volumes(), [this](auto& volume) { return IsMounted(volume); });
@@ -401,10 +410,10 @@ DriveScheduler::Order DriveScheduler::GetOrder(const Candidate& candidate, Rank 
       candidate.demand->has_blocked_reader() && std::ranges::any_of(candidate.demand->volumes(), [&](auto& volume) {
         return usage.max_bulk_sizes.contains(volume.id());
       });
+  const bool can_wait = !serves_both && !candidate.is_critical;
   // Otherwise the users with the longest sweeps would pass the turn among themselves.
-  const TimePoint starvation_start = rank == Rank::kStarved ? waiting_flows_.at(GetFlow(candidate)) : TimePoint();
-  return {rank, starvation_start, GetCount(usage.flow_drives, GetFlow(candidate)),
-          !serves_both && !candidate.is_critical, -urgency};
+  if (rank == Rank::kStarved) return {rank, 0, waiting_flows_.at(GetFlow(candidate)), can_wait, -urgency};
+  return {rank, GetCount(usage.flow_drives, GetFlow(candidate)), TimePoint(), can_wait, -urgency};
 }
 
 std::optional<pb::Assignment> DriveScheduler::ChooseDrives(const Candidate& candidate, Rank rank, const Usage& usage,
@@ -518,6 +527,7 @@ void DriveScheduler::Start(pb::Assignment message, Rank rank, const Usage& usage
     assignment.preemption_time = std::max(assignment.preemption_time, now + GetTransferTime(bytes->second));
   }
   if (rank == Rank::kBlockedReader) {
+    waiting_readers_[assignment.message.uid()] = now + 1ns;  // Behind the users who have appeared in this round.
     assignment.reader_share_end = now + kReaderShareFactor * (mount_latency_ + kMinPolicyTime) + full_seek_time_;
   }
   if (rank == Rank::kStarved) assignment.protection_end = now + kProtectionFactor * (mount_latency_ + kMinPolicyTime);

@@ -110,8 +110,8 @@ class DriveScheduler {
     bool is_critical = false;  // With one drive, it would end after all other bulk restores of its user.
   };
   // The lowest goes first.
-  using Order = std::tuple<Rank, TimePoint /*start of the starvation*/, int /*drives of the user*/, bool /*can wait*/,
-                           int64_t /*negated urgency*/>;
+  using Order = std::tuple<Rank, int /*drives of the user*/, TimePoint /*start of the wait for a turn*/,
+                           bool /*can wait*/, int64_t /*negated urgency*/>;
   // The assignments, and the work that waits for a draining one, during one call of Schedule.
   struct Usage {
     std::map<NodeId, int> held_drives;       // By any assignment.
@@ -168,6 +168,8 @@ class DriveScheduler {
   RouteTable routes_;
   std::map<uint64_t, Assignment> assignments_;
   std::map<Flow, TimePoint> waiting_flows_;  // Since when each has had queued work and no drive.
+  // Since when each user has had blocked readers, and no new drive of the readers' share.
+  std::map<uint32_t /*uid*/, TimePoint> waiting_readers_;
 };
 
 }  // namespace firn::meta::hsm
