@@ -6,17 +6,15 @@ import pytest
 
 from support.archive_nodes import run_node_command
 from support.files import KIB, assert_same_bytes, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import accept_metadata_disks, save_metadata_disks
 from test_drain_during_retention import DRAIN_DURATION
 from test_membership import add_node, retire_node
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1, mounts=1, purge_delay="1h")]
 
-EARLY_END = expect_failure("a drain under the wrong history ends without moving the right one's copies", strict=False)
 
-
-@pytest.mark.parametrize("drains_under_wrong_history", [False, pytest.param(True, marks=EARLY_END)])
+@pytest.mark.parametrize("drains_under_wrong_history", [False, True])
 def test_drain_moves_the_copies_that_leave_the_quarantine(cluster, drains_under_wrong_history):
     write_file(cluster.mounts[0] / "earlier", KIB)
     wrong_disks = save_metadata_disks(cluster, "wrong")

@@ -47,6 +47,9 @@ void RecordRetention(const ClusterHealth& health, pb::ClusterMap& map) {
     if (node.state() != pb::NODE_DRAINING || !HoldsData(map, node.id())) {
       node.clear_retains_items();
     } else if (const pb::Heartbeat* heartbeat = health.FindHeartbeat(node.id())) {
+      // A shard may name the copies that have left the quarantine, so the other nodes must search for them again.
+      if (node.retains_items() && !heartbeat->retains_items() && Contains(map.leaving_archive_nodes(), node.id()))
+        map.set_archive_placement_version(map.version());
       node.set_retains_items(heartbeat->retains_items());
     }
   }
