@@ -19,4 +19,4 @@ that after any move between public directories.
 of 0.2.0, come back owner-only. So do the files below a directory whose restriction has changed in any way since the backup, unless it was lifted. Up to 260 bytes
 in a header.
 
-**Tests.** `test_restored_privacy.py`
+**Tests.** `test_restored_privacy.py`. `bug-restored-path-restrictions.md` has the gaps of this fix.

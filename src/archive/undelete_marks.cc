@@ -13,8 +13,11 @@ constexpr Duration kListTimeout = 5s;
 
 Task<Result<pb::Empty>> StoreUndeleteMarks(KeyValueStore& store, const pb::UndeleteMarks& request) {
   WriteBatch batch;
-  for (const pb::UndeleteMark& mark : request.marks())
-    batch.Put(MakeRecordKey(kMarkPrefix, mark.fid()), mark.SerializeAsString());
+  for (const pb::UndeleteMark& mark : request.marks()) {
+    // The first version has the restrictions that are closest in time to the undelete.
+    const std::string key = MakeRecordKey(kMarkPrefix, mark.fid());
+    if (!store.Get(key)) batch.Put(key, mark.SerializeAsString());
+  }
   store.Write(batch);
   FIRN_CO_RETURN_IF_ERROR(co_await store.Sync());
   co_return pb::Empty();

@@ -56,6 +56,12 @@ class FindingResolver {
   }
 
  private:
+  struct SearchedFile {
+    uint32_t uid;
+    uint32_t gid;
+    bool loses_names;
+  };
+
   bool LosesNames(const Finding& finding) const {
     return !run_.GetStates().at(GetShard(finding.fid())).is_rollback() &&
            (finding.kind() == Finding::LOST || finding.kind() == Finding::OLDER_VERSION);
@@ -64,7 +70,9 @@ class FindingResolver {
   Task<Status> QueueSearch(Findings findings) {
     has_findings_ = true;
     for (const Finding& finding : findings) {
-      if (finding.kind() != Finding::ADOPTED) searched_files_[finding.fid()] = LosesNames(finding);
+      if (finding.kind() != Finding::ADOPTED)
+        searched_files_[finding.fid()] = {
+            .uid = finding.uid(), .gid = finding.gid(), .loses_names = LosesNames(finding)};
     }
     co_return searched_files_.size() < kMaxSearchedFidCount ? Status() : co_await SearchNames();
   }
@@ -72,6 +80,11 @@ class FindingResolver {
   Task<Status> SearchNames() {
     FIRN_CO_RETURN_IF_ERROR(co_await context_.RunForEachShard([this](ShardId shard) { return SearchShard(shard); }));
     has_directories_ = true;
+    for (auto& [shard, record] : kept_names_) {
+      FIRN_CO_RETURN_IF_ERROR(co_await AddRestrictions(*record.mutable_recorded_names()));
+      FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(shard, std::move(record)));
+    }
+    kept_names_.clear();
     searched_files_.clear();
     co_return Status();
   }
@@ -79,21 +92,32 @@ class FindingResolver {
   Task<Status> SearchShard(ShardId shard) {
     pb::FindNamesRequest request;
     request.set_includes_directories(!has_directories_);
-    for (const auto& [fid, loses_names] : searched_files_) request.add_fids(fid);
+    for (const auto& [fid, file] : searched_files_) request.add_fids(fid);
     do {
-      Result<pb::FindNamesResponse> page = co_await context_.CallShard(shard, methods::kFindRecoveredNames, request);
+      const Result<pb::FindNamesResponse> page =
+          co_await context_.CallShard(shard, methods::kFindRecoveredNames, request);
       FIRN_CO_RETURN_IF_ERROR(page);
-      FIRN_CO_RETURN_IF_ERROR(co_await AddRestrictions(*page->mutable_file_names()));
       for (const pb::RecoveryName& name : page->directory_names())
         directories_[name.fid()] = {name.parent(), name.name()};
+      std::set<Fid> parents;
+      for (const pb::RecoveryName& name : page->file_names()) {
+        if (searched_files_.at(name.fid()).loses_names) parents.insert(name.parent());
+      }
+      meta::PathRestrictionReader paths(std::bind_front(&FindingResolver::DescribeDirectories, this));
+      FIRN_CO_RETURN_IF_ERROR(co_await paths.ReadPaths(std::move(parents)));
       std::map<ShardId, Reconcile> records;
+      std::map<ShardId, Reconcile> kept_names;
       Reconcile removal;
       for (const pb::RecoveryName& name : page->file_names()) {
-        pb::RecoveryName& recorded_name = *records[GetShard(name.fid())].add_recorded_names() = name;
-        if (!searched_files_.at(name.fid())) continue;
-        recorded_name.clear_path_restrictions();
-        *removal.add_removed_names() = recorded_name;
+        const SearchedFile& file = searched_files_.at(name.fid());
+        pb::RecoveryName& recorded_name =
+            *(file.loses_names ? records : kept_names)[GetShard(name.fid())].add_recorded_names() = name;
+        if (!file.loses_names) continue;
+        *recorded_name.mutable_required_restrictions() =
+            paths.FindRequiredRestrictions(name.parent(), name.name(), file.uid, file.gid);
+        *removal.add_removed_names() = name;
       }
+      std::ranges::move(kept_names, std::back_inserter(kept_names_));
       // A repeat of the restore could not report a name that is removed and not recorded.
       for (auto& [file_shard, record] : records)
         FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(file_shard, std::move(record)));
@@ -118,7 +142,9 @@ class FindingResolver {
       name.set_parent(finding.parent());
       name.set_name(finding.name());
       name.set_fid(finding.fid());
-      name.set_uid(finding.uid());
+      const bool excludes_owner =
+          meta::GetAllowedUsers(finding.required_restrictions(), {}) == meta::AllowedUsers::kSuperuser;
+      name.set_uid(excludes_owner ? 0 : finding.uid());
     }
     for (const auto& [parent_shard, addition] : additions) {
       const Result<pb::RecoveryResult> result = co_await run_.Reconcile(parent_shard, addition);
@@ -155,8 +181,11 @@ class FindingResolver {
     for (const pb::RecoveryName& name : names) parents.insert(name.parent());
     meta::PathRestrictionReader paths(std::bind_front(&FindingResolver::DescribeDirectories, this));
     FIRN_CO_RETURN_IF_ERROR(co_await paths.ReadPaths(std::move(parents)));
+    for (const Fid fid : paths.ListHiddenDirectories()) {
+      if (directories_.contains(fid)) paths.AddDirectoryName(fid, directories_.at(fid).second);
+    }
     for (pb::RecoveryName& name : names)
-      *name.mutable_path_restrictions() = paths.FindRestrictions(name.parent()).value_or(pb::PathRestrictions());
+      *name.mutable_path_restrictions() = paths.FindPresentRestrictions(name.parent(), name.name());
     co_return Status();
   }
 
@@ -182,7 +211,9 @@ class FindingResolver {
   Context& context_ = run_.GetContext();
   bool has_findings_ = false;
   bool has_directories_ = false;
-  std::map<Fid, bool> searched_files_;                                 // Whether each loses its names.
+  std::map<Fid, SearchedFile> searched_files_;
+  // They are recorded after the search, because their restrictions need the names of their ancestors.
+  std::vector<std::pair<ShardId, Reconcile>> kept_names_;
   absl::flat_hash_map<Fid, std::pair<Fid, std::string>> directories_;  // The parent and the name of each.
 };
 

@@ -80,6 +80,7 @@ class PrintedReport final : public backup::Report {
                  {"size", finding.size()},
                  {finding.path().empty() ? "name" : "path", FormatLocation(finding)}};
     if (!finding.lost_found_path().empty()) line["lost_found_path"] = EscapeName(finding.lost_found_path());
+    if (finding.is_given_to_root()) line["is_given_to_root"] = true;
     PrintRecord(line, FormatFinding(finding));
     totals_[kind] = totals_[kind].get<uint64_t>() + 1;
   }

@@ -2,19 +2,18 @@
 
 import contextlib
 import shutil
+import stat
 
 import pytest
 
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.users import OTHER_USER
 from test_backup import create_backup, destroy_metadata, restore_backup
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1, mounts=1, purge_delay="1h")]
 
-EXPOSURE = expect_failure("a directory is made private for an undelete after the backup; a restore exposes the file")
 
-
-@pytest.mark.parametrize("mode_in_backup", [pytest.param(0o755, marks=EXPOSURE), 0o700], ids=oct)
+@pytest.mark.parametrize("mode_in_backup", [0o755, 0o700], ids=oct)
 def test_file_that_was_undeleted_into_a_private_directory_stays_private(cluster, mode_in_backup):
     path = cluster.mounts[0] / "directory/file"
     path.parent.mkdir(0o700)
@@ -33,5 +32,6 @@ def test_file_that_was_undeleted_into_a_private_directory_stays_private(cluster,
     restore_backup(cluster)
 
     assert path.read_text() == "secret"
+    assert stat.S_IMODE(path.stat().st_mode) == (0o644 if mode_in_backup == 0o700 else 0o600)
     with contextlib.suppress(PermissionError):
         assert OTHER_USER.call(path.read_text) != "secret"

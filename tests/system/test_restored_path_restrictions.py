@@ -2,11 +2,14 @@
 
 import contextlib
 import os
+import stat
 
 import pytest
 
-from support.marks import expect_failure, requires_root
+from support.files import MIB, write_file
+from support.marks import requires_root
 from support.users import OTHER_USER
+from support.waiting import wait_until
 from test_backup import create_backup, destroy_metadata, restore_backup
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1, mounts=1)]
@@ -26,10 +29,7 @@ def assert_moved_file_stays_private(cluster, path, private_path):
         assert OTHER_USER.call(path.read_text) != "secret"
 
 
-OWNER_EXPOSURE = expect_failure("a file is moved where its owner has no access, and changed; a restore exposes it")
-
-
-@pytest.mark.parametrize("uid", [pytest.param(OTHER_USER.uid, marks=OWNER_EXPOSURE), 0], ids=["user", "root"])
+@pytest.mark.parametrize("uid", [OTHER_USER.uid, 0], ids=["user", "root"])
 def test_owner_whom_a_directory_kept_out_cannot_read_newer_content(cluster, uid):
     path, private_path = cluster.mounts[0] / "submission", cluster.mounts[0] / "private/submission"
     private_path.parent.mkdir(0o700)
@@ -38,10 +38,7 @@ def test_owner_whom_a_directory_kept_out_cannot_read_newer_content(cluster, uid)
     assert_moved_file_stays_private(cluster, path, private_path)
 
 
-NESTED_EXPOSURE = expect_failure("an ancestor has the mode of a file's unlistable directory; a restore exposes it")
-
-
-@pytest.mark.parametrize("ancestor_mode", [pytest.param(0o711, marks=NESTED_EXPOSURE), 0o755], ids=oct)
+@pytest.mark.parametrize("ancestor_mode", [0o711, 0o755], ids=oct)
 def test_newer_content_under_an_unlisted_name_stays_private(cluster, ancestor_mode):
     home = cluster.mounts[0] / "home"
     for directory, mode in ((home, ancestor_mode), (home / "public", 0o755), (home / "unlisted", 0o711)):
@@ -49,3 +46,54 @@ def test_newer_content_under_an_unlisted_name_stays_private(cluster, ancestor_mo
         directory.chmod(mode)
     (home / "public/file").write_text("template")
     assert_moved_file_stays_private(cluster, home / "public/file", home / "unlisted/unguessable")
+
+
+def archive_secret(cluster, path):
+    path.write_text("secret")
+    path.chmod(0o644)
+    cluster.run_firn("hsm", "archive", "--wait", path)
+
+
+@pytest.mark.parametrize("renamed_path", [None, "unlisted/directory", "unlisted/directory/file"])
+def test_content_is_private_only_if_its_unlisted_name_has_changed(cluster, renamed_path):
+    path = new_path = cluster.mounts[0] / "unlisted/directory/file"
+    for directory in (path.parent.parent, path.parent):
+        directory.mkdir()
+        directory.chmod(0o711)
+    path.write_text("template")
+    create_backup(cluster)
+    if renamed_path:
+        source = cluster.mounts[0] / renamed_path
+        new_path = source.rename(source.with_name("unguessable")) / path.relative_to(source)
+    archive_secret(cluster, new_path)
+    destroy_metadata(cluster)
+
+    restore_backup(cluster)
+
+    assert (path.read_text(), stat.S_IMODE(path.stat().st_mode)) == ("secret", 0o600 if renamed_path else 0o644)
+
+
+@pytest.mark.parametrize("kind", ["adopted", "older_version"])
+def test_lost_and_found_admits_an_owner_only_if_the_directory_did(cluster, kind):
+    paths = [cluster.mounts[0] / name / name for name in ("private", "public")]
+    if kind == "adopted":
+        create_backup(cluster)
+    for path, mode in zip(paths, (0o700, 0o755), strict=True):
+        path.parent.mkdir()
+        path.parent.chmod(mode)
+        path.touch()
+        os.chown(path, OTHER_USER.uid, -1)
+        archive_secret(cluster, path)
+    if kind == "older_version":
+        for path in paths:
+            write_file(path, MIB)
+        create_backup(cluster)
+        for path in paths:
+            os.truncate(path, 0)
+        wait_until(lambda: cluster.get_status()["data"]["bytes_used"] == 0, "the removal of chunks")
+    destroy_metadata(cluster)
+
+    restore_backup(cluster)
+
+    uids = {path.name: int(path.parents[1].name) for path in cluster.mounts[0].glob("lost+found/*/*/*")}
+    assert uids == {"private": 0, "public": OTHER_USER.uid}

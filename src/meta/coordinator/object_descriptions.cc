@@ -48,12 +48,13 @@ Task<Result<pb::DescribeObjectsResponse>> DescribeObjects(LeaderContext& context
   }
   std::set<Fid> parents;
   for (const pb::CopyDescriptor& descriptor : response.descriptors()) parents.insert(descriptor.parent());
-  PathRestrictionReader paths(context.GetRouter(), GetNow() + kPathTimeout);
-  if (const Status status = co_await paths.ReadPaths(std::move(parents)); !status.ok())
-    co_return Status(pb::UNAVAILABLE, status.ToString());
+  const TimePoint deadline = GetNow() + kPathTimeout;
+  PathRestrictionReader paths(context.GetRouter(), deadline);
+  const Status status = co_await paths.ReadPathsAndNames(std::move(parents), context.GetRouter(), deadline);
+  if (!status.ok()) co_return Status(pb::UNAVAILABLE, status.ToString());
   for (pb::CopyDescriptor& descriptor : *response.mutable_descriptors()) {
-    if (const auto restrictions = paths.FindRestrictions(descriptor.parent()))
-      *descriptor.mutable_path_restrictions() = *restrictions;
+    *descriptor.mutable_path_restrictions() =
+        paths.FindRequiredRestrictions(descriptor.parent(), descriptor.name(), descriptor.uid(), descriptor.gid());
   }
   co_return response;
 }
@@ -75,7 +76,7 @@ Task<> DescribeClaims(LeaderContext& context, pb::ClaimResponse& response, TimeP
   }
   PathRestrictionReader paths(context.GetRouter(), deadline);
   std::vector<Task<Status>> reads;
-  reads.push_back(paths.ReadPaths(std::move(parents)));
+  reads.push_back(paths.ReadPathsAndNames(std::move(parents), context.GetRouter(), deadline));
   reads.push_back(names.Run(context.GetRouter(), deadline));
   for (const Status& status : co_await WhenAll(std::move(reads))) {
     if (!status.ok()) spdlog::warn("the headers of some copies lack a name or its restrictions: {}", status.ToString());
@@ -83,8 +84,8 @@ Task<> DescribeClaims(LeaderContext& context, pb::ClaimResponse& response, TimeP
   for (pb::Claim& claim : *response.mutable_claims()) {
     pb::Claim::Archive& archive = *claim.mutable_archive();
     if (archive.name().empty()) archive.set_name(names.GetName(claim.attempt().fid()));
-    if (const auto restrictions = paths.FindRestrictions(archive.parent()))
-      *archive.mutable_path_restrictions() = *restrictions;
+    *archive.mutable_path_restrictions() = paths.FindRequiredRestrictions(
+        archive.parent(), archive.name(), archive.attributes().uid(), archive.attributes().gid());
   }
 }
 

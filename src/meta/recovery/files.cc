@@ -30,6 +30,7 @@ void RecordFinding(ShardState& state, const pb::Inode& inode, Finding::Kind kind
   finding.set_fid(inode.attributes().fid());
   finding.set_kind(kind);
   finding.set_uid(inode.attributes().uid());
+  if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED) finding.set_gid(inode.attributes().gid());
   finding.set_size(inode.attributes().size());
   PutFinding(state, finding);
 }
@@ -114,17 +115,21 @@ void RequireRestrictions(ShardState& state, Fid fid, const pb::CopyDescriptor& d
   PutFinding(state, *finding);
 }
 
-// Leaves access to the owner alone if `name` is open to users whom the file's directories had kept out.
+// Leaves access to the owner alone, or to root, if `name` is open to users whom the file's directories had kept out.
 void EnforceRestrictions(ShardState& state, const pb::RecoveryName& name) {
   const Finding finding = GetFinding(state, name.fid()).value_or(Finding());
-  if (!name.has_path_restrictions() ||
-      std::ranges::includes(name.path_restrictions().hashes(), finding.required_restrictions().hashes())) {
-    return;
-  }
+  const AllowedUsers users = GetAllowedUsers(finding.required_restrictions(), name.path_restrictions());
+  if (!name.has_path_restrictions() || users == AllowedUsers::kAll) return;
   std::optional<pb::Inode> inode = GetNamedFile(state, name.fid());
   if (!inode) return;
   inode->mutable_attributes()->clear_access_acl();
   inode->mutable_attributes()->set_mode(inode->attributes().mode() & (S_IFMT | S_IRWXU));
+  if (users == AllowedUsers::kSuperuser) {
+    inode->mutable_attributes()->set_uid(0);
+    Finding changed_finding = finding;
+    changed_finding.set_is_given_to_root(true);
+    PutFinding(state, changed_finding);
+  }
   state.PutInode(*inode);
 }
 
@@ -296,6 +301,14 @@ void RepeatUndelete(ShardState& state, const pb::UndeleteMark& mark) {
   attributes.set_mode(attributes.mode() & ~(S_ISUID | S_ISGID));
   ApplySteps(state, steps, check_results);
   RecordAdoption(state, creation.inode(), request.parent(), request.id().name());
+  std::optional<Finding> finding = GetFinding(state, mark.fid());
+  if (!finding || state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_REVISED) return;
+  finding->set_is_undeleted(true);
+  // The restrictions of the path suffice only together with the permissions that the file had at the same time.
+  if (mark.permissions_hash() != ComputePermissionsHash(attributes))
+    *finding->mutable_required_restrictions() = MakeUnsatisfiableRestrictions();
+  finding->mutable_required_restrictions()->MergeFrom(mark.path_restrictions());
+  PutFinding(state, *finding);
 }
 
 void HandleLostChunks(ShardState& state, Fid fid) {
@@ -352,6 +365,7 @@ void RecordFindingName(ShardState& state, const pb::RecoveryName& name) {
   if (!finding || finding->parent() != 0) return;
   finding->set_parent(name.parent());
   finding->set_name(name.name());
+  if (name.has_required_restrictions()) *finding->mutable_required_restrictions() = name.required_restrictions();
   PutFinding(state, *finding);
 }
 
@@ -376,7 +390,8 @@ void HandleAddedName(ShardState& state, const pb::RecoveryName& name) {
   inode->add_parents(name.parent());
   inode->mutable_attributes()->set_project(name.project());
   // A file from a header has no flags, unlike an undeleted one. Its copy shows that it did not have HSM_NO_ARCHIVE.
-  if (GetFinding(state, name.fid()).value_or(Finding()).has_required_restrictions())
+  const Finding finding = GetFinding(state, name.fid()).value_or(Finding());
+  if (finding.has_required_restrictions() && !finding.is_undeleted())
     inode->set_hsm_flags(inode->hsm_flags() | (name.hsm_flags() & pb::HSM_NO_RELEASE));
   state.PutInode(*inode);
 }

@@ -1,6 +1,11 @@
 #include "meta/recovery/path_restrictions.h"
 
+#include <algorithm>
+
+#include "archive/name_search.h"
+#include "common/acl.h"
 #include "common/checksum.h"
+#include "common/permissions.h"
 #include "io/task_scope.h"
 #include "meta/recovery/methods.h"
 
@@ -11,6 +16,31 @@ constexpr uint32_t kReadAndSearchBits = 0555;
 constexpr size_t kMaxHashCount = 32;  // They must fit into a copy's header.
 constexpr int kFidsPerRequest = 256;
 
+// The hashes of present restrictions are odd. A required one lacks this bit if it may exclude the file's owner too.
+constexpr uint64_t kAdmitsOwnerBit = 1;
+constexpr uint64_t kUnsatisfiableHash = 0;  // It admits the owner nevertheless.
+constexpr uint64_t kUnknownPathHash = 2;
+
+bool ExcludesOwner(uint64_t hash) { return hash != kUnsatisfiableHash && (hash & kAdmitsOwnerBit) == 0; }
+
+// Whether someone can search `directory` but not list it.
+bool HidesNames(const pb::Attributes& directory) {
+  const auto is_search_only = [](uint32_t bits) { return (bits & (kReadAccess | kExecuteAccess)) == kExecuteAccess; };
+  const uint32_t mode = directory.mode();
+  return is_search_only(mode) || is_search_only(mode >> 3) ||
+         std::ranges::any_of(ParseAcl(GetAccessAcl(directory)), is_search_only, &AclEntry::access_bits);
+}
+
+uint64_t ComputeHiddenNameHash(Fid directory, std::string_view name) {
+  return ComputeHash(fmt::format("{}/{}", directory, name)) | kAdmitsOwnerBit;
+}
+
+pb::PathRestrictions MakeRestrictions(const std::set<uint64_t>& hashes) {
+  pb::PathRestrictions restrictions;
+  restrictions.mutable_hashes()->Assign(hashes.begin(), hashes.end());
+  return restrictions;
+}
+
 }  // namespace
 
 std::optional<uint64_t> ComputeRestrictionHash(const pb::Attributes& directory) {
@@ -19,10 +49,22 @@ std::optional<uint64_t> ComputeRestrictionHash(const pb::Attributes& directory) 
   return ComputeHash(fmt::format("{} {} {:o} {}", directory.uid(), directory.gid(), mode, directory.access_acl())) | 1;
 }
 
-pb::PathRestrictions MakeUnsatisfiableRestrictions() {
-  pb::PathRestrictions restrictions;
-  restrictions.add_hashes(0);
-  return restrictions;
+uint64_t ComputePermissionsHash(const pb::Attributes& file) {
+  return ComputeHash(fmt::format("{} {} {:o} {}", file.uid(), file.gid(), file.mode() & 0777, file.access_acl())) | 1;
+}
+
+pb::PathRestrictions MakeUnsatisfiableRestrictions() { return MakeRestrictions({kUnsatisfiableHash}); }
+
+pb::PathRestrictions MakeUnknownRestrictions() { return MakeRestrictions({kUnknownPathHash}); }
+
+AllowedUsers GetAllowedUsers(const pb::PathRestrictions& required, const pb::PathRestrictions& present) {
+  AllowedUsers users = AllowedUsers::kAll;
+  for (const uint64_t hash : required.hashes()) {
+    if (std::ranges::binary_search(present.hashes(), hash | kAdmitsOwnerBit)) continue;
+    if (ExcludesOwner(hash)) return AllowedUsers::kSuperuser;
+    users = AllowedUsers::kOwner;
+  }
+  return users;
 }
 
 PathRestrictionReader::PathRestrictionReader(ShardRouter& router, TimePoint deadline)
@@ -63,22 +105,72 @@ Task<Status> PathRestrictionReader::ReadDirectories(ShardId shard, pb::DescribeD
   co_return Status();
 }
 
-std::optional<pb::PathRestrictions> PathRestrictionReader::FindRestrictions(Fid directory) const {
-  std::set<uint64_t> hashes;
+Task<Status> PathRestrictionReader::ReadPathsAndNames(std::set<Fid> fids, ShardRouter& router, TimePoint deadline) {
+  const Status read_status = co_await ReadPaths(std::move(fids));
+  const std::vector<Fid> hidden_fids = ListHiddenDirectories();
+  NameSearch search;
+  for (const Fid fid : hidden_fids) search.AddFile(directories_.at(fid).parents(0), fid);
+  std::ignore = co_await search.Run(router, deadline);  // An unknown name matches no restored one.
+  for (const Fid fid : hidden_fids) AddDirectoryName(fid, search.GetName(fid));
+  co_return read_status;
+}
+
+std::vector<Fid> PathRestrictionReader::ListHiddenDirectories() const {
+  std::vector<Fid> fids;
+  for (const auto& [fid, directory] : directories_) {
+    // The name of a directory whose move is undecided stays unknown.
+    const auto parent = directory.parents_size() == 1 ? directories_.find(directory.parents(0)) : directories_.end();
+    if (parent != directories_.end() && HidesNames(parent->second.permissions())) fids.push_back(fid);
+  }
+  return fids;
+}
+
+bool PathRestrictionReader::VisitPath(Fid directory, std::string_view name,
+                                      FunctionRef<void(const Directory&, std::string_view)> visit) const {
   std::set<Fid> visited_fids;
-  for (std::vector<Fid> fids = {directory}; !fids.empty();) {
-    const auto entry = directories_.find(fids.back());
-    fids.pop_back();
-    if (entry == directories_.end()) return std::nullopt;
-    if (!visited_fids.insert(entry->first).second) continue;
-    if (entry->second.has_restriction_hash()) hashes.insert(entry->second.restriction_hash());
-    fids.insert(fids.end(), entry->second.parents().begin(), entry->second.parents().end());
+  for (std::vector<std::pair<Fid, std::string_view>> entries = {{directory, name}}; !entries.empty();) {
+    const auto [fid, entry_name] = entries.back();
+    entries.pop_back();
+    const auto found = directories_.find(fid);
+    if (found == directories_.end()) return false;
+    if (found->second.has_restriction_hash()) visit(found->second, entry_name);
+    if (!visited_fids.insert(fid).second) continue;
+    const auto own_name = directory_names_.find(fid);
+    for (const Fid parent : found->second.parents())
+      entries.emplace_back(parent, own_name == directory_names_.end() ? std::string_view() : own_name->second);
   }
   // Reads on both sides of a move can show a cycle without the root.
-  if (!visited_fids.contains(kRootFid) || hashes.size() > kMaxHashCount) return std::nullopt;
-  pb::PathRestrictions restrictions;
-  restrictions.mutable_hashes()->Assign(hashes.begin(), hashes.end());
-  return restrictions;
+  return visited_fids.contains(kRootFid);
+}
+
+pb::PathRestrictions PathRestrictionReader::FindRequiredRestrictions(Fid directory, std::string_view name, uint32_t uid,
+                                                                     uint32_t gid) const {
+  // Only the owner's hosts know its other groups.
+  pb::Credentials owner;
+  owner.set_uid(uid);
+  owner.set_gid(gid);
+  owner.add_groups(kUnknownGroups);
+  std::set<uint64_t> hashes;
+  const bool is_complete = VisitPath(directory, name, [&](const Directory& ancestor, std::string_view entry_name) {
+    const pb::Attributes& permissions = ancestor.permissions();
+    const bool admits_owner = permissions.uid() == uid || HasAccess(owner, permissions, kExecuteAccess);
+    hashes.insert(ancestor.restriction_hash() & ~(admits_owner ? 0 : kAdmitsOwnerBit));
+    // `firn path` shows a hidden name to the file's owner.
+    if (HidesNames(permissions))
+      hashes.insert(entry_name.empty() ? kUnsatisfiableHash : ComputeHiddenNameHash(ancestor.fid(), entry_name));
+  });
+  if (!is_complete) return MakeUnknownRestrictions();
+  if (hashes.size() <= kMaxHashCount) return MakeRestrictions(hashes);
+  return std::ranges::any_of(hashes, ExcludesOwner) ? MakeUnknownRestrictions() : MakeUnsatisfiableRestrictions();
+}
+
+pb::PathRestrictions PathRestrictionReader::FindPresentRestrictions(Fid directory, std::string_view name) const {
+  std::set<uint64_t> hashes;
+  const bool is_complete = VisitPath(directory, name, [&](const Directory& ancestor, std::string_view entry_name) {
+    hashes.insert(ancestor.restriction_hash());
+    if (HidesNames(ancestor.permissions())) hashes.insert(ComputeHiddenNameHash(ancestor.fid(), entry_name));
+  });
+  return is_complete ? MakeRestrictions(hashes) : pb::PathRestrictions();
 }
 
 }  // namespace firn::meta

@@ -110,8 +110,8 @@ void Reconcile(ShardState& state, const pb::RecoveryCommand::Reconcile& command,
   for (const Fid fid : command.unlinked_fids()) HandleRemovedNames(state, fid);
   for (const auto& name : command.added_names()) *result.add_names() = AddName(state, name);
   for (const auto& name : command.lost_found_names()) AddLostFoundName(state, name, result);
-  for (const auto& name : command.linked_names()) HandleAddedName(state, name);
   for (const auto& finding : command.resolved_findings()) PutFinding(state, finding);
+  for (const auto& name : command.linked_names()) HandleAddedName(state, name);
   if (command.stored_generation() >= state.header().recovery().generation())
     BeginGeneration(state, command.stored_generation());
 }

@@ -2,6 +2,7 @@
 
 #include "archive/undelete_marks.h"
 #include "common/retry_delays.h"
+#include "meta/recovery/path_restrictions.h"
 
 namespace firn::meta {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 constexpr int kMarksPerBatch = 1024;
 constexpr Duration kBatchDelay = 50ms;
 constexpr Duration kStoreTimeout = 5s;
+constexpr Duration kPathTimeout = 3s;
 
 }  // namespace
 
@@ -20,6 +22,38 @@ pb::UndeleteMarks UndeleteMarker::ReadMarks(Fid after_fid) const {
                              return marks.marks_size() < kMarksPerBatch;
                            });
   return marks;
+}
+
+Task<pb::UndeleteMarks> UndeleteMarker::AddRestrictions(pb::UndeleteMarks marks) {
+  const ShardState& state = context_.GetState();
+  std::vector<pb::Undelete> requests;
+  std::set<Fid> parents;
+  for (const pb::UndeleteMark& mark : marks.marks()) {
+    pb::Undelete& request = requests.emplace_back(ParseStored<pb::Undelete>(mark.request()));
+    const std::shared_ptr<const pb::Inode> inode = state.GetSharedInode(mark.fid());
+    if (inode && !inode->parents().empty() && std::ranges::count(inode->parents(), request.parent()) == 0) {
+      request.set_parent(inode->parents(0));
+      request.mutable_id()->clear_name();
+    }
+    parents.insert(request.parent());
+  }
+  const TimePoint deadline = GetNow() + kPathTimeout;
+  PathRestrictionReader paths(context_.GetRouter(), deadline);
+  // A mark with unknown restrictions is better than none.
+  std::ignore = co_await paths.ReadPathsAndNames(std::move(parents), context_.GetRouter(), deadline);
+  for (auto request = requests.begin(); pb::UndeleteMark & mark : *marks.mutable_marks()) {
+    const std::shared_ptr<const pb::Inode> inode = context_.GetState().GetSharedInode(mark.fid());
+    if (inode && std::ranges::count(inode->parents(), request->parent()) != 0) {
+      const pb::Attributes& attributes = inode->attributes();
+      mark.set_permissions_hash(ComputePermissionsHash(attributes));
+      *mark.mutable_path_restrictions() =
+          paths.FindRequiredRestrictions(request->parent(), request->id().name(), attributes.uid(), attributes.gid());
+    } else {
+      *mark.mutable_path_restrictions() = MakeUnknownRestrictions();
+    }
+    ++request;
+  }
+  co_return marks;
 }
 
 Task<bool> UndeleteMarker::FlushMarks() {
@@ -36,6 +70,7 @@ Task<> UndeleteMarker::FlushMarksTo(NodeId node, int& remaining_count, Future<bo
   bool is_stored = true;
   for (pb::UndeleteMarks marks = ReadMarks(0); is_stored && !marks.marks().empty();
        marks = ReadMarks(marks.marks().rbegin()->fid())) {
+    marks = co_await AddRestrictions(std::move(marks));
     is_stored =
         (co_await CallNode(context_.GetNetwork(), {node}, methods::kStoreUndeleteMarks, marks, kStoreTimeout)).ok();
   }
@@ -50,7 +85,7 @@ Task<> UndeleteMarker::Run() {
     bool has_failed = false;
     for (pb::UndeleteMarks marks = ReadMarks(0); !marks.marks().empty();
          marks = ReadMarks(marks.marks().rbegin()->fid()))
-      has_failed |= !(co_await SendMarks(marks)).ok();
+      has_failed |= !(co_await SendMarks(co_await AddRestrictions(marks))).ok();
     if (has_failed) co_await Sleep(kBackgroundRetryDelay);
   }
 }

@@ -22,6 +22,8 @@ class UndeleteMarker {
   // Sets `outcome` on success, or if it is the last of `remaining_count` to fail.
   Task<> FlushMarksTo(NodeId node, int& remaining_count, Future<bool> outcome);
   pb::UndeleteMarks ReadMarks(Fid after_fid) const;
+  // Adds what protects each file at present.
+  Task<pb::UndeleteMarks> AddRestrictions(pb::UndeleteMarks marks);
   Task<> Run();
   Task<Status> SendMarks(const pb::UndeleteMarks& marks);
 

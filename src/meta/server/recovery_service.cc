@@ -6,6 +6,7 @@
 
 #include "archive/archive_methods.h"
 #include "archive/imported_volume.h"
+#include "common/permissions.h"
 #include "meta/batch_size.h"
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/records.h"
@@ -286,7 +287,10 @@ Task<Result<pb::DescribeDirectoriesResponse>> RecoveryService::DescribeDirectori
       if (!inode || !S_ISDIR(inode->attributes().mode())) break;
       auto& directory = *response.add_directories();
       directory.set_fid(fid);
-      if (const auto hash = ComputeRestrictionHash(inode->attributes())) directory.set_restriction_hash(*hash);
+      if (const auto hash = ComputeRestrictionHash(inode->attributes())) {
+        directory.set_restriction_hash(*hash);
+        CopyPermissions(inode->attributes(), *directory.mutable_permissions());
+      }
       if (fid == kRootFid) break;
       if (new_parents.contains(fid)) directory.add_parents(new_parents.at(fid));
       directory.add_parents(fid = inode->attributes().parent());
