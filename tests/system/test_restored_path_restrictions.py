@@ -97,3 +97,16 @@ def test_lost_and_found_admits_an_owner_only_if_the_directory_did(cluster, kind)
 
     uids = {path.name: int(path.parents[1].name) for path in cluster.mounts[0].glob("lost+found/*/*/*")}
     assert uids == {"private": 0, "public": OTHER_USER.uid}
+
+
+def test_path_is_read_only_to_a_limited_depth(cluster):
+    paths = [cluster.mounts[0] / ("d/" * depth) / "file" for depth in (255, 256)]
+    paths[1].parent.mkdir(parents=True)
+    create_backup(cluster)
+    for path in paths:
+        archive_secret(cluster, path)
+    destroy_metadata(cluster)
+
+    restore_backup(cluster)
+
+    assert [stat.S_IMODE(path.stat().st_mode) for path in paths] == [0o644, 0o600]

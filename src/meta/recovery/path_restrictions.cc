@@ -15,6 +15,7 @@ namespace {
 constexpr uint32_t kReadAndSearchBits = 0555;
 constexpr size_t kMaxHashCount = 32;  // They must fit into a copy's header.
 constexpr int kFidsPerRequest = 256;
+constexpr size_t kMaxDepth = 256;  // Any user can create a path whose walk would stall the shard.
 
 // The hashes of present restrictions are odd. A required one lacks this bit if it may exclude the file's owner too.
 constexpr uint64_t kAdmitsOwnerBit = 1;
@@ -74,7 +75,8 @@ PathRestrictionReader::PathRestrictionReader(ShardRouter& router, TimePoint dead
 
 Task<Status> PathRestrictionReader::ReadPaths(std::set<Fid> fids) {
   Status outcome;
-  for (std::set<Fid> requested_fids = {0}; !fids.empty();) {
+  std::set<Fid> requested_fids = {0};
+  for (size_t round = 0; round < kMaxDepth && !fids.empty(); ++round) {
     std::vector<pb::DescribeDirectoriesRequest> requests;
     for (const Fid fid : std::exchange(fids, {})) {
       if (directories_.contains(fid) || !requested_fids.insert(fid).second) continue;
@@ -100,7 +102,11 @@ Task<Status> PathRestrictionReader::ReadDirectories(ShardId shard, pb::DescribeD
   FIRN_CO_RETURN_IF_ERROR(response);
   for (const auto& directory : response->directories()) {
     directories_.try_emplace(directory.fid(), directory);
-    parents.insert(directory.parents().begin(), directory.parents().end());
+  }
+  for (const auto& directory : response->directories()) {
+    for (const Fid parent : directory.parents()) {
+      if (!directories_.contains(parent)) parents.insert(parent);
+    }
   }
   co_return Status();
 }
@@ -132,7 +138,7 @@ bool PathRestrictionReader::VisitPath(Fid directory, std::string_view name,
     const auto [fid, entry_name] = entries.back();
     entries.pop_back();
     const auto found = directories_.find(fid);
-    if (found == directories_.end()) return false;
+    if (found == directories_.end() || visited_fids.size() == kMaxDepth) return false;
     if (found->second.has_restriction_hash()) visit(found->second, entry_name);
     if (!visited_fids.insert(fid).second) continue;
     const auto own_name = directory_names_.find(fid);

@@ -18,6 +18,7 @@
 namespace firn::meta {
 namespace {
 
+constexpr int kMaxDescribedLevels = 32;
 // Each blocks the shard's event loop for about 10 ms.
 constexpr uint64_t kInodesPerScan = 16'384;
 constexpr uint64_t kNamesPerScan = 32'768;
@@ -282,7 +283,9 @@ Task<Result<pb::DescribeDirectoriesResponse>> RecoveryService::DescribeDirectori
   pb::DescribeDirectoriesResponse response;
   std::set<Fid> visited_fids;
   for (Fid fid : request.fids()) {
-    while (GetShard(fid) == core_.GetShardId() && visited_fids.insert(fid).second) {
+    // The caller asks again for the ancestors that are missing.
+    for (int level = 0; level < kMaxDescribedLevels; ++level) {
+      if (GetShard(fid) != core_.GetShardId() || !visited_fids.insert(fid).second) break;
       const std::shared_ptr<const pb::Inode> inode = core_.GetState().GetSharedInode(fid);
       if (!inode || !S_ISDIR(inode->attributes().mode())) break;
       auto& directory = *response.add_directories();
