@@ -1,4 +1,4 @@
-"""A directory move that needs a dead shard does not delay the moves on other shards."""
+"""A dead shard fails neither the moves nor the creation of directories on other shards."""
 
 import errno
 import itertools
@@ -8,6 +8,7 @@ import time
 import pytest
 
 from support.errors import get_errno
+from support.files import create_directories
 from support.waiting import start_call
 
 ROOT_SHARD = 1
@@ -26,15 +27,21 @@ def create_directory_on_shard(mount, path, shard):
             return candidate.rename(path)
 
 
-@pytest.mark.parametrize("dead_directory", ["ancestor", "source"])
-def test_moves_succeed_beside_those_that_need_a_dead_shard(cluster, dead_directory):
-    mount, *other_mounts = cluster.mounts
+def choose_dead_shard(cluster):
+    """Returns a shard, and a majority of its nodes without any of the root's shard."""
     voters = {
         shard["id"]: {replica["node"] for replica in shard["replicas"]} for shard in cluster.get_status()["shards"]
     }
     dead_shard = min(voters, key=lambda shard: len(voters[shard] & voters[ROOT_SHARD]))
     victims = [cluster.get_process(name) for name in sorted(voters[dead_shard] - voters[ROOT_SHARD])[:2]]
     assert len(victims) == 2
+    return dead_shard, victims
+
+
+@pytest.mark.parametrize("dead_directory", ["ancestor", "source"])
+def test_moves_succeed_beside_those_that_need_a_dead_shard(cluster, dead_directory):
+    mount, *other_mounts = cluster.mounts
+    dead_shard, victims = choose_dead_shard(cluster)
     sources = [f"source{index}" for index in range(FAILING_MOVE_COUNT)]
     for name in ("ancestor", "ancestor/target", "left", "right", "left/moved", *sources):
         create_directory_on_shard(mount, mount / name, dead_shard if name.rstrip("012") == dead_directory else 1)
@@ -61,3 +68,17 @@ def test_moves_succeed_beside_those_that_need_a_dead_shard(cluster, dead_directo
     finally:
         for target in targets:
             os.close(target)
+
+
+@pytest.mark.cluster_options(mounts=1)
+def test_mkdir_in_a_healthy_directory_avoids_a_dead_shard(cluster):
+    dead_shard, victims = choose_dead_shard(cluster)
+    shard_count = len(cluster.get_status()["shards"])
+    cluster.kill(*victims)
+
+    for directory in create_directories(cluster.mounts[0], 2 * shard_count):
+        (directory / "file").touch()
+
+    cluster.start_all()
+    create_directory_on_shard(cluster.mounts[0], cluster.mounts[0] / "later", dead_shard)
+    cluster.assert_fsck_passes()

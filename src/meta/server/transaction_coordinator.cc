@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "cluster/meta_methods.h"
+#include "common/retry_delays.h"
 #include "meta/state/deletions.h"
 #include "meta/txn/methods.h"
 
@@ -106,11 +108,24 @@ Task<Status> TransactionCoordinator::Prepare(Transaction& transaction, ShardId s
   transaction.prepare.set_part(transaction.decision.intents_size() + (transaction.move_lock ? 1 : 0));
   Result<pb::PrepareResponse> response =
       co_await core_.GetRouter().Call(shard, methods::kPrepare, transaction.prepare, transaction.deadline);
+  if (!response.ok() && unreachable_shards_.insert(shard).second) {
+    tasks_.Spawn(ProbeUnreachableShard(shard));
+  }
   FIRN_CO_RETURN_IF_ERROR(response);
   core_.GetSnapshots().HandleMessage(*response);
   *transaction.decision.add_intents() = response->intent();
   *transaction.prepare.mutable_check_results() = std::move(*response->mutable_check_results());
   co_return Status();
+}
+
+Task<> TransactionCoordinator::ProbeUnreachableShard(ShardId shard) {
+  pb::GetInodeRequest request;
+  request.set_fid(MakeFid(shard, 0));  // No inode has this FID.
+  while ((co_await core_.GetRouter().Call(shard, methods::kGetInode, request, GetNow() + kTransactionTimeout)).code() !=
+         pb::STALE) {
+    co_await Sleep(kBackgroundRetryDelay);
+  }
+  unreachable_shards_.erase(shard);
 }
 
 Task<> TransactionCoordinator::Commit(pb::Decision decision, std::shared_ptr<PendingChange> change) {

@@ -21,6 +21,8 @@ class TransactionCoordinator {
   explicit TransactionCoordinator(LeaderCore& core);
 
   bool NeedsTransaction(const Steps& steps) const;
+  // Whether a prepare on `shard` has failed, and that shard has served no read since.
+  bool IsUnreachable(ShardId shard) const { return unreachable_shards_.contains(shard); }
 
   // Prepares the remote steps of `command`, and proposes it with the local ones. After an error nothing changed.
   Task<Result<LeaderCore::Applied>> Run(pb::Command& command, const pb::MoveTicket& ticket);
@@ -66,6 +68,7 @@ class TransactionCoordinator {
   // Leaves the local steps in `steps`.
   Task<Status> PrepareRemoteSteps(Transaction& transaction, Steps& steps);
   Task<Status> Prepare(Transaction& transaction, ShardId shard, Steps steps);
+  Task<> ProbeUnreachableShard(ShardId shard);
 
   // In directory_move.cc. Does nothing unless `steps` move a directory. Fails with ENTRY_CHANGED, and releases the
   // lock, if a name is no longer what `steps` expect.
@@ -86,6 +89,7 @@ class TransactionCoordinator {
 
   LeaderCore& core_;
   std::map<ShardId, LeaderClock> participant_clocks_;
+  std::set<ShardId> unreachable_shards_;
   uint64_t last_sequence_ = 0;
   std::set<uint64_t> undecided_sequences_;
   pb::TransactionList finished_transactions_;

@@ -44,6 +44,19 @@ TEST_F(ScanTest, ScanWithoutAListingFetchesPagesAndStaysCoherent) {
   EXPECT_EQ(Run(first_, first_->Lookup(thread_, directory, "598"))->attributes.size(), 7);
 }
 
+TEST_F(ScanTest, LookupSucceedsIfThePrefetchOfItsPageIsStuck) {
+  const Fid directory = CreateFiles("directory", 10);
+  EXPECT_OK(Run(first_, first_->ReadDirectory(thread_, directory, "", Client::Listing::kLazyPrefetch)));
+  int dropped_count = 0;
+  filter_ = [&](const sim::Message& message) {
+    dropped_count += message.method == methods::kReadDirectory.id ? 1 : 0;
+    return message.method != methods::kReadDirectory.id;
+  };
+  for (const char* name : {"0", "1", "2", "3"}) EXPECT_OK(Run(first_, first_->Lookup(thread_, directory, name)));
+  filter_ = nullptr;
+  EXPECT_GT(dropped_count, 0);
+}
+
 TEST_F(ScanTest, DirectoryThatAnotherClientChangesIsNotPrefetched) {
   const Fid directory = CreateFiles("directory", 101);
   EXPECT_OK(Run(first_, first_->Lookup(thread_, directory, "100")));
