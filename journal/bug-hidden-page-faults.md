@@ -27,9 +27,12 @@ cannot see.
 | Fail the fill to let a writer pass, and let its repeat wait | Not built. The kernel repeats it with the address space locked, which blocks the process's other threads, perhaps inside `getdents` with a directory locked |
 | End the wait for any invalidation by the mount | Built first. Another mount's `touch` then gave SIGBUS to a reader with a writable descriptor |
 
+A model's test of the fix found that a probe which failed ended the wait: always on a read-only mount, and without `CAP_DAC_READ_SEARCH` after a rename. An open file is
+now probed through its reserved name in these cases, on a read-only mount with `lseek`.
+
 **Still open.** In the last three rows a page fault gives SIGBUS and `sendfile` `EINTR`. The other call needs the page's lock, so either it waits for the
 restore or the fill fails. A `write` from such a mapping to another file system keeps its file there locked until the restore ends.
 
 **Cost.** While a fill waits, the mount probes each idle file that is open for writing twice a second, and a write to that page takes up to 4 s.
 
-**Test.** `test_hidden_copies.py`.
+**Test.** `test_hidden_copies.py`, `test_unprobed_fills.py`.

@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from support.files import KIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)]
 
@@ -18,15 +18,14 @@ mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
 os.write(1, b"\\n")
 os.write(1, mapping[:8])
 """
-NO_PROBE = expect_failure("a lock that cannot be probed ends a waiting page fault with SIGBUS", strict=False)
 
 
 @pytest.mark.parametrize(
     "trigger",
     [
         "none",
-        pytest.param("read_only_mount", marks=NO_PROBE),
-        pytest.param("rename_without_capability", marks=NO_PROBE),
+        "read_only_mount",
+        "rename_without_capability",
         "truncation",
     ],
 )

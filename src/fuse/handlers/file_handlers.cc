@@ -141,7 +141,7 @@ Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
 
 Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   Request request(handle, "open", fid);
-  if (page_cache_.IsWritebackCall(request.GetRawThread(), fid)) {
+  if (page_cache_.IsWritebackOrProbe(request.GetRawThread(), fid)) {
     info.fh = WritebackCalls::kHandle;
     info.keep_cache = info.noflush = 1;
     fuse_reply_open(request.TakeHandle(), &info);

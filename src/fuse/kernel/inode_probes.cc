@@ -9,7 +9,10 @@ constexpr Duration kSampleTimeout = 1s;
 
 }  // namespace
 
-Task<bool> InodeProbes::AcquireLock(Fid fid) { co_return co_await StartProbe(fid).result.Take() == kRefusal; }
+Task<bool> InodeProbes::AcquireLock(Fid fid) {
+  const int error_number = co_await StartProbe(fid).result.Take();
+  co_return error_number == kRefusal || error_number == 0;
+}
 
 Task<std::optional<uint64_t>> InodeProbes::SampleSize(Fid fid) {
   const Probe probe = StartProbe(fid);
@@ -25,7 +28,7 @@ std::optional<Fid> InodeProbes::FindFile(pid_t raw_thread) const {
 }
 
 InodeProbes::Probe InodeProbes::StartProbe(Fid fid) {
-  Probe probe = {.fid = fid, .call = std::make_shared<ResizeCall>(mount_point_, fid)};
+  Probe probe = {.fid = fid, .call = std::make_shared<ResizeCall>(mount_point_, fid, /*is_probe=*/true)};
   tasks_.Spawn(RunProbe(probe));
   return probe;
 }

@@ -22,7 +22,8 @@ class ResizeCall : public std::enable_shared_from_this<ResizeCall> {
  public:
   static constexpr auto kPollInterval = std::chrono::microseconds(200);
 
-  ResizeCall(const std::filesystem::path& mount_point, Fid fid);
+  // With `is_probe`, the call takes the inode's lock also on a read-only mount.
+  ResizeCall(const std::filesystem::path& mount_point, Fid fid, bool is_probe = false);
 
   // Returns 0 or an errno, once the kernel has processed the reply.
   Task<int> Run();
@@ -38,6 +39,7 @@ class ResizeCall : public std::enable_shared_from_this<ResizeCall> {
   void SampleSize(int descriptor);
 
   const std::filesystem::path path_;
+  const bool is_probe_;
   OwnCall call_;
   std::atomic<uint64_t> requested_sequence_ = 0;
   std::atomic<uint64_t> sampled_sequence_ = 0;
