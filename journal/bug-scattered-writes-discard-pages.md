@@ -16,4 +16,4 @@ A checksum of each page at its fill would need no history. It was rejected on pa
 
 **Cost.** Meanwhile each commit rewrites an inode of up to about 60 kB. A write that waits for the late pages fails with `ETIMEDOUT` after 10 s.
 
-**Tests.** `test_pages_of_a_paused_mount_survive_scattered_writes_to_other_pages`, `test_slow_writebacks.py` and `coherent_write_test.cc`.
+**Tests.** `test_pages_of_a_paused_mount_survive_scattered_writes_to_other_pages`, `test_slow_writebacks.py`, `test_slow_commits_beside_writers.py` and `coherent_write_test.cc`.

@@ -78,7 +78,7 @@ writeback undid the first: `a0` and `0b` gave `0b`, every time. Only the last op
 | Round every lock to pages | Programs that hold neighbouring records at once would deadlock, also without any mapping. |
 | Keep a snapshot of each page, and write the bytes that differ (chosen) | Right for any use of the locks, and needs no inspection of the caller. |
 
-Snapshots exist only while the mount holds an exclusive lock on a part of the file, and not for pages inside such a lock.
+Snapshots begin with an exclusive lock on a part of the file, or with any change that bypasses the pages.
 After every 16 MiB the mount drops the kernel's pages, so that it can drop their snapshots. A snapshot must follow all that
 changes a page without a fill: cached writes, holes and earlier writebacks. Otherwise a return to the old value is missed.
 

@@ -22,6 +22,7 @@ class HandleTable {
 
   // The sequence for a request that registers the acquired handle of `fid`.
   uint64_t BeginRegistration(Fid fid);
+  uint64_t GetSequence(Fid fid) const { return handles_.at(fid).sequence; }
   void ConfirmRegistration(Fid fid) { handles_.at(fid).is_registered = true; }
   bool IsRegistered(Fid fid) const { return handles_.at(fid).is_registered; }
 
@@ -35,6 +36,10 @@ class HandleTable {
   // See pb::Handle.
   bool HasLateWrites(Fid fid) const { return handles_.at(fid).has_late_writes; }
   void SetHasLateWrites(Fid fid, bool has_late_writes) { handles_.at(fid).has_late_writes = has_late_writes; }
+
+  // The acquired handle of `fid` may have dirty pages until it is released.
+  void RecordMappableFile(Fid fid) { mappable_fids_.insert(fid); }
+  bool HasMappableFile() const { return !mappable_fids_.empty(); }
 
   // Kept for a reopen that needs no request; see FileWriter::MayExceedQuota. The handle of `fid` is acquired.
   uint64_t GetQuotaSizeLimit(Fid fid) const { return handles_.at(fid).quota_size_limit; }
@@ -77,6 +82,7 @@ class HandleTable {
   std::vector<pb::Handle> earlier_closes_;  // Of registrations that precede those of an open handle.
   absl::btree_set<Fid> closed_fids_;        // Handles without a reference.
   absl::btree_map<Fid, uint64_t> ended_reservations_;
+  absl::btree_set<Fid> mappable_fids_;
   absl::btree_set<uint64_t> create_sequences_;
   uint64_t last_sequence_ = 1;
   bool has_urgent_close_ = false;

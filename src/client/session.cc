@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/lease_terms.h"
 #include "common/retry_delays.h"
 #include "common/transient_errors.h"
 
@@ -134,6 +135,8 @@ void Session::FillHeader(pb::SessionHeader& header) {
   header.set_has_hidden_writers(static_cast<bool>(context_.report_truncation));
   header.mutable_acknowledged_sequences()->Assign(acknowledged_sequences_.begin(), acknowledged_sequences_.end());
   acknowledged_sequences_.clear();
+  for (pb::PageState& state : std::exchange(page_states_, {})) *header.add_page_states() = std::move(state);
+  header.set_is_uploading(context_.is_uploading);
 }
 
 void Session::ObserveTerm(uint64_t term) {
@@ -165,8 +168,19 @@ void Session::RecordBufferedWrite() {
   if (IsPollTooLong()) state_changed_.NotifyAll();
 }
 
+void Session::RecordMappableFile(Fid fid) {
+  handles_.RecordMappableFile(fid);
+  if (IsPollTooLong()) state_changed_.NotifyAll();
+}
+
+Duration Session::GetPollDuration() const {
+  if (GetNow() < short_polls_end_time_) return kMinPollDuration;
+  return handles_.HasMappableFile() ? kLongPollDuration : poll_duration_;
+}
+
 bool Session::IsPollTooLong() const {
-  return GetNow() < short_polls_end_time_ && poll_timeout_time_ > GetNow() + kPollAttemptTimeout;
+  const bool needs_short_polls = GetNow() < short_polls_end_time_ || handles_.HasMappableFile();
+  return needs_short_polls && poll_timeout_time_ > GetNow() + GetPollDuration() + kPollMargin;
 }
 
 Task<> Session::ReportPendingUnlock(Fid fid) {
@@ -286,6 +300,7 @@ pb::PollRequest Session::MakePollRequest() {
   FillHeader(*request.mutable_session());
   request.mutable_pending_unlocks()->Assign(pending_unlocks_.begin(), pending_unlocks_.end());
   have_pending_unlocks_changed_ = false;
+  for (auto& [fid, report] : std::exchange(buffer_reports_, {})) *request.add_buffer_reports() = std::move(report);
   return request;
 }
 
@@ -297,7 +312,7 @@ Task<> Session::Poll(pb::PollRequest request) {
   };
   const auto is_current = [&] { return request.session().session_id() == id_ && term_ == announced_term_; };
   while (is_current()) {
-    const Duration duration = GetNow() < short_polls_end_time_ ? kLongPollDuration : poll_duration_;
+    const Duration duration = GetPollDuration();
     request.set_wait_ms(ToMilliseconds(duration));
     const Duration timeout = duration + kPollMargin;
     poll_timeout_time_ = GetNow() + timeout;
@@ -339,17 +354,26 @@ Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay
   const uint64_t term = term_;
   cache_.Revoke(revocation);
   CacheObserver* observer = context_.options.observer;
+  const Fid fid = revocation.lease().fid();
+  const FileVersion version = {revocation.file_size(), revocation.data_version()};
+  pb::PageState page_state;
   if (observer != nullptr && revocation.lease().bits() == pb::LEASE_OWNER) {
     co_await observer->RefreshOwner(revocation.lease().fid());
+  } else if (observer != nullptr && revocation.is_page_query()) {
+    page_state = co_await observer->WaitForContent(fid, version);
   } else if (observer != nullptr && !IsProbeOrAnnouncement(revocation)) {
-    if ((revocation.lease().bits() & pb::LEASE_LAYOUT) != 0 && revocation.own_request_id() == 0)
-      co_await observer->InvalidateContent(revocation.lease().fid(),
-                                           {revocation.file_size(), revocation.data_version()});
+    if ((revocation.lease().bits() & pb::LEASE_LAYOUT) != 0 && revocation.own_request_id() == 0) {
+      std::vector<pb::ByteRange> ranges(revocation.changed_ranges().begin(), revocation.changed_ranges().end());
+      page_state = co_await observer->InvalidateContent(fid, version, std::move(ranges));
+    }
     const auto call = context_.kernel_call_ids.find(revocation.own_request_id());
     co_await observer->InvalidateLease(std::move(*revocation.mutable_lease()),
                                        call == context_.kernel_call_ids.end() ? 0 : call->second);
   }
   if (session_id != id_ || term != term_) co_return;
+  page_state.set_fid(fid);
+  if (page_state.has_pages() || page_state.is_outdated() || revocation.is_page_query())
+    page_states_.push_back(std::move(page_state));
   acknowledged_sequences_.push_back(revocation.sequence());
   SchedulePoll(acknowledgement_delay);
 }

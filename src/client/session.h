@@ -40,6 +40,7 @@ struct SessionContext {
   uint64_t last_request_id = 0;
   absl::flat_hash_map<uint64_t, uint64_t> kernel_call_ids;  // By the request id of each running mutation.
   absl::flat_hash_map<Fid, uint64_t> lock_session_ids;      // By locked file: the session that took its locks.
+  bool is_uploading = false;                                // See SessionHeader.
   FailFastWindow fail_fast_window;
   Notifier session_demanded;              // A request has had to open its session.
   Function<void(Fid)> report_query;       // Called for each handle that a shard queries.
@@ -76,6 +77,10 @@ class Session {
   void EndReservation(Fid fid, uint64_t reservation);
   // Keeps the polls short for some seconds. A new leader waits only briefly for the sessions that buffer writes.
   void RecordBufferedWrite();
+  // Keeps them short until the handle of `fid` is released, because a mapping buffers writes without any call.
+  void RecordMappableFile(Fid fid);
+  // For the next poll.
+  void ReportBuffer(pb::BufferReport report) { buffer_reports_[report.fid()] = std::move(report); }
 
   // Lists `fid` in PollRequest.pending_unlocks until the task is cancelled.
   Task<> ReportPendingUnlock(Fid fid);
@@ -132,6 +137,7 @@ class Session {
 
   Task<> Run();
   bool IsIdle() const;
+  Duration GetPollDuration() const;
   bool IsPollTooLong() const;
   Task<> Open();
   Task<> Close();
@@ -166,7 +172,9 @@ class Session {
   int poll_count_ = 0;
   Duration poll_duration_ = kLongPollDuration;
   TimePoint short_polls_end_time_;
-  TimePoint poll_timeout_time_;  // Of the latest poll.
+  std::map<Fid, pb::BufferReport> buffer_reports_;
+  std::vector<pb::PageState> page_states_;  // Sent with acknowledged_sequences_.
+  TimePoint poll_timeout_time_;             // Of the latest poll.
   int call_count_ = 0;
   TimePoint last_use_time_;
   TimePoint next_poll_time_ = kNoDeadline;  // When to poll although a poll is outstanding.

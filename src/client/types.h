@@ -31,7 +31,12 @@ class CacheObserver {
   virtual Task<> InvalidateLease(pb::Lease lease, uint64_t kernel_call_id) = 0;
   virtual Task<> InvalidateShard(ShardId shard) = 0;
   // Another client may have changed the content of `fid`. `version` is set if the size is new to this reader.
-  virtual Task<> InvalidateContent(Fid /*fid*/, FileVersion /*version*/) { co_return; }
+  virtual Task<pb::PageState> InvalidateContent(Fid /*fid*/, FileVersion /*version*/,
+                                                std::vector<pb::ByteRange> /*changed_ranges*/) {
+    co_return pb::PageState();
+  }
+  // See Revocation.is_page_query.
+  virtual Task<pb::PageState> WaitForContent(Fid /*fid*/, FileVersion /*version*/) { co_return pb::PageState(); }
   // The shard knows this client's handles again. It may not have reported earlier changes of their content.
   virtual void RecordAttach(ShardId /*shard*/) {}
   // Another client has changed the owner or the group of `fid`. Unlike the others, this task may read the inode.
@@ -97,6 +102,8 @@ using FileHandle = uint64_t;
 struct OpenedFile {
   FileHandle handle = 0;
   pb::Attributes attributes;
+  // They include another client's buffered writes, so their data version does not show that cached data is current.
+  bool has_buffered_attributes = false;
 };
 
 struct WriteOptions {

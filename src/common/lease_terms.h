@@ -7,6 +7,12 @@ namespace firn {
 // No other client changes a file within this time of a grant of pb::WRITE_SOLE or more, unless its holder gives it up.
 inline constexpr Duration kWriteModeDuration = std::chrono::seconds(2);
 
+// The polls of a client that buffers writes. If one is lost, the next arrives before the client counts as silent.
+inline constexpr Duration kMinPollDuration = std::chrono::milliseconds(400);
+
+// The reply to a change of a file waits at most this long for clients that report PageState.is_outdated.
+inline constexpr Duration kOutdatedPagesTimeout = std::chrono::seconds(5);
+
 // The leases on a path that a client keeps using last this many lease durations. They rarely have to be revoked, and
 // the session lease bounds the wait if they are.
 inline constexpr int kPathLeaseFactor = 4;

@@ -55,6 +55,18 @@ std::vector<pb::Extent> SparseMap::UnpackExtents(const std::vector<pb::Extent>& 
   return ConvertExtents(extents, &Range::packed_offset, &Range::file_offset);
 }
 
+std::vector<pb::Extent> SparseMap::UnpackLastExtents(pb::Extent extent, uint64_t end, size_t max_count) const {
+  const auto last = std::ranges::partition_point(ranges_, [&](const Range& range) {
+    return range.file_offset < end && range.packed_offset < extent.offset() + extent.length();
+  });
+  const auto count = static_cast<ptrdiff_t>(std::min<size_t>(max_count, last - ranges_.begin()));
+  if (count == 0 || !ClipExtent(extent, last[-count].packed_offset, last[-1].packed_offset + last[-1].length))
+    return {};
+  std::vector<pb::Extent> parts = UnpackExtents({extent});
+  std::erase_if(parts, [end](const pb::Extent& part) { return part.offset() >= end; });
+  return parts;
+}
+
 std::vector<pb::Extent> SparseMap::ConvertExtents(const std::vector<pb::Extent>& extents, uint64_t Range::* source,
                                                   uint64_t Range::* target) const {
   const auto get_end = [source](const Range& range) { return range.*source + range.length; };

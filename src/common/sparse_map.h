@@ -39,6 +39,8 @@ class SparseMap {
   // Each splits the sorted `extents` at the ends of the ranges, drops what lies outside them, and converts the offsets.
   std::vector<pb::Extent> PackExtents(const std::vector<pb::Extent>& extents) const;
   std::vector<pb::Extent> UnpackExtents(const std::vector<pb::Extent>& extents) const;
+  // Of the parts that UnpackExtents gives for `extent`, the last `max_count` that begin before the file offset `end`.
+  std::vector<pb::Extent> UnpackLastExtents(pb::Extent extent, uint64_t end, size_t max_count) const;
 
  private:
   struct Range {

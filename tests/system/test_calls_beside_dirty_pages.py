@@ -9,18 +9,10 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB
-from support.marks import expect_failure
 from support.waiting import call_within, start_call
 
 
-@pytest.mark.parametrize(
-    "dirty_size",
-    [
-        0,
-        pytest.param(4 * KIB, marks=expect_failure("a store to an outdated page is dropped", strict=False)),
-        pytest.param(4 * MIB, marks=expect_failure("a store to an outdated page is dropped", strict=False)),
-    ],
-)
+@pytest.mark.parametrize("dirty_size", [0, 4 * KIB, 4 * MIB])
 def test_store_replaces_an_earlier_write_of_another_mount(directories, dirty_size):
     paths = [directory / "file" for directory in directories]
     offset = dirty_size + 64 * KIB

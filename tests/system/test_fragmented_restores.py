@@ -6,7 +6,6 @@ import time
 
 import pytest
 
-from support.marks import expect_failure
 from support.waiting import call_within
 
 FILE_COUNT = 28
@@ -16,7 +15,6 @@ CALL_TIMEOUT = 10
 PROBE_DURATION = 40
 
 pytestmark = [pytest.mark.timeout(500), pytest.mark.cluster_options(shards=1, archive_volume_size="4MiB", movers=4)]
-stalls = expect_failure("each step of a swap decodes and unpacks all ranges of its file", strict=False)
 
 
 def write_ranges(path, stride):
@@ -28,7 +26,7 @@ def write_ranges(path, stride):
             os.pwrite(file.fileno(), RANGE, index * stride)
 
 
-@pytest.mark.parametrize("stride", [len(RANGE), pytest.param(4 * len(RANGE), marks=stalls)], ids=["dense", "sparse"])
+@pytest.mark.parametrize("stride", [len(RANGE), 4 * len(RANGE)], ids=["dense", "sparse"])
 def test_calls_succeed_during_the_restore_of_fragmented_files(cluster, stride, is_full_size):
     if not is_full_size:
         pytest.skip("writing the files takes minutes")

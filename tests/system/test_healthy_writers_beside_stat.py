@@ -9,7 +9,7 @@ import pytest
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import start_call, wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1)]
@@ -31,7 +31,6 @@ def write_lines(path, stop):
     return get_errno(os.close, descriptor)
 
 
-@expect_failure("close gives ETIMEDOUT after a stat while the leader is cut off from the writer", strict=False)
 def test_close_succeeds_while_the_leader_is_reached_through_its_followers(isolatable_cluster):
     cluster = isolatable_cluster
     for round_index in range(3):
@@ -49,7 +48,6 @@ def test_close_succeeds_while_the_leader_is_reached_through_its_followers(isolat
         assert {call.result() for call in writers + stats} == {0}
 
 
-@expect_failure("close gives ETIMEDOUT after a stat while the writer's uploads fill its link", strict=False)
 def test_close_succeeds_on_a_saturated_link(isolatable_cluster):
     cluster = isolatable_cluster
     with partition.slow_down_link(cluster, cluster.get_process("mount-0"), bits_per_second=100e6):

@@ -9,7 +9,6 @@ import pytest
 
 from support.client_load import ClientLoad
 from support.files import KIB
-from support.marks import expect_failure
 
 STORE_AND_SYNC_LATER = """
 import mmap, sys
@@ -25,7 +24,7 @@ mapping.flush()
 @pytest.mark.cluster_options(shards=1, meta_threads=1, mounts=4)
 @pytest.mark.parametrize(
     "client_count",
-    [1, pytest.param(1300, marks=expect_failure("a paused leader discards the stores of an idle mount", strict=False))],
+    [1, 1300],
 )
 def test_stores_survive_a_paused_leader(cluster, client_count):
     """Many sessions make the polls longer, so an idle mount notices a paused leader later."""

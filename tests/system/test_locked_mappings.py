@@ -6,12 +6,8 @@ import os
 
 import pytest
 
-from support.marks import expect_failure
 
-
-@pytest.mark.parametrize(
-    "is_locked", [False, pytest.param(True, marks=expect_failure("a locked page undoes another mount's write"))]
-)
+@pytest.mark.parametrize("is_locked", [False, True])
 def test_writeback_keeps_the_bytes_of_another_mount(directories, is_locked):
     paths = [directory / "file" for directory in directories]
     paths[0].write_bytes(b"." * 2 * mmap.PAGESIZE)

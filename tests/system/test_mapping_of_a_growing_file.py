@@ -6,7 +6,6 @@ import sys
 import pytest
 
 from support.files import KIB, MIB
-from support.marks import expect_failure
 
 # Python's mmap refuses a length beyond the end of the file.
 READ_NEW_PAGES = """
@@ -24,12 +23,9 @@ for round_index in range(10):
     size += 65536
     assert ctypes.string_at(address + size - 1, 1) == b"b"
 """
-GROWTH_BUG = expect_failure("SIGBUS, because the kernel's size is raised only after the writeback", strict=False)
 
 
-@pytest.mark.parametrize(
-    "dirty_size", [0, pytest.param(4 * KIB, marks=GROWTH_BUG), pytest.param(4 * MIB, marks=GROWTH_BUG)]
-)
+@pytest.mark.parametrize("dirty_size", [0, 4 * KIB, 4 * MIB])
 def test_mapping_reads_the_bytes_that_another_mount_has_added(directories, dirty_size):
     paths = [directory / "file" for directory in directories]
     paths[0].write_bytes(b"." * (4 * MIB + 100))

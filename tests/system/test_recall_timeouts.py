@@ -42,11 +42,27 @@ def test_reader_waits_for_the_buffer_of_a_slow_writer(cluster, paths, measure_si
         assert error.errno == errno.EAGAIN if error else size.result() == MIB
 
 
-def test_stat_fails_while_the_buffer_cannot_be_committed(cluster, paths):
+def test_stat_shows_a_buffer_that_cannot_be_committed(cluster, paths):
     with paths[0].open("wb", buffering=0) as file, cluster.pause(*cluster.list_processes("data")):
         file.write(bytes(MIB))
-        assert call_within(30, get_errno, paths[1].stat) == errno.EAGAIN
+        status = call_within(10, paths[1].stat)
+    assert (status.st_size, status.st_mtime_ns) == (MIB, paths[1].stat().st_mtime_ns)
     assert get_size(paths[1]) == MIB
+
+
+def test_open_beside_an_uncommitted_buffer_keeps_no_pages(cluster, paths):
+    data_nodes = cluster.list_processes("data")
+    paths[0].write_bytes(b"a" * MIB)
+    assert paths[1].read_bytes() == b"a" * MIB
+    time.sleep(5)  # The reader's handle and leases end.
+    with paths[0].open("r+b", buffering=0) as file:
+        with cluster.pause(*data_nodes):
+            file.write(b"b" * MIB)
+            reader = call_within(10, paths[1].open, "rb")
+            first_byte = start_call(os.pread, reader.fileno(), 1, 0)
+            time.sleep(2)
+        with reader:
+            assert first_byte.result(timeout=30) == b"b"
 
 
 @pytest.mark.parametrize("measure_size", [get_size, count_read_bytes])

@@ -6,7 +6,7 @@ import time
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import start_call
 
 BLOCK_COUNT = 47
@@ -19,7 +19,6 @@ def write_blocks(path):
 
 
 @requires_root
-@expect_failure("another mount's writes to other bytes discard a buffer whose commit takes over 5 s", strict=False)
 def test_buffered_writes_survive_updates_of_a_header_and_a_trailer(stopped_cluster):
     cluster = stopped_cluster
     partition.create_network_namespace(cluster)

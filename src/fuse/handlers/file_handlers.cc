@@ -109,7 +109,7 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
   info.fh = file.handle;
   info.direct_io = cache.is_direct;
   const bool lacks_snapshots = access_mode == O_RDWR && mapped_pages_.RecordOpen(file.attributes.fid());
-  info.keep_cache = *keeps_pages && !lacks_snapshots;
+  info.keep_cache = *keeps_pages && !lacks_snapshots && !file.has_buffered_attributes;
   if (!info.keep_cache && cache.defers_fills && kind == ReplyKind::kLookup)
     info.keep_cache = co_await page_cache_.DropPagesBeforeOpen(file.attributes.fid(), cache.open_version);
   if (!info.keep_cache || kind != ReplyKind::kLookup) page_cache_.RecordPageWaiter(file.attributes.fid());

@@ -40,11 +40,6 @@ std::shared_ptr<MappedPageWriter::File> MappedPageWriter::FindFile(Fid fid) cons
   return position == files_.end() ? nullptr : position->second;
 }
 
-void MappedPageWriter::EraseLockedRanges(File& file, const pb::FileLock& lock) {
-  auto range = file.locked_ranges.upper_bound(lock.begin());
-  while (range != file.locked_ranges.end() && range->second < lock.end()) range = file.locked_ranges.erase(range);
-}
-
 Task<Status> MappedPageWriter::StartSnapshots(Fid fid, TimePoint deadline) {
   const std::shared_ptr<File> state = GetOrCreateFile(fid);
   state->takes_snapshots = true;
@@ -144,9 +139,8 @@ Task<Result<pb::Attributes>> MappedPageWriter::RunTruncation(Fid fid, Task<Resul
   co_return attributes;
 }
 
-Task<> MappedPageWriter::PrepareUnlock(Fid fid, pb::FileLock lock) {
+Task<> MappedPageWriter::PrepareUnlock(Fid fid) {
   const std::shared_ptr<File> state = FindFile(fid);
-  if (state && !lock.is_flock()) EraseLockedRanges(*state, lock);
   std::ignore = co_await (state && state->takes_snapshots ? page_cache_.DropPages(fid) : page_cache_.WriteBack(fid));
   // Before Linux 6.16, that does not wait for a writeback that munmap has started.
   while (state && state->running_write_count > 0) co_await state->write_finished.Wait();
@@ -161,22 +155,12 @@ Task<> MappedPageWriter::RecordLock(Fid fid, FileHandle file, pb::FileLock lock,
   if (is_mapped || !is_partial || lock.type() != pb::LOCK_EXCLUSIVE) co_return;
   const std::shared_ptr<File> state = GetOrCreateFile(fid);
   state->lock_handles.insert(file);
-  EraseLockedRanges(*state, lock);
-  state->locked_ranges[lock.end()] = lock.begin();
   std::ignore = co_await StartSnapshots(fid, kNoDeadline);
-}
-
-// The pages inside the locked ranges have no snapshot.
-void MappedPageWriter::RecordFlush(Fid fid) {
-  const std::shared_ptr<File> state = FindFile(fid);
-  if (!state || state->locked_ranges.empty()) return;
-  state->locked_ranges.clear();
-  invalidations_.Spawn(EvictSnapshots(fid, state));
 }
 
 void MappedPageWriter::RecordClose(Fid fid, FileHandle file) {
   const std::shared_ptr<File> state = FindFile(fid);
-  if (state && state->lock_handles.erase(file) != 0) RecordFlush(fid);
+  if (state) state->lock_handles.erase(file);
   if (!page_cache_.IsOpen(fid)) files_.erase(fid);
 }
 
@@ -185,11 +169,6 @@ void MappedPageWriter::RecordFill(Fid fid, uint64_t offset, std::string_view dat
   if (!state || !state->takes_snapshots) return;
   const uint64_t page_size = GetPageSize();
   for (uint64_t begin = 0; begin < length; begin += page_size) {
-    const auto range = state->locked_ranges.lower_bound(offset + begin + page_size);
-    if (range != state->locked_ranges.end() && range->second <= offset + begin) {
-      state->snapshots.erase(offset + begin);
-      continue;
-    }
     Snapshot& snapshot = state->snapshots[offset + begin];
     snapshot.content = data.substr(std::min<uint64_t>(begin, data.size()), page_size);
     snapshot.content.resize(page_size);
@@ -269,10 +248,13 @@ Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t off
   client_.RecordMapping(file);
   const std::shared_ptr<File> state = GetOrCreateFile(fid);
   page_cache_.RecordWriteBack(fid, offset, data.size(), /*is_alone=*/state->running_write_count == 0);
+  const PageCache::Fill pages = {.offset = offset, .length = data.size()};
+  page_cache_.BeginWriteBack(fid, pages);
   std::string copy(data);
   while (state->hold_count > 0) co_await state->hold_ended.Wait();
   ++state->running_write_count;
   const Status status = co_await CommitPages(fid, *state, file, offset, std::move(copy));
+  page_cache_.EndWriteBack(fid, pages);
   --state->running_write_count;
   state->write_finished.NotifyAll();
   if (status.ok()) {
@@ -285,7 +267,6 @@ Task<Status> MappedPageWriter::WritePages(Fid fid, FileHandle file, uint64_t off
   co_return status;
 }
 
-// With has_all_snapshots, only the pages under an exclusive lock lack one.
 bool MappedPageWriter::LacksSnapshot(const File& file, uint64_t offset, uint64_t length) {
   if (file.has_all_snapshots) return false;
   for (uint64_t begin = 0; begin < length; begin += GetPageSize()) {

@@ -44,11 +44,9 @@ class MappedPageWriter {
   Task<Status> RunAllocation(Fid fid, Task<Status> allocation);
 
   // Precedes an unlock or a downgrade: commits the dirty pages.
-  Task<> PrepareUnlock(Fid fid, pb::FileLock lock);
+  Task<> PrepareUnlock(Fid fid);
   // Follows a successful change of a lock. `is_mapped` means that the lock excludes other mounts from the whole file.
   Task<> RecordLock(Fid fid, FileHandle file, pb::FileLock lock, bool is_mapped);
-  // A close(2) ends the locks of its process.
-  void RecordFlush(Fid fid);
   void RecordClose(Fid fid, FileHandle file);
 
   // These follow the content of the kernel's pages. `offset` of a fill is the start of a page.
@@ -75,8 +73,6 @@ class MappedPageWriter {
     bool has_uncached_change = false;
     bool has_writable_open = false;
     absl::flat_hash_set<FileHandle> lock_handles;
-    // Disjoint ranges under exclusive locks, from end to begin. A page inside one needs no snapshot.
-    absl::btree_map<uint64_t, uint64_t> locked_ranges;
     absl::btree_map<uint64_t, Snapshot> snapshots;  // By offset.
     uint64_t generation = 0;
     uint64_t generation_size = 0;  // The bytes of the snapshots taken in this generation.
@@ -94,7 +90,6 @@ class MappedPageWriter {
 
   std::shared_ptr<File> FindFile(Fid fid) const;
   std::shared_ptr<File> GetOrCreateFile(Fid fid);
-  static void EraseLockedRanges(File& file, const pb::FileLock& lock);
   // Returns once all pages have snapshots. After `deadline` it goes on in the background.
   Task<Status> StartSnapshots(Fid fid, TimePoint deadline);
   Task<> DropPagesWithoutSnapshot(Fid fid, std::shared_ptr<File> state);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "cluster/hsm_methods.h"
 #include "meta/batch_size.h"
 #include "meta/coordinator/execute.h"
@@ -19,7 +21,9 @@ constexpr Duration kMinReportInterval = 10ms;
 constexpr Duration kMaxReportInterval = 1s;
 constexpr Duration kTimerResolution = 100ms;
 constexpr Duration kMaxCompletionDuration = 1s;  // Below the timeout of a mover's call.
-constexpr Duration kMaxClaimDuration = 2s;       // The same.
+// Each step of a swap logs and decodes all range lengths of its file, so those with more than this run one at a time.
+constexpr int kMaxConcurrentLengthCount = 1 << 14;
+constexpr Duration kMaxClaimDuration = 2s;  // The same.
 
 }  // namespace
 
@@ -92,6 +96,18 @@ Task<Result<pb::Empty>> ClaimService::Complete(pb::CompletionList request) {
       completion.set_error(pb::CANCELED);
   }
   const TimePoint deadline = GetNow() + kMaxCompletionDuration;
+  const bool is_large = std::ranges::any_of(request.completions(), [](const pb::Completion& completion) {
+    return completion.restored().ranges().lengths_size() > kMaxConcurrentLengthCount;
+  });
+  while (is_large && std::exchange(is_large_swap_running_, true)) {
+    if (!co_await large_swap_ended_.Wait(deadline))
+      co_return Status(pb::UNAVAILABLE, "the swap of another restored file has not ended yet");
+  }
+  const absl::Cleanup end_swap = [this, is_large] {
+    if (!is_large) return;
+    is_large_swap_running_ = false;
+    large_swap_ended_.NotifyAll();
+  };
   while (true) {
     pb::HsmCommand command;
     *command.mutable_complete() = request;

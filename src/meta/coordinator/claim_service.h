@@ -37,6 +37,8 @@ class ClaimService {
   ActionIndex index_;
   ActionWaiters waiters_;
   Notifier index_changed_;
+  bool is_large_swap_running_ = false;
+  Notifier large_swap_ended_;
   TaskScope tasks_;
 };
 

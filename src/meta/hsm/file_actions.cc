@@ -64,7 +64,10 @@ std::optional<RestoredRange> BuildExtents(const ShardState& state, const pb::Res
       extent.set_length(std::min(content.chunk_size(), content.length() - extent.offset()));
       extent.mutable_chunk()->set_nonce(content.first_nonce() + index);
       if (state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3) extent.set_chunk_length(extent.length());
-      for (pb::Extent& part : (map ? map->UnpackExtents({extent}) : std::vector{extent}) | std::views::reverse) {
+      // One part beyond the limit tells FillReleasedRange where to stop.
+      std::vector<pb::Extent> parts =
+          map ? map->UnpackLastExtents(extent, inode.released_length(), GetFillLimit(state) + 1) : std::vector{extent};
+      for (pb::Extent& part : parts | std::views::reverse) {
         if (part.offset() < inode.released_length()) range.extents.push_back(std::move(part));
       }
     }

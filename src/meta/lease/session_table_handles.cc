@@ -15,6 +15,35 @@ constexpr Duration kQueryInterval = 100ms;
 constexpr Duration kRecallTimeout = kRequestTimeout / 2;
 // A read waits this long if the writer is slow. Otherwise the delay is the cluster's, and it waits until it fails.
 constexpr Duration kSlowWriterTimeout = kRequestTimeout * 4 / 5;
+constexpr Duration kSlowWriterContentTimeout = 2 * kSlowWriterTimeout;
+// The polls of a healthy writer queue behind its uploads, and are lost with them.
+constexpr Duration kUploaderSilenceTimeout = kSlowWriterTimeout;
+
+constexpr int kMaxChangedRangeCount = 8;
+
+// Adds the bytes that `mutation` has changed in a file that now has `size` bytes.
+void AddChangedRanges(const pb::Mutation& mutation, uint64_t size, pb::Revocation& revocation) {
+  std::vector<std::pair<uint64_t, uint64_t>> ranges;
+  const pb::CommitWrite& commit = mutation.commit_write();
+  if (mutation.set_attributes().has_size()) {
+    ranges.emplace_back(size, kMaxFileSize);
+  } else if (mutation.has_allocate()) {
+    ranges.emplace_back(mutation.allocate().offset(), mutation.allocate().offset() + mutation.allocate().length());
+  } else if (!commit.has_compacted_layout_generation()) {
+    for (const pb::Extent& extent : commit.extents())
+      ranges.emplace_back(extent.offset(), extent.offset() + extent.length());
+  }
+  std::ranges::sort(ranges);
+  if (commit.is_append() && !ranges.empty()) ranges = {{size - std::min(size, ranges.back().second), size}};
+  auto& changed = *revocation.mutable_changed_ranges();
+  for (const auto [begin, end] : ranges) {
+    if (changed.empty() ||
+        (changed.size() < kMaxChangedRangeCount && changed.rbegin()->offset() + changed.rbegin()->length() < begin)) {
+      changed.Add()->set_offset(begin);
+    }
+    changed.rbegin()->set_length(std::max(changed.rbegin()->length(), end - changed.rbegin()->offset()));
+  }
+}
 
 }  // namespace
 
@@ -53,20 +82,28 @@ void SessionTable::RevokePages(Fid fid, const Requester& requester, const std::s
   const TimePoint now = GetNow();
   const pb::Attributes* file = requester.attributes;
   const auto size = file != nullptr && file->fid() == fid ? std::optional(file->size()) : std::nullopt;
-  for (const uint64_t session_id : handles_.TakePageHolders(requester.session_id, fid, size)) {
+  const std::vector<uint64_t> page_holders = handles_.TakePageHolders(requester.session_id, fid, size);
+  for (const uint64_t session_id : handles_.GetHolders(fid)) {
     Session* session = FindSession(session_id);
-    if (session == nullptr || session->record.client_id() == requester.origin.client_id()) continue;
+    if (session == nullptr || session_id == requester.session_id ||
+        session->record.client_id() == requester.origin.client_id() ||
+        (!std::ranges::binary_search(page_holders, session_id) &&
+         !session->revocations.Contains(handles_.GetPageRevocation(session_id, fid)))) {
+      continue;
+    }
     RevocationQueue::Revocation revocation{.lease_expiry = now + lease_duration_};
     *revocation.message.mutable_lease() = MakeInodeLease(fid, pb::LEASE_LAYOUT);
     if (size) {
       revocation.message.set_file_size(*size);
       revocation.message.set_data_version(file->data_version());
+      if (requester.mutation != nullptr && handles_.GetWriteMode(session_id, fid) != pb::WRITE_NONE)
+        AddChangedRanges(*requester.mutation, *size, revocation.message);
     }
     if (!session->probes.IsSlow() && !session->IsPollLate(now)) {
       revocation.changes = {change};
       session->revocations.ExtendWait(now + session_lease_duration_ / 2);
     }
-    session->revocations.Add(std::move(revocation), now);
+    handles_.RecordPageRevocation(session_id, fid, session->revocations.Add(std::move(revocation), now));
     session->NotifyPendingEvents();
   }
 }
@@ -87,6 +124,24 @@ HandleTable::Recall& SessionTable::QueryWriter(uint64_t writer_id, Fid fid, pb::
   return recall;
 }
 
+Task<bool> SessionTable::QueryPages(uint64_t session_id, const pb::Attributes& file) {
+  const TimePoint now = GetNow();
+  Session* session = FindSession(session_id);
+  if (session == nullptr || session->probes.IsSlow() || session->IsPollLate(now)) co_return false;
+  const auto answer = std::make_shared<PendingChange>();
+  RevocationQueue::Revocation query{.lease_expiry = now + lease_duration_, .changes = {answer}};
+  query.message.mutable_lease()->set_fid(file.fid());
+  query.message.set_file_size(file.size());
+  query.message.set_data_version(file.data_version());
+  query.message.set_is_page_query(true);
+  session->revocations.ExtendWait(now + session_lease_duration_ / 2);
+  const uint64_t sequence = session->revocations.Add(std::move(query), now);
+  session->NotifyPendingEvents();
+  co_await PendingChange::WaitUntilVisible(answer);
+  session = FindSession(session_id);
+  co_return session != nullptr && !session->revocations.Contains(sequence);
+}
+
 bool SessionTable::StartRecall(uint64_t session_id, Fid fid) {
   const uint64_t writer_id = handles_.FindOtherWriter(session_id, fid, pb::WRITE_EXCLUSIVE);
   const Session* writer = FindSession(writer_id);
@@ -94,10 +149,11 @@ bool SessionTable::StartRecall(uint64_t session_id, Fid fid) {
   return GetNow() < QueryWriter(writer_id, fid, pb::WRITE_EXCLUSIVE).start_time + kQueryInterval;
 }
 
-std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid fid, pb::WriteMode mode, bool is_read) {
+std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid fid, pb::WriteMode mode,
+                                                       RecallCause cause) {
   const TimePoint now = GetNow();
   const bool keeps_content = mode == pb::WRITE_EXCLUSIVE;
-  const Duration silence_timeout = keeps_content ? session_lease_duration_ : kWriteModeDuration;
+  Duration silence_timeout = keeps_content ? session_lease_duration_ : kWriteModeDuration;
   const uint64_t writer_id = handles_.FindOtherWriter(session_id, fid, mode);
   Session* writer = FindSession(writer_id);
   if (writer == nullptr) {
@@ -106,13 +162,16 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
     return may_be_detached && now < deadline ? std::optional(deadline) : std::nullopt;
   }
   HandleTable::Recall& recall = QueryWriter(writer_id, fid, mode);
+  if (keeps_content && writer->is_uploading) silence_timeout = std::max(silence_timeout, kUploaderSilenceTimeout);
   // A query ends the writer's poll. Only a probe shows that its messages arrive, but late.
   if (keeps_content && writer->probe_sequence == 0) writer->SendProbe();
   if (writer->IsSilentSince(now - std::max(silence_timeout, kWriteModeDuration))) recall.start_time = now;
   if (!writer->IsSilentSince(now - silence_timeout) && !(keeps_content && writer->IsProbeOverdue(silence_timeout))) {
     recall.has_timed_out |= now >= recall.start_time + kRecallTimeout;
-    recall.has_read_timed_out |= now >= recall.start_time + kSlowWriterTimeout && writer->probes.IsSlow();
-    if (!(is_read ? recall.has_read_timed_out : recall.has_timed_out)) return recall.next_query_time;
+    const Duration read_timeout = cause == RecallCause::kContentRead ? kSlowWriterContentTimeout : kSlowWriterTimeout;
+    if (writer->probes.IsSlow()) recall.slow_duration = std::max(recall.slow_duration, now - recall.start_time);
+    if (cause == RecallCause::kChange ? !recall.has_timed_out : recall.slow_duration < read_timeout)
+      return recall.next_query_time;
   }
   if (keeps_content || writer->is_probably_dead) handles_.RecordStaleReader(writer_id, fid);
   return std::nullopt;

@@ -230,6 +230,7 @@ void LeaderCore::HandleApplied(uint64_t index, const pb::Command& command, Shard
       sessions_.GetBarrier().IsEmpty() ? std::vector<pb::Lease>() : GetReadLeases(command);
   SessionTable::Requester requester = GetRequester(command);
   requester.attributes = &outcome.result.mutate().attributes();
+  requester.mutation = &command.mutate().mutation();
   std::shared_ptr<PendingChange> change = sessions_.Revoke(outcome.effects.changed_leases, read, requester);
   if (const Fid fid = outcome.result.mutate().attributes().fid(); GetShard(fid) == GetShardId()) {
     readers_.RecordReader(fid, requester.session_id);

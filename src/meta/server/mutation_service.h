@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <utility>
 
 #include "meta/namespace/plan.h"
@@ -25,6 +26,7 @@ class MutationService {
   Status ValidateRequest(const pb::MutateRequest& request) const;
   // For a change of the content or the attributes of `fid`; see pb::WriteMode.
   Task<Result<LeaderCore::Applied>> RecallAndExecute(Fid fid, pb::Command& command, uint32_t age_ms);
+  Task<> WaitForOutdatedPages(uint64_t session_id, const pb::Attributes& file, TimePoint deadline);
   Task<Result<LeaderCore::Applied>> Execute(pb::Command& command, uint32_t age_ms);
   Result<Plan> MakePlan(const pb::MutateCommand& command) const;
 
@@ -44,6 +46,9 @@ class MutationService {
   std::map<RequestKey, Notifier> running_attempts_;
   bool is_disk_accepting_inline_data_ = false;
   bool is_reserve_used_up_ = false;
+  // The file and the session of each change that waits in RecallAndExecute, and in WaitForOutdatedPages.
+  std::multiset<std::pair<Fid, uint64_t>> blocked_changes_;
+  std::multiset<std::pair<Fid, uint64_t>> delayed_replies_;
   TaskScope tasks_;
 };
 

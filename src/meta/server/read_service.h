@@ -30,6 +30,7 @@ class ReadService {
     pb::Handle opened_handle;
     Fid content_fid = 0;           // The response shows the size or the layout of this inode to the caller.
     Fid optional_content_fid = 0;  // The caller would only cache them.
+    bool needs_layout = false;
 
     ReadSet() {
       constexpr size_t kLeasesPerLookup = 3;
@@ -70,6 +71,8 @@ class ReadService {
                                                               uint32_t access_bits) const;
   uint64_t FindBlockingIntent(const ReadSet& read_set, uint64_t start_index) const;
   std::optional<TimePoint> RecallConflictingWriter(uint64_t session_id, const ReadSet& read_set, TimePoint start_time);
+  // The report of another session's buffer that can complete the response, or null.
+  const pb::BufferReport* FindBufferReport(uint64_t session_id, const ReadSet& read_set) const;
   void GrantLeases(const pb::SessionHeader& header, Duration wait_time, ReadSet& read_set, pb::LeaseGrant& grant);
 
   LeaderCore& core_;

@@ -41,6 +41,10 @@ void AttributeModel::CheckHistory(const History& history) const {
     if (match == versions.end()) {
       pb::Attributes expected;
       expected.ParseFromString(versions[oldest_index].attributes);
+      if (call.attributes->data_version() >= expected.data_version() && call.attributes->ctime() >= expected.ctime() &&
+          !FindForeignUncommittedWrites(call, history).empty()) {
+        continue;
+      }
       ReportViolation("stale attributes: {} returned {}, expected at least {}", call.ToString(),
                       call.attributes->ShortDebugString(), expected.ShortDebugString());
     }

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <set>
 
 #include "sim/cluster/violation.h"
 
@@ -125,13 +126,39 @@ std::vector<std::string> ContentModel::GetCandidates(const Operation& reader, co
   return candidates;
 }
 
+// Whether the size is that of a current version with some of the buffered writes of other clients, among them each one
+// that `reader` must see.
+bool ContentModel::HasReportedSize(const Operation& reader, const History& history) const {
+  std::vector<const Operation*> writes = FindForeignUncommittedWrites(reader, history);
+  const auto versions = versions_.find(reader.fid);
+  if (writes.empty() || versions == versions_.end()) return false;
+  std::ranges::sort(writes, {}, [](const Operation* write) { return std::pair(write->write_start, write->id); });
+  const auto is_reachable = [&](uint64_t base_size, TimePoint base_time) {
+    std::set<uint64_t> sizes = {base_size};
+    for (const Operation* write : writes) {
+      if (write->applied_at && *write->applied_at <= base_time) continue;
+      for (const uint64_t size : FollowsForeignWrite(reader, *write) ? std::exchange(sizes, {}) : sizes) {
+        sizes.insert(
+            std::max(size, (write->kind == OperationKind::kAppend ? size : write->offset) + write->data.size()));
+      }
+    }
+    return sizes.contains(reader.attributes->size());
+  };
+  for (size_t index = versions->second.size(); index > 0; --index) {
+    const Version& version = versions->second[index - 1];
+    if (version.applied_at <= reader.end && is_reachable(version.content.size(), version.applied_at)) return true;
+    if (version.change->GetVisibleTime(version.applied_at, lease_duration_) < reader.start) return false;
+  }
+  return is_reachable(0, TimePoint());
+}
+
 void ContentModel::CheckHistory(const History& history) const {
   for (const Operation& operation : history) {
     if (operation.code != pb::OK) continue;
     if (operation.kind == OperationKind::kRead) {
       CheckRead(operation, GetVersionsDuring(operation, operation.start));
     }
-    if (operation.attributes && S_ISREG(operation.attributes->mode())) {
+    if (operation.attributes && S_ISREG(operation.attributes->mode()) && !HasReportedSize(operation, history)) {
       const auto candidates = GetCandidates(operation, history);
       if (std::ranges::count(candidates, operation.attributes->size(), &std::string::size) == 0) {
         ReportViolation("wrong size, expected {}: {}", candidates.front().size(), operation.ToString());

@@ -30,6 +30,7 @@ class ContentModel {
   };
 
   std::vector<std::string> GetVersionsDuring(const Operation& reader, TimePoint start) const;
+  bool HasReportedSize(const Operation& reader, const History& history) const;
   std::vector<std::string> GetCandidates(const Operation& reader, const History& history) const;
 
   Duration lease_duration_;

@@ -31,6 +31,18 @@ std::vector<const Operation*> FindOwnUncommittedWrites(const Operation& reader, 
   return writes;
 }
 
+std::vector<const Operation*> FindForeignUncommittedWrites(const Operation& reader, const History& history) {
+  std::vector<const Operation*> writes;
+  for (const Operation& write : history) {
+    if (write.start > reader.end) break;
+    if (write.fid != reader.fid || write.client == reader.client || !write.was_opened) continue;
+    const bool is_write = write.kind == OperationKind::kWrite || write.kind == OperationKind::kAppend;
+    if (is_write && write.write_start <= reader.end && write.applied_at.value_or(kNoDeadline) >= reader.start)
+      writes.push_back(&write);
+  }
+  return writes;
+}
+
 std::string FormatFid(Fid fid) { return fmt::format("{}:{}", GetShard(fid), fid - MakeFid(GetShard(fid), 0)); }
 
 // Without an answer, the last lease on the old state still ends one lease duration after the change.

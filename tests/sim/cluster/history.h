@@ -100,6 +100,8 @@ using History = std::deque<Operation>;
 // The writes of the same client to the same file that `reader` may have seen before their commit. After a failed close
 // they may stay in the client's buffer.
 std::vector<const Operation*> FindOwnUncommittedWrites(const Operation& reader, const History& history);
+// The writes of other clients that a pb::BufferReport may have shown to `reader`.
+std::vector<const Operation*> FindForeignUncommittedWrites(const Operation& reader, const History& history);
 
 std::string FormatFid(Fid fid);
 
