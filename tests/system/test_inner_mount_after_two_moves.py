@@ -1,0 +1,28 @@
+"""A mount inside Firn survives successive moves of a directory above it by another mount."""
+
+import os
+import time
+
+import pytest
+
+from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.waiting import wait_until
+from test_containers import start_container
+
+pytestmark = [requires_root, requires_visible_callers, pytest.mark.cluster_options(shards=1, mounts=2, movers=1)]
+
+DETACHED_MOUNT = expect_failure("a lookup after the second of two quick moves detaches an inner mount", strict=False)
+
+
+@pytest.mark.parametrize("pause_seconds", [2, pytest.param(0, marks=DETACHED_MOUNT)])
+def test_inner_mount_survives_two_moves(cluster, pause_seconds):
+    first, second = cluster.mounts
+    (second / "queued/scratch").mkdir(parents=True)
+    with start_container("/", f"mount -t tmpfs -o size=1m tmpfs {second}/queued/scratch") as evaluate_expression:
+        time.sleep(2)
+        for old_name, new_name in (("queued", "running"), ("running", "done")):
+            os.rename(first / old_name, first / new_name)
+            assert not (second / old_name).exists()
+            time.sleep(pause_seconds)
+        expression = f"os.path.ismount('{second}/done/scratch')"
+        wait_until(lambda: evaluate_expression(expression) == "True", "the mount at its new path", 10)
