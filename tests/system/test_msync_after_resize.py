@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from support.files import MIB, assert_same_bytes
-from support.marks import expect_failure
 
 FILE_SIZE = 4 * MIB
 ROUND_COUNT = 100
@@ -16,14 +15,13 @@ ROUND_COUNT = 100
 MAX_WRITTEN_BYTES = 20 * FILE_SIZE
 
 pytestmark = pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1)
-writes_all_pages = expect_failure("after ftruncate, each msync of one page writes all later dirty pages", strict=False)
 
 
 def read_written_bytes(process):
     return int(re.findall(r"wchar: (\d+)", Path(f"/proc/{process.pid}/io").read_text())[0])
 
 
-@pytest.mark.parametrize("pause_seconds", [2, pytest.param(0, marks=writes_all_pages)])
+@pytest.mark.parametrize("pause_seconds", [2, 0])
 def test_msync_of_a_header_writes_only_the_header(cluster, pause_seconds):
     data_node = cluster.get_process("data-0")
     with (cluster.mounts[0] / "file").open("w+b", buffering=0) as file:
