@@ -9,6 +9,9 @@ writeback restored their old value, and no call failed.
 
 **Fix.** The exception is removed.
 
-**Cost.** Those pages count toward the 16 MiB of cached pages that a file with snapshots keeps, and scattered stores to them need a merge.
+**Failed attempt.** At first a lock kept the snapshots, and so limited the cache to 16 MiB: 20,000 random loads took over 90 s instead of 0.4 s. They now end
+at that size unless another mount has the file open for writing.
+
+**Cost.** Beside another writer, the limit applies to locked pages too, and scattered stores to them need a merge.
 
 **Test.** `test_locked_mappings.py`.

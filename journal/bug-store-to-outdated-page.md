@@ -15,6 +15,8 @@ That does not reach the pages after a dirty one in the same range, nor the size,
 says whether any of those is outdated. The change then becomes visible, which lets the writeback end, and the shard holds back only the writer's reply
 until the mount has caught up.
 
+**Failed attempt.** Each acknowledgement first judged the size by its own revocation. That of a layout lease has no size, and cancelled the wait.
+
 **Rejected on paper.** Raising the size first: `sendfile` would copy the last page's padding as data. Answering the writeback before its commit: `munmap`
 would return before other mounts could see the stores.
 

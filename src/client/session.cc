@@ -360,7 +360,7 @@ Task<> Session::Revoke(pb::Revocation revocation, Duration acknowledgement_delay
   if (observer != nullptr && revocation.lease().bits() == pb::LEASE_OWNER) {
     co_await observer->RefreshOwner(revocation.lease().fid());
   } else if (observer != nullptr && revocation.is_page_query()) {
-    page_state = co_await observer->WaitForContent(fid, version);
+    page_state = co_await observer->WaitForContent(fid);
   } else if (observer != nullptr && !IsProbeOrAnnouncement(revocation)) {
     if ((revocation.lease().bits() & pb::LEASE_LAYOUT) != 0 && revocation.own_request_id() == 0) {
       std::vector<pb::ByteRange> ranges(revocation.changed_ranges().begin(), revocation.changed_ranges().end());

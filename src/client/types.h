@@ -36,7 +36,7 @@ class CacheObserver {
     co_return pb::PageState();
   }
   // See Revocation.is_page_query.
-  virtual Task<pb::PageState> WaitForContent(Fid /*fid*/, FileVersion /*version*/) { co_return pb::PageState(); }
+  virtual Task<pb::PageState> WaitForContent(Fid /*fid*/) { co_return pb::PageState(); }
   // The shard knows this client's handles again. It may not have reported earlier changes of their content.
   virtual void RecordAttach(ShardId /*shard*/) {}
   // Another client has changed the owner or the group of `fid`. Unlike the others, this task may read the inode.

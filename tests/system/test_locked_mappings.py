@@ -3,8 +3,11 @@
 import fcntl
 import mmap
 import os
+import resource
 
 import pytest
+
+from support.files import MIB
 
 
 @pytest.mark.parametrize("is_locked", [False, True])
@@ -20,3 +23,16 @@ def test_writeback_keeps_the_bytes_of_another_mount(directories, is_locked):
             os.fsync(other_file)
             mapping.flush()
     assert paths[1].read_bytes()[:8] == b"AA..BB.."
+
+
+def test_lock_of_the_only_writer_does_not_limit_the_cached_pages(directories):
+    path = directories[0] / "file"
+    size = 64 * MIB
+    path.write_bytes(b"." * size)
+    with path.open("r+b") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX, size)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            assert mapping.find(b"x") == -1
+            fault_count = resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
+            assert mapping[size // 2] == ord(".")
+            assert resource.getrusage(resource.RUSAGE_THREAD).ru_majflt == fault_count

@@ -121,7 +121,7 @@ Task<> FileHandlers::CloseFile(FileHandle file) {
   if (const auto call = unreserved_calls_.find(state.fid); call != unreserved_calls_.end() && call->second.file == file)
     EndUnreservedCall(state.fid);
   page_cache_.RecordClose(state.fid, state.cache);
-  mapped_pages_.RecordClose(state.fid, file);
+  mapped_pages_.RecordClose(state.fid);
   const Status status = co_await client_.Close(file);
   if (!status.ok()) spdlog::warn("writes to FID {:#x} failed after its close: {}", state.fid, status.ToString());
 }

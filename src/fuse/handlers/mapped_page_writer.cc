@@ -147,20 +147,13 @@ Task<> MappedPageWriter::PrepareUnlock(Fid fid) {
 }
 
 Task<> MappedPageWriter::RecordLock(Fid fid, FileHandle file, pb::FileLock lock, bool is_mapped) {
-  if (!client_.MayHoldLocks(file)) {
-    if (const std::shared_ptr<File> state = FindFile(fid)) state->lock_handles.clear();
-    co_return;
-  }
+  if (!client_.MayHoldLocks(file)) co_return;
   const bool is_partial = lock.begin() != 0 || lock.end() != kLockEndOfFile;
   if (is_mapped || !is_partial || lock.type() != pb::LOCK_EXCLUSIVE) co_return;
-  const std::shared_ptr<File> state = GetOrCreateFile(fid);
-  state->lock_handles.insert(file);
   std::ignore = co_await StartSnapshots(fid, kNoDeadline);
 }
 
-void MappedPageWriter::RecordClose(Fid fid, FileHandle file) {
-  const std::shared_ptr<File> state = FindFile(fid);
-  if (state) state->lock_handles.erase(file);
+void MappedPageWriter::RecordClose(Fid fid) {
   if (!page_cache_.IsOpen(fid)) files_.erase(fid);
 }
 
@@ -176,8 +169,7 @@ void MappedPageWriter::RecordFill(Fid fid, uint64_t offset, std::string_view dat
     state->generation_size += page_size;
   }
   if (state->generation_size <= kMaxGenerationSize || state->is_evicting) return;
-  if (state->has_uncached_change || !state->lock_handles.empty() || client_.MayHaveOtherWriter(fid) ||
-      page_cache_.IsDroppingPages(fid)) {
+  if (state->has_uncached_change || client_.MayHaveOtherWriter(fid) || page_cache_.IsDroppingPages(fid)) {
     invalidations_.Spawn(EvictSnapshots(fid, state));
   } else {
     state->takes_snapshots = state->has_all_snapshots = false;

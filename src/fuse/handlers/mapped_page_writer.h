@@ -9,7 +9,6 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "client/client.h"
 #include "fuse/kernel/page_cache.h"
@@ -47,7 +46,7 @@ class MappedPageWriter {
   Task<> PrepareUnlock(Fid fid);
   // Follows a successful change of a lock. `is_mapped` means that the lock excludes other mounts from the whole file.
   Task<> RecordLock(Fid fid, FileHandle file, pb::FileLock lock, bool is_mapped);
-  void RecordClose(Fid fid, FileHandle file);
+  void RecordClose(Fid fid);
 
   // These follow the content of the kernel's pages. `offset` of a fill is the start of a page.
   void RecordFill(Fid fid, uint64_t offset, std::string_view data, uint64_t length);
@@ -72,7 +71,6 @@ class MappedPageWriter {
     Notifier snapshots_started;
     bool has_uncached_change = false;
     bool has_writable_open = false;
-    absl::flat_hash_set<FileHandle> lock_handles;
     absl::btree_map<uint64_t, Snapshot> snapshots;  // By offset.
     uint64_t generation = 0;
     uint64_t generation_size = 0;  // The bytes of the snapshots taken in this generation.

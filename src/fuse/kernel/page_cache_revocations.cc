@@ -53,7 +53,9 @@ Task<pb::PageState> PageCache::InvalidateContent(Fid fid, FileVersion version,
   const bool has_reader = IsOpen(fid) && open_files_.at(fid).has_reader;
   if (!has_reader && version.data_version != 0) unapplied_versions_.Update(fid) = version;
   if (!IsOpen(fid)) co_return pb::PageState();
-  if (!open_files_.at(fid).is_updating && !resizes_.contains(fid)) UpdatePageState(fid, {});
+  UpdatePageState(fid);
+  FileVersion& announced = open_files_.at(fid).announced_version;
+  if (has_reader && version.data_version > announced.data_version) announced = version;
   std::optional<Future<int>>& latest_drop = open_files_.at(fid).content_drop;
   if (std::exchange(open_files_.at(fid).has_new_pages, false)) latest_drop = notifier_.StartPageInvalidation(fid, 0, 0);
   const std::optional<Future<int>> drop = latest_drop;
@@ -82,21 +84,22 @@ Task<pb::PageState> PageCache::InvalidateContent(Fid fid, FileVersion version,
     }
   }
   if (raise.GetTaskCount() > 0) updates_.Spawn(FollowVersion(fid, version, /*drops_stale_pages=*/false));
-  co_return UpdatePageState(fid, version);
+  co_return UpdatePageState(fid);
 }
 
-bool PageCache::IsSizeOutdated(const File& file, FileVersion version) {
+bool PageCache::IsSizeOutdated(const File& file) {
+  const FileVersion& version = file.announced_version;
   return file.has_reader && version.size > file.min_size &&
          (file.is_updating || version.data_version > file.size_version);
 }
 
-pb::PageState PageCache::UpdatePageState(Fid fid, FileVersion version) {
+pb::PageState PageCache::UpdatePageState(Fid fid) {
   pb::PageState state;
   if (!IsOpen(fid)) return state;
   File& file = open_files_.at(fid);
   std::erase_if(file.range_drops, [](const RangeDrop& drop) { return drop.result.IsReady(); });
   const bool can_grow = !NeedsLockToGrow(file) || !file.has_failed_resize;
-  const bool is_outdated = !file.range_drops.empty() || (can_grow && IsSizeOutdated(file, version));
+  const bool is_outdated = !file.range_drops.empty() || (can_grow && IsSizeOutdated(file));
   if (!is_outdated) file.outdated_time.reset();
   state.set_has_pages(file.may_have_dirty_pages && file.content_drop && !file.content_drop->IsReady());
   // An update that is stuck delays only the first changes.
@@ -104,21 +107,21 @@ pb::PageState PageCache::UpdatePageState(Fid fid, FileVersion version) {
   return state;
 }
 
-Task<pb::PageState> PageCache::WaitForContent(Fid fid, FileVersion version) {
+Task<pb::PageState> PageCache::WaitForContent(Fid fid) {
   TaskScope raise;
   const TimePoint start_time = GetNow();
-  while (UpdatePageState(fid, version).is_outdated()) {
+  while (UpdatePageState(fid).is_outdated()) {
     File& file = open_files_.at(fid);
     if (GetNow() >= start_time + kPageQueryTimeout) {
       file.outdated_time = file.outdated_time.value_or(start_time);
       break;
     }
     // An earlier FollowVersion may have timed out behind another update.
-    if (IsSizeOutdated(file, version) && !file.is_updating && raise.GetTaskCount() == 0)
-      raise.Spawn(FollowVersion(fid, version, /*drops_stale_pages=*/false));
+    if (IsSizeOutdated(file) && !file.is_updating && raise.GetTaskCount() == 0)
+      raise.Spawn(FollowVersion(fid, file.announced_version, /*drops_stale_pages=*/false));
     co_await Sleep(ResizeCall::kPollInterval);
   }
-  co_return UpdatePageState(fid, version);
+  co_return UpdatePageState(fid);
 }
 
 // A hidden caller's write at a former size would count as a possible append.

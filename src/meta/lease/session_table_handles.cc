@@ -124,15 +124,13 @@ HandleTable::Recall& SessionTable::QueryWriter(uint64_t writer_id, Fid fid, pb::
   return recall;
 }
 
-Task<bool> SessionTable::QueryPages(uint64_t session_id, const pb::Attributes& file) {
+Task<bool> SessionTable::QueryPages(uint64_t session_id, Fid fid) {
   const TimePoint now = GetNow();
   Session* session = FindSession(session_id);
   if (session == nullptr || session->probes.IsSlow() || session->IsPollLate(now)) co_return false;
   const auto answer = std::make_shared<PendingChange>();
   RevocationQueue::Revocation query{.lease_expiry = now + lease_duration_, .changes = {answer}};
-  query.message.mutable_lease()->set_fid(file.fid());
-  query.message.set_file_size(file.size());
-  query.message.set_data_version(file.data_version());
+  query.message.mutable_lease()->set_fid(fid);
   query.message.set_is_page_query(true);
   session->revocations.ExtendWait(now + session_lease_duration_ / 2);
   const uint64_t sequence = session->revocations.Add(std::move(query), now);
