@@ -12,6 +12,9 @@ that, because its reservation lasts only 150 ms.
 **Left.** A shard that fails after that check delays other moves for up to 5 s, or until a call with a ticket ends. If the coordinating shard loses its majority
 while it holds the lock, all moves wait for it: nobody else knows whether it has decided. The kernel also serializes one mount's renames across directories.
 
+**Option not taken.** Shard 1 could end such a lock after twice a transaction's timeout. A later loop check would then have to wait for a decision that is proposed but not
+committed, and no coordinator could propose one late. The absence of loops would rest on clock rates, and a loop detaches a whole tree. Not built.
+
 **Cost.** A move reads the ancestors before it waits for the lock, instead of during that wait. Not measured.
 
-**Test.** `test_moves_beside_outage.py`.
+**Test.** `test_moves_beside_outage.py`. Its last test is an expected failure.

@@ -1,7 +1,6 @@
 """A dead shard fails neither the moves nor the creation of directories on other shards."""
 
 import errno
-import itertools
 import os
 import time
 
@@ -9,6 +8,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import create_directories
+from support.marks import expect_failure
 from support.waiting import start_call
 
 ROOT_SHARD = 1
@@ -20,8 +20,8 @@ pytestmark = [pytest.mark.cluster_options(meta_nodes=6, mounts=FAILING_MOVE_COUN
 
 
 def create_directory_on_shard(mount, path, shard):
-    for index in itertools.count():
-        candidate = mount / f"{path.name}-{index}"
+    while True:
+        candidate = mount / str(time.monotonic_ns())
         candidate.mkdir()
         if candidate.stat().st_ino >> 48 == shard:
             return candidate.rename(path)
@@ -82,3 +82,26 @@ def test_mkdir_in_a_healthy_directory_avoids_a_dead_shard(cluster):
     cluster.start_all()
     create_directory_on_shard(cluster.mounts[0], cluster.mounts[0] / "later", dead_shard)
     cluster.assert_fsck_passes()
+
+
+@expect_failure("a shard that loses its majority while it holds the move lock stops all directory moves", strict=False)
+def test_move_succeeds_after_the_death_of_a_shard_that_was_moving_directories(cluster):
+    mount, *other_mounts = cluster.mounts
+    dead_shard, victims = choose_dead_shard(cluster)
+    for name in ("left", "right", "left/moved", "dead"):
+        create_directory_on_shard(mount, mount / name, dead_shard if name == "dead" else ROOT_SHARD)
+    for other_mount in other_mounts:
+        create_directory_on_shard(mount, mount / "dead" / other_mount.name, dead_shard)
+        create_directory_on_shard(mount, mount / "dead" / other_mount.name / "moved", dead_shard)
+
+    def move_until_error(other_mount):
+        paths = [other_mount / "dead" / other_mount.name / "moved", other_mount / f"dead/moved{other_mount.name}"]
+        while get_errno(os.rename, *paths) == 0:
+            paths.reverse()
+
+    moves = [start_call(move_until_error, other_mount) for other_mount in other_mounts]
+    time.sleep(1)
+    cluster.kill(*victims)
+    for move in moves:
+        move.result(60)
+    os.rename(mount / "left/moved", mount / "right/moved")
