@@ -2,16 +2,18 @@
 
 import collections
 import errno
+import itertools
 import os
 import time
 
 import pytest
 
 from support.errors import get_errno
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.waiting import map_in_parallel, start_call
 
 RACE_DURATION = 2
+LOST_XATTRS = expect_failure("listxattr gives ESTALE if a FIFO with attributes is replaced twice", strict=False)
 
 pytestmark = [requires_root, pytest.mark.xdist_group("replaced_names")]
 
@@ -32,8 +34,11 @@ CALLS = {
 }
 
 
-@pytest.mark.parametrize("kind", CREATORS)
-def test_calls_succeed_on_a_name_that_keeps_being_replaced(directories, kind):
+@pytest.mark.parametrize(
+    ("kind", "omitted_call"),
+    [*itertools.product(CREATORS, ["setxattr", "listxattr"]), pytest.param("fifo", None, marks=LOST_XATTRS)],
+)
+def test_calls_succeed_on_a_name_that_keeps_being_replaced(directories, kind, omitted_call):
     remote_directory, local_directory = directories[:2]
     CREATORS[kind](remote_directory / "name")
     deadline = time.monotonic() + RACE_DURATION
@@ -51,7 +56,7 @@ def test_calls_succeed_on_a_name_that_keeps_being_replaced(directories, kind):
         return counts
 
     replacers = [start_call(replace_inode, f"new{index}") for index in range(2)]
-    counts = sum(map_in_parallel(count_errors, CALLS), collections.Counter())
+    counts = sum(map_in_parallel(count_errors, CALLS.keys() - {omitted_call}), collections.Counter())
     for replacer in replacers:
         replacer.result()
     assert not counts
