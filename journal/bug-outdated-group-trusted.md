@@ -7,7 +7,8 @@
 **Cause.** In both cases the kernel discards each `GETATTR` reply, and the refresher's `SETATTR` waits for the inode's lock or gives `EROFS`. The reply went out
 after 1 s, the kernel tested the former group, and the second check trusted it for a caller whose groups are unknown.
 
-**Fix.** While the kernel may have an outdated owner, group, ACL or mode for others, and for 1 s after such a reply, the second check does not rely on the kernel's.
+**Fix.** If the refresh of a changed owner, group, ACL or granted class fails, the second check does not rely on the kernel's until 1 s after one has succeeded.
+The first version did so during every refresh, and a second independent test saw wrong denials beside one `chmod` in ten.
 The mount decides a visible caller's `access` itself.
 
 **Left.** A hidden caller's `access` still gives the old answer: its `GETATTR` looks like that of `stat`. Failing the read of the ACL would need the requested bits, which it lacks.

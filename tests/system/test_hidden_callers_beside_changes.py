@@ -14,7 +14,6 @@ from test_hidden_copies import FILE_SIZE, READ_MAPPING, assert_reader_gets_conte
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)]
 
-DENIED_MEMBER = expect_failure("a hidden group member's open gives EACCES beside another mount's chmod", strict=False)
 FAILED_FAULT = expect_failure("an open after another mount's truncation gives a hidden fault SIGBUS", strict=False)
 REPEAT_OPEN = """
 import os, sys, time
@@ -31,7 +30,7 @@ def cluster(stopped_cluster):
     return stopped_cluster
 
 
-@pytest.mark.parametrize("other_mode", [0o760, pytest.param(0o664, marks=DENIED_MEMBER)], ids=oct)
+@pytest.mark.parametrize("other_mode", [0o760, 0o664], ids=oct)
 def test_group_member_opens_a_file_while_its_mode_changes(cluster, other_mode):
     opened_path, changed_path = (mount / "file" for mount in cluster.mounts)
     changed_path.write_bytes(b"content")
