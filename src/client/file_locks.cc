@@ -18,6 +18,10 @@ bool IsFullUnlock(const pb::FileLock& lock) {
   return lock.type() == pb::LOCK_NONE && lock.begin() == 0 && lock.end() == kLockEndOfFile;
 }
 
+bool HasExclusiveLock(const LockRanges& ranges) {
+  return std::ranges::find(ranges, pb::LOCK_EXCLUSIVE, &pb::FileLock::type) != ranges.end();
+}
+
 }  // namespace
 
 std::shared_ptr<FileLocks::Change> FileLocks::Set(FileHandle handle, pb::FileLock lock) {
@@ -65,6 +69,17 @@ void FileLocks::UnlockHandle(FileHandle handle) {
 
 bool FileLocks::HasHandle(FileHandle handle) const {
   return std::ranges::any_of(owners_, [handle](const auto& entry) { return entry.second.handles.contains(handle); });
+}
+
+absl::btree_set<FileHandle> FileLocks::ListHandles() const {
+  absl::btree_set<FileHandle> handles;
+  for (const auto& [key, owner] : owners_) handles.insert(owner.handles.begin(), owner.handles.end());
+  return handles;
+}
+
+absl::btree_set<FileHandle> FileLocks::ListHandles(const pb::FileLock& lock) const {
+  const auto owner = owners_.find(GetOwnerKey(lock));
+  return owner == owners_.end() ? absl::btree_set<FileHandle>() : owner->second.handles;
 }
 
 std::shared_ptr<FileLocks::Change> FileLocks::Enqueue(pb::FileLock lock, Changes::iterator position) {
@@ -121,11 +136,18 @@ Task<Result<LockResult>> FileLocks::SendChange(const pb::FileLock& lock) {
     if (!IsTransient(response.code())) break;
     co_await Sleep(kForegroundRetryDelay);
   }
-  LockRanges& ranges = owners_.at(GetOwnerKey(lock)).ranges;
+  Owner& owner = owners_.at(GetOwnerKey(lock));
+  LockRanges& ranges = owner.ranges;
+  if (!HasExclusiveLock(ranges)) owner.write_error_count = writer_.GetErrorCount();
+  const bool ends_exclusive_lock = lock.type() != pb::LOCK_EXCLUSIVE && HasExclusiveLock(GetLockRange(ranges, lock));
   if (IsFullUnlock(lock)) ranges.Clear();
   FIRN_CO_RETURN_IF_ERROR(response);
 
   const pb::LockOutcome& outcome = response->lock();
+  if (outcome.has_conflict() && MayDeadlock(lock, outcome.conflict())) co_return pb::NO_LOCKS;
+  Status write_error;
+  if (!outcome.has_conflict() && ends_exclusive_lock)
+    write_error = writer_.GetErrorSince(std::exchange(owner.write_error_count, writer_.GetErrorCount()));
   if (!outcome.has_conflict()) ranges = ReplaceLockRange(ranges, lock);
   if (outcome.is_holder()) {
     session_id_ = outcome.session_id();
@@ -134,7 +156,16 @@ Task<Result<LockResult>> FileLocks::SendChange(const pb::FileLock& lock) {
   }
   co_return LockResult{.is_granted = !outcome.has_conflict(),
                        .is_conflict_remote = outcome.has_conflict() && outcome.conflict().pid() == 0,
-                       .attributes = response->attributes()};
+                       .attributes = response->attributes(),
+                       .write_error = write_error};
+}
+
+// A conflict that only a mapping causes. The shard refuses an owner that holds a lock, but a process can be several.
+bool FileLocks::MayDeadlock(const pb::FileLock& lock, const pb::FileLock& conflict) const {
+  return !AreLocksInConflict(lock, conflict) && std::ranges::any_of(owners_, [&](const auto& entry) {
+    const LockRanges& ranges = entry.second.ranges;
+    return !ranges.empty() && !ranges[0].is_flock() && ranges[0].pid() == lock.pid();
+  });
 }
 
 void FileLocks::FinishChange(const OwnerKey& key) {

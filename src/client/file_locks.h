@@ -54,6 +54,9 @@ class FileLocks {
 
   bool IsEmpty() const { return owners_.empty(); }
   bool HasHandle(FileHandle handle) const;
+  // The handles through which any owner, or that of `lock`, has taken its locks.
+  absl::btree_set<FileHandle> ListHandles() const;
+  absl::btree_set<FileHandle> ListHandles(const pb::FileLock& lock) const;
   bool HasOwner(uint64_t owner, bool is_flock) const { return owners_.contains({owner, is_flock}); }
 
   // Fails if the session that held the locks has ended, until all their owners have closed the file.
@@ -65,12 +68,14 @@ class FileLocks {
     absl::btree_set<FileHandle> handles;
     size_t queued_count = 0;
     LockRanges ranges;
+    uint64_t write_error_count = 0;  // The writer's, when the owner took its exclusive locks or last lowered one.
   };
   using Changes = std::list<std::shared_ptr<Change>>;
 
   static OwnerKey GetOwnerKey(const pb::FileLock& lock) { return {lock.owner(), lock.is_flock()}; }
   std::shared_ptr<Change> Enqueue(pb::FileLock lock, Changes::iterator position);
   Task<Result<LockResult>> SendChange(const pb::FileLock& lock);
+  bool MayDeadlock(const pb::FileLock& lock, const pb::FileLock& conflict) const;
   void FinishChange(const OwnerKey& key);
   Task<> ReportLateUnlocks();
 

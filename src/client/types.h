@@ -7,6 +7,7 @@
 
 #include "common/ids.h"
 #include "common/limits.h"
+#include "common/result.h"
 #include "io/task.h"
 #include "proto/meta.pb.h"
 
@@ -152,6 +153,8 @@ struct LockResult {
   bool is_granted = true;
   bool is_conflict_remote = false;  // Another client holds the lock.
   pb::Attributes attributes;        // The file's, when the lock was taken.
+  // The change has ended an exclusive lock, but writes to the file were discarded while that was held.
+  Status write_error;
 };
 
 enum class RangeKind { kData, kHole };

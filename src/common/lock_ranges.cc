@@ -20,6 +20,12 @@ void AddPart(LockRanges& ranges, const pb::FileLock& lock, uint64_t begin, uint6
 
 }  // namespace
 
+bool AreLocksInConflict(const pb::FileLock& first, const pb::FileLock& second) {
+  const auto [weaker_type, stronger_type] = std::minmax({first.type(), second.type()});
+  return first.is_flock() == second.is_flock() && first.begin() < second.end() && second.begin() < first.end() &&
+         weaker_type != pb::LOCK_NONE && stronger_type == pb::LOCK_EXCLUSIVE;
+}
+
 LockRanges ReplaceLockRange(const LockRanges& ranges, const pb::FileLock& lock) {
   LockRanges result;
   for (const pb::FileLock& held : ranges) AddPart(result, held, 0, lock.begin());

@@ -9,6 +9,9 @@ namespace firn {
 // One owner's locks on one file, sorted and disjoint.
 using LockRanges = google::protobuf::RepeatedPtrField<pb::FileLock>;
 
+// Whether two locks exclude each other, if their owners differ.
+bool AreLocksInConflict(const pb::FileLock& first, const pb::FileLock& second);
+
 // `ranges` with `lock` in place of what they had on its range. Adjacent ranges of one type are merged.
 LockRanges ReplaceLockRange(const LockRanges& ranges, const pb::FileLock& lock);
 

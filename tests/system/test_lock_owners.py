@@ -13,7 +13,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB, write_file
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import requires_root, requires_visible_callers
 from support.waiting import start_call, wait_until
 
 FLOCK_FORMAT = "hhqqi4x"
@@ -25,10 +25,9 @@ LIBC.munmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t]
 pytestmark = pytest.mark.cluster_options(shards=1)
 
 
-def parametrize_with_control(name, bug):
-    """Runs a test with the parameter `name` set to False, and to True, which shows `bug`."""
-    trigger = pytest.param(True, id=name, marks=expect_failure(bug, strict=False))
-    return pytest.mark.parametrize(name, [pytest.param(False, id="control"), trigger])
+def parametrize_with_control(name):
+    """Runs a test with the parameter `name` set to False, and to True, which adds the trigger."""
+    return pytest.mark.parametrize(name, [False, True], ids=["control", name])
 
 
 def lock_byte(file, lock_type, offset, command=fcntl.F_OFD_SETLK):
@@ -48,7 +47,7 @@ def paths(cluster):
     return [mount / "file" for mount in cluster.mounts[:2]]
 
 
-@parametrize_with_control("closes_with_lock", "a new description inherits the locks of one closed during read-ahead")
+@parametrize_with_control("closes_with_lock")
 def test_new_description_inherits_no_lock(cluster, paths, closes_with_lock):
     successors = []
     with paths[1].open("rb") as observer:
@@ -70,7 +69,7 @@ def test_new_description_inherits_no_lock(cluster, paths, closes_with_lock):
                 os.close(successor)
 
 
-@parametrize_with_control("closes_with_lock", "F_OFD_GETLK on another mount reports a lock after its last close")
+@parametrize_with_control("closes_with_lock")
 def test_query_on_another_mount_reports_no_lock_after_the_last_close(paths, closes_with_lock):
     with paths[1].open("rb") as observer:
         for _ in range(20):
@@ -82,7 +81,7 @@ def test_query_on_another_mount_reports_no_lock_after_the_last_close(paths, clos
             assert is_byte_unlocked(observer, 0)
 
 
-@parametrize_with_control("unmaps_with_lock", "a flock outlives the munmap of its last reference during read-ahead")
+@parametrize_with_control("unmaps_with_lock")
 def test_lock_ends_at_the_last_munmap(cluster, paths, unmaps_with_lock):
     with paths[0].open("rb") as contender:
         holder = os.open(paths[0], os.O_RDONLY)
@@ -101,7 +100,7 @@ def test_lock_ends_at_the_last_munmap(cluster, paths, unmaps_with_lock):
 
 
 @requires_visible_callers
-@parametrize_with_control("uses_second_description", "locks on disjoint bytes of a mapped file deadlock")
+@parametrize_with_control("uses_second_description")
 def test_disjoint_locks_on_a_mapped_file_do_not_deadlock(paths, uses_second_description):
     holders = [os.open(path, os.O_RDWR) for path in paths]
     requesters = [os.open(path, os.O_RDWR) for path in paths] if uses_second_description else holders
@@ -128,7 +127,7 @@ def test_disjoint_locks_on_a_mapped_file_do_not_deadlock(paths, uses_second_desc
 
 
 @requires_root
-@parametrize_with_control("exceeds_quota", "an unlock succeeds although its commit has discarded the holder's write")
+@parametrize_with_control("exceeds_quota")
 def test_successful_unlock_has_committed_the_writes(cluster, exceeds_quota):
     directory = cluster.mounts[0] / "project"
     directory.mkdir()

@@ -33,6 +33,7 @@ class PosixHandlers {
   Task<> Allocate(fuse_req_t handle, Fid fid, FileHandle file, int mode, uint64_t offset, uint64_t length);
 
  private:
+  Task<> EndEarlierOwner(pid_t thread, FileHandle file, pb::FileLock lock);
   Task<Result<LockResult>> ChangeLock(Fid fid, FileHandle file, pb::FileLock lock, bool will_wait, bool is_mapped,
                                       LockCanceller& canceller);
   // The result of `change` on a directory or a special file that has lost its name during the call. The value is not

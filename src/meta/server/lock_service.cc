@@ -4,6 +4,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/lock_ranges.h"
+
 namespace firn::meta {
 namespace {
 

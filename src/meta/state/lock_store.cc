@@ -23,12 +23,6 @@ pb::LockRecord ReplaceRange(const pb::LockRecord& record, const pb::FileLock& lo
 
 }  // namespace
 
-bool AreLocksInConflict(const pb::FileLock& first, const pb::FileLock& second) {
-  const auto [weaker_type, stronger_type] = std::minmax({first.type(), second.type()});
-  return first.is_flock() == second.is_flock() && first.begin() < second.end() && second.begin() < first.end() &&
-         weaker_type != pb::LOCK_NONE && stronger_type == pb::LOCK_EXCLUSIVE;
-}
-
 LockStore::OwnerKey LockStore::MakeOwnerKey(uint64_t session_id, const pb::FileLock& lock) {
   return {lock.fid(), session_id, lock.is_flock(), lock.owner()};
 }

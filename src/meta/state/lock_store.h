@@ -9,9 +9,6 @@
 
 namespace firn::meta {
 
-// Whether two locks exclude each other, if their owners differ.
-bool AreLocksInConflict(const pb::FileLock& first, const pb::FileLock& second);
-
 // The flock and fcntl locks of a shard's files. They are part of the replicated state, so a failover changes nothing,
 // and they end with their session. Every replica mirrors them in memory.
 class LockStore {
