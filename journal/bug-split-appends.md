@@ -49,6 +49,4 @@ ends it too: the probe would wait behind an `fsync` that waits for the append.
 **Cost.** Not measured. Each write to a file with another writer reads `/proc`. A hidden caller's append of 256 bytes or more, and its
 write to such a file that ends a page, starts a probe, of which one runs at a time. If a mount dies inside such a call, others wait up to 3 s.
 
-**Open.** If another mount opens the file between two buffered parts of a write at an offset, it can still write between them.
-
 **Tests.** `test_hidden_writes.py`, `test_overlapping_writes.py`, `SplitWriteTest`.

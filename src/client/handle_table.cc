@@ -49,6 +49,12 @@ void HandleTable::Adopt(Fid fid, uint64_t sequence) {
   handle.first_sequence = std::min(handle.first_sequence, sequence);
 }
 
+void HandleTable::ConfirmReservation(Fid fid, uint64_t reservation, uint64_t begin, uint64_t end) {
+  Handle& handle = handles_.at(fid);
+  if (std::exchange(handle.reservation, reservation) != reservation) handle.reserved_begin = begin;
+  handle.reserved_end = end;
+}
+
 void HandleTable::EndReservation(Fid fid, uint64_t reservation) {
   const auto handle = handles_.find(fid);
   if (handle != handles_.end() && handle->second.reservation <= reservation) handle->second.reservation = 0;
@@ -109,6 +115,10 @@ void HandleTable::ListOpenHandles(pb::PollRequest& request) {
       open.set_sequence(handle.sequence);
       open.set_write_mode(handle.write_mode);
       open.set_reservation(handle.reservation);
+      if (handle.reservation != 0) {
+        open.mutable_reserved_range()->set_offset(handle.reserved_begin);
+        open.mutable_reserved_range()->set_length(handle.reserved_end - handle.reserved_begin);
+      }
       open.set_has_late_writes(handle.has_late_writes);
     }
   }

@@ -52,7 +52,8 @@ class HandleTable {
 
   // See CommitWrite.reservation. An attach reasserts a confirmed one, and the next poll reports an ended one.
   uint64_t CreateReservation() { return ++last_sequence_; }
-  void ConfirmReservation(Fid fid, uint64_t reservation) { handles_.at(fid).reservation = reservation; }
+  // The call has written the bytes from `begin` to `end` too. An append reserves all.
+  void ConfirmReservation(Fid fid, uint64_t reservation, uint64_t begin, uint64_t end);
   void EndReservation(Fid fid, uint64_t reservation);
 
   // The shard waits for the close of `fid`.
@@ -70,6 +71,8 @@ class HandleTable {
     uint64_t closed_sequence = 0;          // The shard has been told to drop earlier registrations up to this one.
     uint64_t quota_size_limit = UINT64_MAX;
     uint64_t reservation = 0;
+    uint64_t reserved_begin = 0;
+    uint64_t reserved_end = 0;
     uint32_t reference_count = 0;
     pb::WriteMode write_mode = pb::WRITE_NONE;
     TimePoint write_mode_expiry;

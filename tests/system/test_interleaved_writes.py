@@ -5,17 +5,13 @@ import os
 import pytest
 
 from support.files import MIB
-from support.marks import expect_failure
 from support.waiting import start_call, wait_until
 
 RECORD_SIZE = 16 * MIB
-BUG = "a paused mount continues its write over another mount's later write, and both succeed"
 
 
 @pytest.mark.cluster_options(shards=1)
-@pytest.mark.parametrize(
-    "pauses_during_write", [False, pytest.param(True, marks=expect_failure(BUG, strict=False))], ids=["after", "during"]
-)
+@pytest.mark.parametrize("pauses_during_write", [False, True], ids=["after", "during"])
 def test_paused_write_is_not_mixed_with_another(cluster, pauses_during_write):
     paths = [mount / "record" for mount in cluster.mounts[:2]]
     first_mount = cluster.get_process("mount-0")

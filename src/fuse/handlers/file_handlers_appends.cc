@@ -95,6 +95,10 @@ Task<Status> FileHandlers::WriteCallPart(FileHandle file, PageCache::Write write
       co_await page_cache_.IsNewWriteCall(fid, write.offset)) {
     client_.EndAppend(file);
     status = co_await client_.Append(file, data, options);
+  } else if (status.code() == pb::STALE && !write.is_append && is_continuation && !call) {
+    // This may be a new call, which must not fail.
+    client_.EndAppend(file);
+    status = co_await WriteAtOffset(file, write.offset, data, options);
   }
   if (!status.ok() || !options.is_incomplete) co_return status;
   files_.at(file).append = {.request_time = GetNow(),

@@ -73,7 +73,11 @@ void SessionTable::ReassertHandle(uint64_t session_id, const pb::Handle& handle)
   handles_.Open(session_id, fid, handle.sequence(),
                 is_replaced ? std::min(handle.write_mode(), pb::WRITE_SHARED) : handle.write_mode(),
                 handle.has_late_writes() || (is_replaced && handle.write_mode() >= pb::WRITE_SOLE));
-  handles_.ExtendWrite(session_id, fid, {.number = handle.reservation()});
+  const pb::ByteRange& range = handle.reserved_range();
+  handles_.ExtendWrite(session_id, fid,
+                       {.number = handle.reservation(),
+                        .begin = range.offset(),
+                        .end = handle.has_reserved_range() ? range.offset() + range.length() : UINT64_MAX});
   handles_.RecordStaleReader(session_id, fid);
   handles_.RecordPageHolder(session_id, fid);
 }
@@ -199,7 +203,7 @@ std::optional<TimePoint> SessionTable::CheckReservations(uint64_t session_id, Fi
     const Session* holder = FindSession(holder_id);
     if (holder != nullptr && now < start_time + kRecallTimeout && !holder->IsSilentSince(now - kWriteModeDuration))
       return now + kQueryInterval;
-    handles_.EndWrite(holder_id, fid, held.number);
+    handles_.InterruptWrite(holder_id, fid, held.number);
   }
   return std::nullopt;
 }

@@ -67,6 +67,28 @@ TEST_F(SplitWriteTest, OnlyAnOverlappingWriteWaitsForTheLastPart) {
   EXPECT_EQ(ReadFile(second_, fid_), "abbac");
 }
 
+TEST_F(SplitWriteTest, ReservedRangeSurvivesAFailover) {
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 1, "a", kPart)));
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 2, "a", kPart)));
+  GetLeader(GetShard(fid_)).Pause();
+  EXPECT_OK(Run(second_, second_->Write(second_handle_, 0, "c", kLastPart)));
+  const auto other = world_.Start(*second_.process, second_->Write(second_handle_, 1, "bbb", kLastPart));
+  world_.RunFor(2s);
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 3, "a", kLastPart)));
+  world_.RunFor(500ms);
+  EXPECT_OK(other->value());
+  EXPECT_EQ(ReadFile(second_, fid_), "cbbb");
+}
+
+TEST_F(SplitWriteTest, RestOfAnOverwrittenWriteIsRefused) {
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 0, "a", kPart)));
+  EXPECT_OK(Run(second_, second_->Write(second_handle_, 0, "bb", kLastPart)));
+  EXPECT_EQ(Run(first_, first_->Write(first_handle_, 1, "a", kLastPart)).code(), pb::STALE);
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 2, "c", kLastPart)));
+  EXPECT_OK(Run(first_, first_->Close(first_handle_)));
+  EXPECT_EQ(ReadFile(second_, fid_), "bbc");
+}
+
 TEST_F(SplitWriteTest, WriteThatMayBeAnAppendLeavesNoGap) {
   EXPECT_OK(Run(first_, first_->Write(first_handle_, 0, "aa", kLastPart)));
   EXPECT_OK(Truncate(second_, fid_, 1));
