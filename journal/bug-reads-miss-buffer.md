@@ -12,6 +12,6 @@ must cause no error on another. The shard then records the version that the read
 `close` fail with `ETIMEDOUT`. A mount that buffers writes keeps its polls short, and a new leader waits 2 s for such mounts.
 
 **Cost.** While no data node accepts data, another mount's `stat` of a file with buffered writes fails with `EAGAIN`. After a failover beside a dead mount, reads
-of files wait 2 s instead of 1. The record of a missed read is soft state, so a failover or the session's expiry loses it.
+of files wait 2 s instead of 1.
 
 **Tests.** `test_recall_timeouts.py` and `test_buffered_write_is_visible_after_a_failover_with_many_clients`.

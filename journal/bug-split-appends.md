@@ -37,7 +37,7 @@ from committing between two of them.
 | A cached handle for `O_SYNC`, whose fsync request marks the end | Covers neither `RWF_DSYNC` nor shared files |
 | Commit each part, and reserve the written bytes at the shard | Chosen. The others were compared on paper |
 
-**Fix.** The reservation is soft state, which an attach reasserts for an append. Safety is in the log: the later part of an append names the size
+**Fix.** The reservation is soft state, which an attach reasserts. Safety is in the log: the later part of an append names the size
 that it expects. If it is refused, the call is short, so its counted bytes are still whole. The next request may instead be of a new call,
 which must not fail. The kernel raises its size only at the end of a call, so a sample of that size tells the two apart.
 

@@ -7,24 +7,22 @@ import time
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure
 from support.waiting import call_within
 
 SESSION_TIMEOUT = 30
 CONTENT = b"content"
 
 pytestmark = [pytest.mark.cluster_options(shards=1), pytest.mark.timeout(120)]
-is_unreported = expect_failure("a missed read is recorded only in the leader's memory, for a handle that it knows")
 
 
 @pytest.mark.parametrize(
     "event",
     [
         "none",
-        pytest.param("failover_before_read", marks=is_unreported),
-        pytest.param("failover_after_read", marks=is_unreported),
-        pytest.param("session_expiry_before_read", marks=is_unreported),
-        pytest.param("session_expiry_after_read", marks=is_unreported),
+        "failover_before_read",
+        "failover_after_read",
+        "session_expiry_before_read",
+        "session_expiry_after_read",
     ],
 )
 def test_paused_writer_learns_of_a_missed_read(cluster, event):

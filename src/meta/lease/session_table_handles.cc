@@ -78,6 +78,7 @@ void SessionTable::ReassertHandle(uint64_t session_id, const pb::Handle& handle)
                        {.number = handle.reservation(),
                         .begin = range.offset(),
                         .end = handle.has_reserved_range() ? range.offset() + range.length() : UINT64_MAX});
+  if (handle.write_mode() == pb::WRITE_EXCLUSIVE) AdoptMissedReads(session_id, fid);
   handles_.RecordStaleReader(session_id, fid);
   handles_.RecordPageHolder(session_id, fid);
 }
@@ -114,7 +115,9 @@ void SessionTable::RevokePages(Fid fid, const Requester& requester, const std::s
 
 pb::WriteMode SessionTable::GetMaxWriteMode(uint64_t session_id, Fid fid) const {
   const bool is_cached = leases_.HasOtherHolder(session_id, fid, kContentBits, GetNow());
-  return std::min(handles_.GetMaxWriteMode(session_id, fid), is_cached ? pb::WRITE_SOLE : pb::WRITE_EXCLUSIVE);
+  // The record of a missed read must not apply to later writes.
+  const bool must_commit = is_cached || !GetMissedReads(session_id, fid).IsEmpty();
+  return std::min(handles_.GetMaxWriteMode(session_id, fid), must_commit ? pb::WRITE_SOLE : pb::WRITE_EXCLUSIVE);
 }
 
 HandleTable::Recall& SessionTable::QueryWriter(uint64_t writer_id, Fid fid, pb::WriteMode mode) {

@@ -234,6 +234,34 @@ TEST_F(CoherentWriteTest, ReadSucceedsAfterARefusedCommit) {
   EXPECT_TRUE(is_done);
 }
 
+TEST_F(CoherentWriteTest, WriterLearnsOfAReadAfterItsSessionHasExpired) {
+  EXPECT_OK(Write(first_, handle_, 0, "a"));
+  IsolateWriter();
+  world_.RunFor(40s);
+  EXPECT_EQ(ReadFile(second_, fid_), "........");
+  EXPECT_EQ(HealAndClose(), pb::TIMED_OUT);
+  EXPECT_EQ(ReadFile(second_, fid_), "a.......");
+}
+
+TEST_F(CoherentWriteTest, ExpiryWithoutAReadGivesNoError) {
+  EXPECT_OK(Write(first_, handle_, 0, "a"));
+  IsolateWriter();
+  world_.RunFor(40s);
+  EXPECT_EQ(HealAndClose(), pb::OK);
+}
+
+TEST_F(CoherentWriteTest, ReadDuringAnExpiredSessionFailsNoLaterWrite) {
+  IsolateWriter();
+  world_.RunFor(40s);
+  EXPECT_EQ(ReadFile(second_, fid_), "........");
+  world_.RunFor(10s);
+  filter_ = nullptr;
+  world_.RunFor(5s);
+  Run(first_, first_->WaitForWriteMode(handle_));
+  EXPECT_OK(Write(first_, handle_, 0, "a"));
+  EXPECT_EQ(HealAndClose(), pb::OK);
+}
+
 TEST_F(CoherentWriteTest, LateCommitOfOtherRangesSucceeds) {
   EXPECT_OK(Write(first_, handle_, 0, "aa"));
   IsolateWriter();
