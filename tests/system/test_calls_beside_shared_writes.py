@@ -6,14 +6,10 @@ import time
 import pytest
 
 from support.files import KIB, MIB
-from support.marks import expect_failure
 from support.waiting import start_call
 
 
-@pytest.mark.parametrize(
-    "has_write",
-    [False, pytest.param(True, marks=expect_failure("a running write hides another mount's truncation", strict=False))],
-)
+@pytest.mark.parametrize("has_write", [False, True])
 def test_stat_beside_a_write_shows_a_truncation(cluster, has_write):
     paths = [mount / "file" for mount in cluster.mounts]
     paths[1].write_bytes(bytes(MIB))
