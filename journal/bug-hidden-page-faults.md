@@ -16,7 +16,7 @@ cannot see.
 | Another hidden `open` | The mount drops the pages before the reply, instead of the kernel after it |
 | The mount's invalidations | They omit the page, which has no data yet |
 | A `link` | It gets a placeholder; see `bug-kernel-drops-dirty-pages.md` |
-| A `stat` or lookup after another mount's truncation | It leaves the kernel's size as it is. A model's test of the fix found SIGBUS in this case and the previous one |
+| A `stat`, lookup, `open` or `chmod` after another mount's truncation | It leaves the kernel's size as it is. A model's test of the fix found SIGBUS in this case and the previous one |
 | A write or a truncation on this mount | It holds the inode's lock without a request. A probe shows that within 4 s, and the fill fails |
 | A `write` from the mapping, with its own file locked | The same: all files that are open for writing are probed |
 | Any other `open` that drops pages, a direct-I/O handle, or a size that grows within the page | The fill fails |

@@ -12,7 +12,7 @@ mount started its bulk writeback only for its own invalidations.
 gets the file. The bulk writeback also starts for the writebacks that follow a change of the size, until an `fsync` or a probe gets the file's lock.
 
 **Failed attempt.** At first only a pause of 1 s ended that. A model's test of the fix found that a series of one-page `msync` calls never pauses: 100 of them stored
-2,640 MiB instead of 31.
+2,640 MiB instead of 31. It also found that the open for the bulk writeback broke the caller's own `F_SETLEASE` lease. A truncation now does without it if `/proc/locks` shows a lease.
 
 In an outage, a truncation still took 20 s for each of 8 scattered pages. Once one of its writebacks has timed out, the file now counts as overdue for 2 s. The other
 pages are then buffered without a wait for their commit, and the next `msync` reports the timeout. A failed writeback also counted as progress of the lock's

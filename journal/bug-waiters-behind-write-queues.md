@@ -16,6 +16,7 @@ behind the waiter, and the queued `fsync` calls find nothing to commit. A large 
 | Restart the `fsync` request | Not built. That of an `O_SYNC` write would repeat a write that others may have read |
 
 **Still open.** A writer that is hidden, is traced by a debugger or uses `O_DIRECT` or io_uring cannot be restarted.
+A write to pages that a mapping keeps dirty still waits for their writeback with the file locked; a model's test of the fix measured 65 s for 100 of them.
 A hidden `truncate` sends the requests of a `stat` before it waits, and a hidden call on a descriptor sends none, so the mount cannot know of these waiters.
 
 **Cost.** A restarted write waits for the queue twice.

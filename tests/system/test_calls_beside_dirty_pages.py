@@ -3,6 +3,8 @@
 import errno
 import mmap
 import os
+import subprocess
+import sys
 import time
 
 import pytest
@@ -74,3 +76,18 @@ def test_growing_a_file_with_scattered_dirty_pages_ends_while_data_nodes_are_dow
     os.close(descriptor)
     with (cluster.mounts[1] / "file").open("rb") as file:
         assert {os.pread(file.fileno(), 1, offset) for offset in range(0, size, 64 * MIB)} == {b"\1"}
+
+
+def test_growing_a_file_with_dirty_pages_keeps_its_lease(directory):
+    """An open by the mount would break the lease, and SIGIO would kill its holder."""
+    program = """
+import fcntl, mmap, os, sys, time
+descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+os.ftruncate(descriptor, 65536)
+mapping = mmap.mmap(descriptor, 0)
+mapping[:] = b"a" * 65536
+os.ftruncate(descriptor, 100000)
+time.sleep(1)
+"""
+    subprocess.run([sys.executable, "-c", program, directory / "file"], check=True)

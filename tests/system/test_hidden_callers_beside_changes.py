@@ -7,14 +7,13 @@ import time
 
 import pytest
 
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.users import GROUP_MEMBER
 from support.waiting import start_call
 from test_hidden_copies import FILE_SIZE, READ_MAPPING, assert_reader_gets_content, spawn_program, wait_for_faults
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)]
 
-FAILED_FAULT = expect_failure("an open after another mount's truncation gives a hidden fault SIGBUS", strict=False)
 REPEAT_OPEN = """
 import os, sys, time
 end_time = time.monotonic() + 10
@@ -48,7 +47,7 @@ def test_group_member_opens_a_file_while_its_mode_changes(cluster, other_mode):
     assert [opener.stderr.read() for opener in openers] == [b""] * len(openers)
 
 
-@pytest.mark.parametrize("size", [FILE_SIZE, pytest.param(FILE_SIZE // 2 + 100, marks=FAILED_FAULT)])
+@pytest.mark.parametrize("size", [FILE_SIZE, FILE_SIZE // 2 + 100])
 def test_page_fault_waits_beside_an_open_after_a_truncation(cluster, size):
     content = cluster.create_released_file("file", FILE_SIZE)
     with cluster.pause(*cluster.list_processes("mover")):

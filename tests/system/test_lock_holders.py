@@ -189,6 +189,29 @@ def test_chmod_ends_behind_synchronous_writes_that_succeed(stopped_cluster, call
     assert get_errno_behind_synchronous_writes(stopped_cluster, "chmod") in (0, errno.EAGAIN)
 
 
+@expect_failure("chmod waits for each queued write whose pages a mapping keeps dirty", strict=False)
+def test_chmod_ends_behind_synchronous_writes_to_dirty_mapped_pages(cluster):
+    program = """
+import mmap, os, sys, time
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+while not time.sleep(0.002):
+    mapping[int(sys.argv[2])] ^= 1
+"""
+    path = cluster.mounts[0] / "file"
+    offsets = range(0, 128 * KIB, 16 * KIB)
+    write_file(path, FILE_SIZE)
+    for offset, distance in itertools.product(offsets, (0, 16000)):
+        cluster.spawn("prlimit", "--core=0", sys.executable, "-c", program, path, offset + distance)
+    with time_calls(cluster) as calls:
+        descriptors = [calls.open_file(path, os.O_RDWR | os.O_SYNC) for _ in range(100)]
+        with throttle_process(cluster.get_process("meta-0").pid, 0.4, 0.004):
+            for descriptor, offset in zip(descriptors, itertools.cycle(offsets)):
+                start_call(repeat_call, os.pwrite, descriptor, bytes(12 * KIB), offset + 2 * KIB)
+            time.sleep(1)
+            calls.start_call(WAITERS["chmod"], path)
+            assert calls.wait_for_errnos()[0] in (0, errno.EAGAIN)
+
+
 @pytest.mark.parametrize("record_size", [16, 5000], ids=["one_request", "split_at_pages"])
 @pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["write", "append"])
 def test_writes_that_let_a_waiter_pass_are_stored_once(stopped_cluster, flags, record_size):

@@ -23,12 +23,13 @@ class WritebackCalls {
   explicit WritebackCalls(std::filesystem::path mount_point) : mount_point_(std::move(mount_point)) {}
 
   // Starts the writeback of the pages in a window that begins at `offset`, unless a call for `fid` is running.
-  void StartWriteback(Fid fid, uint64_t offset);
+  // With `keeps_leases` it does nothing if the file has an F_SETLEASE lease, whose holder would get SIGIO.
+  void StartWriteback(Fid fid, uint64_t offset, bool keeps_leases);
   // The file of the call that runs on `raw_thread`.
   std::optional<Fid> FindFile(pid_t raw_thread) const;
 
  private:
-  Task<> RunCall(Fid fid, uint64_t offset);
+  Task<> RunCall(Fid fid, uint64_t offset, bool keeps_leases);
 
   const std::filesystem::path mount_point_;
   absl::flat_hash_map<Fid, OwnCall> calls_;
