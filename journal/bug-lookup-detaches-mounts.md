@@ -15,7 +15,8 @@
 call until the move has ended, and once more. A repeat releases the parent's lock, so the move also succeeds beside an `rmdir` or a `mkdir` of the old name.
 
 A later independent test found two holes: the list of mounts could be a second old, and the record of another directory's move from the same name
-suppressed the move. The lookup now reads the list again, and compares the record's node.
+suppressed the move. The lookup now reads the list again, and compares the record's node. A move also drops a list that has its former name, for a second
+move that follows at once (`test_inner_mount_after_two_moves.py`).
 
 **Left.** The mounts are still detached by a caller that the mount cannot see or trace, by `execve` and io_uring, and if the mount point itself is renamed.
 

@@ -5,16 +5,14 @@ import time
 
 import pytest
 
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import requires_root, requires_visible_callers
 from support.waiting import wait_until
 from test_containers import start_container
 
 pytestmark = [requires_root, requires_visible_callers, pytest.mark.cluster_options(shards=1, mounts=2, movers=1)]
 
-DETACHED_MOUNT = expect_failure("a lookup after the second of two quick moves detaches an inner mount", strict=False)
 
-
-@pytest.mark.parametrize("pause_seconds", [2, pytest.param(0, marks=DETACHED_MOUNT)])
+@pytest.mark.parametrize("pause_seconds", [2, 0])
 def test_inner_mount_survives_two_moves(cluster, pause_seconds):
     first, second = cluster.mounts
     (second / "queued/scratch").mkdir(parents=True)

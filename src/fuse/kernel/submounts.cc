@@ -72,6 +72,10 @@ Task<> Submounts::RefreshPaths() {
   next_refresh_time_ = start_time + std::min(kScanLifetime, kRefreshIntervalFactor * (GetNow() - start_time));
 }
 
+Task<> Submounts::RecordMove(std::string former_name) {
+  if (GetNow() < expiry_ && co_await MayBeAtOrBelow(std::move(former_name))) expiry_ = GetNow();
+}
+
 Task<bool> Submounts::MayBeAtOrBelow(std::string name) {
   const std::shared_ptr<const MountPaths> paths = co_await ListPaths();
   const auto has_name = [&name](const std::filesystem::path& path) {

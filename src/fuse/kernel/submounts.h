@@ -30,6 +30,8 @@ class Submounts {
   Task<bool> MayBeAtOrBelow(std::string name);
   // Scans again, unless such scans would take over a tenth of the time and the last was under a second ago.
   Task<> RefreshPaths();
+  // Drops a scan in which a path has the component `former_name`.
+  Task<> RecordMove(std::string former_name);
 
  private:
   std::shared_ptr<MountPaths> paths_;  // A worker fills it, and then sets `is_scanned_`.
