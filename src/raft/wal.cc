@@ -113,7 +113,7 @@ std::optional<WriteAheadLog::Write> WriteAheadLog::PrepareWrite() {
 }
 
 bool WriteAheadLog::StartSegment() {
-  if (spare_segments_.empty()) return false;
+  if (spare_segments_.empty() || is_erasing_segment_) return false;
   Segment segment = std::move(spare_segments_.front());
   spare_segments_.pop_front();
   segment.header = {used_segments_.empty() ? 1 : used_segments_.back().header.sequence + 1, GetRandom()};

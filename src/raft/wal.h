@@ -92,7 +92,8 @@ class WriteAheadLog {
   // wal_segments.cc
   Task<Status> Recover();
   Task<Status> CreateSegment();
-  std::optional<std::string> TakeSurplusSegment();
+  std::optional<Segment> TakeSurplusSegment();
+  Task<> RemoveSurplusSegments();
   Task<> MaintainSpareSegments();
 
   // wal.cc
@@ -115,8 +116,9 @@ class WriteAheadLog {
   std::mutex mutex_;  // Guards the members of this paragraph. Never held across a suspension or a listener's call.
   std::map<GroupId, Group> groups_;
   std::deque<QueuedRecord> queue_;
-  std::deque<Segment> used_segments_;  // Oldest first.
-  std::deque<Segment> spare_segments_;
+  std::deque<Segment> used_segments_;   // Oldest first.
+  std::deque<Segment> spare_segments_;  // Those with records are in the order of their sequence numbers.
+  bool is_erasing_segment_ = false;     // Until that is durable, no later spare may be overwritten.
   bool is_writing_ = false;
   std::atomic<bool> is_out_of_space_ = false;
 

@@ -81,6 +81,10 @@ Task<Status> WriteAheadLog::Recover() {
   for (auto& [sequence, content] : segments_by_sequence) {
     used_segments_.push_back(std::move(content.first));
     for (pb::WalRecord& record : std::exchange(content.second, {})) {
+      if (record.is_deletion()) {
+        groups_.erase(record.group());
+        continue;
+      }
       TrackRecord({record.group(), record.is_full_state(), record.is_deletion()}, sequence);
       DurableState& state = groups_[record.group()].recovered_state;
       state.Replay(std::move(record));
@@ -118,15 +122,33 @@ Task<Status> WriteAheadLog::CreateSegment() {
 }
 
 // The log outgrows its limit while a store is slow to sync.
-std::optional<std::string> WriteAheadLog::TakeSurplusSegment() {
+std::optional<WriteAheadLog::Segment> WriteAheadLog::TakeSurplusSegment() {
   const std::lock_guard lock(mutex_);
   const size_t file_limit = environment_.config.wal_segment_limit + 2 * kSpareSegmentCount;
   if (spare_segments_.size() <= kSpareSegmentCount || used_segments_.size() + spare_segments_.size() <= file_limit) {
     return std::nullopt;
   }
-  std::string path = std::move(spare_segments_.back().path);
-  spare_segments_.pop_back();
-  return path;
+  Segment segment = std::move(spare_segments_.front());
+  spare_segments_.pop_front();
+  is_erasing_segment_ = true;
+  return segment;
+}
+
+// Recovery also replays the spares, so their records must disappear oldest first. Otherwise a group's records could
+// outlive the deletion record that supersedes them.
+Task<> WriteAheadLog::RemoveSurplusSegments() {
+  while (std::optional<Segment> segment = TakeSurplusSegment()) {
+    const Status status = co_await segment->file->WriteAndSync(0, std::string(kSegmentHeaderSize, '\0'));
+    if (!status.ok()) AbortProcess(fmt::format("cannot write {}: {}", segment->path, status.ToString()));
+    {
+      const std::lock_guard lock(mutex_);
+      is_erasing_segment_ = false;
+    }
+    StartWriting();
+    segment->file.reset();  // So that the I/O thread, not the reactor, frees the blocks.
+    // A file that survives its removal is an empty spare.
+    std::ignore = co_await environment_.disk->RemoveFile(segment->path);
+  }
 }
 
 Task<> WriteAheadLog::MaintainSpareSegments() {
@@ -135,8 +157,7 @@ Task<> WriteAheadLog::MaintainSpareSegments() {
     return spare_segments_.size() < kSpareSegmentCount;
   };
   while (true) {
-    // A file that survives its removal holds only superseded records.
-    while (const auto path = TakeSurplusSegment()) std::ignore = co_await environment_.disk->RemoveFile(*path);
+    co_await RemoveSurplusSegments();
     const Status status = needs_segment() ? co_await CreateSegment() : Status();
     if (!status.ok() && status.code() != pb::NO_SPACE) {
       AbortProcess(fmt::format("cannot create a write-ahead log segment: {}", status.ToString()));
