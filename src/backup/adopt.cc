@@ -45,6 +45,9 @@ class Adopter {
       const bool is_new_file = object->id().fid() > last_backup_fid;
       // Only a copy on one of Firn's own volumes has a header, and the imported volume may be gone then.
       if (object->id().action_id() != 0 || (is_new_file && !IsImportedVolume(object->locations(0).volume()))) {
+        // An import's object sorts first. A file with a further one is reported as adopted or unreadable instead.
+        if (object->id().fid() == std::exchange(last_imported_fid, 0))
+          run_.GetTotals().set_imported_file_count(run_.GetTotals().imported_file_count() - 1);
         objects.push_back(*std::move(object));
       } else if (is_new_file && object->id().fid() != last_imported_fid) {
         last_imported_fid = object->id().fid();

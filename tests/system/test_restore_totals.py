@@ -4,16 +4,14 @@ import pytest
 
 from support.files import KIB, make_content
 from support.manifest import format_manifest, run_import, write_volumes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from test_backup import create_backup, destroy_metadata, restore_backup
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1, mounts=1)]
 
-DOUBLE_COUNT = expect_failure("a restore counts an import that it has adopted as not_imported")
-
 
 @pytest.mark.cluster_options(purge_delay="1h")
-@pytest.mark.parametrize("is_rearchived", [False, pytest.param(True, marks=DOUBLE_COUNT)])
+@pytest.mark.parametrize("is_rearchived", [False, True])
 def test_imported_file_is_either_adopted_or_not_imported(cluster, is_rearchived):
     create_backup(cluster)
     run_import(cluster, format_manifest(write_volumes(cluster, {"file": make_content(0, KIB)}, node_indexes=[0])))
