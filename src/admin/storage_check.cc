@@ -7,6 +7,7 @@
 
 #include "admin/namespace_scan.h"
 #include "cluster/cluster_map.h"
+#include "cluster/drained_nodes.h"
 #include "common/checksum.h"
 #include "data/data_methods.h"
 #include "io/task_scope.h"
@@ -112,8 +113,7 @@ class ShardComparison {
   }
 
   void FailNode(NodeState& node, const Status& error) {
-    // A drained node may be stopped before its removal.
-    if (HoldsData(context_.GetMap(), node.id) || FindNode(context_.GetMap(), node.id)->state() == pb::NODE_ACTIVE) {
+    if (!IsDrained(context_.GetMap(), node.id)) {
       context_.AddError(
           fmt::format("cannot scan {}: {}", context_.GetNodeName(node.id), pb::ErrorCode_Name(error.code())));
     } else {
@@ -125,18 +125,30 @@ class ShardComparison {
   }
 
   Task<Status> MatchItem(const StorageItem& item) {
-    for (NodeId node : item.nodes) {
-      const auto state = std::ranges::find(nodes_, node, &NodeState::id);
-      if (state != nodes_.end() && !state->is_gone) continue;
-      ++counts_.missing;
-      context_.AddDetail(fmt::format("{} is on node {}, which does not exist", inventory_.FormatId(item.id), node),
-                         std::get<0>(item.id));
-    }
+    bool has_intact_copy = false;
     for (NodeState& node : nodes_) {
       FIRN_CO_RETURN_IF_ERROR(co_await SkipUnreferenced(node, item.id));
+      has_intact_copy |= IsIntactCopy(node.next_item, item);
       const bool is_missing = std::ranges::count(item.nodes, node.id) != 0 && !IsIntactCopy(node.next_item, item);
       if (node.next_item != nullptr && node.next_item->id == item.id) SetNextItem(node, co_await node.cursor.Advance());
       if (is_missing && !node.has_failed) FIRN_CO_RETURN_IF_ERROR(co_await AddSuspect(node, {item, true}));
+    }
+    co_return co_await ReportAbsentNodes(item, has_intact_copy);
+  }
+
+  Task<Status> ReportAbsentNodes(const StorageItem& item, bool has_intact_copy) {
+    for (NodeId node : item.nodes) {
+      const auto state = std::ranges::find(nodes_, node, &NodeState::id);
+      if (state != nodes_.end() && !state->is_gone) continue;
+      // Nothing can relocate a lost item. As on a node that exists, the deletion of its file ends the report.
+      if (!has_intact_copy) {
+        const auto verdicts = co_await inventory_.GetVerdicts(shard_, std::vector(1, item.id));
+        FIRN_CO_RETURN_IF_ERROR(verdicts);
+        if (verdicts->size() == 1 && verdicts->front() != pb::VERDICT_LIVE) break;
+      }
+      ++counts_.missing;
+      context_.AddDetail(fmt::format("{} is on node {}, which does not exist", inventory_.FormatId(item.id), node),
+                         std::get<0>(item.id));
     }
     co_return Status();
   }

@@ -211,6 +211,7 @@ class ArchiveServer final : public Service {
       const TimePoint start = GetNow();
       const uint64_t restart_count = history_.GetRestartCount(shard);
       const bool had_several_nodes = HasSeveralNodes();
+      const uint64_t placement_version = router_.GetMap().archive_placement_version();
       const Status status = co_await CheckStoredCopies(shard);
       if (!status.ok()) spdlog::error("cannot check the stored copies of shard {}: {}", shard, status.ToString());
       co_await FindMissingCopies(shard);
@@ -223,16 +224,26 @@ class ArchiveServer final : public Service {
         single_node_shards_.insert(shard);
       }
       if (status.ok()) unreconciled_shards_.erase(shard);
-      co_await WaitForNextComparison(shard, restart_count, kReconciliationPauseFactor * busy_time, interval);
+      co_await WaitForNextComparison(shard, restart_count, placement_version, kReconciliationPauseFactor * busy_time,
+                                     interval);
       if (history_.GetRestartCount(shard) != restart_count) unreconciled_shards_.insert(shard);
     }
   }
 
   bool HasSeveralNodes() { return router_.GetMap().archive_nodes_size() > 1; }
 
-  // Lowers `interval` if this node has a sole copy. Ends early if the metadata is replaced, and so may name other
-  // copies, or if a second archive node is added.
-  Task<> WaitForNextComparison(ShardId shard, uint64_t restart_count, Duration min_pause, Duration& interval) {
+  // A purge waits only for the nodes in archive_nodes. A node that was paused may not have seen itself leave them.
+  bool MayHaveMissedPurges(uint64_t compared_placement_version) {
+    const pb::ClusterMap& map = router_.GetMap();
+    return map.archive_placement_version() != compared_placement_version ||
+           (!Contains(map.archive_nodes(), node_) &&
+            store_->GetCatalog().GetSummary().copy_count() > quarantine_.GetItemCount());
+  }
+
+  // Lowers `interval` if this node has a sole copy or may have missed purges. Ends early if the metadata is replaced,
+  // and so may name other copies, or if a second archive node is added.
+  Task<> WaitForNextComparison(ShardId shard, uint64_t restart_count, uint64_t placement_version, Duration min_pause,
+                               Duration& interval) {
     const TimePoint start_time = GetNow();
     while (history_.GetRestartCount(shard) == restart_count) {
       if (HasSeveralNodes() && single_node_shards_.contains(shard)) {
@@ -240,6 +251,7 @@ class ArchiveServer final : public Service {
         co_return co_await history_.WaitForRestart(shard, restart_count, GetNow() + kMapPropagationDelay);
       }
       if (HasSeveralNodes() && sole_copies_.HasAny(shard)) interval = std::min(interval, kSoleCopyInterval);
+      if (MayHaveMissedPurges(placement_version)) interval = std::min(interval, kFirstReconciliationInterval);
       const TimePoint end_time = start_time + std::max(interval, min_pause);
       if (GetNow() >= end_time) break;
       co_await history_.WaitForRestart(shard, restart_count, std::min(end_time, GetNow() + kSoleCopyPollInterval));

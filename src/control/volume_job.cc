@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "archive/archive_methods.h"
+#include "cluster/drained_nodes.h"
 #include "cluster/map_client.h"
 #include "common/retry_delays.h"
 #include "common/transient_errors.h"
@@ -28,7 +29,8 @@ class VolumeJob {
     for (const pb::MapNode& node : map->nodes()) {
       if (node.role() != kArchiveRole || node.state() == pb::NODE_REMOVED) continue;
       if (options_.has_list()) {
-        ReportError(AddNodeName(node, co_await ListVolumes(node)));
+        const Status status = co_await ListVolumes(node);
+        if (!IsStoppedAfterDrain(node.id(), status)) ReportError(AddNodeName(node, status));
       } else if (options_.has_retired_volume() || HoldsData(*map, node.id())) {
         tasks.Spawn(RunOnNode(node));
       }
@@ -48,6 +50,10 @@ class VolumeJob {
     return {status.code(), fmt::format("{}: {}", node.name(), status.message())};
   }
 
+  bool IsStoppedAfterDrain(NodeId node, const Status& call_status) {
+    return IsRetryable(call_status.code()) && IsDrained(maps_.GetMap(), node);
+  }
+
   void ReportError(const Status& status) {
     if (!status.ok()) output_.AddError({}, status.code(), status.message());
   }
@@ -61,7 +67,7 @@ class VolumeJob {
       if (GetNow() >= deadline) {
         if (!options_.wait()) co_return response;
         co_await maps_.FetchLatestMap();
-        if (FindNode(maps_.GetMap(), node)->state() == pb::NODE_REMOVED) co_return response;
+        if (IsDrained(maps_.GetMap(), node)) co_return response;
       }
       co_await Sleep(kPollInterval);
     }
@@ -95,6 +101,7 @@ class VolumeJob {
     pb::ListVolumesRequest search;
     search.set_after(options_.retired_volume() - 1);
     const Result<pb::ListVolumesResponse> page = co_await CallArchiveNode(node.id(), methods::kListVolumes, search);
+    if (IsStoppedAfterDrain(node.id(), page.status())) co_return;
     if (!page.ok()) search_errors_.push_back(AddNodeName(node, page.status()));
     if (!page.ok() || page->volumes().empty() || page->volumes(0).id() != options_.retired_volume()) co_return;
     request.set_retired_volume(options_.retired_volume());
