@@ -18,7 +18,7 @@ void HandleTable::Acquire(Fid fid) {
 void HandleTable::Release(Fid fid) {
   Handle& handle = handles_.at(fid);
   if (--handle.reference_count > 0) return;
-  mappable_fids_.erase(fid);
+  writable_fids_.erase(fid);
   if (handle.sequence == 0) {
     handles_.erase(fid);
     return;

@@ -37,9 +37,9 @@ class HandleTable {
   bool HasLateWrites(Fid fid) const { return handles_.at(fid).has_late_writes; }
   void SetHasLateWrites(Fid fid, bool has_late_writes) { handles_.at(fid).has_late_writes = has_late_writes; }
 
-  // The acquired handle of `fid` may have dirty pages until it is released.
-  void RecordMappableFile(Fid fid) { mappable_fids_.insert(fid); }
-  bool HasMappableFile() const { return !mappable_fids_.empty(); }
+  // The acquired handle of `fid` may buffer writes until it is released.
+  void RecordWritableFile(Fid fid) { writable_fids_.insert(fid); }
+  bool HasWritableFile() const { return !writable_fids_.empty(); }
 
   // Kept for a reopen that needs no request; see FileWriter::MayExceedQuota. The handle of `fid` is acquired.
   uint64_t GetQuotaSizeLimit(Fid fid) const { return handles_.at(fid).quota_size_limit; }
@@ -85,7 +85,7 @@ class HandleTable {
   std::vector<pb::Handle> earlier_closes_;  // Of registrations that precede those of an open handle.
   absl::btree_set<Fid> closed_fids_;        // Handles without a reference.
   absl::btree_map<Fid, uint64_t> ended_reservations_;
-  absl::btree_set<Fid> mappable_fids_;
+  absl::btree_set<Fid> writable_fids_;
   absl::btree_set<uint64_t> create_sequences_;
   uint64_t last_sequence_ = 1;
   bool has_urgent_close_ = false;

@@ -168,18 +168,18 @@ void Session::RecordBufferedWrite() {
   if (IsPollTooLong()) state_changed_.NotifyAll();
 }
 
-void Session::RecordMappableFile(Fid fid) {
-  handles_.RecordMappableFile(fid);
+void Session::RecordWritableFile(Fid fid) {
+  handles_.RecordWritableFile(fid);
   if (IsPollTooLong()) state_changed_.NotifyAll();
 }
 
 Duration Session::GetPollDuration() const {
   if (GetNow() < short_polls_end_time_) return kMinPollDuration;
-  return handles_.HasMappableFile() ? kLongPollDuration : poll_duration_;
+  return handles_.HasWritableFile() ? kLongPollDuration : poll_duration_;
 }
 
 bool Session::IsPollTooLong() const {
-  const bool needs_short_polls = GetNow() < short_polls_end_time_ || handles_.HasMappableFile();
+  const bool needs_short_polls = GetNow() < short_polls_end_time_ || handles_.HasWritableFile();
   return needs_short_polls && poll_timeout_time_ > GetNow() + GetPollDuration() + kPollMargin;
 }
 

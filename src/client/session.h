@@ -77,8 +77,8 @@ class Session {
   void EndReservation(Fid fid, uint64_t reservation);
   // Keeps the polls short for some seconds. A new leader waits only briefly for the sessions that buffer writes.
   void RecordBufferedWrite();
-  // Keeps them short until the handle of `fid` is released, because a mapping buffers writes without any call.
-  void RecordMappableFile(Fid fid);
+  // Keeps them short until the handle of `fid` is released, because it may buffer writes at any time.
+  void RecordWritableFile(Fid fid);
   // For the next poll.
   void ReportBuffer(pb::BufferReport report) { buffer_reports_[report.fid()] = std::move(report); }
 

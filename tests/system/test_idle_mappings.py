@@ -9,6 +9,7 @@ import pytest
 
 from support.client_load import ClientLoad
 from support.files import KIB
+from support.waiting import start_call
 
 STORE_AND_SYNC_LATER = """
 import mmap, sys
@@ -22,10 +23,7 @@ mapping.flush()
 
 
 @pytest.mark.cluster_options(shards=1, meta_threads=1, mounts=4)
-@pytest.mark.parametrize(
-    "client_count",
-    [1, 1300],
-)
+@pytest.mark.parametrize("client_count", [1, 1300])
 def test_stores_survive_a_paused_leader(cluster, client_count):
     """Many sessions make the polls longer, so an idle mount notices a paused leader later."""
     load = ClientLoad(cluster, "churn", clients=client_count, threads=1, readers=1, files_per_round=1, live_files=1)
@@ -48,3 +46,27 @@ def test_stores_survive_a_paused_leader(cluster, client_count):
         mapper.communicate(b"\n")
     assert [path.read_bytes()[:4] for path in paths] == [b"aaaa"] * len(paths)
     assert [mapper.returncode for mapper in mappers] == [0] * len(paths)
+
+
+@pytest.mark.cluster_options(shards=1, meta_threads=1, mounts=4)
+def test_write_of_an_idle_writer_is_visible_beside_a_paused_leader(cluster):
+    load = ClientLoad(cluster, "churn", clients=1300, threads=1, readers=1, files_per_round=1, live_files=1)
+    load.wait_for_phase("connected")
+    other_mount, *mounts = cluster.mounts
+    descriptors = []
+    for index, mount in enumerate(mounts):
+        descriptors.append(os.open(mount / f"file-{index}", os.O_WRONLY | os.O_CREAT))
+        os.write(descriptors[-1], b"a")
+        os.fsync(descriptors[-1])
+        time.sleep(1.6)  # Staggers the polls of the mounts.
+    time.sleep(5.5)
+
+    def write_and_get_size(index):
+        os.write(descriptors[index], b"b")
+        size = (other_mount / f"file-{index}").stat().st_size
+        os.close(descriptors[index])
+        return size
+
+    with cluster.pause(cluster.find_leader()):
+        calls = [start_call(write_and_get_size, index) for index in range(len(mounts))]
+        assert [call.result() for call in calls] == [2] * len(mounts)
