@@ -102,7 +102,9 @@ Task<> CopyRepairer::RunRepairs() {
     co_await Sleep(kGatherDelay);
     std::vector<pb::ArchiveObject> missing_objects;
     std::vector<ObjectId> present_ids;
-    for (const ObjectId& id : co_await queue_.TakeDue(kMaxQueuedRepairs)) {
+    const std::vector<ObjectId> due_ids = co_await queue_.TakeDue(kMaxQueuedRepairs);
+    co_await CheckCataloguedCopies(due_ids);
+    for (const ObjectId& id : due_ids) {
       if (NeedsRebuild(id)) {
         missing_objects.push_back(DescribeObject(id));
       } else {
@@ -122,6 +124,16 @@ Task<> CopyRepairer::RunRepairs() {
       rebuilds.Spawn(RebuildVolume(source.first, source.second, std::move(copies)));
     }
   }
+}
+
+// A copy from before a drain of this node may have lost its volume since. This marks it as bad.
+Task<> CopyRepairer::CheckCataloguedCopies(const std::vector<ObjectId>& ids) {
+  std::vector<CatalogEntry> copies;
+  for (const ObjectId& id : ids) {
+    std::optional<pb::CopyRecord> record = store_.GetCatalog().FindCopy(id);
+    if (record && !record->is_bad()) copies.push_back({id, *std::move(record)});
+  }
+  co_await store_.CheckVolumeSizes(copies);
 }
 
 pb::ArchiveObject CopyRepairer::DescribeObject(const ObjectId& id) const {

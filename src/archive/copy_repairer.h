@@ -52,6 +52,7 @@ class CopyRepairer {
   bool NeedsRebuild(const ObjectId& id) const;
   bool IsTakenOverElsewhere(const ObjectId& id) const;
   Task<> RunRepairs();
+  Task<> CheckCataloguedCopies(const std::vector<ObjectId>& ids);
   pb::ArchiveObject DescribeObject(const ObjectId& id) const;
   Task<> RebuildVolume(NodeId peer, VolumeId volume, std::vector<CopyToRead> copies);
   Task<> SalvageCopies(CopySources::CopiesByVolume sources, std::vector<ObjectId> ids, bool is_failure_final);
