@@ -352,3 +352,27 @@ def test_restore_after_the_initial_voters_have_elected_leaders_under_the_initial
         run_operator_command(cluster, "node", "drain", server.name, "--wait")
     cluster.kill(*map(cluster.get_process, (server.name for server in drained_servers)))
     assert (cluster.mounts[0] / "file").read_bytes() == content
+
+
+def test_file_that_the_right_backup_has_as_deleted_keeps_what_was_archived_under_the_wrong_one(cluster):
+    path = cluster.mounts[0] / "file"
+    old_content = write_file(path, SIZE)
+    cluster.run_firn("hsm", "archive", "--wait", path)
+    create_backup(cluster)
+    path.unlink()
+    create_backup(cluster)
+    lose_and_restore_metadata(cluster, "--number", 1)
+    time.sleep(LEASE_DELAY)
+    for seed in ("second", "third"):
+        content = write_file(path, SIZE, seed=seed)
+        cluster.run_firn("hsm", "archive", "--wait", path)
+
+    report, _ = lose_and_restore_metadata(cluster)
+
+    assert {name: line["kind"] for name, line in report.items()} == {"/file": "adopted"}
+    time.sleep(LEASE_DELAY)
+    adopted_path = path.rename(path.with_name("adopted"))
+    adopted_path.unlink()
+    cluster.run_firn("undelete", path, adopted_path)
+    assert (path.read_bytes(), adopted_path.read_bytes()) == (old_content, content)
+    cluster.assert_fsck_passes()

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/generation.h"
 #include "meta/hsm/records.h"
 #include "meta/state/deletions.h"
 
@@ -49,9 +50,23 @@ void AttachObject(ShardState& state, pb::Inode& inode) {
   if (record.has_object()) *inode.mutable_hsm()->mutable_object() = record.object();
   RemovePurgeRecord(state, id);
   state.mutable_counters().set_archive_objects(state.header().counters().archive_objects() + 1);
-  record.Clear();
+  RecordObjectOwner(state, inode);
+}
+
+void RecordObjectOwner(ShardState& state, const pb::Inode& inode) {
+  pb::DetachedObject record;
   record.set_owner(inode.attributes().fid());
-  state.Put(MakeDetachedObjectKey(id), record.SerializeAsString());
+  state.Put(MakeDetachedObjectKey(inode.hsm().object().id()), record.SerializeAsString());
+}
+
+uint32_t GetLastDetachedGeneration(const ShardState& state, Fid fid) {
+  uint32_t generation = 0;
+  const std::string prefix = MakeKey(Table::kDetachedObject, fid);
+  state.Scan(prefix, GetPrefixEnd(prefix), [&](std::string_view key, std::string_view /*value*/) {
+    generation = GetGeneration(ObjectId{.fid = fid, .action_id = GetKeyInteger(key, 1)});
+    return true;
+  });
+  return generation;
 }
 
 std::optional<pb::Inode> FindObjectOwner(const ShardState& state, const pb::ObjectId& object) {
@@ -73,11 +88,14 @@ void MergeDetachedObjects(const ShardState& state, Fid after_fid, int max_count,
   std::vector<std::pair<Fid, pb::DetachedObject>> records;
   state.Scan(GetPrefixEnd(MakeKey(Table::kDetachedObject, after_fid)), end,
              [&](std::string_view key, std::string_view value) {
-               records.emplace_back(GetKeyInteger(key, 0), ParseStored<pb::DetachedObject>(value));
-               return std::ssize(records) < max_count;
+               // The next page starts at the next FID.
+               const Fid fid = GetKeyInteger(key, 0);
+               if (std::ssize(records) >= max_count && records.back().first != fid) return false;
+               records.emplace_back(fid, ParseStored<pb::DetachedObject>(value));
+               return true;
              });
   auto& objects = *page.mutable_objects();
-  if (std::ssize(records) == max_count) {
+  if (std::ssize(records) >= max_count) {
     page.set_last_fid(records.back().first);
     objects.erase(std::ranges::upper_bound(objects, page.last_fid(), {}, GetObjectFid), objects.end());
   }

@@ -25,6 +25,12 @@ std::optional<pb::ArchiveObject> FindDeletedObject(const ShardState& state, cons
 // Gives a deleted object to the new file `inode`, which has its id, and cancels the purge. The caller stores the inode.
 void AttachObject(ShardState& state, pb::Inode& inode);
 
+// For an `inode` whose object has another FID in its id.
+void RecordObjectOwner(ShardState& state, const pb::Inode& inode);
+
+// The highest generation among the detached objects with `fid` in their ids, or 0.
+uint32_t GetLastDetachedGeneration(const ShardState& state, Fid fid);
+
 // The inode that names `object`, under the FID of the id or after an undelete.
 std::optional<pb::Inode> FindObjectOwner(const ShardState& state, const pb::ObjectId& object);
 

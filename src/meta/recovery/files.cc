@@ -157,15 +157,26 @@ void RecordAdoption(ShardState& state, const pb::Inode& inode, Fid parent, const
   RecordFindingName(state, name);
 }
 
+bool IsDeletedInBackup(const ShardState& state, Fid fid) {
+  return !IsRollback(state) && fid <= MakeFid(state.shard(), state.header().recovery().backup_fid_sequence()) &&
+         !GetNamedFile(state, fid) && !GetFinding(state, fid);
+}
+
 void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& adoption) {
   const pb::CopyDescriptor& descriptor = adoption.copy_descriptor();
   pb::Inode inode;
   pb::Attributes& attributes = *inode.mutable_attributes();
-  attributes.set_fid(descriptor.id().fid());
+  // The deletion records refer to the FID of a deleted file.
+  const bool needs_new_fid = IsDeletedInBackup(state, descriptor.id().fid());
+  attributes.set_fid(needs_new_fid ? state.AllocateFid() : descriptor.id().fid());
   attributes.set_link_count(1);
   attributes.set_atime(descriptor.mtime());
   SetDescribedAttributes(state, descriptor, attributes);
   AttachObject(state, inode, adoption);
+  if (needs_new_fid) {
+    *inode.mutable_hsm()->mutable_object()->mutable_id() = descriptor.id();
+    hsm::RecordObjectOwner(state, inode);
+  }
   ReplaceContent(state, inode, GetStoredVersion(descriptor.data_version()));
   state.PutInode(inode);
   state.mutable_counters().set_files(state.header().counters().files() + 1);
@@ -242,6 +253,11 @@ void UpdateLocations(const pb::ArchiveObject& object,
 bool IsNewerObject(const ShardState& state, const pb::ObjectId& object) {
   const pb::RecoveryState& recovery = state.header().recovery();
   if (GetShard(object.fid()) != state.shard()) return false;
+  // The restore of an earlier backup, or a rollback, may have brought the file back since.
+  if (IsDeletedInBackup(state, object.fid())) {
+    return GetGeneration(ObjectId::FromProto(object)) > recovery.backup_generation() &&
+           hsm::GetLastDetachedGeneration(state, object.fid()) <= recovery.backup_generation();
+  }
   if (!state.GetInode(object.fid()))
     return !IsRollback(state) && object.fid() > MakeFid(state.shard(), recovery.backup_fid_sequence());
   const std::optional<pb::Inode> inode = GetNamedFile(state, object.fid());
@@ -256,7 +272,7 @@ bool IsNewerObject(const ShardState& state, const pb::ObjectId& object) {
 
 void AdoptObject(ShardState& state, const pb::RecoveryCommand::Adoption& adoption) {
   if (!IsNewerObject(state, adoption.object().id())) return;
-  std::optional<pb::Inode> inode = state.GetInode(adoption.object().id().fid());
+  std::optional<pb::Inode> inode = GetNamedFile(state, adoption.object().id().fid());
   inode ? UpdateKnownFile(state, *inode, adoption) : CreateAdoptedFile(state, adoption);
 }
 
