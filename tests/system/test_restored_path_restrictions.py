@@ -110,3 +110,22 @@ def test_path_is_read_only_to_a_limited_depth(cluster):
     restore_backup(cluster)
 
     assert [stat.S_IMODE(path.stat().st_mode) for path in paths] == [0o644, 0o600]
+
+
+def test_link_in_a_private_directory_does_not_restrict_a_public_file(cluster):
+    path, link = cluster.mounts[0] / "file", cluster.mounts[0] / "snapshot/file"
+    link.parent.mkdir(0o700)
+    path.write_text("template")
+    os.chown(path, OTHER_USER.uid, -1)
+    link.hardlink_to(path)
+    create_backup(cluster)
+    archive_secret(cluster, link)
+    destroy_metadata(cluster)
+
+    restore_backup(cluster)
+
+    assert (path.read_text(), path.stat().st_uid, stat.S_IMODE(path.stat().st_mode)) == (
+        "secret",
+        OTHER_USER.uid,
+        0o644,
+    )
