@@ -12,6 +12,7 @@ anything else changes the file. An `open` that gets such an answer drops the cac
 mount that buffers writes polls every 0.4 s, so a lost poll is repeated after 0.8 s.
 
 **Still open.** A link that is so slow that a smaller upload, or other traffic, delays polls for 1 s makes its mount count as faulty.
+The wait of 8 s breaks the guarantee of 1.1 s; `test_paused_uploaders.py` is an expected failure.
 
 **Cost.** A mount that is paused or killed during a large upload delays a `stat` of its buffered files for up to 8.1 s instead of 1.1 s. For 5 s after a buffered
 write, a session sends 2.5 polls a second instead of 1. A size from a report is lost with its mount, as on a local disk after a crash.
