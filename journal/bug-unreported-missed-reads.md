@@ -12,6 +12,9 @@
 | A failover after it | The read waits for a log entry that marks the writer's session. The next leader takes each of its buffers as missed |
 | The session expires | The leader keeps its exclusive handles under the client's id, and goes on recording |
 
+A second independent test showed that `stat` escaped the first version: a path's lookup or a listing got a lease on the attributes without being recorded. They get
+none now while the file may have such a writer.
+
 Failing each buffer of a mount that was out of contact would need no record. It was rejected on paper, because a restart of the servers would then fail healthy writers.
 
 **Cost.** One log entry for the first missed read of a session. Each of the two tables has up to 262,144 files. A full first one counts every file as read, and the

@@ -15,17 +15,27 @@ CONTENT = b"content"
 pytestmark = [pytest.mark.cluster_options(shards=1), pytest.mark.timeout(120)]
 
 
+def is_content_outdated(path):
+    return path.read_bytes() != CONTENT
+
+
+def is_size_outdated(path):
+    return path.stat().st_size != len(CONTENT)
+
+
 @pytest.mark.parametrize(
-    "event",
+    ("event", "is_outdated"),
     [
-        "none",
-        "failover_before_read",
-        "failover_after_read",
-        "session_expiry_before_read",
-        "session_expiry_after_read",
+        ("none", is_content_outdated),
+        ("failover_before_read", is_content_outdated),
+        ("failover_before_read", is_size_outdated),
+        ("failover_after_read", is_content_outdated),
+        ("session_expiry_before_read", is_content_outdated),
+        ("session_expiry_before_read", is_size_outdated),
+        ("session_expiry_after_read", is_content_outdated),
     ],
 )
-def test_paused_writer_learns_of_a_missed_read(cluster, event):
+def test_paused_writer_learns_of_a_missed_read(cluster, event, is_outdated):
     writer_path, reader_path = (mount / "file" for mount in cluster.mounts)
     # A subprocess would flush the inherited descriptor, and wait for the paused mount.
     mount, leader = cluster.get_process("mount-0"), cluster.find_leader()
@@ -41,7 +51,7 @@ def test_paused_writer_learns_of_a_missed_read(cluster, event):
         file.write(CONTENT)
         with cluster.pause(mount):
             cause_event("before")
-            is_missed = call_within(20, reader_path.read_bytes) != CONTENT
+            is_missed = call_within(20, is_outdated, reader_path)
             cause_event("after")
         error = get_errno(os.fsync, file.fileno())
     if not is_missed:

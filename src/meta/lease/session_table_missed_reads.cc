@@ -31,6 +31,11 @@ bool SessionTable::RecordRead(uint64_t session_id, Fid fid, uint64_t data_versio
   return !writer->record.times().has_missed_reads();
 }
 
+bool SessionTable::MayHaveDetachedWriter(Fid fid) const {
+  const auto file = expired_writers_.lower_bound({fid, 0});
+  return !AreHandlesKnown() || (file != expired_writers_.end() && file->first.first == fid);
+}
+
 MissedReads SessionTable::GetMissedReads(uint64_t session_id, Fid fid) const {
   MissedReads reads = handles_.GetMissedReads(session_id, fid);
   if (!HasSession(session_id)) return reads;
