@@ -243,6 +243,20 @@ TEST_F(CoherentWriteTest, WriterLearnsOfAReadAfterItsSessionHasExpired) {
   EXPECT_EQ(ReadFile(second_, fid_), "a.......");
 }
 
+TEST_F(CoherentWriteTest, BufferReportDoesNotUndoACommittedMtime) {
+  EXPECT_OK(Write(first_, handle_, 0, "a"));
+  pb::SetAttributes change;
+  change.set_fid(fid_);
+  change.set_mtime(9);
+  DropRepliesToWriter();
+  const auto result = world_.Start(*first_.process, first_->SetAttributes(root_, change));
+  world_.RunFor(100ms);
+  filter_ = nullptr;
+  EXPECT_EQ(Run(second_, second_->GetAttributes(root_, fid_))->attributes.mtime(), 9);
+  world_.RunFor(5s);
+  EXPECT_OK(result->value());
+}
+
 TEST_F(CoherentWriteTest, ExpiryWithoutAReadGivesNoError) {
   EXPECT_OK(Write(first_, handle_, 0, "a"));
   IsolateWriter();
