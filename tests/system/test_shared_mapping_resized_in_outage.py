@@ -8,7 +8,6 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB
-from support.marks import expect_failure
 from support.waiting import start_call
 
 FILE_SIZE = 4 * MIB
@@ -16,12 +15,9 @@ OFFSETS = range(0, FILE_SIZE, 64 * KIB)
 OUTAGE_SECONDS = 24  # A writeback times out after 20 s.
 
 pytestmark = pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)
-discards_pages = expect_failure("ftruncate in an outage discards dirty pages with over 64 changed ranges", strict=False)
 
 
-@pytest.mark.parametrize(
-    "record", [pytest.param(b"a" * 1000, id="dense"), pytest.param(b"a\0" * 500, id="scattered", marks=discards_pages)]
-)
+@pytest.mark.parametrize("record", [pytest.param(b"a" * 1000, id="dense"), pytest.param(b"a\0" * 500, id="scattered")])
 def test_dirty_pages_survive_a_resize_during_an_outage(cluster, record):
     paths = [mount / "file" for mount in cluster.mounts]
     data_node = cluster.get_process("data-0")  # A subprocess's close would write back the dirty pages.

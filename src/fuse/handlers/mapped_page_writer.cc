@@ -293,23 +293,34 @@ Task<Status> MappedPageWriter::CommitPages(Fid fid, File& state, FileHandle file
 Task<Status> MappedPageWriter::WriteChanges(Fid fid, File& state, FileHandle file, uint64_t offset,
                                             std::string_view data, std::span<const Range> changes,
                                             WriteOptions options) {
+  // After a timeout the ranges are still buffered, because the kernel does not repeat a writeback.
+  Status timeout;
   if (changes.size() > kMaxSeparateRangeCount && !options.has_unchanged_bytes) {
-    // Concurrent merges would invalidate each other's version.
-    for (const TimePoint deadline = GetNow() + kFileIoTimeout; state.is_merging;) {
-      if (!co_await state.merged.Wait(deadline))
-        co_return Status(pb::TIMED_OUT, "earlier writebacks are not committed");
+    Status status = co_await RunMerges(fid, state, file, offset, data, changes);
+    if (IsTransient(status.code())) {
+      timeout = std::move(status);
+    } else if (status.code() != pb::STALE) {
+      co_return status;
     }
-    state.is_merging = true;
-    Status status = pb::STALE;
-    for (int attempt = 0; attempt < kMaxMergeAttemptCount && status.code() == pb::STALE; ++attempt)
-      status = co_await MergeChanges(fid, file, offset, data, changes);
-    state.is_merging = false;
-    state.merged.NotifyAll();
-    if (status.code() != pb::STALE) co_return status;
   }
   for (const auto [begin, end] : changes)
     FIRN_CO_RETURN_IF_ERROR(co_await client_.Write(file, offset + begin, data.substr(begin, end - begin), options));
-  co_return Status();
+  co_return timeout;
+}
+
+Task<Status> MappedPageWriter::RunMerges(Fid fid, File& state, FileHandle file, uint64_t offset, std::string_view data,
+                                         std::span<const Range> changes) {
+  // Concurrent merges would invalidate each other's version.
+  for (const TimePoint deadline = GetNow() + kFileIoTimeout; state.is_merging;) {
+    if (!co_await state.merged.Wait(deadline)) co_return Status(pb::TIMED_OUT, "earlier writebacks are not committed");
+  }
+  state.is_merging = true;
+  Status status = pb::STALE;
+  for (int attempt = 0; attempt < kMaxMergeAttemptCount && status.code() == pb::STALE; ++attempt)
+    status = co_await MergeChanges(fid, file, offset, data, changes);
+  state.is_merging = false;
+  state.merged.NotifyAll();
+  co_return status;
 }
 
 Task<Status> MappedPageWriter::MergeChanges(Fid fid, FileHandle file, uint64_t offset, std::string_view data,

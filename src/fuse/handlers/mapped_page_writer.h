@@ -106,6 +106,9 @@ class MappedPageWriter {
   Task<Status> CommitPages(Fid fid, File& state, FileHandle file, uint64_t offset, std::string data);
   Task<Status> WriteChanges(Fid fid, File& state, FileHandle file, uint64_t offset, std::string_view data,
                             std::span<const Range> changes, WriteOptions options);
+  // Repeats MergeChanges after STALE, for one writeback of the file at a time.
+  Task<Status> RunMerges(Fid fid, File& state, FileHandle file, uint64_t offset, std::string_view data,
+                         std::span<const Range> changes);
   // Commits `changes` as one range, with the file's bytes between them. Fails with STALE if those cannot be read, or
   // may have changed since the read.
   Task<Status> MergeChanges(Fid fid, FileHandle file, uint64_t offset, std::string_view data,
