@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -25,10 +26,13 @@ pytestmark = [requires_root, pytest.mark.xdist_group("caller_inspection")]
 
 THREAD_COUNT = 30
 # The shortest delay after which the mount inspects a caller: that of a thread that may not have processed a reply.
-SLOW_TURN_SECONDS = 0.05
+SLOW_CALL_SECONDS = 0.05
 # A mount that has answered revocations late gets no leases for 3.2 s, and a granted lease lasts 3 s.
 RECOVERY_SECONDS = 5
 GROUP_SHARING_SECONDS = 30
+MIN_CHECKED_CALL_COUNT = 10 * THREAD_COUNT
+MAX_ROUND_COUNT = 4
+SHARD_SHIFT = 48
 
 
 @contextlib.contextmanager
@@ -45,30 +49,37 @@ def trace_opens(pid, output_path):
 
 def make_ordinary_calls(directory, idle_seconds):
     """The threads take turns, and each makes calls during more than two lifetimes of its cached groups. Returns the
-    start time and the end time of each turn that took over SLOW_TURN_SECONDS."""
+    start time and the end time of each call."""
     lock = threading.Lock()
-    turns = []
+    intervals = []
 
     def make_calls(name):
         created, renamed = directory / "left" / name, directory / "right" / name
+        calls = [partial(created.touch, exist_ok=False), created.stat, partial(created.rename, renamed)]
         for _ in range(5):
             with lock:
-                start_time = time.time()
-                created.touch(exist_ok=False)
-                created.stat()
-                created.rename(renamed)
-                renamed.stat()
-                renamed.unlink()
-                turns.append((start_time, time.time()))
+                for call in (*calls, renamed.stat, renamed.unlink):
+                    start_time = time.time()
+                    call()
+                    intervals.append((start_time, time.time()))
             time.sleep(idle_seconds)
 
     map_in_parallel(make_calls, map(str, range(THREAD_COUNT)), THREAD_COUNT)
-    return [(start_time, end_time) for start_time, end_time in turns if end_time - start_time > SLOW_TURN_SECONDS]
+    return intervals
 
 
-def is_near_slow_turn(trace_line, slow_turns):
-    open_time = float(trace_line.split()[1])
-    return any(start_time <= open_time <= end_time + RECOVERY_SECONDS for start_time, end_time in slow_turns)
+def create_directory_on_parent_shard(path):
+    """Some go to another shard. After a rename between shards, permission checks are inspected by design."""
+    for index in range(100):
+        candidate = path.with_name(f"{path.name}-{index}")
+        candidate.mkdir()
+        if candidate.stat().st_ino >> SHARD_SHIFT == path.parent.stat().st_ino >> SHARD_SHIFT:
+            break
+    candidate.rename(path)
+
+
+def is_near_slow_call(timestamp, slow_intervals):
+    return any(start_time <= timestamp <= end_time + RECOVERY_SECONDS for start_time, end_time in slow_intervals)
 
 
 @pytest.mark.parametrize("idle_seconds", [0.6, 1.5])
@@ -76,19 +87,29 @@ def test_ordinary_calls_of_a_group_member_read_only_the_groups(shared_cluster, d
     """The kernel caches no name in a directory of mode 0750, so each call looks up its whole path."""
     job = directory / "project/user/job"
     for path in (job.parent.parent, job.parent, job, job / "left", job / "right"):
-        path.mkdir()
+        create_directory_on_parent_shard(path) if path.parent == job else path.mkdir()
         os.chown(path, OWNER.uid, OWNER.gid)
         path.chmod(0o770 if path.parent == job else 0o750)
-    with trace_opens(shared_cluster.list_processes("mount")[0].pid, tmp_path / "trace"):
-        start_time = time.monotonic()
-        slow_turns = GROUP_MEMBER.call(make_ordinary_calls, job, idle_seconds)
-        duration = time.monotonic() - start_time
-    opens = [line for line in (tmp_path / "trace").read_text().splitlines() if "/task/" in line]
-    group_read_count = sum("/status" in line for line in opens)
-    assert THREAD_COUNT <= group_read_count <= THREAD_COUNT * (1 + duration // GROUP_SHARING_SECONDS) + duration + 1
-    # The bounds on a slow call, and the permission checks of a mount without leases, need the caller's system call.
-    inspections = [line for line in opens if "/status" not in line and not is_near_slow_turn(line, slow_turns)]
-    assert len(inspections) <= THREAD_COUNT, inspections[:20]
+    slow_intervals = []
+    for _ in range(MAX_ROUND_COUNT):
+        with trace_opens(shared_cluster.list_processes("mount")[0].pid, tmp_path / "trace"):
+            start_time = time.monotonic()
+            intervals = GROUP_MEMBER.call(make_ordinary_calls, job, idle_seconds)
+            duration = time.monotonic() - start_time
+        slow_intervals += [(start, end) for start, end in intervals if end - start > SLOW_CALL_SECONDS]
+        opens = [line for line in (tmp_path / "trace").read_text().splitlines() if "/task/" in line]
+        group_read_count = sum("/status" in line for line in opens)
+        assert THREAD_COUNT <= group_read_count <= THREAD_COUNT * (1 + duration // GROUP_SHARING_SECONDS) + duration + 1
+        # The bounds on a slow call, and the permission checks of a mount without leases, need the caller's system call.
+        inspections = [
+            line
+            for line in opens
+            if "/status" not in line and not is_near_slow_call(float(line.split()[1]), slow_intervals)
+        ]
+        assert len(inspections) <= THREAD_COUNT, inspections[:20]
+        if sum(not is_near_slow_call(start, slow_intervals) for start, _ in intervals) >= MIN_CHECKED_CALL_COUNT:
+            return
+    pytest.skip(f"no round had {MIN_CHECKED_CALL_COUNT} calls without a slow one before them")
 
 
 def list_errors_around_loss_of_group(path):
