@@ -6,6 +6,7 @@ namespace firn::load {
 namespace {
 
 constexpr size_t kConcurrency = 256;
+constexpr size_t kReopenConcurrency = 16;
 
 }  // namespace
 
@@ -25,6 +26,11 @@ Task<> LeaseChurn::RunRound() {
                            [this](size_t) { return CycleFile(); });
 }
 
+Task<> LeaseChurn::ReopenLiveFiles() {
+  co_await RunConcurrently(live_files_.size(), kReopenConcurrency,
+                           [this](size_t index) { return OpenByReaders(live_files_[index]); });
+}
+
 Task<> LeaseChurn::UnlinkLiveFiles() {
   co_await RunConcurrently(live_files_.size(), kConcurrency, [this](size_t) { return UnlinkOldestFile(); });
 }
@@ -34,14 +40,20 @@ Task<> LeaseChurn::CycleFile() {
   File file{directories_[group_.random()() % directories_.size()], group_.MakeUniqueName()};
   const Result<Fid> fid = co_await group_.CreateEmptyFile(group_.PickClient(), file.parent, file.name);
   if (!report.CheckStatus(fid.status(), "create", file.name)) co_return;
-  for (uint64_t index = 0; index < options_.reader_count; ++index) {
-    Client& reader = group_.PickClient();
-    const Result<OpenedFile> opened = co_await reader.Open(group_.caller, *fid, kReadAccess);
-    if (!report.CheckStatus(opened.status(), "open", file.name)) continue;
-    report.CheckStatus(co_await reader.Close(opened->handle), "close", file.name);
-  }
+  file.fid = *fid;
+  while (file.readers.size() < options_.reader_count) file.readers.push_back(&group_.PickClient());
+  co_await OpenByReaders(file);
   live_files_.push_back(std::move(file));
   if (live_files_.size() > group_.GetShare(options_.live_file_count)) co_await UnlinkOldestFile();
+}
+
+Task<> LeaseChurn::OpenByReaders(const File& file) {
+  Report& report = group_.report();
+  for (Client* reader : file.readers) {
+    const Result<OpenedFile> opened = co_await reader->Open(group_.caller, file.fid, kReadAccess);
+    if (!report.CheckStatus(opened.status(), "open", file.name)) continue;
+    report.CheckStatus(co_await reader->Close(opened->handle), "close", file.name);
+  }
 }
 
 Task<> LeaseChurn::UnlinkOldestFile() {

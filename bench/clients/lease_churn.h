@@ -24,15 +24,20 @@ class LeaseChurn {
 
   Task<> Prepare();
   Task<> RunRound();
+  // Repeats the opens of the live files. A client that counted as slow has got no lease from the first.
+  Task<> ReopenLiveFiles();
   Task<> UnlinkLiveFiles();
 
  private:
   struct File {
     Fid parent = 0;
     std::string name;
+    Fid fid = 0;
+    std::vector<Client*> readers;
   };
 
   Task<> CycleFile();
+  Task<> OpenByReaders(const File& file);
   Task<> UnlinkOldestFile();
 
   const ChurnOptions& options_;

@@ -77,14 +77,18 @@ void RunMix(const Options& options, LoadProcess& process) {
   process.RunPhase([&](size_t index) { return loads[index].Run(); });
 }
 
-// After each phase it prints a line, and waits for a line or the end of standard input.
+// After each phase it prints a line, and waits for a line or the end of standard input. The line "reopen" inserts the
+// phase "reopened".
 void RunChurn(const Options& options, LoadProcess& process) {
   std::deque<LeaseChurn> loads;
   for (const auto& group : process.groups()) loads.emplace_back(options.churn, *group);
   const auto run_phase = [&](std::string_view name, Task<> (LeaseChurn::*phase)()) {
     process.RunPhase([&](size_t index) { return (loads[index].*phase)(); });
     std::cout << name << '\n' << std::flush;
-    std::cin.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+    for (std::string line; std::getline(std::cin, line) && line == "reopen";) {
+      process.RunPhase([&](size_t index) { return loads[index].ReopenLiveFiles(); });
+      std::cout << "reopened\n" << std::flush;
+    }
   };
   run_phase("connected", &LeaseChurn::Prepare);
   for (uint64_t round = 0; round < options.churn.round_count; ++round) run_phase("round", &LeaseChurn::RunRound);

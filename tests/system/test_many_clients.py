@@ -59,7 +59,11 @@ def test_unlinked_files_leave_no_leases_and_no_memory(stopped_cluster, is_full_s
         wait_until(lambda: lease_counts.append(count_leases()) or phase.done(), "a round", 800, interval=0.5)  # noqa: B023
         phase.result()
         memory_sizes.append([measure_memory() for measure_memory in memory_gauges])
-    cached_count = count_leases()
+    # A client that has answered late gets no leases for some seconds, which would leave the unlinks less to revoke.
+    deadline = time.monotonic() + 60
+    while (cached_count := count_leases()) < lease_counts[0] + 1.9 * live_count and time.monotonic() < deadline:
+        time.sleep(4)
+        load.run_phase("reopened", command="reopen")
     load.run_phase("unlinked")
     final_count = count_leases()
     print(f"leases: {lease_counts[0]} at first, at most {max(lease_counts)}, {cached_count}, then {final_count}")

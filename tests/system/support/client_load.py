@@ -18,8 +18,8 @@ class ClientLoad:
     def wait_for_phase(self, name):
         assert self._process.stdout.readline() == f"{name}\n"
 
-    def run_phase(self, name):
-        print(file=self._process.stdin, flush=True)
+    def run_phase(self, name, command=""):
+        print(command, file=self._process.stdin, flush=True)
         self.wait_for_phase(name)
 
     def wait_for_report(self, expected_exit_status=0):
