@@ -209,3 +209,16 @@ def test_page_fault_waits_beside_a_write(cluster):
         wait_for_faults(reader)
         call_within(CALL_TIMEOUT, write_byte, cluster.mounts[0] / "file")
     assert_reader_gets_content(reader, b"x" + content[1:])
+
+
+@expect_failure("after another mount's truncation, a hidden lseek gives ESTALE or ends a waiting fault", strict=False)
+def test_page_fault_waits_beside_a_seek_after_a_truncation(cluster):
+    content = cluster.create_released_file("file", FILE_SIZE)
+    with cluster.pause(*cluster.list_processes("mover")):
+        reader = spawn_program(cluster, READ_MAPPING.replace("len(mapping)", "100"), os.O_RDONLY)
+        wait_for_faults(reader)
+        os.truncate(cluster.mounts[1] / "file", FILE_SIZE // 2 + 100)
+        with (cluster.mounts[0] / "file").open("rb", buffering=0) as file:
+            assert call_within(CALL_TIMEOUT, file.seek, 0, os.SEEK_END) == FILE_SIZE // 2 + 100
+        time.sleep(5)
+    assert_reader_gets_content(reader, content[:100])
