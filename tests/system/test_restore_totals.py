@@ -5,6 +5,7 @@ import pytest
 from support.files import KIB, make_content
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import requires_root
+from support.waiting import wait_until
 from test_backup import create_backup, destroy_metadata, restore_backup
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1, mounts=1)]
@@ -22,3 +23,19 @@ def test_imported_file_is_either_adopted_or_not_imported(cluster, is_rearchived)
     _, totals = restore_backup(cluster)
 
     assert (totals["adopted"], totals["not_imported"]) == ((1, 0) if is_rearchived else (0, 1))
+
+
+def test_empty_import_without_a_copy_is_not_lost(cluster):
+    rows = write_volumes(cluster, {"file": b""}, node_indexes=[0])
+    cluster.restart_all(purge_delay="1s")
+    run_import(cluster, format_manifest(rows))
+    create_backup(cluster)
+    (cluster.mounts[0] / "file").unlink()
+    wait_until(lambda: cluster.get_status()["hsm"]["pending_purges"] == 0, "the purge", 60)
+    destroy_metadata(cluster)
+
+    _, totals = restore_backup(cluster)
+
+    assert totals["lost"] == 0
+    assert (cluster.mounts[0] / "file").read_bytes() == b""
+    cluster.assert_fsck_passes()

@@ -281,6 +281,9 @@ void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck&
   if (!inode) return;
   const pb::Action action = EndActions(state, *inode);
   if (check.error() == pb::NOT_FOUND) {
+    // An empty import is released, but needs no copy.
+    if (inode->attributes().size() == 0 && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_REVISED)
+      inode->mutable_attributes()->set_is_released(false);
     const bool is_released = inode->attributes().is_released();
     // After a rollback the file keeps its names, and a released file must name an object.
     if (!is_released || !IsRollback(state)) hsm::RetireObject(state, *inode);
