@@ -12,3 +12,6 @@ would then fail with `EBUSY`. The check and the unmount are two system calls, so
 **Cost.** None. A covered mount stays in the mount table as a dead one, as before.
 
 **Test.** `test_mount_exit.py`
+
+A second test found that a plain `umount` now leaked libfuse's copy of the path, which LeakSanitizer reports. So libfuse is also called once the connection has
+ended. A mount that ends while detached or covered still leaks that string at its exit.
