@@ -51,6 +51,7 @@ Task<Status> ChunkStore::Recover() {
     index_->ReopenSegment(segment);
     const Status status = co_await ReplaySegment(segment);
     if (status.code() == pb::NOT_SUPPORTED) co_return status;
+    if (!status.ok()) unreplayed_segments_.insert(segment);
     // After an error it stays open, and so is not reclaimed: it may have acknowledged chunks that the index lacks.
     status.ok() ? index_->SealSegment(segment) : DeferSegment(segment, "replay", status);
   }
@@ -108,6 +109,11 @@ Task<Status> ChunkStore::Write(std::vector<ChunkWrite> writes) {
 Task<Result<std::string>> ChunkStore::Read(ChunkId id, uint64_t offset, uint64_t length) {
   while (true) {
     const std::optional<pb::ChunkRecord> record = index_->FindChunk(id);
+    // After NOT_FOUND from all nodes, a repair or a drain gives the chunk up.
+    if (!record && !unreplayed_segments_.empty()) {
+      co_return Status(pb::IO_ERROR, fmt::format("chunk {} may be in {}, which cannot be replayed", FormatChunkId(id),
+                                                 files_.GetPath(*unreplayed_segments_.begin())));
+    }
     if (!record) co_return Status(pb::NOT_FOUND, fmt::format("chunk {} is not on this node", FormatChunkId(id)));
     if (offset >= record->length() || length > record->length() - offset) {
       co_return Status(pb::INVALID_ARGUMENT, fmt::format("offset {} and length {} exceed the {} bytes of chunk {}",
@@ -172,6 +178,7 @@ Task<> ChunkStore::RetryDeferredSegments() {
     for (SegmentId segment : std::exchange(deferred_segments_, {})) {
       if (!index_->IsSegmentOpen(segment)) continue;
       const Status status = co_await ReplaySegment(segment);
+      if (status.ok()) unreplayed_segments_.erase(segment);
       status.ok() ? index_->SealSegment(segment) : DeferSegment(segment, "replay", status);
     }
     ScheduleMaintenance();

@@ -84,6 +84,7 @@ class ChunkStore {
   Function<void(const ChunkId&)> bad_chunk_handler_;
   Function<void(const ChunkId&)> replayed_chunk_handler_;
   std::set<SegmentId> deferred_segments_;
+  std::set<SegmentId> unreplayed_segments_;  // They may have chunks that the index lacks.
   Notifier segment_deferred_;
   uint64_t bad_chunk_count_ = 0;
   uint64_t removed_chunk_count_ = 0;
