@@ -62,8 +62,11 @@ def test_write_of_an_idle_writer_is_visible_beside_a_paused_leader(cluster):
     time.sleep(5.5)
 
     def write_and_get_size(index):
+        path = other_mount / f"file-{index}"
+        assert path.read_bytes() == b"a"  # Waits for the new leader.
         os.write(descriptors[index], b"b")
-        size = (other_mount / f"file-{index}").stat().st_size
+        size = path.stat().st_size
+        assert path.read_bytes() == b"ab"
         os.close(descriptors[index])
         return size
 

@@ -13,6 +13,17 @@ std::string SerializeVisibleFields(pb::Attributes attributes) {
   return attributes.SerializeAsString();
 }
 
+bool DiffersByBufferedWrites(const pb::Attributes& result, const std::string& serialized_version) {
+  pb::Attributes version;
+  version.ParseFromString(serialized_version);
+  version.set_size(std::max(version.size(), result.size()));
+  version.clear_hole_bytes();
+  version.set_mtime(result.mtime());
+  version.set_ctime(std::max(version.ctime(), result.mtime()));
+  version.set_is_dirty(version.is_archived());
+  return SerializeVisibleFields(version) == SerializeVisibleFields(result);
+}
+
 }  // namespace
 
 void AttributeModel::AddVersion(const pb::Attributes& attributes, const Operation* cause) {
@@ -36,15 +47,15 @@ void AttributeModel::CheckHistory(const History& history) const {
     for (const auto& [witness, index] : witnesses[call.fid]) {
       if (witness->end < call.start) oldest_index = std::max(oldest_index, index);
     }
-    const auto match =
-        std::ranges::find(versions.begin() + oldest_index, versions.end(), attributes, &Version::attributes);
+    auto match = std::ranges::find(versions.begin() + oldest_index, versions.end(), attributes, &Version::attributes);
+    if (match == versions.end() && !FindForeignUncommittedWrites(call, history).empty()) {
+      match = std::find_if(versions.begin() + oldest_index, versions.end(), [&](const Version& version) {
+        return DiffersByBufferedWrites(*call.attributes, version.attributes);
+      });
+    }
     if (match == versions.end()) {
       pb::Attributes expected;
       expected.ParseFromString(versions[oldest_index].attributes);
-      if (call.attributes->data_version() >= expected.data_version() && call.attributes->ctime() >= expected.ctime() &&
-          !FindForeignUncommittedWrites(call, history).empty()) {
-        continue;
-      }
       ReportViolation("stale attributes: {} returned {}, expected at least {}", call.ToString(),
                       call.attributes->ShortDebugString(), expected.ShortDebugString());
     }
