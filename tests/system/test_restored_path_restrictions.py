@@ -7,7 +7,7 @@ import stat
 import pytest
 
 from support.files import MIB, write_file
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.users import OTHER_USER
 from support.waiting import wait_until
 from test_backup import create_backup, destroy_metadata, restore_backup
@@ -112,6 +112,7 @@ def test_path_is_read_only_to_a_limited_depth(cluster):
     assert [stat.S_IMODE(path.stat().st_mode) for path in paths] == [0o644, 0o600]
 
 
+@expect_failure("a public file that was archived through a private link is restored as a private one")
 def test_link_in_a_private_directory_does_not_restrict_a_public_file(cluster):
     path, link = cluster.mounts[0] / "file", cluster.mounts[0] / "snapshot/file"
     link.parent.mkdir(0o700)
@@ -129,3 +130,23 @@ def test_link_in_a_private_directory_does_not_restrict_a_public_file(cluster):
         OTHER_USER.uid,
         0o644,
     )
+
+
+def test_removed_public_link_does_not_expose_newer_content(cluster):
+    """An inode with over 32 names can still list the directory of a removed one."""
+    path, directory = cluster.mounts[0] / "file", cluster.mounts[0] / "private"
+    directory.mkdir(0o700)
+    path.write_text("template")
+    path.chmod(0o644)
+    create_backup(cluster)
+    for index in range(40):
+        (directory / str(index)).hardlink_to(path)
+    path.unlink()
+    archive_secret(cluster, directory / "0")
+    destroy_metadata(cluster)
+
+    restore_backup(cluster)
+
+    assert path.read_text() == "secret"
+    with pytest.raises(PermissionError):
+        OTHER_USER.call(path.read_text)

@@ -17,7 +17,6 @@ namespace {
 // These limit a search's share of the leader's time.
 constexpr int kEntriesPerPage = 2048;
 constexpr Duration kPagePause = 1ms;
-constexpr int kMaxComparedParentCount = 4;
 constexpr Duration kPathTimeout = 3s;  // Below the timeout of an archive node's call.
 
 void AddDescriptor(const pb::ObjectId& id, const pb::Inode& inode, Fid parent, const std::string& name,
@@ -62,7 +61,6 @@ Task<Result<pb::DescribeObjectsResponse>> DescribeObjects(LeaderContext& context
 
 Task<> DescribeClaims(LeaderContext& context, pb::ClaimResponse& response, TimePoint deadline) {
   NameSearch names;
-  std::map<Fid, std::vector<Fid>> other_parents;  // By file.
   std::set<Fid> parents;
   for (pb::Claim& claim : *response.mutable_claims()) {
     pb::Claim::Archive& archive = *claim.mutable_archive();
@@ -74,11 +72,6 @@ Task<> DescribeClaims(LeaderContext& context, pb::ClaimResponse& response, TimeP
       archive.clear_name();
     }
     parents.insert(archive.parent());
-    for (int index = 0; inode && index < std::min(inode->parents_size(), kMaxComparedParentCount); ++index) {
-      if (inode->parents(index) == archive.parent()) continue;
-      parents.insert(inode->parents(index));
-      other_parents[claim.attempt().fid()].push_back(inode->parents(index));
-    }
     if (archive.name().empty()) names.AddFile(archive.parent(), claim.attempt().fid());
   }
   PathRestrictionReader paths(context.GetRouter(), deadline);
@@ -93,13 +86,6 @@ Task<> DescribeClaims(LeaderContext& context, pb::ClaimResponse& response, TimeP
     if (archive.name().empty()) archive.set_name(names.GetName(claim.attempt().fid()));
     *archive.mutable_path_restrictions() = paths.FindRequiredRestrictions(
         archive.parent(), archive.name(), archive.attributes().uid(), archive.attributes().gid());
-    // The content is only as private as its most open link.
-    for (const Fid parent : other_parents[claim.attempt().fid()]) {
-      pb::PathRestrictions restrictions =
-          paths.FindRequiredRestrictions(parent, "", archive.attributes().uid(), archive.attributes().gid());
-      if (GetAllowedUsers(restrictions, {}) < GetAllowedUsers(archive.path_restrictions(), {}))
-        *archive.mutable_path_restrictions() = std::move(restrictions);
-    }
   }
 }
 

@@ -23,7 +23,7 @@ pb::PathRestrictions MakeUnsatisfiableRestrictions();
 // The required restrictions of a path that could not be read. No path has these, and they exclude the owner.
 pb::PathRestrictions MakeUnknownRestrictions();
 
-// Who may have access to a file, from the most users to the fewest.
+// Who may have access to a file.
 enum class AllowedUsers { kAll, kOwner, kSuperuser };
 AllowedUsers GetAllowedUsers(const pb::PathRestrictions& required, const pb::PathRestrictions& present);
 
