@@ -9,18 +9,22 @@ All are from reading, unless the row says otherwise.
 
 | Effect | Where |
 | --- | --- |
-| Simulator seeds 106480 and 108095 (a read gives `ESTALE`) and 106763 (a wrong size) failed around ea7239d. Whether the model or the system is wrong is not known | |
-| A mount that is pid 1 of a namespace accepts the host's `/proc` as its own | `caller_visibility.cc` |
+| Seeds 3249 and 300947 failed on 2090dd3 or just after it, with an outdated time beside another mount's buffer. In the first, `utimensat` lowers the ctime, which the model does not expect. Seed 106763 (a wrong size, around ea7239d) passes now, but was not analysed | `attribute_model.cc` |
+| A missed read is not reported after both an expiry and a failover. A split write can mix with another if a failover loses its first reply, if its mount is paused across one, or for a hidden caller after 5 s | |
+| A hidden caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun. SQLite's WAL index can be torn if two mounts open a database at once and one dies | |
+| On a link so slow that an upload of up to 8 MiB delays the polls by 1 s, another mount's `stat` makes `close` give `ETIMEDOUT`. A non-blocking lock request first commits without a deadline | |
+| In an outage, a truncation can exceed 30 s if its dirty pages exceed the write buffer. A hidden holder of a file lease can get `SIGIO` from it | `bug-kernel-drops-dirty-pages.md` |
+| A checkpoint repeats if its shard logs over 32 times `raft_retained_bytes` meanwhile. A storage node does not start if it cannot list a directory | `recorded-waits.md` |
+| The test of a killed mount also passes without the process that aborts its connection | `bug-killed-mount-never-exits.md` |
 | A running restore's chunks are not repaired. A stub's new copy gets no name if the search of its directory takes over 2 s | |
 | Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
 | `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `docs/storage.md` |
-| An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed the file before its first commit | `recovery-acceptance.md` |
+| An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed an open empty or released file in a directory on another shard | `recovery-acceptance.md` |
 | Replicas of a shard are never compared, and its store has no scrubber. Three replicas that all lack records give no checkpoint and no backup, and no command repairs them | `key_value_store.md` |
-| Postponed compactions can reach RocksDB's write stop in a long shortage of space | |
-| A restore reserves only the released bytes but writes the whole range, so really full data disks can refuse it. A reader can wait two claim timeouts too long behind a bulk sweep | `hsm-scheduling.md` |
-| The move of a tree of hard links out of a project lifts its limit until the review has run. A file with names in two projects gives `EXDEV` for a link in one of them (observed). fsck does not compare projects | `bug-hard-links-project-usage.md` |
+| A restore reserves only the released bytes but stores each chunk that has one, so really full data disks can refuse it. A reader can wait two claim timeouts too long behind a bulk sweep | `hsm-scheduling.md` |
+| A file with names in over 32 directories can leave its project until the review has run. fsck does not compare projects | `bug-hard-links-project-usage.md` |
 | Generations of a deleted name in two directories that had one path are ordered by wall clocks | `undelete.md` |
-| A killed sole writer delays each open for writing by 2 s. A directory move whose new ancestor is on a dead shard holds the move lock for 5 s in each attempt | |
+| A killed sole writer delays each open for writing by 2 s | |
 | A client machine with half of the bandwidth that it needs had failed calls (observed on 0.2.0) | `docs/scale.md` |
 
 ## The three weakest points
