@@ -26,7 +26,10 @@ void ChunkMigrator::TrackChunk(const ChunkId& id) {
 Task<Result<pb::FindChunksResponse>> ChunkMigrator::FindChunks(const pb::FindChunksRequest& request) {
   if (request.placement_version() != GetVersion()) co_return pb::STALE;
   pb::FindChunksResponse response;
-  for (const pb::ChunkId& id : request.ids()) response.add_is_intact(store_.HasIntactChunk(ChunkId::FromProto(id)));
+  for (const pb::ChunkId& id : request.ids()) {
+    FIRN_CO_RETURN_IF_ERROR(store_.CheckPresenceIsKnown(ChunkId::FromProto(id)));
+    response.add_is_intact(store_.HasIntactChunk(ChunkId::FromProto(id)));
+  }
   co_return response;
 }
 

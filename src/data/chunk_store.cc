@@ -109,11 +109,7 @@ Task<Status> ChunkStore::Write(std::vector<ChunkWrite> writes) {
 Task<Result<std::string>> ChunkStore::Read(ChunkId id, uint64_t offset, uint64_t length) {
   while (true) {
     const std::optional<pb::ChunkRecord> record = index_->FindChunk(id);
-    // After NOT_FOUND from all nodes, a repair or a drain gives the chunk up.
-    if (!record && !unreplayed_segments_.empty()) {
-      co_return Status(pb::IO_ERROR, fmt::format("chunk {} may be in {}, which cannot be replayed", FormatChunkId(id),
-                                                 files_.GetPath(*unreplayed_segments_.begin())));
-    }
+    FIRN_CO_RETURN_IF_ERROR(CheckPresenceIsKnown(id));
     if (!record) co_return Status(pb::NOT_FOUND, fmt::format("chunk {} is not on this node", FormatChunkId(id)));
     if (offset >= record->length() || length > record->length() - offset) {
       co_return Status(pb::INVALID_ARGUMENT, fmt::format("offset {} and length {} exceed the {} bytes of chunk {}",
@@ -189,6 +185,12 @@ void ChunkStore::Remove(const std::vector<ChunkId>& ids) {
   const size_t count = index_->RemoveChunks(ids);
   removed_chunk_count_ += count;
   if (count > 0) ScheduleMaintenance();
+}
+
+Status ChunkStore::CheckPresenceIsKnown(const ChunkId& id) const {
+  if (unreplayed_segments_.empty() || index_->FindChunk(id)) return {};
+  return {pb::IO_ERROR, fmt::format("chunk {} may be in {}, which cannot be replayed", FormatChunkId(id),
+                                    files_.GetPath(*unreplayed_segments_.begin()))};
 }
 
 bool ChunkStore::HasIntactChunk(const ChunkId& id) const {

@@ -35,6 +35,10 @@ class ChunkStore {
 
   bool HasChunk(const ChunkId& id) const { return index_->FindChunk(id).has_value(); }
   bool HasBadChunk(const ChunkId& id) const { return index_->FindChunk(id).value_or(pb::ChunkRecord()).is_bad(); }
+  // Fails if `id` may be in a segment that is not replayed. Repairs, drains and restores give up a chunk that all nodes
+  // deny.
+  Status CheckPresenceIsKnown(const ChunkId& id) const;
+
   // Present and not known to be bad.
   bool HasIntactChunk(const ChunkId& id) const;
 
