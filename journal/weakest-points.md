@@ -9,13 +9,15 @@ All are from reading, unless the row says otherwise.
 
 | Effect | Where |
 | --- | --- |
-| Seeds 3249 and 300947 failed on 2090dd3 or just after it, with an outdated time beside another mount's buffer. In the first, `utimensat` lowers the ctime, which the model does not expect. Seed 106763 (a wrong size, around ea7239d) passes now, but was not analysed | `attribute_model.cc` |
+| Seeds 3249 and 300947 failed on 2090dd3 or just after it, with an outdated time beside another mount's buffer. In the first, `utimensat` lowers the ctime, which the model does not expect. Both pass on 897603b, as does 106763 (a wrong size around ea7239d, not analysed), but a changed trace may hide them | `attribute_model.cc` |
 | A missed read is not reported after both an expiry and a failover. A split write can mix with another if a failover loses its first reply, if its mount is paused across one, or for a hidden caller after 5 s | |
 | A hidden caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun. SQLite's WAL index can be torn if two mounts open a database at once and one dies | |
 | On a link so slow that an upload of up to 8 MiB delays the polls by 1 s, another mount's `stat` makes `close` give `ETIMEDOUT`. A non-blocking lock request first commits without a deadline | |
 | In an outage, a truncation can exceed 30 s if its dirty pages exceed the write buffer. A hidden holder of a file lease can get `SIGIO` from it | `bug-kernel-drops-dirty-pages.md` |
 | A checkpoint repeats if its shard logs over 32 times `raft_retained_bytes` meanwhile. A storage node does not start if it cannot list a directory | `recorded-waits.md` |
-| The test of a killed mount also passes without the process that aborts its connection | `bug-killed-mount-never-exits.md` |
+| Beside an unreplayed segment, a reader with an outdated layout may time out. A crash while spare log segments are cleared may bring back a deleted replica | |
+| A second restore of one backup gave a revived file's name to its older content, and reported the newest in `lost+found` (observed). A detached or covered mount leaks its path at exit, which LeakSanitizer may report | |
+| The test of caller inspection skips itself if calls are slow. The test of a killed mount also passes without the process that aborts its connection | `bug-killed-mount-never-exits.md` |
 | A running restore's chunks are not repaired. A stub's new copy gets no name if the search of its directory takes over 2 s | |
 | Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
 | `st_blocks` is too high while the count of one call's removed extents takes over 2 s, which needs millions of them | `docs/storage.md` |
@@ -36,6 +38,7 @@ All are from reading, unless the row says otherwise.
 3. **The 30 s bound behind the kernel's locks rests on `/proc`.** The mount infers which threads wait, and independent tests have found several
    wrong inferences; see `bug-calls-behind-file-locks.md`.
 
-The main job had no margin in 0.2.0 (`request-path-variants.md`), and the permission checks add requests to it. The simulator runs no
+The main job had no margin in 0.2.0 (`request-path-variants.md`), and the permission checks add requests to it. Its p99 at 8,000/s was 6 to 10 ms on
+0b18747 and 20 to 173 ms on ca26b5e, where 0.2.0 had 2.4 ms and 2.7 to 3.6 ms; no single fix has been measured. The simulator runs no
 backup, fills no quota or disk under its clients, and its files are too small for the background cleanup of layouts. The archive has never
 met real tape.
