@@ -61,9 +61,13 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   const SystemCall system_call =
       is_removed_name || has_lost_source ? co_await ReadSystemCall(call.GetThread()) : SystemCall();
   const bool is_directory = S_ISDIR(attributes->mode());
+  const auto has_other_type = [&](const CallRecord::LookupResult& source) {
+    // A source that has moved to the target may no longer have a node under its former name.
+    return source.fid != fid && IsDirectory(source) != is_directory;
+  };
   // In these cases the kernel would give EEXIST, EISDIR or ENOTDIR without a request.
-  if (has_lost_source && (system_call.IsRenameNoReplace() ||
-                          (system_call.IsRename() && IsDirectory(call.GetLookupBefore(key)) != is_directory))) {
+  if (has_lost_source &&
+      (system_call.IsRenameNoReplace() || (system_call.IsRename() && has_other_type(call.GetLookupBefore(key))))) {
     co_return co_await ChooseReplyForExistingTarget(call, key, is_directory);
   }
   if (is_directory) {
