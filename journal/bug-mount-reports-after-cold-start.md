@@ -5,7 +5,7 @@
 **Symptom.** A shard on old disks served for about 40 ms, and then halted on the report of a mount.
 
 **Cause.** A cold start gave the mounts 1 s. This one reported after 1.05 s, and its session had not attached either. A mount that has found all nodes down
-waits for its reconnect backoff, which the timeout did not allow for.
+waits for backoffs of 100 and 200 ms, and probes a node only every 500 ms, which left no margin. Which delays added up here was not traced.
 
 **Fix.** The timeout is 2 s. A mount that is later still halts the shard only afterwards; waiting for every session would let a dead mount delay each cold start by 30 s.
 

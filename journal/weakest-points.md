@@ -9,6 +9,7 @@ All are from reading, unless the row says otherwise.
 
 | Effect | Where |
 | --- | --- |
+| One of two equal renames over a directory gave `ESTALE`, and a rolled-back shard served for 40 ms. Each was observed once, and the effect of its fix is not confirmed | `bug-equal-directory-renames-give-estale.md`, `bug-mount-reports-after-cold-start.md` |
 | Seeds 3249 and 300947 failed on 2090dd3 or just after it, with an outdated time beside another mount's buffer. In the first, `utimensat` lowers the ctime, which the model does not expect. Both pass on 897603b, as does 106763 (a wrong size around ea7239d, not analysed), but a changed trace may hide them | `attribute_model.cc` |
 | A missed read is not reported after both an expiry and a failover. A split write can mix with another if a failover loses its first reply, if its mount is paused across one, or for a hidden caller after 5 s | |
 | A hidden caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun. SQLite's WAL index can be torn if two mounts open a database at once and one dies | |
