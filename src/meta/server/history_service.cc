@@ -13,7 +13,7 @@ namespace {
 // How long a cold start waits for the other storage nodes once one has reported. A later report still halts the shard.
 constexpr Duration kReportTimeout = 2s;
 // A client that has a position to report finds a new leader within this time, which includes its reconnect backoff.
-constexpr Duration kClientReportTimeout = 2s;
+constexpr Duration kClientReportTimeout = 1500ms;
 
 }  // namespace
 
