@@ -8,17 +8,20 @@
 **Cause.** With `ATOMIC_O_TRUNC` the kernel sets its size to 0 when the open ends, even if a write has followed the shard's truncation. The mount
 knew that for reads, but took a write below the file's end for a plain one.
 
-**Fix.** While the kernel may have lost its size in this way, such a write is inspected. If that shows nothing, a probe reads the kernel's
-size, and a write at that size fails once with `ESTALE`.
+**Fix.** The mount does not ask for `ATOMIC_O_TRUNC`. The kernel then sends a `SETATTR` under the inode's lock, as for `truncate`, so no write lies between the
+shard's truncation and the kernel's. That also ends `bug-size-lost-by-truncating-open.md`.
 
-**Open** for a hidden caller that appends through the very descriptor that it opened with `O_TRUNC`. Its requests are those of two concurrent `echo >file`.
+The `OPEN` request no longer shows the flag, which two cases had used:
 
-| Option | Outcome |
+| Case | Now |
 | --- | --- |
-| Refuse that write too | Not built. The second of two `echo >file` would fail whenever they race in this way |
-| Truncate again before that write | Not built. It fits both readings, but drops a write that its caller may know to follow the truncation |
-| No `ATOMIC_O_TRUNC`, so that the kernel truncates under the inode's lock | Not built. The open would not show the flag, so `open(O_RDWR \| O_TRUNC)` of a released file would be uncached, and restore it for a hidden caller |
+| A released file needs no restore and no uncached handle | The mount reads the flag from `/proc`. If it cannot, an open with `O_RDWR` may start the restore, but does not fail with it |
+| A hidden open waits for the file's lock, and must end within 30 s | Each hidden open for writing counts as such a waiter until a request has its handle |
 
-**Cost.** One read of `/proc` for each overwrite after such an open, until a `stat` or read has renewed the kernel's size.
+**A first fix** kept the flag, and inspected or probed each overwrite after such an open. It could not tell a hidden caller's append through the truncating
+descriptor from the second of two `echo >file`, so that append still replaced the write.
 
-**Tests.** The first three of `test_ambiguous_writes.py`.
+**Cost.** One more request for each such open. A hidden `open(O_RDWR | O_TRUNC)` of a released file waits up to 5 s for a restore that it does not need, or for all of it under
+`restore_on_open`. If writes keep a file locked for 22 s after a hidden open for writing whose descriptor is still unused, they are short, and after 24 s they fail.
+
+**Tests.** The first three of `test_ambiguous_writes.py`, and `test_truncating_open.py`.

@@ -1,6 +1,6 @@
-# `sendfile` misses a write that has raced `open(O_TRUNC)`
+# `sendfile` missed a write that had raced `open(O_TRUNC)`
 
-**Found by** a model's review of `bug-append-after-truncating-open.md`, and then shown on one mount without a fault. **Open.**
+**Found by** a model's review of `bug-append-after-truncating-open.md`, and then shown on one mount without a fault.
 
 **Symptom.** After such a race, `sendfile` through an open descriptor found the file empty, until a `stat` or `read` on that mount.
 
@@ -9,6 +9,6 @@
 | Option | Outcome |
 | --- | --- |
 | Set the kernel's size under the inode's lock, at doubling intervals for 1 s after the open | Built and removed. The size stays wrong until the next call. A test that waited for it still failed in some runs, and a hidden caller's repeated append got `ESTALE` in one |
-| No `ATOMIC_O_TRUNC` | Not built. It is the only complete fix; the file above has its cost |
+| No `ATOMIC_O_TRUNC` | The fix. The file above has its cost |
 
-**Test.** `test_sendfile_gets_a_write_that_raced_a_truncating_open`, an expected failure.
+**Test.** `test_sendfile_gets_a_write_that_raced_a_truncating_open`.

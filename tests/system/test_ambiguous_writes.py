@@ -1,12 +1,10 @@
 """Writes at a size that the kernel has or had, which may be plain ones or have RWF_APPEND."""
 
-import errno
 import os
 import time
 
 import pytest
 
-from support.errors import get_errno
 from support.io_uring import IoUring
 from support.marks import expect_failure, requires_root, requires_visible_callers
 from support.waiting import map_in_parallel, start_call
@@ -27,22 +25,19 @@ def isolated_mounts(stopped_cluster):
 
 
 def race_with_truncating_open(path, writer, round_index):
-    """Returns the descriptor of an open with O_TRUNC, which may have reset the kernel's size after the write."""
+    """Returns the descriptor of an open with O_TRUNC, which has overlapped a write."""
     opened = start_call(os.open, path, os.O_WRONLY | os.O_TRUNC)
     time.sleep(round_index % 20 * 0.0003)
     os.pwrite(writer, b"plain write", 0)
     return opened.result(30)
 
 
-def append_after_races(path, uses_truncating_descriptor, allowed_errors):
+def append_after_races(path, uses_truncating_descriptor):
     with open_descriptor(path) as writer:
         for round_index in range(ROUND_COUNT):
             truncating = race_with_truncating_open(path, writer, round_index)
             try:
-                arguments = (truncating if uses_truncating_descriptor else writer, [b"A"], 0, os.RWF_APPEND)
-                if error_number := get_errno(os.pwritev, *arguments):
-                    assert error_number in allowed_errors
-                    os.pwritev(*arguments)
+                os.pwritev(truncating if uses_truncating_descriptor else writer, [b"A"], 0, os.RWF_APPEND)
             finally:
                 os.close(truncating)
             assert path.read_bytes() in (b"A", b"plain writeA")
@@ -51,16 +46,13 @@ def append_after_races(path, uses_truncating_descriptor, allowed_errors):
 @requires_visible_callers
 @pytest.mark.parametrize("uses_truncating_descriptor", [False, True])
 def test_append_keeps_a_write_that_raced_a_truncating_open(directory, uses_truncating_descriptor):
-    append_after_races(directory / "file", uses_truncating_descriptor, allowed_errors=())
+    append_after_races(directory / "file", uses_truncating_descriptor)
 
 
 @requires_root
-@pytest.mark.parametrize(
-    "uses_truncating_descriptor",
-    [False, pytest.param(True, marks=expect_failure("a hidden RWF_APPEND write replaces a racing one", strict=False))],
-)
+@pytest.mark.parametrize("uses_truncating_descriptor", [False, True])
 def test_hidden_append_keeps_a_write_that_raced_a_truncating_open(isolated_mounts, uses_truncating_descriptor):
-    append_after_races(isolated_mounts[0] / "file", uses_truncating_descriptor, allowed_errors=(errno.ESTALE,))
+    append_after_races(isolated_mounts[0] / "file", uses_truncating_descriptor)
 
 
 @requires_root

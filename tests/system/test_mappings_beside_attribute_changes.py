@@ -87,7 +87,6 @@ def run_program(program, *arguments):
 
 
 @requires_root
-@expect_failure("a hidden caller's store gives SIGBUS after a rewrite, an append and a truncation", strict=False)
 def test_hidden_store_follows_a_truncation_of_a_rewritten_file(stopped_cluster):
     stopped_cluster.isolates_mounts = True
     stopped_cluster.start_all()

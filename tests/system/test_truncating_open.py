@@ -1,12 +1,13 @@
-"""The kernel's size after an open with O_TRUNC has overlapped a write on the same mount."""
+"""An open with O_TRUNC that overlaps a write on the same mount, or finds the file released."""
 
+import mmap
 import os
 import random
 import time
 
 import pytest
 
-from support.marks import expect_failure
+from support.marks import requires_root
 from support.waiting import start_call
 
 RECORD_OFFSET = 5000
@@ -35,7 +36,6 @@ def test_size_is_current_after_a_truncation_beside_a_write(directory, truncation
             assert end_offset == read_length == os.fstat(file.fileno()).st_size
 
 
-@expect_failure("sendfile misses a write that has raced an open with O_TRUNC", strict=False)
 def test_sendfile_gets_a_write_that_raced_a_truncating_open(directories):
     """sendfile uses the kernel's size without a request. A stat on its mount would refresh that."""
     path, other_path = (directory / "file" for directory in directories)
@@ -53,3 +53,18 @@ def test_sendfile_gets_a_write_that_raced_a_truncating_open(directories):
                 assert count_sent_bytes() == other_path.stat().st_size
             finally:
                 os.close(descriptor)
+
+
+@requires_root
+@pytest.mark.cluster_options(no_restore_on_read=True, restore_on_open=True)
+@pytest.mark.parametrize("callers", ["visible", "hidden"])
+def test_released_file_is_rewritten_without_a_restore(stopped_cluster, callers):
+    cluster = stopped_cluster
+    cluster.isolates_mounts = callers == "hidden"
+    cluster.start_all()
+    cluster.create_released_file("file", RECORD_OFFSET)
+    with (cluster.mounts[0] / "file").open("w+b", buffering=0) as file:
+        file.write(RECORD)
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            assert mapping[:] == RECORD
+    assert (cluster.mounts[1] / "file").read_bytes() == RECORD

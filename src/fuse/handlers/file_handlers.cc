@@ -96,7 +96,6 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
                          .was_released = was_released,
                          .resident_time = was_released ? std::nullopt : std::optional(GetNow()),
                          .is_executed = (info.flags & kExecuteFlag) != 0,
-                         .has_truncate_flag = (info.flags & O_TRUNC) != 0,
                          .writeback_errors = writeback_errors_.OpenDescriptor(file.attributes.fid())};
   if (cache.is_direct)
     files_[file.handle].retry_guard = std::make_shared<RetryGuard>(file.attributes.fid(), GetMinFullRequestSize());
@@ -147,29 +146,28 @@ Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
     fuse_reply_open(request.TakeHandle(), &info);
     co_return;
   }
-  if ((info.flags & O_TRUNC) != 0) request.HoldInodeLock();
   RecordOpener(request, info.flags);
   Result<OpenedFile> file = co_await OpenExisting(request.GetCaller(), fid, info.flags);
   if (!file.ok()) co_return request.ReplyToInodeRequest(file.status());
 
-  const bool restores_on_open = config_.restore_on_open || request.GetThread() == 0;
-  if (restores_on_open && file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY) {
-    const std::optional<Status> restored = co_await WaitAtOpen(request, *file);
+  if (file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY) {
+    const std::optional<Status> restored = co_await WaitAtOpen(request, *file, info.flags);
     if (!restored || !restored->ok()) {
       std::ignore = co_await client_.Close(file->handle);
       if (restored) request.ReplyToDataRequest(*restored);
       co_return;
     }
   }
-  const ReplyKind kind = (info.flags & O_TRUNC) != 0 ? ReplyKind::kTruncate : ReplyKind::kLookup;
-  const Status status = co_await AddFile(request, *file, info, kind);
+  const Status status = co_await AddFile(request, *file, info, ReplyKind::kLookup);
   if (!status.ok()) co_return request.Reply(status);
-  if ((info.flags & O_TRUNC) != 0) request.GetInodeLocks().RecordTruncatingOpen(fid, request.GetCall());
+  if ((info.flags & O_ACCMODE) != O_RDONLY)
+    request.GetInodeLocks().RecordWritableOpen(fid, file->handle, request.GetCall());
   if (fuse_reply_open(request.TakeHandle(), &info) != 0) co_await CloseFile(file->handle);
 }
 
 Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length) {
   Request request(handle, "read", files_.at(info.fh).fid);
+  request.GetInodeLocks().RecordHandleUse(files_.at(info.fh).fid, info.fh);
   // Only a direct read has a lock owner. The others fill the page cache, with pages locked.
   co_await (info.lock_owner == 0 ? FillPages(request, info.fh, offset, length)
                                  : ReadDirectly(request, info.fh, offset, length));

@@ -95,7 +95,6 @@ class FileHandlers {
     // When the file was last seen resident, or unset; see WaitBeforeCachedRead.
     std::optional<TimePoint> resident_time;
     bool is_executed = false;
-    bool has_truncate_flag = false;
     WritebackErrors::Descriptor writeback_errors;
     bool has_written = false;
     bool has_unsynced_write = false;  // Without O_DSYNC, since the last fsync.
@@ -113,14 +112,15 @@ class FileHandlers {
     std::pair<uint64_t, TimePoint> uninspected_split;
   };
 
-  // Checks access, and truncates for O_TRUNC.
+  // Checks access, and truncates for O_TRUNC. Only a CREATE request has that flag; a SETATTR follows an OPEN instead.
   Task<Result<OpenedFile>> OpenExisting(const Caller& caller, Fid fid, int flags);
   Task<Result<OpenedFile>> CreateOrOpen(const Caller& caller, Fid parent, const std::string& name, mode_t mode,
                                         int flags);
   // `kind` is that of PageCache::PrepareOpen. Closes `file` if it fails.
   Task<Status> AddFile(const Request& request, OpenedFile& file, fuse_file_info& info, ReplyKind kind);
-  // Fails only if the restore does. Returns nothing if it has answered `request`.
-  Task<std::optional<Status>> WaitAtOpen(Request& request, OpenedFile& file);
+  // For an open of a released file with `flags`. Fails only if a restore does. Returns nothing if it has answered
+  // `request`.
+  Task<std::optional<Status>> WaitAtOpen(Request& request, OpenedFile& file, int flags);
   Task<> FillPages(Request& request, FileHandle file, uint64_t offset, size_t length);
   // For released data. A hidden caller cannot be stopped and restarted, so its fill waits for the restore. If that
   // must end early, the caller gets EINTR and repeats its call itself. Returns false if it has answered `request`.
@@ -185,7 +185,7 @@ class FileHandlers {
   FaultSuspender& faults_;
   absl::flat_hash_map<FileHandle, OpenFile> files_;
   WritebackErrors writeback_errors_;
-  // The running truncations of opens, during which the kernel lets writes run. No data version is known for those.
+  // The running truncations of creates, during which the kernel lets writes run. No data version is known for those.
   absl::btree_multiset<Fid> truncated_fids_;
   ExpiringMap<pid_t, bool> restarted_writers_{kMaxRestartedThreadCount, kWriteRestartInterval};
   FailedFills failed_fills_;

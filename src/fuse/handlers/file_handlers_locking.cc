@@ -62,11 +62,19 @@ Task<Result<std::string>> FileHandlers::ReadPages(const Request& request, FileHa
   co_return std::move(*data);
 }
 
-Task<std::optional<Status>> FileHandlers::WaitAtOpen(Request& request, OpenedFile& file) {
+Task<std::optional<Status>> FileHandlers::WaitAtOpen(Request& request, OpenedFile& file, int flags) {
+  const std::optional<uint64_t> call_flags = (co_await ReadSystemCall(request.GetThread())).FindOpenFlags();
+  if ((call_flags.value_or(0) & O_TRUNC) != 0) {
+    file.attributes.set_is_released(false);
+    co_return Status();
+  }
+  if (!config_.restore_on_open && request.GetThread() != 0) co_return Status();
   const TimePoint deadline = config_.restore_on_open ? kNoDeadline : GetNow() + kHiddenOpenTimeout;
   const auto outcome = co_await request.RunInterruptibly(RunUntil(client_.WaitUntilResident(file.handle), deadline),
                                                          Request::Interruption::kTerminationSignal);
   if (!outcome) co_return std::nullopt;
+  // An open that may have O_TRUNC needs no restore. Otherwise its first read gets the error.
+  if (*outcome && !(*outcome)->ok() && !call_flags && (flags & O_ACCMODE) == O_RDWR) co_return Status();
   if (*outcome) file.attributes.set_is_released(false);
   co_return outcome->value_or(Status());
 }

@@ -39,19 +39,13 @@ std::optional<uint32_t> GetOpenAccess(uint64_t flags) {
 
 // Unset if the registers do not show it, as for openat2, io_uring, 32-bit programs and callers that /proc hides.
 std::optional<uint32_t> GetRequiredAccess(const SystemCall& call) {
+  if (const std::optional<uint64_t> flags = call.FindOpenFlags()) return GetOpenAccess(*flags);
   switch (call.number) {
-#ifdef SYS_open
-    case SYS_open:
-      return GetOpenAccess(call.arguments[1]);
-    case SYS_creat:
-#endif
     case SYS_connect:
     case SYS_sendto:
     case SYS_sendmsg:
     case SYS_sendmmsg:
       return kWriteAccess;
-    case SYS_openat:
-      return GetOpenAccess(call.arguments[2]);
     default:
       return std::ranges::count(kMetadataCalls, call.number) != 0 ? std::optional<uint32_t>(0) : std::nullopt;
   }

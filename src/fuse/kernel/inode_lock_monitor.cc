@@ -19,6 +19,8 @@ constexpr Duration kLookupRetention = 1s;
 // Not all programs repeat a short write, so the holders are disturbed as late as the waiter's own request allows.
 constexpr Duration kUrgentWait = 13s;
 constexpr Duration kMaxWait = 16s;
+// A hidden open without O_TRUNC is no waiter at all.
+constexpr Duration kUrgentOpenWait = 22s;
 // These apply while the holders' requests succeed.
 constexpr Duration kMaxProgressInterval = 3s;
 constexpr Duration kMaxWaitExtension = 8s;
@@ -169,11 +171,17 @@ bool InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& ca
 }
 
 // A visible caller is still a waiter from its lookup.
-void InodeLockMonitor::RecordTruncatingOpen(Fid fid, CallRecord& call) {
+void InodeLockMonitor::RecordWritableOpen(Fid fid, FileHandle handle, CallRecord& call) {
   if (call.IsVisible() || !files_.contains(fid)) return;
   Waiter& waiter = files_.at(fid).waiters.emplace_back();
   waiter.call = call.shared_from_this();
+  waiter.opened_handle = handle;
   waiter.has_priority = true;
+}
+
+void InodeLockMonitor::RecordHandleUse(Fid fid, FileHandle handle) {
+  if (const auto file = files_.find(fid); file != files_.end())
+    std::erase_if(file->second.waiters, [&](const Waiter& waiter) { return waiter.opened_handle == handle; });
 }
 
 // Among hidden callers it takes the latest, because the call of an earlier one may still wait.
@@ -397,7 +405,7 @@ Task<> InodeLockMonitor::ProbeFile(Fid fid, Waiter& waiter) {
   if (waiter.read_count >= waiter.lookup_count) co_return;
   const Future<bool> result = prober_.StartProbe(fid);
   if (co_await result.TakeUntil(waiter.start_time + kUrgentWait)) co_return;
-  waiter.urgent_time = GetNow();
+  waiter.urgent_time = waiter.start_time + (waiter.opened_handle != 0 ? kUrgentOpenWait : kUrgentWait);
   waiter.overdue_time = waiter.start_time + kMaxWait;
   co_await result.Take();
 }

@@ -67,8 +67,11 @@ class InodeLockMonitor {
   // Precedes the reply to a lookup of `key` that has found the regular file `fid`. Returns whether it may be a
   // waiter's.
   bool RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread);
-  // Precedes the reply to an open with O_TRUNC, after which the kernel takes the file's lock.
-  void RecordTruncatingOpen(Fid fid, CallRecord& call);
+  // Precedes the reply to an open for writing. If that has O_TRUNC, which the request does not show, the kernel then
+  // takes the file's lock.
+  void RecordWritableOpen(Fid fid, FileHandle handle, CallRecord& call);
+  // A request with `handle` shows that its open has returned.
+  void RecordHandleUse(Fid fid, FileHandle handle);
   // A request of `call` has the lock of `fid`. Returns when its wait began, if it was a waiter. Without `changes_name`,
   // the call may be one on a descriptor.
   std::optional<TimePoint> EndWait(Fid fid, const CallRecord& call, bool changes_name);
@@ -82,7 +85,8 @@ class InodeLockMonitor {
     std::shared_ptr<CallRecord> call;       // Null for any call that has used a cached name.
     std::optional<SystemCall> system_call;  // Of one that has sent no lookup.
     EntryKey key;
-    Fid parent = 0;  // 0 if the call holds no directory's lock.
+    Fid parent = 0;                // 0 if the call holds no directory's lock.
+    FileHandle opened_handle = 0;  // See RecordWritableOpen.
     TimePoint creation_time = GetNow();
     TimePoint start_time = creation_time;
     // Hidden callers share a waiter.
