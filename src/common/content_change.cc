@@ -24,6 +24,11 @@ WallTime GetMinWriteTime(const pb::Attributes& attributes) {
   return std::min(attributes.mtime(), attributes.ctime()) + 1;
 }
 
+WallTime GetNextChangeTime(const pb::Attributes& attributes, WallTime now) {
+  if (!S_ISREG(attributes.mode()) || attributes.ctime() <= now) return now;
+  return std::min(attributes.ctime() + 1, now + kMaxClockLead);
+}
+
 void ApplyWriteTime(WallTime write_time, WallTime now, pb::Attributes& attributes) {
   attributes.set_mtime(std::min(std::max(write_time, GetMinWriteTime(attributes)), now + kMaxClockLead));
   attributes.set_ctime(std::max(attributes.ctime(), attributes.mtime()));

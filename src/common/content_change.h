@@ -14,6 +14,9 @@ uint32_t GetPrivilegeBits(const pb::Credentials& caller, const pb::Attributes& a
 // The earliest mtime of the next write. It is later than that of any earlier write, whatever the writers' clocks.
 WallTime GetMinWriteTime(const pb::Attributes& attributes);
 
+// The ctime for a change other than a write. It is `now`, unless a writer's clock has put the ctime ahead of that.
+WallTime GetNextChangeTime(const pb::Attributes& attributes, WallTime now);
+
 // Sets mtime and ctime for a write at `write_time`. A clock that is far ahead of `now` is not trusted.
 void ApplyWriteTime(WallTime write_time, WallTime now, pb::Attributes& attributes);
 

@@ -4,6 +4,7 @@
 
 #include "meta/hsm/detached_objects.h"
 #include "meta/hsm/transitions.h"
+#include "meta/namespace/inode_operations.h"
 #include "meta/namespace/steps.h"
 #include "meta/namespace/undelete.h"
 #include "meta/state/deletions.h"
@@ -25,8 +26,8 @@ int CountDirectory(const pb::DirectoryEntry& entry) { return entry.type() == S_I
 
 // The time of the check, unless the inode has changed since: then its times must still move on, and not back.
 WallTime GetChangeTime(const ShardState& state, const pb::Step& step, const pb::Attributes& inode) {
-  if (!step.has_check_time()) return state.entry_time();
-  return std::max(step.check_time(), std::min(inode.ctime() + 1, state.entry_time()));
+  const WallTime now = meta::GetChangeTime(state, inode);
+  return step.has_check_time() ? std::max(step.check_time(), std::min(inode.ctime() + 1, now)) : now;
 }
 
 void TouchDirectory(ShardState& state, const pb::Step& step, Fid fid, EntryChange change, int subdirectory_delta) {

@@ -4,6 +4,7 @@
 
 #include "common/limits.h"
 #include "common/permissions.h"
+#include "meta/namespace/inode_operations.h"
 #include "meta/namespace/steps.h"
 #include "meta/state/history.h"
 
@@ -72,7 +73,7 @@ class StepChecker {
     } else if (step.delta() > 0) {
       *check_results_.mutable_attributes() = attributes;
       check_results_.mutable_attributes()->set_link_count(attributes.link_count() + 1);
-      check_results_.mutable_attributes()->set_ctime(state_.entry_time());
+      check_results_.mutable_attributes()->set_ctime(GetChangeTime(state_, attributes));
     }
   }
 

@@ -57,13 +57,18 @@ uint32_t GetUnprivilegedMode(const ShardState& state, const pb::Credentials& cal
   return attributes.mode() & ~GetPrivilegeBits(is_strict ? caller : pb::Credentials::default_instance(), attributes);
 }
 
+WallTime GetChangeTime(const ShardState& state, const pb::Attributes& attributes) {
+  if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3_SECOND_REVISION) return state.entry_time();
+  return GetNextChangeTime(attributes, state.entry_time());
+}
+
 void RecordModification(const ShardState& state, const pb::Credentials& caller, pb::Attributes& attributes,
                         std::optional<WallTime> write_time) {
   if (write_time) {
     ApplyWriteTime(*write_time, state.entry_time(), attributes);
   } else {
-    attributes.set_mtime(state.entry_time());
-    attributes.set_ctime(state.entry_time());
+    attributes.set_ctime(GetChangeTime(state, attributes));
+    attributes.set_mtime(attributes.ctime());
   }
   if (!IsSuperuser(caller)) attributes.set_mode(GetUnprivilegedMode(state, caller, attributes));
 }

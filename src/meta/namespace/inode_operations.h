@@ -21,6 +21,9 @@ ErrorCode SetXattr(ShardState& state, const pb::Credentials& caller, const pb::S
 // The mode without the privilege bits that a change by `caller` removes.
 uint32_t GetUnprivilegedMode(const ShardState& state, const pb::Credentials& caller, const pb::Attributes& attributes);
 
+// The time of the current entry's change of `attributes`.
+WallTime GetChangeTime(const ShardState& state, const pb::Attributes& attributes);
+
 // What follows every call that may change the content: new times and, unless `caller` is root, no privilege bits.
 void RecordModification(const ShardState& state, const pb::Credentials& caller, pb::Attributes& attributes,
                         std::optional<WallTime> write_time = std::nullopt);

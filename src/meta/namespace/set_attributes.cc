@@ -102,10 +102,10 @@ ErrorCode SetAttributes(ShardState& state, const pb::Credentials& caller, const 
   }
   if (request.has_atime()) attributes.set_atime(request.atime());
   if (request.has_mtime()) attributes.set_mtime(request.mtime());
-  if (request.set_atime_to_now()) attributes.set_atime(state.entry_time());
-  if (request.set_mtime_to_now()) attributes.set_mtime(state.entry_time());
+  attributes.set_ctime(GetChangeTime(state, previous));
+  if (request.set_atime_to_now()) attributes.set_atime(attributes.ctime());
+  if (request.set_mtime_to_now()) attributes.set_mtime(attributes.ctime());
   if (request.has_mtime() || request.set_mtime_to_now()) inode.clear_mtime_before_removals();
-  attributes.set_ctime(state.entry_time());
   return pb::OK;
 }
 

@@ -91,7 +91,7 @@ ErrorCode SetXattr(ShardState& state, const pb::Credentials& caller, const pb::S
   const ErrorCode error = ChangeXattr(state, caller, request, *inode.mutable_attributes());
   if (error != pb::OK) return error;
   RecordPermissionChange(state, previous, *inode.mutable_attributes());
-  inode.mutable_attributes()->set_ctime(state.entry_time());
+  inode.mutable_attributes()->set_ctime(GetChangeTime(state, inode.attributes()));
   return pb::OK;
 }
 
