@@ -9,8 +9,7 @@
 
 **Option not taken.** Allowing any link to a file with `may_span_projects` needs no reads, but lets the file spread to further projects.
 
-**Left.** An inode lists at most 32 directories. A file with more names still leaves its project until the review, because a review that cannot see all
-names could never take it out. Its link gives `EXDEV` if no listed directory is in the target's project.
+For files with over 32 names see `bug-many-names-leave-project.md`.
 
 **Cost.** A link that fails with `EXDEV` first reads the file and its directories. Not measured.
 

@@ -29,8 +29,8 @@ no further message, key or intent, and stored log entries, which lack those fiel
 
 ## Hard links
 
-The list has one directory for each name, up to 32, so that a file with 65,000 links does not make each of them slow. In
-a full list a new directory replaces a repeated one, or else the oldest. The list is only a hint: the resolver looks for
+The list has one directory for each name, up to 32, so that a file with 65,000 links does not make each of them slow.
+Table `p` counts the other names by directory. For older files the list is only a hint: the resolver looks for
 the names, compares their number with the link count, and reports the difference.
 
 ## Concurrent renames

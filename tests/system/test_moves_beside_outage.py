@@ -8,7 +8,6 @@ import pytest
 
 from support.errors import get_errno
 from support.files import create_directories
-from support.marks import expect_failure
 from support.waiting import start_call
 
 ROOT_SHARD = 1
@@ -84,7 +83,6 @@ def test_mkdir_in_a_healthy_directory_avoids_a_dead_shard(cluster):
     cluster.assert_fsck_passes()
 
 
-@expect_failure("a shard that loses its majority while it holds the move lock stops all directory moves", strict=False)
 def test_move_succeeds_after_the_death_of_a_shard_that_was_moving_directories(cluster):
     mount, *other_mounts = cluster.mounts
     dead_shard, victims = choose_dead_shard(cluster)

@@ -80,7 +80,7 @@ def test_concurrent_renames_never_give_a_path_that_did_not_exist(shared_cluster,
     assert actual <= expected | {(os.EX_TEMPFAIL, "")}
 
 
-def test_hard_links_are_listed_as_far_as_the_inode_records_them(shared_cluster, directory):
+def test_all_hard_links_are_listed(shared_cluster, directory):
     subdirectories = create_directories(directory, MAX_PARENT_COUNT + 2)
     names = [subdirectories[0] / "a", subdirectories[0] / "b", subdirectories[1] / "c"]
     names[0].touch()
@@ -92,11 +92,12 @@ def test_hard_links_are_listed_as_far_as_the_inode_records_them(shared_cluster, 
     assert list_paths(shared_cluster, fid) == list(map(str, names))
 
     for subdirectory in subdirectories[2:]:
-        os.link(names[0], subdirectory / "link")
-    result = run_path_command(shared_cluster, fid, check=False)
-    assert result.returncode == 1
-    assert [os.stat(path).st_ino for path in set(result.stdout.splitlines())] == [fid] * MAX_PARENT_COUNT
-    assert f"2 of its {MAX_PARENT_COUNT + 2} names" in result.stderr
+        names.append(subdirectory / "link")
+        os.link(names[0], names[-1])
+    assert sorted(list_paths(shared_cluster, fid)) == sorted(map(str, names))
+    for name in names[:-1]:
+        name.unlink()
+    assert list_paths(shared_cluster, fid) == [str(names[-1])]
 
 
 @pytest.mark.cluster_options(purge_delay="1h")

@@ -126,3 +126,27 @@ def test_file_can_be_linked_in_each_project_that_has_a_name_of_it(shared_cluster
     for path in (second / "link", first / "file"):
         path.unlink()
     wait_for_bytes(shared_cluster, {first: KIB, second: 0})
+
+
+@pytest.mark.parametrize("last_index", [0, -1], ids=["oldest_name", "newest_name"])
+def test_file_with_many_directories_stays_in_its_project_until_its_last_name_leaves(
+    shared_cluster, directory, last_index
+):
+    """The inode itself has room for 32 directories."""
+    project, outside = create_directories(directory, 2)
+    set_project(shared_cluster, project, "--bytes", "1KiB")
+    trees = create_directories(project, 40)
+    write_file(trees[0] / "file", KIB)
+    for tree in trees[1:]:
+        os.link(trees[0] / "file", tree / "file")
+    last_tree = trees.pop(last_index)
+
+    for tree in trees:
+        tree.rename(outside / tree.name)
+    set_project(shared_cluster, project)
+
+    assert get_errno(os.truncate, last_tree / "file", 100 * KIB) == errno.EDQUOT
+    wait_for_bytes(shared_cluster, {project: KIB})
+    os.link(last_tree / "file", last_tree / "link")
+    last_tree.rename(outside / last_tree.name)
+    wait_for_bytes(shared_cluster, {project: 0})

@@ -10,6 +10,7 @@
 #include "meta/hsm/detached_objects.h"
 #include "meta/recovery/path_restrictions.h"
 #include "meta/state/deletions.h"
+#include "meta/state/parents.h"
 
 namespace firn::meta::hsm {
 namespace {
@@ -65,9 +66,9 @@ Task<> DescribeClaims(LeaderContext& context, pb::ClaimResponse& response, TimeP
   for (pb::Claim& claim : *response.mutable_claims()) {
     pb::Claim::Archive& archive = *claim.mutable_archive();
     const std::shared_ptr<const pb::Inode> inode = context.GetState().GetSharedInode(claim.attempt().fid());
-    // The name may be missing, or be from a client and outdated. The list of a file with many links is incomplete.
-    if (inode && !inode->parents().empty() && std::ranges::count(inode->parents(), archive.parent()) == 0 &&
-        (archive.parent() == 0 || std::cmp_equal(inode->parents_size(), inode->attributes().link_count()))) {
+    // The name may be missing, or be from a client and outdated.
+    if (inode && !inode->parents().empty() && !IsListedParent(context.GetState(), *inode, archive.parent()) &&
+        (archive.parent() == 0 || HasAllParents(*inode))) {
       archive.set_parent(inode->parents(0));
       archive.clear_name();
     }

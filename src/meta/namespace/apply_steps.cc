@@ -126,7 +126,7 @@ void ChangeLinks(ShardState& state, const pb::Step& change, const Steps& steps) 
   attributes.set_link_count(is_removed_directory ? 0 : attributes.link_count() + step.delta());
   attributes.set_ctime(GetChangeTime(state, change, attributes));
   if (step.new_parent() != 0) attributes.set_parent(step.new_parent());
-  UpdateParents(step, inode);
+  UpdateParents(state, step, inode);
   std::string deletion_key = RecordDeletion(state, change, inode);
   if (step.new_parent() != 0) attributes.set_sharing_time(change.check_time());
   if (step.has_name_project()) inode.set_may_span_projects(true);

@@ -25,18 +25,20 @@ Task<Result<pb::DirectoryEntry>> FetchEntry(ShardRouter& router, const pb::Crede
   co_return response->entry();
 }
 
-Task<Result<Fid>> FetchParent(ShardRouter& router, Fid fid, TimePoint deadline) {
-  pb::GetInodeRequest request;
-  request.set_fid(fid);
-  const Result<pb::GetInodeResponse> inode = co_await router.Call(GetShard(fid), methods::kGetInode, request, deadline);
-  FIRN_CO_RETURN_IF_ERROR(inode);
-  co_return inode->attributes().parent();
+Task<Result<Fid>> FetchParent(LeaderCore& core, Fid fid, TimePoint deadline) {
+  pb::GetParentRequest request;
+  request.set_directory(fid);
+  const Result<pb::GetParentResponse> response =
+      co_await core.GetRouter().Call(GetShard(fid), methods::kGetParent, request, deadline);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  core.GetSnapshots().HandleMessage(*response);
+  co_return response->parent();
 }
 
 // Adds `fid` and its ancestors below the root. Without the move lock they may be outdated, and even form a cycle.
-Task<Status> CollectAncestors(ShardRouter& router, Fid fid, TimePoint deadline, std::set<Fid>& ancestors) {
+Task<Status> CollectAncestors(LeaderCore& core, Fid fid, TimePoint deadline, std::set<Fid>& ancestors) {
   while (fid != kRootFid && ancestors.insert(fid).second) {
-    const Result<Fid> parent = co_await FetchParent(router, fid, deadline);
+    const Result<Fid> parent = co_await FetchParent(core, fid, deadline);
     if (parent.code() == pb::STALE) break;
     FIRN_CO_RETURN_IF_ERROR(parent);
     fid = *parent;
@@ -45,8 +47,8 @@ Task<Status> CollectAncestors(ShardRouter& router, Fid fid, TimePoint deadline, 
 }
 
 // Reads an inode that does not exist, so that no intent delays the answer.
-Task<Status> CheckShardServes(ShardRouter& router, ShardId shard, TimePoint deadline) {
-  const Result<Fid> parent = co_await FetchParent(router, MakeFid(shard, 0), deadline);
+Task<Status> CheckShardServes(LeaderCore& core, ShardId shard, TimePoint deadline) {
+  const Result<Fid> parent = co_await FetchParent(core, MakeFid(shard, 0), deadline);
   co_return parent.code() == pb::STALE ? Status() : parent.status();
 }
 
@@ -54,11 +56,11 @@ Task<Status> CheckShardServes(ShardRouter& router, ShardId shard, TimePoint dead
 Task<> ReadNeededShards(LeaderCore& core, const Steps& steps, Fid new_parent, TimePoint deadline,
                         std::set<Fid>& ancestors, Future<Status> result) {
   std::vector<Task<Status>> reads;
-  reads.push_back(CollectAncestors(core.GetRouter(), new_parent, deadline, ancestors));
+  reads.push_back(CollectAncestors(core, new_parent, deadline, ancestors));
   std::set<ShardId> checked_shards = {kFirstShard, core.GetShardId(), GetShard(new_parent)};
   for (const pb::Step& step : steps) {
     if (const ShardId shard = GetStepShard(step); checked_shards.insert(shard).second)
-      reads.push_back(CheckShardServes(core.GetRouter(), shard, deadline));
+      reads.push_back(CheckShardServes(core, shard, deadline));
   }
   const std::vector<Status> statuses = co_await WhenAll(std::move(reads));
   const auto failure = std::ranges::find_if_not(statuses, &Status::ok);
@@ -81,16 +83,17 @@ Task<Status> TransactionCoordinator::PrepareDirectoryMove(Transaction& transacti
   // All other moves would wait while this one holds the lock and waits for a shard that is out of reach. A call with a
   // ticket has had the lock before, and must ask again within its reservation.
   if (ticket.id() == 0) FIRN_CO_RETURN_IF_ERROR(co_await prefetch_status.Take());
-  FIRN_CO_RETURN_IF_ERROR(co_await AcquireMoveLock(transaction, ticket.id(), call_start_time));
+  FIRN_CO_RETURN_IF_ERROR(
+      co_await AcquireMoveLock(transaction, move->change_links().fid(), ticket.id(), call_start_time));
   FIRN_CO_RETURN_IF_ERROR(co_await CheckMovedNames(transaction, steps));
   prefetch.CancelAll();
   co_return co_await CheckForLoop(transaction, move->change_links(), probable_ancestors);
 }
 
-Task<Status> TransactionCoordinator::AcquireMoveLock(Transaction& transaction, uint64_t ticket_id,
+Task<Status> TransactionCoordinator::AcquireMoveLock(Transaction& transaction, Fid directory, uint64_t ticket_id,
                                                      TimePoint call_start_time) {
   pb::PrepareRequest request = transaction.prepare;
-  request.add_steps()->mutable_lock_directory_moves();
+  request.add_steps()->mutable_lock_directory_moves()->set_directory(directory);
   request.mutable_ticket()->set_id(ticket_id);
   const auto update_age = [&] { request.mutable_ticket()->set_age_ms(ToMilliseconds(GetNow() - call_start_time)); };
   while (true) {
@@ -99,6 +102,7 @@ Task<Status> TransactionCoordinator::AcquireMoveLock(Transaction& transaction, u
     if (response.ok()) {
       core_.GetSnapshots().HandleMessage(*response);
       transaction.move_lock = response->intent();
+      transaction.moving_directories = {response->moving_directories().begin(), response->moving_directories().end()};
     }
     if (response.code() != pb::BUSY || GetNow() >= transaction.deadline) co_return response.status();
   }
@@ -131,12 +135,13 @@ Task<Status> TransactionCoordinator::CheckMovedNames(Transaction& transaction, c
   co_return pb::ENTRY_CHANGED;
 }
 
-// No directory changes its parent while the move lock is held, so the chain of ancestors is stable.
+// Nothing moves below a directory that has an earlier move lock. Of the moves that would form a loop, the one with the
+// last lock therefore fails: its walk reads the result of each of the others, or reaches one of their directories.
 Task<Status> TransactionCoordinator::CheckForLoop(Transaction& transaction, const pb::Step::ChangeLinks& move,
                                                   const std::set<Fid>& probable_ancestors) {
   std::vector<Task<Result<Fid>>> reads;
   reads.reserve(probable_ancestors.size());
-  for (const Fid fid : probable_ancestors) reads.push_back(FetchParent(core_.GetRouter(), fid, transaction.deadline));
+  for (const Fid fid : probable_ancestors) reads.push_back(FetchParent(core_, fid, transaction.deadline));
   std::map<Fid, Result<Fid>> parents;
   auto probable_ancestor = probable_ancestors.begin();
   for (Result<Fid>& parent : co_await WhenAll(std::move(reads)))
@@ -148,8 +153,9 @@ Task<Status> TransactionCoordinator::CheckForLoop(Transaction& transaction, cons
       RecordError(check_results, pb::INVALID_ARGUMENT, ErrorPrecedence::kLoop);
       break;
     }
-    if (!parents.contains(fid))
-      parents.emplace(fid, co_await FetchParent(core_.GetRouter(), fid, transaction.deadline));
+    if (transaction.moving_directories.contains(fid))
+      co_return Status(pb::UNAVAILABLE, fmt::format("the move of the target's ancestor {:#x} is undecided", fid));
+    if (!parents.contains(fid)) parents.emplace(fid, co_await FetchParent(core_, fid, transaction.deadline));
     const Result<Fid> parent = std::move(parents.extract(fid).mapped());
     if (parent.code() == pb::STALE) {  // new_parent is gone or is no directory, and its own check says which.
       RecordError(check_results, pb::NOT_FOUND, ErrorPrecedence::kLoop);

@@ -111,6 +111,7 @@ void MetaReactor::RegisterMethods() {
 
   auto participant = MakeDispatcher<TransactionParticipant>(&Leader::participant);
   participant.Register(methods::kPrepare, &TransactionParticipant::Prepare);
+  participant.Register(methods::kGetParent, &TransactionParticipant::GetParent);
   participant.Register(methods::kFindIntent, &TransactionParticipant::FindIntent);
   participant.Register(methods::kFinishIntent, &TransactionParticipant::Finish);
 

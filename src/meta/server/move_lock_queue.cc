@@ -38,17 +38,35 @@ Task<Result<pb::PrepareResponse>> MoveLockQueue::Acquire(pb::Command& command) {
       co_return Status(pb::CANCELED, "the coordinator's term has ended");
     if (MayPropose(prepare, position)) break;
     if (GetNow() >= deadline) co_return pb::BUSY;
-    co_await changed_.Wait(GetNow() < reservation_end_ ? std::min(deadline, reservation_end_) : deadline);
+    TimePoint wake_time = deadline;
+    for (const TimePoint end : {reservation_end_, exclusive_end_}) {
+      if (GetNow() < end) wake_time = std::min(wake_time, end);
+    }
+    co_await changed_.Wait(wake_time);
   }
   if (prepare.ticket().id() == reserved_ticket_id_) reservation_end_ = TimePoint::min();
   ++proposal_count_;
   const absl::Cleanup end_proposal = [this] { --proposal_count_; };
-  co_return co_await PrepareIntent(core_, command);
+  Result<pb::PrepareResponse> response = co_await PrepareIntent(core_, command);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  const uint64_t own_index = response->intent().index();
+  if (own_index > newest_intent_) {
+    newest_intent_ = own_index;
+    exclusive_end_ = GetNow() + kExclusiveDuration;
+  }
+  for (const auto& [index, directory] : core_.GetIntents().ListMoveLocks()) {
+    if (index < own_index) response->add_moving_directories(directory);
+  }
+  co_return response;
 }
 
 bool MoveLockQueue::MayPropose(const pb::PrepareRequest& prepare, Position position) const {
-  const uint64_t holder = core_.GetIntents().FindConflict(prepare.steps());
-  if (holder != 0 && holder != released_intent_) return holder == core_.GetIntents().FindDuplicate(prepare);
+  const uint64_t duplicate = core_.GetIntents().FindDuplicate(prepare);
+  if (duplicate != 0 && duplicate != released_intent_) return true;
+  for (const auto& [index, directory] : core_.GetIntents().ListMoveLocks()) {
+    const bool is_exclusive = index >= newest_intent_ && index != released_intent_ && GetNow() < exclusive_end_;
+    if (is_exclusive || directory == 0) return false;
+  }
   if (proposal_count_ != 0) return false;
   return GetNow() < reservation_end_ ? prepare.ticket().id() == reserved_ticket_id_ : position == *waiters_.begin();
 }
@@ -56,6 +74,7 @@ bool MoveLockQueue::MayPropose(const pb::PrepareRequest& prepare, Position posit
 void MoveLockQueue::HandleFinish(const pb::FinishIntent& finish) {
   const auto intent = core_.GetIntents().GetIntents().find(finish.index());
   if (intent == core_.GetIntents().GetIntents().end() || !IsMoveLock(intent->second)) return;
+  if (finish.index() < newest_intent_) return;
   released_intent_ = finish.index();
   // A call that has lost only once usually wins next time, so the lock stays idle only for one that has lost twice.
   if (finish.expects_retry() && intent->second.ticket().id() != 0) {

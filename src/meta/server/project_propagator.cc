@@ -18,6 +18,11 @@ constexpr size_t kMaxWorkerCount = 4;
 // Keeps one entry's apply time near a millisecond.
 constexpr int kNamesPerEntry = 128;
 constexpr Duration kPageInterval = 1ms;
+constexpr size_t kMaxParallelReadCount = 64;
+// A review reads up to kMaxLinkCount directories.
+constexpr Duration kReviewTimeout = 2min;
+
+bool HasDeferredReview(const pb::Inode& file) { return file.may_span_projects() && file.overflow_name_count() != 0; }
 
 }  // namespace
 
@@ -58,7 +63,7 @@ Task<Status> ProjectPropagator::PropagatePage(Fid directory, pb::Propagation pro
     pb::InheritProjectRequest request;
     request.set_fid(directory);
     FIRN_CO_RETURN_IF_ERROR(co_await core_.GetRouter().Call(core_.GetShardId(), methods::kInheritProject, request,
-                                                            GetNow() + kRequestTimeout));
+                                                            GetNow() + kReviewTimeout, kReviewTimeout));
   }
   pb::Command command;
   pb::QuotaCommand::Propagate& page = *command.mutable_quota()->mutable_propagate();
@@ -107,11 +112,15 @@ Task<Result<pb::Empty>> ProjectPropagator::InheritProject(const CallContext& /*c
     if (!inode || IsProjectDirectory(inode->attributes())) co_return pb::Empty();
     const Result<Fid> project = co_await FetchProject(request, *inode);
     FIRN_CO_RETURN_IF_ERROR(project);
-    if (*project == inode->attributes().project()) co_return pb::Empty();
+    const bool is_unchanged = *project == inode->attributes().project();
+    // Without a change, the command only queues a review. One review then serves many names.
+    const bool needs_review = request.parent() != 0 && HasDeferredReview(*inode);
+    if (is_unchanged && !needs_review) co_return pb::Empty();
     pb::Command command;
     *command.mutable_quota()->mutable_inherit() = quota::MakeInheritCondition(inode->attributes());
     command.mutable_quota()->mutable_inherit()->set_project(*project);
     FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));
+    if (is_unchanged) co_return pb::Empty();
   }
   co_return pb::UNAVAILABLE;
 }
@@ -130,11 +139,16 @@ Task<Result<Fid>> ProjectPropagator::FetchDirectoryProject(Fid directory) {
 Task<Result<Fid>> ProjectPropagator::ChooseProjectOfLinks(const pb::Inode& file) {
   const Fid current = file.attributes().project();
   std::set<Fid> projects;
-  for (const Fid parent : std::set<Fid>(file.parents().begin(), file.parents().end())) {
-    const Result<Fid> project = co_await FetchDirectoryProject(parent);
-    if (project.code() == pb::STALE) continue;
-    FIRN_CO_RETURN_IF_ERROR(project);
-    projects.insert(*project);
+  std::vector<Fid> parents = ListParents(core_.GetState(), file);
+  while (!parents.empty() && (current == 0 || !projects.contains(current))) {
+    std::vector<Task<Result<Fid>>> reads;
+    for (; !parents.empty() && reads.size() < kMaxParallelReadCount; parents.pop_back())
+      reads.push_back(FetchDirectoryProject(parents.back()));
+    for (const Result<Fid>& project : co_await WhenAll(std::move(reads))) {
+      if (project.code() == pb::STALE) continue;
+      FIRN_CO_RETURN_IF_ERROR(project);
+      projects.insert(*project);
+    }
   }
   if (projects.empty() || (current != 0 && (projects.contains(current) || !HasAllParents(file)))) co_return current;
   co_return *projects.rbegin();
@@ -156,6 +170,7 @@ Task<Result<Fid>> ProjectPropagator::FetchProject(const pb::InheritProjectReques
   // If the file has lost the name, its rename has put it into the right project.
   if (!name.ok() || name->entry().fid() != inode.fid()) co_return inode.project();
   const Fid project = name->parent_permissions().project();
+  if (project == 0 && HasDeferredReview(source)) co_return inode.project();
   if (project == 0 && source.may_span_projects() && HasAllParents(source))
     co_return co_await ChooseProjectOfLinks(source);
   co_return project;

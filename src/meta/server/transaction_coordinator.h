@@ -52,6 +52,7 @@ class TransactionCoordinator {
     pb::Decision decision;
     // No part of the decision: it changes nothing, so it is always aborted.
     std::optional<pb::IntentId> move_lock;
+    std::set<Fid> moving_directories;  // Of the earlier move locks that outlasted their exclusive time.
     TimePoint deadline;
   };
 
@@ -73,7 +74,7 @@ class TransactionCoordinator {
   // In directory_move.cc. Does nothing unless `steps` move a directory. Fails with ENTRY_CHANGED, and releases the
   // lock, if a name is no longer what `steps` expect.
   Task<Status> PrepareDirectoryMove(Transaction& transaction, const Steps& steps, const pb::MoveTicket& ticket);
-  Task<Status> AcquireMoveLock(Transaction& transaction, uint64_t ticket_id, TimePoint call_start_time);
+  Task<Status> AcquireMoveLock(Transaction& transaction, Fid directory, uint64_t ticket_id, TimePoint call_start_time);
   void ReleaseMoveLock(Transaction& transaction, bool expects_retry);
   Task<Status> CheckMovedNames(Transaction& transaction, const Steps& steps);
   Task<Status> CheckForLoop(Transaction& transaction, const pb::Step::ChangeLinks& move,

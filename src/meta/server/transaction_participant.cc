@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "meta/state/lease_keys.h"
 #include "meta/txn/methods.h"
 
 namespace firn::meta {
@@ -84,6 +85,26 @@ Task<Result<pb::Empty>> TransactionParticipant::Finish(const CallContext& /*cont
   move_lock_queue_.HandleFinish(request);
   FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));
   co_return pb::Empty();
+}
+
+Task<Result<pb::GetParentResponse>> TransactionParticipant::GetParent(const CallContext& /*context*/,
+                                                                      const pb::GetParentRequest& request) {
+  const TimePoint deadline = GetNow() + kRequestTimeout;
+  for (bool has_waited = false;; has_waited = true) {
+    FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitUntilReadsCanBeServed());
+    const uint64_t intent = core_.GetIntents().FindInodeLock(request.directory());
+    if (intent == 0) break;
+    FIRN_CO_RETURN_IF_ERROR(co_await core_.WaitForIntent(intent, deadline, has_waited));
+  }
+  FIRN_CO_RETURN_IF_ERROR(core_.CheckHistory());
+  const std::shared_ptr<const pb::Inode> inode = core_.GetState().GetSharedInode(request.directory());
+  pb::GetParentResponse response;
+  // A backup must not have the caller's move without the one that has set this parent.
+  core_.GetSnapshots().MarkMessage(response);
+  co_await core_.WaitForRevocations(MakeInodeLease(request.directory(), kStatBits));
+  if (!inode) co_return pb::STALE;
+  response.set_parent(inode->attributes().parent());
+  co_return response;
 }
 
 Task<> TransactionParticipant::ResolveOldIntents() {

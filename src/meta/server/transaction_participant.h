@@ -20,6 +20,8 @@ class TransactionParticipant {
   // Repeats the vote of an earlier Prepare, or fails with NOT_FOUND.
   Task<Result<pb::PrepareResponse>> FindIntent(const CallContext& context, const pb::PrepareRequest& request);
   Task<Result<pb::Empty>> Finish(const CallContext& context, const pb::FinishIntent& request);
+  // For the loop check of a directory's move. Waits for no intent on a name in the directory. STALE if it is absent.
+  Task<Result<pb::GetParentResponse>> GetParent(const CallContext& context, const pb::GetParentRequest& request);
 
  private:
   // Asks the coordinators of old intents whether they still know them, since a coordinator that fails before its

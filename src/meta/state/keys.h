@@ -30,6 +30,8 @@ enum class Table : char {
   kLayoutCleanup = 'w',  // fid -> empty, or the Inode of a collected orphan whose extents are still stored
   kReclamation = 'v',    // fid -> empty, while NeedsReclamation holds
 
+  kOverflowParent = 'p',  // fid, directory -> number of the names there that Inode.parents has no room for
+
   kUsage = 'g',        // uid, gid, project -> OwnerUsage
   kQuota = 'q',        // account kind, id -> Quota
   kPropagation = 'j',  // fid -> Propagation

@@ -64,7 +64,7 @@ uint64_t IntentTable::FindOldestHolder(const HolderKey& key) const {
 uint64_t IntentTable::FindConflict(const Steps& steps) const {
   for (const pb::Step& step : steps) {
     const std::optional<Lock> lock = GetLock(step);
-    if (!lock) continue;
+    if (!lock || step.lock_directory_moves().directory() != 0) continue;
     uint64_t index = FindOldestHolder({lock->fid, std::nullopt});
     if (index != 0 && !lock->name.empty()) {
       index = FindOldestHolder({lock->fid, std::string_view()});
@@ -73,6 +73,15 @@ uint64_t IntentTable::FindConflict(const Steps& steps) const {
     if (index != 0) return index;
   }
   return 0;
+}
+
+std::map<uint64_t, Fid> IntentTable::ListMoveLocks() const {
+  std::map<uint64_t, Fid> locks;
+  for (auto [entry, end] = holders_.equal_range({0, std::nullopt}); entry != end; ++entry) {
+    const auto [index, step] = entry->second;
+    if (step->has_lock_directory_moves()) locks.emplace(index, step->lock_directory_moves().directory());
+  }
+  return locks;
 }
 
 uint64_t IntentTable::FindOverlap(const pb::Lease& lease, uint64_t start_index) const {

@@ -14,8 +14,8 @@ namespace firn::meta {
 // The prepared parts of cross-shard transactions: the only locks in a shard. Durable, and mirrored in memory on every
 // replica. An intent is identified by the log index of its prepare; 0 means none.
 //
-// An intent locks the names that it adds or removes, the inodes whose links it changes, or the one directory-move
-// lock. Locking an inode conflicts with locking any name in it.
+// An intent locks the names that it adds or removes, and the inodes whose links it changes. Locking an
+// inode conflicts with locking any name in it. Directory-move locks do not conflict here; see MoveLockQueue.
 class IntentTable {
  public:
   explicit IntentTable(ShardState& state) : state_(state) {}
@@ -35,6 +35,12 @@ class IntentTable {
 
   // An intent that holds a lock that `steps` need.
   uint64_t FindConflict(const Steps& steps) const;
+
+  // The intent that creates `fid` or changes its links.
+  uint64_t FindInodeLock(Fid fid) const { return FindOldestHolder({fid, std::string_view()}); }
+
+  // The directory of each directory-move lock, by the index of its intent.
+  std::map<uint64_t, Fid> ListMoveLocks() const;
 
   // An intent that may change something that `lease` covers. Its transaction may already have been acknowledged, so
   // a read must wait for it.

@@ -12,5 +12,7 @@ inline constexpr Method<pb::FinishIntent, pb::Empty> kFinishIntent{251, "FinishI
                                                                    MethodKind::kQueueable};
 inline constexpr Method<pb::PrepareRequest, pb::PrepareResponse> kFindIntent{253, "FindIntent", kMetaRole};
 inline constexpr Method<pb::ResolveRequest, pb::ResolveResponse> kResolve{252, "Resolve", kMetaRole};
+inline constexpr Method<pb::GetParentRequest, pb::GetParentResponse> kGetParent{254, "GetParent", kMetaRole,
+                                                                                MethodKind::kQueueable};
 
 }  // namespace firn::methods

@@ -258,9 +258,10 @@ class Simulation {
     using enum meta::Table;
     WaitUntil(
         [this] {
-          return DescribeRecords({kInode, kEntry, kExtent, kChunk, kOrphan, kIntent, kDecision, kAction, kTemporaryFile,
-                                  kPurge, kPurgeByObject, kLock, kPolicy, kDeletion, kDeletionQueue, kLastLink,
-                                  kDetachedObject, kLayoutCleanup, kReclamation});
+          return DescribeRecords({kInode,         kEntry,          kExtent,        kChunk,         kOrphan,
+                                  kIntent,        kDecision,       kAction,        kTemporaryFile, kPurge,
+                                  kPurgeByObject, kLock,           kPolicy,        kDeletion,      kDeletionQueue,
+                                  kLastLink,      kDetachedObject, kLayoutCleanup, kReclamation,   kOverflowParent});
         },
         kBackgroundWorkTimeout);
     WaitUntil([this] { return DescribeLeftovers(); }, kBackgroundWorkTimeout);

@@ -1,4 +1,5 @@
 #include "client_fixture.h"
+#include "meta/txn/methods.h"
 
 namespace firn {
 namespace {
@@ -73,6 +74,40 @@ TEST_F(DirectoryMoveTest, MoveSucceedsIfTheTargetChangesItsProjectBack) {
   }
   ASSERT_TRUE(world_.RunUntil([&] { return move->has_value(); }, 10s));
   EXPECT_OK(**move);
+}
+
+TEST_F(DirectoryMoveTest, UndecidedMoveStopsOnlyMovesBelowItsDirectory) {
+  const Fid outer = CreateDirectory(first_, "outer", kFirstShard);
+  const Fid left = Run(first_, first_->CreateDirectory(root_, outer, "left", 0777, kFirstShard))->fid();
+  const Fid right = CreateDirectory(first_, "right", kFirstShard + 1);
+  const Fid inner = Run(first_, first_->CreateDirectory(root_, left, "inner", 0777, kFirstShard))->fid();
+  const Fid other = CreateDirectory(first_, "other", kFirstShard);
+  CreateDirectory(first_, "unrelated", kFirstShard);
+  world_.RunFor(1s);
+  // The move of `left` has passed its loop check, and has no intent that would stop the move of `right`.
+  bool is_checked = false;
+  filter_ = [&](const sim::Message& message) {
+    pb::PrepareRequest request;
+    const bool is_dropped = message.method == methods::kPrepare.id &&
+                            request.ParseFromString(std::string(message.request_payload)) && request.steps_size() > 0 &&
+                            request.steps(0).remove_entry().parent() == outer;
+    is_checked |= is_dropped;
+    return !is_dropped;
+  };
+  const auto undecided_move = world_.Start(*first_.process, first_->Rename(root_, outer, "left", right, "left"));
+  ASSERT_TRUE(world_.RunUntil([&] { return is_checked; }, 1s));
+  const auto unrelated_move = world_.Start(*second_.process, second_->Rename(root_, kRootFid, "unrelated", other, "a"));
+  const auto loop_move = world_.Start(*second_.process, second_->Rename(root_, kRootFid, "right", inner, "right"));
+
+  world_.RunFor(2500ms);
+  EXPECT_TRUE(unrelated_move->has_value());
+  EXPECT_FALSE(loop_move->has_value());
+
+  filter_ = nullptr;
+  world_.RunFor(kRequestTimeout);
+  EXPECT_OK(unrelated_move->value());
+  EXPECT_OK(undecided_move->value());
+  EXPECT_EQ(loop_move->value().code(), pb::INVALID_ARGUMENT);
 }
 
 }  // namespace

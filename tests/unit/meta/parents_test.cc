@@ -1,5 +1,8 @@
 #include "meta/state/parents.h"
 
+#include <random>
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "state_machine_fixture.h"
@@ -85,6 +88,35 @@ TEST_F(ParentsTest, FullListKeepsEveryDirectory) {
   }
   EXPECT_THAT(GetInode(fid).parents(), Contains(first));
   EXPECT_THAT(GetInode(fid).parents(), Contains(second));
+}
+
+TEST_F(ParentsTest, RandomChangesOfManyNamesKeepTheDirectoriesExact) {
+  std::mt19937 generator(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::vector<Fid> directories(kMaxParentCount + 20);
+  for (int index = 0; Fid & directory : directories) directory = Create(first, std::to_string(index++), S_IFDIR | 0755);
+  const Fid fid = Create(second, "a");
+  std::vector<std::pair<Fid, std::string>> names = {{second, "a"}};
+  for (int step = 0; step < 2000; ++step) {
+    const Fid target = directories[generator() % directories.size()];
+    std::swap(names[generator() % names.size()], names.back());
+    const auto [parent, name] = names.back();
+    if (generator() % 3 == 0) {
+      if (parent != target) Move(parent, name, target);
+      names.back().first = target;
+    } else if (step / 200 % 2 == 0 || names.size() == 1) {
+      names.emplace_back(target, std::to_string(step));
+      Apply(MakeRequest(PlanFileLink(fid, target, names.back().second)));
+    } else {
+      Apply(MakeRequest(PlanRemove(parent, GetEntry(parent, name))));
+      names.pop_back();
+    }
+    std::set<Fid> expected;
+    for (const auto& entry : names) expected.insert(entry.first);
+    const pb::Inode inode = GetInode(fid);
+    ASSERT_THAT(ListParents(machine.GetState(), inode), testing::ElementsAreArray(expected)) << step;
+    ASSERT_EQ(inode.parents_size(), std::min<size_t>(names.size(), kMaxParentCount));
+    ASSERT_EQ(inode.parents_size() + inode.overflow_name_count(), names.size());
+  }
 }
 
 }  // namespace
