@@ -1,14 +1,24 @@
-# One of two equal renames over a directory gave `ESTALE`
+# The move of a directory that keeps its name gave `ESTALE` or `EEXIST`
 
-**Found by** the test suite, once. It did not repeat in 7,200 further races.
+**Found by** the test suite: `ESTALE` once, and `EEXIST` instead of `ENOENT` in 3 of 15 runs at a load average above 300.
 
-**Suspected cause**, from reading. The check of `bug-rename-type-of-later-target.md` takes a source without a node under its name for a file. If that source is
-now the target, the check sees two types and requests a retry, which the kernel makes only once. Only a directory with an existing target takes this path, and that is the
-case that failed.
+**Cause.** A lookup does not say whether it is for a rename's source or target, and with equal names the caller's arguments do not either. Within 100 ms of
+the revocation of any cached entry with that name, `LookupGuard` took that entry for a lost source, and the real source for an existing target. It then asked for a retry:
 
-**Change.** One inode never counts as two types. That this was the cause is not confirmed. A failed inspection of the caller in `NeedsDirectoryPlaceholder` would give
-the same error.
+| When | Result |
+| --- | --- |
+| In the kernel's only retry | `ESTALE`, without any race |
+| In the first attempt | The retry had the roles reversed, so the source got a placeholder and the target no check |
+
+A plain rename was affected because a source without a node counted as a file, and so as another type.
+
+**Failed attempt.** "One inode never counts as two types", from reading. The two inodes differ, and the test below failed in all four cases with that change.
+
+**Fix.** Lookups and cached entries record their type. A retry looks for no cached source and asks for no further retry. With equal names it learns the roles from
+the order of its lookups.
 
 **Cost.** None.
 
-**Test.** `test_only_one_of_two_equal_renames_succeeds[directory-existing_target]`, which shows it only rarely.
+**Tests.** `test_directory_takes_the_name_that_another_mount_has_just_removed` is deterministic. `test_loser_of_a_race_for_a_directory_gets_enoent` shows
+the second case, and then passed 15 of 15 runs at that load. The one failure of `test_only_one_of_two_equal_renames_succeeds` has the same names and calls, but was not
+itself repeated.

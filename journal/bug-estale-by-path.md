@@ -15,7 +15,7 @@ replaced. Any caller got it from `chown`, `utimensat`, `lstat` and `listxattr` o
 | Other types than files | The shards remove them with their last name, and no handle can keep them | The mount applies the change to the last attributes, as a local disk does to an unlinked inode. A repeat keeps a link's target, and its `setxattr` succeeds |
 | A hidden `rename` over a directory that keeps moving | Both attempts expected another directory | The repeat's lookup checks that the target has entries, as for other callers, so the call can end with `ENOTEMPTY` |
 
-**Left.** Such an inode still gives `ESTALE` for a change of its ACL, for `fsetxattr`, and for a call whose result depends on extended attributes that it had.
+**Left.** Such an inode still gives `ESTALE` for most calls on extended attributes through a descriptor. For those by path see `bug-xattrs-of-replaced-names.md`.
 A hidden `rename` gives it if an empty target is replaced during both attempts.
 
 **Cost.** The mount keeps the attributes of each symbolic link that the kernel has. Not measured.

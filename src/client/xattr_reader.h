@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/namespace_reader.h"
+#include "client/xattr_snapshot.h"
 
 namespace firn {
 
@@ -16,6 +17,7 @@ class XattrReader {
 
   Task<Result<std::string>> Get(const Caller& caller, Fid fid, std::string_view name, TimePoint deadline);
   Task<Result<std::vector<std::string>>> List(const Caller& caller, Fid fid, TimePoint deadline);
+  Task<Result<XattrSnapshot>> ReadSnapshot(Fid fid, TimePoint deadline, bool needs_only_acls = false);
 
  private:
   static constexpr size_t kMaxCachedLists = 256;
@@ -24,8 +26,6 @@ class XattrReader {
     uint64_t version = 0;
     pb::XattrList list;
   };
-
-  Task<Result<pb::XattrList>> GetList(const pb::Attributes& attributes, TimePoint deadline);
 
   SessionPool& sessions_;
   NamespaceReader& reader_;

@@ -102,3 +102,22 @@ def test_rename_ignores_the_type_of_a_target_that_outlived_its_source(
         remove_source(first / "job")
         create_target(first / "claimed")
     assert claim.result(30) == errno.ENOENT
+
+
+@pytest.mark.parametrize("rename", [os.rename, rename_noreplace], ids=["replace", "noreplace"])
+@pytest.mark.parametrize(("create", "remove"), [(os.mkdir, os.rmdir), (os.mknod, os.unlink)], ids=["directory", "file"])
+def test_directory_takes_the_name_that_another_mount_has_just_removed(cluster, caching_mount, rename, create, remove):
+    """Both names are `job`, so the removed one could be the source. The cached source uses up the kernel's retry."""
+    first, second = cluster.mounts[0] / "jobs", caching_mount[1] / "jobs"
+    for name in ("queued/job", "claimed"):
+        (first / name).mkdir(parents=True)
+    create(first / "claimed/job")
+    time.sleep(1.1)  # A directory that has just changed gets no lease.
+    inode = (second / "queued/job").stat().st_ino
+    (second / "claimed/job").stat()
+    remove(first / "claimed/job")
+    assert not (second / "claimed/job").exists()
+
+    rename(second / "queued/job", second / "claimed/job")
+
+    assert (first / "claimed/job").stat().st_ino == inode

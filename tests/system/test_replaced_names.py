@@ -2,18 +2,16 @@
 
 import collections
 import errno
-import itertools
 import os
 import time
 
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import map_in_parallel, start_call
 
 RACE_DURATION = 2
-LOST_XATTRS = expect_failure("listxattr gives ESTALE if a FIFO with attributes is replaced twice", strict=False)
 
 pytestmark = [requires_root, pytest.mark.xdist_group("replaced_names")]
 
@@ -32,31 +30,41 @@ CALLS = {
     "utime": lambda path: os.utime(path, follow_symlinks=False),
     "chown": lambda path: os.lchown(path, 0, 0),
 }
+CALLS_ON_AN_XATTR = {
+    "getxattr": lambda path: os.getxattr(path, "trusted.name", follow_symlinks=False),
+    "listxattr": lambda path: os.listxattr(path, follow_symlinks=False).index("trusted.name"),
+    "replacexattr": lambda path: os.setxattr(path, "trusted.name", b"new", os.XATTR_REPLACE, follow_symlinks=False),
+}
 
 
-@pytest.mark.parametrize(
-    ("kind", "omitted_call"),
-    [*itertools.product(CREATORS, ["setxattr", "listxattr"]), pytest.param("fifo", None, marks=LOST_XATTRS)],
-)
-def test_calls_succeed_on_a_name_that_keeps_being_replaced(directories, kind, omitted_call):
+@pytest.mark.parametrize("has_xattr", [False, True], ids=["plain", "with_xattr"])
+@pytest.mark.parametrize("kind", CREATORS)
+def test_calls_succeed_on_a_name_that_keeps_being_replaced(directories, kind, has_xattr):
     remote_directory, local_directory = directories[:2]
-    CREATORS[kind](remote_directory / "name")
+    calls = CALLS | (CALLS_ON_AN_XATTR if has_xattr else {})
+
+    def create_inode(path):
+        CREATORS[kind](path)
+        if has_xattr:
+            CALLS["setxattr"](path)
+
+    create_inode(remote_directory / "name")
     deadline = time.monotonic() + RACE_DURATION
 
     def replace_inode(new_name):
         while time.monotonic() < deadline:
-            CREATORS[kind](remote_directory / new_name)
+            create_inode(remote_directory / new_name)
             os.rename(remote_directory / new_name, remote_directory / "name")
 
     def count_errors(call_name):
         counts = collections.Counter()
         while time.monotonic() < deadline:
-            if error_number := get_errno(CALLS[call_name], local_directory / "name"):
+            if error_number := get_errno(calls[call_name], local_directory / "name"):
                 counts[call_name, errno.errorcode[error_number]] += 1
         return counts
 
     replacers = [start_call(replace_inode, f"new{index}") for index in range(2)]
-    counts = sum(map_in_parallel(count_errors, CALLS.keys() - {omitted_call}), collections.Counter())
+    counts = sum(map_in_parallel(count_errors, calls), collections.Counter())
     for replacer in replacers:
         replacer.result()
     assert not counts
@@ -70,5 +78,16 @@ def test_retry_sets_an_extended_attribute_of_a_removed_directory(directories):
         (directories[1] / "name").rmdir()
         assert get_errno(os.removexattr, f"/proc/self/fd/{descriptor}", "user.name") == errno.ENODATA
         os.setxattr(f"/proc/self/fd/{descriptor}", "user.name", b"value")
+    finally:
+        os.close(descriptor)
+
+
+def test_removed_directory_does_not_deny_an_attribute_that_its_mount_has_set(directories):
+    (directories[0] / "name").mkdir()
+    descriptor = os.open(directories[0] / "name", os.O_RDONLY)
+    try:
+        os.setxattr(descriptor, "trusted.name", b"value")
+        (directories[1] / "name").rmdir()
+        assert get_errno(os.getxattr, descriptor, "trusted.name") in (0, errno.ESTALE)
     finally:
         os.close(descriptor)

@@ -30,7 +30,7 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   if (is_retried_name) co_await kernel_cache_.PrepareToEndGrant(key, call.GetThread());
 
   Result<InodeInfo> inode = MapRemovedParent(
-      co_await (call.MayBeInInodeRetry(key) ? LookupAndPin(request.GetCaller(), parent, key.second)
+      co_await (call.MayBeInInodeRetry(key) ? LookupAndPin(request, parent, key.second)
                                             : client_.LookupForTraversal(request.GetCaller(), parent, key.second)));
   if (!inode.ok() && inode.code() != pb::NOT_FOUND) co_return co_await ReplyError(request, key, inode.status());
   if (inode.ok() && is_retried_name) inode->name_expiry = {};
@@ -102,10 +102,21 @@ Task<> LookupHandler::LookupForRefresher(Request& request, EntryKey key, Node no
   co_await replier_.ReplyEntry(request, std::move(key), std::move(inode), ReplyKind::kLookup);
 }
 
-Task<Result<InodeInfo>> LookupHandler::LookupAndPin(const Caller& caller, Fid parent, std::string_view name) {
+Task<Result<InodeInfo>> LookupHandler::LookupAndPin(Request& request, Fid parent, std::string_view name) {
+  const Caller& caller = request.GetCaller();
   const TimePoint deadline = GetNow() + caller.timeout;
   do {
     Result<InodeInfo> inode = co_await client_.LookupForTraversal(caller, parent, name);
+    if (inode.ok() && !S_ISREG(inode->attributes.mode()) && request.GetCall().MayBeInXattrRetry()) {
+      Result<XattrSnapshot> xattrs = XattrSnapshot{.permissions = inode->attributes};
+      if (inode->attributes.xattr_version() != 0) {
+        xattrs = co_await client_.ReadXattrs(caller, inode->attributes.fid());
+        inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
+      }
+      if (xattrs.code() == pb::STALE) continue;
+      FIRN_CO_RETURN_IF_ERROR(xattrs);
+      request.GetCall().RecordXattrs(*xattrs);
+    }
     if (inode.ok() && S_ISLNK(inode->attributes.mode())) {
       Result<std::string> target = co_await client_.ReadSymlink(caller, inode->attributes.fid());
       if (target.code() == pb::STALE) continue;

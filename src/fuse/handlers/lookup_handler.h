@@ -35,8 +35,8 @@ class LookupHandler {
   Task<> LookupForRefresher(Request& request, EntryKey key, Node node);
   // Another mount can replace a file between the lookup and the next request of one call, and the kernel retries only
   // once. So the lookups of that retry hold the file open for a moment, which keeps its inode alive. Of a symbolic
-  // link they keep the target.
-  Task<Result<InodeInfo>> LookupAndPin(const Caller& caller, Fid parent, std::string_view name);
+  // link they keep the target. See also CallRecord::BeginXattrRetry.
+  Task<Result<InodeInfo>> LookupAndPin(Request& request, Fid parent, std::string_view name);
   // An unlink or a rename would wait for the lock of the file `fid` with its directory locked. A placeholder has a lock
   // of its own, so the file's writers go on undisturbed.
   Task<bool> ShouldBypassInodeLock(Request& request, const EntryKey& key, Fid fid);

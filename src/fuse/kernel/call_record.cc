@@ -38,6 +38,18 @@ void CallRecord::BeginRetry(Change change) {
   }
 }
 
+void CallRecord::IdentifyRetriedName(const EntryKey& key, bool is_absent) {
+  Change* retry = FindRetry(key.second);
+  if (retry == nullptr || retry->removed.first != 0 || stale_lookup == key) return;
+  if (retry->source == GetLookupBefore(key).key) {
+    retry->removed = key;
+  } else if (is_absent) {
+    retried_change_.reset();
+  } else {
+    retry->source = key;
+  }
+}
+
 bool CallRecord::CountRetriedLookup(const EntryKey& key) {
   RetryByName* retry = by_name_->retries.Find(key);
   return retry != nullptr && retry->lookup_count++ < kMaxLookupsOfOneName;
@@ -71,7 +83,15 @@ CallRecord::Attempt CallRecord::EndRetry(const Change& change) {
   return attempt;
 }
 
+void CallRecord::BeginXattrRetry() {
+  constexpr size_t kMaxInvisibleRetryCount = 1024;
+  if (retry_xattrs_) return;
+  retry_xattrs_ =
+      std::make_unique<ExpiringMap<Fid, XattrSnapshot>>(IsVisible() ? 1 : kMaxInvisibleRetryCount, kRequestTimeout);
+}
+
 void CallRecord::BeginInodeRetry(Fid fid) {
+  EndXattrRetry();
   inode_retry_end_ = GetNow() + kInodeRetryDuration;
   if (const EntryKey* key = by_name_ ? by_name_->last_names.Find(fid) : nullptr) by_name_->inode_retries.Update(*key);
 }

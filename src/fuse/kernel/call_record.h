@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "client/expiring_map.h"
+#include "client/xattr_snapshot.h"
 #include "common/limits.h"
 #include "fuse/callers/group_cache.h"
 #include "fuse/callers/path_walk_timer.h"
@@ -26,7 +27,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
     Node node = 0;                 // 0 if the name was absent.
     Fid fid = 0;                   // Also 0 for a placeholder.
     uint32_t file_link_count = 0;  // 0 for a directory or a placeholder.
-    TimePoint leased_time;         // When the name was found under a lease, if it was.
+    bool is_directory = false;
+    TimePoint leased_time;  // When the name was found under a lease, if it was.
   };
 
   // The names of an unlink, rmdir or rename.
@@ -77,9 +79,16 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
 
   // For a request that fails with ESTALE. Clears the lookups.
   void BeginRetry(Change change);
+  // The same for a rename whose source and target are both `name`, in unknown directories.
+  void BeginRetryOfEqualNames(const std::string& name) {
+    BeginRetry({.removed = {0, name}, .source = EntryKey(0, name)});
+  }
+  // Precedes the check of each lookup, and finds those directories: the retry looks up the source and then the target.
+  void IdentifyRetriedName(const EntryKey& key, bool is_absent);
   // The change that the thread may be retrying, if `name` is one of its names. The kernel may have found other parents.
   Change* FindRetry(std::string_view name);
   bool IsRetryOfRemoval(const EntryKey& key) const { return retried_change_ && retried_change_->removed == key; }
+  bool IsRetryOfSource(const EntryKey& key) const { return retried_change_ && retried_change_->source == key; }
   // For an invisible caller: whether this lookup of `key` is one of the first two since BeginRetry for its removal.
   bool CountRetriedLookup(const EntryKey& key);
   // Sets Change::non_empty_target of the retry that has looked up `key`, if there is one.
@@ -102,6 +111,21 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   void ExtendInodeRetry(TimePoint start_time) {
     if (!IsVisible() || start_time >= inode_retry_end_) return;
     inode_retry_end_ = GetNow() + std::min(kInodeRetryDuration, inode_retry_end_ - start_time);
+  }
+
+  // ---- The same for a call on extended attributes. No handle can keep a directory or a special file, so the retry's
+  // lookup reads them, and the call takes effect at that time if the inode is then removed.
+
+  void BeginXattrRetry();
+  void EndXattrRetry() {
+    if (IsVisible()) retry_xattrs_.reset();
+  }
+  bool MayBeInXattrRetry() const { return retry_xattrs_ != nullptr; }
+  void RecordXattrs(const XattrSnapshot& xattrs) {
+    if (retry_xattrs_) retry_xattrs_->Update(xattrs.permissions.fid()) = xattrs;
+  }
+  const XattrSnapshot* FindXattrs(Fid fid) const {
+    return retry_xattrs_ && MayBeInInodeRetry(fid) ? retry_xattrs_->Find(fid) : nullptr;
   }
 
   GroupCache::ThreadEntry groups;
@@ -146,6 +170,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   LookupResult lookup_of_previous_name_;
   std::optional<Change> retried_change_;
   TimePoint inode_retry_end_;
+  std::unique_ptr<ExpiringMap<Fid, XattrSnapshot>> retry_xattrs_;
 };
 
 // The records of the threads that have made a request recently.

@@ -103,6 +103,7 @@ class KernelCache final : public CacheObserver {
   struct RevokedEntry {
     EntryKey key;
     Fid fid = 0;
+    bool is_directory = false;
     TimePoint time;
   };
   // The cached names that other mounts may have changed lately, oldest first. Valid until the next revocation.
@@ -154,7 +155,8 @@ class KernelCache final : public CacheObserver {
   };
   struct Entry : Grant {
     Fid fid = 0;
-    pid_t ending_thread = 0;                      // The dentry is invalid once this thread has made its next request.
+    bool is_directory = false;
+    std::vector<pid_t> ending_threads;            // The dentry is invalid once one of these has made its next request.
     TimePoint next_grant_time;                    // Set by PrepareToEndGrant.
     std::vector<std::shared_ptr<Reply>> replies;  // That the kernel may not have processed.
 

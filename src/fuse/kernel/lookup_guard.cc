@@ -27,6 +27,11 @@ bool IsConcurrent(const KernelCache::RevokedEntry& entry, const CallRecord& call
   return call.GetRequestTime() < entry.time + kLeaseMargin;
 }
 
+// A retry uses no cached dentry.
+bool IsRetriedLookup(const CallRecord& call, const EntryKey& key) {
+  return call.IsRetryOfSource(key) || (call.IsRetryOfRemoval(key) && call.HasLookups());
+}
+
 }  // namespace
 
 bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes,
@@ -37,6 +42,7 @@ bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::At
     return attributes != nullptr && CanRefuseOpen(*attributes) &&
            (is_removed_name || RecordInvisibleLookup(key, *attributes, start_time));
   }
+  call.IdentifyRetriedName(key, /*is_absent=*/attributes == nullptr);
   if (call.stale_lookup || loops_.NeedsCheck(key)) return true;
   return attributes != nullptr && (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()) ||
                                    FindLostCachedName(call, key, attributes->fid()) || HasConcurrentRevocation(call));
@@ -62,13 +68,12 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
       is_removed_name || has_lost_source ? co_await ReadSystemCall(call.GetThread()) : SystemCall();
   const bool is_directory = S_ISDIR(attributes->mode());
   const auto has_other_type = [&](const CallRecord::LookupResult& source) {
-    // A source that has moved to the target may no longer have a node under its former name.
-    return source.fid != fid && IsDirectory(source) != is_directory;
+    return source.fid != fid && source.is_directory != is_directory;
   };
   // In these cases the kernel would give EEXIST, EISDIR or ENOTDIR without a request.
   if (has_lost_source &&
       (system_call.IsRenameNoReplace() || (system_call.IsRename() && has_other_type(call.GetLookupBefore(key))))) {
-    co_return co_await ChooseReplyForExistingTarget(call, key, is_directory);
+    co_return co_await ChooseReplyForExistingTarget(call, key, fid);
   }
   if (is_directory) {
     co_return co_await NeedsDirectoryPlaceholder(call, key, fid, action) ? Reply::kPlaceholder : Reply::kResult;
@@ -107,9 +112,7 @@ bool LookupGuard::MayHaveLostSource(const CallRecord& call, const EntryKey& key,
 std::optional<EntryKey> LookupGuard::FindLostCachedName(CallRecord& call, const EntryKey& key, Fid fid) {
   const EntryKey* name = kernel_cache_.FindGrantedName(fid);
   if (name == nullptr || *name == key || call.GetLookupBefore(key).key == *name) return std::nullopt;
-  // A retry uses no cached dentry.
-  const bool is_retry = call.IsRetryOfRemoval(key) && call.HasLookups();
-  return is_retry || IsCurrentName(*name, fid) ? std::nullopt : std::optional(*name);
+  return IsRetriedLookup(call, key) || IsCurrentName(*name, fid) ? std::nullopt : std::optional(*name);
 }
 
 bool LookupGuard::HasConcurrentRevocation(const CallRecord& call) const {
@@ -119,8 +122,7 @@ bool LookupGuard::HasConcurrentRevocation(const CallRecord& call) const {
 
 Task<> LookupGuard::RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid) {
   std::optional<EntryKey> source = FindLostCachedName(call, key, fid);
-  const bool is_retry = call.IsRetryOfRemoval(key) && call.HasLookups();
-  if (!source && (is_retry || !HasConcurrentRevocation(call))) co_return;
+  if (!source && (IsRetriedLookup(call, key) || !HasConcurrentRevocation(call))) co_return;
   const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
   if (!names || !names->target.MayBe(key)) co_return;
   if (source && names->source.MayBe(*source)) co_return call.RecordLookup({.key = std::move(*source), .fid = fid});
@@ -129,13 +131,9 @@ Task<> LookupGuard::RecordCachedSource(CallRecord& call, const EntryKey& key, Fi
     if (entry.key == key || !names->source.MayBe(entry.key) || IsCurrentName(entry.key, entry.fid)) continue;
     const CallRecord::LookupResult& previous = call.GetLookupBefore(key);
     if (names->source.MayBe(previous.key) && IsCurrentName(previous.key, previous.fid)) break;
-    co_return call.RecordLookup({.key = entry.key, .fid = entry.fid, .leased_time = call.GetRequestTime()});
+    co_return call.RecordLookup(
+        {.key = entry.key, .fid = entry.fid, .is_directory = entry.is_directory, .leased_time = call.GetRequestTime()});
   }
-}
-
-bool LookupGuard::IsDirectory(const CallRecord::LookupResult& lookup) const {
-  return std::ranges::any_of(nodes_.FindNodes(lookup.key),
-                             [&](Node node) { return nodes_.GetFid(node) == lookup.fid; });
 }
 
 bool LookupGuard::IsCurrentName(const EntryKey& key, Fid fid) {
@@ -155,17 +153,24 @@ bool LookupGuard::RecordInvisibleLookup(const EntryKey& key, const pb::Attribute
   return false;
 }
 
-Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key,
-                                                                   bool is_directory) {
+Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, Fid fid) {
   const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
   const EntryKey source = call.GetLookupBefore(key).key;
   if (!names || !names->source.MayBe(source) || !names->target.MayBe(key)) co_return Reply::kResult;
   // With equal names, this can be the source's lookup after one of an earlier call. A retry starts without those. An
   // absent directory would also lose the mounts below it, if the kernel has a dentry for it.
   const bool is_target = !names->source.MayBe(key) || call.IsRetryOfRemoval(key);
-  const bool may_have_mounts = is_directory && !nodes_.FindNodes(key).empty();
+  const bool may_have_mounts =
+      std::ranges::any_of(nodes_.FindNodes(key), [&](Node node) { return nodes_.GetFid(node) == fid; });
   if (is_target && !may_have_mounts && !names->is_target_name_traversed) co_return Reply::kAbsent;
-  call.BeginRetry({.removed = key, .source = source});
+  // There is no second retry. A dentry of the target is older than the retry's lookup of the source, so both names have
+  // existed at once.
+  if (call.IsRetryOfRemoval(key) || call.IsRetryOfSource(key)) co_return Reply::kResult;
+  if (is_target) {
+    call.BeginRetry({.removed = key, .source = source});
+  } else {
+    call.BeginRetryOfEqualNames(key.second);
+  }
   call.stale_lookup = key;
   co_return Reply::kStale;
 }

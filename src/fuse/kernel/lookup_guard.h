@@ -59,10 +59,8 @@ class LookupGuard {
   bool RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes, TimePoint start_time);
   void RecordInvisibleChange(const CallRecord::Change& change, TimePoint end_time);
   bool IsCurrentName(const EntryKey& key, Fid fid);
-  // For a result whose dentry the kernel still has.
-  bool IsDirectory(const CallRecord::LookupResult& lookup) const;
   // For a rename that the kernel would refuse, and that may have lost its source. kResult if `key` is not its target.
-  Task<Reply> ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, bool is_directory);
+  Task<Reply> ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, Fid fid);
   Task<bool> NeedsDirectoryPlaceholder(CallRecord& call, const EntryKey& key, Fid fid, RenameLoopGuard::Action action);
   // Whether the directory `fid` is known to have entries. The retry of a rename to `key` can then fail with ENOTEMPTY.
   Task<bool> CheckTargetHasEntries(CallRecord& call, const EntryKey& key, Fid fid);
