@@ -1,0 +1,52 @@
+"""Undelete beside projects and repeated imports."""
+
+import os
+
+import pytest
+
+from support.manifest import format_manifest, run_import, write_volumes
+from support.marks import expect_failure, requires_root
+
+pytestmark = [
+    requires_root,
+    pytest.mark.cluster_options(shards=1, meta_threads=1, movers=1, mounts=1, purge_delay="1h"),
+]
+
+
+@pytest.mark.parametrize(
+    "has_project",
+    [
+        False,
+        pytest.param(True, marks=expect_failure("undelete of a link to a file in another project fails with EXDEV")),
+    ],
+)
+def test_link_outside_the_project_of_its_file_comes_back(cluster, has_project):
+    mount = cluster.mounts[0]
+    path, link = mount / "project" / "file", mount / "link"
+    path.parent.mkdir()
+    path.write_bytes(b"content")
+    os.link(path, link)
+    if has_project:
+        cluster.run_firn("quota", "set", "--project", path.parent, mount)
+    link.unlink()
+    cluster.run_firn("undelete", link)
+    assert link.samefile(path)
+
+
+@pytest.mark.parametrize(
+    "is_undeleted",
+    [
+        False,
+        pytest.param(
+            True, marks=expect_failure("a repeated import catalogues the copies of an undeleted file under its new FID")
+        ),
+    ],
+)
+def test_repeated_import_catalogues_no_further_copy(cluster, is_undeleted):
+    manifest = format_manifest(write_volumes(cluster, {"file": b"content"}))
+    run_import(cluster, manifest)
+    if is_undeleted:
+        (cluster.mounts[0] / "file").unlink()
+        cluster.run_firn("undelete", cluster.mounts[0] / "file")
+    run_import(cluster, manifest)
+    assert [volume["copies"] for volume in cluster.list_volumes()] == [1, 1]
