@@ -16,6 +16,8 @@ constexpr int kBacklogDurationFactor = 5;
 
 // The kernel wakes a waiter at once, so a lock that saw no request for this long has no queue.
 constexpr Duration kDrainedAfter = 100ms;
+// A probe that has not got the lock suggests a holder that is waiting for a CPU.
+constexpr Duration kDrainedAfterDuringProbe = 1s;
 
 // Below this estimate of a call's wait, its thread's age is not worth reading, nor its lock probing.
 constexpr Duration kLongWait = 1s;
@@ -31,7 +33,8 @@ constexpr Duration kSweepInterval = 10s;
 }  // namespace
 
 bool LockQueueMonitor::Queue::IsDrained(TimePoint time) const {
-  return running_count == 0 && time - std::max({last_end, last_shared_end, hold_end}) > kDrainedAfter;
+  const Duration max_pause = probe_start ? kDrainedAfterDuringProbe : kDrainedAfter;
+  return running_count == 0 && time - std::max({last_end, last_shared_end, hold_end}) > max_pause;
 }
 
 void LockQueueMonitor::Queue::RecordStart(TimePoint acquisition_time) {

@@ -59,6 +59,16 @@ TEST_F(LockQueueMonitorTest, LongQueueIsBoundedAndMakesProgress) {
   EXPECT_LE(longest_call_, 21s);
 }
 
+TEST_F(LockQueueMonitorTest, HoldersThatWaitForACpuDoNotHideAQueue) {
+  monitor_.SetProbeStarter([](Fid /*lock*/) {});  // The probe stays behind all callers.
+  const TimePoint start_time = now_;
+  while (rejected_count_ == 0 && now_ < start_time + 1min) {
+    RunThreads(/*thread_count=*/5, /*call_count=*/1, 1s, /*may_steal=*/false);
+    now_ += 300ms;
+  }
+  EXPECT_LT(now_ - start_time, 15s);
+}
+
 TEST_F(LockQueueMonitorTest, ShortQueueIsNeverRejectedHoweverLongItLasts) {
   for (const int thread_count : {1, 2, 6}) {
     for (const bool may_steal : {false, true}) {
