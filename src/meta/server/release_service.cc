@@ -10,8 +10,8 @@ namespace {
 // The kernel reports a close some time after close(2) has returned, so a release waits this long for open files.
 constexpr Duration kCloseTimeout = 700ms;
 constexpr Duration kHandleQueryInterval = 250ms;
-// A client that has not answered for this long may have closed its file.
-constexpr Duration kMinHolderSilence = 500ms;
+// The first query ends a client's poll within this time. One that has not polled since may have closed its file.
+constexpr Duration kMaxQueryDelay = 200ms;
 
 }  // namespace
 
@@ -19,13 +19,14 @@ Task<Result<LeaderCore::Applied>> ReleaseService::CheckAndPropose(const pb::Hsm&
                                                                   pb::Command& command, Duration request_age) {
   const bool are_handles_known = co_await core_.GetSessions().WaitUntilHandlesAreKnown(GetNow() + kRequestTimeout / 2);
   std::vector<pb::ReleaseCheck> checks = co_await coordinator_.ConfirmArchiveCopies(request);
+  const TimePoint query_time = GetNow();
   co_await WaitUntilClosed(request, checks, std::max(kCloseTimeout - request_age, kHandleQueryInterval));
 
   HandleTable& handles = core_.GetSessions().GetHandles();
   for (int index = 0; index < request.files_size(); ++index) {
     const Fid fid = request.files(index).fid();
     if (checks[index].error() == pb::OK && handles.IsOpen(fid)) {
-      const bool is_unknown = core_.GetSessions().AreHoldersSilentSince(fid, GetNow() - kMinHolderSilence);
+      const bool is_unknown = core_.GetSessions().AreHoldersSilentSince(fid, query_time + kMaxQueryDelay);
       checks[index].set_error(is_unknown ? pb::UNAVAILABLE : pb::BUSY);
     }
     if (checks[index].error() == pb::OK && !are_handles_known) checks[index].set_error(pb::UNAVAILABLE);

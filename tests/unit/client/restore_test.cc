@@ -107,6 +107,25 @@ TEST_F(RestoreTest, ReleaseIsRetryableWhileTheHolderIsSilent) {
   first_.process->Resume();
 }
 
+TEST_F(RestoreTest, RepeatedReleaseIsRetryableOnlyWhileTheHolderIsSilent) {
+  ResumeMovers();
+  EXPECT_OK(Run(first_, first_->WaitUntilResident(handle_)));
+  for (const bool is_silent : {false, true}) {
+    filter_ = [end_time = GetNow() + 100ms](const sim::Message& message) {
+      return message.method != methods::kMutate.id || GetNow() >= end_time;
+    };
+    pb::HsmFile file;
+    file.set_fid(fid_);
+    const auto release = world_.Start(*second_.process, second_->RequestHsm(root_, pb::HSM_RELEASE, {file}));
+    world_.RunFor(ShardRouter::kDefaultAttemptTimeout - 10ms);
+    ASSERT_FALSE(release->has_value());
+    if (is_silent) first_.process->Pause();
+    ASSERT_TRUE(world_.RunUntil([&] { return release->has_value(); }, 2 * kRequestTimeout));
+    EXPECT_EQ((*release)->at(0).error(), is_silent ? pb::UNAVAILABLE : pb::BUSY);
+  }
+  first_.process->Resume();
+}
+
 TEST_F(RestoreTest, ManyReadersShareWaitRequests) {
   for (int index = 0; index < 200; ++index) read_ = world_.Start(*first_.process, first_->Read(handle_, 0, 100));
   world_.RunFor(10s);
