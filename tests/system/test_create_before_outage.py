@@ -8,7 +8,7 @@ import pytest
 
 from support import partition
 from support.errors import get_errno
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1)]
@@ -26,12 +26,9 @@ for index in itertools.count():
     if index == 0:
         print("started", flush=True)
 """
-PERMISSION_CHECK_BUG = "open gives EAGAIN for a file that it has created, if the kernel's permission check then fails"
 
 
-@pytest.mark.parametrize(
-    "call", ["mknod", pytest.param("open", marks=expect_failure(PERMISSION_CHECK_BUG, strict=False))]
-)
+@pytest.mark.parametrize("call", ["mknod", "open"])
 def test_creation_that_gives_eagain_is_not_applied(stopped_cluster, call):
     cluster = stopped_cluster
     partition.create_network_namespace(cluster)

@@ -134,7 +134,7 @@ Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
   if (!file.ok()) co_return request.Reply(file.status());
   const Status status = co_await AddFile(request, *file, info, ReplyKind::kCreate);
   if (!status.ok()) co_return request.Reply(status);
-  const fuse_entry_param entry = replier_.MakeEntry(request, key, InodeInfo{.attributes = file->attributes});
+  const fuse_entry_param entry = replier_.MakeCreatedEntry(request, key, file->attributes);
   if (fuse_reply_create(request.TakeHandle(), &entry, &info) != 0) co_await CloseFile(file->handle);
 }
 
