@@ -5,6 +5,9 @@
 **Cause.** The kernel compares the dentries of the two paths, and refuses the rename without a request. Those above a descriptor are outdated after another mount's
 move. `RenameLoopGuard` corrects that for a thread that it finds in a `rename`. A hidden caller's lookup does not say which call it belongs to.
 
+In the kernel, `lock_rename` returns the dentry that is an ancestor of the other parent, and the call fails if the source or the target is that dentry. Only two lookups precede
+that comparison, and they run under `s_vfs_rename_mutex`, for which `__d_unalias` only tries. So a lookup can help only by giving the name another inode, which is right for a rename alone.
+
 | Option | Why not |
 | --- | --- |
 | Move the dentry at the permission check of the walk | Built; see `bug-dot-dot-after-move.md`. It covers the moved directory itself, but a descendant's attributes stay valid, so its check sends no request |

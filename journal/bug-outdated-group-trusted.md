@@ -12,6 +12,8 @@ The first version did so during every refresh, and a second independent test saw
 The mount decides a visible caller's `access` itself.
 
 **Left.** A hidden caller's `access` still gives the old answer: its `GETATTR` looks like that of `stat`. Failing the read of the ACL would need the requested bits, which it lacks.
+The kernel's `fuse_change_attributes` ignores a reply while `FUSE_I_SIZE_UNSTABLE` is set or after `attr_version` has risen, `fuse_permission` then calls `generic_permission` on the
+old inode, and it sends `FUSE_ACCESS` only without `default_permissions`. So the mount could only fail or delay every hidden `stat` of the file until the write ends.
 
 **Cost.** During that time a hidden caller is denied what depends on a supplementary group, even as a member of the new one.
 

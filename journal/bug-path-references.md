@@ -3,6 +3,7 @@
 **Found by** a model's independent test with ordinary programs.
 
 **Cause.** A shard keeps an unlinked file only for a handle. For these references the kernel sends only a lookup, and it does not report their end.
+`do_dentry_open` gives an `O_PATH` file `empty_fops` and returns before the file system's `open`, so neither `OPEN` nor `RELEASE` is sent.
 
 **Failed attempt.** The mount read the caller's system call at the first 32 lookups after a thread's pause. For `O_PATH`, `mount` and `open_tree` it held
 the file open until `FUSE_NOTIFY_PRUNE` made the kernel forget the inode. Both kinds of reference then stayed readable. But

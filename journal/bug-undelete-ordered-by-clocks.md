@@ -11,6 +11,8 @@ between them, the earlier file counted as the newest.
 travels with the commit, so the record stores the directory's.
 
 **What remains.** Clocks still order the records of two directories that have had one path, and those from before 0.3.0.
+`test_newest_generation_returns_from_a_recreated_directory` shows it, as an expected failure. The order in which the directories had the path is no substitute: the later one
+can bring deletions from before its move. A fix needs a logical clock that every transaction carries and every record stores, which was not built.
 
 **Cost.** About 5 bytes in a deletion record, and the decision in the commit of each intent.
 

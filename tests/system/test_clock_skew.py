@@ -14,20 +14,19 @@ CHANGES = {
 }
 
 
-def restart_first_mount_with_clock_offset(cluster):
+def restart_with_clock_offset(cluster, process, offset_nanoseconds):
     library = cluster.scratch_directory / "libclock_offset.so"
     source = Path(__file__).parent / "programs/clock_offset.c"
-    definition = f"-DOFFSET_NANOSECONDS={CLOCK_OFFSET_NANOSECONDS}"
+    definition = f"-DOFFSET_NANOSECONDS={offset_nanoseconds}"
     subprocess.run(["gcc", "-shared", "-fPIC", definition, source, "-o", library], check=True)
-    mount = cluster.list_processes("mount")[0]
-    cluster.kill(mount)
+    cluster.kill(process)
     cluster.launcher = ["env", f"LD_PRELOAD={library}", "ASAN_OPTIONS=verify_asan_link_order=0"]
-    cluster.start(mount)
+    cluster.start(process)
     cluster.launcher = []
 
 
 def test_no_change_lowers_the_times_of_a_write(cluster):
-    restart_first_mount_with_clock_offset(cluster)
+    restart_with_clock_offset(cluster, cluster.list_processes("mount")[0], CLOCK_OFFSET_NANOSECONDS)
     violations = []
     for name, change_file in CHANGES.items():
         (cluster.mounts[0] / name).write_bytes(b"first")

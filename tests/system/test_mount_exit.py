@@ -1,10 +1,11 @@
 """Effects of the signals that end a mount."""
 
+import os
 import subprocess
 
 import pytest
 
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.waiting import wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1)]
@@ -53,3 +54,15 @@ def test_exit_unmounts_the_own_mount(cluster):
     mount.terminate()
     assert mount.wait(timeout=60) == 0
     assert mount_point.stat().st_dev == device
+
+
+@expect_failure("a detached mount gives EIO for a file that another mount has shortened", strict=False)
+def test_detached_mount_reads_a_shortened_file(cluster):
+    mount_point = cluster.scratch_directory / "mount"
+    mount_point.mkdir()
+    start_mount(cluster, mount_point)
+    (cluster.mounts[0] / "file").write_bytes(b"x" * 3000)
+    with (mount_point / "file").open("rb", buffering=0) as reader:
+        subprocess.run(["umount", "--lazy", mount_point], check=True)
+        os.truncate(cluster.mounts[0] / "file", 100)
+        assert reader.read(2000) == b"x" * 100

@@ -5,7 +5,11 @@ import os
 import pytest
 
 from support.files import KIB, assert_same_bytes, create_directories
+from support.marks import expect_failure
 from support.waiting import map_in_parallel
+from test_clock_skew import restart_with_clock_offset
+
+WALL_CLOCK_ORDER = expect_failure("wall clocks order the generations of two directories with one path", strict=False)
 
 pytestmark = pytest.mark.cluster_options(purge_delay="1h", mounts=1)
 
@@ -55,3 +59,25 @@ def test_newest_generation_returns_after_a_replacement_across_shards(cluster):
     cluster.run_firn("undelete", *(path for path in paths if path.parent in kept))
     cluster.run_firn("undelete", "-r", *removed)
     assert [path for path in paths if not path.exists() or os.stat(path).st_mode & 0o777 != 0o400] == []
+
+
+@pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=3)
+@pytest.mark.parametrize("offset_seconds", [0, pytest.param(600, marks=WALL_CLOCK_ORDER)])
+def test_newest_generation_returns_from_a_recreated_directory(cluster, offset_seconds):
+    """The server's clock goes back by `offset_seconds` between the two generations, which are on different shards."""
+    path = cluster.mounts[0] / "run/file"
+    restart_with_clock_offset(cluster, cluster.get_process("meta-0"), offset_seconds * 10**9)
+    path.parent.mkdir()
+    first_shard = path.parent.stat().st_ino >> 48
+    path.touch(0o600)
+    path.unlink()
+    restart_with_clock_offset(cluster, cluster.get_process("meta-0"), 0)
+    while path.parent.stat().st_ino >> 48 == first_shard:
+        path.parent.rmdir()
+        path.parent.mkdir()
+    path.touch(0o400)
+    path.unlink()
+
+    cluster.run_firn("undelete", path)
+
+    assert path.stat().st_mode & 0o777 == 0o400
