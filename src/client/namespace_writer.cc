@@ -65,7 +65,7 @@ Task<Result<pb::MutateResponse>> NamespaceWriter::CreateAcrossShards(const Calle
 }
 
 Task<Result<pb::Attributes>> NamespaceWriter::Link(const Caller& caller, Fid fid, Fid parent, std::string_view name,
-                                                   TimePoint deadline, bool keeps_parent_mtime) {
+                                                   TimePoint deadline, bool keeps_parent_mtime, bool is_undelete) {
   const Result<InodeInfo> inode = co_await reader_.GetInode(fid, pb::LEASE_PERM, deadline);
   FIRN_CO_RETURN_IF_ERROR(inode);
   pb::Mutation mutation;
@@ -78,7 +78,7 @@ Task<Result<pb::Attributes>> NamespaceWriter::Link(const Caller& caller, Fid fid
   sessions_.PrepareCredentials(caller, parent, kModifyAccess);
   Result<pb::MutateResponse> response = co_await sessions_.Mutate(caller, mutation, deadline);
   while (response.code() == pb::CROSS_PROJECT) {
-    const Result<Fid> project = co_await FindCommonProject(fid, parent, deadline);
+    const Result<Fid> project = co_await FindCommonProject(fid, parent, is_undelete, deadline);
     FIRN_CO_RETURN_IF_ERROR(project);
     link.set_name_project(*project);
     response = co_await sessions_.Mutate(caller, mutation, deadline);
@@ -87,12 +87,13 @@ Task<Result<pb::Attributes>> NamespaceWriter::Link(const Caller& caller, Fid fid
   co_return std::move(*response->mutable_attributes());
 }
 
-Task<Result<Fid>> NamespaceWriter::FindCommonProject(Fid fid, Fid parent, TimePoint deadline) {
+Task<Result<Fid>> NamespaceWriter::FindCommonProject(Fid fid, Fid parent, bool is_undelete, TimePoint deadline) {
   const Result<pb::GetInodeResponse> file = co_await FetchParents(sessions_.GetRouter(), fid, deadline);
   FIRN_CO_RETURN_IF_ERROR(file);
   const Result<InodeInfo> target = co_await reader_.GetInode(parent, pb::LEASE_PERM, deadline);
   FIRN_CO_RETURN_IF_ERROR(target);
   const Fid project = target->attributes.project();
+  if (is_undelete && project == 0) co_return project;  // A name outside of all projects changes no usage.
   for (const Fid directory : file->parents()) {
     if (directory == parent) co_return project;
     const Result<InodeInfo> source = co_await reader_.GetInode(directory, pb::LEASE_PERM, deadline);

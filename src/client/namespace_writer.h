@@ -15,7 +15,7 @@ class NamespaceWriter {
   // Chooses the shard of a directory if `create` names none.
   Task<Result<pb::MutateResponse>> Create(const Caller& caller, pb::Create create, TimePoint deadline);
   Task<Result<pb::Attributes>> Link(const Caller& caller, Fid fid, Fid parent, std::string_view name,
-                                    TimePoint deadline, bool keeps_parent_mtime = false);
+                                    TimePoint deadline, bool keeps_parent_mtime = false, bool is_undelete = false);
   Task<Status> Remove(const Caller& caller, Fid parent, std::string_view name, bool is_directory, TimePoint deadline);
   // `rename` needs only the names of its source and target. Returns the new entry.
   Task<Result<pb::DirectoryEntry>> Rename(const Caller& caller, pb::Rename rename, TimePoint deadline);
@@ -31,7 +31,7 @@ class NamespaceWriter {
   // After CROSS_PROJECT. Fails with that code if `rename` already names the project of its target parent.
   Task<Status> UpdateTargetProject(pb::Rename& rename, TimePoint deadline);
   // After CROSS_PROJECT. Returns the project of `parent` if the file has a name in it, and otherwise that code.
-  Task<Result<Fid>> FindCommonProject(Fid fid, Fid parent, TimePoint deadline);
+  Task<Result<Fid>> FindCommonProject(Fid fid, Fid parent, bool is_undelete, TimePoint deadline);
   // Sets the FID and type from the last lookup of the entry's name. Returns false if there is none.
   bool FillFromHint(Fid parent, pb::DirectoryEntry& entry);
   Task<Status> FillFromLookup(const Caller& caller, Fid parent, pb::DirectoryEntry& entry, TimePoint deadline);

@@ -1,9 +1,11 @@
 """Undelete beside projects and repeated imports."""
 
+import errno
 import os
 
 import pytest
 
+from support.errors import get_errno
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import expect_failure, requires_root
 
@@ -13,13 +15,7 @@ pytestmark = [
 ]
 
 
-@pytest.mark.parametrize(
-    "has_project",
-    [
-        False,
-        pytest.param(True, marks=expect_failure("undelete of a link to a file in another project fails with EXDEV")),
-    ],
-)
+@pytest.mark.parametrize("has_project", [False, True])
 def test_link_outside_the_project_of_its_file_comes_back(cluster, has_project):
     mount = cluster.mounts[0]
     path, link = mount / "project" / "file", mount / "link"
@@ -27,8 +23,23 @@ def test_link_outside_the_project_of_its_file_comes_back(cluster, has_project):
     path.write_bytes(b"content")
     os.link(path, link)
     if has_project:
-        cluster.run_firn("quota", "set", "--project", path.parent, mount)
+        cluster.run_firn("quota", "set", "--project", path.parent, "--bytes", "1KiB", mount)
     link.unlink()
+    cluster.run_firn("undelete", link)
+    assert link.samefile(path)
+    assert get_errno(os.truncate, link, 100_000) == (errno.EDQUOT if has_project else 0)
+
+
+@expect_failure("undelete of a file's only link in a project fails with EXDEV while the file has a name elsewhere")
+def test_only_link_in_a_project_comes_back(cluster):
+    path, link = cluster.mounts[0] / "file", cluster.mounts[0] / "project/link"
+    link.parent.mkdir()
+    path.touch()
+    os.link(path, link)
+    set_project = ("quota", "set", "--project", link.parent, cluster.mounts[0])
+    cluster.run_firn(*set_project)
+    link.unlink()
+    cluster.run_firn(*set_project)  # Waits until the file has left the project.
     cluster.run_firn("undelete", link)
     assert link.samefile(path)
 
