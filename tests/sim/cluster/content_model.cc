@@ -141,6 +141,8 @@ bool ContentModel::HasReportedSize(const Operation& reader, const History& histo
         sizes.insert(
             std::max(size, (write->kind == OperationKind::kAppend ? size : write->offset) + write->data.size()));
       }
+      // No write lowers a size. With the larger ones, the set would double for each append.
+      sizes.erase(sizes.upper_bound(reader.attributes->size()), sizes.end());
     }
     return sizes.contains(reader.attributes->size());
   };
