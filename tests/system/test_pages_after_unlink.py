@@ -6,12 +6,9 @@ import os
 import pytest
 
 from support.files import KIB
-from support.marks import expect_failure
-
-BUG = "after a mount's own unlink, the shard no longer invalidates its pages at another mount's write"
 
 
-@pytest.mark.parametrize("unlinking_mount_index", [0, pytest.param(1, marks=expect_failure(BUG, strict=False))])
+@pytest.mark.parametrize("unlinking_mount_index", [0, 1])
 def test_mapping_shows_a_write_that_follows_an_unlink(directories, unlinking_mount_index):
     paths = [directory / "file" for directory in directories]
     with open(paths[1], "w+b", buffering=0) as reader, open(paths[0], "r+b", buffering=0) as writer:

@@ -90,12 +90,14 @@ void SessionTable::RevokePages(Fid fid, const Requester& requester, const std::s
   const std::vector<uint64_t> page_holders = handles_.TakePageHolders(requester.session_id, fid, size);
   for (const uint64_t session_id : handles_.GetHolders(fid)) {
     Session* session = FindSession(session_id);
-    if (session == nullptr || session_id == requester.session_id ||
-        session->record.client_id() == requester.origin.client_id() ||
-        (!std::ranges::binary_search(page_holders, session_id) &&
-         !session->revocations.Contains(handles_.GetPageRevocation(session_id, fid)))) {
+    if (session == nullptr || session_id == requester.session_id) continue;
+    const bool has_pages = std::ranges::binary_search(page_holders, session_id);
+    if (session->record.client_id() == requester.origin.client_id()) {
+      // It gets no revocation for its own change, so it keeps its pages until the next one.
+      if (has_pages) handles_.RecordPageHolder(session_id, fid);
       continue;
     }
+    if (!has_pages && !session->revocations.Contains(handles_.GetPageRevocation(session_id, fid))) continue;
     RevocationQueue::Revocation revocation{.lease_expiry = now + lease_duration_};
     *revocation.message.mutable_lease() = MakeInodeLease(fid, pb::LEASE_LAYOUT);
     if (size) {
