@@ -19,8 +19,6 @@ constexpr size_t kMaxWorkerCount = 4;
 constexpr int kNamesPerEntry = 128;
 constexpr Duration kPageInterval = 1ms;
 constexpr size_t kMaxParallelReadCount = 64;
-// A review reads up to kMaxLinkCount directories.
-constexpr Duration kReviewTimeout = 2min;
 
 bool HasDeferredReview(const pb::Inode& file) { return file.may_span_projects() && file.overflow_name_count() != 0; }
 
@@ -62,8 +60,8 @@ Task<Status> ProjectPropagator::PropagatePage(Fid directory, pb::Propagation pro
   if (propagation.needs_parent_project()) {
     pb::InheritProjectRequest request;
     request.set_fid(directory);
-    FIRN_CO_RETURN_IF_ERROR(co_await core_.GetRouter().Call(core_.GetShardId(), methods::kInheritProject, request,
-                                                            GetNow() + kReviewTimeout, kReviewTimeout));
+    // Not an RPC, whose attempts could time out before a review has read all directories of a file.
+    FIRN_CO_RETURN_IF_ERROR(co_await UpdateProject(request));
   }
   pb::Command command;
   pb::QuotaCommand::Propagate& page = *command.mutable_quota()->mutable_propagate();
@@ -92,6 +90,10 @@ Task<Result<pb::Empty>> ProjectPropagator::RequestInheritance(Fid parent, pb::Di
 
 Task<Result<pb::Empty>> ProjectPropagator::InheritProject(const CallContext& /*context*/,
                                                           const pb::InheritProjectRequest& request) {
+  return UpdateProject(request);
+}
+
+Task<Result<pb::Empty>> ProjectPropagator::UpdateProject(const pb::InheritProjectRequest& request) {
   const Fid fid = request.fid();
   const TimePoint deadline = GetNow() + kRequestTimeout;
   // One at a time, so that an older read of the parent's project cannot overwrite a newer one.

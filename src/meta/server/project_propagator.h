@@ -21,6 +21,7 @@ class ProjectPropagator {
 
  private:
   Task<> Run();
+  Task<Result<pb::Empty>> UpdateProject(const pb::InheritProjectRequest& request);
   Task<> PropagateDirectory(Fid directory);
   Task<Status> PropagatePage(Fid directory, pb::Propagation propagation);
   Task<Result<pb::Empty>> RequestInheritance(Fid parent, pb::DirectoryEntry entry);
