@@ -41,11 +41,9 @@ Task<Result<ChunkId>> ChunkUploader::Store(Fid fid, std::shared_ptr<const std::s
 
 Task<Result<ChunkId>> ChunkUploader::Upload(Fid fid, std::shared_ptr<const std::string> data, uint64_t nonce) {
   const uint64_t ticket = window_.Add(data->size());
-  if (window_.ExceedsMinSize()) sessions_.SetUploading(true);
   write_buffer_.SetUploadBacklogFull(window_.IsBacklogFull());
   const absl::Cleanup remove = [this, size = data->size()] {
     window_.Remove(size);
-    if (window_.IsEmpty()) sessions_.SetUploading(false);
     write_buffer_.SetUploadBacklogFull(window_.IsBacklogFull());
   };
   co_await window_.WaitUntilStart(ticket);

@@ -136,7 +136,6 @@ void Session::FillHeader(pb::SessionHeader& header) {
   header.mutable_acknowledged_sequences()->Assign(acknowledged_sequences_.begin(), acknowledged_sequences_.end());
   acknowledged_sequences_.clear();
   for (pb::PageState& state : std::exchange(page_states_, {})) *header.add_page_states() = std::move(state);
-  header.set_is_uploading(context_.is_uploading);
 }
 
 void Session::ObserveTerm(uint64_t term) {

@@ -40,7 +40,6 @@ struct SessionContext {
   uint64_t last_request_id = 0;
   absl::flat_hash_map<uint64_t, uint64_t> kernel_call_ids;  // By the request id of each running mutation.
   absl::flat_hash_map<Fid, uint64_t> lock_session_ids;      // By locked file: the session that took its locks.
-  bool is_uploading = false;                                // See SessionHeader.
   FailFastWindow fail_fast_window;
   Notifier session_demanded;              // A request has had to open its session.
   Function<void(Fid)> report_query;       // Called for each handle that a shard queries.

@@ -44,8 +44,6 @@ class SessionPool {
   void SetQueryCallback(Function<void(Fid)> callback) { context_.report_query = std::move(callback); }
   // See Client::SetTruncationCallback.
   void SetTruncationCallback(Function<void(Fid)> callback) { context_.report_truncation = std::move(callback); }
-  // See SessionHeader.is_uploading.
-  void SetUploading(bool is_uploading) { context_.is_uploading = is_uploading; }
   void StartSessions();
   Task<> CloseSessions();
 

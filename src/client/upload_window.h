@@ -24,7 +24,6 @@ class UploadWindow {
   }
 
   bool IsEmpty() const { return budget_.GetUsedBytes() == 0; }
-  bool ExceedsMinSize() const { return budget_.GetUsedBytes() > kMinSize; }
   uint64_t GetSize() const { return budget_.GetLimit(); }
 
   // Precedes Remove. `start_size` is what GetSize returned at the start of the upload.

@@ -1,5 +1,6 @@
 #include "runtime/connection.h"
 
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/ioctl.h>
@@ -13,6 +14,7 @@ namespace {
 
 constexpr size_t kMinBufferSize = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kMaxTransmitSize = 256 * kKiB;
+constexpr size_t kMinLimitedFrameSize = 64 * kKiB;
 
 // An acceptor reads no further requests while this many bytes of responses are queued.
 constexpr size_t kMaxQueuedResponseSize = 64 * kMiB;
@@ -43,6 +45,7 @@ void Connection::Attach(Owner& owner) {
 void Connection::Detach() {
   owner_ = nullptr;
   watch_.reset();
+  if (limiter_timer_) EventLoop::GetCurrent().CancelTimer(*std::exchange(limiter_timer_, std::nullopt));
 }
 
 char* Connection::AppendFrame(const FrameHeader& header, size_t payload_size) {
@@ -148,13 +151,41 @@ Status Connection::Receive() {
 void Connection::Flush() {
   if (owner_ == nullptr) return;
   if (const Status status = Transmit(); !status.ok()) return Close(status);
-  watch_->SetInterest(ShouldReceive(), stream_.GetUnsentSize() > 0 || (!queue_.empty() && stream_.IsHandshakeDone()));
+  const bool can_encrypt = !queue_.empty() && stream_.IsHandshakeDone() && !limiter_timer_;
+  watch_->SetInterest(ShouldReceive(), stream_.GetUnsentSize() > 0 || can_encrypt);
+}
+
+size_t Connection::UpdateSendAllowance() {
+  if (limiter_timer_ || owner_ == nullptr) return 0;
+  if (!limiter_) limiter_ = std::make_unique<SendLimiter>();
+  int unacknowledged_size = 0;
+  ioctl(stream_.GetDescriptor(), SIOCOUTQ, &unacknowledged_size);
+  const tcp_info info = ReadTcpInfo(stream_.GetDescriptor());
+  const TimePoint now = GetNow();
+  const uint64_t allowance =
+      limiter_->UpdateAllowance({.acknowledged_size = info.tcpi_bytes_acked,
+                                 .unacknowledged_size = static_cast<uint64_t>(unacknowledged_size),
+                                 .segment_size = info.tcpi_snd_mss,
+                                 .round_trip_time = std::chrono::microseconds(info.tcpi_rtt),
+                                 .min_round_trip_time = std::chrono::microseconds(info.tcpi_min_rtt)},
+                                now);
+  if (allowance > 0) return allowance;
+  limiter_timer_ = EventLoop::GetCurrent().StartTimer(limiter_->GetRetryTime(now), [this] {
+    limiter_timer_.reset();
+    ScheduleFlush();
+  });
+  return 0;
 }
 
 Status Connection::Transmit() {
   size_t budget = stream_.GetUnsentSize() == 0 && stream_.IsHandshakeDone() ? kMaxTransmitSize : 0;
+  bool needs_allowance = context_.identity.role == kClientRole;
   while (budget > 0 && !queue_.empty()) {
     Buffer& buffer = queue_.front();
+    if (buffer.capacity >= kMinLimitedFrameSize && std::exchange(needs_allowance, false)) {
+      budget = std::min(budget, UpdateSendAllowance());
+      continue;
+    }
     const size_t size = std::min(budget, buffer.end - buffer.begin);
     FIRN_RETURN_IF_ERROR(stream_.Encrypt({buffer.data.get() + buffer.begin, size}));
     buffer.begin += size;

@@ -6,6 +6,7 @@
 
 #include "rpc/frame.h"
 #include "runtime/network_context.h"
+#include "runtime/send_limiter.h"
 #include "runtime/system_loop.h"
 #include "runtime/tls_stream.h"
 
@@ -74,6 +75,8 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
   Status Receive();
   void Flush();
   Status Transmit();
+  // How many bytes of a large frame a client may send now. If none, it starts limiter_timer_.
+  size_t UpdateSendAllowance();
   bool ShouldReceive() const;
   void Close(const Status& reason);
 
@@ -85,6 +88,8 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
   std::optional<DescriptorWatch> watch_;
   std::list<Buffer> queue_;
   size_t queued_size_ = 0;
+  std::unique_ptr<SendLimiter> limiter_;  // Null until a client sends a large frame.
+  std::optional<EventLoop::TimerId> limiter_timer_;
   uint64_t received_size_ = 0;
   TimePoint keepalive_time_ = kNoDeadline;  // From then on, received bytes are answered with a keepalive.
   bool is_flush_posted_ = false;

@@ -58,3 +58,23 @@ def test_close_succeeds_on_a_saturated_link(isolatable_cluster):
                 time.sleep(4)
                 get_errno(os.stat, cluster.mounts[1] / name)
             writer.result()
+
+
+@pytest.mark.parametrize(("bits_per_second", "size"), [(10e6, 6 * MIB), (100e6, 64 * MIB)])
+def test_close_succeeds_beside_frequent_stats(isolatable_cluster, bits_per_second, size):
+    """Each write precedes the first stat of its file, so it is buffered."""
+    cluster = isolatable_cluster
+    with partition.slow_down_link(cluster, cluster.get_process("mount-0"), bits_per_second=bits_per_second):
+        upload = start_call((cluster.mounts[0] / "upload").write_bytes, bytes(size))
+        closes = []
+        while not upload.done():
+            name = f"file-{len(closes)}"
+            descriptor = os.open(cluster.mounts[0] / name, os.O_WRONLY | os.O_CREAT)
+            os.write(descriptor, b"line\n")
+            try:
+                assert (cluster.mounts[1] / name).stat().st_size == len(b"line\n")
+            finally:
+                closes.append(start_call(get_errno, os.close, descriptor))
+            get_errno(os.stat, cluster.mounts[1] / "upload")
+        upload.result()
+        assert {close.result() for close in closes} == {0}

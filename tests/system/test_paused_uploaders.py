@@ -6,11 +6,12 @@ import time
 
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure
 from support.waiting import start_call
 
+MAX_DELAY = 1.1
+SCHEDULING_MARGIN = 0.5
 
-@expect_failure("a mount that is paused during an upload of over 8 MiB delays a stat of the file by 8 s", strict=False)
+
 def test_stat_is_bounded_beside_a_mount_that_is_paused_during_an_upload(cluster):
     mount = cluster.get_process("mount-0")
     data_nodes = cluster.list_processes("data")
@@ -30,4 +31,4 @@ def test_stat_is_bounded_beside_a_mount_that_is_paused_during_an_upload(cluster)
             os.stat(cluster.mounts[1] / "file")
             duration = time.monotonic() - start_time
     writer.result()
-    assert duration < 3
+    assert duration < MAX_DELAY + SCHEDULING_MARGIN

@@ -16,8 +16,6 @@ constexpr Duration kRecallTimeout = kRequestTimeout / 2;
 // A read waits this long if the writer is slow. Otherwise the delay is the cluster's, and it waits until it fails.
 constexpr Duration kSlowWriterTimeout = kRequestTimeout * 4 / 5;
 constexpr Duration kSlowWriterContentTimeout = 2 * kSlowWriterTimeout;
-// The polls of a healthy writer queue behind its uploads, and are lost with them.
-constexpr Duration kUploaderSilenceTimeout = kSlowWriterTimeout;
 
 constexpr int kMaxChangedRangeCount = 8;
 
@@ -169,7 +167,6 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
     return may_be_detached && now < deadline ? std::optional(deadline) : std::nullopt;
   }
   HandleTable::Recall& recall = QueryWriter(writer_id, fid, mode);
-  if (keeps_content && writer->is_uploading) silence_timeout = std::max(silence_timeout, kUploaderSilenceTimeout);
   // A query ends the writer's poll. Only a probe shows that its messages arrive, but late.
   if (keeps_content && writer->probe_sequence == 0) writer->SendProbe();
   if (writer->IsSilentSince(now - std::max(silence_timeout, kWriteModeDuration))) recall.start_time = now;
