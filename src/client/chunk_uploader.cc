@@ -48,12 +48,12 @@ Task<Result<ChunkId>> ChunkUploader::Upload(Fid fid, std::shared_ptr<const std::
   };
   co_await window_.WaitUntilStart(ticket);
   const TimePoint start_time = GetNow();
-  const uint64_t window_size = window_.GetSize();
+  const UploadWindow::Snapshot window_start = window_.TakeSnapshot();
   const ChunkId id{.fid = fid, .epoch = sessions_.GetSession(fid).GetWriteEpoch(), .nonce = nonce};
   const auto deadline = deadlines_.insert(start_time + kUploadTimeout);
   const absl::Cleanup remove_deadline = [this, deadline] { deadlines_.erase(deadline); };
   const Status status = co_await chunks_.WriteSharedChunk(id, data, *deadline);
-  window_.RecordUpload(data->size(), GetNow() - start_time, window_size);
+  window_.RecordUpload(data->size(), GetNow() - start_time, window_start);
   FIRN_CO_RETURN_IF_ERROR(status);
   progress_time_ = GetNow();
   co_return id;

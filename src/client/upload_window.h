@@ -26,16 +26,25 @@ class UploadWindow {
   bool IsEmpty() const { return budget_.GetUsedBytes() == 0; }
   uint64_t GetSize() const { return budget_.GetLimit(); }
 
-  // Precedes Remove. `start_size` is what GetSize returned at the start of the upload.
-  void RecordUpload(uint64_t byte_count, Duration duration, uint64_t start_size) {
+  struct Snapshot {
+    uint64_t size = 0;
+    uint64_t uploaded_total = 0;
+  };
+  Snapshot TakeSnapshot() const { return {GetSize(), uploaded_total_}; }
+
+  // Precedes Remove. `start` is from the start of the upload.
+  void RecordUpload(uint64_t byte_count, Duration duration, Snapshot start) {
     const uint64_t size = GetSize();
+    uploaded_total_ += byte_count;
     // If the bandwidth is the limit, the latency is proportional to the size.
-    const double target_size =
-        static_cast<double>(start_size) * (kTargetLatency / std::chrono::duration<double>(duration + 1ms));
-    if (target_size < static_cast<double>(size)) {
+    const double factor = kTargetLatency / std::chrono::duration<double>(duration + 1ms);
+    if (static_cast<double>(start.size) * factor < static_cast<double>(size)) {
       budget_.SetLimit(size - std::min(byte_count, size - kMinSize));
     } else if (2 * budget_.GetUsedBytes() >= size) {
-      budget_.SetLimit(std::min({size + 2 * byte_count, static_cast<uint64_t>(target_size), kMaxSize}));
+      // This upload may have had more than its share of the link, so only the completed bytes count.
+      const auto target_size =
+          static_cast<uint64_t>(static_cast<double>(uploaded_total_ - start.uploaded_total) * factor);
+      budget_.SetLimit(std::min({size + 2 * byte_count, std::max(size, target_size), kMaxSize}));
     }
   }
 
@@ -52,6 +61,7 @@ class UploadWindow {
 
   ByteBudget budget_{kInitialSize};
   TimePoint last_end_time_;
+  uint64_t uploaded_total_ = 0;
 };
 
 }  // namespace firn
