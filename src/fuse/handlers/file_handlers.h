@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "client/write_errors.h"
 #include "fuse/callers/fault_suspender.h"
 #include "fuse/callers/file_position_guard.h"
 #include "fuse/callers/retry_guard.h"
@@ -98,6 +99,9 @@ class FileHandlers {
     WritebackErrors::Descriptor writeback_errors;
     bool has_written = false;
     bool has_unsynced_write = false;  // Without O_DSYNC, since the last fsync.
+    // The kernel ends a cached synchronous write with an FSYNC, whose error it returns instead of the count.
+    absl::btree_set<pid_t> syncing_threads;
+    WriteErrors sync_write_errors;  // The timeouts of those requests, after which the write may still be stored.
     std::optional<IncompleteAppend> append;
     ThrottledCall throttled_call;
     std::shared_ptr<TaskScope> restore_watcher;  // See DeferHiddenFill.
