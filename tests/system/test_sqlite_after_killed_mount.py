@@ -7,6 +7,7 @@ import time
 import pytest
 
 DATABASE_COUNT = 24
+SESSION_TIMEOUT = 30
 UPDATE_FOREVER = """
 import sqlite3, sys, time
 connection = sqlite3.connect(sys.argv[1], isolation_level=None)
@@ -30,6 +31,38 @@ while True:
             raise
     finally:
         connection.close()
+"""
+# The state of a connection that has opened the database at the same moment as one on another mount.
+HOLD_CONNECTION_LOCK = """
+import fcntl, os, sys
+CONNECTION_LOCK_OFFSET = 128
+for path in sys.argv[1:]:
+    os.open(path + "-wal", os.O_RDWR | os.O_CREAT)
+    fcntl.lockf(os.open(path + "-shm", os.O_RDWR | os.O_CREAT), fcntl.LOCK_SH, 1, CONNECTION_LOCK_OFFSET)
+print(flush=True)
+sys.stdin.read()
+"""
+CREATE_DATABASES = """
+import sqlite3, sys
+for path in sys.argv[1:]:
+    connection = sqlite3.connect(path)
+    connection.executescript("create table results(value); pragma journal_mode=wal")
+    connection.close()
+"""
+INSERT_FOREVER = """
+import sqlite3, sys
+connection = sqlite3.connect(sys.argv[1], isolation_level=None)
+while True:
+    connection.execute("insert into results values(randomblob(3000))")
+    connection.execute("select count(*) from results").fetchall()
+    print(flush=True)
+"""
+CHECK_INTEGRITY = """
+import sqlite3, sys
+try:
+    print(sqlite3.connect(sys.argv[1], timeout=0).execute("pragma integrity_check").fetchone()[0])
+except sqlite3.Error as error:
+    print("locked" if "lock" in str(error) else error)
 """
 CHECK_DATABASE = """
 import sqlite3, sys
@@ -67,3 +100,25 @@ def test_waiting_connection_keeps_the_database_intact(cluster, synchronous):
     ]
     assert results == ["1 1 ok "] * DATABASE_COUNT
     assert exit_statuses == [0] * DATABASE_COUNT
+
+
+def test_connection_that_outlives_the_mount_does_not_keep_its_index_in_use(cluster):
+    """The dead mount may have written back the index's header without its hash table."""
+    first_paths, paths = ([mount / f"database-{index}" for index in range(DATABASE_COUNT)] for mount in cluster.mounts)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+
+    def check_databases():
+        checks = [cluster.spawn(sys.executable, "-c", CHECK_INTEGRITY, path, text=True, **pipes) for path in paths]
+        return {check.communicate(timeout=60)[0].strip() for check in checks}
+
+    subprocess.run([sys.executable, "-c", CREATE_DATABASES, *paths], check=True)
+    survivor = cluster.spawn(sys.executable, "-c", HOLD_CONNECTION_LOCK, *paths, **pipes)
+    survivor.stdout.readline()
+    writers = [cluster.spawn(sys.executable, "-c", INSERT_FOREVER, path, **pipes) for path in first_paths]
+    for writer in writers:
+        assert writer.stdout.read(5) == b"\n" * 5
+    cluster.kill(cluster.get_process("mount-0"))
+    time.sleep(SESSION_TIMEOUT + 2)
+    assert check_databases() <= {"ok", "locked"}
+    survivor.communicate()
+    assert check_databases() == {"ok"}

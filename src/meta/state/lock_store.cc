@@ -17,6 +17,7 @@ bool IsPartialLock(const pb::FileLock& lock) {
 pb::LockRecord ReplaceRange(const pb::LockRecord& record, const pb::FileLock& lock) {
   pb::LockRecord result;
   result.set_is_file_mapped(record.is_file_mapped() || (lock.is_file_mapped() && IsPartialLock(lock)));
+  result.set_has_outlived_mapping(record.has_outlived_mapping());
   *result.mutable_locks() = ReplaceLockRange(record.locks(), lock);
   return result;
 }
@@ -59,10 +60,12 @@ std::optional<pb::FileLock> LockStore::FindLock(uint64_t session_id, const pb::F
 
 std::optional<pb::FileLock> LockStore::FindMappingConflict(uint64_t session_id, const pb::FileLock& lock) const {
   if (!IsPartialLock(lock)) return std::nullopt;
+  const auto own = records_.find(MakeOwnerKey(session_id, lock));
+  if (own != records_.end() && own->second.has_outlived_mapping()) return own->second.locks(0);
   return FindLock(session_id, lock, [&](bool is_remote, const pb::LockRecord& record, const pb::FileLock& held) {
     // The pages of this mapping could overwrite what the holder of an exclusive lock writes.
     const bool may_be_overwritten = lock.is_file_mapped() && !held.is_flock() && held.type() == pb::LOCK_EXCLUSIVE;
-    return is_remote && (record.is_file_mapped() || may_be_overwritten);
+    return record.has_outlived_mapping() || (is_remote && (record.is_file_mapped() || may_be_overwritten));
   });
 }
 
@@ -116,7 +119,20 @@ void LockStore::RemoveSession(uint64_t session_id) {
   for (const auto& [key, record] : records_) {
     if (std::get<1>(key) == session_id) keys.push_back(key);
   }
-  for (const OwnerKey& key : keys) StoreRecord(key, {});
+  std::set<Fid> mapped_fids;
+  for (const OwnerKey& key : keys) {
+    if (records_.at(key).is_file_mapped()) mapped_fids.insert(std::get<0>(key));
+    StoreRecord(key, {});
+  }
+  if (mapped_fids.empty() || state_.entry_version() < pb::COMMAND_VERSION_FORMAT_3_SECOND_REVISION) return;
+  std::vector<std::pair<OwnerKey, pb::LockRecord>> survivors;
+  std::ranges::copy_if(records_, std::back_inserter(survivors), [&](const auto& entry) {
+    return mapped_fids.contains(std::get<0>(entry.first)) && std::ranges::any_of(entry.second.locks(), IsPartialLock);
+  });
+  for (auto& [key, record] : survivors) {
+    record.set_has_outlived_mapping(true);
+    StoreRecord(key, std::move(record));
+  }
 }
 
 void LockStore::StoreRecord(const OwnerKey& key, pb::LockRecord record) {
