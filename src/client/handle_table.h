@@ -28,6 +28,15 @@ class HandleTable {
 
   // The mode in which the acquired handle of `fid` is registered.
   pb::WriteMode GetWriteMode(Fid fid) const { return handles_.at(fid).write_mode; }
+  // The session and the term in which a write mode was last granted.
+  struct Grant {
+    uint64_t session_id = 0;
+    uint64_t term = 0;
+
+    bool operator==(const Grant&) const = default;
+  };
+  Grant GetGrant(Fid fid) const { return handles_.at(fid).grant; }
+  void RecordGrant(Fid fid, Grant grant) { handles_.at(fid).grant = grant; }
   // `request_time` precedes the grant.
   void SetWriteMode(Fid fid, pb::WriteMode write_mode, TimePoint request_time = {});
   // Whether kWriteModeDuration may have passed since the grant.
@@ -76,6 +85,7 @@ class HandleTable {
     uint32_t reference_count = 0;
     pb::WriteMode write_mode = pb::WRITE_NONE;
     TimePoint write_mode_expiry;
+    Grant grant;
     bool is_registered = false;
     bool is_queried = false;
     bool has_late_writes = false;

@@ -111,6 +111,9 @@ struct WriteOptions {
   // See Client::Append. A synchronous write at an offset keeps other clients from changing its bytes in the same way.
   bool is_incomplete = false;
   uint64_t remaining_length = 0;  // Of an incomplete append after this part; 0 if it is unknown.
+  // It repeats a synchronous write at an offset that was refused as the next part of a call, but may be a new call. It
+  // fails with STALE only if another client has changed its own range since the previous part.
+  bool may_continue_call = false;
   // The write succeeds only once it is committed. Ignored with a `remaining_length`.
   bool is_synchronous = false;
   // Other clients see the write once it has returned, and it replaces none of their later ones. So it is synchronous

@@ -33,6 +33,7 @@ def is_size_outdated(path):
         ("session_expiry_before_read", is_content_outdated),
         ("session_expiry_before_read", is_size_outdated),
         ("session_expiry_after_read", is_content_outdated),
+        ("session_expiry_and_failover_after_read", is_content_outdated),
     ],
 )
 def test_paused_writer_learns_of_a_missed_read(cluster, event, is_outdated):
@@ -41,11 +42,11 @@ def test_paused_writer_learns_of_a_missed_read(cluster, event, is_outdated):
     mount, leader = cluster.get_process("mount-0"), cluster.find_leader()
 
     def cause_event(moment):
-        if event == f"failover_{moment}_read":
+        if event.startswith("session_expiry") and event.endswith(f"{moment}_read"):
+            time.sleep(SESSION_TIMEOUT + 5)
+        if event.endswith(f"failover_{moment}_read"):
             cluster.kill(leader)
             call_within(30, (cluster.mounts[1] / "other").mkdir)
-        elif event == f"session_expiry_{moment}_read":
-            time.sleep(SESSION_TIMEOUT + 5)
 
     with writer_path.open("wb", buffering=0) as file:
         file.write(CONTENT)

@@ -96,8 +96,8 @@ Task<Status> FileHandlers::WriteCallPart(FileHandle file, PageCache::Write write
     client_.EndAppend(file);
     status = co_await client_.Append(file, data, options);
   } else if (status.code() == pb::STALE && !write.is_append && is_continuation && !call) {
-    // This may be a new call, which must not fail.
     client_.EndAppend(file);
+    options.may_continue_call = options.is_synchronous = true;
     status = co_await WriteAtOffset(file, write.offset, data, options);
   }
   if (!status.ok() || !options.is_incomplete) co_return status;

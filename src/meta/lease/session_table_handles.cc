@@ -16,6 +16,8 @@ constexpr Duration kRecallTimeout = kRequestTimeout / 2;
 // A read waits this long if the writer is slow. Otherwise the delay is the cluster's, and it waits until it fails.
 constexpr Duration kSlowWriterTimeout = kRequestTimeout * 4 / 5;
 constexpr Duration kSlowWriterContentTimeout = 2 * kSlowWriterTimeout;
+// A healthy writer repeats a lost poll only after 0.8 s, whatever the session lease.
+constexpr Duration kMinSilenceTimeout = 1s;
 
 constexpr int kMaxChangedRangeCount = 8;
 
@@ -76,6 +78,9 @@ void SessionTable::ReassertHandle(uint64_t session_id, const pb::Handle& handle)
                        {.number = handle.reservation(),
                         .begin = range.offset(),
                         .end = handle.has_reserved_range() ? range.offset() + range.length() : UINT64_MAX});
+  // The response to a first part may be lost, and the handle then has no reservation.
+  if (handle.write_mode() == pb::WRITE_SHARED)
+    handles_.ExpectUnreservedPart(session_id, fid, GetNow() + kRecallTimeout);
   if (handle.write_mode() == pb::WRITE_EXCLUSIVE) AdoptMissedReads(session_id, fid);
   handles_.RecordStaleReader(session_id, fid);
   handles_.RecordPageHolder(session_id, fid);
@@ -158,7 +163,8 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
                                                        RecallCause cause) {
   const TimePoint now = GetNow();
   const bool keeps_content = mode == pb::WRITE_EXCLUSIVE;
-  Duration silence_timeout = keeps_content ? session_lease_duration_ : kWriteModeDuration;
+  const Duration silence_timeout =
+      keeps_content ? std::max(session_lease_duration_, kMinSilenceTimeout) : kWriteModeDuration;
   const uint64_t writer_id = handles_.FindOtherWriter(session_id, fid, mode);
   Session* writer = FindSession(writer_id);
   if (writer == nullptr) {
@@ -206,6 +212,7 @@ std::optional<TimePoint> SessionTable::CheckReservations(uint64_t session_id, Fi
     if (holder != nullptr && now < start_time + kRecallTimeout && !holder->IsSilentSince(now - kWriteModeDuration))
       return now + kQueryInterval;
     handles_.InterruptWrite(holder_id, fid, held.number);
+    handles_.ExpectUnreservedPart(holder_id, fid, now + GetSessionTimeout());
   }
   return std::nullopt;
 }

@@ -172,6 +172,14 @@ bool CanRecordExactRanges(const pb::Inode& inode, const pb::CommitWrite& commit)
   return inode.change_history().changes_size() + commit.extents_size() <= kMaxDetailedChangeCount / 2;
 }
 
+uint64_t GetLastMergedVersion(const pb::Inode& inode) {
+  uint64_t version = 0;
+  for (const Change& change : inode.change_history().changes()) {
+    if (change.client_id() == 0) version = std::max(version, change.data_version());
+  }
+  return version;
+}
+
 void UpdateChangeHistory(const pb::MutateCommand& command, uint64_t client_id, uint64_t old_size,
                          uint64_t old_data_version, pb::Inode& inode) {
   const uint64_t version = inode.attributes().data_version();

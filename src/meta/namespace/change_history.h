@@ -13,6 +13,9 @@ bool RemoveOvertakenBytes(const ShardState& state, pb::MutateCommand& command, u
 // Whether the history of `inode` has room for each range of `commit` while a late commit is expected.
 bool CanRecordExactRanges(const pb::Inode& inode, const pb::CommitWrite& commit);
 
+// The highest data version of a change that is merged with those of other clients, or 0.
+uint64_t GetLastMergedVersion(const pb::Inode& inode);
+
 // Follows a successful commit, truncation or allocation of `inode`, which had `old_size` and `old_data_version`.
 void UpdateChangeHistory(const pb::MutateCommand& command, uint64_t client_id, uint64_t old_size,
                          uint64_t old_data_version, pb::Inode& inode);

@@ -26,6 +26,7 @@ class MutationService {
   Status ValidateRequest(const pb::MutateRequest& request) const;
   // For a change of the content or the attributes of `fid`; see pb::WriteMode.
   Task<Result<LeaderCore::Applied>> RecallAndExecute(Fid fid, pb::Command& command, uint32_t age_ms);
+  Task<Result<LeaderCore::Applied>> ExecuteWritePart(pb::Command& command, uint32_t age_ms);
   Task<> WaitForOutdatedPages(uint64_t session_id, Fid fid, TimePoint deadline);
   Task<Result<LeaderCore::Applied>> Execute(pb::Command& command, uint32_t age_ms);
   Result<Plan> MakePlan(const pb::MutateCommand& command) const;
