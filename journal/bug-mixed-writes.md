@@ -9,11 +9,19 @@
 **Fix.** An attach reasserts the range of a write at an offset too. The leader refuses the further parts of a call whose reservation it has ended for another change, so that
 call returns the count of the bytes that precede the change.
 
-A check in the log against the inode's history of changes was rejected on paper: that history merges ranges, so it would shorten disjoint writes of parallel programs.
+That left three cases, of which a test showed the last two: a failover that loses the first part's reply, a mount that is paused across a failover, and a hidden caller,
+whose refused request was stored because it might be a new call.
 
-**Cost.** A write that keeps another mount's overlapping write, append, truncation or allocation waiting for 5 s is short.
+A later part now names the data version after its predecessor. A leader that has not itself committed an earlier part under that reservation lets the log refuse the
+part if another client has changed its range since. A write that mixes with both parts must cover their boundary, so that range suffices. A hidden caller's refused request is repeated
+with the same check.
 
-**Not covered.** A failover while the first part's reply is lost, and a mount that is paused across a failover, leave no reservation. A hidden caller's next request may be a new
-call, which must not fail, so it is stored after a timeout.
+The inode's history merges old ranges, which would shorten the disjoint writes of parallel programs. So the check skips merged entries, and the history
+merges none until all sessions have attached, for 5 s after a shared writer's attach, and for 30 s after a reservation was ended for another change.
+
+**Cost.** A write that keeps another mount's overlapping write, append, truncation or allocation waiting for 5 s is short. If a hidden caller's new call continues its previous one
+after such a fault, and another mount has changed the same bytes meanwhile, it gets `ESTALE`.
+
+**Not covered,** from reading: the overlapping change is merged, and so missed, if eight further changes follow those periods and precede the next part.
 
 **Tests.** `test_interleaved_writes.py`, `ReservedRangeSurvivesAFailover` and `RestOfAnOverwrittenWriteIsRefused`.

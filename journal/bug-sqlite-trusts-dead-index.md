@@ -12,9 +12,9 @@ index, but the frames that it names were still in the dead mount's buffer.
 **Fix.** `F_GETLK` reports a lock as exclusive if it excludes the caller because of a mapping. That is what it does to the caller. SQLite then starts
 again, and rebuilds the index once the lock has ended.
 
-**Cost.** None.
+Two mounts that open the database at the same moment both get the shared lock. If one dies between two commits of one writeback of the index, the other's lock
+would keep that index in use. So when a session with a mapping ends, the shard marks the file's other holders, and grants no byte-range lock until they have unlocked.
 
-**Not covered,** from reading: two mounts that open the database at the same moment both get the shared lock. The log is then a shared file and is not
-buffered, but a mount that dies between two commits of one writeback of the index would leave it inconsistent.
+**Cost.** Such a holder must close the file before anyone can lock a part of it again.
 
-**Test.** `test_sqlite_after_killed_mount.py`.
+**Tests.** `test_sqlite_after_killed_mount.py`.

@@ -8,13 +8,29 @@ off from the writer alone. The `stat` could also fail with `EAGAIN`, because the
 **Cause.** A `stat` needed the commit, and took 1 s without a message for a faulty writer. Polls queue behind uploads, and the repeat of a lost poll came after 1.4 s.
 
 **Fix.** A recalled writer reports the size and the time of its buffer in its next poll. After 0.5 s the shard answers from that report, without a lease, until
-anything else changes the file. An `open` that gets such an answer drops the cached pages. A mount that is uploading over 8 MiB says so in its requests and gets 8 s; with 2.5 s the test still failed. A
-mount that buffers writes polls every 0.4 s, so a lost poll is repeated after 0.8 s.
+anything else changes the file. An `open` that gets such an answer drops the cached pages. A
+mount that buffers writes polls every 0.4 s, so a lost poll is repeated after 0.8 s. The shard waits 1 s for that even if `session_lease_duration` is shorter, which
+simulator seed 7006400 showed to be necessary.
 
-**Still open.** A link that is so slow that a smaller upload, or other traffic, delays polls for 1 s makes its mount count as faulty.
-The wait of 8 s breaks the guarantee of 1.1 s; `test_paused_uploaders.py` is an expected failure.
+A client also keeps its uploads from delaying its polls. `SendLimiter` lets a connection have only as many unacknowledged bytes as were acknowledged in the last
+100 ms and two round trips. These windows add up to the link's rate, however many connections share it. While there is a queue, all connections drain
+it together every 2 s to measure the round trip, so that a link whose own latency has risen is not throttled.
 
-**Cost.** A mount that is paused or killed during a large upload delays a `stat` of its buffered files for up to 8.1 s instead of 1.1 s. For 5 s after a buffered
-write, a session sends 2.5 polls a second instead of 1. A size from a report is lost with its mount, as on a local disk after a crash.
+| Option | Outcome |
+| --- | --- |
+| Give a mount that uploads over 8 MiB 8 s to answer | The first fix, now removed. A mount that was paused then delayed a `stat` by 8 s, against the guarantee of 1.1 s, and 6 MiB at 10 Mbit/s still made a `stat` miss the buffer |
+| Report the buffer before each write returns | Not built. It costs a round trip for each write, and does not help reads |
+| `SO_SNDBUF` | Not built. It ends the kernel's tuning of the socket, and its maximum is too small for a fast link |
 
-**Tests.** `test_healthy_writers_beside_stat.py` and `test_recall_timeouts.py`.
+**Not covered.** Other traffic that delays a mount's polls for 1 s makes it count as faulty, and its writer then gets the error.
+
+**Cost.** For 5 s after a buffered write, a session sends 2.5 polls a second instead of 1. A size from a report is lost with its mount, as on a local disk after a crash.
+The limiter makes two system calls for each 256 KiB.
+
+| One run each, on an overloaded machine | Without the limiter | With it |
+| --- | --- | --- |
+| 256 MiB on loopback | 10.1 s | 10.6 s |
+| 24 MiB at 100 Mbit/s | 6.2 s | 6.6 s |
+| 16 MiB just after the latency has risen by 300 ms | 3.9 s | 6.6 s |
+
+**Tests.** `test_healthy_writers_beside_stat.py`, `test_paused_uploaders.py` and `test_recall_timeouts.py`.

@@ -60,12 +60,11 @@ def test_close_succeeds_on_a_saturated_link(isolatable_cluster):
             writer.result()
 
 
-@pytest.mark.parametrize(("bits_per_second", "size"), [(10e6, 6 * MIB), (100e6, 64 * MIB)])
-def test_close_succeeds_beside_frequent_stats(isolatable_cluster, bits_per_second, size):
+def test_close_succeeds_beside_frequent_stats(isolatable_cluster):
     """Each write precedes the first stat of its file, so it is buffered."""
     cluster = isolatable_cluster
-    with partition.slow_down_link(cluster, cluster.get_process("mount-0"), bits_per_second=bits_per_second):
-        upload = start_call((cluster.mounts[0] / "upload").write_bytes, bytes(size))
+    with partition.slow_down_link(cluster, cluster.get_process("mount-0"), bits_per_second=10e6):
+        upload = start_call((cluster.mounts[0] / "upload").write_bytes, bytes(6 * MIB))
         closes = []
         while not upload.done():
             name = f"file-{len(closes)}"

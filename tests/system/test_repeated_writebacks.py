@@ -8,7 +8,7 @@ import pytest
 
 from support import partition
 from support.evaluator import start_evaluator
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import start_call, wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1)]
@@ -16,7 +16,6 @@ pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, movers=1)]
 # Compactor::kMinExtentCount. The last of these appends schedules a compaction.
 APPEND_COUNT = 64
 COMPACTION_SECONDS = 3
-DELETED_CHUNK_BUG = "the repeat of a timed-out writeback commit references a chunk that a compaction has deleted"
 
 
 def drop_metadata_replies(cluster):
@@ -31,9 +30,7 @@ def read_header(path):
         return file.read(8)
 
 
-@pytest.mark.parametrize(
-    "does_commit_time_out", [False, pytest.param(True, marks=expect_failure(DELETED_CHUNK_BUG, strict=False))]
-)
+@pytest.mark.parametrize("does_commit_time_out", [False, True])
 def test_writeback_with_a_lost_reply_survives_a_compaction(stopped_cluster, does_commit_time_out):
     cluster = stopped_cluster
     partition.create_network_namespace(cluster)

@@ -6,7 +6,6 @@ import time
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure
 from support.waiting import start_call
 
 pytestmark = pytest.mark.cluster_options(shards=1, movers=1)
@@ -14,7 +13,6 @@ pytestmark = pytest.mark.cluster_options(shards=1, movers=1)
 RECORD = b"r" * 500
 # The kernel splits the record into two requests after the first size, and not after the second.
 INITIAL_SIZES = (65500, 65536)
-CONSUMED_ERROR_BUG = "a write with RWF_APPEND and RWF_DSYNC gives ETIMEDOUT and is stored, and the next fsync succeeds"
 
 
 def create_file(path, size):
@@ -34,9 +32,7 @@ def append_with_retries(descriptor):
     return fsync_errno
 
 
-@pytest.mark.parametrize(
-    "outage_seconds", [1, pytest.param(22, marks=expect_failure(CONSUMED_ERROR_BUG, strict=False))]
-)
+@pytest.mark.parametrize("outage_seconds", [1, 22])
 def test_repeated_synchronous_append_is_stored_once_or_reported(cluster, outage_seconds):
     descriptors = {size: create_file(cluster.mounts[0] / str(size), size) for size in INITIAL_SIZES}
     with cluster.pause(*cluster.list_processes("data")):
