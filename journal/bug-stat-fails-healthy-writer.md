@@ -12,17 +12,18 @@ anything else changes the file. An `open` that gets such an answer drops the cac
 mount that buffers writes polls every 0.4 s, so a lost poll is repeated after 0.8 s. The shard waits 1 s for that even if `session_lease_duration` is shorter, which
 simulator seed 7006400 showed to be necessary.
 
-A client also keeps its uploads from delaying its polls. `SendLimiter` lets a connection have only as many unacknowledged bytes as were acknowledged in the last
-100 ms and two round trips. These windows add up to the link's rate, however many connections share it. While there is a queue, all connections drain
-it together every 2 s to measure the round trip, so that a link whose own latency has risen is not throttled.
+A client also keeps its uploads from delaying its polls. `SendLimiter` scales each connection's window so that a byte is acknowledged
+after 100 ms and two round trips. All busy connections drain
+the queue together every 2 s to measure the round trip, so that a link whose own latency has risen is not throttled.
 
 | Option | Outcome |
 | --- | --- |
 | Give a mount that uploads over 8 MiB 8 s to answer | The first fix, now removed. A mount that was paused then delayed a `stat` by 8 s, against the guarantee of 1.1 s, and 6 MiB at 10 Mbit/s still made a `stat` miss the buffer |
+| One probe for each measurement | Built and replaced. It waited behind the other connections' bytes, so each measurement lengthened the queue, to over 10 s in `send_limiter_test.cc` |
 | Report the buffer before each write returns | Not built. It costs a round trip for each write, and does not help reads |
 | `SO_SNDBUF` | Not built. It ends the kernel's tuning of the socket, and its maximum is too small for a fast link |
 
-**Not covered.** Other traffic that delays a mount's polls for 1 s makes it count as faulty, and its writer then gets the error.
+**Not covered.** In that test's model, a round trip of over 250 ms still lets the queue grow to seconds. Anything that delays a mount's polls for 1 s makes it count as faulty, and its writer then gets the error.
 
 **Cost.** For 5 s after a buffered write, a session sends 2.5 polls a second instead of 1. A size from a report is lost with its mount, as on a local disk after a crash.
 The limiter makes two system calls for each 256 KiB.

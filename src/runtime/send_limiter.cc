@@ -1,6 +1,7 @@
 #include "runtime/send_limiter.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/limits.h"
 
@@ -8,54 +9,67 @@ namespace firn {
 namespace {
 
 constexpr Duration kTargetQueueDelay = 100ms;
-constexpr Duration kSampleInterval = 2ms;
 constexpr uint64_t kMinWindowSize = 16 * kKiB;
 constexpr uint64_t kMinAllowance = 4 * kKiB;
 // The peer can delay the acknowledgement of a single segment by this time.
 constexpr Duration kAcknowledgementDelay = 40ms;
 
-// A measurement starts at a multiple of this interval, so all connections of a host drain their queues together.
-constexpr Duration kMeasurementInterval = 2s;
+// A measurement starts at a multiple of this interval times a power of two, so the connections of a host drain their
+// queues together. Otherwise each would add the others' queue to its own.
+constexpr Duration kMinMeasurementInterval = 2s;
 constexpr int kMinRoundTripsPerMeasurement = 8;
+// The first probe can wait behind the other connections' bytes.
+constexpr int kProbeCount = 2;
 
 constexpr Duration kMinRetryDelay = 100us;
 constexpr Duration kMaxRetryDelay = 10ms;
 
+// The bytes that make the peer acknowledge at once, if its delay would matter.
+uint64_t GetAcknowledgementMargin(const SendLimiter::TcpState& state) {
+  return state.round_trip_time < kAcknowledgementDelay ? 2 * state.segment_size : 0;
+}
+
 }  // namespace
 
 uint64_t SendLimiter::UpdateAllowance(const TcpState& state, TimePoint now) {
-  if (samples_.empty() || now >= samples_.back().time + kSampleInterval)
-    samples_.push_back({now, state.acknowledged_size});
-  std::optional<uint64_t> allowance = ContinueMeasurement(state, now);
-  const Duration window_duration = 2 * std::max(base_latency_, state.min_round_trip_time) + kTargetQueueDelay;
-  while (samples_.front().time < now - window_duration) samples_.pop_front();
-  if (!allowance) {
-    uint64_t window_size = state.acknowledged_size - samples_.front().acknowledged_size + kMinWindowSize;
-    if (state.round_trip_time < kAcknowledgementDelay) window_size += 2 * state.segment_size;
-    allowance = window_size - std::min(window_size, state.unacknowledged_size);
+  const TimePoint previous_time = std::exchange(update_time_, now);
+  Duration interval = kMinMeasurementInterval;
+  while (interval < kMinRoundTripsPerMeasurement * base_latency_) interval *= 2;
+  if (now - previous_time > kTargetQueueDelay) {
+    // The time of the acknowledgement is unknown, and other connections may have taken this one's share of the link.
+    round_.reset();
+    pending_probe_count_ = 0;
+    window_size_ = 0;
+  } else if (now.time_since_epoch() / interval != previous_time.time_since_epoch() / interval &&
+             pending_probe_count_ == 0) {
+    round_.reset();
+    pending_probe_count_ = kProbeCount;
   }
-  if (*allowance < kMinAllowance) return 0;
+  if (round_ && state.acknowledged_size > round_->offset) FinishRound(state, now);
+
+  window_size_ = std::max(window_size_, kMinWindowSize);
+  if (pending_probe_count_ > 0 && state.unacknowledged_size > 0) return 0;
+  const uint64_t limit = (pending_probe_count_ > 0 ? kMinAllowance : window_size_) + GetAcknowledgementMargin(state);
+  if (round_) round_->is_window_used |= 2 * state.unacknowledged_size >= window_size_;
+  if (limit < state.unacknowledged_size + kMinAllowance) return 0;
+  if (!round_) round_ = {now, state.acknowledged_size + state.unacknowledged_size, false};
   allowance_time_ = now;
-  return *allowance;
+  return limit - state.unacknowledged_size;
 }
 
-// TCP's minimum is up to 5 minutes old, and the link's own latency may have risen since.
-std::optional<uint64_t> SendLimiter::ContinueMeasurement(const TcpState& state, TimePoint now) {
-  if (measurement_start_) {
-    if (state.acknowledged_size == measurement_start_->acknowledged_size) return 0;
-    // Otherwise the connection has been idle, and the time of the acknowledgement is unknown.
-    if (samples_.size() > 1 && samples_[samples_.size() - 2].time >= now - kTargetQueueDelay)
-      base_latency_ = now - measurement_start_->time;
-    measurement_start_.reset();
-    next_measurement_time_ = now + std::max(kTargetQueueDelay, kMinRoundTripsPerMeasurement * base_latency_);
+void SendLimiter::FinishRound(const TcpState& state, TimePoint now) {
+  const Round round = *std::exchange(round_, std::nullopt);
+  const Duration latency = now - round.start_time;
+  if (pending_probe_count_ > 0) {
+    base_latency_ = pending_probe_count_ == kProbeCount ? latency : std::min(base_latency_, latency);
+    --pending_probe_count_;
+    return;
   }
-  is_draining_ |= now >= next_measurement_time_ && now.time_since_epoch() % kMeasurementInterval < kTargetQueueDelay &&
-                  state.round_trip_time >= state.min_round_trip_time + kTargetQueueDelay / 2;
-  if (!is_draining_) return std::nullopt;
-  if (state.unacknowledged_size > 0) return 0;
-  is_draining_ = false;
-  measurement_start_ = {now, state.acknowledged_size};
-  return kMinAllowance;
+  const Duration target_latency = std::max(base_latency_, state.min_round_trip_time) * 2 + kTargetQueueDelay;
+  const double factor = std::clamp(target_latency / std::chrono::duration<double>(latency + 1us), 0.5, 2.0);
+  // The constant increase makes the connections' shares converge.
+  if (factor < 1 || round.is_window_used)
+    window_size_ = static_cast<uint64_t>(static_cast<double>(window_size_) * factor) + kMinAllowance;
 }
 
 TimePoint SendLimiter::GetRetryTime(TimePoint now) const {

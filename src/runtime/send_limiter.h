@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "common/time.h"
@@ -26,19 +25,21 @@ class SendLimiter {
   TimePoint GetRetryTime(TimePoint now) const;
 
  private:
-  struct Sample {
-    TimePoint time;
-    uint64_t acknowledged_size = 0;
+  // Lasts until the byte at `offset` of the stream is acknowledged.
+  struct Round {
+    TimePoint start_time;
+    uint64_t offset;
+    bool is_window_used;
   };
 
-  // Returns the allowance while base_latency_ is being measured.
-  std::optional<uint64_t> ContinueMeasurement(const TcpState& state, TimePoint now);
+  void FinishRound(const TcpState& state, TimePoint now);
 
-  std::deque<Sample> samples_;
-  Duration base_latency_{};  // The round-trip time without a queue, as last measured.
-  bool is_draining_ = false;
-  std::optional<Sample> measurement_start_;
-  TimePoint next_measurement_time_;
+  uint64_t window_size_ = 0;
+  std::optional<Round> round_;
+  // The round-trip time without a queue. TCP's minimum is up to 5 minutes old, and the latency may have risen since.
+  Duration base_latency_{};
+  int pending_probe_count_ = 0;  // A probe is a round without other unacknowledged bytes, which measures that time.
+  TimePoint update_time_;
   TimePoint allowance_time_;  // Of the latest allowance above 0.
 };
 

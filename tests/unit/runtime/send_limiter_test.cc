@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 
 #include <gtest/gtest.h>
 
@@ -41,12 +42,14 @@ LinkUsage SimulateLink(int64_t bytes_per_second, Duration latency) {
     }
     for (int index = 0; index < std::ssize(senders) && now >= TimePoint() + index * 700ms; ++index) {
       Sender& sender = senders.at(index);
-      const uint64_t size = sender.limiter.UpdateAllowance(sender.state, now);
-      if (size == 0) continue;
-      sender.state.unacknowledged_size += size;
-      idle_time = std::max(idle_time, now) + Duration(1s) * static_cast<int64_t>(size) / bytes_per_second;
-      usage.max_queue_delay = std::max(usage.max_queue_delay, idle_time - now);
-      transmissions.push_back({sender, size, now, idle_time + latency});
+      for (uint64_t allowance = sender.limiter.UpdateAllowance(sender.state, now); allowance > 0;) {
+        const uint64_t size = std::min(allowance, 4 * sender.state.segment_size);
+        allowance -= size;
+        sender.state.unacknowledged_size += size;
+        idle_time = std::max(idle_time, now) + Duration(1s) * static_cast<int64_t>(size) / bytes_per_second;
+        usage.max_queue_delay = std::max(usage.max_queue_delay, idle_time - now);
+        transmissions.push_back({sender, size, now, idle_time + latency});
+      }
     }
   }
   return usage;
