@@ -179,7 +179,8 @@ size_t Connection::UpdateSendAllowance() {
 
 Status Connection::Transmit() {
   size_t budget = stream_.GetUnsentSize() == 0 && stream_.IsHandshakeDone() ? kMaxTransmitSize : 0;
-  bool needs_allowance = context_.identity.role == kClientRole;
+  // A client's polls and a mover's renewals of drive leases share the link with their uploads.
+  bool needs_allowance = context_.identity.role == kClientRole || context_.identity.role == kMoverRole;
   while (budget > 0 && !queue_.empty()) {
     Buffer& buffer = queue_.front();
     if (buffer.capacity >= kMinLimitedFrameSize && std::exchange(needs_allowance, false)) {

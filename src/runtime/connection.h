@@ -75,7 +75,7 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
   Status Receive();
   void Flush();
   Status Transmit();
-  // How many bytes of a large frame a client may send now. If none, it starts limiter_timer_.
+  // How many bytes of a large frame may be sent now. If none, it starts limiter_timer_.
   size_t UpdateSendAllowance();
   bool ShouldReceive() const;
   void Close(const Status& reason);
@@ -88,7 +88,7 @@ class Connection final : public FrameSink, public std::enable_shared_from_this<C
   std::optional<DescriptorWatch> watch_;
   std::list<Buffer> queue_;
   size_t queued_size_ = 0;
-  std::unique_ptr<SendLimiter> limiter_;  // Null until a client sends a large frame.
+  std::unique_ptr<SendLimiter> limiter_;  // Null until a client or mover sends a large frame.
   std::optional<EventLoop::TimerId> limiter_timer_;
   uint64_t received_size_ = 0;
   TimePoint keepalive_time_ = kNoDeadline;  // From then on, received bytes are answered with a keepalive.
