@@ -151,6 +151,7 @@ Task<Status> OpenFiles::FlushWritebacks(FileHandle handle, uint64_t error_count)
 
 Task<Status> OpenFiles::CommitFile(std::shared_ptr<File> file) {
   FileWriter& writer = file->writer;
+  writer.EndAppends();  // No further part follows, and the call returns the count of those so far.
   Status status = co_await writer.FlushReturnedWrites(GetNow() + kFileIoTimeout);
   while (!status.ok() && GetNow() < context_.uploader.GetProgressTime() + kFileIoTimeout)
     status = co_await writer.FlushReturnedWrites(context_.uploader.GetProgressTime() + kFileIoTimeout);

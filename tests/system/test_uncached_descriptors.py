@@ -11,7 +11,6 @@ import pytest
 from support.files import MIB
 from support.marks import expect_failure, requires_root, requires_visible_callers
 
-POSITION_BUG = "after another mount's truncation, the position after an append keeps counting from the former size"
 SIGNAL_BUG = "a handled SIGTERM with SA_RESTART interrupts an uncached read of resident data"
 # os.pread would repeat the call after EINTR.
 READ_WITH_HANDLER = """
@@ -29,7 +28,7 @@ print(pread(descriptor, ctypes.create_string_buffer(100), ctypes.c_long(100), ct
 pytestmark = [requires_root, requires_visible_callers]
 
 
-@pytest.mark.parametrize("truncating_mount_index", [0, pytest.param(1, marks=expect_failure(POSITION_BUG))])
+@pytest.mark.parametrize("truncating_mount_index", [0, 1])
 def test_position_after_an_append_follows_a_truncation(directories, truncating_mount_index):
     with open(directories[0] / "log", "ab", buffering=0) as log:
         log.write(b"a" * 1000)

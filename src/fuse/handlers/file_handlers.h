@@ -110,6 +110,7 @@ class FileHandlers {
     std::shared_ptr<RetryGuard> retry_guard;  // Null unless the handle has direct I/O.
     // From this time on, a write that cannot be inspected checks whether another mount has extended the file.
     TimePoint append_check_time;
+    std::optional<Future<int>> append_resize;  // For which RestartStaleAppend has restarted the last write.
     bool uses_append_flag = false;
     uint64_t submitted_length = 0;  // Of the append that InspectWrite has just found among the submissions, or 0.
     // The end and the time of the last write, if that was uninspected and the kernel may have split it there.
@@ -149,7 +150,7 @@ class FileHandlers {
   void ScheduleAppendCheck(FileHandle file, bool has_failed);
   // The shard's attributes, if they show that the file does not end at `kernel_size`. Sets append_check_time.
   Task<Result<std::optional<pb::Attributes>>> FindOtherSize(FileHandle file, uint64_t kernel_size);
-  // Returns true if the caller is going to repeat its O_APPEND write, after the kernel's size has been raised.
+  // Returns true if the caller is going to repeat its O_APPEND write, after the kernel's size has been corrected.
   Task<bool> RestartStaleAppend(const Request& request, FileHandle file, uint64_t offset);
   // Unset if the caller has to be inspected.
   std::optional<WriteKind> ClassifyWrite(FileHandle file, const PageCache::Write& write);

@@ -80,6 +80,31 @@ TEST_F(SplitWriteTest, ReservedRangeSurvivesAFailover) {
   EXPECT_EQ(ReadFile(second_, fid_), "cbbb");
 }
 
+TEST_F(SplitWriteTest, RestIsRefusedAfterAFailoverHasLostTheFirstResponse) {
+  filter_ = [this](const sim::Message& message) {
+    return &message.target != first_.process || message.method != methods::kMutate.id;
+  };
+  const auto part = world_.Start(*first_.process, first_->Write(first_handle_, 0, "a", kPart));
+  world_.RunFor(100ms);
+  ASSERT_EQ(ReadFile(second_, fid_), "a");
+  filter_ = [this](const sim::Message& message) {
+    return &message.source != first_.process || message.method == methods::kPoll.id;
+  };
+  GetLeader(GetShard(fid_)).Pause();
+  EXPECT_OK(Run(second_, second_->Write(second_handle_, 0, "bb", kLastPart)));
+  filter_ = nullptr;
+  world_.RunFor(4s);
+  EXPECT_OK(part->value());
+  EXPECT_EQ(Run(first_, first_->Write(first_handle_, 1, "a", kLastPart)).code(), pb::STALE);
+  EXPECT_EQ(ReadFile(second_, fid_), "bb");
+}
+
+TEST_F(SplitWriteTest, CommitOfAllFilesIncludesTheAcceptedPartsOfAnAppend) {
+  EXPECT_OK(Run(first_, first_->Append(first_handle_, "a", {.is_incomplete = true, .remaining_length = 1})));
+  EXPECT_OK(Run(first_, first_->CommitAllFiles()));
+  EXPECT_EQ(ReadFile(second_, fid_), "a");
+}
+
 TEST_F(SplitWriteTest, RestOfAnOverwrittenWriteIsRefused) {
   EXPECT_OK(Run(first_, first_->Write(first_handle_, 0, "a", kPart)));
   EXPECT_OK(Run(second_, second_->Write(second_handle_, 0, "bb", kLastPart)));
