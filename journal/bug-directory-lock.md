@@ -11,7 +11,7 @@
 3. `FUSE_FLOCK_LOCKS` and `FUSE_POSIX_LOCKS` only select a branch inside `fuse_file_flock` and `fuse_file_lock`, which belong to regular files. No mount option, and
    no flag of `INIT` or `OPENDIR`, replaces the table. Passthrough applies only to regular files.
 
-Linux 7.3 has no further `fuse_dir_` function for locks in `/proc/kallsyms`, and the test fails there with both flags set.
+Linux 7.3 has no further `fuse_dir_` function for locks in `/proc/kallsyms`, and the test fails there with both flags set. A second mount also gets the lock if the first has `sync` and `dirsync`.
 
 | Option | Why not |
 | --- | --- |
