@@ -13,8 +13,8 @@ That left three cases, of which a test showed the last two: a failover that lose
 whose refused request was stored because it might be a new call.
 
 A later part now names the data version after its predecessor. A leader that has not itself committed an earlier part under that reservation lets the log refuse the
-part if another client has changed its range since. A write that mixes with both parts must cover their boundary, so that range suffices. A hidden caller's refused request is repeated
-with the same check.
+part if another client has since changed both its range and the earlier bytes, or has appended to those. A hidden caller's refused request is repeated
+with the same check. The first version checked only the part's own range, and an independent test got short writes after a plain failover.
 
 The inode's history merges old ranges, which would shorten the disjoint writes of parallel programs. So the check skips merged entries, and the history
 merges none until all sessions have attached, for 5 s after a shared writer's attach, and for 30 s after a reservation was ended for another change.

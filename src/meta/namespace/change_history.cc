@@ -172,12 +172,22 @@ bool CanRecordExactRanges(const pb::Inode& inode, const pb::CommitWrite& commit)
   return inode.change_history().changes_size() + commit.extents_size() <= kMaxDetailedChangeCount / 2;
 }
 
-uint64_t GetLastMergedVersion(const pb::Inode& inode) {
-  uint64_t version = 0;
-  for (const Change& change : inode.change_history().changes()) {
-    if (change.client_id() == 0) version = std::max(version, change.data_version());
+uint64_t GetBaseOfWritePart(const pb::Inode& inode, uint64_t client_id, uint64_t data_version, uint64_t begin,
+                            uint64_t offset) {
+  const pb::ChangeHistory& history = inode.change_history();
+  if (!EndsAtVersion(history, inode.attributes().data_version()) || data_version < history.start_data_version())
+    return data_version;
+  // The changes of several clients are merged only while all split writes have their reservations.
+  for (const Change& change : history.changes()) {
+    if (change.client_id() == 0) data_version = std::max(data_version, change.data_version());
   }
-  return version;
+  const auto follows_earlier_part = [&](const Change& change) {
+    const bool may_be_append = change.begin() == offset && !change.has_exact_since_version();
+    return change.client_id() != client_id && change.data_version() > data_version &&
+           (may_be_append || (change.begin() < offset && begin < change.end()));
+  };
+  return std::ranges::any_of(history.changes(), follows_earlier_part) ? data_version
+                                                                      : inode.attributes().data_version();
 }
 
 void UpdateChangeHistory(const pb::MutateCommand& command, uint64_t client_id, uint64_t old_size,

@@ -13,8 +13,10 @@ bool RemoveOvertakenBytes(const ShardState& state, pb::MutateCommand& command, u
 // Whether the history of `inode` has room for each range of `commit` while a late commit is expected.
 bool CanRecordExactRanges(const pb::Inode& inode, const pb::CommitWrite& commit);
 
-// The highest data version of a change that is merged with those of other clients, or 0.
-uint64_t GetLastMergedVersion(const pb::Inode& inode);
+// The base_data_version for the part of a write at `offset`, whose bytes from `begin` on were committed up to
+// `data_version`. Changes that do not depend on those bytes can be ordered before the whole write.
+uint64_t GetBaseOfWritePart(const pb::Inode& inode, uint64_t client_id, uint64_t data_version, uint64_t begin,
+                            uint64_t offset);
 
 // Follows a successful commit, truncation or allocation of `inode`, which had `old_size` and `old_data_version`.
 void UpdateChangeHistory(const pb::MutateCommand& command, uint64_t client_id, uint64_t old_size,

@@ -99,6 +99,22 @@ TEST_F(SplitWriteTest, RestIsRefusedAfterAFailoverHasLostTheFirstResponse) {
   EXPECT_EQ(ReadFile(second_, fid_), "bb");
 }
 
+TEST_F(SplitWriteTest, WriteAheadOfTheReservedRangeDoesNotRefuseTheRestAfterAFailover) {
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 0, "a", kPart)));
+  GetLeader(GetShard(fid_)).Pause();
+  EXPECT_OK(Run(second_, second_->Write(second_handle_, 1, "b", kLastPart)));
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 1, "a", kLastPart)));
+  EXPECT_EQ(ReadFile(second_, fid_), "aa");
+}
+
+TEST_F(SplitWriteTest, RestDoesNotReplaceAnAppendAfterAFailover) {
+  EXPECT_OK(Run(first_, first_->Write(first_handle_, 0, "a", kPart)));
+  EXPECT_OK(Run(second_, second_->Append(second_handle_, "b", kLastPart)));
+  GetLeader(GetShard(fid_)).Pause();
+  EXPECT_EQ(Run(first_, first_->Write(first_handle_, 1, "a", kLastPart)).code(), pb::STALE);
+  EXPECT_EQ(ReadFile(second_, fid_), "ab");
+}
+
 TEST_F(SplitWriteTest, CommitOfAllFilesIncludesTheAcceptedPartsOfAnAppend) {
   EXPECT_OK(Run(first_, first_->Append(first_handle_, "a", {.is_incomplete = true, .remaining_length = 1})));
   EXPECT_OK(Run(first_, first_->CommitAllFiles()));
