@@ -29,3 +29,4 @@ no intent on a name in the ancestor, such as one of the dead shard.
 **Cost.** 9 bytes in the lock's log entry.
 
 **Tests.** `test_moves_beside_outage.py`, and `DirectoryMoveTest.UndecidedMoveStopsOnlyMovesBelowItsDirectory`.
+With the 2 s set to 1 ms, 800 seeds of the simulator showed no loop and no wrong answer of a rename.
