@@ -6,6 +6,9 @@
 
 **Fix.** The silence is measured from the first query.
 
-**Cost.** None.
+An audit showed the opposite twice: `EAGAIN` around a leader's fault, probably for a healthy holder that was looking for the leader. So a release now waits up to 2.5 s
+for a silent holder.
 
-**Test.** `RestoreTest.RepeatedReleaseIsRetryableOnlyWhileTheHolderIsSilent`, in the simulator.
+**Cost.** With a dead holder, `EAGAIN` takes 2.5 s instead of 0.7 s.
+
+**Tests.** `RepeatedReleaseIsRetryableOnlyWhileTheHolderIsSilent` and `ReleaseWaitsForAHolderThatIsBrieflySilent` of `RestoreTest`, in the simulator.

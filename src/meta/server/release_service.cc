@@ -12,6 +12,8 @@ constexpr Duration kCloseTimeout = 700ms;
 constexpr Duration kHandleQueryInterval = 250ms;
 // The first query ends a client's poll within this time. One that has not polled since may have closed its file.
 constexpr Duration kMaxQueryDelay = 200ms;
+// A release waits this much longer for such a client, which may only be looking for the leader.
+constexpr Duration kSilentHolderDelay = 1800ms;
 
 }  // namespace
 
@@ -46,10 +48,13 @@ Task<> ReleaseService::WaitUntilClosed(const pb::Hsm& request, const std::vector
   for (int index = 0; index < request.files_size(); ++index) {
     if (checks[index].error() == pb::OK) open_fids.push_back(request.files(index).fid());
   }
-  const TimePoint deadline = GetNow() + timeout;
+  const TimePoint start_time = GetNow();
+  const auto is_silent = [&](Fid fid) { return sessions.AreHoldersSilentSince(fid, start_time + kMaxQueryDelay); };
   TimePoint next_query_time = GetNow();
   while (true) {
     std::erase_if(open_fids, [&sessions](Fid fid) { return !sessions.GetHandles().IsOpen(fid); });
+    TimePoint deadline = start_time + timeout;
+    if (GetNow() >= deadline && std::ranges::any_of(open_fids, is_silent)) deadline += kSilentHolderDelay;
     if (open_fids.empty() || GetNow() >= deadline) co_return;
     if (GetNow() >= next_query_time) {
       for (const Fid fid : open_fids) sessions.QueryHandles(fid);

@@ -107,6 +107,15 @@ TEST_F(RestoreTest, ReleaseIsRetryableWhileTheHolderIsSilent) {
   first_.process->Resume();
 }
 
+TEST_F(RestoreTest, ReleaseWaitsForAHolderThatIsBrieflySilent) {
+  ResumeMovers();
+  EXPECT_OK(Run(first_, first_->WaitUntilResident(handle_)));
+  filter_ = [this, end_time = GetNow() + 1200ms](const sim::Message& message) {
+    return &message.source != first_.process || GetNow() >= end_time;
+  };
+  EXPECT_EQ(RunHsm(second_, pb::HSM_RELEASE, fid_), pb::BUSY);
+}
+
 TEST_F(RestoreTest, RepeatedReleaseIsRetryableOnlyWhileTheHolderIsSilent) {
   ResumeMovers();
   EXPECT_OK(Run(first_, first_->WaitUntilResident(handle_)));
