@@ -8,7 +8,8 @@
 
 A removed directory also answered `ENODATA` for an attribute that its own mount had just set, because only replies with a status recorded that it has any.
 
-**Left.** A call through a descriptor has no lookup, and still gives `ESTALE`.
+**Left.** A call through a descriptor has no lookup, and still gives `ESTALE`. The access ACL of a directory that has just been removed still reads as absent in the
+first attempt, because the kernel's permission check of a removed working directory sends the same request.
 
 **Cost.** In such a repeat, one read for each component of the path that has extended attributes.
 

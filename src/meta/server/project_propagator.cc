@@ -96,12 +96,17 @@ Task<Result<pb::Empty>> ProjectPropagator::InheritProject(const CallContext& /*c
 Task<Result<pb::Empty>> ProjectPropagator::UpdateProject(const pb::InheritProjectRequest& request) {
   const Fid fid = request.fid();
   const TimePoint deadline = GetNow() + kRequestTimeout;
-  // One at a time, so that an older read of the parent's project cannot overwrite a newer one.
-  while (inheriting_inodes_.contains(fid)) {
+  // One at a time, so that an older read of the parent's project cannot overwrite a newer one. The names of a
+  // file with a deferred review do not wait for that long review, because each of them queues another.
+  const std::shared_ptr<const pb::Inode> file = core_.GetState().GetSharedInode(fid);
+  const bool is_serialized = request.parent() == 0 || !file || !HasDeferredReview(*file);
+  while (is_serialized && inheriting_inodes_.contains(fid)) {
     if (!co_await inheriting_inodes_[fid].Wait(deadline)) co_return pb::UNAVAILABLE;
   }
-  inheriting_inodes_.try_emplace(fid);
-  const absl::Cleanup end_request = [&] { inheriting_inodes_.erase(fid); };
+  if (is_serialized) inheriting_inodes_.try_emplace(fid);
+  const absl::Cleanup end_request = [&] {
+    if (is_serialized) inheriting_inodes_.erase(fid);
+  };
 
   while (GetNow() < deadline) {
     FIRN_CO_RETURN_IF_ERROR(co_await core_.ConfirmLeadership());
