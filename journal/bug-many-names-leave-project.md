@@ -9,7 +9,7 @@ there. `firn path` printed only some names, and none once the listed directories
 
 **Fix.** Table `p` counts the further names by directory, and refills the inode's list when that loses one. So both together are exact. The propagation only
 queues the review of such a file, which reads 64 directories at a time and stops at one in the file's project. At first each name waited for a running review, and
-the move of 17,500 directories had not ended after 200 s.
+the move of 17,500 directories had not ended after 200 s. Now they do not, and reviews pause for 0.1 ms per name.
 
 **Option not taken.** An unbounded list would make each of 65,000 links store an inode of up to 520 kB.
 

@@ -18,6 +18,8 @@ constexpr size_t kMaxWorkerCount = 4;
 // Keeps one entry's apply time near a millisecond.
 constexpr int kNamesPerEntry = 128;
 constexpr Duration kPageInterval = 1ms;
+// Bounds the leader's share of time for reviews that each moved directory queues again.
+constexpr Duration kReviewPausePerName = 100us;
 constexpr size_t kMaxParallelReadCount = 64;
 
 bool HasDeferredReview(const pb::Inode& file) { return file.may_span_projects() && file.overflow_name_count() != 0; }
@@ -51,7 +53,9 @@ Task<> ProjectPropagator::PropagateDirectory(Fid directory) {
   co_await Sleep(kPageInterval);
   while (const auto record = core_.GetState().GetRecord<pb::Propagation>(MakeKey(Table::kPropagation, directory))) {
     const Status status = co_await PropagatePage(directory, *record);
-    co_await Sleep(status.ok() ? kPageInterval : kForegroundRetryDelay);
+    const std::shared_ptr<const pb::Inode> inode = core_.GetState().GetSharedInode(directory);
+    const Duration pause = kPageInterval + kReviewPausePerName * (inode ? inode->overflow_name_count() : 0);
+    co_await Sleep(status.ok() ? pause : kForegroundRetryDelay);
   }
   running_directories_.erase(directory);
 }
