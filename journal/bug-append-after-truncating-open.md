@@ -22,6 +22,6 @@ The `OPEN` request no longer shows the flag, which two cases had used:
 descriptor from the second of two `echo >file`, so that append still replaced the write.
 
 **Cost.** One more request for each such open. A hidden `open(O_RDWR | O_TRUNC)` of a released file waits up to 5 s for a restore that it does not need, or for all of it under
-`restore_on_open`. If writes keep a file locked for 22 s after a hidden open for writing whose descriptor is still unused, they are short, and after 24 s they fail.
+`restore_on_open`, as does one through io_uring. If writes keep a file locked for 22 s after a hidden open for writing whose descriptor is still unused, they are short, and after 24 s they fail.
 
 **Tests.** The first three of `test_ambiguous_writes.py`, and `test_truncating_open.py`.

@@ -30,8 +30,9 @@ The limiter makes two system calls for each 256 KiB.
 
 | One run each, on an overloaded machine | Without the limiter | With it |
 | --- | --- | --- |
-| 256 MiB on loopback | 10.1 s | 10.6 s |
-| 24 MiB at 100 Mbit/s | 6.2 s | 6.6 s |
-| 16 MiB just after the latency has risen by 300 ms | 3.9 s | 6.6 s |
+| 256 MiB on loopback | 10.1 s | 8.6 s |
+| 24 MiB at 100 Mbit/s | 6.2 s | 6.2 s |
+| 16 MiB just after the latency has risen by 300 ms | 3.9 s | 7.6 s |
+| 4 MiB with a round trip of 0.5 s | 4.4 s | 11.6 s |
 
 **Tests.** `test_healthy_writers_beside_stat.py`, `test_paused_uploaders.py` and `test_recall_timeouts.py`.

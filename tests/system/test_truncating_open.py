@@ -1,5 +1,6 @@
 """An open with O_TRUNC that overlaps a write on the same mount, or finds the file released."""
 
+import ctypes
 import mmap
 import os
 import random
@@ -7,11 +8,13 @@ import time
 
 import pytest
 
-from support.marks import requires_root
-from support.waiting import start_call
+from support.marks import requires_root, requires_visible_callers
+from support.waiting import call_within, start_call
 
 RECORD_OFFSET = 5000
 RECORD = b"record"
+SYS_OPENAT2 = 437
+AT_FDCWD = -100
 
 
 @pytest.mark.parametrize("truncation", ["ftruncate", "open"])
@@ -53,6 +56,17 @@ def test_sendfile_gets_a_write_that_raced_a_truncating_open(directories):
                 assert count_sent_bytes() == other_path.stat().st_size
             finally:
                 os.close(descriptor)
+
+
+@requires_visible_callers
+@pytest.mark.cluster_options(restore_on_open=True)
+def test_truncating_openat2_does_not_wait_for_a_restore(cluster):
+    cluster.create_released_file("file", RECORD_OFFSET)
+    options = (ctypes.c_uint64 * 3)(os.O_RDWR | os.O_TRUNC)
+    arguments = (AT_FDCWD, bytes(cluster.mounts[0] / "file"), options, ctypes.c_size_t(ctypes.sizeof(options)))
+    with cluster.pause_archive():
+        os.close(call_within(10, ctypes.CDLL(None).syscall, SYS_OPENAT2, *arguments))
+    assert (cluster.mounts[1] / "file").stat().st_size == 0
 
 
 @requires_root

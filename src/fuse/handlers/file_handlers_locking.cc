@@ -63,7 +63,7 @@ Task<Result<std::string>> FileHandlers::ReadPages(const Request& request, FileHa
 }
 
 Task<std::optional<Status>> FileHandlers::WaitAtOpen(Request& request, OpenedFile& file, int flags) {
-  const std::optional<uint64_t> call_flags = (co_await ReadSystemCall(request.GetThread())).FindOpenFlags();
+  const std::optional<uint64_t> call_flags = co_await ReadOpenFlags(request.GetThread());
   if ((call_flags.value_or(0) & O_TRUNC) != 0) {
     file.attributes.set_is_released(false);
     co_return Status();
