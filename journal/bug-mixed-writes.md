@@ -19,7 +19,7 @@ with the same check. The first version checked only the part's own range, and an
 The inode's history merges old ranges, which would shorten the disjoint writes of parallel programs. So the check skips merged entries, and the history
 merges none until all sessions have attached, for 5 s after a shared writer's attach, and for 30 s after a reservation was ended for another change.
 
-**Cost.** A write that keeps another mount's overlapping write, append, truncation or allocation waiting for 5 s is short. If a hidden caller's new call continues its previous one
+**Cost.** A write that keeps another mount's overlapping write, append, truncation or allocation waiting for 5 s is short, and so is one that such a change overtakes in a failover. If a hidden caller's new call continues its previous one
 after such a fault, and another mount has changed the same bytes meanwhile, it gets `ESTALE`.
 
 **Not covered,** from reading: the overlapping change is merged, and so missed, if eight further changes follow those periods and precede the next part.

@@ -21,6 +21,10 @@ constexpr int kMinRoundTripsPerMeasurement = 8;
 // The first probe can wait behind the other connections' bytes.
 constexpr int kProbeCount = 2;
 
+// Beyond this, the rounds in which a window grows would make a write time out, so only TCP's usual limit applies.
+constexpr Duration kMaxLimitedLatency = 400ms;
+constexpr uint64_t kMaxSocketSize = 4 * kMiB;
+
 constexpr Duration kMinRetryDelay = 100us;
 constexpr Duration kMaxRetryDelay = 10ms;
 
@@ -36,17 +40,22 @@ uint64_t SendLimiter::UpdateAllowance(const TcpState& state, TimePoint now) {
   Duration interval = kMinMeasurementInterval;
   while (interval < kMinRoundTripsPerMeasurement * base_latency_) interval *= 2;
   if (now - previous_time > kTargetQueueDelay) {
-    // The time of the acknowledgement is unknown, and other connections may have taken this one's share of the link.
-    round_.reset();
+    round_.reset();  // The time of its acknowledgement is unknown.
     pending_probe_count_ = 0;
-    window_size_ = 0;
   } else if (now.time_since_epoch() / interval != previous_time.time_since_epoch() / interval &&
              pending_probe_count_ == 0) {
     round_.reset();
     pending_probe_count_ = kProbeCount;
   }
+  // The link or its other users may have changed.
+  if (now - previous_time > interval / 2) {
+    window_size_ = 0;
+    base_latency_ = {};
+  }
   if (round_ && state.acknowledged_size > round_->offset) FinishRound(state, now);
 
+  if (pending_probe_count_ == 0 && std::max(base_latency_, state.min_round_trip_time) > kMaxLimitedLatency)
+    return state.unacknowledged_size < kMaxSocketSize ? kMaxSocketSize - state.unacknowledged_size : 0;
   window_size_ = std::max(window_size_, kMinWindowSize);
   if (pending_probe_count_ > 0 && state.unacknowledged_size > 0) return 0;
   const uint64_t limit = (pending_probe_count_ > 0 ? kMinAllowance : window_size_) + GetAcknowledgementMargin(state);
