@@ -9,9 +9,8 @@ import time
 import pytest
 
 from support.files import MIB
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import requires_root, requires_visible_callers
 
-SIGNAL_BUG = "a handled SIGTERM with SA_RESTART interrupts an uncached read of resident data"
 # os.pread would repeat the call after EINTR.
 READ_WITH_HANDLER = """
 import ctypes, os, signal, sys
@@ -40,7 +39,7 @@ def test_position_after_an_append_follows_a_truncation(directories, truncating_m
 
 
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
-@pytest.mark.parametrize("is_released", [False, pytest.param(True, marks=expect_failure(SIGNAL_BUG, strict=False))])
+@pytest.mark.parametrize("is_released", [False, True])
 def test_handled_signal_does_not_interrupt_a_read_of_resident_data(cluster, is_released):
     cluster.create_released_file("file", 8 * MIB)
     if not is_released:

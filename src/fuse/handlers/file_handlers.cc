@@ -238,7 +238,7 @@ Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
   if (request.GetThread() == 0) {
     data = co_await read;
   } else {
-    data = co_await request.RunInterruptibly(std::move(read), kTerminationSignal);
+    data = co_await request.RunInterruptibly(std::move(read), kFatalSignal);
   }
   if (data && data->code() == pb::NOT_RESIDENT) {
     // Some kernels serve splice and sendfile by a direct read, during which they keep the caller's pipe locked. A write

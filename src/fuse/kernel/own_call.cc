@@ -8,11 +8,20 @@
 #include "runtime/worker_pool.h"
 
 namespace firn {
+namespace {
+
+// Not the shared pool: these calls wait for kernel locks whose holders need that pool for their replies.
+WorkerPool& GetOwnCallPool() {
+  static auto* const pool = new WorkerPool("firn-own-call", 256);
+  return *pool;
+}
+
+}  // namespace
 
 // With /dev/fuse in the thread's descriptor table, a mount that is killed during the call would keep its connection
 // open, and wait for itself forever.
 Task<int> OwnCall::Run(Function<bool()> call) const {
-  return RunBlocking([call = std::move(call), thread = thread_]() mutable {
+  return GetOwnCallPool().Run([call = std::move(call), thread = thread_]() mutable {
     int error_number = 0;
     std::thread([&] {
       *thread = gettid();

@@ -111,7 +111,7 @@ Task<> PageCache::RunResize(Fid fid, std::shared_ptr<ResizeCall> call, Future<in
   scope.Spawn(StoreResult(call->Run(), job));
   std::optional<int> error_number;
   while (!error_number) {
-    error_number = co_await job.TakeUntil(GetNow() + ResizeCall::kPollInterval);
+    error_number = co_await job.TakeUntil(GetNow() + ResizeCall::GetPollInterval());
     ConfirmSampledSize(fid, *call);
   }
   if (*error_number != 0) {

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "common/ids.h"
+#include "common/time.h"
 #include "fuse/kernel/own_call.h"
 
 namespace firn {
@@ -21,12 +22,15 @@ namespace firn {
 class ResizeCall : public std::enable_shared_from_this<ResizeCall> {
  public:
   static constexpr auto kPollInterval = std::chrono::microseconds(200);
+  // Grows with the number of running calls, whose polls would otherwise leave the loop no time to answer them.
+  static Duration GetPollInterval();
 
   // With `is_probe`, the call takes the inode's lock also on a read-only mount.
   ResizeCall(const std::filesystem::path& mount_point, Fid fid, bool is_probe = false);
 
   // Returns 0 or an errno, once the kernel has processed the reply.
   Task<int> Run();
+  bool HasThread() const { return has_thread_; }
   // Whether a request of `thread`, an id in the mount's PID namespace, belongs to this call.
   bool IsCaller(pid_t thread) const { return call_.IsThread(thread); }
 
@@ -41,6 +45,7 @@ class ResizeCall : public std::enable_shared_from_this<ResizeCall> {
   const std::filesystem::path path_;
   const bool is_probe_;
   OwnCall call_;
+  std::atomic<bool> has_thread_ = false;
   std::atomic<uint64_t> requested_sequence_ = 0;
   std::atomic<uint64_t> sampled_sequence_ = 0;
   std::atomic<uint64_t> sampled_size_ = 0;
