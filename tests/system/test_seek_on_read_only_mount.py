@@ -5,15 +5,13 @@ import subprocess
 
 import pytest
 
-from support.marks import expect_failure, requires_root, requires_visible_callers
-
-BUG = "on a read-only mount, lseek gives the size from before another mount's truncation"
+from support.marks import requires_root, requires_visible_callers
 
 
 @requires_root
 @requires_visible_callers
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
-@pytest.mark.parametrize("mount_mode", ["rw", pytest.param("ro", marks=expect_failure(BUG))])
+@pytest.mark.parametrize("mount_mode", ["rw", "ro"])
 def test_seek_to_the_end_follows_a_truncation(cluster, mount_mode):
     writer_path, reader_path = (mount / "file" for mount in cluster.mounts)
     subprocess.run(["mount", "--internal-only", "-o", f"remount,{mount_mode}", cluster.mounts[1]], check=True)
