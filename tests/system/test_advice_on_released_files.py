@@ -8,9 +8,8 @@ import time
 import pytest
 
 from support.files import MIB, write_file
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import requires_root, requires_visible_callers
 
-BUG = "a read-ahead of one page counts as a page fault, so the mount stops its thread in unrelated code"
 ADVISE = """
 import mmap, os, sys
 released = os.open(sys.argv[1], os.O_RDONLY)
@@ -23,7 +22,7 @@ pytestmark = [
     requires_root,
     requires_visible_callers,
     pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1),
-    pytest.mark.parametrize("page_count", [16, pytest.param(1, marks=expect_failure(BUG, strict=False))]),
+    pytest.mark.parametrize("page_count", [16, 1]),
 ]
 
 

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fuse/callers/system_call_restart.h"
+#include "runtime/proc_files.h"
 
 namespace firn {
 namespace {
@@ -26,11 +27,19 @@ std::optional<int> PollThread(pid_t thread) {
   return waitpid(thread, &status, WNOHANG | __WALL) == 0 ? std::nullopt : std::optional(status);
 }
 
+// False if the kernel stack of `thread` is unknown.
+bool IsOutsideFuse(pid_t thread) {
+  const std::string stack = ReadProcFile(thread, "stack");
+  return !stack.empty() && stack.find("fuse_") == std::string::npos;
+}
+
 }  // namespace
 
 Task<bool> FaultSuspender::StopThread(pid_t thread, std::optional<FileHandle> file, bool allows_faults) {
   const SystemCall call = co_await ReadSystemCallOnWorker(thread);
   if (!(allows_faults && call.number == SystemCall::kNone) && !IsRestartable(call)) co_return false;
+  // The request is then a read-ahead of one page. Its failure has no effect, and the thread may be in unrelated code.
+  if (allows_faults && co_await RunBlocking([thread] { return IsOutsideFuse(thread); })) co_return true;
   co_return co_await StartTracing(thread, file, call, HasFailedInPageFill);
 }
 
