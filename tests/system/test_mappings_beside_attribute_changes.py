@@ -98,7 +98,6 @@ def test_extension_is_visible_after_a_store_to_a_truncated_file(cluster):
     run_program(REPLAY_CALLS, RECORDED_CALLS, *cluster.mounts)
 
 
-@expect_failure("a writeback that takes over 2.5 s replaces an mtime that was set later", strict=False)
 def test_mtime_survives_a_slow_writeback_of_earlier_stores(cluster):
     path = cluster.mounts[0] / "file"
     mapper = cluster.spawn(
