@@ -30,13 +30,25 @@ uint64_t ThreadBuffer::GetLength() const {
   return length;
 }
 
-bool ThreadBuffer::HasBytes(uint64_t offset, std::string_view bytes) const {
+std::vector<iovec> ThreadBuffer::GetSegments(uint64_t offset, size_t length, size_t max_length) const {
+  std::vector<iovec> parts;
   for (const iovec& segment : segments_) {
-    const uint64_t skipped_length = std::min<uint64_t>(offset, segment.iov_len);
-    offset -= skipped_length;
-    const std::string_view part = bytes.substr(0, segment.iov_len - skipped_length);
-    if (part.empty()) continue;
-    const uintptr_t address = std::bit_cast<uintptr_t>(segment.iov_base) + skipped_length;
+    while (length > 0 && offset < segment.iov_len) {
+      const size_t part_length = std::min({length, max_length, segment.iov_len - offset});
+      parts.push_back({std::bit_cast<void*>(std::bit_cast<uintptr_t>(segment.iov_base) + offset), part_length});
+      offset += part_length;
+      length -= part_length;
+    }
+    if (length == 0) return parts;
+    offset -= segment.iov_len;
+  }
+  return {};
+}
+
+bool ThreadBuffer::HasBytes(uint64_t offset, std::string_view bytes) const {
+  for (const iovec& segment : GetSegments(offset, bytes.size())) {
+    const std::string_view part = bytes.substr(0, segment.iov_len);
+    const auto address = std::bit_cast<uintptr_t>(segment.iov_base);
     if (!std::ranges::equal(ReadArray<char>(thread_, address, part.size()), part)) return false;
     bytes.remove_prefix(part.size());
   }

@@ -38,6 +38,8 @@ class ThreadBuffer {
 
   // As far as one call transfers it.
   uint64_t GetLength() const;
+  // The memory of `length` bytes from `offset`, in parts of up to `max_length`. Empty if the buffer ends earlier.
+  std::vector<iovec> GetSegments(uint64_t offset, size_t length, size_t max_length = SIZE_MAX) const;
   bool HasBytes(uint64_t offset, std::string_view bytes) const;
 
  private:

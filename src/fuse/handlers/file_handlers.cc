@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/permissions.h"
+#include "fuse/handlers/mapped_read_buffer.h"
 
 namespace firn {
 namespace {
@@ -266,6 +267,10 @@ Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
     const Status position = co_await CheckFilePosition(request, file, offset);
     if (!position.ok()) co_return request.Reply(position);
   }
+  std::vector<Fid> mapped_fids = page_cache_.ListWritableFiles();
+  std::erase_if(mapped_fids, [this](Fid fid) { return !page_cache_.MayHaveDirtyPages(fid); });
+  if (!co_await StoreInMappedBuffer(request.GetThread(), files_.at(file).fid, offset, **data, std::move(mapped_fids)))
+    co_return request.ReplyErrno(EFAULT);
   SendReadReply(request.TakeHandle(), std::move(**data));
 }
 

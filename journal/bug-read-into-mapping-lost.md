@@ -1,0 +1,18 @@
+# An uncached read into a shared mapping was lost
+
+**Found by** a model's independent test of the mount, without any fault.
+
+**Symptom.** A `read` of a released file into a shared mapping of another Firn file returned its full count, and `msync` succeeded. The mapped file had zeros if
+any mount had called `stat` on it or written to it during the read.
+
+**Cause.** The kernel pins the buffer of a direct read before it sends the request. An invalidation removes even pinned pages from their file, and the reply is copied to them.
+
+**Fix.** Before the reply, the mount stores the data through the caller's mapping with `process_vm_writev`, and repeats that until it can read it back. Holding back
+invalidations was rejected on paper: the pages are pinned before the mount knows of the read, and stay so for a whole restore.
+
+**Still open,** from reading. The mount finds the buffer only for `read`, `pread` and their vector forms, by a visible 64-bit caller that it may trace, and only if both files are on this mount. AIO,
+io_uring, and `O_DIRECT` reads from other file systems can still lose data so.
+
+**Cost.** While a mount has a file with cached pages open with `O_RDWR`, each uncached read request reads three files in `/proc`. A mapped buffer takes three more copies. The speed was not measured.
+
+**Test.** `test_reads_into_mappings.py`.

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string_view>
+#include <vector>
+
+#include "common/ids.h"
+#include "io/task.h"
+
+namespace firn {
+
+// The kernel pins the pages of a direct read's buffer before it sends the request, and copies the reply to them even if
+// an invalidation has removed them from their file since. So if `thread` reads `data`, from `offset` of `source`, into
+// a shared mapping of one of `mapped_fids`, this stores `data` through that mapping. Call it before the reply. Returns
+// false if the store has failed.
+Task<bool> StoreInMappedBuffer(pid_t thread, Fid source, uint64_t offset, std::string_view data,
+                               std::vector<Fid> mapped_fids);
+
+}  // namespace firn
