@@ -3,12 +3,13 @@
 import collections
 import errno
 import os
+import struct
 import time
 
 import pytest
 
 from support.errors import get_errno
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.waiting import map_in_parallel, start_call
 
 RACE_DURATION = 2
@@ -89,5 +90,19 @@ def test_removed_directory_does_not_deny_an_attribute_that_its_mount_has_set(dir
         os.setxattr(descriptor, "trusted.name", b"value")
         (directories[1] / "name").rmdir()
         assert get_errno(os.getxattr, descriptor, "trusted.name") in (0, errno.ESTALE)
+    finally:
+        os.close(descriptor)
+
+
+@expect_failure("the access ACL of a directory that another mount has just removed reads as absent", strict=False)
+def test_removed_directory_does_not_deny_its_access_acl(directories):
+    entries = [(0x01, 7, 0), (0x02, 5, 1234), (0x04, 5, 0), (0x10, 5, 0), (0x20, 5, 0)]  # Tag, permissions and id.
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
+    (directories[1] / "name").mkdir()
+    os.setxattr(directories[1] / "name", "system.posix_acl_access", acl)
+    descriptor = os.open(directories[0] / "name", os.O_RDONLY)
+    try:
+        (directories[1] / "name").rmdir()
+        assert get_errno(os.getxattr, descriptor, "system.posix_acl_access") in (0, errno.ESTALE)
     finally:
         os.close(descriptor)
