@@ -4,6 +4,7 @@
 
 #include "archive/copy_descriptor.h"
 #include "archive/name_search.h"
+#include "cluster/drained_nodes.h"
 #include "common/checksum.h"
 #include "storage/shard_calls.h"
 
@@ -124,7 +125,8 @@ Task<> CopyTransfer::QueryNode(NodeId node, std::vector<pb::ArchiveObject>& obje
     const Result<std::vector<pb::CopyResult>> results =
         co_await archive_->ConfirmCopies(node, std::vector(batch.begin(), batch.end()), kPeerTimeout);
     if (!results.ok()) {
-      sources.have_all_answered = false;
+      const pb::ClusterMap& map = router_.GetMap();
+      if (FindNode(map, node) == nullptr || !IsDrained(map, node)) sources.have_all_answered = false;
       break;
     }
     for (size_t index = 0; index < batch.size(); ++index) {

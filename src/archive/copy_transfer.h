@@ -19,7 +19,7 @@ struct CopySources {
   CopiesByVolume copies;
   CopiesByVolume salvageable_copies;  // Bad ones whose content may be intact.
   std::vector<ObjectId> missing_ids;
-  bool have_all_answered = true;  // Otherwise a node may still have the copies of missing_ids.
+  bool have_all_answered = true;  // Otherwise a node that is not drained may still have the copies of missing_ids.
 };
 
 struct TransferOptions {

@@ -55,7 +55,7 @@ def test_archive_replaces_lost_copies_of_a_resident_file(cluster, omits_release)
 
 
 @pytest.mark.cluster_options(archive_nodes=3)
-@parametrize_trigger("stops_node", "the retirement of a sole imported copy waits for a drained node")
+@pytest.mark.parametrize("stops_node", [False, True])
 def test_imported_volume_is_retired_beside_a_drained_node(cluster, stops_node):
     run_import(cluster, format_manifest(write_volumes(cluster, {"file": b"content"}, node_indexes=(0,))))
     (volume,) = cluster.list_volumes()
@@ -70,7 +70,7 @@ def test_imported_volume_is_retired_beside_a_drained_node(cluster, stops_node):
 
 
 @pytest.mark.cluster_options(archive_nodes=3)
-@parametrize_trigger("stops_node", "no copy counts as lost while a drained node is stopped")
+@pytest.mark.parametrize("stops_node", [False, True])
 def test_lost_copy_is_counted_beside_a_drained_node(cluster, stops_node):
     run_operator_command(cluster, "node", "drain", "archive-2", "--wait")
     content = cluster.create_released_file("file", FILE_SIZE)
@@ -83,7 +83,7 @@ def test_lost_copy_is_counted_beside_a_drained_node(cluster, stops_node):
 
 
 @pytest.mark.cluster_options(archive_nodes=1, replacement_delay="6s")
-@parametrize_trigger("has_outage", "after an outage of one domain, both copies stay in the other")
+@pytest.mark.parametrize("has_outage", [False, True])
 def test_copies_are_in_two_domains_after_an_outage(cluster, has_outage):
     for name in ("archive-1", "archive-2"):
         cluster.run_firn("cluster", "add", "--dir", cluster.directory, "archive", "--domain", "rack")

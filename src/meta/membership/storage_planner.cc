@@ -18,7 +18,18 @@ std::vector<NodeId> ChooseNodes(const ClusterHealth& health, const pb::ClusterMa
                        [&](NodeId node) { return !Contains(present, node); });
   // A node that is silent, but not yet dead, is no spare.
   const size_t live_count = health.ListTargets(map, role).size();
-  if (live_count >= copy_count) std::erase_if(nodes, [&](NodeId node) { return health.IsLeaving(map, node); });
+  if (live_count < copy_count) return nodes;
+  std::vector<NodeId> remaining_nodes = nodes;
+  std::erase_if(remaining_nodes, [&](NodeId node) { return health.IsLeaving(map, node); });
+  // Nothing moves an archive copy off an active node, so two copies in one failure domain would stay there.
+  const bool lacks_domain =
+      role == kArchiveRole && remaining_nodes.size() > 1 &&
+      CountDomainConflicts(map, remaining_nodes[0], remaining_nodes) + 1 == remaining_nodes.size();
+  std::erase_if(nodes, [&](NodeId node) {
+    const bool is_needed = lacks_domain && FindNode(map, node)->state() == pb::NODE_ACTIVE &&
+                           CountDomainConflicts(map, node, remaining_nodes) == 0;
+    return health.IsLeaving(map, node) && !is_needed;
+  });
   return nodes;
 }
 
