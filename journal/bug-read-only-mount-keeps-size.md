@@ -6,7 +6,10 @@
 
 **Cause.** Such a mount lowers the kernel's size with `statx`. It drops the last page before the reply, which makes the kernel discard that reply, and nothing repeated the call.
 
-**Fix.** `ResizeCall` calls `statx` twice. The second request drops no page.
+**Fix.** `ResizeCall` calls `statx` twice. The second request drops no page. Until the lower size has been observed, each request for the attributes starts another resize,
+and `lseek` is restarted.
+
+**Failed attempt.** With the second `statx` alone, the test failed in 2 of 5 runs. An `lseek` can precede that reply, and a `stat` makes the kernel discard it too.
 
 **Cost.** One more `GETATTR` for each such resize.
 
