@@ -10,4 +10,4 @@
 
 **Cost.** The call can keep the file locked for 10 s, and fails while the file's pages cannot be written or dropped.
 
-**Test.** `test_mtime_survives_a_slow_writeback_of_earlier_stores`.
+**Test.** `test_mtime_survives_a_slow_writeback_of_earlier_stores` and `test_mtime_change_fails_while_dirty_pages_cannot_be_written`.

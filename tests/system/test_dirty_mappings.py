@@ -97,6 +97,23 @@ def test_killed_mount_exits_beside_dirty_pages(cluster):
         wait_until(lambda: has_exited(mount.pid), "the exit of the mount", timeout=10)
 
 
+def test_killed_mount_exits_during_a_blocked_invalidation(cluster):
+    mount = cluster.get_process("mount-0")
+    with start_program(cluster, "none", "sleep"), cluster.pause(*cluster.list_processes("data")):
+        change = start_call(os.utime, cluster.mounts[0] / "file", (5, 5))
+        time.sleep(1)
+        assert not change.done()
+        os.kill(mount.pid, signal.SIGKILL)
+        wait_until(lambda: has_exited(mount.pid), "the exit of the mount", timeout=10)
+
+
+def test_mtime_change_fails_while_dirty_pages_cannot_be_written(cluster):
+    with start_program(cluster, "none", "sleep"):
+        with cluster.pause(*cluster.list_processes("data")), pytest.raises(BlockingIOError):
+            os.utime(cluster.mounts[0] / "file", (5, 5))
+        assert (cluster.mounts[0] / "file").stat().st_mtime != 5
+
+
 def test_sigterm_commits_many_dirty_pages(cluster):
     mount = cluster.get_process("mount-0")
     with start_program(cluster, "none", "sleep"):
