@@ -9,11 +9,16 @@ All are from reading, unless the row says otherwise.
 
 | Effect | Where |
 | --- | --- |
-| One of two equal renames over a directory gave `ESTALE`, and a rolled-back shard served for 40 ms. Each was observed once, and the effect of its fix is not confirmed | `bug-equal-directory-renames-give-estale.md`, `bug-mount-reports-after-cold-start.md` |
-| Seeds 3249 and 300947 failed on 2090dd3 or just after it, with an outdated time beside another mount's buffer. In the first, `utimensat` lowers the ctime, which the model does not expect. Both pass on 897603b, as does 106763 (a wrong size around ea7239d, not analysed), but a changed trace may hide them | `attribute_model.cc` |
-| A missed read is not reported after both an expiry and a failover. A split write can mix with another if a failover loses its first reply, if its mount is paused across one, or for a hidden caller after 5 s | |
-| A hidden caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun. SQLite's WAL index can be torn if two mounts open a database at once and one dies | |
-| On a link so slow that an upload of up to 8 MiB delays the polls by 1 s, another mount's `stat` makes `close` give `ETIMEDOUT`. A non-blocking lock request first commits without a deadline | |
+| Observed, with a script that is too slow or too rarely fails for a test: a `rename` across directories took up to 43 s during repeated outages of 8 s (3 of 9 runs); `firn fsck` failed for a minute after the removal of a node whose imported volume had been retired (once) | |
+| In an hour's audit of 4a61dcd, two releases gave `EAGAIN` around a change of leader. A release now waits longer for silent holders, and the audit has not been repeated | `audit.md` |
+| Seed 7017111 of 4a61dcd: a writer's clock is over 1 s ahead, and its mount is paused before it learns of its commit. `stat` then shows the buffer's time instead of the stored one. Seeds 300947 and 106763 failed on earlier commits, were not analysed, and pass now | `ApplyBufferReport` |
+| A split write can mix with another if eight further changes merge the overlapping one in the history | `bug-mixed-writes.md` |
+| A hidden caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
+| Uploads can delay a mount's polls on a link with a round trip of over 250 ms. A shard accepts the id of a removed chunk; only the client prevents such a commit | |
+| Calls behind a kernel lock can exceed 30 s if its holders are often paused for over 1 s. The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
+| Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |
+| A wiped metadata node took 67 to 204 s to catch up beside bulk work (observed at a load average of 200) | |
+| A restore of a 0.2.0 backup deletes again what 0.2.0 undeleted after it. A restore adds a missing location without regard to failure domains, and nothing separates two copies that are in one. A drain onto too small nodes may wait without a message. An interrupted import may leave a private directory at 0755 | `bug-archive-copies-in-one-domain.md` |
 | In an outage, a truncation can exceed 30 s if its dirty pages exceed the write buffer. A hidden holder of a file lease can get `SIGIO` from it | `bug-kernel-drops-dirty-pages.md` |
 | A checkpoint repeats if its shard logs over 32 times `raft_retained_bytes` meanwhile. A storage node does not start if it cannot list a directory | `recorded-waits.md` |
 | Beside an unreplayed segment, a reader with an outdated layout may time out. A crash while spare log segments are cleared may bring back a deleted replica | |
@@ -25,8 +30,7 @@ All are from reading, unless the row says otherwise.
 | An undelete that no archive node has recorded is undone by a restore, with a warning. A name hint is outdated if another mount renamed an open empty or released file in a directory on another shard | `recovery-acceptance.md` |
 | Replicas of a shard are never compared, and its store has no scrubber. Three replicas that all lack records give no checkpoint and no backup, and no command repairs them | `key_value_store.md` |
 | A restore reserves only the released bytes but stores each chunk that has one, so really full data disks can refuse it. A reader can wait two claim timeouts too long behind a bulk sweep | `hsm-scheduling.md` |
-| A file with names in over 32 directories can leave its project until the review has run. fsck does not compare projects | `bug-hard-links-project-usage.md` |
-| Generations of a deleted name in two directories that had one path are ordered by wall clocks | `undelete.md` |
+| A file that an earlier version stored with over 32 names can leave its project until the review has run. fsck does not compare projects | `bug-hard-links-project-usage.md` |
 | A killed sole writer delays each open for writing by 2 s | |
 | A client machine with half of the bandwidth that it needs had failed calls (observed on 0.2.0) | `docs/scale.md` |
 
