@@ -596,3 +596,13 @@ failed in any of these runs. The first hour had 1.06 million restores, 340 backu
 Leases were 6,763, 6,925, 7,025 and 7,042. Everything is within the limits of G3, but **the memory of the mount and of the archive node
 rose in every quarter of all three hours.** With seed 9503 the mount had 49, 54, 62 and 74 MiB, and the archive node 66, 71, 77 and 82.
 The mount ended 1 to 4 MiB below its limit each time. In the third audit it rose by 8 MiB; now by 25 to 28. That may be a leak.
+
+# Checks of 0.3.0
+
+All ran on one machine that other work kept at a load average of 100 to 480.
+
+| Check | Commit | Size | Result |
+| --- | --- | --- | --- |
+| Audit, seed 3109 | 4a61dcd | 60 min, 5,134,041 calls, 345 faults | 2 violations of A3: a release gave `EAGAIN` beside a paused or cut-off metadata leader. The mount that was never restarted kept 54 to 56 MiB |
+| Simulator, seeds from 7,000,000 | 4a61dcd | 20,000 seeds | 4 failed. 7006400: a late commit after an isolation of 130 ms. 7010911: `bug-change-lowers-ctime.md`. 7013969: the checker's search did not end. 7017111: see `weakest-points.md` |
+| A model's independent record of clients' calls | 4a61dcd to 68476da | 431,352 calls, 142 faults | No violation of consistency. One rename took 10.6 s across consecutive faults |
