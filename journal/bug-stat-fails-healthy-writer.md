@@ -23,7 +23,7 @@ the queue together every 2 s to measure the round trip, so that a link whose own
 | Report the buffer before each write returns | Not built. It costs a round trip for each write, and does not help reads |
 | `SO_SNDBUF` | Not built. It ends the kernel's tuning of the socket, and its maximum is too small for a fast link |
 
-**Not covered.** An independent test at 20 Mbit/s had a `stat` miss a buffer in 1 of 15 tries with a round trip of 100 ms, and in 5 of 9 with 300 ms. Above 400 ms nothing is limited. Anything that delays a mount's polls for 1 s makes it count as faulty, and its writer then gets the error.
+**Not covered.** An independent test at 20 Mbit/s had a `stat` miss a buffer in 1 of 15 tries with a round trip of 100 ms, and in 5 of 9 with 300 ms. A connection whose round trip has always exceeded 400 ms is not limited. Anything that delays a mount's polls for 1 s makes it count as faulty, and its writer then gets the error.
 
 **Cost.** For 5 s after a buffered write, a session sends 2.5 polls a second instead of 1. A size from a report is lost with its mount, as on a local disk after a crash.
 The limiter makes two system calls for each 256 KiB.

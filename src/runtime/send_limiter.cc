@@ -54,7 +54,8 @@ uint64_t SendLimiter::UpdateAllowance(const TcpState& state, TimePoint now) {
   }
   if (round_ && state.acknowledged_size > round_->offset) FinishRound(state, now);
 
-  if (pending_probe_count_ == 0 && std::max(base_latency_, state.min_round_trip_time) > kMaxLimitedLatency)
+  // base_latency_ can include a queue or a loss, which an unlimited connection would sustain.
+  if (pending_probe_count_ == 0 && state.min_round_trip_time > kMaxLimitedLatency)
     return state.unacknowledged_size < kMaxSocketSize ? kMaxSocketSize - state.unacknowledged_size : 0;
   window_size_ = std::max(window_size_, kMinWindowSize);
   if (pending_probe_count_ > 0 && state.unacknowledged_size > 0) return 0;
