@@ -10,13 +10,14 @@ from support.waiting import call_within, start_call, wait_until
 
 FILE_COUNT = 4
 BLOCK = b"A" * (2 * MIB)
-RECORD = b"B" * 10
-RECORD_OFFSET = MIB + 5000
 
 
 @pytest.mark.cluster_options(shards=1, movers=1)
-@pytest.mark.parametrize("kills_leader", [False, True])
-def test_write_is_complete_beside_a_write_ahead_of_it(cluster, kills_leader):
+@pytest.mark.parametrize(
+    ("kills_leader", "record_offset", "record_size"),
+    [(False, MIB + 5000, 10), (True, MIB + 5000, 10), (True, MIB, 2 * MIB)],
+)
+def test_write_is_complete_beside_a_write_ahead_of_it(cluster, kills_leader, record_offset, record_size):
     leader = cluster.find_leader()
     stop = threading.Event()
     block_counts, record_counts = [], []
@@ -33,7 +34,9 @@ def test_write_is_complete_beside_a_write_ahead_of_it(cluster, kills_leader):
             with first_path.open("wb") as file:
                 file.truncate(2 * len(BLOCK))
             writers.append(start_call(write_until_stopped, first_path, BLOCK, 0, block_counts))
-            writers.append(start_call(write_until_stopped, second_path, RECORD, RECORD_OFFSET, record_counts))
+            writers.append(
+                start_call(write_until_stopped, second_path, b"B" * record_size, record_offset, record_counts)
+            )
         wait_until(lambda: len(block_counts) >= 4 * FILE_COUNT, "the first writes")
         if kills_leader:
             cluster.kill(leader)
@@ -42,4 +45,4 @@ def test_write_is_complete_beside_a_write_ahead_of_it(cluster, kills_leader):
         stop.set()
     for writer in writers:
         writer.result(60)
-    assert (set(block_counts), set(record_counts)) == ({len(BLOCK)}, {len(RECORD)})
+    assert (set(block_counts), set(record_counts)) == ({len(BLOCK)}, {record_size})

@@ -181,8 +181,11 @@ uint64_t GetBaseOfWritePart(const pb::Inode& inode, uint64_t client_id, uint64_t
   for (const Change& change : history.changes()) {
     if (change.client_id() == 0) data_version = std::max(data_version, change.data_version());
   }
+  const bool has_changed_end = std::ranges::any_of(history.changes(), [&](const Change& change) {
+    return change.data_version() > data_version && change.end() >= inode.attributes().size();
+  });
   const auto follows_earlier_part = [&](const Change& change) {
-    const bool may_be_append = change.begin() == offset && !change.has_exact_since_version();
+    const bool may_be_append = has_changed_end && change.begin() == offset && !change.has_exact_since_version();
     return change.client_id() != client_id && change.data_version() > data_version &&
            (may_be_append || (change.begin() < offset && begin < change.end()));
   };
