@@ -19,8 +19,6 @@ constexpr Duration kLookupRetention = 1s;
 // Not all programs repeat a short write, so the holders are disturbed as late as the waiter's own request allows.
 constexpr Duration kUrgentWait = 13s;
 constexpr Duration kMaxWait = 16s;
-// A hidden open without O_TRUNC is no waiter at all.
-constexpr Duration kUrgentOpenWait = 22s;
 // These apply while the holders' requests succeed.
 constexpr Duration kMaxProgressInterval = 3s;
 constexpr Duration kMaxWaitExtension = 8s;
@@ -179,6 +177,10 @@ void InodeLockMonitor::RecordWritableOpen(Fid fid, FileHandle handle, CallRecord
   waiter.has_priority = true;
 }
 
+void InodeLockMonitor::RecordLargeWrite(Fid fid) {
+  for (Waiter& waiter : files_.at(fid).waiters) waiter.has_priority &= waiter.opened_handle == 0;
+}
+
 void InodeLockMonitor::RecordHandleUse(Fid fid, FileHandle handle) {
   if (const auto file = files_.find(fid); file != files_.end())
     std::erase_if(file->second.waiters, [&](const Waiter& waiter) { return waiter.opened_handle == handle; });
@@ -269,7 +271,7 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
     const TimePoint now = GetNow();
     const bool is_progressing = now - file.progress_time < kMaxProgressInterval;
     contention = std::max(contention, kWaiting);
-    if (now >= waiter.urgent_time) contention = std::max(contention, kUrgent);
+    if (now >= waiter.urgent_time && waiter.opened_handle == 0) contention = std::max(contention, kUrgent);
     if (!waiter.has_priority && now - file.progress_time < kRequestTimeout) continue;
     if (now >= waiter.overdue_time + (is_progressing ? kMaxWaitExtension : 0s)) contention = kOverdue;
   }
@@ -405,7 +407,7 @@ Task<> InodeLockMonitor::ProbeFile(Fid fid, Waiter& waiter) {
   if (waiter.read_count >= waiter.lookup_count) co_return;
   const Future<bool> result = prober_.StartProbe(fid);
   if (co_await result.TakeUntil(waiter.start_time + kUrgentWait)) co_return;
-  waiter.urgent_time = waiter.start_time + (waiter.opened_handle != 0 ? kUrgentOpenWait : kUrgentWait);
+  waiter.urgent_time = GetNow();
   waiter.overdue_time = waiter.start_time + kMaxWait;
   co_await result.Take();
 }
