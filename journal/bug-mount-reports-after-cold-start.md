@@ -4,12 +4,16 @@
 
 **Symptom.** A shard on old disks served for about 40 ms, and then halted on the report of a mount.
 
-**Cause.** A cold start gave the mounts 1 s. This one reported after 1.05 s, and its session had not attached either. A mount that has found all nodes down
-waits for backoffs of 100 and 200 ms, and probes a node only every 500 ms, which left no margin. Which delays added up here was not traced.
+**Cause.** A cold start slept for a fixed time, and did not know which mounts had reported. Any delay of a mount exceeded it: the backoff and the
+probe interval of 500 ms after all nodes were down, a lack of CPU time, or a pause. Which of them added up in that run was not traced.
 
-**Fix.** The timeout is 1.5 s. With 2 s, the first call exceeded its bound of 2 s in 7 of 300 simulator seeds.
-A mount that is later still halts the shard only afterwards; waiting for every session would let a dead mount delay each cold start by 30 s.
+**Failed attempt.** 1.5 s instead of 1 s only made it rarer.
 
-**Cost.** 0.5 s at each cold start.
+**Fix.** A client whose polls fail sends its session id and its position in one `SessionReport`. A cold start waits for that of each stored session.
 
-**Test.** `test_disks_that_lack_only_a_change_that_no_storage_node_has_seen_halt_the_shard`, which shows it only rarely.
+**What remains.** A silent mount may be dead, so the wait ends after 7 s, before the other mounts' calls time out. A mount whose session is newer
+than the disks still gets 1.5 s. A later report halts the shard only afterwards.
+
+**Cost.** A cold start takes 7 s if a client has died with the servers. A failover of over 0.5 s costs one request for each session.
+
+**Test.** `test_rollback_witnesses.py::test_cold_start_waits_for_a_paused_mount`

@@ -1,10 +1,13 @@
 #include "client/position_reporter.h"
 
 #include "cluster/meta_methods.h"
+#include "cluster/session_report.h"
 #include "common/retry_delays.h"
 
 namespace firn {
 namespace {
+
+constexpr Duration kSessionReportInterval = 500ms;
 
 auto GetOrder(const pb::HistoryPosition& position) { return std::pair(position.generation(), position.change_count()); }
 
@@ -14,6 +17,21 @@ void PositionReporter::AddPosition(const pb::HistoryPosition& position) {
   if (GetOrder(position) <= GetOrder(position_)) return;
   position_ = position;
   if (tasks_.GetTaskCount() == 0) tasks_.Spawn(RunReports());
+}
+
+void PositionReporter::ReportSession(uint64_t session_id) {
+  if (session_reports_.GetTaskCount() == 0) session_reports_.Spawn(SendSessionReport(session_id));
+}
+
+Task<> PositionReporter::SendSessionReport(uint64_t session_id) {
+  // Most failovers are over by then, and need no report.
+  co_await Sleep(kSessionReportInterval);
+  pb::SessionReport report;
+  report.set_session_id(session_id);
+  // If the shard still waits for it, the next failed poll repeats it.
+  std::ignore =
+      co_await router_.Call(shard_, methods::kReportSession, report, GetNow() + kRequestTimeout,
+                            ShardRouter::kDefaultAttemptTimeout, [&] { *report.mutable_position() = position_; });
 }
 
 Task<> PositionReporter::RunReports() {

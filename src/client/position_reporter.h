@@ -13,14 +13,19 @@ class PositionReporter {
   PositionReporter(ShardRouter& router, ShardId shard) : router_(router), shard_(shard) {}
 
   void AddPosition(const pb::HistoryPosition& position);
+  // For a session whose poll has failed, since the shard may be in a cold start.
+  void ReportSession(uint64_t session_id);
+  void CancelSessionReport() { session_reports_.CancelAll(); }
 
  private:
   Task<> RunReports();
+  Task<> SendSessionReport(uint64_t session_id);
 
   ShardRouter& router_;
   const ShardId shard_;
   pb::HistoryPosition position_;
   TaskScope tasks_;
+  TaskScope session_reports_;
 };
 
 }  // namespace firn

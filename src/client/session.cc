@@ -310,6 +310,10 @@ Task<> Session::Poll(pb::PollRequest request) {
     state_changed_.NotifyAll();
   };
   const auto is_current = [&] { return request.session().session_id() == id_ && term_ == announced_term_; };
+  bool is_retry = false;
+  const auto report_on_retry = [&] {
+    if (std::exchange(is_retry, true)) positions_.ReportSession(request.session().session_id());
+  };
   while (is_current()) {
     const Duration duration = GetPollDuration();
     request.set_wait_ms(ToMilliseconds(duration));
@@ -317,7 +321,8 @@ Task<> Session::Poll(pb::PollRequest request) {
     poll_timeout_time_ = GetNow() + timeout;
     const TimePoint deadline = GetNow() + timeout + kPollAttemptTimeout + context_.router.GetExtraTimeout();
     const TimePoint send_time = GetNow();
-    auto response = co_await context_.router.Call(shard_, methods::kPoll, request, deadline, timeout);
+    auto response = co_await context_.router.Call(shard_, methods::kPoll, request, deadline, timeout, report_on_retry);
+    if (response.ok()) positions_.CancelSessionReport();
     if (response.code() == pb::SESSION_EXPIRED) {
       MarkExpired(request.session().session_id());
     } else if (!response.ok() || response->term() < term_) {  // A deposed leader may still answer.

@@ -1,10 +1,18 @@
 """Who notices that all metadata disks lack the last acknowledged change (docs/history.md)."""
 
+import time
+
 import pytest
 
 from support.files import KIB, write_file
 from support.marks import expect_failure, requires_root
-from support.recovery import read_cluster_status, run_operator_command, save_metadata_disks, swap_metadata_disks
+from support.recovery import (
+    find_shard_leader,
+    read_cluster_status,
+    run_operator_command,
+    save_metadata_disks,
+    swap_metadata_disks,
+)
 from support.waiting import wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(mounts=1, shards=1, movers=1, purge_delay="1h")]
@@ -51,6 +59,29 @@ def test_change_whose_mount_dies_with_the_metadata_nodes_halts_the_shard(cluster
         cluster.start(node)
 
     assert wait_for_first_shard(cluster)["halted"]
+
+
+@pytest.mark.parametrize("is_rolled_back", [True, False])
+def test_cold_start_waits_for_a_paused_mount(cluster, is_rolled_back):
+    path = cluster.mounts[0] / "file"
+    write_file(path, KIB)
+    snapshot = save_metadata_disks(cluster, "old")
+    servers, storage_nodes = cluster.list_processes("meta"), list_storage_nodes(cluster)
+    cluster.kill(*storage_nodes)
+    path.rename(path.with_name("renamed"))
+    cluster.kill(*servers)
+    for server in servers if is_rolled_back else ():
+        cluster.roll_back(server, snapshot / server.name)
+    for process in *storage_nodes, servers[0]:
+        cluster.start(process)
+
+    with cluster.pause(*cluster.list_processes("mount")):
+        cluster.start(servers[1])
+        wait_until(lambda: find_shard_leader(cluster, 1), "the election")
+        time.sleep(2.5)
+        assert not read_cluster_status(cluster)["shards"][0]["leader"]
+
+    assert bool(wait_for_first_shard(cluster)["halted"]) == is_rolled_back
 
 
 @pytest.mark.parametrize("remedy", ["right_disks", "accept_history"])

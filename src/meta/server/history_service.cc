@@ -12,8 +12,10 @@ namespace {
 
 // How long a cold start waits for the other storage nodes once one has reported. A later report still halts the shard.
 constexpr Duration kReportTimeout = 2s;
-// A client that has a position to report finds a new leader within this time, which includes its reconnect backoff.
+// For the clients whose sessions are newer than the disks. It includes their reconnect backoff.
 constexpr Duration kClientReportTimeout = 1500ms;
+// For the clients of the stored sessions, which may be dead. The calls of the others wait, and must not time out.
+constexpr Duration kSessionReportTimeout = kRequestTimeout - 3s;
 
 }  // namespace
 
@@ -32,6 +34,7 @@ Task<Status> HistoryService::Execute(pb::HistoryCommand history_command) {
   *command.mutable_history() = std::move(history_command);
   FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));
   history_changed_.NotifyAll();
+  session_reported_.NotifyAll();
   core_.GetWitness().EndPolls();
   co_return Status();
 }
@@ -55,6 +58,7 @@ Task<> HistoryService::RunStart(bool is_cold) {
   const TimePoint start_time = GetNow();
   co_await WaitForReports();
   if (had_branch) co_await SleepUntil(start_time + kClientReportTimeout);
+  co_await WaitForSessions(start_time + kSessionReportTimeout);
   command.set_finish_verification(true);
   while (!(co_await Execute(command)).ok()) co_await Sleep(kLeaderRetryDelay);
 }
@@ -71,6 +75,16 @@ Task<> HistoryService::WaitForReports() {
   while (GetNow() < deadline && FindUnreportedNode() != 0) {
     if (!reported_nodes_.empty()) deadline = std::min(deadline, GetNow() + kReportTimeout);
     co_await node_reported_.Wait(deadline);
+  }
+}
+
+// Ends at a halt, so that a recovery need not wait.
+Task<> HistoryService::WaitForSessions(TimePoint deadline) {
+  const auto has_reported = [this](const auto& session) { return reported_sessions_.contains(session.first); };
+  while (!IsHalted(core_.GetState()) && !std::ranges::all_of(core_.GetStoredSessions().GetSessions(), has_reported)) {
+    if (co_await session_reported_.Wait(deadline)) continue;
+    spdlog::warn("shard {}: the cold start ends although some clients have not reported", core_.GetShardId());
+    break;
   }
 }
 
@@ -124,8 +138,7 @@ Task<Result<pb::FollowHistoryResponse>> HistoryService::Follow(const CallContext
   co_return response;
 }
 
-Task<Result<pb::ReportPositionResponse>> HistoryService::ReportPosition(const CallContext& /*context*/,
-                                                                        const pb::HistoryPosition& position) {
+Task<Status> HistoryService::RecordClientPosition(const pb::HistoryPosition& position) {
   FIRN_CO_RETURN_IF_ERROR(co_await WaitForBranch());
   pb::HistoryClaim claim;
   *claim.mutable_position() = position;
@@ -134,6 +147,21 @@ Task<Result<pb::ReportPositionResponse>> HistoryService::ReportPosition(const Ca
       std::ranges::count(GetHistory().conflicts(), NodeId{0}, &pb::HistoryConflict::node) == 0) {
     FIRN_CO_RETURN_IF_ERROR(co_await RecordClaim(0, claim));
   }
+  co_return Status();
+}
+
+Task<Result<pb::Empty>> HistoryService::ReportSession(const CallContext& /*context*/, const pb::SessionReport& report) {
+  FIRN_CO_RETURN_IF_ERROR(co_await RecordClientPosition(report.position()));
+  if (GetHistory().is_unverified() && core_.GetSessions().HasSession(report.session_id())) {
+    reported_sessions_.insert(report.session_id());
+    session_reported_.NotifyAll();
+  }
+  co_return pb::Empty();
+}
+
+Task<Result<pb::ReportPositionResponse>> HistoryService::ReportPosition(const CallContext& /*context*/,
+                                                                        const pb::HistoryPosition& position) {
+  FIRN_CO_RETURN_IF_ERROR(co_await RecordClientPosition(position));
   const auto is_settled = [&] {
     return position.generation() < GetHistory().position().generation() ||
            (ContainsPosition(core_.GetState(), position) &&

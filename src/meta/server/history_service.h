@@ -3,11 +3,13 @@
 #include <set>
 
 #include "meta/server/leader_core.h"
+#include "proto/session_report.pb.h"
 
 namespace firn::meta {
 
 // Begins the term's branch of the history, and halts the shard while a storage node or a client has seen changes that
-// it lacks. After a cold start the shard serves only once the storage nodes have reported. See docs/history.md.
+// it lacks. After a cold start the shard serves only once the storage nodes and its clients have reported. See
+// docs/history.md.
 class HistoryService {
  public:
   // `predecessor_term` is that of raft::Replica::GetPredecessorTerm.
@@ -17,6 +19,7 @@ class HistoryService {
   // A long poll, unless the position is settled.
   Task<Result<pb::ReportPositionResponse>> ReportPosition(const CallContext& context,
                                                           const pb::HistoryPosition& position);
+  Task<Result<pb::Empty>> ReportSession(const CallContext& context, const pb::SessionReport& report);
   // A node of GetStorageNodes whose claim this leader has not judged, or 0.
   NodeId FindUnreportedNode() const;
 
@@ -25,13 +28,17 @@ class HistoryService {
   Task<Status> Execute(pb::HistoryCommand history_command);
   Task<> RunStart(bool is_cold);
   Task<> WaitForReports();
+  Task<> WaitForSessions(TimePoint deadline);
   Task<Status> WaitForBranch();
+  Task<Status> RecordClientPosition(const pb::HistoryPosition& position);
   Task<Status> RecordClaim(NodeId node, const pb::HistoryClaim& claim);
 
   LeaderCore& core_;
   const uint64_t branch_ = GetRandom() | 1;
   std::set<NodeId> reported_nodes_;
   Notifier node_reported_;
+  std::set<uint64_t> reported_sessions_;
+  Notifier session_reported_;
   Notifier history_changed_;
   TaskScope tasks_;
 };

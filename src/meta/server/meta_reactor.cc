@@ -4,6 +4,7 @@
 #include "cluster/meta_methods.h"
 #include "cluster/quota_methods.h"
 #include "cluster/reclamation_methods.h"
+#include "cluster/session_report.h"
 #include "meta/membership/map_group.h"
 #include "meta/recovery/methods.h"
 #include "meta/txn/methods.h"
@@ -127,6 +128,7 @@ void MetaReactor::RegisterMethods() {
   auto history = MakeDispatcher<HistoryService>(&Leader::history);
   history.Register(methods::kFollowHistory, &HistoryService::Follow);
   history.Register(methods::kReportPosition, &HistoryService::ReportPosition);
+  history.Register(methods::kReportSession, &HistoryService::ReportSession);
 
   auto backups = MakeDispatcher<BackupService>(&Leader::backups);
   backups.Register(methods::kPrepareSnapshot, &BackupService::PrepareSnapshot);
