@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "backup/name_owners.h"
 #include "backup/reconcile.h"
 #include "meta/recovery/methods.h"
 #include "meta/recovery/path_restrictions.h"
@@ -13,7 +14,7 @@ namespace {
 
 using Finding = pb::RecoveryFinding;
 using Reconcile = pb::RecoveryCommand::Reconcile;
-using Findings = std::vector<Finding>;
+using Findings = pb::ListFindingsResponse;
 
 // Each such batch of files costs one scan of all names.
 constexpr size_t kMaxSearchedFidCount = 250'000;
@@ -25,12 +26,12 @@ Task<Status> VisitFindings(Context& context, ShardId shard, Function<Task<Status
     FIRN_CO_RETURN_IF_ERROR(page);
     if (page->findings().empty()) co_return Status();
     request.set_below_fid(page->findings().rbegin()->fid());
-    FIRN_CO_RETURN_IF_ERROR(co_await visit({page->findings().begin(), page->findings().end()}));
+    FIRN_CO_RETURN_IF_ERROR(co_await visit(*page));
   }
 }
 
-Task<Status> ReportBatch(Report& report, Findings findings) {
-  for (const Finding& finding : findings) report.AddFile(finding);
+Task<Status> ReportBatch(Report& report, Findings page) {
+  for (const Finding& finding : page.findings()) report.AddFile(finding);
   co_return Status();
 }
 
@@ -48,6 +49,10 @@ class FindingResolver {
     if (!searched_files_.empty() || (has_findings_ && !has_directories_))
       FIRN_CO_RETURN_IF_ERROR(co_await SearchNames());
     context_.BeginStep("naming the adopted files", 0);
+    for (const auto& [shard, state] : run_.GetStates()) {
+      FIRN_CO_RETURN_IF_ERROR(
+          co_await VisitFindings(context_, shard, std::bind_front(&FindingResolver::AddNameCandidates, this)));
+    }
     for (const ShardId shard : run_.ListUnfinishedShards()) {
       FIRN_CO_RETURN_IF_ERROR(
           co_await VisitFindings(context_, shard, std::bind_front(&FindingResolver::ResolveBatch, this, shard)));
@@ -67,9 +72,9 @@ class FindingResolver {
            (finding.kind() == Finding::LOST || finding.kind() == Finding::OLDER_VERSION);
   }
 
-  Task<Status> QueueSearch(Findings findings) {
+  Task<Status> QueueSearch(Findings page) {
     has_findings_ = true;
-    for (const Finding& finding : findings) {
+    for (const Finding& finding : page.findings()) {
       if (finding.kind() != Finding::ADOPTED)
         searched_files_[finding.fid()] = {
             .uid = finding.uid(), .gid = finding.gid(), .loses_names = LosesNames(finding)};
@@ -128,17 +133,24 @@ class FindingResolver {
     co_return Status();
   }
 
-  Task<Status> ResolveBatch(ShardId shard, Findings findings) {
+  Task<Status> AddNameCandidates(Findings page) {
+    for (const Finding& finding : page.findings()) {
+      if (finding.kind() == Finding::ADOPTED &&
+          (finding.parent() == kRootFid || directories_.contains(finding.parent())))
+        name_owners_.AddCandidate(finding, (*page.mutable_adopted_contents())[finding.fid()]);
+    }
+    co_return Status();
+  }
+
+  Task<Status> ResolveBatch(ShardId shard, Findings page) {
     std::map<ShardId, Reconcile> additions;
     Reconcile lost_found;
     Reconcile own;
-    for (const Finding& finding : findings) {
+    for (const Finding& finding : page.findings()) {
       if (LosesNames(finding)) own.add_unlinked_fids(finding.fid());
       if (finding.kind() != Finding::ADOPTED && finding.kind() != Finding::OLDER_VERSION) continue;
-      const bool has_directory = finding.parent() == kRootFid || directories_.contains(finding.parent());
-      pb::RecoveryName& name = finding.kind() == Finding::ADOPTED && has_directory
-                                   ? *additions[GetShard(finding.parent())].add_added_names()
-                                   : *lost_found.add_lost_found_names();
+      pb::RecoveryName& name = name_owners_.IsOwner(finding) ? *additions[GetShard(finding.parent())].add_added_names()
+                                                             : *lost_found.add_lost_found_names();
       name.set_parent(finding.parent());
       name.set_name(finding.name());
       name.set_fid(finding.fid());
@@ -166,13 +178,13 @@ class FindingResolver {
       for (int index = 0; index < result->names_size(); ++index)
         lost_found_paths[result->names(index).fid()] = result->lost_found_paths(index);
     }
-    for (const Finding& finding : findings) {
+    for (const Finding& finding : page.findings()) {
       Finding& resolved = *own.add_resolved_findings() = finding;
       resolved.set_path(GetPath(finding));
       resolved.set_lost_found_path(lost_found_paths[finding.fid()]);
     }
     FIRN_CO_RETURN_IF_ERROR(co_await run_.Reconcile(shard, std::move(own)));
-    context_.AddProgress(findings.size());
+    context_.AddProgress(page.findings_size());
     co_return Status();
   }
 
@@ -212,6 +224,7 @@ class FindingResolver {
   bool has_findings_ = false;
   bool has_directories_ = false;
   std::map<Fid, SearchedFile> searched_files_;
+  NameOwners name_owners_;
   // They are recorded after the search, because their restrictions need the names of their ancestors.
   std::vector<std::pair<ShardId, Reconcile>> kept_names_;
   absl::flat_hash_map<Fid, std::pair<Fid, std::string>> directories_;  // The parent and the name of each.

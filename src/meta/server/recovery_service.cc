@@ -240,6 +240,15 @@ Task<Result<pb::ListFindingsResponse>> RecoveryService::ListFindings(const CallC
                           *response.add_findings() = ParseStored<pb::RecoveryFinding>(value);
                           return std::cmp_less(response.findings_size(), kFilesPerEntry);
                         });
+  for (const pb::RecoveryFinding& finding : response.findings()) {
+    if (finding.kind() != pb::RecoveryFinding::ADOPTED) continue;
+    const std::shared_ptr<const pb::Inode> inode = core_.GetState().GetSharedInode(finding.fid());
+    if (!inode) continue;
+    pb::ListFindingsResponse::Content& content = (*response.mutable_adopted_contents())[finding.fid()];
+    *content.mutable_object() = inode->hsm().object().id();
+    if (content.object().fid() == 0) content.mutable_object()->set_fid(finding.fid());
+    content.set_mtime(inode->attributes().mtime());
+  }
   co_return response;
 }
 
