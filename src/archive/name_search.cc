@@ -20,7 +20,15 @@ Task<Status> NameSearch::Run(ShardRouter& router, TimePoint deadline) {
   co_return failures.empty() ? Status() : failures.begin()->second;
 }
 
-std::string NameSearch::GetName(Fid fid) const { return names_.contains(fid) ? names_.at(fid) : std::string(); }
+std::string NameSearch::GetName(Fid fid) const {
+  const auto name = names_.lower_bound({fid, 0});
+  return name != names_.end() && name->first.first == fid ? name->second : std::string();
+}
+
+std::string NameSearch::GetName(Fid directory, Fid fid) const {
+  const auto name = names_.find({fid, directory});
+  return name != names_.end() ? name->second : std::string();
+}
 
 Task<Status> NameSearch::SearchDirectory(ShardRouter& router, TimePoint deadline, Fid directory, std::set<Fid> fids) {
   pb::SearchDirectoryRequest request;
@@ -31,7 +39,7 @@ Task<Status> NameSearch::SearchDirectory(ShardRouter& router, TimePoint deadline
         GetShard(directory), methods::kSearchDirectory, request, std::min(deadline, GetNow() + kRequestTimeout));
     FIRN_CO_RETURN_IF_ERROR(page);
     for (const pb::DirectoryEntry& entry : page->entries()) {
-      names_.try_emplace(entry.fid(), entry.name());
+      names_.try_emplace({entry.fid(), directory}, entry.name());
       fids.erase(entry.fid());
     }
     request.set_after_name(page->last_name());

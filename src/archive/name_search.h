@@ -19,12 +19,13 @@ class NameSearch {
 
   // Empty if it was not found.
   std::string GetName(Fid fid) const;
+  std::string GetName(Fid directory, Fid fid) const;
 
  private:
   Task<Status> SearchDirectory(ShardRouter& router, TimePoint deadline, Fid directory, std::set<Fid> fids);
 
   std::map<Fid, std::set<Fid>> fids_by_directory_;
-  std::map<Fid, std::string> names_;
+  std::map<std::pair<Fid, Fid>, std::string> names_;  // By FID and directory.
 };
 
 }  // namespace firn

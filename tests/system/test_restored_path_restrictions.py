@@ -7,8 +7,8 @@ import stat
 import pytest
 
 from support.files import MIB, write_file
-from support.marks import expect_failure, requires_root
-from support.users import OTHER_USER
+from support.marks import requires_root
+from support.users import GROUP_MEMBER, OTHER_USER, OWNER
 from support.waiting import wait_until
 from test_backup import create_backup, destroy_metadata, restore_backup
 
@@ -112,7 +112,6 @@ def test_path_is_read_only_to_a_limited_depth(cluster):
     assert [stat.S_IMODE(path.stat().st_mode) for path in paths] == [0o644, 0o600]
 
 
-@expect_failure("a public file that was archived through a private link is restored as a private one")
 def test_link_in_a_private_directory_does_not_restrict_a_public_file(cluster):
     path, link = cluster.mounts[0] / "file", cluster.mounts[0] / "snapshot/file"
     link.parent.mkdir(0o700)
@@ -130,6 +129,30 @@ def test_link_in_a_private_directory_does_not_restrict_a_public_file(cluster):
         OTHER_USER.uid,
         0o644,
     )
+
+
+@pytest.mark.parametrize("archived_name", ["project/file", "home/file"])
+def test_restored_file_is_as_open_as_its_most_open_link(cluster, archived_name):
+    root = cluster.mounts[0]
+    for directory, mode, uid in (root / "project", 0o750, 0), (root / "home", 0o700, GROUP_MEMBER.uid):
+        directory.mkdir(mode)
+        os.chown(directory, uid, GROUP_MEMBER.gid)
+    kept_path, moved_path = root / "project/file", root / "public"
+    for path in kept_path, moved_path:
+        path.write_text("template")
+        os.chown(path, GROUP_MEMBER.uid, GROUP_MEMBER.gid)
+    create_backup(cluster)
+    (root / "home/file").hardlink_to(kept_path)
+    (root / "home/file.moved").hardlink_to(moved_path.rename(root / "project/file.moved"))
+    archive_secret(cluster, root / archived_name)
+    archive_secret(cluster, root / f"{archived_name}.moved")
+    destroy_metadata(cluster)
+
+    restore_backup(cluster)
+
+    assert OWNER.call(kept_path.read_text) == "secret"
+    with pytest.raises(PermissionError):
+        OTHER_USER.call(moved_path.read_text)
 
 
 def test_removed_public_link_does_not_expose_newer_content(cluster):

@@ -8,6 +8,7 @@
 #include "io/task_scope.h"
 #include "meta/batch_size.h"
 #include "meta/hsm/detached_objects.h"
+#include "meta/recovery/link_restrictions.h"
 #include "meta/recovery/path_restrictions.h"
 #include "meta/state/deletions.h"
 #include "meta/state/parents.h"
@@ -38,9 +39,12 @@ Task<Result<pb::DescribeObjectsResponse>> DescribeObjects(LeaderContext& context
   FIRN_CO_RETURN_IF_ERROR(co_await context.ConfirmLeadership());
   const ShardState& state = context.GetState();
   pb::DescribeObjectsResponse response;
+  LinkRestrictionReader links;
   for (const pb::ObjectId& id : request.objects()) {
     if (const std::optional<pb::Inode> inode = FindObjectOwner(state, id)) {
       AddDescriptor(id, *inode, inode->parents().empty() ? 0 : inode->parents(0), {}, response);
+      pb::CopyDescriptor& descriptor = *response.mutable_descriptors()->rbegin();
+      links.AddFile(*inode, descriptor.parent(), *descriptor.mutable_path_restrictions());
     } else if (const std::string key = GetDeletionKey(state, id); !key.empty()) {
       const pb::DeletionId deletion = DecodeDeletionKey(key);
       if (const auto record = state.GetRecord<pb::DeletionRecord>(key))
@@ -57,11 +61,13 @@ Task<Result<pb::DescribeObjectsResponse>> DescribeObjects(LeaderContext& context
     *descriptor.mutable_path_restrictions() =
         paths.FindRequiredRestrictions(descriptor.parent(), descriptor.name(), descriptor.uid(), descriptor.gid());
   }
+  co_await links.AddAlternatives(paths, context.GetRouter(), deadline);
   co_return response;
 }
 
 Task<> DescribeClaims(LeaderContext& context, pb::ClaimResponse& response, TimePoint deadline) {
   NameSearch names;
+  LinkRestrictionReader links;
   std::set<Fid> parents;
   for (pb::Claim& claim : *response.mutable_claims()) {
     pb::Claim::Archive& archive = *claim.mutable_archive();
@@ -73,6 +79,7 @@ Task<> DescribeClaims(LeaderContext& context, pb::ClaimResponse& response, TimeP
       archive.clear_name();
     }
     parents.insert(archive.parent());
+    if (inode) links.AddFile(*inode, archive.parent(), *archive.mutable_path_restrictions());
     if (archive.name().empty()) names.AddFile(archive.parent(), claim.attempt().fid());
   }
   PathRestrictionReader paths(context.GetRouter(), deadline);
@@ -88,6 +95,7 @@ Task<> DescribeClaims(LeaderContext& context, pb::ClaimResponse& response, TimeP
     *archive.mutable_path_restrictions() = paths.FindRequiredRestrictions(
         archive.parent(), archive.name(), archive.attributes().uid(), archive.attributes().gid());
   }
+  co_await links.AddAlternatives(paths, context.GetRouter(), deadline);
 }
 
 Task<Result<pb::SearchDirectoryResponse>> SearchDirectory(LeaderContext& context,

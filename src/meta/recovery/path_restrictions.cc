@@ -1,6 +1,7 @@
 #include "meta/recovery/path_restrictions.h"
 
 #include <algorithm>
+#include <span>
 
 #include "archive/name_search.h"
 #include "common/acl.h"
@@ -21,6 +22,9 @@ constexpr size_t kMaxDepth = 256;  // Any user can create a path whose walk woul
 constexpr uint64_t kAdmitsOwnerBit = 1;
 constexpr uint64_t kUnsatisfiableHash = 0;  // It admits the owner nevertheless.
 constexpr uint64_t kUnknownPathHash = 2;
+constexpr uint64_t kAlternativeSeparator = 4;
+
+using Hashes = std::span<const uint64_t>;
 
 bool ExcludesOwner(uint64_t hash) { return hash != kUnsatisfiableHash && (hash & kAdmitsOwnerBit) == 0; }
 
@@ -42,6 +46,26 @@ pb::PathRestrictions MakeRestrictions(const std::set<uint64_t>& hashes) {
   return restrictions;
 }
 
+std::vector<Hashes> SplitAlternatives(const pb::PathRestrictions& required) {
+  std::vector<Hashes> alternatives;
+  for (Hashes hashes(required.hashes().data(), required.hashes_size());;) {
+    const auto separator = std::ranges::find(hashes, kAlternativeSeparator);
+    alternatives.emplace_back(hashes.begin(), separator);
+    if (separator == hashes.end()) return alternatives;
+    hashes = {separator + 1, hashes.end()};
+  }
+}
+
+AllowedUsers ComparePath(Hashes required, const pb::PathRestrictions& present) {
+  AllowedUsers users = AllowedUsers::kAll;
+  for (const uint64_t hash : required) {
+    if (std::ranges::binary_search(present.hashes(), hash | kAdmitsOwnerBit)) continue;
+    if (ExcludesOwner(hash)) return AllowedUsers::kSuperuser;
+    users = AllowedUsers::kOwner;
+  }
+  return users;
+}
+
 }  // namespace
 
 std::optional<uint64_t> ComputeRestrictionHash(const pb::Attributes& directory) {
@@ -58,13 +82,23 @@ pb::PathRestrictions MakeUnsatisfiableRestrictions() { return MakeRestrictions({
 
 pb::PathRestrictions MakeUnknownRestrictions() { return MakeRestrictions({kUnknownPathHash}); }
 
-AllowedUsers GetAllowedUsers(const pb::PathRestrictions& required, const pb::PathRestrictions& present) {
-  AllowedUsers users = AllowedUsers::kAll;
-  for (const uint64_t hash : required.hashes()) {
-    if (std::ranges::binary_search(present.hashes(), hash | kAdmitsOwnerBit)) continue;
-    if (ExcludesOwner(hash)) return AllowedUsers::kSuperuser;
-    users = AllowedUsers::kOwner;
+bool AddAlternative(pb::PathRestrictions& required, const pb::PathRestrictions& alternative) {
+  if (std::ranges::count(alternative.hashes(), kUnknownPathHash) != 0) return false;
+  pb::PathRestrictions merged = alternative;
+  for (const Hashes hashes : SplitAlternatives(required)) {
+    if (std::ranges::includes(alternative.hashes(), hashes)) return false;
+    if (std::ranges::includes(hashes, alternative.hashes())) continue;
+    merged.add_hashes(kAlternativeSeparator);
+    merged.mutable_hashes()->Add(hashes.begin(), hashes.end());
   }
+  if (std::cmp_greater(merged.hashes_size(), kMaxHashCount)) return false;
+  required = std::move(merged);
+  return true;
+}
+
+AllowedUsers GetAllowedUsers(const pb::PathRestrictions& required, const pb::PathRestrictions& present) {
+  AllowedUsers users = AllowedUsers::kSuperuser;
+  for (const Hashes hashes : SplitAlternatives(required)) users = std::min(users, ComparePath(hashes, present));
   return users;
 }
 
@@ -113,7 +147,8 @@ Task<Status> PathRestrictionReader::ReadDirectories(ShardId shard, pb::DescribeD
 
 Task<Status> PathRestrictionReader::ReadPathsAndNames(std::set<Fid> fids, ShardRouter& router, TimePoint deadline) {
   const Status read_status = co_await ReadPaths(std::move(fids));
-  const std::vector<Fid> hidden_fids = ListHiddenDirectories();
+  std::vector<Fid> hidden_fids = ListHiddenDirectories();
+  std::erase_if(hidden_fids, [this](Fid fid) { return directory_names_.contains(fid); });
   NameSearch search;
   for (const Fid fid : hidden_fids) search.AddFile(directories_.at(fid).parents(0), fid);
   std::ignore = co_await search.Run(router, deadline);  // An unknown name matches no restored one.

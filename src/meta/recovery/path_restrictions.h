@@ -23,7 +23,11 @@ pb::PathRestrictions MakeUnsatisfiableRestrictions();
 // The required restrictions of a path that could not be read. No path has these, and they exclude the owner.
 pb::PathRestrictions MakeUnknownRestrictions();
 
-// Who may have access to a file.
+// Adds the required restrictions of a further name of the file. A restored path needs those of only one name. Returns
+// false if `alternative` admits no further path, or does not fit into a header.
+bool AddAlternative(pb::PathRestrictions& required, const pb::PathRestrictions& alternative);
+
+// Who may have access to a file, from the most users to the fewest.
 enum class AllowedUsers { kAll, kOwner, kSuperuser };
 AllowedUsers GetAllowedUsers(const pb::PathRestrictions& required, const pb::PathRestrictions& present);
 
