@@ -11,4 +11,8 @@ for the newest. Between shards the order meant nothing.
 
 **Cost.** One more pass over the findings, and the adopted names in the command's memory. Across shards, a file with a backdated mtime can still go to `lost+found`.
 
+**Open.** A file that was created, deleted and undeleted after the backup loses its name to a later deleted one (`test_undeleted_generation_keeps_its_name`).
+Ordering it by the FID of its undelete mark was undone: a user who undeletes an old version, moves it away and renames the new one back then got the
+old content. No storage node records renames and unlinks, so the two cases look the same.
+
 **Test.** `test_adopted_name_conflicts.py`

@@ -136,11 +136,11 @@ def test_restored_file_is_as_open_as_its_most_open_link(cluster, archived_name):
     root = cluster.mounts[0]
     for directory, mode, uid in (root / "project", 0o750, 0), (root / "home", 0o700, GROUP_MEMBER.uid):
         directory.mkdir(mode)
-        os.chown(directory, uid, GROUP_MEMBER.gid)
+        os.chown(directory, uid, OWNER.gid)
     kept_path, moved_path = root / "project/file", root / "public"
     for path in kept_path, moved_path:
         path.write_text("template")
-        os.chown(path, GROUP_MEMBER.uid, GROUP_MEMBER.gid)
+        os.chown(path, GROUP_MEMBER.uid, OWNER.gid)
     create_backup(cluster)
     (root / "home/file").hardlink_to(kept_path)
     (root / "home/file.moved").hardlink_to(moved_path.rename(root / "project/file.moved"))

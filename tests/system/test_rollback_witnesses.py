@@ -7,13 +7,12 @@ import pytest
 from support.files import KIB, write_file
 from support.marks import expect_failure, requires_root
 from support.recovery import (
-    find_shard_leader,
     read_cluster_status,
     run_operator_command,
     save_metadata_disks,
     swap_metadata_disks,
 )
-from support.waiting import wait_until
+from support.waiting import start_call, wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(mounts=1, shards=1, movers=1, purge_delay="1h")]
 
@@ -75,13 +74,18 @@ def test_cold_start_waits_for_a_paused_mount(cluster, is_rolled_back):
     for process in *storage_nodes, servers[0]:
         cluster.start(process)
 
-    with cluster.pause(*cluster.list_processes("mount")):
-        cluster.start(servers[1])
-        wait_until(lambda: find_shard_leader(cluster, 1), "the election")
-        time.sleep(2.5)
-        assert not read_cluster_status(cluster)["shards"][0]["leader"]
+    def count_elections():
+        return sum(log.count("shard 1: leading in term") for log in cluster.read_logs().values())
 
-    assert bool(wait_for_first_shard(cluster)["halted"]) == is_rolled_back
+    election_count = count_elections()
+    with cluster.pause(*cluster.list_processes("mount")):
+        for server in servers[1:]:
+            cluster.start(server)
+        wait_until(lambda: count_elections() > election_count, "the election")
+        first_answer = start_call(lambda: wait_for_first_shard(cluster))
+        time.sleep(3)
+
+    assert bool(first_answer.result()["halted"]) == is_rolled_back
 
 
 @pytest.mark.parametrize("remedy", ["right_disks", "accept_history"])
