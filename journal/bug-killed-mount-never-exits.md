@@ -13,3 +13,4 @@ was rejected on paper, because a running read or a directory's lock causes the s
 **Cost.** One idle process for each mount. It does not help if it is killed too, or without both `/sys/fs/fuse/connections` and `CAP_SYS_ADMIN`.
 
 **Test.** `test_killed_mount_exits_during_a_blocked_invalidation` and `test_killed_mount_exits_beside_dirty_pages`.
+Neither is known to need the fix: the first passed in one run with the child process stopped.

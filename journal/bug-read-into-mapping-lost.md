@@ -10,8 +10,10 @@ any mount had called `stat` on it or written to it during the read.
 **Fix.** Before the reply, the mount stores the data through the caller's mapping with `process_vm_writev`, and repeats that until it can read it back. Holding back
 invalidations was rejected on paper: the pages are pinned before the mount knows of the read, and stay so for a whole restore.
 
-**Still open,** from reading. The mount finds the buffer only for `read`, `pread` and their vector forms, by a visible 64-bit caller that it may trace, and only if both files are on this mount. AIO,
-io_uring, and `O_DIRECT` reads from other file systems can still lose data so.
+A model's test of the fix found that 256 stores occupied the pool of the resizes for which their page fills waited, and gave `EFAULT`. The stores now have their own pool. That case takes a minute, and has no test in the suite.
+
+**Still open.** The mount finds the buffer only for `read`, `pread` and their vector forms, by a visible 64-bit caller that it may trace, and only if both files are on this mount. AIO,
+io_uring, and `O_DIRECT` reads from other file systems can still lose data so. Only the case of two mounts has a test; the others are from reading. Beside loops of local appends and remote truncations, such a read has failed with `EFAULT` after 13 to 21 s.
 
 **Cost.** While a mount has a file with cached pages open with `O_RDWR`, each uncached read request reads three files in `/proc`. A mapped buffer takes three more copies. The speed was not measured.
 

@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from support.files import MIB, assert_same_bytes
-from support.marks import requires_visible_callers
+from support.marks import expect_failure, requires_visible_callers
 
 READ_INTO_MAPPING = """
 import mmap, os, sys
@@ -48,8 +48,19 @@ CALLS = {
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
 @pytest.mark.parametrize("call_name", CALLS)
 def test_released_data_reaches_a_mapped_buffer(cluster, call_name):
+    check_read_into_mapping(cluster, cluster.mounts[0], call_name)
+
+
+@requires_visible_callers
+@pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
+@expect_failure("an uncached read through one mount into a mapping on another is lost at an invalidation", strict=False)
+def test_released_data_reaches_a_mapped_buffer_on_another_mount(cluster):
+    check_read_into_mapping(cluster, cluster.mounts[1], "local_stat")
+
+
+def check_read_into_mapping(cluster, source_mount, call_name):
     content = cluster.create_released_file("source", MIB)
-    source_path = cluster.mounts[0] / "source"
+    source_path = source_mount / "source"
     output_paths = [mount / "output" for mount in cluster.mounts]
     with cluster.pause_archive():
         reader = cluster.spawn(sys.executable, "-c", READ_INTO_MAPPING, source_path, output_paths[0])

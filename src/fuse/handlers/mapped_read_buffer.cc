@@ -77,7 +77,8 @@ Task<bool> StoreInMappedBuffer(pid_t thread, Fid source, uint64_t offset, std::s
   };
   // A store after the reply would corrupt the caller's memory, so only the timeouts of the page fills bound this wait.
   const OwnCall store_call;
-  co_return co_await store_call.Run(std::move(store)) == 0;
+  static auto* const pool = new WorkerPool("firn-store", 256);  // A page fill may wait for a ResizeCall.
+  co_return co_await store_call.Run(std::move(store), *pool) == 0;
 }
 
 }  // namespace firn

@@ -18,10 +18,12 @@ WorkerPool& GetOwnCallPool() {
 
 }  // namespace
 
+Task<int> OwnCall::Run(Function<bool()> call) const { return Run(std::move(call), GetOwnCallPool()); }
+
 // With /dev/fuse in the thread's descriptor table, a mount that is killed during the call would keep its connection
 // open, and wait for itself forever.
-Task<int> OwnCall::Run(Function<bool()> call) const {
-  return GetOwnCallPool().Run([call = std::move(call), thread = thread_]() mutable {
+Task<int> OwnCall::Run(Function<bool()> call, WorkerPool& pool) const {
+  return pool.Run([call = std::move(call), thread = thread_]() mutable {
     int error_number = 0;
     std::thread([&] {
       *thread = gettid();
