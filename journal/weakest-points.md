@@ -14,7 +14,10 @@ All are from reading, unless the row says otherwise.
 | Seed 7017111 of 4a61dcd: a writer's clock is over 1 s ahead, and its mount is paused before it learns of its commit. `stat` then shows the buffer's time instead of the stored one. Seeds 300947 and 106763 failed on earlier commits, were not analysed, and pass now | `ApplyBufferReport` |
 | A split write can mix with another if eight further changes merge the overlapping one in the history | `bug-mixed-writes.md` |
 | A hidden caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
-| Uploads can delay a mount's polls on a link with a round trip of over 250 ms. A shard accepts the id of a removed chunk; only the client prevents such a commit | |
+| Observed, and caused by the limit on uploads: at 300 ms of delay another mount's `stat` makes an uploader's `close` give `ETIMEDOUT` (4 of 9), and so do the first shared writes after the delay rises to 1 s | `SendLimiter` |
+| Observed: hidden callers' concurrent `echo >file` gives `ESTALE` in 4% of the calls. The first write to a shared file after both an expiry and a failover gives `ETIMEDOUT`. `RENAME_NOREPLACE` of `k` onto `k/j` gave `EINVAL` instead of `EEXIST` (2 of 7,732). An `O_DIRECT` read into a mapping gave `EFAULT` beside loops of appends and truncations | |
+| Observed: deleting files on nearly full metadata disks left two of them with 0 bytes free. The cause is unknown | |
+| A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
 | Calls behind a kernel lock can exceed 30 s if its holders are often paused for over 1 s. The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
 | Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |
 | A wiped metadata node took 67 to 204 s to catch up beside bulk work (observed at a load average of 200) | |
@@ -22,7 +25,7 @@ All are from reading, unless the row says otherwise.
 | In an outage, a truncation can exceed 30 s if its dirty pages exceed the write buffer. A hidden holder of a file lease can get `SIGIO` from it | `bug-kernel-drops-dirty-pages.md` |
 | A checkpoint repeats if its shard logs over 32 times `raft_retained_bytes` meanwhile. A storage node does not start if it cannot list a directory | `recorded-waits.md` |
 | Beside an unreplayed segment, a reader with an outdated layout may time out. A crash while spare log segments are cleared may bring back a deleted replica | |
-| A second restore of one backup gave a revived file's name to its older content, and reported the newest in `lost+found` (observed). A detached or covered mount leaks its path at exit, which LeakSanitizer may report | |
+| A detached or covered mount leaks its path at exit, which LeakSanitizer may report | |
 | The test of caller inspection skips itself if calls are slow. The test of a killed mount also passes without the process that aborts its connection | `bug-killed-mount-never-exits.md` |
 | A running restore's chunks are not repaired. A stub's new copy gets no name if the search of its directory takes over 2 s | |
 | Mappings and `sendfile` can show old bytes for a moment if their own mount is slow or busy with the file. A reader that gets no CPU between taking a page and reading the size can copy padding | `page-cache.md` |
