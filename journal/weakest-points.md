@@ -14,7 +14,6 @@ All are from reading, unless the row says otherwise.
 | Seed 7017111 of 4a61dcd: a writer's clock is over 1 s ahead, and its mount is paused before it learns of its commit. `stat` then shows the buffer's time instead of the stored one. Seeds 300947 and 106763 failed on earlier commits, were not analysed, and pass now | `ApplyBufferReport` |
 | A split write can mix with another if eight further changes merge the overlapping one in the history | `bug-mixed-writes.md` |
 | A hidden caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
-| Observed, and caused by the limit on uploads: at 300 ms of delay another mount's `stat` makes an uploader's `close` give `ETIMEDOUT` (4 of 9), and so do the first shared writes after the delay rises to 1 s | `SendLimiter` |
 | Observed: hidden callers' concurrent `echo >file` gives `ESTALE` in 4% of the calls. The first write to a shared file after both an expiry and a failover gives `ETIMEDOUT`. `RENAME_NOREPLACE` of `k` onto `k/j` gave `EINVAL` instead of `EEXIST` (2 of 7,732). An `O_DIRECT` read into a mapping gave `EFAULT` beside loops of appends and truncations | |
 | Observed: deleting files on nearly full metadata disks left two of them with 0 bytes free. The cause is unknown | |
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
