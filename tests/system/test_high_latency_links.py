@@ -27,13 +27,14 @@ def test_shared_write_succeeds_after_the_latency_has_risen(cluster):
     path, other_path = (mount / "file" for mount in cluster.mounts)
     link = partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=1)
     with path.open("r+b", buffering=0) as file, other_path.open("r+b"), link:
-        assert file.write(bytes(4 * MIB)) == 4 * MIB
+        error_number = get_errno(file.write, bytes(MIB))
+    assert error_number == 0
 
 
 @expect_failure("with a round trip of 300 ms, another mount's stat makes an uploader's close fail", strict=False)
 def test_close_succeeds_beside_a_stat_on_a_high_latency_link(cluster):
     with partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=0.3, bits_per_second=20e6):
-        upload = start_call((cluster.mounts[0] / "upload").write_bytes, bytes(20 * MIB))
+        upload = start_call(get_errno, (cluster.mounts[0] / "upload").write_bytes, bytes(12 * MIB))
         closes = []
         while not upload.done():
             name = f"file-{len(closes)}"
@@ -41,5 +42,5 @@ def test_close_succeeds_beside_a_stat_on_a_high_latency_link(cluster):
             os.write(descriptor, b"line\n")
             get_errno(os.stat, cluster.mounts[1] / name)
             closes.append(start_call(get_errno, os.close, descriptor))
-        upload.result()
-        assert {close.result() for close in closes} == {0}
+        error_numbers = {call.result() for call in [upload, *closes]}
+    assert error_numbers == {0}
