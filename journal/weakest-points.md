@@ -17,6 +17,8 @@ All are from reading, unless the row says otherwise.
 | Observed: hidden callers' concurrent `echo >file` gives `ESTALE` in 4% of the calls. The first write to a shared file after both an expiry and a failover gives `ETIMEDOUT`. `RENAME_NOREPLACE` of `k` onto `k/j` gave `EINVAL` instead of `EEXIST` (2 of 7,732). An `O_DIRECT` read into a mapping gave `EFAULT` beside loops of appends and truncations | |
 | Observed: deleting files on nearly full metadata disks left two of them with 0 bytes free. The cause is unconfirmed: only the leader's disk decides whether removals wait | |
 | Observed: if a file is written first and later renamed over a name, and the two are on different shards, a restore gives the name to the replaced file and puts the other in `lost+found` | `docs/backup.md` |
+| Observed: at a delay of 1 s, a write of 1 MiB of untouched memory to a shared file did not end in 230 s, perhaps because each page is a request and a commit | |
+| Tests that failed on an overloaded machine, without a known cause: `test_close_succeeds_on_a_saturated_link`, `test_restore_ends_behind_a_narrow_link_from_the_archive_nodes`, `test_calls_on_names_end_behind_each_holder_in_an_outage` and `test_writes_that_let_a_waiter_pass_are_stored_once`, in which queued appends got `ETIMEDOUT` | |
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
 | Calls behind a kernel lock can exceed 30 s if its holders are often paused for over 1 s. The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
 | Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |

@@ -27,7 +27,7 @@ def test_shared_write_succeeds_after_the_latency_has_risen(cluster):
     path, other_path = (mount / "file" for mount in cluster.mounts)
     link = partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=1)
     with path.open("r+b", buffering=0) as file, other_path.open("r+b"), link:
-        error_number = get_errno(file.write, bytes(MIB))
+        error_number = get_errno(file.write, os.urandom(4 * MIB))
     assert error_number == 0
 
 
