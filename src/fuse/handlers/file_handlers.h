@@ -61,8 +61,10 @@ class FileHandlers {
 
  private:
   static constexpr Duration kAppendCheckInterval = 1s;
-  // A thread is restarted once in this time, so that a series of waiters cannot starve it.
+  // After kMaxWriteRestartCount restarts a thread is exempt for this time, so that waiters cannot starve it.
   static constexpr Duration kWriteRestartInterval = 3s;
+  // A restarted thread can take the lock again before the woken waiter has a CPU.
+  static constexpr int kMaxWriteRestartCount = 8;
   static constexpr size_t kMaxRestartedThreadCount = 16384;
 
   enum class WriteKind {
@@ -192,7 +194,7 @@ class FileHandlers {
   WritebackErrors writeback_errors_;
   // The running truncations of creates, during which the kernel lets writes run. No data version is known for those.
   absl::btree_multiset<Fid> truncated_fids_;
-  ExpiringMap<pid_t, bool> restarted_writers_{kMaxRestartedThreadCount, kWriteRestartInterval};
+  ExpiringMap<pid_t, int> restarted_writers_{kMaxRestartedThreadCount, kWriteRestartInterval};
   FailedFills failed_fills_;
   DeferredFills deferred_fills_{page_cache_};
   // For each running WatchAppends: the handle that has made the latest append.

@@ -150,16 +150,17 @@ Task<bool> FileHandlers::RestartWriteCall(const Request& request, fuse_file_info
                                           bool may_end_call) {
   const pid_t thread = request.GetThread();
   const Fid fid = files_.at(info.fh).fid;
+  const int* const recorded_count = restarted_writers_.Find(thread);
+  const int restart_count = recorded_count != nullptr ? *recorded_count : 0;
   if (thread == 0 || !config_.restore_on_fault || request.IsRejected() || (info.flags & O_DIRECT) != 0 ||
-      request.GetInodeLocks().GetContention(fid) < LockContention::kUrgent ||
-      restarted_writers_.Find(thread) != nullptr) {
+      request.GetInodeLocks().GetContention(fid) < LockContention::kUrgent || restart_count >= kMaxWriteRestartCount) {
     co_return false;
   }
   const std::optional<WriteCall> call = co_await ReadWriteCall(thread, /*has_direct_flag=*/false);
   if (!call) co_return false;
   const bool is_first_request = call->length == length || request.GetInodeLocks().IsNewHolder(fid, thread);
   if (!is_first_request && !may_end_call) co_return false;
-  restarted_writers_.Update(thread);
+  restarted_writers_.Update(thread) = restart_count + 1;
   co_return co_await faults_.Restart(thread, /*allows_faults=*/false);
 }
 
