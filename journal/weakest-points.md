@@ -19,6 +19,7 @@ All are from reading, unless the row says otherwise.
 | Observed: if a file is written first and later renamed over a name, and the two are on different shards, a restore gives the name to the replaced file and puts the other in `lost+found` | `docs/backup.md` |
 | Observed: at a delay of 1 s, a write of 1 MiB of untouched memory to a shared file did not end in 230 s, perhaps because each page is a request and a commit | |
 | Tests that failed on an overloaded machine, without a known cause: `test_close_succeeds_on_a_saturated_link`, `test_restore_ends_behind_a_narrow_link_from_the_archive_nodes`, `test_calls_on_names_end_behind_each_holder_in_an_outage` and `test_writes_that_let_a_waiter_pass_are_stored_once`, in which queued appends got `ETIMEDOUT` | |
+| Two tests were changed for races that are inferred from reading, and have had no second reader. In `test_stored_cluster_is_intact_and_usable` a listed volume was gone before its retirement; that did not recur in 37 runs, so the new branch has never run. `test_slow_mount_is_named_and_gets_no_leases_until_it_recovers` timed out once | |
 | A shard accepts the id of a removed chunk; only the client prevents such a commit. A file that is relinked constantly may never finish its project review | |
 | Calls behind a kernel lock can exceed 30 s if its holders are often paused for over 1 s. The `open` after a create can still fail for a squashed root. A cross-shard `unlink` returns before its quota is freed | |
 | Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |

@@ -72,8 +72,16 @@ def test_slow_mount_is_named_and_gets_no_leases_until_it_recovers(stopped_cluste
         assert call_within(30, slow_path.stat).st_mode & 0o777 == mode
         return count - 1  # The lookup before the chmod always takes a lease.
 
+    revocation_counts = []
+
+    def revoke_and_list_slow_clients():
+        """A mount that becomes slow between two calls gets no further lease, so the last count can be 0."""
+        revocation_counts.append(count_revocations())
+        return list_slow_clients(cluster)
+
     with partition.slow_down_link(cluster, cluster.get_process("mount-0"), **fault):
-        (name,) = wait_until(lambda: count_revocations() and list_slow_clients(cluster), "a slow client", timeout=60)
+        (name,) = wait_until(revoke_and_list_slow_clients, "a slow client", timeout=60)
+        assert any(revocation_counts)
         assert name.endswith(f":{cluster.mounts[0]}")
         assert name in cluster.run_firn("status", cluster.mounts[1]).stdout
         count_revocations()  # Of the last lease that it was granted.
