@@ -28,7 +28,9 @@ Task<Result<LeaderCore::Applied>> ReleaseService::CheckAndPropose(const pb::Hsm&
   for (int index = 0; index < request.files_size(); ++index) {
     const Fid fid = request.files(index).fid();
     if (checks[index].error() == pb::OK && handles.IsOpen(fid)) {
-      const bool is_unknown = core_.GetSessions().AreHoldersSilentSince(fid, query_time + kMaxQueryDelay);
+      // A holder that has opened the file during a short wait has had no time to answer.
+      const bool is_unknown = GetNow() >= query_time + kSilentHolderDelay &&
+                              core_.GetSessions().AreHoldersSilentSince(fid, query_time + kMaxQueryDelay);
       checks[index].set_error(is_unknown ? pb::UNAVAILABLE : pb::BUSY);
     }
     if (checks[index].error() == pb::OK && !are_handles_known) checks[index].set_error(pb::UNAVAILABLE);
