@@ -22,7 +22,6 @@ The `OPEN` request no longer shows the flag, which two cases had used:
 descriptor from the second of two `echo >file`, so that append still replaced the write.
 
 **Cost.** One more request for each such open. A hidden `open(O_RDWR | O_TRUNC)` of a released file waits up to 5 s for a restore that it does not need, or for all of it under
-`restore_on_open`, as does one through io_uring. If small writes keep a file locked for 24 s after a hidden open for writing whose descriptor is still unused, they fail. Like a hidden `truncate`, a hidden open with
-`O_TRUNC` waits for large writes that make progress, even beyond 30 s. The first version shortened those, and an independent test showed that parallel writers without the flag then got short counts.
+`restore_on_open`, as does one through io_uring. If writes keep a file locked for 13 s after a hidden open for writing whose descriptor is still unused, they are short, and after 24 s they fail; see `bug-hidden-truncating-open-waits.md`.
 
 **Tests.** The first three of `test_ambiguous_writes.py`, and `test_truncating_open.py`.

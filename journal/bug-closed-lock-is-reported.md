@@ -1,10 +1,15 @@
-# `F_GETLK` reports a lock that has just been closed (open)
+# `F_GETLK` reported a lock that had just been closed
 
 **Found by** a model's random test of locks.
 
-**Cause.** The kernel reports the last close of an open file description after `close` has returned. `F_GETLK` waits 200 ms for such an unlock, but not if its
-owner holds a lock itself, because the other holder may be waiting for that one, as a writer of SQLite does.
+**Cause.** The kernel reports the last close of an open file description after `close` has returned. `F_GETLK` waited 200 ms for such an unlock, but not if its
+owner held a lock itself, because the other holder may be waiting for that one, as a writer of SQLite does.
 
-No fix was tried.
+**Fix.** SQLite's locks are those of a process, which end before `close` returns. The mount now reads the `fcntl` command from `/proc`, and sets
+`kDescriptionLockFlag` in the pid of a description's lock. The shard reports that flag, and any `F_GETLK` waits for a lock that has it.
 
-**Test.** `test_lock_owner_does_not_see_a_closed_lock`, an expected failure.
+**Cost.** One read of `/proc/PID/syscall` for each byte-range lock. The owner of a lock takes 200 ms to learn of a description's lock on another mount.
+
+**Not covered.** A hidden caller's lock gets no flag; `test_lock_owner_does_not_see_a_closed_lock_of_a_hidden_caller` is an expected failure.
+
+**Test.** `test_lock_queries.py`.

@@ -16,7 +16,7 @@ during a shortage. An independent test showed that `firn undelete` then returned
 status 0, so it was undone.
 
 **Cost.** The limit on removals is an open bug: a finite disk cannot both keep every record and accept every deletion, unless
-a record is no larger than what it replaces. Only the leader's disk is measured for it.
+a record is no larger than what it replaces.
 
 **Tests.** `test_full_disks.py`, and
 `test_undelete_boundaries.py::test_archived_file_returns_after_a_shortage_of_metadata_space`.
@@ -30,3 +30,20 @@ All on paper; none was built.
 | Expire the oldest records early | Ends the undelete of archived files before `purge_delay`, just when a large mistaken removal has filled the disks. An error loses nothing |
 | Let removals go on to 0 bytes | The state before the fix: nothing can be logged, not even expiry |
 | Set aside a record's space at each create | Would work, if the space is allocated, because another program can fill the disk. A record holds the inode and the name twice, so a disk would hold far fewer files |
+
+## The disks of followers
+
+**Symptom.** After the fix above, a removal still left two of three disks with 0 bytes.
+
+**Cause.** Only the leader's disk decided whether removals wait.
+
+**Fix.** Each node reports in its probes whether it is down to a quarter of its reserve. Removals also wait if the voters that answer and
+have more are no majority. A node of an earlier version reports nothing, and counts as having space.
+
+**Cost.** Removals give `EAGAIN` earlier in that state, instead of when the followers' logs are full.
+
+**Test.** `test_full_disks.py::test_removals_wait_before_they_fill_the_disks_of_followers`
+
+**Still open.** In four runs with 480 MiB usable and a reserve of 375 MiB, no majority filled, but one disk did in two runs, and only one
+removal completed. A node with less free space than one compaction needs, about 45 MiB there, postpones all of them, so its flushes fill
+it while its peers have 100 MiB free. It then needs added space. Returning the log's 80 MiB of segments might let it compact; that was not built.

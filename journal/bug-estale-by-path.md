@@ -16,7 +16,7 @@ replaced. Any caller got it from `chown`, `utimensat`, `lstat` and `listxattr` o
 | A hidden `rename` over a directory that keeps moving | Both attempts expected another directory | The repeat's lookup checks that the target has entries, as for other callers, so the call can end with `ENOTEMPTY` |
 
 **Left.** Such an inode still gives `ESTALE` for most calls on extended attributes through a descriptor. For those by path see `bug-xattrs-of-replaced-names.md`.
-A hidden `rename` gives it if an empty target is replaced during both attempts.
+For a hidden `rename` over an empty directory see `bug-hidden-rename-over-replaced-directory.md`.
 
 **Cost.** The mount keeps the attributes of each symbolic link that the kernel has. Not measured.
 

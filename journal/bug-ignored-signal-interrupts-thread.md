@@ -1,9 +1,17 @@
 # An ignored signal interrupts another thread during a page fault
 
-**Found by** a model's independent test of the mount. **Open;** no fix has been tried.
+**Found by** a model's independent test of the mount. **Open;** no fix was built.
 
 **Symptom.** While the main thread waited for a restore in a page fault, a child's exit cut short another thread's blocking write to a pipe.
 
 **Cause,** from reading. The mount holds the faulting thread with `ptrace`, and the kernel queues even ignored signals for a traced thread. Another thread is woken for them.
+
+`sig_ignored` in `kernel/signal.c` returns false if `t->ptrace && sig != SIGKILL`, whatever the tracer's options. So no fix can keep the thread traced. These were rejected on paper:
+
+| Option | Drawback |
+| --- | --- |
+| Defer the page fill | It keeps the page locked, which breaks the 30 s bound (`page-faults.md`) |
+| Trace the other threads too | The signal wakes them all the same, and a partial write cannot be restarted |
+| Make the thread enter a sleep, and detach | Its registers would be lost if the mount died |
 
 **Test.** `test_exit_of_a_child_interrupts_no_other_thread`, an expected failure.

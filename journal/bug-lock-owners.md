@@ -12,6 +12,6 @@
 
 **Cost.** `F_GETLK` takes 200 ms to report another mount's lock, or a hidden caller's. Hidden callers all have pid 0, so they get `ENOLCK` for each other's locks.
 
-**Not covered.** A holder's query can still report such a lock. Another mount waits only 200 ms for a lock that ends with `munmap`. A hidden caller still inherits locks if the read-ahead takes over 10 s.
+**Not covered.** A holder's query can still report such a lock of a hidden caller (`bug-closed-lock-is-reported.md`). Another mount waits only 200 ms for a lock that ends with `munmap`. A hidden caller still inherits locks if the read-ahead takes over 10 s.
 
 **Tests.** `test_lock_owners.py`.

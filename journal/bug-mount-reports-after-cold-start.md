@@ -14,7 +14,7 @@ probe interval of 500 ms after all nodes were down, a lack of CPU time, or a pau
 **What remains.** A silent mount may be dead, so the wait ends after 7 s, before the other mounts' calls time out. A mount whose session is newer
 than the disks still gets 1.5 s. A later report halts the shard only afterwards.
 
-**Cost.** A cold start takes 7 s if a client has died with the servers, so a call that has already waited for 3 s fails with `EAGAIN`.
+**Cost.** A cold start takes 7 s if a client has died with the servers; see `bug-cold-start-fails-waiting-calls.md`.
 A failover of over 0.5 s costs one request for each session.
 
 **Test.** `test_rollback_witnesses.py::test_cold_start_waits_for_a_paused_mount`

@@ -12,9 +12,15 @@ invalidations was rejected on paper: the pages are pinned before the mount knows
 
 A model's test of the fix found that 256 stores occupied the pool of the resizes for which their page fills waited, and gave `EFAULT`. The stores now have their own pool. That case takes a minute, and has no test in the suite.
 
-**Still open.** The mount finds the buffer only for `read`, `pread` and their vector forms, by a visible 64-bit caller that it may trace, and only if both files are on this mount. AIO,
-io_uring, and `O_DIRECT` reads from other file systems can still lose data so. Only the case of two mounts has a test; the others are from reading. Beside loops of local appends and remote truncations, such a read has failed with `EFAULT` after 13 to 21 s.
+A buffer on another mount was still lost, because a mount knows only its own open files. Each mount with a file open with `O_RDWR` now holds a lock on the byte of
+`/dev/fuse` at its device number (`MappingRegistry`), and the reading mount stores into mappings of those devices too. Inspecting every uncached read was rejected:
+a machine with one mount would pay for it.
 
-**Cost.** While a mount has a file with cached pages open with `O_RDWR`, each uncached read request reads three files in `/proc`. A mapped buffer takes three more copies. On a loaded machine a read of 4 KiB took 1.2 ms instead of 0.2 ms, and 4.2 ms in a process with 3,000 mappings.
+**Still open.** The mount finds the buffer only for `read`, `pread` and their vector forms, by a visible 64-bit caller that it may trace, and only if both mounts use the same `/dev/fuse` inode, which containers
+may not. AIO, io_uring, and `O_DIRECT` reads from other file systems can still lose data so. AIO, io_uring and hidden callers are expected failures of `test_uninspected_read_reaches_a_mapped_buffer`; the others are from reading. A `chmod` with a setuid or setgid bit is now among the calls that invalidate. The mount cannot detect them: `fuse_read_in` has no
+address, and `invalidate_inode_pages2_range` ignores a page's reference count, so the invalidation succeeds. Failing each such read that overlaps an invalidation
+of any writable file was rejected on paper: it would fail reads into ordinary memory beside every database. Beside loops of local appends and remote truncations, such a read has failed with `EFAULT` after 13 to 21 s.
+
+**Cost.** While a mount has a file with cached pages open with `O_RDWR`, or another mount on the machine has any file open so, each uncached read request queries its caller's mappings. If the caller has a shared, writable one on Firn, it also reads three files in `/proc`. A mapped buffer takes three more copies. The query raised the median of a 4 KiB read from 51 to 105 us. With the three files, on a loaded machine, a read of 4 KiB took 1.2 ms instead of 0.2 ms, and 4.2 ms in a process with 3,000 mappings.
 
 **Test.** `test_reads_into_mappings.py`.

@@ -11,4 +11,5 @@ for a silent holder.
 
 **Cost.** With a dead holder, `EAGAIN` takes 2.5 s instead of 0.7 s.
 
-**Tests.** `RepeatedReleaseIsRetryableOnlyWhileTheHolderIsSilent` and `ReleaseWaitsForAHolderThatIsBrieflySilent` of `RestoreTest`, in the simulator.
+**Tests.** `RepeatedReleaseIsRetryableOnlyWhileTheHolderIsSilent`, `ReleaseWaitsForAHolderThatIsBrieflySilent` and
+`ReleaseIsBusyForAFileThatIsOpenedBetweenTwoPolls` of `RestoreTest`, in the simulator.

@@ -13,7 +13,7 @@ mount that buffers writes polls every 0.4 s, so a lost poll is repeated after 0.
 simulator seed 7006400 showed to be necessary.
 
 A client also keeps its uploads from delaying its polls. `SendLimiter` scales each connection's window so that a byte is acknowledged
-after 100 ms and two round trips. All busy connections drain
+after 100 ms and one round trip. All busy connections drain
 the queue together every 2 s to measure the round trip, so that a link whose own latency has risen is not throttled.
 
 | Option | Outcome |
@@ -23,7 +23,7 @@ the queue together every 2 s to measure the round trip, so that a link whose own
 | Report the buffer before each write returns | Not built. It costs a round trip for each write, and does not help reads |
 | `SO_SNDBUF` | Not built. It ends the kernel's tuning of the socket, and its maximum is too small for a fast link |
 
-**Not covered.** An independent test at 20 Mbit/s had a `stat` miss a buffer in 1 of 15 tries with a round trip of 100 ms, and in 5 of 9 with 300 ms. A connection whose round trip has always exceeded 400 ms is not limited. Anything that delays a mount's polls for 1 s makes it count as faulty, and its writer then gets the error.
+**Not covered.** A connection whose round trip has always exceeded 400 ms is not limited. Anything that delays a mount's polls for 1 s makes it count as faulty, and its writer then gets the error.
 
 **Cost.** For 5 s after a buffered write, a session sends 2.5 polls a second instead of 1. A size from a report is lost with its mount, as on a local disk after a crash.
 The limiter makes two system calls for each 256 KiB.
@@ -35,5 +35,7 @@ The limiter makes two system calls for each 256 KiB.
 | 16 MiB just after the latency has risen by 300 ms | 3.9 s | 7.6 s |
 | The first 4 MiB to a shared file after it has risen by 150 ms | 2.1 s | 4.7 s |
 | The same after it has risen by 1 s | Succeeds | `ETIMEDOUT` |
+
+These figures precede `bug-send-limiter-at-high-latency.md`, which fixed the last row.
 
 **Tests.** `test_healthy_writers_beside_stat.py`, `test_paused_uploaders.py` and `test_recall_timeouts.py`.

@@ -6,9 +6,9 @@
 
 **Fix.** A name outside of all projects comes back without that, because the file stays in its project.
 
-**Left.** A file's only name in a project is still refused. The file would join that project in the background, without a check of its limit. The link needs the quota
-check of a rename, which changes a log command and was not built.
+A file's only name in a project can make it join that project, so its link gets the quota check of a rename.
 
-**Cost.** None.
+**Cost.** One field in the command.
 
-**Tests.** `test_link_outside_the_project_of_its_file_comes_back`, and the expected failure `test_only_link_in_a_project_comes_back`.
+**Tests.** `test_link_outside_the_project_of_its_file_comes_back`, `test_only_link_in_a_project_comes_back` and
+`test_only_link_in_a_project_must_fit_its_quota`.

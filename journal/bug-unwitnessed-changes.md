@@ -27,6 +27,10 @@ So the first run can be excluded only by refusing the rename. That would break a
 that has the shard's majority, in every outage of the storage nodes and for the sake of three coincident faults. A file on the mount's host would
 not help while that mount stays down.
 
+A second model has checked this argument against the remaining options. Making movers or other mounts witnesses would pass the test, whose mover stays up, but
+the same two runs exist with those processes stopped too. Halting until each stored session has reported would halt the second run, since a dead mount never
+reports. A counter outside the data directory is rolled back with a snapshot of the machine.
+
 **Cost.** One round trip to a storage node in each change, shared by concurrent ones, and two in a change across shards. 1 s at a cold start. One
 call takes 0.2 s longer when the last storage node stops answering. Speed was not measured on an idle machine.
 

@@ -8,8 +8,9 @@
 
 A removed directory also answered `ENODATA` for an attribute that its own mount had just set, because only replies with a status recorded that it has any.
 
-**Left.** A call through a descriptor has no lookup, and still gives `ESTALE`. The access ACL of a directory that has just been removed still reads as absent in the
-first attempt, because the kernel's permission check of a removed working directory sends the same request.
+**Left.** A call through a descriptor has no lookup, and still gives `ESTALE`.
+Open, with no fix tried: `XATTR_REPLACE` by path gave it in 7 of 18 runs with repeated pauses of the metadata nodes for 0.6 s. By the code, the retry waits for the
+kernel's inode lock, and that time counts toward `kInodeRetryDuration`. The test reports only that outcome as an expected failure.
 
 **Cost.** In such a repeat, one read for each component of the path that has extended attributes.
 

@@ -41,3 +41,31 @@ With these, 500 seeds of the simulator passed, and so did an audit of 197,228 ca
 | The simulator waits for the report of a regrown disk | After the faults and the workload; no check is skipped |
 
 The simulator still allows a refused release under any single fault. The audit now covers that.
+
+## The changes up to 11d5863
+
+Another model read 1c946e3, and all changes of the audit and the simulator since 6dc1778.
+
+| Change | Verdict |
+| --- | --- |
+| `test_stored_cluster_is_intact_and_usable` accepted a retirement that found no volume | The cause is confirmed: in 2 of 5 cases a pending purge emptied a closed volume, which its node then erased. But the exemption covered any volume, and the repack found no dead bytes at its start. Replaced: the test waits for the purges, and each retirement must succeed |
+| `test_slow_mount_is_named_and_gets_no_leases_until_it_recovers` accepts a revocation in an earlier round | As strict. In the failed run's log the mount became slow after 11 s and stayed so. A slow mount gets no lease, so the old condition could no longer hold |
+| The simulator let another client's uncommitted write explain a size and times | Too loose: a refused write did so for the rest of the run. Now only until its call ends |
+| Beside such a write it accepted any mtime | Too loose. It may no longer be below both the mtime and the ctime of the stored version |
+| It accepts a refused undelete of an archived file that was truncated to 0 bytes | `docs/undelete.md` called that file both recoverable (empty) and outdated (modified), and now only outdated. The model also forbids its return. Accepted, but the promise for empty files is narrower |
+| It accepts a link into a project in which the file has a name | As in `docs/quotas.md`. The model takes those directories from the stored inode, so it would miss a stale one |
+| A file with several names may be in any project but none | Stricter than before. It need not be the project of one of its names |
+| It takes the order of overlapping writes from the commit, omits `replaced_bytes`, and bounds the enumerated sizes | Accepted: both orders are right, no program sees the counter, and no write lowers a size |
+| The audit and `scripts/audit` | No check is weaker. The new check of quotas would miss an `EDQUOT` below the limit |
+
+With the two stricter checks, 3,300 seeds passed.
+
+## ec4ca85, 309ba6b and 79859f7
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's quota check takes a commit's new size from the content model | As strict, from reading; seed 36 was not run again. It still reports both a refusal within a quota and a change beyond one. The size differs only if another client's change has replaced the commit's last bytes, by the rule against which reads are already checked. The check of the order still runs for each applied change |
+| `test_calls_fail_if_the_mount_cannot_lower_the_size` uses a mount that cannot see its caller | As strict: the same assertions and limits, in a case that still fails. The former case must now give the right bytes and size, in `test_detached_mount_reads_a_shortened_file`. It no longer covers a visible caller whose resize fails, such as one on a read-only bind mount of a covered mount. In one experiment, `pread` and `lseek` gave `EIO` at once there |
+| `test_restore_reads_the_replacement_of_a_lost_copy` keeps the second node down longer, and waits 30 s and 60 s instead of 5 s and 10 s | As strict for the bug, whose wait has no end: on 11d5863 the queued case still fails and the control passes. A delay of 10 to 60 s would now pass, as in the control |

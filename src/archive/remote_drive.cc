@@ -56,9 +56,16 @@ void RemoteDrive::Fail(Status status) {
   changed_.NotifyAll();
 }
 
-// Enough for a mount, a full seek, and twice the bytes in flight. A dead node is noticed sooner, by the renewals.
+Duration RemoteDrive::EstimateSeekTime(uint64_t from_offset, uint64_t to_offset) const {
+  const uint64_t distance = std::max(from_offset, to_offset) - std::min(from_offset, to_offset);
+  const double fraction = static_cast<double>(distance) / static_cast<double>(config_.archive_volume_size);
+  return std::chrono::ceil<Duration>(config_.archive_full_seek_time * std::min(1.0, fraction));
+}
+
+// Enough for a mount, the seeks in flight but at least a full one, and twice the bytes in flight. One pass over an
+// imported volume can have many full seeks. A dead node is noticed sooner, by the renewals.
 Duration RemoteDrive::GetTransferTimeout() const {
-  return 2s + config_.archive_mount_latency + config_.archive_full_seek_time +
+  return 2s + config_.archive_mount_latency + std::max(config_.archive_full_seek_time, seek_time_in_flight_) +
          std::chrono::seconds(2 * bytes_in_flight_ / config_.archive_bandwidth);
 }
 

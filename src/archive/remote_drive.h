@@ -25,12 +25,17 @@ class RemoteDrive {
   ~RemoteDrive();
 
   // Sets the lease in `request` and repeats it while responses are lost or BUSY. Any other error loses the drive.
-  // `byte_count` is the content that the drive transfers for it.
+  // `byte_count` is the content that the drive transfers for it, and `seek_time` the sum of its seeks.
   template <typename Request, typename Response>
-  Task<Result<Response>> Call(Method<Request, Response> method, Request request, uint64_t byte_count) {
+  Task<Result<Response>> Call(Method<Request, Response> method, Request request, uint64_t byte_count,
+                              Duration seek_time = 0s) {
     request.set_lease(lease_);
     bytes_in_flight_ += byte_count;
-    const absl::Cleanup subtract = [this, byte_count] { bytes_in_flight_ -= byte_count; };
+    seek_time_in_flight_ += seek_time;
+    const absl::Cleanup subtract = [this, byte_count, seek_time] {
+      bytes_in_flight_ -= byte_count;
+      seek_time_in_flight_ -= seek_time;
+    };
     int timeout_factor = 1;
     while (failure_.ok()) {
       const Duration timeout =
@@ -51,6 +56,8 @@ class RemoteDrive {
   }
 
   void ReportBadCopy(const ObjectId& id);
+
+  Duration EstimateSeekTime(uint64_t from_offset, uint64_t to_offset) const;
 
   uint64_t GetAppendOffset() const { return append_offset_; }
   uint64_t GetAvailableBytes() const { return available_bytes_; }
@@ -81,6 +88,7 @@ class RemoteDrive {
   uint64_t append_offset_ = 0;
   uint64_t available_bytes_ = 0;
   uint64_t bytes_in_flight_ = 0;
+  Duration seek_time_in_flight_ = 0s;
   TimePoint last_contact_;
   Status failure_;
   Notifier changed_;

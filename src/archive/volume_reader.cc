@@ -95,9 +95,15 @@ class RemoteVolumeReader final : public VolumeReader {
   Task<> RequestBatch(Batch& batch, pb::ReadCopiesRequest request) {
     const int range_count = request.ranges_size();
     uint64_t byte_count = 0;
-    for (const pb::ReadCopiesRequest::Range& range : request.ranges()) byte_count += range.length();
+    Duration seek_time = 0s;
+    for (const pb::ReadCopiesRequest::Range& range : request.ranges()) {
+      const uint64_t offset = range.copy_offset() + range.offset();
+      byte_count += range.length();
+      seek_time += drive_->EstimateSeekTime(requested_end_offset_, offset);
+      requested_end_offset_ = offset + range.length();
+    }
     Result<pb::ReadCopiesResponse> response =
-        co_await drive_->Call(methods::kReadCopies, std::move(request), byte_count);
+        co_await drive_->Call(methods::kReadCopies, std::move(request), byte_count, seek_time);
     if (!response.ok()) co_return;
     if (response->ranges_size() != range_count) {
       drive_->Fail(Status(pb::IO_ERROR, fmt::format("got {} ranges for {}", response->ranges_size(), range_count)));
@@ -146,6 +152,7 @@ class RemoteVolumeReader final : public VolumeReader {
   std::deque<Part> queue_;
   std::deque<Batch> batches_;
   std::set<ObjectId> skipped_ids_;
+  uint64_t requested_end_offset_ = 0;  // In the volume, of the last requested range.
   uint64_t last_sequence_ = 0;
   uint64_t failed_sequence_ = 0;
   std::optional<FileChecksum> checksum_;

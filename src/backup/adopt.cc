@@ -76,12 +76,13 @@ class Adopter {
       const Fid fid = begin->object().id().fid();
       const auto end = std::find_if(begin, candidates_.end(),
                                     [fid](const Adoption& other) { return other.object().id().fid() != fid; });
-      Adoption* candidate = ChooseNewest({std::exchange(begin, end), end});
-      if (candidate == nullptr) continue;
-      AddMissingLocation(*candidate->mutable_object());
-      auto& batches = commands[GetShard(fid)];
-      if (batches.empty() || std::cmp_equal(batches.back().adoptions_size(), kItemsPerRequest)) batches.emplace_back();
-      *batches.back().add_adoptions() = std::move(*candidate);
+      for (Adoption* candidate : ChooseNewest(GetShard(fid), {std::exchange(begin, end), end})) {
+        AddMissingLocation(*candidate->mutable_object());
+        auto& batches = commands[GetShard(fid)];
+        if (batches.empty() || std::cmp_equal(batches.back().adoptions_size(), kItemsPerRequest))
+          batches.emplace_back();
+        *batches.back().add_adoptions() = std::move(*candidate);
+      }
     }
     candidates_.clear();
     co_return co_await context_.RunForEachShard(
@@ -97,22 +98,30 @@ class Adopter {
     co_return (co_await run_.Reconcile(shard, std::move(command))).status();
   }
 
-  // The candidate with the newest content, or null if none has a header. A later copy can have earlier content, if it
-  // was archived after the restore of an earlier backup.
-  Adoption* ChooseNewest(std::span<Adoption> file_candidates) {
-    Adoption* newest = nullptr;
+  // The candidate with the newest content of each diverged generation, from the latest on, and then that of the
+  // backup's own history. A later copy can have earlier content, if it was archived after the restore of an earlier
+  // backup.
+  std::vector<Adoption*> ChooseNewest(ShardId shard, std::span<Adoption> file_candidates) {
+    std::map<uint32_t, Adoption*, std::greater<>> newest_by_generation;
     for (auto candidate = file_candidates.rbegin(); candidate != file_candidates.rend(); ++candidate) {
       if (!candidate->has_copy_descriptor()) {
-        if (newest != nullptr) continue;
+        if (!newest_by_generation.empty()) continue;
         run_.GetReport().AddUnreadableObject(candidate->object());
         run_.GetTotals().set_unreadable_object_count(run_.GetTotals().unreadable_object_count() + 1);
-      } else if (newest == nullptr || (meta::HasOrderedVersion(newest->copy_descriptor()) &&
-                                       meta::GetStoredVersion(candidate->copy_descriptor().data_version()) >
-                                           meta::GetStoredVersion(newest->copy_descriptor().data_version()))) {
+        continue;
+      }
+      const pb::CopyDescriptor& descriptor = candidate->copy_descriptor();
+      Adoption*& newest = newest_by_generation[meta::GetDivergedGeneration(run_.GetStates().at(shard), descriptor)];
+      if (newest == nullptr || (meta::HasOrderedVersion(newest->copy_descriptor()) &&
+                                meta::GetStoredVersion(descriptor.data_version()) >
+                                    meta::GetStoredVersion(newest->copy_descriptor().data_version()))) {
         newest = &*candidate;
       }
     }
-    return newest;
+    std::vector<Adoption*> chosen;
+    chosen.reserve(newest_by_generation.size());
+    for (const auto& [generation, candidate] : newest_by_generation) chosen.push_back(candidate);
+    return chosen;
   }
 
   Task<Status> SendBatches(ShardId shard, std::vector<pb::RecoveryCommand::Reconcile> batches) {

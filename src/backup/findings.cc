@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "archive/undelete_marks.h"
 #include "backup/name_owners.h"
 #include "backup/reconcile.h"
 #include "meta/recovery/methods.h"
@@ -50,9 +51,11 @@ class FindingResolver {
       FIRN_CO_RETURN_IF_ERROR(co_await SearchNames());
     context_.BeginStep("naming the adopted files", 0);
     for (const auto& [shard, state] : run_.GetStates()) {
+      if (!state.is_rollback()) FIRN_CO_RETURN_IF_ERROR(co_await AddUndeletes(shard));
       FIRN_CO_RETURN_IF_ERROR(
           co_await VisitFindings(context_, shard, std::bind_front(&FindingResolver::AddNameCandidates, this)));
     }
+    name_owners_.ApplyUndeletes();
     for (const ShardId shard : run_.ListUnfinishedShards()) {
       FIRN_CO_RETURN_IF_ERROR(
           co_await VisitFindings(context_, shard, std::bind_front(&FindingResolver::ResolveBatch, this, shard)));
@@ -130,6 +133,25 @@ class FindingResolver {
       context_.AddProgress(page->scanned_count());
       request.set_cursor(page->cursor());
     } while (!request.cursor().empty());
+    co_return Status();
+  }
+
+  Task<Status> AddUndeletes(ShardId shard) {
+    std::map<Fid, pb::UndeleteMark> marks;
+    for (const NodeId node : GetArchiveSources(*context_.GetMap())) {
+      pb::ListUndeleteMarksRequest request;
+      for (request.set_after_fid(MakeFid(shard, run_.GetStates().at(shard).backup_fid_sequence()));;) {
+        const Result<pb::UndeleteMarks> page =
+            co_await context_.CallStorageNode(node, methods::kListUndeleteMarks, request);
+        FIRN_CO_RETURN_IF_ERROR(page);
+        if (page->marks().empty()) break;
+        request.set_after_fid(page->marks().rbegin()->fid());
+        for (const pb::UndeleteMark& mark : page->marks()) {
+          if (mark.last_deleted_fid() != 0) marks.try_emplace(mark.fid(), mark);
+        }
+      }
+    }
+    for (const auto& [fid, mark] : marks) name_owners_.AddUndelete(mark);
     co_return Status();
   }
 

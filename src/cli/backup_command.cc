@@ -220,7 +220,7 @@ Example:
   create.add_option("--keep", options->kept_count, "Backups to keep in DIRECTORY")
       ->transform(RemoveLeadingZeros)
       ->type_name("COUNT")
-      ->check(CLI::PositiveNumber)
+      ->check(CLI::Range(1, std::numeric_limits<int>::max()))
       ->capture_default_str();
   create.footer(R"(After the first backup in DIRECTORY, only what has changed is transferred and stored.
 

@@ -43,16 +43,22 @@ Status AddNode(ClusterOperator& cluster, const NodeArguments& arguments) {
   return {};
 }
 
-// Fails if archive node `node` has objects that no other node can take over.
-Status CheckStrandedObjects(ClusterOperator& cluster, NodeId node) {
-  for (const pb::NodeReport& report : cluster.CollectReports()) {
-    const auto sample = report.archive().stranded_objects().find(node);
-    if (sample == report.archive().stranded_objects().end()) continue;
-    return {pb::IO_ERROR,
-            fmt::format("{} files have no intact copy on a node that answers, among them FIDs {}; see `firn path`. The "
-                        "drain ends once {} is started with its volumes, or those files are deleted and purged",
-                        sample->second.count(), fmt::join(sample->second.fids(), " "),
-                        FindNode(*cluster.GetMap(), node)->name())};
+// Fails if archive node `drained_node`, or another leaving one, has objects that no other node can take over. All
+// leaving archive nodes become empty in one change of the map.
+Status CheckStrandedObjects(ClusterOperator& cluster, NodeId drained_node) {
+  const auto reports = cluster.CollectReports();
+  const SharedMap map = cluster.GetMap();
+  std::vector<NodeId> nodes = {drained_node};
+  std::ranges::remove_copy(map->leaving_archive_nodes(), std::back_inserter(nodes), drained_node);
+  for (const NodeId node : nodes) {
+    for (const pb::NodeReport& report : reports) {
+      const auto sample = report.archive().stranded_objects().find(node);
+      if (sample == report.archive().stranded_objects().end()) continue;
+      return {pb::IO_ERROR,
+              fmt::format("{} files have no intact copy on a node that answers, among them FIDs {}; see `firn path`. "
+                          "The drain ends once {} is started with its volumes, or those files are deleted and purged",
+                          sample->second.count(), fmt::join(sample->second.fids(), " "), FindNode(*map, node)->name())};
+    }
   }
   return {};
 }

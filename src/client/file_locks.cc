@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/lock_flags.h"
 #include "common/retry_delays.h"
 #include "common/transient_errors.h"
 
@@ -164,7 +165,7 @@ Task<Result<LockResult>> FileLocks::SendChange(const pb::FileLock& lock) {
 bool FileLocks::MayDeadlock(const pb::FileLock& lock, const pb::FileLock& conflict) const {
   return !AreLocksInConflict(lock, conflict) && std::ranges::any_of(owners_, [&](const auto& entry) {
     const LockRanges& ranges = entry.second.ranges;
-    return !ranges.empty() && !ranges[0].is_flock() && ranges[0].pid() == lock.pid();
+    return !ranges.empty() && !ranges[0].is_flock() && ((ranges[0].pid() ^ lock.pid()) & ~kDescriptionLockFlag) == 0;
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "client/project_refresh.h"
 #include "common/permissions.h"
 
 namespace firn {
@@ -78,29 +79,29 @@ Task<Result<pb::Attributes>> NamespaceWriter::Link(const Caller& caller, Fid fid
   sessions_.PrepareCredentials(caller, parent, kModifyAccess);
   Result<pb::MutateResponse> response = co_await sessions_.Mutate(caller, mutation, deadline);
   while (response.code() == pb::CROSS_PROJECT) {
-    const Result<Fid> project = co_await FindCommonProject(fid, parent, is_undelete, deadline);
-    FIRN_CO_RETURN_IF_ERROR(project);
-    link.set_name_project(*project);
+    FIRN_CO_RETURN_IF_ERROR(co_await UpdateNameProject(link, deadline));
+    if (link.joins_project() && !is_undelete) break;
     response = co_await sessions_.Mutate(caller, mutation, deadline);
   }
   FIRN_CO_RETURN_IF_ERROR(response);
   co_return std::move(*response->mutable_attributes());
 }
 
-Task<Result<Fid>> NamespaceWriter::FindCommonProject(Fid fid, Fid parent, bool is_undelete, TimePoint deadline) {
-  const Result<pb::GetInodeResponse> file = co_await FetchParents(sessions_.GetRouter(), fid, deadline);
+Task<Status> NamespaceWriter::UpdateNameProject(pb::Link& link, TimePoint deadline) {
+  const Result<pb::GetInodeResponse> file = co_await FetchParents(sessions_.GetRouter(), link.fid(), deadline);
   FIRN_CO_RETURN_IF_ERROR(file);
-  const Result<InodeInfo> target = co_await reader_.GetInode(parent, pb::LEASE_PERM, deadline);
-  FIRN_CO_RETURN_IF_ERROR(target);
-  const Fid project = target->attributes.project();
-  if (is_undelete && project == 0) co_return project;  // A name outside of all projects changes no usage.
+  const Result<Fid> project = co_await RefreshProject(sessions_.GetRouter(), link.parent(), deadline);
+  FIRN_CO_RETURN_IF_ERROR(project);
+  link.set_name_project(*project);
+  link.set_joins_project(false);
   for (const Fid directory : file->parents()) {
-    if (directory == parent) co_return project;
-    const Result<InodeInfo> source = co_await reader_.GetInode(directory, pb::LEASE_PERM, deadline);
+    if (directory == link.parent()) co_return Status();
+    const Result<Fid> source = co_await RefreshProject(sessions_.GetRouter(), directory, deadline);
     if (source.code() != pb::STALE) FIRN_CO_RETURN_IF_ERROR(source);
-    if (source.ok() && source->attributes.project() == project) co_return project;
+    if (source.ok() && *source == *project) co_return Status();
   }
-  co_return pb::CROSS_PROJECT;
+  link.set_joins_project(true);
+  co_return Status();
 }
 
 bool NamespaceWriter::FillFromHint(Fid parent, pb::DirectoryEntry& entry) {
@@ -172,6 +173,7 @@ Task<Result<pb::DirectoryEntry>> NamespaceWriter::Rename(const Caller& caller, p
   FillFromHint(target_parent, target);  // Without a hint the target is most likely absent.
   if (!IsExpected(caller, target))
     FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, target_parent, target, deadline));
+  bool has_refreshed_projects = false;
   while (true) {
     if (source.fid() == 0) co_return pb::NOT_FOUND;
     if (!IsExpected(caller, target)) co_return pb::ENTRY_CHANGED;
@@ -181,14 +183,19 @@ Task<Result<pb::DirectoryEntry>> NamespaceWriter::Rename(const Caller& caller, p
     pb::Mutation mutation;
     *mutation.mutable_rename() = rename;
     mutation.set_requires_last_link(caller.expects_last_link);
-    const Status status = (co_await sessions_.Mutate(caller, std::move(mutation), deadline)).status();
+    Status status = (co_await sessions_.Mutate(caller, std::move(mutation), deadline)).status();
     if (status.ok()) break;
-    if (status.code() == pb::CROSS_PROJECT) {
-      FIRN_CO_RETURN_IF_ERROR(co_await UpdateTargetProject(rename, deadline));
+    if (status.code() == pb::CROSS_PROJECT) status = co_await UpdateTargetProject(rename, deadline);
+    const bool depends_on_projects = status.code() == pb::CROSS_PROJECT || status.code() == pb::QUOTA_EXCEEDED;
+    if (depends_on_projects && !std::exchange(has_refreshed_projects, true)) {
+      for (const Fid parent : {source_parent, target_parent}) {
+        const Result<Fid> project = co_await RefreshProject(sessions_.GetRouter(), parent, deadline);
+        if (project.code() != pb::STALE) FIRN_CO_RETURN_IF_ERROR(project);
+      }
     } else if (status.code() == pb::ENTRY_CHANGED && !caller.expects_last_link) {
       FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, source_parent, source, deadline));
       FIRN_CO_RETURN_IF_ERROR(co_await FillFromLookup(caller, target_parent, target, deadline));
-    } else {
+    } else if (!status.ok()) {
       co_return status;
     }
     // A retry keeps its position in the queue for the move lock.

@@ -30,8 +30,8 @@ class NamespaceWriter {
   Task<Result<pb::MutateResponse>> CreateAcrossShards(const Caller& caller, pb::Mutation mutation, TimePoint deadline);
   // After CROSS_PROJECT. Fails with that code if `rename` already names the project of its target parent.
   Task<Status> UpdateTargetProject(pb::Rename& rename, TimePoint deadline);
-  // After CROSS_PROJECT. Returns the project of `parent` if the file has a name in it, and otherwise that code.
-  Task<Result<Fid>> FindCommonProject(Fid fid, Fid parent, bool is_undelete, TimePoint deadline);
+  // After CROSS_PROJECT. Sets `name_project` and `joins_project`.
+  Task<Status> UpdateNameProject(pb::Link& link, TimePoint deadline);
   // Sets the FID and type from the last lookup of the entry's name. Returns false if there is none.
   bool FillFromHint(Fid parent, pb::DirectoryEntry& entry);
   Task<Status> FillFromLookup(const Caller& caller, Fid parent, pb::DirectoryEntry& entry, TimePoint deadline);

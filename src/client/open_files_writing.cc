@@ -3,11 +3,34 @@
 #include <spdlog/spdlog.h>
 
 #include "client/open_files.h"
+#include "common/transient_errors.h"
+#include "io/future.h"
 
 namespace firn {
 namespace {
 
 constexpr Duration kMaxCloseDuration = 3 * kFileIoTimeout;
+constexpr Duration kMinCommitTimeout = kRequestTimeout / 2;  // For a close, from the end of its last upload.
+// How long an fsync waits for another client's commit if a call waits for the kernel's lock of the file.
+constexpr Duration kContendedSyncTimeout = 2s;
+constexpr Duration kContentionCheckInterval = 100ms;
+
+// The shard answers a read of the layout once other clients have committed their buffered writes.
+Task<> FetchLayout(NamespaceReader& reader, Fid fid, TimePoint deadline, Future<bool> has_response) {
+  const auto inode = co_await reader.FetchInode(fid, pb::LEASE_NONE, /*layout_offset=*/0, deadline);
+  has_response.Set(!IsTransient(inode.code()));
+}
+
+// Returns false at `deadline`, or after kContendedSyncTimeout once `writer` has lock contention.
+Task<bool> WaitForRemoteCommit(NamespaceReader& reader, const FileWriter& writer, Fid fid, TimePoint deadline) {
+  const Future<bool> has_response;
+  TaskScope request;
+  request.Spawn(FetchLayout(reader, fid, deadline, has_response));
+  std::optional<bool> result = co_await has_response.TakeUntil(GetNow() + kContendedSyncTimeout);
+  while (!result.has_value() && writer.GetLockContention() == LockContention::kNone)
+    result = co_await has_response.TakeUntil(GetNow() + kContentionCheckInterval);
+  co_return result.value_or(false);
+}
 
 }  // namespace
 
@@ -121,14 +144,26 @@ Task<Status> OpenFiles::FlushHandle(Handle& handle, FlushMode mode, std::optiona
          context_.uploader.IsUploading(handle.file->fid) && context_.uploader.IsMakingProgress()) {
     status = co_await writer.Flush(GetNow() + kRequestTimeout);
   }
+  const TimePoint commit_deadline =
+      std::min(writer.GetUploadEndTime() + kMinCommitTimeout, start_time + kMaxCloseDuration);
+  if (!status.ok() && mode == FlushMode::kClose && !lock_timeout && GetNow() < commit_deadline)
+    status = co_await writer.Flush(commit_deadline);
   FIRN_CO_RETURN_IF_ERROR(status);
+  // Another client may have buffered writes, unless this one has a write mode or a lease.
+  const Fid fid = handle.file->fid;
+  if (mode == FlushMode::kSync && !handle.is_writable && GetHandleTable(fid).GetWriteMode(fid) == pb::WRITE_NONE &&
+      !context_.sessions.GetCache(fid).FindInode(fid)) {
+    const TimePoint deadline = start_time + lock_timeout.value_or(kFileIoTimeout);
+    if (!co_await WaitForRemoteCommit(context_.reader, writer, fid, deadline))
+      co_return Status(pb::TIMED_OUT, "another client's buffered writes may not be committed yet");
+  }
   Status error = mode == FlushMode::kSync
                      ? writer.GetWriteErrorSince(handle.reported_error_count)
                      : writer.GetErrorSince(std::max(handle.reported_error_count, handle.open_error_count));
   if (error.ok()) error = handle.errors->GetFlushError();
   if (mode == FlushMode::kSync) {
     handle.reported_error_count = handle.file->reported_error_count = writer.GetErrorCount();
-    *handle.errors = {};
+    handle.errors->ClearErrors();
   }
   co_return error;
 }

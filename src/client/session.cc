@@ -11,6 +11,10 @@ namespace {
 
 // A paused leader holds a poll until this timeout, and the new leader waits for this session meanwhile.
 constexpr Duration kPollMargin = 400ms;
+// If a link's latency takes over half of that margin, a short queue would make polls time out. A repeat through a
+// follower then needs a handshake, and arrives after the session has counted as silent.
+constexpr Duration kHighLatencyPollMargin = 600ms;
+constexpr int kMinLatePollCount = 2;
 constexpr Duration kPollAttemptTimeout = kLongPollDuration + kPollMargin;
 constexpr Duration kPollTimeout = 2 * kPollAttemptTimeout;
 constexpr int kMaxOutstandingPolls = 8;
@@ -177,9 +181,13 @@ Duration Session::GetPollDuration() const {
   return handles_.HasWritableFile() ? kLongPollDuration : poll_duration_;
 }
 
+Duration Session::GetPollMargin() const {
+  return late_poll_count_ >= kMinLatePollCount ? kHighLatencyPollMargin : kPollMargin;
+}
+
 bool Session::IsPollTooLong() const {
   const bool needs_short_polls = GetNow() < short_polls_end_time_ || handles_.HasWritableFile();
-  return needs_short_polls && poll_timeout_time_ > GetNow() + GetPollDuration() + kPollMargin;
+  return needs_short_polls && poll_timeout_time_ > GetNow() + GetPollDuration() + GetPollMargin();
 }
 
 Task<> Session::ReportPendingUnlock(Fid fid) {
@@ -317,7 +325,7 @@ Task<> Session::Poll(pb::PollRequest request) {
   while (is_current()) {
     const Duration duration = GetPollDuration();
     request.set_wait_ms(ToMilliseconds(duration));
-    const Duration timeout = duration + kPollMargin;
+    const Duration timeout = duration + GetPollMargin();
     poll_timeout_time_ = GetNow() + timeout;
     const TimePoint deadline = GetNow() + timeout + kPollAttemptTimeout + context_.router.GetExtraTimeout();
     const TimePoint send_time = GetNow();
@@ -331,6 +339,12 @@ Task<> Session::Poll(pb::PollRequest request) {
       co_await Sleep(kForegroundRetryDelay);
     } else {
       is_reachable_ = true;
+      // Only an event or a later poll ends a poll before `duration`.
+      if (GetNow() - send_time > duration + kPollMargin / 2) {
+        if (GetNow() - send_time < timeout) late_poll_count_ = std::min(late_poll_count_ + 1, kMinLatePollCount);
+      } else if (poll_count_ == 1 && response->revocations().empty() && response->queried_handles().empty()) {
+        late_poll_count_ = 0;
+      }
       poll_duration_ = std::clamp<Duration>(std::chrono::milliseconds(response->next_wait_ms()), kLongPollDuration,
                                             kMaxSessionPollDuration);
       leader_clock_.AddSample(response->leader_time());

@@ -137,6 +137,7 @@ class Session {
   Task<> Run();
   bool IsIdle() const;
   Duration GetPollDuration() const;
+  Duration GetPollMargin() const;
   bool IsPollTooLong() const;
   Task<> Open();
   Task<> Close();
@@ -173,7 +174,8 @@ class Session {
   TimePoint short_polls_end_time_;
   std::map<Fid, pb::BufferReport> buffer_reports_;
   std::vector<pb::PageState> page_states_;  // Sent with acknowledged_sequences_.
-  TimePoint poll_timeout_time_;             // Of the latest poll.
+  int late_poll_count_ = 0;      // Consecutive polls of full duration that have used over half of the usual margin.
+  TimePoint poll_timeout_time_;  // Of the latest poll.
   int call_count_ = 0;
   TimePoint last_use_time_;
   TimePoint next_poll_time_ = kNoDeadline;  // When to poll although a poll is outstanding.

@@ -18,17 +18,22 @@ class WriteErrors {
   // Successful writes are stored, but another client's read has missed them.
   void RecordLateCommit(const Status& error) { error_ = error; }
 
+  // Records the data version of a commit with writes of the handle. Returns that of the previous one, or 0.
+  uint64_t ExchangeCommittedVersion(uint64_t version) { return std::exchange(committed_version_, version); }
+
   // The error with which a write must fail.
   Status TakeWriteError() {
     const Status error = std::exchange(next_write_error_, Status());
     return loss_.ok() ? error : loss_;
   }
   const Status& GetFlushError() const { return error_; }
+  void ClearErrors() { error_ = loss_ = next_write_error_ = Status(); }
 
  private:
   Status error_;
   Status loss_;
   Status next_write_error_;
+  uint64_t committed_version_ = 0;
 };
 
 }  // namespace firn

@@ -8,7 +8,8 @@
 namespace firn::methods {
 
 inline constexpr Method<pb::ListUsageRequest, pb::ListUsageResponse> kListUsage{245, "ListUsage", kClientRole};
-inline constexpr Method<pb::InheritProjectRequest, pb::Empty> kInheritProject{246, "InheritProject", kMetaRole};
+inline constexpr Method<pb::InheritProjectRequest, pb::Empty> kInheritProject{246, "InheritProject",
+                                                                              kMetaRole | kClientRole};
 // Fails with QUOTA_EXCEEDED if the shard would refuse new inodes with these charges. Reserves nothing.
 inline constexpr Method<pb::CheckQuotasRequest, pb::Empty> kCheckQuotas{249, "CheckQuotas", kClientRole};
 

@@ -131,7 +131,9 @@ Task<Status> ShardRouter::PrepareRetry(CallState& call, const Status& error) {
       break;
     case pb::NOT_LEADER:
     case pb::UNREACHABLE:
+      break;
     case pb::UNAVAILABLE:
+      if (error.detail() == kColdStartEnding) cold_start_answer_time_ = GetNow();
       break;
     case pb::OVERLOADED:
       // An earlier attempt can be applied until the deadline, so the caller must not give up before it.

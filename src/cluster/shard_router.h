@@ -20,6 +20,8 @@ class ShardRouter {
   static constexpr Duration kDefaultAttemptTimeout = 1s;
   // The detail of a TIMED_OUT from a live node whose term, or whose forwarded call, has ended during the request.
   static constexpr uint64_t kTermEnded = 1;
+  // The detail of an UNAVAILABLE from a leader whose cold start waits only for its clients, and so ends within seconds.
+  static constexpr uint64_t kColdStartEnding = UINT64_MAX;
 
   ShardRouter(Network& network, const ClusterConfig& config) : network_(network), maps_(network, config) {}
 
@@ -64,6 +66,9 @@ class ShardRouter {
 
   // How much longer attempts last at present. A caller with a short deadline of its own choice adds this to it.
   Duration GetExtraTimeout() const { return congestion_.GetExtraTimeout(GetNow()); }
+
+  // When a shard has last answered with kColdStartEnding.
+  TimePoint GetColdStartAnswerTime() const { return cold_start_answer_time_; }
 
   // Whether the known map has `shard`. A FID may name a shard that was added since.
   bool HasShard(ShardId shard) const { return shard >= kFirstShard && shard <= GetShardCount(GetMap()); }
@@ -134,6 +139,7 @@ class ShardRouter {
   std::map<std::pair<ShardId, NodeId>, uint64_t> failure_numbers_;  // Orders the last failures of the replicas.
   uint64_t failure_count_ = 0;
   TimePoint next_link_probe_time_ = TimePoint::min();
+  TimePoint cold_start_answer_time_ = TimePoint::min();
 };
 
 }  // namespace firn

@@ -24,6 +24,18 @@ bool IsRemoval(const DeletedEntry& entry) { return !IsMove(entry); }
 // A directory keeps its record for the sake of its entries.
 bool IsRecoverable(const DeletedEntry& entry) { return entry.IsDirectory() || entry.name.successor() == 0; }
 
+// A listing shows the entries of every deleted directory of a name that `caller` may read.
+void AddRemovedDirectories(const Caller& caller, const std::vector<DeletedEntry>& entries,
+                           std::vector<PastDirectory>& sources) {
+  for (const DeletedEntry& entry : entries) {
+    if (entry.IsDirectory() && IsRemoval(entry) &&
+        caller.HasAccess(entry.name.attributes(), kReadAccess | kExecuteAccess) &&
+        std::ranges::count(sources, entry.name.attributes().fid(), &PastDirectory::GetFid) == 0) {
+      sources.push_back(MakePastDirectory(entry));
+    }
+  }
+}
+
 // Fails if a deleted directory had more names than the `name_count` that still have records.
 Status CheckNameCount(const UndeleteDestination& directory, uint64_t name_count) {
   for (const SharedPastDirectory& source : directory.sources) {
@@ -201,6 +213,7 @@ Task<std::optional<UndeleteWriter::File>> UndeleteWalk::VisitTarget(SharedDestin
   if (is_file && child->fid == 0 && !is_listing) co_return UndeleteWriter::File{path, *newest};
   if (newest == nullptr && GetOptions().fid() != 0) child = Child();
   if (newest != nullptr && !is_file) child->sources.push_back(MakePastDirectory(*newest));
+  if (is_listing) AddRemovedDirectories(context_.caller, entries, child->sources);
   const bool is_renamed = newest != nullptr && IsMove(*newest) && child->fid == 0 && !child->is_other_file;
 
   Status status;
@@ -293,6 +306,7 @@ Task<Status> UndeleteWalk::VisitEntries(SharedDestination directory, TargetPath 
       const std::string name = entries.front().name.id().name();
       std::vector<PastDirectory> sources;
       const DeletedEntry* file = ChooseGeneration(entries, sources);
+      if (GetOptions().is_listing()) AddRemovedDirectories(context_.caller, entries, sources);
       if (!sources.empty() && context_.options.is_recursive()) subdirectories[name] = std::move(sources);
       if (GetOptions().is_listing()) {
         ListEntries(get_path(name), std::move(entries));

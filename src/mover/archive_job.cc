@@ -12,6 +12,7 @@ namespace firn::mover {
 namespace {
 
 constexpr Duration kFlushInterval = 500ms;
+constexpr Duration kMaxUnneededReadBackTime = 2s;
 constexpr size_t kMaxUnflushedCopies = 1024;
 constexpr Duration kMaxDriveRetryDelay = 50ms;
 
@@ -62,7 +63,16 @@ class ArchiveJob {
         unflushed_bytes = 0;
       }
     }
-    co_return unflushed_copies_.empty() ? Status() : co_await FlushCopies();
+    co_return NeedsFinalFlush(unflushed_bytes) ? co_await FlushCopies() : Status();
+  }
+
+  // A flush reads back all `unflushed_bytes`, even if no claim needs them. Without it, the volumes take no further
+  // copy.
+  bool NeedsFinalFlush(uint64_t unflushed_bytes) const {
+    if (unflushed_copies_.empty()) return false;
+    return unflushed_bytes <= GetTransferSize(context_.config, kMaxUnneededReadBackTime) ||
+           std::ranges::any_of(unflushed_copies_ | std::views::values,
+                               [](const UnflushedCopy& copy) { return !copy.file->GetClaim().HasEnded(); });
   }
 
   // A write that the archive refuses fails its whole batch, so a file that does not fit is ended before it is sent. The

@@ -24,6 +24,11 @@ constexpr int kProbeCount = 2;
 // Beyond this, the rounds in which a window grows would make a write time out, so only TCP's usual limit applies.
 constexpr Duration kMaxLimitedLatency = 400ms;
 constexpr uint64_t kMaxSocketSize = 4 * kMiB;
+// If TCP's minimum is outdated, a fast start reaches this window in three rounds.
+constexpr uint64_t kFastStartWindowSize = kMiB;
+constexpr uint64_t kFastStartFactor = 4;
+// Above kMaxLimitedLatency and the queue of the other connections.
+constexpr Duration kMinFastStartLatency = kMaxLimitedLatency + 2 * kTargetQueueDelay;
 
 constexpr Duration kMinRetryDelay = 100us;
 constexpr Duration kMaxRetryDelay = 10ms;
@@ -39,18 +44,23 @@ uint64_t SendLimiter::UpdateAllowance(const TcpState& state, TimePoint now) {
   const TimePoint previous_time = std::exchange(update_time_, now);
   Duration interval = kMinMeasurementInterval;
   while (interval < kMinRoundTripsPerMeasurement * base_latency_) interval *= 2;
-  if (now - previous_time > kTargetQueueDelay) {
-    round_.reset();  // The time of its acknowledgement is unknown.
+  const bool is_round_running = round_ && state.acknowledged_size <= round_->offset;
+  if (now - previous_time > kTargetQueueDelay && !is_round_running) {
+    // Only a lower bound of the round's latency is known.
+    if (round_) UpdateFastStart(state, previous_time - round_->start_time);
+    round_.reset();
     pending_probe_count_ = 0;
   } else if (now.time_since_epoch() / interval != previous_time.time_since_epoch() / interval &&
-             pending_probe_count_ == 0) {
+             pending_probe_count_ == 0 && !is_fast_start_) {
     round_.reset();
     pending_probe_count_ = kProbeCount;
   }
   // The link or its other users may have changed.
   if (now - previous_time > interval / 2) {
     window_size_ = 0;
-    base_latency_ = {};
+    base_latency_ = first_latency_ = {};
+    is_fast_start_ = true;
+    has_exceeded_target_ = false;
   }
   if (round_ && state.acknowledged_size > round_->offset) FinishRound(state, now);
 
@@ -75,11 +85,37 @@ void SendLimiter::FinishRound(const TcpState& state, TimePoint now) {
     --pending_probe_count_;
     return;
   }
-  const Duration target_latency = std::max(base_latency_, state.min_round_trip_time) * 2 + kTargetQueueDelay;
-  const double factor = std::clamp(target_latency / std::chrono::duration<double>(latency + 1us), 0.5, 2.0);
+  if (UpdateFastStart(state, latency)) return;
+  const Duration base_latency = std::max(base_latency_, state.min_round_trip_time);
+  const Duration target_latency =
+      base_latency + std::max(kTargetQueueDelay, std::min(base_latency, 2 * (base_latency - kMaxLimitedLatency)));
+  double factor = target_latency / std::chrono::duration<double>(latency + 1us);
+  has_exceeded_target_ |= factor < 1 && base_latency_ != Duration::zero();
+  // That factor is close to 1 at a high latency, even if the link is idle.
+  if (!has_exceeded_target_)
+    factor = std::max(factor, 2 - (latency - base_latency) / std::chrono::duration<double>(kTargetQueueDelay / 2));
+  factor = std::clamp(factor, 0.5, 2.0);
   // The constant increase makes the connections' shares converge.
   if (factor < 1 || round.is_window_used)
     window_size_ = static_cast<uint64_t>(static_cast<double>(window_size_) * factor) + kMinAllowance;
+}
+
+// A latency that does not change with the window is not that of a queue or a loss.
+bool SendLimiter::UpdateFastStart(const TcpState& state, Duration latency) {
+  if (latency < kTargetQueueDelay) {
+    is_fast_start_ = state.round_trip_time < kTargetQueueDelay / 2;
+    first_latency_ = {};
+    return false;
+  }
+  if (first_latency_ == Duration::zero()) first_latency_ = latency;
+  is_fast_start_ &= latency > kMinFastStartLatency && std::chrono::abs(latency - first_latency_) < first_latency_ / 3;
+  if (!is_fast_start_) return false;
+  window_size_ = std::max(window_size_, std::min(window_size_ * kFastStartFactor, kFastStartWindowSize));
+  if (window_size_ >= kFastStartWindowSize) {
+    is_fast_start_ = false;
+    base_latency_ = std::min(first_latency_, latency);
+  }
+  return true;
 }
 
 TimePoint SendLimiter::GetRetryTime(TimePoint now) const {

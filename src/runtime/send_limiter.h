@@ -33,12 +33,19 @@ class SendLimiter {
   };
 
   void FinishRound(const TcpState& state, TimePoint now);
+  // Returns whether a round of `latency` is part of a fast start, which has then set the window.
+  bool UpdateFastStart(const TcpState& state, Duration latency);
 
   uint64_t window_size_ = 0;
   std::optional<Round> round_;
   // The round-trip time without a queue. TCP's minimum is up to 5 minutes old, and the latency may have risen since.
   Duration base_latency_{};
   int pending_probe_count_ = 0;  // A probe is a round without other unacknowledged bytes, which measures that time.
+  // After a pause or a round without a queue, the window grows faster and without probes while all rounds have a
+  // similar high latency.
+  bool is_fast_start_ = true;
+  Duration first_latency_{};          // Of the first such round.
+  bool has_exceeded_target_ = false;  // A round since the pause has met a long queue.
   TimePoint update_time_;
   TimePoint allowance_time_;  // Of the latest allowance above 0.
 };

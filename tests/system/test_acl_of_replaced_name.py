@@ -7,7 +7,6 @@ import time
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure
 from support.users import OTHER_USER
 from support.waiting import start_call
 
@@ -17,7 +16,6 @@ ACL_VERSION = 2
 # Tag, permissions and id. The ACL grants everything to all users but OTHER_USER.
 ACL_ENTRIES = [(0x01, 7, -1), (0x02, 0, OTHER_USER.uid), (0x04, 7, -1), (0x10, 7, -1), (0x20, 7, -1)]
 ACL = struct.pack("<I", ACL_VERSION) + b"".join(struct.pack("<HHi", *entry) for entry in ACL_ENTRIES)
-MISSING_ACL = expect_failure("getxattr gives ENODATA for the access ACL of a replaced directory", strict=False)
 
 
 def create_directory_with_acl(path):
@@ -25,7 +23,7 @@ def create_directory_with_acl(path):
     os.setxattr(path, ACL_NAME, ACL)
 
 
-@pytest.mark.parametrize("replaced_name", ["other", pytest.param("name", marks=MISSING_ACL)])
+@pytest.mark.parametrize("replaced_name", ["other", "name"])
 def test_replaced_directory_always_has_its_acl(directories, replaced_name):
     remote_directory, local_directory = directories[:2]
     create_directory_with_acl(remote_directory / "name")

@@ -1,5 +1,7 @@
 """Which of several adopted files gets the name that all of their headers have (docs/backup.md)."""
 
+import itertools
+
 import pytest
 
 from support.files import create_directories
@@ -58,3 +60,22 @@ def test_file_from_another_shard_keeps_the_name_that_it_has_replaced(cluster):
 
     assert [(directory / "file").read_text() for directory in directories] == ["new", "new"]
     cluster.assert_fsck_passes()
+
+
+def test_earlier_file_keeps_the_name_that_it_has_replaced(cluster):
+    directories = create_directories(cluster.mounts[0], 2)
+    assert get_shard(directories[0]) != get_shard(directories[1])
+    create_backup(cluster)
+    targets = {
+        source / f"temporary-{index}": target / f"file-{index}"
+        for index, (source, target) in enumerate(itertools.product(directories, repeat=2))
+    }
+    for source, target in targets.items():
+        source.write_text("new")
+        target.write_text("old")
+    cluster.run_firn("hsm", "archive", "--wait", *targets.values())
+    cluster.run_firn("hsm", "archive", "--wait", *(source.rename(target) for source, target in targets.items()))
+
+    replace_metadata(cluster)
+
+    assert [path.read_text() for path in targets.values()] == ["new"] * len(targets)

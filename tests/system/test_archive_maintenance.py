@@ -36,7 +36,7 @@ def wait_for_node_state(cluster, name, state):
     wait_until(has_state, f"state {state} of {name}", 60, interval=0.5)
 
 
-@parametrize_trigger("omits_release", "hsm archive skips a resident file whose copies are both lost")
+@pytest.mark.parametrize("omits_release", [False, True])
 def test_archive_replaces_lost_copies_of_a_resident_file(cluster, omits_release):
     path = cluster.mounts[0] / "file"
     content = write_file(path, FILE_SIZE)

@@ -4,9 +4,11 @@ import contextlib
 import errno
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -120,17 +122,28 @@ def test_read_follows_a_truncation_on_a_read_only_mount(cluster):
 
 
 @requires_root
-def test_calls_fail_if_the_mount_cannot_lower_the_size(cluster):
-    remote, local = (mount / "file" for mount in cluster.mounts)
+def test_calls_fail_if_the_mount_cannot_lower_the_size(cluster, request):
+    """The mount is covered, and its /proc does not show the caller's descriptor."""
+    mount_point = cluster.scratch_directory / "mount"
+    mount_point.mkdir()
+    command = ["unshare", "--pid", "--fork", "--mount-proc", cluster.binary_directory / "firn", "mount", mount_point]
+    command += ["--config", cluster.directory / "firn.toml", "--ready-fd", 1]
+    launcher = cluster.spawn(*command, stdout=subprocess.PIPE)
+    assert launcher.stdout.readline() == b"\n"
+    pid = int(Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text())
+    request.addfinalizer(lambda: launcher.communicate(timeout=30))
+    request.addfinalizer(lambda: os.kill(pid, signal.SIGTERM))
+    enter_namespaces = ["nsenter", "--mount", "--pid", f"--target={pid}"]
+    remote, local = cluster.mounts[0] / "file", Path(f"/proc/{pid}/root{mount_point}/file")
     remote.write_bytes(b"x" * 3000)
     with local.open("rb", buffering=0) as reader:
-        subprocess.run(["mount", "-t", "tmpfs", "cover", cluster.mounts[1]], check=True)
+        subprocess.run([*enter_namespaces, "mount", "-t", "tmpfs", "cover", mount_point], check=True)
         try:
             os.truncate(remote, 100)
             for call in (lambda: os.pread(reader.fileno(), 2000, 0), lambda: reader.seek(0, os.SEEK_END)):
                 assert call_within(10, get_errno, call) in (errno.EIO, errno.ESTALE)
         finally:
-            subprocess.run(["umount", cluster.mounts[1]], check=True)
+            subprocess.run([*enter_namespaces, "umount", mount_point], check=True)
         assert os.pread(reader.fileno(), 2000, 0) == b"x" * 100
 
 

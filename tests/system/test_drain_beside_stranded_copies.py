@@ -5,7 +5,7 @@ import json
 import pytest
 
 from support.manifest import format_manifest, run_import, write_volumes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.recovery import run_operator_command
 from support.waiting import wait_until
 
@@ -15,11 +15,8 @@ pytestmark = [
 ]
 
 
-@pytest.mark.parametrize(
-    "node_indexes",
-    [(0, 1), pytest.param((0,), marks=expect_failure("a dead node's sole copy blocks other drains without an error"))],
-)
-def test_drain_ends_or_fails_beside_a_dead_node(cluster, node_indexes):
+@pytest.mark.parametrize("node_indexes", [(0, 1), (0,)])
+def test_drain_ends_or_fails_beside_a_dead_node(cluster, tmp_path, node_indexes):
     run_import(cluster, format_manifest(write_volumes(cluster, {"file": b"content"}, node_indexes)))
     cluster.kill(cluster.get_process("archive-0"))
 
@@ -29,5 +26,9 @@ def test_drain_ends_or_fails_beside_a_dead_node(cluster, node_indexes):
 
     wait_until(has_replacement_begun, "the replacement of archive-0", 60, interval=0.5)
     arguments = ("node", "drain", "--config", cluster.directory / "firn.toml", "archive-3", "--wait")
-    command = cluster.spawn(cluster.binary_directory / "firn", *arguments)
+    error_path = tmp_path / "stderr"
+    with error_path.open("w") as error_file:
+        command = cluster.spawn(cluster.binary_directory / "firn", *arguments, stderr=error_file)
     wait_until(lambda: command.poll() is not None, "the end of the drain", 30)
+    assert command.returncode == (0 if len(node_indexes) == 2 else 1)
+    assert command.returncode == 0 or "once archive-0 is started" in error_path.read_text()

@@ -80,6 +80,33 @@ def test_renames_and_removals_do_not_fill_nearly_full_metadata_disks(cluster):
     assert min(map(get_available_bytes, nodes)) > 0
 
 
+@pytest.mark.cluster_options(shards=1, purge_delay="1h")
+def test_removals_wait_before_they_fill_the_disks_of_followers(cluster):
+    followers = cluster.list_processes("meta")[1:]
+    move_to_small_disks(cluster, followers, 512 * MIB)
+    import_stubs(cluster, "tree", 10_000)
+    import_stubs(cluster, "other", 30)
+    paths = list((cluster.mounts[0] / "other").iterdir())
+    cluster.run_firn("rm", "-r", cluster.mounts[0] / "tree")
+    # The reserve is 64 MiB. One voter with less than a quarter of it delays no removal.
+    fill_disk(followers[0], 12 * MIB)
+    fill_metadata_disks(cluster, followers[1:], 50 * MIB)
+    wait_until(lambda: cluster.get_status()["shards"][0]["leader"] == "meta-0", "the leadership of meta-0")
+    paths.pop().unlink()
+
+    def start_delayed_removal():
+        # In each attempt, because a compaction may free space on either disk.
+        fill_disk(followers[0], 12 * MIB)
+        fill_disk(followers[1], 8 * MIB)
+        removal = cluster.spawn("unlink", paths.pop())
+        time.sleep(1)
+        return removal if removal.poll() is None else None
+
+    removal = wait_until(start_delayed_removal, "a delayed removal", 20)
+    free_disk(followers[1])
+    assert removal.wait(timeout=30) == 0
+
+
 @expect_failure("once undelete records have used up the reserve of the metadata disks, unlink fails with EAGAIN")
 @pytest.mark.cluster_options(shards=1, meta_nodes=1, purge_delay="1h")
 def test_unlink_works_after_undelete_records_have_used_up_the_reserve(cluster):
@@ -89,7 +116,7 @@ def test_unlink_works_after_undelete_records_have_used_up_the_reserve(cluster):
     import_stubs(cluster, "last", 1)
     cluster.run_firn("rm", "-r", cluster.mounts[0] / "tree")
     fill_metadata_disks(cluster, nodes, 2 * MIB)
-    time.sleep(1)  # The leader measures its disk for this limit apart from that on creates.
+    time.sleep(1)  # The last measurement of the disk may be from before the end of the fill.
     next((cluster.mounts[0] / "last").iterdir()).unlink()
 
 

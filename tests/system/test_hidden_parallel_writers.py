@@ -45,7 +45,6 @@ def test_plain_opens_leave_large_writes_complete(writers):
     assert [writer.result() for writer in writers] == [WRITE_SIZE] * WRITER_COUNT
 
 
-@expect_failure("a hidden open with O_TRUNC waits for all queued large writes", strict=False)
 def test_truncating_open_ends_behind_large_writes(stopped_cluster, writers):
     time.sleep(1)
     start_time = time.monotonic()

@@ -7,7 +7,7 @@ import pytest
 from support import partition
 from support.errors import get_errno
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import start_call
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1)]
@@ -22,7 +22,6 @@ def cluster(stopped_cluster):
     return stopped_cluster
 
 
-@expect_failure("the first write to a shared file times out after the latency has risen to 1 s", strict=False)
 def test_shared_write_succeeds_after_the_latency_has_risen(cluster):
     path, other_path = (mount / "file" for mount in cluster.mounts)
     link = partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=1)
@@ -31,7 +30,6 @@ def test_shared_write_succeeds_after_the_latency_has_risen(cluster):
     assert error_number == 0
 
 
-@expect_failure("with a round trip of 300 ms, another mount's stat makes an uploader's close fail", strict=False)
 def test_close_succeeds_beside_a_stat_on_a_high_latency_link(cluster):
     with partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=0.3, bits_per_second=20e6):
         upload = start_call(get_errno, (cluster.mounts[0] / "upload").write_bytes, bytes(12 * MIB))

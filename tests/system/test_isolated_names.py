@@ -11,10 +11,11 @@ import pytest
 import test_moved_directories as moved_directories
 import test_rename_races as races
 import test_slow_clients as slow_clients
+from support import partition
 from support.errors import get_errno
 from support.marks import expect_failure, requires_root
 from support.users import OWNER
-from support.waiting import map_in_parallel
+from support.waiting import map_in_parallel, start_call
 
 RACE_DURATION = 4
 
@@ -121,6 +122,26 @@ def test_locks_on_several_moved_directories_exclude(isolated_mounts):
 
 def test_rename_over_a_directory_that_keeps_moving(isolated_mounts):
     races.test_rename_over_a_non_empty_directory_that_keeps_moving(isolated_mounts)
+
+
+def test_slow_mount_renames_over_an_empty_directory_that_keeps_being_replaced(stopped_cluster):
+    """In both of the kernel's attempts, the target is replaced between its lookup and the RENAME request."""
+    cluster = stopped_cluster
+    cluster.isolates_mounts = True
+    partition.create_network_namespace(cluster)
+    cluster.start_all()
+    partition.restart_isolatable(cluster, cluster.get_process("mount-0"))
+    slow_mount, other_mount = cluster.mounts
+    for name in ("source/child", "target"):
+        (slow_mount / name).mkdir(parents=True)
+    with partition.slow_down_link(cluster, cluster.get_process("mount-0"), delay=0.1):
+        deadline = time.monotonic() + 2
+        rename = start_call(os.rename, slow_mount / "source", slow_mount / "target")
+        while time.monotonic() < deadline:
+            (other_mount / "new").mkdir(exist_ok=True)
+            assert get_errno(os.rename, other_mount / "new", other_mount / "target") in (0, errno.ENOTEMPTY)
+        rename.result(30)
+    assert os.listdir(other_mount / "target") == ["child"]
 
 
 def test_dot_can_be_opened_while_the_directory_is_open_under_its_old_name(isolated_mounts):

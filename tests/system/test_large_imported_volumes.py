@@ -4,7 +4,7 @@ import pytest
 
 from support.files import KIB, MIB, make_content
 from support.manifest import compute_checksum, format_manifest, get_volume_path, run_import
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import wait_until
 
 FILE_COUNT = 100
@@ -34,13 +34,7 @@ def import_spread_files(cluster, distance):
     return contents
 
 
-@pytest.mark.parametrize(
-    "distance",
-    [
-        FILE_SIZE,
-        pytest.param(MIB, marks=expect_failure("a read with many seeks times out, and all its seeks are repeated")),
-    ],
-)
+@pytest.mark.parametrize("distance", [FILE_SIZE, MIB])
 def test_volume_with_spread_copies_is_retired(cluster, distance):
     contents = import_spread_files(cluster, distance)
     (volume,) = cluster.list_volumes()

@@ -1,11 +1,13 @@
 """Effects of the signals that end a mount."""
 
+import contextlib
 import os
 import subprocess
+import sys
 
 import pytest
 
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root, requires_visible_callers
 from support.waiting import wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1)]
@@ -56,13 +58,54 @@ def test_exit_unmounts_the_own_mount(cluster):
     assert mount_point.stat().st_dev == device
 
 
-@expect_failure("a detached mount gives EIO for a file that another mount has shortened", strict=False)
-def test_detached_mount_reads_a_shortened_file(cluster):
+@contextlib.contextmanager
+def hide_mount(mount_point, method):
+    is_covered = method == "covered"
+    command = ["mount", "--types", "tmpfs", "tmpfs"] if is_covered else ["umount", "--lazy"]
+    subprocess.run([*command, mount_point], check=True)
+    try:
+        yield
+    finally:
+        if is_covered:
+            subprocess.run(["umount", "--lazy", mount_point], check=True)
+
+
+@pytest.fixture
+def file_path(cluster):
+    """A file of 3,000 bytes on an additional mount."""
     mount_point = cluster.scratch_directory / "mount"
     mount_point.mkdir()
     start_mount(cluster, mount_point)
     (cluster.mounts[0] / "file").write_bytes(b"x" * 3000)
-    with (mount_point / "file").open("rb", buffering=0) as reader:
-        subprocess.run(["umount", "--lazy", mount_point], check=True)
+    return mount_point / "file"
+
+
+@requires_visible_callers
+@pytest.mark.parametrize("method", ["detached", "covered"])
+def test_detached_mount_reads_a_shortened_file(cluster, file_path, method):
+    with file_path.open("rb", buffering=0) as reader, hide_mount(file_path.parent, method):
         os.truncate(cluster.mounts[0] / "file", 100)
         assert reader.read(2000) == b"x" * 100
+        os.truncate(cluster.mounts[0] / "file", 50)
+        assert reader.seek(0, os.SEEK_END) == 50
+
+
+@requires_visible_callers
+def test_detached_mount_opens_and_maps_a_shortened_file(cluster, file_path):
+    """The mapping has no descriptor."""
+    program = """
+import ctypes, mmap, os, subprocess, sys
+os.stat("file")
+subprocess.run(["umount", "--lazy", os.getcwd()], check=True)
+os.truncate(sys.argv[1], 100)
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t] + [ctypes.c_int] * 3 + [ctypes.c_long]
+with open("file", "rb", buffering=0) as reader:
+    assert reader.seek(0, os.SEEK_END) == 100
+    address = libc.mmap(None, 100, mmap.PROT_READ, mmap.MAP_SHARED, reader.fileno(), 0)
+os.truncate(sys.argv[1], 50)
+assert ctypes.string_at(address, 100) == b"x" * 50 + bytes(50)
+"""
+    reader = cluster.spawn(sys.executable, "-c", program, cluster.mounts[0] / "file", cwd=file_path.parent)
+    assert reader.wait(timeout=60) == 0

@@ -10,7 +10,7 @@ import pytest
 
 from support.caching_mount import start_caching_mount
 from support.errors import get_errno
-from support.marks import expect_failure, requires_visible_callers
+from support.marks import requires_root, requires_visible_callers
 from support.rename import rename_noreplace
 from support.waiting import map_in_parallel, start_call
 
@@ -123,7 +123,7 @@ def test_directory_takes_the_name_that_another_mount_has_just_removed(cluster, c
     assert (first / "claimed/job").stat().st_ino == inode
 
 
-@expect_failure("a rename whose paths repeat a name that another mount has just removed gives ESTALE", strict=False)
+@requires_root
 def test_rename_reports_a_target_whose_path_repeats_its_name(directories):
     first, second = directories[:2]
     for name in ("queued/job", "claimed/job/job", "other/job"):

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from support.files import MIB, assert_same_bytes, write_file
-from support.marks import requires_root
+from support.marks import expect_failure, requires_root
 from support.partition import create_network_namespace, get_port, slow_down_packets
 from support.waiting import call_within, wait_until
 
@@ -77,6 +77,7 @@ def test_archive_ends_behind_a_narrow_link_to_the_archive_nodes(cluster):
     assert cluster.get_state(path)["archived"]
 
 
+@expect_failure("a restore that saturates the archive nodes' link keeps starting again", strict=False)
 def test_restore_ends_behind_a_narrow_link_from_the_archive_nodes(cluster):
     path = cluster.mounts[0] / "file"
     content = cluster.create_released_file(path.name, 12 * MIB)

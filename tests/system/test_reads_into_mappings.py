@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from support.files import MIB, assert_same_bytes
-from support.marks import expect_failure, requires_visible_callers
+from support.marks import requires_visible_callers
 
 READ_INTO_MAPPING = """
 import mmap, os, sys
@@ -53,9 +53,9 @@ def test_released_data_reaches_a_mapped_buffer(cluster, call_name):
 
 @requires_visible_callers
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
-@expect_failure("an uncached read through one mount into a mapping on another is lost at an invalidation", strict=False)
-def test_released_data_reaches_a_mapped_buffer_on_another_mount(cluster):
-    check_read_into_mapping(cluster, cluster.mounts[1], "local_stat")
+@pytest.mark.parametrize("call_name", ["local_stat", "remote_write"])
+def test_released_data_reaches_a_mapped_buffer_on_another_mount(cluster, call_name):
+    check_read_into_mapping(cluster, cluster.mounts[1], call_name)
 
 
 def check_read_into_mapping(cluster, source_mount, call_name):

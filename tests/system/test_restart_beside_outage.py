@@ -4,11 +4,9 @@ import time
 
 import pytest
 
-from support.marks import expect_failure
 from support.waiting import start_call
 
 
-@expect_failure("a cold start waits 7 s for a dead mount, so a call of a live one gives EAGAIN", strict=False)
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
 def test_call_outlasts_a_short_restart_beside_a_dead_mount(cluster):
     for index, mount in enumerate(cluster.mounts):

@@ -59,16 +59,6 @@ def assert_paths_are_found(cluster, inodes):
     assert actual == {name: inode["st_ino"] for name, inode in inodes.items()}
 
 
-def retire_volume(cluster, volume):
-    """Its node may have erased the volume by itself since it was listed."""
-    number = volume["volume"]
-    result = cluster.run_firn("volume", "retire", "--wait", cluster.mounts[0], number, check=False)
-    if result.returncode != 0:
-        assert result.stderr == f"firn: no archive node has volume {number}\n"
-        assert number not in [listed["volume"] for listed in cluster.list_volumes()]
-        cluster.assert_fsck_passes()
-
-
 def release_tree(cluster, directory):
     """Releases are refused until the stored session of the crashed mount has expired, since it may have open files."""
 
@@ -111,11 +101,13 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     cluster.assert_fsck_passes()
     cluster.run_firn("fsck", "--verify-content", mount)
 
+    # A later purge could empty a listed volume, which its node then erases.
+    wait_until(lambda: cluster.get_status()["hsm"]["pending_purges"] == 0, "the end of the purges", timeout=60)
     # The stored volumes are repacked and retired by the counters that the first start has computed.
     cluster.run_firn("volume", "repack", "--wait", "--live-percent", 100, mount)
     for volume in cluster.list_volumes():
         if volume["state"] == "closed":
-            retire_volume(cluster, volume)
+            cluster.run_firn("volume", "retire", "--wait", mount, volume["volume"])
     assert not {volume["volume"] for volume in stored_volumes} & {volume["volume"] for volume in cluster.list_volumes()}
     assert cluster.get_status()["archive"]["bytes_to_repack"] == 0
 

@@ -7,7 +7,7 @@ import pytest
 
 from support.errors import get_errno
 from support.manifest import format_manifest, run_import, write_volumes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 
 pytestmark = [
     requires_root,
@@ -30,7 +30,6 @@ def test_link_outside_the_project_of_its_file_comes_back(cluster, has_project):
     assert get_errno(os.truncate, link, 100_000) == (errno.EDQUOT if has_project else 0)
 
 
-@expect_failure("undelete of a file's only link in a project fails with EXDEV while the file has a name elsewhere")
 def test_only_link_in_a_project_comes_back(cluster):
     path, link = cluster.mounts[0] / "file", cluster.mounts[0] / "project/link"
     link.parent.mkdir()
@@ -44,15 +43,29 @@ def test_only_link_in_a_project_comes_back(cluster):
     assert link.samefile(path)
 
 
-@pytest.mark.parametrize(
-    "is_undeleted",
-    [
-        False,
-        pytest.param(
-            True, marks=expect_failure("a repeated import catalogues the copies of an undeleted file under its new FID")
-        ),
-    ],
-)
+def test_only_link_in_a_project_must_fit_its_quota(cluster):
+    mount = cluster.mounts[0]
+    path, link = mount / "file", mount / "project/link"
+    link.parent.mkdir()
+    path.write_bytes(bytes(10_000))
+    os.link(path, link)
+
+    def set_limit(size):
+        cluster.run_firn("quota", "set", "--project", link.parent, "--bytes", size, mount)
+
+    set_limit("1KiB")
+    link.unlink()
+    set_limit("1KiB")
+    assert "quota" in cluster.run_firn("undelete", link, check=False).stderr
+    assert not link.exists()
+    set_limit("16KiB")
+    assert get_errno(os.link, path, link) == errno.EXDEV
+    cluster.run_firn("undelete", link)
+    set_limit("16KiB")  # Waits until the file has joined the project.
+    assert get_errno(os.truncate, path, 100_000) == errno.EDQUOT
+
+
+@pytest.mark.parametrize("is_undeleted", [False, True])
 def test_repeated_import_catalogues_no_further_copy(cluster, is_undeleted):
     manifest = format_manifest(write_volumes(cluster, {"file": b"content"}))
     run_import(cluster, manifest)

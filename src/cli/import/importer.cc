@@ -7,11 +7,14 @@
 
 #include "archive/imported_volume.h"
 #include "cli/output.h"
+#include "cluster/meta_methods.h"
 #include "cluster/placement.h"
+#include "cluster/shard_router.h"
 #include "common/checksum.h"
 #include "common/escape.h"
 #include "io/future.h"
 #include "runtime/worker_pool.h"
+#include "storage/shard_calls.h"
 
 namespace firn {
 namespace {
@@ -190,7 +193,25 @@ Task<Status> Importer::ImportBatch(const ManifestReader& reader, ManifestBatch& 
     }
     if (std::ranges::any_of(file.locations(), IsStoredCopy)) stored_objects.push_back(MakeObject(item.fid(), file));
   }
+  if (std::ranges::any_of(*items, [](const pb::ItemResult& item) { return item.error() != pb::OK; }))
+    FIRN_CO_RETURN_IF_ERROR(co_await EraseUnreferencedObjects(stored_objects));
   co_return co_await RegisterCopies(std::move(stored_objects));
+}
+
+// A file that was undeleted or archived again since its import has another object id than MakeObject gives it.
+// All `objects` must be on one shard.
+Task<Status> Importer::EraseUnreferencedObjects(std::vector<pb::ArchiveObject>& objects) {
+  if (objects.empty()) co_return Status();
+  pb::CheckObjectsRequest request;
+  for (const pb::ArchiveObject& object : objects) *request.add_objects() = object.id();
+  const Result<pb::CheckObjectsResponse> response = co_await client_.GetRouter().Call(
+      GetShard(objects.front().id().fid()), methods::kCheckObjects, request, GetNow() + kImportTimeout);
+  FIRN_CO_RETURN_IF_ERROR(response);
+  size_t index = 0;
+  for (pb::ArchiveObject& object : std::exchange(objects, {})) {
+    if (GetVerdict(*response, index++) != pb::VERDICT_GARBAGE) objects.push_back(std::move(object));
+  }
+  co_return Status();
 }
 
 void Importer::ReportConflict(const ManifestReader& reader, uint64_t line_number, std::string_view problem) {

@@ -46,6 +46,7 @@ class Importer {
   Task<Status> KeepValidLines(const ManifestReader& reader, ManifestBatch& batch);
   Task<> RunBatch(const ManifestReader& reader, ManifestBatch batch);
   Task<Status> ImportBatch(const ManifestReader& reader, ManifestBatch& batch);
+  Task<Status> EraseUnreferencedObjects(std::vector<pb::ArchiveObject>& objects);
   void ReportConflict(const ManifestReader& reader, uint64_t line_number, std::string_view problem);
   Task<Status> RegisterCopies(std::vector<pb::ArchiveObject> objects);
   Task<Result<Fid>> ResolveDirectory(std::string path);

@@ -16,12 +16,16 @@ constexpr bool kCanRestart = true;
 using Registers = user_regs_struct;
 auto& GetResult(Registers& registers) { return registers.rax; }
 bool IsAfterCall(const Registers& registers, const SystemCall& call) {
+  if (call.compat_number) {
+    return std::cmp_equal(registers.orig_rax, *call.compat_number) && registers.rbx == call.arguments[0] &&
+           registers.rcx == call.arguments[1];
+  }
   return std::cmp_equal(registers.orig_rax, call.number) && registers.rdi == call.arguments[0] &&
          registers.rsi == call.arguments[1];
 }
 void RewindCall(Registers& registers, const SystemCall& call) {
-  registers.rax = call.number;
-  registers.rip -= 2;  // The length of `syscall`.
+  registers.rax = call.compat_number.value_or(call.number);
+  registers.rip -= 2;  // The length of `syscall` and of `int $0x80`.
 }
 #elif defined(__aarch64__)
 constexpr bool kCanRestart = true;
@@ -54,10 +58,25 @@ bool WriteRegisters(pid_t thread, Registers registers) {
   return ptrace(PTRACE_SETREGSET, thread, NT_PRSTATUS, &buffer) == 0;
 }
 
+// PTRACE_GETREGS and PTRACE_SETREGS use the tracer's layout also for a 32-bit process.
+bool ReadRegisters(pid_t thread, [[maybe_unused]] const SystemCall& call, Registers& registers) {
+#ifdef __x86_64__
+  if (call.compat_number) return ptrace(PTRACE_GETREGS, thread, nullptr, &registers) == 0;
+#endif
+  return ReadRegisters(thread, registers);
+}
+
+bool WriteRegisters(pid_t thread, [[maybe_unused]] const SystemCall& call, Registers registers) {
+#ifdef __x86_64__
+  if (call.compat_number) return ptrace(PTRACE_SETREGS, thread, nullptr, &registers) == 0;
+#endif
+  return WriteRegisters(thread, registers);
+}
+
 // Not positive unless `call` has just failed.
 int64_t ReadCallError(pid_t thread, const SystemCall& call) {
   Registers registers = {};
-  if (!ReadRegisters(thread, registers) || !IsAfterCall(registers, call)) return 0;
+  if (!ReadRegisters(thread, call, registers) || !IsAfterCall(registers, call)) return 0;
   return -static_cast<int64_t>(GetResult(registers));
 }
 
@@ -109,9 +128,9 @@ bool SetCallError(pid_t thread, int error_number) {
 
 bool RestartCall(pid_t thread, const SystemCall& call) {
   Registers registers = {};
-  if (!ReadRegisters(thread, registers)) return false;
+  if (!ReadRegisters(thread, call, registers)) return false;
   RewindCall(registers, call);
-  return WriteRegisters(thread, registers);
+  return WriteRegisters(thread, call, registers);
 }
 
 }  // namespace firn

@@ -98,6 +98,7 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
                          .resident_time = was_released ? std::nullopt : std::optional(GetNow()),
                          .is_executed = (info.flags & kExecuteFlag) != 0,
                          .writeback_errors = writeback_errors_.OpenDescriptor(file.attributes.fid())};
+  if (cache.is_readable && cache.is_writable) mapping_registry_.AddHandle();
   if (cache.is_direct)
     files_[file.handle].retry_guard = std::make_shared<RetryGuard>(file.attributes.fid(), GetMinFullRequestSize());
   const Result<bool> keeps_pages = co_await page_cache_.PrepareOpen(file.attributes, cache, kind, request.GetThread());
@@ -122,6 +123,7 @@ Task<> FileHandlers::CloseFile(FileHandle file) {
     EndUnreservedCall(state.fid);
   page_cache_.RecordClose(state.fid, state.cache);
   mapped_pages_.RecordClose(state.fid);
+  if (state.cache.is_readable && state.cache.is_writable) mapping_registry_.RemoveHandle();
   const Status status = co_await client_.Close(file);
   if (!status.ok()) spdlog::warn("writes to FID {:#x} failed after its close: {}", state.fid, status.ToString());
 }

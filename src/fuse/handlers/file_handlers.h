@@ -13,6 +13,7 @@
 #include "fuse/handlers/writeback_errors.h"
 #include "fuse/kernel/deferred_fills.h"
 #include "fuse/kernel/failed_fills.h"
+#include "fuse/kernel/mapping_registry.h"
 #include "runtime/worker_pool.h"
 
 namespace firn {
@@ -191,6 +192,7 @@ class FileHandlers {
   InodeReplier& replier_;
   FaultSuspender& faults_;
   absl::flat_hash_map<FileHandle, OpenFile> files_;
+  MappingRegistry mapping_registry_{page_cache_.GetMountDevice()};
   WritebackErrors writeback_errors_;
   // The running truncations of creates, during which the kernel lets writes run. No data version is known for those.
   absl::btree_multiset<Fid> truncated_fids_;

@@ -9,6 +9,7 @@
 #include "fuse/callers/shared_mappings.h"
 #include "fuse/callers/thread_memory.h"
 #include "fuse/callers/thread_status.h"
+#include "fuse/kernel/mapping_registry.h"
 #include "fuse/kernel/own_call.h"
 #include "runtime/proc_files.h"
 #include "runtime/worker_pool.h"
@@ -58,11 +59,17 @@ bool StoreSegment(pid_t thread, const iovec& segment, char* bytes) {
 
 Task<bool> StoreInMappedBuffer(pid_t thread, Fid source, uint64_t offset, std::string_view data,
                                std::vector<Fid> mapped_fids) {
-  if (thread == 0 || data.empty() || mapped_fids.empty()) co_return true;
+  if (thread == 0 || data.empty() || (mapped_fids.empty() && !MappingRegistry::HasOtherMount())) co_return true;
+  const auto is_on_firn = [mapped_fids](dev_t device, Fid fid) {
+    return std::ranges::find(mapped_fids, fid) != mapped_fids.end() || MappingRegistry::IsOtherMount(device);
+  };
+  // This comes first because ReadSystemCall waits for a running thread, such as the submitter of an AIO request.
+  const auto has_mapping = [=] { return HasWritableMapping(thread, is_on_firn); };
+  if (!co_await RunBlocking(has_mapping)) co_return true;
   const SystemCall call = co_await ReadSystemCall(thread);
   const auto find_segments = [=, length = data.size()] {
     std::vector<iovec> segments = FindDestination(thread, call, source, offset, length);
-    if (!segments.empty() && !OverlapsWritableMapping(thread, segments, mapped_fids)) segments.clear();
+    if (!segments.empty() && !OverlapsWritableMapping(thread, segments, is_on_firn)) segments.clear();
     return segments;
   };
   const std::vector<iovec> segments = co_await RunBlocking(find_segments);

@@ -1,5 +1,6 @@
 // The part of NamespaceHandlers that serves the GETATTR requests with which the kernel checks permissions.
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include "common/permissions.h"
 #include "fuse/callers/permission_check.h"
@@ -8,9 +9,10 @@
 namespace firn {
 namespace {
 
-// The kernel lets uid 0 pass, and sends no further request for access(2) and chdir(2).
+// The kernel lets uid 0 pass, and sends no further request for access(2), chdir(2) and a watch.
 bool IsDeniedAfterSquash(const Caller& caller, const PermissionCheck& check, const pb::Attributes& attributes) {
   std::optional<uint32_t> access_bits = check.call.IsDirectoryChange() ? kExecuteAccess : check.call.FindAccessBits();
+  if (check.call.number == SYS_inotify_add_watch || check.call.number == SYS_fanotify_mark) access_bits = kReadAccess;
   if (check.use == AttributeUse::kPathWalk) access_bits = kExecuteAccess;
   if (access_bits && check.use == AttributeUse::kUnknown && S_ISDIR(attributes.mode())) *access_bits &= kExecuteAccess;
   return access_bits && !caller.HasAccess(attributes, *access_bits);
@@ -37,7 +39,7 @@ Task<Result<InodeInfo>> NamespaceHandlers::ReadAttributesOrReply(Request& reques
         co_return inode;
       }
     }
-    request.SetDeadline(deadline);
+    request.SetDeadline(GetNow() < deadline ? deadline : std::max(deadline, request.GetCaller().cold_start_deadline));
   }
   co_return co_await client_.GetAttributes(request.GetCaller(), fid);
 }

@@ -8,9 +8,11 @@ Task<> RemovalHandlers::Remove(fuse_req_t handle, EntryKey key, bool is_director
   const Fid parent = nodes_.GetFid(key.first);
   Request request(handle, is_directory ? "rmdir" : "unlink", parent);
   request.HoldLocks({parent}, LockMode::kExclusive);
-  Task<Status> mutation = is_directory ? RemoveDirectory(request, parent, key.second)
-                                       : client_.Unlink(request.GetCaller(), parent, key.second);
-  co_await Apply(request, {.removed = key}, std::move(mutation));
+  const auto send_mutation = [&] {
+    return is_directory ? RemoveDirectory(request, parent, key.second)
+                        : client_.Unlink(request.GetCaller(), parent, key.second);
+  };
+  co_await Apply(request, {.removed = key}, send_mutation);
 }
 
 Task<> RemovalHandlers::Rename(fuse_req_t handle, EntryKey source, EntryKey target, unsigned flags) {
@@ -23,12 +25,14 @@ Task<> RemovalHandlers::Rename(fuse_req_t handle, EntryKey source, EntryKey targ
   } else {
     request.HoldLocks({source_parent, target_parent, LockQueueMonitor::kRenameLock}, LockMode::kExclusive);
   }
-  Task<Status> mutation = client_.Rename(request.GetCaller(), source_parent, source.second, target_parent,
-                                         target.second, (flags & RENAME_NOREPLACE) != 0);
-  co_await Apply(request, {.removed = target, .source = source}, std::move(mutation));
+  const auto send_mutation = [&] {
+    return client_.Rename(request.GetCaller(), source_parent, source.second, target_parent, target.second,
+                          (flags & RENAME_NOREPLACE) != 0);
+  };
+  co_await Apply(request, {.removed = target, .source = source}, send_mutation);
 }
 
-Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> mutation) {
+Task<> RemovalHandlers::Apply(Request& request, Change change, absl::FunctionRef<Task<Status>()> send_mutation) {
   CallRecord& call = request.GetCall();
   for (const std::optional<EntryKey>& key : {std::optional(change.removed), change.source}) {
     if (const CallRecord::LookupResult* lookup = key ? call.FindLookup(*key) : nullptr)
@@ -61,17 +65,33 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, Task<Status> muta
 
   refresher_.RecordLinkRemoval(removed.fid);
   guard_.BeginChange(call, change, removed);
-  const Status status = co_await mutation;
+  const TimePoint deadline = GetNow() + request.GetCaller().timeout;
+  Status status = co_await send_mutation();
+  if (status.code() == pb::ENTRY_CHANGED && attempt.may_be_last && change.source && removed.is_directory)
+    status = co_await RenameOverChangedDirectory(request, attempt, deadline, send_mutation);
   guard_.EndChange(call, change, removed);
-  if (status.code() == pb::ENTRY_CHANGED) {
-    // The kernel will not repeat the call again, which then takes effect at the time of its lookups.
-    if (removed.fid != 0 && removed.fid == attempt.non_empty_target) co_return request.ReplyErrno(ENOTEMPTY);
-    co_return RequestRetry(request, std::move(change));
-  }
+  if (status.code() == pb::ENTRY_CHANGED) co_return RequestRetry(request, std::move(change));
   if (status.ok() && change.source) nodes_.RecordRename(moved_node, *change.source, change.removed);
   if (status.ok() && !change.source) nodes_.RecordRemoval(change.removed);
   if (status.ok()) call.ClearLookups();
   request.Reply(MapRemovedParent(status));
+}
+
+Task<Status> RemovalHandlers::RenameOverChangedDirectory(Request& request, const CallRecord::Attempt& attempt,
+                                                         TimePoint deadline,
+                                                         absl::FunctionRef<Task<Status>()> send_mutation) {
+  const Fid directory = request.GetCaller().expected_inode;
+  // In this case the call takes effect at the time of its lookups.
+  if (directory == attempt.non_empty_target) co_return pb::NOT_EMPTY;
+  const Result<bool> has_entries = co_await guard_.HasEntries(directory, deadline - GetNow());
+  if (has_entries.code() != pb::STALE) {
+    FIRN_CO_RETURN_IF_ERROR(has_entries);
+    co_return *has_entries&& directory == attempt.unchecked_target ? pb::NOT_EMPTY : pb::ENTRY_CHANGED;
+  }
+  // `directory` has been removed, so the kernel may mark it as dead, whichever inode the rename replaces.
+  request.SetExpectedInode(0);
+  request.SetDeadline(deadline);
+  co_return co_await send_mutation();
 }
 
 bool RemovalHandlers::NeedsNewLookups(const CallRecord& call, const Change& change) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "fuse/handlers/inode_replier.h"
 #include "fuse/kernel/lookup_guard.h"
 
@@ -22,8 +24,11 @@ class RemovalHandlers {
  private:
   using Change = CallRecord::Change;
 
-  // Runs `mutation` once the kernel caches none of the names of `change`, and replies.
-  Task<> Apply(Request& request, Change change, Task<Status> mutation);
+  // Calls `send_mutation` once the kernel caches none of the names of `change`, and replies.
+  Task<> Apply(Request& request, Change change, absl::FunctionRef<Task<Status>()> send_mutation);
+  // For the kernel's last attempt of a rename whose target is no longer the directory that its lookup returned.
+  Task<Status> RenameOverChangedDirectory(Request& request, const CallRecord::Attempt& attempt, TimePoint deadline,
+                                          absl::FunctionRef<Task<Status>()> send_mutation);
   bool NeedsNewLookups(const CallRecord& call, const Change& change) const;
   static void RequestRetry(Request& request, Change change);
   Task<Status> RemoveDirectory(Request& request, Fid parent, std::string name);

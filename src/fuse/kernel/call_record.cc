@@ -39,8 +39,8 @@ void CallRecord::BeginRetry(Change change) {
 }
 
 void CallRecord::IdentifyRetriedName(const EntryKey& key, bool is_absent) {
-  Change* retry = FindRetry(key.second);
-  if (retry == nullptr || retry->removed.first != 0 || stale_lookup == key) return;
+  Change* retry = HasUnidentifiedRetry(key) ? FindRetry(key.second) : nullptr;
+  if (retry == nullptr) return;
   if (retry->source == GetLookupBefore(key).key) {
     retry->removed = key;
   } else if (is_absent) {
@@ -60,6 +60,10 @@ void CallRecord::RecordNonEmptyTarget(const EntryKey& key, Fid fid) {
   if (Change* retry = FindRetry(key.second)) retry->non_empty_target = fid;
 }
 
+void CallRecord::RecordUncheckedTarget(const EntryKey& key, Fid fid) {
+  if (RetryByName* retry = by_name_ ? by_name_->retries.Find(key) : nullptr) retry->unchecked_target = fid;
+}
+
 CallRecord::Change* CallRecord::FindRetry(std::string_view name) {
   if (!retried_change_) return nullptr;
   Change& change = *retried_change_;
@@ -71,7 +75,10 @@ CallRecord::Attempt CallRecord::EndRetry(const Change& change) {
   if (by_name_) {
     const RetryByName* retry = by_name_->retries.Find(change.removed);
     Attempt attempt{.may_be_last = retry != nullptr, .may_be_first = retry == nullptr};
-    if (retry != nullptr && change.source) attempt.non_empty_target = retry->non_empty_target;
+    if (retry != nullptr && change.source) {
+      attempt.non_empty_target = retry->non_empty_target;
+      attempt.unchecked_target = retry->unchecked_target;
+    }
     by_name_->retries.Erase(change.removed);
     return attempt;
   }

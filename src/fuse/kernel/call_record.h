@@ -44,6 +44,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
     // Both can be true: a retry that ends without a request leaves its Change, which a later call may match.
     bool may_be_first = true;
     Fid non_empty_target = 0;  // See Change.
+    Fid unchecked_target = 0;  // A directory under the removed name whose entries the retry's lookup failed to read.
   };
 
   // Less than the time for which a release waits for a close.
@@ -83,7 +84,10 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   void BeginRetryOfEqualNames(const std::string& name) {
     BeginRetry({.removed = {0, name}, .source = EntryKey(0, name)});
   }
-  // Precedes the check of each lookup, and finds those directories: the retry looks up the source and then the target.
+  bool HasUnidentifiedRetry(const EntryKey& key) const {
+    return retried_change_ && retried_change_->removed.first == 0 && retried_change_->removed.second == key.second;
+  }
+  // Finds those directories: after its path walks, the retry looks up the source and then the target.
   void IdentifyRetriedName(const EntryKey& key, bool is_absent);
   // The change that the thread may be retrying, if `name` is one of its names. The kernel may have found other parents.
   Change* FindRetry(std::string_view name);
@@ -93,6 +97,8 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   bool CountRetriedLookup(const EntryKey& key);
   // Sets Change::non_empty_target of the retry that has looked up `key`, if there is one.
   void RecordNonEmptyTarget(const EntryKey& key, Fid fid);
+  // The same for Attempt::unchecked_target. A visible caller gets a placeholder instead.
+  void RecordUncheckedTarget(const EntryKey& key, Fid fid);
   // For the request that makes `change`.
   Attempt EndRetry(const Change& change);
 
@@ -149,6 +155,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   struct RetryByName {
     int lookup_count = 0;
     Fid non_empty_target = 0;  // See Change.
+    Fid unchecked_target = 0;  // See Attempt.
   };
 
   struct TablesByName {

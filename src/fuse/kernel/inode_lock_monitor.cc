@@ -177,10 +177,6 @@ void InodeLockMonitor::RecordWritableOpen(Fid fid, FileHandle handle, CallRecord
   waiter.has_priority = true;
 }
 
-void InodeLockMonitor::RecordLargeWrite(Fid fid) {
-  for (Waiter& waiter : files_.at(fid).waiters) waiter.has_priority &= waiter.opened_handle == 0;
-}
-
 void InodeLockMonitor::RecordHandleUse(Fid fid, FileHandle handle) {
   if (const auto file = files_.find(fid); file != files_.end())
     std::erase_if(file->second.waiters, [&](const Waiter& waiter) { return waiter.opened_handle == handle; });
@@ -271,7 +267,7 @@ void InodeLockMonitor::UpdateContention(Fid fid, File& file) {
     const TimePoint now = GetNow();
     const bool is_progressing = now - file.progress_time < kMaxProgressInterval;
     contention = std::max(contention, kWaiting);
-    if (now >= waiter.urgent_time && waiter.opened_handle == 0) contention = std::max(contention, kUrgent);
+    if (now >= waiter.urgent_time) contention = std::max(contention, kUrgent);
     if (!waiter.has_priority && now - file.progress_time < kRequestTimeout) continue;
     if (now >= waiter.overdue_time + (is_progressing ? kMaxWaitExtension : 0s)) contention = kOverdue;
   }

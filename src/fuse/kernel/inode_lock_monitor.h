@@ -72,8 +72,6 @@ class InodeLockMonitor {
   void RecordWritableOpen(Fid fid, FileHandle handle, CallRecord& call);
   // A request with `handle` shows that its open has returned.
   void RecordHandleUse(Fid fid, FileHandle handle);
-  // A full request of a write has succeeded. No such write is short for an open that may not be waiting at all.
-  void RecordLargeWrite(Fid fid);
   // A request of `call` has the lock of `fid`. Returns when its wait began, if it was a waiter. Without `changes_name`,
   // the call may be one on a descriptor.
   std::optional<TimePoint> EndWait(Fid fid, const CallRecord& call, bool changes_name);

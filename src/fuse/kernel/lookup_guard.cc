@@ -42,8 +42,7 @@ bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::At
     return attributes != nullptr && CanRefuseOpen(*attributes) &&
            (is_removed_name || RecordInvisibleLookup(key, *attributes, start_time));
   }
-  call.IdentifyRetriedName(key, /*is_absent=*/attributes == nullptr);
-  if (call.stale_lookup || loops_.NeedsCheck(key)) return true;
+  if (call.stale_lookup || call.HasUnidentifiedRetry(key) || loops_.NeedsCheck(key)) return true;
   return attributes != nullptr && (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()) ||
                                    FindLostCachedName(call, key, attributes->fid()) || HasConcurrentRevocation(call));
 }
@@ -56,6 +55,11 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   }
   // After ESTALE from a revalidation, the kernel looks up the name again instead of retrying the call.
   if (std::exchange(call.stale_lookup, {}) == key) co_return Reply::kStale;
+  if (call.HasUnidentifiedRetry(key)) {
+    const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
+    const bool is_absent = attributes == nullptr;
+    if (is_absent || !names || !names->is_in_path_walk) call.IdentifyRetriedName(key, is_absent);
+  }
   const RenameLoopGuard::Action action = co_await loops_.ChooseAction(call, key);
   if (action == RenameLoopGuard::Action::kRetry) co_return Reply::kStale;
   if (attributes == nullptr) co_return Reply::kResult;
@@ -156,7 +160,8 @@ bool LookupGuard::RecordInvisibleLookup(const EntryKey& key, const pb::Attribute
 Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, Fid fid) {
   const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
   const EntryKey source = call.GetLookupBefore(key).key;
-  if (!names || !names->source.MayBe(source) || !names->target.MayBe(key)) co_return Reply::kResult;
+  if (!names || names->is_in_path_walk || !names->source.MayBe(source) || !names->target.MayBe(key))
+    co_return Reply::kResult;
   // With equal names, this can be the source's lookup after one of an earlier call. A retry starts without those. An
   // absent directory would also lose the mounts below it, if the kernel has a dentry for it.
   const bool is_target = !names->source.MayBe(key) || call.IsRetryOfRemoval(key);
@@ -188,12 +193,19 @@ Task<bool> LookupGuard::NeedsDirectoryPlaceholder(CallRecord& call, const EntryK
 }
 
 Task<bool> LookupGuard::CheckTargetHasEntries(CallRecord& call, const EntryKey& key, Fid fid) {
-  Caller superuser;
-  superuser.timeout = kEmptinessCheckTimeout;
-  const auto page = co_await client_.ReadDirectory(superuser, fid, "", Client::Listing::kNames, /*limit=*/1);
-  if (!page.ok() || page->entries.empty()) co_return false;
+  const Result<bool> has_entries = co_await HasEntries(fid, kEmptinessCheckTimeout);
+  if (!has_entries.ok()) call.RecordUncheckedTarget(key, fid);
+  if (!has_entries.ok() || !*has_entries) co_return false;
   call.RecordNonEmptyTarget(key, fid);
   co_return true;
+}
+
+Task<Result<bool>> LookupGuard::HasEntries(Fid directory, Duration timeout) {
+  Caller superuser;
+  superuser.timeout = timeout;
+  const auto page = co_await client_.ReadDirectory(superuser, directory, "", Client::Listing::kNames, /*limit=*/1);
+  FIRN_CO_RETURN_IF_ERROR(page);
+  co_return !page->entries.empty();
 }
 
 }  // namespace firn

@@ -36,6 +36,9 @@ class LookupGuard {
   void BeginChange(const CallRecord& call, const CallRecord::Change& change, const CallRecord::LookupResult& removed);
   void EndChange(const CallRecord& call, const CallRecord::Change& change, const CallRecord::LookupResult& removed);
 
+  // Reads `directory` as the superuser. STALE if it has been removed.
+  Task<Result<bool>> HasEntries(Fid directory, Duration timeout);
+
  private:
   static constexpr Duration kMaxCallDuration = 30s;
   static constexpr size_t kMaxFileCount = 65536;

@@ -85,6 +85,7 @@ class NodeTable {
   struct LastStatus {
     struct stat status = {};
     bool has_xattrs = false;
+    std::string access_acl;  // As in pb::Attributes.
   };
   void RecordStatus(Node node, const LastStatus& status);
   const LastStatus* FindStatus(Node node) const;

@@ -79,6 +79,7 @@ Task<PageCache::FillAction> PageCache::PrepareFillReply(Fid fid, Fill fill, uint
 
   if (end < fill.offset + fill.length && end < std::max(file->min_size, file->written_end)) RecordShrink(*file, end);
   const Future<int> result = StartResize(fid);
+  RecordResizeReader(fid, thread);
   while (!result.IsReady() && co_await updated_.Wait(deadline)) {
     if (IsSafeFill(open_files_.at(fid), fill, end)) co_return FillAction::kReply;
   }
@@ -104,24 +105,42 @@ Future<int> PageCache::StartResize(Fid fid) {
   return result;
 }
 
-Task<> PageCache::RunResize(Fid fid, std::shared_ptr<ResizeCall> call, Future<int> result) {
-  ConfirmSampledSize(fid, *call);
+void PageCache::RecordResizeReader(Fid fid, pid_t thread) {
+  if (const auto resize = resizes_.find(fid); resize != resizes_.end()) resize->second.reading_thread = thread;
+}
+
+Task<int> PageCache::PollResizeCall(Fid fid, ResizeCall& call, Task<int> run) {
   const Future<int> job;
   TaskScope scope;
-  scope.Spawn(StoreResult(call->Run(), job));
+  scope.Spawn(StoreResult(std::move(run), job));
   std::optional<int> error_number;
   while (!error_number) {
     error_number = co_await job.TakeUntil(GetNow() + ResizeCall::GetPollInterval());
-    ConfirmSampledSize(fid, *call);
+    ConfirmSampledSize(fid, call);
   }
-  if (*error_number != 0) {
-    spdlog::warn("{}", MakeErrnoStatus(*error_number, fmt::format("lowering the kernel's size of FID {:#x} through {}",
-                                                                  fid, mount_point_.string()))
+  co_return *error_number;
+}
+
+Task<> PageCache::RunResize(Fid fid, std::shared_ptr<ResizeCall> call, Future<int> result) {
+  ConfirmSampledSize(fid, *call);
+  int error_number = co_await PollResizeCall(fid, *call, call->Run());
+  const bool needs_search = call->HasMissedMount(device_) && resizes_.at(fid).reading_thread;
+  if (needs_search) {
+    DiscardSizes(fid);  // As the reply to the lookup of Run does.
+    error_number =
+        co_await PollResizeCall(fid, *call, call->RunOnOpenFile(device_, resizes_.at(fid).reading_thread.value_or(0)));
+  }
+  if (error_number != 0) {
+    spdlog::warn("{}", MakeErrnoStatus(error_number, fmt::format("lowering the kernel's size of FID {:#x} through {}",
+                                                                 fid, mount_point_.string()))
                            .message());
   }
-  if (File* file = FindFile(fid)) file->has_failed_resize = *error_number != 0 && !IsTransientError(*error_number);
+  if (File* file = FindFile(fid)) {
+    file->has_failed_resize = error_number != 0 && !IsTransientError(error_number);
+    file->has_skipped_search = call->HasMissedMount(device_) && !needs_search;
+  }
   resizes_.erase(fid);
-  result.Set(*error_number);
+  result.Set(error_number);
   updated_.NotifyAll();
 }
 

@@ -26,10 +26,11 @@ RenamedName ReadName(pid_t thread, PathArgument argument, std::vector<std::strin
   return {.parent = GetNodeOfPath(fmt::format("/proc/{}/{}", thread, link)), .name = components.back()};
 }
 
-// The kernel looks up the last components of a rename after both walks. The stack needs CAP_SYS_ADMIN.
-bool MayBeInPathWalk(pid_t thread) {
+// The kernel looks up the last components of a rename after both walks. Unset without CAP_SYS_ADMIN.
+std::optional<bool> IsInPathWalk(pid_t thread) {
   const std::string stack = ReadProcFile(thread, "stack");
-  return stack.find("fuse_") == std::string::npos || stack.find("link_path_walk") != std::string::npos;
+  if (stack.find("fuse_") == std::string::npos) return std::nullopt;
+  return stack.find("link_path_walk") != std::string::npos;
 }
 
 }  // namespace
@@ -41,8 +42,10 @@ Task<std::optional<RenamedNames>> ReadRenamedNames(pid_t thread) {
   co_return co_await RunBlockingUntil(GetNow() + kMemoryReadTimeout, [thread, paths = *paths] {
     std::vector<std::string> traversed_names;
     RenamedNames names{ReadName(thread, paths.first, traversed_names), ReadName(thread, paths.second, traversed_names)};
+    const std::optional<bool> is_in_path_walk = IsInPathWalk(thread);
     names.is_target_name_traversed =
-        std::ranges::count(traversed_names, names.target.name) > 0 && MayBeInPathWalk(thread);
+        std::ranges::count(traversed_names, names.target.name) > 0 && is_in_path_walk.value_or(true);
+    names.is_in_path_walk = is_in_path_walk.value_or(false);
     return names;
   });
 }

@@ -22,6 +22,7 @@ struct RenamedNames {
   RenamedName source;
   RenamedName target;
   bool is_target_name_traversed = false;  // A directory on the way has that name too, and this may be its lookup.
+  bool is_in_path_walk = false;           // The current lookup is known to be that of a directory on the way.
 };
 
 // Unset unless `thread` is blocked in a rename system call, or if its paths are unknown after 1 s.

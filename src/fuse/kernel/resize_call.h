@@ -11,6 +11,7 @@
 #include "common/ids.h"
 #include "common/time.h"
 #include "fuse/kernel/own_call.h"
+#include "runtime/local_file.h"
 
 namespace firn {
 
@@ -30,6 +31,10 @@ class ResizeCall : public std::enable_shared_from_this<ResizeCall> {
 
   // Returns 0 or an errno, once the kernel has processed the reply.
   Task<int> Run();
+  // After Run: whether it has failed because the mount point no longer leads to the mount `device`.
+  bool HasMissedMount(dev_t device) const { return reached_device_ && *reached_device_ != device; }
+  // As Run, but reaches the inode through a process that has it open, and so sends no lookup.
+  Task<int> RunOnOpenFile(dev_t device, pid_t first_thread);
   bool HasThread() const { return has_thread_; }
   // Whether a request of `thread`, an id in the mount's PID namespace, belongs to this call.
   bool IsCaller(pid_t thread) const { return call_.IsThread(thread); }
@@ -39,11 +44,16 @@ class ResizeCall : public std::enable_shared_from_this<ResizeCall> {
   std::optional<uint64_t> PollSize(uint64_t sequence);
 
  private:
-  bool MakeSystemCalls();
+  // `search_device` is set for RunOnOpenFile.
+  Task<int> StartCall(std::optional<dev_t> search_device, pid_t first_thread);
+  UniqueDescriptor OpenReservedName();
+  int MakeSystemCalls(int descriptor, bool allows_read_only);
   void SampleSize(int descriptor);
 
   const std::filesystem::path path_;
+  const Fid fid_;
   const bool is_probe_;
+  std::optional<dev_t> reached_device_;  // That of the mount point, if `path_` could not be opened.
   OwnCall call_;
   std::atomic<bool> has_thread_ = false;
   std::atomic<uint64_t> requested_sequence_ = 0;

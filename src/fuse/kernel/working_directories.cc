@@ -16,12 +16,6 @@
 namespace firn {
 namespace {
 
-dev_t GetDevice(const std::filesystem::path& path) {
-  struct statx status = {};
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, &status) != 0) return 0;
-  return makedev(status.stx_dev_major, status.stx_dev_minor);
-}
-
 WorkingDirectories ExamineProcesses(dev_t mount_device, const WorkingDirectories& candidates) {
   WorkingDirectories directories;
   const auto examine_thread = [&](pid_t thread) {
@@ -42,6 +36,12 @@ WorkingDirectories ExamineProcesses(dev_t mount_device, const WorkingDirectories
 }
 
 }  // namespace
+
+dev_t GetDevice(const std::filesystem::path& path) {
+  struct statx status = {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, 0, &status) != 0) return 0;
+  return makedev(status.stx_dev_major, status.stx_dev_minor);
+}
 
 // After its header, the file handle of a FUSE inode has the high and the low half of the node id, and the generation.
 Node GetNodeOfPath(const std::filesystem::path& path) {

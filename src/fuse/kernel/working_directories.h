@@ -28,4 +28,7 @@ Task<WorkingDirectories> FindWorkingDirectories(std::filesystem::path mount_poin
 // Those of `threads` whose kernel stack shows a chdir or an fchdir.
 Task<absl::flat_hash_set<pid_t>> FindThreadsInChdir(absl::flat_hash_set<pid_t> threads);
 
+// Sends no request. 0 if `path` cannot be resolved.
+dev_t GetDevice(const std::filesystem::path& path);
+
 }  // namespace firn

@@ -71,7 +71,8 @@ uint32_t GetLastDetachedGeneration(const ShardState& state, Fid fid) {
 
 std::optional<pb::Inode> FindObjectOwner(const ShardState& state, const pb::ObjectId& object) {
   std::optional<pb::Inode> inode = state.GetInode(object.fid());
-  if (!inode || inode->attributes().link_count() == 0) inode = state.GetInode(GetDetachedObject(state, object).owner());
+  if (!inode || inode->attributes().link_count() == 0 || !NamesObject(*inode, object))
+    inode = state.GetInode(GetDetachedObject(state, object).owner());
   return inode && NamesObject(*inode, object) ? std::move(inode) : std::nullopt;
 }
 
@@ -107,8 +108,9 @@ void MergeDetachedObjects(const ShardState& state, Fid after_fid, int max_count,
       if (owner->hsm().object().id().fid() == fid) *objects.Add() = GetObject(*owner);
     }
   }
-  std::sort(objects.pointer_begin(), objects.pointer_end(),
-            [](const auto* first, const auto* second) { return GetObjectFid(*first) < GetObjectFid(*second); });
+  std::sort(objects.pointer_begin(), objects.pointer_end(), [](const auto* first, const auto* second) {
+    return ObjectId::FromProto(first->id()) < ObjectId::FromProto(second->id());
+  });
 }
 
 }  // namespace firn::meta::hsm

@@ -18,6 +18,8 @@ constexpr Duration kSlowWriterTimeout = kRequestTimeout * 4 / 5;
 constexpr Duration kSlowWriterContentTimeout = 2 * kSlowWriterTimeout;
 // A healthy writer repeats a lost poll only after 0.8 s, whatever the session lease.
 constexpr Duration kMinSilenceTimeout = 1s;
+// A writer that is silent for this long may have died with the buffer that it has reported.
+constexpr Duration kBufferReportTimeout = 2s;
 
 constexpr int kMaxChangedRangeCount = 8;
 
@@ -155,7 +157,10 @@ Task<bool> SessionTable::QueryPages(uint64_t session_id, Fid fid) {
 bool SessionTable::StartRecall(uint64_t session_id, Fid fid) {
   const uint64_t writer_id = handles_.FindOtherWriter(session_id, fid, pb::WRITE_EXCLUSIVE);
   const Session* writer = FindSession(writer_id);
-  if (writer == nullptr || writer->IsPollLate(GetNow())) return false;
+  if (writer == nullptr) return false;
+  if (writer->IsSilentSince(GetNow() - kBufferReportTimeout) && handles_.FindBufferReport(session_id, fid) != nullptr)
+    handles_.StartRecall(writer_id, fid, pb::WRITE_EXCLUSIVE).report.reset();
+  if (writer->IsPollLate(GetNow())) return false;
   return GetNow() < QueryWriter(writer_id, fid, pb::WRITE_EXCLUSIVE).start_time + kQueryInterval;
 }
 
@@ -173,6 +178,7 @@ std::optional<TimePoint> SessionTable::RecallWriteMode(uint64_t session_id, Fid 
     return may_be_detached && now < deadline ? std::optional(deadline) : std::nullopt;
   }
   HandleTable::Recall& recall = QueryWriter(writer_id, fid, mode);
+  if (writer->IsSilentSince(now - kBufferReportTimeout)) recall.report.reset();
   // A query ends the writer's poll. Only a probe shows that its messages arrive, but late.
   if (keeps_content && writer->probe_sequence == 0) writer->SendProbe();
   if (writer->IsSilentSince(now - std::max(silence_timeout, kWriteModeDuration))) recall.start_time = now;

@@ -25,6 +25,8 @@ constexpr Duration kWriteSampleLifetime = 5min;
 constexpr Duration kDiskSpaceInterval = 250ms;
 // A nearly full disk must gain this fraction of the reserve, so that its node does not lead and resign in turn.
 constexpr uint64_t kReserveHysteresisDivisor = 16;
+// The reserve is exhausted once less than this fraction of it is free.
+constexpr uint64_t kExhaustedReserveDivisor = 4;
 
 // Returns by how much the current loop was late to end the interval.
 Task<Duration> SleepForSampleInterval() {
@@ -85,6 +87,7 @@ Task<> HealthMonitor::WatchDiskSpace() {
       const uint64_t reserve = ComputeDiskReserve(space->total_bytes);
       const uint64_t hysteresis = is_disk_nearly_full_ ? reserve / kReserveHysteresisDivisor : 0;
       is_disk_nearly_full_ = space->available_bytes < reserve + hysteresis || host_.IsLogOutOfSpace();
+      is_reserve_exhausted_ = space->available_bytes < reserve / kExhaustedReserveDivisor;
     }
     co_await Sleep(kDiskSpaceInterval);
   }
@@ -186,6 +189,7 @@ void HealthMonitor::UpdateImpairment(LoopDelays loop_delays) {
   filter_.AddObservation(observed, GetNow(), observed == pb::IMPAIRMENT_SLOW_DISK ? last_slow_write_time_ : GetNow());
   health_.set_impairment(network_.CanAcceptClients() ? filter_.GetVerdict() : pb::IMPAIRMENT_REFUSES_CLIENTS);
   health_.set_is_disk_nearly_full(is_disk_nearly_full_);
+  health_.set_is_reserve_exhausted(is_reserve_exhausted_);
   if (is_disk_nearly_full_) health_.set_impairment(pb::IMPAIRMENT_FULL_DISK);
 }
 
@@ -193,8 +197,10 @@ void HealthMonitor::UpdateView() {
   HealthView view{.is_impaired = health_.impairment() != pb::IMPAIRMENT_NONE};
   view.own_successors.insert(load_.successors().begin(), load_.successors().end());
   if (health_.is_disk_nearly_full()) view.full_nodes.insert(environment_.node);
+  if (health_.is_reserve_exhausted()) view.exhausted_nodes.insert(environment_.node);
   for (const auto& [node, peer] : peers_) {
     if (peer.health.is_disk_nearly_full()) view.full_nodes.insert(node);
+    if (peer.health.is_reserve_exhausted()) view.exhausted_nodes.insert(node);
     if (peer.unanswered_count >= kSilentProbeCount) {
       view.silent_peers.insert(node);
       if (peer.report_time + kSuccessionWindow >= GetNow()) {

@@ -63,6 +63,7 @@ class HealthMonitor {
   TimePoint last_slow_write_time_;  // Of the last write that took at least the median.
   TimePoint last_write_time_;
   bool is_disk_nearly_full_ = false;
+  bool is_reserve_exhausted_ = false;
   ArchiveProbe archive_probe_{network_};
   SlownessFilter filter_;
   pb::NodeHealth load_;  // Only the fields that SetLoad sets.

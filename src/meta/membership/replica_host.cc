@@ -219,7 +219,10 @@ Task<> ReplicaHost::ReconcileGroups() {
       is_changing |= PassToFailoverSuccessor(group, entry);
       ReconcileLeadership(entry, placement);
       entry.replica->GetReplica().SetImpaired(health_.is_impaired);
-      entry.replica->is_short_of_space = IsShortOfSpace(entry.replica->GetReplica().GetMembership());
+      const pb::Membership membership = entry.replica->GetReplica().GetMembership();
+      entry.replica->is_short_of_space = DoesQuorumDependOn(membership, health_.full_nodes);
+      entry.replica->is_reserve_exhausted = health_.exhausted_nodes.contains(environment_.node) ||
+                                            DoesQuorumDependOn(membership, health_.exhausted_nodes);
       if (health_.is_impaired) ResignToHealthyVoter(group, entry.replica->GetReplica());
     }
     co_await goal_changed_.Wait(GetNow() + (is_changing ? kChangeStepInterval : kIdleStepInterval));
@@ -264,10 +267,10 @@ bool ReplicaHost::PassToFailoverSuccessor(ShardId group, Entry& entry) {
 }
 
 // A full disk outside a majority that has space is a failed node, which causes no error.
-bool ReplicaHost::IsShortOfSpace(const pb::Membership& membership) const {
-  const auto is_full = [this](NodeId node) { return health_.full_nodes.contains(node); };
-  const auto is_lacking = [&](NodeId node) { return is_full(node) || health_.silent_peers.contains(node); };
-  return std::ranges::any_of(membership.voters(), is_full) &&
+bool ReplicaHost::DoesQuorumDependOn(const pb::Membership& membership, const std::set<NodeId>& nodes) const {
+  const auto is_listed = [&nodes](NodeId node) { return nodes.contains(node); };
+  const auto is_lacking = [&](NodeId node) { return is_listed(node) || health_.silent_peers.contains(node); };
+  return std::ranges::any_of(membership.voters(), is_listed) &&
          2 * std::ranges::count_if(membership.voters(), is_lacking) >= membership.voters_size();
 }
 

@@ -28,6 +28,8 @@ class HostedReplica {
 
   // Whether the group's commits depend on a nearly full disk.
   bool is_short_of_space = false;
+  // Whether this node's disk, or one that the group's commits depend on, is in HealthView::exhausted_nodes.
+  bool is_reserve_exhausted = false;
 };
 
 // The store's directory.
@@ -90,7 +92,8 @@ class ReplicaHost {
   void ReconcileLeadership(Entry& entry, const pb::GroupPlacement& placement);
   // Returns true if this replica would still have to pass the leadership on, should it win the current election.
   bool PassToFailoverSuccessor(ShardId group, Entry& entry);
-  bool IsShortOfSpace(const pb::Membership& membership) const;
+  // Whether `nodes` has a voter, and the other voters that answer are no majority.
+  bool DoesQuorumDependOn(const pb::Membership& membership, const std::set<NodeId>& nodes) const;
   void ResignToHealthyVoter(ShardId group, raft::Replica& replica);
   std::vector<ShardId> ListGroups(const pb::ClusterMap& map, bool is_assigned) const;
 

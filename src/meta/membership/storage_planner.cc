@@ -25,8 +25,14 @@ std::vector<NodeId> ChooseNodes(const ClusterHealth& health, const pb::ClusterMa
   const bool lacks_domain =
       role == kArchiveRole && remaining_nodes.size() > 1 &&
       CountDomainConflicts(map, remaining_nodes[0], remaining_nodes) + 1 == remaining_nodes.size();
+  // A drain may reduce the domains to one, but not while an added node of another domain has yet to start.
+  const auto is_awaited = [&](NodeId node) {
+    return !health.IsLeaving(map, node) && !Contains(remaining_nodes, node) &&
+           CountDomainConflicts(map, node, remaining_nodes) == 0;
+  };
+  const bool awaits_domain = lacks_domain && std::ranges::any_of(GetNodesWithRole(map, role), is_awaited);
   std::erase_if(nodes, [&](NodeId node) {
-    const bool is_needed = lacks_domain && FindNode(map, node)->state() == pb::NODE_ACTIVE &&
+    const bool is_needed = lacks_domain && (awaits_domain || FindNode(map, node)->state() == pb::NODE_ACTIVE) &&
                            CountDomainConflicts(map, node, remaining_nodes) == 0;
     return health.IsLeaving(map, node) && !is_needed;
   });

@@ -68,6 +68,7 @@ class StepChecker {
       RecordError(check_results_, pb::ACCESS_DENIED, ErrorPrecedence::kWriteAccess);
     }
     if (step.delta() >= 0) CheckProject(step, *inode);
+    if (step.is_replaced()) RecordFreedUsage(*inode);
     if (const ErrorCode error = CheckLinkCount(step, attributes); error != pb::OK) {
       RecordError(check_results_, error, ErrorPrecedence::kInode);
     } else if (step.delta() > 0) {
@@ -90,14 +91,23 @@ class StepChecker {
     if (error != pb::OK) RecordError(check_results_, error, ErrorPrecedence::kQuota);
   }
 
+  void RecordFreedUsage(const pb::Inode& replaced) {
+    if (state_.entry_version() < pb::COMMAND_VERSION_FORMAT_3_THIRD_REVISION) return;
+    if (replaced.attributes().project() == 0 || replaced.attributes().link_count() != 1) return;
+    check_results_.set_freed_project(replaced.attributes().project());
+    check_results_.set_freed_bytes(static_cast<uint64_t>(GetCharge(replaced).usage.bytes));
+  }
+
   // For an inode that gets a name. GetFinalError compares the results with the project of that name's directory.
   void CheckProject(const pb::Step::ChangeLinks& step, const pb::Inode& inode) {
     const pb::Attributes& attributes = inode.attributes();
     if (IsProjectDirectory(attributes)) return check_results_.set_is_project_directory(true);
-    if (step.has_name_project()) return check_results_.set_inode_project(step.name_project());
+    if (step.has_name_project() && !step.has_new_project())
+      return check_results_.set_inode_project(step.name_project());
     check_results_.set_inode_project(step.has_new_project() ? step.new_project() : attributes.project());
     if (check_results_.inode_project() == attributes.project()) return;
-    check_results_.set_moves_linked_file(!S_ISDIR(attributes.mode()) && attributes.link_count() > 1);
+    check_results_.set_moves_linked_file(!step.has_name_project() && !S_ISDIR(attributes.mode()) &&
+                                         attributes.link_count() > 1);
     Charge before = GetCharge(inode);
     // The size of a tree is unknown, so it is refused only by a project that is full.
     if (S_ISDIR(attributes.mode())) before.usage.bytes = 1;
@@ -182,8 +192,10 @@ ErrorCode GetFinalError(pb::CheckResults& check_results) {
     }
   }
   const Fid project = check_results.target_project();
+  const bool fits_after_replacement = check_results.has_excess_bytes() && check_results.freed_project() == project &&
+                                      check_results.excess_bytes() <= check_results.freed_bytes();
   // Within a project, only an inode that the propagation has not reached, or one with other names, changes its project.
-  if (check_results.exceeds_target_project() && check_results.source_project() != project) {
+  if (check_results.exceeds_target_project() && !fits_after_replacement && check_results.source_project() != project) {
     RecordError(check_results, pb::QUOTA_EXCEEDED, ErrorPrecedence::kQuota);
   }
   const bool splits_links = check_results.moves_linked_file() && check_results.source_project() != project;

@@ -9,6 +9,7 @@ Result<Plan> PlanLink(const pb::Link& link) {
   addition.set_is_exclusive(true);
   pb::Step::ChangeLinks& change = plan.ChangeLinks(addition, 1);
   if (link.has_name_project()) change.set_name_project(link.name_project());
+  if (link.has_name_project() && link.joins_project()) change.set_new_project(link.name_project());
   return plan;
 }
 

@@ -25,13 +25,19 @@ void CheckPreparedProjectMoves(const ShardState& state, const std::map<uint64_t,
   const Fid project = step->change_links().new_project();
   Charge before{.usage = GetMovedUsage(state, steps, project)};
   if (before.usage.files == 0) return;
+  const absl::int128 own_bytes = before.usage.bytes;
   for (const auto& [index, intent] : intents) {
-    if (intent.check_results().error() == pb::OK && !intent.check_results().exceeds_target_project())
+    const pb::CheckResults& results = intent.check_results();
+    if (results.error() == pb::OK && (!results.exceeds_target_project() || results.has_excess_bytes()))
       before.usage += GetMovedUsage(state, intent.steps(), project);
   }
   Charge after = before;
   after.owner.project = project;
-  if (state.usage().CheckChange(before, after) != pb::OK) check_results.set_exceeds_target_project(true);
+  if (state.usage().CheckChange(before, after) == pb::OK) return;
+  check_results.set_exceeds_target_project(true);
+  if (!step->change_links().replaces_file()) return;
+  const absl::int128 excess_bytes = before.usage.bytes - state.usage().GetFreeBytes({pb::ACCOUNT_PROJECT, project});
+  check_results.set_excess_bytes(static_cast<uint64_t>(std::clamp<absl::int128>(excess_bytes, 0, own_bytes)));
 }
 
 }  // namespace firn::meta

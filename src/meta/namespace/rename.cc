@@ -45,6 +45,7 @@ Result<Plan> PlanRename(const pb::Rename& rename) {
   move.set_removed_parent(rename.source_parent());
   if (source.type() == S_IFDIR) move.set_old_name(source.name());
   if (rename.has_target_project()) move.set_new_project(rename.target_project());
+  move.set_replaces_file(move.has_new_project() && has_target && source.type() != S_IFDIR);
   if (source.type() == S_IFDIR && rename.source_parent() != rename.target_parent()) {
     move.set_new_parent(rename.target_parent());
   }

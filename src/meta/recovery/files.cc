@@ -162,12 +162,10 @@ bool IsDeletedInBackup(const ShardState& state, Fid fid) {
          !GetNamedFile(state, fid) && !GetFinding(state, fid);
 }
 
-void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& adoption) {
+void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& adoption, bool needs_new_fid) {
   const pb::CopyDescriptor& descriptor = adoption.copy_descriptor();
   pb::Inode inode;
   pb::Attributes& attributes = *inode.mutable_attributes();
-  // The deletion records refer to the FID of a deleted file.
-  const bool needs_new_fid = IsDeletedInBackup(state, descriptor.id().fid());
   attributes.set_fid(needs_new_fid ? state.AllocateFid() : descriptor.id().fid());
   attributes.set_link_count(1);
   attributes.set_atime(descriptor.mtime());
@@ -182,6 +180,10 @@ void CreateAdoptedFile(ShardState& state, const pb::RecoveryCommand::Adoption& a
   state.mutable_counters().set_files(state.header().counters().files() + 1);
   RecordAdoption(state, inode, descriptor.parent(), descriptor.name());
   RequireRestrictions(state, attributes.fid(), descriptor);
+  if (std::optional<Finding> finding = GetFinding(state, attributes.fid()); finding && descriptor.name_time() != 0) {
+    finding->set_name_time(descriptor.name_time());
+    PutFinding(state, *finding);
+  }
 }
 
 // Orders the content of the copy against that of the file.
@@ -272,8 +274,16 @@ bool IsNewerObject(const ShardState& state, const pb::ObjectId& object) {
 
 void AdoptObject(ShardState& state, const pb::RecoveryCommand::Adoption& adoption) {
   if (!IsNewerObject(state, adoption.object().id())) return;
-  std::optional<pb::Inode> inode = GetNamedFile(state, adoption.object().id().fid());
-  inode ? UpdateKnownFile(state, *inode, adoption) : CreateAdoptedFile(state, adoption);
+  const Fid fid = adoption.object().id().fid();
+  std::optional<pb::Inode> inode = GetNamedFile(state, fid);
+  if (!inode) {
+    // The deletion records refer to the FID of a deleted file.
+    CreateAdoptedFile(state, adoption, /*needs_new_fid=*/IsDeletedInBackup(state, fid));
+  } else if (GetDivergedGeneration(state.header().recovery(), adoption.copy_descriptor()) == 0) {
+    UpdateKnownFile(state, *inode, adoption);
+  } else if (!state.Get(hsm::MakeDetachedObjectKey(adoption.object().id()))) {  // The command may be a repeat.
+    CreateAdoptedFile(state, adoption, /*needs_new_fid=*/true);
+  }
 }
 
 void ApplyObjectCheck(ShardState& state, const pb::RecoveryCommand::ObjectCheck& check) {

@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kReportTimeout = 2s;
 // For the clients whose sessions are newer than the disks. It includes their reconnect backoff.
 constexpr Duration kClientReportTimeout = 1500ms;
-// For the clients of the stored sessions, which may be dead. The calls of the others wait, and must not time out.
+// For the clients of the stored sessions, which may be dead. The others' calls wait; see Caller::cold_start_deadline.
 constexpr Duration kSessionReportTimeout = kRequestTimeout - 3s;
 
 }  // namespace
@@ -57,6 +57,7 @@ Task<> HistoryService::RunStart(bool is_cold) {
   if (!GetHistory().is_unverified()) co_return;
   const TimePoint start_time = GetNow();
   co_await WaitForReports();
+  has_node_reports_ = true;
   if (had_branch) co_await SleepUntil(start_time + kClientReportTimeout);
   co_await WaitForSessions(start_time + kSessionReportTimeout);
   command.set_finish_verification(true);
@@ -68,6 +69,10 @@ NodeId HistoryService::FindUnreportedNode() const {
     if (!reported_nodes_.contains(node)) return node;
   }
   return 0;
+}
+
+bool HistoryService::IsWaitingForClients() const {
+  return has_node_reports_ && GetHistory().is_unverified() && !IsHalted(core_.GetState());
 }
 
 Task<> HistoryService::WaitForReports() {

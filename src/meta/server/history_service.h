@@ -22,6 +22,8 @@ class HistoryService {
   Task<Result<pb::Empty>> ReportSession(const CallContext& context, const pb::SessionReport& report);
   // A node of GetStorageNodes whose claim this leader has not judged, or 0.
   NodeId FindUnreportedNode() const;
+  // Whether only the bounded wait for the clients' reports keeps the shard from serving.
+  bool IsWaitingForClients() const;
 
  private:
   const pb::ShardHistory& GetHistory() const { return core_.GetState().header().history(); }
@@ -39,6 +41,7 @@ class HistoryService {
   Notifier node_reported_;
   std::set<uint64_t> reported_sessions_;
   Notifier session_reported_;
+  bool has_node_reports_ = false;
   Notifier history_changed_;
   TaskScope tasks_;
 };

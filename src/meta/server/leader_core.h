@@ -28,6 +28,7 @@ struct ShardResources {
   raft::Replica& replica;
   const ShardStateMachine& state_machine;
   const bool& is_short_of_space;  // See HostedReplica.
+  const bool& is_reserve_exhausted;
 };
 
 // Connects the log to the leader's soft state: proposes commands, revokes leases as they are applied, and decides when
@@ -55,6 +56,7 @@ class LeaderCore final : public LeaderContext {
 
   const Environment& GetEnvironment() const { return resources_.environment; }
   bool IsShortOfSpace() const { return resources_.is_short_of_space; }
+  bool IsReserveExhausted() const { return resources_.is_reserve_exhausted; }
   ShardId GetShardId() const { return GetState().shard(); }
   const IntentTable& GetIntents() const { return resources_.state_machine.GetIntents(); }
   const LockStore& GetLocks() const { return resources_.state_machine.GetLocks(); }

@@ -4,6 +4,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/lock_flags.h"
 #include "common/lock_ranges.h"
 
 namespace firn::meta {
@@ -23,6 +24,8 @@ Task<Result<pb::TestLockResponse>> LockService::Test(const CallContext& /*contex
   if (auto conflict = locks_.FindConflict(request.session_id(), request.lock())) {
     // A shared lock would tell SQLite that it can join the holder, and trust the mapped file once that has died.
     if (locks_.HasMappingConflict(request.session_id(), request.lock())) conflict->set_type(pb::LOCK_EXCLUSIVE);
+    if (conflict->pid() == 0 && locks_.HasDescriptionConflict(request.session_id(), request.lock()))
+      conflict->set_pid(kDescriptionLockFlag);
     *response.mutable_conflict() = *conflict;
     const Fid fid = request.lock().fid();
     response.set_may_unlock_be_pending(std::ranges::any_of(locks_.ListSessions(fid), [&](uint64_t session_id) {

@@ -81,6 +81,11 @@ LeaderDispatcher<Component> MetaReactor::MakeDispatcher(Selector get_component) 
             // These work while the shard does not serve, and check the history themselves where they must.
             if constexpr (!std::is_same_v<Component, HistoryService> && !std::is_same_v<Component, InspectionService> &&
                           !std::is_same_v<Component, RecoveryService>) {
+              if ((*leader)->history.IsWaitingForClients()) {
+                return Status(pb::UNAVAILABLE,
+                              fmt::format("shard {} waits for its clients to confirm its history", context.reactor_key),
+                              ShardRouter::kColdStartEnding);
+              }
               FIRN_RETURN_IF_ERROR((*leader)->core.CheckHistory());
             }
             return Route{&std::invoke(get_component, **leader), &(*leader)->request_tasks};

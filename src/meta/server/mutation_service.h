@@ -46,7 +46,6 @@ class MutationService {
   ImportGuard imports_{core_.GetRouter().GetMapClient()};
   std::map<RequestKey, Notifier> running_attempts_;
   bool is_disk_accepting_inline_data_ = false;
-  bool is_reserve_used_up_ = false;
   // The file and the session of each change that waits in RecallAndExecute, and in WaitForOutdatedPages.
   std::multiset<std::pair<Fid, uint64_t>> blocked_changes_;
   std::multiset<std::pair<Fid, uint64_t>> delayed_replies_;

@@ -80,7 +80,16 @@ Task<Status> ProjectPropagator::PropagatePage(Fid directory, pb::Propagation pro
   });
   page.set_is_last_page(name_count < kNamesPerEntry);
   for (const Result<pb::Empty>& response : co_await WhenAll(std::move(requests))) FIRN_CO_RETURN_IF_ERROR(response);
+  FIRN_CO_RETURN_IF_ERROR(co_await WaitForSnapshots(GetNow() + kRequestTimeout));
   co_return (co_await core_.Execute(std::move(command))).status();
+}
+
+Task<Status> ProjectPropagator::WaitForSnapshots(TimePoint deadline) {
+  while (core_.GetSnapshots().IsSnapshotPending()) {
+    if (GetNow() >= deadline) co_return pb::UNAVAILABLE;
+    co_await Sleep(kForegroundRetryDelay);
+  }
+  co_return Status();
 }
 
 Task<Result<pb::Empty>> ProjectPropagator::RequestInheritance(Fid parent, pb::DirectoryEntry entry) {
@@ -130,6 +139,7 @@ Task<Result<pb::Empty>> ProjectPropagator::UpdateProject(const pb::InheritProjec
     pb::Command command;
     *command.mutable_quota()->mutable_inherit() = quota::MakeInheritCondition(inode->attributes());
     command.mutable_quota()->mutable_inherit()->set_project(*project);
+    FIRN_CO_RETURN_IF_ERROR(co_await WaitForSnapshots(deadline));
     FIRN_CO_RETURN_IF_ERROR(co_await core_.Execute(std::move(command)));
     if (is_unchanged) co_return pb::Empty();
   }

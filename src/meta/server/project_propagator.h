@@ -27,6 +27,9 @@ class ProjectPropagator {
   Task<Result<pb::Empty>> RequestInheritance(Fid parent, pb::DirectoryEntry entry);
   // The project that `source` should have, as of a time during the call.
   Task<Result<Fid>> FetchProject(const pb::InheritProjectRequest& request, const pb::Inode& source);
+  // Precedes a command that depends on the state of another shard, which may be newer than that shard's snapshot for a
+  // backup. The command must then be missing from this shard's snapshot too.
+  Task<Status> WaitForSnapshots(TimePoint deadline);
   Task<Result<Fid>> FetchDirectoryProject(Fid directory);
   Task<Result<Fid>> ChooseProjectOfLinks(const pb::Inode& file);
 

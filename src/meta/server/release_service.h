@@ -20,6 +20,10 @@ class ReleaseService {
   Task<Result<LeaderCore::Applied>> CheckAndPropose(const pb::Hsm& request, Checks& output_checks, pb::Command& command,
                                                     Duration request_age = 0s);
 
+  // Proposes `command`, which contains the archive request `request`. That skips clean files, so those of them that
+  // have no copy left first stop being archived.
+  Task<Result<LeaderCore::Applied>> ProposeArchive(const pb::Hsm& request, pb::Command& command);
+
  private:
   Task<> WaitUntilClosed(const pb::Hsm& request, const std::vector<pb::ReleaseCheck>& checks, Duration timeout);
 

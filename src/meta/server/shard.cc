@@ -97,8 +97,9 @@ std::shared_ptr<raft::CheckpointVerifier> Shard::CreateVerifier() const {
 void Shard::StartLeading(uint64_t term) {
   spdlog::info("shard {}: leading in term {}", state_machine_.GetState().shard(), term);
   leading_term_ = term;
-  leader_ = std::make_unique<Leader>(
-      ShardResources{environment_, network_, router_, *replica_, state_machine_, is_short_of_space}, term);
+  leader_ = std::make_unique<Leader>(ShardResources{environment_, network_, router_, *replica_, state_machine_,
+                                                    is_short_of_space, is_reserve_exhausted},
+                                     term);
 }
 
 void Shard::StopLeading() {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/limits.h"
+#include "common/lock_flags.h"
 #include "common/lock_ranges.h"
 
 namespace firn::meta {
@@ -77,6 +78,13 @@ std::optional<pb::FileLock> LockStore::FindConflict(uint64_t session_id, const p
       });
   if (conflict || records_.contains(MakeOwnerKey(session_id, lock))) return conflict;
   return FindMappingConflict(session_id, lock);
+}
+
+bool LockStore::HasDescriptionConflict(uint64_t session_id, const pb::FileLock& lock) const {
+  const auto is_conflict = [&](bool is_remote, const pb::LockRecord& /*record*/, const pb::FileLock& held) {
+    return is_remote && (held.pid() & kDescriptionLockFlag) != 0 && AreLocksInConflict(held, lock);
+  };
+  return FindLock(session_id, lock, is_conflict).has_value();
 }
 
 Result<pb::LockOutcome> LockStore::Set(uint64_t session_id, const pb::FileLock& lock) {

@@ -30,6 +30,9 @@ class LockStore {
     return FindMappingConflict(session_id, lock).has_value();
   }
 
+  // Whether another session's lock with kDescriptionLockFlag excludes `lock`.
+  bool HasDescriptionConflict(uint64_t session_id, const pb::FileLock& lock) const;
+
   // Replaces the owner's locks on the range of `lock`, unless another owner's lock is in conflict. An owner that
   // holds a lock gets NO_LOCKS for a conflict of mappings: waiting could deadlock where a local disk would not.
   Result<pb::LockOutcome> Set(uint64_t session_id, const pb::FileLock& lock);

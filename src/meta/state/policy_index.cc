@@ -21,7 +21,11 @@ bool IsMostlyHoles(const pb::Inode& inode) {
 // The files that need an archive although they are clean, or have no resident data.
 bool NeedsArchive(const ShardState& state, const pb::Inode& inode) {
   if (state.entry_version() < pb::COMMAND_VERSION_FORMAT_3) return false;
-  if (!IsArchivedAndClean(inode)) return inode.released_length() > 0;
+  if (!IsArchivedAndClean(inode)) {
+    // Only an archive supersedes the copies of a file that has lost all its data.
+    return inode.released_length() > 0 ||
+           (inode.hsm().has_object() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_THIRD_REVISION);
+  }
   return !inode.attributes().is_released() && NeedsOwnCopies(inode) && (inode.hsm_flags() & pb::HSM_NO_ARCHIVE) == 0;
 }
 

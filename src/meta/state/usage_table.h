@@ -49,6 +49,7 @@ class UsageTable {
   ErrorCode CheckChange(const pb::Inode& inode, uint64_t size, std::optional<Owner> owner = std::nullopt) const;
   // The size up to which a file can grow, if one of its accounts has a limit on bytes.
   std::optional<uint64_t> GetSizeLimit(const pb::Attributes& file) const;
+  uint64_t GetFreeBytes(const Account& account) const { return GetHeadroom(account).bytes; }
 
  private:
   // What can still be added to an account, or UINT64_MAX without a limit.

@@ -25,4 +25,8 @@ void AdvanceDataVersion(const pb::ShardHeader& header, bool is_append, pb::Attri
 // counted on from the version in the backup.
 bool HasOrderedVersion(const pb::CopyDescriptor& descriptor);
 
+// The generation that wrote the content of `descriptor`, if it is later than the backup of `recovery` and began from
+// other metadata. Such content may lack changes that the backup has. Otherwise returns 0.
+uint32_t GetDivergedGeneration(const pb::RecoveryState& recovery, const pb::CopyDescriptor& descriptor);
+
 }  // namespace firn::meta

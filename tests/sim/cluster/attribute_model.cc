@@ -16,6 +16,7 @@ std::string SerializeVisibleFields(pb::Attributes attributes) {
 bool DiffersByBufferedWrites(const pb::Attributes& result, const std::string& serialized_version) {
   pb::Attributes version;
   version.ParseFromString(serialized_version);
+  if (result.mtime() < std::min(version.mtime(), version.ctime())) return false;
   version.set_size(std::max(version.size(), result.size()));
   version.clear_hole_bytes();
   version.set_mtime(result.mtime());

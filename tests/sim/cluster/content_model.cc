@@ -60,7 +60,7 @@ void ContentModel::AddFile(const Operation& creation, std::string content) {
 
 // A buffered write precedes the changes that were applied between its return and its commit, and must keep their bytes.
 // A write that waits for its commit overlaps those changes, so either order is right, and its commit names one.
-void ContentModel::Apply(const Operation& change) {
+std::string ContentModel::GetContentAfter(const Operation& change) {
   const bool is_ordered_at_start = change.written_at == kNoDeadline && change.precedes_other_changes;
   const TimePoint order_time = is_ordered_at_start ? change.write_start : change.written_at;
   std::vector<bool> is_replaced(change.data.size());
@@ -69,7 +69,7 @@ void ContentModel::Apply(const Operation& change) {
     const uint64_t old_size = std::exchange(size, version.content.size());
     const Operation& other = *version.change;
     if (other.client == change.client || version.applied_at <= order_time) continue;
-    if (FollowsForeignWrite(other, change))
+    if (change.applied_at && FollowsForeignWrite(other, change))
       ReportViolation("applied after the later change #{}: {}", other.id, change.ToString());
     for (size_t index = 0; index < is_replaced.size(); ++index) {
       if (change.kind == OperationKind::kAppend ? other.kind == OperationKind::kTruncate && other.offset == 0
@@ -87,6 +87,11 @@ void ContentModel::Apply(const Operation& change) {
       content[change.offset + index] = change.data[index];
     }
   }
+  return content;
+}
+
+void ContentModel::Apply(const Operation& change) {
+  std::string content = GetContentAfter(change);
   versions_[change.fid].push_back({&change, *change.applied_at, std::move(content)});
 }
 

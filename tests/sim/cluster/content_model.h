@@ -13,6 +13,8 @@ class ContentModel {
  public:
   explicit ContentModel(Duration lease_duration) : lease_duration_(lease_duration) {}
 
+  // The content if `change` were applied now. A late commit loses the bytes that later changes have replaced.
+  std::string GetContentAfter(const Operation& change);
   void Apply(const Operation& change);
   // `creation` has given its file this first content.
   void AddFile(const Operation& creation, std::string content);

@@ -36,6 +36,8 @@ std::vector<const Operation*> FindForeignUncommittedWrites(const Operation& read
   for (const Operation& write : history) {
     if (write.start > reader.end) break;
     if (write.fid != reader.fid || write.client == reader.client || !write.was_opened) continue;
+    // A refused write is discarded before its close returns.
+    if (write.HasEnded() && write.end < reader.start && !IsFaultError(write.code)) continue;
     const bool is_write = write.kind == OperationKind::kWrite || write.kind == OperationKind::kAppend;
     if (is_write && write.write_start <= reader.end && write.applied_at.value_or(kNoDeadline) >= reader.start)
       writes.push_back(&write);

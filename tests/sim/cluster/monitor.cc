@@ -266,7 +266,8 @@ const Operation* Monitor::ObserveReply(const RequestKey& key, const pb::CommandR
   const auto id = operation_ids_.find(key);
   if (id == operation_ids_.end()) return nullptr;
   Operation& operation = history_.at(id->second - 1);
-  usage_.CheckEnforcement(std::get<0>(key), operation, result.error());
+  const uint64_t new_size = IsContentChange(operation.kind) ? contents_.GetContentAfter(operation).size() : 0;
+  usage_.CheckEnforcement(std::get<0>(key), operation, new_size, result.error());
   if (result.error() != pb::OK) return nullptr;
   // The item of a commit is the result of its set_times.
   const auto& items = result.mutate().items();

@@ -34,14 +34,13 @@ void UsageModel::CheckUsage(ShardId shard) {
     ReportViolation("the usage of shard {} differs from its inodes: {}", shard, header.ShortDebugString());
 }
 
-void UsageModel::CheckEnforcement(ShardId shard, const Operation& call, ErrorCode error) const {
+void UsageModel::CheckEnforcement(ShardId shard, const Operation& call, uint64_t new_size, ErrorCode error) const {
   const bool is_creation = call.kind == OperationKind::kCreate;
   if ((error != pb::OK && error != pb::QUOTA_EXCEEDED) || (!is_creation && !IsContentChange(call.kind))) return;
   const pb::Inode inode = GetMirror(shard).FindInode(is_creation ? call.parent : call.fid).value();
   const pb::Attributes& file = inode.attributes();
-  const uint64_t end = (call.kind == OperationKind::kAppend ? file.size() : call.offset) + call.data.size();
   const bool is_charged = file.link_count() != 0 || inode.is_charged_orphan();
-  const uint64_t added_bytes = is_creation || end <= file.size() ? 0 : end - (is_charged ? file.size() : 0);
+  const uint64_t added_bytes = is_creation || new_size <= file.size() ? 0 : new_size - (is_charged ? file.size() : 0);
   const Owner owner{0, is_creation ? call.id : file.gid(), file.project()};
 
   bool exceeds_quota = false;

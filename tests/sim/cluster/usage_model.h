@@ -21,7 +21,8 @@ class UsageModel {
   void CheckUsage(ShardId shard);
 
   // Before the entry that answers `call` with `error`: it is refused exactly if it would exceed a stored quota.
-  void CheckEnforcement(ShardId shard, const Operation& call, ErrorCode error) const;
+  // `new_size` is the size that a change of content would give its file.
+  void CheckEnforcement(ShardId shard, const Operation& call, uint64_t new_size, ErrorCode error) const;
 
   // An entry has stored `inode` at `now`.
   void RecordProject(const pb::Inode& inode, TimePoint now);

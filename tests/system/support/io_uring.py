@@ -47,6 +47,9 @@ class IoUring:
         byte_count = self._run_request(OP_READ, descriptor, buffer, offset)
         return buffer.raw[:byte_count]
 
+    def read_into(self, descriptor, buffer, offset):
+        return self._run_request(OP_READ, descriptor, buffer, offset)
+
     def write(self, descriptor, data, offset, flags=0):
         return self._run_request(OP_WRITE, descriptor, ctypes.create_string_buffer(data, len(data)), offset, flags)
 

@@ -135,6 +135,35 @@ TEST_F(RestoreTest, RepeatedReleaseIsRetryableOnlyWhileTheHolderIsSilent) {
   first_.process->Resume();
 }
 
+// The release waits only for the first file, so it never queries the holder of the second.
+TEST_F(RestoreTest, ReleaseIsBusyForAFileThatIsOpenedBetweenTwoPolls) {
+  ResumeMovers();
+  std::vector<pb::HsmFile> files;
+  for (const std::string_view name : {"closing", "opening"}) {
+    files.emplace_back().set_fid(CreateFile(second_, name, kContent));
+    ASSERT_EQ(RunHsm(second_, pb::HSM_ARCHIVE, files.back().fid()), pb::OK);
+  }
+  const FileHandle closing_handle = Open(second_, files[0].fid(), kReadAccess);
+  bool has_dropped_poll = false;
+  filter_ = [&](const sim::Message& message) {
+    const bool is_poll = &message.source == first_.process && message.method == methods::kPoll.id;
+    has_dropped_poll |= is_poll;
+    return !is_poll;
+  };
+  ASSERT_TRUE(world_.RunUntil([&] { return has_dropped_poll; }, 1min));
+
+  const auto release = world_.Start(*second_.process, second_->RequestHsm(root_, pb::HSM_RELEASE, files));
+  world_.RunFor(50ms);
+  Open(first_, files[1].fid(), kReadAccess);
+  ASSERT_FALSE(release->has_value());
+  EXPECT_OK(Run(second_, second_->Close(closing_handle)));
+
+  ASSERT_TRUE(world_.RunUntil([&] { return release->has_value(); }, 500ms));
+  EXPECT_EQ((*release)->at(0).error(), pb::OK);
+  EXPECT_EQ((*release)->at(1).error(), pb::BUSY);
+  filter_ = nullptr;
+}
+
 TEST_F(RestoreTest, ManyReadersShareWaitRequests) {
   for (int index = 0; index < 200; ++index) read_ = world_.Start(*first_.process, first_->Read(handle_, 0, 100));
   world_.RunFor(10s);

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "fuse/kernel/working_directories.h"
 #include "runtime/system_loop.h"
 
 namespace firn {
@@ -43,7 +44,7 @@ class FillReplyTest : public testing::Test {
 
   SystemLoop loop_;
   KernelNotifier notifier_{nullptr};
-  PageCache cache_{notifier_, "/dev/null"};
+  PageCache cache_{notifier_, "/dev/null", GetDevice("/dev/null")};
   pb::Attributes attributes_;
 };
 

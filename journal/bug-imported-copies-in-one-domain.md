@@ -1,0 +1,10 @@
+# An imported file is released with both copies in one failure domain
+
+- **Finder:** a model's independent test of the operator's tools.
+- **Symptom:** An import with a checksum accepts two nodes of one failure domain although the cluster has others. After
+  a restore, `firn hsm archive` does nothing and `firn hsm release` succeeds, so the loss of that domain would lose the
+  file. `firn fsck` reports nothing.
+- **Cause:** From reading the code: The importer requires only two different nodes, and `NeedsOwnCopies` considers only
+  the number of locations and the checksum.
+- **Fix:** no fix was tried.
+- **Test:** `test_imported_file_is_released_with_copies_in_two_domains`, which is expected to fail.

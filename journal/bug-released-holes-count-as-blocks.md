@@ -1,0 +1,10 @@
+# The holes of a released file count in `st_blocks` (open)
+
+**Found by** a model's independent test of the core: 20 blocks became 2,097,152.
+
+**Cause.** The whole released length counts as data. The map of the holes is in the archive copy.
+
+**Failed attempt.** Limiting that length to the copy's data in `hole_bytes` gave the right count. But the stored inode derives `resident_bytes` from that field, so fsck, the check
+of layouts and many simulator seeds failed. A fix needs a field of its own.
+
+**Test.** `test_release_keeps_the_block_count`, an expected failure.

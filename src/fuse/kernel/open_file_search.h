@@ -1,0 +1,15 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "common/ids.h"
+#include "runtime/local_file.h"
+
+namespace firn {
+
+// Searches /proc for a descriptor or a mapping of the file `fid` on the mount `device`, and opens that file with
+// O_PATH. This needs no path to the mount, and sends no request. Must run in an OwnCall. Any failure is ENOENT.
+// The search begins at `first_thread`.
+UniqueDescriptor FindOpenFile(dev_t device, Fid fid, pid_t first_thread);
+
+}  // namespace firn
