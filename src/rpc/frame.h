@@ -12,7 +12,7 @@
 // The messages inside a TLS connection; see docs/formats/wire.md.
 namespace firn {
 
-inline constexpr uint32_t kWireVersion = 5;
+inline constexpr uint32_t kWireVersion = 6;
 inline constexpr size_t kFrameHeaderSize = 23;
 inline constexpr int kFrameTimeoutBits = 24;
 inline constexpr uint32_t kMaxFrameTimeoutMs = (1U << kFrameTimeoutBits) - 1;

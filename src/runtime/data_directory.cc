@@ -18,7 +18,7 @@ namespace firn {
 namespace {
 
 // Each version has every record of the earlier ones, and others that an earlier program would ignore or misread.
-constexpr int kDirectoryVersion = 3;
+constexpr int kDirectoryVersion = 4;
 constexpr std::string_view kStampName = "identity.toml";
 
 // A killed process holds its lock until the kernel has finished its I/O.

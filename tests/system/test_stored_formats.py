@@ -80,7 +80,7 @@ def test_stored_cluster_is_intact_and_usable(stopped_cluster, name):
     mount = cluster.mounts[0]
     assert describe_inodes(mount) == expected["inodes"]
     stamps = [tomllib.loads(path.read_text()) for path in cluster.directory.glob("data/*/identity.toml")]
-    assert {stamp["format_version"] for stamp in stamps} == {"3"}
+    assert {stamp["format_version"] for stamp in stamps} == {"4"}
     assert_paths_are_found(cluster, expected["inodes"])
     assert describe_states(cluster, list(expected["states"])) == expected["states"]
     assert cluster.get_status()["hsm"]["pending_purges"] >= expected["pending_purges"] > 0

@@ -285,7 +285,7 @@ void FileActions::RelocateCopy(const pb::ArchiveLocation& location, NodeId repla
   if (is_surplus && state_.entry_version() > pb::COMMAND_VERSION_SPARSE_ARCHIVES) return;
   if (action_.restore_id() == 0) return;
   // A restore that has rejected the copy on `replaced_node` no longer lists it, so `location` is added.
-  const bool is_rejected = state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_THIRD_REVISION &&
+  const bool is_rejected = state_.entry_version() >= pb::COMMAND_VERSION_FORMAT_4 &&
                            std::ranges::count(action_.locations(), replaced_node, &pb::ArchiveLocation::node) == 0;
   ReplaceLocation(*action_.mutable_locations(), location, is_rejected ? 0 : replaced_node);
 }

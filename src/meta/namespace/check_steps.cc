@@ -92,7 +92,7 @@ class StepChecker {
   }
 
   void RecordFreedUsage(const pb::Inode& replaced) {
-    if (state_.entry_version() < pb::COMMAND_VERSION_FORMAT_3_THIRD_REVISION) return;
+    if (state_.entry_version() < pb::COMMAND_VERSION_FORMAT_4) return;
     if (replaced.attributes().project() == 0 || replaced.attributes().link_count() != 1) return;
     check_results_.set_freed_project(replaced.attributes().project());
     check_results_.set_freed_bytes(static_cast<uint64_t>(GetCharge(replaced).usage.bytes));

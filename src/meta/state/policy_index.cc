@@ -24,7 +24,7 @@ bool NeedsArchive(const ShardState& state, const pb::Inode& inode) {
   if (!IsArchivedAndClean(inode)) {
     // Only an archive supersedes the copies of a file that has lost all its data.
     return inode.released_length() > 0 ||
-           (inode.hsm().has_object() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_3_THIRD_REVISION);
+           (inode.hsm().has_object() && state.entry_version() >= pb::COMMAND_VERSION_FORMAT_4);
   }
   return !inode.attributes().is_released() && NeedsOwnCopies(inode) && (inode.hsm_flags() & pb::HSM_NO_ARCHIVE) == 0;
 }

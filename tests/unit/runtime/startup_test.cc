@@ -73,8 +73,8 @@ TEST_F(StartupTest, RefusesADirectoryWithAnotherStamp) {
   EXPECT_THAT(lock_after([](auto& config) { config.shard_count = 4; }), HasSubstr("shard_count \"8\""));
   EXPECT_THAT(lock_after([](auto& config) { config.nodes.pop_back(); }), HasSubstr("meta_nodes \"1,2\""));
   EXPECT_EQ(lock_after([](auto& config) { config.nodes[0].address = "moved:1"; }), "");
-  ASSERT_TRUE(ReplaceLocalFile(options.data_directory / "identity.toml", "format_version = \"4\"").ok());
-  EXPECT_THAT(lock_after([](auto&) {}), HasSubstr("format_version \"4\""));
+  ASSERT_TRUE(ReplaceLocalFile(options.data_directory / "identity.toml", "format_version = \"5\"").ok());
+  EXPECT_THAT(lock_after([](auto&) {}), HasSubstr("format_version \"5\""));
 }
 
 Task<Result<std::unique_ptr<Service>>> FailToStart(Environment& /*environment*/) {
