@@ -10,6 +10,7 @@ namespace firn {
 namespace {
 
 constexpr uint64_t kPlacementGroupCount = 4096;
+constexpr uint32_t kMaxMetaReplicaCount = 5;
 
 // Rendezvous hashing of the chunk's placement group: a new node takes only its own share of the groups.
 std::vector<NodeId> PlaceChunk(const pb::ClusterMap& map, const pb::NodeSet& placement, const ChunkId& chunk) {
@@ -25,6 +26,8 @@ std::vector<NodeId> PlaceChunk(const pb::ClusterMap& map, const pb::NodeSet& pla
 pb::ClusterMap MakeInitialMap(const ClusterConfig& config) {
   pb::ClusterMap map;
   map.set_format_version(kMapFormatVersion);
+  map.set_feature_level(config.feature_level);
+  map.set_meta_replica_count(config.meta_replica_count);
   pb::NodeSet& data_nodes = *map.add_chunk_placements();
   for (const NodeConfig& node : config.nodes) {
     if (node.is_added) continue;
@@ -35,7 +38,7 @@ pb::ClusterMap MakeInitialMap(const ClusterConfig& config) {
   std::vector<NodeId> meta_nodes = GetNodesWithRole(map, kMetaRole);
   for (ShardId group = kMapGroup; group <= config.shard_count; ++group) {
     if (group > kFirstShard && !meta_nodes.empty()) std::ranges::rotate(meta_nodes, meta_nodes.begin() + 1);
-    AppendGroup(map, ChooseAcrossDomains(map, meta_nodes, kReplicaCount));
+    AppendGroup(map, ChooseAcrossDomains(map, meta_nodes, config.meta_replica_count));
   }
   map.set_open_shard_count(config.shard_count);
   return map;
@@ -48,9 +51,29 @@ void AppendGroup(pb::ClusterMap& map, const std::vector<NodeId>& voters) {
 }
 
 Status CheckMapFormat(const pb::ClusterMap& map) {
-  if (map.format_version() == kMapFormatVersion) return {};
+  if (map.format_version() == kMapFormatVersion)
+    return CheckLevelIsSupported(GetRequiredFeatureLevel(map), "the cluster map");
   return {pb::NOT_SUPPORTED, fmt::format("the cluster map has format version {}; this program reads version {}",
                                          map.format_version(), kMapFormatVersion)};
+}
+
+uint32_t GetMetaReplicaCount(const pb::ClusterMap& map) {
+  return map.meta_replica_count() == 0 ? kReplicaCount : map.meta_replica_count();
+}
+
+// Groups of three may start with fewer voters, as in a cluster for tests.
+Status CheckMetaReplicaCount(uint32_t count, FeatureLevel level, size_t meta_node_count) {
+  if (count == kReplicaCount) return {};
+  const auto refuse = [count](std::string_view reason) {
+    return Status(pb::INVALID_ARGUMENT, fmt::format("meta_replica_count = {}: {}", count, reason));
+  };
+  if (count != kMaxMetaReplicaCount) return refuse("must be 3 or 5");
+  if (level < kFiveVotersLevel) {
+    return refuse(fmt::format("needs feature level {}, and the cluster has level {}; see `firn upgrade --help`",
+                              kFiveVotersLevel, level));
+  }
+  if (meta_node_count >= count) return {};
+  return refuse(fmt::format("needs as many active metadata nodes, and the cluster has {}", meta_node_count));
 }
 
 pb::MapNode ToMapNode(const NodeConfig& node) {

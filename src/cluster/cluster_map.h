@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/config.h"
+#include "common/versions.h"
 #include "proto/cluster.pb.h"
 
 // Queries of the cluster map. docs/membership.md explains how it changes.
@@ -24,7 +25,22 @@ pb::ClusterMap MakeInitialMap(const ClusterConfig& config);
 // Adds the shard with the next id. The first of `voters` is its preferred leader.
 void AppendGroup(pb::ClusterMap& map, const std::vector<NodeId>& voters);
 
+// Fails if only a newer program may use `map`.
 Status CheckMapFormat(const pb::ClusterMap& map);
+
+// The level whose features and formats may be used. No process below it can take part in the cluster any more.
+inline FeatureLevel GetFeatureLevel(const pb::ClusterMap& map) {
+  return std::max(map.feature_level(), kFirstFeatureLevel);
+}
+// Above GetFeatureLevel while `firn upgrade finalize` waits for the nodes.
+inline FeatureLevel GetRequiredFeatureLevel(const pb::ClusterMap& map) {
+  return std::max(map.required_feature_level(), GetFeatureLevel(map));
+}
+
+// The voters that each group should have.
+uint32_t GetMetaReplicaCount(const pb::ClusterMap& map);
+// Fails unless groups may have `count` voters at `level`, with `meta_node_count` metadata nodes.
+Status CheckMetaReplicaCount(uint32_t count, FeatureLevel level, size_t meta_node_count);
 
 pb::MapNode ToMapNode(const NodeConfig& node);
 // As an added node.

@@ -22,13 +22,15 @@ struct NodeConfig {
   bool is_removed = false;  // The node must not start again. An initial node stays part of the initial map.
 };
 
-// What all processes of a cluster agree on. The nodes and shard_count are those of the initial cluster map; code that
-// needs the present ones reads the map (cluster/map_client.h).
+// What all processes of a cluster agree on. The nodes, shard_count, feature_level and meta_replica_count are those of
+// the initial cluster map; code that needs the present ones reads the map (cluster/map_client.h).
 struct ClusterConfig {
   std::string cluster_id;         // A UUID, carried by every data directory and handshake.
   std::vector<NodeConfig> nodes;  // Servers and movers. Clients are not listed.
   uint32_t shard_count = 8;
-  uint32_t meta_thread_count = 0;  // 0 gives each shard its own thread.
+  uint32_t feature_level = 1;       // A file without this key may be that of a cluster from before feature levels.
+  uint32_t meta_replica_count = 3;  // The voters of each shard and of the cluster map: 3 or 5.
+  uint32_t meta_thread_count = 0;   // 0 gives each shard its own thread.
   // For the caches and memory tables of all key-value stores of one process.
   uint64_t store_memory_limit = 512 * kMiB;
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "cluster/config.h"
+#include "common/versions.h"
 #include "io/disk.h"
 #include "io/event_loop.h"
 #include "rpc/network.h"
@@ -26,6 +28,9 @@ struct Environment {
   // A loop that does nothing else than write the log, so File::WriteAndSync may block it. Null selects the first
   // reactor.
   EventLoop* log_loop = nullptr;
+  FeatureLevel highest_feature_level = GetHighestFeatureLevel();
+  // Makes this node and its data directory refuse all programs below a level, durably. Optional.
+  std::function<Status(FeatureLevel)> require_feature_level;
 };
 
 // A running server role. There is no shutdown protocol: a real process exits, and recovery handles the rest. The
