@@ -35,6 +35,7 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {pb::NO_LOCKS, ENOLCK},
     {pb::QUOTA_EXCEEDED, EDQUOT},
     {pb::CROSS_PROJECT, EXDEV},
+    {pb::TEXT_BUSY, ETXTBSY},
     {pb::RESTORE_REFUSED, ENOMEDIUM},
 });
 
