@@ -1,7 +1,10 @@
 """The tiering policy and the commands that steer and show it (docs/tiering.md)."""
 
+import contextlib
 import errno
 import json
+import os
+import threading
 import time
 
 import pytest
@@ -130,6 +133,23 @@ def test_writer_waits_for_space_that_archives_are_freeing(cluster):
 
     map_in_parallel(write_files, range(4), thread_count=4)
     assert cluster.get_status()["fast_tier"]["resident_bytes"] <= 16 * MIB
+
+
+@pytest.mark.cluster_options(fast_tier_capacity="16MiB", shards=1)
+def test_concurrent_commits_stay_within_the_capacity(cluster, disk_faults):
+    paths = [cluster.mounts[index % 2] / f"file{index}" for index in range(12)]
+    cluster.run_firn("hsm", "set", "--noarchive", cluster.mounts[0])
+    barrier = threading.Barrier(len(paths))
+
+    def write_and_sync(path):
+        with contextlib.suppress(OSError), path.open("wb", buffering=0) as file:
+            file.write(make_content(path.name, 3 * MIB))
+            barrier.wait(30)
+            os.fsync(file.fileno())
+
+    with disk_faults.inject("slow_sync", 100, *cluster.list_processes("meta")):
+        map_in_parallel(write_and_sync, paths, thread_count=len(paths))
+    assert cluster.get_status()["fast_tier"]["resident_bytes"] == 15 * MIB
 
 
 def test_full_archive_nodes_leave_new_copies_to_added_ones(cluster, disk_faults):

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "cluster/hsm_methods.h"
 #include "common/generation.h"
 #include "meta/coordinator/execute.h"
@@ -71,14 +73,28 @@ void TieringService::AddUsedFile(Fid fid, uint64_t stored_time_ms) {
   if (is_outdated && used_fids_.size() < kMaxUsedFileCount) used_fids_.insert(fid);
 }
 
-ErrorCode TieringService::AdmitWrite(uint64_t session_id, const pb::CommitWrite& commit) {
-  if (commit.has_compacted_layout_generation()) return pb::OK;
-  writer_sessions_.insert(session_id);
+Task<Result<LeaderCore::Applied>> TieringService::ProposeWrite(pb::Command& command) {
+  pb::MutateCommand& mutate = *command.mutable_mutate();
+  const pb::CommitWrite& commit = mutate.mutation().commit_write();
   uint64_t byte_count = 0;
-  for (const pb::Extent& extent : commit.extents()) byte_count += extent.length();
+  if (mutate.error() == pb::OK && !commit.has_compacted_layout_generation()) {
+    writer_sessions_.insert(mutate.session_id());
+    for (const pb::Extent& extent : commit.extents()) byte_count += extent.length();
+    mutate.set_error(AdmitWrite(byte_count));
+    if (mutate.error() != pb::OK) byte_count = 0;
+  }
+  reserved_write_bytes_ += byte_count;
+  const absl::Cleanup end_reservation = [&] { reserved_write_bytes_ -= byte_count; };
+  co_return co_await core_.Propose(command, GetNow() + kRequestTimeout);
+}
+
+ErrorCode TieringService::AdmitWrite(uint64_t byte_count) {
   // Without a configured capacity, the data nodes refuse the chunks that do not fit.
   const uint64_t capacity = config_.fast_tier_capacity;
-  if (capacity == 0 || directive_.other_used_bytes() + GetUsedBytes() + byte_count <= capacity) return pb::OK;
+  const uint64_t required_bytes = directive_.other_used_bytes() + GetUsedBytes() + byte_count;
+  if (capacity == 0 || required_bytes + reserved_write_bytes_ <= capacity) return pb::OK;
+  // The reserved commits may only overwrite data, or fail.
+  if (required_bytes <= capacity) return pb::SPACE_PENDING;
   if (byte_count > capacity) return pb::NO_SPACE;
   refused_write_bytes_ = std::max(refused_write_bytes_, byte_count);
   refusal_expiry_ = GetNow() + kRefusalLifetime;
@@ -370,7 +386,7 @@ Task<> TieringService::ReleaseFiles(std::vector<PolicyKey> candidates, uint64_t 
 Task<> TieringService::AdmitRestores() {
   const uint64_t limit =
       directive_.capacity() == 0 ? GetResidentBytes() + kProvisionalRestoreBytes : directive_.used_bytes_limit();
-  actions_.SetRestoreAllowance(limit - std::min(limit, GetUsedBytes()));
+  actions_.SetRestoreAllowance(limit - std::min(limit, GetUsedBytes() + reserved_write_bytes_));
   while (coordinator_.AdmitRestores(kAdmissionsPerPage, directive_.overtaking()) == kAdmissionsPerPage)
     co_await Sleep(kPageInterval);
   if (directive_.capacity() == 0) co_return;

@@ -25,9 +25,9 @@ class TieringService {
   // Notes an open. Use times reach the log in batches, and those not yet written are lost with the term.
   void RecordUse(const pb::Inode& inode);
 
-  // Counts the session as a writer. If `commit` does not fit into the fast tier, returns SPACE_PENDING while the policy
-  // may still free that space, and otherwise NO_SPACE.
-  ErrorCode AdmitWrite(uint64_t session_id, const pb::CommitWrite& commit);
+  // Proposes `command`, which has a CommitWrite, and reserves its bytes until it is applied. If they do not fit into the
+  // fast tier, its error is SPACE_PENDING while the policy may still free that space, and otherwise NO_SPACE.
+  Task<Result<LeaderCore::Applied>> ProposeWrite(pb::Command& command);
 
   // For a request that adds or removes pins. Fails with UNAVAILABLE if it adds some and the limits are unknown.
   Task<Result<LeaderCore::Applied>> ProposePinChange(pb::Command& command);
@@ -38,6 +38,8 @@ class TieringService {
   void ReportStatus(pb::ShardStatus& status) const;
 
  private:
+  ErrorCode AdmitWrite(uint64_t byte_count);
+
   Task<> Run();
   Task<> WaitForNextRound();
   // Waits until a report that is built after this call has been answered, with a capacity.
@@ -89,6 +91,7 @@ class TieringService {
   uint64_t total_used_bytes_ = 0;  // Of all shards, at the last directive.
   TimePoint growth_end_;           // Shortly after that has last risen.
   std::optional<TimePoint> disk_measurement_time_;
+  uint64_t reserved_write_bytes_ = 0;  // Of the admitted commits that are not applied yet.
   uint64_t refused_write_bytes_ = 0;
   TimePoint refusal_expiry_;  // Until then, refused_write_bytes_ is reported.
   // No key of the queue has a lower time, except those of blocked files. Scans start here, and so do not pass the same
