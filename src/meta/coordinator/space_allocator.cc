@@ -21,12 +21,9 @@ constexpr Duration kCapacityReportLifetime = 15s;
 
 uint64_t SubtractOrZero(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
-// Adds the total of `pinned`, and its amounts for the users of the pin requests in `report`.
-void AddPinnedBytes(const pb::PinnedBytes& pinned, const pb::SpaceReport& report, pb::PinnedBytes& sum) {
+void AddPinnedBytes(const pb::PinnedBytes& pinned, pb::PinnedBytes& sum) {
   sum.set_total(sum.total() + pinned.total());
-  for (const auto& [uid, byte_count] : pinned.by_uid()) {
-    if (std::ranges::count(report.pinning_uids(), uid) > 0) (*sum.mutable_by_uid())[uid] += byte_count;
-  }
+  for (const auto& [uid, byte_count] : pinned.by_uid()) (*sum.mutable_by_uid())[uid] += byte_count;
 }
 
 }  // namespace
@@ -80,7 +77,7 @@ Result<pb::SpaceDirective> SpaceAllocator::HandleReport(pb::SpaceReport report, 
     if (&other == &shard) continue;
     directive.set_other_used_bytes(directive.other_used_bytes() + other.report.used_bytes());
     directive.set_other_resident_bytes(directive.other_resident_bytes() + other.report.resident_bytes());
-    AddPinnedBytes(other.report.pinned(), shard.report, *directive.mutable_other_pinned());
+    AddPinnedBytes(other.report.pinned(), *directive.mutable_other_pinned());
   }
   const uint64_t used_bytes = directive.other_used_bytes() + shard.report.used_bytes();
   peak_used_bytes_ = std::max(peak_used_bytes_, used_bytes);

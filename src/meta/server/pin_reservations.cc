@@ -52,7 +52,6 @@ void PinReservations::FillReport(pb::SpaceReport& report, uint64_t capacity) con
     const uint64_t free_bytes = limit - std::min(limit, user_bytes);
     user_bytes += std::min(new_user_bytes, free_bytes);
     pinned.set_total(pinned.total() + std::min(new_total_bytes, free_bytes));
-    report.add_pinning_uids(reservation->uid_);
     if (new_user_bytes > free_bytes) continue;
     for (const Fid fid : reservation->fids_) {
       counted_fids.insert(fid);

@@ -25,8 +25,8 @@ class TieringService {
   // Notes an open. Use times reach the log in batches, and those not yet written are lost with the term.
   void RecordUse(const pb::Inode& inode);
 
-  // Proposes `command`, which has a CommitWrite, and reserves its bytes until it is applied. If they do not fit into the
-  // fast tier, its error is SPACE_PENDING while the policy may still free that space, and otherwise NO_SPACE.
+  // Proposes `command`, which has a CommitWrite, and reserves its bytes until it is applied. If they do not fit into
+  // the fast tier, its error is SPACE_PENDING while the policy may still free that space, and otherwise NO_SPACE.
   Task<Result<LeaderCore::Applied>> ProposeWrite(pb::Command& command);
 
   // For a request that adds or removes pins. Fails with UNAVAILABLE if it adds some and the limits are unknown.
