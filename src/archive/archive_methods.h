@@ -38,6 +38,9 @@ inline constexpr Method<pb::ListVolumesRequest, pb::ListVolumesResponse> kListVo
 inline constexpr Method<pb::RepackVolumesRequest, pb::RepackProgress> kRepackVolumes{515, "RepackVolumes", kClientRole};
 inline constexpr Method<pb::VolumeSizeRequest, pb::VolumeSizeResponse> kGetVolumeSize{519, "GetVolumeSize",
                                                                                       kClientRole};
+inline constexpr Method<pb::CheckVolumesRequest, pb::Empty> kCheckVolumes{520, "CheckVolumes", kClientRole | kMetaRole};
+inline constexpr Method<pb::RecallVolumesRequest, pb::RecallVolumesResponse> kRecallVolumes{521, "RecallVolumes",
+                                                                                            kMetaRole};
 
 }  // namespace methods
 }  // namespace firn
