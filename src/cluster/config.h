@@ -11,6 +11,32 @@
 
 namespace firn {
 
+// Where an archive node keeps its sealed volumes; see docs/archive-backends.md.
+struct ArchiveBackendConfig {
+  enum class Kind { kSimulated, kCommand, kS3 };
+
+  Kind kind = Kind::kSimulated;
+  Duration seal_delay = 15min;
+  Duration recall_latency = 10s;    // A recall that takes longer also starts that of the other copy.
+  Duration cache_duration = 10min;  // A recalled volume stays on the disk for this long after its last use.
+  Duration transfer_timeout = 24h;
+  Duration min_volume_age = 0s;         // Before a stored volume is repacked in the background.
+  Duration scrub_interval = 180 * 24h;  // 0 recalls no volume only to verify it.
+
+  std::string command;
+
+  std::string endpoint;
+  std::string region = "us-east-1";
+  std::string bucket;  // Empty selects the node's name.
+  std::string credentials_file;
+  std::string storage_class;
+  std::string recall_tier = "Standard";
+  uint64_t part_size = 1 * kGiB;
+  // False trusts the server's checksum of an upload, which saves a download and, in an archival storage class, a
+  // recall. It is the weaker check; see journal/archive-backends.md.
+  bool verify_by_download = true;
+};
+
 struct NodeConfig {
   NodeId id = 0;
   std::string name;
@@ -20,6 +46,7 @@ struct NodeConfig {
   // The node joined a running cluster. It is not part of the initial cluster map; this entry only gives its address.
   bool is_added = false;
   bool is_removed = false;  // The node must not start again. An initial node stays part of the initial map.
+  ArchiveBackendConfig archive;
 };
 
 // What all processes of a cluster agree on. The nodes, shard_count, feature_level and meta_replica_count are those of

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "cluster/config.h"
@@ -28,6 +29,7 @@ struct Environment {
   // A loop that does nothing else than write the log, so File::WriteAndSync may block it. Null selects the first
   // reactor.
   EventLoop* log_loop = nullptr;
+  std::string data_directory;  // The root of `disk`, for other programs. Empty in the simulator.
   FeatureLevel highest_feature_level = GetHighestFeatureLevel();
   // Makes this node and its data directory refuse all programs below a level, durably. Optional.
   std::function<Status(FeatureLevel)> require_feature_level;

@@ -58,6 +58,7 @@ Result<std::unique_ptr<ServerHost>> ServerHost::Create(const ServerOptions& opti
   host->socket_ = *std::move(socket);
   host->disk_ = CreateLocalDisk(options.data_directory, options.config.store_memory_limit);
   host->environment_ = {.config = options.config, .node = node->id, .disk = host->disk_.get()};
+  host->environment_.data_directory = std::filesystem::absolute(options.data_directory);
   host->StartThreads(GetReactorCount(options, node->role), GetIoThreadCount(options, node->role),
                      options.max_direct_client_count);
   if (node->role == kMetaRole) {
