@@ -1,6 +1,8 @@
 """Fixtures of the system tests. docs/testing.md describes them."""
 
 import contextlib
+import os
+import random
 import shutil
 import subprocess
 import tempfile
@@ -9,12 +11,12 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("support")
-
-from support.cluster import Cluster  # noqa: E402
-from support.disk_faults import DiskFaults  # noqa: E402
-from support.isolation import find_isolation_effect  # noqa: E402
-from support.marks import KERNEL_VERSION  # noqa: E402
+from support.cluster import Cluster
+from support.disk_faults import DiskFaults
+from support.durations import get_own_cpu_seconds, get_test_name, sort_longest_first
+from support.isolation import find_isolation_effect
+from support.marks import KERNEL_VERSION
+from support.worker_isolation import create_scratch_directory
 
 DEFAULT_OPTIONS = {"archive_mount_latency": "100ms", "purge_delay": "1s"}
 SMALL_CLUSTER_OPTIONS = {"meta_nodes": 1, "data_nodes": 1, "movers": 1, "shards": 3, "meta_threads": 1}
@@ -22,6 +24,9 @@ LOG_LINE_COUNT = 30
 REPORT_LINE_COUNT = 120
 WATCHDOG_DELAY = 5
 LIVE_CLUSTERS = []
+# The CPU time of each cluster that has been destroyed, and what the worker had used before the current test.
+CLUSTER_CPU_SECONDS = []
+START_CPU_SECONDS = pytest.StashKey[float]()
 
 
 def get_timeout(item):
@@ -31,10 +36,22 @@ def get_timeout(item):
 
 def pytest_collection_modifyitems(items):
     """Starts the longest tests first, so that they overlap with the others."""
-    items.sort(key=get_timeout, reverse=True)
+    sort_longest_first(items, get_timeout)
 
 
+def get_cpu_seconds():
+    return get_own_cpu_seconds() + sum(CLUSTER_CPU_SECONDS)
+
+
+@pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
+    item.stash[START_CPU_SECONDS] = get_cpu_seconds()
+    random.seed(f"{item.config.getoption('seed')} {get_test_name(item.nodeid)}")
+    # Polling threads would take the cores from the other tests. The load tests run with the default.
+    if item.get_closest_marker("load"):
+        os.environ.pop("FIRN_POLL_MICROSECONDS", None)
+    else:
+        os.environ["FIRN_POLL_MICROSECONDS"] = "0"
     if item.config.getoption("isolate_mounts") and (effect := find_isolation_effect(item)):
         pytest.skip(f"in a PID namespace, {effect}")
     if not item.get_closest_marker("shared_mappings"):
@@ -61,9 +78,11 @@ def pytest_runtest_protocol(item):
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport():
+def pytest_runtest_makereport(item):
     report = (yield).get_result()
+    report.cpu_seconds = get_cpu_seconds() - item.stash.get(START_CPU_SECONDS, get_cpu_seconds())
     if report.failed:
+        report.sections.append(("seed", f"--seed={item.config.getoption('seed')}"))
         for cluster in LIVE_CLUSTERS:
             report.sections.append((f"logs of {cluster.directory}", format_logs(cluster)))
 
@@ -82,9 +101,7 @@ def format_logs(cluster):
 @contextlib.contextmanager
 def manage_cluster(request, options):
     """Yields a cluster that is not started yet, and afterwards destroys it and fails on any crash."""
-    # Not tmp_path: other users must reach the mounts, and pytest's own cleanup would descend into them.
-    scratch_directory = Path(tempfile.mkdtemp(prefix="firn-test-")).resolve()
-    scratch_directory.chmod(0o755)
+    scratch_directory = create_scratch_directory(any(map(request.node.get_closest_marker, ("load", "real_disk"))))
     binary_directory = request.config.getoption("build_directory").resolve() / "bin"
     size_options = SMALL_CLUSTER_OPTIONS if request.config.getoption("small_clusters") else {}
     cluster = Cluster(binary_directory, scratch_directory, DEFAULT_OPTIONS | size_options | options)
@@ -96,9 +113,13 @@ def manage_cluster(request, options):
     finally:
         problems = cluster.destroy()
         LIVE_CLUSTERS.remove(cluster)
+        CLUSTER_CPU_SECONDS.append(sum(cluster.cpu_seconds_by_pid.values()))
         logs = format_logs(cluster)
         has_failed = problems or request.session.testsfailed > failure_count
-        if not (has_failed and request.config.getoption("keep_failed")):
+        if has_failed and request.config.getoption("keep_failed"):
+            # To $TMPDIR, unless it is there already.
+            subprocess.run(["mv", scratch_directory, tempfile.gettempdir()], capture_output=True)
+        else:
             shutil.rmtree(scratch_directory, ignore_errors=True)
     if problems:
         pytest.fail("\n".join([*problems[:20], f"logs of {cluster.directory}:", logs]), pytrace=False)

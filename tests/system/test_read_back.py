@@ -11,7 +11,7 @@ from support.marks import requires_root
 
 FILE_SIZE = 16 * KIB * KIB + 123
 
-pytestmark = requires_root
+pytestmark = [requires_root, pytest.mark.real_disk]
 
 
 def list_device_read_counts(cluster, role):

@@ -1,6 +1,7 @@
 """The benchmark as a checked load."""
 
 import json
+import random
 import signal
 import subprocess
 
@@ -18,7 +19,7 @@ class Campaign:
 
     def __init__(self, cluster, mounts, **options):
         self._cluster = cluster
-        self._options = SMALL_DATASET | options
+        self._options = SMALL_DATASET | {"seed": random.getrandbits(32)} | options
         self._report_path = cluster.scratch_directory / "campaign.json"
         self._log_path = cluster.scratch_directory / "campaign.log"
         arguments = format_options(self._options | {"json": self._report_path, "stop_before_load": True})

@@ -11,7 +11,7 @@ import subprocess
 from pathlib import Path
 
 from support.files import write_file
-from support.processes import has_exited, is_stopped, send_signal
+from support.processes import get_cpu_seconds, has_exited, is_stopped, send_signal
 from support.waiting import start_call, wait_until
 
 # The garbage collector's deadline in the documentation.
@@ -56,6 +56,8 @@ class Cluster:
         # Names of the processes that the test has killed or expects to abort.
         self.expected_down = set()
         self.expected_aborts = set()
+        # As of the last listing of the processes.
+        self.cpu_seconds_by_pid = {}
         self._is_up = False
         self._children = []
 
@@ -98,6 +100,7 @@ class Cluster:
     def list_processes(self, role=None):
         fields = [field.name for field in dataclasses.fields(Process)]
         processes = [Process(*map(entry.get, fields)) for entry in self._get_cluster_status()["processes"]]
+        self.cpu_seconds_by_pid |= {process.pid: get_cpu_seconds(process.pid) for process in processes if process.pid}
         return [process for process in processes if role in (None, process.role)]
 
     def get_process(self, name):

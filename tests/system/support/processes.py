@@ -7,7 +7,14 @@ import threading
 import time
 from pathlib import Path
 
-THREAD_COUNT_INDEX = 17  # Among the fields of `stat` that follow the command name.
+# Among the fields of `stat` that follow the command name.
+CPU_TICK_INDEXES = (11, 12)
+THREAD_COUNT_INDEX = 17
+
+
+def read_stat_fields(directory):
+    """Returns the fields of `stat` in a process's or thread's `directory`, starting with the state."""
+    return Path(directory, "stat").read_text(errors="replace").rpartition(") ")[2].split()
 
 
 def get_thread_states(pid):
@@ -16,14 +23,14 @@ def get_thread_states(pid):
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         for thread in os.listdir(f"/proc/{pid}/task"):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                states.append(Path(f"/proc/{pid}/task/{thread}/stat").read_text().rpartition(") ")[2][0])
+                states.append(read_stat_fields(f"/proc/{pid}/task/{thread}")[0])
     return states
 
 
 def has_exited(pid):
     """Also checks the thread count, because a listing of the threads can end early while they exit."""
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+        fields = read_stat_fields(f"/proc/{pid}")
         return fields[0] in ("Z", "X") and int(fields[THREAD_COUNT_INDEX]) <= 1
     return True
 
@@ -39,7 +46,7 @@ def count_threads_in_own_calls(pid):
     for thread in Path(f"/proc/{pid}/task").glob("*"):
         # Such a thread has closed its copies of the descriptors.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            is_sleeping = (thread / "stat").read_text().rpartition(") ")[2][0] in "SD"
+            is_sleeping = read_stat_fields(thread)[0] in "SD"
             count += is_sleeping and len(list((thread / "fd").iterdir())) <= 1
     return count
 
@@ -47,6 +54,13 @@ def count_threads_in_own_calls(pid):
 def send_signal(pid, signal_number):
     with contextlib.suppress(ProcessLookupError):
         os.kill(pid, signal_number)
+
+
+def get_cpu_seconds(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        fields = read_stat_fields(f"/proc/{pid}")
+        return sum(int(fields[index]) for index in CPU_TICK_INDEXES) / os.sysconf("SC_CLK_TCK")
+    return 0
 
 
 def get_resident_bytes(pid):
