@@ -15,7 +15,7 @@ All are from reading, unless the row says otherwise.
 | `fsync` of a writable descriptor waits for another mount's buffer only as long as its `open` did | |
 | In a cold start beside a dead mount, an `open` or a change of attributes by a cached name, and a change that was in flight, still fail after 10 s | `bug-cold-start-fails-waiting-calls.md` |
 | In a restore, wall clocks decide between files on two shards that claim one name, and an undeleted one can lose. The report cannot name files that were created after the backup and never archived | `bug-adopted-name-conflicts.md` |
-| A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is hidden. A hidden `open` with `O_RDWR` and `O_TRUNC` waits for a restore under `restore_on_open` | `docs/mount.md` |
+| A detached or covered mount gives `EIO` for a shortened file if it is read-only or the caller is untraceable | `docs/mount.md` |
 | Of a 32-bit program's calls the mount recognizes only `lseek` and `ftruncate`, and only on x86 | |
 | A queued restore ignores a rejected copy whose node returns on its right disk. An archive node that cannot sync its catalog blocks all purges. A mount without data nodes keeps an exited holder's lock | |
 | Observed in an hour's audit of 3a323a2, and not analysed: `fstat` of a directory showed its own mount's `chmod` instead of another mount's concurrent one. An `open` of a name that was being replaced gave `ESTALE`, and so did a write to a file that still had its name. Five releases gave `EAGAIN` at one moment. The memory of two metadata nodes, the archive nodes' threads and the number of directories grew beyond the audit's limits | `audit.md` |
@@ -24,11 +24,11 @@ All are from reading, unless the row says otherwise.
 | Observed at full size, in one run each at a load average of 100: `rm -rf` of 200,000 files exceeded its test's 1,500 s; a failover under 3,000 clients failed 1,517 calls; `test_unlinked_files_leave_no_leases_and_no_memory` reached too few leases | |
 | By their traces, in seeds 9013028 and 9019294 a clock that went back clamps a reported mtime below the stored one; in 9009891 a committed buffer is reported again; and 9008006 shows the size of a buffered append that then fails. None was reproduced on real processes | `ApplyBufferReport` |
 | Observed: `test_history_under_faults_has_no_violation` failed in 1 of 40 runs at a load average of 130. A wiped data node took 37 s to recover, so too few faults were injected | |
-| Observed: a `rename` on a link with a delay of 100 ms times out while another mount keeps replacing its target. By the code, a hidden one gives `ESTALE` if its empty target is moved during the retry | `bug-hidden-rename-over-replaced-directory.md` |
+| Observed: a `rename` on a link with a delay of 100 ms times out while another mount keeps replacing its target | `bug-hidden-rename-over-replaced-directory.md` |
 | A partly restored file that loses all replicas of a restored chunk may give `EIO` despite its archive copy | `ApplyLostChunk` |
 | The expected failure of `test_close_succeeds_beside_frequent_stats` accepts any failure, and that of `XATTR_REPLACE` injects no stall, so both can hide a regression | |
 | A split write can mix with another if eight further changes merge the overlapping one in the history | `bug-mixed-writes.md` |
-| A hidden caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
+| An untraceable caller's `RWF_APPEND` is missed if a `stat` corrects the kernel's size just after the write has begun | |
 | Observed: deleting files on nearly full metadata disks left one of three with 0 bytes free (2 of 4 runs), and the removal stopped (3 of 4). Probably a node without space for one compaction postpones all | `bug-deletions-fill-metadata-disks.md` |
 | Tests that failed on an overloaded machine, without a known cause: `test_close_succeeds_on_a_saturated_link`, `test_calls_on_names_end_behind_each_holder_in_an_outage` and `test_writes_that_let_a_waiter_pass_are_stored_once`, in which queued appends got `ETIMEDOUT` | |
 | `test_close_succeeds_beside_frequent_stats` failed in 2 of 251 runs on a busy machine, and in 9 of 250 on 11d5863. Probably a lost packet keeps the writer silent for over 1 s | `bug-large-segments-delay-polls.md` |
@@ -38,7 +38,7 @@ All are from reading, unless the row says otherwise.
 | Cached names after a suspension, `munmap` before Linux 6.16, and one fault near saturation could not be tested | `unsettled-reports.md` |
 | A wiped metadata node took 67 to 204 s to catch up beside bulk work (observed at a load average of 200) | |
 | A restore of a 0.2.0 backup deletes again what 0.2.0 undeleted after it. A restore adds a missing location without regard to failure domains, and nothing separates two copies that are in one. A drain onto too small nodes may wait without a message. An interrupted import may leave a private directory at 0755 | `bug-archive-copies-in-one-domain.md` |
-| In an outage, a truncation can exceed 30 s if its dirty pages exceed the write buffer. A hidden holder of a file lease can get `SIGIO` from it | `bug-kernel-drops-dirty-pages.md` |
+| In an outage, a truncation can exceed 30 s if its dirty pages exceed the write buffer. | `bug-kernel-drops-dirty-pages.md` |
 | A checkpoint repeats if its shard logs over 32 times `raft_retained_bytes` meanwhile. A storage node does not start if it cannot list a directory | `recorded-waits.md` |
 | Beside an unreplayed segment, a reader with an outdated layout may time out. A crash while spare log segments are cleared may bring back a deleted replica | |
 | A detached or covered mount leaks its path at exit, which LeakSanitizer may report | |

@@ -32,12 +32,6 @@ Result<pb::ControlResponse> CallMount(int descriptor, pb::ControlRequest request
   return response;
 }
 
-// See pb::ControlResponse. Succeeds if the kernel has decided, in either way.
-Status OpenCapabilityProbe(int directory, const std::string& name) {
-  const UniqueDescriptor probe(openat(directory, name.c_str(), O_RDONLY | O_NOATIME | O_CLOEXEC));
-  return probe.IsOpen() || errno == EACCES || errno == EPERM || errno == ESTALE ? Status() : MakeSystemError(errno);
-}
-
 Result<pb::JobEvent> WaitForReport(const std::string& path, const pb::JobOptions& options) {
   Result<ControlJob> job = ControlJob::Start(path, options);
   FIRN_RETURN_IF_ERROR(job);
@@ -82,11 +76,7 @@ Result<MountDirectory> OpenMountDirectory(const std::string& path) {
 Result<ControlJob> ControlJob::Start(const MountDirectory& directory, const pb::JobOptions& options) {
   pb::ControlRequest request;
   *request.mutable_start() = options;
-  Result<pb::ControlResponse> response = CallMount(directory.descriptor.Get(), request);
-  if (response.ok() && !response->probe_name().empty()) {
-    FIRN_RETURN_IF_ERROR(OpenCapabilityProbe(directory.descriptor.Get(), response->probe_name()));
-    response = CallMount(directory.descriptor.Get(), std::move(request));
-  }
+  const Result<pb::ControlResponse> response = CallMount(directory.descriptor.Get(), std::move(request));
   FIRN_RETURN_IF_ERROR(response);
   ControlJob job;
   job.id_ = response->job_id();

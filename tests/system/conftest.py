@@ -14,7 +14,6 @@ import pytest
 from support.cluster import Cluster
 from support.disk_faults import DiskFaults
 from support.durations import get_own_cpu_seconds, get_test_name, sort_longest_first
-from support.isolation import find_isolation_effect
 from support.marks import KERNEL_VERSION
 from support.worker_isolation import create_scratch_directory
 
@@ -52,8 +51,6 @@ def pytest_runtest_setup(item):
         os.environ.pop("FIRN_POLL_MICROSECONDS", None)
     else:
         os.environ["FIRN_POLL_MICROSECONDS"] = "0"
-    if item.config.getoption("isolate_mounts") and (effect := find_isolation_effect(item)):
-        pytest.skip(f"in a PID namespace, {effect}")
     if not item.get_closest_marker("shared_mappings"):
         return
     libraries = subprocess.check_output(["ldd", item.config.getoption("build_directory") / "bin/firn"], text=True)
@@ -105,7 +102,6 @@ def manage_cluster(request, options):
     binary_directory = request.config.getoption("build_directory").resolve() / "bin"
     size_options = SMALL_CLUSTER_OPTIONS if request.config.getoption("small_clusters") else {}
     cluster = Cluster(binary_directory, scratch_directory, DEFAULT_OPTIONS | size_options | options)
-    cluster.isolates_mounts = request.config.getoption("isolate_mounts")
     failure_count = request.session.testsfailed
     LIVE_CLUSTERS.append(cluster)
     try:

@@ -8,10 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from support.marks import requires_visible_callers
-
-pytestmark = requires_visible_callers
-
 CALL_NUMBERS = {"lseek": 19, "getpid": 20, "ftruncate": 93}
 OLD_SIZE = 10_000
 NEW_SIZE = 100

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from support.files import MIB, write_file
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 
 ADVISE = """
 import mmap, os, sys
@@ -20,7 +20,6 @@ os.posix_fadvise(released, 0, int(sys.argv[3]), os.POSIX_FADV_WILLNEED)
 
 pytestmark = [
     requires_root,
-    requires_visible_callers,
     pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1),
     pytest.mark.parametrize("page_count", [16, 1]),
 ]

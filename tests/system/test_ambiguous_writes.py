@@ -1,12 +1,14 @@
 """Writes at a size that the kernel has or had, which may be plain ones or have RWF_APPEND."""
 
+import errno
 import os
 import time
 
 import pytest
 
+from support.errors import get_errno
 from support.io_uring import IoUring
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.waiting import map_in_parallel, start_call
 from test_append_flag import open_descriptor
 
@@ -18,8 +20,8 @@ FILE_POSITION = -1
 
 
 @pytest.fixture
-def isolated_mounts(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+def untracing_mounts(stopped_cluster):
+    stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
     return stopped_cluster.mounts
 
@@ -43,7 +45,6 @@ def append_after_races(path, uses_truncating_descriptor):
             assert path.read_bytes() in (b"A", b"plain writeA")
 
 
-@requires_visible_callers
 @pytest.mark.parametrize("uses_truncating_descriptor", [False, True])
 def test_append_keeps_a_write_that_raced_a_truncating_open(directory, uses_truncating_descriptor):
     append_after_races(directory / "file", uses_truncating_descriptor)
@@ -51,13 +52,13 @@ def test_append_keeps_a_write_that_raced_a_truncating_open(directory, uses_trunc
 
 @requires_root
 @pytest.mark.parametrize("uses_truncating_descriptor", [False, True])
-def test_hidden_append_keeps_a_write_that_raced_a_truncating_open(isolated_mounts, uses_truncating_descriptor):
-    append_after_races(isolated_mounts[0] / "file", uses_truncating_descriptor)
+def test_untraceable_append_keeps_a_write_that_raced_a_truncating_open(untracing_mounts, uses_truncating_descriptor):
+    append_after_races(untracing_mounts[0] / "file", uses_truncating_descriptor)
 
 
 @requires_root
-def test_hidden_callers_redirect_to_one_file_at_once(isolated_mounts):
-    path = isolated_mounts[0] / "file"
+def test_untraceable_callers_redirect_to_one_file_at_once(untracing_mounts):
+    path = untracing_mounts[0] / "file"
     for _ in range(ROUND_COUNT):
         map_in_parallel(path.write_bytes, [b"aaaa", b"bbbb"])
         assert path.read_bytes() in (b"aaaa", b"bbbb")
@@ -84,7 +85,6 @@ def overwrite_first_block(directories, write, flags, round_count=1):
 
 
 @requires_root
-@requires_visible_callers
 @pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["cached", "direct"])
 @pytest.mark.parametrize("write", [write_with_sendfile, write_at_ring_position])
 def test_plain_write_replaces_the_first_block_of_another_mount(directories, write, flags):
@@ -92,6 +92,9 @@ def test_plain_write_replaces_the_first_block_of_another_mount(directories, writ
 
 
 @requires_root
-@expect_failure("a hidden caller's plain write at a former end of a shared file gives ESTALE", strict=False)
-def test_hidden_plain_write_replaces_the_first_block_of_another_mount(isolated_mounts):
-    overwrite_first_block(isolated_mounts, os.write, 0, round_count=20)
+def test_untraceable_plain_write_replaces_the_first_block_of_another_mount(untracing_mounts):
+    def write_with_repeat(descriptor, content):
+        if (error_number := get_errno(os.write, descriptor, content)) != 0:
+            assert (error_number, os.write(descriptor, content)) == (errno.ESTALE, len(content))
+
+    overwrite_first_block(untracing_mounts, write_with_repeat, 0, round_count=20)

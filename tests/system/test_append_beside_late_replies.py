@@ -23,11 +23,11 @@ os._exit(0)
 
 
 @pytest.mark.parametrize("call", ["chmod", "link"])
-@pytest.mark.parametrize("callers", ["visible", pytest.param("hidden", marks=requires_root)])
+@pytest.mark.parametrize("callers", ["traceable", pytest.param("untraceable", marks=requires_root)])
 def test_append_keeps_data_after_a_late_reply_about_the_closed_file(stopped_cluster, callers, call):
     """The kernel applies the size in the reply to `call` when its thread runs again, here after a later open."""
     cluster = stopped_cluster
-    cluster.isolates_mounts = callers == "hidden"
+    cluster.denies_tracing = callers == "untraceable"
     cluster.start_all()
     pin = ["taskset", "--cpu-list", str(max(os.sched_getaffinity(0)))]
     cluster.spawn(*pin, "sh", "-c", "while :; do :; done")
@@ -43,7 +43,7 @@ def test_append_keeps_data_after_a_late_reply_about_the_closed_file(stopped_clus
         descriptor = os.open(path, os.O_WRONLY)
         arguments = (descriptor, [b"own..\n"], 0, os.RWF_APPEND)
         if error_number := get_errno(os.pwritev, *arguments):
-            assert (callers, error_number) == ("hidden", errno.ESTALE)
+            assert (callers, error_number) == ("untraceable", errno.ESTALE)
             os.pwritev(*arguments)
         os.close(descriptor)
         assert process.wait() == 0

@@ -25,12 +25,12 @@ pytestmark = pytest.mark.xdist_group("append_flag")
 RWF_NOAPPEND = 0x20
 
 
-@pytest.fixture(scope="module", params=["visible", pytest.param("isolated", marks=requires_root)])
+@pytest.fixture(scope="module", params=["traceable", pytest.param("untraceable", marks=requires_root)])
 def append_cluster(request, shared_cluster):
-    """The shared cluster, and then the same with its mounts in their own PID namespaces."""
-    isolates_mounts = request.param == "isolated" or request.config.getoption("isolate_mounts")
-    if shared_cluster.isolates_mounts != isolates_mounts:
-        shared_cluster.isolates_mounts = isolates_mounts
+    """The shared cluster, and then the same with mounts that may not trace their callers."""
+    denies_tracing = request.param == "untraceable"
+    if shared_cluster.denies_tracing != denies_tracing:
+        shared_cluster.denies_tracing = denies_tracing
         shared_cluster.restart_all()
     return shared_cluster
 
@@ -41,8 +41,8 @@ def paths(append_cluster, directories):
 
 
 @pytest.fixture
-def visible_paths(append_cluster, paths):
-    if append_cluster.isolates_mounts:
+def traceable_paths(append_cluster, paths):
+    if append_cluster.denies_tracing:
         pytest.skip("tests what the mount does after it has inspected a caller")
     return paths
 
@@ -76,7 +76,7 @@ parametrize_append = pytest.mark.parametrize("append", [append_with_pwritev2, ap
 
 
 def is_flag_readable(cluster):
-    return not cluster.isolates_mounts
+    return not cluster.denies_tracing
 
 
 def append_durably(cluster, append, descriptor, record):
@@ -144,13 +144,13 @@ def test_one_of_two_buffered_appends_is_stored_after_the_other_or_fails(append_c
 
 
 @pytest.mark.parametrize("other_flags", [0, os.O_APPEND], ids=["flag", "mode"])
-def test_overlapping_appends_with_the_flag_are_all_stored(visible_paths, other_flags):
-    with open_descriptor(visible_paths[0]) as first, open_descriptor(visible_paths[1], other_flags) as second:
+def test_overlapping_appends_with_the_flag_are_all_stored(traceable_paths, other_flags):
+    with open_descriptor(traceable_paths[0]) as first, open_descriptor(traceable_paths[1], other_flags) as second:
         append_with_pwritev2(first, b"first\n")
         append_with_pwritev2(second, b"second\n")
         os.fsync(second)
         os.fsync(first)
-    assert sorted(visible_paths[1].read_bytes().splitlines()) == [b"first", b"second"]
+    assert sorted(traceable_paths[1].read_bytes().splitlines()) == [b"first", b"second"]
 
 
 def test_append_that_a_lock_overtakes_replaces_nothing(append_cluster, paths):
@@ -221,20 +221,20 @@ def test_append_of_a_paused_mount_replaces_nothing(append_cluster, paths):
     assert (error_number, paths[1].read_bytes()) in [(errno.ESTALE, b"second\n"), (0, b"first\nsecond\n")]
 
 
-def test_appends_survive_stat_calls_that_raise_the_size(visible_paths):
+def test_appends_survive_stat_calls_that_raise_the_size(traceable_paths):
     """The kernel can read its size for an append just before the mount raises it."""
     has_finished = threading.Event()
 
     def poll_size():
         while not has_finished.is_set():
-            visible_paths[0].stat()
+            traceable_paths[0].stat()
 
     def append_records(writer):
         for index in range(100):
-            with open_descriptor(visible_paths[writer]) as descriptor:
+            with open_descriptor(traceable_paths[writer]) as descriptor:
                 append_with_pwritev2(descriptor, b"%d%06d\n" % (writer, index))
 
-    visible_paths[0].touch()
+    traceable_paths[0].touch()
     poller = start_call(poll_size)
     try:
         map_in_parallel(append_records, range(2))
@@ -242,11 +242,11 @@ def test_appends_survive_stat_calls_that_raise_the_size(visible_paths):
         has_finished.set()
     poller.result()
     expected = [b"%d%06d" % (writer, index) for writer in range(2) for index in range(100)]
-    assert sorted(visible_paths[1].read_bytes().splitlines()) == expected
+    assert sorted(traceable_paths[1].read_bytes().splitlines()) == expected
 
 
 @pytest.mark.parametrize(("open_flags", "call_flags"), [(os.O_APPEND, 0), (0, os.RWF_APPEND)], ids=["mode", "flag"])
-def test_large_vector_appends_are_not_split(visible_paths, open_flags, call_flags):
+def test_large_vector_appends_are_not_split(traceable_paths, open_flags, call_flags):
     record_size = 3 * MIB + KIB
 
     def append_records(descriptor, byte):
@@ -254,21 +254,21 @@ def test_large_vector_appends_are_not_split(visible_paths, open_flags, call_flag
             assert os.pwritev(descriptor, [byte * 3 * MIB, byte * KIB], 0, call_flags) == record_size
 
     with (
-        open_descriptor(visible_paths[0], open_flags) as first,
-        open_descriptor(visible_paths[1], open_flags) as second,
+        open_descriptor(traceable_paths[0], open_flags) as first,
+        open_descriptor(traceable_paths[1], open_flags) as second,
     ):
         map_in_parallel(lambda pair: append_records(*pair), [(first, b"a"), (second, b"b")])
-    content = visible_paths[0].read_bytes()
+    content = traceable_paths[0].read_bytes()
     counts = [content.count(b"a", offset, offset + record_size) for offset in range(0, len(content), record_size)]
     assert sorted(counts) == [0] * 6 + [record_size] * 6
 
 
-def test_append_follows_a_truncation_by_another_mount(visible_paths):
-    with open_descriptor(visible_paths[0], os.O_TRUNC) as descriptor:
+def test_append_follows_a_truncation_by_another_mount(traceable_paths):
+    with open_descriptor(traceable_paths[0], os.O_TRUNC) as descriptor:
         append_with_pwritev2(descriptor, b"first\n")
-        os.truncate(visible_paths[1], 2)
+        os.truncate(traceable_paths[1], 2)
         append_with_pwritev2(descriptor, b"second\n")
-    assert visible_paths[1].read_bytes() == b"fisecond\n"
+    assert traceable_paths[1].read_bytes() == b"fisecond\n"
 
 
 @pytest.mark.parametrize(
@@ -308,46 +308,46 @@ def test_lock_holder_overwrites_what_another_mount_has_written(paths):
 
 
 @pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["cached", "direct"])
-def test_ranks_write_the_same_header(visible_paths, flags):
-    with open_descriptor(visible_paths[0], flags) as first, open_descriptor(visible_paths[1], flags) as second:
+def test_ranks_write_the_same_header(traceable_paths, flags):
+    with open_descriptor(traceable_paths[0], flags) as first, open_descriptor(traceable_paths[1], flags) as second:
         for descriptor in (first, second):
             os.write(descriptor, b"header")
-    assert visible_paths[0].read_bytes() == b"header"
+    assert traceable_paths[0].read_bytes() == b"header"
 
 
-def test_redirected_output_succeeds_beside_appends(visible_paths):
-    with open_descriptor(visible_paths[0], os.O_TRUNC) as descriptor:
+def test_redirected_output_succeeds_beside_appends(traceable_paths):
+    with open_descriptor(traceable_paths[0], os.O_TRUNC) as descriptor:
         for _ in range(20):
             os.write(descriptor, b"output\n")
-            append_bytes(visible_paths[1], b"e")
-    assert visible_paths[1].read_bytes().startswith(b"output\n" * 19)
+            append_bytes(traceable_paths[1], b"e")
+    assert traceable_paths[1].read_bytes().startswith(b"output\n" * 19)
 
 
-def test_plain_writes_replace_appended_data(visible_paths):
-    with open_descriptor(visible_paths[0]) as descriptor:
-        append_bytes(visible_paths[1], b"a" * 4 * MIB)
+def test_plain_writes_replace_appended_data(traceable_paths):
+    with open_descriptor(traceable_paths[0]) as descriptor:
+        append_bytes(traceable_paths[1], b"a" * 4 * MIB)
         os.write(descriptor, b"b" * 3 * MIB)
         os.fsync(descriptor)
-        assert_same_bytes(visible_paths[1].read_bytes(), b"b" * 3 * MIB + b"a" * MIB)
-    with open_descriptor(visible_paths[0]) as descriptor:
+        assert_same_bytes(traceable_paths[1].read_bytes(), b"b" * 3 * MIB + b"a" * MIB)
+    with open_descriptor(traceable_paths[0]) as descriptor:
         os.ftruncate(descriptor, 1)
         os.pwrite(descriptor, b"c", 1)
-    assert visible_paths[1].read_bytes() == b"bc"
+    assert traceable_paths[1].read_bytes() == b"bc"
 
 
 @pytest.mark.skipif(KERNEL_VERSION < (6, 9), reason="needs RWF_NOAPPEND")
-def test_no_append_flag_writes_at_the_offset(visible_paths):
-    with open_descriptor(visible_paths[0], os.O_APPEND) as descriptor:
+def test_no_append_flag_writes_at_the_offset(traceable_paths):
+    with open_descriptor(traceable_paths[0], os.O_APPEND) as descriptor:
         os.write(descriptor, b"aaaa")
         os.pwritev(descriptor, [b"b"], 1, RWF_NOAPPEND)
-    assert visible_paths[1].read_bytes() == b"abaa"
+    assert traceable_paths[1].read_bytes() == b"abaa"
 
 
 @requires_root
-def test_sole_writer_is_not_inspected(append_cluster, visible_paths, tmp_path):
+def test_sole_writer_is_not_inspected(append_cluster, traceable_paths, tmp_path):
     """A reader on another mount, and a writer that has closed the file, do not count."""
-    visible_paths[1].write_bytes(b"old")
-    with open_descriptor(visible_paths[0], os.O_TRUNC) as descriptor, visible_paths[1].open("rb"):
+    traceable_paths[1].write_bytes(b"old")
+    with open_descriptor(traceable_paths[0], os.O_TRUNC) as descriptor, traceable_paths[1].open("rb"):
 
         def is_write_uninspected():
             with trace_opens(append_cluster.list_processes("mount")[0].pid, tmp_path / "trace"):
@@ -360,10 +360,10 @@ def test_sole_writer_is_not_inspected(append_cluster, visible_paths, tmp_path):
 
 
 @requires_root
-def test_position_after_an_append_includes_the_records_of_another_mount(visible_paths):
-    with visible_paths[0].open("ab", buffering=0) as first, visible_paths[1].open("ab", buffering=0) as second:
+def test_position_after_an_append_includes_the_records_of_another_mount(traceable_paths):
+    with traceable_paths[0].open("ab", buffering=0) as first, traceable_paths[1].open("ab", buffering=0) as second:
         for index, file in enumerate([first, second] * 3):
             assert file.write(b"abcd") == 4
             os.fsync(file.fileno())
             assert file.tell() == 4 * (index + 1)
-    assert visible_paths[0].read_bytes() == b"abcd" * 6
+    assert traceable_paths[0].read_bytes() == b"abcd" * 6

@@ -14,7 +14,7 @@ import pytest
 from support.errors import raises_errno
 from support.files import MIB, append_bytes, write_file
 from support.io_uring import IoUring
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.waiting import call_within, start_call, wait_until
 
 CALL_TIMEOUT = 30
@@ -41,7 +41,6 @@ signal.setitimer(signal.ITIMER_REAL, 0)
 """
 
 
-@requires_visible_callers
 @pytest.mark.parametrize("state", ["resident", "released", "appending"])
 def test_read_across_the_end_returns_each_byte_once(shared_cluster, directory, state):
     path = directory / "file"
@@ -52,7 +51,6 @@ def test_read_across_the_end_returns_each_byte_once(shared_cluster, directory, s
         assert ring.read(file.fileno(), 32, 0) == b"0123456789"
 
 
-@requires_visible_callers
 def test_large_synchronous_append_is_not_split(directories):
     first_path, second_path = (directory / "file" for directory in directories)
     first_path.touch()
@@ -94,7 +92,6 @@ def test_append_follows_the_record_of_another_mount(directories, submission):
     assert second_path.read_bytes() == b"ba"
 
 
-@requires_visible_callers
 @pytest.mark.parametrize("offset", [16, 17])
 def test_closed_record_of_another_mount_can_be_overwritten(directories, offset):
     first_path, second_path = (directory / "file" for directory in directories)
@@ -109,14 +106,14 @@ def test_closed_record_of_another_mount_can_be_overwritten(directories, offset):
 
 @requires_root
 @pytest.mark.parametrize(
-    "is_isolated",
+    "is_untraceable",
     [
-        pytest.param(False, id="visible"),
-        pytest.param(True, id="isolated"),
+        pytest.param(False, id="traceable"),
+        pytest.param(True, id="untraceable"),
     ],
 )
-def test_file_can_be_truncated_after_a_failed_write(stopped_cluster, is_isolated):
-    stopped_cluster.isolates_mounts = is_isolated
+def test_file_can_be_truncated_after_a_failed_write(stopped_cluster, is_untraceable):
+    stopped_cluster.denies_tracing = is_untraceable
     stopped_cluster.start_all()
     path = stopped_cluster.mounts[0] / "file"
     path.write_bytes(b"record")
@@ -134,21 +131,20 @@ def test_file_can_be_truncated_after_a_failed_write(stopped_cluster, is_isolated
 
 @requires_root
 @pytest.mark.parametrize(
-    "is_isolated",
+    "is_untraceable",
     [
-        pytest.param(False, id="visible"),
-        pytest.param(True, id="isolated"),
+        pytest.param(False, id="traceable"),
+        pytest.param(True, id="untraceable"),
     ],
 )
-def test_signal_does_not_interrupt_a_read_of_resident_data(stopped_cluster, is_isolated):
-    stopped_cluster.isolates_mounts = is_isolated
+def test_signal_does_not_interrupt_a_read_of_resident_data(stopped_cluster, is_untraceable):
+    stopped_cluster.denies_tracing = is_untraceable
     stopped_cluster.start_all()
     path = stopped_cluster.mounts[0] / "file"
     path.write_bytes(b"a" * (8 * MIB))
     assert int(subprocess.check_output([sys.executable, "-c", READ_BESIDE_TIMER, path])) == 0
 
 
-@requires_visible_callers
 def test_read_waits_for_a_file_released_during_a_pause(cluster):
     first_path, second_path = (mount / "file" for mount in cluster.mounts)
     content = write_file(second_path, MIB)

@@ -25,8 +25,8 @@ def start_with_slow_link(cluster):
     return slow_down_packets(cluster, match, bits_per_second=BITS_PER_SECOND)
 
 
-def test_stat_of_a_hidden_caller_leaves_a_large_write_complete(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+def test_stat_of_an_untraceable_caller_leaves_a_large_write_complete(stopped_cluster):
+    stopped_cluster.denies_tracing = True
     with start_with_slow_link(stopped_cluster):
         path, other_path = (mount / "checkpoint" for mount in stopped_cluster.mounts)
         with path.open("wb", buffering=0) as file, other_path.open("rb"):

@@ -1,10 +1,11 @@
-"""What the mount reads about its callers in /proc, and what it does if /proc does not show them."""
+"""What the mount reads about its callers in /proc, and what it does if it may not see or trace them."""
 
 import contextlib
 import errno
 import os
 import signal
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +17,7 @@ import pytest
 import test_applications as applications
 import test_kernel_caches as kernel_caches
 import test_rename_races as races
+from support.cluster import UNTRACING_LAUNCHER
 from support.errors import get_errno
 from support.io_uring import IoUring
 from support.marks import requires_root
@@ -130,36 +132,67 @@ def test_change_of_groups_takes_effect_at_once(directory):
     assert ROOT.call(list_errors_around_loss_of_group, path) == (0, errno.EACCES)
 
 
-@pytest.fixture(params=[["--mount-proc"], []], ids=["own_proc", "foreign_proc"])
-def isolated_mount(request, shared_cluster, directory, tmp_path):
-    """Makes `directory` the working directory, through a mount in a child PID namespace. Returns the mount's log."""
-    mount_point = tmp_path / "mount"
+@contextlib.contextmanager
+def run_mount(cluster, launcher, mount_point):
+    """Yields the id of the mount's process. The log is next to `mount_point`."""
     mount_point.mkdir()
-    command = ["unshare", "--pid", "--fork", *request.param, shared_cluster.binary_directory / "firn", "mount"]
-    command += [mount_point, "--config", shared_cluster.directory / "firn.toml", "--ready-fd", 1]
-    with open(tmp_path / "log", "w") as log:
-        launcher = shared_cluster.spawn(*command, stdout=subprocess.PIPE, stderr=log)
-    assert launcher.stdout.readline() == b"\n"
-    pid = int(Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text())
+    command = [*launcher, cluster.binary_directory / "firn", "mount", mount_point]
+    command += ["--config", cluster.directory / "firn.toml", "--ready-fd", 1]
+    with mount_point.with_name("log").open("w") as log:
+        process = cluster.spawn(*command, stdout=subprocess.PIPE, stderr=log)
+    assert process.stdout.readline() == b"\n"
+    children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()
+    pid = int(children) if "--fork" in launcher else process.pid
     try:
-        with contextlib.chdir(f"/proc/{pid}/root{mount_point}/{directory.name}"):
-            yield tmp_path / "log"
+        yield pid
     finally:
         os.kill(pid, signal.SIGTERM)
-        launcher.communicate(timeout=30)
+        process.communicate(timeout=30)
 
 
-def test_mount_reports_a_foreign_proc(request, isolated_mount):
-    is_foreign = "foreign_proc" in request.node.name.partition("[")[2]
-    assert ("/proc does not belong to the mount's PID namespace" in isolated_mount.read_text()) == is_foreign
+@pytest.fixture
+def untracing_mount(shared_cluster, directory, tmp_path):
+    """Makes `directory` the working directory, through a mount that may not trace its callers. Returns its log."""
+    mount_point = tmp_path / "mount"
+    with run_mount(shared_cluster, UNTRACING_LAUNCHER, mount_point), contextlib.chdir(mount_point / directory.name):
+        yield tmp_path / "log"
+
+
+def test_mount_refuses_to_start_with_a_foreign_proc(shared_cluster, tmp_path):
+    arguments = ["mount", tmp_path, "--config", shared_cluster.directory / "firn.toml"]
+    result = shared_cluster.run_firn(*arguments, launcher=["unshare", "--pid", "--fork"], check=False)
+    assert result.returncode == 1
+    assert "/proc does not belong to the mount's PID namespace" in result.stderr
+
+
+def test_mount_serves_only_callers_inside_its_pid_namespace(shared_cluster, directory, tmp_path):
+    (directory / "file").write_bytes(b"old")
+    store = "import mmap, sys; file = open(sys.argv[1], 'r+b'); mmap.mmap(file.fileno(), 0)[:] = b'new'; file.close()"
+    with run_mount(shared_cluster, ["unshare", "--pid", "--fork", "--mount-proc"], tmp_path / "mount") as pid:
+        inner_path = tmp_path / "mount" / directory.name / "file"
+        path = Path(f"/proc/{pid}/root{inner_path}")
+        subprocess.run(["nsenter", "--mount", "--pid", f"--target={pid}", sys.executable, "-c", store, inner_path])
+        calls = [path.read_bytes, path.stat, path.unlink, path.with_name("new").touch, partial(os.listdir, path.parent)]
+        assert [get_errno(call) for call in calls] == [errno.EACCES] * len(calls)
+    assert (os.listdir(directory), (directory / "file").read_bytes()) == (["file"], b"new")
+    assert (tmp_path / "log").read_text().count("--pid=host") == 1
+
+
+def test_container_uses_a_mount_of_the_host(shared_cluster, directory):
+    content = shared_cluster.create_released_file(f"{directory.name}/file", 5000)
+    copy = "import mmap, sys; open('copy', 'wb').write(mmap.mmap(0, 0, prot=mmap.PROT_READ)[:])"
+    with (directory / "file").open("rb") as file:
+        command = ["unshare", "--pid", "--fork", "--mount-proc", sys.executable, "-c", copy]
+        subprocess.run(command, stdin=file, cwd=directory, check=True)
+    assert (directory / "copy").read_bytes() == content
 
 
 def open_fifo(path):
     os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
 
 
-def test_invisible_caller_gets_what_its_groups_grant(isolated_mount, directory):
-    assert "supplementary groups" in isolated_mount.read_text()
+def test_untraceable_caller_gets_what_its_groups_grant(untracing_mount, directory):
+    assert "may not trace" in untracing_mount.read_text()
     for mode in (0o604, 0o640, 0o644):
         (directory / f"{mode:o}").touch()
         os.mkfifo(directory / f"fifo{mode:o}")
@@ -180,8 +213,8 @@ def test_invisible_caller_gets_what_its_groups_grant(isolated_mount, directory):
     assert OWNER.call(get_errno, open_fifo, "fifo640") == 0
 
 
-@pytest.mark.usefixtures("isolated_mount")
-def test_only_one_of_two_equal_renames_succeeds_for_an_invisible_caller(directory):
+@pytest.mark.usefixtures("untracing_mount")
+def test_only_one_of_two_equal_renames_succeeds_for_an_untraceable_caller(directory):
     def rename_job(parent, delay):
         time.sleep(delay)
         return get_errno(os.rename, parent / "queued", parent / "claimed")
@@ -195,8 +228,8 @@ def test_only_one_of_two_equal_renames_succeeds_for_an_invisible_caller(director
             (directory / "claimed").unlink()
 
 
-@pytest.mark.usefixtures("isolated_mount")
-def test_invisible_caller_keeps_its_working_directory_across_its_own_rename():
+@pytest.mark.usefixtures("untracing_mount")
+def test_untraceable_caller_keeps_its_working_directory_across_its_own_rename():
     os.mkdir("old")
     parent = os.open(".", os.O_PATH)
     os.chdir("old")
@@ -206,8 +239,8 @@ def test_invisible_caller_keeps_its_working_directory_across_its_own_rename():
     assert os.readlink("/proc/self/cwd").endswith("/new")
 
 
-@pytest.mark.usefixtures("isolated_mount")
-def test_working_directory_of_an_invisible_caller_follows_a_move(directory):
+@pytest.mark.usefixtures("untracing_mount")
+def test_working_directory_of_an_untraceable_caller_follows_a_move(directory):
     for name in ("old/job", "new"):
         (directory / name).mkdir(parents=True)
     os.chdir("old/job")
@@ -215,8 +248,8 @@ def test_working_directory_of_an_invisible_caller_follows_a_move(directory):
     wait_until(lambda: os.stat("..").st_ino == (directory / "new").stat().st_ino, "`..` is the new parent")
 
 
-@pytest.mark.usefixtures("isolated_mount")
-def test_rename_races_of_an_invisible_caller_leave_inodes_usable(directory):
+@pytest.mark.usefixtures("untracing_mount")
+def test_rename_races_of_an_untraceable_caller_leave_inodes_usable(directory):
     for name in ("directories", "files", "links"):
         os.mkdir(name)
     races.test_directory_that_escapes_a_rename_over_it_stays_usable([directory / "directories", Path("directories")])
@@ -226,21 +259,21 @@ def test_rename_races_of_an_invisible_caller_leave_inodes_usable(directory):
     )
 
 
-@pytest.mark.usefixtures("isolated_mount")
-def test_large_append_of_an_invisible_caller_is_not_split_by_a_close(directory):
+@pytest.mark.usefixtures("untracing_mount")
+def test_large_append_of_an_untraceable_caller_is_not_split_by_a_close(directory):
     kernel_caches.test_large_append_is_not_split_when_another_thread_closes_the_file([directory, Path()])
 
 
-@pytest.mark.usefixtures("isolated_mount")
-def test_invisible_caller_reads_a_released_file_at_the_file_position(shared_cluster, directory):
+@pytest.mark.usefixtures("untracing_mount")
+def test_untraceable_caller_reads_a_released_file_at_the_file_position(shared_cluster, directory):
     (directory / "file").write_bytes(b"aaabbb")
     shared_cluster.archive_and_release(directory / "file")
     with IoUring() as ring, open("file", "rb", buffering=0) as file:
         assert [ring.read(file.fileno(), 3, -1) for _ in range(3)] == [b"aaa", b"bbb", b""]
 
 
-@pytest.mark.usefixtures("isolated_mount")
-def test_read_of_an_invisible_appender_never_repeats_the_previous_one(directory):
+@pytest.mark.usefixtures("untracing_mount")
+def test_read_of_an_untraceable_appender_never_repeats_the_previous_one(directory):
     (directory / "file").write_bytes(b"aaa")
     with IoUring() as ring, open("file", "a+b", buffering=0) as file:
         for _ in range(2):
@@ -252,8 +285,8 @@ def test_read_of_an_invisible_appender_never_repeats_the_previous_one(directory)
     assert (error_number, blocks) in [(0, [b"aaa", b"bb"]), (errno.EINVAL, [b"aaa"])]
 
 
-@pytest.mark.usefixtures("isolated_mount")
-def test_invisible_caller_updates_a_released_hdf5_file(shared_cluster, directory, tmp_path):
+@pytest.mark.usefixtures("untracing_mount")
+def test_untraceable_caller_updates_a_released_hdf5_file(shared_cluster, directory, tmp_path):
     for _ in range(2):
         expected = applications.run_python(tmp_path, applications.EXTEND_HDF5)
         assert applications.run_python(Path(), applications.EXTEND_HDF5) == expected

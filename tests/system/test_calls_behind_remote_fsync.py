@@ -9,13 +9,12 @@ import pytest
 
 from support import partition
 from support.errors import get_errno
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.waiting import start_call
 from test_calls_beside_uncommitted_buffers import STALL_SECONDS, WRITER_SCRIPT, sync_file
 
 
 @requires_root
-@requires_visible_callers
 @pytest.mark.cluster_options(shards=1, meta_threads=1)
 def test_chmod_succeeds_behind_an_fsync_of_another_mounts_buffer(stopped_cluster):
     cluster = stopped_cluster

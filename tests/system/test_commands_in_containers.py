@@ -39,18 +39,14 @@ def test_groups_count_for_root_without_capabilities(cluster, mode):
     [["unshare", "--map-root-user"], ["unshare", "--pid", "--fork", *WITHOUT_CAPABILITIES]],
     ids=["user_namespace", "pid_namespace"],
 )
-def test_hidden_unprivileged_root_cannot_remove_a_file_of_another_user(stopped_cluster, launcher):
-    stopped_cluster.isolates_mounts = True
-    stopped_cluster.start_all()
-    assert_removal_matches_rm(stopped_cluster, 0o755, launcher)
+def test_unprivileged_root_cannot_remove_a_file_of_another_user(cluster, launcher):
+    assert_removal_matches_rm(cluster, 0o755, launcher)
 
 
-def test_hidden_root_with_file_capabilities_removes_a_file_of_another_user(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
-    stopped_cluster.start_all()
+def test_root_with_file_capabilities_removes_a_file_of_another_user(cluster):
     launcher = ["setpriv", "--bounding-set=-all,+dac_override,+fowner", "--inh-caps=-all"]
-    assert_removal_matches_rm(stopped_cluster, 0o755, launcher)
-    assert not os.listdir(stopped_cluster.mounts[0] / "directory")
+    assert_removal_matches_rm(cluster, 0o755, launcher)
+    assert not os.listdir(cluster.mounts[0] / "directory")
 
 
 def test_node_add_keeps_a_bind_mounted_file_consistent_with_the_map(cluster):

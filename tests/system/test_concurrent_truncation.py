@@ -4,19 +4,19 @@ import contextlib
 import errno
 import json
 import os
-import signal
 import subprocess
 import sys
 import time
-from pathlib import Path
 
 import pytest
 
+from support.cluster import UNTRACING_LAUNCHER
 from support.errors import get_errno
 from support.files import MIB, append_bytes
 from support.marks import requires_root
 from support.processes import throttle_process
 from support.waiting import call_within, start_call
+from test_caller_inspection import run_mount
 
 STRESS_SECONDS = 5
 SIZE_CALLS = ["truncate", "fallocate", "chmod", "seek", "stat", "rewrite"]
@@ -85,7 +85,7 @@ def test_readers_get_no_zeros_while_both_mounts_change_the_size(
         commands = [[sys.executable, "-c", REPEAT_CALL, path, name, str(STRESS_SECONDS)] for path, name in calls]
         processes = [subprocess.Popen(command, stdout=subprocess.PIPE) for command in commands]
         outcomes = [json.loads(process.communicate()[0]) for process in processes]
-    can_restart = os.geteuid() == 0 and not request.config.getoption("--isolate-mounts")
+    can_restart = os.geteuid() == 0
     allowed_outcomes = {"ok"} if can_restart else {"ok", os.strerror(errno.ESTALE)}
     summary = str([(name, counts) for (_, name), counts in zip(calls, outcomes, strict=True)])
     assert set().union(*outcomes) <= allowed_outcomes, summary
@@ -122,28 +122,19 @@ def test_read_follows_a_truncation_on_a_read_only_mount(cluster):
 
 
 @requires_root
-def test_calls_fail_if_the_mount_cannot_lower_the_size(cluster, request):
-    """The mount is covered, and its /proc does not show the caller's descriptor."""
+def test_calls_fail_if_the_mount_cannot_lower_the_size(cluster):
+    """The mount is covered, and may not search the descriptors of its caller."""
     mount_point = cluster.scratch_directory / "mount"
-    mount_point.mkdir()
-    command = ["unshare", "--pid", "--fork", "--mount-proc", cluster.binary_directory / "firn", "mount", mount_point]
-    command += ["--config", cluster.directory / "firn.toml", "--ready-fd", 1]
-    launcher = cluster.spawn(*command, stdout=subprocess.PIPE)
-    assert launcher.stdout.readline() == b"\n"
-    pid = int(Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text())
-    request.addfinalizer(lambda: launcher.communicate(timeout=30))
-    request.addfinalizer(lambda: os.kill(pid, signal.SIGTERM))
-    enter_namespaces = ["nsenter", "--mount", "--pid", f"--target={pid}"]
-    remote, local = cluster.mounts[0] / "file", Path(f"/proc/{pid}/root{mount_point}/file")
+    remote, local = cluster.mounts[0] / "file", mount_point / "file"
     remote.write_bytes(b"x" * 3000)
-    with local.open("rb", buffering=0) as reader:
-        subprocess.run([*enter_namespaces, "mount", "-t", "tmpfs", "cover", mount_point], check=True)
+    with run_mount(cluster, UNTRACING_LAUNCHER, mount_point), local.open("rb", buffering=0) as reader:
+        subprocess.run(["mount", "-t", "tmpfs", "cover", mount_point], check=True)
         try:
             os.truncate(remote, 100)
             for call in (lambda: os.pread(reader.fileno(), 2000, 0), lambda: reader.seek(0, os.SEEK_END)):
                 assert call_within(10, get_errno, call) in (errno.EIO, errno.ESTALE)
         finally:
-            subprocess.run([*enter_namespaces, "umount", mount_point], check=True)
+            subprocess.run(["umount", mount_point], check=True)
         assert os.pread(reader.fileno(), 2000, 0) == b"x" * 100
 
 

@@ -9,14 +9,14 @@ import pytest
 
 from support.errors import get_errno
 from support.evaluator import MOUNT_NAMESPACE_LAUNCHER, start_evaluator
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.users import OTHER_USER
 from support.waiting import start_call, wait_until
 
 # For this long the mount takes a traversed directory for a possible working directory.
 MAX_TRAVERSAL_USE = 4
 
-pytestmark = [requires_root, requires_visible_callers, pytest.mark.xdist_group("containers")]
+pytestmark = [requires_root, pytest.mark.xdist_group("containers")]
 
 
 @contextlib.contextmanager

@@ -9,7 +9,6 @@ import time
 import pytest
 
 from support.files import MIB
-from support.marks import requires_visible_callers
 from support.waiting import start_call
 
 APPEND_DURATION = 5
@@ -29,7 +28,6 @@ for _ in sys.stdin:
 """
 
 
-@requires_visible_callers
 def test_crash_of_the_mount_leaves_whole_appends(cluster):
     first_path, second_path = (mount / "file" for mount in cluster.mounts)
     first_path.touch()
@@ -47,7 +45,6 @@ def test_crash_of_the_mount_leaves_whole_appends(cluster):
     assert second_path.stat().st_size % RECORD_SIZE == 0
 
 
-@requires_visible_callers
 @pytest.mark.parametrize("sharing", ["private", "shared"])
 def test_write_does_not_wait_behind_a_blocked_read(cluster, sharing):
     cluster.create_released_file("file", MIB)

@@ -5,11 +5,11 @@ import time
 
 import pytest
 
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.waiting import wait_until
 from test_containers import start_container
 
-pytestmark = [requires_root, requires_visible_callers, pytest.mark.cluster_options(shards=1, mounts=2, movers=1)]
+pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, mounts=2, movers=1)]
 
 
 @pytest.mark.parametrize("pause_seconds", [2, 0])

@@ -51,8 +51,8 @@ def test_write_that_is_paused_across_a_failover_is_not_mixed(cluster, failover):
 
 
 @requires_root
-def test_paused_write_of_a_hidden_caller_is_not_mixed(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+def test_paused_write_of_an_untraceable_caller_is_not_mixed(stopped_cluster):
+    stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
     check_paused_write(stopped_cluster)
 

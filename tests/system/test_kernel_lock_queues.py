@@ -1,7 +1,5 @@
 """The 30 s bound of a system call includes its wait for the kernel's locks on inodes and pages."""
 
-import concurrent.futures
-import contextlib
 import errno
 import os
 import threading
@@ -14,8 +12,8 @@ from support.files import KIB, MIB, write_file
 from support.marks import requires_root
 from support.partition import create_network_namespace, get_port, slow_down_packets
 from support.processes import throttle_process
-from support.timed_calls import CALL_TIMEOUT, START_INTERVAL, time_calls
-from support.waiting import call_within, start_call
+from support.timed_calls import START_INTERVAL, time_calls
+from support.waiting import start_call
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, mounts=1, movers=1)]
 
@@ -143,36 +141,6 @@ def test_readers_of_unreachable_page(cluster):
         assert calls.wait_for_errnos() == [errno.ETIMEDOUT] * 4
 
 
-def test_hidden_caller_opens_released_file(stopped_cluster):
-    cluster = stopped_cluster
-    cluster.isolates_mounts = True
-    cluster.start_all()
-    cluster.create_released_file("file", 100 * KIB)
-    with cluster.pause(*cluster.list_processes("mover")), time_calls(cluster) as calls:
-        calls.start_call(calls.open_file, cluster.mounts[0] / "file", os.O_RDONLY)
-        assert calls.wait_for_errnos() == [0]
-
-
-@pytest.mark.parametrize("has_capability", [True, False])
-def test_hidden_caller_reads_released_file_after_long_restore(stopped_cluster, has_capability):
-    cluster = stopped_cluster
-    cluster.isolates_mounts = True
-    cluster.launcher = [] if has_capability else ["setpriv", "--bounding-set", "-dac_read_search"]
-    cluster.start_all()
-    content = cluster.create_released_file("file", 100 * KIB)
-    path = cluster.mounts[0] / "file"
-    with contextlib.ExitStack() as stack:
-        with cluster.pause(*cluster.list_processes("mover")):
-            descriptor = stack.enter_context(call_within(CALL_TIMEOUT, path.open, "rb", 0)).fileno()
-            assert call_within(CALL_TIMEOUT, os.lseek, descriptor, 0, os.SEEK_END) == len(content)
-            assert path.stat().st_size == len(content)
-            read = start_call(os.pread, descriptor, len(content), 0)
-            concurrent.futures.wait([read], 3)
-            call_within(CALL_TIMEOUT, path.rename, path.with_name("renamed"))
-            assert not read.done()
-        assert read.result() == os.pread(descriptor, len(content), 0) == content
-
-
 @pytest.mark.cluster_options(meta_nodes=1)
 def test_series_of_idle_threads_is_not_taken_for_a_queue(cluster):
     """Each thread makes its only call when the previous one has returned."""
@@ -192,9 +160,9 @@ def test_series_of_idle_threads_is_not_taken_for_a_queue(cluster):
 
 
 @pytest.mark.cluster_options(meta_nodes=1)
-def test_hidden_callers_queue_without_capability(stopped_cluster):
+def test_untraceable_callers_queue_without_capability(stopped_cluster):
     cluster = stopped_cluster
-    cluster.isolates_mounts = True
+    cluster.denies_tracing = True
     cluster.launcher = ["setpriv", "--bounding-set", "-dac_read_search"]
     cluster.start_all()
     with throttle_process(cluster.get_process("meta-0").pid, 0.15, 0.001), time_calls(cluster) as calls:

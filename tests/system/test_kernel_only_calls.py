@@ -33,8 +33,8 @@ def test_sendfile_sees_the_file_grow(directories, tmp_path):
 
 @requires_root
 @pytest.mark.cluster_options(mounts=1)
-def test_supplementary_groups_count_for_a_hidden_caller(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+def test_supplementary_groups_count_for_an_untraceable_caller(stopped_cluster):
+    stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
     path = stopped_cluster.mounts[0] / "file"
     path.touch(0o640)

@@ -13,7 +13,7 @@ import pytest
 
 from support.errors import get_errno
 from support.evaluator import start_evaluator
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.users import OWNER
 from support.waiting import start_call, wait_until
 
@@ -50,7 +50,6 @@ def block_after_lookup(path, lock_path):
         call.result(30)
 
 
-@requires_visible_callers
 def test_chmod_beside_a_blocked_caller_keeps_the_working_directory(directories):
     remote_path, local_path = (directory / "work" for directory in directories[:2])
     remote_path.mkdir()

@@ -4,10 +4,8 @@ import pytest
 
 from support.files import MIB, assert_same_bytes, write_file
 from support.io_uring import IoUring
-from support.marks import requires_visible_callers
 
 
-@requires_visible_callers
 @pytest.mark.parametrize("buffer_size", [MIB, 4 * MIB])
 def test_large_read_across_the_end_returns_each_byte_once(directory, buffer_size):
     content = write_file(directory / "file", 50000)

@@ -27,8 +27,12 @@ pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1,
 
 FILE_SIZE = 256 * KIB
 THREAD_COUNT = 3
-HIDDEN_DESCRIPTOR_CALL = expect_failure("a hidden call on a descriptor waits for a whole write", strict=False)
-HIDDEN_WRITE_QUEUE = expect_failure("chmod waits for all queued synchronous writes of hidden callers", strict=False)
+UNTRACEABLE_DESCRIPTOR_CALL = expect_failure(
+    "an untraceable call on a descriptor waits for a whole write", strict=False
+)
+UNTRACEABLE_WRITE_QUEUE = expect_failure(
+    "chmod waits for all queued synchronous writes of untraceable callers", strict=False
+)
 BLOCK = b"y" * (3 * MIB)
 
 
@@ -86,11 +90,11 @@ def mount_with_cached_names(cluster):
         subprocess.run(["umount", "--lazy", "--no-canonicalize", mount_point], check=False, capture_output=True)
 
 
-@pytest.mark.parametrize("callers", ["visible", "cached_names", "hidden", "hidden_without_capability"])
+@pytest.mark.parametrize("callers", ["traceable", "cached_names", "untraceable", "untraceable_without_capability"])
 def test_calls_on_names_end_behind_each_holder_in_an_outage(stopped_cluster, callers):
     cluster = stopped_cluster
-    cluster.isolates_mounts = callers.startswith("hidden")
-    if callers == "hidden_without_capability":
+    cluster.denies_tracing = callers.startswith("untraceable")
+    if callers == "untraceable_without_capability":
         cluster.launcher = ["setpriv", "--bounding-set", "-dac_read_search"]
     cluster.start_all()
     cases = {f"{holder}-{waiter}": (holder, waiter) for holder, waiter in itertools.product(HOLDERS, WAITERS)}
@@ -128,7 +132,7 @@ def test_calls_on_names_end_behind_each_holder_in_an_outage(stopped_cluster, cal
                 calls.start_call(os.mknod, mount / name / "new", interval=0, description=f"create beside {name}")
             error_numbers = calls.wait_for_errnos()
     assert set(error_numbers) <= {0, errno.ENOENT, errno.EAGAIN, errno.ETIMEDOUT}
-    if callers == "visible":
+    if callers == "traceable":
         outcomes = zip(cases.items(), error_numbers, strict=False)
         assert [name for (name, (_, waiter)), error_number in outcomes if waiter in REMOVALS and error_number] == []
 
@@ -176,15 +180,15 @@ def get_errno_behind_synchronous_writes(cluster, waiter):
             return calls.wait_for_errnos()[0]
 
 
-def test_hidden_create_ends_behind_synchronous_writes_that_succeed(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+def test_untraceable_create_ends_behind_synchronous_writes_that_succeed(stopped_cluster):
+    stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
     assert get_errno_behind_synchronous_writes(stopped_cluster, "create") in (0, errno.EAGAIN)
 
 
-@pytest.mark.parametrize("callers", ["visible", pytest.param("hidden", marks=HIDDEN_WRITE_QUEUE)])
+@pytest.mark.parametrize("callers", ["traceable", pytest.param("untraceable", marks=UNTRACEABLE_WRITE_QUEUE)])
 def test_chmod_ends_behind_synchronous_writes_that_succeed(stopped_cluster, callers):
-    stopped_cluster.isolates_mounts = callers == "hidden"
+    stopped_cluster.denies_tracing = callers == "untraceable"
     stopped_cluster.start_all()
     assert get_errno_behind_synchronous_writes(stopped_cluster, "chmod") in (0, errno.EAGAIN)
 
@@ -215,7 +219,6 @@ while not time.sleep(0.002):
 @pytest.mark.parametrize("record_size", [16, 5000], ids=["one_request", "split_at_pages"])
 @pytest.mark.parametrize("flags", [0, os.O_APPEND], ids=["write", "append"])
 def test_writes_that_let_a_waiter_pass_are_stored_once(stopped_cluster, flags, record_size):
-    stopped_cluster.isolates_mounts = False
     stopped_cluster.start_all()
     path = stopped_cluster.mounts[0] / "file"
     is_done = threading.Event()
@@ -246,11 +249,11 @@ def test_writes_that_let_a_waiter_pass_are_stored_once(stopped_cluster, flags, r
     assert sorted(content.replace(b"\0", b"").splitlines(keepends=True)) == expected
 
 
-@pytest.mark.parametrize("callers", ["visible", "hidden"])
+@pytest.mark.parametrize("callers", ["traceable", "untraceable"])
 def test_unlinks_end_behind_seeks_that_wait_for_another_mount(stopped_cluster, callers):
     """lseek reads the size with the file locked, and the other mount cannot commit its buffered writes."""
     cluster = stopped_cluster
-    cluster.isolates_mounts = callers == "hidden"
+    cluster.denies_tracing = callers == "untraceable"
     cluster.start_all()
     names = [f"file-{index}" for index in range(6)]
     data_nodes = cluster.list_processes("data")
@@ -307,15 +310,15 @@ def test_rename_leaves_large_writes_whole(stopped_cluster, flags):
 @pytest.mark.parametrize(
     ("callers", "waiter"),
     [
-        ("visible", "link"),
-        ("visible", "futimens"),
-        ("hidden", "link"),
-        pytest.param("hidden", "futimens", marks=HIDDEN_DESCRIPTOR_CALL),
+        ("traceable", "link"),
+        ("traceable", "futimens"),
+        ("untraceable", "link"),
+        pytest.param("untraceable", "futimens", marks=UNTRACEABLE_DESCRIPTOR_CALL),
     ],
 )
 def test_write_that_yields_the_lock_stores_exactly_its_count(stopped_cluster, callers, waiter):
     """The write alone would take over 35 s. The first mount reads its own page cache."""
-    stopped_cluster.isolates_mounts = callers == "hidden"
+    stopped_cluster.denies_tracing = callers == "untraceable"
     content = make_content(0, MIB) * 200
     with start_with_slow_uploads(stopped_cluster):
         path = stopped_cluster.mounts[0] / "file"
@@ -333,7 +336,6 @@ def test_write_that_yields_the_lock_stores_exactly_its_count(stopped_cluster, ca
 def test_waiter_is_found_while_proc_blocks_for_another_process(stopped_cluster):
     """Reads of /proc/PID/stat wait for an execve, which here closes a file of a paused mount."""
     cluster = stopped_cluster
-    cluster.isolates_mounts = False
     program = "import os, sys; os.open(sys.argv[1], os.O_CREAT); os.write(1, b'x'); input(); os.execlp('true', 'true')"
     with start_with_slow_uploads(cluster):
         process = cluster.spawn(sys.executable, "-c", program, cluster.mounts[1] / "other", stdin=PIPE, stdout=PIPE)

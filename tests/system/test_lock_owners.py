@@ -13,7 +13,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB, write_file
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.waiting import start_call, wait_until
 
 FLOCK_FORMAT = "hhqqi4x"
@@ -99,7 +99,6 @@ def test_lock_ends_at_the_last_munmap(cluster, paths, unmaps_with_lock):
         assert request.result(30) == 0
 
 
-@requires_visible_callers
 @parametrize_with_control("uses_second_description")
 def test_disjoint_locks_on_a_mapped_file_do_not_deadlock(paths, uses_second_description):
     holders = [os.open(path, os.O_RDWR) for path in paths]

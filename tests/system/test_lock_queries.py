@@ -3,35 +3,34 @@
 import fcntl
 import os
 import struct
+import time
 
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import requires_root
 from test_file_locks import FLOCK_FORMAT
 
 
-def check_closed_lock_is_not_reported(directories):
+def check_closed_lock_is_not_reported(directories, timeout=0):
     first_byte = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 1, 0)
     with (directories[1] / "file").open("wb") as file:
         fcntl.lockf(file, fcntl.LOCK_EX, 1, 100)
         for _ in range(20):
             with (directories[0] / "file").open("ab") as holder:
                 fcntl.fcntl(holder, fcntl.F_OFD_SETLKW, first_byte)
-            assert struct.unpack(FLOCK_FORMAT, fcntl.fcntl(file, fcntl.F_GETLK, first_byte))[0] == fcntl.F_UNLCK
+            deadline = time.monotonic() + timeout
+            while struct.unpack(FLOCK_FORMAT, fcntl.fcntl(file, fcntl.F_GETLK, first_byte))[0] != fcntl.F_UNLCK:
+                assert time.monotonic() < deadline
 
 
 @requires_root
-@requires_visible_callers
 def test_lock_owner_does_not_see_a_closed_lock(directories):
     check_closed_lock_is_not_reported(directories)
 
 
 @requires_root
-@expect_failure(
-    "F_GETLK by the owner of another lock reports an OFD lock that a hidden caller has closed", strict=False
-)
-def test_lock_owner_does_not_see_a_closed_lock_of_a_hidden_caller(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+def test_closed_lock_of_an_untraceable_caller_is_reported_only_briefly(stopped_cluster):
+    stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
-    check_closed_lock_is_not_reported(stopped_cluster.mounts)
+    check_closed_lock_is_not_reported(stopped_cluster.mounts, timeout=5)
 
 
 def test_lock_owner_sees_an_open_lock(directories):

@@ -10,7 +10,7 @@ import subprocess
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import expect_failure, requires_root
 from support.users import ROOT
 
 SIGNAL_COUNT = 30
@@ -49,7 +49,6 @@ def count_failed_lock_calls(path, signal_number):
 
 
 @requires_root
-@requires_visible_callers
 @pytest.mark.parametrize("signal_name", ["SIGUSR1", "SIGTERM"])
 def test_handled_signal_does_not_interrupt_an_uncontended_lock(directory, signal_name):
     assert ROOT.call(count_failed_lock_calls, directory / "file", signal.Signals[signal_name]) == 0

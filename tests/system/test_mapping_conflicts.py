@@ -13,7 +13,7 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.files import KIB, MIB, assert_same_bytes
-from support.marks import requires_root, requires_shared_mappings, requires_visible_callers
+from support.marks import requires_root, requires_shared_mappings
 from support.waiting import call_within, start_call, wait_until
 
 QUOTA_UID = 5001
@@ -139,7 +139,6 @@ def test_mtime_that_is_set_after_a_store_stays(paths):
     assert paths[1].stat().st_mtime == 1000
 
 
-@requires_visible_callers
 @requires_shared_mappings
 def test_read_only_mapping_allows_locks_of_other_bytes(shared_cluster, paths):
     paths[1].write_bytes(b"x" * 8192)

@@ -87,8 +87,8 @@ def run_program(program, *arguments):
 
 
 @requires_root
-def test_hidden_store_follows_a_truncation_of_a_rewritten_file(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+def test_untraceable_store_follows_a_truncation_of_a_rewritten_file(stopped_cluster):
+    stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
     run_program(STORE_AFTER_TRUNCATION, *stopped_cluster.mounts)
 

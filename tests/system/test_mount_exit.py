@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.waiting import wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1)]
@@ -80,7 +80,6 @@ def file_path(cluster):
     return mount_point / "file"
 
 
-@requires_visible_callers
 @pytest.mark.parametrize("method", ["detached", "covered"])
 def test_detached_mount_reads_a_shortened_file(cluster, file_path, method):
     with file_path.open("rb", buffering=0) as reader, hide_mount(file_path.parent, method):
@@ -90,7 +89,6 @@ def test_detached_mount_reads_a_shortened_file(cluster, file_path, method):
         assert reader.seek(0, os.SEEK_END) == 50
 
 
-@requires_visible_callers
 def test_detached_mount_opens_and_maps_a_shortened_file(cluster, file_path):
     """The mapping has no descriptor."""
     program = """

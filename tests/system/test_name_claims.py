@@ -10,11 +10,9 @@ import pytest
 
 from support.caching_mount import start_caching_mount
 from support.errors import get_errno
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.rename import rename_noreplace
 from support.waiting import map_in_parallel, start_call
-
-pytestmark = requires_visible_callers
 
 RACE_DURATION = 8
 

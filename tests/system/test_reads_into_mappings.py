@@ -6,7 +6,6 @@ import sys
 import pytest
 
 from support.files import MIB, assert_same_bytes
-from support.marks import requires_visible_callers
 
 READ_INTO_MAPPING = """
 import mmap, os, sys
@@ -44,14 +43,12 @@ CALLS = {
 }
 
 
-@requires_visible_callers
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
 @pytest.mark.parametrize("call_name", CALLS)
 def test_released_data_reaches_a_mapped_buffer(cluster, call_name):
     check_read_into_mapping(cluster, cluster.mounts[0], call_name)
 
 
-@requires_visible_callers
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
 @pytest.mark.parametrize("call_name", ["local_stat", "remote_write"])
 def test_released_data_reaches_a_mapped_buffer_on_another_mount(cluster, call_name):
@@ -70,7 +67,6 @@ def check_read_into_mapping(cluster, source_mount, call_name):
     assert_same_bytes(output_paths[1].read_bytes()[:MIB], content)
 
 
-@requires_visible_callers
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
 def test_split_reads_change_only_their_mapped_buffers(cluster):
     content = cluster.create_released_file("source", 3 * MIB)

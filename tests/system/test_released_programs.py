@@ -5,11 +5,11 @@ import subprocess
 import sys
 
 from support.files import assert_same_bytes, write_file
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.processes import get_thread_states
 from support.waiting import wait_until
 
-pytestmark = [requires_root, requires_visible_callers]
+pytestmark = requires_root
 
 APPEND_THROUGH_OVERLAY = """
 mount -t overlay overlay -o "lowerdir=$1,upperdir=upper,workdir=work" merged

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from support import partition
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import expect_failure, requires_root
 from support.timed_calls import time_calls
 from support.waiting import start_call
 
@@ -17,7 +17,7 @@ UPTIME_SECONDS = 1.2
 LINK_DELAY = 0.2
 DEPTHS = (2, 3, 1) * 6
 
-pytestmark = [requires_root, requires_visible_callers]
+pytestmark = requires_root
 
 
 def repeat_outages(cluster, server, stop_event):

@@ -6,14 +6,13 @@ import time
 import pytest
 
 from support.errors import get_errno
-from support.marks import expect_failure, requires_visible_callers
+from support.marks import expect_failure
 from support.rename import rename_noreplace
 from support.waiting import start_call
 
 LEASE_SECONDS = 3
 
 
-@requires_visible_callers
 @pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, movers=1)
 @expect_failure("RENAME_NOREPLACE of a directory onto its own entry gives EINVAL if a lease expires", strict=False)
 def test_noreplace_onto_an_entry_of_the_source_gives_eexist(cluster):

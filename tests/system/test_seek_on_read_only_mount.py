@@ -5,11 +5,10 @@ import subprocess
 
 import pytest
 
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 
 
 @requires_root
-@requires_visible_callers
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
 @pytest.mark.parametrize("mount_mode", ["rw", "ro"])
 def test_seek_to_the_end_follows_a_truncation(cluster, mount_mode):

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 
 SEEK_IN_THREADS = """
 import concurrent.futures, os, pathlib, sys, threading
@@ -28,7 +28,6 @@ assert set(concurrent.futures.ThreadPoolExecutor(file_count).map(seek_to_end, de
 
 @pytest.mark.load
 @requires_root
-@requires_visible_callers
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
 def test_concurrent_seeks_follow_truncations(cluster):
     program = cluster.spawn(sys.executable, "-c", SEEK_IN_THREADS, *cluster.mounts, 600, stdout=subprocess.PIPE)

@@ -89,8 +89,8 @@ def test_read_waits_out_an_outage_of_12_seconds(cluster):
 
 
 @requires_root
-def test_large_append_of_a_hidden_caller_precedes_a_later_one(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+def test_large_append_of_an_untraceable_caller_precedes_a_later_one(stopped_cluster):
+    stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
     paths = [mount / "log" for mount in stopped_cluster.mounts]
     with open_unbuffered(paths[0], "ab") as first, open_unbuffered(paths[1], "ab") as second:

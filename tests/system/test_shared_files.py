@@ -10,7 +10,6 @@ import pytest
 
 from support.errors import raises_errno
 from support.files import append_bytes, assert_same_bytes
-from support.marks import requires_visible_callers
 from support.waiting import call_within
 
 STEP_COUNT = 600
@@ -36,7 +35,6 @@ def paths(directories):
     return [directory / "file" for directory in directories]
 
 
-@requires_visible_callers
 @pytest.mark.parametrize("seed", range(2))
 def test_random_calls_match_a_model(paths, open_file, seed):
     generator = random.Random(seed)
@@ -153,7 +151,6 @@ def test_size_includes_the_appends_of_both_mounts(paths, open_file):
     assert paths[1].read_bytes() == b"first\nsecond record\nend\n"
 
 
-@requires_visible_callers
 def test_size_follows_a_truncation_under_a_lock(paths, open_file):
     paths[0].write_bytes(b"x" * 1000)
     producer, consumer = open_file(paths[0], os.O_RDWR | os.O_APPEND), open_file(paths[1])
@@ -192,7 +189,6 @@ def test_paused_writer_cannot_replace_later_data(cluster, open_file, change_file
     assert os.pread(writer, 100, 0) == expected_content
 
 
-@requires_visible_callers
 @pytest.mark.parametrize(
     ("change_file", "expected_content"),
     [(lambda writer: os.pwrite(writer, b"B", 4), b"A...BAAA"), (lambda writer: os.ftruncate(writer, 4), b"A...")],

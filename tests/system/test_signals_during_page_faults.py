@@ -7,7 +7,7 @@ import time
 import pytest
 
 from support.files import MIB
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import expect_failure, requires_root
 
 BUG = "while the main thread waits in a page fault, an ignored signal shortens another thread's write to a pipe"
 WRITE_BESIDE_WAIT = """
@@ -22,7 +22,6 @@ os.read(descriptor, 1) if sys.argv[2] == "read" else mapping[0]
 
 
 @requires_root
-@requires_visible_callers
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
 @pytest.mark.parametrize("wait_kind", ["read", pytest.param("fault", marks=expect_failure(BUG, strict=False))])
 def test_exit_of_a_child_interrupts_no_other_thread(cluster, wait_kind):

@@ -19,10 +19,10 @@ def slow_down_shard(cluster):
     return throttle_process(cluster.get_process("meta-0").pid, 0.15, 0.0005)
 
 
-@pytest.mark.parametrize("callers", ["visible", "hidden"])
+@pytest.mark.parametrize("callers", ["traceable", "untraceable"])
 def test_deep_path_ends_in_time_and_series_of_calls_does_not_fail(stopped_cluster, callers):
     cluster = stopped_cluster
-    cluster.isolates_mounts = callers == "hidden"
+    cluster.denies_tracing = callers == "untraceable"
     cluster.start_all()
     depth = 700
     paths = [os.path.join(name, *"d" * depth) for name in ("stat", "create")]

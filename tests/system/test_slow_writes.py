@@ -11,16 +11,14 @@ import pytest
 from support import partition
 from support.errors import get_errno
 from support.files import MIB, assert_same_bytes, create_directories, make_content, write_file
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import expect_failure, requires_root
 from support.processes import has_exited
 from support.waiting import call_within, map_in_parallel, wait_until
 
 pytestmark = requires_root
 
 
-@pytest.mark.parametrize(
-    ("mode", "size"), [("wb", 60 * MIB), pytest.param("ab", 100 * MIB, marks=requires_visible_callers)]
-)
+@pytest.mark.parametrize(("mode", "size"), [("wb", 60 * MIB), ("ab", 100 * MIB)])
 def test_large_file_is_committed_over_a_slow_link(stopped_cluster, mode, size):
     """The append is one commit, whose chunks take longer than data nodes keep them without a request."""
     cluster = stopped_cluster

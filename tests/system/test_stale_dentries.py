@@ -10,7 +10,7 @@ import time
 import pytest
 
 from support.evaluator import start_evaluator
-from support.marks import KERNEL_VERSION, requires_root, requires_visible_callers
+from support.marks import KERNEL_VERSION, requires_root
 from support.metrics import find_free_address, scrape_metrics
 from support.waiting import map_in_parallel, start_call, wait_until
 
@@ -38,13 +38,11 @@ def starve_process(pid):
 
 
 @requires_root
-@requires_visible_callers
 def test_starved_caller_leaves_no_stale_name(cluster):
     rename_beside_starved_caller(cluster, delay=0.02)
 
 
 @requires_root
-@requires_visible_callers
 @pytest.mark.cluster_options(lease_duration="500ms")
 def test_caller_that_is_starved_beyond_the_lease_leaves_no_stale_name(cluster):
     rename_beside_starved_caller(cluster, delay=0.8)
@@ -133,7 +131,6 @@ def test_mount_forgets_inodes_that_were_removed_after_their_leases(cluster):
 
 
 @requires_root
-@requires_visible_callers
 def test_working_directory_follows_a_move_after_a_starved_chdir(cluster):
     first, second = cluster.mounts
     (first / "old").mkdir()

@@ -12,11 +12,9 @@ from support.aio import write_with_aio
 from support.errors import get_errno
 from support.files import KIB, MIB, append_bytes, assert_same_bytes, make_content, write_file
 from support.io_uring import IoUring
-from support.marks import expect_failure, requires_root, requires_visible_callers
+from support.marks import expect_failure, requires_root
 
 FILE_POSITION = -1
-
-pytestmark = requires_visible_callers
 
 
 def write_with_io_uring(*arguments):
@@ -38,8 +36,8 @@ def test_append_follows_a_truncation_by_another_mount(directories, write, length
 
 
 @requires_root
-def test_append_of_a_hidden_caller_follows_a_truncation_by_another_mount(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+def test_append_of_an_untraceable_caller_follows_a_truncation_by_another_mount(stopped_cluster):
+    stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
     paths = [mount / "log" for mount in stopped_cluster.mounts]
     paths[0].write_bytes(b"." * 8000)
@@ -126,7 +124,6 @@ def test_bytes_of_a_request_at_the_file_position_can_be_rewritten(shared_cluster
 
 
 @requires_root
-@requires_visible_callers
 @pytest.mark.cluster_options(mounts=1)
 def test_rewrite_succeeds_after_a_failed_test_of_the_kernel(cluster):
     """The mount's first test of the kernel's io_uring gets no descriptor."""

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.waiting import call_within, start_call
 
 RECORD_OFFSET = 5000
@@ -58,7 +58,6 @@ def test_sendfile_gets_a_write_that_raced_a_truncating_open(directories):
                 os.close(descriptor)
 
 
-@requires_visible_callers
 @pytest.mark.cluster_options(restore_on_open=True)
 def test_truncating_openat2_does_not_wait_for_a_restore(cluster):
     cluster.create_released_file("file", RECORD_OFFSET)
@@ -71,10 +70,10 @@ def test_truncating_openat2_does_not_wait_for_a_restore(cluster):
 
 @requires_root
 @pytest.mark.cluster_options(no_restore_on_read=True, restore_on_open=True)
-@pytest.mark.parametrize("callers", ["visible", "hidden"])
+@pytest.mark.parametrize("callers", ["traceable", "untraceable"])
 def test_released_file_is_rewritten_without_a_restore(stopped_cluster, callers):
     cluster = stopped_cluster
-    cluster.isolates_mounts = callers == "hidden"
+    cluster.denies_tracing = callers == "untraceable"
     cluster.start_all()
     cluster.create_released_file("file", RECORD_OFFSET)
     with (cluster.mounts[0] / "file").open("w+b", buffering=0) as file:

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from support.files import MIB
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 
 # os.pread would repeat the call after EINTR.
 READ_WITH_HANDLER = """
@@ -24,7 +24,7 @@ input()
 print(pread(descriptor, ctypes.create_string_buffer(100), ctypes.c_long(100), ctypes.c_long(7 * 2**20)))
 """
 
-pytestmark = [requires_root, requires_visible_callers]
+pytestmark = requires_root
 
 
 @pytest.mark.parametrize("truncating_mount_index", [0, 1])

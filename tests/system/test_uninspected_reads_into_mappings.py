@@ -20,7 +20,7 @@ IOCB_CMD_PREAD = 0
 READ_SIZE = 64 * KIB
 
 LOST_READ_BUG = expect_failure(
-    "an invalidation loses a read into a mapping by AIO, io_uring or a hidden caller", strict=False
+    "an invalidation loses a read into a mapping by AIO, io_uring or an untraceable caller", strict=False
 )
 
 
@@ -45,13 +45,13 @@ def read_with_io_uring(descriptor, buffer):
 READ_FUNCTIONS = {
     "aio": read_with_aio,
     "io_uring": read_with_io_uring,
-    "hidden_caller": lambda descriptor, buffer: os.preadv(descriptor, [buffer], 0),
+    "untraceable_caller": lambda descriptor, buffer: os.preadv(descriptor, [buffer], 0),
 }
 
 
 def copy_through_mapping(method, source_path, output_path, mapped_event):
-    # Without O_APPEND, a hidden caller's read pins no page while it waits for the restore.
-    mode = "a+b" if method == "hidden_caller" else "rb"
+    # Without O_APPEND, an untraceable caller's read pins no page while it waits for the restore.
+    mode = "a+b" if method == "untraceable_caller" else "rb"
     with source_path.open(mode, buffering=0) as source, output_path.open("w+b", buffering=0) as output:
         output.truncate(4 * MIB)
         with mmap.mmap(output.fileno(), READ_SIZE) as mapping:
@@ -73,7 +73,7 @@ def test_uninspected_read_reaches_a_mapped_buffer(stopped_cluster, method, has_w
         with IoUring():  # Skips the test if io_uring is unavailable.
             pass
     cluster = stopped_cluster
-    cluster.isolates_mounts = method == "hidden_caller"
+    cluster.denies_tracing = method == "untraceable_caller"
     cluster.start_all()
     content = cluster.create_released_file("source", READ_SIZE)
     source_path = cluster.mounts[0] / "source"
@@ -84,7 +84,7 @@ def test_uninspected_read_reaches_a_mapped_buffer(stopped_cluster, method, has_w
         assert mapped_event.wait(60)
         cluster.wait_until_restoring(source_path)
         if has_write:
-            time.sleep(0.5)  # For a hidden caller the open starts the restore, before the read pins its pages.
+            time.sleep(0.5)  # For an untraceable caller the open starts the restore, before the read pins its pages.
             with remote_path.open("r+b", buffering=0) as file:
                 os.pwrite(file.fileno(), b"x", 3 * MIB)
             output_path.stat()

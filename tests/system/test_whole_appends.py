@@ -12,10 +12,8 @@ import time
 import pytest
 
 from support.files import MIB
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.waiting import call_within, start_call, wait_until
-
-pytestmark = requires_visible_callers
 
 
 @contextlib.contextmanager
@@ -108,8 +106,8 @@ def test_append_of_more_than_the_write_buffer_is_not_split(directories):
 
 
 @requires_root
-def test_synchronous_append_of_a_hidden_caller_is_not_split(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+def test_synchronous_append_of_an_untraceable_caller_is_not_split(stopped_cluster):
+    stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
     paths = [mount / "log" for mount in stopped_cluster.mounts]
     flags = os.O_WRONLY | os.O_APPEND | os.O_SYNC

@@ -10,7 +10,7 @@ import pytest
 
 from support.errors import get_errno, raises_errno
 from support.files import KIB, MIB, assert_same_bytes, make_content, write_file
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.waiting import map_in_parallel, wait_until
 
 FILE_BUFFER_SIZE = 64 * MIB
@@ -90,7 +90,6 @@ def test_fsync_of_a_new_descriptor_returns_an_unreported_error(doomed_file, dire
     assert get_errno(os.fsync, doomed_file) == errno.EDQUOT
 
 
-@requires_visible_callers
 @pytest.mark.parametrize("flags", [0, os.O_SYNC], ids=["buffered", "sync"])
 def test_large_append_beyond_the_quota_fails_and_keeps_earlier_writes(shared_cluster, directories, flags):
     set_limit(shared_cluster, directories[0], 2560 * KIB)

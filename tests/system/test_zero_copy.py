@@ -10,10 +10,10 @@ import time
 import pytest
 
 from support.files import MIB, append_bytes, assert_same_bytes
-from support.marks import requires_root, requires_visible_callers
+from support.marks import requires_root
 from support.waiting import call_within
 
-pytestmark = [requires_root, requires_visible_callers]
+pytestmark = requires_root
 
 CALL_TIMEOUT = 2
 SIZE = 3 * MIB + 123

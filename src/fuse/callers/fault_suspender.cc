@@ -118,15 +118,11 @@ Task<std::optional<intptr_t>> FaultSuspender::HoldThread(pid_t thread, std::opti
 }
 
 Task<> FaultSuspender::WaitUntilResident(pid_t thread, FileHandle file, Notifier& finished) {
-  co_await WatchRestore(thread, file);
-  finished.NotifyAll();
-}
-
-Task<> FaultSuspender::WatchRestore(pid_t thread, FileHandle file) {
   if (const Status status = co_await client_.WaitUntilResident(file); !status.ok()) {
     spdlog::info("the restore for which thread {} has waited failed: {}", thread, status.ToString());
     failures_.Update({thread, file}) = {GetNow() + kFailureLifetime, status};
   }
+  finished.NotifyAll();
 }
 
 }  // namespace firn

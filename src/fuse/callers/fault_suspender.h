@@ -34,8 +34,6 @@ class FaultSuspender {
 
   // The error of the restore for which `thread` has just waited. Its repeated read must then fail.
   Status GetRestoreError(pid_t thread, FileHandle file);
-  // Waits for the restore of `file`, and keeps its error for GetRestoreError.
-  Task<> WatchRestore(pid_t thread, FileHandle file);
 
  private:
   using FailureCheck = bool (*)(pid_t thread, const SystemCall& call);

@@ -43,13 +43,6 @@ bool FilePositionGuard::RecordTransfer(uint64_t offset, uint64_t length, bool is
   return is_repeat && MayPositionBeStuck() && (is_write || GetNow() >= next_read_check_time_);
 }
 
-bool FilePositionGuard::RecordInvisibleTransfer(uint64_t offset, uint64_t length, bool is_full) {
-  if (offset == call_offset_ && length > 0 && MayPositionBeStuck()) return true;
-  if (offset != continuation_offset_) call_offset_ = length > 0 ? std::optional(offset) : std::nullopt;
-  continuation_offset_ = is_full ? std::optional(offset + length) : std::nullopt;
-  return false;
-}
-
 // The reads of a program that seeks back all the time are checked once in each interval.
 void FilePositionGuard::RecordCheck(bool is_stuck) {
   if (!is_stuck) next_read_check_time_ = GetNow() + kCheckInterval;

@@ -2,8 +2,6 @@
 
 #include <sys/types.h>
 
-#include <optional>
-
 #include "common/ids.h"
 #include "common/time.h"
 #include "io/task.h"
@@ -19,20 +17,11 @@ class FilePositionGuard {
   bool RecordTransfer(uint64_t offset, uint64_t length, bool is_write);
   void RecordCheck(bool is_stuck);
 
-  // For a caller that the mount cannot inspect: records a request, and returns whether the position may be stuck,
-  // because it starts where the previous system call did. `is_full` means that the call may continue in the next
-  // request.
-  bool RecordInvisibleTransfer(uint64_t offset, uint64_t length, bool is_full);
-  void RecordAppend() { call_offset_.reset(); }
-
  private:
   // The range of the latest consecutive requests.
   uint64_t begin_offset_ = 0;
   uint64_t end_offset_ = 0;
   TimePoint next_read_check_time_;
-
-  std::optional<uint64_t> call_offset_;
-  std::optional<uint64_t> continuation_offset_;
 };
 
 // Linux 6.1 is the newest kernel that is known to advance the position.

@@ -14,8 +14,6 @@ constexpr Duration kSampleInterval = 1s;
 // One call looks up a name twice if its dentry is outdated, and checks the last directory's permissions more than once.
 constexpr int kMaxEqualRequestCount = 3;
 constexpr size_t kMaxRequestCount = 4096;
-// A faster walk of the longest path ends in time.
-constexpr Duration kMinHiddenWalkDuration = 2ms;
 
 Task<std::optional<std::pair<SystemCall, std::string>>> ReadCallAndPaths(pid_t thread) {
   const SystemCall call = co_await ReadSystemCall(thread);
@@ -60,18 +58,6 @@ void PathWalkTimer::RecordRequest(Fid fid, std::string_view name) {
   if (!sample_) return;
   if (++request_counts_[absl::HashOf(fid, name)] > kMaxEqualRequestCount || request_counts_.size() > kMaxRequestCount)
     Reset();
-}
-
-TimePoint HiddenPathWalkTimer::RecordRequest(Fid directory, bool is_lookup) {
-  const Walk* walk = walks_.Find(directory);
-  if (walk == nullptr || (!is_lookup && !walk->may_check_permissions)) return GetNow();
-  const TimePoint start_time = walk->start_time;
-  walks_.Erase(directory);
-  return start_time;
-}
-
-void HiddenPathWalkTimer::RecordReply(Fid directory, TimePoint start_time, bool is_lookup) {
-  if (GetNow() - start_time >= kMinHiddenWalkDuration) walks_.Update(directory) = {start_time, is_lookup};
 }
 
 }  // namespace firn

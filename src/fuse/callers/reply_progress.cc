@@ -12,7 +12,6 @@
 namespace firn {
 namespace {
 
-constexpr Duration kHiddenThreadDelay = 100ms;
 constexpr Duration kPollInterval = 500us;
 constexpr Duration kMaxPollInterval = 8ms;
 // One tick can be the rounding of a few microseconds.
@@ -75,12 +74,8 @@ Task<> WaitUntilEntryIsProcessed(pid_t thread, Function<bool()> has_next_request
   }
 }
 
-Task<> WaitUntilReplyIsProcessed(pid_t thread, TimePoint send_time, TimePoint deadline) {
+Task<> WaitUntilReplyIsProcessed(pid_t thread, TimePoint deadline) {
   OutputThread::Drain();  // Until its reply is written, the thread sleeps too.
-  if (thread == 0) {
-    co_await SleepUntil(send_time + kHiddenThreadDelay);
-    co_return;
-  }
   for (uint64_t first_ticks = 0; GetNow() < deadline; co_await Sleep(kPollInterval)) {
     const std::optional<uint64_t> ticks = (co_await RunBlockingUntil(deadline, [thread] {
                                             return ReadTicksOfBusyThread(thread);

@@ -39,7 +39,7 @@ bool RetryGuard::TakeRetry(const Transfer& transfer) {
 }
 
 Task<> RetryGuard::RecordResult(Transfer transfer, uint64_t byte_count) {
-  if (transfer.thread == 0 || !MayPositionBeStuck()) co_return;
+  if (!MayPositionBeStuck()) co_return;
   const auto previous = full_ranges_.extract(transfer.thread);
   const uint64_t begin =
       previous && previous.mapped().end == transfer.offset ? previous.mapped().begin : transfer.offset;

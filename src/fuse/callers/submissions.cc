@@ -37,8 +37,11 @@ std::vector<io_uring_sqe> ReadQueueEntries(pid_t thread, const std::string& mapp
 }
 
 std::vector<Submission> ReadRingSubmissions(pid_t thread) {
-  constexpr std::array kReads = {IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED};
-  constexpr std::array kWrites = {IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED};
+  constexpr int kReadvFixed = 60;  // These two are from Linux 6.15.
+  constexpr int kWritevFixed = 61;
+  constexpr std::array<int, 4> kReads = {IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED, kReadvFixed};
+  constexpr std::array<int, 4> kWrites = {IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED, kWritevFixed};
+  constexpr std::array<int, 4> kVectors = {IORING_OP_READV, IORING_OP_WRITEV, kReadvFixed, kWritevFixed};
   std::vector<Submission> submissions;
   const std::vector<std::string> mappings = absl::StrSplit(ReadProcFile(thread, "maps"), '\n');
   for (const std::string& mapping : mappings) {
@@ -47,7 +50,7 @@ std::vector<Submission> ReadRingSubmissions(pid_t thread) {
       if (!is_write && std::ranges::find(kReads, entry.opcode) == kReads.end()) continue;
       submissions.push_back(
           {.is_write = is_write,
-           .is_vector = entry.opcode == IORING_OP_READV || entry.opcode == IORING_OP_WRITEV,
+           .is_vector = std::ranges::find(kVectors, entry.opcode) != kVectors.end(),
            .descriptor = (entry.flags & IOSQE_FIXED_FILE) != 0 ? Submission::kRegisteredFile : entry.fd,
            .offset = entry.off,
            .address = entry.addr,
@@ -125,7 +128,6 @@ std::vector<Submission> ReadSubmissions(pid_t thread, const SystemCall& call, Fi
 }
 
 Task<std::optional<SubmittedWrite>> FindSubmittedWrite(WriteRequest request) {
-  if (request.thread == 0) co_return std::nullopt;
   const uint64_t length = request.data.size();
   const std::string prefix(std::exchange(request.data, {}).substr(0, kComparedByteCount));
   const SystemCall call = co_await ReadSystemCall(request.thread);

@@ -62,11 +62,6 @@ class ControlHandler : public IoctlHandler {
       co_return Status(pb::NOT_SUPPORTED, fmt::format("the command uses control protocol version {}, and the mount {}",
                                                       request.version(), kControlVersion));
     }
-    if (request.has_start() && !ioctl.probe_name.empty()) {
-      pb::ControlResponse response;
-      response.set_probe_name(ioctl.probe_name);
-      co_return response;
-    }
     if (request.has_start()) co_return StartJob(ioctl, request.start());
 
     const auto found = jobs_.find(request.job_id());

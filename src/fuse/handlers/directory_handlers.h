@@ -1,6 +1,5 @@
 #pragma once
 
-#include "fuse/handlers/capability_probes.h"
 #include "fuse/handlers/directory_follower.h"
 #include "fuse/handlers/directory_stream.h"
 #include "fuse/handlers/inode_replier.h"
@@ -19,22 +18,15 @@ class DirectoryHandlers {
   };
 
   // `ioctl_handler` may be null.
-  DirectoryHandlers(Client& client, NodeTable& nodes, DirectoryFollower& follower, InodeReplier& replier,
+  DirectoryHandlers(Client& client, const NodeTable& nodes, DirectoryFollower& follower, InodeReplier& replier,
                     IoctlHandler* ioctl_handler)
-      : client_(client),
-        nodes_(nodes),
-        follower_(follower),
-        replier_(replier),
-        ioctl_handler_(ioctl_handler),
-        capability_probes_(nodes) {}
+      : client_(client), nodes_(nodes), follower_(follower), replier_(replier), ioctl_handler_(ioctl_handler) {}
 
   Task<> Open(fuse_req_t handle, Node node, fuse_file_info info);
   Task<> Read(fuse_req_t handle, Node node, uint64_t directory, uint64_t offset, size_t max_size, ReadMode mode);
   Task<> Release(fuse_req_t handle, Node node, uint64_t directory);
   // `ioctl` lacks only its caller.
   Task<> ServeIoctl(fuse_req_t handle, IoctlRequest ioctl, bool is_directory);
-
-  CapabilityProbes& GetCapabilityProbes() { return capability_probes_; }
 
  private:
   void IdentifyCaller(const Request& request, IoctlRequest& ioctl);
@@ -47,7 +39,6 @@ class DirectoryHandlers {
   DirectoryFollower& follower_;
   InodeReplier& replier_;
   IoctlHandler* ioctl_handler_;
-  CapabilityProbes capability_probes_;
   absl::flat_hash_map<uint64_t, std::shared_ptr<DirectoryStream>> streams_;
   uint64_t last_handle_ = 0;
 };

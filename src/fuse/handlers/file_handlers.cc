@@ -85,17 +85,15 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
   // An append lands at an offset that the kernel does not know.
   const bool is_appending = access_mode != O_RDONLY && (info.flags & O_APPEND) != 0;
   const bool reads_released_data = was_released && access_mode != O_WRONLY;
-  const bool may_wait_before_read = reads_released_data && !is_appending && request.GetThread() == 0;
   const PageCache::Handle cache = {.open_version = file.attributes.data_version(),
-                                   .is_direct = is_appending || (reads_released_data && !may_wait_before_read),
+                                   .is_direct = is_appending || reads_released_data,
                                    .is_readable = access_mode != O_WRONLY,
                                    .is_writable = access_mode != O_RDONLY,
                                    .has_direct_flag = (info.flags & O_DIRECT) != 0,
-                                   .defers_fills = may_wait_before_read && config_.restore_on_fault};
+                                   .has_untraceable_writer = access_mode != O_RDONLY && !request.IsTraceable()};
   files_[file.handle] = {.fid = file.attributes.fid(),
                          .cache = cache,
                          .was_released = was_released,
-                         .resident_time = was_released ? std::nullopt : std::optional(GetNow()),
                          .is_executed = (info.flags & kExecuteFlag) != 0,
                          .writeback_errors = writeback_errors_.OpenDescriptor(file.attributes.fid())};
   if (cache.is_readable && cache.is_writable) mapping_registry_.AddHandle();
@@ -106,14 +104,10 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
     co_await CloseFile(file.handle);
     co_return keeps_pages.status();
   }
-  if (may_wait_before_read) page_cache_.DiscardSizes(file.attributes.fid());
   info.fh = file.handle;
   info.direct_io = cache.is_direct;
   const bool lacks_snapshots = access_mode == O_RDWR && mapped_pages_.RecordOpen(file.attributes.fid());
   info.keep_cache = *keeps_pages && !lacks_snapshots && !file.has_buffered_attributes;
-  if (!info.keep_cache && cache.defers_fills && kind == ReplyKind::kLookup)
-    info.keep_cache = co_await page_cache_.DropPagesBeforeOpen(file.attributes.fid(), cache.open_version);
-  if (!info.keep_cache || kind != ReplyKind::kLookup) page_cache_.RecordPageWaiter(file.attributes.fid());
   co_return Status();
 }
 
@@ -135,6 +129,11 @@ Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
   RecordOpener(request, info.flags);
   Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, key.second, mode, info.flags);
   if (!file.ok()) co_return request.Reply(file.status());
+  // This request holds the directory's lock. The kernel's retry sends an OPEN, which may wait.
+  if (file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY && RestoresAtOpen(request)) {
+    std::ignore = co_await client_.Close(file->handle);
+    co_return request.Reply(pb::STALE);
+  }
   const Status status = co_await AddFile(request, *file, info, ReplyKind::kCreate);
   if (!status.ok()) co_return request.Reply(status);
   const fuse_entry_param entry = replier_.MakeCreatedEntry(request, key, file->attributes);
@@ -143,7 +142,7 @@ Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
 
 Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   Request request(handle, "open", fid);
-  if (page_cache_.IsWritebackOrProbe(request.GetRawThread(), fid)) {
+  if (page_cache_.IsWritebackOrProbe(request.GetThread(), fid)) {
     info.fh = WritebackCalls::kHandle;
     info.keep_cache = info.noflush = 1;
     fuse_reply_open(request.TakeHandle(), &info);
@@ -163,14 +162,11 @@ Task<> FileHandlers::Open(fuse_req_t handle, Fid fid, fuse_file_info info) {
   }
   const Status status = co_await AddFile(request, *file, info, ReplyKind::kLookup);
   if (!status.ok()) co_return request.Reply(status);
-  if ((info.flags & O_ACCMODE) != O_RDONLY)
-    request.GetInodeLocks().RecordWritableOpen(fid, file->handle, request.GetCall());
   if (fuse_reply_open(request.TakeHandle(), &info) != 0) co_await CloseFile(file->handle);
 }
 
 Task<> FileHandlers::Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length) {
   Request request(handle, "read", files_.at(info.fh).fid);
-  request.GetInodeLocks().RecordHandleUse(files_.at(info.fh).fid, info.fh);
   // Only a direct read has a lock owner. The others fill the page cache, with pages locked.
   co_await (info.lock_owner == 0 ? FillPages(request, info.fh, offset, length)
                                  : ReadDirectly(request, info.fh, offset, length));
@@ -194,10 +190,6 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
     const uint64_t size_bound = page_cache_.GetSizeBound(fid);
     Result<std::string> data = co_await ReadPages(request, file, offset, length);
     if (data.code() == pb::NOT_RESIDENT) {
-      if (!is_read_ahead && thread == 0) {
-        if (co_await DeferHiddenFill(request, file, fill)) continue;
-        co_return;
-      }
       if (!is_read_ahead && !(config_.restore_on_fault && co_await faults_.Suspend(thread, file))) {
         spdlog::warn("FID {:#x} is released, and a read into the page cache cannot wait for its restore", fid);
       }
@@ -235,14 +227,8 @@ Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
     if (!restored) co_return;
     if (!restored->ok()) co_return request.ReplyToDataRequest(*restored);
   }
-  // For a caller that the mount cannot see, any signal would count as a termination.
-  Task<Result<std::string>> read = client_.Read(file, offset, length, RestoreMode::kSkip);
-  std::optional<Result<std::string>> data;
-  if (request.GetThread() == 0) {
-    data = co_await read;
-  } else {
-    data = co_await request.RunInterruptibly(std::move(read), kFatalSignal);
-  }
+  std::optional<Result<std::string>> data =
+      co_await request.RunInterruptibly(client_.Read(file, offset, length, RestoreMode::kSkip), kFatalSignal);
   if (data && data->code() == pb::NOT_RESIDENT) {
     // Some kernels serve splice and sendfile by a direct read, during which they keep the caller's pipe locked. A write
     // through the same descriptor needs the lock of its position.
@@ -261,11 +247,7 @@ Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
   if (retry_guard) co_await retry_guard->RecordResult(transfer, data->ok() ? (*data)->size() : 0);
   if (!data->ok()) co_return request.ReplyToDataRequest(data->status());
   OpenFile& state = files_.at(file);
-  if (request.GetThread() == 0) {
-    const Status position = CheckInvisiblePosition(file, offset, (*data)->size());
-    if (!position.ok()) co_return request.Reply(position);
-  } else if (state.cache.is_direct &&
-             state.position_guard.RecordTransfer(offset, (*data)->size(), /*is_write=*/false)) {
+  if (state.cache.is_direct && state.position_guard.RecordTransfer(offset, (*data)->size(), /*is_write=*/false)) {
     const Status position = co_await CheckFilePosition(request, file, offset);
     if (!position.ok()) co_return request.Reply(position);
   }
@@ -288,15 +270,6 @@ Task<Status> FileHandlers::CheckFilePosition(const Request& request, FileHandle 
   co_return pb::INVALID_ARGUMENT;
 }
 
-Status FileHandlers::CheckInvisiblePosition(FileHandle file, uint64_t offset, size_t length) {
-  OpenFile& state = files_.at(file);
-  const bool is_full = length >= GetMinFullRequestSize();
-  if (!state.cache.is_direct || !state.position_guard.RecordInvisibleTransfer(offset, length, is_full)) return {};
-  spdlog::warn("a second request at offset {} of FID {:#x} gets EINVAL: it may be io_uring's with offset -1", offset,
-               state.fid);
-  return pb::INVALID_ARGUMENT;
-}
-
 // The kernel copies the data during the reply, on the replying thread.
 void FileHandlers::SendReadReply(fuse_req_t handle, std::string data) {
   if (data.size() < kMinThreadedReplySize) {
@@ -312,7 +285,7 @@ void FileHandlers::SendReadReply(fuse_req_t handle, std::string data) {
 Task<> FileHandlers::RefuseCopy(fuse_req_t handle, FileHandle source) {
   const OpenFile& state = files_.at(source);
   Request request(handle, "copy_file_range", state.fid);
-  if (!state.was_released || state.cache.defers_fills) co_return request.ReplyErrno(EOPNOTSUPP);
+  if (!state.was_released) co_return request.ReplyErrno(EOPNOTSUPP);
   const Status restore_error = faults_.GetRestoreError(request.GetThread(), source);
   if (!restore_error.ok()) co_return request.ReplyToDataRequest(restore_error);
   const Result<InodeInfo> inode = co_await client_.GetAttributes(request.GetCaller(), state.fid);

@@ -11,7 +11,6 @@
 #include "fuse/handlers/inode_replier.h"
 #include "fuse/handlers/mapped_page_writer.h"
 #include "fuse/handlers/writeback_errors.h"
-#include "fuse/kernel/deferred_fills.h"
 #include "fuse/kernel/failed_fills.h"
 #include "fuse/kernel/mapping_registry.h"
 #include "runtime/worker_pool.h"
@@ -22,9 +21,8 @@ namespace firn {
 //
 // A file that is released when it is opened for reading gets a direct-I/O handle, whose reads hold no kernel lock and
 // so may wait for a restore. A read of released data into the page cache starts the restore and fails at once, and
-// FaultSuspender turns that failure into a wait. Both rely on inspecting the caller. So a caller outside the mount's
-// PID namespace gets a cached handle, and its read waits in the GETATTR that precedes the page fill. Its other page
-// fills wait as DeferredFills allows.
+// FaultSuspender turns that failure into a wait. That needs ptrace, so a caller that the mount may not trace waits in
+// its open instead.
 class FileHandlers {
  public:
   FileHandlers(const ClusterConfig& config, Client& client, const NodeTable& nodes, PageCache& page_cache,
@@ -47,8 +45,6 @@ class FileHandlers {
   Task<> Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_file_info info);
   Task<> Open(fuse_req_t handle, Fid fid, fuse_file_info info);
   Task<> Read(fuse_req_t handle, fuse_file_info info, uint64_t offset, size_t length);
-  // Precedes a GETATTR with `file`. Returns false if it has answered that request.
-  Task<bool> WaitBeforeCachedRead(fuse_req_t handle, FileHandle file);
   // `data` is valid until the task first suspends.
   Task<> Write(fuse_req_t handle, fuse_file_info info, uint64_t offset, std::string_view data);
   // Serves close(2), which also ends the fcntl locks of `lock_owner`.
@@ -96,8 +92,6 @@ class FileHandlers {
     Fid fid = 0;
     PageCache::Handle cache;
     bool was_released = false;
-    // When the file was last seen resident, or unset; see WaitBeforeCachedRead.
-    std::optional<TimePoint> resident_time;
     bool is_executed = false;
     WritebackErrors::Descriptor writeback_errors;
     bool has_written = false;
@@ -107,8 +101,6 @@ class FileHandlers {
     WriteErrors sync_write_errors;  // The timeouts of those requests, after which the write may still be stored.
     std::optional<IncompleteAppend> append;
     ThrottledCall throttled_call;
-    std::shared_ptr<TaskScope> restore_watcher;  // See DeferHiddenFill.
-    bool has_interrupted_fill = false;
     FilePositionGuard position_guard;         // Only for direct I/O.
     std::shared_ptr<RetryGuard> retry_guard;  // Null unless the handle has direct I/O.
     // From this time on, a write that cannot be inspected checks whether another mount has extended the file.
@@ -126,20 +118,16 @@ class FileHandlers {
                                         int flags);
   // `kind` is that of PageCache::PrepareOpen. Closes `file` if it fails.
   Task<Status> AddFile(const Request& request, OpenedFile& file, fuse_file_info& info, ReplyKind kind);
+  bool RestoresAtOpen(const Request& request) const;
   // For an open of a released file with `flags`. Fails only if a restore does. Returns nothing if it has answered
   // `request`.
   Task<std::optional<Status>> WaitAtOpen(Request& request, OpenedFile& file, int flags);
   Task<> FillPages(Request& request, FileHandle file, uint64_t offset, size_t length);
-  // For released data. A hidden caller cannot be stopped and restarted, so its fill waits for the restore. If that
-  // must end early, the caller gets EINTR and repeats its call itself. Returns false if it has answered `request`.
-  Task<bool> DeferHiddenFill(Request& request, FileHandle file, PageCache::Fill fill);
   // As Client::Read, but it also times out for the sake of the calls that wait for the pages.
   Task<Result<std::string>> ReadPages(const Request& request, FileHandle file, uint64_t offset, size_t length);
   Task<> ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length);
   // Fails with INVALID_ARGUMENT if the kernel has not advanced the position; see FilePositionGuard.
   Task<Status> CheckFilePosition(const Request& request, FileHandle file, uint64_t offset);
-  // The same for a caller that the mount cannot inspect.
-  Status CheckInvisiblePosition(FileHandle file, uint64_t offset, size_t length);
   // The kernel holds the inode's lock for all requests of a write(2). These limit what the whole call may take.
   // Whether the throttle may delay this request.
   Task<bool> MayDelayWrite(const Request& request, fuse_file_info info, uint64_t offset, size_t length);
@@ -176,8 +164,9 @@ class FileHandlers {
   Task<bool> PrepareRecall(Fid fid, TimePoint deadline);
   Task<> ProbeUnreservedCall(Fid fid);
   void EndUnreservedCall(Fid fid);
-  // Precedes an open.
-  void RecordOpener(const Request& request, int flags);
+  // Precedes an open. The writes of a caller that the mount may not trace are all kUnidentified at the kernel's size,
+  // so that size must follow other mounts closely. See journal/untraceable-callers.md.
+  void RecordOpener(Request& request, int flags);
   // Keeps the inode locked during another mount's truncation, and then sets the kernel's size.
   Task<> FollowTruncation(Fid fid);
   void SendReadReply(fuse_req_t handle, std::string data);
@@ -198,7 +187,6 @@ class FileHandlers {
   absl::btree_multiset<Fid> truncated_fids_;
   ExpiringMap<pid_t, int> restarted_writers_{kMaxRestartedThreadCount, kWriteRestartInterval};
   FailedFills failed_fills_;
-  DeferredFills deferred_fills_{page_cache_};
   // For each running WatchAppends: the handle that has made the latest append.
   absl::flat_hash_map<Fid, FileHandle> appending_files_;
   // A file's last write request, if it may have further parts and has no reservation because it was a sole writer's.

@@ -12,6 +12,8 @@ constexpr Duration kCallCheckInterval = 50ms;
 constexpr Duration kUnknownCallCheckInterval = 5ms;
 // For the next request of a call. Another mount's stat waits meanwhile, and may hold a lock that the probe needs.
 constexpr Duration kUnreservedCallTimeout = 1s;
+// A brief writer, such as `echo >file`, gets this long to close the file before another mount can open it for writing.
+constexpr Duration kUntraceableRecallDelay = 500ms;
 
 }  // namespace
 
@@ -171,8 +173,9 @@ Task<> FileHandlers::HandleInodeLock(Fid fid, bool is_probe) {
     co_await client_.WaitForTruncation(fid);
 }
 
-void FileHandlers::RecordOpener(const Request& request, int flags) {
-  if (request.GetThread() != 0 || (flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0) return;
+void FileHandlers::RecordOpener(Request& request, int flags) {
+  if ((flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0 || request.IsTraceable()) return;
+  request.SetRecallDelay(kUntraceableRecallDelay);
   client_.SetTruncationCallback([this](Fid fid) {
     if (followed_truncations_.insert_or_assign(fid, true).second) tasks_.Spawn(FollowTruncation(fid));
   });

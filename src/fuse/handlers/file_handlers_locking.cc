@@ -1,9 +1,8 @@
 // The part of FileHandlers that limits how long reads and writes hold the kernel's locks; see InodeLockMonitor.
 #include <fcntl.h>
 
-#include <spdlog/spdlog.h>
-
 #include "common/transient_errors.h"
+#include "fuse/callers/caller_access.h"
 #include "fuse/handlers/file_handlers.h"
 
 namespace firn {
@@ -16,23 +15,9 @@ constexpr Duration kInspectionDelay = 100ms;
 // The delays of the writers that queue for one file add up.
 constexpr Duration kMaxThrottledQueueWait = 5s;
 
-// The page faults of a hidden caller cannot always wait, so its open gives a short restore the time to end.
-constexpr Duration kHiddenOpenTimeout = 5s;
-constexpr Duration kResidencyCheckInterval = 20s;  // Below the timeout of a session.
-constexpr Duration kResidencyCheckTimeout = 2s;    // It adds to a read's wait in an outage.
-// Limits the rate of a hidden caller's repeats. A page stays locked meanwhile.
-constexpr Duration kHiddenFillDelay = 10ms;
-
 template <typename T>
 Task<> StoreResult(Task<T> task, Future<T> result) {
   result.Set(co_await task);
-}
-
-Task<std::optional<Status>> RunUntil(Task<Status> task, TimePoint deadline) {
-  const Future<Status> result;
-  TaskScope scope;
-  scope.Spawn(StoreResult(std::move(task), result));
-  co_return co_await result.TakeUntil(deadline);
 }
 
 Task<> TimeOutAfter(Duration delay, Task<> wait, Future<Result<std::string>> result) {
@@ -62,70 +47,24 @@ Task<Result<std::string>> FileHandlers::ReadPages(const Request& request, FileHa
   co_return std::move(*data);
 }
 
+bool FileHandlers::RestoresAtOpen(const Request& request) const {
+  return config_.restore_on_open ||
+         (config_.restore_on_fault && config_.restore_on_read && !CanTrace(request.GetThread()));
+}
+
 Task<std::optional<Status>> FileHandlers::WaitAtOpen(Request& request, OpenedFile& file, int flags) {
   const std::optional<uint64_t> call_flags = co_await ReadOpenFlags(request.GetThread());
   if ((call_flags.value_or(0) & O_TRUNC) != 0) {
     file.attributes.set_is_released(false);
     co_return Status();
   }
-  if (!config_.restore_on_open && request.GetThread() != 0) co_return Status();
-  const TimePoint deadline = config_.restore_on_open ? kNoDeadline : GetNow() + kHiddenOpenTimeout;
-  const auto outcome = co_await request.RunInterruptibly(RunUntil(client_.WaitUntilResident(file.handle), deadline),
-                                                         Request::Interruption::kTerminationSignal);
-  if (!outcome) co_return std::nullopt;
+  if (!RestoresAtOpen(request)) co_return Status();
+  const std::optional<Status> outcome = co_await request.RunInterruptibly(client_.WaitUntilResident(file.handle),
+                                                                          Request::Interruption::kTerminationSignal);
   // An open that may have O_TRUNC needs no restore. Otherwise its first read gets the error.
-  if (*outcome && !(*outcome)->ok() && !call_flags && (flags & O_ACCMODE) == O_RDWR) co_return Status();
-  if (*outcome) file.attributes.set_is_released(false);
-  co_return outcome->value_or(Status());
-}
-
-Task<bool> FileHandlers::DeferHiddenFill(Request& request, FileHandle file, PageCache::Fill fill) {
-  const Fid fid = files_.at(file).fid;
-  if (!files_.at(file).restore_watcher) files_.at(file).restore_watcher = std::make_shared<TaskScope>();
-  const std::shared_ptr<TaskScope> watcher = files_.at(file).restore_watcher;
-  if (watcher->GetTaskCount() == 0) watcher->Spawn(faults_.WatchRestore(/*thread=*/0, file));
-  const bool may_wait = files_.at(file).cache.defers_fills && deferred_fills_.MayDeferFill(fid);
-  if (!may_wait || watcher->GetTaskCount() == 0) co_await Sleep(kHiddenFillDelay);
-  if (!may_wait) {
-    if (!std::exchange(files_.at(file).has_interrupted_fill, true))
-      spdlog::warn("FID {:#x} is released, and a hidden caller's page fill gets EINTR because it cannot wait", fid);
-    request.ReplyErrno(EINTR);
-    co_return false;
-  }
-  if (!co_await request.RunInterruptibly(deferred_fills_.WaitForRestore(fid, fill, watcher, request.GetInodeLocks()),
-                                         Request::Interruption::kAnySignal)) {
-    co_return false;
-  }
-  const Status restore_error = faults_.GetRestoreError(/*thread=*/0, file);
-  if (!restore_error.ok()) request.ReplyToDataRequest(restore_error);
-  co_return restore_error.ok();
-}
-
-// The kernel has no valid attributes of an open released file; see InodeReplier::GrantAttributes. lseek(2) sends the
-// same request as a read, but with the inode locked, so it must not wait. An open file that was resident can be
-// released only after the mount's session has expired.
-Task<bool> FileHandlers::WaitBeforeCachedRead(fuse_req_t handle, FileHandle file) {
-  const auto state = files_.find(file);
-  if (state == files_.end() || state->second.cache.is_direct || !state->second.cache.is_readable) co_return true;
-  const std::optional<TimePoint> resident_time = state->second.resident_time;
-  if (resident_time && GetNow() < *resident_time + kResidencyCheckInterval) co_return true;
-  const Fid fid = state->second.fid;
-  Request request(handle, "read", fid);
-  Caller caller = request.GetCaller();
-  if (resident_time) caller.timeout = kResidencyCheckTimeout;
-  const TimePoint check_time = GetNow();
-  const Result<InodeInfo> inode = co_await client_.GetAttributes(caller, fid);
-  if (inode.ok() && !inode->attributes.is_released()) {
-    files_.at(file).resident_time = check_time;
-  } else if (inode.ok() && co_await request.GetInodeLocks().IsUnlockedDuringRequest(fid)) {
-    const std::optional<Status> restored =
-        co_await request.RunInterruptibly(client_.WaitUntilResident(file), Request::Interruption::kTerminationSignal);
-    if (restored && !restored->ok()) request.ReplyToDataRequest(*restored);
-    if (request.IsAnswered()) co_return false;
-    fuse_req_interrupt_func(handle, nullptr, nullptr);  // The handle outlives this Request.
-  }
-  request.TakeHandle();
-  co_return true;
+  if (outcome && !outcome->ok() && !call_flags && (flags & O_ACCMODE) == O_RDWR) co_return Status();
+  if (outcome) file.attributes.set_is_released(false);
+  co_return outcome;
 }
 
 Task<bool> FileHandlers::MayDelayWrite(const Request& request, fuse_file_info info, uint64_t offset, size_t length) {
@@ -152,7 +91,7 @@ Task<bool> FileHandlers::RestartWriteCall(const Request& request, fuse_file_info
   const Fid fid = files_.at(info.fh).fid;
   const int* const recorded_count = restarted_writers_.Find(thread);
   const int restart_count = recorded_count != nullptr ? *recorded_count : 0;
-  if (thread == 0 || !config_.restore_on_fault || request.IsRejected() || (info.flags & O_DIRECT) != 0 ||
+  if (!config_.restore_on_fault || request.IsRejected() || (info.flags & O_DIRECT) != 0 ||
       request.GetInodeLocks().GetContention(fid) < LockContention::kUrgent || restart_count >= kMaxWriteRestartCount) {
     co_return false;
   }
@@ -173,7 +112,7 @@ Task<bool> FileHandlers::ShouldEndWriteCall(const Request& request, fuse_file_in
   }
   const bool is_direct = state.cache.is_direct;
   const pid_t thread = request.GetThread();
-  if (thread == 0) co_return !is_direct;
+  if (!request.IsTraceable()) co_return !is_direct;
   const bool has_direct_flag = (info.flags & O_DIRECT) != 0;
   const std::optional<uint64_t> flags = co_await GetWriteFlags(thread, has_direct_flag);
   if (!flags || IsAppend(*flags, /*has_append_mode=*/false)) co_return false;

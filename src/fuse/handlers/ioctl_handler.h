@@ -11,7 +11,6 @@ namespace firn {
 
 struct IoctlRequest {
   pb::Credentials caller;  // With the supplementary groups.
-  std::string probe_name;  // Set if the caller has yet to prove its capabilities; see CapabilityProbes.
   Fid fid = 0;             // The directory on which the ioctl was called.
   uint64_t handle = 0;     // Identifies the open directory. Never reused.
   uint32_t command = 0;

@@ -10,17 +10,16 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   const Fid parent = nodes_.GetFid(key.first);
   Request request(handle, "lookup", parent);
   if (replier_.IsResize(request)) co_return replier_.ReplyToResizeLookup(request);
-  if (const std::optional<Node> node = refresher_.FindRefreshedNode(request.GetRawThread())) {
+  if (const std::optional<Node> node = refresher_.FindRefreshedNode(request.GetThread())) {
     co_return co_await LookupForRefresher(request, std::move(key), *node);
   }
-  if (collector_.IsOwnThread(request.GetRawThread())) {
+  if (collector_.IsOwnThread(request.GetThread())) {
     const std::optional<int> error_number = collector_.FindLookupError(key);
     if (!error_number) co_return co_await LookupOwnDirectory(request, std::move(key));
     if (*error_number == ENOENT) nodes_.RecordEntry(key, 0);
     co_return request.ReplyErrno(*error_number);
   }
   CallRecord& call = request.GetCall();
-  const TimePoint start_time = call.GetRequestTime();
   co_await request.HoldLookupLocks(parent);
   if (follower_.IsOwnThread(request)) co_return co_await LookupOwnDirectory(request, std::move(key));
   co_await request.ContinuePathWalk(key.second);
@@ -30,33 +29,30 @@ Task<> LookupHandler::Lookup(fuse_req_t handle, EntryKey key) {
   if (is_retried_name) co_await kernel_cache_.PrepareToEndGrant(key, call.GetThread());
 
   Result<InodeInfo> inode = MapRemovedParent(
-      co_await (call.MayBeInInodeRetry(key) ? LookupAndPin(request, parent, key.second)
-                                            : client_.LookupForTraversal(request.GetCaller(), parent, key.second)));
+      co_await (call.MayBeInInodeRetry() ? LookupAndPin(request, parent, key.second)
+                                         : client_.LookupForTraversal(request.GetCaller(), parent, key.second)));
   if (!inode.ok() && inode.code() != pb::NOT_FOUND) co_return co_await ReplyError(request, key, inode.status());
   if (inode.ok() && is_retried_name) inode->name_expiry = {};
 
   const pb::Attributes* attributes = inode.ok() ? &inode->attributes : nullptr;
-  if (guard_.NeedsCheck(call, key, attributes, start_time)) {
+  if (guard_.NeedsCheck(call, key, attributes)) {
     const LookupGuard::Reply reply = co_await guard_.ChooseReply(call, key, attributes);
     if (reply == LookupGuard::Reply::kStale) co_return request.ReplyErrno(ESTALE);
     if (reply == LookupGuard::Reply::kPlaceholder) co_return replier_.ReplyPlaceholder(request, key, *attributes);
     if (reply == LookupGuard::Reply::kAbsent) inode = pb::NOT_FOUND;
     if (inode.ok()) inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
   }
-  if (inode.ok() && S_ISDIR(inode->attributes.mode())) request.RecordWalkedDirectory(inode->attributes.fid());
   if (inode.ok() && S_ISREG(inode->attributes.mode())) {
     const Fid fid = inode->attributes.fid();
     InodeLockMonitor& inode_locks = request.GetInodeLocks();
     if (inode_locks.MayBeLocked(fid, call.GetThread())) {
       // The call would be rejected only after its wait for the file's lock.
       if (request.IsRejected()) co_return co_await ReplyError(request, key, pb::UNAVAILABLE);
-      if (call.IsVisible() && co_await ShouldBypassInodeLock(request, key, fid))
+      if (co_await ShouldBypassInodeLock(request, key, fid))
         co_return replier_.ReplyPlaceholder(request, key, inode->attributes);
       inode->attributes_expiry = inode->name_expiry = {};  // The leases may have been revoked meanwhile.
     }
-    // A hidden stat must show itself by a GETATTR.
-    if (inode_locks.RecordLookup(fid, key, call, request.GetRawThread()) && !call.IsVisible())
-      inode->attributes_expiry = {};
+    inode_locks.RecordLookup(fid, key, call);
   }
   co_await replier_.ReplyEntry(request, std::move(key), std::move(inode), ReplyKind::kLookup);
 }
@@ -128,14 +124,18 @@ Task<Result<InodeInfo>> LookupHandler::LookupAndPin(Request& request, Fid parent
     const Result<OpenedFile> pin = co_await client_.Open(caller, inode->attributes.fid(), /*access_bits=*/0);
     if (pin.code() == pb::STALE) continue;
     FIRN_CO_RETURN_IF_ERROR(pin);
-    pins_.Spawn(CloseLater(pin->handle));
+    pins_.Spawn(CloseAfterRetry(pin->handle, request.GetCall().shared_from_this()));
     co_return InodeInfo{.attributes = pin->attributes};
   } while (GetNow() < deadline);
   co_return Status(pb::UNAVAILABLE, "the file keeps being replaced");
 }
 
-Task<> LookupHandler::CloseLater(FileHandle handle) {
-  co_await Sleep(CallRecord::kInodeRetryDuration);
+// A permission check between the lookup and the open can wait for the shard.
+Task<> LookupHandler::CloseAfterRetry(FileHandle handle, std::shared_ptr<const CallRecord> call) {
+  const TimePoint deadline = GetNow() + kRequestTimeout;
+  do {
+    co_await Sleep(CallRecord::kInodeRetryDuration);
+  } while (call->running_request_count > 0 && call->MayBeInInodeRetry() && GetNow() < deadline);
   std::ignore = co_await client_.Close(handle);
 }
 

@@ -40,7 +40,7 @@ class LookupHandler {
   // An unlink or a rename would wait for the lock of the file `fid` with its directory locked. A placeholder has a lock
   // of its own, so the file's writers go on undisturbed.
   Task<bool> ShouldBypassInodeLock(Request& request, const EntryKey& key, Fid fid);
-  Task<> CloseLater(FileHandle handle);
+  Task<> CloseAfterRetry(FileHandle handle, std::shared_ptr<const CallRecord> call);
   Task<> ReplyError(Request& request, EntryKey key, Status status);
 
   Client& client_;

@@ -59,7 +59,7 @@ bool StoreSegment(pid_t thread, const iovec& segment, char* bytes) {
 
 Task<bool> StoreInMappedBuffer(pid_t thread, Fid source, uint64_t offset, std::string_view data,
                                std::vector<Fid> mapped_fids) {
-  if (thread == 0 || data.empty() || (mapped_fids.empty() && !MappingRegistry::HasOtherMount())) co_return true;
+  if (data.empty() || (mapped_fids.empty() && !MappingRegistry::HasOtherMount())) co_return true;
   const auto is_on_firn = [mapped_fids](dev_t device, Fid fid) {
     return std::ranges::find(mapped_fids, fid) != mapped_fids.end() || MappingRegistry::IsOtherMount(device);
   };

@@ -42,4 +42,16 @@ Task<Result<InodeInfo>> NamespaceHandlers::ReadOpenFileAttributes(Request& reque
   co_return inode;
 }
 
+// An open file is released only after the mount's session has expired. The page fill that follows could not wait,
+// because FaultSuspender cannot stop its caller. This request holds no kernel lock.
+Task<> NamespaceHandlers::WaitBeforeCachedRead(fuse_req_t handle, Node node, FileHandle file) {
+  Request request(handle, "read", nodes_.GetFid(node));
+  const std::optional<Status> status =
+      co_await request.RunInterruptibly(client_.WaitUntilResident(file), Request::Interruption::kTerminationSignal);
+  if (!status) co_return;
+  if (!status->ok()) co_return request.ReplyToDataRequest(*status);
+  fuse_req_interrupt_func(handle, nullptr, nullptr);  // The handle outlives this Request.
+  co_await GetAttributes(request.TakeHandle(), node, file);
+}
+
 }  // namespace firn

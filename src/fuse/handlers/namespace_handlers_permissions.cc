@@ -24,7 +24,7 @@ bool IsDeniedAfterSquash(const Caller& caller, const PermissionCheck& check, con
 // mount's write buffer. The shard leases neither in these cases, and only then is the caller worth inspecting.
 Task<Result<InodeInfo>> NamespaceHandlers::ReadAttributesOrReply(Request& request, Node node) {
   const Fid fid = nodes_.GetFid(node);
-  if (request.GetThread() != 0 && !client_.HasLeasedAttributes(fid)) {
+  if (!client_.HasLeasedAttributes(fid)) {
     const TimePoint deadline = GetNow() + request.GetCaller().timeout;
     Result<pb::Attributes> permissions = co_await client_.FetchPermissions(request.GetCaller(), fid);
     FIRN_CO_RETURN_IF_ERROR(permissions);

@@ -53,9 +53,7 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, absl::FunctionRef
   const bool keeps_target = change.source && nodes_.IsSameName(*change.source, change.removed);
   if (keeps_target && removed.fid != 0) co_return RequestRetry(request, std::move(change));
   request.SetExpectedInode(removed.fid);
-  const bool needs_placeholder =
-      removed.file_link_count > 1 && (call.IsVisible() || refresher_.GetMinLinkCount(removed.fid) <= 1);
-  if (attempt.may_be_first && needs_placeholder) co_return RequestRetry(request, std::move(change));
+  if (attempt.may_be_first && removed.file_link_count > 1) co_return RequestRetry(request, std::move(change));
   if (attempt.may_be_first && removed.file_link_count == 1) request.ExpectLastLink();
 
   KernelCache::Suspension suspension(kernel_cache_, call);
@@ -63,13 +61,10 @@ Task<> RemovalHandlers::Apply(Request& request, Change change, absl::FunctionRef
   if (change.source) suspension.AddName(*change.source);
   if (suspension.HasCachedEntries()) co_await suspension.InvalidateEntries();
 
-  refresher_.RecordLinkRemoval(removed.fid);
-  guard_.BeginChange(call, change, removed);
   const TimePoint deadline = GetNow() + request.GetCaller().timeout;
   Status status = co_await send_mutation();
   if (status.code() == pb::ENTRY_CHANGED && attempt.may_be_last && change.source && removed.is_directory)
     status = co_await RenameOverChangedDirectory(request, attempt, deadline, send_mutation);
-  guard_.EndChange(call, change, removed);
   if (status.code() == pb::ENTRY_CHANGED) co_return RequestRetry(request, std::move(change));
   if (status.ok() && change.source) nodes_.RecordRename(moved_node, *change.source, change.removed);
   if (status.ok() && !change.source) nodes_.RecordRemoval(change.removed);
@@ -86,7 +81,7 @@ Task<Status> RemovalHandlers::RenameOverChangedDirectory(Request& request, const
   const Result<bool> has_entries = co_await guard_.HasEntries(directory, deadline - GetNow());
   if (has_entries.code() != pb::STALE) {
     FIRN_CO_RETURN_IF_ERROR(has_entries);
-    co_return *has_entries&& directory == attempt.unchecked_target ? pb::NOT_EMPTY : pb::ENTRY_CHANGED;
+    co_return pb::ENTRY_CHANGED;
   }
   // `directory` has been removed, so the kernel may mark it as dead, whichever inode the rename replaces.
   request.SetExpectedInode(0);

@@ -14,9 +14,8 @@ namespace firn {
 // new lookups, whose replies end the caching. See journal/directory-nodes.md.
 class RemovalHandlers {
  public:
-  RemovalHandlers(Client& client, NodeTable& nodes, KernelCache& kernel_cache, PermissionRefresher& refresher,
-                  LookupGuard& guard)
-      : client_(client), nodes_(nodes), kernel_cache_(kernel_cache), refresher_(refresher), guard_(guard) {}
+  RemovalHandlers(Client& client, NodeTable& nodes, KernelCache& kernel_cache, LookupGuard& guard)
+      : client_(client), nodes_(nodes), kernel_cache_(kernel_cache), guard_(guard) {}
 
   Task<> Remove(fuse_req_t handle, EntryKey key, bool is_directory);
   Task<> Rename(fuse_req_t handle, EntryKey source, EntryKey target, unsigned flags);
@@ -36,7 +35,6 @@ class RemovalHandlers {
   Client& client_;
   NodeTable& nodes_;
   KernelCache& kernel_cache_;
-  PermissionRefresher& refresher_;
   LookupGuard& guard_;
 };
 

@@ -17,9 +17,6 @@ namespace firn {
 
 // What the mount knows about the current system call of one thread. FUSE does not mark the requests that belong to one
 // call, so the record outlives the call, and a user of it must tolerate data from an earlier one.
-//
-// All callers that /proc does not show share the record of thread 0, which stores lookups and retries by name. That
-// suffices for a removal, because it holds the lock of the name's directory from its lookup on.
 class CallRecord : public std::enable_shared_from_this<CallRecord> {
  public:
   struct LookupResult {
@@ -44,20 +41,14 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
     // Both can be true: a retry that ends without a request leaves its Change, which a later call may match.
     bool may_be_first = true;
     Fid non_empty_target = 0;  // See Change.
-    Fid unchecked_target = 0;  // A directory under the removed name whose entries the retry's lookup failed to read.
   };
 
   // Less than the time for which a release waits for a close.
   static constexpr Duration kInodeRetryDuration = 500ms;
 
-  // One call looks up a name twice if the kernel has an outdated dentry for it.
-  static constexpr int kMaxLookupsOfOneName = 2;
-
-  explicit CallRecord(pid_t thread)
-      : thread_(thread), by_name_(thread == 0 ? std::make_unique<TablesByName>() : nullptr) {}
+  explicit CallRecord(pid_t thread) : thread_(thread) {}
 
   pid_t GetThread() const { return thread_; }
-  bool IsVisible() const { return thread_ != 0; }
 
   // Counts a request that arrives at `now`, and returns the time since the previous one or Duration::max().
   Duration RecordRequest(TimePoint now);
@@ -93,45 +84,35 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   Change* FindRetry(std::string_view name);
   bool IsRetryOfRemoval(const EntryKey& key) const { return retried_change_ && retried_change_->removed == key; }
   bool IsRetryOfSource(const EntryKey& key) const { return retried_change_ && retried_change_->source == key; }
-  // For an invisible caller: whether this lookup of `key` is one of the first two since BeginRetry for its removal.
-  bool CountRetriedLookup(const EntryKey& key);
   // Sets Change::non_empty_target of the retry that has looked up `key`, if there is one.
   void RecordNonEmptyTarget(const EntryKey& key, Fid fid);
-  // The same for Attempt::unchecked_target. A visible caller gets a placeholder instead.
-  void RecordUncheckedTarget(const EntryKey& key, Fid fid);
   // For the request that makes `change`.
   Attempt EndRetry(const Change& change);
 
   // ---- The retry of a call whose inode another mount has removed after the lookup.
 
-  void BeginInodeRetry(Fid fid);
-  void EndInodeRetry() {
-    if (IsVisible()) inode_retry_end_ = {};
-  }
+  void BeginInodeRetry();
+  void EndInodeRetry() { inode_retry_end_ = {}; }
   bool MayBeInInodeRetry() const { return request_time_ < inode_retry_end_; }
-  // For an invisible caller these last longer, but only for the name that led to the removed inode.
-  bool MayBeInInodeRetry(const EntryKey& key) const;
-  bool MayBeInInodeRetry(Fid fid) const;
   // For the end of a request that arrived at `start_time`. The time that a retry waits for the mount does not count,
   // because on a slow link one lookup outlasts kInodeRetryDuration.
   void ExtendInodeRetry(TimePoint start_time) {
-    if (!IsVisible() || start_time >= inode_retry_end_) return;
+    if (start_time >= inode_retry_end_) return;
     inode_retry_end_ = GetNow() + std::min(kInodeRetryDuration, inode_retry_end_ - start_time);
   }
 
   // ---- The same for a call on extended attributes. No handle can keep a directory or a special file, so the retry's
   // lookup reads them, and the call takes effect at that time if the inode is then removed.
 
-  void BeginXattrRetry();
-  void EndXattrRetry() {
-    if (IsVisible()) retry_xattrs_.reset();
-  }
+  void BeginXattrRetry() { retry_xattrs_ = std::make_unique<XattrSnapshot>(); }
+  void EndXattrRetry() { retry_xattrs_.reset(); }
   bool MayBeInXattrRetry() const { return retry_xattrs_ != nullptr; }
   void RecordXattrs(const XattrSnapshot& xattrs) {
-    if (retry_xattrs_) retry_xattrs_->Update(xattrs.permissions.fid()) = xattrs;
+    if (retry_xattrs_) *retry_xattrs_ = xattrs;
   }
   const XattrSnapshot* FindXattrs(Fid fid) const {
-    return retry_xattrs_ && MayBeInInodeRetry(fid) ? retry_xattrs_->Find(fid) : nullptr;
+    return retry_xattrs_ && retry_xattrs_->permissions.fid() == fid && MayBeInInodeRetry() ? retry_xattrs_.get()
+                                                                                           : nullptr;
   }
 
   GroupCache::ThreadEntry groups;
@@ -152,24 +133,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   std::optional<EntryKey> stale_lookup;
 
  private:
-  struct RetryByName {
-    int lookup_count = 0;
-    Fid non_empty_target = 0;  // See Change.
-    Fid unchecked_target = 0;  // See Attempt.
-  };
-
-  struct TablesByName {
-    static constexpr size_t kMaxNameCount = 16384;
-    static constexpr Duration kRetention = 30s;
-
-    ExpiringMap<EntryKey, LookupResult> lookups{kMaxNameCount, kRetention};
-    ExpiringMap<EntryKey, RetryByName> retries{kMaxNameCount, kRetention};  // By removed name.
-    ExpiringMap<Fid, EntryKey> last_names{kMaxNameCount, kRetention};
-    ExpiringMap<EntryKey, bool> inode_retries{kMaxNameCount, kRequestTimeout};
-  };
-
   const pid_t thread_;
-  const std::unique_ptr<TablesByName> by_name_;  // Only for thread 0.
   uint64_t request_count_ = 0;
   TimePoint request_time_;
   // The kernel looks up a name twice if it has an outdated dentry, and the answers can differ.
@@ -177,7 +141,7 @@ class CallRecord : public std::enable_shared_from_this<CallRecord> {
   LookupResult lookup_of_previous_name_;
   std::optional<Change> retried_change_;
   TimePoint inode_retry_end_;
-  std::unique_ptr<ExpiringMap<Fid, XattrSnapshot>> retry_xattrs_;
+  std::unique_ptr<XattrSnapshot> retry_xattrs_;
 };
 
 // The records of the threads that have made a request recently.

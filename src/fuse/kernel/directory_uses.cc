@@ -15,10 +15,6 @@ void DirectoryUses::RecordRelease(Node node) {
 
 void DirectoryUses::RecordSearchAccess(pid_t thread, Node node) {
   if (!nodes_.Contains(node)) return;
-  if (thread == 0) {
-    if (uses_.size() < kMaxUseCountForInvisibleThreads) AddUse(node).has_invisible_thread = true;
-    return;
-  }
   Use& use = AddUse(node);
   if (!use.working_directory) use.working_directory = {.thread = thread};
   use.last_entry_time = GetNow();
@@ -77,7 +73,6 @@ Task<> DirectoryUses::RefreshWorkingDirectories(const std::filesystem::path& mou
   co_await ExtendSlowEntries();
   WorkingDirectories candidates;
   for (auto& [node, use] : uses_) {
-    use.has_invisible_thread &= nodes_.Contains(node);
     if (use.working_directory) candidates[node] = *use.working_directory;
   }
   WorkingDirectories directories;

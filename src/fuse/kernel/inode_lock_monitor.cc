@@ -23,17 +23,12 @@ constexpr Duration kMaxWait = 16s;
 constexpr Duration kMaxProgressInterval = 3s;
 constexpr Duration kMaxWaitExtension = 8s;
 static_assert(kMaxWait + kMaxWaitExtension < LockQueueMonitor::kMaxWaitBehindFile);
-// A hidden lookup may be that of a stat, so it disturbs the holders only if the queue outlasts a probe.
 constexpr Duration kProbeDelay = 3s;
 constexpr Duration kSearchInterval = 3s;
 // The descriptors of a file that is renamed through a placeholder keep its old name.
 constexpr Duration kMaxRenameWait = 6s;
 // Beyond this wait in its directory's queue, a removal does not measure its file's.
 constexpr Duration kMaxWaitBeforeProbe = 1s;
-constexpr Duration kSharedProbeTimeout = 6s;
-constexpr Duration kMinProbeTimeout = 10ms;
-// Longer than a hidden lseek(2) on a released file holds the lock.
-constexpr Duration kBlockedHolderTimeout = 3s;
 // For the remaining writebacks of a truncation. No request shows the end of that call.
 constexpr Duration kOverdueHolderDuration = 2s;
 
@@ -83,7 +78,7 @@ Task<> InodeLockMonitor::WaitUntilOverdue(Fid fid) {
 }
 
 Task<> InodeLockMonitor::WaitUntilWriterIsOverdue(pid_t thread) {
-  const Fid fid = thread == 0 ? 0 : co_await FindWrittenFile(thread, mount_point_);
+  const Fid fid = co_await FindWrittenFile(thread, mount_point_);
   if (fid == 0) co_await SleepUntil(kNoDeadline);
   BeginRequest(fid, /*holds_inode_lock=*/true);
   const absl::Cleanup end_request = [&] { EndRequest(fid, thread, /*holds_inode_lock=*/true); };
@@ -99,38 +94,11 @@ bool InodeLockMonitor::MayBeLocked(Fid fid, pid_t thread) const {
   const auto position = files_.find(fid);
   if (position == files_.end()) return false;
   const File& file = position->second;
-  return file.request_count > 0 ||
-         ((thread == 0 || file.last_thread != thread) && !file.IsIdle(kMinWait) && page_cache_.IsOpen(fid));
+  return file.request_count > 0 || (file.last_thread != thread && !file.IsIdle(kMinWait) && page_cache_.IsOpen(fid));
 }
 
 Task<bool> InodeLockMonitor::IsUnlockedWithin(Fid fid, Duration timeout) {
   co_return (co_await prober_.StartProbe(fid).TakeUntil(GetNow() + timeout)).value_or(false);
-}
-
-Task<bool> InodeLockMonitor::IsUnlockedDuringRequest(Fid fid) {
-  const Future<bool> result = prober_.StartProbe(fid);
-  const TimePoint start_time = GetNow();
-  // Each holder in front of one probe gets a part of what its predecessors have left.
-  while (!co_await result.TakeUntil(GetNow() + kMinProbeTimeout)) {
-    if (GetNow() - start_time >= (kSharedProbeTimeout - prober_.GetProbeAge(fid)) / 2) co_return false;
-  }
-  co_return co_await result.Take();
-}
-
-Task<bool> InodeLockMonitor::MayHaveBlockedHolder(Fid fid) {
-  const auto has_inode_request = [&] {
-    const auto file = files_.find(fid);
-    return file != files_.end() &&
-           (file->second.inode_request_count > 0 || GetNow() - file->second.inode_request_end_time < kMinWait);
-  };
-  if (has_inode_request()) co_return false;
-  const Future<bool> result = prober_.StartProbe(fid);
-  for (const TimePoint deadline = GetNow() + kBlockedHolderTimeout; GetNow() < deadline;) {
-    if (const std::optional<bool> has_passed = co_await result.TakeUntil(GetNow() + kCheckInterval))
-      co_return !*has_passed;
-    if (has_inode_request()) co_return false;
-  }
-  co_return true;
 }
 
 Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, EntryKey key, pid_t thread, bool is_rename) {
@@ -147,42 +115,20 @@ Task<bool> InodeLockMonitor::HasLongQueue(Fid fid, EntryKey key, pid_t thread, b
   co_return !is_unlocked;
 }
 
-bool InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread) {
-  if (!call.IsVisible()) prober_.RecordName(fid, key);
-  if ((!page_cache_.IsOpen(fid) && !files_.contains(fid)) || prober_.IsProbe(raw_thread)) return false;
+void InodeLockMonitor::RecordLookup(Fid fid, const EntryKey& key, CallRecord& call) {
+  if ((!page_cache_.IsOpen(fid) && !files_.contains(fid)) || prober_.IsProbe(call.GetThread())) return;
   if (MayBeLocked(fid, call.GetThread())) {
     for (const Fid lock : {nodes_.GetFid(key.first), LockQueueMonitor::kRenameLock})
       queues_.ExpectWaitingHolder(lock, GetNow(), kMaxDetectionTime);
   }
   std::list<Waiter>& waiters = GetOrCreateFile(fid).waiters;
-  if (call.IsVisible()) {
-    std::erase_if(waiters, [&](const Waiter& waiter) { return waiter.call.get() == &call; });
-  } else if (!waiters.empty() && waiters.back().IsHidden() && !waiters.back().is_watched && waiters.back().key == key) {
-    ++waiters.back().lookup_count;
-    return true;
-  }
+  std::erase_if(waiters, [&](const Waiter& waiter) { return waiter.call.get() == &call; });
   Waiter& waiter = waiters.emplace_back();
   waiter.call = call.shared_from_this();
   waiter.key = key;
   waiter.parent = nodes_.GetFid(key.first);
-  return true;
 }
 
-// A visible caller is still a waiter from its lookup.
-void InodeLockMonitor::RecordWritableOpen(Fid fid, FileHandle handle, CallRecord& call) {
-  if (call.IsVisible() || !files_.contains(fid)) return;
-  Waiter& waiter = files_.at(fid).waiters.emplace_back();
-  waiter.call = call.shared_from_this();
-  waiter.opened_handle = handle;
-  waiter.has_priority = true;
-}
-
-void InodeLockMonitor::RecordHandleUse(Fid fid, FileHandle handle) {
-  if (const auto file = files_.find(fid); file != files_.end())
-    std::erase_if(file->second.waiters, [&](const Waiter& waiter) { return waiter.opened_handle == handle; });
-}
-
-// Among hidden callers it takes the latest, because the call of an earlier one may still wait.
 std::optional<TimePoint> InodeLockMonitor::EndWait(Fid fid, const CallRecord& call, bool changes_name) {
   const auto file = files_.find(fid);
   if (file == files_.end()) return std::nullopt;
@@ -193,26 +139,13 @@ std::optional<TimePoint> InodeLockMonitor::EndWait(Fid fid, const CallRecord& ca
   const std::optional<TimePoint> start_time =
       waiter->urgent_time != kNoDeadline ? std::optional(waiter->start_time) : std::nullopt;
   if (changes_name) {
-    if (--waiter->lookup_count == 0) waiters.erase(std::next(waiter).base());
-  } else if (call.IsVisible()) {
+    waiters.erase(std::next(waiter).base());
+  } else {
     // After the reply, a truncation waits for the file's pages.
     waiter->urgent_time = waiter->overdue_time = kNoDeadline;
-  } else {
-    return std::nullopt;
   }
   UpdateContention(fid, file->second);
   return start_time;
-}
-
-void InodeLockMonitor::RecordHiddenRead(Fid fid) {
-  const auto file = files_.find(fid);
-  if (file == files_.end()) return;
-  for (Waiter& waiter : file->second.waiters | std::views::reverse) {
-    if (GetNow() - waiter.start_time >= kLookupRetention) break;
-    if (!waiter.IsHidden() || waiter.parent == 0 || waiter.read_count >= waiter.lookup_count) continue;
-    ++waiter.read_count;
-    break;
-  }
 }
 
 void InodeLockMonitor::RecordDirectoryLock(Fid directory) {
@@ -247,8 +180,7 @@ bool InodeLockMonitor::CheckFile(Fid fid, File& file) {
       file.waiters.emplace_back().parent = nodes_.GetFid(key->first);
     }
   }
-  if (GetBusyDuration(fid) >= kSearchInterval && GetNow() >= next_search_time_ && calls_ != nullptr &&
-      search_.GetTaskCount() == 0) {
+  if (GetBusyDuration(fid) >= kSearchInterval && GetNow() >= next_search_time_ && search_.GetTaskCount() == 0) {
     search_.Spawn(SearchForWaiters());
   }
   for (Waiter& waiter : file.waiters) {
@@ -283,7 +215,7 @@ Task<> InodeLockMonitor::SearchForWaiters() {
       const EntryKey* key = kernel_cache_.FindGrantedName(fid);
       // ProbeDirectory finds a removal.
       if (fid != blocked.fid && (key == nullptr || key->second != blocked.name || blocked.call.IsRemoval())) continue;
-      const std::shared_ptr<CallRecord> call = calls_->GetRecord(blocked.thread);
+      const std::shared_ptr<CallRecord> call = calls_.GetRecord(blocked.thread);
       if (std::ranges::find(file.waiters, call, &Waiter::call) != file.waiters.end()) continue;
       Waiter& waiter = file.waiters.emplace_back();
       waiter.call = call;
@@ -330,11 +262,10 @@ Task<> InodeLockMonitor::InspectFoundThread(Fid fid, Waiter& waiter) {
 Task<> InodeLockMonitor::WatchWaiter(Fid fid, Waiter& waiter) {
   if (waiter.system_call) {
     co_await InspectFoundThread(fid, waiter);
-  } else if (waiter.call && waiter.call->IsVisible()) {
+  } else if (waiter.call) {
     co_await InspectThread(fid, waiter);
   } else {
     if (waiter.parent != 0) co_await ProbeDirectory(waiter);
-    if (waiter.call) co_await ProbeFile(fid, waiter);
   }
   waiter.has_ended = true;
 }
@@ -377,12 +308,6 @@ Task<> InodeLockMonitor::InspectThread(Fid fid, Waiter& waiter) {
 
 // The directory's lock stays taken, and no request on that directory explains it.
 Task<> InodeLockMonitor::ProbeDirectory(Waiter& waiter) {
-  // Another hidden caller's fstat can have been taken for this one's read, but a lock has only one holder.
-  const auto directory = probed_directories_.find(waiter.parent);
-  if (waiter.read_count >= waiter.lookup_count && directory != probed_directories_.end() &&
-      directory->second.hold_time > std::max(directory->second.lock_time, waiter.start_time)) {
-    co_return;
-  }
   ++probed_directories_[waiter.parent].waiter_count;
   const absl::Cleanup end_probe = [&] {
     if (--probed_directories_.at(waiter.parent).waiter_count == 0) probed_directories_.erase(waiter.parent);
@@ -392,20 +317,8 @@ Task<> InodeLockMonitor::ProbeDirectory(Waiter& waiter) {
   const std::array<Fid, 2> locks = {waiter.parent, LockQueueMonitor::kRenameLock};
   for (Duration interval = kMinWait; !co_await result.TakeUntil(GetNow() + interval); interval = kCheckInterval) {
     if (probed_directories_.at(waiter.parent).lock_time > waiter.start_time) break;
-    probed_directories_.at(waiter.parent).hold_time = GetNow();
     ChargeDirectory(waiter, locks);
   }
-}
-
-// For a hidden call that needs only the file's lock. If it waits, then in front of the probe.
-Task<> InodeLockMonitor::ProbeFile(Fid fid, Waiter& waiter) {
-  co_await SleepUntil(waiter.start_time + kProbeDelay);
-  if (waiter.read_count >= waiter.lookup_count) co_return;
-  const Future<bool> result = prober_.StartProbe(fid);
-  if (co_await result.TakeUntil(waiter.start_time + kUrgentWait)) co_return;
-  waiter.urgent_time = GetNow();
-  waiter.overdue_time = waiter.start_time + kMaxWait;
-  co_await result.Take();
 }
 
 void InodeLockMonitor::ChargeDirectory(Waiter& waiter, std::span<const Fid> locks) {

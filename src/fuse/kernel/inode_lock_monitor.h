@@ -22,9 +22,8 @@ namespace firn {
 // share it too. See journal/bug-calls-behind-file-locks.md.
 class InodeLockMonitor {
  public:
-  // `calls` is null if /proc does not show the callers.
   InodeLockMonitor(Client& client, const NodeTable& nodes, KernelCache& kernel_cache, const PageCache& page_cache,
-                   LockQueueMonitor& queues, LockProber& prober, CallTable* calls, std::filesystem::path mount_point)
+                   LockQueueMonitor& queues, LockProber& prober, CallTable& calls, std::filesystem::path mount_point)
       : client_(client),
         nodes_(nodes),
         kernel_cache_(kernel_cache),
@@ -55,28 +54,14 @@ class InodeLockMonitor {
 
   // Whether a call of `thread` might have to wait for the lock of `fid`.
   bool MayBeLocked(Fid fid, pid_t thread) const;
-  // Returns true only if the caller of the running request does not hold the lock of `fid`. The requests of a queue of
-  // holders share a few seconds.
-  Task<bool> IsUnlockedDuringRequest(Fid fid);
-  // Whether a call holds the lock of `fid` for seconds without a request, as one that waits for a page does. Also true
-  // if the lock cannot be probed.
-  Task<bool> MayHaveBlockedHolder(Fid fid);
   // Measures whether the wait for it is long, during a lookup of `key` that holds the directory's lock.
   Task<bool> HasLongQueue(Fid fid, EntryKey key, pid_t thread, bool is_rename);
 
-  // Precedes the reply to a lookup of `key` that has found the regular file `fid`. Returns whether it may be a
-  // waiter's.
-  bool RecordLookup(Fid fid, const EntryKey& key, CallRecord& call, pid_t raw_thread);
-  // Precedes the reply to an open for writing. If that has O_TRUNC, which the request does not show, the kernel then
-  // takes the file's lock.
-  void RecordWritableOpen(Fid fid, FileHandle handle, CallRecord& call);
-  // A request with `handle` shows that its open has returned.
-  void RecordHandleUse(Fid fid, FileHandle handle);
+  // Precedes the reply to a lookup of `key` that has found the regular file `fid`.
+  void RecordLookup(Fid fid, const EntryKey& key, CallRecord& call);
   // A request of `call` has the lock of `fid`. Returns when its wait began, if it was a waiter. Without `changes_name`,
   // the call may be one on a descriptor.
   std::optional<TimePoint> EndWait(Fid fid, const CallRecord& call, bool changes_name);
-  // A hidden caller reads attributes of `fid`, which explains one lookup.
-  void RecordHiddenRead(Fid fid);
   // A request has the exclusive lock of `directory`, so no waiter has.
   void RecordDirectoryLock(Fid directory);
 
@@ -85,13 +70,9 @@ class InodeLockMonitor {
     std::shared_ptr<CallRecord> call;       // Null for any call that has used a cached name.
     std::optional<SystemCall> system_call;  // Of one that has sent no lookup.
     EntryKey key;
-    Fid parent = 0;                // 0 if the call holds no directory's lock.
-    FileHandle opened_handle = 0;  // See RecordWritableOpen.
+    Fid parent = 0;  // 0 if the call holds no directory's lock.
     TimePoint creation_time = GetNow();
     TimePoint start_time = creation_time;
-    // Hidden callers share a waiter.
-    int lookup_count = 1;
-    int read_count = 0;
     // It is an open, or blocks a directory. For any other waiter, no request fails while the holders make progress.
     bool has_priority = false;
     bool is_watched = false;
@@ -101,8 +82,6 @@ class InodeLockMonitor {
     TimePoint overdue_time = kNoDeadline;
     std::optional<Future<bool>> probe;  // See MayWaitForFile.
     TaskScope watcher;
-
-    bool IsHidden() const { return call && !call->IsVisible(); }
   };
   struct File {
     int request_count = 0;
@@ -125,7 +104,6 @@ class InodeLockMonitor {
   struct ProbedDirectory {
     int waiter_count = 0;
     TimePoint lock_time;  // Of the latest request that had its exclusive lock.
-    TimePoint hold_time;  // When a waiter was last taken for its holder.
   };
 
   File& GetOrCreateFile(Fid fid);
@@ -142,7 +120,6 @@ class InodeLockMonitor {
   Task<> InspectThread(Fid fid, Waiter& waiter);
   Task<> InspectFoundThread(Fid fid, Waiter& waiter);
   Task<> ProbeDirectory(Waiter& waiter);
-  Task<> ProbeFile(Fid fid, Waiter& waiter);
   // Returns false, and restarts the wait of `waiter`, if its thread is known to be blocked by something other than
   // `fid`.
   Task<bool> MayWaitForFile(Fid fid, Waiter& waiter);
@@ -155,7 +132,7 @@ class InodeLockMonitor {
   const PageCache& page_cache_;
   LockQueueMonitor& queues_;
   LockProber& prober_;
-  CallTable* const calls_;
+  CallTable& calls_;
   const std::filesystem::path mount_point_;
   TimePoint next_search_time_;
   absl::flat_hash_map<Fid, ProbedDirectory> probed_directories_;

@@ -22,8 +22,8 @@ Task<std::optional<uint64_t>> InodeProbes::SampleSize(Fid fid) {
   co_return probe.call->PollSize(1);
 }
 
-std::optional<Fid> InodeProbes::FindFile(pid_t raw_thread) const {
-  const auto probe = std::ranges::find_if(probes_, [&](const Probe& each) { return each.call->IsCaller(raw_thread); });
+std::optional<Fid> InodeProbes::FindFile(pid_t thread) const {
+  const auto probe = std::ranges::find_if(probes_, [&](const Probe& each) { return each.call->IsCaller(thread); });
   return probe == probes_.end() ? std::nullopt : std::optional(probe->fid);
 }
 

@@ -23,8 +23,8 @@ class InodeProbes {
   // The kernel's size at some time during this call. Unset if that is unknown after 1 s.
   Task<std::optional<uint64_t>> SampleSize(Fid fid);
 
-  // The file of the probe that runs on `raw_thread`.
-  std::optional<Fid> FindFile(pid_t raw_thread) const;
+  // The file of the probe that runs on `thread`.
+  std::optional<Fid> FindFile(pid_t thread) const;
 
  private:
   struct Probe {

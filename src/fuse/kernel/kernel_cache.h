@@ -87,14 +87,6 @@ class KernelCache final : public CacheObserver {
   // See KernelNotifier. Returns false if the kernel does not support it.
   Task<bool> PruneInodes(std::vector<Node> nodes) { co_return co_await notifier_.PruneInodes(std::move(nodes)) == 0; }
 
-  // For `duration`, a thread that the mount cannot see may be about to subtract a removed link from the kernel's count
-  // for `fid`. Meanwhile the kernel must not store a count that includes the removal.
-  void ExpectLinkRemoval(Fid fid, Duration duration) { link_removal_ends_.Update(fid) = GetNow() + duration; }
-  bool IsRemovingLink(Fid fid) {
-    const TimePoint* end_time = link_removal_ends_.Find(fid);
-    return end_time != nullptr && GetNow() < *end_time;
-  }
-
   // The last name under which the kernel could cache `fid`, if a running call can have used it. Valid until the next
   // grant.
   const EntryKey* FindGrantedName(Fid fid) { return granted_names_.Find(fid); }
@@ -206,7 +198,6 @@ class KernelCache final : public CacheObserver {
   absl::btree_multiset<Fid> changed_permissions_;
   ExpiringMap<Fid, TimePoint> contention_ends_{kMaxContendedDirectoryCount, kContentionDuration};
   ExpiringMap<Fid, EntryKey> granted_names_{kMaxGrantedNameCount, kMaxCallDuration};
-  ExpiringMap<Fid, TimePoint> link_removal_ends_{kMaxGrantedNameCount, kMaxCallDuration};
   std::deque<RevokedEntry> revoked_entries_;
   std::list<NameObserver::Callback> name_callbacks_;
   NameChecker name_checker_;

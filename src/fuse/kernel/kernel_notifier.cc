@@ -71,22 +71,9 @@ Task<int> KernelNotifier::InvalidatePages(Fid fid, uint64_t offset, TimePoint de
 }
 
 Future<int> KernelNotifier::StartPageInvalidation(Fid fid, uint64_t offset, uint64_t length) {
-  // Offsets and lengths. A length of 0 means up to the end, and the offset -1 no page.
-  std::vector<std::pair<off_t, off_t>> ranges;
-  const uint64_t end = length == 0 ? UINT64_MAX : offset + length;
-  for (auto page = excluded_pages_.lower_bound({fid, offset - offset % GetPageSize()});
-       page != excluded_pages_.end() && page->first == fid && page->second < end; ++page) {
-    if (offset < page->second) ranges.emplace_back(offset, page->second - offset);
-    offset = page->second + GetPageSize();
-  }
-  if (offset < end) ranges.emplace_back(offset, length == 0 ? 0 : end - offset);
-  if (ranges.empty()) ranges.emplace_back(-1, 0);
-  const Future<int> job = StartJob([session = session_, fid, ranges = std::move(ranges)] {
-    for (const auto& [range_offset, range_length] : ranges) {
-      const int result = fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), range_offset, range_length);
-      if (result != 0) return result;
-    }
-    return 0;
+  const Future<int> job = StartJob([session = session_, fid, offset, length] {
+    return fuse_lowlevel_notify_inval_inode(session, ToNodeId(fid), static_cast<off_t>(offset),
+                                            static_cast<off_t>(length));
   });
   const Future<int> result;
   jobs_.Spawn(FollowPageInvalidation(fid, job, result));

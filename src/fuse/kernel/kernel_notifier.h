@@ -31,9 +31,6 @@ class KernelNotifier {
   Task<int> InvalidatePages(Fid fid, uint64_t offset, TimePoint deadline, uint64_t length = 0);
   Future<int> StartPageInvalidation(Fid fid, uint64_t offset, uint64_t length);
   bool IsInvalidatingPages(Fid fid) const { return invalidated_fids_.contains(fid); }
-  // Between these, new invalidations omit the page at `offset`. It must be locked and invalid, and get its data later.
-  void ExcludePage(Fid fid, uint64_t offset) { excluded_pages_.emplace(fid, offset); }
-  void IncludePage(Fid fid, uint64_t offset) { excluded_pages_.erase(excluded_pages_.find({fid, offset})); }
 
   // Raises the kernel's size to at least `min_size`, which is not 0.
   Task<int> RaiseSizeOfOpenFile(Fid fid, uint64_t min_size, TimePoint deadline);
@@ -55,7 +52,6 @@ class KernelNotifier {
 
   fuse_session* session_;
   absl::btree_multiset<Fid> invalidated_fids_;
-  absl::btree_multiset<std::pair<Fid, uint64_t>> excluded_pages_;
   WorkerPool workers_{"firn-notify", kMaxThreadCount};
   TaskScope jobs_;
 };

@@ -11,9 +11,6 @@ namespace {
 
 constexpr Duration kEmptinessCheckTimeout = 1s;
 
-// From the reply to a removal until its thread has lowered the link count.
-constexpr Duration kMaxLinkCountDelay = 2s;
-
 // Between the two lookups of a rename. A longer gap makes a difference only between two errors: ENOENT and EEXIST.
 constexpr Duration kMaxLookupGap = 10ms;
 
@@ -34,25 +31,13 @@ bool IsRetriedLookup(const CallRecord& call, const EntryKey& key) {
 
 }  // namespace
 
-bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes,
-                             TimePoint start_time) {
-  if (!call.IsVisible()) {
-    const bool is_removed_name = call.CountRetriedLookup(key);
-    if (attributes != nullptr && S_ISDIR(attributes->mode())) return is_removed_name;
-    return attributes != nullptr && CanRefuseOpen(*attributes) &&
-           (is_removed_name || RecordInvisibleLookup(key, *attributes, start_time));
-  }
+bool LookupGuard::NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes) {
   if (call.stale_lookup || call.HasUnidentifiedRetry(key) || loops_.NeedsCheck(key)) return true;
   return attributes != nullptr && (call.IsRetryOfRemoval(key) || MayHaveLostSource(call, key, attributes->fid()) ||
                                    FindLostCachedName(call, key, attributes->fid()) || HasConcurrentRevocation(call));
 }
 
 Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes) {
-  if (!call.IsVisible()) {
-    if (!S_ISDIR(attributes->mode())) co_return Reply::kPlaceholder;
-    co_await CheckTargetHasEntries(call, key, attributes->fid());
-    co_return Reply::kResult;
-  }
   // After ESTALE from a revalidation, the kernel looks up the name again instead of retrying the call.
   if (std::exchange(call.stale_lookup, {}) == key) co_return Reply::kStale;
   if (call.HasUnidentifiedRetry(key)) {
@@ -86,25 +71,6 @@ Task<LookupGuard::Reply> LookupGuard::ChooseReply(CallRecord& call, EntryKey key
   const bool needs_placeholder =
       system_call.IsUnknown() ? CanRefuseOpen(*attributes) && !call.MayBeInInodeRetry() : system_call.IsRemoval();
   co_return needs_placeholder ? Reply::kPlaceholder : Reply::kResult;
-}
-
-void LookupGuard::BeginChange(const CallRecord& call, const CallRecord::Change& change,
-                              const CallRecord::LookupResult& removed) {
-  if (call.IsVisible()) return;
-  RecordInvisibleChange(change, kNoDeadline);
-  if (removed.file_link_count > 1) kernel_cache_.ExpectLinkRemoval(removed.fid, kMaxCallDuration);
-}
-
-void LookupGuard::EndChange(const CallRecord& call, const CallRecord::Change& change,
-                            const CallRecord::LookupResult& removed) {
-  if (call.IsVisible()) return;
-  RecordInvisibleChange(change, GetNow());
-  if (removed.file_link_count > 1) kernel_cache_.ExpectLinkRemoval(removed.fid, kMaxLinkCountDelay);
-}
-
-void LookupGuard::RecordInvisibleChange(const CallRecord::Change& change, TimePoint end_time) {
-  invisible_change_ends_.Update(change.removed) = end_time;
-  if (change.source) invisible_change_ends_.Update(*change.source) = end_time;
 }
 
 bool LookupGuard::MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid) {
@@ -144,19 +110,6 @@ bool LookupGuard::IsCurrentName(const EntryKey& key, Fid fid) {
   return nodes_.IsKnown(key.first) && client_.FindLeasedName(nodes_.GetFid(key.first), key.second) == fid;
 }
 
-// A rename holds the lock of the target's parent, so only a revalidation by another thread can precede its lookups.
-// It also holds that of the source's parent, so this mount changes no source that a rename has looked up.
-bool LookupGuard::RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes, TimePoint start_time) {
-  LastName& last = invisible_lookups_.Update(attributes.fid());
-  const TimePoint* own_change_end = invisible_change_ends_.Find(last.key);
-  const bool is_expected =
-      last.key.first == 0 || last.key == key || (own_change_end != nullptr && *own_change_end >= last.start_time);
-  const bool has_moved = !is_expected && !IsCurrentName(last.key, attributes.fid());
-  if (has_moved && last.placeholder_count++ < CallRecord::kMaxLookupsOfOneName) return true;
-  last = {.key = key, .start_time = last.key == key ? std::max(last.start_time, start_time) : start_time};
-  return false;
-}
-
 Task<LookupGuard::Reply> LookupGuard::ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, Fid fid) {
   const std::optional<RenamedNames> names = co_await ReadRenamedNames(call.GetThread());
   const EntryKey source = call.GetLookupBefore(key).key;
@@ -185,7 +138,9 @@ Task<bool> LookupGuard::NeedsDirectoryPlaceholder(CallRecord& call, const EntryK
   if (action == RenameLoopGuard::Action::kPlaceholder) co_return true;
   const std::optional<EntryKey> source = call.IsRetryOfRemoval(key) ? call.FindRetry(key.second)->source : std::nullopt;
   if (!source && action != RenameLoopGuard::Action::kPlaceholderIfEmpty) co_return false;
-  if (!(co_await ReadSystemCall(call.GetThread())).IsRename()) co_return false;
+  const SystemCall system_call = co_await ReadSystemCall(call.GetThread());
+  const bool follows_source = source && call.GetLookupBefore(key).key == *source;
+  if (system_call.IsUnknown() ? !follows_source : !system_call.IsRename()) co_return false;
   if (source && nodes_.IsSameName(*source, key)) co_return true;
 
   // getcwd does not work in a directory whose dentry a placeholder has replaced. So one that will stay gets none.
@@ -194,7 +149,6 @@ Task<bool> LookupGuard::NeedsDirectoryPlaceholder(CallRecord& call, const EntryK
 
 Task<bool> LookupGuard::CheckTargetHasEntries(CallRecord& call, const EntryKey& key, Fid fid) {
   const Result<bool> has_entries = co_await HasEntries(fid, kEmptinessCheckTimeout);
-  if (!has_entries.ok()) call.RecordUncheckedTarget(key, fid);
   if (!has_entries.ok() || !*has_entries) co_return false;
   call.RecordNonEmptyTarget(key, fid);
   co_return true;

@@ -14,9 +14,7 @@ namespace firn {
 //    count of the file, wherever that is now. So the change must remove exactly that inode, or fail with ESTALE, after
 //    which the kernel retries the call once. The name then gets a placeholder, so that any inode may be removed.
 //  - The kernel's link count may already include the removal, or lack another mount's link, and at 0 it refuses to link
-//    the file. So the removal of any link but the last also goes through a placeholder. The retry of an
-//    invisible caller cannot be told from other calls, so it does without one if the kernel's count is above 1; see
-//    KernelCache::ExpectLinkRemoval.
+//    the file. So the removal of any link but the last also goes through a placeholder.
 // See journal/audit.md.
 class LookupGuard {
  public:
@@ -27,29 +25,14 @@ class LookupGuard {
 
   // Follows each lookup of `key`. `attributes` is null if the name is absent. True only in a retry or after another
   // call has changed a name, and when the leases above `key` need a renewal.
-  bool NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes, TimePoint start_time);
+  bool NeedsCheck(CallRecord& call, const EntryKey& key, const pb::Attributes* attributes);
   // Can inspect the caller. Never kPlaceholder for an absent name.
   Task<Reply> ChooseReply(CallRecord& call, EntryKey key, const pb::Attributes* attributes);
-
-  // These enclose a change by `call`, so that its effects are not taken for another mount's. `removed` is its lookup of
-  // the removed name.
-  void BeginChange(const CallRecord& call, const CallRecord::Change& change, const CallRecord::LookupResult& removed);
-  void EndChange(const CallRecord& call, const CallRecord::Change& change, const CallRecord::LookupResult& removed);
 
   // Reads `directory` as the superuser. STALE if it has been removed.
   Task<Result<bool>> HasEntries(Fid directory, Duration timeout);
 
  private:
-  static constexpr Duration kMaxCallDuration = 30s;
-  static constexpr size_t kMaxFileCount = 65536;
-
-  // Replaces CallRecord::GetLookupBefore for the callers that /proc does not show.
-  struct LastName {
-    EntryKey key;
-    TimePoint start_time;       // Of the lookup.
-    int placeholder_count = 0;  // Since the file has moved away from `key`.
-  };
-
   // Whether the thread's previous lookup can be that of a rename's source, and that name has changed since.
   bool MayHaveLostSource(const CallRecord& call, const EntryKey& key, Fid fid);
   // Another name of `fid` that has changed since the kernel cached it. A rename can have taken it without a lookup.
@@ -58,9 +41,6 @@ class LookupGuard {
   bool HasConcurrentRevocation(const CallRecord& call) const;
   // Records either kind of name as the thread's previous lookup, if the thread is renaming it to `key`.
   Task<> RecordCachedSource(CallRecord& call, const EntryKey& key, Fid fid);
-  // As MayHaveLostSource, for an invisible caller. Each true result counts as a placeholder.
-  bool RecordInvisibleLookup(const EntryKey& key, const pb::Attributes& attributes, TimePoint start_time);
-  void RecordInvisibleChange(const CallRecord::Change& change, TimePoint end_time);
   bool IsCurrentName(const EntryKey& key, Fid fid);
   // For a rename that the kernel would refuse, and that may have lost its source. kResult if `key` is not its target.
   Task<Reply> ChooseReplyForExistingTarget(CallRecord& call, const EntryKey& key, Fid fid);
@@ -72,8 +52,6 @@ class LookupGuard {
   const NodeTable& nodes_;
   KernelCache& kernel_cache_;
   RenameLoopGuard loops_;
-  ExpiringMap<Fid, LastName> invisible_lookups_{kMaxFileCount, kMaxCallDuration};
-  ExpiringMap<EntryKey, TimePoint> invisible_change_ends_{kMaxFileCount, kMaxCallDuration};
 };
 
 }  // namespace firn

@@ -21,7 +21,7 @@ class OwnCall {
   // The same for a `call` that may wait for another OwnCall, and so must not occupy a worker of their common pool.
   Task<int> Run(Function<bool()> call, WorkerPool& pool) const;
 
-  // Whether the request of `thread`, an id in the mount's PID namespace, belongs to this call.
+  // Whether the request of `thread` belongs to this call.
   bool IsThread(pid_t thread) const { return *thread_ == thread; }
 
  private:

@@ -47,12 +47,12 @@ void PageCache::Forget(Fid fid, uint64_t lookup_count) {
   if (const File* file = closed_files_.Find(fid); file != nullptr && !file->is_updating) closed_files_.Erase(fid);
 }
 
-std::optional<Fid> PageCache::FindResizedFile(pid_t raw_thread) const {
-  if (const std::optional<Fid> fid = writeback_calls_.FindFile(raw_thread)) return fid;
+std::optional<Fid> PageCache::FindResizedFile(pid_t thread) const {
+  if (const std::optional<Fid> fid = writeback_calls_.FindFile(thread)) return fid;
   for (const auto& [fid, resize] : resizes_) {
-    if (resize.call->IsCaller(raw_thread)) return fid;
+    if (resize.call->IsCaller(thread)) return fid;
   }
-  return probes_.FindFile(raw_thread);
+  return probes_.FindFile(thread);
 }
 
 // The kernel raises its size at the end of the call, unless an update does so earlier.
@@ -159,7 +159,6 @@ void PageCache::ConfirmSampledSize(Fid fid, ResizeCall& call) {
 
 void PageCache::RecordResizingReply(Fid fid, File& file, pid_t thread) {
   file.resizing_thread = thread;
-  file.is_confirmed_by_lock = false;
   const auto resize = resizes_.find(fid);
   if (resize != resizes_.end()) resize->second.call->PollSize(++resize->second.sequence);
 }
@@ -183,7 +182,7 @@ bool PageCache::MayReplaceSize(const pb::Attributes& attributes, pid_t thread) {
   if (truncation == nullptr || truncation->resized_version == attributes.data_version()) return false;
   if (IsOpen(attributes.fid()))
     return truncation->end_time == kNoDeadline && attributes.size() < GetSizeBound(attributes.fid());
-  return truncation->end_time > GetNow() - kTruncationWindow && (thread == 0 || thread != truncation->thread);
+  return truncation->end_time > GetNow() - kTruncationWindow && thread != truncation->thread;
 }
 
 // Unless a truncation holds the inode's lock, the request may be the permission check of that lock's holder.

@@ -124,8 +124,8 @@ Task<pb::PageState> PageCache::WaitForContent(Fid fid) {
   co_return UpdatePageState(fid);
 }
 
-// A hidden caller's write at a former size would count as a possible append.
-bool PageCache::NeedsLockToGrow(const File& file) { return file.has_cached_append || file.has_hidden_writer; }
+// An untraceable caller's write at a former size would count as a possible append.
+bool PageCache::NeedsLockToGrow(const File& file) { return file.has_cached_append || file.has_untraceable_writer; }
 
 Task<> PageCache::FollowVersion(Fid fid, FileVersion version, bool drops_stale_pages) {
   if (!IsOpen(fid)) co_return;

@@ -36,7 +36,7 @@ class ResizeCall : public std::enable_shared_from_this<ResizeCall> {
   // As Run, but reaches the inode through a process that has it open, and so sends no lookup.
   Task<int> RunOnOpenFile(dev_t device, pid_t first_thread);
   bool HasThread() const { return has_thread_; }
-  // Whether a request of `thread`, an id in the mount's PID namespace, belongs to this call.
+  // Whether a request of `thread` belongs to this call.
   bool IsCaller(pid_t thread) const { return call_.IsThread(thread); }
 
   // The kernel's size at some time after the first call with `sequence`, which is above 0 and never decreases. Unset

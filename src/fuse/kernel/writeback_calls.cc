@@ -31,9 +31,9 @@ void WritebackCalls::StartWriteback(Fid fid, uint64_t offset, bool keeps_leases)
   if (calls_.try_emplace(fid).second) tasks_.Spawn(RunCall(fid, offset, keeps_leases));
 }
 
-std::optional<Fid> WritebackCalls::FindFile(pid_t raw_thread) const {
+std::optional<Fid> WritebackCalls::FindFile(pid_t thread) const {
   for (const auto& [fid, call] : calls_) {
-    if (call.IsThread(raw_thread)) return fid;
+    if (call.IsThread(thread)) return fid;
   }
   return std::nullopt;
 }

@@ -25,8 +25,8 @@ class WritebackCalls {
   // Starts the writeback of the pages in a window that begins at `offset`, unless a call for `fid` is running.
   // With `keeps_leases` it does nothing if the file has an F_SETLEASE lease, whose holder would get SIGIO.
   void StartWriteback(Fid fid, uint64_t offset, bool keeps_leases);
-  // The file of the call that runs on `raw_thread`.
-  std::optional<Fid> FindFile(pid_t raw_thread) const;
+  // The file of the call that runs on `thread`.
+  std::optional<Fid> FindFile(pid_t thread) const;
 
  private:
   Task<> RunCall(Fid fid, uint64_t offset, bool keeps_leases);

@@ -17,8 +17,8 @@ from support.waiting import start_call, wait_until
 # The garbage collector's deadline in the documentation.
 COLLECTION_TIMEOUT = 60
 CRASH_PATTERN = re.compile(r"\[critical\]|check failed: |Sanitizer:|runtime error: |terminate called")
-# LeakSanitizer's check at exit would hang: its helper starts in the new namespace, and cannot trace the command.
-PID_NAMESPACE_LAUNCHER = ["env", "LSAN_OPTIONS=detect_leaks=0", "unshare", "--pid"]
+# The tests' own processes keep CAP_SYS_PTRACE, so a mount without it may not trace them.
+UNTRACING_LAUNCHER = ["setpriv", "--bounding-set=-sys_ptrace"]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -51,8 +51,8 @@ class Cluster:
         self.mounts = []
         # Prepended to the `firn cluster` commands, for example to enter a network namespace.
         self.launcher = []
-        # Each mount runs in its own PID namespace, from which it sees no caller.
-        self.isolates_mounts = False
+        # The mounts see their callers, but may not trace them.
+        self.denies_tracing = False
         # Names of the processes that the test has killed or expects to abort.
         self.expected_down = set()
         self.expected_aborts = set()
@@ -79,15 +79,13 @@ class Cluster:
     def start_all(self, **changed_options):
         self.options |= changed_options
         arguments = format_options(self.options)
-        self.run_firn("cluster", "up", "--dir", self.directory, *arguments, launcher=self.launcher)
+        self.run_firn("cluster", "up", "--dir", self.directory, *arguments, launcher=self._get_launcher())
         self._is_up = True
         self.expected_down.clear()
         self.mounts = [Path(mount) for mount in self._get_cluster_status()["mounts"]]
-        for process in self.list_processes("mount") if self.isolates_mounts else ():
-            if os.readlink(f"/proc/{process.pid}/ns/pid") == os.readlink("/proc/self/ns/pid"):
-                os.kill(process.pid, signal.SIGTERM)
-                wait_until(lambda pid=process.pid: has_exited(pid), f"exit of {process.name}")
-                self.start(process)
+
+    def _get_launcher(self):
+        return [*self.launcher, *(UNTRACING_LAUNCHER if self.denies_tracing else [])]
 
     def stop_all(self):
         self._is_up = False
@@ -112,8 +110,7 @@ class Cluster:
 
     def start(self, process, **subprocess_options):
         arguments = ("cluster", "start", "--dir", self.directory, process.name)
-        isolation = PID_NAMESPACE_LAUNCHER if self.isolates_mounts and process.role == "mount" else []
-        self.run_firn(*arguments, launcher=[*self.launcher, *isolation], **subprocess_options)
+        self.run_firn(*arguments, launcher=self._get_launcher(), **subprocess_options)
         self.expected_down.discard(process.name)
         return self.get_process(process.name)
 

@@ -62,19 +62,6 @@ TEST_F(FillReplyTest, OnlyAPageFillOfTheSameThreadConfirmsATruncation) {
   EXPECT_TRUE(IsFillAccepted(2, 100, kOtherThread));
 }
 
-TEST_F(FillReplyTest, WriteConfirmsATruncationOfAnInvisibleCaller) {
-  TruncateFile(3, /*thread=*/0);
-  EXPECT_FALSE(IsFillAccepted(1, GetPageSize(), /*thread=*/0));
-  cache_.BeginWrite(kFid, {.offset = GetPageSize() - 1, .length = 1});
-  EXPECT_TRUE(IsFillAccepted(1, GetPageSize(), /*thread=*/0));
-}
-
-TEST_F(FillReplyTest, WriteConfirmsATruncationToZeroOfAnInvisibleCaller) {
-  TruncateFile(0, /*thread=*/0);
-  cache_.BeginWrite(kFid, {.offset = 99, .length = 1});
-  EXPECT_TRUE(IsFillAccepted(1, 100, /*thread=*/0));
-}
-
 TEST_F(FillReplyTest, PageFillThatPrecedesATruncationDoesNotConfirmIt) {
   const PageCache::Fill fill = {0, GetPageSize(), GetNow() - 1ms};
   TruncateFile(100);

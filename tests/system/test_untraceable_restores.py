@@ -1,4 +1,4 @@
-"""Page faults on a released file and copies of it inside the kernel, by a caller outside the mount's PID namespace."""
+"""A caller that the mount may not trace waits for a restore in its open, so that no page fault has to."""
 
 import ctypes
 import errno
@@ -6,49 +6,36 @@ import os
 import signal
 import subprocess
 import sys
-import time
+from pathlib import Path
 
 import pytest
 
 from support.errors import get_errno
 from support.files import KIB, assert_same_bytes
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.timed_calls import CALL_TIMEOUT
-from support.waiting import call_within, start_call
+from support.waiting import call_within, start_call, wait_until
 
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_nodes=1, data_nodes=1, mounts=2, movers=1)]
 
-RESTORE_SECONDS = 8
 FILE_SIZE = 32 * KIB
-# Prints a line when it has mapped the file, and then the mapping. Meanwhile another thread maps memory for each line of
-# its input, for which it needs the lock of the address space.
 READ_MAPPING = """
-import ctypes, mmap, os, signal, sys, threading
-def map_memory():
-    while os.read(0, 1):
-        mmap.mmap(-1, 4096)
-        os.write(1, b"\\n")
+import mmap, os, signal, sys
 signal.signal(signal.SIGUSR1, lambda *_: None)
 mapping = mmap.mmap(os.open(sys.argv[1], int(sys.argv[2])), 0, access=mmap.ACCESS_COPY)
-source = (ctypes.c_char * len(mapping)).from_buffer(mapping)
-content = ctypes.create_string_buffer(len(mapping))
-threading.Thread(target=map_memory, daemon=True).start()
-os.write(1, b"\\n")
-ctypes.memmove(content, source, len(mapping))
-os.write(1, content.raw)
+os.write(1, mapping[:])
 """
 WRITE_FROM_MAPPING = """
 import mmap, os, sys
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
 descriptor = os.open(sys.argv[2], os.O_CREAT | os.O_WRONLY)
-os.write(1, b"\\n")
 os.write(descriptor, mapping)
 """
 
 
 @pytest.fixture
 def cluster(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+    stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
     return stopped_cluster
 
@@ -70,7 +57,7 @@ def test_copy_waits_for_a_long_restore(cluster, copy_file):
     content = cluster.create_released_file("file", FILE_SIZE)
     with cluster.pause(*cluster.list_processes("mover")):
         copy = start_call(copy_file, cluster.mounts[0] / "file", cluster.mounts[0] / "copy")
-        time.sleep(RESTORE_SECONDS)
+        cluster.wait_until_restoring(cluster.mounts[0] / "file")
     copy.result(timeout=60)
     assert_same_bytes((cluster.mounts[0] / "copy").read_bytes(), content)
 
@@ -80,20 +67,24 @@ def test_unlink_ends_a_waiting_sendfile(cluster, tmp_path):
     path = cluster.mounts[0] / "file"
     with cluster.pause(*cluster.list_processes("mover")):
         copy = start_call(get_errno, send_file, path, tmp_path / "copy")
-        time.sleep(RESTORE_SECONDS)
+        cluster.wait_until_restoring(cluster.mounts[0] / "file")
         call_within(CALL_TIMEOUT, path.unlink)
-        assert copy.result(timeout=CALL_TIMEOUT) == errno.ESTALE
+        assert copy.result(timeout=CALL_TIMEOUT) == errno.ENOENT
 
 
 def spawn_program(cluster, program, *arguments):
     command = ["prlimit", "--core=0", sys.executable, "-c", program, cluster.mounts[0] / "file", *arguments]
-    return cluster.spawn(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    return cluster.spawn(*command, stdout=subprocess.PIPE, bufsize=0)
 
 
-def wait_for_faults(*readers):
+def wait_for_opens(*readers):
     for reader in readers:
-        assert call_within(CALL_TIMEOUT, reader.stdout.read, 1) == b"\n"
-    time.sleep(1)
+        wait_until(lambda reader=reader: is_waiting_in_open(reader.pid), "the open")
+
+
+def is_waiting_in_open(pid):
+    stack = Path(f"/proc/{pid}/stack").read_text()
+    return "request_wait_answer" in stack and "fuse_open" in stack
 
 
 def assert_reader_gets_content(reader, content):
@@ -109,17 +100,14 @@ def test_page_fault_waits_for_a_long_restore(cluster, size, flags):
     path, new_path = cluster.mounts[0] / "file", cluster.mounts[0] / "renamed"
     with cluster.pause(*cluster.list_processes("mover")):
         readers = [spawn_program(cluster, READ_MAPPING, flags) for _ in range(4)]
-        wait_for_faults(*readers)
+        wait_for_opens(*readers)
         for reader in readers:
             reader.send_signal(signal.SIGUSR1)
-            reader.stdin.write(b"\n")
-            assert call_within(CALL_TIMEOUT, reader.stdout.read, 1) == b"\n"
         os.utime(cluster.mounts[1] / "file", (1, 1))
         assert call_within(CALL_TIMEOUT, path.stat).st_mtime == 1
         call_within(CALL_TIMEOUT, path.chmod, 0o600)
         call_within(CALL_TIMEOUT, os.link, path, path.with_name("link"))
         call_within(CALL_TIMEOUT, path.rename, new_path)
-        call_within(CALL_TIMEOUT, new_path.open, "rb").close()
         killed_reader = readers.pop()
         killed_reader.kill()
         killed_reader.communicate(timeout=CALL_TIMEOUT)
@@ -131,7 +119,7 @@ def test_page_fault_waits_across_a_restart_of_the_shard(cluster):
     content = cluster.create_released_file("file", FILE_SIZE)
     with cluster.pause(*cluster.list_processes("mover")):
         reader = spawn_program(cluster, READ_MAPPING, os.O_RDONLY)
-        wait_for_faults(reader)
+        wait_for_opens(reader)
         cluster.kill(*cluster.list_processes("meta"))
         cluster.start_all()
         assert call_within(CALL_TIMEOUT, (cluster.mounts[0] / "file").stat).st_size == FILE_SIZE
@@ -139,7 +127,7 @@ def test_page_fault_waits_across_a_restart_of_the_shard(cluster):
 
 
 def write_byte(path):
-    with path.open("r+b", buffering=0) as file:
+    with open(os.open(path, os.O_WRONLY), "wb", buffering=0) as file:
         file.write(b"x")
 
 
@@ -157,20 +145,20 @@ def test_change_does_not_wait_behind_a_page_fault(cluster, change, mount_index):
     path = cluster.mounts[0] / "file"
     with cluster.pause(*cluster.list_processes("mover")):
         reader = spawn_program(cluster, READ_MAPPING, os.O_RDONLY)
-        wait_for_faults(reader)
+        wait_for_opens(reader)
         call_within(CALL_TIMEOUT, CHANGES[change], cluster.mounts[mount_index] / "file")
         assert call_within(CALL_TIMEOUT, path.stat).st_size == {"write": FILE_SIZE, "truncate": 100}.get(change, 0)
         call_within(CALL_TIMEOUT, path.unlink)
         reader.communicate(timeout=CALL_TIMEOUT)
 
 
-def test_page_fault_waits_beside_writes_of_another_mount(cluster):
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["own_mount", "other_mount"])
+def test_page_fault_follows_a_write_during_the_restore(cluster, mount_index):
     content = cluster.create_released_file("file", FILE_SIZE)
     with cluster.pause(*cluster.list_processes("mover")):
         reader = spawn_program(cluster, READ_MAPPING, os.O_RDONLY)
-        wait_for_faults(reader)
-        call_within(CALL_TIMEOUT, write_byte, cluster.mounts[1] / "file")
-        time.sleep(1)
+        wait_for_opens(reader)
+        call_within(CALL_TIMEOUT, write_byte, cluster.mounts[mount_index] / "file")
     assert_reader_gets_content(reader, b"x" + content[1:])
 
 
@@ -179,46 +167,45 @@ def test_page_fault_waits_beside_a_truncation_by_another_mount(cluster, size):
     content = cluster.create_released_file("file", FILE_SIZE)
     path = cluster.mounts[0] / "file"
     with cluster.pause(*cluster.list_processes("mover")):
-        reader = spawn_program(cluster, READ_MAPPING.replace("len(mapping)", "100"), os.O_RDONLY)
-        wait_for_faults(reader)
+        reader = spawn_program(cluster, READ_MAPPING, os.O_RDONLY)
+        wait_for_opens(reader)
         call_within(CALL_TIMEOUT, os.truncate, cluster.mounts[1] / "file", size)
         assert call_within(CALL_TIMEOUT, path.stat).st_size == size
         call_within(CALL_TIMEOUT, os.link, path, path.with_name("link"))
-        time.sleep(5)
-    assert_reader_gets_content(reader, content[:100])
+    assert_reader_gets_content(reader, content[:size].ljust(size, b"\0"))
     assert_same_bytes(path.read_bytes(), content[:size].ljust(size, b"\0"))
 
 
 def test_unlink_does_not_wait_behind_a_write_from_a_mapping(cluster):
-    """The write holds the lock of its own file during the page fault."""
-    cluster.create_released_file("file", FILE_SIZE)
+    content = cluster.create_released_file("file", FILE_SIZE)
+    (cluster.mounts[0] / "copy").touch()
     with cluster.pause(*cluster.list_processes("mover")):
         writer = spawn_program(cluster, WRITE_FROM_MAPPING, cluster.mounts[0] / "copy")
-        wait_for_faults(writer)
+        wait_for_opens(writer)
         call_within(CALL_TIMEOUT, (cluster.mounts[0] / "copy").unlink)
-    writer.communicate(timeout=60)
+    assert writer.wait(timeout=60) == 0
+    assert_same_bytes((cluster.mounts[0] / "copy").read_bytes(), content)
 
 
-@expect_failure(
-    "a hidden caller's page fault gives SIGBUS if its mount writes the page during the restore", strict=False
-)
-def test_page_fault_waits_beside_a_write(cluster):
+def seek_and_read(path):
+    with path.open("rb", buffering=0) as file:
+        return os.pread(file.fileno(), file.seek(0, os.SEEK_END), 0)
+
+
+@pytest.mark.parametrize("size", [FILE_SIZE, FILE_SIZE // 2 + 100])
+def test_seeks_follow_a_rename_and_a_truncation_during_the_restore(cluster, size):
     content = cluster.create_released_file("file", FILE_SIZE)
+    path = cluster.mounts[0] / "file"
+    os.link(path, path.with_name("link"))
     with cluster.pause(*cluster.list_processes("mover")):
-        reader = spawn_program(cluster, READ_MAPPING, os.O_RDONLY)
-        wait_for_faults(reader)
-        call_within(CALL_TIMEOUT, write_byte, cluster.mounts[0] / "file")
-    assert_reader_gets_content(reader, b"x" + content[1:])
+        reads = [start_call(seek_and_read, path) for _ in range(24)]
+        cluster.wait_until_restoring(path)
+        os.truncate(cluster.mounts[1] / "file", size)
+        call_within(CALL_TIMEOUT, path.with_name("link").rename, path.with_name("renamed"))
+    assert {read.result(timeout=60) for read in reads} == {content[:size]}
 
 
-@expect_failure("after another mount's truncation, a hidden lseek gives ESTALE or ends a waiting fault", strict=False)
-def test_page_fault_waits_beside_a_seek_after_a_truncation(cluster):
+def test_page_fault_on_a_read_only_mount_gets_the_content(cluster):
     content = cluster.create_released_file("file", FILE_SIZE)
-    with cluster.pause(*cluster.list_processes("mover")):
-        reader = spawn_program(cluster, READ_MAPPING.replace("len(mapping)", "100"), os.O_RDONLY)
-        wait_for_faults(reader)
-        os.truncate(cluster.mounts[1] / "file", FILE_SIZE // 2 + 100)
-        with (cluster.mounts[0] / "file").open("rb", buffering=0) as file:
-            assert call_within(CALL_TIMEOUT, file.seek, 0, os.SEEK_END) == FILE_SIZE // 2 + 100
-        time.sleep(5)
-    assert_reader_gets_content(reader, content[:100])
+    subprocess.run(["mount", "--internal-only", "-o", "remount,bind,ro", cluster.mounts[0]], check=True)
+    assert_reader_gets_content(spawn_program(cluster, READ_MAPPING, os.O_RDONLY), content)

@@ -1,8 +1,9 @@
-"""Writes of callers outside the mount's PID namespace, whose flags and lengths the mount cannot read."""
+"""Writes of callers that the mount may not trace, whose flags and lengths the mount cannot read."""
 
 import errno
 import mmap
 import os
+import random
 import re
 import threading
 import time
@@ -11,6 +12,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import MIB
+from support.io_uring import IoUring
 from support.marks import requires_root
 from support.waiting import call_within, map_in_parallel, start_call, wait_until
 
@@ -19,7 +21,7 @@ pytestmark = requires_root
 
 @pytest.fixture
 def cluster(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+    stopped_cluster.denies_tracing = True
     stopped_cluster.start_all()
     return stopped_cluster
 
@@ -158,3 +160,58 @@ def test_call_under_the_inode_lock_does_not_wait_for_the_end_of_an_append(paths,
     with open_file(paths[0], os.O_APPEND) as file:
         call_within(50, append_records, file)
     assert paths[1].stat().st_size == (60_000 if finish is os.fsync else 0)
+
+
+def test_append_flag_replaces_no_record_and_positioned_writes_succeed(cluster):
+    paths = [mount / "file" for mount in cluster.mounts]
+    records = [bytes([letter]) * size for letter, size in zip(b"abcdef", (4, 4, 5000, 9000, 4, 4), strict=True)]
+    with paths[0].open("wb", buffering=0) as first, paths[1].open("r+b", buffering=0) as second:
+        os.fsync(first.fileno())
+        for file, record in zip([first, second] * 3, records, strict=True):
+            arguments = (file.fileno(), [record], 0, os.RWF_APPEND)
+            if (error_number := get_errno(os.pwritev, *arguments)) != 0:
+                assert (error_number, os.pwritev(*arguments)) == (errno.ESTALE, len(record))
+            os.fsync(file.fileno())
+        size = sum(map(len, records))
+        for file, offset in ((first, size + 4), (second, size)):
+            os.pwrite(file.fileno(), b"tail", offset)
+            os.fsync(file.fileno())
+    assert paths[0].read_bytes() == b"".join(records) + b"tail" * 2
+
+
+def test_io_uring_replaces_no_record_of_a_released_file(cluster):
+    path = cluster.mounts[0] / "file"
+    content = cluster.create_released_file(path.name, 10)
+    with IoUring() as ring, path.open("r+b", buffering=0) as file:
+        file.seek(0, os.SEEK_END)
+        records = [record for record in (b"aa", b"bb", b"cc") if get_errno(ring.write, file.fileno(), record, -1) == 0]
+    assert records
+    assert path.read_bytes() == b"".join([content, *records])
+
+
+def test_ranks_of_two_mounts_write_disjoint_stripes(paths):
+    def write_stripes(rank):
+        with paths[rank].open("r+b", buffering=0) as file:
+            for index in range(rank, 400, 2):
+                os.pwrite(file.fileno(), b"ab"[rank : rank + 1] * 400, index * 400)
+
+    for _ in range(5):
+        paths[0].write_bytes(b"")
+        map_in_parallel(write_stripes, range(2))
+        assert list_runs(paths[0]) == [400] * 400
+
+
+@pytest.mark.cluster_options(shards=1, movers=1)
+def test_three_callers_overwrite_one_file_concurrently(paths):
+    """The requests are also those of three appends, so a write that meets another mount's data fails."""
+
+    def overwrite_file(path):
+        time.sleep(random.uniform(0, 0.01))
+        return get_errno(path.write_bytes, b"hello")
+
+    paths[0].write_bytes(b"first")
+    deadline = time.monotonic() + 10
+    while time.monotonic() < deadline:
+        calls = [start_call(overwrite_file, path) for path in (paths[0], *paths)]
+        assert {call.result(30) for call in calls} in ({0}, {0, errno.ESTALE})
+        assert paths[1].read_bytes() == b"hello"

@@ -1,4 +1,4 @@
-"""Opens for writing by hidden callers, while large writes keep the file locked for over 30 s."""
+"""Opens for writing by untraceable callers, while large writes keep the file locked for over 30 s."""
 
 import os
 import time
@@ -30,7 +30,7 @@ def write_block(path, rank):
 
 @pytest.fixture
 def writers(stopped_cluster):
-    stopped_cluster.isolates_mounts = True
+    stopped_cluster.denies_tracing = True
     create_network_namespace(stopped_cluster)
     stopped_cluster.start_all()
     with limit_bandwidth(stopped_cluster, "dport", stopped_cluster.list_processes("data"), 48e6):
@@ -40,7 +40,7 @@ def writers(stopped_cluster):
         yield [start_call(write_block, path, rank) for rank in range(WRITER_COUNT)]
 
 
-@expect_failure("large writes of hidden callers that queue for over 13 s are sometimes short", strict=False)
+@expect_failure("large writes of untraceable callers that queue for over 13 s are sometimes short", strict=False)
 def test_plain_opens_leave_large_writes_complete(writers):
     assert [writer.result() for writer in writers] == [WRITE_SIZE] * WRITER_COUNT
 
