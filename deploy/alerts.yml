@@ -68,6 +68,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot empty {{ $value }} volumes; run firn volume list"
           runbook: runbook.md#a-bad-volume
+      - alert: FirnArchiveStorageError
+        expr: firn_archive_has_storage_error > 0 or firn_archive_unreadable_volume_count > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach some or all of its volumes; run firn status"
+          runbook: runbook.md#a-bad-volume
       - alert: FirnFastTierNearlyFull
         expr: sum(max by (shard) (firn_shard_resident_bytes)) / max(firn_shard_fast_tier_capacity > 0) > 0.95
         for: 10m

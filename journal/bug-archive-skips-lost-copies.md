@@ -12,6 +12,6 @@
 
 **Failed attempt.** With the 2 s of a release, the request exceeded the simulator's bound on calls.
 
-**Limit.** The file is still skipped while an archive node does not answer. The policy finds the loss only at a release.
+**Limit.** The policy finds the loss only at a release. `errors-are-not-absence.md` closes two further gaps: released files, and silent nodes.
 
 **Test.** `test_archive_maintenance.py::test_archive_replaces_lost_copies_of_a_resident_file`

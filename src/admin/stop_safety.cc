@@ -5,8 +5,11 @@
 
 #include <fmt/format.h>
 
+#include "admin/status.h"
+#include "archive/archive_methods.h"
 #include "cluster/placement.h"
 #include "cluster/repair_count.h"
+#include "common/limits.h"
 
 namespace firn {
 namespace {
@@ -44,6 +47,8 @@ class StopCheck {
     std::vector<std::string> reasons;
     for (NodeId node : lacking_nodes) {
       const char* reason = remaining_nodes_.contains(node) ? "is catching up" : "does not answer";
+      if (remaining_nodes_.contains(node) && remaining_nodes_.at(node)->archive().has_storage_error())
+        reason = "cannot reach its volumes";
       if (full_nodes_.contains(node)) reason = "has a full disk";
       const pb::MapNode* entry = FindNode(map_, node);
       reasons.push_back(fmt::format("{} {}", entry != nullptr ? entry->name() : std::to_string(node),
@@ -97,7 +102,8 @@ class StopCheck {
     std::vector<NodeId> lacking_nodes;
     std::ranges::copy_if(nodes, std::back_inserter(lacking_nodes), [&](NodeId node) {
       if (!remaining_nodes_.contains(node)) return true;
-      return CountRepairs((remaining_nodes_.at(node)->*get_status)()) != 0;
+      const pb::NodeReport& report = *remaining_nodes_.at(node);
+      return CountRepairs((report.*get_status)()) != 0 || report.archive().has_storage_error();
     });
     return lacking_nodes;
   }
@@ -128,6 +134,32 @@ class StopCheck {
 Status CheckSafeToStop(const pb::ClusterMap& map, const std::vector<pb::NodeReport>& reports,
                        const std::vector<NodeId>& nodes) {
   return StopCheck(map, reports, nodes).Run();
+}
+
+Task<Status> ConfirmSafeToStop(Network& network, const ClusterConfig& config, const pb::ClusterMap& map,
+                               std::vector<NodeId> nodes) {
+  std::vector<NodeId> unchecked_nodes = GetArchiveSources(map);
+  if (std::erase_if(unchecked_nodes, [&](NodeId node) { return Contains(nodes, node); }) == 0) unchecked_nodes.clear();
+  std::set<NodeId> failed_nodes;
+  pb::CheckVolumesRequest request;
+  request.set_request_id(GetRandom());
+  while (true) {
+    std::vector<pb::NodeReport> reports = co_await CollectNodeReports(network, config, GetServers(map));
+    for (pb::NodeReport& report : reports) {
+      if (failed_nodes.contains(report.id()) && report.has_archive())
+        report.mutable_archive()->set_has_storage_error(true);
+    }
+    FIRN_CO_RETURN_IF_ERROR(CheckSafeToStop(map, reports, nodes));
+    if (unchecked_nodes.empty()) co_return Status();
+    for (const NodeId node : std::exchange(unchecked_nodes, {})) {
+      const auto response = co_await CallNode(network, {node}, methods::kCheckVolumes, request, 2 * kLongPollDuration);
+      if (response.code() == pb::BUSY) {
+        unchecked_nodes.push_back(node);
+      } else if (!response.ok()) {
+        failed_nodes.insert(node);
+      }
+    }
+  }
 }
 
 }  // namespace firn

@@ -3,7 +3,9 @@
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "io/task.h"
 #include "proto/admin.pb.h"
+#include "rpc/network.h"
 
 namespace firn {
 
@@ -14,5 +16,10 @@ namespace firn {
 // Otherwise fails with UNAVAILABLE and the first reason.
 Status CheckSafeToStop(const pb::ClusterMap& map, const std::vector<pb::NodeReport>& reports,
                        const std::vector<NodeId>& nodes);
+
+// CheckSafeToStop on new reports. Before it approves the stop of an archive node, the others
+// compare their volumes with their catalogs, because the reports do not show a volume that has only just been lost.
+Task<Status> ConfirmSafeToStop(Network& network, const ClusterConfig& config, const pb::ClusterMap& map,
+                               std::vector<NodeId> nodes);
 
 }  // namespace firn

@@ -134,6 +134,7 @@ Task<Status> AppendSession::VerifyBatch(std::vector<Status>& statuses) {
       }
       statuses.push_back(co_await scanner.VerifyCopy(copy.id, copy.record));
       if (statuses.back().ok()) continue;
+      if (statuses.back().code() == pb::UNAVAILABLE) co_return statuses.back();
       spdlog::error("the read-back of FID {:#x} failed: {}", copy.id.fid, statuses.back().ToString());
       volume->is_damaged = true;
       store_.GetWriteHealth().RecordFailure(statuses.back());

@@ -12,6 +12,9 @@
 
 namespace firn {
 
+// Whether a code from ArchiveClient::ConfirmCopies proves that the node has no intact copy. An error does not.
+inline bool IsCopyLost(ErrorCode code) { return code == pb::NOT_FOUND || code == pb::CORRUPTED; }
+
 // The copy of an object that starts at `offset` in a reader's volume.
 struct CopyToRead {
   ObjectId id;
@@ -112,7 +115,7 @@ class ArchiveClient {
 
   // For each of `objects` (at most kMaxBatchSize), in order: OK and the current location if the running process of
   // `node` has a copy with that size and checksum on its disk that was read back and is not known to be bad;
-  // otherwise NOT_FOUND or CORRUPTED. Needs no drive.
+  // NOT_FOUND or CORRUPTED if it certainly has none; otherwise UNAVAILABLE. Needs no drive.
   virtual Task<Result<std::vector<pb::CopyResult>>> ConfirmCopies(NodeId node, std::vector<pb::ArchiveObject> objects,
                                                                   Duration timeout) = 0;
 

@@ -1,6 +1,7 @@
 #include "archive/archive_server.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "archive/archive_methods.h"
 #include "archive/copy_repairer.h"
@@ -12,6 +13,7 @@
 #include "archive/undelete_marks.h"
 #include "archive/volume_repacker.h"
 #include "archive/volume_scrubber.h"
+#include "archive/volume_watcher.h"
 #include "cluster/map_follower.h"
 #include "cluster/placement.h"
 #include "common/retry_delays.h"
@@ -37,6 +39,8 @@ constexpr int kReconciliationPauseFactor = 10;
 // A copy from a mover that is later still is quarantined by an inventory comparison.
 constexpr Duration kTombstoneLifetime = 7 * 24h;
 constexpr Duration kTombstonePagePause = 100ms;
+constexpr Duration kVolumeCheckInterval = 5s;
+constexpr size_t kMaxReportedVolumeCount = 256;
 
 class ArchiveServer final : public Service {
  public:
@@ -55,6 +59,7 @@ class ArchiveServer final : public Service {
         repairer_(*store_, router_, transfer_, sole_copies_),
         repacker_(network, environment.config, *store_, router_, transfer_, repairer_),
         scrubber_(environment.node, *store_, drive_service_.GetDrives()),
+        watcher_(network, *store_, repairer_, kVolumeCheckInterval),
         evacuator_(router_, transfer_, repairer_, [this](NodeId node) { return CopyMarks(node); }),
         map_follower_(environment, 0, {[this](pb::Heartbeat& heartbeat) { return FillHeartbeat(heartbeat); }}),
         server_(network) {
@@ -145,6 +150,11 @@ class ArchiveServer final : public Service {
     drive_service_.FillStatus(status);
     repacker_.FillStatus(status);
     evacuator_.FillStatus(status);
+    if (status.storage_error().empty()) status.set_storage_error(store_->GetRecovery().GetListingError().message());
+    status.set_has_storage_error(!status.storage_error().empty());
+    status.set_unreadable_volume_count(store_->GetUnreadableVolumes().size());
+    for (const auto& [volume, error_time] : store_->GetUnreadableVolumes() | std::views::take(kMaxReportedVolumeCount))
+      status.add_unreadable_volumes(volume);
     status.set_sole_copy_fid(sole_copies_.GetAnyFid());
     const pb::CatalogRecord& summary = store_->GetCatalog().GetSummary();
     status.set_copy_count(summary.copy_count());
@@ -224,6 +234,7 @@ class ArchiveServer final : public Service {
         single_node_shards_.insert(shard);
       }
       if (status.ok()) unreconciled_shards_.erase(shard);
+      if (!status.ok()) interval = kFirstReconciliationInterval;
       co_await WaitForNextComparison(shard, restart_count, placement_version, kReconciliationPauseFactor * busy_time,
                                      interval);
       if (history_.GetRestartCount(shard) != restart_count) unreconciled_shards_.insert(shard);
@@ -346,7 +357,7 @@ class ArchiveServer final : public Service {
       pb::CheckObjectsRequest request;
       std::vector<Fid> fids;
       for (const pb::UndeleteMark& mark : page->marks()) {
-        if (!mark.has_object()) continue;
+        if (!mark.has_object() || store_->GetCatalog().FindCopy(ObjectId::FromProto(mark.object()))) continue;
         *request.add_objects() = mark.object();
         fids.push_back(mark.fid());
       }
@@ -388,6 +399,7 @@ class ArchiveServer final : public Service {
   CopyRepairer repairer_;
   VolumeRepacker repacker_;
   VolumeScrubber scrubber_;
+  VolumeWatcher watcher_;
   std::set<ShardId> unreconciled_shards_;  // No comparison with their present history has been completed.
   std::set<ShardId> single_node_shards_;   // Their last comparison began while the cluster had one archive node.
   bool has_dropped_repairs_ = false;
@@ -412,10 +424,14 @@ Task<Result<std::unique_ptr<Service>>> StartArchiveServer(Environment& environme
                                  config.archive_drive_count, config.archive_bandwidth, config.archive_volume_size));
   }
   FIRN_CO_RETURN_IF_ERROR(co_await LoadStoredMap(environment));
+  Result<std::unique_ptr<Catalog>> catalog = co_await Catalog::Open(*environment.disk);
+  FIRN_CO_RETURN_IF_ERROR(catalog);
+  VolumeDirectoryOwner owner{fmt::format("{}-{}", config.cluster_id, environment.node),
+                             std::bind_front(&Catalog::MatchesVolumeFiles, catalog->get())};
   std::unique_ptr<VolumeDevice> device =
-      CreateSimulatedLibrary(config, GetDriveCount(config, environment.node), *environment.disk);
+      CreateSimulatedLibrary(config, GetDriveCount(config, environment.node), *environment.disk, std::move(owner));
   Result<std::unique_ptr<VolumeStore>> store =
-      co_await VolumeStore::Open(*environment.disk, std::move(device), environment.node);
+      co_await VolumeStore::Open(*std::move(catalog), std::move(device), environment.node);
   FIRN_CO_RETURN_IF_ERROR(store);
   co_return std::unique_ptr<Service>(
       std::make_unique<ArchiveServer>(environment, *environment.reactors.front().network, *std::move(store)));

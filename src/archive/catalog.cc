@@ -1,5 +1,6 @@
 #include "archive/catalog.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "common/limits.h"
@@ -187,6 +188,17 @@ std::vector<VolumeEntry> Catalog::ListVolumes(VolumeId after, size_t limit) cons
     volumes.push_back({ConsumeBigEndian<uint64_t>(key), ParseStored<pb::VolumeRecord>(value)});
   });
   return volumes;
+}
+
+bool Catalog::MatchesVolumeFiles(const std::vector<VolumeId>& volumes) const {
+  if (std::ranges::any_of(volumes, [this](VolumeId volume) { return FindVolume(volume).has_value(); })) return true;
+  for (std::vector<VolumeEntry> page = ListVolumes(0, kMaxBatchSize); !page.empty();
+       page = ListVolumes(page.back().id, kMaxBatchSize)) {
+    for (const auto& [volume, record] : page) {
+      if (!IsImportedVolume(volume) && record.copy_count() > 0 && !record.has_stored()) return false;
+    }
+  }
+  return true;
 }
 
 void Catalog::SetVolumeOpen(VolumeId volume, bool is_open) {

@@ -62,6 +62,8 @@ class Catalog {
   std::optional<VolumeId> FindNextVolume(VolumeId after) const;
   // At most `limit` volumes with ids above `after`, in id order. The imported ones come last.
   std::vector<VolumeEntry> ListVolumes(VolumeId after, size_t limit) const;
+  // Whether a directory with the files of `volumes` can be the node's: the catalog knows one of them, or expects none.
+  bool MatchesVolumeFiles(const std::vector<VolumeId>& volumes) const;
   // Adds the volume if it is unknown.
   void SetVolumeOpen(VolumeId volume, bool is_open);
   // Call it in ascending order of `begin`.

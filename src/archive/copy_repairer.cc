@@ -114,12 +114,12 @@ Task<> CopyRepairer::RunRepairs() {
     tasks_.Spawn(FinishRepairs(std::move(present_ids)));
 
     CopySources sources = co_await transfer_.FindSources(transfer_.ListPeers(), std::move(missing_objects));
+    CopySources::CopiesByVolume intact_copies = std::exchange(sources.copies, {});
     if (!sources.missing_ids.empty()) {
       if (!sources.salvageable_copies.empty()) co_await rebuilds.WaitUntilAtMost(max_rebuild_count - 1);
-      rebuilds.Spawn(SalvageCopies(std::move(sources.salvageable_copies), std::move(sources.missing_ids),
-                                   sources.have_all_answered));
+      rebuilds.Spawn(SalvageCopies(std::move(sources)));
     }
-    for (auto& [source, copies] : sources.copies) {
+    for (auto& [source, copies] : intact_copies) {
       co_await rebuilds.WaitUntilAtMost(max_rebuild_count - 1);
       rebuilds.Spawn(RebuildVolume(source.first, source.second, std::move(copies)));
     }
@@ -133,7 +133,7 @@ Task<> CopyRepairer::CheckCataloguedCopies(const std::vector<ObjectId>& ids) {
     std::optional<pb::CopyRecord> record = store_.GetCatalog().FindCopy(id);
     if (record && !record->is_bad()) copies.push_back({id, *std::move(record)});
   }
-  co_await store_.CheckVolumeSizes(copies);
+  std::ignore = co_await store_.CheckVolumeSizes(copies);
 }
 
 pb::ArchiveObject CopyRepairer::DescribeObject(const ObjectId& id) const {
@@ -162,10 +162,11 @@ Task<> CopyRepairer::RebuildVolume(NodeId peer, VolumeId volume, std::vector<Cop
 
 // For objects without an intact copy. A copy that is written here has an empty header, which a restore of the metadata
 // cannot use, so this is the last resort.
-Task<> CopyRepairer::SalvageCopies(CopySources::CopiesByVolume sources, std::vector<ObjectId> ids,
-                                   bool is_failure_final) {
+Task<> CopyRepairer::SalvageCopies(CopySources sources) {
+  std::vector<ObjectId> ids = std::move(sources.missing_ids);
+  bool is_failure_final = sources.have_all_answered;
   const std::set<ObjectId> missing_ids(ids.begin(), ids.end());
-  for (auto& [source, copies] : sources) {
+  for (auto& [source, copies] : sources.salvageable_copies) {
     std::erase_if(copies,
                   [&](const CopyToRead& copy) { return !missing_ids.contains(copy.id) || !NeedsRebuild(copy.id); });
     for (const std::span<const CopyToRead> batch : transfer_.SplitIntoBatches(copies)) {
@@ -178,8 +179,9 @@ Task<> CopyRepairer::SalvageCopies(CopySources::CopiesByVolume sources, std::vec
       repaired_count_ += result->stored_ids.size();
     }
   }
-  const auto lost_ids =
-      std::ranges::partition(ids, [&](const ObjectId& id) { return !is_failure_final || !NeedsRebuild(id); });
+  const auto lost_ids = std::ranges::partition(ids, [&](const ObjectId& id) {
+    return !is_failure_final || !NeedsRebuild(id) || sources.unconfirmed_ids.contains(id) || store_.MayHaveCopy(id);
+  });
   if (!lost_ids.empty()) {
     // The next inventory comparison tries again.
     spdlog::error("no archive node has an intact copy of {} objects, among them one of FID {:#x}", lost_ids.size(),

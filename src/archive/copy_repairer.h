@@ -55,7 +55,7 @@ class CopyRepairer {
   Task<> CheckCataloguedCopies(const std::vector<ObjectId>& ids);
   pb::ArchiveObject DescribeObject(const ObjectId& id) const;
   Task<> RebuildVolume(NodeId peer, VolumeId volume, std::vector<CopyToRead> copies);
-  Task<> SalvageCopies(CopySources::CopiesByVolume sources, std::vector<ObjectId> ids, bool is_failure_final);
+  Task<> SalvageCopies(CopySources sources);
   Task<> FinishRepairs(std::vector<ObjectId> ids);
 
   const NodeId node_;

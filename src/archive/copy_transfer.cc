@@ -142,6 +142,7 @@ Task<> CopyTransfer::QueryNode(NodeId node, std::vector<pb::ArchiveObject>& obje
         if (result.has_salvageable_location() && object.checksum() != kUnknownChecksum) {
           add_copy(sources.salvageable_copies, result.salvageable_location());
         }
+        if (result.code() == pb::UNAVAILABLE) sources.unconfirmed_ids.insert(ObjectId::FromProto(object.id()));
         remaining_objects.push_back(object);
       }
     }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -19,7 +20,8 @@ struct CopySources {
   CopiesByVolume copies;
   CopiesByVolume salvageable_copies;  // Bad ones whose content may be intact.
   std::vector<ObjectId> missing_ids;
-  bool have_all_answered = true;  // Otherwise a node that is not drained may still have the copies of missing_ids.
+  std::set<ObjectId> unconfirmed_ids;  // A node may have an intact copy, but cannot tell now.
+  bool have_all_answered = true;       // Otherwise a node that is not drained may still have the copies of missing_ids.
 };
 
 struct TransferOptions {

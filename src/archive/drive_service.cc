@@ -74,6 +74,7 @@ Task<Result<pb::AcquireDriveResponse>> DriveService::AcquireDrive(const CallCont
 
 Task<Status> DriveService::CheckDriveRequest(const pb::AcquireDriveRequest& request) {
   if (request.volume() == 0) {
+    FIRN_CO_RETURN_IF_ERROR(co_await store_.GetDevice().CheckWritable());
     const Result<DiskSpace> space = co_await store_.GetDevice().GetSpace();
     if (!space.ok() || space->available_bytes >= kMinWriterSpace) co_return space.status();
     co_return Status(pb::NO_SPACE, fmt::format("the archive has only {} bytes available", space->available_bytes));

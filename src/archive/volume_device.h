@@ -37,7 +37,7 @@ class DriveHandle {
   virtual VolumeId GetVolume() const = 0;
   virtual void Mount(VolumeId volume) = 0;
 
-  // One result for each of `ranges`: its bytes, or CORRUPTED if the volume is absent or too short.
+  // One result for each of `ranges`: its bytes, CORRUPTED if the volume is absent or too short, or the medium's error.
   virtual Task<Result<std::vector<Result<std::string>>>> Read(std::vector<Range> ranges) = 0;
 
   // Creates volumes as needed. A block of a further volume mounts that one. Until their Sync, the earlier volumes still
@@ -56,7 +56,9 @@ class DriveHandle {
 };
 
 // The medium of one archive node: numbered volumes of bytes, and the drives that read and write them. The catalog,
-// the format of copies, leases on drives, repair and scrubbing lie above it.
+// the format of copies, leases on drives, repair and scrubbing lie above it. Only a medium that has proved to be this
+// node's reports a volume as absent or short. Otherwise a call fails with UNAVAILABLE, which says nothing about any
+// volume.
 class VolumeDevice {
  public:
   // kScrubbing bypasses caches, counts in no statistic, and ejects a volume that was mounted only for it.
@@ -71,7 +73,8 @@ class VolumeDevice {
   // Starts to mount `volume`, which no other drive may hold. The drive must have no open handle.
   virtual std::unique_ptr<DriveHandle> OpenDrive(size_t drive_index, VolumeId volume, Use use) = 0;
 
-  // Sets the limits, the drives' statistics, is_stalled, and an entry with the volume and position of each drive.
+  // Sets the limits, the drives' statistics, is_stalled, the storage error, and an entry with the volume and position
+  // of each drive.
   virtual void FillStatus(pb::ArchiveNodeStatus& status) const = 0;
 
   // The following need no drive.
@@ -80,6 +83,10 @@ class VolumeDevice {
   virtual Task<Result<std::vector<VolumeId>>> ListVolumes() = 0;
   // 0 if the volume is absent.
   virtual Task<Result<uint64_t>> GetSize(VolumeId volume) = 0;
+  // Fails unless the medium answers. After a success, GetSize knows of each volume that has been absent since before.
+  virtual Task<Status> RefreshSizes() = 0;
+  // Fails with UNAVAILABLE or BUSY while a writer should wait.
+  virtual Task<Status> CheckWritable() = 0;
   // The space for new blocks, without the device's reserve.
   virtual Task<Result<DiskSpace>> GetSpace() = 0;
   // Includes a part of the device's reserve, so that a full archive can be repacked.

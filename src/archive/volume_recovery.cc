@@ -10,10 +10,13 @@ namespace firn {
 
 Task<Status> VolumeRecovery::ScanVolumes() {
   const Result<std::vector<uint64_t>> volumes = co_await device_.ListVolumes();
-  FIRN_CO_RETURN_IF_ERROR(volumes);
+  if (!volumes.ok()) {
+    listing_error_ = Status(pb::UNAVAILABLE, volumes.status().message());
+    co_return volumes.status();
+  }
   for (VolumeId volume : *volumes) {
     const std::optional<pb::VolumeRecord> record = catalog_.FindVolume(volume);
-    if (record && !record->is_open()) continue;
+    if ((record && !record->is_open()) || new_volumes_.contains(volume)) continue;
     catalog_.SetVolumeOpen(volume, true);
     Status status = co_await ScanVolume(volume);
     if (status.code() == pb::NOT_SUPPORTED) co_return status;
@@ -26,15 +29,22 @@ Task<Status> VolumeRecovery::ScanVolumes() {
     const std::vector<VolumeEntry> page = catalog_.ListVolumes(cursor, kMaxBatchSize);
     if (page.empty()) break;
     for (const auto& [volume, record] : page) {
-      if (record.is_open() && !scan_errors_.contains(volume)) catalog_.SetVolumeOpen(volume, false);
+      if (record.is_open() && !scan_errors_.contains(volume) && !new_volumes_.contains(volume))
+        catalog_.SetVolumeOpen(volume, false);
       if (!record.unidentified_ranges().empty()) damaged_volumes_.insert(volume);
     }
     cursor = page.back().id;
   }
+  listing_error_ = Status();
+  new_volumes_.clear();
   co_return co_await catalog_.Sync();
 }
 
 Task<> VolumeRecovery::RepeatFailedScans() {
+  if (!listing_error_.ok()) {
+    if ((co_await ScanVolumes()).ok()) spdlog::info("the volumes have been listed");
+    co_return;
+  }
   for (const auto& [volume, error] : std::map(scan_errors_)) {
     if (!(co_await ScanVolume(volume)).ok()) continue;
     spdlog::info("volume {:#x} has been scanned", volume);
@@ -89,6 +99,7 @@ void VolumeRecovery::RecoverCopy(const CatalogEntry& copy, bool follows_damage) 
 }
 
 Status VolumeRecovery::GetScanError(VolumeId volume) const {
+  if (!IsImportedVolume(volume)) FIRN_RETURN_IF_ERROR(listing_error_);
   const auto error = scan_errors_.find(volume);
   if (error == scan_errors_.end()) return {};
   return {pb::IO_ERROR, fmt::format("the node could not scan it at its start: {}", error->second.message())};

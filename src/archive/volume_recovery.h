@@ -15,11 +15,18 @@ class VolumeRecovery {
   VolumeRecovery(Catalog& catalog, VolumeDevice& device) : catalog_(catalog), device_(device) {}
 
   // For the start of the node. Reads only the tails of the volumes that were open, and volumes that the catalog lacks.
+  // Fails with UNAVAILABLE if the medium does not answer, and RepeatFailedScans then tries again.
   Task<Status> ScanVolumes();
+  // An error until ScanVolumes has succeeded. The catalog may lack any copy until then.
+  const Status& GetListingError() const { return listing_error_; }
+  // This start of the node has created `volume`, so it needs no scan.
+  void AddNewVolume(VolumeId volume) {
+    if (!listing_error_.ok()) new_volumes_.insert(volume);
+  }
 
   // An error if `volume` could not be read. It then stays open, so that it is kept until a scan succeeds.
   Status GetScanError(VolumeId volume) const;
-  bool HasScanErrors() const { return !scan_errors_.empty(); }
+  bool HasScanErrors() const { return !scan_errors_.empty() || !listing_error_.ok(); }
   // May find further unidentified ranges.
   Task<> RepeatFailedScans();
 
@@ -39,6 +46,8 @@ class VolumeRecovery {
 
   Catalog& catalog_;
   VolumeDevice& device_;
+  Status listing_error_{pb::UNAVAILABLE, "the node has not listed its volumes yet"};
+  std::set<VolumeId> new_volumes_;
   std::map<VolumeId, Status> scan_errors_;
   std::set<VolumeId> damaged_volumes_;  // Those with unidentified ranges.
   // During the scan: copies that follow a damaged header, and so may be a part of that copy's content.

@@ -313,7 +313,10 @@ Task<Status> VolumeRepacker::MoveCopies(VolumeId volume, std::vector<CatalogEntr
 
   std::erase_if(copies, [&](const CatalogEntry& copy) { return has_left(copy.id); });
   if (copies.empty()) co_return Status();
-  if (!sources.have_all_answered) co_return Status(pb::UNAVAILABLE);
+  const auto awaits_medium = [&](const CatalogEntry& copy) {
+    return !copy.record.is_bad() && sources.unconfirmed_ids.contains(copy.id);
+  };
+  if (!sources.have_all_answered || std::ranges::any_of(copies, awaits_medium)) co_return Status(pb::UNAVAILABLE);
   co_return Status(pb::CORRUPTED,
                    fmt::format("cannot write verified copies of {} objects, among them one of FID {:#x}; {}",
                                copies.size(), copies.front().id.fid,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/limits.h"
+#include "common/retry_delays.h"
 
 namespace firn {
 namespace {
@@ -26,6 +27,7 @@ Task<Result<std::string>> ReadRange(DriveHandle& drive, uint64_t offset, uint64_
 VolumeScrubber::VolumeScrubber(NodeId node, VolumeStore& store, DrivePool& drives)
     : node_(node), store_(store), drives_(drives) {
   tasks_.Spawn(RunPasses());
+  tasks_.Spawn(RecheckUnreadableVolumes());
 }
 
 Task<> VolumeScrubber::RunPasses() {
@@ -36,10 +38,13 @@ Task<> VolumeScrubber::RunPasses() {
       if (IsSyntheticVolume(*volume)) break;  // These have the highest ids.
       std::optional<CatalogEntry> cursor;
       TimePoint start;
-      do {
+      while (true) {
         co_await WaitForIdleDrives();
         start = GetNow();
-      } while (!(co_await ScrubVolume(*volume, cursor)).ok());
+        const Status status = co_await ScrubVolume(*volume, Selection::kAllCopies, cursor);
+        if (status.ok()) break;
+        if (status.code() == pb::UNAVAILABLE) co_await Sleep(kRepairRetryDelay);
+      }
       catalog.SetScrubCursor(*volume);
       co_await Sleep(kPauseFactor * (GetNow() - start));
     }
@@ -54,25 +59,55 @@ Task<> VolumeScrubber::WaitForIdleDrives() {
   }
 }
 
-Task<Status> VolumeScrubber::ScrubVolume(VolumeId volume, std::optional<CatalogEntry>& cursor) {
-  std::vector<CatalogEntry> copies = store_.GetCatalog().ListVolumeCopies(volume, cursor, kPageSize);
-  if (copies.empty()) co_return Status();
-  LocalDriveLease holder(drives_, {.purpose = pb::DriveStatus::BACKGROUND, .volume = volume, .holder = node_});
-  co_await holder.WaitUntilGranted();
-  DriveLease& lease = *holder.Get();
-  while (!copies.empty()) {
-    // Without this bound on the scanner, a truncated volume would fail the intact copies before its end too.
-    const Result<uint64_t> size = co_await store_.GetDevice().GetSize(volume);
-    VolumeScanner scanner(volume, std::min(size.ok() ? *size : kMaxFileSize, GetEndOffset(copies.back().record)),
-                          [&](uint64_t begin, uint64_t length) { return ReadRange(*lease.drive, begin, length); });
-    for (const CatalogEntry& copy : copies) {
-      const Status status = co_await scanner.VerifyCopy(copy.id, copy.record);
-      FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(lease));
-      store_.SetCopyStatus(copy, status);
-      scrubbed_bytes_ += copy.record.size();
-      cursor = copy;
+Task<> VolumeScrubber::RecheckUnreadableVolumes() {
+  while (true) {
+    co_await Sleep(kRepairRetryDelay);
+    for (const auto& [volume, error_time] : std::map(store_.GetUnreadableVolumes())) {
+      std::optional<CatalogEntry> cursor;
+      const TimePoint start = GetNow();
+      if ((co_await ScrubVolume(volume, Selection::kUnreadableCopies, cursor)).ok()) {
+        store_.ForgetUnreadableVolume(volume, start);
+      }
     }
-    copies = store_.GetCatalog().ListVolumeCopies(volume, cursor, kPageSize);
+  }
+}
+
+Task<Status> VolumeScrubber::ScrubVolume(VolumeId volume, Selection selection, std::optional<CatalogEntry>& cursor) {
+  std::optional<LocalDriveLease> holder;
+  while (true) {
+    std::vector<CatalogEntry> copies = store_.GetCatalog().ListVolumeCopies(volume, cursor, kPageSize);
+    if (copies.empty()) co_return Status();
+    const CatalogEntry last_copy = copies.back();
+    if (selection == Selection::kUnreadableCopies) {
+      std::erase_if(copies, [](const CatalogEntry& copy) { return !copy.record.is_unreadable(); });
+    }
+    if (!copies.empty()) {
+      if (!holder) {
+        holder.emplace(drives_, DriveLease{.purpose = pb::DriveStatus::BACKGROUND, .volume = volume, .holder = node_});
+        co_await holder->WaitUntilGranted();
+      }
+      FIRN_CO_RETURN_IF_ERROR(co_await VerifyCopies(*holder->Get(), std::move(copies), cursor));
+    }
+    cursor = last_copy;
+  }
+}
+
+Task<Status> VolumeScrubber::VerifyCopies(DriveLease& lease, std::vector<CatalogEntry> copies,
+                                          std::optional<CatalogEntry>& cursor) {
+  // Without this bound on the scanner, a truncated volume would fail the intact copies before its end too.
+  const Result<uint64_t> size = co_await store_.GetDevice().GetSize(lease.volume);
+  const uint64_t end_offset = std::min(size.ok() ? *size : kMaxFileSize, GetEndOffset(copies.back().record));
+  VolumeScanner scanner(lease.volume, end_offset,
+                        [&](uint64_t begin, uint64_t length) { return ReadRange(*lease.drive, begin, length); });
+  for (const CatalogEntry& copy : copies) {
+    const Status status = GetEndOffset(copy.record) > end_offset
+                              ? Status(pb::CORRUPTED, "the volume is missing or truncated", kIncompleteCopy)
+                              : co_await scanner.VerifyCopy(copy.id, copy.record);
+    FIRN_CO_RETURN_IF_ERROR(DrivePool::CheckLease(lease));
+    if (status.code() == pb::UNAVAILABLE) co_return status;
+    store_.SetCopyStatus(copy, status);
+    scrubbed_bytes_ += copy.record.size();
+    cursor = copy;
   }
   co_return Status();
 }

@@ -1,6 +1,7 @@
 #include "archive/volume_store.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include <spdlog/spdlog.h>
 
@@ -20,12 +21,13 @@ constexpr uint64_t kVolumeRunCount = uint64_t{1} << 40;
 
 }  // namespace
 
-Task<Result<std::unique_ptr<VolumeStore>>> VolumeStore::Open(Disk& catalog_disk, std::unique_ptr<VolumeDevice> device,
-                                                             NodeId node) {
-  Result<std::unique_ptr<Catalog>> catalog = co_await Catalog::Open(catalog_disk);
-  FIRN_CO_RETURN_IF_ERROR(catalog);
-  auto store = std::make_unique<VolumeStore>(std::move(device), node, *std::move(catalog));
-  FIRN_CO_RETURN_IF_ERROR(co_await store->recovery_.ScanVolumes());
+Task<Result<std::unique_ptr<VolumeStore>>> VolumeStore::Open(std::unique_ptr<Catalog> catalog,
+                                                             std::unique_ptr<VolumeDevice> device, NodeId node) {
+  auto store = std::make_unique<VolumeStore>(std::move(device), node, std::move(catalog));
+  if (const Status status = co_await store->recovery_.ScanVolumes(); !status.ok()) {
+    if (status.code() != pb::UNAVAILABLE) co_return status;
+    spdlog::error("the node starts without its volumes, and waits for them: {}", status.message());
+  }
   store->tasks_.Spawn(store->RunReclamation());
   co_return store;
 }
@@ -53,6 +55,7 @@ VolumeId VolumeStore::CreateIdleVolume() {
   }
   const VolumeId volume = next_volume_++;
   catalog_->SetVolumeOpen(volume, true);
+  recovery_.AddNewVolume(volume);
   idle_volumes_[volume] = std::make_shared<OpenVolume>(OpenVolume{.id = volume});
   return volume;
 }
@@ -121,16 +124,22 @@ void VolumeStore::SetCopyStatus(const CatalogEntry& copy, const Status& status) 
   std::optional<pb::CopyRecord> record = catalog_->FindCopy(copy.id);
   if (!record || record->volume() != copy.record.volume() || record->offset() != copy.record.offset()) return;
   const bool was_bad = record->is_bad();
-  const bool is_salvageable =
-      status.code() == pb::CORRUPTED && status.detail() == kInvalidHeader && (!was_bad || record->is_salvageable());
-  const bool is_volume_short = status.code() == pb::CORRUPTED && status.detail() == kIncompleteCopy &&
-                               IsImportedVolume(record->volume()) && (!was_bad || record->is_volume_short());
-  if (was_bad == !status.ok() && record->is_salvageable() == is_salvageable &&
-      record->is_volume_short() == is_volume_short)
-    return;
-  record->set_is_volume_short(is_volume_short);
+  const bool is_damage_proved = was_bad && !record->is_volume_short() && !record->is_unreadable();
+  const bool is_error = !status.ok() && status.code() != pb::CORRUPTED;
+  if (status.code() == pb::UNAVAILABLE || (is_error && is_damage_proved)) return;
+  const auto has_detail = [&status](uint64_t detail) {
+    return status.code() == pb::CORRUPTED && status.detail() == detail;
+  };
+  const auto get_flags = [&record] {
+    return std::tuple(record->is_bad(), record->is_salvageable(), record->is_volume_short(), record->is_unreadable());
+  };
+  const auto previous_flags = get_flags();
   record->set_is_bad(!status.ok());
-  record->set_is_salvageable(is_salvageable);
+  record->set_is_salvageable(has_detail(kInvalidHeader) && (!is_damage_proved || record->is_salvageable()));
+  record->set_is_volume_short(has_detail(kIncompleteCopy) && !is_damage_proved);
+  record->set_is_unreadable(is_error);
+  if (is_error) unreadable_volumes_[record->volume()] = GetNow();
+  if (get_flags() == previous_flags) return;
   catalog_->PutCopies({{copy.id, *record}});
   ScheduleReclamation();  // Which syncs the catalog.
   if (status.ok() || was_bad) return;
@@ -140,33 +149,71 @@ void VolumeStore::SetCopyStatus(const CatalogEntry& copy, const Status& status) 
   if (bad_copy_handler_) bad_copy_handler_(copy);
 }
 
-Task<> VolumeStore::CheckVolumeSizes(std::vector<CatalogEntry>& copies) {
+bool VolumeStore::MayHaveCopy(const ObjectId& id) const {
+  const std::optional<pb::CopyRecord> record = catalog_->FindCopy(id);
+  return record ? record->is_unreadable() : recovery_.HasScanErrors();
+}
+
+Task<VolumeStore::VolumeErrors> VolumeStore::CheckVolumeSizes(std::vector<CatalogEntry>& copies) {
   std::map<VolumeId, Result<uint64_t>> volume_sizes;
+  VolumeErrors errors;
   for (CatalogEntry& copy : copies) {
     const VolumeId volume = copy.record.volume();
     if (IsSyntheticVolume(volume)) continue;
     if (!volume_sizes.contains(volume)) volume_sizes.emplace(volume, co_await device_->GetSize(volume));
     const Result<uint64_t>& size = volume_sizes.at(volume);
-    if (size.ok() && *size >= GetEndOffset(copy.record)) {
-      // The file system with the imported volumes may have been mounted late.
-      if (copy.record.is_volume_short() && catalog_->FindCopy(copy.id).value_or(pb::CopyRecord()).is_volume_short()) {
-        SetCopyStatus(copy, Status());
-        copy.record.set_is_bad(false);
-      }
-      continue;
+    if (size.code() == pb::UNAVAILABLE) {
+      errors.emplace(volume, size.status());
+    } else if (!size.ok() || *size < GetEndOffset(copy.record) || copy.record.is_bad()) {
+      ApplyVolumeSize(copy, size);
     }
-    // A repack may have moved the copy and erased the volume during the waits above.
-    if (const auto current = catalog_->FindCopy(copy.id); current && current->volume() != volume) {
-      copy.record = *current;
-      continue;
-    }
+  }
+  co_return errors;
+}
+
+void VolumeStore::ApplyVolumeSize(CatalogEntry& copy, const Result<uint64_t>& size) {
+  const VolumeId volume = copy.record.volume();
+  // A repack may have moved the copy and erased the volume while its size was being read.
+  const std::optional<pb::CopyRecord> current = catalog_->FindCopy(copy.id);
+  if (!current) return;
+  copy.record = *current;
+  if (current->volume() != volume) return;
+  if (!size.ok() || *size < GetEndOffset(*current)) {
     // Later copies must not go into a volume that has lost its earlier content.
     if (idle_volumes_.erase(volume) > 0) CloseVolume(volume);
-    const std::string problem =
-        size.ok() ? fmt::format("volume {:#x} is missing or truncated", volume) : size.status().ToString();
-    SetCopyStatus(copy, Status(pb::CORRUPTED, problem, kIncompleteCopy));
-    copy.record.set_is_bad(true);
+    SetCopyStatus(copy, size.ok() ? Status(pb::CORRUPTED, fmt::format("volume {:#x} is missing or truncated", volume),
+                                           kIncompleteCopy)
+                                  : size.status());
+  } else if (current->is_volume_short()) {
+    // An own volume may also have grown past a gap, so the scrubber decides.
+    SetCopyStatus(copy, IsImportedVolume(volume) ? Status() : Status(pb::IO_ERROR, "the volume has returned"));
+  } else if (current->is_unreadable()) {
+    unreadable_volumes_.try_emplace(volume, GetNow());
   }
+  copy.record = *catalog_->FindCopy(copy.id);
+}
+
+pb::CopyResult VolumeStore::DescribeCopy(const pb::ArchiveObject& object, const VolumeErrors& errors) const {
+  pb::CopyResult result;
+  *result.mutable_id() = object.id();
+  const std::optional<pb::CopyRecord> record = catalog_->FindCopy(ObjectId::FromProto(object.id()));
+  if (!record) {
+    const auto is_unscanned = [this](const pb::ArchiveLocation& location) {
+      return location.node() == node_ && !recovery_.GetScanError(location.volume()).ok();
+    };
+    const bool is_unknown =
+        object.locations().empty() ? recovery_.HasScanErrors() : std::ranges::any_of(object.locations(), is_unscanned);
+    result.set_code(is_unknown ? pb::UNAVAILABLE : pb::NOT_FOUND);
+  } else if (record->is_unreadable() || errors.contains(record->volume())) {
+    result.set_code(pb::UNAVAILABLE);
+  } else if (record->is_bad() || record->size() != object.size() ||
+             !AreChecksumsCompatible(record->checksum(), object.checksum())) {
+    result.set_code(pb::CORRUPTED);
+    if (record->is_salvageable()) *result.mutable_salvageable_location() = GetLocation(*record);
+  } else {
+    *result.mutable_location() = GetLocation(*record);
+  }
+  return result;
 }
 
 Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopiesRequest& request) {
@@ -177,22 +224,9 @@ Task<Result<pb::CopyResults>> VolumeStore::ConfirmCopies(const pb::ConfirmCopies
     AdoptCopy(object);
     if (std::optional<pb::CopyRecord> record = catalog_->FindCopy(id)) copies.push_back({id, *std::move(record)});
   }
-  co_await CheckVolumeSizes(copies);
+  const VolumeErrors errors = co_await CheckVolumeSizes(copies);
   pb::CopyResults response;
-  for (const pb::ArchiveObject& object : request.objects()) {
-    pb::CopyResult& result = *response.add_results();
-    *result.mutable_id() = object.id();
-    const std::optional<pb::CopyRecord> record = catalog_->FindCopy(ObjectId::FromProto(object.id()));
-    if (!record) {
-      result.set_code(pb::NOT_FOUND);
-    } else if (record->is_bad() || record->size() != object.size() ||
-               !AreChecksumsCompatible(record->checksum(), object.checksum())) {
-      result.set_code(pb::CORRUPTED);
-      if (record->is_salvageable()) *result.mutable_salvageable_location() = GetLocation(*record);
-    } else {
-      *result.mutable_location() = GetLocation(*record);
-    }
-  }
+  for (const pb::ArchiveObject& object : request.objects()) *response.add_results() = DescribeCopy(object, errors);
   // A flush that is still in progress may have added one of these copies.
   FIRN_CO_RETURN_IF_ERROR(co_await catalog_->Sync());
   co_return response;
@@ -205,8 +239,9 @@ Task<Status> VolumeStore::PurgeObjects(std::vector<ObjectId> ids) {
 }
 
 Task<Result<pb::ListCopiesResponse>> VolumeStore::ListCopies(ObjectId after) {
+  FIRN_CO_RETURN_IF_ERROR(recovery_.GetListingError());
   std::vector<CatalogEntry> copies = catalog_->ListCopies(after, kMaxBatchSize);
-  co_await CheckVolumeSizes(copies);
+  if (const VolumeErrors errors = co_await CheckVolumeSizes(copies); !errors.empty()) co_return errors.begin()->second;
   pb::ListCopiesResponse page;
   page.set_is_last_page(copies.size() < kMaxBatchSize);
   for (const auto& [id, record] : copies) {

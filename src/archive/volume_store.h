@@ -22,8 +22,8 @@ struct OpenVolume {
 // One archive node's volumes and their catalog. It knows nothing of drives.
 class VolumeStore {
  public:
-  static Task<Result<std::unique_ptr<VolumeStore>>> Open(Disk& catalog_disk, std::unique_ptr<VolumeDevice> device,
-                                                         NodeId node);
+  static Task<Result<std::unique_ptr<VolumeStore>>> Open(std::unique_ptr<Catalog> catalog,
+                                                         std::unique_ptr<VolumeDevice> device, NodeId node);
   VolumeStore(std::unique_ptr<VolumeDevice> device, NodeId node, std::unique_ptr<Catalog> catalog);
 
   NodeId GetNode() const { return node_; }
@@ -58,12 +58,24 @@ class VolumeStore {
 
   // `handler` is called when a copy is first found to be bad.
   void SetBadCopyHandler(Function<void(const CatalogEntry&)> handler) { bad_copy_handler_ = std::move(handler); }
-  // Records the outcome of a check of `copy`. Does nothing if it has been purged or replaced meanwhile.
+  // Records the outcome of a check of `copy`. Does nothing if it has been purged or replaced meanwhile. Only CORRUPTED
+  // proves a loss. After another error the copy is unreadable: it is rebuilt, and verified again until then.
   void SetCopyStatus(const CatalogEntry& copy, const Status& status);
   uint64_t GetBadCopyCount() const { return bad_copy_count_; }
 
+  // Whether this node may have an intact copy of `id` although it cannot offer one now.
+  bool MayHaveCopy(const ObjectId& id) const;
+  // Those that may have an unreadable copy, each with the time of its last error.
+  const std::map<VolumeId, TimePoint>& GetUnreadableVolumes() const { return unreadable_volumes_; }
+  // Call it after a check of all unreadable copies of `volume` that began at `check_time`.
+  void ForgetUnreadableVolume(VolumeId volume, TimePoint check_time) {
+    if (unreadable_volumes_.at(volume) < check_time) unreadable_volumes_.erase(volume);
+  }
+
   // Marks those of `copies` as bad, in the argument too, whose volume is missing, too short or cannot be opened.
-  Task<> CheckVolumeSizes(std::vector<CatalogEntry>& copies);
+  // Returns the errors of the volumes about which the medium has said nothing.
+  using VolumeErrors = std::map<VolumeId, Status>;
+  Task<VolumeErrors> CheckVolumeSizes(std::vector<CatalogEntry>& copies);
 
   // The contracts are those of ArchiveClient.
   Task<Result<pb::CopyResults>> ConfirmCopies(const pb::ConfirmCopiesRequest& request);
@@ -71,6 +83,8 @@ class VolumeStore {
   Task<Result<pb::ListCopiesResponse>> ListCopies(ObjectId after);
 
  private:
+  void ApplyVolumeSize(CatalogEntry& copy, const Result<uint64_t>& size);
+  pb::CopyResult DescribeCopy(const pb::ArchiveObject& object, const VolumeErrors& errors) const;
   void CloseVolume(VolumeId volume);
   void ScheduleReclamation();
   Task<> RunReclamation();
@@ -87,6 +101,7 @@ class VolumeStore {
   WriteHealth write_health_;
   Function<void(const CatalogEntry&)> bad_copy_handler_;
   uint64_t bad_copy_count_ = 0;
+  std::map<VolumeId, TimePoint> unreadable_volumes_;
   std::map<VolumeId, Status> removal_errors_;  // Of the latest reclamation.
   bool needs_reclamation_ = true;
   Notifier reclamation_scheduled_;

@@ -19,9 +19,10 @@ class WriteHealth {
     backoff_end_ = {};
   }
 
-  // Ignores a full disk, which the node reports as its available space, and the end of a drive's lease.
+  // Ignores a full or absent disk, which the node reports in other fields, and the end of a drive's lease.
   void RecordFailure(const Status& status) {
-    if (status.code() == pb::NO_SPACE || status.code() == pb::SESSION_EXPIRED) return;
+    if (status.code() == pb::NO_SPACE || status.code() == pb::UNAVAILABLE || status.code() == pb::SESSION_EXPIRED)
+      return;
     ++failure_count_;
     last_error_ = status.ToString();
     if (GetNow() < backoff_end_) return;

@@ -180,6 +180,9 @@ class Adopter {
         const auto results = co_await archive->ConfirmCopies(location.node(), {candidate.object()}, kRequestTimeout);
         FIRN_CO_RETURN_IF_ERROR(results);
         const pb::CopyResult& copy = results->at(0);
+        if (copy.code() == pb::UNAVAILABLE)
+          co_return Status(pb::UNAVAILABLE,
+                           fmt::format("archive node {} cannot read volume {}", location.node(), location.volume()));
         if (copy.code() != pb::OK || copy.location().volume() == location.volume()) continue;
         location = copy.location();
         has_moved = true;
@@ -221,6 +224,7 @@ class Adopter {
     std::ranges::sort(candidates, {}, get_offset);
     pb::AcquireDriveRequest acquisition;
     acquisition.set_volume(volume);
+    acquisition.set_reads_only_headers(true);
     const Result<std::unique_ptr<RemoteDrive>> drive = co_await RemoteDrive::Acquire(
         context_.GetNetwork(), context_.GetConfig(), node, acquisition, GetNow() + kDriveTimeout);
     if (drive.code() == pb::NOT_FOUND) co_return Status();

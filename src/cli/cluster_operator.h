@@ -33,6 +33,7 @@ class ClusterOperator {
   // Includes the movers, and so may wait for an election.
   std::vector<pb::NodeReport> CollectAllReports();
 
+  Network& GetNetwork() { return *network_; }
   Result<Network*> GetPrivilegedNetwork();
   Status ChangeCluster(const pb::ChangeClusterRequest& request);
 

@@ -132,7 +132,7 @@ Status CheckStop(ClusterOperator& cluster, const NodeArguments& arguments) {
     nodes.push_back(*node);
   }
   const SharedMap map = cluster.GetMap();
-  FIRN_RETURN_IF_ERROR(CheckSafeToStop(*map, cluster.CollectReports(), nodes));
+  FIRN_RETURN_IF_ERROR(cluster.Run(ConfirmSafeToStop(cluster.GetNetwork(), cluster.GetConfig(), *map, nodes)));
   std::cout << fmt::format("It is safe to stop {}.\n", fmt::join(arguments.names, ", "));
   return {};
 }

@@ -124,6 +124,7 @@ Json FormatNode(const pb::StatusReport& report, const pb::NodeReport& node) {
   if (node.has_data()) object.update(FormatScalars(node.data()));
   if (node.has_archive()) object.update(FormatScalars(node.archive()));
   if (!node.archive().last_write_error().empty()) object["last_write_error"] = node.archive().last_write_error();
+  if (node.archive().has_storage_error()) object["storage_error"] = node.archive().storage_error();
   return object;
 }
 
@@ -236,6 +237,10 @@ void PrintTotals(const Json& status) {
                      node["role"] == "meta" ? "leadership" : "work", node["impairment"].get<std::string>())});
   }
   for (const Json& node : status["nodes"]) {
+    if (node.contains("storage_error")) {
+      rows.push_back({"Storage error", fmt::format("{}: {}", node["name"].get<std::string>(),
+                                                   node["storage_error"].get<std::string>())});
+    }
     if (!node.contains("last_write_error")) continue;
     rows.push_back({"Write error", fmt::format("{} cannot store copies: {}", node["name"].get<std::string>(),
                                                node["last_write_error"].get<std::string>())});

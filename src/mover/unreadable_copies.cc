@@ -27,16 +27,17 @@ Task<> UnreadableCopies::ResolveCopies() {
     for (size_t index = 0; index < count; ++index, copies_.pop_front()) {
       const auto& [file, location] = copies_.front();
       pb::Completion completion;
-      if (!results.ok()) {
-        completion.set_error(pb::UNAVAILABLE);
-      } else if (const pb::CopyResult& result = (*results)[index];
-                 result.has_location() &&
-                 (result.location().volume() != location.volume() || result.location().offset() != location.offset())) {
-        *completion.mutable_moved_copy() = result.location();
-      } else {
+      const pb::CopyResult* result = results.ok() ? &(*results)[index] : nullptr;
+      if (result != nullptr && IsCopyLost(result->code())) {
         spdlog::warn("cannot read the copy of fid {:#x} in volume {}", file->claim->message().attempt().fid(),
                      location.volume());
         *completion.mutable_bad_copy() = location;
+      } else if (result != nullptr && result->has_location() &&
+                 (result->location().volume() != location.volume() ||
+                  result->location().offset() != location.offset())) {
+        *completion.mutable_moved_copy() = result->location();
+      } else {
+        completion.set_error(pb::UNAVAILABLE);
       }
       file->claim->Complete(std::move(completion));
     }

@@ -9,8 +9,8 @@
 namespace firn::mover {
 
 // Completes the restore claims whose copies could not be read from one archive node. The node's catalog decides
-// whether a copy is bad or has only moved, so an outdated location in the metadata never fails a restore. Either way
-// the shard queues the restore again for another volume, so no job needs two drives.
+// whether a copy is bad or has only moved, so neither an outdated location nor a passing error fails a restore. The
+// shard queues the restore again, so no job needs two drives.
 class UnreadableCopies {
  public:
   UnreadableCopies(ArchiveClient& archive, NodeId node) : archive_(archive), node_(node) {}

@@ -32,6 +32,9 @@ class NumberedFiles {
 
   Task<Result<std::shared_ptr<File>>> Open(uint64_t number);
 
+  // The next Open looks up the name again.
+  void Close(uint64_t number) { open_files_.erase(number); }
+
   // Exactly `length` bytes. Fails with CORRUPTED if the file is absent or too short.
   Task<Result<std::string>> Read(uint64_t number, uint64_t offset, uint64_t length,
                                  ReadSource source = ReadSource::kCache);

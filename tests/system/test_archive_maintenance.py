@@ -1,10 +1,12 @@
 """Procedures of the runbook on archive copies that are lost, imported, or beside an absent node."""
 
 import json
+import os
 from pathlib import Path
 
 import pytest
 
+from support.archive_nodes import locate_copy, run_node_command
 from support.files import KIB, list_regular_files, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import expect_failure, requires_root
@@ -52,6 +54,35 @@ def test_archive_replaces_lost_copies_of_a_resident_file(cluster, omits_release)
     path.unlink()
     cluster.run_firn("undelete", path)
     assert path.read_bytes() == content
+
+
+def test_archive_never_succeeds_for_a_file_without_a_copy(cluster):
+    resident, released = cluster.mounts[0] / "resident", cluster.mounts[0] / "released"
+    content = write_file(resident, FILE_SIZE)
+    write_file(released, FILE_SIZE)
+    cluster.run_firn("hsm", "archive", "--wait", resident)
+    cluster.archive_and_release(released)
+    with cluster.pause_archive():
+        truncate_copies(cluster, content)
+        assert cluster.run_firn("hsm", "archive", "--wait", resident, check=False).returncode == os.EX_TEMPFAIL
+    result = cluster.run_firn("hsm", "archive", "--wait", resident, released, check=False)
+    assert (result.returncode, str(released) in result.stderr, str(resident) in result.stderr) == (1, True, False)
+    assert cluster.get_status()["hsm"]["archives_completed"] == 3
+
+
+def test_safe_to_stop_refuses_at_once_after_the_loss_of_the_other_volume(cluster):
+    def is_safe_to_stop():
+        return run_node_command(cluster, "safe-to-stop", "archive-1", check=False).returncode == 0
+
+    def get_repaired_count():
+        return cluster.get_status()["archive"]["copies_repaired"]
+
+    content = cluster.create_released_file("file", FILE_SIZE)
+    wait_until(is_safe_to_stop, "the first inventory", 60, interval=0.25)
+    locate_copy(cluster.get_process("archive-0"), content)[0].unlink()
+    assert not is_safe_to_stop() or get_repaired_count() == 1
+    wait_until(is_safe_to_stop, "the rebuild", 60, interval=0.25)
+    assert get_repaired_count() == 1
 
 
 @pytest.mark.cluster_options(archive_nodes=3)

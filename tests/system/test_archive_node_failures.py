@@ -1,5 +1,6 @@
 """Requests end, or go on elsewhere, when an archive node is full, failing or down."""
 
+import contextlib
 import errno
 import os
 import shutil
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from support.archive_nodes import move_to_tmpfs
+from support.archive_nodes import move_to_tmpfs, run_node_command
 from support.files import KIB, MIB, assert_same_bytes, create_tree, make_content, write_file
 from support.manifest import format_manifest, run_import, write_volumes
 from support.marks import requires_root
@@ -21,6 +22,52 @@ def make_volumes_read_only(node):
     """The cluster's teardown unmounts the directory."""
     directory = Path(node.data_dir) / "volumes"
     subprocess.run(["mount", "--bind", "-o", "ro", directory, directory], check=True)
+
+
+@contextlib.contextmanager
+def hide_volumes(cluster, nodes, outage):
+    """Restarts `nodes`, which closes their volumes, and replaces their directories of volumes before or after that."""
+    directories = [Path(node.data_dir) / "volumes" for node in nodes]
+    cluster.kill(*nodes)
+    for node in nodes if outage != "empty_at_start" else ():
+        cluster.start(node)
+    for directory in directories:
+        directory.rename(directory.with_suffix(".hidden"))
+        directory.touch() if outage == "not_a_directory" else directory.mkdir()
+    for node in nodes if outage == "empty_at_start" else ():
+        cluster.start(node)
+    wait_until(lambda: sum("storage_error" in node for node in cluster.get_status()["nodes"]) == len(nodes), "errors")
+    yield
+    for directory in directories:
+        directory.unlink() if outage == "not_a_directory" else directory.rmdir()
+        directory.with_suffix(".hidden").rename(directory)
+
+
+@pytest.mark.parametrize("outage", ["not_a_directory", "empty", "empty_at_start"])
+def test_outage_of_all_volumes_loses_no_copy(cluster, outage):
+    mount = cluster.mounts[0]
+    content = cluster.create_released_file("released", 100 * KIB)
+    write_file(mount / "resident", 100 * KIB)
+    write_file(mount / "new", 100 * KIB)
+    cluster.run_firn("hsm", "archive", "--wait", mount / "resident")
+    with hide_volumes(cluster, cluster.list_processes("archive"), outage):
+        reader = cluster.start_blocked_reader(mount / "released")
+        cluster.run_firn("hsm", "archive", mount / "new")
+        assert cluster.run_firn("hsm", "release", mount / "resident", check=False).returncode == os.EX_TEMPFAIL
+        wait_until(lambda: "restore_volume" in "".join(cluster.read_logs().values()), "a failed attempt to restore")
+        assert "is not mounted" in cluster.run_firn("status", mount).stdout
+    assert_same_bytes(reader.result(60), content)
+    assert cluster.wait_until_idle()["archives_failed"] == 0
+    cluster.run_firn("hsm", "release", "-r", mount)
+    assert cluster.get_status()["archive"]["bad_copies_found"] == 0
+    cluster.assert_fsck_passes()
+
+
+def test_outage_of_the_volumes_of_one_node_blocks_no_restore(cluster):
+    content = cluster.create_released_file("file", 100 * KIB)
+    with hide_volumes(cluster, [cluster.get_process("archive-0")], "empty"):
+        assert_same_bytes(call_within(30, (cluster.mounts[0] / "file").read_bytes), content)
+        assert "cannot reach its volumes" in run_node_command(cluster, "safe-to-stop", "archive-1", check=False).stderr
 
 
 def test_full_archive_fails_all_requests_and_leaves_no_tombstones(cluster, disk_faults):

@@ -8,7 +8,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "archive/simulated/drive_timelines.h"
-#include "archive/simulated/volume_files.h"
 #include "io/task_scope.h"
 
 namespace firn {
@@ -55,7 +54,7 @@ class SimulatedDrive final : public DriveHandle {
     const bool is_scrubbing = use_ == VolumeDevice::Use::kScrubbing;
     // A scrubber that loses its drive during the mount then costs no disk read.
     if (is_scrubbing) FIRN_CO_RETURN_IF_ERROR(co_await WaitUntil(completion_time));
-    std::vector<Result<std::string>> results = co_await operations_.Track(
+    Result<std::vector<Result<std::string>>> results = co_await operations_.Track(
         files_.ReadRanges(volume_, ranges, is_scrubbing ? ReadSource::kMedium : ReadSource::kCache));
     FIRN_CO_RETURN_IF_ERROR(co_await WaitUntil(completion_time));
     co_return results;
@@ -127,8 +126,8 @@ class SimulatedDrive final : public DriveHandle {
 
 class SimulatedLibrary final : public VolumeDevice {
  public:
-  SimulatedLibrary(const ClusterConfig& config, size_t drive_count, Disk& disk)
-      : timelines_(config, drive_count), files_(disk) {}
+  SimulatedLibrary(const ClusterConfig& config, size_t drive_count, Disk& disk, VolumeDirectoryOwner owner)
+      : timelines_(config, drive_count), files_(disk, std::move(owner)) {}
 
   size_t GetDriveCount() const override { return timelines_.GetDriveCount(); }
   VolumeId GetMountedVolume(size_t drive_index) const override { return timelines_.GetVolume(drive_index); }
@@ -142,23 +141,28 @@ class SimulatedLibrary final : public VolumeDevice {
   void FillStatus(pb::ArchiveNodeStatus& status) const override {
     timelines_.FillStatus(status);
     status.set_is_stalled(operations_.IsStalled());
+    status.set_is_volume_directory_unavailable(!files_.GetMarkerError().ok());
+    status.set_storage_error(files_.GetMarkerError().message());
   }
 
-  Task<Result<std::vector<VolumeId>>> ListVolumes() override { return files_.List(1); }
-  Task<Result<uint64_t>> GetSize(VolumeId volume) override { return files_.GetSize(volume); }
+  Task<Result<std::vector<VolumeId>>> ListVolumes() override { return files_.ListVolumes(); }
+  Task<Result<uint64_t>> GetSize(VolumeId volume) override { return files_.GetVolumeSize(volume); }
+  Task<Status> RefreshSizes() override { return files_.CheckMarker(); }
+  Task<Status> CheckWritable() override {
+    co_return files_.GetMarkerError().ok() ? Status() : co_await files_.CheckMarker();
+  }
   Task<Result<DiskSpace>> GetSpace() override { return files_.GetSpace(Use::kRegular); }
   Task<Result<DiskSpace>> GetRepackingSpace() override { return files_.GetSpace(Use::kRepacking); }
   Task<Status> Recover(VolumeId volume) override { return files_.Recover(volume); }
 
   Task<Result<std::string>> ReadBack(VolumeId volume, uint64_t offset, uint64_t length) override {
-    return operations_.Track(files_.Read(volume, offset, length, ReadSource::kMedium));
+    return operations_.Track(files_.ReadRange(volume, offset, length, ReadSource::kMedium));
   }
 
   Task<Status> Truncate(VolumeId volume, uint64_t size) override { return files_.Truncate(volume, size); }
 
   Task<std::map<VolumeId, Status>> Remove(std::vector<VolumeId> volumes) override {
-    for (const VolumeId volume : volumes) files_.Seal(volume);
-    return files_.Remove(std::move(volumes));
+    return files_.RemoveVolumes(std::move(volumes));
   }
 
   void Seal(VolumeId volume) override { files_.Seal(volume); }
@@ -171,8 +175,9 @@ class SimulatedLibrary final : public VolumeDevice {
 
 }  // namespace
 
-std::unique_ptr<VolumeDevice> CreateSimulatedLibrary(const ClusterConfig& config, size_t drive_count, Disk& disk) {
-  return std::make_unique<SimulatedLibrary>(config, drive_count, disk);
+std::unique_ptr<VolumeDevice> CreateSimulatedLibrary(const ClusterConfig& config, size_t drive_count, Disk& disk,
+                                                     VolumeDirectoryOwner owner) {
+  return std::make_unique<SimulatedLibrary>(config, drive_count, disk, std::move(owner));
 }
 
 }  // namespace firn

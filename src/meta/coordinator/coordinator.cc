@@ -15,6 +15,12 @@
 namespace firn::meta::hsm {
 namespace {
 
+std::vector<Fid> ListFids(const pb::Hsm& request) {
+  std::vector<Fid> fids;
+  for (const pb::HsmFile& file : request.files()) fids.push_back(file.fid());
+  return fids;
+}
+
 // Owns the coordinator's services and passes each request to the one that answers it.
 class ShardCoordinator final : public Coordinator {
  public:
@@ -34,9 +40,10 @@ class ShardCoordinator final : public Coordinator {
   }
 
   Task<std::vector<pb::ReleaseCheck>> ConfirmArchiveCopies(const pb::Hsm& request) override {
-    std::vector<Fid> fids;
-    for (const pb::HsmFile& file : request.files()) fids.push_back(file.fid());
-    return objects_.ConfirmCopies(std::move(fids), kArchiveCopyCount);
+    return objects_.ConfirmCopies(ListFids(request), kArchiveCopyCount);
+  }
+  Task<std::vector<pb::ReleaseCheck>> ConfirmAnyArchiveCopy(const pb::Hsm& request) override {
+    return objects_.ConfirmAnyCopy(ListFids(request));
   }
 
   void ReportStatus(pb::ShardStatus& status) override {

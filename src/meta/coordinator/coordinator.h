@@ -22,6 +22,8 @@ class Coordinator {
 
   // Asks the archive nodes about the copies of the files in a release request. One check for each file.
   virtual Task<std::vector<pb::ReleaseCheck>> ConfirmArchiveCopies(const pb::Hsm& request) = 0;
+  // The same for an archive request; see ObjectService::ConfirmAnyCopy.
+  virtual Task<std::vector<pb::ReleaseCheck>> ConfirmAnyArchiveCopy(const pb::Hsm& request) = 0;
 
   // Adds the oldest request and, on the scheduler's shard, the state of the movers.
   virtual void ReportStatus(pb::ShardStatus& status) = 0;

@@ -139,7 +139,9 @@ void DriveScheduler::HandleNodeStatus(NodeId node, bool is_reachable, std::set<u
 void DriveScheduler::HandleNodeActivity(NodeId node, const pb::ArchiveNodeStatus& status) {
   Node& state = nodes_[node];
   state.is_failing_writes = status.is_failing_writes();
-  if (!std::exchange(state.is_stalled, status.is_stalled()) && state.is_stalled) {
+  state.unreadable_volumes = {status.unreadable_volumes().begin(), status.unreadable_volumes().end()};
+  if (!std::exchange(state.is_stalled, status.is_stalled() || status.is_volume_directory_unavailable()) &&
+      state.is_stalled) {
     spdlog::warn("the disk of archive node {} does not answer", node);
     AbortAssignments(node);
   }
@@ -441,10 +443,10 @@ std::optional<pb::Volume> DriveScheduler::ChooseVolume(const Candidate& candidat
   std::optional<pb::Volume> best;
   std::pair<int /*cost*/, TimePoint /*preemption_time of the victim*/> best_key;
   const bool has_fast_copy = std::ranges::any_of(candidate.demand->volumes(), [this](const pb::Volume& volume) {
-    return nodes_.contains(volume.node()) && nodes_.at(volume.node()).is_reachable && !IsNodeSlow(volume.node());
+    return nodes_.contains(volume.node()) && nodes_.at(volume.node()).is_reachable && !IsImpaired(volume);
   });
   for (const pb::Volume& volume : candidate.demand->volumes()) {
-    if (has_fast_copy && IsNodeSlow(volume.node())) continue;
+    if (has_fast_copy && IsImpaired(volume)) continue;
     const Target target{volume.id(), 0, 0};
     if (GetCount(usage.target_drives, target) > 0 || usage.ending_targets.contains(target)) continue;
     std::optional<int> cost = GetDriveCost(volume.node(), rank, usage, now);
@@ -489,6 +491,11 @@ std::optional<uint64_t> DriveScheduler::FindPreemptionVictim(NodeId node, Rank r
 bool DriveScheduler::IsMounted(const pb::Volume& volume) const {
   const auto state = nodes_.find(volume.node());
   return state != nodes_.end() && state->second.mounted_volumes.contains(volume.id());
+}
+
+bool DriveScheduler::IsImpaired(const pb::Volume& volume) const {
+  const auto state = nodes_.find(volume.node());
+  return IsNodeSlow(volume.node()) || (state != nodes_.end() && state->second.unreadable_volumes.contains(volume.id()));
 }
 
 // Commits drives to `assignment`, by preemption if necessary. Returns false if it must wait until they are free.

@@ -98,6 +98,7 @@ class DriveScheduler {
     uint64_t available_bytes = ~uint64_t{0};
     bool is_stalled = false;
     std::set<uint64_t> mounted_volumes;
+    std::set<uint64_t> unreadable_volumes;
     std::map<uint64_t /*volume*/, NodeId /*holder*/> appended_volumes;
   };
   // The demands of all shards for the same user, priority and volumes.
@@ -153,6 +154,7 @@ class DriveScheduler {
   std::optional<int> GetDriveCost(NodeId node, Rank rank, const Usage& usage, TimePoint now) const;
   std::optional<uint64_t> FindPreemptionVictim(NodeId node, Rank rank, TimePoint now) const;
   bool IsMounted(const pb::Volume& volume) const;
+  bool IsImpaired(const pb::Volume& volume) const;
   bool AcquireDrives(const pb::Assignment& assignment, Rank rank, Usage& usage, TimePoint now);
   void Start(pb::Assignment message, Rank rank, const Usage& usage, TimePoint now);
 

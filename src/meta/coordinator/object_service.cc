@@ -15,6 +15,7 @@ namespace firn::meta::hsm {
 namespace {
 
 constexpr Duration kConfirmTimeout = 2s;
+constexpr Duration kArchiveConfirmTimeout = 1s;  // A silent node delays an archive request by this long.
 constexpr Duration kProbeInterval = 500ms;
 constexpr int kInodesPerPage = 512;  // A page blocks the shard for about a millisecond.
 constexpr int kMaxRelocationsPerEntry = 128;
@@ -26,10 +27,11 @@ ErrorCode EvaluateCopies(const std::vector<CopyResults>& node_results, size_t in
   size_t confirmed_count = 0;
   size_t unknown_count = 0;
   for (const CopyResults& results : node_results) {
-    if (!results.ok() || index >= results->size()) {
-      ++unknown_count;
-    } else if ((*results)[index].code() == pb::OK) {
+    const ErrorCode code = results.ok() && index < results->size() ? (*results)[index].code() : pb::UNAVAILABLE;
+    if (code == pb::OK) {
       ++confirmed_count;
+    } else if (!IsCopyLost(code)) {
+      ++unknown_count;
     }
   }
   if (confirmed_count >= required_copy_count) return pb::OK;
@@ -51,11 +53,7 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
   }
   if (objects.empty()) co_return checks;
 
-  std::vector<Task<CopyResults>> calls;
-  for (NodeId node : GetArchiveSources(context_.GetRouter().GetMap())) {
-    calls.push_back(QueryNode(node, objects));
-  }
-  const std::vector<CopyResults> node_results = co_await WhenAll(std::move(calls));
+  const std::vector<CopyResults> node_results = co_await QueryNodes(objects, kConfirmTimeout);
   required_copy_count = std::max<size_t>(1, std::min(required_copy_count, node_results.size()));
   pb::HsmCommand command;
   for (size_t index = 0; index < objects.size(); ++index) {
@@ -72,13 +70,47 @@ Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmCopies(std::vector<Fid
   co_return checks;
 }
 
+Task<std::vector<pb::ReleaseCheck>> ObjectService::ConfirmAnyCopy(std::vector<Fid> fids) {
+  std::vector<pb::ReleaseCheck> checks(fids.size());
+  std::vector<pb::ArchiveObject> objects;
+  std::vector<pb::ReleaseCheck*> object_checks;
+  for (size_t index = 0; index < fids.size(); ++index) {
+    const std::optional<pb::Inode> inode = context_.GetState().GetInode(fids[index]);
+    if (!inode || !IsArchivedAndClean(*inode)) continue;
+    objects.push_back(GetObject(*inode));
+    object_checks.push_back(&checks[index]);
+  }
+  if (objects.empty()) co_return checks;
+
+  const std::vector<CopyResults> node_results = co_await QueryNodes(objects, kArchiveConfirmTimeout);
+  pb::HsmCommand command;
+  for (size_t index = 0; index < objects.size(); ++index) {
+    const ErrorCode error = EvaluateCopies(node_results, index, 1);
+    if (error == pb::OK) continue;
+    object_checks[index]->set_error(error == pb::NOT_ARCHIVED ? pb::IO_ERROR : error);
+    *object_checks[index]->mutable_confirmed_object() = objects[index].id();
+    if (error == pb::NOT_ARCHIVED) *command.mutable_forget_objects()->add_objects() = objects[index].id();
+  }
+  // A released file keeps its object. So does any file after a failure here, and its request then fails.
+  if (command.has_forget_objects()) std::ignore = co_await ExecuteCommand(context_, std::move(command));
+  co_return checks;
+}
+
+Task<std::vector<CopyResults>> ObjectService::QueryNodes(const std::vector<pb::ArchiveObject>& objects,
+                                                         Duration timeout) {
+  std::vector<Task<CopyResults>> calls;
+  for (NodeId node : GetArchiveSources(context_.GetRouter().GetMap()))
+    calls.push_back(QueryNode(node, objects, timeout));
+  return WhenAll(std::move(calls));
+}
+
 // A silent node does not delay the confirmation of objects that do not name it.
-Task<CopyResults> ObjectService::QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects) {
+Task<CopyResults> ObjectService::QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects, Duration timeout) {
   const auto names_node = [node](const pb::ArchiveObject& object) {
     return std::ranges::count(object.locations(), node, &pb::ArchiveLocation::node) > 0;
   };
   if (silent_nodes_.contains(node) && std::ranges::none_of(objects, names_node)) co_return pb::UNAVAILABLE;
-  CopyResults results = co_await archive_.ConfirmCopies(node, std::move(objects), kConfirmTimeout);
+  CopyResults results = co_await archive_.ConfirmCopies(node, std::move(objects), timeout);
   if (!results.ok()) {
     silent_nodes_.insert(node);
     StartProbe(node);

@@ -18,6 +18,10 @@ class ObjectService {
   // A resident file that has no copy left stops being archived, so that it can be archived again.
   Task<std::vector<pb::ReleaseCheck>> ConfirmCopies(std::vector<Fid> fids, size_t required_copy_count);
 
+  // For an archive request, which skips clean files: whether a node confirms a copy now, for released files too. The
+  // error is UNAVAILABLE if that is unknown, and IO_ERROR if the object is lost. Forgets objects as ConfirmCopies does.
+  Task<std::vector<pb::ReleaseCheck>> ConfirmAnyCopy(std::vector<Fid> fids);
+
   // The nodes that have not answered since a confirmation or a probe failed.
   const std::set<NodeId>& GetSilentNodes() const { return silent_nodes_; }
   // Finds out in the background whether `node` is silent, at a bounded rate.
@@ -29,7 +33,10 @@ class ObjectService {
   Task<Result<pb::Empty>> ReportLostChunks(const pb::ReportLostChunksRequest& request);
 
  private:
-  Task<Result<std::vector<pb::CopyResult>>> QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects);
+  using CopyResults = Result<std::vector<pb::CopyResult>>;
+
+  Task<std::vector<CopyResults>> QueryNodes(const std::vector<pb::ArchiveObject>& objects, Duration timeout);
+  Task<CopyResults> QueryNode(NodeId node, std::vector<pb::ArchiveObject> objects, Duration timeout);
   Task<> ProbeNode(NodeId node);
   pb::Verdict GetVerdict(const pb::ObjectId& object) const;
 

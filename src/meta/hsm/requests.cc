@@ -117,6 +117,11 @@ pb::ItemResult ApplyItem(ShardState& state, const pb::MutateCommand& command, in
   switch (request.verb()) {
     case pb::HSM_ARCHIVE:
       result.set_action_id(RequestArchive(state, *inode, command.caller().uid(), request.files(index)));
+      // A skipped file counts as archived only if a node has confirmed a copy.
+      if (result.action_id() == 0 && index < command.release_checks_size() &&
+          NamesObject(*inode, command.release_checks(index).confirmed_object())) {
+        result.set_error(command.release_checks(index).error());
+      }
       break;
     case pb::HSM_RESTORE:
       if (!RequestPin(state, *inode, command, request.files(index))) {

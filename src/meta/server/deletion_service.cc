@@ -138,6 +138,8 @@ Task<Status> DeletionService::DropPurgedNames(DeletionPage& page) {
     }
     auto object = page.unverified_objects.begin();
     for (const pb::CopyResult& result : *results) {
+      if (result.code() == pb::UNAVAILABLE)
+        status = {pb::UNAVAILABLE, fmt::format("archive node {} cannot read a volume", node)};
       object = result.code() == pb::OK ? page.unverified_objects.erase(object) : std::next(object);
     }
     if (page.unverified_objects.empty()) co_return Status();

@@ -158,7 +158,12 @@ Task<Result<std::vector<pb::RecoveryCommand::ObjectCheck>>> RecoveryService::Con
       if (copy.code() == pb::OK) *checks[index].add_locations() = copy.location();
       if (copy.code() == pb::CORRUPTED) error = pb::CORRUPTED;
     }
-    if (checks[index].locations().empty()) checks[index].set_error(error);
+    if (!checks[index].locations().empty()) continue;
+    checks[index].set_error(error);
+    for (size_t node_index = 0; node_index < nodes.size(); ++node_index) {
+      if (IsCopyLost(responses[node_index]->at(index).code())) continue;
+      co_return DescribeSilence(*map, nodes[node_index], Status(pb::UNAVAILABLE, "it cannot read a volume"));
+    }
   }
   // The lost history may have purged an object on only some of its nodes.
   for (size_t node_index = 0; node_index < nodes.size(); ++node_index) {

@@ -5,7 +5,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "io/notifier.h"
-#include "io/task_scope.h"
 
 namespace firn::meta {
 namespace {
@@ -17,15 +16,6 @@ constexpr Duration kHandleQueryInterval = 250ms;
 constexpr Duration kMaxQueryDelay = 200ms;
 // A release waits this much longer for such a client, which may only be looking for the leader.
 constexpr Duration kSilentHolderDelay = 1800ms;
-// A silent archive node delays an archive request by at most this long.
-constexpr Duration kArchiveConfirmTimeout = 1s;
-
-Task<> ConfirmAndNotify(hsm::Coordinator& coordinator, const pb::Hsm& request, bool& is_confirmed,
-                        Notifier& confirmed) {
-  std::ignore = co_await coordinator.ConfirmArchiveCopies(request);
-  is_confirmed = true;
-  confirmed.NotifyAll();
-}
 
 }  // namespace
 
@@ -56,13 +46,8 @@ Task<Result<LeaderCore::Applied>> ReleaseService::CheckAndPropose(const pb::Hsm&
 }
 
 Task<Result<LeaderCore::Applied>> ReleaseService::ProposeArchive(const pb::Hsm& request, pb::Command& command) {
-  {
-    Notifier confirmed;
-    bool is_confirmed = false;
-    TaskScope confirmation;
-    confirmation.Spawn(ConfirmAndNotify(coordinator_, request, is_confirmed, confirmed));
-    if (!is_confirmed) co_await confirmed.Wait(GetNow() + kArchiveConfirmTimeout);
-  }
+  Checks& checks = *command.mutable_mutate()->mutable_release_checks();
+  for (pb::ReleaseCheck& check : co_await coordinator_.ConfirmAnyArchiveCopy(request)) *checks.Add() = std::move(check);
   co_return co_await core_.Propose(command, GetNow() + kRequestTimeout);
 }
 

@@ -21,7 +21,7 @@ class ReleaseService {
                                                     Duration request_age = 0s);
 
   // Proposes `command`, which contains the archive request `request`. That skips clean files, so those of them that
-  // have no copy left first stop being archived.
+  // have no copy left first stop being archived, and it fails for those of which no node confirms a copy.
   Task<Result<LeaderCore::Applied>> ProposeArchive(const pb::Hsm& request, pb::Command& command);
 
  private:

@@ -305,6 +305,7 @@ void Monitor::CheckInodeChange(Fid fid, const std::optional<pb::Inode>& before, 
     }
   }
   if (const auto object = GetNamedObject(after)) named_objects_.insert(*object);
+  if (GetNamedObject(after)) archived_files_.insert(fid);
   if (!before && new_state.is_released()) released_files_.insert(fid);
   if (old_state.action() != pb::ACTION_RESTORE && new_state.action() == pb::ACTION_RESTORE) ++begun_restore_count_;
   if (!before || !after) return;

@@ -48,6 +48,7 @@ class Monitor {
   bool IsLive(const ObjectId& object) const {
     return named_objects_.contains(object) && !purged_objects_.contains(object);
   }
+  bool WasArchived(Fid fid) const { return archived_files_.contains(fid); }
   bool WasReleased(Fid fid) const { return released_files_.contains(fid); }
   bool WasCancelRequested(Fid fid) const { return cancelled_files_.contains(fid); }
 
@@ -94,6 +95,7 @@ class Monitor {
   };
   std::map<std::tuple<ShardId, uint64_t, uint64_t>, OneRoundCommit> one_round_commits_;  // By transaction id.
   std::set<ObjectId> named_objects_;
+  std::set<Fid> archived_files_;
   std::set<ObjectId> purged_objects_;
   std::map<ObjectId, Fid> object_owners_;  // The last file that named each object.
   std::set<Fid> deleted_files_;

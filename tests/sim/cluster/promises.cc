@@ -47,6 +47,10 @@ bool IsErrorAllowed(const Operation& operation, FaultProfile profile, const RunC
   const OperationKind kind = operation.kind;
   const bool may_wait = MayWaitForArchive(operation, context.monitor);
   if (code == pb::TIMED_OUT && may_wait && context.scenario.config.restore_timeout > 0s) return true;
+  // A request that skips an archived file succeeds only if an archive node confirms a copy.
+  if (code == pb::UNAVAILABLE && kind == kArchive && context.scenario.fault_profile != FaultProfile::kNone &&
+      context.monitor.WasArchived(operation.fid))
+    return true;
   if (IsFaultError(code)) return profile == FaultProfile::kUnlimited;
   // UsageModel judges a refusal. Only a file with several names cannot move to another project.
   if (code == pb::QUOTA_EXCEEDED)

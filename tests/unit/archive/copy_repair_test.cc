@@ -55,6 +55,32 @@ TEST_F(CopyRepairTest, ConfirmationNoticesRemovedVolumeFile) {
   ExpectConsistent();
 }
 
+TEST_F(CopyRepairTest, ReadErrorsOnBothNodesLoseNoCopy) {
+  Archive({{1, 1000}});
+  for (sim::Process* node : nodes) node->GetDisk().GetConditions().is_medium_unreadable = true;
+  world.RunFor(2min);
+  for (NodeId node : {kFirstNode, kSecondNode}) {
+    EXPECT_EQ(Confirm(node, 1), pb::UNAVAILABLE);
+    EXPECT_EQ(GetNodeStatus(node).lost_copies(), 0);
+  }
+  for (sim::Process* node : nodes) node->GetDisk().GetConditions().is_medium_unreadable = false;
+  world.RunFor(20s);
+  for (NodeId node : {kFirstNode, kSecondNode}) EXPECT_EQ(GetNodeStatus(node).unreadable_volume_count(), 0);
+  ExpectConsistent();
+}
+
+TEST_F(CopyRepairTest, RemovedVolumeIsNoticedWithoutTheShard) {
+  Archive(MakeObjects(1, 3, 1000));
+  world.RunFor(10s);
+  meta.Pause();
+  nodes[1]->Pause();
+  world.RunFor(1min);  // The inventory waits for the shard from now on.
+  sim::SimDisk& disk = nodes[0]->GetDisk();
+  ASSERT_TRUE(world.Run(*nodes[0], disk.RemoveFile(disk.ListAllFiles().front())).ok());
+  world.RunFor(6s);
+  EXPECT_EQ(GetNodeStatus(kFirstNode).bad_copies_found(), 3);
+}
+
 TEST_F(CopyRepairTest, WipedNodeIsRebuiltOnceItsPeerAnswers) {
   Archive(MakeObjects(1, 500, 10 * kKiB));
   Archive({{501, 9 * kMiB}, {502, 0}});
