@@ -21,6 +21,10 @@ class ChunkRepairer {
 
   // Repairs `id` after `delay`, if it belongs on this node and is not intact by then.
   void Schedule(const ChunkId& id, Duration delay);
+  // For a chunk that has been stored. Its repair would otherwise count as pending until it is due.
+  void CancelIfIntact(const ChunkId& id) {
+    if (queue_.Contains(id) && store_.HasIntactChunk(id)) Cancel(id);
+  }
   void Cancel(const ChunkId& id) { queue_.Cancel(id); }
 
   // Backpressure for callers that schedule many chunks.

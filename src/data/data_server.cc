@@ -158,6 +158,7 @@ class DataServer final : public Service {
     if (const size_t index = GetShard(id.fid) - kFirstShard; index < followers_.size())
       followers_[index].TrackChunk(id);
     migrator_.TrackChunk(id);
+    repairer_.CancelIfIntact(id);
   }
 
   Task<Result<pb::ReadChunkResponse>> ReadChunk(const pb::ReadChunkRequest& request) {

@@ -96,6 +96,15 @@ TEST_F(ChunkRepairTest, LateReadOfABadCopyDoesNotMarkItsRepair) {
   ExpectAllNodesHold({1});
 }
 
+TEST_F(ChunkRepairTest, WriteThatArrivesAfterTheCommitLeavesNoPendingRepair) {
+  ASSERT_TRUE(shard.Commit(MakeId(1)));
+  world.RunFor(200ms);
+  for (sim::Process* node : nodes) ASSERT_EQ(GetNodeStatus(*node).pending_repairs(), 1);
+  ASSERT_TRUE(Write(1, 1000).ok());
+  world.RunFor(200ms);
+  for (sim::Process* node : nodes) EXPECT_EQ(GetNodeStatus(*node).pending_repairs(), 0);
+}
+
 TEST_F(ChunkRepairTest, ScrubbingRepairsCopyThatNobodyReads) {
   WriteCommitted(1, 50, 10 * kKiB);
   ASSERT_EQ(CorruptStoredBytes(nodes[2]->GetDisk(), MakeContent(40, 16)), 1);
