@@ -14,7 +14,7 @@ import pytest
 from support.errors import raises_errno
 from support.files import KIB, MIB, assert_same_bytes, create_tree, make_content, write_file
 from support.marks import KERNEL_VERSION, parametrize_handler_threads
-from support.waiting import call_within, start_call, wait_until
+from support.waiting import call_within, start_blocking_call, start_call, wait_until
 
 CALL_TIMEOUT = 2
 MAP_FILE = """
@@ -171,8 +171,8 @@ def test_sendfile_fails_at_once_and_read_on_same_descriptor_waits(cluster):
             assert isinstance(error, OSError)
             assert error.errno != errno.EAGAIN
             cluster.wait_until_restoring(path)
-            reader = start_call(file.read, MIB)
-            copy = start_call(shutil.copyfile, path, copy_path)
+            reader = start_blocking_call(file.read, MIB)
+            copy = start_blocking_call(shutil.copyfile, path, copy_path)
             time.sleep(1)
             assert not reader.done()
             assert not copy.done()

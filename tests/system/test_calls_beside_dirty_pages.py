@@ -11,7 +11,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB
-from support.waiting import call_within, start_call
+from support.waiting import call_within, start_blocking_call
 
 
 @pytest.mark.parametrize("dirty_size", [0, 4 * KIB, 4 * MIB])
@@ -45,7 +45,7 @@ def test_link_does_not_block_its_directory_while_data_nodes_are_down(cluster):
         for offset in range(0, MIB, 64 * KIB):
             mapping[offset : offset + 16 * KIB] = b"a" * 16 * KIB
         with cluster.pause(*data_nodes):
-            start_call(get_errno, os.link, path, path.with_name("link"))
+            start_blocking_call(get_errno, os.link, path, path.with_name("link"))
             time.sleep(3)
             call_within(30, get_errno, os.stat, path.with_name("other"))
 

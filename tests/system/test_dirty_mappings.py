@@ -11,7 +11,7 @@ import pytest
 
 from support.files import MIB
 from support.processes import has_exited
-from support.waiting import call_within, start_call, wait_until
+from support.waiting import call_within, start_blocking_call, wait_until
 
 SIZE = 96 * MIB
 
@@ -91,7 +91,7 @@ def test_killed_mount_exits_beside_dirty_pages(cluster):
     with start_program(cluster, "none", "sleep"):
         with (cluster.mounts[1] / "file").open("r+b") as file:
             file.write(b"x")
-        start_call((cluster.mounts[0] / "file").stat)
+        start_blocking_call((cluster.mounts[0] / "file").stat)
         time.sleep(1)
         os.kill(mount.pid, signal.SIGKILL)
         wait_until(lambda: has_exited(mount.pid), "the exit of the mount", timeout=10)
@@ -100,7 +100,7 @@ def test_killed_mount_exits_beside_dirty_pages(cluster):
 def test_killed_mount_exits_during_a_blocked_invalidation(cluster):
     mount = cluster.get_process("mount-0")
     with start_program(cluster, "none", "sleep"), cluster.pause(*cluster.list_processes("data")):
-        change = start_call(os.utime, cluster.mounts[0] / "file", (5, 5))
+        change = start_blocking_call(os.utime, cluster.mounts[0] / "file", (5, 5))
         time.sleep(1)
         assert not change.done()
         os.kill(mount.pid, signal.SIGKILL)

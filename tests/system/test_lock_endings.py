@@ -13,7 +13,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB, write_file
-from support.waiting import map_in_parallel, start_call, wait_until
+from support.waiting import map_in_parallel, start_blocking_call, start_call, wait_until
 
 FLOCK_FORMAT = "hhqqi4x"
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -38,7 +38,7 @@ def test_lock_ends_at_close_although_read_ahead_is_running(cluster, mount_index)
         with cluster.pause(*cluster.list_processes("data")):
             os.posix_fadvise(holder, 0, 256 * KIB, os.POSIX_FADV_WILLNEED)
             os.close(holder)
-            request = start_call(try_flock, contender)
+            request = start_blocking_call(try_flock, contender)
             time.sleep(0.5)
         assert request.result(30)
 

@@ -12,7 +12,7 @@ from support import partition
 from support.errors import get_errno
 from support.files import MIB
 from support.marks import requires_root
-from support.waiting import call_within, start_call
+from support.waiting import call_within, start_blocking_call, start_call
 
 # Longer than the 5 s after which a change goes on without the buffer.
 STALL_SECONDS = 6.5
@@ -36,7 +36,7 @@ def test_reader_waits_for_the_buffer_of_a_slow_writer(cluster, paths, measure_si
     with paths[0].open("wb", buffering=0) as file:
         with cluster.pause(*cluster.list_processes("data")):
             file.write(bytes(MIB))
-            size = start_call(measure_size, paths[1])
+            size = start_blocking_call(measure_size, paths[1])
             time.sleep(STALL_SECONDS)
         error = size.exception(timeout=30)
         assert error.errno == errno.EAGAIN if error else size.result() == MIB
@@ -59,7 +59,7 @@ def test_open_beside_an_uncommitted_buffer_keeps_no_pages(cluster, paths):
         with cluster.pause(*data_nodes):
             file.write(b"b" * MIB)
             reader = call_within(10, paths[1].open, "rb")
-            first_byte = start_call(os.pread, reader.fileno(), 1, 0)
+            first_byte = start_blocking_call(os.pread, reader.fileno(), 1, 0)
             time.sleep(2)
         with reader:
             assert first_byte.result(timeout=30) == b"b"

@@ -14,7 +14,7 @@ from support.recovery import (
     save_metadata_disks,
     swap_metadata_disks,
 )
-from support.waiting import start_call, wait_until
+from support.waiting import start_blocking_call, wait_until
 from test_backup import create_backup, format_backup_command, restore_backup
 from test_restored_content import RECORD_SIZE, restore_on_empty_disks
 
@@ -145,7 +145,7 @@ def test_read_of_an_adopted_file_waits_for_the_node_with_its_only_copy(cluster):
     # The wiped node cannot rebuild its copy meanwhile, and is the only one that movers can ask.
     cluster.kill(intact_node)
     cluster.start(cluster.get_process("mount-0"))
-    read = start_call(path.read_bytes)
+    read = start_blocking_call(path.read_bytes)
     time.sleep(5)
     cluster.start(intact_node)
 

@@ -8,7 +8,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import KIB, MIB
-from support.waiting import start_call
+from support.waiting import start_blocking_call
 
 FILE_SIZE = 4 * MIB
 OFFSETS = range(0, FILE_SIZE, 64 * KIB)
@@ -28,7 +28,7 @@ def test_dirty_pages_survive_a_resize_during_an_outage(cluster, record):
             for offset in OFFSETS:
                 mapping[offset : offset + len(record)] = record
             with cluster.pause(data_node):
-                truncation = start_call(get_errno, os.ftruncate, descriptor, FILE_SIZE + MIB)
+                truncation = start_blocking_call(get_errno, os.ftruncate, descriptor, FILE_SIZE + MIB)
                 time.sleep(OUTAGE_SECONDS)
             truncation.result(timeout=60)
             time.sleep(3)

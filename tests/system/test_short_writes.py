@@ -7,7 +7,7 @@ import pytest
 
 from support.files import MIB
 from support.partition import create_network_namespace, get_port, slow_down_packets
-from support.waiting import start_call
+from support.waiting import start_blocking_call
 
 
 @pytest.mark.parametrize("changes_mode", [False, True])
@@ -19,7 +19,7 @@ def test_large_write_is_complete_on_a_healthy_cluster(stopped_cluster, changes_m
     block = b"y" * (24 * MIB)
     link = slow_down_packets(cluster, f"tcp dport {get_port(cluster.get_process('data-0'))}", bits_per_second=25e6)
     with link, path.open("wb", buffering=0) as file, other_path.open("rb"):
-        writer = start_call(file.write, block)
+        writer = start_blocking_call(file.write, block)
         time.sleep(0.5)
         if changes_mode:
             os.chmod(path, 0o640)

@@ -7,7 +7,7 @@ from support import partition
 from support.errors import get_errno
 from support.files import MIB
 from support.marks import requires_root
-from support.waiting import start_call
+from support.waiting import start_blocking_call
 
 BLOCK_COUNT = 47
 
@@ -28,7 +28,7 @@ def test_buffered_writes_survive_updates_of_a_header_and_a_trailer(stopped_clust
     paths[0].touch()
     os.truncate(paths[0], 64 * MIB)
     with partition.slow_down_link(cluster, cluster.get_process("mount-0"), bits_per_second=100e6):
-        writer = start_call(get_errno, write_blocks, paths[0])
+        writer = start_blocking_call(get_errno, write_blocks, paths[0])
         time.sleep(1)
         with paths[1].open("r+b", buffering=0) as other_file:
             for _ in range(6):

@@ -8,7 +8,7 @@ import pytest
 
 from support.errors import get_errno
 from support.files import create_directories
-from support.waiting import start_call
+from support.waiting import start_blocking_call
 
 # The rename reaches the logs before its deadline of 10 s, and their syncs end after it.
 PAUSE_DURATION = 7
@@ -25,7 +25,7 @@ def test_check_after_timeout_is_final_for_a_rename_across_shards(cluster, disk_f
     servers = cluster.list_processes("meta")
     with disk_faults.inject("slow_sync", SYNC_DURATION_MS, *servers):
         with cluster.pause(*servers):
-            rename = start_call(get_errno, os.rename, source / "file", target / "file")
+            rename = start_blocking_call(get_errno, os.rename, source / "file", target / "file")
             time.sleep(PAUSE_DURATION)
         assert rename.result(30) in (0, errno.ETIMEDOUT, errno.EAGAIN)
         check_errno = get_errno(os.stat, checked_path)

@@ -9,10 +9,10 @@ import time
 
 from support.errors import get_errno
 from support.processes import send_signal
-from support.waiting import start_call
+from support.waiting import start_blocking_call, start_call
 
 CALL_TIMEOUT = 30
-# Lets a call reach the kernel's lock before the next one starts.
+# Counts from a call's first wait in the kernel, which may be a lookup. Lets it reach the lock before the next one.
 START_INTERVAL = 0.2
 MNT_FORCE = 1
 
@@ -32,7 +32,8 @@ class TimedCalls:
         def run_call():
             return get_errno(function, *arguments), time.monotonic()
 
-        self._calls.append((description or function.__name__, time.monotonic() + CALL_TIMEOUT, start_call(run_call)))
+        start = start_blocking_call if interval else start_call
+        self._calls.append((description or function.__name__, time.monotonic() + CALL_TIMEOUT, start(run_call)))
         time.sleep(interval)
 
     def start_calls_on_other_names(self, directory):

@@ -3,6 +3,7 @@
 import concurrent.futures
 import threading
 import time
+from pathlib import Path
 
 
 def wait_until(predicate, description, timeout=30.0, interval=0.1):
@@ -26,6 +27,28 @@ def start_call(function, *arguments):
 
     threading.Thread(target=run_function, daemon=True).start()
     return future
+
+
+def is_waiting_in_kernel(thread_id):
+    """A futex is a lock of the interpreter. A thread that is running or has ended has no wait channel."""
+    try:
+        channel = Path(f"/proc/{thread_id}/wchan").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return channel != "0" and "futex" not in channel
+
+
+def start_blocking_call(function, *arguments):
+    """As start_call, but returns only once `function` waits in a system call or a page fault, or has returned."""
+    thread_id = concurrent.futures.Future()
+
+    def run_function():
+        thread_id.set_result(threading.get_native_id())
+        return function(*arguments)
+
+    call = start_call(run_function)
+    wait_until(lambda: call.done() or is_waiting_in_kernel(thread_id.result()), "a blocked call", interval=0.002)
+    return call
 
 
 def call_within(timeout, function, *arguments):
