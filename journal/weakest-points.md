@@ -23,7 +23,6 @@ All are from reading, unless the row says otherwise.
 | Seeds 9002073 and 9008006 of fabb571: a lookup returned a size that was not committed. Seeds 9009891, 9013028 and 9019294: a `stat` returned attributes that the checker cannot explain, in the first two an mtime. Reported write buffers are the likely cause; whether the checker or the system is wrong is open | `ApplyBufferReport` |
 | Observed at full size, in one run each at a load average of 100: `rm -rf` of 200,000 files exceeded its test's 1,500 s; a failover under 3,000 clients failed 1,517 calls; `test_unlinked_files_leave_no_leases_and_no_memory` reached too few leases | |
 | By their traces, in seeds 9013028 and 9019294 a clock that went back clamps a reported mtime below the stored one; in 9009891 a committed buffer is reported again; and 9008006 shows the size of a buffered append that then fails. None was reproduced on real processes | `ApplyBufferReport` |
-| Observed: `test_history_under_faults_has_no_violation` failed in 1 of 40 runs at a load average of 130. A wiped data node took 37 s to recover, so too few faults were injected | |
 | Observed: a `rename` on a link with a delay of 100 ms times out while another mount keeps replacing its target | `bug-hidden-rename-over-replaced-directory.md` |
 | A partly restored file that loses all replicas of a restored chunk may give `EIO` despite its archive copy | `ApplyLostChunk` |
 | The expected failure of `test_close_succeeds_beside_frequent_stats` accepts any failure, and that of `XATTR_REPLACE` injects no stall, so both can hide a regression | |
