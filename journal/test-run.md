@@ -1,0 +1,68 @@
+# A whole test run in 20 minutes
+
+2027-01-10. `.ci/run` took 35 to 40 minutes on 32 cores, and two of its last runs had failed for tests that usually pass. The target of 20 minutes
+is 38,400 core-seconds. Other work kept the machine at a load average of 50 to 230, so most figures here are CPU times, from one run each.
+
+## Where the time went
+
+| Stage | CPU seconds | Wall time before | Limited by |
+| --- | --- | --- | --- |
+| Build, 679 targets, no cache | 5,800 | 3 min | CPU |
+| clang-tidy, 600 files | about 8,500 (14 s each, in a sample of 10) | at least 4.4 min | CPU |
+| CTest with the simulator's seeds | 420 | at least 67 s, for `runtime_test` alone | One process |
+| 2,030 system tests on 9 workers | 0.49 for each second of a test, in a sample of 604 | about 20 min | Waiting |
+| 53 load tests on 3 workers | | 8.5 min | Waiting |
+
+A wrong guess was that the simulator and idle clusters take much of it. The seeds take 16 s on 8 cores, so they need no lower priority.
+
+| One default cluster of 12 processes | On the disk, polling | On a tmpfs, not polling |
+| --- | --- | --- |
+| CPU seconds of the servers until `cluster up` returns | 2.10 | 1.44 |
+| Cores while idle | 0.166 | 0.149 |
+| Wall time of `up`, and of `down` | 0.52 s, 0.05 s | 0.42 s, 0.05 s |
+
+The two changes were measured only together. An idle process never polled, so the gain is in the start and under load. Three quarters of the idle cost
+are the metadata servers' 410 wakeups a second each. A profile of `up` and `down` is flat: opening the stores has 6%, clearing the log segments 5%,
+creating threads 5%. So the product has no single waste to remove, and fewer threads would only test a configuration that nobody deploys.
+
+## What changed
+
+**More workers:** 25 and 5. Nine workers used under 5 cores on average. 25 leave half of the machine idle, as slack for the tests that assert a latency.
+
+**Each worker is a session.** With autogroup scheduling, which Debian enables, the CPU is divided among sessions first. `firn cluster` makes each server
+a session, but all workers, their threads and their `firn` commands were one. On a busy machine all callers together thus had the share of one server.
+This is from the scheduler's rules; its effect on failures was not measured.
+
+**Each worker has its own mounts and network.** Before, a test's container copied the FUSE mounts of all other tests, and a stopped cluster or a probed
+free port could lose its port to another test. No failure is known to have had these causes, but their rate grows with the number of workers.
+
+**One tmpfs for the run.** 25 clusters would otherwise queue their syncs on one disk, and the product takes a slow sync for a fault. Its size is half of the
+memory, which bounds the total. A tmpfs for each cluster was rejected: a bound that is safe for 25 is too small for the largest test, and the
+tiering policy reacts to a small file system. The load tests keep the disk and the default polling, so what ships is still what meets the faults.
+
+**Long tests first.** The order by timeout knew only 40 marks. A fresh clone has no earlier durations, so those of the long tests are committed.
+
+**clang-tidy skips foreign declarations.** Version 19 matches every check against the standard library, Abseil, RocksDB and the generated protocol
+headers, and discards the findings afterwards. A plugin of 45 lines limits the traversal: 14.2 s become 6.5 s a file (two samples of 10 files), and the rest is
+mostly parsing. With several hundred further checks enabled, two files gave the same 816 findings with and without it. It costs two development packages
+of 71 MB and 15 CPU seconds. Checking only changed files was rejected, because a changed header can break any file.
+
+**Three unit test programs are sharded** six ways, and lint runs beside them.
+
+## Rejected
+
+| Option | Why |
+| --- | --- |
+| Own cores for each worker | 25 workers would get one core each. A start needs 1.4 CPU seconds in 0.4 s, and one core hides the races between threads. The servers would also keep the thread counts of 32 cores, because `hardware_concurrency` ignores the affinity. Sessions already share the CPU fairly |
+| Lint beside the system tests, at idle priority | With autogroups a priority counts only within its session, so lint would compete with the servers as an equal |
+| Lint beside the build | Both saturate the CPU, so nothing is gained, and the memory doubles |
+
+## Sleeps
+
+Of the 284 calls of `time.sleep`, most are the duration of a fault, random jitter, or a documented bound that the test then asserts, such as the 1 s after
+which every shard knows a quota. Replacing those by polling would weaken the tests. Where a sleep stood for "the call has blocked by now",
+`start_blocking_call` first waits until the thread's wait channel is in the kernel. The sleep stays after it, because the first wait can be a lookup
+before the lock. `TimedCalls` does the same.
+
+Eleven sleeps wait for the storage nodes to record a shard's position (`POSITION_DELAY`). No status shows that yet. The leader knows each node's claim, so a
+count in `ShardStatus` would do.
