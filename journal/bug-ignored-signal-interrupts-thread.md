@@ -1,6 +1,6 @@
 # An ignored signal interrupts another thread during a page fault
 
-**Found by** a model's independent test of the mount. **Open;** no fix was built.
+**Found by** a model's independent test of the mount. No fix is possible, so the manual states the limit.
 
 **Symptom.** While the main thread waited for a restore in a page fault, a child's exit cut short another thread's blocking write to a pipe.
 
@@ -14,4 +14,4 @@
 | Trace the other threads too | The signal wakes them all the same, and a partial write cannot be restarted |
 | Make the thread enter a sleep, and detach | Its registers would be lost if the mount died |
 
-**Test.** `test_exit_of_a_child_interrupts_no_other_thread`, an expected failure.
+**Test.** `test_exit_of_a_child_interrupts_no_other_thread` asserts that a `read`, and a page fault under `restore_on_open`, interrupt nothing.

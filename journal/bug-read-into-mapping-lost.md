@@ -16,11 +16,18 @@ A buffer on another mount was still lost, because a mount knows only its own ope
 `/dev/fuse` at its device number (`MappingRegistry`), and the reading mount stores into mappings of those devices too. Inspecting every uncached read was rejected:
 a machine with one mount would pay for it.
 
-**Still open.** The mount finds the buffer only for `read`, `pread` and their vector forms, by a visible 64-bit caller that it may trace, and only if both mounts use the same `/dev/fuse` inode, which containers
-may not. AIO, io_uring, and `O_DIRECT` reads from other file systems can still lose data so. AIO, io_uring and hidden callers are expected failures of `test_uninspected_read_reaches_a_mapped_buffer`; the others are from reading. A `chmod` with a setuid or setgid bit is now among the calls that invalidate. The mount cannot detect them: `fuse_read_in` has no
-address, and `invalidate_inode_pages2_range` ignores a page's reference count, so the invalidation succeeds. Failing each such read that overlaps an invalidation
-of any writable file was rejected on paper: it would fail reads into ordinary memory beside every database. Beside loops of local appends and remote truncations, such a read has failed with `EFAULT` after 13 to 21 s.
+**Unknown buffers.** The first fix found the buffer only for `read`, `pread` and their vector forms, and answered any other read as usual. So AIO and io_uring
+still lost data. The mount cannot detect the loss: `fuse_read_in` has no address, and `invalidate_inode_pages2_range` ignores a page's reference count.
+
+| Option | Outcome |
+| --- | --- |
+| Fail a read that overlaps an invalidation of any writable file | Rejected on paper. The pages are pinned an unknown time before the request, and the kernel also drops pages by itself |
+| Find the buffer in io_uring's submission queue | Rejected on paper. The request runs on a worker, and its entry may have been reused. A completed entry for the same range would hide a mapped buffer, or make the mount store into the wrong file |
+| Find it in the arguments of `io_submit` | Chosen for AIO, whose submitter waits inside that call. Two blocks that cover the request count as unknown |
+| `EFAULT` if the buffer is unknown and the process has a shared, writable mapping on Firn | Chosen for the rest. Also if `/proc/PID/maps` is unreadable. It refuses some reads into ordinary memory; a new descriptor of the restored file is cached, and works |
+
+**No fix** exists for an `O_DIRECT` read from another file system, or from a mount with another `/dev/fuse` inode: the mapped file's mount gets no request, and cannot see a pin.
 
 **Cost.** While a mount has a file with cached pages open with `O_RDWR`, or another mount on the machine has any file open so, each uncached read request queries its caller's mappings. If the caller has a shared, writable one on Firn, it also reads three files in `/proc`. A mapped buffer takes three more copies. The query raised the median of a 4 KiB read from 51 to 105 us. With the three files, on a loaded machine, a read of 4 KiB took 1.2 ms instead of 0.2 ms, and 4.2 ms in a process with 3,000 mappings.
 
-**Test.** `test_reads_into_mappings.py`.
+**Test.** `test_reads_into_mappings.py` and `test_uninspected_reads_into_mappings.py`.

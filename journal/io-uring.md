@@ -33,3 +33,16 @@ On a kernel with this defect (`bug-io-uring-retry-never-comes.md`), after an io_
 - The mount could move the position through `pidfd_getfd`, but io_uring stores the old one when the request completes, after the reply.
 
 The error stays, because the other answer would be a guess. A call with an explicit offset is admitted.
+
+## The guards are gone
+
+`FilePositionGuard` and `RetryGuard` guessed from old submission entries which request was a repeat. They refused a correct `write` after a seek back, and
+missed repeats beside explicit offsets, for untraceable callers and with `IORING_SETUP_NO_MMAP`, which was a silent loss.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse to mount on a defective kernel unless io_uring is disabled | Rejected. Two builds of Linux 7.3 differed, so a kernel update could stop every client, although few programs use io_uring on an uncached descriptor. A mount without `CAP_SYS_ADMIN` cannot run the probe |
+| On such a kernel, refuse each request of io_uring on a direct-I/O handle, but for appends | Chosen. It needs only the caller's current system call or thread name. A process with a ring waits in `open` instead, and gets a cached handle |
+
+The probe now runs once, at the start, on every version. That removed about 250 lines. On a defective kernel each uncached request reads two files in `/proc`.
+No such kernel was available, so the test makes the probe fail with a seccomp filter.

@@ -2,7 +2,7 @@
 
 import errno
 import os
-import resource
+import sys
 import threading
 import time
 
@@ -12,7 +12,7 @@ from support.aio import write_with_aio
 from support.errors import get_errno
 from support.files import KIB, MIB, append_bytes, assert_same_bytes, make_content, write_file
 from support.io_uring import IoUring
-from support.marks import expect_failure, requires_root
+from support.marks import KERNEL_VERSION, requires_root
 
 FILE_POSITION = -1
 
@@ -106,13 +106,7 @@ def rewrite_after_seek(file):
     file.write(b"bbbb")
 
 
-@pytest.mark.parametrize(
-    "rewrite",
-    [
-        rewrite_with_pwrite,
-        pytest.param(rewrite_after_seek, marks=expect_failure("a write after a seek back gets EINVAL", strict=False)),
-    ],
-)
+@pytest.mark.parametrize("rewrite", [rewrite_with_pwrite, rewrite_after_seek])
 def test_bytes_of_a_request_at_the_file_position_can_be_rewritten(shared_cluster, directory, rewrite):
     path = directory / "file"
     path.write_bytes(b"........")
@@ -123,22 +117,28 @@ def test_bytes_of_a_request_at_the_file_position_can_be_rewritten(shared_cluster
     assert path.read_bytes() == b"bbbb...."
 
 
+# Runs a command under a seccomp filter that fails io_uring_setup with ENOSYS.
+DENY_IO_URING = """
+import ctypes, os, struct, sys
+instructions = [(0x20, 0, 0, 0), (0x15, 0, 1, 425), (0x06, 0, 0, 0x50026), (0x06, 0, 0, 0x7FFF0000)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *instruction) for instruction in instructions))
+assert ctypes.CDLL(None).prctl(22, 2, struct.pack("HP", len(instructions), ctypes.addressof(code))) == 0
+os.execvp(sys.argv[1], sys.argv[1:])
+"""
+
+
 @requires_root
+@pytest.mark.skipif(KERNEL_VERSION < (6, 2), reason="the mount assumes no defect")
 @pytest.mark.cluster_options(mounts=1)
-def test_rewrite_succeeds_after_a_failed_test_of_the_kernel(cluster):
-    """The mount's first test of the kernel's io_uring gets no descriptor."""
+def test_io_uring_uses_only_cached_descriptors_on_an_untested_kernel(stopped_cluster):
+    cluster = stopped_cluster
+    cluster.launcher = [sys.executable, "-c", DENY_IO_URING]
+    cluster.start_all()
     path = cluster.mounts[0] / "file"
-    cluster.create_released_file(path.name, 8)
-    pid = cluster.get_process("mount-0").pid
-    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
-    with IoUring() as ring, path.open("r+b", buffering=0) as file:
-        assert ring.write(file.fileno(), b"aaaa", FILE_POSITION) == 4
-        if file.tell() == 0:
-            pytest.skip("this kernel does not advance the position")
-        descriptors = {int(name) for name in os.listdir(f"/proc/{pid}/fd")}
-        free_descriptors = sorted(set(range(len(descriptors) + 1)) - descriptors)
-        resource.prlimit(pid, resource.RLIMIT_NOFILE, (free_descriptors[0] + 1, limits[1]))
-        get_errno(rewrite_after_seek, file)
-        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
-        rewrite_after_seek(file)
-    assert path.read_bytes()[:4] == b"bbbb"
+    content = cluster.create_released_file(path.name, 8)
+    with path.open("r+b", buffering=0) as uncached, IoUring() as ring, path.open("r+b", buffering=0) as cached:
+        assert get_errno(ring.write, uncached.fileno(), b"aaaa", FILE_POSITION) == errno.EINVAL
+        assert get_errno(ring.read, uncached.fileno(), 4, FILE_POSITION) == errno.EINVAL
+        assert [ring.read(cached.fileno(), 4, FILE_POSITION) for _ in range(2)] == [content[:4], content[4:]]
+        rewrite_after_seek(uncached)
+    assert path.read_bytes() == b"bbbb" + content[4:]

@@ -1,27 +1,24 @@
-"""Reads of a released file into a shared mapping, where the mount cannot find the address of the buffer."""
+"""Reads of a released file into a shared mapping, by calls whose registers do not show the buffer."""
 
 import ctypes
+import errno
 import mmap
 import os
 import platform
 import struct
 import threading
-import time
 
 import pytest
 
 from support.aio import SYSTEM_CALL_NUMBERS, call_kernel
+from support.errors import get_errno
 from support.files import KIB, MIB, assert_same_bytes
 from support.io_uring import IoUring
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import start_call
 
 IOCB_CMD_PREAD = 0
 READ_SIZE = 64 * KIB
-
-LOST_READ_BUG = expect_failure(
-    "an invalidation loses a read into a mapping by AIO, io_uring or an untraceable caller", strict=False
-)
 
 
 def read_with_aio(descriptor, buffer):
@@ -50,13 +47,16 @@ READ_FUNCTIONS = {
 
 
 def copy_through_mapping(method, source_path, output_path, mapped_event):
-    # Without O_APPEND, an untraceable caller's read pins no page while it waits for the restore.
+    # An untraceable caller's open waits for the restore, and only O_APPEND then bypasses the page cache.
     mode = "a+b" if method == "untraceable_caller" else "rb"
-    with source_path.open(mode, buffering=0) as source, output_path.open("w+b", buffering=0) as output:
+    with output_path.open("w+b", buffering=0) as output:
         output.truncate(4 * MIB)
         with mmap.mmap(output.fileno(), READ_SIZE) as mapping:
+            mapping[0] = 0
             mapped_event.set()
-            byte_count = READ_FUNCTIONS[method](source.fileno(), (ctypes.c_char * READ_SIZE).from_buffer(mapping))
+            with source_path.open(mode, buffering=0) as source:
+                buffer = (ctypes.c_char * READ_SIZE).from_address(ctypes.addressof(ctypes.c_char.from_buffer(mapping)))
+                byte_count = READ_FUNCTIONS[method](source.fileno(), buffer)
             mapping.flush()
         os.fsync(output)
     return byte_count
@@ -65,10 +65,8 @@ def copy_through_mapping(method, source_path, output_path, mapped_event):
 @requires_root
 @pytest.mark.cluster_options(meta_nodes=1, data_nodes=1, movers=1, shards=1)
 @pytest.mark.parametrize("method", READ_FUNCTIONS)
-@pytest.mark.parametrize(
-    "has_write", [pytest.param(False, id="control"), pytest.param(True, id="remote_write", marks=LOST_READ_BUG)]
-)
-def test_uninspected_read_reaches_a_mapped_buffer(stopped_cluster, method, has_write):
+@pytest.mark.parametrize("has_write", [False, True], ids=["control", "remote_write"])
+def test_read_into_a_mapping_is_stored_or_fails(stopped_cluster, method, has_write):
     if method == "io_uring":
         with IoUring():  # Skips the test if io_uring is unavailable.
             pass
@@ -84,9 +82,11 @@ def test_uninspected_read_reaches_a_mapped_buffer(stopped_cluster, method, has_w
         assert mapped_event.wait(60)
         cluster.wait_until_restoring(source_path)
         if has_write:
-            time.sleep(0.5)  # For an untraceable caller the open starts the restore, before the read pins its pages.
             with remote_path.open("r+b", buffering=0) as file:
                 os.pwrite(file.fileno(), b"x", 3 * MIB)
             output_path.stat()
+    if method != "aio":
+        assert get_errno(reader.result, 60) == errno.EFAULT
+        return
     assert reader.result(timeout=60) == READ_SIZE
     assert_same_bytes(remote_path.read_bytes()[:READ_SIZE], content)

@@ -7,7 +7,7 @@ import pytest
 
 from support import partition
 from support.files import MIB
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.timed_calls import time_calls
 
 # A large block from calloc follows a header, so only its first page is resident.
@@ -16,9 +16,8 @@ HEADER_SIZE = 16
 pytestmark = [requires_root, pytest.mark.cluster_options(shards=1, meta_threads=1, movers=1)]
 
 
-@expect_failure("a shared write of 1 MiB of untouched memory exceeds 30 s at a round trip of 300 ms", strict=False)
 def test_shared_write_of_untouched_memory_ends_on_a_high_latency_link(stopped_cluster):
-    """The write takes a few round trips if the buffer is page-aligned or resident."""
+    """The kernel ends a request at each page that is not resident."""
     cluster = stopped_cluster
     partition.create_network_namespace(cluster)
     cluster.start_all()

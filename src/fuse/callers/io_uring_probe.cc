@@ -14,13 +14,13 @@
 #include <cstring>
 #include <filesystem>
 #include <future>
-#include <mutex>
 #include <optional>
 #include <thread>
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/kernel_version.h"
 #include "runtime/local_file.h"
 
 namespace firn {
@@ -28,7 +28,6 @@ namespace {
 
 constexpr std::string_view kContent = "ab";
 constexpr time_t kIdleTimeoutSeconds = 10;
-constexpr int kMaxAttemptCount = 16;
 
 // The server's descriptors are in a table of its own. It uses raw system calls, so that sanitizers do not take them
 // for the process's descriptors with the same numbers.
@@ -126,7 +125,7 @@ void RunServer(std::promise<std::string> path) {
   ServeRequests(device);
 }
 
-std::optional<IoUringDefects> ProbeKernel() {
+std::optional<bool> ProbeKernel() {
   std::promise<std::string> promise;
   std::future<std::string> path = promise.get_future();
   std::thread(RunServer, std::move(promise)).detach();
@@ -135,25 +134,19 @@ std::optional<IoUringDefects> ProbeKernel() {
   std::string buffer(kContent.size(), '\0');
   if (fstat(file.Get(), &attributes) == 0) ReadWithIoUring(file.Get(), buffer);  // The kernel needs the size first.
   if (buffer[0] != kContent[0]) return std::nullopt;
-  return IoUringDefects{.keeps_file_position = lseek(file.Get(), 0, SEEK_CUR) == 0,
-                        .repeats_read_offset = buffer[1] == kContent[0]};
+  return lseek(file.Get(), 0, SEEK_CUR) == 0 || buffer[1] == kContent[0];
 }
 
 }  // namespace
 
-IoUringDefects GetIoUringDefects() {
-  static std::mutex mutex;
-  static std::optional<IoUringDefects> defects;
-  static int attempt_count = 0;
-  const std::lock_guard lock(mutex);
-  // A lack of descriptors or memory can fail one attempt.
-  if (!defects && attempt_count < kMaxAttemptCount) {
-    defects = ProbeKernel();
-    if (++attempt_count == 1 && !defects)
-      spdlog::warn(
-          "cannot test the kernel's io_uring, so a write at the position of an io_uring request may give EINVAL");
+bool HasIoUringDefect() {
+  const std::optional<bool> result = ProbeKernel();
+  const bool has_defect = result.value_or(IsKernelAtLeast("6.2"));
+  if (has_defect) {
+    spdlog::info("{}, so io_uring cannot use uncached descriptors",
+                 result ? "the kernel does not advance io_uring's file position" : "cannot test the kernel's io_uring");
   }
-  return defects.value_or(IoUringDefects());
+  return has_defect;
 }
 
 }  // namespace firn

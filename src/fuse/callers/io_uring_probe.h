@@ -2,14 +2,11 @@
 
 namespace firn {
 
-// How the running kernel treats io_uring requests on a direct-I/O handle. Builds of one version differ in this.
-struct IoUringDefects {
-  bool keeps_file_position = true;  // See FilePositionGuard.
-  bool repeats_read_offset = true;  // See RetryGuard.
-};
-
-// The first call blocks, while it reads the only file of a detached FUSE mount. If that fails, as without CAP_SYS_ADMIN
-// or io_uring, both defects are assumed, and the next few calls try again.
-IoUringDefects GetIoUringDefects();
+// Some kernels do not advance the position of an io_uring request on a direct-I/O handle. Requests at offset -1 then
+// repeat or overwrite each other, and so does the rest of a short one. Builds of one version differ in this.
+//
+// Blocks while it reads the only file of a detached FUSE mount. If that fails, as without CAP_SYS_ADMIN, the defect is
+// assumed after Linux 6.1. See journal/io-uring.md.
+bool HasIoUringDefect();
 
 }  // namespace firn

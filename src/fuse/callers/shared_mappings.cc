@@ -80,11 +80,13 @@ bool OverlapsWritableMapping(pid_t thread, const std::vector<iovec>& segments,
 // The query formats no text, which takes milliseconds for thousands of mappings.
 bool HasWritableMapping(pid_t thread, absl::FunctionRef<bool(dev_t, Fid)> is_selected) {
   const UniqueDescriptor maps(open(fmt::format("/proc/{0}/task/{0}/maps", thread).c_str(), O_RDONLY | O_CLOEXEC));
-  if (!maps.IsOpen()) return errno != EACCES && errno != EPERM;
+  if (!maps.IsOpen()) return true;
   for (MappingQuery query; ioctl(maps.Get(), kMappingQueryCommand, &query) == 0; query = {.query_address = query.end}) {
     if (is_selected(makedev(query.device_major, query.device_minor), query.inode_number)) return true;
   }
-  return errno != ENOENT && OverlapsWritableMapping(thread, {iovec{nullptr, SIZE_MAX}}, is_selected);
+  // A thread of the kernel has no address space.
+  if (errno == ENOENT || read(maps.Get(), std::array<char, 1>().data(), 1) == 0) return false;
+  return OverlapsWritableMapping(thread, {iovec{nullptr, SIZE_MAX}}, is_selected);
 }
 
 // The search waits for the lock of the thread's address space, which a page fault on this mount may hold.

@@ -16,7 +16,7 @@ namespace firn {
 // and inode number `is_selected` holds. Also true if that is unknown. Must run on a worker.
 bool OverlapsWritableMapping(pid_t thread, const std::vector<iovec>& segments,
                              absl::FunctionRef<bool(dev_t, Fid)> is_selected);
-// The same for the whole address space, but false if the mount may not inspect `thread`.
+// The same for the whole address space.
 bool HasWritableMapping(pid_t thread, absl::FunctionRef<bool(dev_t, Fid)> is_selected);
 
 // Whether the process of `thread` has a shared, writable mapping of `fid`. Also true if that is unknown after 1 s.

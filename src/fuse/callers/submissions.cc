@@ -61,15 +61,17 @@ std::vector<Submission> ReadRingSubmissions(pid_t thread) {
   return submissions;
 }
 
-// The writes of the io_submit(2) `call`.
+// The reads and writes of the io_submit(2) `call`.
 std::vector<Submission> ReadAioSubmissions(pid_t thread, const SystemCall& call) {
   std::vector<Submission> submissions;
   const size_t count = std::min<uint64_t>(call.arguments[1], kMaxEntryCount);
   for (const uintptr_t address : ReadArray<uintptr_t>(thread, call.arguments[2], count)) {
     for (const iocb& block : ReadArray<iocb>(thread, address, 1)) {
-      if (block.aio_lio_opcode != IOCB_CMD_PWRITE && block.aio_lio_opcode != IOCB_CMD_PWRITEV) continue;
-      submissions.push_back({.is_write = true,
-                             .is_vector = block.aio_lio_opcode == IOCB_CMD_PWRITEV,
+      const bool is_write = block.aio_lio_opcode == IOCB_CMD_PWRITE || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+      const bool is_vector = block.aio_lio_opcode == IOCB_CMD_PREADV || block.aio_lio_opcode == IOCB_CMD_PWRITEV;
+      if (!is_write && !is_vector && block.aio_lio_opcode != IOCB_CMD_PREAD) continue;
+      submissions.push_back({.is_write = is_write,
+                             .is_vector = is_vector,
                              .descriptor = static_cast<int>(block.aio_fildes),
                              .offset = static_cast<uint64_t>(block.aio_offset),
                              .address = block.aio_buf,
@@ -78,6 +80,12 @@ std::vector<Submission> ReadAioSubmissions(pid_t thread, const SystemCall& call)
     }
   }
   return submissions;
+}
+
+// False for a registered file.
+bool IsAtFilePosition(pid_t thread, const Submission& submission, uint64_t offset) {
+  const std::string status = ReadProcFile(thread, fmt::format("fdinfo/{}", submission.descriptor));
+  return status.starts_with(fmt::format("pos:\t{}\n", offset));
 }
 
 // `prefix` is the start of the request's data, and `length` its size.
@@ -109,11 +117,6 @@ std::optional<SubmittedWrite> MatchSubmissions(const WriteRequest& request, cons
 }
 
 }  // namespace
-
-bool IsAtFilePosition(pid_t thread, const Submission& submission, uint64_t offset) {
-  const std::string status = ReadProcFile(thread, fmt::format("fdinfo/{}", submission.descriptor));
-  return status.starts_with(fmt::format("pos:\t{}\n", offset));
-}
 
 std::vector<Submission> ReadSubmissions(pid_t thread, const SystemCall& call, Fid fid) {
   std::vector<Submission> submissions =

@@ -26,9 +26,6 @@ struct Submission {
 // address space, which a page fault on this mount may hold, so it must run on a worker.
 std::vector<Submission> ReadSubmissions(pid_t thread, const SystemCall& call, Fid fid);
 
-// Whether the descriptor of `submission` has the position `offset`. False for a registered file.
-bool IsAtFilePosition(pid_t thread, const Submission& submission, uint64_t offset);
-
 struct WriteRequest {
   pid_t thread = 0;
   Fid fid = 0;

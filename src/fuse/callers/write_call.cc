@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include "common/limits.h"
 #include "fuse/callers/thread_memory.h"
 #include "runtime/worker_pool.h"
 
@@ -23,6 +24,16 @@ Task<std::optional<WriteCall>> ReadWriteCall(pid_t thread, bool has_direct_flag)
   }
   if (length == 0) co_return std::nullopt;
   co_return WriteCall{.call = call, .length = length, .is_vector = is_vector};
+}
+
+void StartBufferPrefault(pid_t thread, const WriteCall& call, uint64_t offset) {
+  if (!call.call) return;
+  static auto* const pool = new WorkerPool("firn-prefault", 8);  // A page may be that of a slow file.
+  pool->Submit([thread, call, offset] {
+    const ThreadBuffer buffer(thread, call.call->arguments[1], call.call->arguments[2], call.is_vector);
+    for (const iovec& segment : buffer.GetSegments(offset, std::min(call.length - offset, kMiB)))
+      ReadArray<char>(thread, std::bit_cast<uintptr_t>(segment.iov_base), segment.iov_len);
+  });
 }
 
 }  // namespace firn

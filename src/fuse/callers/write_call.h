@@ -16,4 +16,8 @@ struct WriteCall {
 // the descriptor has O_DIRECT.
 Task<std::optional<WriteCall>> ReadWriteCall(pid_t thread, bool has_direct_flag);
 
+// Has the pages of the next MiB from `offset` of the buffer of `call` mapped in the background. The kernel ends a
+// cached request at each page that is not, and a shared file commits each request.
+void StartBufferPrefault(pid_t thread, const WriteCall& call, uint64_t offset);
+
 }  // namespace firn

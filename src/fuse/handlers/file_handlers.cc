@@ -97,8 +97,6 @@ Task<Status> FileHandlers::AddFile(const Request& request, OpenedFile& file, fus
                          .is_executed = (info.flags & kExecuteFlag) != 0,
                          .writeback_errors = writeback_errors_.OpenDescriptor(file.attributes.fid())};
   if (cache.is_readable && cache.is_writable) mapping_registry_.AddHandle();
-  if (cache.is_direct)
-    files_[file.handle].retry_guard = std::make_shared<RetryGuard>(file.attributes.fid(), GetMinFullRequestSize());
   const Result<bool> keeps_pages = co_await page_cache_.PrepareOpen(file.attributes, cache, kind, request.GetThread());
   if (!keeps_pages.ok()) {
     co_await CloseFile(file.handle);
@@ -130,7 +128,7 @@ Task<> FileHandlers::Create(fuse_req_t handle, EntryKey key, mode_t mode, fuse_f
   Result<OpenedFile> file = co_await CreateOrOpen(request.GetCaller(), parent, key.second, mode, info.flags);
   if (!file.ok()) co_return request.Reply(file.status());
   // This request holds the directory's lock. The kernel's retry sends an OPEN, which may wait.
-  if (file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY && RestoresAtOpen(request)) {
+  if (file->attributes.is_released() && (info.flags & O_ACCMODE) != O_WRONLY && co_await RestoresAtOpen(request)) {
     std::ignore = co_await client_.Close(file->handle);
     co_return request.Reply(pb::STALE);
   }
@@ -218,9 +216,9 @@ Task<> FileHandlers::FillPages(Request& request, FileHandle file, uint64_t offse
 
 Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length) {
   using enum Request::Interruption;
-  const std::shared_ptr<RetryGuard> retry_guard = files_.at(file).retry_guard;
-  const RetryGuard::Transfer transfer = {.thread = request.GetThread(), .offset = offset, .length = length};
-  if (retry_guard && retry_guard->TakeRetry(transfer)) co_return request.ReplyErrno(EINVAL);
+  if (request.HasIoUringDefect() && files_.at(file).cache.is_direct) {
+    if (const Status status = co_await CheckDirectTransfer(request); !status.ok()) co_return request.Reply(status);
+  }
   // The page faults of execve(2) cannot wait.
   if (files_.at(file).is_executed) {
     const auto restored = co_await request.RunInterruptibly(client_.WaitUntilResident(file), kTerminationSignal);
@@ -244,13 +242,7 @@ Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
         co_await request.RunInterruptibly(client_.Read(file, offset, length, RestoreMode::kWait), kTerminationSignal);
   }
   if (!data) co_return;
-  if (retry_guard) co_await retry_guard->RecordResult(transfer, data->ok() ? (*data)->size() : 0);
   if (!data->ok()) co_return request.ReplyToDataRequest(data->status());
-  OpenFile& state = files_.at(file);
-  if (state.cache.is_direct && state.position_guard.RecordTransfer(offset, (*data)->size(), /*is_write=*/false)) {
-    const Status position = co_await CheckFilePosition(request, file, offset);
-    if (!position.ok()) co_return request.Reply(position);
-  }
   std::vector<Fid> mapped_fids = page_cache_.ListWritableFiles();
   std::erase_if(mapped_fids, [this](Fid fid) { return !page_cache_.MayHaveDirtyPages(fid); });
   if (!co_await StoreInMappedBuffer(request.GetThread(), files_.at(file).fid, offset, **data, std::move(mapped_fids)))
@@ -258,15 +250,10 @@ Task<> FileHandlers::ReadDirectly(Request& request, FileHandle file, uint64_t of
   SendReadReply(request.TakeHandle(), std::move(**data));
 }
 
-Task<Status> FileHandlers::CheckFilePosition(const Request& request, FileHandle file, uint64_t offset) {
-  const Fid fid = files_.at(file).fid;
-  const bool is_stuck = co_await HasStuckFilePosition(request.GetThread(), fid, offset);
-  files_.at(file).position_guard.RecordCheck(is_stuck);
-  if (!is_stuck) co_return Status();
-  spdlog::warn(
-      "thread {} gets EINVAL for offset {} of FID {:#x}: the kernel does not advance the file position for io_uring "
-      "requests with offset -1; pass explicit offsets",
-      request.GetThread(), offset, fid);
+Task<Status> FileHandlers::CheckDirectTransfer(const Request& request) {
+  if (!co_await IsInIoUring(request.GetThread())) co_return Status();
+  spdlog::warn("thread {} gets EINVAL: on this kernel, io_uring cannot use an uncached descriptor",
+               request.GetThread());
   co_return pb::INVALID_ARGUMENT;
 }
 

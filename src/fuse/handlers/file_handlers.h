@@ -4,8 +4,6 @@
 
 #include "client/write_errors.h"
 #include "fuse/callers/fault_suspender.h"
-#include "fuse/callers/file_position_guard.h"
-#include "fuse/callers/retry_guard.h"
 #include "fuse/callers/submissions.h"
 #include "fuse/callers/write_call.h"
 #include "fuse/handlers/inode_replier.h"
@@ -101,8 +99,6 @@ class FileHandlers {
     WriteErrors sync_write_errors;  // The timeouts of those requests, after which the write may still be stored.
     std::optional<IncompleteAppend> append;
     ThrottledCall throttled_call;
-    FilePositionGuard position_guard;         // Only for direct I/O.
-    std::shared_ptr<RetryGuard> retry_guard;  // Null unless the handle has direct I/O.
     // From this time on, a write that cannot be inspected checks whether another mount has extended the file.
     TimePoint append_check_time;
     std::optional<Future<int>> append_resize;  // For which RestartStaleAppend has restarted the last write.
@@ -118,7 +114,7 @@ class FileHandlers {
                                         int flags);
   // `kind` is that of PageCache::PrepareOpen. Closes `file` if it fails.
   Task<Status> AddFile(const Request& request, OpenedFile& file, fuse_file_info& info, ReplyKind kind);
-  bool RestoresAtOpen(const Request& request) const;
+  Task<bool> RestoresAtOpen(const Request& request) const;
   // For an open of a released file with `flags`. Fails only if a restore does. Returns nothing if it has answered
   // `request`.
   Task<std::optional<Status>> WaitAtOpen(Request& request, OpenedFile& file, int flags);
@@ -126,8 +122,8 @@ class FileHandlers {
   // As Client::Read, but it also times out for the sake of the calls that wait for the pages.
   Task<Result<std::string>> ReadPages(const Request& request, FileHandle file, uint64_t offset, size_t length);
   Task<> ReadDirectly(Request& request, FileHandle file, uint64_t offset, size_t length);
-  // Fails with INVALID_ARGUMENT if the kernel has not advanced the position; see FilePositionGuard.
-  Task<Status> CheckFilePosition(const Request& request, FileHandle file, uint64_t offset);
+  // For a direct-I/O handle. Fails with INVALID_ARGUMENT for io_uring; see HasIoUringDefect.
+  static Task<Status> CheckDirectTransfer(const Request& request);
   // The kernel holds the inode's lock for all requests of a write(2). These limit what the whole call may take.
   // Whether the throttle may delay this request.
   Task<bool> MayDelayWrite(const Request& request, fuse_file_info info, uint64_t offset, size_t length);

@@ -89,6 +89,8 @@ Task<Status> FileHandlers::WriteCallPart(FileHandle file, PageCache::Write write
   }
   const Fid fid = files_.at(file).fid;
   const uint64_t remaining_length = options.remaining_length;
+  if (remaining_length > 0 && !write.is_append && data.size() < GetMinFullRequestSize())
+    StartBufferPrefault(write.thread, *call, call->length - remaining_length);
   if (!write.is_append) options.remaining_length = 0;
   Status status = co_await (write.is_append ? client_.Append(file, data, options)
                                             : WriteAtOffset(file, write.offset, data, options));

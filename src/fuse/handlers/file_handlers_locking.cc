@@ -47,9 +47,11 @@ Task<Result<std::string>> FileHandlers::ReadPages(const Request& request, FileHa
   co_return std::move(*data);
 }
 
-bool FileHandlers::RestoresAtOpen(const Request& request) const {
-  return config_.restore_on_open ||
-         (config_.restore_on_fault && config_.restore_on_read && !CanTrace(request.GetThread()));
+Task<bool> FileHandlers::RestoresAtOpen(const Request& request) const {
+  if (config_.restore_on_open) co_return true;
+  if (!config_.restore_on_read) co_return false;
+  if (config_.restore_on_fault && !CanTrace(request.GetThread())) co_return true;
+  co_return request.HasIoUringDefect() && co_await HasIoUring(request.GetThread());
 }
 
 Task<std::optional<Status>> FileHandlers::WaitAtOpen(Request& request, OpenedFile& file, int flags) {
@@ -58,7 +60,7 @@ Task<std::optional<Status>> FileHandlers::WaitAtOpen(Request& request, OpenedFil
     file.attributes.set_is_released(false);
     co_return Status();
   }
-  if (!RestoresAtOpen(request)) co_return Status();
+  if (!co_await RestoresAtOpen(request)) co_return Status();
   const std::optional<Status> outcome = co_await request.RunInterruptibly(client_.WaitUntilResident(file.handle),
                                                                           Request::Interruption::kTerminationSignal);
   // An open that may have O_TRUNC needs no restore. Otherwise its first read gets the error.
@@ -103,7 +105,8 @@ Task<bool> FileHandlers::RestartWriteCall(const Request& request, fuse_file_info
   co_return co_await faults_.Restart(thread, /*allows_faults=*/false);
 }
 
-// On a direct-I/O handle, io_uring would repeat the rest of a short write at the offset of its start; see RetryGuard.
+// On a direct-I/O handle, io_uring would repeat the rest of a short write at the offset of its start; see
+// HasIoUringDefect.
 Task<bool> FileHandlers::ShouldEndWriteCall(const Request& request, fuse_file_info info, size_t length) {
   const OpenFile& state = files_.at(info.fh);
   if (request.GetInodeLocks().GetContention(state.fid) < LockContention::kUrgent || length < GetMinFullRequestSize() ||

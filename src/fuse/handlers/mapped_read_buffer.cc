@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include <absl/strings/numbers.h>
+#include <spdlog/spdlog.h>
 
 #include "fuse/callers/shared_mappings.h"
+#include "fuse/callers/submissions.h"
 #include "fuse/callers/thread_memory.h"
 #include "fuse/callers/thread_status.h"
 #include "fuse/kernel/mapping_registry.h"
@@ -33,14 +35,34 @@ std::optional<uint64_t> FindReadOffset(pid_t thread, const SystemCall& call, Fid
   return position;
 }
 
+// Whether the direct reads of `call` fill the kernel's own pages. An overlay copies a file up within an open.
+bool HasKernelBuffer(const SystemCall& call) {
+  constexpr std::array kNumbers = {SYS_sendfile, SYS_splice, SYS_copy_file_range, SYS_execve, SYS_execveat};
+  return std::ranges::find(kNumbers, call.number) != kNumbers.end() || call.IsOpen();
+}
+
 // The memory that receives `length` bytes from `offset` of `source`, in segments of up to kMaxStoreLength bytes. Empty
-// if it is unknown.
+// if it is unknown. An entry of io_uring proves nothing, because the program may reuse it while its request runs.
 std::vector<iovec> FindDestination(pid_t thread, const SystemCall& call, Fid source, uint64_t offset, size_t length) {
-  const std::optional<uint64_t> call_offset = FindReadOffset(thread, call, source);
-  if (!call_offset || offset < *call_offset) return {};
-  const bool is_vector = call.number != SYS_read && call.number != SYS_pread64;
-  return ThreadBuffer(thread, call.arguments[1], call.arguments[2], is_vector)
-      .GetSegments(offset - *call_offset, length, kMaxStoreLength);
+  std::vector<Submission> reads;
+  if (call.number == SYS_io_submit) {
+    reads = ReadSubmissions(thread, call, source);
+  } else if (const std::optional<uint64_t> call_offset = FindReadOffset(thread, call, source)) {
+    reads.push_back({.is_vector = call.number != SYS_read && call.number != SYS_pread64,
+                     .offset = *call_offset,
+                     .address = call.arguments[1],
+                     .count = call.arguments[2]});
+  }
+  std::vector<iovec> destination;
+  for (const Submission& read : reads) {
+    if (read.is_write || offset < read.offset) continue;
+    std::vector<iovec> segments = ThreadBuffer(thread, read.address, read.count, read.is_vector)
+                                      .GetSegments(offset - read.offset, length, kMaxStoreLength);
+    if (segments.empty()) continue;
+    if (!destination.empty()) return {};
+    destination = std::move(segments);
+  }
+  return destination;
 }
 
 // process_vm_writev pins pages too. Bytes that can be read back are in a dirty page of the file, or written back.
@@ -67,13 +89,20 @@ Task<bool> StoreInMappedBuffer(pid_t thread, Fid source, uint64_t offset, std::s
   const auto has_mapping = [=] { return HasWritableMapping(thread, is_on_firn); };
   if (!co_await RunBlocking(has_mapping)) co_return true;
   const SystemCall call = co_await ReadSystemCall(thread);
+  if (HasKernelBuffer(call)) co_return true;
   const auto find_segments = [=, length = data.size()] {
-    std::vector<iovec> segments = FindDestination(thread, call, source, offset, length);
-    if (!segments.empty() && !OverlapsWritableMapping(thread, segments, is_on_firn)) segments.clear();
-    return segments;
+    return FindDestination(thread, call, source, offset, length);
   };
   const std::vector<iovec> segments = co_await RunBlocking(find_segments);
-  if (segments.empty()) co_return true;
+  if (segments.empty()) {
+    spdlog::warn(
+        "an uncached read of FID {:#x} by thread {} gets EFAULT: its buffer is unknown, and may be a shared mapping of "
+        "a Firn file",
+        source, thread);
+    co_return false;
+  }
+  const auto is_mapped = [=] { return OverlapsWritableMapping(thread, segments, is_on_firn); };
+  if (!co_await RunBlocking(is_mapped)) co_return true;
   auto store = [thread, segments, bytes = std::string(data)]() mutable {
     size_t position = 0;
     for (const iovec& segment : segments) {

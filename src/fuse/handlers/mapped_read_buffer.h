@@ -13,7 +13,8 @@ namespace firn {
 // The kernel pins the pages of a direct read's buffer before it sends the request, and copies the reply to them even if
 // an invalidation has removed them from their file since. So if `thread` reads `data`, from `offset` of `source`, into
 // a shared mapping of one of `mapped_fids` or of a file on another mount in the MappingRegistry, this stores `data`
-// through that mapping. Call it before the reply. Returns false if the store has failed.
+// through that mapping. Call it before the reply. Returns false if the store has failed, or if the thread may
+// have such a mapping and its buffer is unknown.
 Task<bool> StoreInMappedBuffer(pid_t thread, Fid source, uint64_t offset, std::string_view data,
                                std::vector<Fid> mapped_fids);
 
