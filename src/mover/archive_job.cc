@@ -50,7 +50,15 @@ class ArchiveJob {
       current_file_ = piece->file;
       if (writers_.empty()) FIRN_CO_RETURN_IF_ERROR(co_await OpenWriters());
       const ObjectId id = ObjectId::FromProto(descriptor.id());
-      if (!unflushed_copies_.contains(id) && !ReserveSpace(*piece->file)) continue;
+      if (!unflushed_copies_.contains(id)) {
+        if (!ReserveSpace(*piece->file)) continue;
+        // If this file is preempted, its batch must hold no complete copy, for which the drive would read it all back.
+        if (!unflushed_copies_.empty() &&
+            descriptor.size() > GetTransferSize(context_.config, kMaxUnneededReadBackTime)) {
+          FIRN_CO_RETURN_IF_ERROR(co_await FlushCopies());
+          unflushed_bytes = 0;
+        }
+      }
       unflushed_copies_.try_emplace(id, UnflushedCopy{piece->file});
       unflushed_bytes += piece->data.size();
       piece->file->GetClaim().RecordSentCopy();

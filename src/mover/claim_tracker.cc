@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <spdlog/spdlog.h>
+
 #include "common/retry_delays.h"
 #include "common/transient_errors.h"
 
@@ -10,6 +12,9 @@ namespace {
 
 // A repeated claim would leave the first one's actions to expire, so one attempt gets the whole time.
 constexpr Duration kClaimCallTimeout = 3s;
+// After this time without a renewal, the shard has given the claims to another mover, which may need their drives. It
+// exceeds kClaimTimeout and a failover, which keeps the claims.
+constexpr Duration kAbandonmentTimeout = 10s;
 constexpr Duration kCompleteAttemptTimeout = 2s;
 constexpr Duration kCompletionBatchingDelay = 1ms;
 constexpr size_t kMaxCompleteCallsInFlight = 8;
@@ -92,8 +97,9 @@ Task<> ClaimTracker::RunClaim(ShardId shard, Method<Request, pb::ClaimResponse> 
 
 Task<> ClaimTracker::RenewClaims(ShardId shard) {
   ShardClaims& state = shards_.at(shard);
+  TimePoint renewal_time = GetNow();
   while (true) {
-    while (state.attempts.empty()) co_await state.attempt_added.Wait();
+    for (; state.attempts.empty(); renewal_time = GetNow()) co_await state.attempt_added.Wait();
     co_await Sleep(kRenewInterval);
     std::vector<pb::AttemptList> requests;
     for (const auto& [attempt, claim] : state.attempts) {
@@ -101,9 +107,15 @@ Task<> ClaimTracker::RenewClaims(ShardId shard) {
       *requests.back().add_attempts() = attempt.ToProto();
     }
     for (const pb::AttemptList& request : requests) {
-      const Result<pb::AttemptList> response =
-          co_await router_.Call(shard, methods::kRenew, request, GetNow() + kClaimTimeout);
-      if (!response.ok()) break;
+      // Even after a stall of this process, the shard gets time to answer.
+      const TimePoint deadline =
+          std::clamp(renewal_time + kAbandonmentTimeout, GetNow() + 2 * kRenewInterval, GetNow() + kClaimTimeout);
+      const Result<pb::AttemptList> response = co_await router_.Call(shard, methods::kRenew, request, deadline);
+      if (!response.ok()) {
+        if (GetNow() >= renewal_time + kAbandonmentTimeout) AbandonClaims(shard);
+        break;
+      }
+      renewal_time = GetNow();
       for (const pb::ObjectId& attempt : response->attempts_with_blocked_reader()) {
         const auto entry = state.attempts.find(ObjectId::FromProto(attempt));
         if (entry != state.attempts.end() && entry->second != nullptr)
@@ -115,6 +127,18 @@ Task<> ClaimTracker::RenewClaims(ShardId shard) {
       }
     }
   }
+}
+
+void ClaimTracker::AbandonClaims(ShardId shard) {
+  size_t claim_count = 0;
+  for (const auto& [attempt, claim] : shards_.at(shard).attempts) {
+    if (claim == nullptr) continue;
+    claim->Fail(pb::CANCELED);
+    ++claim_count;
+  }
+  if (claim_count == 0) return;
+  spdlog::warn("giving up {} claims that shard {} has not renewed", claim_count, shard);
+  if (report_abandonment_) report_abandonment_(shard);
 }
 
 Task<> ClaimTracker::SendCompletions(ShardId shard) {

@@ -63,6 +63,9 @@ class ClaimTracker {
   Future<ClaimBatch> ClaimRestores(ShardId shard, pb::ClaimRestoresRequest request);
   Future<ClaimBatch> ClaimArchives(ShardId shard, pb::ClaimArchivesRequest request);
 
+  // `callback` gets each shard whose claims were given up because it has not renewed them.
+  void SetAbandonmentCallback(Function<void(ShardId)> callback) { report_abandonment_ = std::move(callback); }
+
  private:
   friend class ActiveClaim;
 
@@ -80,11 +83,13 @@ class ClaimTracker {
   template <typename Request>
   Task<> RunClaim(ShardId shard, Method<Request, pb::ClaimResponse> method, Request request, Future<ClaimBatch> result);
   Task<> RenewClaims(ShardId shard);
+  void AbandonClaims(ShardId shard);
   Task<> SendCompletions(ShardId shard);
   Task<> DeliverCompletions(ShardId shard, pb::CompletionList request);
 
   ShardRouter& router_;
   std::map<ShardId, ShardClaims> shards_;
+  Function<void(ShardId)> report_abandonment_;
   TaskScope tasks_;
 };
 

@@ -32,6 +32,7 @@ class Mover final : public Service {
         temporary_files_(*chunks_, router_),
         links_(network, router_.GetMapClient()) {
     poll_request_.set_incarnation(GetRandom());
+    claims_.SetAbandonmentCallback([this](ShardId shard) { AbortArchiveJobs(shard); });
     tasks_.Spawn(RunPolls());
     tasks_.Spawn(ReportCapacity(network, router_));
     tasks_.Spawn(RunReclamations(router_, *chunks_));
@@ -100,6 +101,14 @@ class Mover final : public Service {
     }
     co_await SleepUntil(start_time + kMinJobDuration);
     job.has_ended = true;
+    RequestPoll();
+  }
+
+  // Such a job would keep its drives until they have written and read back what it has sent.
+  void AbortArchiveJobs(ShardId shard) {
+    for (auto& [id, job] : jobs_) {
+      if (job.control.assignment.archive_shard() == shard) job.control.assignment.set_state(pb::ASSIGNMENT_ABORTED);
+    }
     RequestPoll();
   }
 

@@ -7,7 +7,7 @@ import pytest
 
 from support import partition
 from support.files import KIB, MIB, write_file
-from support.marks import expect_failure, requires_root
+from support.marks import requires_root
 from support.waiting import start_call, wait_until
 
 
@@ -38,7 +38,6 @@ def test_archive_gives_way_to_a_reader_of_its_volume(cluster, has_archive):
     assert read_within(cluster, cluster.mounts[0] / "small", 11) == content
 
 
-@expect_failure("a preempted archive is read back whole if its batch has a complete copy", strict=False)
 @pytest.mark.cluster_options(shards=1, archive_bandwidth="8MiB")
 def test_batch_with_a_complete_copy_is_preempted_by_a_reader(cluster):
     content = cluster.create_released_file("small", 16 * KIB)
@@ -50,10 +49,7 @@ def test_batch_with_a_complete_copy_is_preempted_by_a_reader(cluster):
 
 @requires_root
 @pytest.mark.cluster_options(shards=1, archive_bandwidth="1MiB")
-@pytest.mark.parametrize(
-    "fault",
-    ["kill", pytest.param("partition", marks=expect_failure("a mover without its shards keeps its archive drives"))],
-)
+@pytest.mark.parametrize("fault", ["kill", "partition"])
 def test_faulty_mover_gives_up_its_volumes(stopped_cluster, fault):
     cluster = stopped_cluster
     partition.create_network_namespace(cluster)
